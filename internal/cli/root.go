@@ -1,0 +1,62 @@
+// Package cli holds the commands of the ebbgate binary, one file each.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The groups under which `ebbgate --help` lists commands.
+const (
+	groupOperate  = "operate"
+	groupDeploy   = "deploy"
+	groupSimulate = "simulate"
+)
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "ebbgate",
+		Short:         "Route LLM requests so that a datacenter can cut its power on command",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddGroup(
+		&cobra.Group{ID: groupOperate, Title: "Operate:"},
+		&cobra.Group{ID: groupDeploy, Title: "Deploy:"},
+		&cobra.Group{ID: groupSimulate, Title: "Simulate:"},
+	)
+	root.AddCommand(commands()...)
+	return root
+}
+
+// exitError is an error with an exit code other than 1.
+type exitError struct {
+	error
+	code int
+}
+
+// Run executes one command line and returns its exit code. A command's context
+// ends at the first SIGINT or SIGTERM; a second one kills the process.
+func Run(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root := newRoot()
+	root.SetArgs(args)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "ebbgate:", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return 1
+}

@@ -1,0 +1,75 @@
+// Package clock gives nodes their time. Decision code never reads it: the
+// shells pass its readings in as seconds.
+package clock
+
+import (
+	"context"
+	"time"
+)
+
+// Clock counts site seconds, which pass Scale times as fast as real ones.
+// Scale is 1 except in simulations.
+type Clock struct {
+	scale   float64
+	skew    time.Duration
+	started time.Time
+}
+
+// New returns a clock with the given site seconds per real second.
+func New(scale float64) Clock { return Clock{scale: scale, started: time.Now()} }
+
+// Skewed returns the clock set wrong by skew, for drills.
+func (c Clock) Skewed(skew time.Duration) Clock {
+	c.skew = skew
+	return c
+}
+
+// Scale is site seconds per real second.
+func (c Clock) Scale() float64 { return c.scale }
+
+// NowS never steps. It starts at the scaled Unix time, so that the records of
+// processes with true clocks line up; nodes must not rely on that.
+func (c Clock) NowS() float64 {
+	startS := float64(c.started.Add(c.skew).UnixNano()) / 1e9
+	return (startS + time.Since(c.started).Seconds()) * c.scale
+}
+
+// UTC is the wall clock, which may step.
+func (c Clock) UTC() time.Time { return time.Now().Add(c.skew).UTC() }
+
+// At converts a wall-clock time to the timeline of NowS.
+func (c Clock) At(wall time.Time) float64 { return c.NowS() + c.Seconds(wall.Sub(c.UTC())) }
+
+// Real is the real time that siteS site seconds take.
+func (c Clock) Real(siteS float64) time.Duration {
+	return time.Duration(siteS / c.scale * float64(time.Second))
+}
+
+// Seconds is the site seconds that pass in a real duration.
+func (c Clock) Seconds(elapsed time.Duration) float64 { return elapsed.Seconds() * c.scale }
+
+// Sleep waits for siteS site seconds, and reports false if ctx ended first.
+func (c Clock) Sleep(ctx context.Context, siteS float64) bool {
+	timer := time.NewTimer(c.Real(siteS))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Every calls tick each periodS site seconds until ctx ends.
+func (c Clock) Every(ctx context.Context, periodS float64, tick func()) {
+	ticker := time.NewTicker(c.Real(periodS))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			tick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package fleet
+
+// Target is a class's latency promise. Token k (from 0) is due
+// FirstTokenS(prompt) + k*PerTokenMs after the client sends the request.
+type Target struct {
+	FirstS           float64 `yaml:"first_s" json:"first_s"`
+	PerPromptTokenMs float64 `yaml:"per_prompt_token_ms" json:"per_prompt_token_ms"`
+	PerTokenMs       float64 `yaml:"per_token_ms" json:"per_token_ms"`
+	MaxGapS          float64 `yaml:"max_gap_s" json:"max_gap_s"`
+}
+
+// FirstTokenS is the time allowed until the first token.
+func (t Target) FirstTokenS(promptTokens int) float64 {
+	return t.FirstS + t.PerPromptTokenMs*float64(promptTokens)/1000
+}
+
+// PerTokenS is the time allowed for each token after the first.
+func (t Target) PerTokenS() float64 { return t.PerTokenMs / 1000 }
+
+// Targets holds a Target for each Class.
+type Targets [ClassCount]Target
+
+// DefaultTargets are Larkspur's. Flexible work has the large target in either pool.
+func DefaultTargets() Targets {
+	large := Target{FirstS: 1, PerPromptTokenMs: 0.15, PerTokenMs: 50, MaxGapS: 1}
+	small := Target{FirstS: 0.5, PerPromptTokenMs: 0.06, PerTokenMs: 25, MaxGapS: 1}
+	return Targets{ClassLarge: large, ClassSmall: small, ClassFlex: large}
+}
+
+// RecoveryGapS is the longest pause that a client sees when a node fails under its answer.
+const RecoveryGapS = 3.0

@@ -1,0 +1,105 @@
+// Package model links an instance's load to its step time and power.
+package model
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ProfileFormat is the version of the profile file that this release writes.
+const ProfileFormat = 1
+
+// Profile is the calibrated description of one kind of instance.
+type Profile struct {
+	Format       int    `yaml:"format" json:"format"`
+	Name         string `yaml:"name" json:"name"`
+	Accelerators int    `yaml:"accelerators" json:"accelerators"`
+
+	// A step takes StepMs + PerRequestMs*running + PerPromptTokenMs*prefilled.
+	StepMs           float64 `yaml:"step_ms" json:"step_ms"`
+	PerRequestMs     float64 `yaml:"per_request_ms" json:"per_request_ms"`
+	PerPromptTokenMs float64 `yaml:"per_prompt_token_ms" json:"per_prompt_token_ms"`
+
+	PrefillTokensPerStep int `yaml:"prefill_tokens_per_step" json:"prefill_tokens_per_step"`
+	MaxRunning           int `yaml:"max_running" json:"max_running"`
+	KVTokens             int `yaml:"kv_tokens" json:"kv_tokens"`
+	ContextTokens        int `yaml:"context_tokens" json:"context_tokens"`
+
+	IdleW    float64      `yaml:"idle_w" json:"idle_w"`
+	PrefillW float64      `yaml:"prefill_w" json:"prefill_w"`
+	Decode   []PowerPoint `yaml:"decode" json:"decode"`
+}
+
+// PowerPoint is the power drawn while decoding for a number of running requests.
+type PowerPoint struct {
+	Running float64 `yaml:"running" json:"running"`
+	W       float64 `yaml:"w" json:"w"`
+}
+
+// Validate names the first field that cannot be right.
+func (p *Profile) Validate() error {
+	if p.Format != ProfileFormat {
+		return fmt.Errorf("format: is %d, but this release reads format %d", p.Format, ProfileFormat)
+	}
+	for _, field := range []struct {
+		name  string
+		value float64
+	}{
+		{"accelerators", float64(p.Accelerators)},
+		{"step_ms", p.StepMs},
+		{"per_request_ms", p.PerRequestMs},
+		{"per_prompt_token_ms", p.PerPromptTokenMs},
+		{"prefill_tokens_per_step", float64(p.PrefillTokensPerStep)},
+		{"max_running", float64(p.MaxRunning)},
+		{"kv_tokens", float64(p.KVTokens)},
+		{"context_tokens", float64(p.ContextTokens)},
+		{"idle_w", p.IdleW},
+		{"prefill_w", p.PrefillW},
+	} {
+		if !(field.value > 0) {
+			return fmt.Errorf("%s: must be above 0", field.name)
+		}
+	}
+	if len(p.Decode) == 0 {
+		return errors.New("decode: needs at least one point")
+	}
+	previous := 0.0
+	for i, point := range p.Decode {
+		if !(point.Running > previous && point.W >= p.IdleW) {
+			return fmt.Errorf("decode[%d]: running must rise from point to point, and w must be at least idle_w", i)
+		}
+		previous = point.Running
+	}
+	return nil
+}
+
+// DecodeS is the length of a step that prefills nothing.
+func (p *Profile) DecodeS(running float64) float64 {
+	return (p.StepMs + p.PerRequestMs*running) / 1000
+}
+
+// PrefillS is the time that prompt tokens add to the steps that prefill them.
+func (p *Profile) PrefillS(promptTokens float64) float64 {
+	return p.PerPromptTokenMs * promptTokens / 1000
+}
+
+// DecodeW is the power of a busy instance, in straight lines between the
+// profile's points and level beyond them.
+func (p *Profile) DecodeW(running float64) float64 {
+	below := p.Decode[0]
+	for _, above := range p.Decode {
+		if running <= above.Running {
+			if above.Running == below.Running {
+				break
+			}
+			return below.W + (above.W-below.W)*(running-below.Running)/(above.Running-below.Running)
+		}
+		below = above
+	}
+	return below.W
+}
+
+// BusyW is the power of an instance that spends prefillShare of its time on prompts.
+func (p *Profile) BusyW(running, prefillShare float64) float64 {
+	return p.DecodeW(running)*(1-prefillShare) + p.PrefillW*prefillShare
+}

@@ -1,0 +1,15 @@
+package model
+
+// Site describes the power that a facility draws beyond its accelerators.
+type Site struct {
+	HostWPerAccelerator float64 `yaml:"host_w_per_accelerator" json:"host_w_per_accelerator"`
+	// CoolingShare is cooling power as a share of IT power, once settled.
+	CoolingShare float64 `yaml:"cooling_share" json:"cooling_share"`
+	CoolingLagS  float64 `yaml:"cooling_lag_s" json:"cooling_lag_s"`
+	MeterDelayS  float64 `yaml:"meter_delay_s" json:"meter_delay_s"`
+}
+
+// DefaultSite is Larkspur's.
+func DefaultSite() Site {
+	return Site{HostWPerAccelerator: 300, CoolingShare: 0.2, CoolingLagS: 120, MeterDelayS: 2}
+}

@@ -1,0 +1,26 @@
+package plan
+
+// Order is a command as the planner sees it: the one in force, or the one
+// being released. Its times are on the planner's clock.
+type Order struct {
+	CommandID string
+	StartS    float64
+	// EndS is when the release starts, whether by schedule or by the operator.
+	EndS       float64
+	BaselineKW float64
+	// CutKW is the cut asked. For a ceiling it is the baseline less the limit, and may be negative.
+	CutKW float64
+	// Margin is the share above CutKW to aim for, so that noise does not take the cut under it.
+	Margin float64
+	// RampDownKWPerS limits how fast power falls. 0 is no limit.
+	RampDownKWPerS float64
+	// ReleaseS is the length of the ramp back up.
+	ReleaseS float64
+}
+
+// The defaults for a command that does not set them.
+const (
+	DefaultMargin    = 0.015
+	DefaultReleaseS  = 60.0
+	DefaultBaselineS = 30.0
+)

@@ -1,0 +1,84 @@
+// Package plan defines what the leading controller tells routers and gates,
+// and what a plan means once no newer one arrives.
+package plan
+
+import (
+	"cmp"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// PeriodS is the time between plans, and between reports.
+const PeriodS = 0.2
+
+// Version orders plans. A deposed leader's plans lose to its successor's.
+type Version struct {
+	Epoch uint64 `json:"epoch"`
+	Term  uint64 `json:"term"`
+	Seq   uint64 `json:"seq"`
+}
+
+// Compare returns -1, 0 or 1 as v is older than, the same as or newer than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.Term, other.Term), cmp.Compare(v.Seq, other.Seq))
+}
+
+// Role says what new work an instance takes. It fits in three bits.
+type Role uint8
+
+// The roles.
+const (
+	Out    Role = iota // down, silent or unknown: nothing is sent to it unless all else is full
+	Barred             // cordoned: takes nothing
+	Closed             // takes only overflow and recoveries
+	Open               // takes any request that fits
+	Cohort             // takes short prompts for a few seconds, then closes until they are all done
+	Solo               // takes one request if it is empty
+)
+
+// Plan is the leader's decision for the next PeriodS. A published plan is never modified.
+type Plan struct {
+	Version   Version
+	Numbering uint64
+	// Roles has one entry a slot.
+	Roles []Role
+	// Fallback has one entry a slot: whether it is open if plans stop during a cut.
+	// It is empty when there is no cut.
+	Fallback []bool
+	Pools    [fleet.PoolCount]PoolPlan
+	// FlexToSmall is the share of flexible work that goes to the small pool.
+	FlexToSmall float64
+	// Cut is nil in normal operation.
+	Cut *Cut
+}
+
+// PoolPlan is the part of a plan that concerns one pool.
+type PoolPlan struct {
+	// Prompts shorter than CohortBelowTokens go to Cohort instances. Those of at
+	// least SoloFromTokens try a Solo instance first. The rest go to Open ones.
+	CohortBelowTokens int
+	SoloFromTokens    int
+	// Overflow lists closed instances, the cheapest to wake first.
+	Overflow []Slot
+	// ReserveTokens is the learned bound on an answer's length, for KV memory. 0 is unknown.
+	ReserveTokens int
+}
+
+// Cut is the command in force. Its times count from the moment the plan was
+// made, so that no node needs a true clock.
+type Cut struct {
+	CommandID string
+	// LeftS is the time until the release starts; it is negative during the release.
+	LeftS    float64
+	ReleaseS float64
+}
+
+// Loads has one entry a slot: how full the instance is. Only routers get it.
+type Loads []Load
+
+// Load runs from 0, for an empty instance, to FullLoad at its admission limit.
+// An instance with any request has at least 1.
+type Load uint8
+
+// FullLoad is the Load of an instance that can take no more.
+const FullLoad Load = 255

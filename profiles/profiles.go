@@ -1,0 +1,46 @@
+// Package profiles loads engine profiles: the ones built in, or a file that
+// `ebbgate calibrate` wrote.
+package profiles
+
+import (
+	"bytes"
+	"embed"
+	"fmt"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/textfile"
+)
+
+//go:embed *.yaml
+var builtIn embed.FS
+
+// Load returns the built-in profile of that name, or else reads the file at that path.
+func Load(nameOrPath string) (model.Profile, error) {
+	var profile model.Profile
+	text, err := builtIn.ReadFile(nameOrPath + ".yaml")
+	if err == nil {
+		err = textfile.DecodeYAML(bytes.NewReader(text), &profile)
+	} else {
+		err = textfile.ReadYAML(nameOrPath, &profile)
+	}
+	if err == nil {
+		err = profile.Validate()
+	}
+	if err != nil {
+		return model.Profile{}, fmt.Errorf("profile %s: %w", nameOrPath, err)
+	}
+	return profile, nil
+}
+
+// LarkspurName names the built-in profile of one of Larkspur's pools.
+func LarkspurName(pool fleet.Pool) string { return "larkspur-" + pool.String() }
+
+// Larkspur returns the built-in profile of one of Larkspur's pools.
+func Larkspur(pool fleet.Pool) model.Profile {
+	profile, err := Load(LarkspurName(pool))
+	if err != nil {
+		panic(err) // the file is compiled in
+	}
+	return profile
+}
