@@ -1,0 +1,121 @@
+package record
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"sync"
+)
+
+// Format is the version of the record files that this release reads and writes.
+const Format = 1
+
+// The files that a drill leaves.
+const (
+	HistoryFile = "history.jsonl"
+	PowerFile   = "power.csv"
+)
+
+// Header is the first line of a record file.
+type Header struct {
+	Format int `json:"format"`
+	// OriginS is the site clock's reading at the file's time 0. A witness that
+	// does not know when the run started leaves it 0 and writes clock readings.
+	OriginS float64 `json:"origin_s"`
+	// Run is set in at least one of a run's files. That file's time 0 is the run's start.
+	Run *Run `json:"run,omitempty"`
+}
+
+// line is one line of a record file. Exactly one field is set.
+type line struct {
+	Request   *Request   `json:"request,omitempty"`
+	Engine    *Engine    `json:"engine,omitempty"`
+	Power     *Power     `json:"power,omitempty"`
+	Call      *Call      `json:"call,omitempty"`
+	Status    *Status    `json:"status,omitempty"`
+	Fault     *Fault     `json:"fault,omitempty"`
+	Generator *Generator `json:"generator,omitempty"`
+}
+
+// Writer is a Sink that writes JSON lines. It is safe for concurrent use.
+// Close reports the first error.
+type Writer struct {
+	mu      sync.Mutex
+	file    io.Closer
+	buffer  *bufio.Writer
+	encoder *json.Encoder
+	err     error
+}
+
+// Create starts a buffered record file.
+func Create(path string, header Header) (*Writer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	buffer := bufio.NewWriterSize(file, 1<<18)
+	return start(&Writer{file: file, buffer: buffer, encoder: json.NewEncoder(buffer)}, header)
+}
+
+// Append opens the log of a witness that may be killed and started again: each
+// record is written at once, and earlier lives' records stay. Its times are site clock readings.
+func Append(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{file: file, encoder: json.NewEncoder(file)}
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		return w, nil
+	}
+	return start(w, Header{})
+}
+
+func start(w *Writer, header Header) (*Writer, error) {
+	header.Format = Format
+	if w.write(header); w.err != nil {
+		return nil, w.Close()
+	}
+	return w, nil
+}
+
+func (w *Writer) write(value any) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		w.err = w.encoder.Encode(value)
+	}
+}
+
+// Close flushes and closes the file.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil && w.buffer != nil {
+		w.err = w.buffer.Flush()
+	}
+	return errors.Join(w.err, w.file.Close())
+}
+
+// Request implements Sink.
+func (w *Writer) Request(r Request) { w.write(line{Request: &r}) }
+
+// Engine implements Sink.
+func (w *Writer) Engine(e Engine) { w.write(line{Engine: &e}) }
+
+// Power implements Sink.
+func (w *Writer) Power(p Power) { w.write(line{Power: &p}) }
+
+// Call implements Sink.
+func (w *Writer) Call(c Call) { w.write(line{Call: &c}) }
+
+// Status implements Sink.
+func (w *Writer) Status(s Status) { w.write(line{Status: &s}) }
+
+// Fault implements Sink.
+func (w *Writer) Fault(f Fault) { w.write(line{Fault: &f}) }
+
+// Generator implements Sink.
+func (w *Writer) Generator(g Generator) { w.write(line{Generator: &g}) }

@@ -1,0 +1,70 @@
+package record
+
+// Op is one of the operator's calls to the control API.
+type Op string
+
+// The calls.
+const (
+	Curtail Op = "curtail" // POST /v1/curtailments
+	Release Op = "release" // DELETE /v1/curtailments/{id}
+	Read    Op = "read"    // GET /v1/curtailments/{id}
+)
+
+// Call is one try at an Op. A command that is repeated until acknowledged has several.
+type Call struct {
+	Op        Op      `json:"op"`
+	CommandID string  `json:"command_id"`
+	SentS     float64 `json:"sent_s"`
+	DoneS     float64 `json:"done_s"`
+	// Code is the HTTP status, or 0 when no answer came. After 0 or a 5xx the outcome is unknown.
+	Code int `json:"code"`
+
+	// The command as a Curtail sent it, or as a Read returned it.
+	CutKW    float64 `json:"cut_kw,omitempty"`
+	LimitKW  float64 `json:"limit_kw,omitempty"`
+	ForS     float64 `json:"for_s,omitempty"`
+	Replaces string  `json:"replaces,omitempty"`
+	// ReleaseS is the ramp asked for, or 0 for the default.
+	ReleaseS float64 `json:"release_s,omitempty"`
+}
+
+// Acknowledged reports whether the call succeeded.
+func (c Call) Acknowledged() bool { return c.Code >= 200 && c.Code < 300 }
+
+// StatusPeriodS is the time between Status records.
+const StatusPeriodS = 0.25
+
+// Status is one answer to GET /v1/status. None is recorded while no controller answers.
+type Status struct {
+	AtS           float64 `json:"at_s"`
+	State         string  `json:"state"`
+	CommandID     string  `json:"command_id,omitempty"`
+	Leader        string  `json:"leader,omitempty"`
+	PowerKW       float64 `json:"power_kw"`
+	BaselineKW    float64 `json:"baseline_kw"`
+	TargetKW      float64 `json:"target_kw"`
+	DeliveredKW   float64 `json:"delivered_kw"`
+	DeliverableKW float64 `json:"deliverable_kw"`
+	ShortfallKW   float64 `json:"shortfall_kw"`
+	AvailableKW   float64 `json:"available_kw"`
+	Reason        string  `json:"reason,omitempty"`
+}
+
+// Fault is written when a scenario's fault fires, and again, with Over set, when it is undone.
+type Fault struct {
+	AtS float64 `json:"at_s"`
+	// ID pairs the two records, and is unique in the run.
+	ID   int  `json:"id"`
+	Over bool `json:"over,omitempty"`
+	// Kind and Target are the scenario's words, such as "kill" and "router/3".
+	Kind   string `json:"kind"`
+	Target string `json:"target"`
+
+	// Routers and Instances list what failed, was slowed, or was cut off from the
+	// request path; a machine stands for all its instances. Requests on these
+	// are counted apart. A node cut off from the controllers alone is not listed.
+	Routers   []int      `json:"routers,omitempty"`
+	Instances []Instance `json:"instances,omitempty"`
+	// Controllers lists those that failed or were cut off.
+	Controllers []int `json:"controllers,omitempty"`
+}

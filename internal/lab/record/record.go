@@ -1,0 +1,107 @@
+// Package record defines what a drill's witnesses write down: clients, the
+// operator, simulated engines, the facility and whoever injects faults. The
+// scorer judges a run from these records alone.
+//
+// Times are simulated seconds since the run's start.
+package record
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+)
+
+// Sink takes a run's records in the order of the times at which they are
+// complete: a Request at EndS, a Call at DoneS, the others at AtS.
+type Sink interface {
+	Request(Request)
+	Engine(Engine)
+	Power(Power)
+	Call(Call)
+	Status(Status)
+	Fault(Fault)
+	Generator(Generator)
+}
+
+// Run is what the scorer must know beforehand.
+type Run struct {
+	Scenario   string  `json:"scenario"`
+	Policy     string  `json:"policy,omitempty"`
+	Seed       uint64  `json:"seed"`
+	Virtual    bool    `json:"virtual"`
+	ClockScale float64 `json:"clock_scale"`
+	// FleetScale is the fleet's size as a share of Larkspur's; it sets the margin for traffic noise.
+	FleetScale float64 `json:"fleet_scale"`
+	// DurationS is when arrivals stop.
+	DurationS float64                        `json:"duration_s"`
+	Instances [fleet.PoolCount]int           `json:"instances"`
+	Profiles  [fleet.PoolCount]model.Profile `json:"profiles"`
+	Targets   fleet.Targets                  `json:"targets"`
+
+	// What the scenario called for. A run that did less fails.
+	PlannedCommands int `json:"planned_commands"`
+	PlannedFaults   int `json:"planned_faults"`
+	// PlannedRequests is the expected number of arrivals, or 0 if it is unknown.
+	PlannedRequests int `json:"planned_requests"`
+}
+
+// Instance names an engine as scenarios do: instance/large/12.
+type Instance struct {
+	Pool  fleet.Pool `json:"pool"`
+	Index int        `json:"index"`
+}
+
+// EngineStep is what happened to a request on an engine.
+type EngineStep string
+
+// The steps.
+const (
+	Start EngineStep = "start"
+	End   EngineStep = "end"
+	Abort EngineStep = "abort"
+)
+
+// RequestIDField is the request body's field in which clients give simulated
+// engines the Request.ID. Only the simulator may read it.
+const RequestIDField = "sim_request_id"
+
+// Engine is one line of a simulated engine's log. An eviction is not a step.
+type Engine struct {
+	AtS       float64    `json:"at_s"`
+	Step      EngineStep `json:"step"`
+	RequestID uint64     `json:"id"`
+	Instance
+	// The rest is set at Start only. PromptTokens includes PrefixTokens, the
+	// part of the answer that a continuation was given; OutputTokens is what this run will add.
+	PromptTokens int `json:"prompt_tokens,omitempty"`
+	PrefixTokens int `json:"prefix_tokens,omitempty"`
+	OutputTokens int `json:"output_tokens,omitempty"`
+}
+
+// PowerPeriodS is the time between Power records.
+const PowerPeriodS = 0.1
+
+// Power is the facility's draw at one moment.
+type Power struct {
+	AtS     float64 `json:"at_s"`
+	TrueKW  float64 `json:"true_kw"`
+	MeterKW float64 `json:"meter_kw"`
+	// PoolKW is the true power of each pool's accelerators.
+	PoolKW [fleet.PoolCount]float64 `json:"pool_kw"`
+}
+
+// Generator is a load generator's account of itself, written when it finishes.
+type Generator struct {
+	AtS   float64 `json:"at_s"`
+	Shard int     `json:"shard"`
+	// Shards is how many generators the run had.
+	Shards int `json:"shards"`
+	// Sent counts requests begun. Any without a Request record was lost.
+	Sent int `json:"sent"`
+	// SentBehind counts requests begun more than BehindS after they were due.
+	SentBehind int `json:"sent_behind"`
+	// MaxStallS is the longest that the generator was kept from running.
+	MaxStallS float64 `json:"max_stall_s"`
+}
+
+// BehindS is how late a request may be sent before its generator counts as behind.
+const BehindS = 0.1
