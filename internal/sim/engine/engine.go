@@ -1,0 +1,208 @@
+// Package engine is the physics of one simulated LLM instance: continuous
+// batching with chunked prefill, a bounded KV memory, a prefix cache and the
+// power that it all draws. It has no clock and does no I/O; the caller passes
+// the time in, and time never goes back.
+//
+// Steps are not simulated one by one. Until something changes the batch, every
+// step takes equally long, so the engine plans a whole run of them and answers
+// questions about the middle of the run in closed form. A request's tokens are
+// the difference between two values of one step counter.
+package engine
+
+import (
+	"errors"
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
+)
+
+// ErrTooLong refuses a prompt that leaves no room for an answer.
+var ErrTooLong = errors.New("the prompt does not fit the engine's context")
+
+// Config describes an engine.
+type Config struct {
+	Profile model.Profile
+	// Error is how far this instance is off its profile. The zero value is on it.
+	Error Error
+	// FirstToken and Finished, if set, are called in time order from whichever
+	// method moves the engine past atS. They may call the engine.
+	FirstToken, Finished func(atS float64, r *Request)
+}
+
+// Engine is one instance. It is not safe for concurrent use.
+type Engine struct {
+	nowS float64
+	// changeS is when the planned run ends: +Inf while idle or paused.
+	changeS float64
+	power   lag
+	run     run // the planned steps, none of which is in history yet
+	history history
+
+	config   Config
+	slowdown float64
+	paused   bool
+	// pausedLeftS is what remains of the step that Pause interrupted.
+	pausedLeftS float64
+
+	waiting, prefilling, running queue
+	finishing                    finishHeap
+	// kvOffset makes KV use a function of the step counter; see kvAt.
+	kvOffset  int
+	cache     prefixCache
+	evictions int
+	notices   []notice
+}
+
+type notice struct {
+	call    func(atS float64, r *Request)
+	request *Request
+}
+
+// New returns an idle engine.
+func New(nowS float64, config Config) *Engine {
+	e := &Engine{nowS: nowS, changeS: math.Inf(1), config: config, slowdown: 1}
+	idleW := config.Profile.IdleW * config.Error.powerFactor()
+	e.power = lag{atS: nowS, w: idleW, targetW: idleW}
+	return e
+}
+
+// AdvanceTo runs every step that ends by nowS. Every method that takes a time
+// calls it first; a time in the engine's past counts as its present.
+func (e *Engine) AdvanceTo(nowS float64) {
+	for e.changeS <= nowS {
+		e.nowS = e.changeS
+		e.endRun()
+		e.planRun()
+		e.notify()
+	}
+	e.nowS = max(e.nowS, nowS)
+}
+
+// NextChangeS is the next time at which a callback may be due, or +Inf. A
+// caller that wants its callbacks on time advances the engine then, and asks
+// again after any call that changes the engine.
+func (e *Engine) NextChangeS() float64 { return e.changeS }
+
+// NextStepS is when the step in progress ends, or +Inf.
+func (e *Engine) NextStepS() float64 {
+	if math.IsInf(e.changeS, 1) {
+		return e.changeS
+	}
+	return e.run.endS(e.step())
+}
+
+// Submit queues a new request; it can join the next step. An answer that would
+// outgrow the context is shortened, as real engines do.
+func (e *Engine) Submit(nowS float64, r *Request) error {
+	room := min(e.config.Profile.ContextTokens, e.config.Profile.KVTokens) - r.PromptTokens
+	if room < 1 {
+		return ErrTooLong
+	}
+	e.AdvanceTo(nowS)
+	r.OutputTokens = min(max(r.OutputTokens, 1), room)
+	r.engine, r.state = e, waiting
+	e.waiting.pushBack(r)
+	e.replan()
+	return nil
+}
+
+// Abort drops a request, and reports false if it had already ended. The step
+// in progress still takes its time.
+func (e *Engine) Abort(nowS float64, r *Request) bool {
+	e.AdvanceTo(nowS)
+	if r.engine != e || r.state == ended {
+		return false
+	}
+	e.replan()
+	e.remove(r)
+	return true
+}
+
+// Kill drops every request and the prefix cache, and returns the requests. The
+// engine falls to idle power, and can be used again.
+func (e *Engine) Kill(nowS float64) []*Request {
+	e.AdvanceTo(nowS)
+	e.replan()
+	var dropped []*Request
+	for _, q := range []*queue{&e.running, &e.prefilling, &e.waiting} {
+		for q.front != nil {
+			dropped = append(dropped, q.front)
+			e.remove(q.front)
+		}
+	}
+	e.cache, e.paused = prefixCache{}, false
+	e.planRun()
+	return dropped
+}
+
+// Pause freezes the engine where it is, drawing the same power.
+func (e *Engine) Pause(nowS float64) {
+	e.AdvanceTo(nowS)
+	if e.paused {
+		return
+	}
+	e.replan()
+	e.paused, e.pausedLeftS, e.changeS = true, e.changeS-e.nowS, math.Inf(1)
+}
+
+// Resume undoes Pause.
+func (e *Engine) Resume(nowS float64) {
+	e.AdvanceTo(nowS)
+	if !e.paused {
+		return
+	}
+	e.paused = false
+	if e.run.steps == 0 {
+		e.planRun()
+		return
+	}
+	e.changeS = e.nowS + e.pausedLeftS
+	e.run.firstEndS = e.changeS
+}
+
+// Slow makes the following steps take factor times as long; 1 undoes it.
+func (e *Engine) Slow(nowS, factor float64) {
+	e.AdvanceTo(nowS)
+	e.slowdown = factor
+	e.replan()
+}
+
+// PowerW is what the accelerators truly draw.
+func (e *Engine) PowerW(nowS float64) float64 {
+	e.AdvanceTo(nowS)
+	return e.power.at(e.nowS).w
+}
+
+// EnergyJ is what the accelerators have used since New.
+func (e *Engine) EnergyJ(nowS float64) float64 {
+	e.AdvanceTo(nowS)
+	return e.power.at(e.nowS).joules
+}
+
+// Stats are an engine's gauges and counters.
+type Stats struct {
+	// Running includes requests that are being prefilled.
+	Running, Waiting int
+	KVTokens         int
+	Steps, Evictions int
+}
+
+// Stats reads the gauges at the time to which the engine was last advanced.
+func (e *Engine) Stats() Stats {
+	step := e.step()
+	return Stats{
+		Running: e.running.length + e.prefilling.length, Waiting: e.waiting.length,
+		KVTokens: e.kvAt(step), Steps: step, Evictions: e.evictions,
+	}
+}
+
+// notify runs the callbacks only once the engine is consistent, so that they can call it.
+func (e *Engine) notify() {
+	notices, atS := e.notices, e.nowS
+	e.notices = nil
+	for _, n := range notices {
+		n.call(atS, n.request)
+	}
+	clear(notices)
+	e.notices = notices[:0]
+}

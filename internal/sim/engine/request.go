@@ -1,0 +1,128 @@
+package engine
+
+import "iter"
+
+type state uint8
+
+const (
+	ended state = iota
+	waiting
+	prefilling
+	running
+)
+
+// Request is one sequence to generate. It is submitted once.
+type Request struct {
+	PromptTokens int
+	OutputTokens int
+	// Blocks name the successive pieces of the prompt, and if known of the
+	// answer, each of BlockTokens tokens. Two blocks have the same name only if
+	// all text up to their ends is the same. Without them nothing is cached.
+	Blocks      []uint64
+	BlockTokens int
+	// Owner is for the caller to find its own record in callbacks.
+	Owner any
+
+	// The engine sets the rest.
+
+	// FirstTokenS is when token 0 came.
+	FirstTokenS float64
+	// CachedTokens is how much of the prompt the prefix cache held.
+	CachedTokens int
+	// Evictions counts the times the request lost its KV memory.
+	Evictions int
+
+	engine         *Engine
+	state          state
+	previous, next *Request
+	heapIndex      int
+	prefillLeft    int
+	// While running, it gets a token from each step in [fromStep, finishStep).
+	fromStep, finishStep int
+	tokensBefore         int // those of earlier stints
+	stints               []stint
+	pinned               []*block
+}
+
+// contextTokens is the KV memory that the request needs when a stint starts.
+func (r *Request) contextTokens() int { return r.PromptTokens + r.tokensBefore }
+
+// Ended reports whether the request has finished or was dropped.
+func (r *Request) Ended() bool { return r.state == ended }
+
+// Tokens counts the tokens made up to the time to which the engine was last advanced.
+func (r *Request) Tokens() int {
+	if r.state != running {
+		return r.tokensBefore
+	}
+	return r.tokensBefore + r.engine.step() - r.fromStep
+}
+
+// Burst is a series of evenly spaced tokens.
+type Burst struct {
+	// First is the index in the answer of the token that came at FirstS.
+	First, Count   int
+	FirstS, EveryS float64
+}
+
+// LastS is when the burst's last token came.
+func (b Burst) LastS() float64 { return b.FirstS + float64(b.Count-1)*b.EveryS }
+
+// Bursts gives the exact time of each of Tokens, also after the request has
+// ended. There is one burst for each change of the batch, not one a token.
+func (r *Request) Bursts() iter.Seq[Burst] {
+	return func(yield func(Burst) bool) {
+		index := 0
+		visit := func(s stint) bool {
+			for i := range s.runs {
+				run := &s.runs[i]
+				from, to := max(s.from, run.first), min(s.to, run.first+run.steps)
+				if to <= from {
+					continue
+				}
+				if !yield(Burst{First: index, Count: to - from, FirstS: run.endS(from), EveryS: run.stepS}) {
+					return false
+				}
+				index += to - from
+			}
+			return true
+		}
+		for _, s := range r.stints {
+			if !visit(s) {
+				return
+			}
+		}
+		if e := r.engine; r.state == running && visit(stint{e.history.since(r.fromStep), r.fromStep, e.run.first}) {
+			visit(stint{[]run{e.run}, r.fromStep, e.step()})
+		}
+	}
+}
+
+// Timing sums up when a request's tokens came.
+type Timing struct {
+	FirstS, LastS float64
+	// OverdueS is how late the worst token was; zero or less if all were on time.
+	OverdueS float64
+	// MaxGapS is the longest wait between two tokens.
+	MaxGapS float64
+}
+
+// Timing judges the tokens so far, of which token k is due at firstDueS + k*perTokenS.
+// It is all zero if there are none.
+func (r *Request) Timing(firstDueS, perTokenS float64) Timing {
+	var t Timing
+	for b := range r.Bursts() {
+		// Lateness is linear within a burst, so it is worst at one of the ends.
+		overdueS := b.FirstS - firstDueS - float64(b.First)*perTokenS + max(0, float64(b.Count-1)*(b.EveryS-perTokenS))
+		if b.First == 0 {
+			t = Timing{FirstS: b.FirstS, LastS: b.FirstS, OverdueS: overdueS}
+		}
+		t.OverdueS = max(t.OverdueS, overdueS)
+		t.MaxGapS = max(t.MaxGapS, b.FirstS-t.LastS)
+		if b.Count > 1 {
+			t.MaxGapS = max(t.MaxGapS, b.EveryS)
+		}
+		t.LastS = b.LastS()
+	}
+	return t
+}

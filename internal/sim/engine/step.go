@@ -1,0 +1,180 @@
+package engine
+
+import (
+	"container/heap"
+	"math"
+)
+
+// step counts the steps that have ended, and so numbers the one in progress.
+func (e *Engine) step() int {
+	if e.run.steps <= 1 {
+		return e.run.first
+	}
+	return e.run.first + min(e.run.endedBy(e.nowS), e.run.steps-1)
+}
+
+// kvAt is KV use when the given step starts: each running request grows by a token a step.
+func (e *Engine) kvAt(step int) int { return e.kvOffset + e.running.length*step }
+
+// replan cuts the planned run down to the step in progress, so that a change
+// takes effect at the next one. An idle engine starts at once.
+func (e *Engine) replan() {
+	switch {
+	case e.paused:
+	case e.run.steps == 0:
+		e.planRun()
+	case e.run.steps > 1:
+		step := e.step()
+		past := e.run
+		past.steps = step - past.first
+		e.history.add(past)
+		e.run = run{first: step, steps: 1, firstEndS: past.endS(step), stepS: past.stepS}
+		e.changeS = e.run.firstEndS
+	}
+}
+
+// planRun decides the next step, and how many like it follow if nobody interferes.
+func (e *Engine) planRun() {
+	profile, step := &e.config.Profile, e.run.first
+	for e.kvAt(step+1) > profile.KVTokens {
+		e.evictNewest()
+	}
+	prefilled := e.prefill(step)
+	running := e.running.length
+	if running == 0 && prefilled == 0 {
+		e.run, e.changeS = run{first: step}, math.Inf(1)
+		e.power.aim(e.nowS, profile.IdleW*e.config.Error.powerFactor())
+		return
+	}
+	steps := 1
+	if prefilled == 0 && e.running.back.fromStep < step {
+		steps = min(e.finishing[0].finishStep-step, (profile.KVTokens-e.kvAt(step))/running)
+	}
+	prefillS := profile.PrefillS(float64(prefilled))
+	nominalS := profile.DecodeS(float64(running)) + prefillS
+	stepS := nominalS * e.config.Error.timeFactor() * e.slowdown
+	e.run = run{first: step, steps: steps, firstEndS: e.nowS + stepS, stepS: stepS}
+	e.changeS = e.run.endS(step + steps - 1)
+	e.power.aim(e.nowS, profile.BusyW(float64(running), prefillS/nominalS)*e.config.Error.powerFactor())
+}
+
+// prefill spends one step's prompt budget, first come first served, and returns the tokens spent.
+func (e *Engine) prefill(step int) int {
+	budget := e.config.Profile.PrefillTokensPerStep
+	left := budget
+	// Only the last request to start can have been left unfinished by the step before.
+	for r := e.prefilling.back; left > 0; r = nil {
+		if r == nil {
+			if r = e.startWaiting(step); r == nil {
+				break
+			}
+		}
+		chunk := min(left, r.prefillLeft)
+		r.prefillLeft -= chunk
+		left -= chunk
+	}
+	return budget - left
+}
+
+// startWaiting gives the first waiting request its KV memory, if there is room.
+func (e *Engine) startWaiting(step int) *Request {
+	r, profile := e.waiting.front, &e.config.Profile
+	if r == nil || e.running.length+e.prefilling.length >= profile.MaxRunning ||
+		e.kvAt(step+1)+r.contextTokens() >= profile.KVTokens {
+		return nil
+	}
+	e.waiting.remove(r)
+	e.prefilling.pushBack(r)
+	r.state = prefilling
+	e.kvOffset += r.contextTokens()
+	// The last token is always computed: the next one is sampled from it.
+	cached := min(e.cache.lookUp(r, r.contextTokens()), r.contextTokens()-1)
+	r.prefillLeft = r.contextTokens() - cached
+	if r.Evictions == 0 {
+		r.CachedTokens = cached
+	}
+	return r
+}
+
+// endRun hands out the planned run's tokens.
+func (e *Engine) endRun() {
+	e.history.add(e.run)
+	started := e.run.first
+	step := started + e.run.steps
+	e.run = run{first: step}
+	e.cache.shrinkTo(e.config.Profile.KVTokens - e.kvAt(step))
+
+	// planRun ends a run after one step if a request has just joined.
+	oldestNew := (*Request)(nil)
+	for r := e.running.back; r != nil && r.fromStep == started && step == started+1; r = r.previous {
+		oldestNew = r
+	}
+	for r := oldestNew; r != nil; r = r.next {
+		if r.tokensBefore == 0 {
+			r.FirstTokenS = e.nowS
+			e.announce(e.config.FirstToken, r)
+		}
+	}
+	for len(e.finishing) > 0 && e.finishing[0].finishStep <= step {
+		r := e.finishing[0]
+		e.remove(r)
+		e.announce(e.config.Finished, r)
+	}
+	for r := e.prefilling.front; r != nil && r.prefillLeft == 0; r = e.prefilling.front {
+		e.startDecoding(r, step)
+	}
+	if oldest := e.running.front; oldest != nil {
+		e.history.forgetBefore(oldest.fromStep)
+	} else {
+		e.history.forgetBefore(step)
+	}
+}
+
+func (e *Engine) announce(call func(float64, *Request), r *Request) {
+	if call != nil {
+		e.notices = append(e.notices, notice{call, r})
+	}
+}
+
+func (e *Engine) startDecoding(r *Request, step int) {
+	e.prefilling.remove(r)
+	e.running.pushBack(r)
+	r.state, r.fromStep, r.finishStep = running, step, step+r.OutputTokens-r.tokensBefore
+	heap.Push(&e.finishing, r)
+	e.kvOffset -= step
+	e.cache.store(r, r.contextTokens())
+}
+
+// evictNewest frees the KV memory of the request that started last; it will be prefilled again.
+func (e *Engine) evictNewest() {
+	r := e.prefilling.back
+	if r == nil {
+		r = e.running.back
+	}
+	e.remove(r)
+	r.state = waiting
+	r.Evictions++
+	e.evictions++
+	e.waiting.pushFront(r)
+}
+
+// remove takes a request out of the engine. Every step that has ended must be in history.
+func (e *Engine) remove(r *Request) {
+	switch r.state {
+	case waiting:
+		e.waiting.remove(r)
+	case prefilling:
+		e.prefilling.remove(r)
+		e.kvOffset -= r.contextTokens()
+	case running:
+		e.running.remove(r)
+		heap.Remove(&e.finishing, r.heapIndex)
+		e.kvOffset -= r.contextTokens() - r.fromStep
+		r.stints = append(r.stints, stint{runs: e.history.since(r.fromStep), from: r.fromStep, to: e.run.first})
+		r.tokensBefore += e.run.first - r.fromStep
+		e.cache.store(r, r.contextTokens())
+	case ended:
+	}
+	e.cache.release(r)
+	r.state = ended
+}
