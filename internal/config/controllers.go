@@ -1,0 +1,45 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Controller gives the addresses at which other nodes reach one controller.
+type Controller struct {
+	Name string `yaml:"name"`
+	// Raft is the host:port for other controllers.
+	Raft string `yaml:"raft"`
+	// Feed is the host:port for the streams of plans and reports.
+	Feed string `yaml:"feed"`
+	// URL is its control API and dashboard.
+	URL string `yaml:"url"`
+}
+
+// Controller finds a controller by name.
+func (c *Config) Controller(name string) (Controller, error) {
+	i := slices.IndexFunc(c.Controllers, func(controller Controller) bool { return controller.Name == name })
+	if i < 0 {
+		return Controller{}, fmt.Errorf("controllers: none is named %q", name)
+	}
+	return c.Controllers[i], nil
+}
+
+func (c *Config) validateControllers(found *problems) {
+	found.check(len(c.Controllers) > 0, "controllers", "needs at least one, and three to survive the loss of one")
+	seen := map[string]bool{}
+	unique := func(field, value string) {
+		found.check(value == "" || !seen[value], field, "%q is used twice", value)
+		seen[value] = true
+	}
+	for i, controller := range c.Controllers {
+		field := fmt.Sprintf("controllers[%d]", i)
+		found.name(field+".name", controller.Name)
+		found.address(field+".raft", controller.Raft)
+		found.address(field+".feed", controller.Feed)
+		found.url(field+".url", controller.URL)
+		unique(field+".name", controller.Name)
+		unique(field+".raft", controller.Raft)
+		unique(field+".feed", controller.Feed)
+	}
+}

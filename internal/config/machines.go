@@ -1,0 +1,123 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// Machine describes the engines behind one gate.
+type Machine struct {
+	// PowerURL serves the accelerators' power readings. It is optional.
+	PowerURL string `yaml:"power_url,omitempty"`
+	// Labels, such as rack, select machines to cordon.
+	Labels  map[string]string `yaml:"labels,omitempty"`
+	Engines []Engine          `yaml:"engines,omitempty"`
+}
+
+// Gate is one gate's own entry: a machine type, and whatever differs from it.
+type Gate struct {
+	Type    string `yaml:"type,omitempty"`
+	Machine `yaml:",inline"`
+}
+
+// Engine is one model server.
+type Engine struct {
+	// Name defaults to the gate's name, a slash and the engine's position.
+	Name string `yaml:"name,omitempty"`
+	// URL is the engine's root, without /v1.
+	URL  string     `yaml:"url"`
+	Pool fleet.Pool `yaml:"pool"`
+	// Revision tells weights apart. An answer continues only on the same model and revision.
+	Revision string `yaml:"revision,omitempty"`
+	// Profile is a built-in profile's name, or a .yaml file from `ebbgate calibrate`.
+	Profile string `yaml:"profile"`
+	// GPUs are the indexes of its accelerators in the machine's power readings.
+	GPUs []int `yaml:"gpus,omitempty,flow"`
+}
+
+// Gate returns the machine behind the named gate: its entry under gates, laid
+// over its machine type. machineType, if not empty, replaces the entry's type,
+// and lets a gate with no entry join.
+func (c *Config) Gate(name, machineType string) (Machine, error) {
+	own := c.Gates[name]
+	machineType = cmp.Or(machineType, own.Type)
+	machine, known := c.MachineTypes[machineType]
+	if machineType != "" && !known {
+		return Machine{}, fmt.Errorf("machine_types: none is named %q", machineType)
+	}
+	if len(own.Engines) > 0 {
+		machine.Engines = own.Engines
+	}
+	if len(machine.Engines) == 0 {
+		return Machine{}, fmt.Errorf("gate %q has no engines: list it under gates, or pass --machine-type", name)
+	}
+	labels := map[string]string{}
+	maps.Copy(labels, machine.Labels)
+	maps.Copy(labels, own.Labels)
+	engines := slices.Clone(machine.Engines)
+	for i := range engines {
+		engines[i].Name = cmp.Or(engines[i].Name, name+"/"+strconv.Itoa(i))
+	}
+	return Machine{PowerURL: cmp.Or(own.PowerURL, machine.PowerURL), Labels: labels, Engines: engines}, nil
+}
+
+// resolveProfiles leaves the names of built-in profiles, which have no extension, alone.
+func (m Machine) resolveProfiles(dir string) {
+	for i, engine := range m.Engines {
+		if filepath.Ext(engine.Profile) != "" {
+			m.Engines[i].Profile = resolve(dir, engine.Profile)
+		}
+	}
+}
+
+func (c *Config) validateMachines(found *problems) {
+	profileErrors := map[string]error{}
+	checkProfile := func(name string) error {
+		if _, tried := profileErrors[name]; !tried {
+			_, profileErrors[name] = profiles.Load(name)
+		}
+		return profileErrors[name]
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.MachineTypes)) {
+		field, machine := "machine_types."+name, c.MachineTypes[name]
+		found.check(len(machine.Engines) > 0, field+".engines", "needs at least one")
+		machine.validate(found, field, c.Models, checkProfile)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Gates)) {
+		field, gate := "gates."+name, c.Gates[name]
+		found.name(field, name)
+		_, known := c.MachineTypes[gate.Type]
+		found.check(gate.Type == "" || known, field+".type", "%q is not under machine_types", gate.Type)
+		found.check(gate.Type != "" || len(gate.Engines) > 0, field, "needs a type or engines")
+		gate.validate(found, field, c.Models, checkProfile)
+	}
+}
+
+func (m Machine) validate(found *problems, field string, models Models, checkProfile func(string) error) {
+	if m.PowerURL != "" {
+		found.url(field+".power_url", m.PowerURL)
+	}
+	urls, gpus := map[string]bool{}, map[int]bool{}
+	for i, engine := range m.Engines {
+		field := fmt.Sprintf("%s.engines[%d]", field, i)
+		found.url(field+".url", engine.URL)
+		found.check(engine.URL == "" || !urls[engine.URL], field+".url", "is used twice, so the engine would get twice its limit")
+		urls[engine.URL] = true
+		found.check(len(models.Of(engine.Pool)) > 0, field+".pool", "is %s, but models.%[1]s is empty", engine.Pool)
+		found.check(engine.Profile != "", field+".profile", "must name a profile; `ebbgate calibrate` writes one")
+		if engine.Profile != "" {
+			found.add(field+".profile", checkProfile(engine.Profile))
+		}
+		for _, gpu := range engine.GPUs {
+			found.check(gpu >= 0 && !gpus[gpu], field+".gpus", "%d is negative or used twice", gpu)
+			gpus[gpu] = true
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Identity is one node's key and certificate, and the authority that it trusts.
+// It is safe for concurrent use.
+type Identity struct {
+	Peer
+	own   tls.Certificate
+	key   ed25519.PrivateKey
+	roots *x509.CertPool
+	// signers maps the DER of each controller certificate already checked to its *x509.Certificate.
+	signers sync.Map
+}
+
+// Load reads the identity of the named node from a certificate directory.
+func Load(dir, name string) (*Identity, error) {
+	if err := CheckName(name); err != nil {
+		return nil, err
+	}
+	authorityPath := filepath.Join(dir, authorityCertificateFile)
+	authority, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, fmt.Errorf("site authority: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s holds no certificate", authorityPath)
+	}
+	path := filepath.Join(dir, name+nodeFileSuffix)
+	own, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return nil, fmt.Errorf("certificate of %s (`ebbgate certs` issues one): %w", name, err)
+	}
+	key, isEd25519 := own.PrivateKey.(ed25519.PrivateKey)
+	if !isEd25519 {
+		return nil, fmt.Errorf("%s: the key must be Ed25519", path)
+	}
+	id := &Identity{Peer: peerIn(own.Leaf), own: own, key: key, roots: roots}
+	if err := id.check(own.Leaf, name, Controller, Router, Gate); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return id, nil
+}
+
+// Expires is when the certificate stops being accepted.
+func (id *Identity) Expires() time.Time { return id.own.Leaf.NotAfter }
+
+// ServerConfig accepts only the site's nodes of the given roles.
+func (id *Identity) ServerConfig(roles ...Role) *tls.Config {
+	config := id.tlsConfig("", roles...)
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+// ClientConfig connects only to the site's node of that role and name. An empty name allows any.
+func (id *Identity) ClientConfig(role Role, name string) *tls.Config {
+	config := id.tlsConfig(name, role)
+	// Nodes are known by role and name, not by host: VerifyConnection does the whole check.
+	config.InsecureSkipVerify = true
+	return config
+}
+
+func (id *Identity) tlsConfig(name string, roles ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.own},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return errors.New("the peer sent no certificate")
+			}
+			return id.check(state.PeerCertificates[0], name, roles...)
+		},
+	}
+}
+
+func (id *Identity) check(certificate *x509.Certificate, name string, roles ...Role) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: id.roots}); err != nil {
+		return err
+	}
+	switch peer := peerIn(certificate); {
+	case !slices.Contains(roles, peer.Role):
+		return fmt.Errorf("%w: it is %s, and the role must be one of %v", ErrWrongPeer, peer, roles)
+	case name != "" && peer.Name != name:
+		return fmt.Errorf("%w: it is %s, not %s", ErrWrongPeer, peer, name)
+	}
+	return nil
+}
+
+// planSigning keeps a plan's signature apart from those that the same key makes for TLS.
+var planSigning = &ed25519.Options{Context: "ebbgate plan"}
+
+// Certificate is the DER certificate that travels with this node's signatures.
+func (id *Identity) Certificate() []byte { return id.own.Leaf.Raw }
+
+// Sign signs a plan. Only a controller's signature passes Verify.
+func (id *Identity) Sign(message []byte) []byte {
+	signature, err := id.key.Sign(nil, message, planSigning)
+	if err != nil {
+		panic(err) // only the options can be wrong, and they are fixed
+	}
+	return signature
+}
+
+// Verify checks that one of the site's controllers, the holder of certificate, signed message.
+func (id *Identity) Verify(certificate, message, signature []byte) error {
+	signer, err := id.signer(certificate)
+	if err != nil {
+		return err
+	}
+	key, isEd25519 := signer.PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return errors.New("the signer's key is not Ed25519")
+	}
+	return ed25519.VerifyWithOptions(key, message, signature, planSigning)
+}
+
+func (id *Identity) signer(der []byte) (*x509.Certificate, error) {
+	cached, _ := id.signers.Load(string(der))
+	if certificate, ok := cached.(*x509.Certificate); ok && time.Now().Before(certificate.NotAfter) {
+		return certificate, nil
+	}
+	certificate, err := x509.ParseCertificate(slices.Clone(der))
+	if err != nil {
+		return nil, err
+	}
+	if err := id.check(certificate, "", Controller); err != nil {
+		return nil, err
+	}
+	id.signers.Store(string(der), certificate)
+	return certificate, nil
+}
