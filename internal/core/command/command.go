@@ -1,0 +1,126 @@
+package command
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Outcome is where a command stands.
+type Outcome string
+
+// The outcomes. All but the first two are final.
+const (
+	Scheduled Outcome = "scheduled" // waits for its start, a baseline, or a deeper command to end
+	Active    Outcome = "active"
+	Completed Outcome = "completed" // ran to its end
+	Released  Outcome = "released"  // ended early by an operator
+	Replaced  Outcome = "replaced"
+	Cancelled Outcome = "cancelled" // released before it started
+	Missed    Outcome = "missed"    // its end came before it could start
+)
+
+// Source says where a baseline came from.
+type Source string
+
+// The sources.
+const (
+	FromMeter    Source = "meter"
+	FromModel    Source = "model" // the meter was silent
+	FromContract Source = "given"
+)
+
+// Baseline is the site's recent mean power as the leader knows it. KW is 0 if it does not.
+type Baseline struct {
+	KW       float64 `json:"kw"`
+	Measured bool    `json:"measured"`
+}
+
+// Frozen is the baseline that a command is held to.
+type Frozen struct {
+	KW     float64 `json:"kw"`
+	Source Source  `json:"source"`
+	// InheritedFrom names the earlier command for which it was frozen, if any.
+	InheritedFrom string `json:"inherited_from,omitempty"`
+}
+
+// Command is a recorded request and what became of it.
+type Command struct {
+	Request
+	// By names the credential that sent it.
+	By         string    `json:"by"`
+	RecordedAt time.Time `json:"recorded_at"`
+	// ClockScale is site seconds per real second. All times here are real UTC.
+	ClockScale float64 `json:"clock_scale"`
+	Outcome    Outcome `json:"outcome"`
+	// Start is when it was due; StartedAt is when it took effect.
+	Start     time.Time `json:"start"`
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// End is when its release starts or started, or when it was replaced.
+	End      time.Time `json:"end"`
+	Baseline Frozen    `json:"baseline,omitzero"`
+	// EndedBy is the credential that released it, or the command that replaced it.
+	EndedBy string `json:"ended_by,omitempty"`
+}
+
+// Open reports whether the command is scheduled or active.
+func (c Command) Open() bool { return c.Outcome == Scheduled || c.Outcome == Active }
+
+// Started reports whether the command ever took effect.
+func (c Command) Started() bool { return !c.StartedAt.IsZero() }
+
+// TargetKW is the cut asked. For a ceiling above the baseline it is negative.
+func (c Command) TargetKW() float64 { return c.Baseline.KW - c.levelKW(c.Baseline.KW) }
+
+// WindowS is the time over which the meter is averaged for a baseline.
+func (r Request) WindowS() float64 { return cmp.Or(r.BaselineWindowS, plan.DefaultBaselineS) }
+
+// ReleaseSpanS is the length of the ramp back up.
+func (c Command) ReleaseSpanS() float64 {
+	spanS := valueOr(c.ReleaseS, plan.DefaultReleaseS)
+	if c.RampUpKWPerS > 0 {
+		spanS = max(spanS, c.TargetKW()*(1+c.margin())/c.RampUpKWPerS)
+	}
+	return min(spanS, MaxReleaseS)
+}
+
+// ReleasedAt is when the ramp back up is over. A replaced command has no ramp.
+func (c Command) ReleasedAt() time.Time {
+	if c.Outcome == Replaced || !c.Started() {
+		return c.End
+	}
+	return c.End.Add(c.Real(c.ReleaseSpanS()))
+}
+
+// Real is the real time that siteS site seconds of this command take.
+func (c Command) Real(siteS float64) time.Duration {
+	return time.Duration(siteS / c.ClockScale * float64(time.Second))
+}
+
+// SinceStartS is the site seconds from when the command was due until at.
+func (c Command) SinceStartS(at time.Time) float64 { return at.Sub(c.Start).Seconds() * c.ClockScale }
+
+func (c Command) margin() float64 { return valueOr(c.Margin, plan.DefaultMargin) }
+
+// levelKW is the most that the site may draw, were sharedKW its baseline unless it has its own.
+func (c Command) levelKW(sharedKW float64) float64 {
+	if c.LimitKW != nil {
+		return *c.LimitKW
+	}
+	return cmp.Or(c.Baseline.KW, c.BaselineKW, sharedKW) - *c.CutKW
+}
+
+// weakens reports whether c would let the site draw more than other does.
+// powerKW stands in for a baseline that is not frozen yet.
+func (c Command) weakens(other Command, powerKW float64) bool {
+	sharedKW := cmp.Or(other.Baseline.KW, other.BaselineKW, powerKW)
+	return c.levelKW(sharedKW) > other.levelKW(sharedKW)
+}
+
+func valueOr(value *float64, fallback float64) float64 {
+	if value == nil {
+		return fallback
+	}
+	return *value
+}

@@ -1,0 +1,115 @@
+package command
+
+import (
+	"slices"
+	"time"
+)
+
+// The bounds on a Record. Beyond them the oldest rows are forgotten.
+const (
+	// MaxSamples is about 280 hours of commands, at a sample a second.
+	MaxSamples = 1_000_000
+	// MaxPeriods covers as long, at one every PeriodS.
+	MaxPeriods = 200_000
+)
+
+// PeriodS is the usual length of a Period.
+const PeriodS = 5.0
+
+// Record is the evidence for settlement: what was observed from the start of
+// each command's baseline window to the end of its release. Both lists are in
+// order of time. Rows are never changed, so a copy of a Record stays valid.
+type Record struct {
+	Samples []Sample `json:"samples,omitempty"`
+	Periods []Period `json:"periods,omitempty"`
+}
+
+// Sample is one reading of the facility meter, untouched. Estimates are never stored as samples.
+type Sample struct {
+	// AtMS is when it was read, in Unix milliseconds.
+	AtMS int64   `json:"t"`
+	KW   float64 `json:"kw"`
+}
+
+// Period is what the leader saw and said between two times, in Unix milliseconds.
+type Period struct {
+	FromMS int64 `json:"from"`
+	ToMS   int64 `json:"to"`
+	// ShortfallKW is the largest that status reported, with its Reason.
+	ShortfallKW float64 `json:"shortfall_kw,omitempty"`
+	Reason      string  `json:"reason,omitempty"`
+	Users       Users   `json:"users,omitzero"`
+}
+
+// Users counts what happened to requests.
+type Users struct {
+	Accepted int `json:"accepted,omitempty"`
+	Refused  int `json:"refused,omitempty"`
+	Finished int `json:"finished,omitempty"`
+	Late     int `json:"late,omitempty"`
+	// Flex counts flexible requests; FlexSmall, those that the small model served.
+	Flex      int `json:"flex,omitempty"`
+	FlexSmall int `json:"flex_small,omitempty"`
+	// FirstTokenS and PerTokenS are sums over the finished requests.
+	FirstTokenS float64 `json:"first_token_s,omitempty"`
+	PerTokenS   float64 `json:"per_token_s,omitempty"`
+}
+
+// Add adds other's counts to u.
+func (u *Users) Add(other Users) {
+	u.Accepted += other.Accepted
+	u.Refused += other.Refused
+	u.Finished += other.Finished
+	u.Late += other.Late
+	u.Flex += other.Flex
+	u.FlexSmall += other.FlexSmall
+	u.FirstTokenS += other.FirstTokenS
+	u.PerTokenS += other.PerTokenS
+}
+
+func sampleMS(s Sample) int64 { return s.AtMS }
+func periodMS(p Period) int64 { return p.ToMS }
+
+// Between returns the samples taken, and the periods that ended, from one time up to another.
+func (r Record) Between(from, to time.Time) Record {
+	return Record{
+		Samples: between(r.Samples, sampleMS, from.UnixMilli(), to.UnixMilli()),
+		Periods: between(r.Periods, periodMS, from.UnixMilli(), to.UnixMilli()),
+	}
+}
+
+// Beyond returns the rows of r that are newer than all of stored's.
+func (r Record) Beyond(stored Record) Record {
+	return Record{Samples: beyond(r.Samples, stored.Samples, sampleMS), Periods: beyond(r.Periods, stored.Periods, periodMS)}
+}
+
+// add ignores rows that are not new, so that a batch is safe to send twice.
+func (r *Record) add(batch Record) {
+	batch = batch.Beyond(*r)
+	r.Samples = append(r.Samples, batch.Samples...)
+	r.Samples = r.Samples[max(0, len(r.Samples)-MaxSamples):]
+	r.Periods = append(r.Periods, batch.Periods...)
+	r.Periods = r.Periods[max(0, len(r.Periods)-MaxPeriods):]
+}
+
+func firstFrom[Row any](rows []Row, timeOf func(Row) int64, ms int64) int {
+	i, _ := slices.BinarySearchFunc(rows, ms, func(row Row, ms int64) int {
+		if timeOf(row) < ms {
+			return -1
+		}
+		return 1
+	})
+	return i
+}
+
+func between[Row any](rows []Row, timeOf func(Row) int64, fromMS, toMS int64) []Row {
+	rows = rows[firstFrom(rows, timeOf, fromMS):]
+	return slices.Clip(rows[:firstFrom(rows, timeOf, toMS+1)])
+}
+
+func beyond[Row any](rows, stored []Row, timeOf func(Row) int64) []Row {
+	if len(stored) == 0 {
+		return rows
+	}
+	return rows[firstFrom(rows, timeOf, timeOf(stored[len(stored)-1])+1):]
+}

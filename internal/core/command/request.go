@@ -1,0 +1,103 @@
+// Package command is the state machine of curtailment commands and cordons.
+// Every controller applies the same entries in the same order and so holds the
+// same State. Nothing here reads a clock: entries carry the leader's time.
+package command
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+)
+
+// The reasons for which an entry is refused, for errors.Is.
+var (
+	ErrInvalid  = errors.New("invalid request")
+	ErrConflict = errors.New("conflict")
+	ErrNotFound = errors.New("not found")
+)
+
+// The limits of one request.
+const (
+	MaxKW              = 1e7
+	MaxForS            = 366 * 24 * 3600
+	MaxBaselineWindowS = 900
+	MaxMargin          = 0.5
+	MaxReleaseS        = 24 * 3600
+	MaxNoteBytes       = 500
+)
+
+var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,199}$`)
+
+// Request is the body of POST /v1/curtailments. Its durations are site seconds.
+type Request struct {
+	// ID is chosen by the sender, so that a request is safe to repeat.
+	ID string `json:"id"`
+	// Exactly one of CutKW (below the baseline) and LimitKW (a ceiling on the site's draw) is set.
+	CutKW   *float64 `json:"cut_kw,omitempty"`
+	LimitKW *float64 `json:"limit_kw,omitempty"`
+	ForS    float64  `json:"for_s"`
+	// StartAt schedules the command. If it has passed, the command runs for what is left of ForS.
+	StartAt time.Time `json:"start_at,omitzero"`
+	// Replaces names a command that this one may weaken or shorten.
+	Replaces string `json:"replaces,omitempty"`
+	// BaselineKW is the contract's own baseline. Without it the meter is averaged over BaselineWindowS.
+	BaselineKW      float64 `json:"baseline_kw,omitempty"`
+	BaselineWindowS float64 `json:"baseline_window_s,omitempty"`
+	// Margin is the share above the cut to aim for.
+	Margin         *float64 `json:"margin,omitempty"`
+	RampDownKWPerS float64  `json:"ramp_down_kw_per_s,omitempty"`
+	// RampUpKWPerS lengthens the release if ReleaseS would be steeper.
+	RampUpKWPerS float64  `json:"ramp_up_kw_per_s,omitempty"`
+	ReleaseS     *float64 `json:"release_s,omitempty"`
+	Note         string   `json:"note,omitempty"`
+}
+
+// Validate returns an ErrInvalid that names the first bad field.
+func (r Request) Validate() error {
+	const leastPositive = 0.001
+	switch {
+	case r.ID == "":
+		return invalid("id is required: choose one, so that the request is safe to repeat")
+	case !idPattern.MatchString(r.ID):
+		return invalid("id must be 1 to 200 letters, digits and . _ : - and start with a letter or digit")
+	case r.Replaces != "" && !idPattern.MatchString(r.Replaces):
+		return invalid("replaces is not a command's id")
+	case r.Replaces == r.ID:
+		return invalid("replaces names the command itself; a changed command needs a new id")
+	case (r.CutKW == nil) == (r.LimitKW == nil):
+		return invalid("give exactly one of cut_kw and limit_kw")
+	case r.BaselineKW != 0 && r.BaselineWindowS != 0:
+		return invalid("give baseline_kw or baseline_window_s, not both")
+	case len(r.Note) > MaxNoteBytes:
+		return invalid("note is longer than %d bytes", MaxNoteBytes)
+	}
+	for _, field := range []struct {
+		name        string
+		value       *float64
+		least, most float64
+	}{
+		{"cut_kw", r.CutKW, leastPositive, MaxKW},
+		{"limit_kw", r.LimitKW, 0, MaxKW},
+		{"for_s", &r.ForS, leastPositive, MaxForS},
+		{"baseline_kw", &r.BaselineKW, 0, MaxKW},
+		{"baseline_window_s", &r.BaselineWindowS, 0, MaxBaselineWindowS},
+		{"margin", r.Margin, 0, MaxMargin},
+		{"ramp_down_kw_per_s", &r.RampDownKWPerS, 0, MaxKW},
+		{"ramp_up_kw_per_s", &r.RampUpKWPerS, 0, MaxKW},
+		{"release_s", r.ReleaseS, 0, MaxReleaseS},
+	} {
+		if v := field.value; v != nil && !(*v >= field.least && *v <= field.most) {
+			return invalid("%s is %g, but must be from %g to %.10g", field.name, *v, field.least, field.most)
+		}
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+func conflict(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrConflict, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,199 @@
+package command
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+)
+
+// The bounds on a State.
+const (
+	// MaxCommands is how many are kept. The oldest finished ones are forgotten, ids included.
+	MaxCommands = 2000
+	// MaxOpen is how many may be scheduled or active at once.
+	MaxOpen = 500
+	// MaxLead is how far ahead a command may be scheduled.
+	MaxLead = 366 * 24 * time.Hour
+)
+
+// State is everything that the controllers agree on. The zero value is empty.
+// Its JSON form is a stored format: add fields, but never rename one.
+type State struct {
+	// Epoch is the first part of every plan's version.
+	Epoch uint64 `json:"epoch"`
+	// Commands are in the order in which they were recorded.
+	Commands []Command `json:"commands"`
+	// Running lists the commands that started and whose release may not be
+	// over, in the order in which they started.
+	Running []string `json:"running"`
+	Cordons []Cordon `json:"cordons"`
+	Record  Record   `json:"record"`
+}
+
+// Entry is one change, with at most one of its pointers set. An entry with
+// none only lets time pass: see State.Due. Its JSON form is a stored format.
+type Entry struct {
+	At time.Time `json:"at"`
+	By string    `json:"by,omitempty"`
+	// ClockScale goes with Submit.
+	ClockScale float64 `json:"clock_scale,omitempty"`
+	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
+	Baseline Baseline `json:"baseline,omitzero"`
+
+	Submit   *Request  `json:"submit,omitempty"`
+	Release  *string   `json:"release,omitempty"`
+	Cordon   *Cordon   `json:"cordon,omitempty"`
+	Uncordon *Selector `json:"uncordon,omitempty"`
+	Observed *Record   `json:"observed,omitempty"`
+	// RaiseEpoch sets the epoch to at least this, and above what it was.
+	RaiseEpoch *uint64 `json:"raise_epoch,omitempty"`
+}
+
+// Result is what an entry did.
+type Result struct {
+	// Command is the one submitted or released.
+	Command Command
+	// Repeat is set when an earlier entry had already done the same.
+	Repeat bool
+}
+
+// Apply makes one change. After an error the entry has done nothing but let time pass.
+func (s *State) Apply(e Entry) (Result, error) {
+	s.expire(e.At)
+	switch {
+	case e.Submit != nil:
+		return s.submit(e)
+	case e.Release != nil:
+		return s.release(e)
+	case e.Cordon != nil:
+		return s.cordon(e)
+	case e.Uncordon != nil:
+		return s.uncordon(*e.Uncordon)
+	case e.Observed != nil:
+		s.Record.add(*e.Observed)
+	case e.RaiseEpoch != nil:
+		s.Epoch = max(s.Epoch+1, *e.RaiseEpoch)
+	default:
+		if next := s.nextToStart(e.At); next != nil {
+			s.start(next, e)
+		}
+	}
+	return Result{}, nil
+}
+
+// Find returns the command with the given id, or ErrNotFound.
+func (s *State) Find(id string) (Command, error) {
+	if c := s.find(id); c != nil {
+		return *c, nil
+	}
+	return Command{}, fmt.Errorf("%w: no command has the id %q", ErrNotFound, id)
+}
+
+func (s *State) find(id string) *Command {
+	for i := len(s.Commands) - 1; i >= 0; i-- {
+		if s.Commands[i].ID == id {
+			return &s.Commands[i]
+		}
+	}
+	return nil
+}
+
+func (s *State) submit(e Entry) (Result, error) {
+	request := *e.Submit
+	request.StartAt = request.StartAt.UTC()
+	if err := request.Validate(); err != nil {
+		return Result{}, err
+	}
+	if known := s.find(request.ID); known != nil {
+		if !reflect.DeepEqual(known.Request, request) {
+			return Result{}, conflict("the id %q was already used for a different command", request.ID)
+		}
+		return Result{Command: *known, Repeat: true}, nil
+	}
+	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Outcome: Scheduled, Start: e.At}
+	if !request.StartAt.IsZero() {
+		c.Start = request.StartAt
+	}
+	c.End = c.Start.Add(c.Real(c.ForS))
+	if c.Start.Before(e.At) {
+		c.Start = e.At
+	}
+	if err := s.check(c, e); err != nil {
+		return Result{}, err
+	}
+	if named := s.find(c.Replaces); named != nil && named.Outcome == Scheduled &&
+		(!named.Start.Before(c.Start) || !c.Start.After(e.At)) {
+		named.finish(Replaced, e.At, c.ID)
+	}
+	s.forgetOldest()
+	s.Commands = append(s.Commands, c)
+	recorded := &s.Commands[len(s.Commands)-1]
+	if s.mayStart(recorded, e.At) {
+		s.start(recorded, e)
+	}
+	return Result{Command: *recorded}, nil
+}
+
+// check says why a new command cannot be recorded.
+func (s *State) check(c Command, e Entry) error {
+	switch {
+	case !c.End.After(e.At):
+		return invalid("start_at plus for_s is %s, which has passed", c.End.Format(time.RFC3339))
+	case c.Start.Sub(e.At) > MaxLead:
+		return invalid("start_at is more than a year ahead")
+	case c.Replaces != "" && s.find(c.Replaces) == nil:
+		return conflict("replaces names %q, but no command has that id", c.Replaces)
+	case s.countOpen() >= MaxOpen && c.Start.After(e.At):
+		return conflict("%d commands are already scheduled; release some first", MaxOpen)
+	}
+	other := s.expectedAt(c.Start, e.At)
+	switch {
+	case other == nil || other.ID == c.Replaces:
+		return nil
+	case c.weakens(*other, e.Baseline.KW):
+		return conflict("this would weaken the command %q; to do that, name it in replaces", other.ID)
+	case c.End.Before(other.End):
+		return conflict("this would end before the command %q does, at %s; to do that, name it in replaces",
+			other.ID, other.End.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (s *State) release(e Entry) (Result, error) {
+	known, err := s.Find(*e.Release)
+	if err != nil || !known.Open() {
+		return Result{Command: known, Repeat: err == nil}, err
+	}
+	c := s.find(known.ID)
+	if c.Started() {
+		c.finish(Released, e.At, e.By)
+	} else {
+		c.finish(Cancelled, e.At, e.By)
+	}
+	return Result{Command: *c}, nil
+}
+
+func (c *Command) finish(outcome Outcome, at time.Time, by string) {
+	c.Outcome, c.End, c.EndedBy = outcome, at, by
+}
+
+func (s *State) countOpen() int {
+	count := 0
+	for i := range s.Commands {
+		if s.Commands[i].Open() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *State) forgetOldest() {
+	if len(s.Commands) < MaxCommands {
+		return
+	}
+	finished := func(c Command) bool { return !c.Open() && !slices.Contains(s.Running, c.ID) }
+	if i := slices.IndexFunc(s.Commands, finished); i >= 0 {
+		s.Commands = slices.Delete(s.Commands, i, i+1)
+	}
+}
