@@ -1,0 +1,215 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Kind is what an event does. Its value is the event's key in the file.
+type Kind string
+
+// The kinds of event. Nothing marks an event that a driver should skip.
+const (
+	Nothing       Kind = ""
+	Curtail       Kind = "curtail"
+	Release       Kind = "release"
+	Kill          Kind = "kill"
+	Stop          Kind = "stop"
+	Pause         Kind = "pause"
+	Wipe          Kind = "wipe"
+	Restore       Kind = "restore"
+	Isolate       Kind = "isolate"
+	Delay         Kind = "delay"
+	Loss          Kind = "loss"
+	Skew          Kind = "skew"
+	Slow          Kind = "slow"
+	Meter         Kind = "meter"
+	ChangeTraffic Kind = "traffic"
+	Surge         Kind = "surge"
+)
+
+// IsFault reports whether the kind breaks something, and is not a command or a change of traffic.
+func (k Kind) IsFault() bool {
+	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge}, k)
+}
+
+// Event is one command, fault or change of traffic.
+type Event struct {
+	AtS float64 `yaml:"at_s"`
+
+	// Curtail is repeated until it is acknowledged, and replaces the command in force.
+	Curtail *Command `yaml:"curtail,omitempty"`
+	// Release ends the command in force.
+	Release bool `yaml:"release,omitempty"`
+
+	Kill Targets `yaml:"kill,omitempty"`
+	// Stop is a graceful stop, as by SIGTERM.
+	Stop  Targets `yaml:"stop,omitempty"`
+	Pause Targets `yaml:"pause,omitempty"`
+	// Wipe kills controllers and empties their disks.
+	Wipe Targets `yaml:"wipe,omitempty"`
+	// Restore kills controllers and puts their disks back as they were at DiskFromS.
+	Restore   Targets `yaml:"restore,omitempty"`
+	DiskFromS float64 `yaml:"disk_from_s,omitempty"`
+
+	// Isolate, Delay and Loss act on the links between their targets and From,
+	// which is all other nodes by default. The targets still reach each other,
+	// and clients still reach every router.
+	Isolate Targets `yaml:"isolate,omitempty"`
+	Delay   Targets `yaml:"delay,omitempty"`
+	Loss    Targets `yaml:"loss,omitempty"`
+	From    Targets `yaml:"from,omitempty"`
+	// OneWay is "out" to lose only what isolated targets send, or "in" to lose only what is sent to them.
+	OneWay  string  `yaml:"one_way,omitempty"`
+	DelayMs float64 `yaml:"delay_ms,omitempty"`
+	Percent float64 `yaml:"percent,omitempty"`
+
+	// Skew moves the targets' wall clocks by ByS.
+	Skew Targets `yaml:"skew,omitempty"`
+	ByS  float64 `yaml:"by_s,omitempty"`
+	// Slow multiplies the step time of the targets' engines by Factor.
+	Slow   Targets `yaml:"slow,omitempty"`
+	Factor float64 `yaml:"factor,omitempty"`
+	// Meter is "frozen", "zero" or "missing".
+	Meter string `yaml:"meter,omitempty"`
+
+	// Traffic and Surge are applied by package traffic; drivers skip them.
+	Traffic *TrafficChange `yaml:"traffic,omitempty"`
+	// Surge multiplies the arrival rate.
+	Surge float64 `yaml:"surge,omitempty"`
+
+	// BackAfterS undoes a fault or a surge. 0 is never.
+	BackAfterS float64 `yaml:"back_after_s,omitempty"`
+}
+
+// Command is a curtailment: a cut, or a ceiling.
+type Command struct {
+	CutKW   float64 `yaml:"cut_kw,omitempty"`
+	LimitKW float64 `yaml:"limit_kw,omitempty"`
+	ForS    float64 `yaml:"for_s"`
+}
+
+type action struct {
+	kind    Kind
+	targets Targets
+}
+
+func (e *Event) actions() []action {
+	all := []action{
+		{Kill, e.Kill}, {Stop, e.Stop}, {Pause, e.Pause}, {Wipe, e.Wipe}, {Restore, e.Restore},
+		{Isolate, e.Isolate}, {Delay, e.Delay}, {Loss, e.Loss}, {Skew, e.Skew}, {Slow, e.Slow},
+	}
+	all = slices.DeleteFunc(all, func(a action) bool { return len(a.targets) == 0 })
+	add := func(kind Kind, present bool) {
+		if present {
+			all = append(all, action{kind: kind})
+		}
+	}
+	add(Curtail, e.Curtail != nil)
+	add(Release, e.Release)
+	add(Meter, e.Meter != "")
+	add(ChangeTraffic, e.Traffic != nil)
+	add(Surge, e.Surge != 0)
+	return all
+}
+
+func (e *Event) action() action {
+	if actions := e.actions(); len(actions) > 0 {
+		return actions[0]
+	}
+	return action{}
+}
+
+// Kind says what the event does.
+func (e *Event) Kind() Kind { return e.action().kind }
+
+// Targets returns the nodes that a fault names, whatever its kind.
+func (e *Event) Targets() Targets { return e.action().targets }
+
+func (e *Event) validate(s *Scenario) error {
+	actions := e.actions()
+	switch {
+	case len(actions) == 0:
+		return errors.New("does nothing: give one of curtail, release, kill, stop, pause, wipe, restore, " +
+			"isolate, delay, loss, skew, slow, meter, traffic, surge")
+	case len(actions) > 1:
+		return fmt.Errorf("has both %s and %s: write one event for each", actions[0].kind, actions[1].kind)
+	}
+	kind := actions[0].kind
+	return cmp.Or(
+		within("at_s", e.AtS, 0, s.DurationS),
+		within("back_after_s", e.BackAfterS, 0, MaxDurationS),
+		e.validateStrayKeys(kind),
+		prefixed(string(kind)+": ", actions[0].targets.validate(s, kind)),
+		prefixed("from: ", e.From.validate(s, kind)),
+		e.validateValues(s, kind),
+	)
+}
+
+func (e *Event) validateStrayKeys(kind Kind) error {
+	for _, key := range []struct {
+		name         string
+		set, belongs bool
+	}{
+		{"disk_from_s", e.DiskFromS != 0, kind == Restore},
+		{"from", e.From != nil, kind == Isolate || kind == Delay || kind == Loss},
+		{"one_way", e.OneWay != "", kind == Isolate},
+		{"delay_ms", e.DelayMs != 0, kind == Delay},
+		{"percent", e.Percent != 0, kind == Loss},
+		{"by_s", e.ByS != 0, kind == Skew},
+		{"factor", e.Factor != 0, kind == Slow},
+		{"back_after_s", e.BackAfterS != 0, kind.IsFault() || kind == Surge},
+	} {
+		if key.set && !key.belongs {
+			return fmt.Errorf("%s: has no meaning for %s", key.name, kind)
+		}
+	}
+	return nil
+}
+
+func (e *Event) validateValues(s *Scenario, kind Kind) error {
+	if s.Traffic == nil && (kind == ChangeTraffic || kind == Surge) {
+		return fmt.Errorf("%s: cannot change a trace", kind)
+	}
+	switch kind {
+	case Curtail:
+		return prefixed("curtail.", e.Curtail.validate())
+	case Restore:
+		return within("disk_from_s", e.DiskFromS, 0, e.AtS)
+	case Isolate:
+		return oneOf("one_way", cmp.Or(e.OneWay, "in"), "in", "out")
+	case Delay:
+		return within("delay_ms", e.DelayMs, 0.001, 60_000)
+	case Loss:
+		return within("percent", e.Percent, 0.001, 99)
+	case Skew:
+		return within("by_s, ahead or behind", max(e.ByS, -e.ByS), 0.001, 366*24*3600)
+	case Slow:
+		return within("factor", e.Factor, 0.1, 1000)
+	case Meter:
+		return oneOf("meter", e.Meter, "frozen", "zero", "missing")
+	case ChangeTraffic:
+		return prefixed("traffic.", e.Traffic.validate())
+	case Surge:
+		return within("surge", e.Surge, 0.001, 1000)
+	default:
+		return nil
+	}
+}
+
+func (c *Command) validate() error {
+	if (c.CutKW == 0) == (c.LimitKW == 0) {
+		return errors.New("cut_kw, limit_kw: give one, above 0")
+	}
+	const maxKW = 1e7
+	return cmp.Or(within("cut_kw", c.CutKW, 0, maxKW), within("limit_kw", c.LimitKW, 0, maxKW), within("for_s", c.ForS, 1, MaxDurationS))
+}
+
+func oneOf(name, value string, allowed ...string) error {
+	if slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf("%s: is %q, but must be one of %q", name, value, allowed)
+}

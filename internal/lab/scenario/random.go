@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// WithRandomFaults returns a copy with count more faults, drawn from the seed,
+// between fromS and toS. They overlap freely, and each is undone within 20 s.
+// The seed first picks which kinds take part, so that schedules differ in character.
+func (s *Scenario) WithRandomFaults(seed uint64, count int, fromS, toS float64) (*Scenario, error) {
+	random := rand.New(rand.NewPCG(seed, 0xfa017))
+	kinds := []Kind{Kill, Kill, Stop, Pause, Wipe, Restore, Isolate, Isolate, Delay, Loss, Skew, Slow, Meter}
+	random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	kinds = kinds[:2+random.IntN(len(kinds)-1)]
+
+	faulty := s.Clone()
+	faulty.Seed = seed
+	faulty.Name = fmt.Sprintf("%s-faults-%d", s.Name, seed)
+	dice := faultDice{random, s.Fleet}
+	for range count {
+		event := dice.fault(pick(random, kinds...), dice.between(fromS, toS))
+		// A second lost disk would take the quorum's data with it, which no design survives.
+		if kind := event.Kind(); kind == Wipe || kind == Restore {
+			kinds = append(slices.DeleteFunc(kinds, func(k Kind) bool { return k == Wipe || k == Restore }), Kill)
+		}
+		faulty.Events = append(faulty.Events, event)
+	}
+	return faulty, faulty.Complete()
+}
+
+type faultDice struct {
+	random *rand.Rand
+	fleet  Fleet
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func (d faultDice) between(low, high float64) float64 {
+	return math.Round((low+(high-low)*d.random.Float64())*10) / 10
+}
+
+func (d faultDice) one(role Role) string {
+	return Node{role, d.random.IntN(d.fleet.Count(role))}.String()
+}
+
+func (d faultDice) nodes() Targets {
+	return Targets{pick(d.random, d.one(Router), "router/25%", d.one(Machine), "machine/5%",
+		"controller/leader", d.one(Controller), "controllers")}
+}
+
+func (d faultDice) engines() Targets {
+	role := pick(d.random, LargeInstance, SmallInstance, Machine)
+	if d.fleet.Count(role) == 0 {
+		role = Machine
+	}
+	return Targets{d.one(role)}
+}
+
+func (d faultDice) fault(kind Kind, atS float64) Event {
+	e := Event{AtS: atS, BackAfterS: d.between(1, 20)}
+	switch kind {
+	case Kill:
+		e.Kill = pick(d.random, d.nodes(), d.nodes(), d.engines())
+	case Stop:
+		e.Stop = Targets{pick(d.random, d.one(Router), d.one(Machine), "controller/leader")}
+	case Pause:
+		e.Pause = d.nodes()
+	case Wipe:
+		e.Wipe = Targets{pick(d.random, "controller/leader", "controller/follower")}
+	case Restore:
+		e.Restore, e.DiskFromS = Targets{pick(d.random, "controller/leader", "controller/follower")}, min(atS, d.between(0, atS))
+	case Isolate:
+		e.Isolate, e.OneWay = pick(d.random, d.nodes(), Targets{"router/10%", "machine/10%"}), pick(d.random, "", "", "in", "out")
+		if e.Isolate[0] != "controllers" {
+			e.From = Targets{pick(d.random, "controllers", "all")}
+		}
+	case Delay:
+		e.Delay, e.DelayMs = d.nodes(), d.between(5, 100)
+	case Loss:
+		e.Loss, e.Percent = d.nodes(), d.between(0.5, 5)
+	case Skew:
+		e.Skew, e.ByS = d.nodes(), d.between(1, 600)*pick(d.random, -1.0, 1.0)
+	case Slow:
+		e.Slow, e.Factor = d.engines(), d.between(1.2, 3)
+	default:
+		e.Meter = pick(d.random, "frozen", "zero", "missing")
+	}
+	return e
+}

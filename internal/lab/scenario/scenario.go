@@ -1,0 +1,244 @@
+// Package scenario reads the file that describes a drill: a fleet, its
+// traffic, and the commands and faults that happen to it. docs/drills.md is
+// the reference.
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/textfile"
+)
+
+// The limits of a scenario.
+const (
+	MaxInstances = 1_000_000
+	MaxRouters   = 10_000
+	MaxDurationS = 7 * 24 * 3600
+	MaxRate      = 1_000_000
+)
+
+// Scenario is one drill. Times are simulated seconds from its start.
+type Scenario struct {
+	Name      string  `yaml:"name"`
+	Fleet     Fleet   `yaml:"fleet"`
+	DurationS float64 `yaml:"duration_s"`
+	// ClockScale is simulated seconds per real second. Virtual time ignores it.
+	ClockScale float64 `yaml:"clock_scale,omitempty"`
+	Seed       uint64  `yaml:"seed,omitempty"`
+	Engines    Engines `yaml:"engines,omitempty"`
+	// Exactly one of Traffic and Trace is set.
+	Traffic *Traffic `yaml:"traffic,omitempty"`
+	Trace   string   `yaml:"trace,omitempty"`
+	// Events are in order of time.
+	Events []Event `yaml:"events,omitempty"`
+
+	// Scale is the factor that Scaled has applied, or 1.
+	Scale float64 `yaml:"-"`
+}
+
+// Fleet counts the nodes.
+type Fleet struct {
+	Large       int `yaml:"large"`
+	Small       int `yaml:"small"`
+	Routers     int `yaml:"routers"`
+	Machines    int `yaml:"machines"`
+	Controllers int `yaml:"controllers,omitempty"`
+}
+
+// Instances is the size of a pool.
+func (f Fleet) Instances(pool fleet.Pool) int {
+	if pool == fleet.Large {
+		return f.Large
+	}
+	return f.Small
+}
+
+// MachineOf deals instances to machines in turn, the large pool first.
+func (f Fleet) MachineOf(pool fleet.Pool, index int) int {
+	if pool == fleet.Small {
+		index += f.Large
+	}
+	return index % f.Machines
+}
+
+// Engines sets how far every engine is from the profile that Ebbgate is given.
+type Engines struct {
+	// StepFactor multiplies step time: 1.15 is 15% slower.
+	StepFactor  float64 `yaml:"step_factor,omitempty"`
+	PowerFactor float64 `yaml:"power_factor,omitempty"`
+}
+
+// Load reads and checks the scenario at path. The files that it names are
+// relative to its folder.
+func Load(path string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	s, err := Read(file, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	s.Name = cmp.Or(s.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return s, nil
+}
+
+// Read is Load for text whose relative paths start at dir.
+func Read(text io.Reader, dir string) (*Scenario, error) {
+	var s Scenario
+	if err := textfile.DecodeYAML(text, &s); err != nil {
+		return nil, err
+	}
+	anchor := func(path *string) {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	anchor(&s.Trace)
+	if s.Traffic != nil {
+		anchor(&s.Traffic.Lengths)
+	}
+	for _, event := range s.Events {
+		if event.Traffic != nil {
+			anchor(&event.Traffic.Lengths)
+		}
+	}
+	if err := s.Complete(); err != nil {
+		return nil, err
+	}
+	return &s, nil
+}
+
+// Complete fills in defaults, checks every field and sorts the events. Call it
+// on a scenario that was built or changed in code.
+func (s *Scenario) Complete() error {
+	s.Scale = cmp.Or(s.Scale, 1)
+	s.ClockScale = cmp.Or(s.ClockScale, 1)
+	s.Seed = cmp.Or(s.Seed, 1)
+	s.Engines = Engines{StepFactor: cmp.Or(s.Engines.StepFactor, 1), PowerFactor: cmp.Or(s.Engines.PowerFactor, 1)}
+	s.Fleet.Controllers = cmp.Or(s.Fleet.Controllers, 3)
+	if err := s.validate(); err != nil {
+		return err
+	}
+	for i := range s.Events {
+		if err := s.Events[i].validate(s); err != nil {
+			return fmt.Errorf("events[%d]: %w", i, err)
+		}
+	}
+	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	return nil
+}
+
+func (s *Scenario) validate() error {
+	f := s.Fleet
+	err := cmp.Or(
+		within("fleet.large", f.Large, 0, MaxInstances),
+		within("fleet.small", f.Small, 0, MaxInstances),
+		within("fleet.large plus fleet.small", f.Large+f.Small, 1, MaxInstances),
+		within("fleet.routers", f.Routers, 1, MaxRouters),
+		within("fleet.machines", f.Machines, 1, f.Large+f.Small),
+		within("fleet.controllers", f.Controllers, 1, 9),
+		within("duration_s", s.DurationS, 0.1, MaxDurationS),
+		within("clock_scale", s.ClockScale, 0.01, 1000),
+		within("engines.step_factor", s.Engines.StepFactor, 0.1, 10),
+		within("engines.power_factor", s.Engines.PowerFactor, 0.1, 10),
+	)
+	switch {
+	case err != nil:
+		return err
+	case (s.Traffic == nil) == (s.Trace == ""):
+		return errors.New("give either traffic or trace, and not both")
+	case s.Traffic != nil:
+		return prefixed("traffic.", s.Traffic.validate())
+	}
+	return nil
+}
+
+// Scaled returns a copy whose instances, machines, traffic and cuts are
+// multiplied by factor. Routers and controllers keep their numbers, because
+// what goes wrong between them depends on how many there are. A target past the
+// end of a shrunken fleet wraps around.
+func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
+	if err := within("scale", factor, 1e-4, 1000); err != nil {
+		return nil, err
+	}
+	count := func(n int) int { return max(min(n, 1), int(math.Round(float64(n)*factor))) }
+	scaled := s.Clone()
+	scaled.Scale *= factor
+	scaled.Fleet.Large, scaled.Fleet.Small = count(s.Fleet.Large), count(s.Fleet.Small)
+	scaled.Fleet.Machines = min(count(s.Fleet.Machines), scaled.Fleet.Large+scaled.Fleet.Small)
+	if scaled.Traffic != nil {
+		scaled.Traffic.Rate *= factor
+	}
+	for _, event := range scaled.Events {
+		if event.Curtail != nil {
+			event.Curtail.CutKW *= factor
+			event.Curtail.LimitKW *= factor
+		}
+		if event.Traffic != nil && event.Traffic.Rate != nil {
+			*event.Traffic.Rate *= factor
+		}
+	}
+	if err := scaled.validate(); err != nil {
+		return nil, fmt.Errorf("at scale %g: %w", factor, err)
+	}
+	return scaled, nil
+}
+
+// Clone returns a copy whose traffic and events can be changed freely.
+func (s *Scenario) Clone() *Scenario {
+	clone := *s
+	clone.Traffic = copyOf(s.Traffic)
+	clone.Events = slices.Clone(s.Events)
+	for i := range clone.Events {
+		event := &clone.Events[i]
+		event.Curtail, event.Traffic = copyOf(event.Curtail), copyOf(event.Traffic)
+		if event.Traffic != nil {
+			event.Traffic.Rate = copyOf(event.Traffic.Rate)
+		}
+	}
+	return &clone
+}
+
+// WithoutCommands returns the same traffic and faults with no curtailment.
+func (s *Scenario) WithoutCommands() *Scenario {
+	clone := s.Clone()
+	for i := range clone.Events {
+		// Blanked and not removed: an event's position seeds the nodes that it picks.
+		if event := &clone.Events[i]; event.Kind() == Curtail || event.Kind() == Release {
+			*event = Event{AtS: event.AtS}
+		}
+	}
+	return clone
+}
+
+func copyOf[T any](value *T) *T {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
+}
+
+func within[T int | float64](name string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s: is %v, but must be from %v to %v", name, value, low, high)
+}
+
+func prefixed(prefix string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s%w", prefix, err)
+}

@@ -1,0 +1,181 @@
+package traffic
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+// Generated lengths stop here, so that a prompt and its answer fit a context of 131,072 tokens.
+const (
+	longestPrompt = 98_304
+	longestAnswer = 32_000
+)
+
+// generator draws arrivals from a scenario's traffic.
+type generator struct {
+	traffic   *scenario.Traffic
+	durationS float64
+	random    *rand.Rand
+	rate      rateCurve
+	// mixes[0] is in force; the rest are to come.
+	mixes   []mix
+	routers zipf
+	keys    zipf
+	// keyLengths multiplies each key's answers.
+	keyLengths []float64
+
+	// burst holds what the arrivals of the current burst share.
+	burst     Arrival
+	burstSize float64
+	// waiting holds the next turn of each conversation, oldest first. AtS is when it is due.
+	waiting  []Arrival
+	sessions int
+}
+
+type mix struct {
+	scenario.Mix
+	fromS float64
+	rows  []lengthRow
+}
+
+func newGenerator(s *scenario.Scenario) (*generator, error) {
+	keys := cmp.Or(s.Traffic.Keys, &scenario.Keys{Count: 1})
+	g := &generator{
+		traffic: s.Traffic, durationS: s.DurationS,
+		random:    rand.New(rand.NewPCG(s.Seed, 0x7aff1c)),
+		rate:      newRateCurve(s),
+		routers:   newZipf(s.Fleet.Routers, s.Traffic.RouterSkew),
+		keys:      newZipf(keys.Count, keys.Skew),
+		burstSize: max(keys.Burst, 1),
+	}
+	for range keys.Count {
+		g.keyLengths = append(g.keyLengths, lognormal(g.random, keys.LengthSigma))
+	}
+	err := g.addMix(0, s.Traffic.Mix)
+	for _, event := range s.Events {
+		if event.Traffic != nil && err == nil {
+			err = g.addMix(event.AtS, event.Traffic.Mix)
+		}
+	}
+	return g, err
+}
+
+// addMix lays change over the latest mix. A distribution outranks rows drawn from an earlier file.
+func (g *generator) addMix(fromS float64, change scenario.Mix) (err error) {
+	var next mix
+	if len(g.mixes) > 0 {
+		next = g.mixes[len(g.mixes)-1]
+	}
+	if change.Lengths != "" {
+		next.PromptTokens, next.OutputTokens = nil, nil
+		next.rows, err = readLengths(change.Lengths)
+	}
+	next.fromS = fromS
+	next.Classes = cmp.Or(change.Classes, next.Classes)
+	next.PromptTokens = cmp.Or(change.PromptTokens, next.PromptTokens)
+	next.OutputTokens = cmp.Or(change.OutputTokens, next.OutputTokens)
+	g.mixes = append(g.mixes, next)
+	return err
+}
+
+func (g *generator) close() error { return nil }
+
+func (g *generator) next() (Arrival, bool, error) {
+	if g.burst.AtS == 0 || g.random.Float64()*g.burstSize < 1 {
+		g.startBurst()
+	}
+	arrival := g.burst
+	arrival.PromptTokens, arrival.OutputTokens = g.mixes[0].lengths(g.random, g.keyLengths[arrival.Key])
+	if g.traffic.Sessions != nil {
+		g.joinSession(&arrival)
+	}
+	return arrival, true, nil
+}
+
+func (g *generator) startBurst() {
+	atS := g.rate.advance(g.burst.AtS, g.random.ExpFloat64()*g.burstSize, g.durationS)
+	for len(g.mixes) > 1 && g.mixes[1].fromS <= atS {
+		g.mixes = g.mixes[1:]
+	}
+	g.burst = Arrival{
+		AtS: atS, Class: g.mixes[0].class(g.random), MaxTokens: g.traffic.MaxTokens,
+		Key: g.keys.draw(g.random), Router: g.routers.draw(g.random),
+	}
+}
+
+// joinSession makes the arrival the next turn of a conversation that is due, or else the first of a new one.
+func (g *generator) joinSession(arrival *Arrival) {
+	if len(g.waiting) > 0 && g.waiting[0].AtS <= arrival.AtS {
+		earlier := g.waiting[0]
+		g.waiting = g.waiting[1:]
+		arrival.Session, arrival.Class, arrival.Key = earlier.Session, earlier.Class, earlier.Key
+		arrival.PromptTokens = min(arrival.PromptTokens+earlier.PromptTokens+earlier.AnswerTokens(), longestPrompt)
+	} else {
+		g.sessions++
+		arrival.Session = "s" + strconv.Itoa(g.sessions)
+	}
+	if g.random.Float64()*g.traffic.Sessions.Turns >= 1 {
+		turn := *arrival
+		turn.AtS += g.traffic.Sessions.GapS
+		g.waiting = append(g.waiting, turn)
+	}
+}
+
+func (m *mix) class(random *rand.Rand) fleet.Class {
+	c := m.Classes
+	switch draw := random.Float64() * (c.Large + c.Small + c.Flex); {
+	case draw < c.Large:
+		return fleet.ClassLarge
+	case draw < c.Large+c.Small:
+		return fleet.ClassSmall
+	default:
+		return fleet.ClassFlex
+	}
+}
+
+func (m *mix) lengths(random *rand.Rand, outputFactor float64) (prompt, output int) {
+	if m.rows != nil {
+		row := m.rows[random.IntN(len(m.rows))]
+		prompt, output = row.Prompt, max(1, int(math.Round(float64(row.Output)*outputFactor)))
+	}
+	if m.PromptTokens != nil {
+		prompt = drawTokens(random, m.PromptTokens, 1, longestPrompt)
+	}
+	if m.OutputTokens != nil {
+		output = drawTokens(random, m.OutputTokens, outputFactor, longestAnswer)
+	}
+	return prompt, output
+}
+
+func drawTokens(random *rand.Rand, d *scenario.Lognormal, factor float64, longest int) int {
+	tokens := math.Round(d.Mean * factor * lognormal(random, d.Sigma))
+	return int(max(1, min(tokens, float64(cmp.Or(d.Max, max(longest, int(d.Mean)))))))
+}
+
+// lognormal has a mean of 1.
+func lognormal(random *rand.Rand, sigma float64) float64 {
+	return math.Exp(sigma*random.NormFloat64() - sigma*sigma/2)
+}
+
+// zipf holds cumulative weights. The standard library's needs an exponent above 1.
+type zipf []float64
+
+func newZipf(count int, exponent float64) zipf {
+	z, sum := make(zipf, count), 0.0
+	for i := range z {
+		sum += math.Pow(float64(i+1), -exponent)
+		z[i] = sum
+	}
+	return z
+}
+
+func (z zipf) draw(random *rand.Rand) int {
+	index, _ := slices.BinarySearch(z, random.Float64()*z[len(z)-1])
+	return index
+}

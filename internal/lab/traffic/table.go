@@ -1,0 +1,138 @@
+package traffic
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/textfile"
+)
+
+// table reads delimited rows as spreadsheets save them: with commas,
+// semicolons or tabs, with or without a header, and with blank rows.
+type table struct {
+	reader *csv.Reader
+	names  []string
+	// position has each name's place in a row, or -1.
+	position []int
+	row      []string
+	// unread is set while the first row is data that next has not yet returned.
+	unread bool
+	// err is the first failure to read a row or a field.
+	err error
+}
+
+// newTable expects the named columns. The first `required` must be there.
+// Without a header they are taken in order. aliases maps other headings to names.
+func newTable(raw io.Reader, names []string, required int, aliases map[string]string) (*table, error) {
+	buffered := bufio.NewReaderSize(textfile.NewReader(raw), 1<<16)
+	t := &table{names: names, reader: csv.NewReader(buffered)}
+	t.reader.Comma = sniffDelimiter(buffered)
+	t.reader.FieldsPerRecord, t.reader.ReuseRecord = -1, true
+	t.reader.TrimLeadingSpace = t.reader.Comma != '\t'
+	if !t.next() {
+		if t.err == nil {
+			t.err = io.ErrUnexpectedEOF
+		}
+		return nil, fmt.Errorf("no rows: %w", t.err)
+	}
+	_, err := t.parse(t.row[0])
+	t.unread = err == nil
+	for i, name := range names {
+		if !t.unread {
+			i = slices.IndexFunc(t.row, func(heading string) bool {
+				heading = strings.ToLower(strings.TrimSpace(heading))
+				return heading == name || aliases[heading] == name
+			})
+		}
+		t.position = append(t.position, i)
+	}
+	if missing := slices.Index(t.position[:required], -1); missing >= 0 {
+		return nil, fmt.Errorf("the header has no column %s: expected %s", names[missing], strings.Join(names, ","))
+	}
+	return t, nil
+}
+
+// sniffDelimiter looks at the first line, and skips it if it is Excel's "sep=" hint.
+func sniffDelimiter(text *bufio.Reader) rune {
+	start, _ := text.Peek(4096) // a short file gives what it has
+	line, _, _ := bytes.Cut(bytes.TrimLeft(start, "\r\n "), []byte("\n"))
+	if hint, ok := bytes.CutPrefix(start, []byte("sep=")); ok && len(hint) > 0 {
+		delimiter := rune(hint[0])
+		_, _ = text.Discard(len("sep=,")) // already buffered
+		return delimiter
+	}
+	for _, delimiter := range "\t;" {
+		if bytes.ContainsRune(line, delimiter) {
+			return delimiter
+		}
+	}
+	return ','
+}
+
+// next moves to the next row that is not blank.
+func (t *table) next() bool {
+	if t.unread {
+		t.unread = false
+		return true
+	}
+	for t.err == nil {
+		row, err := t.reader.Read()
+		if err == io.EOF {
+			return false
+		}
+		t.row, t.err = row, err
+		if err == nil && slices.ContainsFunc(row, func(field string) bool { return strings.TrimSpace(field) != "" }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *table) text(column int) string {
+	if at := t.position[column]; at >= 0 && at < len(t.row) {
+		return strings.TrimSpace(t.row[at])
+	}
+	return ""
+}
+
+func (t *table) parse(text string) (float64, error) {
+	if t.reader.Comma != ',' {
+		text = strings.Replace(text, ",", ".", 1)
+	}
+	return strconv.ParseFloat(strings.TrimSpace(text), 64)
+}
+
+func (t *table) number(column int) float64 {
+	value, err := t.parse(t.text(column))
+	if err != nil || !(value >= 0) || math.IsInf(value, 0) {
+		t.fail(column, "a number, 0 or more")
+	}
+	return value
+}
+
+// whole also takes "12.0", which is how a column with gaps is often saved.
+func (t *table) whole(column, low, high int) int {
+	text := t.text(column)
+	value, err := t.parse(text)
+	// "1,000" and "1.000" are a thousand in some places and one in others.
+	mark := strings.IndexAny(text, ".,")
+	grouped := mark >= 0 && len(text)-mark == len(",000")
+	if err != nil || grouped || value != math.Trunc(value) || value < float64(low) || value > float64(high) {
+		t.fail(column, fmt.Sprintf("a whole number from %d to %d, with no separators", low, high))
+	}
+	return int(value)
+}
+
+func (t *table) fail(column int, wanted string) {
+	if t.err == nil {
+		line, _ := t.reader.FieldPos(0)
+		t.err = fmt.Errorf("line %d: %s: is %.40q, but must be %s", line, t.names[column], t.text(column), wanted)
+	}
+}

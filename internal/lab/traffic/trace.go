@@ -1,0 +1,107 @@
+package traffic
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+const (
+	columnAt = iota
+	columnClass
+	columnPrompt
+	columnOutput
+	columnMaxTokens
+	columnSession
+	columnRouter
+)
+
+var traceColumns = []string{"at_s", "class", "prompt_tokens", "output_tokens", "max_tokens", "session", "router"}
+
+// trace replays a CSV file. At a scale other than 1 it drops or repeats rows,
+// and whole conversations, at random.
+type trace struct {
+	file    *os.File
+	table   *table
+	random  *rand.Rand
+	routers int
+	scale   float64
+
+	row    Arrival
+	copies int
+}
+
+func openTrace(s *scenario.Scenario) (*trace, error) {
+	file, err := os.Open(s.Trace)
+	if err != nil {
+		return nil, fmt.Errorf("trace: %w", err)
+	}
+	table, err := newTable(file, traceColumns, columnOutput+1, nil)
+	if err != nil {
+		_ = file.Close()
+		return nil, fmt.Errorf("trace %s: %w", s.Trace, err)
+	}
+	return &trace{file: file, table: table, random: rand.New(rand.NewPCG(s.Seed, 0x77ace)), routers: s.Fleet.Routers, scale: s.Scale}, nil
+}
+
+func (t *trace) close() error { return t.file.Close() }
+
+func (t *trace) next() (Arrival, bool, error) {
+	for t.copies == 0 {
+		more := t.table.next()
+		if more {
+			t.readRow()
+		}
+		if t.table.err != nil {
+			return Arrival{}, false, fmt.Errorf("trace %s: %w", t.file.Name(), t.table.err)
+		}
+		if !more {
+			return Arrival{}, false, nil
+		}
+		draw := t.random.Float64()
+		if t.row.Session != "" {
+			draw = math.Ldexp(float64(xxhash.Sum64String(t.row.Session)>>11), -53)
+		}
+		whole, part := math.Modf(t.scale)
+		t.copies = int(whole)
+		if draw < part {
+			t.copies++
+		}
+	}
+	t.copies--
+	arrival := t.row
+	if t.copies > 0 && arrival.Session != "" {
+		arrival.Session += "#" + strconv.Itoa(t.copies)
+	}
+	return arrival, true, nil
+}
+
+func (t *trace) readRow() {
+	table := t.table
+	row := Arrival{
+		AtS:          table.number(columnAt),
+		PromptTokens: table.whole(columnPrompt, 1, scenario.MaxTokens),
+		OutputTokens: table.whole(columnOutput, 1, scenario.MaxTokens),
+		Session:      table.text(columnSession),
+		Router:       t.random.IntN(t.routers),
+	}
+	if row.AtS < t.row.AtS {
+		table.fail(columnAt, fmt.Sprintf("at least the %g of the row before: sort the trace by time", t.row.AtS))
+	}
+	if row.Class.UnmarshalText([]byte(table.text(columnClass))) != nil {
+		table.fail(columnClass, "large, small or flex")
+	}
+	if table.text(columnMaxTokens) != "" {
+		row.MaxTokens = table.whole(columnMaxTokens, 0, scenario.MaxTokens)
+	}
+	if table.text(columnRouter) != "" {
+		row.Router = table.whole(columnRouter, 0, t.routers-1)
+	}
+	t.row = row
+}
