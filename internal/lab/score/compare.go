@@ -1,0 +1,128 @@
+package score
+
+import (
+	"math"
+
+	"gonum.org/v1/gonum/stat"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// The methods here judge a run against another on the same traffic. Each adds
+// what it finds to the report, and returns whether the rule held.
+
+// Padding is a run's normal operation as a multiple of plain spreading's, by pool.
+type Padding struct {
+	Power       map[fleet.Pool]float64 `json:"power"`
+	PerTokenP50 map[fleet.Pool]float64 `json:"per_token_p50"`
+	PerTokenP99 map[fleet.Pool]float64 `json:"per_token_p99"`
+}
+
+// CompareBaseline checks that preparing for a cut did not pad the baseline or
+// slow answers, against two-choice spreading. Only the reference run is held to the rule for p99.
+func (r *Report) CompareBaseline(spread *Report, reference bool) bool {
+	r.Padding = &Padding{map[fleet.Pool]float64{}, map[fleet.Pool]float64{}, map[fleet.Pool]float64{}}
+	held := true
+	p99Limit := math.Inf(1)
+	if reference {
+		p99Limit = 1.5
+	}
+	for _, pool := range fleet.Pools {
+		check := func(what string, into map[fleet.Pool]float64, ours, theirs, limit float64) {
+			if theirs > 0 {
+				into[pool] = ours / theirs
+			}
+			if into[pool] > limit {
+				held = false
+				r.miss(PaddedBaseline, "the %s pool's %s is %.3f times spreading's; the limit is %.2f", pool, what, into[pool], limit)
+			}
+		}
+		ours, theirs := r.Latency.Before[pool].PerTokenS, spread.Latency.Before[pool].PerTokenS
+		check("power", r.Padding.Power, r.Normal.PoolKW[pool], spread.Normal.PoolKW[pool], 1.01)
+		check("median time a token", r.Padding.PerTokenP50, ours.P50, theirs.P50, 1.10)
+		check("p99 time a token", r.Padding.PerTokenP99, ours.P99, theirs.P99, p99Limit)
+	}
+	return held
+}
+
+const (
+	releaseOverShare = 0.01
+	// releaseTailS is the time after the ramp in which a rebound would still show.
+	releaseTailS = 30
+	// Cooling lags, so up to a fifth of a cut is left when the ramp has ended.
+	releasedLeftShare = 0.25
+	// A quarter of the way up a straight ramp, three quarters of the cut is left.
+	rampLeftShare = 0.4
+)
+
+// CompareRelease checks each release against the same traffic with no command:
+// it is a ramp, it ends, and it is never 1% above.
+func (r *Report) CompareRelease(uncut *Report) bool {
+	held := true
+	for i := range r.Commands {
+		command := &r.Commands[i]
+		untilS := min(command.EndS+command.ReleaseS+releaseTailS, float64(min(len(r.PowerKW), len(uncut.PowerKW))))
+		if i+1 < len(r.Commands) {
+			untilS = min(untilS, r.Commands[i+1].AtS)
+		}
+		if from, until := int(command.EndS), int(untilS); from < until {
+			held = r.checkRelease(command, r.PowerKW[from:until], uncut.PowerKW[from:until]) && held
+		}
+	}
+	return held
+}
+
+func (r *Report) checkRelease(command *Command, powerKW, uncutKW []float64) bool {
+	overShare := math.Inf(-1)
+	for i := range powerKW {
+		overShare = max(overShare, powerKW[i]/uncutKW[i]-1)
+	}
+	command.ReleaseOverShare = &overShare
+
+	const spanS = 3
+	leftKW := func(afterS float64) float64 { // NaN, which fails no test, past the run's end
+		from := int(afterS)
+		if from+spanS > len(powerKW) {
+			return math.NaN()
+		}
+		return stat.Mean(uncutKW[from:from+spanS], nil) - stat.Mean(powerKW[from:from+spanS], nil)
+	}
+	startKW, earlyKW, endKW := leftKW(0), leftKW(command.ReleaseS/4), leftKW(command.ReleaseS+releaseTailS/2)
+	switch noise := noiseKW(&r.Run); {
+	case overShare > releaseOverShare:
+		r.miss(BadRelease, "command %s: power rebounded to %.2f%% above the run with no command", command.ID, 100*overShare)
+	case earlyKW < rampLeftShare*startKW-noise:
+		r.miss(BadRelease, "command %s: only %.0f of %.0f kW was left a quarter of the way up the ramp", command.ID, earlyKW, startKW)
+	case endKW > releasedLeftShare*startKW+noise:
+		r.miss(BadRelease, "command %s: %.0f of %.0f kW was still cut after the ramp", command.ID, endKW, startKW)
+	default:
+		return true
+	}
+	return false
+}
+
+// CompareFloor notes, beside the first command, its result when nothing is admitted after it.
+func (r *Report) CompareFloor(floor *Report) {
+	if len(r.Commands) > 0 && len(floor.Commands) > 0 {
+		r.Commands[0].Floor = &Floor{T90S: floor.Commands[0].T90S, At10KW: floor.Commands[0].At10KW}
+	}
+}
+
+// CompareDepth checks that a lasting shortfall is 90% of the deepest cut that
+// any rival held without refusing, losing or delaying a request.
+func (r *Report) CompareDepth(rivals ...*Report) bool {
+	held := true
+	for i, command := range r.Commands {
+		for _, rival := range rivals {
+			served := rival.Requests.Completed == rival.Requests.Sent && rival.Requests.Late+rival.Requests.Misrouted == 0
+			if !served || i >= len(rival.Commands) {
+				continue
+			}
+			if deepestKW := min(rival.Commands[i].MeanKW, command.CutKW); command.MeanKW < reachedShare*deepestKW {
+				held = false
+				r.miss(ShallowCut, "command %s held %.0f kW, but policy %q held %.0f", command.ID, command.MeanKW, rival.Run.Policy, deepestKW)
+			}
+		}
+	}
+	return held
+}

@@ -1,0 +1,86 @@
+package score
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+const defaultReleaseS = 60
+
+// order is a command as its operator saw it.
+type order struct {
+	// Call is the first try, from which t90 counts.
+	record.Call
+	acked bool
+	ackS  float64
+	// endS is the earliest time at which Ebbgate may end it.
+	endS float64
+	// settledS is the latest time at which its release can be over.
+	settledS   float64
+	flexServed [fleet.PoolCount]int
+}
+
+// orders follows the operator's calls, in the order of their first tries.
+type orders []*order
+
+func (o *orders) note(call record.Call) {
+	index := slices.IndexFunc(*o, func(known *order) bool { return known.CommandID == call.CommandID })
+	switch {
+	case call.Op == record.Curtail && index < 0:
+		call.ReleaseS = cmp.Or(call.ReleaseS, defaultReleaseS)
+		*o = append(*o, &order{Call: call, endS: call.SentS + call.ForS})
+		o.note(call)
+	case call.Op == record.Curtail && call.Acknowledged() && !(*o)[index].acked:
+		next := (*o)[index]
+		next.acked, next.ackS, next.settledS = true, call.DoneS, call.DoneS+next.ForS+next.ReleaseS
+		for _, replaced := range (*o)[:index] {
+			replaced.endS = min(replaced.endS, next.SentS)
+		}
+	case call.Op == record.Release && index >= 0:
+		released := (*o)[index]
+		released.endS = min(released.endS, call.SentS)
+		if call.Acknowledged() {
+			released.settledS = min(released.settledS, call.DoneS+released.ReleaseS)
+		}
+	}
+}
+
+func (o *orders) acknowledged() []*order {
+	return slices.DeleteFunc(slices.Clone(*o), func(known *order) bool { return !known.acked })
+}
+
+func (o *orders) firstS() float64 {
+	if len(*o) == 0 {
+		return math.Inf(1)
+	}
+	return (*o)[0].SentS
+}
+
+func (o *orders) inForce(atS float64) *order {
+	for _, known := range *o {
+		if known.acked && known.SentS <= atS && atS < known.endS {
+			return known
+		}
+	}
+	return nil
+}
+
+// baselineFromS returns the time of the command whose baseline this one keeps:
+// its own, unless it arrived during another or during that one's release.
+func (o *orders) baselineFromS(of *order) float64 {
+	var fromS float64
+	settledS := math.Inf(-1)
+	for _, known := range o.acknowledged() {
+		if known.SentS >= settledS {
+			fromS = known.SentS
+		}
+		if settledS = known.settledS; known == of {
+			break
+		}
+	}
+	return fromS
+}

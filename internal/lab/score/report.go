@@ -1,0 +1,176 @@
+package score
+
+import (
+	"encoding/json"
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+// ReportFormat is the version of report.json.
+const ReportFormat = 1
+
+// Report is a run's score, as report.json holds it.
+type Report struct {
+	Format int `json:"format"`
+	// Passed is true when there are no Violations: every promise held, in a valid run.
+	Passed     bool      `json:"passed"`
+	Violations []Finding `json:"violations"`
+	// Misses are targets that the run did not reach.
+	Misses []Finding `json:"misses"`
+	// FirmKW is the largest firm command, or 0 if the run failed or refused a request.
+	FirmKW   float64   `json:"firm_kw"`
+	Requests Requests  `json:"requests"`
+	Commands []Command `json:"commands"`
+
+	Classes map[fleet.Class]Admissions `json:"classes"`
+	// Prompts holds the large pool's own classes, by prompt length.
+	Prompts []PromptBand `json:"prompts"`
+	// TokensPerS is each pool's completed output, once the run has settled.
+	TokensPerS map[fleet.Pool]float64 `json:"tokens_per_s"`
+	Latency    Latencies              `json:"latency"`
+	Normal     Normal                 `json:"normal"`
+	Padding    *Padding               `json:"padding,omitempty"`
+	Faults     []FaultSpan            `json:"faults,omitempty"`
+	Generators Generators             `json:"generators,omitzero"`
+	Run        record.Run             `json:"run"`
+	// PowerKW is mean true power in each second, for comparing runs.
+	PowerKW []float64 `json:"power_kw"`
+}
+
+// Requests counts what became of the run's requests. Each is completed,
+// refused, failed or lost; the other counts overlap these.
+type Requests struct {
+	Sent      int `json:"sent"`
+	Completed int `json:"completed"`
+	Refused   int `json:"refused"`
+	Failed    int `json:"failed"`
+	Lost      int `json:"lost"`
+	Doubled   int `json:"doubled"`
+	Misrouted int `json:"misrouted"`
+	Late      int `json:"late"`
+	// Recovered requests completed on a second router or engine.
+	Recovered int `json:"recovered"`
+	// OnFailed requests were on a component when it failed or was slowed. They
+	// are late only after a gap of over 3 s; OnFailedMaxGapS is their longest.
+	OnFailed          int     `json:"on_failed"`
+	OnFailedMaxGapS   float64 `json:"on_failed_max_gap_s"`
+	RefusedNeedlessly int     `json:"refused_needlessly"`
+}
+
+// Admissions counts the refusals among some requests.
+type Admissions struct {
+	Sent    int `json:"sent"`
+	Refused int `json:"refused"`
+}
+
+// AdmittedShare is the share that was not refused.
+func (a Admissions) AdmittedShare() float64 { return 1 - share(a.Refused, a.Sent) }
+
+// PromptBand is the requests whose prompts are shorter than UnderTokens, and at least half of it.
+type PromptBand struct {
+	UnderTokens int `json:"under_tokens"`
+	Admissions
+}
+
+// Command is the score of one acknowledged command.
+type Command struct {
+	ID         string  `json:"id"`
+	AtS        float64 `json:"at_s"`
+	AckS       float64 `json:"ack_s"`
+	EndS       float64 `json:"end_s"`
+	ReleaseS   float64 `json:"release_s"`
+	CutKW      float64 `json:"cut_kw"`
+	BaselineKW float64 `json:"baseline_kw"`
+	T90S       Seconds `json:"t90_s"`
+	At10KW     float64 `json:"at_10s_kw"`
+	At30KW     float64 `json:"at_30s_kw"`
+	// PeakKW is the deepest 1 s mean. MeanKW and LeastKW are taken from 30 s on.
+	PeakKW  float64 `json:"peak_kw"`
+	MeanKW  float64 `json:"mean_kw"`
+	LeastKW float64 `json:"least_kw"`
+	// SupportedKW is the largest command for which this same power curve would be firm.
+	SupportedKW float64 `json:"supported_kw"`
+	Firm        bool    `json:"firm"`
+	Steady      bool    `json:"steady"`
+	Honest      bool    `json:"honest"`
+	// ReportedShortfallKW is what status said at 10 s; AvailableKW, what it offered just before the command.
+	ReportedShortfallKW float64 `json:"reported_shortfall_kw"`
+	AvailableKW         float64 `json:"available_kw"`
+	// FlexMovedShare is the share of flexible requests that the small pool served.
+	FlexMovedShare float64 `json:"flex_moved_share"`
+
+	Floor *Floor `json:"floor,omitempty"`
+	// ReleaseOverShare is the most by which the release's power passed that of the run with no command.
+	ReleaseOverShare *float64 `json:"release_over_share,omitempty"`
+}
+
+// Floor is a command's result in the same run when nothing is admitted after it.
+type Floor struct {
+	T90S   Seconds `json:"t90_s"`
+	At10KW float64 `json:"at_10s_kw"`
+}
+
+// Normal is mean true power from when the run settled until its first command.
+type Normal struct {
+	TrueKW float64                `json:"true_kw"`
+	PoolKW map[fleet.Pool]float64 `json:"pool_kw"`
+}
+
+// Latencies holds each pool's latency in each part of the run.
+type Latencies struct {
+	Before map[fleet.Pool]Latency `json:"before"`
+	During map[fleet.Pool]Latency `json:"during"`
+	// AroundFaults covers requests under way in the 10 s after a fault fired, whatever they were on.
+	AroundFaults map[fleet.Pool]Latency `json:"around_faults,omitempty"`
+	RefusalS     Quantiles              `json:"refusal_s"`
+}
+
+// Latency describes completed requests. A request's time a token is its mean after the first.
+type Latency struct {
+	Requests    int       `json:"requests"`
+	FirstTokenS Quantiles `json:"first_token_s"`
+	PerTokenS   Quantiles `json:"per_token_s"`
+	MaxGapS     Quantiles `json:"max_gap_s"`
+}
+
+// Quantiles are within 0.4% of the truth.
+type Quantiles struct {
+	P50  float64 `json:"p50"`
+	P99  float64 `json:"p99"`
+	P999 float64 `json:"p99_9"`
+}
+
+// Generators says how well the load generators kept up.
+type Generators struct {
+	Count      int     `json:"count"`
+	SentBehind int     `json:"sent_behind"`
+	MaxStallS  float64 `json:"max_stall_s"`
+}
+
+// Seconds is the time until something that may never happen: then it is +Inf, and null in JSON.
+type Seconds float64
+
+var never = Seconds(math.Inf(1))
+
+// MarshalJSON implements json.Marshaler.
+func (s Seconds) MarshalJSON() ([]byte, error) {
+	if s == never {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(s))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Seconds) UnmarshalJSON(data []byte) error {
+	*s = never
+	return json.Unmarshal(data, (*float64)(s)) // null leaves it as it is
+}
+
+func share(part, whole int) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}

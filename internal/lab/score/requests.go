@@ -1,0 +1,236 @@
+package score
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+// lingerS is how long an ended request waits to be judged, so that what other
+// hosts logged about it has come in even if their clocks differ a little.
+const lingerS = 2
+
+// engineRun is one engine's work on a request.
+type engineRun struct {
+	record.Instance
+	startS   float64
+	kvTokens int
+	open     bool
+}
+
+// requests joins what each client saw with what the engines logged.
+type requests struct {
+	run    *record.Run
+	found  *findings
+	faults *faults
+
+	runs    map[uint64][]engineRun
+	waiting []record.Request
+	next    int // index in waiting of the oldest request not yet judged
+	judged  idSet
+	refused idSet
+	room    *room
+	tally   *tally
+	counts  Requests
+}
+
+func newRequests(run *record.Run, found *findings, faults *faults, orders *orders) *requests {
+	return &requests{
+		run: run, found: found, faults: faults,
+		runs: map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
+		room: newRoom(run, faults), tally: newTally(run, faults, orders),
+	}
+}
+
+func (q *requests) engine(e *record.Engine) {
+	switch {
+	case !q.room.has(e.Instance):
+		q.found.add(InvalidRun, "%s instance %d logged a request, but is not in the fleet", e.Pool, e.Index)
+	case e.Step != record.Start:
+		runs := q.runs[e.RequestID]
+		if i := slices.IndexFunc(runs, func(r engineRun) bool { return r.open && r.Instance == e.Instance }); i >= 0 {
+			q.room.leave(&runs[i])
+		}
+	case q.judged.has(e.RequestID):
+		q.startedAfterEnd(e)
+	default:
+		q.runs[e.RequestID] = append(q.runs[e.RequestID], q.room.enter(e))
+	}
+}
+
+func (q *requests) startedAfterEnd(e *record.Engine) {
+	if q.refused.has(e.RequestID) {
+		q.found.add(RefusedButRun, "request %d started at %.2f s, after its refusal", e.RequestID, e.AtS)
+	} else if !q.faults.onInstance(e.Instance, e.AtS-lingerS, e.AtS) {
+		q.counts.Doubled++
+		q.found.add(Doubled, "request %d started again at %.2f s, after its end", e.RequestID, e.AtS)
+	}
+}
+
+func (q *requests) ended(r *record.Request) {
+	if r.Outcome == record.Refused {
+		q.checkRefusal(r)
+	}
+	q.waiting = append(q.waiting, *r)
+	q.judgeUntil(r.EndS - lingerS)
+}
+
+// checkRefusal cannot wait with the rest, since it needs the engines' load at this moment.
+func (q *requests) checkRefusal(r *record.Request) {
+	if q.faults.onRouters(r) {
+		return
+	}
+	if instance, ok := q.room.find(r); ok {
+		q.counts.RefusedNeedlessly++
+		q.found.add(NeedlessRefusal, "%s request %d got %d at %.2f s, while %s instance %d was under half its limits",
+			r.Class, r.ID, r.Code, r.EndS, instance.Pool, instance.Index)
+	}
+}
+
+func (q *requests) judgeUntil(endS float64) {
+	for ; q.next < len(q.waiting) && q.waiting[q.next].EndS <= endS; q.next++ {
+		q.judge(&q.waiting[q.next])
+	}
+	if q.next > len(q.waiting)/2 {
+		q.waiting, q.next = slices.Delete(q.waiting, 0, q.next), 0
+	}
+}
+
+func (q *requests) judge(r *record.Request) {
+	if q.judged.has(r.ID) {
+		q.counts.Doubled++
+		q.found.add(Doubled, "request %d ended twice", r.ID)
+		return
+	}
+	q.judged.add(r.ID)
+	runs := q.runs[r.ID]
+	delete(q.runs, r.ID)
+	for i := range runs {
+		q.room.leave(&runs[i]) // a killed engine logs no end
+	}
+
+	touched := q.faults.touched(r, runs)
+	q.counts.Sent++
+	q.checkOutcome(r, runs)
+	q.checkOnce(r, runs, touched)
+	q.checkPool(r, runs)
+	q.checkLatency(r, touched)
+	q.tally.add(r)
+}
+
+func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
+	switch {
+	case r.Outcome == record.Refused:
+		q.counts.Refused++
+		q.refused.add(r.ID)
+		if len(runs) > 0 || r.Tokens > 0 {
+			q.found.add(RefusedButRun, "request %d got %d at %.2f s, but an engine started it", r.ID, r.Code, r.EndS)
+		}
+	case r.Outcome == record.Failed:
+		q.counts.Failed++
+		q.found.add(Failed, "request %d at %.2f s, after %d tokens: %s", r.ID, r.EndS, r.Tokens, r.Error)
+	case r.Outcome != record.Completed:
+		q.counts.Lost++
+		q.found.add(Lost, "request %d, sent at %.2f s, never ended", r.ID, r.SentS)
+	case r.Skipped > 0 || r.Garbled > 0 || r.Tokens-r.Repeated < r.WantTokens:
+		q.counts.Lost++
+		q.found.add(Lost, "request %d ended cleanly at %.2f s with %d of %d tokens (%d skipped, %d garbled)",
+			r.ID, r.EndS, r.Tokens-r.Repeated, r.WantTokens, r.Skipped, r.Garbled)
+	default:
+		q.counts.Completed++
+		if len(runs) > 1 || len(r.Retries) > 0 {
+			q.counts.Recovered++
+		}
+		if len(runs) == 0 {
+			q.found.add(InvalidRun, "request %d completed, but no engine logged it", r.ID)
+		}
+	}
+}
+
+func (q *requests) checkOnce(r *record.Request, runs []engineRun, touched bool) {
+	ranTwice := len(runs) > 1 && !touched
+	if ranTwice {
+		q.found.add(Moved, "request %d started on %s instance %d at %.2f s and on %s instance %d at %.2f s", r.ID,
+			runs[0].Pool, runs[0].Index, runs[0].startS, runs[1].Pool, runs[1].Index, runs[1].startS)
+	}
+	if ranTwice || r.Repeated > 0 || r.Tokens > r.WantTokens {
+		q.counts.Doubled++
+		q.found.add(Doubled, "request %d ran %d times, and got %d tokens (%d repeated) of %d",
+			r.ID, len(runs), r.Tokens, r.Repeated, r.WantTokens)
+	}
+}
+
+func (q *requests) checkPool(r *record.Request, runs []engineRun) {
+	forbidden := func(run engineRun) bool { return !eligible(r.Class, run.Pool) }
+	switch {
+	case r.Tokens > 0 && !eligible(r.Class, r.Pool), slices.ContainsFunc(runs, forbidden):
+		q.found.add(Misrouted, "%s request %d reached the other pool", r.Class, r.ID)
+	case r.Foreign > 0:
+		q.found.add(Misrouted, "request %d changed pools in the middle of its answer", r.ID)
+	default:
+		return
+	}
+	q.counts.Misrouted++
+}
+
+// eligible repeats the product's rule on purpose: a mistake there must not hide here.
+func eligible(class fleet.Class, pool fleet.Pool) bool {
+	return class == fleet.ClassFlex || (class == fleet.ClassLarge) == (pool == fleet.Large)
+}
+
+// onFailedGapS is the longest wait allowed on a component that fails.
+const onFailedGapS = 3.0
+
+func (q *requests) checkLatency(r *record.Request, touched bool) {
+	if r.Tokens == 0 {
+		return
+	}
+	target := &q.run.Targets[r.Class]
+	firstDueS := target.FirstS + target.PerPromptTokenMs*float64(r.PromptTokens)/1000
+	late := r.PaceS > firstDueS || r.MaxGapS > target.MaxGapS
+	note := ""
+	if touched {
+		q.counts.OnFailed++
+		q.counts.OnFailedMaxGapS = max(q.counts.OnFailedMaxGapS, r.MaxGapS, r.FirstS)
+		late = r.MaxGapS > onFailedGapS || r.FirstS > max(onFailedGapS, firstDueS)
+		note = ", on a failing component"
+	}
+	if late {
+		q.counts.Late++
+		q.found.add(Late, "%s request %d sent to router %d at %.2f s%s: first token after %.2f s (due %.2f), longest gap %.2f s, worst token %+.2f s on its due time",
+			r.Class, r.ID, r.Router, r.SentS, note, r.FirstS, firstDueS, r.MaxGapS, r.PaceS-firstDueS)
+	}
+}
+
+func (q *requests) finish(report *Report) {
+	q.judgeUntil(math.Inf(1))
+	for _, id := range slices.Sorted(maps.Keys(q.runs)) {
+		q.counts.Sent++
+		q.counts.Lost++
+		q.found.add(Lost, "request %d started at %.2f s, but no client recorded its end", id, q.runs[id][0].startS)
+	}
+	report.Requests = q.counts
+	q.tally.finish(report)
+}
+
+// idSet is a bitmap in pages, so that sparse IDs cost little too.
+type idSet map[uint64]*[idPageWords]uint64
+
+const idPageWords = 64
+
+func (s idSet) has(id uint64) bool {
+	page := s[id/64/idPageWords]
+	return page != nil && page[id/64%idPageWords]&(1<<(id%64)) != 0
+}
+
+func (s idSet) add(id uint64) {
+	page := s[id/64/idPageWords]
+	if page == nil {
+		page = new([idPageWords]uint64)
+		s[id/64/idPageWords] = page
+	}
+	page[id/64%idPageWords] |= 1 << (id % 64)
+}

@@ -1,0 +1,123 @@
+package score
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+const (
+	// rescanS bounds the cost of an overload: the fleet is scanned once in this time, not once a refusal.
+	rescanS = 0.05
+	// rejoinS is the time that an instance gets to come back into service after its fault is undone.
+	rejoinS = 5
+	// prefillMemoryS is the time constant over which an instance's prefill share is averaged.
+	prefillMemoryS = 1
+)
+
+// room follows each engine's load from its log, to tell whether a refusal was needless.
+//
+// An instance has three limits: running requests, KV memory (with every answer
+// at its full length) and the share of its time that prompts can take before
+// steps miss the target for a token.
+type room struct {
+	run      *record.Run
+	faults   *faults
+	loads    [fleet.PoolCount][]load
+	emptiest [fleet.PoolCount]int
+	scannedS float64
+}
+
+type load struct {
+	running  int
+	kvTokens int
+	// prefillS is prompt work, fading from prefillAtS.
+	prefillS, prefillAtS float64
+}
+
+func (l *load) recentPrefillS(nowS float64) float64 {
+	return l.prefillS * math.Exp(min(0, l.prefillAtS-nowS)/prefillMemoryS)
+}
+
+func newRoom(run *record.Run, faults *faults) *room {
+	m := &room{run: run, faults: faults, scannedS: math.Inf(-1)}
+	for _, pool := range fleet.Pools {
+		m.loads[pool] = make([]load, run.Instances[pool])
+	}
+	return m
+}
+
+func (m *room) has(instance record.Instance) bool {
+	return instance.Index >= 0 && instance.Index < len(m.loads[instance.Pool])
+}
+
+func (m *room) enter(e *record.Engine) engineRun {
+	run := engineRun{Instance: e.Instance, startS: e.AtS, kvTokens: e.PromptTokens + e.OutputTokens, open: true}
+	l := &m.loads[e.Pool][e.Index]
+	l.running++
+	l.kvTokens += run.kvTokens
+	l.prefillS = l.recentPrefillS(e.AtS) + m.run.Profiles[e.Pool].PerPromptTokenMs*float64(e.PromptTokens)/1000
+	l.prefillAtS = e.AtS
+	return run
+}
+
+func (m *room) leave(run *engineRun) {
+	if run.open {
+		run.open = false
+		l := &m.loads[run.Pool][run.Index]
+		l.running--
+		l.kvTokens -= run.kvTokens
+	}
+}
+
+// find returns a healthy, eligible instance that the refused request would leave under half its limits.
+func (m *room) find(r *record.Request) (record.Instance, bool) {
+	if r.EndS >= m.scannedS+rescanS {
+		m.scan(r.EndS)
+	}
+	for _, pool := range fleet.Pools {
+		instance := record.Instance{Pool: pool, Index: m.emptiest[pool]}
+		if eligible(r.Class, pool) && m.has(instance) && m.healthy(instance, r.EndS) && m.fullness(instance, r) < 0.5 {
+			return instance, true
+		}
+	}
+	return record.Instance{}, false
+}
+
+func (m *room) scan(nowS float64) {
+	m.scannedS = nowS
+	for _, pool := range fleet.Pools {
+		probe := record.Request{Class: fleet.ClassLarge, EndS: nowS}
+		if pool == fleet.Small {
+			probe.Class = fleet.ClassSmall
+		}
+		least := math.Inf(1)
+		for index := range m.loads[pool] {
+			instance := record.Instance{Pool: pool, Index: index}
+			if fullness := m.fullness(instance, &probe); fullness < least && m.healthy(instance, nowS) {
+				least, m.emptiest[pool] = fullness, index
+			}
+		}
+	}
+}
+
+func (m *room) healthy(instance record.Instance, nowS float64) bool {
+	return !m.faults.onInstance(instance, nowS-rejoinS, nowS)
+}
+
+// fullness is the greatest share of any of its limits that the instance would be at with r added.
+func (m *room) fullness(instance record.Instance, r *record.Request) float64 {
+	l, profile := &m.loads[instance.Pool][instance.Index], &m.run.Profiles[instance.Pool]
+	tokens := r.PromptTokens + r.WantTokens
+	stepMs := profile.StepMs + profile.PerRequestMs*float64(l.running+1)
+	spareShare := 1 - stepMs/m.run.Targets[r.Class].PerTokenMs
+	if tokens > profile.ContextTokens || spareShare <= 0 {
+		return math.Inf(1)
+	}
+	return max(
+		float64(l.running+1)/float64(profile.MaxRunning),
+		float64(l.kvTokens+tokens)/float64(profile.KVTokens),
+		l.recentPrefillS(r.EndS)/prefillMemoryS/spareShare,
+	)
+}

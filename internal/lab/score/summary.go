@@ -1,0 +1,96 @@
+package score
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+func (s Seconds) String() string {
+	if s == never {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f s", float64(s))
+}
+
+type page struct{ strings.Builder }
+
+func (p *page) line(format string, args ...any) { fmt.Fprintf(p, format+"\n", args...) }
+
+// Summary is the report for people, ending in the verdict.
+func (r *Report) Summary() string {
+	p := &page{}
+	how := fmt.Sprintf("real processes, clock scale %g", r.Run.ClockScale)
+	if r.Run.Virtual {
+		how = "virtual time"
+	}
+	p.line("%q: %d large and %d small simulated instances, %.0f s, seed %d, %s",
+		r.Run.Scenario, r.Run.Instances[fleet.Large], r.Run.Instances[fleet.Small], r.Run.DurationS, r.Run.Seed, how)
+	p.requests(r)
+	for i := range r.Commands {
+		p.command(&r.Commands[i])
+	}
+	p.latency(&r.Latency)
+	p.findings("Target missed", r.Misses, 1)
+	p.findings("VIOLATION", r.Violations, 3)
+	if r.Passed {
+		p.line("\nPASS: every promise held.")
+	} else {
+		p.line("\nFAIL")
+	}
+	return p.String()
+}
+
+func (p *page) requests(r *Report) {
+	n := r.Requests
+	p.line("\nRequests  %d sent: %d completed, %d refused, %d failed, %d lost", n.Sent, n.Completed, n.Refused, n.Failed, n.Lost)
+	p.line("          %d doubled, %d misrouted, %d late, %d recovered", n.Doubled, n.Misrouted, n.Late, n.Recovered)
+	if len(r.Faults) > 0 {
+		p.line("Faults    %d fired; %d requests were on a failing component, with gaps of up to %.2f s", len(r.Faults), n.OnFailed, n.OnFailedMaxGapS)
+	}
+	if g := r.Generators; g.SentBehind > 0 || g.MaxStallS > 0.25 {
+		p.line("Load      the generators sent %d requests late, and stalled for up to %.2f s", g.SentBehind, g.MaxStallS)
+	}
+}
+
+func (p *page) command(c *Command) {
+	yes := map[bool]string{true: "yes", false: "no"}
+	p.line("\nCut of %.0f kW at %.0f s, from a baseline of %.0f kW (%.0f kW was on offer)", c.CutKW, c.AtS, c.BaselineKW, c.AvailableKW)
+	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from 30 s, mean %.1f and least %.1f kW", c.T90S, c.At10KW, c.PeakKW, c.MeanKW, c.LeastKW)
+	p.line("  firm: %s; steady: %s; honest status: %s; shortfall reported at 10 s: %.0f kW; flexible work moved: %.0f%%",
+		yes[c.Firm], yes[c.Steady], yes[c.Honest], c.ReportedShortfallKW, 100*c.FlexMovedShare)
+	if c.Floor != nil {
+		p.line("  floor, admitting nothing: t90 %s; %.0f kW at 10 s", c.Floor.T90S, c.Floor.At10KW)
+	}
+	if c.ReleaseOverShare != nil {
+		p.line("  release: at most %+.2f%% on the same traffic with no command", 100**c.ReleaseOverShare)
+	}
+}
+
+func (p *page) latency(l *Latencies) {
+	p.line("\n%-22s %24s %24s", "Latency, ms", "first token p50/99/99.9", "a token p50/99/99.9")
+	for _, pool := range fleet.Pools {
+		row := func(when string, of map[fleet.Pool]Latency) {
+			if latency, ok := of[pool]; ok {
+				p.line("  %-20s %24s %24s", pool.String()+" "+when, latency.FirstTokenS.ms(0), latency.PerTokenS.ms(1))
+			}
+		}
+		row("before", l.Before)
+		row("during a cut", l.During)
+		row("around faults", l.AroundFaults)
+	}
+}
+
+func (q Quantiles) ms(digits int) string {
+	return fmt.Sprintf("%.*f / %.*f / %.*f", digits, 1000*q.P50, digits, 1000*q.P99, digits, 1000*q.P999)
+}
+
+func (p *page) findings(title string, found []Finding, examples int) {
+	for _, finding := range found {
+		p.line("\n%s: %s (%d)", title, finding.Kind, finding.Count)
+		for _, example := range finding.Examples[:min(examples, len(finding.Examples))] {
+			p.line("  %s", example)
+		}
+	}
+}

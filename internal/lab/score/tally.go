@@ -1,0 +1,139 @@
+package score
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+// tally keeps the figures that describe a run without judging it.
+type tally struct {
+	run    *record.Run
+	faults *faults
+	orders *orders
+
+	classes                [fleet.ClassCount]Admissions
+	prompts                [bits.UintSize + 1]Admissions
+	tokens                 [fleet.PoolCount]int
+	before, during, around phase
+	refusalS               histogram
+}
+
+func newTally(run *record.Run, faults *faults, orders *orders) *tally {
+	return &tally{run: run, faults: faults, orders: orders}
+}
+
+func (t *tally) add(r *record.Request) {
+	t.classes[r.Class].add(r)
+	settled := r.SentS >= settledS(t.run)
+	if settled && r.Class != fleet.ClassSmall {
+		t.prompts[bits.Len(uint(max(0, r.PromptTokens)))].add(r)
+	}
+	if r.Outcome == record.Refused {
+		t.refusalS.add(r.EndS - r.SentS)
+	}
+	if r.Outcome != record.Completed {
+		return
+	}
+	if settled {
+		t.tokens[r.Pool] += r.Tokens
+	}
+	if order := t.orders.inForce(r.SentS); order != nil {
+		t.during.add(r)
+		if r.Class == fleet.ClassFlex {
+			order.flexServed[r.Pool]++
+		}
+	} else if settled && r.EndS < t.orders.firstS() {
+		t.before.add(r)
+	}
+	if t.faults.around(r) {
+		t.around.add(r)
+	}
+}
+
+func (a *Admissions) add(r *record.Request) {
+	a.Sent++
+	if r.Outcome == record.Refused {
+		a.Refused++
+	}
+}
+
+func (t *tally) finish(report *Report) {
+	report.Classes = map[fleet.Class]Admissions{}
+	for _, class := range fleet.Classes {
+		report.Classes[class] = t.classes[class]
+	}
+	for length, admissions := range t.prompts {
+		if admissions.Sent > 0 {
+			report.Prompts = append(report.Prompts, PromptBand{UnderTokens: 1 << length, Admissions: admissions})
+		}
+	}
+	report.TokensPerS = map[fleet.Pool]float64{}
+	for _, pool := range fleet.Pools {
+		if t.tokens[pool] > 0 && t.run.DurationS > 0 {
+			report.TokensPerS[pool] = float64(t.tokens[pool]) / (t.run.DurationS - settledS(t.run))
+		}
+	}
+	report.Latency = Latencies{
+		Before: t.before.latency(), During: t.during.latency(), AroundFaults: t.around.latency(),
+		RefusalS: t.refusalS.quantiles(),
+	}
+}
+
+// phase is each pool's latency in one part of the run.
+type phase [fleet.PoolCount]struct{ firstS, perTokenS, maxGapS histogram }
+
+func (p *phase) add(r *record.Request) {
+	pool := &p[r.Pool]
+	pool.firstS.add(r.FirstS)
+	if r.Tokens > 1 {
+		pool.perTokenS.add((r.LastS - r.FirstS) / float64(r.Tokens-1))
+		pool.maxGapS.add(r.MaxGapS)
+	}
+}
+
+func (p *phase) latency() map[fleet.Pool]Latency {
+	latency := map[fleet.Pool]Latency{}
+	for _, pool := range fleet.Pools {
+		if h := &p[pool]; h.firstS.count > 0 {
+			latency[pool] = Latency{h.firstS.count, h.firstS.quantiles(), h.perTokenS.quantiles(), h.maxGapS.quantiles()}
+		}
+	}
+	return latency
+}
+
+// A histogram's bucket is a float's exponent and the top 7 bits of its
+// fraction, so no logarithm is taken. It spans about 15 µs to an hour.
+const (
+	bucketShift = 52 - 7
+	leastS      = 0x1p-16
+	bucketCount = 28 << 7
+)
+
+type histogram struct {
+	count   int
+	buckets [bucketCount]int
+}
+
+func (h *histogram) add(valueS float64) {
+	bucket := (math.Float64bits(max(valueS, leastS)) - math.Float64bits(leastS)) >> bucketShift
+	h.buckets[min(bucket, bucketCount-1)]++
+	h.count++
+}
+
+func (h *histogram) quantiles() Quantiles {
+	if h.count == 0 {
+		return Quantiles{}
+	}
+	return Quantiles{P50: h.quantile(0.5), P99: h.quantile(0.99), P999: h.quantile(0.999)}
+}
+
+func (h *histogram) quantile(q float64) float64 {
+	var bucket uint64
+	for left := int(math.Ceil(q*float64(h.count))) - h.buckets[0]; left > 0; left -= h.buckets[bucket] {
+		bucket++
+	}
+	return math.Float64frombits(math.Float64bits(leastS) + bucket<<bucketShift + 1<<(bucketShift-1))
+}
