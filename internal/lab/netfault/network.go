@@ -1,0 +1,125 @@
+// Package netfault breaks the network between processes on one machine, with
+// no help from them: it puts a TCP proxy in front of a listener, and tells
+// callers apart by the loopback address that each connects from.
+//
+// It acts on byte streams as a faulty network does on TCP's: bytes are never
+// dropped or reordered, only held. A blocked link holds them until it heals,
+// and a lost packet costs a retransmission's wait.
+package netfault
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Rule impairs what some nodes send to others. It acts one way.
+type Rule struct {
+	From, To []string
+	Block    bool
+	Delay    time.Duration
+	// Loss is the share of packets that must be sent again.
+	Loss float64
+}
+
+// Network holds the rules in force. It is safe for concurrent use.
+type Network struct {
+	retransmit time.Duration
+
+	mu      sync.RWMutex
+	sources map[netip.Addr]string
+	rules   []*Rule
+	// changed is closed, and replaced, whenever the rules change.
+	changed chan struct{}
+
+	diceMu sync.Mutex
+	dice   *rand.Rand
+}
+
+// Outsider names every caller that has no source address of its own.
+const Outsider = "clients"
+
+// New returns a healthy network, in which a lost packet will cost retransmit.
+func New(seed uint64, retransmit time.Duration) *Network {
+	return &Network{
+		retransmit: retransmit,
+		sources:    map[netip.Addr]string{},
+		changed:    make(chan struct{}),
+		dice:       rand.New(rand.NewPCG(seed, 0)),
+	}
+}
+
+// Join gives a node the loopback address from which it must connect.
+func (n *Network) Join(name string) netip.Addr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	const perByte = 250 // clear of .0 and .255
+	i := len(n.sources)
+	source := netip.AddrFrom4([4]byte{127, byte(1 + i/perByte/perByte), byte(i / perByte % perByte), byte(1 + i%perByte)})
+	n.sources[source] = name
+	return source
+}
+
+// Apply puts rules in force until heal is called.
+func (n *Network) Apply(rules ...*Rule) (heal func()) {
+	n.change(func() { n.rules = append(n.rules, rules...) })
+	return func() {
+		n.change(func() { n.rules = slices.DeleteFunc(n.rules, func(r *Rule) bool { return slices.Contains(rules, r) }) })
+	}
+}
+
+func (n *Network) change(edit func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit()
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+func (n *Network) nameOf(source netip.Addr) string {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if name, known := n.sources[source]; known {
+		return name
+	}
+	return Outsider
+}
+
+// condition is the sum of the rules on one direction of one link.
+type condition struct {
+	blocked bool
+	delay   time.Duration
+	loss    float64
+	// stale is closed when the condition may have changed.
+	stale <-chan struct{}
+}
+
+func (n *Network) between(from, to string) condition {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	sum := condition{stale: n.changed}
+	for _, rule := range n.rules {
+		if from != to && slices.Contains(rule.From, from) && slices.Contains(rule.To, to) {
+			sum.blocked = sum.blocked || rule.Block
+			sum.delay += rule.Delay
+			sum.loss = 1 - (1-sum.loss)*(1-rule.Loss)
+		}
+	}
+	return sum
+}
+
+// transit draws the time that a packet takes. As in TCP, each repeated loss doubles the wait.
+func (n *Network) transit(c condition) time.Duration {
+	const maxRetransmissions = 8
+	total := c.delay
+	if c.loss > 0 {
+		n.diceMu.Lock()
+		defer n.diceMu.Unlock()
+		for lost := 0; lost < maxRetransmissions && n.dice.Float64() < c.loss; lost++ {
+			total += n.retransmit << lost
+		}
+	}
+	return total
+}

@@ -1,0 +1,139 @@
+package netfault
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	packetBytes = 8 << 10
+	// windowPackets bounds what one direction of a slow link holds.
+	windowPackets = 512
+)
+
+// Proxy carries each connection made to listener on to the named node at
+// target, under the network's rules, until ctx ends.
+func (n *Network) Proxy(ctx context.Context, listener net.Listener, name, target string) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		connections.Go(func() { n.carry(ctx, caller, name, target) })
+	}
+}
+
+func (n *Network) carry(ctx context.Context, caller net.Conn, name, target string) {
+	defer caller.Close()
+	callerName := Outsider
+	if address, ok := caller.RemoteAddr().(*net.TCPAddr); ok {
+		callerName = n.nameOf(address.AddrPort().Addr().Unmap())
+	}
+	out, back := n.direction(callerName, name), n.direction(name, callerName)
+	// A handshake needs both directions.
+	if !out.waitOpen(ctx) || !back.waitOpen(ctx) {
+		return
+	}
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	// When the end of either direction has crossed the link, the connection is over.
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() {
+		caller.Close()
+		callee.Close()
+	})
+	go func() {
+		defer hangUp()
+		out.pump(ctx, caller, callee)
+	}()
+	back.pump(ctx, callee, caller)
+}
+
+// direction is one way along one link. One goroutine uses it at a time.
+type direction struct {
+	network  *Network
+	from, to string
+	known    condition
+}
+
+func (n *Network) direction(from, to string) *direction {
+	return &direction{network: n, from: from, to: to, known: n.between(from, to)}
+}
+
+func (d *direction) now() condition {
+	select {
+	case <-d.known.stale:
+		d.known = d.network.between(d.from, d.to)
+	default:
+	}
+	return d.known
+}
+
+func (d *direction) waitOpen(ctx context.Context) bool {
+	for d.now().blocked {
+		select {
+		case <-d.known.stale:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// pump copies directly while the link has never been slow, which costs least.
+func (d *direction) pump(ctx context.Context, source, sink net.Conn) {
+	buffer := make([]byte, packetBytes)
+	for {
+		size, err := source.Read(buffer)
+		if !d.waitOpen(ctx) || err != nil {
+			return
+		}
+		if d.known.delay > 0 || d.known.loss > 0 {
+			d.pumpDelayed(ctx, source, sink, buffer, size)
+			return
+		}
+		if _, err := sink.Write(buffer[:size]); err != nil {
+			return
+		}
+	}
+}
+
+type packet struct {
+	bytes []byte
+	due   time.Time
+}
+
+// pumpDelayed goes on reading while earlier packets are in flight, so that
+// delay does not limit throughput. buffer already holds size bytes.
+func (d *direction) pumpDelayed(ctx context.Context, source, sink net.Conn, buffer []byte, size int) {
+	inFlight := make(chan packet, windowPackets)
+	go func() {
+		defer close(inFlight)
+		for err := error(nil); err == nil && d.waitOpen(ctx); size, err = source.Read(buffer) {
+			select {
+			case inFlight <- packet{bytes: slices.Clone(buffer[:size]), due: time.Now().Add(d.network.transit(d.known))}:
+			case <-ctx.Done():
+			}
+		}
+		d.waitOpen(ctx)
+	}()
+	for next := range inFlight {
+		select {
+		case <-time.After(time.Until(next.due)):
+		case <-ctx.Done():
+			return
+		}
+		if _, err := sink.Write(next.bytes); err != nil {
+			return
+		}
+	}
+}
