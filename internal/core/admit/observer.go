@@ -1,0 +1,112 @@
+package admit
+
+import "github.com/ebbgate/ebbgate/internal/core/model"
+
+const (
+	// sampleS is the least busy time behind one measurement of the slowdown.
+	sampleS = 0.8
+	// A slower engine is believed at once, and a faster one gradually.
+	slowerWeight, fasterWeight = 0.7, 0.3
+	// An engine that seems far faster than its profile is serving prompts from
+	// its cache, which the next prompt may miss.
+	minSlowdown, maxSlowdown = 0.8, 20
+)
+
+// observer compares an engine's progress with its profile, and integrates the profile's power.
+type observer struct {
+	profile  *model.Profile
+	slowdown float64
+
+	atS               float64
+	running, decoding int
+	owedTokens        int
+
+	busyS, modelS float64 // since the last measurement
+
+	sinceS, joules, prefillS float64 // since the last report
+}
+
+func newObserver(profile *model.Profile) observer { return observer{profile: profile, slowdown: 1} }
+
+func (o *observer) advance(nowS float64) {
+	elapsedS := max(nowS-o.atS, 0)
+	if o.atS == 0 {
+		elapsedS, o.sinceS = 0, nowS
+	}
+	o.atS = max(nowS, o.atS)
+	if o.running == 0 {
+		o.joules += o.profile.IdleW * elapsedS
+		return
+	}
+	o.busyS += elapsedS
+	o.joules += o.profile.DecodeW(float64(o.running)) * elapsedS
+}
+
+func (o *observer) committed(nowS float64, t *Ticket) {
+	o.advance(nowS)
+	o.running += t.sequences()
+	o.owedTokens += t.prefillTokens()
+	o.prefillS += o.slowdown * o.profile.PrefillS(float64(t.prefillTokens()))
+}
+
+func (o *observer) prefilled(nowS float64, t *Ticket) {
+	o.advance(nowS)
+	o.decoding += t.sequences()
+	o.owedTokens -= t.prefillTokens()
+	o.modelS += o.profile.PrefillS(float64(t.prefillTokens()))
+}
+
+// decoded credits each token with its share of a step.
+func (o *observer) decoded(tokens int) {
+	o.modelS += float64(tokens) * o.profile.DecodeS(float64(o.decoding)) / float64(o.decoding)
+}
+
+func (o *observer) left(nowS float64, t *Ticket) {
+	o.advance(nowS)
+	switch t.stage {
+	case prefilling:
+		o.running -= t.sequences()
+		o.owedTokens -= t.prefillTokens()
+		o.busyS, o.modelS = 0, 0 // how much of its prompt was done is unknown
+	case decoding:
+		o.running -= t.sequences()
+		o.decoding -= t.sequences()
+	case held, gone:
+	}
+}
+
+// meanW returns the profile's mean power since the last call.
+func (o *observer) meanW(nowS float64, foreignRequests int) float64 {
+	o.advance(nowS)
+	o.measure()
+	spanS, joules := nowS-o.sinceS, o.joules
+	o.sinceS, o.joules = nowS, 0
+	running := float64(o.running + foreignRequests)
+	switch {
+	case running > 0 && (spanS <= 0 || foreignRequests > 0):
+		return o.profile.DecodeW(running)
+	case spanS <= 0:
+		return o.profile.IdleW
+	}
+	prefillS := min(o.prefillS, spanS)
+	o.prefillS -= prefillS
+	if o.running == 0 {
+		o.prefillS = 0
+	}
+	return (joules + prefillS*(o.profile.PrefillW-o.profile.DecodeW(running))) / spanS
+}
+
+// measure folds a sample into the slowdown, unless prompts of unknown progress would blur it.
+func (o *observer) measure() {
+	unknownS := o.profile.PrefillS(float64(o.owedTokens))
+	if o.busyS < sampleS || unknownS > 0.15*o.busyS {
+		return
+	}
+	sample := min(max(o.busyS/(o.modelS+unknownS/2), minSlowdown), maxSlowdown)
+	weight := fasterWeight
+	if sample > 1.15*o.slowdown {
+		weight = slowerWeight
+	}
+	o.slowdown += weight * (sample - o.slowdown)
+	o.busyS, o.modelS = 0, -unknownS/2
+}

@@ -1,0 +1,128 @@
+// Package place chooses the instances that a router offers a request to. It
+// only proposes: the gate has the last word.
+package place
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// MaxGates bounds the gates that one router uses, and so its connections.
+	MaxGates = 1000
+	// avoidS is how long a gate that failed to answer is passed over. By then
+	// the controller has noticed too, unless only this router is cut off.
+	avoidS = 3.0
+	// heardS is how long a gate's own word on its load outranks a plan's.
+	heardS = 2 * plan.PeriodS
+	// forgetS is the age at which a load says nothing any more.
+	forgetS = 5.0
+)
+
+// Placer is one router's view of the fleet.
+type Placer struct {
+	random *rand.Rand
+	salt   uint64
+
+	roster    plan.Roster
+	members   []*plan.Member
+	instances [fleet.PoolCount][]*instance
+	bySlot    []*instance
+	gates     map[string]*gate
+
+	held     plan.Held
+	loads    plan.Loads
+	loadsAtS float64
+	lanes    [fleet.PoolCount]lanes
+}
+
+type gate struct {
+	avoidUntilS float64
+}
+
+type instance struct {
+	slot   plan.Slot
+	member *plan.Member
+	index  int
+	gate   *gate
+
+	heard    plan.Load
+	heardAtS float64
+}
+
+func (i *instance) spec() *plan.Instance { return &i.member.Instances[i.index] }
+
+// New returns a placer that knows no instances yet.
+func New(seed uint64) *Placer {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return &Placer{random: random, salt: random.Uint64()}
+}
+
+// SetRoster replaces the instances. Beyond MaxGates, the placer keeps a subset of its own.
+func (p *Placer) SetRoster(roster plan.Roster) {
+	if roster.Numbering != p.roster.Numbering {
+		p.loads = nil
+	}
+	p.roster, p.members = roster, p.subset(roster)
+	p.instances, p.lanes = [fleet.PoolCount][]*instance{}, [fleet.PoolCount]lanes{}
+	p.bySlot = make([]*instance, roster.SlotCount)
+	gates := make(map[string]*gate, len(p.members))
+	for _, member := range p.members {
+		gates[member.Name] = cmp.Or(p.gates[member.Name], &gate{})
+		for index, spec := range member.Instances {
+			slot := member.FirstSlot + plan.Slot(index)
+			p.bySlot[slot] = &instance{slot: slot, member: member, index: index, gate: gates[member.Name], heardAtS: -forgetS}
+			p.instances[spec.Pool] = append(p.instances[spec.Pool], p.bySlot[slot])
+		}
+	}
+	p.gates = gates
+}
+
+// subset ranks gates by a hash of their slot, so that a join or leave changes few of them.
+func (p *Placer) subset(roster plan.Roster) []*plan.Member {
+	members := make([]*plan.Member, len(roster.Members))
+	for i := range members {
+		members[i] = &roster.Members[i]
+	}
+	if len(members) <= MaxGates {
+		return members
+	}
+	rank := func(member *plan.Member) uint64 { return mix(p.salt ^ uint64(member.FirstSlot)) }
+	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(rank(a), rank(b)) })
+	return members[:MaxGates]
+}
+
+// Members lists the gates that this placer uses.
+func (p *Placer) Members() []*plan.Member { return p.members }
+
+// SetPlan replaces the plan.
+func (p *Placer) SetPlan(held plan.Held) { p.held = held }
+
+// SetLoads replaces the controller's view of each instance's load.
+func (p *Placer) SetLoads(nowS float64, loads plan.Loads) { p.loads, p.loadsAtS = loads, nowS }
+
+// Avoid passes over a gate that has failed, for a few seconds.
+func (p *Placer) Avoid(nowS float64, gateName string) {
+	if failed := p.gates[gateName]; failed != nil {
+		failed.avoidUntilS = nowS + avoidS
+	}
+}
+
+// load is the fresher of what the controller and the gate last said.
+func (p *Placer) load(nowS float64, i *instance) plan.Load {
+	switch {
+	case i.heardAtS+heardS < p.loadsAtS && nowS-p.loadsAtS < forgetS && int(i.slot) < len(p.loads):
+		return p.loads[i.slot]
+	case nowS-i.heardAtS < forgetS:
+		return i.heard
+	default:
+		return 0
+	}
+}
+
+// mix is one draw from a generator seeded with x: a cheap, well-spread hash.
+func mix(x uint64) uint64 { return rand.NewPCG(x, x).Uint64() }

@@ -1,0 +1,253 @@
+package place
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Request is what placement knows about a request.
+type Request struct {
+	Class        fleet.Class
+	PromptTokens int
+	// Conversation is a hash that is the same for every turn of a chat, or 0.
+	Conversation   uint64
+	NeverDowngrade bool
+	// Recovery is set for an answer that must go on with the model that began it.
+	Recovery *Recovery
+}
+
+// Recovery names the model that an answer must stay on.
+type Recovery struct {
+	Pool     fleet.Pool
+	Model    string
+	Revision string
+}
+
+// Candidate is an instance to offer the request to.
+type Candidate struct {
+	Slot   plan.Slot
+	Member *plan.Member
+	// Index is the instance's position among the member's instances.
+	Index int
+	// Overflow asks the gate to wake the instance if it is closed.
+	Overflow bool
+}
+
+// A source is where one attempt draws its candidate from.
+type source uint8
+
+const (
+	fromSolo source = iota
+	fromOwnLane
+	fromOtherLane
+	fromOverflow
+	fromEmptiest
+)
+
+// attempt is one step of a search. window is how far down an ordered source it draws.
+type attempt struct {
+	source source
+	window int
+}
+
+// attempts is the order in which a pool is searched. Windows widen so that
+// routers that overflow together do not wake, or crowd, the same instance.
+var attempts = []attempt{
+	{source: fromSolo}, {source: fromSolo},
+	{source: fromOwnLane}, {source: fromOwnLane}, {source: fromOwnLane},
+	{source: fromOtherLane},
+	{fromOverflow, 4}, {fromOverflow, 16}, {fromOverflow, 64},
+	{fromEmptiest, 16}, {fromEmptiest, 64}, {fromEmptiest, 256}, {fromEmptiest, 1},
+}
+
+// guestLoad is the most that flexible work may fill a pool to when it overflows
+// there, so that it never crowds out the class that has nowhere else to go.
+const guestLoad = plan.FullLoad / 4 * 3
+
+// Search is one request's sequence of offers.
+type Search struct {
+	placer  *Placer
+	request Request
+	// laneTokens is the prompt length, blurred within its bin so that a lane's
+	// bound splits equal prompts in the right proportion.
+	laneTokens int
+
+	pool    fleet.Pool
+	guest   bool
+	next    int
+	tried   []*instance
+	refusal fleet.Refusal
+}
+
+// Begin starts the search for a request.
+func (p *Placer) Begin(nowS float64, request Request) *Search {
+	s := &Search{placer: p, request: request, pool: request.Class.Home(), refusal: fleet.RefusedDown}
+	s.laneTokens = int(lengths.Within(lengths.Bin(uint32(request.PromptTokens)), p.random.Float64()))
+	if request.Recovery != nil {
+		s.pool = request.Recovery.Pool
+	} else if s.flexible() && p.flexDraw(request) < p.held.FlexToSmall(nowS) {
+		s.pool = fleet.Small
+	}
+	return s
+}
+
+// flexDraw is the same for every turn of a conversation, so that it stays with one model.
+func (p *Placer) flexDraw(request Request) float64 {
+	if request.Conversation == 0 {
+		return p.random.Float64()
+	}
+	return float64(mix(request.Conversation)>>11) / (1 << 53)
+}
+
+func (s *Search) flexible() bool {
+	return s.request.Class == fleet.ClassFlex && !s.request.NeverDowngrade && s.request.Recovery == nil
+}
+
+// Next returns the instance to try next, or false when there is no room.
+func (s *Search) Next(nowS float64) (Candidate, bool) {
+	for s.next < len(attempts) {
+		step := attempts[s.next]
+		s.next++
+		if chosen := s.draw(nowS, step); chosen != nil {
+			return s.offer(nowS, chosen, step.source >= fromOverflow), true
+		}
+	}
+	if s.flexible() && !s.guest {
+		s.pool, s.guest, s.next = s.pool.Other(), true, 0
+		return s.Next(nowS)
+	}
+	return Candidate{}, false
+}
+
+func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate {
+	s.tried = append(s.tried, chosen)
+	// Counted at once, so that requests in flight from this router spread too.
+	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
+	return Candidate{Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow}
+}
+
+func (s *Search) draw(nowS float64, step attempt) *instance {
+	p := s.placer
+	l := p.lanesOf(nowS, s.pool)
+	own, other := l.open, l.cohort
+	if len(l.cohort) > 0 && s.laneTokens < l.plan.Pools[s.pool].CohortBelowTokens {
+		own, other = other, own
+	}
+	switch step.source {
+	case fromSolo:
+		if len(l.solo) == 0 || s.laneTokens < l.plan.Pools[s.pool].SoloFromTokens {
+			return nil
+		}
+		return s.takeSolo(nowS, l)
+	case fromOwnLane:
+		return s.betterOfTwo(nowS, own)
+	case fromOtherLane:
+		return s.betterOfTwo(nowS, other)
+	case fromOverflow:
+		return s.fromWindow(nowS, p.overflowOf(nowS, s.pool), step.window)
+	default:
+		return s.lastResort(nowS, step.window)
+	}
+}
+
+// takeSolo removes what it draws: taken by this request or another, it is no longer vacant.
+func (s *Search) takeSolo(nowS float64, l *lanes) *instance {
+	at, last := s.placer.random.IntN(len(l.solo)), len(l.solo)-1
+	chosen := l.solo[at]
+	if !s.usable(nowS, chosen) {
+		return nil
+	}
+	l.solo[at], l.solo = l.solo[last], l.solo[:last]
+	return chosen
+}
+
+func (s *Search) betterOfTwo(nowS float64, lane []*instance) *instance {
+	const draws = 8 // enough to find two when most of a lane is unusable
+	var best *instance
+	for range min(draws, 4*len(lane)) {
+		drawn := lane[s.placer.random.IntN(len(lane))]
+		switch {
+		case drawn == best || !s.usable(nowS, drawn):
+		case best == nil:
+			best = drawn
+		case s.placer.load(nowS, drawn) < s.placer.load(nowS, best):
+			return drawn
+		default:
+			return best
+		}
+	}
+	return best
+}
+
+// fromWindow draws among the first usable instances of an order.
+func (s *Search) fromWindow(nowS float64, order []*instance, window int) *instance {
+	var chosen *instance
+	seen := 0
+	for _, i := range order {
+		if !s.usable(nowS, i) {
+			continue
+		}
+		// Instances that the plan doubts come last, and only when nothing else is left.
+		if seen > 0 && s.placer.role(nowS, i) == plan.Out && s.placer.role(nowS, chosen) != plan.Out {
+			break
+		}
+		if seen++; s.placer.random.IntN(seen) == 0 {
+			chosen = i
+		}
+		if seen == window {
+			break
+		}
+	}
+	return chosen
+}
+
+// lastResort draws among the emptiest instances. Rather than refuse without
+// having asked anyone, it tries a gate that failed a moment ago.
+func (s *Search) lastResort(nowS float64, window int) *instance {
+	order := s.placer.emptiestOf(nowS, s.pool)
+	if chosen := s.fromWindow(nowS, order, window); chosen != nil || len(s.tried) > 0 || s.guest {
+		return chosen
+	}
+	if at := slices.IndexFunc(order, s.serves); at >= 0 {
+		return order[at]
+	}
+	if len(order) > 0 && s.request.Recovery == nil {
+		s.refusal = fleet.RefusedContext
+	}
+	return nil
+}
+
+func (s *Search) usable(nowS float64, i *instance) bool {
+	if s.guest && s.pool == fleet.Small && s.placer.load(nowS, i) > guestLoad {
+		return false
+	}
+	return nowS >= i.gate.avoidUntilS && s.serves(i) && !slices.Contains(s.tried, i)
+}
+
+func (s *Search) serves(i *instance) bool {
+	spec := i.spec()
+	if recovery := s.request.Recovery; recovery != nil && (spec.Model != recovery.Model || spec.Revision != recovery.Revision) {
+		return false
+	}
+	return s.request.PromptTokens < spec.Profile.ContextTokens
+}
+
+// Heard records a gate's reply to the last offer, with the load that it gave.
+// A gate that did not answer is RefusedDown.
+func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal, load plan.Load) {
+	at := slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })
+	offered := s.tried[at]
+	offered.heard, offered.heardAtS = load, nowS
+	switch {
+	case refusal == fleet.RefusedDown:
+		offered.gate.avoidUntilS = nowS + avoidS
+	case refusal.Overload(), refusal == fleet.RefusedContext && !s.refusal.Overload():
+		s.refusal = refusal
+	}
+}
+
+// Refusal is the reason to give the client once Next has returned false.
+func (s *Search) Refusal() fleet.Refusal { return s.refusal }
