@@ -43,13 +43,20 @@ const unseenHazard = 0.1
 // priorAnswers is the weight of that guess against real counts.
 const priorAnswers = 0.02
 
+// A distribution counts as learned once it rests on leastAnswers, and under
+// mostGuessed of answers are longer than any seen.
+const leastAnswers, mostGuessed = 30, 0.15
+
 // Survival returns the distribution that the table has learned.
 func (t *LifeTable) Survival() *Survival {
 	var hazard [BinCount]float64
-	passed := 0.0
+	passed, oldest := 0.0, 0
 	for bin := BinCount - 1; bin >= 0; bin-- {
 		hazard[bin] = (t.Ended[bin] + priorAnswers*unseenHazard) / (t.Ended[bin] + max(passed, 0) + priorAnswers)
 		passed += t.Moved[bin]
+		if oldest == 0 && passed > priorAnswers {
+			oldest = bin
+		}
 	}
 	s := &Survival{}
 	s.beyond[0] = 1
@@ -64,11 +71,18 @@ func (t *LifeTable) Survival() *Survival {
 		}
 	}
 	s.RunningMeanTokens = meanSquare / s.MeanTokens
+	ended := 0.0
+	for _, count := range t.Ended {
+		ended += count
+	}
+	s.Learned = ended >= leastAnswers && s.beyond[oldest+1] < mostGuessed
 	return s
 }
 
 // Survival is a distribution of answer lengths.
 type Survival struct {
+	// Learned is false while much of the distribution is still a guess.
+	Learned    bool
 	MeanTokens float64
 	// RunningMeanTokens is the mean final length of the answers running at any
 	// moment, among which long ones are over-represented.
@@ -91,6 +105,17 @@ func (s *Survival) Ends(tokens, more float64) float64 {
 		return 1
 	}
 	return 1 - s.Beyond(tokens+more)/reached
+}
+
+// RunsOn is the share of the answers running at any moment that have over more tokens to go.
+func (s *Survival) RunsOn(more float64) float64 {
+	tokens := 0.0
+	for bin := range BinCount {
+		if from, to := max(Edge(bin), more), Edge(bin+1); to > from {
+			tokens += (to - from) * (s.Beyond(from) + s.beyond[bin+1]) / 2
+		}
+	}
+	return min(tokens/s.MeanTokens, 1)
 }
 
 // Quantile is the length that a share of answers do not exceed.

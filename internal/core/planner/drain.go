@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+)
+
+// endChances gives, for each bin of an answer's age, the chance that it ends within some horizon.
+type endChances [lengths.BinCount]float64
+
+// endsWithin tabulates the chances for an instance that takes no new work.
+func (p *pool) endsWithin(horizonS, running float64) *endChances {
+	var chances endChances
+	moreTokens := max(horizonS, 0) / p.profile.DecodeS(running)
+	for bin := range chances {
+		chances[bin] = p.answers.Ends(lengths.Within(bin, 0.5), moreTokens)
+	}
+	return &chances
+}
+
+// crowded is the batch above which an instance is forecast with the slower table.
+const crowded = 8
+
+// drain forecasts which instances will be empty at one horizon.
+type drain struct {
+	light, heavy *endChances
+}
+
+func (p *pool) drainWithin(horizonS float64) drain {
+	return drain{light: p.endsWithin(horizonS, 2), heavy: p.endsWithin(horizonS, 2*crowded)}
+}
+
+// empties is the chance that every answer on the instance ends in time.
+func (d drain) empties(i *instance) float64 {
+	if i.state.Foreign > 0 {
+		return 0
+	}
+	chances, chance := d.light, 1.0
+	if len(i.state.Generated) > crowded {
+		chances = d.heavy
+	}
+	// The youngest answers come last, and settle the matter soonest.
+	for _, tokens := range slices.Backward(i.state.Generated) {
+		if chance *= chances[lengths.Bin(tokens)]; chance < 1e-3 {
+			return 0
+		}
+	}
+	return chance
+}
+
+// rank orders the usable instances by how unlikely they are to empty within a
+// mean answer's time. Any number of them from the front is the best set to keep awake.
+func (p *pool) rank() {
+	if p.ranked || len(p.usable) == 0 {
+		return
+	}
+	p.ranked = true
+	backlogs := p.endsWithin(p.answers.MeanTokens*p.profile.DecodeS(1), 1)
+	for bin, chance := range backlogs {
+		backlogs[bin] = 1e-3 - math.Log(max(chance, 1e-3))
+	}
+	const (
+		onDutyBacklog = 1e6 // an instance just given a lane is still empty, but not for long
+		sharedBacklog = 1e9
+	)
+	for _, i := range p.usable {
+		i.backlog = 0
+		for _, tokens := range i.state.Generated {
+			i.backlog += backlogs[lengths.Bin(tokens)]
+		}
+		if i.duty == anchor || i.duty == filling {
+			i.backlog += onDutyBacklog
+		}
+		if i.state.Foreign > 0 {
+			i.backlog += sharedBacklog
+		}
+	}
+	slices.SortFunc(p.usable, func(a, b *instance) int {
+		if a.backlog != b.backlog {
+			return cmp.Compare(b.backlog, a.backlog)
+		}
+		return int(a.slot - b.slot)
+	})
+}
+
+// emptyCounts has, at n, how many of the first n ranked instances would be empty at the horizon with no new work.
+func (p *pool) emptyCounts(horizonS float64) []float64 {
+	counts := make([]float64, len(p.usable)+1)
+	if len(p.usable) == 0 {
+		return counts
+	}
+	p.rank()
+	d := p.drainWithin(horizonS)
+	for n, i := range p.usable {
+		counts[n+1] = counts[n] + d.empties(i)
+	}
+	return counts
+}
+
+// busyAt is the expected number of busy instances at the horizon of emptyCounts,
+// when the first awake of them share perS new requests a second.
+func busyAt(emptyCounts []float64, awake int, perS, horizonS float64) float64 {
+	total := len(emptyCounts) - 1
+	busy := float64(total) - emptyCounts[total]
+	if awake == 0 {
+		return busy
+	}
+	// Two choices give an empty instance up to twice its share.
+	empty := emptyCounts[awake]
+	fillPerS := perS / float64(awake) * (2 - empty/float64(awake))
+	return busy + empty*(1-math.Exp(-fillPerS*horizonS))
+}

@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// silentS is how long a node may go without reporting before it is given no work.
+const silentS = 1.0
+
+type machine struct {
+	name      string
+	firstSlot plan.Slot
+	instances []*instance
+	cordoned  bool
+	heard     bool
+	heardAtS  float64
+	version   plan.Version
+}
+
+func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
+
+type instance struct {
+	slot    plan.Slot
+	spec    *plan.Instance
+	machine *machine
+	state   report.Instance
+	// changedAtS is when it last went from idle to busy, or back.
+	changedAtS float64
+
+	role plan.Role
+	duty duty
+	// backlog ranks instances by how unlikely they are to empty.
+	backlog float64
+}
+
+func (i *instance) running() int { return len(i.state.Generated) + i.state.Foreign }
+
+// profileW is the profile's power for the instance's load right now.
+func (i *instance) profileW() float64 {
+	if i.running() == 0 {
+		return i.spec.Profile.IdleW
+	}
+	return max(float64(i.state.ModelW), i.spec.Profile.DecodeW(float64(i.running())))
+}
+
+type routerState struct {
+	heardAtS float64
+	version  plan.Version
+}
+
+// SetRoster replaces the list of gates. What is known about the ones that stay is kept.
+func (p *Planner) SetRoster(roster plan.Roster) {
+	known := p.byName
+	if roster.Numbering != p.roster.Numbering {
+		known = nil
+	}
+	p.roster, p.machines, p.byName = roster, nil, make(map[string]*machine, len(roster.Members))
+	for _, pool := range p.pools {
+		pool.instances = nil
+	}
+	for _, member := range roster.Members {
+		m := known[member.Name]
+		if m == nil || m.firstSlot != member.FirstSlot {
+			m = &machine{name: member.Name, firstSlot: member.FirstSlot}
+			for index := range member.Instances {
+				m.instances = append(m.instances, &instance{slot: member.FirstSlot + plan.Slot(index), machine: m})
+			}
+		}
+		for index, i := range m.instances {
+			i.spec = &member.Instances[index]
+			p.pools[i.spec.Pool].instances = append(p.pools[i.spec.Pool].instances, i)
+		}
+		p.machines, p.byName[m.name] = append(p.machines, m), m
+	}
+	for _, pool := range p.pools {
+		pool.adoptInstances()
+	}
+	p.markCordons()
+}
+
+// SetCordoned names the gates that must take no new work.
+func (p *Planner) SetCordoned(names []string) {
+	if !slices.Equal(names, p.cordoned) {
+		p.cordoned = slices.Clone(names)
+		p.markCordons()
+	}
+}
+
+func (p *Planner) markCordons() {
+	for _, m := range p.machines {
+		m.cordoned = false
+	}
+	for _, name := range p.cordoned {
+		if m := p.byName[name]; m != nil {
+			m.cordoned = true
+		}
+	}
+}
+
+// Gate takes a gate's report. One from a gate that is not in the roster is ignored.
+func (p *Planner) Gate(nowS float64, gate report.Gate) {
+	m := p.byName[gate.Name]
+	if m == nil || len(gate.Instances) != len(m.instances) {
+		return
+	}
+	// After a gap, answers may have ended in reports that were lost.
+	unbroken := !m.silent(nowS)
+	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
+	for index, state := range gate.Instances {
+		i := m.instances[index]
+		pool := p.pools[i.spec.Pool]
+		if unbroken && state.Up {
+			pool.learn(i, state)
+			for _, started := range state.Started {
+				p.traffic.add(started)
+			}
+		}
+		for _, finished := range state.Finished {
+			p.service.finish(finished)
+		}
+		wasIdle := i.running() == 0
+		i.state = state
+		if wasIdle != (i.running() == 0) || wasIdle && len(state.Finished) > 0 {
+			i.changedAtS = nowS
+		}
+	}
+}
+
+// Router takes a router's report.
+func (p *Planner) Router(nowS float64, router report.Router) {
+	p.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion}
+	p.service.route(router)
+}

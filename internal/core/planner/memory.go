@@ -1,0 +1,60 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// Memory is what a planner has learned. A leader sends it to its followers,
+// so that a successor need not learn it again in the middle of a cut. Treat it as opaque.
+type Memory struct {
+	// AtS is when it was taken, on the clock of its samples.
+	AtS                float64
+	Traffic            traffic
+	Pools              [fleet.PoolCount]learned
+	Power              calibration
+	Steering           steering
+	Estimated, Metered trace
+	Numbering          uint64
+	// Duties has one entry a slot.
+	Duties []duty
+}
+
+// Memory returns a copy of what the planner has learned.
+func (p *Planner) Memory() Memory {
+	memory := Memory{
+		AtS: p.stepAtS, Traffic: p.traffic, Power: p.power.calibration, Steering: p.steering,
+		Estimated: slices.Clone(p.power.estimated), Metered: slices.Clone(p.power.metered),
+		Numbering: p.roster.Numbering, Duties: make([]duty, p.roster.SlotCount),
+	}
+	for id, pool := range p.pools {
+		memory.Pools[id] = pool.learned
+		for _, i := range pool.instances {
+			memory.Duties[i.slot] = i.duty
+		}
+	}
+	return memory
+}
+
+// Restore takes over another planner's memory, which arrived at receivedS on
+// this planner's clock. Call SetRoster first.
+func (p *Planner) Restore(receivedS float64, memory Memory) {
+	shifted := func(samples trace) trace {
+		samples = slices.Clone(samples)
+		for i := range samples {
+			samples[i].AtS += receivedS - memory.AtS
+		}
+		return samples
+	}
+	p.traffic, p.power.calibration, p.steering = memory.Traffic, memory.Power, memory.Steering
+	p.power.estimated, p.power.metered = shifted(memory.Estimated), shifted(memory.Metered)
+	for id, pool := range p.pools {
+		pool.learned = memory.Pools[id]
+		for _, i := range pool.instances {
+			if memory.Numbering == p.roster.Numbering && int(i.slot) < len(memory.Duties) {
+				i.duty = memory.Duties[i.slot]
+			}
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+const (
+	// packedPace is the share of the per-token target that the fewest instances run at.
+	packedPace = 0.78
+	// packedFill is the share of their batch and KV limits that they use.
+	packedFill = 0.75
+	// settledReadingS is how long a load must hold before a one-second power reading reflects it.
+	settledReadingS = 2.5
+	// toleratedOverflow is the share of requests that may miss the open set before it grows.
+	toleratedOverflow = 0.01
+	// reserveFactor covers the chance that an instance holds more long answers than most.
+	reserveFactor = 1.4
+)
+
+// learned is what a pool's traffic and readings have taught.
+type learned struct {
+	Lives   lengths.LifeTable
+	Prompts lengths.Histogram
+	// IdleGain and BusyGain are measured power over the profile's.
+	IdleGain, BusyGain float64
+	IdleMeasured       bool
+	// Headroom multiplies the fewest instances that the model allows. Overflow raises it.
+	Headroom float64
+	// StartedPerS and OverflowPerS are recent rates.
+	StartedPerS, OverflowPerS float64
+	Lanes                     lanes
+}
+
+// pool is the planner's picture of one pool.
+type pool struct {
+	learned
+	id        fleet.Pool
+	perTokenS float64
+	instances []*instance
+	// typical is the most common profile, and profile the same at the observed speed.
+	typical, profile model.Profile
+
+	started, overflowed int // since the last step
+
+	// What follows is recomputed at each step.
+	answers *lengths.Survival
+	usable  []*instance // after rank, the least likely to empty first
+	ranked  bool
+	shared  int // usable instances with work from outside Ebbgate
+	busy    int
+	usableW float64
+	draw    draw
+}
+
+func newPool(id fleet.Pool, targets fleet.Targets) *pool {
+	perTokenS := min(targets[fleet.ClassLarge].PerTokenS(), targets[fleet.ClassFlex].PerTokenS())
+	if id == fleet.Small {
+		perTokenS = min(targets[fleet.ClassSmall].PerTokenS(), targets[fleet.ClassFlex].PerTokenS())
+	}
+	p := &pool{id: id, perTokenS: perTokenS, learned: learned{IdleGain: 1, BusyGain: 1, Headroom: 1}}
+	p.answers = p.Lives.Survival()
+	return p
+}
+
+func (p *pool) adoptInstances() {
+	counts, most := map[string]int{}, 0
+	for _, i := range p.instances {
+		name := i.spec.Profile.Name
+		if counts[name]++; counts[name] > most {
+			most, p.typical = counts[name], i.spec.Profile
+		}
+	}
+}
+
+func (p *pool) learn(i *instance, next report.Instance) {
+	p.Lives.Advance(i.state.Generated, next.Generated)
+	for _, finished := range next.Finished {
+		p.Lives.End(finished.OutputTokens)
+		p.Lanes.finished(finished)
+	}
+	for _, started := range next.Started {
+		p.Prompts.Add(started.PromptTokens)
+		p.Lanes.started(i.duty, started)
+		p.started++
+		if started.Overflow {
+			p.overflowed++
+		}
+	}
+}
+
+func (p *pool) observe(nowS, elapsedS float64) {
+	p.observeTraffic(elapsedS)
+	p.usable, p.ranked, p.shared, p.busy, p.usableW, p.draw = p.usable[:0], false, 0, 0, 0, draw{}
+	var idle, busy ratio
+	var slowdown ratio
+	var unheard []*instance
+	for _, i := range p.instances {
+		profile := &i.spec.Profile
+		p.draw.accelerators += profile.Accelerators
+		if !i.machine.heard {
+			unheard = append(unheard, i)
+			continue
+		}
+		watts, silent := p.watts(i), i.machine.silent(nowS)
+		p.draw.acceleratorW += watts
+		switch {
+		case silent:
+			p.assumeDrawing(i, watts)
+			continue
+		case i.machine.cordoned:
+			i.role, i.duty = plan.Barred, asleep
+		case !i.state.Up:
+			i.role, i.duty = plan.Out, asleep
+		default:
+			p.use(i, watts)
+		}
+		settled := nowS-i.changedAtS > settledReadingS && i.state.MeasuredW > 0 && i.state.Up
+		if i.running() > 0 {
+			slowdown.add(float64(i.state.Slowdown), 1)
+			if settled {
+				busy.add(float64(i.state.MeasuredW), i.profileW())
+			}
+		} else if settled {
+			idle.add(float64(i.state.MeasuredW), profile.IdleW)
+		}
+	}
+	// A machine that this leader has never heard from is taken to be like the rest.
+	meanW := p.draw.acceleratorW / float64(max(len(p.instances)-len(unheard), 1))
+	for _, i := range unheard {
+		watts := max(meanW, p.IdleGain*i.spec.Profile.IdleW)
+		p.draw.acceleratorW += watts
+		p.assumeDrawing(i, watts)
+	}
+	p.profile = p.typical.Slowed(cmp.Or(slowdown.value(), 1))
+	p.calibrate(elapsedS, idle, busy)
+}
+
+func (p *pool) use(i *instance, watts float64) {
+	p.usable = append(p.usable, i)
+	p.usableW += watts
+	if i.running() > 0 {
+		p.busy++
+	}
+	if i.state.Foreign > 0 {
+		p.shared++
+	}
+}
+
+func (p *pool) assumeDrawing(i *instance, watts float64) {
+	i.role, i.duty = plan.Out, asleep
+	if i.machine.cordoned {
+		i.role = plan.Barred
+	}
+	p.draw.silentAboveIdleW += watts - p.IdleGain*i.spec.Profile.IdleW
+	p.draw.silentBelowFullW += max(p.BusyGain*i.spec.Profile.PrefillW-watts, 0)
+}
+
+func (p *pool) observeTraffic(elapsedS float64) {
+	if elapsedS > 0 {
+		approach(&p.StartedPerS, float64(p.started)/elapsedS, elapsedS, 2)
+		approach(&p.OverflowPerS, float64(p.overflowed)/elapsedS, elapsedS, 2)
+		p.started, p.overflowed = 0, 0
+	}
+	keep := fade(elapsedS, memoryFor(10_000, p.StartedPerS, 5, 300))
+	p.Lives.Fade(keep)
+	p.Prompts.Fade(keep)
+	p.answers = p.Lives.Survival()
+}
+
+// calibrate follows the accelerators' readings. The more instances a sample covers, the more it counts.
+func (p *pool) calibrate(elapsedS float64, idle, busy ratio) {
+	memoryS := func(r ratio) float64 { return 3 * float64(len(p.instances)+20) / float64(r.count+20) }
+	if busy.count > 0 {
+		approach(&p.BusyGain, min(max(busy.value(), 0.5), 2), elapsedS, memoryS(busy))
+	}
+	if idle.count > 0 {
+		p.IdleMeasured = true
+		approach(&p.IdleGain, min(max(idle.value(), 0.5), 2), elapsedS, memoryS(idle))
+	} else if !p.IdleMeasured {
+		p.IdleGain = p.BusyGain
+	}
+}
+
+// adjustHeadroom grows the least open set while requests overflow it, and lets it shrink back slowly.
+func (p *pool) adjustHeadroom(elapsedS float64, atLeast bool) {
+	excess := p.OverflowPerS/max(p.StartedPerS, 1e-9) - toleratedOverflow
+	if atLeast && excess > 0 {
+		p.Headroom = min(p.Headroom*math.Exp(elapsedS*min(excess, 0.1)), 20)
+	} else {
+		approach(&p.Headroom, 1, elapsedS, 300)
+	}
+}
+
+func (p *pool) watts(i *instance) float64 {
+	if i.running() == 0 {
+		return p.IdleGain * i.profileW()
+	}
+	return p.BusyGain * i.profileW()
+}
+
+func (p *pool) idleW() float64 { return p.IdleGain * p.profile.IdleW }
+
+// wakeW is what an instance's first request costs.
+func (p *pool) wakeW() float64 {
+	if len(p.instances) == 0 {
+		return 0
+	}
+	return p.BusyGain*p.profile.DecodeW(1) - p.idleW()
+}
+
+// reserveTokens is the length that gates reserve KV memory for, or 0 until one is learned.
+func (p *pool) reserveTokens() int {
+	if !p.answers.Learned {
+		return 0
+	}
+	return int(reserveFactor * p.answers.RunningMeanTokens)
+}
+
+// fewest is the least number of instances that keeps the traffic on time.
+func (p *pool) fewest(t model.Traffic) int {
+	if len(p.usable) == 0 {
+		return 0
+	}
+	kvTokens := t.PromptTokens + reserveFactor*p.answers.RunningMeanTokens
+	needed := p.Headroom * p.profile.InstancesFor(t, packedPace*p.perTokenS, packedFill, kvTokens)
+	needed += 0.3 * math.Sqrt(needed) // a small set pools its bursts less well
+	return max(int(min(math.Ceil(needed), float64(len(p.usable)))), p.shared, 1)
+}
+
+// settledW is what the usable instances will draw once only awake of them have had work for a while.
+func (p *pool) settledW(awake int, t model.Traffic) float64 {
+	watts := float64(len(p.usable)) * p.idleW()
+	if awake == 0 {
+		return watts
+	}
+	state := p.profile.Settle(t.Over(float64(awake)))
+	busyPartW := state.W - (1-state.BusyShare)*p.profile.IdleW
+	watts += float64(awake) * (p.BusyGain*busyPartW - state.BusyShare*p.idleW())
+	return watts + float64(min(p.shared, awake))*(1-state.BusyShare)*p.wakeW()
+}
+
+// ratio is a sum of observed values over a sum of expected ones.
+type ratio struct {
+	observed, expected float64
+	count              int
+}
+
+func (r *ratio) add(observed, expected float64) {
+	r.observed += observed
+	r.expected += expected
+	r.count++
+}
+
+func (r *ratio) value() float64 {
+	if r.expected == 0 {
+		return 0
+	}
+	return r.observed / r.expected
+}

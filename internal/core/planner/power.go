@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"math"
+	"sort"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
+)
+
+const (
+	// acceleratorLagS is how slowly power follows load, less the age of the reports that give the load.
+	acceleratorLagS = 0.15
+	// MaxBaselineS is the longest window that a baseline can be taken over.
+	MaxBaselineS = 900.0
+	// meterLostS is how long the meter may be silent, or stuck, before it is reported.
+	meterLostS = 5.0
+	// trimS is how slowly the meter corrects the model; fastTrimS applies to an error well above its noise.
+	trimS, fastTrimS = 6.0, 2.0
+)
+
+// MeterState says whether the facility meter can be believed.
+type MeterState string
+
+// The states of the meter. In all but the first, power figures come from the model.
+const (
+	MeterOK      MeterState = "ok"
+	MeterMissing MeterState = "missing"
+	MeterFrozen  MeterState = "frozen"
+	MeterZero    MeterState = "zero"
+)
+
+// draw is the accelerators' power, as the reports give it.
+type draw struct {
+	accelerators int
+	acceleratorW float64
+	// How far the silent instances could be below or above what is assumed for them.
+	silentAboveIdleW, silentBelowFullW float64
+}
+
+func (d *draw) add(other draw) {
+	d.accelerators += other.accelerators
+	d.acceleratorW += other.acceleratorW
+	d.silentAboveIdleW += other.silentAboveIdleW
+	d.silentBelowFullW += other.silentBelowFullW
+}
+
+// sample is a power at a time.
+type sample struct {
+	AtS, KW float64
+}
+
+// trace is samples in order of time.
+type trace []sample
+
+func (t trace) since(fromS float64) trace {
+	return t[sort.Search(len(t), func(i int) bool { return t[i].AtS >= fromS }):]
+}
+
+// at is the first sample from that time on, or the last one.
+func (t trace) at(atS float64) float64 {
+	return t[min(len(t)-len(t.since(atS)), len(t)-1)].KW
+}
+
+func (t trace) mean() float64 {
+	sum := 0.0
+	for _, s := range t {
+		sum += s.KW
+	}
+	return sum / float64(len(t))
+}
+
+// calibration is the part of the estimate that took time to learn.
+type calibration struct {
+	CoolingKW float64
+	// CoolingLagsForS is how much longer cooling is taken to lag behind a cut.
+	CoolingLagsForS float64
+	// TrimKW is what the meter shows beyond the model, and SilentKW the part put down to silent machines.
+	TrimKW, SilentKW float64
+	Trimmed          bool
+}
+
+// estimator knows facility power sooner than the meter does, from the gates'
+// reports, and as truly, because the meter trims it.
+type estimator struct {
+	calibration
+	site model.Site
+
+	draw           draw
+	itKW, laggedKW float64
+	modelled       trace // recent, untrimmed
+	estimated      trace // a sample a second
+	metered        trace // good readings only
+
+	meter       MeterState
+	lastReading sample
+	changed     sample // the model's power when the reading last changed
+	lastMissKW  float64
+}
+
+func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
+	// What was put down to a silent machine goes when it reports again.
+	if now.silentBelowFullW < e.draw.silentBelowFullW {
+		e.SilentKW *= now.silentBelowFullW / e.draw.silentBelowFullW
+	}
+	e.draw = now
+	e.itKW = (now.acceleratorW + float64(now.accelerators)*e.site.HostWPerAccelerator) / 1000
+	if len(e.modelled) == 0 {
+		e.laggedKW = e.itKW
+	}
+	approach(&e.laggedKW, e.itKW, elapsedS, acceleratorLagS)
+
+	// Only a cut moves load faster than cooling follows. At other times cooling
+	// is taken as settled, so that a wrong first guess cannot linger.
+	e.CoolingLagsForS = max(e.CoolingLagsForS-elapsedS, 0)
+	if commanded {
+		e.CoolingLagsForS = 4 * e.site.CoolingLagS
+	}
+	switch settledKW := e.site.CoolingShare * e.itKW; {
+	case e.CoolingKW == 0:
+		e.CoolingKW = settledKW
+	case e.CoolingLagsForS > 0:
+		approach(&e.CoolingKW, settledKW, elapsedS, e.site.CoolingLagS)
+	default:
+		approach(&e.CoolingKW, settledKW, elapsedS, min(5, e.site.CoolingLagS))
+	}
+
+	e.modelled = append(e.modelled.since(nowS-e.site.MeterDelayS-5), sample{nowS, e.laggedKW + e.CoolingKW})
+	if len(e.estimated) == 0 || nowS-e.estimated[len(e.estimated)-1].AtS > 0.9 {
+		e.estimated = append(e.estimated.since(nowS-MaxBaselineS), sample{nowS, e.nowKW()})
+	}
+	if e.meter == "" || nowS-e.lastReading.AtS > meterLostS {
+		e.meter = MeterMissing
+	}
+}
+
+// nowKW is facility power now.
+func (e *estimator) nowKW() float64 { return e.laggedKW + e.CoolingKW + e.TrimKW + e.SilentKW }
+
+// instantKW is where facility power is heading for the present load.
+func (e *estimator) instantKW() float64 { return e.nowKW() + e.itKW - e.laggedKW }
+
+// Meter takes a reading of the facility meter.
+func (p *Planner) Meter(nowS, kw float64) { p.power.read(nowS, kw) }
+
+func (e *estimator) read(nowS, kw float64) {
+	if len(e.modelled) == 0 || math.IsNaN(kw) || math.IsInf(kw, 0) {
+		return
+	}
+	// A reading is on average half its one-second period older than the meter's delay.
+	takenS := nowS - e.site.MeterDelayS - 0.5
+	modelKW := e.modelled.at(takenS)
+	previous := e.lastReading
+	e.lastReading = sample{nowS, kw}
+	switch {
+	case kw < 0.1*modelKW || kw <= 0:
+		e.meter = MeterZero
+	case kw == previous.KW:
+		// A repeat is no news. A coarse meter on a quiet site repeats too, but seldom for long.
+		stuckS, movedShare := nowS-e.changed.AtS, math.Abs(modelKW/e.changed.KW-1)
+		if stuckS > 4*meterLostS || stuckS > 2 && movedShare > 0.01 {
+			e.meter = MeterFrozen
+		}
+	default:
+		e.meter, e.changed = MeterOK, sample{nowS, modelKW}
+		e.metered = append(e.metered.since(nowS-MaxBaselineS), e.lastReading)
+		// While power moves fast, a small error in the delay would look like a large one in the model.
+		if math.Abs(e.modelled.at(takenS+1)-e.modelled.at(takenS-1)) < 0.012*modelKW {
+			e.trim(kw-modelKW-e.TrimKW-e.SilentKW, min(nowS-previous.AtS, 2), modelKW)
+		}
+	}
+}
+
+func (e *estimator) trim(missKW, elapsedS, modelKW float64) {
+	memoryS := trimS
+	if noiseKW := 0.005 * modelKW; min(missKW, e.lastMissKW) > noiseKW || max(missKW, e.lastMissKW) < -noiseKW {
+		memoryS = fastTrimS
+	}
+	e.lastMissKW = missKW
+	correctionKW := missKW * (1 - fade(elapsedS, memoryS))
+	if !e.Trimmed {
+		e.Trimmed, correctionKW = true, missKW
+	}
+	// A silent machine is assumed to be drawing power until the meter shows otherwise.
+	silentKW := min(max(e.SilentKW+correctionKW, -e.draw.silentAboveIdleW/1000), e.draw.silentBelowFullW/1000)
+	e.TrimKW += correctionKW - (silentKW - e.SilentKW)
+	e.SilentKW = silentKW
+}
+
+// BaselineKW is mean facility power over the last windowS. It is measured if
+// the meter covered at least half of that time, and else the model's estimate.
+func (p *Planner) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
+	e := &p.power
+	estimated, metered := e.estimated.since(nowS-windowS), e.metered.since(nowS-windowS)
+	if len(metered) > 0 && 2*len(metered) >= len(estimated) {
+		return metered.mean(), true
+	}
+	if len(estimated) > 0 {
+		return estimated.mean(), false
+	}
+	return e.nowKW(), false
+}

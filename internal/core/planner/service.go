@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// serviceMemoryS is the time over which latency and refusals are shown.
+const serviceMemoryS = 5.0
+
+// The units of the latency histograms, chosen to put real values well inside their range.
+const firstTokenUnitS, perTokenUnitS = 1e-4, 1e-5
+
+// service is what users have seen lately, as fading sums.
+type service struct {
+	spanS      float64
+	accepted   float64
+	refused    [fleet.RefusalCount]float64
+	late       [fleet.ClassCount]float64
+	firstToken [fleet.ClassCount]lengths.Histogram
+	perToken   [fleet.ClassCount]lengths.Histogram
+}
+
+func (s *service) finish(finished report.Finished) {
+	s.firstToken[finished.Class].Add(uint32(max(finished.FirstTokenS, 0) / firstTokenUnitS))
+	s.perToken[finished.Class].Add(uint32(finished.PerTokenS / perTokenUnitS))
+	if finished.Late {
+		s.late[finished.Class]++
+	}
+}
+
+func (s *service) route(router report.Router) {
+	s.accepted += float64(router.Accepted)
+	for reason, count := range router.Refused {
+		s.refused[reason] += float64(count)
+	}
+}
+
+func (s *service) advance(elapsedS float64) {
+	keep := fade(elapsedS, serviceMemoryS)
+	s.spanS = (s.spanS + elapsedS) * keep
+	s.accepted *= keep
+	for reason := range s.refused {
+		s.refused[reason] *= keep
+	}
+	for class := range s.late {
+		s.late[class] *= keep
+		s.firstToken[class].Fade(keep)
+		s.perToken[class].Fade(keep)
+	}
+}
+
+// Service is what users have seen over the last few seconds.
+type Service struct {
+	AcceptedPerS float64 `json:"accepted_per_s"`
+	// RefusedPerS has an entry for each reason that is occurring.
+	RefusedPerS map[string]float64 `json:"refused_per_s"`
+	Latency     []Latency          `json:"latency"`
+}
+
+// Latency is one class's, as its gates saw it.
+type Latency struct {
+	Class             fleet.Class `json:"class"`
+	FirstTokenP50S    float64     `json:"first_token_p50_s"`
+	FirstTokenP99S    float64     `json:"first_token_p99_s"`
+	PerTokenP50Ms     float64     `json:"per_token_p50_ms"`
+	PerTokenP99Ms     float64     `json:"per_token_p99_ms"`
+	FirstTokenTargetS float64     `json:"first_token_target_s"`
+	PerTokenTargetMs  float64     `json:"per_token_target_ms"`
+	LatePerS          float64     `json:"late_per_s"`
+}
+
+func (s *service) summary(targets fleet.Targets) Service {
+	spanS := max(s.spanS, 1e-9)
+	summary := Service{AcceptedPerS: s.accepted / spanS, RefusedPerS: map[string]float64{}}
+	for reason, count := range s.refused {
+		if count > 0.05 {
+			summary.RefusedPerS[fleet.Refusal(reason).String()] = count / spanS
+		}
+	}
+	for _, class := range fleet.Classes {
+		summary.Latency = append(summary.Latency, Latency{
+			Class:             class,
+			FirstTokenP50S:    s.firstToken[class].Quantile(0.5) * firstTokenUnitS,
+			FirstTokenP99S:    s.firstToken[class].Quantile(0.99) * firstTokenUnitS,
+			PerTokenP50Ms:     s.perToken[class].Quantile(0.5) * perTokenUnitS * 1000,
+			PerTokenP99Ms:     s.perToken[class].Quantile(0.99) * perTokenUnitS * 1000,
+			FirstTokenTargetS: targets[class].FirstS,
+			PerTokenTargetMs:  targets[class].PerTokenMs,
+			LatePerS:          s.late[class] / spanS,
+		})
+	}
+	return summary
+}

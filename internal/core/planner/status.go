@@ -1,0 +1,240 @@
+package planner
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// State is where the site is in a command's life.
+type State string
+
+// The states.
+const (
+	Normal    State = "normal"
+	Shedding  State = "shedding"
+	Holding   State = "holding"
+	Short     State = "short"
+	Releasing State = "releasing"
+)
+
+// Status is the planner's account of the site. Its power figures are the
+// model's, trimmed by the meter, and so a few seconds ahead of the meter itself.
+type Status struct {
+	State      State   `json:"state"`
+	CommandID  string  `json:"command_id"`
+	PowerKW    float64 `json:"power_kw"`
+	BaselineKW float64 `json:"baseline_kw"`
+	// TargetKW is the cut asked.
+	TargetKW    float64 `json:"target_kw"`
+	DeliveredKW float64 `json:"delivered_kw"`
+	// DeliverableKW is the cut forecast for 30 s after the command, and from then on a few seconds ahead.
+	DeliverableKW float64 `json:"deliverable_kw"`
+	ShortfallKW   float64 `json:"shortfall_kw"`
+	Reason        string  `json:"reason"`
+	// AvailableKW is the firm cut on offer if called now.
+	AvailableKW float64    `json:"available_kw"`
+	FlexShare   float64    `json:"flex_share"`
+	Meter       MeterState `json:"meter"`
+	// Silent and OldPlan name gates and routers.
+	Silent   []string        `json:"silent"`
+	OldPlan  []string        `json:"old_plan"`
+	Pools    []PoolStatus    `json:"pools"`
+	Forecast []ForecastPoint `json:"forecast"`
+	Service  Service         `json:"service"`
+	// Activity has one entry a slot.
+	Activity []Activity `json:"-"`
+}
+
+// ForecastPoint is facility power some time ahead: under the command in force, or else under the deepest cut.
+type ForecastPoint struct {
+	InS float64 `json:"in_s"`
+	KW  float64 `json:"kw"`
+}
+
+// Activity is what an instance is doing, in the operator's terms.
+type Activity uint8
+
+// The activities. The zero value is a slot with no instance.
+const (
+	Vacated Activity = iota
+	Idle
+	Open
+	Draining
+	Silent
+	Down
+	Cordoned
+)
+
+// PoolStatus counts one pool's instances by activity.
+type PoolStatus struct {
+	Pool     fleet.Pool `json:"pool"`
+	Open     int        `json:"open"`
+	Draining int        `json:"draining"`
+	Idle     int        `json:"idle"`
+	Silent   int        `json:"silent"`
+	Down     int        `json:"down"`
+	Cordoned int        `json:"cordoned"`
+	// Shared counts instances that also take work from outside Ebbgate, which the offer leaves out.
+	Shared   int  `json:"shared"`
+	Prepared bool `json:"prepared"`
+}
+
+func (p *Planner) status(nowS float64, order *plan.Order, next *plan.Plan) Status {
+	status := Status{
+		State:       Normal,
+		PowerKW:     p.power.nowKW(),
+		BaselineKW:  p.outlook.baselineKW,
+		AvailableKW: p.outlook.availableKW,
+		FlexShare:   next.FlexToSmall,
+		Meter:       p.power.meter,
+		Service:     p.service.summary(p.settings.Targets),
+	}
+	p.describeFleet(nowS, &status)
+	p.describeNodes(nowS, &status)
+	for _, inS := range horizonsS {
+		kw := p.outlook.deepest.at(inS + p.outlook.ageS)
+		if order != nil {
+			kw = max(kw, p.targetKW(nowS+inS, order))
+		}
+		status.Forecast = append(status.Forecast, ForecastPoint{InS: inS, KW: kw})
+	}
+	if order != nil {
+		p.describeDelivery(nowS, order, &status)
+	}
+	return status
+}
+
+const (
+	// warnS is when a cut that has not reached 90% is reported short, leaving time for the report to arrive.
+	warnS = DeadlineS - 1.5
+	// wholeShare of a cut counts as holding it.
+	wholeShare = 0.97
+)
+
+func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Status) {
+	status.CommandID, status.TargetKW = order.CommandID, order.CutKW
+	status.DeliveredKW = order.BaselineKW - status.PowerKW
+	if nowS >= order.EndS {
+		status.State, status.DeliverableKW = Releasing, status.DeliveredKW
+		return
+	}
+	sinceS := nowS - order.StartS
+	aheadS := max(heldFromS-sinceS, 2)
+	deepestKW := order.BaselineKW - p.outlook.deepest.at(aheadS+p.outlook.ageS)
+	if sinceS > settlingS {
+		deepestKW -= p.steering.SettledErrorKW
+	}
+	status.DeliverableKW = min(max(deepestKW, status.DeliveredKW), order.CutKW)
+	if sinceS > heldFromS && deepestKW < status.DeliveredKW {
+		status.DeliverableKW = min(status.DeliveredKW, order.CutKW)
+	}
+
+	// Chance alone moves power by about the root of the number of busy instances.
+	noiseKW := 0.0
+	for _, pool := range p.pools {
+		noiseKW += 0.3 * math.Sqrt(float64(pool.busy)) * pool.wakeW() / 1000
+	}
+	asked := askedKW(nowS, order)
+	below := func(kw, ofKW, share float64) bool { return kw < ofKW-max((1-share)*math.Abs(ofKW), noiseKW) }
+	// The estimate has its own error, so it must clear 90% before it claims to.
+	late := status.DeliveredKW < asked-(1-DeadlineShare-0.015)*math.Abs(asked) && below(status.DeliveredKW, asked, 1)
+	shallow := below(status.DeliverableKW, order.CutKW, wholeShare)
+	switch {
+	case shallow:
+		status.State, status.ShortfallKW = Short, order.CutKW-status.DeliverableKW
+		status.Reason = "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
+	case late && sinceS >= warnS, sinceS >= heldFromS && below(status.DeliveredKW, asked, wholeShare):
+		status.State, status.ShortfallKW = Short, asked-status.DeliveredKW
+		status.Reason = "running answers have not finished yet; the cut deepens as they do"
+	case late || asked < order.CutKW:
+		status.State = Shedding
+	default:
+		status.State = Holding
+	}
+	if status.State == Short {
+		status.Reason += outOfHand(status.Pools)
+	}
+}
+
+// outOfHand names the instances whose power Ebbgate cannot lower.
+func outOfHand(pools []PoolStatus) string {
+	silent, shared := 0, 0
+	for _, pool := range pools {
+		silent, shared = silent+pool.Silent, shared+pool.Shared
+	}
+	text := ""
+	if silent > 0 {
+		text += fmt.Sprintf("; %d instances are silent and may still be drawing power", silent)
+	}
+	if shared > 0 {
+		text += fmt.Sprintf("; %d instances also take work from outside Ebbgate", shared)
+	}
+	return text
+}
+
+func (p *Planner) describeFleet(nowS float64, status *Status) {
+	status.Activity = make([]Activity, p.roster.SlotCount)
+	for _, pool := range p.pools {
+		var counts [Cordoned + 1]int
+		for _, i := range pool.instances {
+			status.Activity[i.slot] = i.activity(nowS)
+			counts[status.Activity[i.slot]]++
+		}
+		status.Pools = append(status.Pools, PoolStatus{
+			Pool: pool.id, Open: counts[Open], Draining: counts[Draining], Idle: counts[Idle], Silent: counts[Silent],
+			Down: counts[Down], Cordoned: counts[Cordoned], Shared: pool.shared, Prepared: pool.Lanes.Prepared,
+		})
+	}
+}
+
+func (i *instance) activity(nowS float64) Activity {
+	switch {
+	case i.machine.silent(nowS):
+		return Silent
+	case i.role == plan.Out:
+		return Down
+	case i.role != plan.Closed && i.role != plan.Barred:
+		return Open
+	case i.running() > 0:
+		return Draining
+	case i.role == plan.Barred:
+		return Cordoned
+	default:
+		return Idle
+	}
+}
+
+// forgetRouterS is how long a router that stopped reporting is listed as silent.
+const forgetRouterS = 900
+
+func (p *Planner) describeNodes(nowS float64, status *Status) {
+	maps.DeleteFunc(p.routers, func(_ string, r *routerState) bool { return nowS-r.heardAtS > forgetRouterS })
+	var newest plan.Version
+	for _, m := range p.machines {
+		if m.version.Compare(newest) > 0 {
+			newest = m.version
+		}
+	}
+	status.Silent, status.OldPlan = []string{}, []string{}
+	describe := func(name string, silent bool, version plan.Version) {
+		version.Seq += plan.StaleS / plan.PeriodS
+		if silent {
+			status.Silent = append(status.Silent, name)
+		} else if version.Compare(newest) < 0 {
+			status.OldPlan = append(status.OldPlan, name)
+		}
+	}
+	for _, m := range p.machines {
+		describe(m.name, m.silent(nowS), m.version)
+	}
+	for name, r := range p.routers {
+		describe(name, nowS-r.heardAtS > silentS, r.version)
+	}
+	slices.Sort(status.Silent)
+	slices.Sort(status.OldPlan)
+}

@@ -1,0 +1,219 @@
+package planner
+
+import (
+	"math"
+	"sort"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// soonS is the horizon of the fast loop: long enough for a plan to act, short enough to forecast well.
+	soonS = 0.8
+	// DeadlineS and DeadlineShare are the promise: this share of a cut, this soon, or a shortfall is reported.
+	DeadlineS, DeadlineShare = 10.0, 0.9
+	// trimReserve is the share of a cut kept in hand for the fast loop before flexible work is moved.
+	trimReserve = 0.03
+	// settlingS is how long after a change of command the fleet is unlike its steady state.
+	settlingS = 15.0
+)
+
+// allocation is how many instances of each pool take work, and where flexible work goes.
+type allocation struct {
+	count       [fleet.PoolCount]int
+	flexToSmall float64
+}
+
+// steering is the state of the two loops that follow a command. The slow loop
+// picks the allocation that would draw the target once settled. The fast loop
+// departs from it to make up for instances that are still draining: waking is
+// immediate, so it closes all it can until the target is soonS away.
+type steering struct {
+	CommandID string
+	SinceS    float64 // time under this command
+	// SettledErrorKW is what the fleet draws beyond the steady model; SoonErrorKW corrects the fast forecast.
+	SettledErrorKW, SoonErrorKW float64
+	FlexToSmall                 float64
+	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
+	ReleaseFromKW, ReleasedShare float64
+
+	settled  allocation
+	targetKW float64
+}
+
+func (p *Planner) everything() allocation {
+	return allocation{count: [fleet.PoolCount]int{len(p.pools[fleet.Large].usable), len(p.pools[fleet.Small].usable)}}
+}
+
+func (p *Planner) fewest(flexToSmall float64) allocation {
+	least := allocation{flexToSmall: flexToSmall}
+	for id, pool := range p.pools {
+		least.count[id] = pool.fewest(p.poolTraffic(pool.id, flexToSmall))
+	}
+	return least
+}
+
+// settledW is what the usable instances draw once an allocation has settled.
+func (p *Planner) settledW(a allocation) float64 {
+	watts := 0.0
+	for id, pool := range p.pools {
+		watts += pool.settledW(a.count[id], p.poolTraffic(pool.id, a.flexToSmall))
+	}
+	return watts
+}
+
+// kwIf is facility power now, were the usable instances to draw usableW.
+func (p *Planner) kwIf(usableW float64) float64 {
+	return p.power.instantKW() + (usableW-p.pools[fleet.Large].usableW-p.pools[fleet.Small].usableW)/1000
+}
+
+func (p *Planner) settledKW(a allocation) float64 {
+	return p.kwIf(p.settledW(a)) + p.steering.SettledErrorKW
+}
+
+func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
+	s := &p.steering
+	if order == nil {
+		*s = steering{}
+		for _, pool := range p.pools {
+			pool.adjustHeadroom(elapsedS, false)
+		}
+		return p.everything()
+	}
+	if order.CommandID != s.CommandID {
+		*s = steering{CommandID: order.CommandID, SettledErrorKW: s.SettledErrorKW, FlexToSmall: s.FlexToSmall}
+	}
+	s.SinceS += elapsedS
+	s.targetKW = p.targetKW(nowS, order)
+	s.FlexToSmall = p.flexShare(nowS, elapsedS, order)
+	least := p.fewest(s.FlexToSmall)
+	s.settled = p.settle(least, s.targetKW)
+	awake, onTarget := p.trim(least, s.settled, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
+
+	missKW := p.power.instantKW() - s.targetKW
+	if onTarget && math.Abs(missKW) < 0.01*s.targetKW {
+		s.SoonErrorKW += missKW * elapsedS / 3
+		s.SoonErrorKW = min(max(s.SoonErrorKW, -0.02*s.targetKW), 0.02*s.targetKW)
+	}
+	if s.SinceS > settlingS && nowS < order.EndS {
+		approach(&s.SettledErrorKW, p.power.instantKW()-p.kwIf(p.settledW(awake)+p.drainingW(awake)), elapsedS, 8)
+	}
+	for id, pool := range p.pools {
+		pool.adjustHeadroom(elapsedS, awake.count[id] < len(pool.usable) && awake.count[id] <= least.count[id]*5/4)
+	}
+	return awake
+}
+
+// drainingW is what instances outside the awake set still draw above idle.
+func (p *Planner) drainingW(awake allocation) float64 {
+	watts := 0.0
+	for id, pool := range p.pools {
+		for _, i := range pool.usable[awake.count[id]:] {
+			if i.running() == 0 {
+				break
+			}
+			watts += pool.watts(i) - pool.idleW()
+		}
+	}
+	return watts
+}
+
+// askedKW is the cut that the order asks for at a moment, given its ramp limit.
+func askedKW(atS float64, order *plan.Order) float64 {
+	if order.RampDownKWPerS > 0 {
+		return min(order.CutKW, order.RampDownKWPerS*(atS-order.StartS))
+	}
+	return order.CutKW
+}
+
+// targetKW is the facility power to aim for at a moment. A release climbs in a
+// straight line to what the site would draw with every instance awake.
+func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
+	s := &p.steering
+	if p.stepAtS < order.EndS {
+		cutKW := askedKW(atS, order)
+		return order.BaselineKW - cutKW - order.Margin*math.Abs(cutKW)
+	}
+	share := min((atS-order.EndS)/order.ReleaseS, 1)
+	if s.ReleaseFromKW == 0 {
+		s.ReleaseFromKW, s.ReleasedShare = p.power.nowKW(), min(share, 0.99)
+	}
+	normalKW := max(p.kwIf(p.settledW(p.everything())), s.ReleaseFromKW)
+	return s.ReleaseFromKW + (normalKW-s.ReleaseFromKW)*(share-s.ReleasedShare)/(1-s.ReleasedShare)
+}
+
+// flexShare moves flexible work only as far as the cut and its deadline need,
+// since that costs answer quality. The share falls slowly, so conversations seldom change model.
+func (p *Planner) flexShare(nowS, elapsedS float64, order *plan.Order) float64 {
+	s := &p.steering
+	if len(p.pools[fleet.Small].usable) == 0 {
+		return 0
+	}
+	share := p.neededFlexShare(order.BaselineKW, s.targetKW)
+	if leftS := order.StartS + DeadlineS - nowS; leftS > 0 && order.RampDownKWPerS == 0 {
+		const caution = 1.04
+		if order.BaselineKW-p.outlook.unmoved.at(leftS-p.outlook.ageS) < caution*DeadlineShare*order.CutKW {
+			share = p.outlook.flexToSmall
+		}
+	}
+	const fallPerS = 0.05
+	if nowS >= order.EndS {
+		return min(s.FlexToSmall, max(share, s.FlexToSmall-fallPerS*elapsedS))
+	}
+	return max(share, s.FlexToSmall-fallPerS*elapsedS)
+}
+
+// neededFlexShare is the least share of flexible work in the small pool with which the site can settle at targetKW.
+func (p *Planner) neededFlexShare(baselineKW, targetKW float64) float64 {
+	const steps = 50
+	neededKW := targetKW - trimReserve*max(baselineKW-targetKW, 0)
+	shareAt := func(step int) float64 { return p.outlook.flexToSmall * float64(step) / steps }
+	return shareAt(sort.Search(steps, func(step int) bool { return p.settledKW(p.fewest(shareAt(step))) <= neededKW }))
+}
+
+// settle returns the roomiest allocation that draws no more than targetKW,
+// giving both pools the same share of their spare instances.
+func (p *Planner) settle(least allocation, targetKW float64) allocation {
+	const steps = 1 << 12
+	all := p.everything()
+	at := func(step int) allocation {
+		a := least
+		for id := range a.count {
+			a.count[id] += (all.count[id] - least.count[id]) * step / steps
+		}
+		return a
+	}
+	return at(mostWithin(0, steps, func(step int) bool { return p.settledKW(at(step)) <= targetKW }))
+}
+
+// trim adjusts the settled allocation until the power forecast soonS ahead
+// meets targetKW, and reports whether it could. Small instances move first: they are finer, and drain sooner.
+func (p *Planner) trim(least, settled allocation, targetKW float64) (allocation, bool) {
+	var soonW [fleet.PoolCount]func(awake int) float64
+	for id, pool := range p.pools {
+		emptyCounts, perS := pool.emptyCounts(soonS), p.poolTraffic(pool.id, settled.flexToSmall).PerS
+		soonW[id] = func(awake int) float64 {
+			return pool.usableW + (busyAt(emptyCounts, awake, perS, soonS)-float64(pool.busy))*pool.wakeW()
+		}
+	}
+	within := func(large, small int) bool {
+		return p.kwIf(soonW[fleet.Large](large)+soonW[fleet.Small](small)) <= targetKW
+	}
+	all, awake := p.everything(), settled
+	large, small := &awake.count[fleet.Large], &awake.count[fleet.Small]
+	fromLarge, toLarge := *large, *large
+	*small = mostWithin(least.count[fleet.Small], all.count[fleet.Small], func(n int) bool { return within(*large, n) })
+	if !within(*large, *small) {
+		fromLarge = min(max(least.count[fleet.Large], p.outlook.stuckLarge), *large)
+	} else if *small == all.count[fleet.Small] {
+		toLarge = all.count[fleet.Large]
+	}
+	*large = mostWithin(fromLarge, toLarge, func(n int) bool { return within(n, *small) })
+	return awake, within(*large, *small) && awake.count != all.count
+}
+
+// mostWithin is the largest n from low to high for which within holds, or low if there is none.
+func mostWithin(low, high int, within func(n int) bool) int {
+	return low + sort.Search(high-low, func(above int) bool { return !within(low + above + 1) })
+}
