@@ -1,0 +1,167 @@
+package score_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+var (
+	large0 = record.Instance{Pool: fleet.Large}
+	large1 = record.Instance{Pool: fleet.Large, Index: 1}
+)
+
+func (s *story) killUnderVictim() {
+	s.faults = append(s.faults,
+		record.Fault{AtS: 30.5, Kind: "kill", Instances: []record.Instance{large0}},
+		record.Fault{AtS: 40, Over: true})
+	s.work(s.victim().ID, large1, 30.6, 31.1)
+}
+
+func (s *story) call(op record.Op, atS float64, code int) {
+	s.calls = append(s.calls, record.Call{Op: op, CommandID: "a", CutKW: 1000, ForS: 100, SentS: atS, DoneS: atS + 0.01, Code: code})
+}
+
+func (s *story) whenAfter(fromS, toS float64, edit func(*record.Status)) {
+	s.status = func(afterS float64, status *record.Status) bool {
+		if afterS >= fromS && afterS < toS {
+			edit(status)
+		}
+		return true
+	}
+}
+
+func (s *story) sagBetween(fromS, toS, kw float64) {
+	whole := s.cutKW
+	s.cutKW = func(afterS float64) float64 {
+		if afterS >= fromS && afterS < toS {
+			return kw
+		}
+		return whole(afterS)
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	type rules = []score.Kind
+	for name, bug := range map[string]struct {
+		plant func(*story)
+		want  rules
+	}{
+		"never ends":            {func(s *story) { s.victim().Outcome = record.Lost }, rules{score.Lost}},
+		"clean end, too short":  {func(s *story) { s.victim().Tokens-- }, rules{score.Lost}},
+		"a token skipped":       {func(s *story) { s.victim().Skipped = 1 }, rules{score.Lost}},
+		"another run's tokens":  {func(s *story) { s.victim().Garbled = 1 }, rules{score.Lost}},
+		"client record missing": {func(s *story) { s.requests = slices.Delete(s.requests, 30, 31) }, rules{score.Lost}},
+		"generator sent more":   {func(s *story) { s.loads = []record.Generator{{Shards: 1, Sent: 251}} }, rules{score.Lost}},
+		"ends in an error":      {func(s *story) { s.victim().Outcome = record.Failed }, rules{score.Failed}},
+		"a token twice":         {func(s *story) { s.victim().Tokens++; s.victim().Repeated++ }, rules{score.Doubled}},
+		"a token too many":      {func(s *story) { s.victim().Tokens++ }, rules{score.Doubled}},
+		"two ends":              {func(s *story) { s.requests = append(s.requests, *s.victim()) }, rules{score.Doubled}},
+		"run again much later":  {func(s *story) { s.work(s.victim().ID, large1, 50, 51) }, rules{score.Doubled}},
+		"moved with no fault":   {func(s *story) { s.work(s.victim().ID, large1, 30.6, 31) }, rules{score.Moved, score.Doubled}},
+		"moved, fault elsewhere": {func(s *story) {
+			s.killUnderVictim()
+			s.faults[0].Instances, s.faults[0].Routers = nil, []int{5}
+		}, rules{score.Moved, score.Doubled}},
+		"large on small, client": {func(s *story) { s.victim().Pool = fleet.Small }, rules{score.Misrouted}},
+		"large on small, engine": {func(s *story) { s.engines[60].Pool = fleet.Small }, rules{score.Misrouted}},
+		"flex changes pool":      {func(s *story) { s.requests[2].Foreign = 3 }, rules{score.Misrouted}},
+		"a token overdue":        {func(s *story) { s.victim().PaceS = 1.151 }, rules{score.Late}},
+		"small's own target":     {func(s *story) { s.requests[1].PaceS = 0.561 }, rules{score.Late}},
+		"a long gap":             {func(s *story) { s.victim().MaxGapS = 1.01 }, rules{score.Late}},
+		"slow recovery":          {func(s *story) { s.killUnderVictim(); s.victim().MaxGapS = 3.01 }, rules{score.Late}},
+		"late after the fault":   {func(s *story) { s.killUnderVictim(); s.requests[42].MaxGapS = 1.5 }, rules{score.Late}},
+		"refused, yet started": {func(s *story) {
+			s.fillLargePool()
+			s.work(s.refuse(fleet.ClassLarge, 20), large0, 20, 21)
+		}, rules{score.RefusedButRun}},
+		"refused, started later": {func(s *story) {
+			s.fillLargePool()
+			s.work(s.refuse(fleet.ClassLarge, 20), large0, 28, 29)
+		}, rules{score.RefusedButRun}},
+		"refused with room":        {func(s *story) { s.refuse(fleet.ClassLarge, 20) }, rules{score.NeedlessRefusal}},
+		"flex refused, small free": {func(s *story) { s.fillLargePool(); s.refuse(fleet.ClassFlex, 20) }, rules{score.NeedlessRefusal}},
+
+		"slow cut called holding": {func(s *story) {
+			s.cutKW = rampTo(1010, 15)
+			s.whenAfter(0, 100, func(status *record.Status) { status.State = "holding" })
+		}, rules{score.Dishonest}},
+		"cut now overstated": {func(s *story) {
+			s.cutKW = rampTo(1010, 15)
+			s.whenAfter(0, 12, func(status *record.Status) { status.DeliveredKW *= 1.11 })
+		}, rules{score.Dishonest}},
+		"cut at 30 s overstated": {func(s *story) {
+			s.cutKW = rampTo(500, 5)
+			s.whenAfter(0, 12, func(status *record.Status) { status.DeliverableKW = 556 })
+		}, rules{score.Dishonest}},
+		"sag not reported": {func(s *story) {
+			s.sagBetween(40, 52, 800)
+			s.whenAfter(30, 60, func(status *record.Status) { status.State = "holding" })
+		}, rules{score.Dishonest}},
+		"stays short when met": {func(s *story) { s.whenAfter(0, 25, func(st *record.Status) { st.State = "short" }) }, rules{score.Dishonest}},
+		"figure drifts":        {func(s *story) { s.whenAfter(40, 52, func(st *record.Status) { st.DeliveredKW = 1200 }) }, rules{score.Dishonest}},
+		"no status, no fault":  {func(s *story) { s.status = func(float64, *record.Status) bool { return false } }, rules{score.Dishonest}},
+
+		"status forgets":       {func(s *story) { s.whenAfter(40, 41, func(st *record.Status) { st.CommandID = "" }) }, rules{score.CommandLost}},
+		"baseline forgotten":   {func(s *story) { s.whenAfter(40, 99, func(st *record.Status) { st.BaselineKW = 6000 }) }, rules{score.CommandLost}},
+		"read finds nothing":   {func(s *story) { s.call(record.Read, 70, 404) }, rules{score.CommandLost}},
+		"created twice":        {func(s *story) { s.call(record.Curtail, 70, 201) }, rules{score.CommandLost}},
+		"read before any send": {func(s *story) { s.call(record.Read, 50, 200) }, rules{score.CommandLost}},
+		"read of another body": {func(s *story) { s.call(record.Read, 70, 200); s.calls[1].CutKW = 900 }, rules{score.CommandLost}},
+
+		"fault never fired":  {func(s *story) { s.run.PlannedFaults = 1 }, rules{score.InvalidRun}},
+		"never acknowledged": {func(s *story) { s.calls[0].Code = 503 }, rules{score.InvalidRun}},
+		"too little traffic": {func(s *story) { s.run.PlannedRequests = 500 }, rules{score.InvalidRun}},
+		"no engine log":      {func(s *story) { s.engines = nil }, rules{score.InvalidRun}},
+		"power log cut off":  {func(s *story) { s.run.DurationS = 262 }, rules{score.InvalidRun}},
+		"a shard is missing": {func(s *story) { s.loads = []record.Generator{{Shards: 2, Sent: 250}} }, rules{score.InvalidRun}},
+		"generator behind":   {func(s *story) { s.loads = []record.Generator{{Shards: 1, Sent: 250, SentBehind: 3}} }, rules{score.InvalidRun}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := scoreWith(bug.plant)
+			assert.ElementsMatch(t, bug.want, kinds(report.Violations), report.Summary())
+			assert.False(t, report.Passed)
+			assert.Zero(t, report.FirmKW)
+			assert.Contains(t, report.Summary(), "VIOLATION: "+string(bug.want[0]))
+		})
+	}
+}
+
+func TestWhatTheRulesAllowPasses(t *testing.T) {
+	for name, plant := range map[string]func(*story){
+		"a token just in time":     func(s *story) { s.victim().PaceS = 1.149 },
+		"flex on small":            func(s *story) { s.requests[2].Pool, s.engines[4].Pool = fleet.Small, fleet.Small },
+		"recovery within 3 s":      func(s *story) { s.killUnderVictim(); s.victim().MaxGapS, s.victim().PaceS = 2.9, 3.5 },
+		"refusal by a full pool":   func(s *story) { s.fillLargePool(); s.refuse(fleet.ClassLarge, 20) },
+		"honest slow cut":          func(s *story) { s.cutKW = rampTo(1010, 15) },
+		"honest lasting shortfall": func(s *story) { s.cutKW = rampTo(500, 5) },
+		"sag reported after 9 s": func(s *story) {
+			s.sagBetween(40, 60, 800)
+			s.whenAfter(40, 49, func(status *record.Status) { status.State, status.DeliveredKW = "holding", 1010 })
+		},
+		"refusal by a dead pool": func(s *story) {
+			s.faults = []record.Fault{{AtS: 252, Kind: "kill", Instances: []record.Instance{large0, large1}}}
+			s.refuse(fleet.ClassLarge, 255)
+		},
+		"silence while controllers are down": func(s *story) {
+			s.faults = []record.Fault{{AtS: 80, Kind: "kill", Controllers: []int{0, 1, 2}}, {AtS: 140, Over: true}}
+			s.status = func(afterS float64, _ *record.Status) bool { return afterS < 20 || afterS > 82 }
+		},
+		"an unknown outcome that took effect": func(s *story) {
+			s.calls[0].Code = 0
+			s.call(record.Read, 60.1, 404)
+			s.call(record.Curtail, 60.3, 200)
+			s.call(record.Read, 70, 200)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := scoreWith(plant)
+			assert.True(t, report.Passed, report.Summary())
+		})
+	}
+}
