@@ -1,0 +1,132 @@
+package feed
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// A report leaves between reportLeadS and that plus a spread before the next plan
+// is due, so that the planner's picture is young. The spread grows with the fleet,
+// to give the leader time to decode.
+const (
+	reportLeadS          = 0.035
+	reportSpreadS        = 0.02
+	reportSpreadPerSlotS = 2e-6
+)
+
+// Node is a gate's or a router's end of the feed. It is safe for concurrent use.
+type Node struct {
+	*holder
+	uplink *uplink
+	// body makes the node's report.
+	body     func(nowS float64) any
+	declared atomic.Pointer[plan.Gate] // nil on a router
+	planned  signal
+	urgent   signal
+}
+
+// NewGate returns a gate's node. instances is called each plan.PeriodS, and
+// gives the state of the declared instances, in their order.
+func NewGate(options Options, declared plan.Gate, instances func(nowS float64) []report.Instance) *Node {
+	options.StateDir = ""
+	n := newNode(options)
+	n.Declare(declared)
+	n.body = func(nowS float64) any {
+		return report.Gate{PlanVersion: n.View().Held.Version(), Instances: instances(nowS)}
+	}
+	return n
+}
+
+// NewRouter returns a router's node. tally is called each plan.PeriodS, and need
+// not fill in Name or PlanVersion.
+func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
+	n := newNode(options)
+	n.body = func(nowS float64) any {
+		body := tally(nowS)
+		body.Name, body.PlanVersion = "", n.View().Held.Version()
+		return body
+	}
+	return n
+}
+
+func newNode(options Options) *Node {
+	n := &Node{planned: newSignal(), urgent: newSignal()}
+	n.holder = newHolder(options, func(*View) { n.planned.raise() })
+	n.uplink = newUplink(n.holder, func(pulse) []byte {
+		defer n.ReportNow()
+		return n.declaration()
+	}, n.take)
+	return n
+}
+
+// Run streams until ctx ends.
+func (n *Node) Run(ctx context.Context) {
+	n.loadRoster()
+	var running sync.WaitGroup
+	running.Go(func() { n.uplink.run(ctx) })
+	running.Go(func() { n.saveRosters(ctx) })
+	n.reportAll(ctx)
+	running.Wait()
+}
+
+// Declare replaces what a gate says about itself. Its name is always that of its certificate.
+func (n *Node) Declare(declared plan.Gate) {
+	declared.Name = n.Identity.Name
+	n.declared.Store(&declared)
+	n.uplink.send(n.declaration())
+}
+
+// ReportNow sends a report without waiting for the period, as when a gate starts to drain.
+func (n *Node) ReportNow() { n.urgent.raise() }
+
+// Connected reports whether a controller is answering, with or without plans.
+func (n *Node) Connected() bool { return n.uplink.current.Load().standing() != standingDead }
+
+func (n *Node) declaration() []byte {
+	declared := n.declared.Load()
+	if declared == nil {
+		return nil
+	}
+	return appendFrame(nil, kindDeclare, encode([]*plan.Gate{declared}))
+}
+
+func (n *Node) reportAll(ctx context.Context) {
+	cover := envelope{Name: n.Identity.Name, Router: n.declared.Load() == nil, Boot: rand.Uint64()}
+	place := rand.Float64()
+	lastS := n.Clock.NowS()
+	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
+	defer timer.Stop()
+	for {
+		select {
+		case <-n.planned:
+			timer.Reset(n.Clock.Real(reportDueS(lastS, n.View().Held, place) - n.Clock.NowS()))
+			continue
+		case <-timer.C:
+		case <-n.urgent:
+		case <-ctx.Done():
+			return
+		}
+		lastS = n.Clock.NowS()
+		timer.Reset(n.Clock.Real(plan.PeriodS))
+		cover.Seq++
+		cover.Body = encode(n.body(lastS))
+		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
+	}
+}
+
+// reportDueS times a node's next report. place, from 0 to 1, is the node's own
+// point in the spread. However plans arrive, reports stay about a period apart.
+func reportDueS(lastReportS float64, held plan.Held, place float64) float64 {
+	if held.Plan == nil {
+		return lastReportS + plan.PeriodS
+	}
+	spreadS := min(reportSpreadS+reportSpreadPerSlotS*float64(len(held.Plan.Roles)), plan.PeriodS/2)
+	dueS := held.MadeAtS + plan.PeriodS - reportLeadS - place*spreadS
+	return min(max(dueS, lastReportS+plan.PeriodS/2), lastReportS+1.5*plan.PeriodS)
+}

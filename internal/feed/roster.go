@@ -1,0 +1,160 @@
+package feed
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// MaxGateInstances is the most instances that one gate may declare.
+const MaxGateInstances = 4096
+
+// digest names a roster by its content.
+type digest [sha256.Size]byte
+
+// packedRoster is a roster with the bytes that carry it.
+type packedRoster struct {
+	*plan.Roster
+	digest digest
+	bytes  []byte
+	byName map[string]*plan.Member
+}
+
+// rosterBody states each kind of instance once, since a fleet has few.
+type rosterBody struct {
+	Format              int
+	Numbering, Revision uint64
+	SlotCount           int
+	Kinds               []plan.Instance
+	Members             []memberBody
+}
+
+type memberBody struct {
+	Member plan.Member `cbor:"1,keyasint"`
+	Names  []string    `cbor:"2,keyasint"`
+	Kinds  []int       `cbor:"3,keyasint"`
+}
+
+func packRoster(roster plan.Roster) *packedRoster {
+	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount}
+	kinds := kindTable{}
+	for _, member := range roster.Members {
+		entry := memberBody{Member: member}
+		entry.Member.Instances = nil
+		for _, instance := range member.Instances {
+			entry.Names = append(entry.Names, instance.Name)
+			entry.Kinds = append(entry.Kinds, kinds.intern(&body.Kinds, instance))
+		}
+		body.Members = append(body.Members, entry)
+	}
+	return indexRoster(&roster, pack(body))
+}
+
+// kindTable finds an instance's kind without comparing it to every other.
+type kindTable map[kindKey][]int
+
+type kindKey struct {
+	model, revision string
+	stepMs, idleW   float64
+}
+
+func (t kindTable) intern(kinds *[]plan.Instance, instance plan.Instance) int {
+	instance.Name = ""
+	key := kindKey{instance.Model, instance.Revision, instance.Profile.StepMs, instance.Profile.IdleW}
+	for _, index := range t[key] {
+		if reflect.DeepEqual(&(*kinds)[index], &instance) {
+			return index
+		}
+	}
+	t[key] = append(t[key], len(*kinds))
+	*kinds = append(*kinds, instance)
+	return len(*kinds) - 1
+}
+
+func unpackRoster(data []byte) (*packedRoster, error) {
+	body, err := unpack[rosterBody](data)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkFormat(body.Format); err != nil {
+		return nil, err
+	}
+	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount}
+	for _, entry := range body.Members {
+		member, err := entry.expand(&body)
+		if err != nil {
+			return nil, fmt.Errorf("gate %q: %w", entry.Member.Name, err)
+		}
+		roster.Members = append(roster.Members, member)
+	}
+	return indexRoster(roster, data), nil
+}
+
+func (m memberBody) expand(body *rosterBody) (plan.Member, error) {
+	member := m.Member
+	if len(m.Names) != len(m.Kinds) || member.FirstSlot < 0 || int(member.FirstSlot)+len(m.Kinds) > body.SlotCount {
+		return member, errors.New("its instances do not fit its slots")
+	}
+	member.Instances = make([]plan.Instance, len(m.Kinds))
+	for i, index := range m.Kinds {
+		if index < 0 || index >= len(body.Kinds) {
+			return member, fmt.Errorf("no kind of instance has number %d", index)
+		}
+		member.Instances[i] = body.Kinds[index]
+		member.Instances[i].Name = m.Names[i]
+	}
+	return member, nil
+}
+
+func indexRoster(roster *plan.Roster, data []byte) *packedRoster {
+	byName := make(map[string]*plan.Member, len(roster.Members))
+	for i := range roster.Members {
+		byName[roster.Members[i].Name] = &roster.Members[i]
+	}
+	return &packedRoster{Roster: roster, digest: sha256.Sum256(data), bytes: data, byName: byName}
+}
+
+// name is the zero digest when there is no roster.
+func (r *packedRoster) name() digest {
+	if r == nil {
+		return digest{}
+	}
+	return r.digest
+}
+
+// seat finds a gate's seat, and says whether the roster has its declaration as it is now.
+func (r *packedRoster) seat(gate *plan.Gate) (seat plan.Seat, current bool) {
+	if r == nil {
+		return seat, false
+	}
+	member := r.byName[gate.Name]
+	if member == nil || len(member.Instances) != len(gate.Instances) {
+		return seat, false
+	}
+	return r.Seat(*member), bytes.Equal(encode(member.Gate), encode(gate))
+}
+
+// checkDeclaration keeps out of the roster what the planner and routers could not use.
+func checkDeclaration(gate *plan.Gate) error {
+	if gate.Name == "" || gate.Address == "" {
+		return errors.New("a gate needs a name and an address")
+	}
+	if len(gate.Instances) > MaxGateInstances {
+		return fmt.Errorf("gate %s declares %d instances, over the limit of %d", gate.Name, len(gate.Instances), MaxGateInstances)
+	}
+	for i := range gate.Instances {
+		instance := &gate.Instances[i]
+		if instance.Pool >= fleet.PoolCount {
+			return fmt.Errorf("gate %s, instance %s: no pool has number %d", gate.Name, instance.Name, uint8(instance.Pool))
+		}
+		if err := instance.Profile.Validate(); err != nil {
+			return fmt.Errorf("gate %s, instance %s: profile: %w", gate.Name, instance.Name, err)
+		}
+	}
+	return nil
+}

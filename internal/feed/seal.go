@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// sealed is a signed plan, with the bytes that carry it:
+//
+//	proof length (2) | proof | epoch, term, sequence (8 each) | packed planBody
+//
+// The proof covers all that follows it. The version is in the clear, so that
+// turning down an old plan costs nothing.
+type sealed struct {
+	plan   *plan.Plan
+	roster digest
+	bytes  []byte
+}
+
+// planBody is a plan with its two per-slot lists folded into one.
+type planBody struct {
+	Plan   plan.Plan
+	Slots  []byte
+	Roster digest
+}
+
+const (
+	fallbackBit  = 1 << 3
+	versionBytes = 24
+	ageBytes     = 8
+)
+
+var errShortPlan = errors.New("the plan is cut short")
+
+func seal(signer trust, p *plan.Plan, roster digest) *sealed {
+	body := planBody{Plan: *p, Slots: make([]byte, len(p.Roles)), Roster: roster}
+	body.Plan.Version, body.Plan.Roles, body.Plan.Fallback = plan.Version{}, nil, nil
+	for slot, role := range p.Roles {
+		body.Slots[slot] = byte(role)
+		if slot < len(p.Fallback) && p.Fallback[slot] {
+			body.Slots[slot] |= fallbackBit
+		}
+	}
+	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), pack(body)...)
+	proof := signer.prove(signed)
+	data := binary.BigEndian.AppendUint16(nil, uint16(len(proof)))
+	return &sealed{plan: p, roster: roster, bytes: append(append(data, proof...), signed...)}
+}
+
+// splitSealed reads a plan's version without checking its proof.
+func splitSealed(data []byte) (version plan.Version, proof, signed []byte, err error) {
+	if len(data) < 2 {
+		return version, nil, nil, errShortPlan
+	}
+	proofEnd := 2 + int(binary.BigEndian.Uint16(data))
+	if len(data) < proofEnd+versionBytes {
+		return version, nil, nil, errShortPlan
+	}
+	_, err = binary.Decode(data[proofEnd:], binary.BigEndian, &version)
+	return version, data[2:proofEnd], data[proofEnd:], err
+}
+
+func unseal(verifier trust, data []byte) (*sealed, error) {
+	version, proof, signed, err := splitSealed(data)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifier.check(signed, proof); err != nil {
+		return nil, fmt.Errorf("the plan is not signed by a controller of this site: %w", err)
+	}
+	body, err := unpack[planBody](signed[versionBytes:])
+	if err != nil {
+		return nil, err
+	}
+	p := &body.Plan
+	p.Version, p.Roles, p.Fallback = version, make([]plan.Role, len(body.Slots)), nil
+	if p.Cut != nil {
+		p.Fallback = make([]bool, len(body.Slots))
+	}
+	for slot, bits := range body.Slots {
+		p.Roles[slot] = plan.Role(bits &^ fallbackBit)
+		if p.Cut != nil {
+			p.Fallback[slot] = bits&fallbackBit != 0
+		}
+	}
+	return &sealed{plan: p, roster: body.Roster, bytes: data}, nil
+}
+
+// age goes ahead of a sealed plan. It changes at each hop, so it is not signed.
+func age(ageS float64) []byte {
+	return binary.BigEndian.AppendUint64(nil, math.Float64bits(max(ageS, 0)))
+}
+
+func splitAged(data []byte) (ageS float64, rest []byte, err error) {
+	if len(data) < ageBytes {
+		return 0, nil, errShortPlan
+	}
+	ageS = math.Float64frombits(binary.BigEndian.Uint64(data))
+	if !(ageS >= 0) || math.IsInf(ageS, 0) {
+		return 0, nil, fmt.Errorf("the plan's age is %v s", ageS)
+	}
+	return ageS, data[ageBytes:], nil
+}

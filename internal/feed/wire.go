@@ -1,0 +1,178 @@
+package feed
+
+import (
+	"bufio"
+	"bytes"
+	"compress/flate"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// format is the version of the protocol and of the roster file. Adding a field
+// or a kind of frame does not change it: readers skip what they do not know.
+const format = 1
+
+// Limits on what a peer may send.
+const (
+	maxNodeFrameBytes = 4 << 20
+	maxFrameBytes     = 64 << 20
+	maxInflatedBytes  = 256 << 20
+	maxElements       = 1 << 20
+)
+
+// A frame is a kind, a big-endian 32-bit length and a payload.
+type kind byte
+
+const (
+	kindPulse   kind = iota + 1 // down: a pulse. The first one is the greeting
+	kindHello                   // up: a hello
+	kindRoster                  // a packed roster, ahead of the first plan that names it
+	kindPlan                    // an aged, sealed plan
+	kindSeat                    // down to a gate: a plan.Seat
+	kindLoads                   // down to routers and hubs: a byte a slot, ahead of their plan
+	kindMemory                  // down to hubs: a legacy
+	kindDeclare                 // up: []plan.Gate
+	kindReports                 // up: []envelope
+)
+
+const frameHeaderBytes = 5
+
+// pulse tells a peer how useful this hub is to it.
+type pulse struct {
+	Format   int
+	Leading  bool
+	Plan     plan.Version
+	PlanAgeS float64
+}
+
+// hello opens a stream, once the dialler has chosen this hub.
+type hello struct {
+	Format int
+	Roster digest
+}
+
+// envelope is one node's report. Hubs pass Body on without decoding it.
+type envelope struct {
+	_      struct{} `cbor:",toarray"`
+	Name   string
+	Router bool
+	// Boot and Seq expose a report that was repeated, or overtaken when its node changed hubs.
+	Boot, Seq uint64
+	Body      []byte
+}
+
+// legacy is what a leader leaves to its successor.
+type legacy struct {
+	// Heard is how many gates were reporting.
+	Heard   int
+	Planner []byte
+}
+
+var (
+	encoding = must(cbor.EncOptions{
+		Sort: cbor.SortCanonical, NilContainers: cbor.NilContainerAsEmpty, ShortestFloat: cbor.ShortestFloat16,
+	}.EncMode())
+	decoding = must(cbor.DecOptions{MaxArrayElements: maxElements, MaxMapPairs: maxElements}.DecMode())
+)
+
+// must is for errors that only a change to this package's types can cause.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func encode(value any) []byte { return must(encoding.Marshal(value)) }
+
+func decode[T any](data []byte) (T, error) {
+	var value T
+	if err := decoding.Unmarshal(data, &value); err != nil {
+		return value, fmt.Errorf("decode %T: %w", value, err)
+	}
+	return value, nil
+}
+
+// appendFrame appends a frame whose payload is the parts, joined.
+func appendFrame(to []byte, k kind, parts ...[]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	to = binary.BigEndian.AppendUint32(append(to, byte(k)), uint32(size))
+	for _, part := range parts {
+		to = append(to, part...)
+	}
+	return to
+}
+
+func readFrame(from *bufio.Reader, limitBytes int) (kind, []byte, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(from, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := binary.BigEndian.Uint32(header[1:])
+	if int64(size) > int64(limitBytes) {
+		return 0, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limitBytes)
+	}
+	payload := make([]byte, size)
+	_, err := io.ReadFull(from, payload)
+	return kind(header[0]), payload, err
+}
+
+// readFirst reads the frame that opens a stream.
+func readFirst[T any](from *bufio.Reader, want kind) (T, error) {
+	k, payload, err := readFrame(from, maxNodeFrameBytes)
+	if err == nil && k != want {
+		err = fmt.Errorf("the stream opened with frame kind %d, not %d", k, want)
+	}
+	if err != nil {
+		var none T
+		return none, err
+	}
+	return decode[T](payload)
+}
+
+func checkFormat(theirs int) error {
+	if theirs != format {
+		return fmt.Errorf("its format is %d, but this release reads format %d", theirs, format)
+	}
+	return nil
+}
+
+var (
+	deflaters = sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.DefaultCompression)) }}
+	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+)
+
+// pack encodes and compresses a value.
+func pack(value any) []byte {
+	var packed bytes.Buffer
+	deflater, _ := deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(deflater)
+	deflater.Reset(&packed)
+	must(deflater.Write(encode(value)))
+	must(0, deflater.Close())
+	return packed.Bytes()
+}
+
+func unpack[T any](packed []byte) (T, error) {
+	inflater, _ := inflaters.Get().(interface {
+		io.Reader
+		flate.Resetter
+	})
+	defer inflaters.Put(inflater)
+	must(0, inflater.Reset(bytes.NewReader(packed), nil))
+	data, err := io.ReadAll(io.LimitReader(inflater, maxInflatedBytes))
+	if err != nil {
+		var none T
+		return none, fmt.Errorf("inflate: %w", err)
+	}
+	return decode[T](data)
+}
