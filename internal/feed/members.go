@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// ForgetS is how long a gate may be silent before it leaves the roster. It
+	// outlasts a reboot, so that the gate keeps its slots. One that comes back later joins anew.
+	ForgetS = 15 * 60.0
+	// minUnusedSlots keeps a small site from being renumbered for next to no gain.
+	minUnusedSlots = 1024
+)
+
+// members is the leader's roster and the changes that wait to enter it.
+type members struct {
+	log *slog.Logger
+	// next is the roster for the next plan.
+	next atomic.Pointer[packedRoster]
+
+	revising sync.Mutex // held for the whole of a revision, which is slow on a large fleet
+
+	mu      sync.Mutex
+	joining map[string]plan.Gate
+}
+
+func (m *members) declare(gates []plan.Gate) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, gate := range gates {
+		m.joining[gate.Name] = gate
+	}
+}
+
+// inherit starts from a predecessor's roster, or from an empty one under a new numbering.
+func (m *members) inherit(roster *packedRoster) {
+	m.revising.Lock()
+	defer m.revising.Unlock()
+	if roster == nil {
+		roster = packRoster(plan.Roster{Numbering: newNumbering()})
+	}
+	m.next.CompareAndSwap(nil, roster)
+}
+
+// newNumbering is never 0, which is the numbering of a gate that has no seat.
+func newNumbering() uint64 { return rand.Uint64() | 1 }
+
+// revise applies the waiting joins. If gone is not nil it also removes the gates
+// that gone names, and renumbers once most slots are unused.
+func (m *members) revise(gone func(name string) bool) {
+	m.revising.Lock()
+	defer m.revising.Unlock()
+	current := m.next.Load()
+	if current == nil {
+		return
+	}
+	roster := *current.Roster
+	if gone != nil {
+		roster = m.prune(roster, gone)
+	}
+	if joining := m.takeJoining(current); len(joining) > 0 {
+		roster = roster.Join(joining...)
+		m.log.Info("gates joined or changed", "count", len(joining), "first", joining[0].Name, "gates", len(roster.Members))
+	}
+	if roster.Revision != current.Revision {
+		m.next.Store(packRoster(roster))
+	}
+}
+
+func (m *members) takeJoining(current *packedRoster) []plan.Gate {
+	m.mu.Lock()
+	gates := slices.Collect(maps.Values(m.joining))
+	clear(m.joining)
+	m.mu.Unlock()
+	gates = slices.DeleteFunc(gates, func(gate plan.Gate) bool {
+		_, listed := current.seat(&gate)
+		return listed
+	})
+	// Shorter names first puts gate-9 before gate-10, so that slots follow the racks.
+	slices.SortFunc(gates, func(a, b plan.Gate) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return gates
+}
+
+func (m *members) prune(roster plan.Roster, gone func(string) bool) plan.Roster {
+	var leaving []string
+	var staying []plan.Gate
+	usedSlots := 0
+	for _, member := range roster.Members {
+		if gone(member.Name) {
+			leaving = append(leaving, member.Name)
+			continue
+		}
+		staying = append(staying, member.Gate)
+		usedSlots += len(member.Instances)
+	}
+	if len(leaving) > 0 {
+		roster = roster.Leave(leaving...)
+		m.log.Warn("silent gates left the roster", "count", len(leaving), "first", leaving[0], "gates", len(roster.Members))
+	}
+	if roster.SlotCount-usedSlots > max(usedSlots, minUnusedSlots) {
+		m.log.Info("renumbering the fleet", "slots", roster.SlotCount, "used", usedSlots)
+		roster = plan.Roster{Numbering: newNumbering(), Revision: roster.Revision}.Join(staying...)
+	}
+	return roster
+}
