@@ -30,6 +30,7 @@ type Config struct {
 	PublicTLS   PublicTLS `yaml:"public_tls,omitempty"`
 
 	Controllers []Controller `yaml:"controllers"`
+	Relays      []Relay      `yaml:"relays,omitempty"`
 	Classes     Classes      `yaml:"classes"`
 	Models      Models       `yaml:"models"`
 	Placement   Placement    `yaml:"placement"`

@@ -42,4 +42,34 @@ func (c *Config) validateControllers(found *problems) {
 		unique(field+".raft", controller.Raft)
 		unique(field+".feed", controller.Feed)
 	}
+	for i, relay := range c.Relays {
+		field := fmt.Sprintf("relays[%d]", i)
+		found.name(field+".name", relay.Name)
+		found.address(field+".feed", relay.Feed)
+		unique(field+".name", relay.Name)
+		unique(field+".feed", relay.Feed)
+	}
+}
+
+// Relay is a controller that only passes plans and reports on. It has no vote and no control API.
+type Relay struct {
+	Name string `yaml:"name"`
+	Feed string `yaml:"feed"`
+}
+
+// VoterFeeds lists the feed addresses of the voting controllers.
+func (c *Config) VoterFeeds() (addresses []string) {
+	for _, controller := range c.Controllers {
+		addresses = append(addresses, controller.Feed)
+	}
+	return addresses
+}
+
+// Feeds lists every address that a gate or router may stream to.
+func (c *Config) Feeds() []string {
+	addresses := c.VoterFeeds()
+	for _, relay := range c.Relays {
+		addresses = append(addresses, relay.Feed)
+	}
+	return addresses
 }
