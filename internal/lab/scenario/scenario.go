@@ -75,6 +75,8 @@ type Engines struct {
 	// StepFactor multiplies step time: 1.15 is 15% slower.
 	StepFactor  float64 `yaml:"step_factor,omitempty"`
 	PowerFactor float64 `yaml:"power_factor,omitempty"`
+	// PrefixCache lets an engine skip the part of a conversation that it has already seen.
+	PrefixCache bool `yaml:"prefix_cache,omitempty"`
 }
 
 // Load reads and checks the scenario at path. The files that it names are
@@ -125,7 +127,8 @@ func (s *Scenario) Complete() error {
 	s.Scale = cmp.Or(s.Scale, 1)
 	s.ClockScale = cmp.Or(s.ClockScale, 1)
 	s.Seed = cmp.Or(s.Seed, 1)
-	s.Engines = Engines{StepFactor: cmp.Or(s.Engines.StepFactor, 1), PowerFactor: cmp.Or(s.Engines.PowerFactor, 1)}
+	s.Engines.StepFactor = cmp.Or(s.Engines.StepFactor, 1)
+	s.Engines.PowerFactor = cmp.Or(s.Engines.PowerFactor, 1)
 	s.Fleet.Controllers = cmp.Or(s.Fleet.Controllers, 3)
 	if err := s.validate(); err != nil {
 		return err

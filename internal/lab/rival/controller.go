@@ -1,0 +1,170 @@
+package rival
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// steering is a rival's own part of a plan. It starts from one in which everything is open.
+type steering func(c *controller, nowS float64, order *plan.Order, p *plan.Plan)
+
+// controller is what the rivals' controllers share. It borrows the baseline and
+// the bound on answer lengths from Ebbgate's planner, which it never tells of a command.
+type controller struct {
+	virtual.Planner
+	steer   steering
+	targets fleet.Targets
+
+	firstSlot map[string]plan.Slot
+	pools     [fleet.PoolCount][]plan.Slot
+	profiles  [fleet.PoolCount]*model.Profile
+	running   []int
+	meterKW   float64
+
+	// Fading sums of what gates have reported.
+	started                              [fleet.ClassCount]float64
+	promptTokens, finished, outputTokens float64
+	spanS, stepS                         float64
+}
+
+func steered(newSteering func() steering) func(planner.Settings) virtual.Planner {
+	return func(settings planner.Settings) virtual.Planner {
+		return &controller{Planner: newSpreadPlanner(settings), steer: newSteering(), targets: settings.Targets}
+	}
+}
+
+func (c *controller) SetRoster(roster plan.Roster) {
+	c.Planner.SetRoster(roster)
+	c.firstSlot, c.running = map[string]plan.Slot{}, make([]int, roster.SlotCount)
+	for _, member := range roster.Members {
+		c.firstSlot[member.Name] = member.FirstSlot
+		for i := range member.Instances {
+			in := &member.Instances[i]
+			c.pools[in.Pool], c.profiles[in.Pool] = append(c.pools[in.Pool], member.FirstSlot+plan.Slot(i)), &in.Profile
+		}
+	}
+}
+
+func (c *controller) Gate(nowS float64, gate report.Gate) {
+	first := int(c.firstSlot[gate.Name])
+	for i := range gate.Instances {
+		in := &gate.Instances[i]
+		c.running[first+i] = len(in.Generated)
+		for _, started := range in.Started {
+			c.started[started.Class]++
+			c.promptTokens += float64(started.PromptTokens)
+		}
+		for _, finished := range in.Finished {
+			c.finished++
+			c.outputTokens += float64(finished.OutputTokens)
+		}
+	}
+	c.Planner.Gate(nowS, gate)
+}
+
+func (c *controller) Meter(nowS, kw float64) {
+	c.meterKW = kw
+	c.Planner.Meter(nowS, kw)
+}
+
+func (c *controller) Step(nowS float64, order *plan.Order) planner.Decision {
+	c.fade(nowS)
+	decision := c.Planner.Step(nowS, nil)
+	p := *decision.Plan
+	p.Roles = slices.Clone(p.Roles)
+	decision.Plan, decision.Loads, decision.Status.AvailableKW = &p, make(plan.Loads, len(c.running)), 0
+	for slot, running := range c.running {
+		decision.Loads[slot] = plan.Load(min(running, int(plan.FullLoad)))
+	}
+	if order != nil {
+		p.Cut = &plan.Cut{CommandID: order.CommandID, LeftS: order.EndS - nowS, ReleaseS: order.ReleaseS}
+		c.describe(nowS, order, &decision.Status)
+	}
+	c.steer(c, nowS, order, &p)
+	if order != nil {
+		for _, role := range p.Roles {
+			p.Fallback = append(p.Fallback, role == plan.Open)
+		}
+	}
+	return decision
+}
+
+func (c *controller) fade(nowS float64) {
+	const memoryS = 10
+	elapsedS := min(nowS-c.stepS, plan.PeriodS)
+	keep := math.Exp(-elapsedS / memoryS)
+	c.stepS, c.spanS = nowS, c.spanS+elapsedS
+	for _, sum := range []*float64{&c.started[0], &c.started[1], &c.started[2], &c.promptTokens, &c.finished, &c.outputTokens, &c.spanS} {
+		*sum *= keep
+	}
+}
+
+// describe gives the status that a meter alone allows.
+func (c *controller) describe(nowS float64, order *plan.Order, status *planner.Status) {
+	status.CommandID, status.BaselineKW, status.TargetKW = order.CommandID, order.BaselineKW, order.CutKW
+	status.DeliveredKW = order.BaselineKW - c.meterKW
+	status.DeliverableKW, status.ShortfallKW = status.DeliveredKW, max(0, order.CutKW-status.DeliveredKW)
+	switch {
+	case nowS >= order.EndS:
+		status.State = "releasing"
+	case status.DeliveredKW < 0.9*order.CutKW:
+		status.State = "short"
+	default:
+		status.State = "holding"
+	}
+}
+
+// depth is 1 during a command, and falls to 0 through its release.
+func depth(nowS float64, order *plan.Order) float64 {
+	if order == nil {
+		return 0
+	}
+	return min(max(1-(nowS-order.EndS)/order.ReleaseS, 0), 1)
+}
+
+// packedCount is how many instances carry a pool's traffic at 70% of its latency target.
+func (c *controller) packedCount(pool fleet.Pool, flexToSmall float64) float64 {
+	if c.finished < 1 || len(c.pools[pool]) == 0 {
+		return float64(len(c.pools[pool]))
+	}
+	started, class := c.started[fleet.ClassLarge]+(1-flexToSmall)*c.started[fleet.ClassFlex], fleet.ClassLarge
+	if pool == fleet.Small {
+		started, class = c.started[fleet.ClassSmall]+flexToSmall*c.started[fleet.ClassFlex], fleet.ClassSmall
+	}
+	traffic := model.Traffic{
+		PerS:         started / c.spanS,
+		PromptTokens: c.promptTokens / (c.started[0] + c.started[1] + c.started[2]),
+		OutputTokens: c.outputTokens / c.finished,
+	}
+	const share = 0.7
+	return c.profiles[pool].InstancesFor(traffic, share*c.targets[class].PerTokenS(), share, traffic.PromptTokens+2*traffic.OutputTokens)
+}
+
+// pack closes a share of the instances that a pool can spare, the emptiest first.
+func (c *controller) pack(p *plan.Plan, pool fleet.Pool, share float64) {
+	if share <= 0 {
+		return
+	}
+	fullest := slices.DeleteFunc(slices.Clone(c.pools[pool]), func(slot plan.Slot) bool { return p.Roles[slot] == plan.Out })
+	slices.SortStableFunc(fullest, func(a, b plan.Slot) int { return cmp.Compare(c.running[b], c.running[a]) })
+	spare := max(0, float64(len(fullest))-max(1, c.packedCount(pool, p.FlexToSmall)))
+	closed := fullest[len(fullest)-int(share*spare):]
+	for _, slot := range closed {
+		p.Roles[slot] = plan.Closed
+	}
+	p.Pools[pool].Overflow = closed
+}
+
+func (c *controller) packBoth(p *plan.Plan, share float64) {
+	for _, pool := range fleet.Pools {
+		c.pack(p, pool, share)
+	}
+}

@@ -1,0 +1,114 @@
+package study
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/rival"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+const (
+	// referenceScenario is the one run whose p99 time a token is held to a limit.
+	referenceScenario = "larkspur-peak"
+	// floorSpanS is long enough for the floor to reach whatever it will.
+	floorSpanS = 35
+)
+
+// Check plays a scenario, and judges it against the same traffic under plain
+// spreading, with no command, and with nothing admitted after the first command.
+func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*score.Report, error) {
+	first := firstCommand(s)
+	if first < 0 {
+		return l.Run(ctx, s, policy)
+	}
+	type drill struct {
+		scenario *scenario.Scenario
+		policy   string
+	}
+	commandS := s.Events[first].AtS
+	reports, err := each(ctx, []drill{
+		{s, policy},
+		{s.WithoutCommands(), policy},
+		{until(s, commandS+1), rival.Spread},
+		{until(s, commandS+floorSpanS), rival.Floor},
+	}, func(ctx context.Context, d drill) (*score.Report, error) { return l.Run(ctx, d.scenario, d.policy) })
+	if err != nil {
+		return nil, err
+	}
+	report := reports[0]
+	report.CompareRelease(reports[1])
+	report.CompareBaseline(reports[2], s.Name == referenceScenario)
+	report.CompareFloor(reports[3])
+	return report, nil
+}
+
+// CheckAll is Check for several scenarios at once. If alone is set, each is only played and scored.
+func (l *Lab) CheckAll(ctx context.Context, scenarios []*scenario.Scenario, policy string, alone bool) ([]*score.Report, error) {
+	return each(ctx, scenarios, func(ctx context.Context, s *scenario.Scenario) (*score.Report, error) {
+		if alone {
+			return l.Run(ctx, s, policy)
+		}
+		return l.Check(ctx, s, policy)
+	})
+}
+
+// WriteChecks prints a row for each command of each report, and then whatever went wrong.
+func WriteChecks(out io.Writer, reports []*score.Report) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "scenario\tseed\trefused\tlate\tcut kW\toffered\tt90\tfloor\tat 10 s\tpeak\tmean\tleast\tflex moved\trebound\tpower L/S\tp50 L/S\tp99 L/S")
+	for _, r := range reports {
+		start := fmt.Sprintf("%s\t%d\t%d\t%d", r.Run.Scenario, r.Run.Seed, r.Requests.Refused, r.Requests.Late)
+		if len(r.Commands) == 0 {
+			fmt.Fprintln(table, start+"\t")
+		}
+		for _, c := range r.Commands {
+			fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f%%\t%s\t%s\n", start, c.CutKW, c.AvailableKW, c.T90S, floorText(c),
+				c.At10KW, c.PeakKW, c.MeanKW, c.LeastKW, 100*c.FlexMovedShare, reboundText(c), paddingText(r.Padding))
+		}
+	}
+	_ = table.Flush()
+	WriteFindings(out, reports, true)
+}
+
+// WriteFindings prints each report's violations, and its missed targets if asked.
+func WriteFindings(out io.Writer, reports []*score.Report, misses bool) {
+	for _, r := range reports {
+		for _, finding := range r.Violations {
+			fmt.Fprintf(out, "VIOLATION  %s, seed %d: %s\n", r.Run.Scenario, r.Run.Seed, finding)
+		}
+		for _, finding := range r.Misses {
+			if misses {
+				fmt.Fprintf(out, "missed     %s, seed %d: %s\n", r.Run.Scenario, r.Run.Seed, finding)
+			}
+		}
+	}
+}
+
+func floorText(c score.Command) string {
+	if c.Floor == nil {
+		return "-"
+	}
+	return c.Floor.T90S.String()
+}
+
+func reboundText(c score.Command) string {
+	if c.ReleaseOverShare == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%+.2f%%", 100**c.ReleaseOverShare)
+}
+
+func paddingText(p *score.Padding) string {
+	if p == nil {
+		return "-\t-\t-"
+	}
+	both := func(ratio map[fleet.Pool]float64) string {
+		return fmt.Sprintf("%.3f/%.3f", ratio[fleet.Large], ratio[fleet.Small])
+	}
+	return both(p.Power) + "\t" + both(p.PerTokenP50) + "\t" + both(p.PerTokenP99)
+}

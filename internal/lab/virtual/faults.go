@@ -1,0 +1,242 @@
+package virtual
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/sim/facility"
+)
+
+// engineSilenceS is how long a gate waits on a silent engine before it gives up its answers.
+const engineSilenceS = 1.0
+
+// fault is a scenario's event while it is in force.
+type fault struct {
+	*scenario.Event
+	kind  scenario.Kind
+	nodes []scenario.Node
+	link  *linkFault
+	// engines are those of the machines and instances among nodes.
+	engines []*instance
+}
+
+func (w *world) scheduleEvents() {
+	for i := range w.scenario.Events {
+		event := &w.scenario.Events[i]
+		switch kind := event.Kind(); {
+		case kind == scenario.Curtail:
+			w.at(event.AtS, func() { w.curtail(event.Curtail) })
+		case kind == scenario.Release:
+			w.at(event.AtS, w.release)
+		case kind.IsFault():
+			w.at(event.AtS, func() { w.inject(i) })
+		}
+	}
+}
+
+func (w *world) inject(i int) {
+	leader := 0
+	if w.control.leader != nil {
+		leader = w.control.leader.index
+	}
+	event := &w.scenario.Events[i]
+	f := &fault{Event: event, kind: event.Kind(), nodes: w.scenario.Nodes(i, leader)}
+	for _, n := range f.nodes {
+		f.engines = append(f.engines, w.enginesOf(n)...)
+	}
+	var peers []scenario.Node
+	if f.kind == scenario.Isolate || f.kind == scenario.Delay || f.kind == scenario.Loss {
+		peers = w.scenario.Peers(i, leader)
+		f.link = &linkFault{
+			struck: w.mark(f.nodes), peers: w.mark(peers), delayS: f.DelayMs / 1000, lossShare: f.Percent / 100,
+			cutOut: f.kind == scenario.Isolate && f.OneWay != "in", cutIn: f.kind == scenario.Isolate && f.OneWay != "out",
+		}
+	}
+	note := w.describeFault(i, f, peers)
+	w.sink.Fault(note)
+	w.change(f, 1)
+	if f.BackAfterS > 0 {
+		w.after(f.BackAfterS, func() {
+			w.change(f, -1)
+			note.AtS, note.Over = w.nowS, true
+			w.sink.Fault(note)
+		})
+	}
+}
+
+func (w *world) describeFault(i int, f *fault, peers []scenario.Node) record.Fault {
+	note := record.Fault{AtS: w.nowS, ID: i + 1, Kind: string(f.kind), Target: strings.Join(f.Targets(), ",") + f.Meter}
+	facing := func(role scenario.Role) bool {
+		return f.link == nil || slices.ContainsFunc(peers, func(peer scenario.Node) bool { return peer.Role == role })
+	}
+	if f.kind == scenario.Skew {
+		return note
+	}
+	facesMachines, facesRouters := facing(scenario.Machine), facing(scenario.Router)
+	for _, n := range f.nodes {
+		if n.Role == scenario.Controller {
+			note.Controllers = append(note.Controllers, n.Index)
+		}
+		if n.Role == scenario.Router && facesMachines && f.kind != scenario.Stop {
+			note.Routers = append(note.Routers, n.Index)
+		}
+	}
+	for _, in := range f.engines {
+		if facesRouters {
+			note.Instances = append(note.Instances, in.Instance)
+		}
+	}
+	return note
+}
+
+func (w *world) enginesOf(n scenario.Node) []*instance {
+	if pool, ok := n.Role.Pool(); ok {
+		return w.byPool[pool][n.Index : n.Index+1]
+	}
+	if n.Role == scenario.Machine {
+		return w.machines[n.Index].instances
+	}
+	return nil
+}
+
+// nodeOf returns nil for an instance.
+func (w *world) nodeOf(n scenario.Node) *node {
+	switch n.Role {
+	case scenario.Router:
+		return &w.routers[n.Index].node
+	case scenario.Machine:
+		return &w.machines[n.Index].node
+	case scenario.Controller:
+		return &w.control.members[n.Index].node
+	default:
+		return nil
+	}
+}
+
+func (w *world) mark(nodes []scenario.Node) []bool {
+	marked := make([]bool, w.nodeCount)
+	for _, n := range nodes {
+		marked[w.nodeOf(n).id] = true
+	}
+	return marked
+}
+
+// change begins a fault if step is 1, and undoes it if step is -1.
+func (w *world) change(f *fault, step int) {
+	for _, in := range w.instances {
+		in.catchUp()
+	}
+	for _, r := range w.live {
+		r.collect()
+	}
+	if step > 0 {
+		w.faults = append(w.faults, f)
+	} else {
+		w.faults = slices.DeleteFunc(w.faults, func(other *fault) bool { return other == f })
+	}
+	for _, n := range f.nodes {
+		w.changeNode(f, n, step)
+	}
+	w.linkFaults, w.meter.Fault = nil, facility.MeterHealthy
+	for _, active := range w.faults {
+		if active.link != nil {
+			w.linkFaults = append(w.linkFaults, active.link)
+		} else if active.kind == scenario.Meter {
+			w.meter.Fault = facility.MeterFault(active.Meter)
+		}
+	}
+	for _, in := range f.engines {
+		w.settleEngine(in)
+	}
+	w.reviewAll()
+}
+
+func (w *world) reviewAll() {
+	for _, r := range slices.Clone(w.live) {
+		r.review()
+	}
+}
+
+func (w *world) changeNode(f *fault, n scenario.Node, step int) {
+	process := w.nodeOf(n)
+	switch {
+	case f.link != nil || f.kind == scenario.Slow:
+	case f.kind == scenario.Skew:
+		// Only a controller reads the wall clock.
+		if n.Role == scenario.Controller {
+			w.control.members[n.Index].skewS += float64(step) * f.ByS
+		}
+	case process == nil && f.kind == scenario.Pause:
+		w.pauseEngine(w.enginesOf(n)[0], step)
+	case process == nil:
+		w.enginesOf(n)[0].killed += step
+	case f.kind == scenario.Pause:
+		process.paused += step
+	case f.kind == scenario.Stop && n.Role != scenario.Controller:
+		process.stopped += step
+	default:
+		process.killed += step
+		w.forget(n)
+	}
+}
+
+// forget drops what a node held in memory.
+func (w *world) forget(n scenario.Node) {
+	switch n.Role {
+	case scenario.Router:
+		w.startRouter(w.routers[n.Index])
+	case scenario.Machine:
+		m := w.machines[n.Index]
+		m.held = plan.Held{}
+		for _, in := range m.instances {
+			in.breakRuns()
+			in.openLedger()
+		}
+	default:
+		c := w.control.members[n.Index]
+		c.votes, c.memory = false, nil
+		if w.control.leader == c {
+			w.control.resign()
+		}
+	}
+}
+
+func (w *world) pauseEngine(in *instance, step int) {
+	in.paused += step
+	in.hung = in.hung && in.paused > 0
+	if step > 0 {
+		w.after(engineSilenceS, func() {
+			if in.paused > 0 {
+				in.hung = true
+				in.breakRuns()
+				in.checkHealth()
+				w.reviewAll()
+			}
+		})
+	}
+}
+
+// settleEngine puts an engine in the state that the faults now in force call for.
+func (w *world) settleEngine(in *instance) {
+	factor := 1.0
+	for _, f := range w.faults {
+		if f.kind == scenario.Slow && slices.Contains(f.engines, in) {
+			factor *= f.Factor
+		}
+	}
+	in.engine.Slow(w.nowS, factor)
+	switch {
+	case in.killed > 0 || in.machine.killed > 0:
+		in.breakRuns()
+		in.engine.Kill(w.nowS)
+	case in.paused > 0 || in.machine.paused > 0:
+		in.engine.Pause(w.nowS)
+	default:
+		in.engine.Resume(w.nowS)
+	}
+	in.checkHealth()
+	in.watch()
+}

@@ -1,0 +1,213 @@
+package virtual
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/sim/engine"
+	"github.com/ebbgate/ebbgate/internal/sim/facility"
+)
+
+// machine is a gate with its engines.
+type machine struct {
+	node
+	name      string
+	seat      plan.Seat
+	held      plan.Held
+	instances []*instance
+}
+
+// instance is an engine, and its gate's ledger for it.
+type instance struct {
+	record.Instance
+	world    *world
+	machine  *machine
+	declared *plan.Instance
+	position int // among the machine's instances
+	engine   *engine.Engine
+	sensor   facility.Sensor
+	ledger   Ledger
+	runs     []*run
+
+	// wakeS is when the agenda next calls wake.
+	wakeS float64
+	wake  func()
+
+	// killed and paused count faults of the engine alone. hung is set once the gate has noticed a pause.
+	killed, paused int
+	hung           bool
+}
+
+// run is one engine's work on an answer.
+type run struct {
+	engine.Request
+	instance *instance
+	request  *request
+	ticket   *admit.Ticket
+	// told counts the tokens that the ledger has heard of; relayed, those that the client has.
+	told, relayed int
+	// broken is set when the run ended before its answer did.
+	broken bool
+}
+
+func (w *world) buildMachines() {
+	f := w.scenario.Fleet
+	gates := make([]plan.Gate, f.Machines)
+	for index := range gates {
+		gates[index].Name = fmt.Sprint("machine-", index)
+		w.machines = append(w.machines, &machine{node: w.addNode(), name: gates[index].Name})
+	}
+	for _, pool := range fleet.Pools {
+		for index := range f.Instances(pool) {
+			m, gate := w.machines[f.MachineOf(pool, index)], &gates[f.MachineOf(pool, index)]
+			profile := w.run.Profiles[pool]
+			gate.Instances = append(gate.Instances, plan.Instance{Name: fmt.Sprint(pool, "-", index), Pool: pool, Model: profile.Name, Profile: profile})
+			in := &instance{Instance: record.Instance{Pool: pool, Index: index}, world: w, machine: m, position: len(m.instances)}
+			m.instances, w.byPool[pool] = append(m.instances, in), append(w.byPool[pool], in)
+		}
+	}
+	w.roster = plan.Roster{Numbering: 1}.Join(gates...)
+	for index, m := range w.machines {
+		m.seat = w.roster.Seat(w.roster.Members[index])
+		for _, in := range m.instances {
+			in.declared = &gates[index].Instances[in.position]
+			in.start(uint64(len(w.instances)))
+			w.instances = append(w.instances, in)
+		}
+	}
+}
+
+func (in *instance) start(slot uint64) {
+	s, profile := in.world.scenario, in.declared.Profile
+	fleetError := engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1}
+	in.engine = engine.New(0, engine.Config{
+		Profile: profile, Error: engine.SeededError(s.Seed, slot).And(fleetError),
+		FirstToken: func(atS float64, r *engine.Request) { r.Owner.(*run).tell(atS) },
+		Finished:   func(atS float64, r *engine.Request) { r.Owner.(*run).finish(atS) },
+	})
+	in.sensor = facility.NewSensor(0, s.Seed, slot, profile.IdleW)
+	in.wakeS = math.Inf(1)
+	in.wake = func() {
+		if in.wakeS <= in.world.nowS {
+			in.wakeS = math.Inf(1)
+			in.engine.AdvanceTo(in.world.nowS)
+			in.watch()
+		}
+	}
+	in.openLedger()
+}
+
+func (in *instance) openLedger() {
+	in.ledger = in.world.policy.NewLedger(*in.declared, in.world.run.Targets)
+	in.checkHealth()
+}
+
+func (in *instance) checkHealth() {
+	in.ledger.SetUp(in.killed == 0 && !in.hung && in.machine.stopped == 0)
+}
+
+// watch makes sure that the engine is woken for its next change. Call it after changing the engine.
+func (in *instance) watch() {
+	if changeS := in.engine.NextChangeS(); changeS < in.wakeS {
+		in.wakeS = changeS
+		in.world.at(changeS, in.wake)
+	}
+}
+
+// catchUp gives the ledger the tokens made since it last heard, in place of a call for each token.
+func (in *instance) catchUp() {
+	if len(in.runs) > 0 {
+		in.engine.AdvanceTo(in.world.nowS)
+		for _, r := range in.runs {
+			r.tell(in.world.nowS)
+		}
+	}
+}
+
+func (in *instance) offer(offer admit.Offer) (*admit.Ticket, fleet.Refusal) {
+	in.catchUp()
+	return in.ledger.Offer(in.world.nowS, offer, in.machine.held, in.machine.seat, in.position)
+}
+
+// commit starts the rest of an answer, or returns nil if the gate cannot.
+func (in *instance) commit(request *request, ticket *admit.Ticket) *run {
+	nowS, prefix := in.world.nowS, request.Tokens
+	if !in.ledger.Commit(nowS, ticket) {
+		return nil
+	}
+	r := &run{instance: in, request: request, ticket: ticket}
+	r.Request = engine.Request{PromptTokens: request.PromptTokens + prefix, OutputTokens: request.WantTokens - prefix, Owner: r}
+	r.Blocks, r.BlockTokens = request.blocks()
+	if in.killed > 0 || in.engine.Submit(nowS, &r.Request) != nil {
+		in.ledger.Abandon(nowS, ticket)
+		return nil
+	}
+	if prefix+r.OutputTokens < request.WantTokens {
+		request.WantTokens = prefix + r.OutputTokens // the context ends the answer, as on any engine
+	}
+	in.runs = append(in.runs, r)
+	in.watch()
+	in.world.sink.Engine(record.Engine{
+		AtS: nowS, Step: record.Start, RequestID: request.ID, Instance: in.Instance,
+		PromptTokens: r.PromptTokens, PrefixTokens: prefix, OutputTokens: r.OutputTokens,
+	})
+	return r
+}
+
+// breakRuns ends every answer on the instance early.
+func (in *instance) breakRuns() {
+	in.engine.AdvanceTo(in.world.nowS)
+	for len(in.runs) > 0 {
+		in.runs[0].abort()
+	}
+}
+
+func (m *machine) report(nowS float64) report.Gate {
+	gate := report.Gate{Name: m.name, PlanVersion: m.held.Version(), Instances: make([]report.Instance, len(m.instances))}
+	for i, in := range m.instances {
+		in.catchUp()
+		in.sensor.Observe(nowS, in.engine.EnergyJ(nowS))
+		gate.Instances[i] = in.ledger.Report(nowS)
+		gate.Instances[i].MeasuredW = float32(in.sensor.W())
+	}
+	return gate
+}
+
+func (r *run) tell(atS float64) {
+	if tokens := r.Tokens(); tokens > r.told {
+		r.instance.ledger.Tokens(atS, r.ticket, tokens-r.told)
+		r.told = tokens
+	}
+}
+
+func (r *run) finish(atS float64) {
+	r.tell(atS)
+	r.instance.ledger.Finish(atS, r.ticket)
+	r.leave(record.End)
+	if r.request.run == r {
+		r.request.review()
+	}
+}
+
+func (r *run) abort() {
+	in := r.instance
+	if in.engine.Abort(in.world.nowS, &r.Request) {
+		r.broken = true
+		in.ledger.Abandon(in.world.nowS, r.ticket)
+		r.leave(record.Abort)
+		in.watch()
+	}
+}
+
+func (r *run) leave(step record.EngineStep) {
+	in := r.instance
+	at := slices.Index(in.runs, r)
+	in.runs = slices.Delete(in.runs, at, at+1)
+	in.world.sink.Engine(record.Engine{AtS: in.world.nowS, Step: step, RequestID: r.request.ID, Instance: in.Instance})
+}

@@ -1,0 +1,65 @@
+package virtual
+
+import "math/rand/v2"
+
+const (
+	// hopS is the one-way delay of a healthy link.
+	hopS = 0.00025
+	// retransmitS is TCP's least retransmission timeout; it doubles at each loss.
+	retransmitS = 0.2
+)
+
+// node is a process on the network. Faults overlap, so each state is a count.
+type node struct {
+	id                      int
+	killed, paused, stopped int
+}
+
+func (n *node) running() bool { return n.killed == 0 && n.paused == 0 }
+
+// linkFault acts on every link with one end in struck and the other in peers.
+type linkFault struct {
+	struck, peers     []bool
+	cutOut, cutIn     bool
+	delayS, lossShare float64
+}
+
+type network struct {
+	random     *rand.Rand
+	nodeCount  int
+	linkFaults []*linkFault
+}
+
+func (n *network) addNode() node {
+	n.nodeCount++
+	return node{id: n.nodeCount - 1}
+}
+
+// carries reports whether a message sent now would be read.
+func (n *network) carries(from, to *node) bool {
+	if !from.running() || !to.running() {
+		return false
+	}
+	for _, f := range n.linkFaults {
+		if f.cutOut && f.struck[from.id] && f.peers[to.id] || f.cutIn && f.peers[from.id] && f.struck[to.id] {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *network) connected(a, b *node) bool { return n.carries(a, b) && n.carries(b, a) }
+
+// delayS draws the time that one message takes between two nodes.
+func (n *network) delayS(a, b *node) float64 {
+	delayS := hopS
+	for _, f := range n.linkFaults {
+		if f.struck[a.id] && f.peers[b.id] || f.peers[a.id] && f.struck[b.id] {
+			delayS += f.delayS
+			for waitS := retransmitS; f.lossShare > 0 && n.random.Float64() < f.lossShare; waitS *= 2 {
+				delayS += waitS
+			}
+		}
+	}
+	return delayS
+}

@@ -1,0 +1,88 @@
+package virtual
+
+import (
+	"cmp"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// ShippedPolicy is the name of the zero Policy.
+const ShippedPolicy = "ebbgate"
+
+// Policy replaces some of Ebbgate's decisions with a rival's. What it leaves nil stays as shipped.
+type Policy struct {
+	Name       string
+	NewPlanner func(planner.Settings) Planner
+	// NewPlacer makes the placer of one of a number of routers.
+	NewPlacer func(seed uint64, router, routers int) Placer
+	NewLedger func(plan.Instance, fleet.Targets) Ledger
+	// NoGossip keeps routers and gates from passing plans to each other.
+	NoGossip bool
+}
+
+// Planner is the part of planner.Planner that a drill uses.
+type Planner interface {
+	SetRoster(plan.Roster)
+	Gate(nowS float64, gate report.Gate)
+	Router(nowS float64, router report.Router)
+	Meter(nowS, kw float64)
+	BaselineKW(nowS, windowS float64) (kw float64, measured bool)
+	Step(nowS float64, order *plan.Order) planner.Decision
+	Memory() planner.Memory
+	Restore(nowS float64, memory planner.Memory)
+}
+
+// Placer is the part of place.Placer that a drill uses.
+type Placer interface {
+	SetRoster(plan.Roster)
+	SetPlan(plan.Held)
+	SetLoads(nowS float64, loads plan.Loads)
+	Avoid(nowS float64, gateName string)
+	Begin(nowS float64, request place.Request) Search
+}
+
+// Search is the part of place.Search that a drill uses.
+type Search interface {
+	Next(nowS float64) (place.Candidate, bool)
+	Heard(nowS float64, candidate place.Candidate, refusal fleet.Refusal, load plan.Load)
+	Refusal() fleet.Refusal
+}
+
+// Ledger is the part of admit.Ledger that a drill uses.
+type Ledger interface {
+	Offer(nowS float64, offer admit.Offer, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal)
+	Commit(nowS float64, ticket *admit.Ticket) bool
+	Tokens(nowS float64, ticket *admit.Ticket, count int)
+	Finish(nowS float64, ticket *admit.Ticket)
+	Abandon(nowS float64, ticket *admit.Ticket)
+	SetUp(up bool)
+	Load() plan.Load
+	Report(nowS float64) report.Instance
+}
+
+// ShippedPlacer adapts place.Placer to Placer.
+type ShippedPlacer struct{ *place.Placer }
+
+// Begin implements Placer.
+func (p ShippedPlacer) Begin(nowS float64, request place.Request) Search {
+	return p.Placer.Begin(nowS, request)
+}
+
+func (p Policy) withDefaults() Policy {
+	p.Name = cmp.Or(p.Name, ShippedPolicy)
+	if p.NewPlanner == nil {
+		p.NewPlanner = func(settings planner.Settings) Planner { return planner.New(settings) }
+	}
+	if p.NewPlacer == nil {
+		p.NewPlacer = func(seed uint64, _, _ int) Placer { return ShippedPlacer{place.New(seed)} }
+	}
+	if p.NewLedger == nil {
+		p.NewLedger = func(in plan.Instance, targets fleet.Targets) Ledger { return admit.New(in.Profile, in.Pool, targets) }
+	}
+	return p
+}

@@ -1,0 +1,219 @@
+package virtual
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+	"github.com/ebbgate/ebbgate/internal/sim/engine"
+)
+
+const (
+	// clientSilenceS is how long a client waits on a silent router before it tries another.
+	clientSilenceS = 1.5
+	// unreachableRetries is how many more routers a client tries after a 503.
+	unreachableRetries = 3
+)
+
+// request follows one answer through its client and whichever router has it.
+type request struct {
+	record.Request
+	world     *world
+	livePlace int
+	maxTokens int
+	session   string
+
+	router *router
+	search Search
+	// served is set once the request is accepted. A recovery must match it.
+	served *plan.Instance
+	run    *run
+
+	// turn cancels what later has scheduled, by changing.
+	turn      int
+	waitingOn obstacle
+	// resumedS is when tokens last began to flow again; any made earlier arrive then.
+	resumedS float64
+}
+
+// obstacle is what keeps a request's tokens from its client.
+type obstacle uint8
+
+const (
+	nothing obstacle = iota
+	silentRouter
+	silentGate
+	done
+)
+
+func (w *world) send(a traffic.Arrival) {
+	r := &request{world: w, livePlace: len(w.live), maxTokens: a.MaxTokens, session: a.Session}
+	r.Request = record.Request{
+		ID: uint64(a.Index + 1), Class: a.Class, PromptTokens: a.PromptTokens, WantTokens: a.AnswerTokens(), SentS: w.nowS, Router: a.Router,
+	}
+	w.live = append(w.live, r)
+	r.connect(a.Router)
+}
+
+// later does something after a delay, unless the request has taken another turn by then.
+func (r *request) later(delayS float64, do func()) {
+	turn := r.turn
+	r.world.after(delayS, func() {
+		if r.turn == turn {
+			do()
+		}
+	})
+}
+
+// connect sends the request to the first router, from the given one on, that takes connections.
+func (r *request) connect(first int) {
+	w := r.world
+	for i := range w.routers {
+		next := w.routers[(first+i)%len(w.routers)]
+		if next.killed > 0 || next.stopped > 0 {
+			continue
+		}
+		if r.router == nil {
+			r.Router = next.index
+		} else {
+			r.Retries = append(r.Retries, next.index)
+		}
+		r.router, r.waitingOn = next, silentRouter
+		if next.paused > 0 {
+			r.later(clientSilenceS, r.failOver)
+		} else {
+			r.later(hopS, r.review)
+		}
+		return
+	}
+	switch {
+	case w.nowS < r.SentS+r.LastS+recoveryPatienceS:
+		r.later(recoveryRetryS, func() { r.connect(first) })
+	case r.served == nil:
+		r.refuse(fleet.RefusedDown)
+	default:
+		r.Error = "no router is reachable"
+		r.end(record.Failed)
+	}
+}
+
+func (r *request) failOver() {
+	r.turn++
+	r.connect(r.world.random.IntN(len(r.world.routers)))
+}
+
+// review acts on the state of the request's path. It is called whenever that may have changed.
+func (r *request) review() {
+	switch {
+	case r.router == nil || r.waitingOn == done:
+	case r.router.killed > 0:
+		r.waitingOn = silentRouter
+		r.failOver()
+	case r.router.paused > 0:
+		r.wait(silentRouter, clientSilenceS, r.failOver)
+	case r.run != nil:
+		r.reviewRun()
+	case r.waitingOn != nothing:
+		r.recover()
+	}
+}
+
+func (r *request) reviewRun() {
+	gate := &r.run.instance.machine.node
+	switch {
+	case gate.killed > 0:
+		r.recover()
+	case !r.world.connected(&r.router.node, gate):
+		r.wait(silentGate, linkSilenceS, r.recover)
+	default:
+		if r.waitingOn != nothing {
+			r.turn++
+			r.waitingOn, r.resumedS = nothing, r.world.nowS
+		}
+		if r.run.Ended() {
+			r.collect()
+			r.recover()
+		}
+	}
+}
+
+func (r *request) wait(on obstacle, patienceS float64, giveUp func()) {
+	if r.waitingOn != on {
+		r.turn++
+		r.waitingOn = on
+		r.later(patienceS, giveUp)
+	}
+}
+
+// collect notes when the client got each token made so far, if they flow. It
+// is called when a run ends, and before a fault changes anything.
+func (r *request) collect() {
+	run := r.run
+	if run == nil || r.waitingOn != nothing || run.Tokens() == run.relayed {
+		return
+	}
+	if r.Tokens == 0 {
+		r.Pool = run.instance.Pool
+	}
+	pathS := hopS + r.world.delayS(&r.router.node, &run.instance.machine.node)
+	for burst := range run.Bursts() {
+		if skip := run.relayed - burst.First; skip < burst.Count {
+			burst.FirstS += float64(skip)*burst.EveryS + pathS
+			burst.Count -= skip
+			run.relayed += burst.Count
+			r.receive(burst)
+		}
+	}
+}
+
+func (r *request) receive(burst engine.Burst) {
+	perTokenS := r.world.run.Targets[r.Class].PerTokenS()
+	firstS, everyS, count := burst.FirstS-r.SentS, burst.EveryS, burst.Count
+	for heldS := max(r.resumedS-r.SentS, r.LastS); count > 0 && firstS < heldS; count-- {
+		r.Add(heldS, perTokenS)
+		firstS += everyS
+	}
+	if count > 0 {
+		r.Add(firstS, perTokenS)
+	}
+	if count > 1 {
+		// Lateness is linear within a burst, so the tokens between its ends need only be counted.
+		r.Tokens += count - 2
+		r.LastS += float64(count-2) * everyS
+		r.Add(firstS+float64(count-1)*everyS, perTokenS)
+	}
+}
+
+// nextTokenDueS is when the request's next token is due.
+func (r *request) nextTokenDueS() float64 {
+	firstS := r.world.run.Targets[r.Class].FirstTokenS(r.PromptTokens)
+	if r.served != nil {
+		return r.SentS + max(r.LastS+fleet.RecoveryGapS, firstS)
+	}
+	return r.SentS + firstS
+}
+
+// blocks names the pieces of a conversation, for an engine's prefix cache.
+func (r *request) blocks() (names []uint64, blockTokens int) {
+	if r.session == "" || !r.world.scenario.Engines.PrefixCache {
+		return nil, 0
+	}
+	blockTokens = 64
+	first := xxhash.Sum64String(r.session)
+	for i := range (r.PromptTokens + r.WantTokens) / blockTokens {
+		names = append(names, first+uint64(i))
+	}
+	return names, blockTokens
+}
+
+func (r *request) end(outcome record.Outcome) {
+	w := r.world
+	r.turn++
+	r.Outcome, r.EndS, r.waitingOn = outcome, w.nowS, done
+	last := w.live[len(w.live)-1]
+	w.live[r.livePlace], last.livePlace = last, r.livePlace
+	w.live = w.live[:len(w.live)-1]
+	w.sink.Request(r.Request)
+}

@@ -1,0 +1,198 @@
+package virtual
+
+import (
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+// The model's copies of the shells' timeouts.
+const (
+	// offerTimeoutS is how long a router waits for a gate's reply.
+	offerTimeoutS = 0.25
+	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
+	linkSilenceS = 1.0
+	// orphanS is how long a gate goes on with an answer that nobody reads.
+	orphanS = 10.0
+	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS.
+	recoveryRetryS    = 0.05
+	recoveryPatienceS = 30.0
+)
+
+type router struct {
+	node
+	index  int
+	name   string
+	placer Placer
+	held   plan.Held
+	counts report.Router
+}
+
+func (w *world) startRouter(r *router) {
+	r.held, r.counts = plan.Held{}, report.Router{}
+	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
+	r.placer.SetRoster(w.roster)
+}
+
+func newer(offered, held plan.Held) bool {
+	return offered.Plan != held.Plan && offered.Version().Compare(held.Version()) > 0
+}
+
+func (r *router) accept(held plan.Held) bool {
+	if !newer(held, r.held) {
+		return false
+	}
+	r.held = held
+	r.placer.SetPlan(held)
+	return true
+}
+
+func (m *machine) accept(held plan.Held) {
+	if newer(held, m.held) {
+		m.held = held
+	}
+}
+
+func (r *router) report() report.Router {
+	counts := r.counts
+	counts.Name, counts.PlanVersion = r.name, r.held.Version()
+	r.counts = report.Router{}
+	return counts
+}
+
+// place looks for an instance for the request, or for the rest of its answer.
+func (r *request) place() {
+	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens + r.Tokens}
+	if r.session != "" {
+		wanted.Conversation = xxhash.Sum64String(r.session)
+	}
+	if r.served != nil {
+		wanted.Recovery = &place.Recovery{Pool: r.served.Pool, Model: r.served.Model, Revision: r.served.Revision}
+	}
+	r.search = r.router.placer.Begin(r.world.nowS, wanted)
+	r.offerNext()
+}
+
+func (r *request) offerNext() {
+	w, from := r.world, r.router
+	candidate, ok := r.search.Next(w.nowS)
+	if !ok {
+		r.foundNoRoom()
+		return
+	}
+	in := w.instances[candidate.Slot]
+	offer := admit.Offer{
+		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: r.maxTokens, Choices: 1, Generated: r.Tokens,
+		FirstLeftS: r.nextTokenDueS() - w.nowS, Overflow: candidate.Overflow, Recovery: r.served != nil, PlanVersion: from.held.Version(),
+	}
+	thereS, backS := w.delayS(&from.node, &in.machine.node), w.delayS(&from.node, &in.machine.node)
+	r.later(thereS, func() {
+		switch {
+		case in.machine.killed > 0:
+			r.later(backS, func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
+		case !w.connected(&from.node, &in.machine.node) || thereS+backS > offerTimeoutS:
+			r.later(max(0, offerTimeoutS-thereS), func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
+		default:
+			r.answerOffer(in, candidate, offer, backS)
+		}
+	})
+}
+
+// answerOffer is the gate's side of an offer. Whichever end has the older plan takes the other's.
+func (r *request) answerOffer(in *instance, candidate place.Candidate, offer admit.Offer, backS float64) {
+	gossip := !r.world.policy.NoGossip
+	if gossip {
+		in.machine.accept(r.router.held)
+	}
+	ticket, refusal := in.offer(offer)
+	ledger, load, held := in.ledger, in.ledger.Load(), in.machine.held
+	r.later(backS, func() {
+		if gossip {
+			r.router.accept(held)
+		}
+		r.heard(candidate, refusal, load)
+		if refusal == fleet.Admitted {
+			r.commit(in, ledger, ticket)
+		}
+	})
+}
+
+func (r *request) heard(candidate place.Candidate, refusal fleet.Refusal, load plan.Load) {
+	r.search.Heard(r.world.nowS, candidate, refusal, load)
+	if refusal != fleet.Admitted {
+		r.offerNext()
+	}
+}
+
+func (r *request) commit(in *instance, ledger Ledger, ticket *admit.Ticket) {
+	w := r.world
+	if r.served == nil {
+		r.router.counts.Accepted++
+	}
+	r.served, r.search = in.declared, nil
+	r.later(w.delayS(&r.router.node, &in.machine.node), func() {
+		switch {
+		case in.machine.killed > 0 || in.ledger != ledger:
+			r.recover()
+		case !w.connected(&r.router.node, &in.machine.node):
+			r.later(linkSilenceS, r.recover)
+		default:
+			if r.run = in.commit(r, ticket); r.run == nil {
+				r.recover()
+			}
+		}
+	})
+}
+
+// recover gives up the run, if there is one, and continues the answer elsewhere.
+func (r *request) recover() {
+	if orphan := r.run; orphan != nil && !orphan.Ended() {
+		r.world.after(orphanS, orphan.abort)
+	}
+	if r.run != nil && r.Tokens < r.WantTokens {
+		r.router.placer.Avoid(r.world.nowS, r.run.instance.machine.name)
+	}
+	r.run, r.waitingOn = nil, nothing
+	r.turn++
+	if r.Tokens == r.WantTokens {
+		r.end(record.Completed)
+		return
+	}
+	r.place()
+}
+
+func (r *request) foundNoRoom() {
+	refusal := r.search.Refusal()
+	switch {
+	case r.served != nil && r.world.nowS < r.SentS+r.LastS+recoveryPatienceS:
+		r.later(recoveryRetryS, r.place)
+	case r.served != nil:
+		r.Error = "no instance could continue the answer: " + refusal.String()
+		r.end(record.Failed)
+	case refusal == fleet.RefusedDown && len(r.Retries) < unreachableRetries:
+		r.router.counts.Refused[refusal]++
+		r.failOver()
+	default:
+		r.router.counts.Refused[refusal]++
+		r.refuse(refusal)
+	}
+}
+
+func (r *request) refuse(refusal fleet.Refusal) {
+	r.Code, r.Error = http.StatusTooManyRequests, refusal.String()
+	switch refusal {
+	case fleet.RefusedDown, fleet.RefusedModel:
+		r.Code = http.StatusServiceUnavailable
+	case fleet.RefusedContext:
+		r.Code = http.StatusBadRequest
+	default:
+	}
+	r.later(hopS, func() { r.end(record.Refused) })
+}

@@ -1,0 +1,168 @@
+// Package virtual runs a scenario in virtual time: on one thread, with no
+// clock and no sockets, so that a scenario and a seed replay exactly.
+//
+// Admission, placement, planning, the meaning of a held plan and the commands'
+// state machine are the shipped code, and the engines and facility are the
+// simulator's. The shells around them are models: links have delays and
+// partitions but carry no bytes, and Raft is reduced to who can form a quorum.
+package virtual
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+	"github.com/ebbgate/ebbgate/internal/sim/facility"
+)
+
+// drainS is how long after the last arrival an answer may take before it counts as lost.
+const drainS = 3600
+
+// Options adjust a run.
+type Options struct {
+	// Policy's zero value is Ebbgate as shipped.
+	Policy Policy
+	// OutDir, if set, receives power.csv, history.jsonl and report.json.
+	OutDir string
+	// Sink, if set, also gets every record.
+	Sink record.Sink
+}
+
+// Run plays a scenario to its end and scores it.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Report, error) {
+	arrivals, err := traffic.Open(s)
+	if err != nil {
+		return nil, err
+	}
+	defer arrivals.Close()
+	policy := options.Policy.withDefaults()
+	run, err := record.Describe(s)
+	if err != nil {
+		return nil, err
+	}
+	run.Policy, run.Virtual = policy.Name, true
+
+	scorer := score.New(run)
+	sinks := record.Tee{scorer}
+	if options.Sink != nil {
+		sinks = append(sinks, options.Sink)
+	}
+	if options.OutDir == "" {
+		if err := newWorld(s, run, policy, sinks, arrivals).play(ctx); err != nil {
+			return nil, err
+		}
+		return scorer.Report(), nil
+	}
+
+	if err := os.MkdirAll(options.OutDir, 0o750); err != nil {
+		return nil, err
+	}
+	history, err := record.Create(filepath.Join(options.OutDir, record.HistoryFile), record.Header{Run: &run})
+	if err != nil {
+		return nil, err
+	}
+	err = newWorld(s, run, policy, append(sinks, history), arrivals).play(ctx)
+	if err := errors.Join(err, history.Close()); err != nil {
+		return nil, err
+	}
+	return scorer.Report(), scorer.WriteFiles(options.OutDir)
+}
+
+// world is the whole site. Its parts refer to each other freely.
+type world struct {
+	agenda
+	scenario *scenario.Scenario
+	run      record.Run
+	site     model.Site
+	policy   Policy
+	sink     record.Sink
+	random   *rand.Rand
+	arrivals *traffic.Stream
+
+	network
+	roster    plan.Roster
+	routers   []*router
+	machines  []*machine
+	instances []*instance // by slot
+	byPool    [fleet.PoolCount][]*instance
+	control   control
+	operator  operator
+	// live holds the requests that have not ended, in no order.
+	live []*request
+
+	facility *facility.Facility
+	meter    *facility.Meter
+	faults   []*fault
+	err      error
+}
+
+func newWorld(s *scenario.Scenario, run record.Run, policy Policy, sink record.Sink, arrivals *traffic.Stream) *world {
+	w := &world{
+		scenario: s, run: run, site: model.DefaultSite(), policy: policy, sink: sink, arrivals: arrivals,
+		random: rand.New(rand.NewPCG(s.Seed, 0x3071d)),
+	}
+	w.network.random = w.random
+	w.facility, w.meter = facility.New(0, w.site), facility.NewMeter(s.Seed, w.site.MeterDelayS)
+	w.buildMachines()
+	for index := range s.Fleet.Routers {
+		r := &router{node: w.addNode(), index: index, name: fmt.Sprint("router-", index)}
+		w.routers = append(w.routers, r)
+		w.startRouter(r)
+	}
+	w.buildControl()
+	return w
+}
+
+func (w *world) play(ctx context.Context) error {
+	w.every(0, facility.SampleS, w.samplePower)
+	w.startControl()
+	w.startOperator()
+	w.scheduleEvents()
+	w.scheduleArrival()
+	for untilS := 1.0; untilS <= w.run.DurationS+1 || len(w.live) > 0 && untilS < w.run.DurationS+drainS; untilS++ {
+		w.runUntil(untilS)
+		if err := errors.Join(ctx.Err(), w.arrivals.Err(), w.err); err != nil {
+			return err
+		}
+	}
+	for len(w.live) > 0 {
+		w.live[0].end(record.Lost)
+	}
+	return nil
+}
+
+func (w *world) scheduleArrival() {
+	if arrival, ok := w.arrivals.Next(); ok {
+		w.at(arrival.AtS, func() {
+			w.send(arrival)
+			w.scheduleArrival()
+		})
+	}
+}
+
+func (w *world) samplePower() {
+	sample := record.Power{AtS: w.nowS}
+	accelerators := 0
+	for _, pool := range fleet.Pools {
+		accelerators += w.run.Instances[pool] * w.run.Profiles[pool].Accelerators
+	}
+	for _, in := range w.instances {
+		sample.PoolKW[in.Pool] += in.engine.PowerW(w.nowS) / 1000
+	}
+	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[fleet.Large]+sample.PoolKW[fleet.Small]))
+	w.meter.Observe(w.nowS, sample.TrueKW)
+	sample.MeterKW, _ = w.meter.Read()
+	if w.nowS <= w.run.DurationS {
+		w.sink.Power(sample)
+	}
+}
