@@ -1,0 +1,82 @@
+package lengths
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryLengthLiesInItsBin(t *testing.T) {
+	for tokens := range uint32(300_000) {
+		bin := Bin(tokens)
+		require.True(t, Edge(bin) <= float64(tokens) && float64(tokens) < Edge(bin+1), "length %d, bin %d", tokens, bin)
+	}
+	assert.Equal(t, BinCount-1, Bin(math.MaxUint32))
+}
+
+func TestHistogramSplitsAtItsQuantiles(t *testing.T) {
+	var h Histogram
+	for value := range uint32(4096) {
+		h.Add(value)
+	}
+	h.Fade(0.3)
+	assert.InEpsilon(t, 1024, h.Quantile(0.25), 0.01)
+	assert.InEpsilon(t, 3072, h.MeanBetween(0.5, 1), 0.01)
+	assert.Zero(t, new(Histogram).Quantile(0.5))
+}
+
+// serve runs answers of drawn lengths, 20 new ones and 10 tokens each a tick, and returns the lengths drawn.
+func serve(table *LifeTable, ticks int, draw func() uint32) []uint32 {
+	var drawn, lengths, ages []uint32
+	for range ticks {
+		var nextLengths, nextAges []uint32
+		for range 20 {
+			drawn = append(drawn, draw())
+			nextLengths, nextAges = append(nextLengths, drawn[len(drawn)-1]), append(nextAges, 0)
+		}
+		for i, length := range lengths {
+			if ages[i]+10 >= length {
+				table.End(length)
+			} else {
+				nextLengths, nextAges = append(nextLengths, length), append(nextAges, ages[i]+10)
+			}
+		}
+		table.Advance(ages, nextAges)
+		lengths, ages = nextLengths, nextAges
+	}
+	return drawn
+}
+
+func TestLifeTableLearnsATailThatIsStillRunning(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var table LifeTable
+	drawn := serve(&table, 300, func() uint32 { return uint32(400 * math.Exp(0.7*random.NormFloat64())) })
+	slices.Sort(drawn)
+
+	survival := table.Survival()
+	require.True(t, survival.Learned)
+	for _, share := range []float64{0.1, 0.5, 0.9, 0.98} {
+		assert.InEpsilon(t, drawn[int(share*float64(len(drawn)))], survival.Quantile(share), 0.06, "quantile %v", share)
+	}
+}
+
+func TestLifeTableFindsACap(t *testing.T) {
+	var table LifeTable
+	serve(&table, 400, func() uint32 { return 1024 })
+	survival := table.Survival()
+	assert.InEpsilon(t, 1024, survival.MeanTokens, 0.05)
+	assert.InDelta(t, 1, survival.Ends(900, 130), 0.01)
+	assert.InDelta(t, 0, survival.Ends(100, 800), 0.01)
+	assert.InDelta(t, 0.5, survival.RunsOn(500), 0.03)
+}
+
+func TestLifeTableIsUnlearnedWhileMostAnswersHaveNotEnded(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var table LifeTable
+	serve(&table, 50, func() uint32 { return random.Uint32N(5000) })
+	assert.False(t, table.Survival().Learned)
+}

@@ -1,0 +1,178 @@
+package place
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const nowS = 100.0
+
+// site returns a placer over machines that each have a large instance, in an
+// even slot, and a small one. Every instance has the given role.
+func site(seed uint64, machines int, role plan.Role) (*Placer, *plan.Plan) {
+	var gates []plan.Gate
+	profile := model.Profile{ContextTokens: 10_000}
+	for m := range machines {
+		gates = append(gates, plan.Gate{Name: fmt.Sprint("gate-", m), Instances: []plan.Instance{
+			{Pool: fleet.Large, Model: "big", Revision: fmt.Sprint("r", m%10), Profile: profile},
+			{Pool: fleet.Small, Model: "little", Profile: profile},
+		}})
+	}
+	current := &plan.Plan{Roles: make([]plan.Role, 2*machines)}
+	for slot := range current.Roles {
+		current.Roles[slot] = role
+	}
+	for pool := range current.Pools {
+		current.Pools[pool].SoloFromTokens = math.MaxInt32
+	}
+	placer := New(seed)
+	placer.SetRoster(plan.Roster{}.Join(gates...))
+	placer.SetPlan(plan.Held{Plan: current, MadeAtS: nowS})
+	placer.SetLoads(nowS, make(plan.Loads, 2*machines))
+	return placer, current
+}
+
+func first(t *testing.T, placer *Placer, request Request) Candidate {
+	t.Helper()
+	candidate, found := placer.Begin(nowS, request).Next(nowS)
+	require.True(t, found)
+	return candidate
+}
+
+// exhaust refuses every offer, and returns them with the verdict.
+func exhaust(placer *Placer, request Request, refusal fleet.Refusal) ([]Candidate, fleet.Refusal) {
+	var offers []Candidate
+	search := placer.Begin(nowS, request)
+	for candidate, found := search.Next(nowS); found; candidate, found = search.Next(nowS) {
+		offers = append(offers, candidate)
+		search.Heard(nowS, candidate, refusal, 0)
+	}
+	return offers, search.Refusal()
+}
+
+func poolsOf(offers []Candidate) map[fleet.Pool]bool {
+	pools := map[fleet.Pool]bool{}
+	for _, offer := range offers {
+		pools[offer.Member.Instances[offer.Index].Pool] = true
+	}
+	return pools
+}
+
+func TestOnlyFlexibleWorkChangesPool(t *testing.T) {
+	for request, want := range map[Request]map[fleet.Pool]bool{
+		{Class: fleet.ClassLarge}:                      {fleet.Large: true},
+		{Class: fleet.ClassSmall}:                      {fleet.Small: true},
+		{Class: fleet.ClassFlex}:                       {fleet.Large: true, fleet.Small: true},
+		{Class: fleet.ClassFlex, NeverDowngrade: true}: {fleet.Large: true},
+	} {
+		placer, current := site(1, 50, plan.Open)
+		current.FlexToSmall = 1
+		offers, refusal := exhaust(placer, request, fleet.RefusedBatch)
+		assert.Equal(t, want, poolsOf(offers), "%+v", request)
+		assert.Equal(t, fleet.RefusedBatch, refusal)
+	}
+}
+
+func TestAConversationKeepsItsPoolOnEveryRouter(t *testing.T) {
+	one, onePlan := site(1, 20, plan.Open)
+	two, twoPlan := site(2, 20, plan.Open)
+	onePlan.FlexToSmall, twoPlan.FlexToSmall = 0.3, 0.3
+	moved := 0
+	for conversation := range uint64(2000) {
+		request := Request{Class: fleet.ClassFlex, Conversation: conversation + 1}
+		index := first(t, one, request).Index
+		require.Equal(t, index, first(t, two, request).Index)
+		moved += index
+	}
+	assert.InDelta(t, 600, moved, 70)
+}
+
+func TestClosedInstancesAreOnlyAskedToOverflow(t *testing.T) {
+	placer, current := site(1, 50, plan.Closed)
+	current.Roles[0], current.Roles[2], current.Roles[4] = plan.Open, plan.Open, plan.Barred
+	offers, _ := exhaust(placer, Request{Class: fleet.ClassLarge}, fleet.RefusedBatch)
+
+	require.Greater(t, len(offers), 4)
+	assert.ElementsMatch(t, []plan.Slot{0, 2}, []plan.Slot{offers[0].Slot, offers[1].Slot})
+	for at, offer := range offers {
+		assert.Equal(t, at >= 2, offer.Overflow)
+		assert.NotEqual(t, plan.Barred, current.Roles[offer.Slot])
+	}
+}
+
+func TestPromptLengthPicksTheLane(t *testing.T) {
+	placer, current := site(1, 50, plan.Closed)
+	current.Roles[0], current.Roles[2], current.Roles[4] = plan.Cohort, plan.Open, plan.Solo
+	current.Pools[fleet.Large] = plan.PoolPlan{CohortBelowTokens: 512, SoloFromTokens: 2048}
+	slotFor := func(tokens int) plan.Slot { return first(t, placer, Request{PromptTokens: tokens}).Slot }
+
+	assert.Equal(t, []plan.Slot{0, 2, 4}, []plan.Slot{slotFor(100), slotFor(1000), slotFor(3000)})
+	assert.Equal(t, plan.Slot(2), slotFor(3000), "a vacancy was offered twice")
+}
+
+func TestRoutersOnTheSameStaleViewDoNotHerd(t *testing.T) {
+	const routers, each, machines = 40, 25, 100
+	placed := map[plan.Slot]int{}
+	for router := range uint64(routers) {
+		placer, _ := site(router, machines, plan.Open)
+		loads := make(plan.Loads, 2*machines)
+		for slot := 2; slot < len(loads); slot++ {
+			loads[slot] = 50 // slot 0 looks by far the best to everyone
+		}
+		placer.SetLoads(nowS, loads)
+		for range each {
+			placed[first(t, placer, Request{}).Slot]++
+		}
+	}
+	assert.Less(t, placed[0], 3*routers*each/machines)
+	assert.Greater(t, placed[0], routers*each/machines)
+}
+
+func TestARecoveryStaysOnItsRevisionAndOffTheFailedGate(t *testing.T) {
+	placer, _ := site(1, 50, plan.Closed)
+	placer.Avoid(nowS, "gate-3")
+	request := Request{Class: fleet.ClassFlex, Recovery: &Recovery{Pool: fleet.Large, Model: "big", Revision: "r3"}}
+	offers, _ := exhaust(placer, request, fleet.RefusedBatch)
+
+	var names []string
+	for _, offer := range offers {
+		names = append(names, offer.Member.Name)
+	}
+	assert.ElementsMatch(t, []string{"gate-13", "gate-23", "gate-33", "gate-43"}, names)
+}
+
+func TestRefusalsNameTheirCause(t *testing.T) {
+	placer, _ := site(1, 1, plan.Open)
+	offers, refusal := exhaust(placer, Request{PromptTokens: 10_000}, fleet.RefusedBatch)
+	assert.Empty(t, offers)
+	assert.Equal(t, fleet.RefusedContext, refusal)
+
+	for range 2 { // the second time, the only gate is being avoided
+		offers, refusal = exhaust(placer, Request{}, fleet.RefusedDown)
+		assert.Len(t, offers, 1)
+		assert.Equal(t, fleet.RefusedDown, refusal)
+	}
+}
+
+func TestLargeSitesGiveEachRouterItsOwnSubset(t *testing.T) {
+	users := map[string]int{}
+	for router := range uint64(40) {
+		placer, _ := site(router, 2*MaxGates, plan.Open)
+		require.Len(t, placer.Members(), MaxGates)
+		for _, member := range placer.Members() {
+			users[member.Name]++
+		}
+	}
+	require.Len(t, users, 2*MaxGates)
+	for name, count := range users {
+		require.InDelta(t, 20, count, 14, name)
+	}
+}
