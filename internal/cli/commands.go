@@ -10,5 +10,7 @@ func commands() []*cobra.Command {
 
 		// Simulate.
 		newLabCommand(),
+		simCommand(),
+		meterCommand(),
 	}
 }

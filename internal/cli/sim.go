@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/internal/sim/machine"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// simulatorFlags are those that `sim` and `meter` share.
+type simulatorFlags struct {
+	node       node.Flags
+	clockScale float64
+	seed       uint64
+	logPath    string
+}
+
+func (f *simulatorFlags) register(cmd *cobra.Command, defaultListen, logHolds string) {
+	f.node.RegisterStandalone(cmd.Flags(), defaultListen)
+	cmd.Flags().Float64Var(&f.clockScale, "clock-scale", 1, "simulated seconds per real second")
+	cmd.Flags().Uint64Var(&f.seed, "seed", 1, "seed of the errors that Ebbgate is not told")
+	cmd.Flags().StringVar(&f.logPath, "log", "", "file to which to append "+logHolds+", for the scorer")
+}
+
+// serve builds a simulator with the node and the record file (nil without --log), and runs it until ctx ends.
+func (f *simulatorFlags) serve(ctx context.Context, build func(*node.Node, *record.Writer) (func(context.Context), error)) (err error) {
+	n, err := node.NewStandalone(f.node, f.clockScale)
+	if err != nil {
+		return err
+	}
+	var log *record.Writer
+	if f.logPath != "" {
+		if log, err = record.Append(f.logPath); err != nil {
+			return fmt.Errorf("--log: %w", err)
+		}
+		defer func() { err = errors.Join(err, log.Close()) }()
+	}
+	run, err := build(n, log)
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group.Go(func() { run(ctx) })
+	return n.Serve(ctx)
+}
+
+func simCommand() *cobra.Command {
+	var (
+		flags                 simulatorFlags
+		config                machine.Config
+		indexes, profileNames [fleet.PoolCount]string
+	)
+	cmd := &cobra.Command{
+		Use:     "sim",
+		GroupID: groupSimulate,
+		Short:   "Run one simulated machine's engines",
+		Long: "Run one simulated machine's engines. Each speaks vLLM's HTTP interface under a path of its own,\n" +
+			"such as /large/0/v1/chat/completions. Without --large or --small there is one of each.",
+		Example: "  ebbgate sim --large 0-1 --small 0-7 --meter http://127.0.0.1:8090",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if indexes == [fleet.PoolCount]string{} {
+				indexes = [fleet.PoolCount]string{"0", "0"}
+			}
+			for _, pool := range fleet.Pools {
+				if config.Instances[pool], err = parseIndexes(indexes[pool]); err != nil {
+					return fmt.Errorf("--%s: %w", pool, err)
+				}
+				if config.Profiles[pool], err = profiles.Load(profileNames[pool]); err != nil {
+					return fmt.Errorf("--%s-profile: %w", pool, err)
+				}
+			}
+			return flags.serve(cmd.Context(), func(n *node.Node, log *record.Writer) (func(context.Context), error) {
+				config.Name, config.Clock, config.Log, config.Seed = n.Name, n.Clock, n.Log, flags.seed
+				if log != nil {
+					config.Record = log.Engine
+				}
+				m, err := machine.New(config)
+				if err != nil {
+					return nil, err
+				}
+				n.Mux.Handle("/", m)
+				return m.Run, n.Metrics.Register(m.Accelerators())
+			})
+		},
+	}
+	flags.register(cmd, "127.0.0.1:8000", "each request's start, end and abort")
+	for _, pool := range fleet.Pools {
+		cmd.Flags().StringVar(&indexes[pool], pool.String(), "", "fleet-wide indexes of this machine's "+pool.String()+" engines, such as 0-3,8")
+		cmd.Flags().StringVar(&profileNames[pool], pool.String()+"-profile", profiles.LarkspurName(pool), "their profile's name or file")
+	}
+	cmd.Flags().StringVar(&config.MeterURL, "meter", "", "URL of the simulated meter, to which true power is pushed")
+	cmd.Flags().Float64Var(&config.Error.Time, "time-error", 0, "make every step this much longer than the profile says: 0.15 is 15%")
+	cmd.Flags().Float64Var(&config.Error.Power, "power-error", 0, "draw this much more power than the profile says")
+	cmd.Flags().BoolVar(&config.PrefixCache, "prefix-cache", false, "skip the prefill of prompt prefixes that are still in KV memory")
+	return cmd
+}
+
+// parseIndexes reads a list of numbers and ranges, such as "0-3,8".
+func parseIndexes(list string) ([]int, error) {
+	const maxEngines = 100_000
+	var indexes []int
+	for _, item := range strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' }) {
+		from, to, isRange := strings.Cut(item, "-")
+		if !isRange {
+			to = from
+		}
+		first, firstErr := strconv.ParseUint(from, 10, 31)
+		last, lastErr := strconv.ParseUint(to, 10, 31)
+		if firstErr != nil || lastErr != nil || last < first {
+			return nil, fmt.Errorf("%q is neither an index nor a range such as 0-3", item)
+		}
+		if len(indexes)+int(last-first) >= maxEngines {
+			return nil, fmt.Errorf("lists more than %d engines", maxEngines)
+		}
+		for index := first; index <= last; index++ {
+			indexes = append(indexes, int(index))
+		}
+	}
+	return indexes, nil
+}

@@ -1,0 +1,210 @@
+package machine
+
+import (
+	"fmt"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+// renderer writes an answer in vLLM's format. It appends bytes and marshals
+// nothing: a full site makes over a million tokens a second.
+type renderer struct {
+	*answer
+	// envelope is the fields that every chunk repeats.
+	envelope string
+	out      []byte
+	// sent counts, by choice, the tokens written.
+	sent            []int
+	continuousUsage bool
+	reportsCache    bool
+	cachedTokens    int
+}
+
+func newRenderer(a *answer, model string, r *chatRequest, reportsCache bool) *renderer {
+	object := "chat.completion"
+	if r.Stream {
+		object += ".chunk"
+	}
+	return &renderer{
+		answer: a, sent: make([]int, len(a.choices)), reportsCache: reportsCache,
+		envelope: fmt.Sprintf(`{"id":%q,"object":%q,"created":%d,"model":%s,"choices":[`,
+			a.id, object, time.Now().Unix(), gjson.AppendJSONString(nil, model)),
+		continuousUsage: r.StreamOptions.IncludeUsage && r.StreamOptions.ContinuousUsage,
+	}
+}
+
+func (r *renderer) add(text string) { r.out = append(r.out, text...) }
+func (r *renderer) addInt(n int)    { r.out = strconv.AppendInt(r.out, int64(n), 10) }
+
+// addEscaped adds text inside a JSON string.
+func (r *renderer) addEscaped(text string) {
+	if text != "" {
+		quoted := gjson.AppendJSONString(nil, text)
+		r.out = append(r.out, quoted[1:len(quoted)-1]...)
+	}
+}
+
+// addTokens adds a part's tokens [from, to) as a JSON string.
+func (r *renderer) addTokens(choice int, letter byte, p *part, from, to int) {
+	r.add(`"`)
+	if from == 0 && to > 0 {
+		r.addEscaped(p.head)
+	}
+	for k := from; k < to && !p.bare; k++ {
+		r.out = append(r.out, letter)
+		r.addInt(p.first + k)
+		r.add(".")
+		r.add(r.choices[choice])
+		r.add(" ")
+	}
+	if from < to && to == p.tokens {
+		r.addEscaped(p.tail)
+	}
+	r.add(`"`)
+}
+
+// callTokens is how many tokens a call has got when the calls have got total between them.
+func (r *renderer) callTokens(call, total int) int {
+	// Calls take turns, and drop out when they are done.
+	turns := func(round, upTo int) (sum int) {
+		for n := range r.calls {
+			sum += min(r.calls[n].tokens, round)
+			if n < upTo && r.calls[n].tokens > round {
+				sum++
+			}
+		}
+		return sum
+	}
+	return sort.Search(r.calls[call].tokens, func(round int) bool { return turns(round, call) >= total })
+}
+
+// addCalls adds what the calls gain between two totals.
+func (r *renderer) addCalls(choice, from, to int, streamed bool) {
+	r.add(`"tool_calls":[`)
+	comma := ""
+	for n := range r.calls {
+		first, last := r.callTokens(n, from), r.callTokens(n, to)
+		if first == last {
+			continue
+		}
+		r.add(comma + "{")
+		if comma = ","; streamed {
+			r.out = fmt.Appendf(r.out, `"index":%d,`, n)
+		}
+		if first == 0 {
+			r.out = fmt.Appendf(r.out, `"id":"%s-tool-%d-%d","type":"function","function":{"name":%s,`,
+				r.id, choice, n, gjson.AppendJSONString(nil, r.calls[n].function))
+		} else {
+			r.add(`"function":{`)
+		}
+		r.add(`"arguments":`)
+		r.addTokens(choice, r.letter, &r.calls[n], first, last)
+		r.add("}}")
+	}
+	r.add("]")
+}
+
+// addFields adds the members of a delta or message that hold a choice's tokens up to to.
+func (r *renderer) addFields(choice, to int, streamed bool) {
+	from, thinking := r.sent[choice], r.reasoning.tokens
+	r.sent[choice] = to
+	if from < thinking {
+		r.add(`"reasoning":`)
+		r.addTokens(choice, 'R', &r.reasoning, from, min(to, thinking))
+		if to <= thinking {
+			return
+		}
+		r.add(",")
+	}
+	from, to = max(from-thinking, 0), to-thinking
+	if len(r.calls) > 0 {
+		r.addCalls(choice, from, to, streamed)
+		return
+	}
+	r.add(`"content":`)
+	r.addTokens(choice, r.letter, &r.content, from, to)
+}
+
+func (r *renderer) addUsage(completionTokens int, final bool) {
+	r.add(`,"usage":{"prompt_tokens":`)
+	r.addInt(r.promptTokens)
+	r.add(`,"total_tokens":`)
+	r.addInt(r.promptTokens + completionTokens)
+	r.add(`,"completion_tokens":`)
+	r.addInt(completionTokens)
+	if final && r.reportsCache {
+		r.out = fmt.Appendf(r.out, `,"prompt_tokens_details":{"cached_tokens":%d}`, r.cachedTokens)
+	}
+	r.add("}")
+}
+
+func (r *renderer) openChunk(choice int) {
+	r.add("data: ")
+	r.add(r.envelope)
+	r.add(`{"index":`)
+	r.addInt(choice)
+	r.add(`,"delta":{`)
+}
+
+func (r *renderer) closeChoice(finished bool) {
+	if finished {
+		r.add(`},"logprobs":null,"finish_reason":"` + r.finishReason + `","stop_reason":null}`)
+	} else {
+		r.add(`},"logprobs":null,"finish_reason":null}`)
+	}
+}
+
+// closeChunk counts only its own choice's tokens, as vLLM's running totals do.
+func (r *renderer) closeChunk(choice int, finished bool) {
+	r.closeChoice(finished)
+	r.add("]")
+	if r.continuousUsage {
+		r.addUsage(r.sent[choice], false)
+	}
+	r.add("}\n\n")
+}
+
+func (r *renderer) roleChunks() {
+	for choice := range r.choices {
+		r.openChunk(choice)
+		r.add(`"role":"assistant","content":""`)
+		r.closeChunk(choice, false)
+	}
+}
+
+// tokenChunk adds one chunk with all of a choice's unsent tokens up to to.
+func (r *renderer) tokenChunk(choice, to int) {
+	r.openChunk(choice)
+	r.addFields(choice, to, true)
+	r.closeChunk(choice, to == r.tokens)
+}
+
+func (r *renderer) endOfStream(withUsage bool) {
+	if withUsage {
+		r.add("data: " + r.envelope + "]")
+		r.addUsage(r.tokens*len(r.choices), true)
+		r.add("}\n\n")
+	}
+	r.add("data: [DONE]\n\n")
+}
+
+func (r *renderer) whole() {
+	r.add(r.envelope)
+	for choice := range r.choices {
+		if choice > 0 {
+			r.add(",")
+		}
+		r.out = fmt.Appendf(r.out, `{"index":%d,"message":{"role":"assistant",`, choice)
+		if len(r.calls) > 0 || (r.reasoning.tokens > 0 && r.tokens <= r.reasoning.tokens) {
+			r.add(`"content":null,`)
+		}
+		r.addFields(choice, r.tokens, false)
+		r.closeChoice(true)
+	}
+	r.add("]")
+	r.addUsage(r.tokens*len(r.choices), true)
+	r.add("}\n")
+}
