@@ -1,0 +1,147 @@
+package engine
+
+import (
+	"encoding/csv"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// These tests print the tables of docs/simulator.md when run with -v.
+
+const (
+	fidelityTolerance = 0.15
+	warmUpS, measureS = 100.0, 600.0
+)
+
+// around draws a length with the given mean.
+func around(random *rand.Rand, mean, sigma float64) int {
+	return 1 + int(mean*math.Exp(sigma*random.NormFloat64()-sigma*sigma/2))
+}
+
+// closedLoop keeps batch requests in flight, and returns mean power and batch over throughput.
+func closedLoop(t *testing.T, pool fleet.Pool, batch int, next func() Request) (w, tokenMs float64) {
+	var e *Engine
+	var requests []*Request
+	start := func(atS float64, _ *Request) { requests = append(requests, submit(t, e, atS, next())) }
+	e = New(0, Config{Profile: profiles.Larkspur(pool), Finished: start})
+	for range batch {
+		start(0, nil)
+	}
+	read := func(atS float64) (joules, tokens float64) {
+		joules = e.EnergyJ(atS)
+		for _, r := range requests {
+			tokens += float64(r.Tokens())
+		}
+		return joules, tokens
+	}
+	fromJ, fromTokens := read(warmUpS)
+	toJ, toTokens := read(warmUpS + measureS)
+	return (toJ - fromJ) / measureS, 1000 * float64(batch) * measureS / (toTokens - fromTokens)
+}
+
+func compare(t *testing.T, pool fleet.Pool, load, wantW, w, wantMs, ms, tolerance float64) {
+	t.Helper()
+	t.Logf("| %s | %g | %.0f | %.0f | %+.1f%% | %.1f | %.1f | %+.1f%% |", pool, load, wantW, w, 100*(w/wantW-1), wantMs, ms, 100*(ms/wantMs-1))
+	assert.InEpsilon(t, wantW, w, tolerance)
+	assert.InEpsilon(t, wantMs, ms, tolerance)
+}
+
+func TestFidelityToMLEnergy(t *testing.T) {
+	const accelerators, limit, batch, watts, throughput, outputTokens = 2, 3, 4, 5, 9, 11
+	file, err := os.Open("testdata/mlenergy_h100_power_vs_batch.csv")
+	require.NoError(t, err)
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	require.NoError(t, err)
+	compared := 0
+	for _, row := range rows[1:] {
+		column := func(n int) float64 {
+			value, err := strconv.ParseFloat(row[n], 64)
+			require.NoError(t, err)
+			return value
+		}
+		if column(limit) > 256 {
+			continue
+		}
+		pool, random := map[float64]fleet.Pool{4: fleet.Large, 1: fleet.Small}[column(accelerators)], rand.New(rand.NewPCG(1, 0))
+		w, ms := closedLoop(t, pool, int(column(limit)), func() Request {
+			return Request{PromptTokens: 200 + random.IntN(101), OutputTokens: around(random, column(outputTokens), 0.5)}
+		})
+		compare(t, pool, column(limit), column(watts), w, 1000*column(batch)/column(throughput), ms, fidelityTolerance)
+		compared++
+	}
+	assert.Equal(t, 16, compared)
+}
+
+// Patel et al., arXiv 2611.05148: prompts average 1,630 tokens. The answers'
+// length is not among the figures at hand. It is inferred from the large
+// model's token time at 64 requests, so that one figure is no evidence.
+func TestFidelityToPatel(t *testing.T) {
+	const promptTokens, inferredOutputTokens = 1630, 105
+	for _, row := range []struct {
+		pool  fleet.Pool
+		batch int
+		w, ms float64
+	}{{fleet.Small, 1, 440, 7.3}, {fleet.Small, 64, 678, 38}, {fleet.Large, 1, 1863, 16.7}, {fleet.Large, 64, 2702, 92}} {
+		random := rand.New(rand.NewPCG(1, 0))
+		w, ms := closedLoop(t, row.pool, row.batch, func() Request {
+			return Request{PromptTokens: around(random, promptTokens, 0.5), OutputTokens: around(random, inferredOutputTokens, 0.5)}
+		})
+		compare(t, row.pool, float64(row.batch), row.w, w, row.ms, ms, fidelityTolerance)
+	}
+}
+
+// openLoop places Poisson arrivals by two choices, and returns an instance's mean power and time a token.
+func openLoop(t *testing.T, profile model.Profile, each model.Traffic) (w, tokenMs float64) {
+	const instances = 20
+	random, engines := rand.New(rand.NewPCG(1, 0)), make([]*Engine, instances)
+	var decodingS, gaps, joules float64
+	for n := range engines {
+		engines[n] = New(0, Config{Profile: profile, Finished: func(atS float64, r *Request) {
+			if atS > warmUpS {
+				decodingS, gaps = decodingS+atS-r.FirstTokenS, gaps+float64(r.OutputTokens-1)
+			}
+		}})
+	}
+	nowS := 0.0
+	runTo := func(endS float64) (joules float64) {
+		for ; nowS < endS; nowS += random.ExpFloat64() / (each.PerS * instances) {
+			a, b := engines[random.IntN(instances)], engines[random.IntN(instances)]
+			a.AdvanceTo(nowS)
+			if b.AdvanceTo(nowS); b.Stats().Running+b.Stats().Waiting < a.Stats().Running+a.Stats().Waiting {
+				a = b
+			}
+			submit(t, a, nowS, Request{PromptTokens: around(random, each.PromptTokens, 0.8), OutputTokens: around(random, each.OutputTokens, 0.4)})
+		}
+		for _, e := range engines {
+			joules += e.EnergyJ(endS)
+		}
+		return joules
+	}
+	joules -= runTo(warmUpS)
+	joules += runTo(warmUpS + measureS)
+	return joules / measureS / instances, 1000 * decodingS / gaps
+}
+
+func TestFidelityOfTheSteadyModel(t *testing.T) {
+	const tolerance = 0.05
+	for pool, rates := range [][]float64{fleet.Large: {0.05, 0.2, 2, 4, 5.5}, fleet.Small: {0.125, 0.5, 2, 6, 10}} {
+		profile := profiles.Larkspur(fleet.Pool(pool))
+		for _, perS := range rates {
+			traffic := model.Traffic{PerS: perS, PromptTokens: 1000, OutputTokens: 450}
+			w, ms := openLoop(t, profile, traffic)
+			predicted := profile.Settle(traffic)
+			compare(t, fleet.Pool(pool), perS, w, predicted.W, ms, 1000*predicted.TokenS, tolerance)
+		}
+	}
+}
