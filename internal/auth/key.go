@@ -1,0 +1,99 @@
+// Package auth checks the bearer keys of clients and operators against a
+// credentials file, which holds only their hashes.
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync/atomic"
+)
+
+// Role is what a key may do.
+type Role string
+
+// The roles. A command key may also view; a chat key may only chat.
+const (
+	Chat    Role = "chat"
+	View    Role = "view"
+	Command Role = "command"
+)
+
+// Allows reports whether a key with this role may do what needs the other.
+func (r Role) Allows(needed Role) bool { return r == needed || (r == Command && needed == View) }
+
+// Key is one entry of the credentials file.
+type Key struct {
+	// Name stands for the key in logs and records.
+	Name string `yaml:"name"`
+	Role Role   `yaml:"role"`
+	// SHA256 is the secret's hash in hex. Secrets are random, so a fast hash is enough.
+	SHA256 string `yaml:"sha256"`
+	// MaxConcurrent caps the key's requests in progress at each router. 0 is no cap.
+	MaxConcurrent int `yaml:"max_concurrent,omitempty"`
+	// NeverDowngrade keeps the key's flexible requests on the large model.
+	NeverDowngrade bool `yaml:"never_downgrade,omitempty"`
+	// StreamUnsafe streams output that cannot be continued, at the risk of an error in mid-answer.
+	StreamUnsafe bool `yaml:"stream_unsafe,omitempty"`
+
+	// running is shared by every version of the key, so that a reload does not reset it.
+	running *atomic.Int64
+}
+
+// NewKey makes a key and its secret, which is not kept anywhere.
+func NewKey(name string, role Role) (key Key, secret string) {
+	secret = "ebb-" + strings.ToLower(rand.Text())
+	return Key{Name: name, Role: role, SHA256: Hash(secret)}, secret
+}
+
+// Hash returns what the credentials file holds for a secret.
+func Hash(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// Acquire counts a request against the cap of a key from a Keyring, and reports
+// false if there is no room. After true, call Release.
+func (k *Key) Acquire() bool {
+	for {
+		running := k.running.Load()
+		if k.MaxConcurrent > 0 && running >= int64(k.MaxConcurrent) {
+			return false
+		}
+		if k.running.CompareAndSwap(running, running+1) {
+			return true
+		}
+	}
+}
+
+// Release ends a request that Acquire counted.
+func (k *Key) Release() { k.running.Add(-1) }
+
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+)
+
+// normalize checks the key, and forgives case where it has no meaning.
+func (k *Key) normalize() error {
+	k.Role, k.SHA256 = Role(strings.ToLower(string(k.Role))), strings.ToLower(k.SHA256)
+	switch {
+	case !namePattern.MatchString(k.Name):
+		return errors.New("name must be 1 to 64 letters, digits or ._@-, and start with a letter or digit")
+	case k.Role != Chat && k.Role != View && k.Role != Command:
+		return fmt.Errorf("unknown role %q: use chat, view or command", k.Role)
+	case !hashPattern.MatchString(k.SHA256):
+		return errors.New("sha256 must be the secret's SHA-256 in 64 hex digits, not the secret itself")
+	case k.SHA256 == Hash(""):
+		return errors.New("sha256 is the hash of an empty secret")
+	case k.MaxConcurrent < 0:
+		return errors.New("max_concurrent must not be negative")
+	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe):
+		return errors.New("max_concurrent, never_downgrade and stream_unsafe apply only to the chat role")
+	}
+	return nil
+}

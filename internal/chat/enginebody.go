@@ -1,0 +1,75 @@
+package chat
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// EngineBody returns the request that makes an engine produce the rest of the
+// answer. It returns nil if nothing is left to produce: call End at once.
+func (a *Answer) EngineBody() []byte {
+	if a.nothingLeft() {
+		return nil
+	}
+	root, continuing := view(a.request.Body), a.from.Text != ""
+	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
+	body = appendMembers(body, root, func(name string) bool {
+		switch name {
+		case "model", "stream", "stream_options":
+			return false
+		case "messages", "continue_final_message", "add_generation_prompt", "min_tokens":
+			return !continuing
+		}
+		return !slices.Contains(lengthFields, name)
+	})
+	body = appendMember(body, `"model"`, string(quote(a.settings.Model)))
+	body = appendStreaming(body, root.Get("stream_options"))
+	if a.request.MaxTokens > 0 {
+		// One spelling that every engine reads, so that the cap admitted is the cap obeyed.
+		body = appendMember(body, `"max_tokens"`, strconv.Itoa(a.request.MaxTokens-a.tokensBefore))
+	}
+	if continuing {
+		body = a.appendContinuation(body, root)
+	}
+	return append(body, '}')
+}
+
+func (a *Answer) nothingLeft() bool {
+	return a.from.Finished() || (a.request.MaxTokens > 0 && a.tokensBefore >= a.request.MaxTokens)
+}
+
+// appendStreaming asks for running token counts, because a chunk is not always one token.
+func appendStreaming(body []byte, options gjson.Result) []byte {
+	body = appendMember(body, `"stream"`, "true")
+	body = appendMember(body, `"stream_options"`, `{"include_usage":true,"continuous_usage_stats":true`)
+	body = appendMembers(body, options, func(name string) bool {
+		return name != "include_usage" && name != "continuous_usage_stats"
+	})
+	return append(body, '}')
+}
+
+func (a *Answer) appendContinuation(body []byte, root gjson.Result) []byte {
+	messages := root.Get("messages").Array()
+	partial, text := []byte(`{"role":"assistant"`), a.from.Text
+	if root.Get("continue_final_message").Bool() { // the client began the answer itself
+		last := messages[len(messages)-1]
+		messages, text = messages[:len(messages)-1], last.Get("content").Str+text
+		partial = appendMembers([]byte("{"), last, func(name string) bool { return name != "content" })
+	}
+	var list strings.Builder
+	for _, message := range messages {
+		list.WriteString(message.Raw)
+		list.WriteByte(',')
+	}
+	list.Write(appendMember(partial, `"content"`, string(quote(text))))
+	body = appendMember(body, `"messages"`, "["+list.String()+"}]")
+	body = appendMember(body, `"continue_final_message"`, "true")
+	body = appendMember(body, `"add_generation_prompt"`, "false")
+	if least := root.Get("min_tokens").Int() - int64(a.tokensBefore); least > 0 {
+		body = appendMember(body, `"min_tokens"`, strconv.FormatInt(least, 10))
+	}
+	return body
+}

@@ -1,0 +1,159 @@
+package chat
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// The headers with which a client resumes.
+const (
+	HeaderIdempotencyKey = "Idempotency-Key"
+	HeaderLastEventID    = "Last-Event-ID"
+)
+
+const (
+	markVersion  = "e1"
+	maxMarkBytes = 2048
+)
+
+// Stage says which part of its answer an event belongs to.
+type Stage byte
+
+// The stages, in the order in which an answer may pass through them.
+const (
+	StageText     Stage = 't' // free text
+	StageHeld     Stage = 'h' // inside a tail that was held back, and is sent at once
+	StageUnheld   Stage = 'u' // inside a tail that the key chose to stream
+	StageFinished Stage = 'f' // every choice has its finish reason
+	StageCounted  Stage = 'c' // usage has been sent too
+)
+
+// Origin is what stays the same throughout an answer, wherever it is continued.
+type Origin struct {
+	ID       string
+	Created  int64
+	Pool     fleet.Pool
+	Model    string
+	Revision string
+	// PromptTokens is the first engine's own count, or 0 if it gave none.
+	PromptTokens int
+}
+
+// Position is a point in an answer.
+type Position struct {
+	Stage     Stage
+	Tokens    int
+	TextBytes int
+	// Sum is a checksum of all before this point. It tells two sampled runs apart.
+	Sum uint32
+}
+
+// Progress is how much of an answer its client has. The zero value is none.
+// Its mark, which is also an event's id, holds all of it but the text.
+type Progress struct {
+	Origin
+	Position
+	Text string
+}
+
+// Started reports whether the client has any event, which binds the answer to its Origin.
+func (p Progress) Started() bool { return p.Stage != 0 }
+
+// Finished reports whether the client has all that an engine would produce.
+func (p Progress) Finished() bool { return p.Stage == StageFinished || p.Stage == StageCounted }
+
+// CheckContinuable returns why a new engine run cannot carry on from here, or nil.
+func (p Progress) CheckContinuable() *Error {
+	switch {
+	case p.Stage == StageHeld || p.Stage == StageUnheld:
+		return Failed("the instance failed inside output that cannot be continued " +
+			"(a tool call, reasoning, a schema-bound answer or several choices): send the request again")
+	case p.Stage == StageText && len(p.Text) != p.TextBytes:
+		return Failed("the instance that held the answer has failed: to continue it, "+
+			"send the content received so far in %s", ReceivedField)
+	}
+	return nil
+}
+
+// ParseProgress reads a mark (an event id, or Output.Mark) and the content up
+// to it. Either may be empty, but content needs its mark.
+func ParseProgress(mark, text string) (Progress, *Error) {
+	if mark == "" {
+		if text != "" {
+			return Progress{}, Invalid(ReceivedField, "%s needs the %s header", ReceivedField, HeaderLastEventID)
+		}
+		return Progress{}, nil
+	}
+	progress, err := parseMark(mark)
+	if err != nil {
+		return Progress{}, Invalid("", "%s is not the id of an Ebbgate event: %v", HeaderLastEventID, err)
+	}
+	if progress.Stage != StageText || text == "" {
+		return progress, nil
+	}
+	if len(text) != progress.TextBytes || checksum(0, []byte(text)) != progress.Sum {
+		return Progress{}, Invalid(ReceivedField, "%s (%d bytes) is not the content up to %s (%d bytes)",
+			ReceivedField, len(text), HeaderLastEventID, progress.TextBytes)
+	}
+	progress.Text = text
+	return progress, nil
+}
+
+// StageOf returns the stage of a mark without parsing the rest, or 0 if it is no mark.
+func StageOf(mark []byte) Stage {
+	if len(mark) <= len(markVersion) || string(mark[:len(markVersion)]) != markVersion {
+		return 0
+	}
+	return Stage(mark[len(markVersion)])
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
+
+// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>.
+func appendMark(mark []byte, at Position, origin []byte) []byte {
+	mark = append(append(mark, markVersion...), byte(at.Stage), '.')
+	mark = append(strconv.AppendInt(mark, int64(at.Tokens), 10), '.')
+	mark = append(strconv.AppendInt(mark, int64(at.TextBytes), 10), '.')
+	mark = append(strconv.AppendUint(mark, uint64(at.Sum), 10), '.')
+	return append(mark, origin...)
+}
+
+const originFormat = "%q %d %s %q %q %d"
+
+func (o Origin) encode() []byte {
+	plain := fmt.Appendf(nil, originFormat, strings.TrimPrefix(o.ID, idPrefix), o.Created, o.Pool, o.Model, o.Revision, o.PromptTokens)
+	return base64.RawURLEncoding.AppendEncode(nil, plain)
+}
+
+func parseMark(mark string) (Progress, error) {
+	var p Progress
+	if len(mark) > maxMarkBytes {
+		return p, errors.New("it is too long")
+	}
+	var encoded, pool string
+	if _, err := fmt.Sscanf(mark, markVersion+"%c.%d.%d.%d.%s", &p.Stage, &p.Tokens, &p.TextBytes, &p.Sum, &encoded); err != nil {
+		return p, errors.New("it has another form")
+	}
+	plain, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err == nil {
+		_, err = fmt.Sscanf(string(plain), originFormat, &p.ID, &p.Created, &pool, &p.Model, &p.Revision, &p.PromptTokens)
+	}
+	if err != nil || p.Pool.UnmarshalText([]byte(pool)) != nil {
+		return p, errors.New("it is cut short or altered")
+	}
+	p.ID = idPrefix + p.ID
+	known := p.Stage == StageText || p.Stage == StageHeld || p.Stage == StageUnheld || p.Finished()
+	if !known || min(p.Tokens, p.TextBytes, p.PromptTokens) < 0 || max(p.Tokens, p.PromptTokens) > math.MaxInt32 {
+		return p, errors.New("a value is out of range")
+	}
+	return p, nil
+}

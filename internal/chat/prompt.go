@@ -1,0 +1,114 @@
+package chat
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+)
+
+// Ebbgate has no tokenizer, so it estimates a prompt's length.
+const (
+	// BytesPerToken applies to message text, tool calls and tool definitions.
+	BytesPerToken = 4
+	// MediaPartTokens is charged for an image, sound or file, whatever its encoded size.
+	MediaPartTokens = 1024
+)
+
+// prompt is what placement and recovery need to know of the messages.
+type prompt struct {
+	bytes        int
+	conversation uint64
+	// extendable is whether a partial answer can be put after the messages.
+	extendable bool
+}
+
+func (p prompt) tokens() int { return max(1, (p.bytes+BytesPerToken-1)/BytesPerToken) }
+
+func readPrompt(top fields) (prompt, *Error) {
+	read := prompt{bytes: len(top["tools"].Raw) + len(top["functions"].Raw) + len(top["documents"].Raw)}
+	if !top["messages"].IsArray() {
+		return read, Invalid("messages", "messages is required, and must be an array")
+	}
+	// Later turns only append, so the messages up to the user's first name the conversation.
+	opening, opened := xxhash.New(), false
+	var last message
+	for index, value := range top["messages"].ForEach {
+		var problem string
+		if last, problem = readMessage(value); problem != "" {
+			param := fmt.Sprintf("messages[%d]", index.Int())
+			return read, Invalid(param, "%s %s", param, problem)
+		}
+		read.bytes += last.bytes
+		if !opened {
+			_, _ = opening.WriteString(last.content.String()) // a hash cannot fail
+			opened = last.role == "user"
+		}
+	}
+	if last.role == "" {
+		return read, Invalid("messages", "messages must hold at least one message")
+	}
+	read.conversation = opening.Sum64()
+	if key := top["prompt_cache_key"].Str; key != "" {
+		read.conversation = xxhash.Sum64String(key)
+	}
+	if top["continue_final_message"].Bool() {
+		read.extendable = last.role == "assistant" && last.content.Type == gjson.String
+	} else {
+		// Engines disagree on what a trailing assistant message means when the flag is absent.
+		read.extendable = last.role != "assistant" && top["add_generation_prompt"].Type != gjson.False
+	}
+	return read, nil
+}
+
+type message struct {
+	role    string
+	content gjson.Result
+	bytes   int
+}
+
+// readMessage walks every member, so that a repeated key cannot hide text from the estimate.
+func readMessage(value gjson.Result) (read message, problem string) {
+	if !value.IsObject() {
+		return read, "must be an object"
+	}
+	for key, member := range value.ForEach {
+		switch key.Str {
+		case "role":
+			read.role = member.Str
+		case "content":
+			if given(member) && member.Type != gjson.String && !member.IsArray() {
+				return read, "must have a string or an array of parts as its content"
+			}
+			read.content = member
+			read.bytes += contentBytes(member)
+		case "tool_calls", "function_call", "reasoning", "reasoning_content":
+			if filled(member) {
+				read.bytes += len(member.Raw)
+			}
+		}
+	}
+	if read.role == "" {
+		return read, "must have a role"
+	}
+	return read, ""
+}
+
+func contentBytes(content gjson.Result) int {
+	total := len(content.Str)
+	if !content.IsArray() {
+		return total
+	}
+	for _, part := range content.ForEach {
+		total += len(part.Str)
+		for key, member := range part.ForEach {
+			switch key.Str {
+			case "text", "refusal":
+				total += len(member.Str)
+			case "image_url", "input_audio", "audio_url", "video_url", "image_embeds", "file":
+				total += MediaPartTokens * BytesPerToken
+			}
+		}
+	}
+	return total
+}

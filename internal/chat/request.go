@@ -1,0 +1,238 @@
+package chat
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/pretty"
+)
+
+// The limits of a request.
+const (
+	MaxBodyBytes = 16 << 20
+	MaxDepth     = 128
+	MaxFields    = 256 // at the top level
+	MaxChoices   = 128
+)
+
+// ReceivedField is the body field in which a resuming client returns the content it has.
+const ReceivedField = "ebbgate_received"
+
+// lengthFields cap an answer, weakest first: vLLM prefers the second, llama.cpp the third.
+var lengthFields = []string{"max_tokens", "max_completion_tokens", "n_predict"}
+
+// guardedFields decide class, cost or framing. Some JSON decoders ignore case,
+// so a second spelling could show the engine a value that Ebbgate never checked.
+var guardedFields = append([]string{"model", "messages", "stream", "stream_options", "n"}, lengthFields...)
+
+// wholeOnlyFields ask for output that cannot be continued or replayed from its text.
+var wholeOnlyFields = []string{
+	"structured_outputs", "guided_json", "guided_regex", "guided_choice", "guided_grammar", "structural_tag",
+	"grammar", "json_schema", "echo", "use_beam_search", "logprobs", "return_token_ids", "audio",
+}
+
+// Request is a checked chat request.
+type Request struct {
+	// Body is the client's JSON, less ReceivedField.
+	Body []byte
+	// Model is the name of the class.
+	Model        string
+	Stream       bool
+	IncludeUsage bool
+	// PromptTokens is an estimate: see BytesPerToken.
+	PromptTokens int
+	// MaxTokens caps each choice. It is 0 if the client set no cap.
+	MaxTokens int
+	Choices   int
+	// Continuable is false if even the start of the answer must be held back.
+	Continuable bool
+	// Conversation is the same for every turn of one conversation.
+	Conversation uint64
+	// Received is the value of ReceivedField.
+	Received string
+}
+
+// Read reads and parses the body of a chat request.
+func Read(w http.ResponseWriter, r *http.Request) (*Request, *Error) {
+	body, err := ReadBody(w, r)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(body)
+}
+
+// ReadBody reads a body of at most MaxBodyBytes.
+func ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, *Error) {
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
+		return nil, Errorf(http.StatusUnsupportedMediaType, "unsupported_encoding",
+			"Content-Encoding %.20q is not supported: send plain JSON", encoding)
+	}
+	if r.ContentLength > MaxBodyBytes {
+		return nil, tooLarge()
+	}
+	const trustedBytes = 256 << 10 // a declared length alone must not claim much memory
+	var body bytes.Buffer
+	body.Grow(int(min(r.ContentLength, trustedBytes)) + bytes.MinRead)
+	if _, err := io.Copy(&body, http.MaxBytesReader(w, r.Body, MaxBodyBytes)); err != nil {
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return nil, tooLarge()
+		}
+		return nil, Invalid("", "the request body was cut short: %v", err)
+	}
+	return body.Bytes(), nil
+}
+
+func tooLarge() *Error {
+	return Errorf(http.StatusRequestEntityTooLarge, "request_too_large",
+		"the request body is larger than the limit of %d MiB", MaxBodyBytes>>20)
+}
+
+// Parse checks a request body, which the caller must not change afterwards.
+func Parse(body []byte) (*Request, *Error) {
+	body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	top, err := parseFields(body)
+	if err != nil {
+		return nil, err
+	}
+	request := &Request{
+		Body:         body,
+		Model:        strings.Clone(top["model"].Str),
+		Stream:       top["stream"].Bool(),
+		IncludeUsage: top["stream_options"].Get("include_usage").Bool(),
+		Received:     top[ReceivedField].Str,
+	}
+	if err := top.checkTypes(); err != nil {
+		return nil, err
+	}
+	if err := request.readCounts(top); err != nil {
+		return nil, err
+	}
+	prompt, err := readPrompt(top)
+	if err != nil {
+		return nil, err
+	}
+	request.PromptTokens, request.Conversation = prompt.tokens(), prompt.conversation
+	request.Continuable = request.Choices == 1 && top.plainText() && prompt.extendable
+	if top[ReceivedField].Exists() {
+		rest := appendMembers([]byte("{"), view(body), func(name string) bool { return name != ReceivedField })
+		request.Body = append(rest, '}')
+	}
+	return request, nil
+}
+
+// Digest identifies the request whatever its spacing and field order, so that
+// an idempotency key which is reused for another request can be told from a repeat.
+func (r *Request) Digest() uint64 {
+	var digest uint64
+	for key, value := range view(r.Body).ForEach {
+		digest += xxhash.Sum64(pretty.UglyInPlace([]byte(key.Raw + ":" + value.Raw)))
+	}
+	return digest
+}
+
+// fields holds a request's top-level members by name.
+type fields map[string]gjson.Result
+
+func parseFields(body []byte) (fields, *Error) {
+	if len(body) > MaxBodyBytes {
+		return nil, tooLarge()
+	}
+	if !utf8.Valid(body) {
+		return nil, Invalid("", "the request body is not valid UTF-8 JSON")
+	}
+	if err := checkJSON(body); err != nil {
+		return nil, Invalid("", "the request body cannot be read: %v", err)
+	}
+	root := view(body)
+	if !root.IsObject() {
+		return nil, Invalid("", "the request body must be a JSON object")
+	}
+	top := fields{}
+	for key, value := range root.ForEach {
+		name := key.Str
+		if top[name].Exists() {
+			return nil, Invalid("", "the field %.80q appears twice", name)
+		}
+		for _, guarded := range guardedFields {
+			if name != guarded && strings.EqualFold(name, guarded) {
+				return nil, Invalid(guarded, "the field %q must be spelled %q", name, guarded)
+			}
+		}
+		if top[name] = value; len(top) > MaxFields {
+			return nil, Invalid("", "the request has more than %d fields", MaxFields)
+		}
+	}
+	return top, nil
+}
+
+func (f fields) checkTypes() *Error {
+	switch {
+	case f["model"].Str == "":
+		return Invalid("model", "model is required, and must be a string")
+	case given(f["stream"]) && !f["stream"].IsBool():
+		return Invalid("stream", "stream must be true or false")
+	case given(f["stream_options"]) && !f["stream_options"].IsObject():
+		return Invalid("stream_options", "stream_options must be an object")
+	case given(f[ReceivedField]) && f[ReceivedField].Type != gjson.String:
+		return Invalid(ReceivedField, "%s must be a string", ReceivedField)
+	}
+	return nil
+}
+
+func (r *Request) readCounts(top fields) *Error {
+	r.Choices = 1
+	for _, name := range []string{"n", "n_cmpl"} { // the second is llama.cpp's own name
+		choices, err := top.count(name, MaxChoices)
+		if err != nil {
+			return err
+		}
+		r.Choices = max(r.Choices, choices)
+	}
+	for _, name := range lengthFields {
+		if name == "n_predict" && top[name].Num == -1 { // llama.cpp's "no cap"
+			continue
+		}
+		tokens, err := top.count(name, math.MaxInt32)
+		if err != nil {
+			return err
+		}
+		if tokens > 0 {
+			r.MaxTokens = tokens
+		}
+	}
+	return nil
+}
+
+// count reads a positive whole number, or 0 if the field is absent.
+func (f fields) count(name string, most int) (int, *Error) {
+	value := f[name]
+	if !given(value) {
+		return 0, nil
+	}
+	if value.Num < 1 || value.Num > float64(most) || value.Num != math.Trunc(value.Num) {
+		return 0, Invalid(name, "%s must be a whole number from 1 to %d", name, most)
+	}
+	return int(value.Num), nil
+}
+
+// plainText reports whether the answer starts as free text. One that may turn
+// into a tool call does; one that must be a tool call does not.
+func (f fields) plainText() bool {
+	if format := f["response_format"]; given(format) && format.Get("type").Str != "text" {
+		return false
+	}
+	for _, choice := range []gjson.Result{f["tool_choice"], f["function_call"]} {
+		if given(choice) && choice.Str != "auto" && choice.Str != "none" {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(wholeOnlyFields, func(name string) bool { return filled(f[name]) })
+}

@@ -1,0 +1,72 @@
+package chat
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// tally counts an answer's tokens.
+type tally struct {
+	tokensBefore int // produced by earlier runs
+	tokensHere   int
+	enginePrompt int // as this run's engine counts it, so with the text that it continues
+	// usageDetails and timings are the engine's last words on the run.
+	usageDetails, timings string
+}
+
+// Tokens is the length of the answer so far, over all its runs and choices.
+func (a *Answer) Tokens() int { return a.tokensBefore + a.tokensHere }
+
+// PromptTokens is the length of the client's prompt: an engine's count if there is one.
+func (a *Answer) PromptTokens() int {
+	switch {
+	case a.origin.PromptTokens > 0:
+		return a.origin.PromptTokens
+	case a.enginePrompt > a.tokensBefore:
+		return a.enginePrompt - a.tokensBefore
+	}
+	return a.request.PromptTokens
+}
+
+// count takes a chunk's tokens into the tally and returns how many they are.
+func (a *Answer) count(c *chunk) int {
+	before := a.tokensHere
+	prompt, completion, counted := c.counts()
+	if prompt > 0 {
+		a.enginePrompt = prompt
+		if a.origin.PromptTokens == 0 && a.from.Text == "" {
+			a.origin.PromptTokens, a.encodedOrigin = prompt, nil
+		}
+	}
+	// With several choices, running counts are each choice's own; only the last chunk sums them.
+	if counted && (a.request.Choices == 1 || c.count == 0) {
+		a.tokensHere = completion
+	} else {
+		a.tokensHere += c.produced
+	}
+	if counted && (c.count == 0 || len(c.finishes) > 0) {
+		a.usageDetails, a.timings = strings.Clone(c.usage.Raw), strings.Clone(c.timings.Raw)
+	}
+	return max(0, a.tokensHere-before)
+}
+
+// appendUsage appends the usage member of the whole answer, after a comma.
+func (a *Answer) appendUsage(extra []byte) []byte {
+	extra = append(extra, `,"usage":{`...)
+	extra = appendMember(extra, `"prompt_tokens"`, strconv.Itoa(a.PromptTokens()))
+	extra = appendMember(extra, `"completion_tokens"`, strconv.Itoa(a.Tokens()))
+	extra = appendMember(extra, `"total_tokens"`, strconv.Itoa(a.PromptTokens()+a.Tokens()))
+	if a.tokensBefore > 0 { // the engine's details would describe only the last run
+		return append(extra, '}')
+	}
+	extra = appendMembers(extra, gjson.Parse(a.usageDetails), func(name string) bool {
+		return name != "prompt_tokens" && name != "completion_tokens" && name != "total_tokens"
+	})
+	extra = append(extra, '}')
+	if a.timings != "" {
+		extra = appendMember(extra, `"timings"`, a.timings)
+	}
+	return extra
+}

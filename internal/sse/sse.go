@@ -1,0 +1,162 @@
+// Package sse reads server-sent events as the WHATWG HTML standard frames them.
+package sse
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// MaxEventBytes bounds one event. It is the official Go client's limit for a line.
+const MaxEventBytes = 32 << 20
+
+const firstBufferBytes = 4 << 10
+
+// ErrTooLarge reports an event past MaxEventBytes.
+var ErrTooLarge = fmt.Errorf("a stream event is larger than %d MiB", MaxEventBytes>>20)
+
+var byteOrderMark = []byte("\ufeff")
+
+// Event is one event that carries data. Its slices are valid until the next call of Next.
+type Event struct {
+	// ID is the event's own id line. It is empty if there was none.
+	ID   []byte
+	Data []byte
+}
+
+// Reader splits a stream into events, however the stream is cut into reads.
+type Reader struct {
+	source  io.Reader
+	err     error
+	buffer  []byte
+	start   int  // of the unread bytes in buffer
+	scanned int  // unread bytes known to hold no line end
+	afterCR bool // a line feed that comes next belongs to the last line end
+	begun   bool
+	event   Event
+}
+
+// NewReader returns a Reader of source.
+func NewReader(source io.Reader) *Reader {
+	return &Reader{source: source, buffer: make([]byte, 0, firstBufferBytes)}
+}
+
+// Next returns the next event, skipping comments and blocks without data. At
+// the stream's end it returns io.EOF, or io.ErrUnexpectedEOF inside an event.
+func (r *Reader) Next() (Event, error) {
+	r.event.ID, r.event.Data = r.event.ID[:0], r.event.Data[:0]
+	hasData := false
+	for {
+		line, err := r.line()
+		if err != nil {
+			if errors.Is(err, io.EOF) && (hasData || r.start < len(r.buffer)) {
+				err = io.ErrUnexpectedEOF
+			}
+			return Event{}, err
+		}
+		if len(line) == 0 {
+			if hasData {
+				return r.event, nil
+			}
+			r.event.ID = r.event.ID[:0]
+			continue
+		}
+		name, value, _ := bytes.Cut(line, []byte(":"))
+		value = bytes.TrimPrefix(value, []byte(" "))
+		switch string(name) {
+		case "data":
+			if hasData {
+				r.event.Data = append(r.event.Data, '\n')
+			}
+			r.event.Data, hasData = append(r.event.Data, value...), true
+			if len(r.event.Data) > MaxEventBytes {
+				return Event{}, ErrTooLarge
+			}
+		case "id":
+			r.event.ID = append(r.event.ID[:0], value...)
+		}
+	}
+}
+
+// Buffered reports whether a whole block has been read from the source already,
+// so that a relay can put off its flush.
+func (r *Reader) Buffered() bool { return bytes.Contains(r.buffer[r.start:], []byte("\n\n")) }
+
+func (r *Reader) line() ([]byte, error) {
+	for {
+		if r.afterCR && r.start < len(r.buffer) {
+			r.afterCR = false
+			if r.buffer[r.start] == '\n' {
+				r.start++
+			}
+		}
+		unread := r.buffer[r.start:]
+		if end := lineEnd(unread[r.scanned:]); end >= 0 {
+			end += r.scanned
+			r.start, r.scanned, r.afterCR = r.start+end+1, 0, unread[end] == '\r'
+			if !r.begun {
+				r.begun = true
+				return bytes.TrimPrefix(unread[:end], byteOrderMark), nil
+			}
+			return unread[:end], nil
+		}
+		r.scanned = len(unread)
+		if err := r.fill(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lineEnd finds the first CR or LF. It searches in windows, so that a stream
+// with only one of the two is not scanned to its end for the other at every line.
+func lineEnd(text []byte) int {
+	const windowBytes = 1024
+	for from := 0; from < len(text); from += windowBytes {
+		window := text[from:min(len(text), from+windowBytes)]
+		feed := bytes.IndexByte(window, '\n')
+		if feed >= 0 {
+			window = window[:feed]
+		}
+		if carriage := bytes.IndexByte(window, '\r'); carriage >= 0 {
+			return from + carriage
+		}
+		if feed >= 0 {
+			return from + feed
+		}
+	}
+	return -1
+}
+
+func (r *Reader) fill() error {
+	if r.err != nil {
+		return r.err
+	}
+	if r.start > 0 {
+		r.buffer, r.start = append(r.buffer[:0], r.buffer[r.start:]...), 0
+	}
+	held := len(r.buffer)
+	if held > MaxEventBytes {
+		return ErrTooLarge
+	}
+	if held == cap(r.buffer) {
+		r.buffer = append(make([]byte, 0, 2*held), r.buffer...)
+	}
+	var count int
+	count, r.err = r.source.Read(r.buffer[held:cap(r.buffer)])
+	r.buffer = r.buffer[:held+count]
+	return nil
+}
+
+// Append appends one event to stream. An empty id is left out.
+func Append(stream, id, data []byte) []byte {
+	if len(id) > 0 {
+		stream = append(append(append(stream, "id: "...), id...), '\n')
+	}
+	for more := true; more; {
+		var line []byte
+		line, data, more = bytes.Cut(data, []byte("\n"))
+		stream = append(append(append(stream, "data: "...), line...), '\n')
+	}
+	return append(stream, '\n')
+}
