@@ -1,0 +1,118 @@
+package resume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+)
+
+const (
+	// A watch looks five times in Config.Notice. Silence takes up to two looks
+	// to see, and the probe that confirms it gets the rest less one look of slack.
+	looksPerNotice = 5
+	probeLooks     = 2
+	// stallLooks of silence end a stream even if its router answers probes, as behind
+	// a balancer. Routers send heartbeats, so only a dead connection is this quiet.
+	stallLooks = 12
+)
+
+var errSilent = errors.New("the router has gone silent")
+
+// attempt is one request to one router.
+type attempt struct {
+	router   *router
+	response *http.Response
+	// whole is the body of a response that is not a stream.
+	whole []byte
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+
+	// reads is odd while a read waits for the router. A slow caller leaves it even.
+	reads atomic.Uint64
+	open  atomic.Bool
+}
+
+func (c *call) send(target *router) (*attempt, error) {
+	try := &attempt{router: target}
+	try.ctx, try.stop = context.WithCancelCause(c.ctx)
+	request, err := c.build(try.ctx, target)
+	if err != nil {
+		try.stop(err)
+		return nil, err
+	}
+	try.reads.Add(1)
+	// Each fruitless round doubles the limits, in case it is the network that is slow.
+	go try.watch(c.base, c.notice/looksPerNotice<<min(c.rounds, 3))
+	try.response, err = c.base.RoundTrip(request) //nolint:bodyclose // close does
+	try.reads.Add(1)
+	if err == nil && try.streaming() {
+		try.open.Store(true)
+		return try, nil
+	}
+	if err == nil {
+		try.whole, err = io.ReadAll(io.LimitReader(try, 2*chat.MaxAnswerBytes))
+	}
+	err = try.explain(err)
+	try.close()
+	if err != nil {
+		return nil, err
+	}
+	try.response.Body = io.NopCloser(bytes.NewReader(try.whole))
+	return try, nil
+}
+
+func (a *attempt) streaming() bool {
+	return a.response.StatusCode == http.StatusOK &&
+		strings.HasPrefix(a.response.Header.Get("Content-Type"), "text/event-stream")
+}
+
+// Read reads the response's body under watch. It costs two atomic adds, and no timer.
+func (a *attempt) Read(into []byte) (int, error) {
+	a.reads.Add(1)
+	defer a.reads.Add(1)
+	return a.response.Body.Read(into)
+}
+
+func (a *attempt) watch(base http.RoundTripper, look time.Duration) {
+	ticker := time.NewTicker(max(look, time.Millisecond))
+	defer ticker.Stop()
+	seen, silentLooks := a.reads.Load(), 0
+	for {
+		select {
+		case <-a.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if reads := a.reads.Load(); reads != seen || reads%2 == 0 {
+			seen, silentLooks = reads, 0
+			continue
+		}
+		silentLooks++
+		stalled := silentLooks >= stallLooks && a.open.Load()
+		if (stalled || !a.router.responds(base, look/2, probeLooks*look)) && a.reads.Load() == seen {
+			a.stop(errSilent)
+		}
+	}
+}
+
+// explain replaces a bare "context canceled" with its cause.
+func (a *attempt) explain(err error) error {
+	if err != nil && a.ctx.Err() != nil {
+		return context.Cause(a.ctx)
+	}
+	return err
+}
+
+func (a *attempt) close() {
+	a.stop(nil)
+	if a.response != nil {
+		_ = a.response.Body.Close() // nothing was written to it
+	}
+}

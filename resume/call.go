@@ -1,0 +1,203 @@
+package resume
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+)
+
+// call is one request of the caller's, over all the routers that it tries.
+type call struct {
+	*Transport
+	request *http.Request
+	ctx     context.Context
+	cancel  context.CancelFunc
+	header  http.Header
+	body    []byte
+	repeats bool // whether it is safe to send twice
+
+	// What the caller has been given.
+	accepted bool
+	lastID   []byte
+	received []byte
+
+	// The search for a router, since the last progress.
+	tried     []*router
+	rounds    int
+	stalledAt time.Time
+}
+
+func (t *Transport) newCall(request *http.Request) (*call, error) {
+	c := &call{Transport: t, request: request, header: http.Header{}}
+	if request.Header != nil {
+		c.header = request.Header.Clone()
+	}
+	c.header.Set("Accept-Encoding", "identity") // events must be readable here
+	if request.Body != nil {
+		defer request.Body.Close()
+		var err error
+		// One byte past the limit is enough for the router to refuse it in its own words.
+		if c.body, err = io.ReadAll(io.LimitReader(request.Body, chat.MaxBodyBytes+1)); err != nil {
+			return nil, fmt.Errorf("read the request: %w", err)
+		}
+	}
+	isChat := request.Method == http.MethodPost && apiPath(request.URL.Path) == "/v1/chat/completions"
+	c.repeats = isChat || request.Method == http.MethodGet || request.Method == http.MethodHead
+	if isChat && c.header.Get(chat.HeaderIdempotencyKey) == "" {
+		c.header.Set(chat.HeaderIdempotencyKey, rand.Text())
+	}
+	if id := c.header.Get(chat.HeaderLastEventID); id != "" { // the caller is itself resuming
+		c.lastID, c.received = []byte(id), []byte(gjson.GetBytes(c.body, chat.ReceivedField).Str)
+	}
+	c.ctx, c.cancel = context.WithCancel(request.Context())
+	return c, nil
+}
+
+// connect tries routers until one gives a response to pass on: an open stream, or any other read whole.
+func (c *call) connect() (*attempt, error) {
+	var refused *attempt
+	for {
+		target := c.pick()
+		try, err := c.send(target)
+		if err == nil {
+			if err = c.judge(try); err == nil {
+				return try, nil
+			}
+			refused = try
+		}
+		c.giveUp(target, err)
+		if c.mayGoOn() {
+			continue
+		}
+		if c.ctx.Err() != nil {
+			return nil, context.Cause(c.ctx)
+		}
+		if refused != nil && !c.accepted {
+			return refused, nil
+		}
+		return nil, err
+	}
+}
+
+// judge returns why another router should be asked, or nil if this response is the outcome.
+func (c *call) judge(try *attempt) error {
+	status := try.response.StatusCode
+	if status < http.StatusTooManyRequests || (status == http.StatusTooManyRequests && !c.accepted) {
+		return nil
+	}
+	failure := chat.ParseError(status, try.whole)
+	if failure.Code == chat.CodeFailed {
+		return nil
+	}
+	if failure.Code == "engine_error" { // not a router's words: a proxy's, for a router that is down
+		failure.Message = http.StatusText(status)
+	}
+	return fmt.Errorf("status %d: %w", status, failure)
+}
+
+// pick returns a router not yet tried in this round: the one the caller named, else any in good standing.
+func (c *call) pick() *router {
+	start := slices.IndexFunc(c.routers, func(r *router) bool { return r.base.Host == c.request.URL.Host })
+	if start < 0 || len(c.tried) > 0 || c.routers[start].failed.Load() {
+		if start >= 0 {
+			c.routers[start].recheck(c.base, c.notice)
+		}
+		start = mathrand.IntN(len(c.routers)) //nolint:gosec // spreads load
+	}
+	var picked *router
+	for offset := range c.routers {
+		candidate := c.routers[(start+offset)%len(c.routers)]
+		if slices.Contains(c.tried, candidate) {
+			continue
+		}
+		if !candidate.failed.Load() {
+			picked = candidate
+			break
+		}
+		candidate.recheck(c.base, c.notice)
+		if picked == nil {
+			picked = candidate
+		}
+	}
+	c.tried = append(c.tried, picked)
+	return picked
+}
+
+// giveUp records that target did not serve the call.
+func (c *call) giveUp(target *router, cause error) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	refusal, answered := errors.AsType[*chat.Error](cause)
+	if !answered || refusal.Status != http.StatusTooManyRequests {
+		target.failed.Store(true)
+	}
+	dial, _ := errors.AsType[*net.OpError](cause)
+	sent := dial == nil || dial.Op != "dial"
+	if c.stalledAt.IsZero() && (c.accepted || (sent && !answered) || (answered && refusal.Code == chat.CodeInterrupted)) {
+		c.stalledAt = time.Now()
+	}
+	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
+		observe(Failover{Router: target.name, Cause: cause, Sent: sent})
+	}
+}
+
+// mayGoOn reports whether to try another router. A request that cannot have started
+// gets one round. One that may have started gets more, with a growing pause between them.
+func (c *call) mayGoOn() bool {
+	inDoubt := !c.stalledAt.IsZero()
+	if c.ctx.Err() != nil || !c.repeats || (inDoubt && time.Since(c.stalledAt) > c.patience) {
+		return false
+	}
+	if len(c.tried) < len(c.routers) {
+		return true
+	}
+	if !inDoubt {
+		return false
+	}
+	pause := min(c.notice/2, c.notice/40<<min(c.rounds, 5))
+	c.tried, c.rounds = c.tried[:0], c.rounds+1
+	select {
+	case <-c.ctx.Done():
+		return false
+	case <-time.After(pause/2 + mathrand.N(pause/2+1)): //nolint:gosec // jitter
+		return true
+	}
+}
+
+// progressed starts the search afresh, from the router in use.
+func (c *call) progressed(current *router) {
+	c.tried, c.rounds, c.stalledAt = append(c.tried[:0], current), 0, time.Time{}
+}
+
+// build returns the request for the rest of the answer.
+func (c *call) build(ctx context.Context, target *router) (*http.Request, error) {
+	body, header := c.body, c.header.Clone()
+	if len(c.lastID) > 0 {
+		header.Set(chat.HeaderLastEventID, string(c.lastID))
+		var err error
+		if body, err = sjson.SetBytes(body, chat.ReceivedField, string(c.received)); err != nil {
+			return nil, err
+		}
+	}
+	address := target.at(apiPath(c.request.URL.Path), c.request.URL.RawQuery)
+	request, err := http.NewRequestWithContext(ctx, c.request.Method, address.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	return request, nil
+}

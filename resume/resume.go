@@ -1,0 +1,127 @@
+// Package resume lets an answer outlive the router that was serving it.
+//
+// Its Transport goes under any OpenAI client. It spreads requests over several
+// Ebbgate routers and gives each an Idempotency-Key. When a router dies, hangs
+// or is cut off, it asks another for exactly the rest of the answer. A stream
+// that it cannot finish ends in an error, never in a clean close.
+package resume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	defaultNotice   = 2 * time.Second
+	defaultPatience = 30 * time.Second
+	idleConnections = 256
+)
+
+// Config sets up a Transport. Only Routers is required.
+type Config struct {
+	// Routers are base URLs, such as http://10.0.0.1:8080, with or without /v1.
+	Routers []string
+	// Base carries the requests. The default is like http.DefaultTransport, with more idle connections.
+	Base http.RoundTripper
+	// Notice is the longest that a hung router goes unnoticed. The default is 2 s.
+	Notice time.Duration
+	// Patience is how long to keep trying to finish a broken answer. The default is 30 s.
+	Patience time.Duration
+	// ClockScale divides every period, for a simulated site. The default is 1.
+	ClockScale float64
+}
+
+// Transport is an http.RoundTripper that is safe for concurrent use. It sends
+// every request to a router, whatever host its URL names, so give it a client of its own.
+type Transport struct {
+	routers          []*router
+	base             http.RoundTripper
+	notice, patience time.Duration
+}
+
+// New checks config and returns its Transport.
+func New(config Config) (*Transport, error) {
+	if len(config.Routers) == 0 {
+		return nil, errors.New("name at least one router")
+	}
+	scale := cmp.Or(config.ClockScale, 1)
+	if config.Notice < 0 || config.Patience < 0 || scale < 0 || math.IsNaN(scale) || math.IsInf(scale, 0) {
+		return nil, errors.New("notice, patience and clock scale must be positive")
+	}
+	transport := &Transport{
+		base:     config.Base,
+		notice:   time.Duration(float64(cmp.Or(config.Notice, defaultNotice)) / scale),
+		patience: time.Duration(float64(cmp.Or(config.Patience, defaultPatience)) / scale),
+	}
+	if transport.base == nil {
+		transport.base = &http.Transport{
+			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
+			MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute,
+		}
+	}
+	for _, address := range config.Routers {
+		next, err := newRouter(address)
+		if err != nil {
+			return nil, err
+		}
+		transport.routers = append(transport.routers, next)
+	}
+	return transport, nil
+}
+
+// RoundTrip implements http.RoundTripper. If the request's URL names one of the
+// routers, that one is tried first. Only chat requests and reads are ever sent twice.
+func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	call, err := t.newCall(request)
+	if err != nil {
+		return nil, err
+	}
+	try, err := call.connect()
+	if err != nil {
+		call.cancel()
+		return nil, fmt.Errorf("no router answered: %w", err)
+	}
+	response := *try.response
+	response.Request = request
+	if !try.streaming() {
+		call.cancel()
+		return &response, nil
+	}
+	response.Body, response.ContentLength = newStream(call, try), -1
+	response.Header.Del("Content-Length")
+	return &response, nil
+}
+
+// CloseIdleConnections closes those of the base transport.
+func (t *Transport) CloseIdleConnections() { (&http.Client{Transport: t.base}).CloseIdleConnections() }
+
+// Failover describes one router that a request gave up on.
+type Failover struct {
+	// Router is its URL, as in Config.Routers.
+	Router string
+	Cause  error
+	// Sent is false if no connection was made, so that the router cannot have seen the request.
+	Sent bool
+}
+
+type traceKey struct{}
+
+// WithTrace returns a context whose requests call observe at each failover,
+// from RoundTrip or from a read of the response's body.
+func WithTrace(ctx context.Context, observe func(Failover)) context.Context {
+	return context.WithValue(ctx, traceKey{}, observe)
+}
+
+// apiPath drops whatever the client's base URL put before /v1.
+func apiPath(path string) string {
+	if start := strings.LastIndex(path, "/v1/"); start >= 0 {
+		return path[start:]
+	}
+	return "/v1" + path
+}

@@ -1,0 +1,80 @@
+package resume
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// router is what all requests know of one router.
+type router struct {
+	name string
+	base url.URL
+	// failed is set from a failure until the router answers a probe or a request.
+	failed atomic.Bool
+
+	probing  sync.Mutex
+	probedAt time.Time
+	answered bool
+}
+
+func newRouter(address string) (*router, error) {
+	base, err := url.Parse(address)
+	if err != nil || (base.Scheme != "http" && base.Scheme != "https") || base.Host == "" {
+		return nil, fmt.Errorf("router %q: write it like http://127.0.0.1:8080", address)
+	}
+	base.Path = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/v1")
+	return &router{name: address, base: *base}, nil
+}
+
+func (r *router) at(path, query string) *url.URL {
+	target := r.base
+	target.Path, target.RawQuery = target.Path+path, query
+	return &target
+}
+
+// responds reports whether the router answers at all, which tells a hung router from a slow
+// answer. Callers share a verdict that is no older than fresh, so a thousand quiet streams cost one probe.
+func (r *router) responds(base http.RoundTripper, fresh, timeout time.Duration) bool {
+	r.probing.Lock()
+	defer r.probing.Unlock()
+	if time.Since(r.probedAt) > fresh {
+		r.probe(base, timeout)
+	}
+	return r.answered
+}
+
+// recheck probes a failed router in the background, so that no request has to find out whether it is back.
+func (r *router) recheck(base http.RoundTripper, period time.Duration) {
+	if !r.probing.TryLock() {
+		return
+	}
+	if time.Since(r.probedAt) < period {
+		r.probing.Unlock()
+		return
+	}
+	go func() {
+		defer r.probing.Unlock()
+		r.probe(base, period)
+	}()
+}
+
+func (r *router) probe(base http.RoundTripper, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	request := &http.Request{Method: http.MethodGet, URL: r.at("/readyz", ""), Header: http.Header{}}
+	response, err := base.RoundTrip(request.WithContext(ctx))
+	r.probedAt, r.answered = time.Now(), err == nil
+	// A router that is draining is not ready for new requests, but will finish those it has.
+	r.failed.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)
+	if err == nil {
+		_, _ = io.CopyN(io.Discard, response.Body, 1<<16) // only so that the connection is kept
+		_ = response.Body.Close()
+	}
+}
