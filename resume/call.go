@@ -115,7 +115,7 @@ func (c *call) pick() *router {
 		if start >= 0 {
 			c.routers[start].recheck(c.base, c.notice)
 		}
-		start = mathrand.IntN(len(c.routers)) //nolint:gosec // spreads load
+		start = mathrand.IntN(len(c.routers))
 	}
 	var picked *router
 	for offset := range c.routers {
@@ -173,7 +173,7 @@ func (c *call) mayGoOn() bool {
 	select {
 	case <-c.ctx.Done():
 		return false
-	case <-time.After(pause/2 + mathrand.N(pause/2+1)): //nolint:gosec // jitter
+	case <-time.After(pause/2 + mathrand.N(pause/2+1)):
 		return true
 	}
 }

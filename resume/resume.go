@@ -17,11 +17,16 @@ import (
 	"time"
 )
 
+// The defaults of Config.
 const (
-	defaultNotice   = 2 * time.Second
-	defaultPatience = 30 * time.Second
-	idleConnections = 256
+	DefaultNotice   = 2 * time.Second
+	DefaultPatience = 30 * time.Second
 )
+
+const idleConnections = 256
+
+// ErrUnreachable means that no router took the request, so no work has started.
+var ErrUnreachable = errors.New("no router can be reached")
 
 // Config sets up a Transport. Only Routers is required.
 type Config struct {
@@ -56,8 +61,8 @@ func New(config Config) (*Transport, error) {
 	}
 	transport := &Transport{
 		base:     config.Base,
-		notice:   time.Duration(float64(cmp.Or(config.Notice, defaultNotice)) / scale),
-		patience: time.Duration(float64(cmp.Or(config.Patience, defaultPatience)) / scale),
+		notice:   time.Duration(float64(cmp.Or(config.Notice, DefaultNotice)) / scale),
+		patience: time.Duration(float64(cmp.Or(config.Patience, DefaultPatience)) / scale),
 	}
 	if transport.base == nil {
 		transport.base = &http.Transport{
@@ -85,6 +90,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	try, err := call.connect()
 	if err != nil {
 		call.cancel()
+		if call.stalledAt.IsZero() && request.Context().Err() == nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
 		return nil, fmt.Errorf("no router answered: %w", err)
 	}
 	response := *try.response

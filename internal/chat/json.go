@@ -47,7 +47,7 @@ func nestsPast(text []byte, limit int) bool {
 // view parses text without the copy that gjson.ParseBytes makes. The result,
 // and every string taken from it, is valid only while text is unchanged.
 func view(text []byte) gjson.Result {
-	return gjson.Parse(unsafe.String(unsafe.SliceData(text), len(text))) //nolint:gosec // read-only, see above
+	return gjson.Parse(unsafe.String(unsafe.SliceData(text), len(text)))
 }
 
 // given reports whether a field is present and not null.

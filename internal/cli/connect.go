@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+func newConnect() *cobra.Command {
+	var flags node.Flags
+	var config resume.Config
+	cmd := &cobra.Command{
+		Use:     "connect ROUTER_URL...",
+		GroupID: groupDeploy,
+		Short:   "Run a local proxy that gives any client router failover and resume",
+		Long: `Run a local proxy that gives any unmodified OpenAI client router failover.
+
+Point the client's base URL at the proxy, and keep its API key. If a router dies
+or hangs in mid-answer, the proxy gets exactly the rest from another.`,
+		Example: `  ebbgate connect http://10.0.0.1:8080 http://10.0.0.2:8080
+  export OPENAI_BASE_URL=http://127.0.0.1:8484/v1`,
+		RunE: func(cmd *cobra.Command, routers []string) error {
+			config.Routers = append(config.Routers, routers...)
+			transport, err := resume.New(config)
+			if err != nil {
+				return err
+			}
+			n, err := node.NewStandalone(flags, config.ClockScale)
+			if err != nil {
+				return err
+			}
+			listener, err := node.Listen(cmd.Context(), "--listen", flags.Listen)
+			if err != nil {
+				return err
+			}
+			n.Mux.Handle("/v1/", transport.Proxy(n.Log))
+			fmt.Fprintf(cmd.OutOrStdout(), "OPENAI_BASE_URL=http://%s/v1\n", listener.Addr())
+			return n.ServeOn(cmd.Context(), listener)
+		},
+	}
+	flags.RegisterStandalone(cmd.Flags(), "127.0.0.1:8484")
+	cmd.Flags().StringSliceVar(&config.Routers, "routers", nil, "router URLs, separated by commas, in place of arguments")
+	cmd.Flags().DurationVar(&config.Notice, "notice", resume.DefaultNotice, "the longest that a hung router goes unnoticed")
+	cmd.Flags().DurationVar(&config.Patience, "patience", resume.DefaultPatience, "how long to keep trying to finish a broken answer")
+	cmd.Flags().Float64Var(&config.ClockScale, "clock-scale", 1, "the clock scale of a simulated site")
+	return cmd
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/auth"
+)
+
+func newKeys() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "keys",
+		GroupID: groupDeploy,
+		Short:   "Add, list and remove API keys and operator tokens",
+		Long: `Edit a credentials file. Routers and controllers that read it take up a change
+within a second. The file holds only hashes, so a secret is shown just once.`,
+	}
+	path := cmd.PersistentFlags().String("file", "credentials.yaml", "the credentials file")
+	cmd.AddCommand(newKeysAdd(path), newKeysList(path), newKeysRemove(path))
+	return cmd
+}
+
+func newKeysAdd(path *string) *cobra.Command {
+	var key auth.Key
+	cmd := &cobra.Command{
+		Use:     "add NAME",
+		Short:   "Add a key, and print its secret",
+		Example: "  ebbgate keys add search-team --max-concurrent 200 --never-downgrade\n  ebbgate keys add night-shift --role command",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			keys, err := auth.ReadFile(*path)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			fresh, secret := auth.NewKey(args[0], key.Role)
+			key.Name, key.SHA256 = fresh.Name, fresh.SHA256
+			if err := auth.WriteFile(*path, append(keys, key)...); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), secret)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar((*string)(&key.Role), "role", string(auth.Chat), "chat, view or command")
+	cmd.Flags().IntVar(&key.MaxConcurrent, "max-concurrent", 0, "the most requests in progress at each router (default: no cap)")
+	cmd.Flags().BoolVar(&key.NeverDowngrade, "never-downgrade", false, "keep this key's flexible requests on the large model")
+	cmd.Flags().BoolVar(&key.StreamUnsafe, "stream-unsafe", false, "stream tool calls and reasoning, which then cannot survive an engine's failure")
+	return cmd
+}
+
+func newKeysList(path *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the keys",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			keys, err := auth.ReadFile(*path)
+			if err != nil {
+				return err
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NAME\tROLE\tMAX CONCURRENT\tNEVER DOWNGRADE\tSTREAM UNSAFE")
+			for _, key := range keys {
+				limit := "none"
+				if key.MaxConcurrent > 0 {
+					limit = fmt.Sprint(key.MaxConcurrent)
+				}
+				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%t\n", key.Name, key.Role, limit, key.NeverDowngrade, key.StreamUnsafe)
+			}
+			return table.Flush()
+		},
+	}
+}
+
+func newKeysRemove(path *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Remove a key; its answers in progress finish",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			keys, err := auth.ReadFile(*path)
+			if err != nil {
+				return err
+			}
+			index := slices.IndexFunc(keys, func(key auth.Key) bool { return key.Name == args[0] })
+			if index < 0 {
+				return fmt.Errorf("%s has no key named %q", *path, args[0])
+			}
+			return auth.WriteFile(*path, slices.Delete(keys, index, index+1)...)
+		},
+	}
+}

@@ -1,0 +1,34 @@
+package resume
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+)
+
+// Proxy returns a handler that gives clients which cannot take a Transport its
+// failover. It holds no key: each client sends its own. Failovers go to log.
+func (t *Transport) Proxy(log *slog.Logger) http.Handler {
+	observe := func(failover Failover) {
+		log.Warn("giving up on a router", "router", failover.Router, "cause", failover.Cause)
+	}
+	return &httputil.ReverseProxy{
+		Transport:     t,
+		FlushInterval: -1,
+		ErrorLog:      slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		Rewrite: func(proxied *httputil.ProxyRequest) {
+			proxied.Out = proxied.Out.WithContext(WithTrace(proxied.Out.Context(), observe))
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			if errors.Is(err, ErrUnreachable) {
+				chat.Unavailable(err.Error(), time.Second).Write(w)
+				return
+			}
+			chat.Failed("%v", err).Write(w)
+		},
+	}
+}
