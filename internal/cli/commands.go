@@ -7,6 +7,8 @@ func commands() []*cobra.Command {
 		// Operate.
 
 		// Deploy.
+		newKeys(),
+		newConnect(),
 
 		// Simulate.
 		newLabCommand(),
