@@ -14,5 +14,6 @@ func commands() []*cobra.Command {
 		newLabCommand(),
 		simCommand(),
 		meterCommand(),
+		newScore(),
 	}
 }

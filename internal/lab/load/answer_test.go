@@ -1,0 +1,84 @@
+package load
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+)
+
+const done = "data: [DONE]\n\n"
+
+func events(contents ...string) string {
+	var stream strings.Builder
+	for _, content := range contents {
+		fmt.Fprintf(&stream, "id: 7\ndata: {\"id\":\"c\",\"choices\":[{\"index\":0,\"delta\":{\"content\":%q}}]}\n\n", content)
+	}
+	return stream.String()
+}
+
+func TestEveryTokenIsChecked(t *testing.T) {
+	type counts struct{ tokens, repeated, skipped, foreign, garbled int }
+	for name, c := range map[string]struct {
+		stream string
+		want   counts
+		err    string
+	}{
+		"whole":               {stream: ": beat\n\n" + events("", "L0.abcd ", "L1.abcd L2.abcd ") + done, want: counts{tokens: 3}},
+		"split across events": {stream: events("L0.ab", "cd L", "1.abcd ") + done, want: counts{tokens: 2}},
+		"null content, CRLF":  {stream: "data: {\"delta\":{\"content\": null}}\r\n\r\n" + events("S0.abcd ") + "data:[DONE]\r\n", want: counts{tokens: 1}},
+		"repeated":            {stream: events("L0.abcd L1.abcd ", "L1.abcd L2.abcd ") + done, want: counts{tokens: 4, repeated: 1}},
+		"skipped":             {stream: events("L0.abcd ", "L3.abcd ") + done, want: counts{tokens: 2, skipped: 2}},
+		"other pool":          {stream: events("L0.abcd ", "S1.abcd ") + done, want: counts{tokens: 2, foreign: 1}},
+		"another run":         {stream: events("L0.abcd ", "L1.ffff ", "L2.abcd ") + done, want: counts{tokens: 3, garbled: 1}},
+		"not a token":         {stream: events("L0.abcd hello Lx.abcd ") + done, want: counts{tokens: 3, garbled: 2}},
+		"half a token":        {stream: events("L0.abcd L1.") + done, want: counts{tokens: 1, garbled: 1}},
+		"after the end":       {stream: events("L0.abcd ") + done + events("L1.abcd "), want: counts{tokens: 2, garbled: 1}},
+		"a long event":        {stream: events(strings.Repeat("L0.abcd ", 3000)) + done, want: counts{tokens: 3000, repeated: 2999}},
+		"no end":              {stream: events("L0.abcd "), want: counts{tokens: 1}, err: "without [DONE]"},
+		"an error":            {stream: events("L0.abcd ") + `data: {"error":{"message":"boom"}}` + "\n\n" + done, want: counts{tokens: 1}, err: "boom"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var r record.Request
+			err := (&answer{result: &r}).read(iotest.HalfReader(iotest.OneByteReader(strings.NewReader(c.stream))), func() float64 { return 1 })
+			assert.Equal(t, c.want, counts{r.Tokens, r.Repeated, r.Skipped, r.Foreign, r.Garbled})
+			if c.err == "" {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorContains(t, err, c.err)
+			}
+		})
+	}
+}
+
+func TestPromptsHaveTheirLength(t *testing.T) {
+	for _, session := range []string{"", `a "key"`} {
+		for _, tokens := range []int{1, 8, 9, 600} {
+			body, _ := chatBody(traffic.Arrival{Class: fleet.ClassFlex, PromptTokens: tokens, Session: session}, 1, false)
+			var request struct{ Messages []struct{ Content string } }
+			require.NoError(t, json.Unmarshal(body, &request))
+			size := 0
+			for _, message := range request.Messages {
+				size += len(message.Content)
+			}
+			assert.Equal(t, 4*tokens, size)
+		}
+	}
+}
+
+func BenchmarkToken(b *testing.B) {
+	event := []byte(events("L123.abcd "))
+	a := answer{result: &record.Request{}}
+	for b.Loop() {
+		a.next = 123
+		_, _ = a.lines(event, 1)
+	}
+}

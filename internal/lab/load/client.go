@@ -1,0 +1,75 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+)
+
+// patienceS is how long after its last token was due a request is given up as lost.
+const patienceS = 60
+
+// ask sends one request and follows it to its end.
+func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Request {
+	target := g.Targets[arrival.Class]
+	result := record.Request{
+		ID: uint64(arrival.Index) + 1, Class: arrival.Class, PromptTokens: arrival.PromptTokens,
+		WantTokens: arrival.AnswerTokens(), Router: arrival.Router % len(g.Routers),
+	}
+	dueS := target.FirstTokenS(result.PromptTokens) + float64(result.WantTokens)*target.PerTokenS()
+	ctx, cancel := context.WithTimeout(ctx, g.Clock.Real(dueS+patienceS))
+	defer cancel()
+	ctx, visited := withVisits(ctx)
+
+	body, tag := chatBody(arrival, result.ID, g.Sampled)
+	checker := answer{result: &result, perTokenS: target.PerTokenS(), tag: tag, tagSet: !g.Sampled}
+	result.SentS = g.nowS()
+	err := g.stream(ctx, body, &checker)
+	result.EndS = g.nowS()
+	if routers := visited.routers(); len(routers) > 0 {
+		result.Router, result.Retries = routers[0], routers[1:]
+	}
+
+	switch {
+	case err == nil:
+		result.Outcome = record.Completed
+		return result
+	case result.Code == http.StatusTooManyRequests || result.Code == http.StatusServiceUnavailable:
+		result.Outcome = record.Refused
+	case ctx.Err() != nil:
+		result.Outcome = record.Lost
+	default:
+		result.Outcome = record.Failed
+	}
+	result.Error = err.Error()
+	return result
+}
+
+func (g *Generator) stream(ctx context.Context, body []byte, checker *answer) error {
+	result := checker.result
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.Routers[result.Router]+"/v1/chat/completions", bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{
+		"Authorization":   {"Bearer " + g.APIKey},
+		"Content-Type":    {"application/json"},
+		"Idempotency-Key": {fmt.Sprintf("drill-%.3f-%d", g.OriginS, result.ID)},
+	}
+	response, err := g.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		result.Code = response.StatusCode
+		text, _ := io.ReadAll(io.LimitReader(response.Body, readBytes)) // the status is the news
+		return fmt.Errorf("%s: %s", response.Status, brief(text))
+	}
+	return checker.read(response.Body, g.nowS)
+}

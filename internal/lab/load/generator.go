@@ -1,0 +1,120 @@
+// Package load plays a drill's clients and its operator over real sockets, and
+// records what they send and get. It uses only Ebbgate's public HTTP interface.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+// Arrivals yields requests in order of time, as traffic.Stream does.
+type Arrivals interface {
+	Next() (traffic.Arrival, bool)
+	Err() error
+}
+
+// Generator sends each request when it is due, however slowly earlier ones are
+// answered, and checks every token.
+type Generator struct {
+	Clock clock.Clock
+	// OriginS is the clock's reading at the run's start.
+	OriginS float64
+	// Routers are base URLs. An arrival's router wraps around the list.
+	Routers []string
+	APIKey  string
+	Targets fleet.Targets
+	// Of Shards generators given the same arrivals, this one sends those whose index leaves the remainder Shard.
+	Shard, Shards int
+	// Sampled makes engines choose each run's tag at random, so that an answer spliced from two runs shows.
+	Sampled bool
+	// Direct sends each request once, as a client without the resume package does.
+	Direct bool
+	// Sink must be safe for concurrent use.
+	Sink record.Sink
+
+	transport http.RoundTripper
+}
+
+const (
+	// idleConnections is kept for each router: every open stream has a connection of its own.
+	idleConnections = 1 << 14
+	// heartbeatS is how often the generator checks that it is being given time to run.
+	heartbeatS = 0.02
+)
+
+// Run returns once every request has ended, or ctx has. Requests under way then are recorded as lost.
+func (g *Generator) Run(ctx context.Context, arrivals Arrivals) error {
+	shards := cmp.Or(g.Shards, 1)
+	if g.Shard < 0 || g.Shard >= shards {
+		return fmt.Errorf("shard %d does not exist: %d shards count from 0", g.Shard, shards)
+	}
+	sockets := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute, DisableCompression: true}
+	defer sockets.CloseIdleConnections()
+	if err := g.connect(sockets); err != nil {
+		return err
+	}
+
+	account := record.Generator{Shard: g.Shard, Shards: shards}
+	stopWatching := g.watchStalls(ctx)
+	var clients sync.WaitGroup
+	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
+		if arrival.Index%shards != g.Shard {
+			continue
+		}
+		if waitS := arrival.AtS - g.nowS(); (waitS > 0 && !g.Clock.Sleep(ctx, waitS)) || ctx.Err() != nil {
+			break
+		}
+		account.Sent++
+		if g.nowS()-arrival.AtS > record.BehindS {
+			account.SentBehind++
+		}
+		clients.Go(func() { g.Sink.Request(g.ask(ctx, arrival)) })
+	}
+	clients.Wait()
+	account.AtS, account.MaxStallS = g.nowS(), stopWatching()
+	g.Sink.Generator(account)
+	return cmp.Or(arrivals.Err(), ctx.Err())
+}
+
+func (g *Generator) nowS() float64 { return g.Clock.NowS() - g.OriginS }
+
+func (g *Generator) connect(sockets http.RoundTripper) error {
+	if len(g.Routers) == 0 {
+		return errors.New("there is no router to send to")
+	}
+	tracked, err := trackRouters(sockets, g.Routers)
+	if g.transport = tracked; err != nil || g.Direct {
+		return err
+	}
+	g.transport, err = resume.New(resume.Config{Routers: g.Routers, Base: tracked, ClockScale: g.Clock.Scale()})
+	return err
+}
+
+// watchStalls measures how long this process is kept waiting, which its clients would blame on Ebbgate.
+func (g *Generator) watchStalls(ctx context.Context) (stop func() (longestS float64)) {
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan float64)
+	go func() {
+		longestS, lastS := 0.0, g.nowS()
+		g.Clock.Every(ctx, heartbeatS, func() {
+			nowS := g.nowS()
+			longestS, lastS = max(longestS, nowS-lastS-heartbeatS), nowS
+		})
+		result <- longestS
+	}()
+	return func() float64 {
+		cancel()
+		return <-result
+	}
+}

@@ -1,0 +1,57 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+)
+
+// Play sends this shard's part of a scenario's traffic.
+func (g *Generator) Play(ctx context.Context, s *scenario.Scenario) error {
+	arrivals, err := traffic.Open(s)
+	if err != nil {
+		return err
+	}
+	defer arrivals.Close()
+	g.Sampled = g.Sampled || slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind().IsFault() })
+	return g.Run(ctx, arrivals)
+}
+
+// Play sends a scenario's commands at their times, and watches status until its end.
+func (o *Operator) Play(ctx context.Context, s *scenario.Scenario) error {
+	during, stop := context.WithTimeout(ctx, o.Clock.Real(s.DurationS-o.nowS()))
+	var watching sync.WaitGroup
+	watching.Go(func() { o.Watch(during) })
+	defer watching.Wait()
+	defer stop()
+
+	for i := range s.Events {
+		event := &s.Events[i]
+		if kind := event.Kind(); (kind != scenario.Curtail && kind != scenario.Release) || !o.Clock.Sleep(during, event.AtS-o.nowS()) {
+			continue
+		}
+		// A command that is never acknowledged is the scorer's business.
+		if err := o.obey(during, i, event); err != nil && during.Err() == nil {
+			return err
+		}
+	}
+	<-during.Done()
+	o.Audit(ctx)
+	return ctx.Err()
+}
+
+func (o *Operator) obey(ctx context.Context, index int, event *scenario.Event) error {
+	if command := event.Curtail; command != nil {
+		id := fmt.Sprintf("drill-%.0f-%d", o.OriginS, index)
+		return o.Curtail(ctx, record.Call{CommandID: id, CutKW: command.CutKW, LimitKW: command.LimitKW, ForS: command.ForS})
+	}
+	if id := o.Last(); id != "" {
+		return o.Release(ctx, id)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package load
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+)
+
+const (
+	bytesPerToken = 4
+	filler        = "the tide goes out and comes in. "
+	// nameBytes is the length of the text that makes a message unlike any other.
+	nameBytes = 16
+)
+
+// chatBody returns a request whose prompt has the arrival's length, and the tag
+// that its answer has unless sampled. No text in it needs escaping.
+//
+// Only a session's prompts share a prefix: each turn is the same opening, as
+// much history as makes up its length, and a new question.
+func chatBody(arrival traffic.Arrival, id uint64, sampled bool) (body []byte, tag [tagLength]byte) {
+	size := arrival.PromptTokens * bytesPerToken
+	body = fmt.Appendf(make([]byte, 0, size+512), `{"model":"%s","stream":true,"sim_output_tokens":%d,"%s":%d,`,
+		arrival.Class, arrival.OutputTokens, record.RequestIDField, id)
+	if sampled {
+		body = append(body, `"sim_sampled":true,`...)
+	}
+	if arrival.MaxTokens > 0 {
+		body = fmt.Appendf(body, `"max_tokens":%d,`, arrival.MaxTokens)
+	}
+	body = append(body, `"messages":[`...)
+	if arrival.Session != "" && size > 2*nameBytes {
+		opening := name(xxhash.Sum64String(arrival.Session))
+		body = fmt.Appendf(body, `{"role":"user","content":"%s"},{"role":"assistant","content":"%s"},`, opening, pad("", size-2*nameBytes))
+		size = nameBytes
+	}
+	question := pad(name(id), size)
+	body = fmt.Appendf(body, `{"role":"user","content":"%s"}]}`, question)
+
+	sum := sha256.Sum256([]byte(question))
+	hex.Encode(tag[:], sum[:tagLength/2])
+	return body, tag
+}
+
+// name spreads a number over all its digits, so that even a prompt of one token seldom repeats.
+func name(n uint64) string {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return fmt.Sprintf("%0*x", nameBytes, n*oddMultiplier)
+}
+
+func pad(text string, size int) string {
+	return (text + strings.Repeat(filler, size/len(filler)+1))[:size]
+}
