@@ -11,8 +11,10 @@ import (
 // Scale is 1 except in simulations.
 type Clock struct {
 	scale   float64
-	skew    time.Duration
 	started time.Time
+	// skew, if set, says how wrong the wall clock is now; startSkew is how wrong it was at first.
+	skew      func() time.Duration
+	startSkew time.Duration
 }
 
 // New returns a clock with the given site seconds per real second.
@@ -20,7 +22,12 @@ func New(scale float64) Clock { return Clock{scale: scale, started: time.Now()} 
 
 // Skewed returns the clock set wrong by skew, for drills.
 func (c Clock) Skewed(skew time.Duration) Clock {
-	c.skew = skew
+	return c.SkewedBy(func() time.Duration { return skew })
+}
+
+// SkewedBy is Skewed for an error that changes, which steps UTC but not NowS.
+func (c Clock) SkewedBy(skew func() time.Duration) Clock {
+	c.skew, c.startSkew = skew, skew()
 	return c
 }
 
@@ -30,12 +37,17 @@ func (c Clock) Scale() float64 { return c.scale }
 // NowS never steps. It starts at the scaled Unix time, so that the records of
 // processes with true clocks line up; nodes must not rely on that.
 func (c Clock) NowS() float64 {
-	startS := float64(c.started.Add(c.skew).UnixNano()) / 1e9
+	startS := float64(c.started.Add(c.startSkew).UnixNano()) / 1e9
 	return (startS + time.Since(c.started).Seconds()) * c.scale
 }
 
 // UTC is the wall clock, which may step.
-func (c Clock) UTC() time.Time { return time.Now().Add(c.skew).UTC() }
+func (c Clock) UTC() time.Time {
+	if c.skew != nil {
+		return time.Now().Add(c.skew()).UTC()
+	}
+	return time.Now().UTC()
+}
 
 // At converts a wall-clock time to the timeline of NowS.
 func (c Clock) At(wall time.Time) float64 { return c.NowS() + c.Seconds(wall.Sub(c.UTC())) }

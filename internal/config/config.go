@@ -15,6 +15,12 @@ import (
 // Format is the version of the file that this release reads and writes.
 const Format = 1
 
+// The bounds of ClockScale.
+const (
+	MinClockScale = 0.01
+	MaxClockScale = 100.0
+)
+
 // FileName is the usual name of the file.
 const FileName = "ebbgate.yaml"
 
@@ -110,7 +116,7 @@ func resolve(dir, path string) string {
 func (c *Config) Validate() error {
 	var found problems
 	found.check(c.Format == Format, "format", "is %d, but this release reads format %d", c.Format, Format)
-	found.within("clock_scale", c.ClockScale, 0.01, 100)
+	found.within("clock_scale", c.ClockScale, MinClockScale, MaxClockScale)
 	found.check(c.Certificates != "", "certificates", "must name a directory")
 	found.check(c.Credentials != "", "credentials", "must name a file")
 	found.check((c.PublicTLS.Certificate == "") == (c.PublicTLS.Key == ""), "public_tls", "needs both certificate and key")

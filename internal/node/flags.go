@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"os"
-	"time"
 
 	"github.com/spf13/pflag"
 
@@ -16,7 +15,7 @@ type Flags struct {
 	Name          string
 	Listen        string
 	SourceAddress string
-	ClockSkew     time.Duration
+	ClockSkewFile string
 	Pprof         string
 	LogLevel      string
 }
@@ -26,8 +25,8 @@ func (f *Flags) Register(set *pflag.FlagSet, defaultListen string) {
 	f.RegisterStandalone(set, defaultListen)
 	RegisterConfigPath(set, &f.ConfigPath)
 	set.StringVar(&f.SourceAddress, "source-address", "", "IP address from which to connect to other nodes")
-	set.DurationVar(&f.ClockSkew, "clock-skew", 0, "set this node's clock wrong by this much, for drills")
-	set.Lookup("clock-skew").Hidden = true
+	set.StringVar(&f.ClockSkewFile, "clock-skew-file", "", "for drills: a file that says how wrong the wall clock is, such as -90s")
+	set.Lookup("clock-skew-file").Hidden = true
 }
 
 // RegisterStandalone adds the flags of a process that reads no site config, such as a simulator.

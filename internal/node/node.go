@@ -88,7 +88,7 @@ func NewStandalone(flags Flags, clockScale float64) (*Node, error) {
 	hostname, _ := os.Hostname() // with no name at all, loading the certificate fails and says why
 	n := &Node{
 		Name:    cmp.Or(flags.Name, hostname),
-		Clock:   clock.New(clockScale).Skewed(flags.ClockSkew),
+		Clock:   newClock(clockScale, flags.ClockSkewFile),
 		Metrics: prometheus.NewRegistry(),
 		Mux:     http.NewServeMux(),
 		Dialer:  dialer,
@@ -100,6 +100,17 @@ func NewStandalone(flags Flags, clockScale float64) (*Node, error) {
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.Mux.HandleFunc("GET /readyz", n.serveReady)
 	return n, nil
+}
+
+func newClock(scale float64, skewFile string) clock.Clock {
+	if skewFile == "" {
+		return clock.New(scale)
+	}
+	return clock.New(scale).SkewedBy(func() time.Duration {
+		text, _ := os.ReadFile(skewFile) // until the file exists, the clock is right
+		skew, _ := time.ParseDuration(string(text))
+		return skew
+	})
 }
 
 func newDialer(sourceAddress string) (*net.Dialer, error) {
