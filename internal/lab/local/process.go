@@ -124,15 +124,23 @@ func (p *Process) Kill() {
 	<-p.current().ended
 }
 
-// Stop asks the process to drain, and kills it if ctx ends first.
-func (p *Process) Stop(ctx context.Context) {
-	p.signal(syscall.SIGTERM)
-	p.Resume()
+// Terminate asks the process to drain and exit.
+func (p *Process) Terminate() { p.signal(syscall.SIGTERM) }
+
+// Wait returns when the process or ctx has ended.
+func (p *Process) Wait(ctx context.Context) {
 	select {
 	case <-p.current().ended:
 	case <-ctx.Done():
-		p.Kill()
 	}
+}
+
+// Stop asks the process to drain, and kills it if ctx ends first.
+func (p *Process) Stop(ctx context.Context) {
+	p.Terminate()
+	p.Resume()
+	p.Wait(ctx)
+	p.Kill()
 }
 
 // Get fetches one of the node's own pages, such as /metrics. Any status but 200 is an error.
@@ -157,10 +165,15 @@ func (p *Process) Get(ctx context.Context, path string) (string, error) {
 }
 
 // WaitReady waits until /readyz passes. If the process ends first, the error quotes its log.
-func (p *Process) WaitReady(ctx context.Context) error {
+func (p *Process) WaitReady(ctx context.Context) error { return p.waitFor(ctx, "/readyz") }
+
+// WaitHealthy is WaitReady for /healthz, which passes as soon as the process serves.
+func (p *Process) WaitHealthy(ctx context.Context) error { return p.waitFor(ctx, "/healthz") }
+
+func (p *Process) waitFor(ctx context.Context, path string) error {
 	var reason error
 	for {
-		_, err := p.Get(ctx, "/readyz")
+		_, err := p.Get(ctx, path)
 		if err == nil {
 			return nil
 		}

@@ -1,0 +1,248 @@
+// Package local runs a whole site on this machine, each node a process of the
+// ebbgate binary on loopback ports, with simulated engines and a simulated meter.
+//
+// The cluster's directory holds ebbgate.yaml, certs/, credentials.yaml, each
+// controller's data under data/, each node's log under logs/, and cluster.json
+// while it serves.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+// MaxProcesses bounds a cluster, so that a slip of the keyboard cannot swamp the machine.
+const MaxProcesses = 1000
+
+// These are in real time.
+const (
+	startTimeout = 2 * time.Minute
+	// stopGrace is what each tier of nodes gets to drain.
+	stopGrace = 2 * time.Second
+)
+
+// Options describe a cluster.
+type Options struct {
+	Dir string
+	// Binary is the ebbgate program; by default, the one that is running.
+	Binary     string
+	Fleet      scenario.Fleet
+	ClockScale float64
+	Seed       uint64
+	Engines    scenario.Engines
+	// Witness makes the engines and the meter write records for the scorer.
+	Witness bool
+	// Profile gives each node a port for Go's profiler; its log says which.
+	Profile bool
+
+	// Skewable lets the nodes' wall clocks be set wrong, through SkewPath.
+	Skewable bool
+	// Network, if set, carries what is sent to controllers, and with ProxyGates to gates too.
+	Network    *netfault.Network
+	ProxyGates bool
+	// Edit, if set, changes the site config before it is written.
+	Edit func(*config.Config)
+}
+
+// Cluster is a running site.
+type Cluster struct {
+	Dir         string
+	ConfigPath  string
+	Routers     []*Process
+	Controllers []*Process
+	Machines    []Machine
+	Meter       *Process
+
+	APIKey        string
+	OperatorToken string
+
+	options Options
+	ports   ports
+	lock    *os.File
+
+	proxyCtx    context.Context
+	stopProxies context.CancelFunc
+	proxies     sync.WaitGroup
+}
+
+// Machine is a gate and the simulator of its engines.
+type Machine struct{ Gate, Sim *Process }
+
+// Start returns once every node is ready. A directory that has held a cluster
+// keeps its commands, credentials and, where they are free, its ports.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.complete(); err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: options.Dir, ConfigPath: filepath.Join(options.Dir, config.FileName), options: options}
+	c.proxyCtx, c.stopProxies = context.WithCancel(context.WithoutCancel(ctx))
+	if err := c.start(ctx); err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (o *Options) complete() (err error) {
+	if o.Dir == "" {
+		return errors.New("a cluster needs a directory")
+	}
+	if count := 2*o.Fleet.Machines + o.Fleet.Routers + o.Fleet.Controllers + 1; count > MaxProcesses {
+		return fmt.Errorf("this fleet needs %d processes, and the limit on one machine is %d: "+
+			"use fewer machines or routers, a smaller --scale, or --virtual", count, MaxProcesses)
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	o.Dir, err = filepath.Abs(o.Dir)
+	return err
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.lock, err = claim(c.Dir); err != nil {
+		return err
+	}
+	saved, err := loadState(c.Dir)
+	if err != nil {
+		return err
+	}
+	c.ports.byUse = saved.Ports
+	if err := c.writeCredentials(saved); err != nil {
+		return err
+	}
+	if err := c.layOut(); err != nil {
+		return err
+	}
+	saved.Fleet, saved.ClockScale = c.options.Fleet, c.options.ClockScale
+	if err := saved.save(c.Dir); err != nil {
+		return err
+	}
+	c.ports.handOver()
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := c.startControllers(ctx, saved); err != nil {
+		return err
+	}
+	// In this order each tier finds what it needs, and routers start with a full roster.
+	for _, tier := range [][]*Process{append(c.Sims(), c.Meter), c.Gates(), c.Routers} {
+		if err := startAll(ctx, tier); err != nil {
+			return err
+		}
+	}
+	return c.writeManifest()
+}
+
+func (c *Cluster) startControllers(ctx context.Context, saved *state) error {
+	if saved.Bootstrapped {
+		return startAll(ctx, c.Controllers)
+	}
+	if err := startAll(ctx, c.Controllers, "--bootstrap"); err != nil {
+		return err
+	}
+	saved.Bootstrapped = true
+	return saved.save(c.Dir)
+}
+
+func startAll(ctx context.Context, processes []*Process, extra ...string) error {
+	for _, process := range processes {
+		if err := process.Start(extra...); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range processes {
+		group.Go(func() error { return process.WaitReady(ctx) })
+	}
+	return group.Wait()
+}
+
+// Gates lists each machine's gate.
+func (c *Cluster) Gates() []*Process {
+	return each(c.Machines, func(m Machine) *Process { return m.Gate })
+}
+
+// Sims lists each machine's simulator.
+func (c *Cluster) Sims() []*Process {
+	return each(c.Machines, func(m Machine) *Process { return m.Sim })
+}
+
+// URLs lists the nodes' HTTP addresses.
+func URLs(processes []*Process) []string {
+	return each(processes, func(p *Process) string { return p.URL })
+}
+
+func each[From, To any](values []From, convert func(From) To) []To {
+	converted := make([]To, len(values))
+	for i, value := range values {
+		converted[i] = convert(value)
+	}
+	return converted
+}
+
+// tiers lists the nodes in the order in which to stop them.
+func (c *Cluster) tiers() [][]*Process {
+	last := slices.Concat(c.Controllers, c.Sims())
+	if c.Meter != nil {
+		last = append(last, c.Meter)
+	}
+	return [][]*Process{c.Routers, c.Gates(), last}
+}
+
+// Processes lists every node.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.tiers()...) }
+
+// Crashes describes the nodes that ended without being asked to, or is nil.
+func (c *Cluster) Crashes() error {
+	var crashes []error
+	for _, process := range c.Processes() {
+		if process.Crashed() {
+			crashes = append(crashes, fmt.Errorf("%s crashed (see %s): %s", process.Name, process.LogPath, process.LogTail()))
+		}
+	}
+	return errors.Join(crashes...)
+}
+
+// Stop ends the nodes in order, giving each a moment to drain.
+func (c *Cluster) Stop() {
+	for _, tier := range c.tiers() {
+		ctx, cancel := context.WithTimeout(context.Background(), stopGrace)
+		var stopping sync.WaitGroup
+		for _, process := range tier {
+			stopping.Go(func() { process.Stop(ctx) })
+		}
+		stopping.Wait()
+		cancel()
+	}
+	c.Kill()
+}
+
+// Kill ends every node at once, and frees the ports and the directory.
+func (c *Cluster) Kill() {
+	var dying sync.WaitGroup
+	for _, process := range c.Processes() {
+		dying.Go(process.Kill)
+	}
+	dying.Wait()
+	c.stopProxies()
+	c.proxies.Wait()
+	c.ports.release()
+	if c.lock != nil {
+		_ = os.Remove(filepath.Join(c.Dir, ManifestFile)) // absent if the cluster never served
+		c.lock.Close()
+		c.lock = nil
+	}
+}

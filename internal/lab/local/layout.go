@@ -1,0 +1,197 @@
+package local
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/sim/machine"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// layout builds a cluster's config, certificates and command lines. It keeps
+// its first error, so that the steps read as a list.
+type layout struct {
+	*Cluster
+	site      *config.Config
+	authority *pki.Authority
+	err       error
+}
+
+func (c *Cluster) layOut() error {
+	site := config.Default()
+	site.ClockScale = c.options.ClockScale
+	site.Models = config.Models{Large: []string{profiles.LarkspurName(fleet.Large)}, Small: []string{profiles.LarkspurName(fleet.Small)}}
+	site.Gates = map[string]config.Gate{}
+	authority, err := pki.EnsureAuthority(filepath.Join(c.Dir, site.Certificates))
+	if err != nil {
+		return err
+	}
+	l := &layout{Cluster: c, site: site, authority: authority}
+	l.addMeter()
+	for i := range c.options.Fleet.Controllers {
+		l.addController(i)
+	}
+	for i, instances := range l.instancesByMachine() {
+		l.addMachine(i, instances)
+	}
+	for i := range c.options.Fleet.Routers {
+		c.Routers = append(c.Routers, l.siteNode(pki.Router, i, c.options.Fleet.Routers))
+	}
+	if c.options.Edit != nil {
+		c.options.Edit(site)
+	}
+	if l.err != nil {
+		return l.err
+	}
+	return site.Write(c.ConfigPath, "Written by each start of this local cluster; edits are lost.")
+}
+
+func (l *layout) port(use string) string {
+	address, err := l.ports.reserve(use)
+	l.err = cmp.Or(l.err, err)
+	return address
+}
+
+// process is one of count that run a command, which share the cores among them.
+func (l *layout) process(command, name string, count int) *Process {
+	const maxCores = 8
+	address := l.port(name)
+	p := &Process{
+		Name: name, URL: "http://" + address, LogPath: filepath.Join(l.Dir, "logs", name+".log"),
+		binary: l.options.Binary, cores: min(max(runtime.GOMAXPROCS(0)/count, 1), maxCores),
+		args: []string{command, "--name", name, "--listen", address},
+	}
+	if l.options.Profile {
+		p.flag("pprof", l.port(name+"/pprof"))
+	}
+	return p
+}
+
+func (p *Process) flag(name string, value any) { p.args = append(p.args, "--"+name, fmt.Sprint(value)) }
+
+func (l *layout) siteNode(role pki.Role, index, count int) *Process {
+	p := l.process(string(role), fmt.Sprintf("%s-%d", role, index), count)
+	p.flag("config", l.ConfigPath)
+	if l.options.Skewable {
+		p.flag("clock-skew-file", l.SkewPath(p))
+	}
+	if network := l.options.Network; network != nil {
+		p.flag("source-address", network.Join(p.Name))
+	}
+	_, err := l.authority.Issue(pki.Peer{Role: role, Name: p.Name}, pki.DefaultLifetime)
+	l.err = cmp.Or(l.err, err)
+	return p
+}
+
+func (l *layout) simulator(command, name string, count int) *Process {
+	p := l.process(command, name, count)
+	p.flag("seed", l.options.Seed)
+	p.flag("clock-scale", l.options.ClockScale)
+	if l.options.Witness {
+		p.flag("log", l.RecordPath(p))
+	}
+	return p
+}
+
+// front returns the address at which other nodes reach a listener of p's.
+func (l *layout) front(p *Process, use, address string) string {
+	if l.options.Network == nil {
+		return address
+	}
+	listener, err := node.Listen(l.proxyCtx, "proxy", l.port(p.Name+"/"+use+"/proxy"))
+	if err != nil {
+		l.err = cmp.Or(l.err, err)
+		return address
+	}
+	l.proxies.Go(func() { l.options.Network.Proxy(l.proxyCtx, listener, p.Name, address) })
+	return listener.Addr().String()
+}
+
+func (l *layout) addMeter() {
+	l.Meter = l.simulator("meter", "meter", runtime.GOMAXPROCS(0))
+	l.Meter.flag("machines", l.options.Fleet.Machines)
+	l.site.Meter.URL = l.Meter.URL + "/power"
+}
+
+func (l *layout) addController(index int) {
+	p := l.siteNode(pki.Controller, index, 4*l.options.Fleet.Controllers)
+	raft, feed := l.port(p.Name+"/raft"), l.port(p.Name+"/feed")
+	p.flag("data-dir", l.DataDir(p))
+	p.flag("raft-listen", raft)
+	p.flag("feed-listen", feed)
+	l.Controllers = append(l.Controllers, p)
+	l.site.Controllers = append(l.site.Controllers, config.Controller{
+		Name: p.Name,
+		Raft: l.front(p, "raft", raft),
+		Feed: l.front(p, "feed", feed),
+		URL:  "http://" + l.front(p, "api", strings.TrimPrefix(p.URL, "http://")),
+	})
+}
+
+func (l *layout) instancesByMachine() [][fleet.PoolCount][]int {
+	machines := make([][fleet.PoolCount][]int, l.options.Fleet.Machines)
+	for _, pool := range fleet.Pools {
+		for index := range l.options.Fleet.Instances(pool) {
+			on := &machines[l.options.Fleet.MachineOf(pool, index)][pool]
+			*on = append(*on, index)
+		}
+	}
+	return machines
+}
+
+func (l *layout) addMachine(index int, instances [fleet.PoolCount][]int) {
+	const machinesPerRack = 4
+	sim := l.simulator("sim", fmt.Sprintf("sim-%d", index), l.options.Fleet.Machines)
+	sim.flag("meter", l.Meter.URL)
+	sim.flag("time-error", cmp.Or(l.options.Engines.StepFactor, 1)-1)
+	sim.flag("power-error", cmp.Or(l.options.Engines.PowerFactor, 1)-1)
+	entry := config.Machine{PowerURL: sim.URL + "/metrics", Labels: map[string]string{"rack": "r" + strconv.Itoa(index/machinesPerRack)}}
+	nextGPU := 0
+	for _, pool := range fleet.Pools {
+		if len(instances[pool]) == 0 {
+			continue
+		}
+		sim.flag(pool.String(), strings.Join(each(instances[pool], strconv.Itoa), ","))
+		gpuCount := profiles.Larkspur(pool).Accelerators
+		for _, instance := range instances[pool] {
+			engine := config.Engine{
+				Name: fmt.Sprintf("%s/%d", pool, instance), URL: machine.InstanceURL(sim.URL, pool, instance),
+				Pool: pool, Profile: profiles.LarkspurName(pool),
+			}
+			for range gpuCount {
+				engine.GPUs = append(engine.GPUs, nextGPU)
+				nextGPU++
+			}
+			entry.Engines = append(entry.Engines, engine)
+		}
+	}
+
+	gate := l.siteNode(pki.Gate, index, l.options.Fleet.Machines)
+	link := l.port(gate.Name + "/link")
+	gate.flag("link-listen", link)
+	if l.options.ProxyGates {
+		link = l.front(gate, "link", link)
+	}
+	gate.flag("advertise", link)
+	l.site.Gates[gate.Name] = config.Gate{Machine: entry}
+	l.Machines = append(l.Machines, Machine{Gate: gate, Sim: sim})
+}
+
+// DataDir is a controller's disk.
+func (c *Cluster) DataDir(controller *Process) string {
+	return filepath.Join(c.Dir, "data", controller.Name)
+}
+
+// RecordPath is where a simulator or the meter writes its records, with Options.Witness.
+func (c *Cluster) RecordPath(p *Process) string { return filepath.Join(c.Dir, "logs", p.Name+".jsonl") }
+
+// SkewPath is the file that says how wrong a node's wall clock is, with Options.Skewable.
+func (c *Cluster) SkewPath(p *Process) string { return filepath.Join(c.Dir, "logs", p.Name+".skew") }

@@ -1,0 +1,47 @@
+package local
+
+import "path/filepath"
+
+// ManifestFile exists only while a cluster serves.
+const ManifestFile = "cluster.json"
+
+// Manifest tells clients and scripts where a cluster is.
+type Manifest struct {
+	Routers       []Endpoint    `json:"routers"`
+	Controllers   []Endpoint    `json:"controllers"`
+	Machines      []MachinePIDs `json:"machines"`
+	MeterURL      string        `json:"meter_url"`
+	APIKey        string        `json:"api_key"`
+	OperatorToken string        `json:"operator_token"`
+	ClockScale    float64       `json:"clock_scale"`
+}
+
+// Endpoint is a router or a controller.
+type Endpoint struct {
+	URL  string `json:"url"`
+	PID  int    `json:"pid"`
+	Name string `json:"name"`
+}
+
+// MachinePIDs are a machine's two processes.
+type MachinePIDs struct {
+	GatePID int    `json:"gate_pid"`
+	SimPID  int    `json:"sim_pid"`
+	GateURL string `json:"gate_url"`
+	SimURL  string `json:"sim_url"`
+}
+
+func (c *Cluster) writeManifest() error {
+	endpoint := func(p *Process) Endpoint { return Endpoint{URL: p.URL, PID: p.PID(), Name: p.Name} }
+	return writeJSON(filepath.Join(c.Dir, ManifestFile), Manifest{
+		Routers:     each(c.Routers, endpoint),
+		Controllers: each(c.Controllers, endpoint),
+		Machines: each(c.Machines, func(m Machine) MachinePIDs {
+			return MachinePIDs{GatePID: m.Gate.PID(), SimPID: m.Sim.PID(), GateURL: m.Gate.URL, SimURL: m.Sim.URL}
+		}),
+		MeterURL:      c.Meter.URL,
+		APIKey:        c.APIKey,
+		OperatorToken: c.OperatorToken,
+		ClockScale:    c.options.ClockScale,
+	})
+}
