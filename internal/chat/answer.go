@@ -62,6 +62,7 @@ type Answer struct {
 	tail      []tailEvent
 	tailBytes int
 	ended     bool
+	failure   error
 
 	finished   []bool
 	unfinished int
@@ -121,15 +122,19 @@ func (a *Answer) streamsTail() bool { return a.request.Stream && a.settings.Stre
 func (a *Answer) Feed(data []byte) (Output, error) {
 	a.resetOutput()
 	c := &a.chunk
-	if err := c.parse(data, a.request.Choices); err != nil {
-		return Output{}, err
+	if a.failure == nil {
+		a.failure = c.parse(data, a.request.Choices)
+	}
+	if a.failure != nil {
+		return Output{}, a.failure
 	}
 	a.out.Tokens = a.count(c)
 	if c.count == 0 {
 		return a.out, nil
 	}
 	if len(a.text)+a.tailBytes > MaxAnswerBytes {
-		return Output{}, Invalid("max_tokens", "the answer is larger than the limit of %d MiB", MaxAnswerBytes>>20)
+		a.failure = Invalid("max_tokens", "the answer is larger than the limit of %d MiB", MaxAnswerBytes>>20)
+		return Output{}, a.failure
 	}
 	for _, index := range c.finishes {
 		if !a.finished[index] {
@@ -151,6 +156,9 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 // It returns all that was held back, or ErrIncomplete.
 func (a *Answer) End() (Output, error) {
 	a.resetOutput()
+	if a.failure != nil {
+		return Output{}, a.failure
+	}
 	if a.unfinished > 0 && !a.nothingLeft() {
 		return Output{}, ErrIncomplete
 	}

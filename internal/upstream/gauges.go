@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
 )
 
 // ErrNoGauges reports an engine whose metrics do not say how busy it is.
@@ -31,6 +34,9 @@ var (
 // Gauges scrapes the engine's metrics.
 func (e *Engine) Gauges(ctx context.Context) (Gauges, error) {
 	page, err := e.get(ctx, "/metrics")
+	if reply, ok := errors.AsType[*chat.Error](err); ok && (reply.Status == http.StatusNotFound || reply.Status == http.StatusNotImplemented) {
+		return Gauges{}, ErrNoGauges
+	}
 	if err != nil {
 		return Gauges{}, err
 	}

@@ -1,0 +1,141 @@
+package resume_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+)
+
+const answerTokens = 8
+
+// fault is what a router does in place of its next event.
+type fault func(*fakeRouter, http.ResponseWriter, *http.Request)
+
+// fakeRouter runs every request anew, as after the loss of the machine: all it knows, the client told it.
+type fakeRouter struct {
+	*httptest.Server
+	fault      fault
+	faultAfter int // events
+	firstWait  time.Duration
+	hung       atomic.Bool
+	mu         sync.Mutex
+	keys       []string
+}
+
+func newRouter(t *testing.T, faultAfter int, fail fault) *fakeRouter {
+	router := &fakeRouter{fault: fail, faultAfter: faultAfter}
+	router.Server = httptest.NewServer(router)
+	t.Cleanup(func() {
+		router.CloseClientConnections()
+		router.Close()
+	})
+	return router
+}
+
+func (f *fakeRouter) seenKeys() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.keys
+}
+
+func (f *fakeRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != "/v1/chat/completions" {
+		if f.hung.Load() {
+			<-r.Context().Done()
+		}
+		chat.WriteModels(w, []string{"large"})
+		return
+	}
+	f.mu.Lock()
+	f.keys = append(f.keys, r.Header.Get(chat.HeaderIdempotencyKey))
+	f.mu.Unlock()
+	request, pieces, err := run(w, r)
+	if err != nil {
+		err.Write(w)
+		return
+	}
+	time.Sleep(f.firstWait)
+	for sent, piece := range pieces {
+		if f.fault != nil && sent == f.faultAfter {
+			f.fault(f, w, r)
+			return
+		}
+		if request.Stream {
+			chat.SetStreamHeaders(w.Header())
+		} else {
+			w.Header().Set("Content-Type", "application/json")
+		}
+		_, _ = w.Write(piece)
+		w.(http.Flusher).Flush()
+	}
+}
+
+// run returns the rest of the answer, an event a piece.
+func run(w http.ResponseWriter, r *http.Request) (*chat.Request, [][]byte, *chat.Error) {
+	request, err := chat.Read(w, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	from, err := chat.ParseProgress(r.Header.Get(chat.HeaderLastEventID), request.Received)
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, err := chat.NewAnswer(request, chat.Settings{Model: "m", EventIDs: true}, from)
+	if err != nil {
+		return nil, nil, err
+	}
+	var stream []byte
+	feed := func(choice string) {
+		out, _ := answer.Feed([]byte(`{"choices":[{` + choice + `}]}`))
+		stream = append(stream, out.Bytes...)
+	}
+	feed(`"delta":{"role":"assistant"}`)
+	for token := from.Tokens; token < answerTokens; token++ {
+		feed(fmt.Sprintf(`"delta":{"content":"\"é%d\n"}`, token))
+	}
+	feed(`"delta":{},"finish_reason":"stop"`)
+	out, _ := answer.End()
+	return request, bytes.SplitAfter(append(stream, out.Bytes...), []byte("\n\n")), nil
+}
+
+func wholeText() string {
+	var text strings.Builder
+	for token := range answerTokens {
+		fmt.Fprintf(&text, "\"é%d\n", token)
+	}
+	return text.String()
+}
+
+func reset(*fakeRouter, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func closeInsideAnEvent(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
+	chat.SetStreamHeaders(w.Header())
+	fmt.Fprint(w, `data: {"choices":[`)
+}
+
+func closeCleanly(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
+	chat.SetStreamHeaders(w.Header())
+}
+
+func hang(f *fakeRouter, _ http.ResponseWriter, r *http.Request) {
+	f.hung.Store(true)
+	<-r.Context().Done()
+}
+
+func say(err *chat.Error) fault {
+	return func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
+		if w.Header().Get("Content-Type") == "" {
+			err.Write(w)
+			return
+		}
+		_, _ = w.Write(err.Event())
+	}
+}

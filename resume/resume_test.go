@@ -1,0 +1,208 @@
+package resume_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/openai/openai-go/v3"
+	"github.com/openai/openai-go/v3/option"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+var question = openai.ChatCompletionNewParams{Model: "large", Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage("hi")}}
+
+const streamedBody = `{"model":"large","stream":true,"messages":[{"role":"user","content":"hi"}]}`
+
+func newTransport(t *testing.T, config resume.Config, routers ...*fakeRouter) *resume.Transport {
+	for _, router := range routers {
+		config.Routers = append(config.Routers, router.URL+"/v1")
+	}
+	config.Notice = cmp.Or(config.Notice, time.Minute)
+	transport, err := resume.New(config)
+	require.NoError(t, err)
+	t.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+// newClient returns the official client, which starts at the first router.
+func newClient(t *testing.T, config resume.Config, routers ...*fakeRouter) *openai.Client {
+	return official(routers[0].URL, newTransport(t, config, routers...))
+}
+
+func official(base string, transport http.RoundTripper) *openai.Client {
+	client := openai.NewClient(option.WithBaseURL(base+"/v1"), option.WithAPIKey("k"), option.WithMaxRetries(0),
+		option.WithHTTPClient(&http.Client{Transport: transport}))
+	return &client
+}
+
+func ask(ctx context.Context, client *openai.Client, params openai.ChatCompletionNewParams) (string, error) {
+	stream := client.Chat.Completions.NewStreaming(ctx, params)
+	defer stream.Close()
+	var whole openai.ChatCompletionAccumulator
+	for stream.Next() {
+		if !whole.AddChunk(stream.Current()) {
+			return "", errors.New("the answer's id changed")
+		}
+	}
+	if stream.Err() != nil {
+		return "", stream.Err()
+	}
+	if len(whole.Choices) == 0 || whole.Choices[0].FinishReason == "" {
+		return "a clean end with no finish reason", nil
+	}
+	return whole.Choices[0].Message.Content, nil
+}
+
+func TestAnAnswerSurvivesARouterFailingAtEveryEvent(t *testing.T) {
+	held := question
+	held.Logprobs = openai.Bool(true)
+	for name, fail := range map[string]fault{
+		"reset": reset, "clean close": closeCleanly, "half an event": closeInsideAnEvent, "cut off": say(chat.Interrupted("cut off")),
+	} {
+		for after := range answerTokens + 3 {
+			for _, params := range []openai.ChatCompletionNewParams{question, held} {
+				first, second := newRouter(t, after, fail), newRouter(t, 0, nil)
+				var failovers []string
+				ctx := resume.WithTrace(t.Context(), func(failover resume.Failover) { failovers = append(failovers, failover.Router) })
+				text, err := ask(ctx, newClient(t, resume.Config{}, first, second), params)
+				require.NoError(t, err, "%s after %d events", name, after)
+				require.Equal(t, wholeText(), text, "%s after %d events", name, after)
+				require.Equal(t, []string{first.URL + "/v1"}, failovers)
+				require.NotEmpty(t, first.seenKeys()[0])
+				require.Equal(t, first.seenKeys(), second.seenKeys())
+			}
+		}
+	}
+}
+
+func TestProgressRenewsPatience(t *testing.T) {
+	flaky := newRouter(t, 3, reset)
+	text, err := ask(t.Context(), newClient(t, resume.Config{Notice: time.Second}, flaky), question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+	assert.Len(t, flaky.seenKeys(), 4)
+}
+
+func TestAHungRouterIsReplacedAndThenAvoided(t *testing.T) {
+	for _, after := range []int{0, 4} {
+		hung := newRouter(t, after, hang)
+		client := newClient(t, resume.Config{Notice: 2 * time.Second, ClockScale: 4}, hung, newRouter(t, 0, nil))
+		text, err := ask(t.Context(), client, question)
+		require.NoError(t, err)
+		assert.Equal(t, wholeText(), text)
+		whole, err := client.Chat.Completions.New(t.Context(), question)
+		require.NoError(t, err)
+		assert.Equal(t, wholeText(), whole.Choices[0].Message.Content)
+		assert.Len(t, hung.seenKeys(), 1)
+	}
+}
+
+func TestADeadConnectionToALiveRouterIsReplaced(t *testing.T) {
+	mute := newRouter(t, 4, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	text, err := ask(t.Context(), newClient(t, resume.Config{Notice: 200 * time.Millisecond}, mute, newRouter(t, 0, nil)), question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+}
+
+func TestASlowAnswerIsNotAHungRouter(t *testing.T) {
+	slow := newRouter(t, 0, nil)
+	slow.firstWait = 2500 * time.Millisecond
+	_, err := newClient(t, resume.Config{Notice: 2 * time.Second}, slow).Chat.Completions.New(t.Context(), question)
+	require.NoError(t, err)
+	assert.Len(t, slow.seenKeys(), 1)
+}
+
+func TestWhichResponsesAreFinal(t *testing.T) {
+	for failure, final := range map[*chat.Error]bool{
+		chat.Overloaded("full", time.Second):     true,
+		chat.Invalid("n", "bad"):                 true,
+		chat.Failed("lost"):                      true,
+		chat.Unavailable("cut off", time.Second): false,
+		chat.Interrupted("stopping"):             false,
+	} {
+		spare := newRouter(t, 0, nil)
+		_, err := newClient(t, resume.Config{}, newRouter(t, 0, say(failure)), spare).Chat.Completions.New(t.Context(), question)
+		assert.Equal(t, final, err != nil, failure.Code)
+		assert.Equal(t, final, len(spare.seenKeys()) == 0, failure.Code)
+	}
+	refuse := say(chat.Unavailable("none", time.Second))
+	_, err := ask(t.Context(), newClient(t, resume.Config{}, newRouter(t, 0, refuse), newRouter(t, 0, refuse)), question)
+	refusal, ok := errors.AsType[*openai.Error](err)
+	require.True(t, ok, err)
+	assert.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
+}
+
+func TestAStreamThatCannotBeFinishedNeverEndsCleanly(t *testing.T) {
+	for _, second := range []fault{closeCleanly, say(chat.Failed("lost")), say(chat.Overloaded("full", time.Second))} {
+		first := newRouter(t, 4, func(f *fakeRouter, _ http.ResponseWriter, _ *http.Request) {
+			_ = f.Listener.Close()
+			panic(http.ErrAbortHandler)
+		})
+		config := resume.Config{Notice: time.Second, Patience: 100 * time.Millisecond}
+		client := &http.Client{Transport: newTransport(t, config, first, newRouter(t, 0, second))}
+		response, err := client.Post(first.URL+"/v1/chat/completions", "application/json", strings.NewReader(streamedBody))
+		require.NoError(t, err)
+		got, err := io.ReadAll(response.Body)
+		assert.Error(t, err)
+		assert.Contains(t, string(got), `data: {"error":`)
+		assert.NotContains(t, string(got), chat.Done)
+	}
+}
+
+func TestClosingAStreamStopsItsRouterAndTriesNoOther(t *testing.T) {
+	stopped := make(chan struct{})
+	first := newRouter(t, 1, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) { <-r.Context().Done(); close(stopped) })
+	spare := newRouter(t, 0, nil)
+	client := &http.Client{Transport: newTransport(t, resume.Config{}, first, spare)}
+	response, err := client.Post(first.URL+"/v1/chat/completions", "application/json", strings.NewReader(streamedBody))
+	require.NoError(t, err)
+	time.AfterFunc(20*time.Millisecond, func() { _ = response.Body.Close() })
+	_, err = io.ReadAll(response.Body)
+	assert.ErrorIs(t, err, context.Canceled)
+	<-stopped
+	assert.Empty(t, spare.seenKeys())
+}
+
+func TestTheProxyGivesAStockClientFailover(t *testing.T) {
+	one, other := newRouter(t, 3, reset), newRouter(t, 4, closeCleanly)
+	proxy := httptest.NewServer(newTransport(t, resume.Config{Notice: time.Second}, one, other).Proxy(slog.New(slog.DiscardHandler)))
+	defer proxy.Close()
+	client := official(proxy.URL, http.DefaultTransport)
+	text, err := ask(t.Context(), client, question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+
+	one.Close()
+	models, err := client.Models.List(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, "large", models.Data[0].ID)
+
+	other.Close()
+	_, err = ask(t.Context(), client, question)
+	refusal, ok := errors.AsType[*openai.Error](err)
+	require.True(t, ok, err)
+	assert.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
+}
+
+func TestBadConfigs(t *testing.T) {
+	for cause, config := range map[string]resume.Config{
+		"at least one router":   {},
+		"write it like http://": {Routers: []string{"localhost:8080"}},
+		"must be positive":      {Routers: []string{"http://localhost"}, ClockScale: -1},
+	} {
+		_, err := resume.New(config)
+		assert.ErrorContains(t, err, cause)
+	}
+}
