@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+var errBehind = errors.New("not campaigning: this controller's log is behind its floor")
+
+// guard is the transport that Raft sees. It holds the member to its floor (see
+// join.go) and notes when each follower was last in touch. It embeds the
+// concrete transport, or Raft would silently do without pre-votes.
+type guard struct {
+	*raft.NetworkTransport
+	floor    position
+	retry    time.Duration
+	done     <-chan struct{}
+	incoming chan raft.RPC
+	node     atomic.Pointer[raft.Raft]
+
+	mu       sync.Mutex
+	contacts map[string]contact
+}
+
+// contact is the last message that a follower accepted. The time is when it
+// was sent: the reply may have waited in a socket for any length of time.
+type contact struct {
+	term   uint64
+	sentAt time.Time
+}
+
+func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position, retry time.Duration) *guard {
+	g := &guard{
+		NetworkTransport: inner, floor: floor, retry: retry, done: ctx.Done(),
+		incoming: make(chan raft.RPC), contacts: map[string]contact{},
+	}
+	go g.filter()
+	return g
+}
+
+// Consumer yields the messages that pass the filter.
+func (g *guard) Consumer() <-chan raft.RPC { return g.incoming }
+
+func (g *guard) filter() {
+	for {
+		select {
+		case <-g.done:
+			return
+		case rpc := <-g.NetworkTransport.Consumer():
+			if refusal := g.refusal(rpc.Command); refusal != nil {
+				rpc.Respond(refusal, nil)
+				continue
+			}
+			select {
+			case g.incoming <- rpc:
+			case <-g.done:
+			}
+		}
+	}
+}
+
+// refusal is the reply to a request for a vote that the member might not have
+// given with a perfect memory, or nil.
+func (g *guard) refusal(request any) any {
+	switch r := request.(type) {
+	case *raft.RequestVoteRequest:
+		if r.Term <= g.floor.Term || g.behind(r.LastLogTerm, r.LastLogIndex) {
+			return &raft.RequestVoteResponse{Term: g.floor.Term}
+		}
+	case *raft.RequestPreVoteRequest:
+		if g.behind(r.LastLogTerm, r.LastLogIndex) {
+			return &raft.RequestPreVoteResponse{Term: g.floor.Term}
+		}
+	}
+	return nil
+}
+
+func (g *guard) behind(term, index uint64) bool { return mark{term, index}.before(g.floor.Last) }
+
+// RequestVote keeps the member from counting its own vote while it is behind.
+func (g *guard) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
+	if g.behind(r.LastLogTerm, r.LastLogIndex) {
+		return errBehind
+	}
+	return g.NetworkTransport.RequestVote(id, to, r, reply)
+}
+
+// RequestPreVote does as RequestVote.
+func (g *guard) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	if g.behind(r.LastLogTerm, r.LastLogIndex) {
+		return errBehind
+	}
+	return g.NetworkTransport.RequestPreVote(id, to, r, reply)
+}
+
+// AppendEntries tries until the follower answers or the term is over. Told of
+// failures, Raft would back off for up to 10 s, and a follower that came back
+// would be useless for that long.
+func (g *guard) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	for {
+		sentAt := time.Now()
+		err := g.NetworkTransport.AppendEntries(id, to, r, reply)
+		if err == nil {
+			if reply.Term == r.Term {
+				g.note(string(id), contact{r.Term, sentAt})
+			}
+			return nil
+		}
+		select {
+		case <-g.done:
+			return err
+		case <-time.After(2 * g.retry):
+		}
+		if node := g.node.Load(); node == nil || node.State() != raft.Leader || node.CurrentTerm() != r.Term {
+			return err
+		}
+	}
+}
+
+func (g *guard) note(name string, c contact) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !c.sentAt.Before(g.contacts[name].sentAt) {
+		g.contacts[name] = c
+	}
+}
+
+// followers names the members that accepted a message of this term sent at or after since.
+func (g *guard) followers(term uint64, since time.Time) []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var names []string
+	for name, c := range g.contacts {
+		if c.term == term && !c.sentAt.Before(since) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// A member that starts cannot tell what its disk has forgotten. Whatever it
+// once promised, a vote or a stored entry, another member knows of. So before
+// it answers any Raft message it takes a floor: the highest term and last entry
+// among either every member, or a leader that has just committed without it.
+// From then on it behaves as if it had voted in that term and held that entry.
+
+// mark identifies a log entry.
+type mark struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+func (m mark) before(other mark) bool {
+	return cmp.Or(cmp.Compare(m.Term, other.Term), cmp.Compare(m.Index, other.Index)) < 0
+}
+
+// position is what a member tells one that is joining.
+type position struct {
+	Format  uint64   `json:"format"`
+	Members []string `json:"members"`
+	// Generation is 0 until a recovery from a lost quorum, and rises with each.
+	Generation uint64 `json:"generation"`
+	// Recovered is set from a recovery until the next entry.
+	Recovered bool   `json:"recovered"`
+	Term      uint64 `json:"term"`
+	Last      mark   `json:"last"`
+	Leading   bool   `json:"leading"`
+	// Committed is set if the member, asked to, has just committed an entry as leader.
+	Committed bool `json:"committed"`
+}
+
+// blank reports whether the member has never joined with this disk.
+func (p position) blank() bool { return p.Term == 0 }
+
+func (p *position) raiseTo(other position) {
+	p.Term = max(p.Term, other.Term)
+	if p.Last.before(other.Last) {
+		p.Last = other.Last
+	}
+}
+
+// floorOf returns a member's floor from the positions heard since it started,
+// its own included, or says what it must wait for.
+func floorOf(cfg Config, heard map[string]position) (position, error) {
+	floor := position{}
+	for _, p := range heard {
+		floor.Generation = max(floor.Generation, p.Generation)
+	}
+	var silent []string
+	var blanks int
+	var committed, recovered bool
+	for _, name := range cfg.Members {
+		p, ok := heard[name]
+		switch {
+		case !ok:
+			silent = append(silent, name)
+			continue
+		case p.Format != format:
+			return floor, fmt.Errorf("%s stores format %d, and this release format %d", name, p.Format, format)
+		case !slices.Equal(p.Members, cfg.Members):
+			return floor, fmt.Errorf("%s counts %v as the voting controllers, not %v", name, p.Members, cfg.Members)
+		case p.blank():
+			blanks++
+		case p.Generation < floor.Generation:
+			return floor, fmt.Errorf("the data of %s is from before a recovery: stop it, move its data directory aside and start it again", name)
+		}
+		floor.raiseTo(p)
+		committed, recovered = committed || p.Committed, recovered || p.Recovered
+	}
+	switch {
+	case committed:
+	case len(silent) > 0:
+		return floor, fmt.Errorf("waiting to hear from %s, or from a leader that has a quorum without this controller", strings.Join(silent, ", "))
+	case blanks >= cfg.quorum() && floor.Last.Index > 1 && !recovered:
+		return floor, errors.New("most controllers have lost their data, and commands may be missing: run `ebbgate recover` on one that has not")
+	}
+	return floor, nil
+}
+
+// join returns once the member takes part in Raft, or nil if ctx ends first.
+func (l *Ledger) join(ctx context.Context) *joined {
+	var logged string
+	for began := time.Now(); ; {
+		j, err := l.tryJoin(ctx)
+		if err == nil {
+			l.joined.Store(j)
+			l.cfg.Log.Info("joined the controllers", "term", j.guard.floor.Term, "index", j.guard.floor.Last.Index)
+			return j
+		}
+		l.waiting.Store(&err)
+		if err.Error() != logged && time.Since(began) > peerTimeout {
+			logged = err.Error()
+			l.cfg.Log.Warn("cannot join the controllers yet", "reason", err)
+		}
+		if !pause(ctx, 2*l.RetryPause()) {
+			return nil
+		}
+	}
+}
+
+func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
+	own, err := l.answer(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	floor := position{}
+	if !l.cfg.unguarded {
+		if floor, err = floorOf(l.cfg, l.askOthers(ctx, own)); err != nil {
+			return nil, err
+		}
+	}
+	if err := l.store.adopt(floor, l.cfg.Members); err != nil {
+		return nil, fmt.Errorf("cannot write to %s: %w", l.cfg.Dir, err)
+	}
+	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause())
+	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, l.store, l.store.snapshots, guard)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot read %s: %w", l.cfg.Dir, err), guard.Close())
+	}
+	guard.node.Store(node)
+	return &joined{raft: node, guard: guard}, nil
+}
+
+// askOthers collects positions. If some member is silent it has the leader commit an entry.
+func (l *Ledger) askOthers(ctx context.Context, own position) map[string]position {
+	heard := map[string]position{l.cfg.Name: own}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, name := range l.cfg.others() {
+		asking.Go(func() {
+			if p, err := l.peers.ask(ctx, name, kindPosition); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				heard[name] = p
+			}
+		})
+	}
+	asking.Wait()
+	for name, p := range heard {
+		if p.Leading && len(heard) < len(l.cfg.Members) {
+			if p, err := l.peers.ask(ctx, name, kindCommit); err == nil {
+				heard[name] = p
+			}
+		}
+	}
+	return heard
+}
+
+// answer gives this member's position. It includes the member's own floor,
+// which stands for promises that its disk may not show yet.
+func (l *Ledger) answer(ctx context.Context, commit bool) (position, error) {
+	j := l.joined.Load()
+	committed := commit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
+	p, err := l.store.position()
+	if j != nil {
+		p.raiseTo(j.guard.floor)
+	}
+	p.Members, p.Committed = l.cfg.Members, committed
+	_, p.Leading = l.Leading()
+	return p, err
+}
+
+func raftConfig(cfg Config) *raft.Config {
+	c := raft.DefaultConfig()
+	c.LocalID = raft.ServerID(cfg.Name)
+	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = cfg.patience(), cfg.patience(), cfg.patience()
+	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = time.Minute, 4096, 1024
+	c.Logger = raftLogger(cfg.Log)
+	return c
+}

@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// Lead is one spell of leadership. A later one has a higher Epoch, or the same and a higher Term.
+type Lead struct {
+	Epoch uint64
+	Term  uint64
+}
+
+// Leading reports whether this member leads, has applied all that was
+// recorded before, and was in touch with a quorum a moment ago. So a leader
+// that wakes from a pause stops planning even before it hears of its successor.
+func (l *Ledger) Leading() (Lead, bool) {
+	return l.ledSince(time.Now().Add(-2 * l.cfg.patience()))
+}
+
+func (l *Ledger) ledSince(since time.Time) (Lead, bool) {
+	lead, j := l.lead.Load(), l.joined.Load()
+	if lead == nil || j.raft.State() != raft.Leader || j.raft.CurrentTerm() != lead.Term ||
+		1+len(j.guard.followers(lead.Term, since)) < l.cfg.quorum() {
+		return Lead{}, false
+	}
+	return *lead, true
+}
+
+// Confirm returns nil if this member led at some moment after the call began,
+// so that its state holds all that was acknowledged before. Otherwise it
+// returns ErrNotLeader.
+//
+// Raft's VerifyLeader is not enough: it counts replies to heartbeats that were
+// sent before the call, such as those waiting in a paused leader's sockets.
+func (l *Ledger) Confirm(ctx context.Context) error {
+	began := time.Now()
+	for {
+		if _, leading := l.Leading(); !leading || await(ctx, l.joined.Load().raft.VerifyLeader()) != nil {
+			return ErrNotLeader
+		}
+		if _, led := l.ledSince(began); led {
+			return nil
+		}
+	}
+}
+
+// Leader names the member that this one believes to lead, or is empty.
+func (l *Ledger) Leader() string {
+	j := l.joined.Load()
+	if j == nil {
+		return ""
+	}
+	_, id := j.raft.LeaderWithID()
+	return string(id)
+}
+
+// Changed signals to one reader that this member gained or lost the lead.
+func (l *Ledger) Changed() <-chan struct{} { return l.changed }
+
+func (l *Ledger) followLeadership(ctx context.Context, j *joined) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-j.raft.LeaderCh():
+		}
+		if l.lead.Swap(nil) != nil {
+			l.cfg.Log.Warn("no longer leading")
+		}
+		for j.raft.State() == raft.Leader && !l.takeLead(ctx, j) && pause(ctx, l.RetryPause()) {
+			l.cfg.Log.Debug("elected, but cannot commit yet")
+		}
+		select {
+		case l.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeLead waits until everything from earlier terms is applied.
+func (l *Ledger) takeLead(ctx context.Context, j *joined) bool {
+	term := j.raft.CurrentTerm()
+	if await(ctx, j.raft.Barrier(peerTimeout)) != nil {
+		return false
+	}
+	if l.machine.epoch() == 0 {
+		if _, err := l.apply(ctx, j, command.Entry{RaiseEpoch: new(epochAt(l.cfg.Clock.UTC()))}); err != nil {
+			return false
+		}
+	}
+	if j.raft.CurrentTerm() != term {
+		return false
+	}
+	lead := Lead{Epoch: l.machine.epoch(), Term: term}
+	l.lead.Store(&lead)
+	l.cfg.Log.Info("leading", "epoch", lead.Epoch, "term", lead.Term)
+	return true
+}
+
+// epochAt takes a new epoch from the calendar, so that even a ledger that
+// starts again from nothing outranks the plans that running nodes still hold.
+func epochAt(now time.Time) uint64 { return uint64(max(now.Unix(), 1)) }
+
+// handOver spares the site an election timeout when a leader stops on purpose.
+func (l *Ledger) handOver() {
+	lead, leading := l.Leading()
+	if !leading {
+		return
+	}
+	j := l.joined.Load()
+	for _, name := range j.guard.followers(lead.Term, time.Now().Add(-l.cfg.patience())) {
+		err := j.raft.LeadershipTransferToServer(raft.ServerID(name), raft.ServerAddress(name)).Error()
+		if err == nil {
+			l.cfg.Log.Info("handed leadership over", "to", name)
+			return
+		}
+		l.cfg.Log.Warn("could not hand leadership over", "to", name, "error", err)
+	}
+}

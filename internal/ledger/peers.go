@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+)
+
+// peerTimeout bounds one exchange between members. It only frees resources:
+// failover does not wait for it.
+const peerTimeout = 2 * time.Second
+
+// kind is what a connection between members is for.
+type kind uint8
+
+const (
+	kindRaft kind = iota + 1
+	kindPosition
+	kindCommit // a position, after committing an entry
+	kindCall
+)
+
+// greeting opens each connection.
+type greeting struct {
+	Kind       kind
+	Generation uint64
+}
+
+// peers shares one port among the kinds of connection.
+type peers struct {
+	ctx    context.Context
+	cfg    Config
+	answer func(ctx context.Context, commit bool) (position, error)
+	calls  *inbox
+	// raft is nil until the member has joined, so until then it answers no Raft message.
+	raft atomic.Pointer[stream]
+}
+
+func newPeers(ctx context.Context, cfg Config, answer func(context.Context, bool) (position, error)) *peers {
+	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name)}
+}
+
+func (p *peers) serve() {
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	context.AfterFunc(p.ctx, func() { _ = p.cfg.Listener.Close() })
+	for {
+		conn, err := p.cfg.Listener.Accept()
+		if err == nil {
+			serving.Go(func() { p.sort(p.own(conn)) })
+		} else if !pause(p.ctx, p.cfg.patience()) {
+			_ = p.cfg.Listener.Close()
+			return
+		}
+	}
+}
+
+func (p *peers) sort(conn net.Conn) {
+	var hello greeting
+	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
+	err := binary.Read(conn, binary.BigEndian, &hello)
+	switch stream := p.raft.Load(); {
+	case err != nil:
+	case hello.Kind == kindCall:
+		p.calls.deliver(conn)
+		return
+	case hello.Kind == kindRaft && stream != nil && hello.Generation == stream.generation:
+		stream.deliver(conn)
+		return
+	case hello.Kind == kindPosition || hello.Kind == kindCommit:
+		if own, err := p.answer(p.ctx, hello.Kind == kindCommit); err == nil {
+			_ = json.NewEncoder(conn).Encode(own) // The other end asks again.
+		}
+	}
+	_ = conn.Close()
+}
+
+func (p *peers) dial(ctx context.Context, name string, k kind) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	raw, err := p.cfg.Dial(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	conn, hello := p.own(raw), greeting{Kind: k}
+	if stream := p.raft.Load(); stream != nil {
+		hello.Generation = stream.generation
+	}
+	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
+	if err := binary.Write(conn, binary.BigEndian, hello); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	_ = conn.SetDeadline(time.Time{})
+	return conn, nil
+}
+
+func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, err error) {
+	const maxAnswerBytes = 1 << 16
+	conn, err := p.dial(ctx, name, k)
+	if err != nil {
+		return answer, err
+	}
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
+	err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
+	return answer, err
+}
+
+// transport starts to accept Raft's connections, from members of one generation only.
+func (p *peers) transport(generation uint64) *raft.NetworkTransport {
+	s := &stream{inbox: newInbox(p.ctx, p.cfg.Name), peers: p, generation: generation}
+	p.raft.Store(s)
+	return raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: s, Logger: raftLogger(p.cfg.Log), MaxPool: 3, Timeout: peerTimeout,
+		MaxRPCsInFlight:         1, // A pipeline would go around the guard.
+		MsgpackUseNewTimeFormat: true,
+	})
+}
+
+// own closes a connection when the member stops, so that stopping waits for no peer.
+func (p *peers) own(conn net.Conn) net.Conn {
+	return ownedConn{conn, context.AfterFunc(p.ctx, func() { _ = conn.Close() })}
+}
+
+type ownedConn struct {
+	net.Conn
+	disown func() bool
+}
+
+func (c ownedConn) Close() error {
+	c.disown()
+	return c.Conn.Close()
+}
+
+// stream is Raft's view of the network. Its addresses are members' names, so
+// that a controller can move without a change to the log.
+type stream struct {
+	*inbox
+	peers      *peers
+	generation uint64
+}
+
+func (s *stream) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	return s.peers.dial(s.peers.ctx, string(name), kindRaft)
+}
+
+// inbox is a net.Listener for connections that were accepted elsewhere.
+type inbox struct {
+	name  memberAddr
+	conns chan net.Conn
+	done  <-chan struct{}
+	close context.CancelFunc
+}
+
+func newInbox(ctx context.Context, name string) *inbox {
+	ctx, cancel := context.WithCancel(ctx)
+	return &inbox{name: memberAddr(name), conns: make(chan net.Conn), done: ctx.Done(), close: cancel}
+}
+
+func (b *inbox) deliver(conn net.Conn) {
+	_ = conn.SetDeadline(time.Time{})
+	select {
+	case b.conns <- conn:
+	case <-b.done:
+		_ = conn.Close()
+	}
+}
+
+func (b *inbox) Accept() (net.Conn, error) {
+	select {
+	case conn := <-b.conns:
+		return conn, nil
+	case <-b.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func (b *inbox) Close() error {
+	b.close()
+	return nil
+}
+
+func (b *inbox) Addr() net.Addr { return b.name }
+
+type memberAddr string
+
+func (memberAddr) Network() string  { return "controller" }
+func (a memberAddr) String() string { return string(a) }
+
+// raftLogger puts Raft's own lines at debug level: it logs an error at every
+// failed heartbeat. The ledger reports what an operator can act on.
+func raftLogger(log *slog.Logger) hclog.Logger {
+	level := hclog.Off
+	if log.Enabled(context.Background(), slog.LevelDebug) {
+		level = hclog.Info
+	}
+	return hclog.New(&hclog.LoggerOptions{Name: "raft", Level: level, DisableTime: true, Output: debugWriter{log}})
+}
+
+type debugWriter struct{ log *slog.Logger }
+
+func (w debugWriter) Write(line []byte) (int, error) {
+	w.log.Debug(strings.TrimSpace(string(line)))
+	return len(line), nil
+}

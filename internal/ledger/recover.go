@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// Contents describes a stopped member's data.
+type Contents struct {
+	// Of two members, the one with the higher Generation, then Term, then Index has the newer data.
+	Generation uint64
+	Term       uint64
+	Index      uint64
+	Members    []string
+	State      command.State
+}
+
+// Inspect reads a stopped member's data. Only cfg's Name, Members, Dir and Log are used.
+func Inspect(cfg Config) (Contents, error) {
+	return withStopped(cfg, func(*store) error { return nil })
+}
+
+// Recover makes a stopped member's data the truth for cfg.Members, who must
+// then all start, the others with empty directories. It raises the epoch, so
+// that the new leader's plans outrank any that the lost members sent, and the
+// generation, so that those members cannot come back with their old data.
+func Recover(cfg Config) (Contents, error) {
+	return withStopped(cfg, func(s *store) error {
+		own, err := s.position()
+		if err != nil {
+			return err
+		}
+		now := cfg.Clock.UTC()
+		raise, err := encodeEntry(command.Entry{At: now, RaiseEpoch: new(epochAt(now))})
+		if err != nil {
+			return err
+		}
+		term, last := own.Term+1, own.Last.Index+2
+		// The generation goes first: if this is cut short, the member stays apart until it is run again.
+		if err := s.SetUint64([]byte(keyGeneration), max(own.Generation+1, epochAt(now))); err != nil {
+			return err
+		}
+		return errors.Join(
+			s.SetUint64([]byte(keyTerm), term),
+			s.StoreLogs([]*raft.Log{
+				{Term: term, Index: last - 1, Type: raft.LogCommand, Data: raise},
+				membersEntry(mark{term, last}, s.cfg.Members),
+			}),
+			s.SetUint64([]byte(keyRecoveredIndex), last),
+		)
+	})
+}
+
+func withStopped(cfg Config, change func(*store) error) (contents Contents, err error) {
+	if _, err := os.Stat(filepath.Join(cfg.Dir, storeFile)); err != nil {
+		return contents, fmt.Errorf("%s holds no controller's data: %w", cfg.Dir, err)
+	}
+	s, err := openStore(&cfg)
+	if err != nil {
+		return contents, err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	if last, err := s.lastEntry(); err != nil || last.Index == 0 {
+		return contents, errors.Join(fmt.Errorf("%s holds no controller's data", cfg.Dir), err)
+	}
+	if err := change(s); err != nil {
+		return contents, err
+	}
+	m, members, err := s.read()
+	if err != nil {
+		return contents, err
+	}
+	own, err := s.position()
+	return Contents{Generation: own.Generation, Term: own.Last.Term, Index: own.Last.Index, Members: members, State: m.state}, err
+}
