@@ -113,3 +113,32 @@ func beyond[Row any](rows, stored []Row, timeOf func(Row) int64) []Row {
 	}
 	return rows[firstFrom(rows, timeOf, timeOf(stored[len(stored)-1])+1):]
 }
+
+// Observed is the time that a started command's record covers.
+func (c Command) Observed() (from, to time.Time) {
+	return c.Start.Add(-c.Real(c.WindowS())), c.ReleasedAt()
+}
+
+// Wanted returns the rows of recent that the state lacks and some command's record should have.
+func (s *State) Wanted(recent Record) Record {
+	recent = recent.Beyond(s.Record)
+	var spans [][2]int64
+	for i := range s.Commands {
+		if c := &s.Commands[i]; c.Started() {
+			from, to := c.Observed()
+			if rows := recent.Between(from, to); len(rows.Samples)+len(rows.Periods) > 0 {
+				spans = append(spans, [2]int64{from.UnixMilli(), to.UnixMilli()})
+			}
+		}
+	}
+	return Record{Samples: within(recent.Samples, sampleMS, spans), Periods: within(recent.Periods, periodMS, spans)}
+}
+
+func within[Row any](rows []Row, timeOf func(Row) int64, spans [][2]int64) (kept []Row) {
+	for _, row := range rows {
+		if slices.ContainsFunc(spans, func(span [2]int64) bool { return span[0] <= timeOf(row) && timeOf(row) <= span[1] }) {
+			kept = append(kept, row)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,130 @@
+package control
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+const (
+	// storePeriodS is how much of a record is at risk if only the leader saw it, and dies.
+	storePeriodS = 1.0
+	// keptS reaches back over the longest baseline window, and a late start after it.
+	keptS = command.MaxBaselineWindowS + 60
+)
+
+// recorder keeps what this controller saw lately. Only the part that some
+// command's settlement needs goes into the ledger.
+type recorder struct {
+	clock clock.Clock
+
+	mu     sync.Mutex
+	recent command.Record
+	period command.Period
+	// phase changes when a command starts or ends, so that no period straddles that.
+	phase phase
+}
+
+type phase struct {
+	commandID string
+	inForce   bool
+}
+
+// Meter takes a raw reading of the facility meter. It must never be given an estimate.
+func (r *recorder) Meter(kw float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sample, samples := command.Sample{AtMS: r.clock.UTC().UnixMilli(), KW: kw}, r.recent.Samples
+	if !math.IsNaN(kw) && !math.IsInf(kw, 0) && (len(samples) == 0 || samples[len(samples)-1].AtMS < sample.AtMS) {
+		r.recent.Samples = append(samples, sample)
+	}
+}
+
+// Gate counts the requests in a gate's report. pools has an entry for each of its instances.
+func (r *recorder) Gate(gate report.Gate, poolOf func(instance int) fleet.Pool) {
+	var users command.Users
+	for i, instance := range gate.Instances {
+		for _, started := range instance.Started {
+			if started.Class == fleet.ClassFlex {
+				users.Flex++
+				if poolOf(i) == fleet.PoolSmall {
+					users.FlexSmall++
+				}
+			}
+		}
+		for _, finished := range instance.Finished {
+			users.Finished++
+			users.FirstTokenS += float64(finished.FirstTokenS)
+			users.PerTokenS += float64(finished.PerTokenS)
+			if finished.Late {
+				users.Late++
+			}
+		}
+	}
+	r.count(users)
+}
+
+// Router counts the requests in a router's report.
+func (r *recorder) Router(router report.Router) {
+	users := command.Users{Accepted: int(router.Accepted)}
+	for _, count := range router.Refused {
+		users.Refused += int(count)
+	}
+	r.count(users)
+}
+
+func (r *recorder) count(users command.Users) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.period.Users.Add(users)
+}
+
+// observe closes periods and forgets what is too old.
+func (s *Server) observe() {
+	now := s.cfg.Clock.UTC()
+	_, leading := s.cfg.Ledger.Leading()
+	var status Status
+	var next phase
+	if leading {
+		status.Status = s.cfg.Site.Status()
+		s.cfg.Ledger.View(func(state *command.State) {
+			c, _ := state.Current(now)
+			next = phase{c.ID, now.Before(c.End)}
+		})
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent = s.recent.Between(now.Add(-s.cfg.Clock.Real(keptS)), now)
+	age := now.Sub(time.UnixMilli(s.period.FromMS))
+	if !leading || s.period.FromMS == 0 || age < 0 {
+		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
+		return
+	}
+	if next != s.phase || s.cfg.Clock.Seconds(age) >= command.PeriodS {
+		s.period.ToMS = now.UnixMilli()
+		s.recent.Periods = append(s.recent.Periods, s.period)
+		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
+	}
+	if status.State == "short" && status.ShortfallKW > s.period.ShortfallKW {
+		s.period.ShortfallKW, s.period.Reason = status.ShortfallKW, status.Reason
+	}
+}
+
+// storeRecord replicates what recent commands need and the ledger lacks. That
+// includes what this controller read from the meter before it came to lead.
+func (s *Server) storeRecord(ctx context.Context) {
+	s.mu.Lock()
+	recent := s.recent
+	s.mu.Unlock()
+	var batch command.Record
+	s.cfg.Ledger.View(func(state *command.State) { batch = state.Wanted(recent) })
+	if len(batch.Samples)+len(batch.Periods) > 0 {
+		_, _ = s.cfg.Ledger.Apply(ctx, command.Entry{Observed: &batch}) // The next batch has these rows again.
+	}
+}
