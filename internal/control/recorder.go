@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -29,6 +30,9 @@ type recorder struct {
 	period command.Period
 	// phase changes when a command starts or ends, so that no period straddles that.
 	phase phase
+
+	rosterVersion [2]uint64
+	instances     map[string][]plan.Instance
 }
 
 type phase struct {
@@ -46,14 +50,16 @@ func (r *recorder) Meter(kw float64) {
 	}
 }
 
-// Gate counts the requests in a gate's report. pools has an entry for each of its instances.
-func (r *recorder) Gate(gate report.Gate, poolOf func(instance int) fleet.Pool) {
-	var users command.Users
+// Gate counts the requests in a gate's report.
+func (r *recorder) Gate(gate report.Gate) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	users, declared := &r.period.Users, r.instances[gate.Name]
 	for i, instance := range gate.Instances {
 		for _, started := range instance.Started {
 			if started.Class == fleet.ClassFlex {
 				users.Flex++
-				if poolOf(i) == fleet.PoolSmall {
+				if i < len(declared) && declared[i].Pool == fleet.Small {
 					users.FlexSmall++
 				}
 			}
@@ -67,22 +73,27 @@ func (r *recorder) Gate(gate report.Gate, poolOf func(instance int) fleet.Pool) 
 			}
 		}
 	}
-	r.count(users)
 }
 
 // Router counts the requests in a router's report.
 func (r *recorder) Router(router report.Router) {
-	users := command.Users{Accepted: int(router.Accepted)}
-	for _, count := range router.Refused {
-		users.Refused += int(count)
-	}
-	r.count(users)
-}
-
-func (r *recorder) count(users command.Users) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.period.Users.Add(users)
+	r.period.Users.Accepted += int(router.Accepted)
+	for _, count := range router.Refused {
+		r.period.Users.Refused += int(count)
+	}
+}
+
+func (r *recorder) setRoster(roster plan.Roster) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if version := [2]uint64{roster.Numbering, roster.Revision}; version != r.rosterVersion {
+		r.rosterVersion, r.instances = version, map[string][]plan.Instance{}
+		for _, member := range roster.Members {
+			r.instances[member.Name] = member.Instances
+		}
+	}
 }
 
 // observe closes periods and forgets what is too old.
@@ -92,6 +103,7 @@ func (s *Server) observe() {
 	var status Status
 	var next phase
 	if leading {
+		s.setRoster(s.cfg.Site.Roster())
 		status.Status = s.cfg.Site.Status()
 		s.cfg.Ledger.View(func(state *command.State) {
 			c, _ := state.Current(now)
