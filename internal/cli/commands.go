@@ -5,9 +5,16 @@ import "github.com/spf13/cobra"
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// Operate.
+		newCurtailCommand(),
+		newReleaseCommand(),
+		newStatusCommand(),
+		newReportCommand(),
+		newCordonCommand(),
+		newUncordonCommand(),
 
 		// Deploy.
 		newKeys(),
+		newRecoverCommand(),
 		newConnect(),
 
 		// Simulate.

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -123,7 +124,7 @@ func (s *Server) observe() {
 		s.recent.Periods = append(s.recent.Periods, s.period)
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 	}
-	if status.State == "short" && status.ShortfallKW > s.period.ShortfallKW {
+	if status.State == planner.Short && status.ShortfallKW > s.period.ShortfallKW {
 		s.period.ShortfallKW, s.period.Reason = status.ShortfallKW, status.Reason
 	}
 }

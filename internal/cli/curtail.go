@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/control"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+func newCurtailCommand() *cobra.Command {
+	var o operator
+	var request command.Request
+	var noWait bool
+	cmd := o.command(&cobra.Command{
+		Use:   "curtail POWER --for DURATION",
+		Short: "Cut the site's power, and follow the cut until it is delivered",
+		Long: `Cut the site's power by POWER or, with --limit, keep it under POWER.
+
+Exit codes:
+  0  recorded, and 90% delivered (or scheduled, or --no-wait)
+  1  not recorded
+  3  recorded, and the site reports a shortfall
+  4  unknown whether it was recorded: run it again with the --id that is printed
+  5  recorded, but its delivery could not be confirmed`,
+		Example: `  ebbgate curtail 1.2MW --for 2h
+  ebbgate curtail 5.5MW --limit --for 30m --at 2027-01-05T17:00Z --ramp-down 3MW/min`,
+		Args: func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
+	}, func(cmd *cobra.Command, client *control.Client, _ []string) error {
+		recorded, err := client.Curtail(cmd.Context(), request)
+		if problem, ok := errors.AsType[*control.Problem](err); ok && problem.Outcome == control.Unknown {
+			problem.Detail.Message += fmt.Sprintf(" (use --id %s)", request.ID)
+		}
+		if err != nil {
+			return err
+		}
+		progress := cmd.OutOrStdout()
+		if o.json {
+			progress = cmd.ErrOrStderr()
+		}
+		result := curtailResult{Command: recorded.Command, Result: "recorded"}
+		printFact(progress, "Recorded", "%s", describeCommand(result.Command))
+		if !noWait && !result.Start.After(result.RecordedAt) {
+			err = result.follow(cmd.Context(), client, progress)
+		}
+		return errors.Join(err, o.print(cmd, result, func(io.Writer) {}))
+	})
+	flags := cmd.Flags()
+	flags.Duration("for", 0, "how long to hold it, such as 2h or 90s")
+	flags.Bool("limit", false, "POWER is a ceiling on the site's draw, not a cut")
+	flags.String("at", "", "when to start, with a zone (default: now)")
+	flags.String("baseline", "", "the contract's own baseline, such as 6.8MW (default: from the meter)")
+	flags.Duration("baseline-window", 0, "how long before the start to average the meter (default 30s)")
+	flags.String("margin", "", "how far above the cut to aim, such as 3%")
+	flags.String("ramp-down", "", "the fastest that power may fall, such as 3MW/min (default: no limit)")
+	flags.String("ramp-up", "", "the fastest that power may come back, if slower than --release")
+	flags.Duration("release", 0, "the length of the ramp back up (default 1m)")
+	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
+	flags.StringVar(&request.Replaces, "replaces", "", "the id of a command that this one may weaken or shorten")
+	flags.StringVar(&request.Note, "note", "", "text for the record")
+	flags.BoolVar(&noWait, "no-wait", false, "stop once the command is recorded")
+	negative := regexp.MustCompile(` in (-[0-9.]\S*)$`)
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		if found := negative.FindStringSubmatch(err.Error()); found != nil {
+			return fmt.Errorf("%q is negative: give the size of the cut, such as 1.2MW", found[1])
+		}
+		return err
+	})
+	return cmd
+}
+
+func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {
+	if len(args) == 0 {
+		return errors.New("give a power, as in: ebbgate curtail 1.2MW --for 2h")
+	}
+	kw, err := parsePowerKW(strings.Join(args, " "))
+	if err != nil {
+		return err
+	}
+	flags := cmd.Flags()
+	if r.CutKW = &kw; flags.Lookup("limit").Value.String() == "true" {
+		r.CutKW, r.LimitKW = nil, &kw
+	}
+	var problems []error
+	seconds := func(text string) (float64, error) {
+		d, err := time.ParseDuration(text)
+		return d.Seconds(), err
+	}
+	read := func(name string, parse func(string) (float64, error), set func(float64)) {
+		if flag := flags.Lookup(name); flag.Changed {
+			value, err := parse(flag.Value.String())
+			if set(value); err != nil {
+				problems = append(problems, fmt.Errorf("--%s: %w", name, err))
+			}
+		}
+	}
+	read("for", seconds, func(v float64) { r.ForS = v })
+	read("baseline", parsePowerKW, func(v float64) { r.BaselineKW = v })
+	read("baseline-window", seconds, func(v float64) { r.BaselineWindowS = v })
+	read("margin", parseShare, func(v float64) { r.Margin = &v })
+	read("ramp-down", parseRampKWPerS, func(v float64) { r.RampDownKWPerS = v })
+	read("ramp-up", parseRampKWPerS, func(v float64) { r.RampUpKWPerS = v })
+	read("release", seconds, func(v float64) { r.ReleaseS = &v })
+	if at := flags.Lookup("at"); at.Changed {
+		r.StartAt, err = parseInstant(at.Value.String())
+	}
+	if r.ForS <= 0 {
+		problems = append(problems, errors.New("--for must say how long to hold it, such as 2h"))
+	}
+	if r.ID == "" {
+		r.ID = time.Now().UTC().Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
+	}
+	if err := errors.Join(append(problems, err)...); err != nil {
+		return err
+	}
+	return r.Validate()
+}
+
+// curtailResult is what curtail --json prints.
+type curtailResult struct {
+	command.Command
+	// Result is recorded, delivered, shortfall or unconfirmed.
+	Result string          `json:"result"`
+	Status *control.Status `json:"status,omitempty"`
+}
+
+// follow polls status until the cut is at 90%, or is not going to be.
+func (r *curtailResult) follow(ctx context.Context, client *control.Client, progress io.Writer) error {
+	const pollS, promisedS, patienceS, reachedShare = 0.25, 10.0, 60.0, 0.9
+	r.Result = "unconfirmed"
+	unconfirmed := func(cause error) error {
+		return exitError{fmt.Errorf("%s is recorded, but its delivery is not confirmed: %w", r.ID, cause), exitUnconfirmed}
+	}
+	for began, printedS := time.Now(), -1.0; ; time.Sleep(r.Real(pollS)) {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return unconfirmed(err)
+		}
+		r.Status = &status
+		waitedS, rampS := time.Since(began).Seconds()*r.ClockScale, 0.0
+		if r.RampDownKWPerS > 0 {
+			rampS = max(status.TargetKW, 0) / r.RampDownKWPerS
+		}
+		if waitedS > patienceS+rampS {
+			return unconfirmed(fmt.Errorf("after %.0f s the site is %s", waitedS, status.State))
+		}
+		if status.CommandID != r.ID || status.State == planner.Releasing {
+			if now, err := client.Command(ctx, r.ID); err == nil && !now.Open() {
+				r.Command = now
+				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
+			}
+			continue
+		}
+		sinceS, neededKW := r.SinceStartS(status.At), min(reachedShare*status.TargetKW, status.TargetKW)
+		switch {
+		case status.DeliveredKW >= neededKW:
+			r.Result = "delivered"
+			printFact(progress, "Delivered", "%s, after %.1f s", describeDelivery(status), sinceS)
+			return nil
+		case status.State == planner.Short && (status.DeliverableKW < neededKW || sinceS >= promisedS+rampS):
+			r.Result = "shortfall"
+			return exitError{fmt.Errorf("%s stays in force with a shortfall: %s", r.ID, describeShortfall(status)), exitShortfall}
+		case waitedS >= printedS+1:
+			printedS = waitedS
+			printFact(progress, fmt.Sprintf("%5.1f s", sinceS), "%s", describeDelivery(status))
+		}
+	}
+}

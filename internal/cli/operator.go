@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/control"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/internal/textfile"
+)
+
+// The exit codes of the operator's verbs. After 1, nothing was recorded.
+const (
+	exitShortfall   = 3
+	exitUnknown     = 4
+	exitUnconfirmed = 5
+)
+
+// operator holds the flags that all of the operator's verbs share.
+type operator struct {
+	dir, configPath, tokenFile, caFile string
+	controllers                        []string
+	json                               bool
+}
+
+// command completes an operator's verb.
+func (o *operator) command(cmd *cobra.Command, run func(*cobra.Command, *control.Client, []string) error) *cobra.Command {
+	cmd.GroupID = groupOperate
+	flags := cmd.Flags()
+	flags.BoolVar(&o.json, "json", false, "print JSON")
+	flags.StringVar(&o.dir, "dir", "", "the directory of a running ebbgate up, also set by EBBGATE_DIR")
+	flags.StringSliceVar(&o.controllers, "controllers", nil, "controllers' URLs, also set by EBBGATE_CONTROLLERS (default: those in the site config)")
+	flags.StringVar(&o.tokenFile, "token-file", "", "a file that holds the operator's token (default: the token in EBBGATE_TOKEN)")
+	flags.StringVar(&o.caFile, "ca-file", os.Getenv("EBBGATE_CA_FILE"), "PEM certificates to trust for https, also set by EBBGATE_CA_FILE")
+	node.RegisterConfigPath(flags, &o.configPath)
+	cmd.MarkFlagsMutuallyExclusive("dir", "controllers")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		client, err := o.client(cmd.Flags().Changed("config"))
+		if err == nil {
+			err = run(cmd, client, args)
+		}
+		problem, failed := errors.AsType[*control.Problem](err)
+		if _, hasCode := errors.AsType[exitError](err); !failed || hasCode {
+			return err
+		}
+		if o.json {
+			_ = printJSON(cmd.OutOrStdout(), problem)
+		}
+		if problem.Outcome == control.Unknown {
+			return exitError{err, exitUnknown}
+		}
+		return err
+	}
+	return cmd
+}
+
+func (o *operator) client(configGiven bool) (*control.Client, error) {
+	urls, token, err := o.find(configGiven)
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range urls {
+		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a controller's URL, such as https://controller-1:7400", text)
+		}
+	}
+	if o.tokenFile != "" {
+		if token, err = readToken(o.tokenFile); err != nil {
+			return nil, err
+		}
+	}
+	if token == "" {
+		return nil, errors.New("no token: set EBBGATE_TOKEN, or give --token-file")
+	}
+	httpClient, err := trusting(o.caFile)
+	return control.NewClient(urls, token, httpClient), err
+}
+
+// find takes flags before the environment, so that a stale variable never redirects a command.
+func (o *operator) find(configGiven bool) (urls []string, token string, err error) {
+	dir, urls := o.dir, o.controllers
+	if dir == "" && len(urls) == 0 && !configGiven {
+		dir, urls = os.Getenv("EBBGATE_DIR"), strings.Fields(strings.ReplaceAll(os.Getenv("EBBGATE_CONTROLLERS"), ",", " "))
+		if dir != "" && len(urls) > 0 {
+			return nil, "", errors.New("both EBBGATE_DIR and EBBGATE_CONTROLLERS are set: unset one")
+		}
+	}
+	if dir != "" {
+		return findLocal(dir)
+	}
+	token = strings.TrimSpace(os.Getenv("EBBGATE_TOKEN"))
+	if len(urls) > 0 {
+		return urls, token, nil
+	}
+	site, err := config.Load(o.configPath)
+	if errors.Is(err, fs.ErrNotExist) && !configGiven {
+		return nil, "", errors.New("say where the site is: --dir for a local cluster, --controllers, or --config")
+	} else if err != nil {
+		return nil, "", err
+	}
+	for _, controller := range site.Controllers {
+		urls = append(urls, controller.URL)
+	}
+	return urls, token, nil
+}
+
+func findLocal(dir string) (urls []string, token string, err error) {
+	var manifest local.Manifest
+	text, err := os.ReadFile(filepath.Join(dir, local.ManifestFile))
+	if err != nil {
+		return nil, "", fmt.Errorf("no cluster is up in %s: %w", dir, err)
+	}
+	if err := json.Unmarshal(text, &manifest); err != nil {
+		return nil, "", fmt.Errorf("%s in %s: %w", local.ManifestFile, dir, err)
+	}
+	for _, controller := range manifest.Controllers {
+		urls = append(urls, controller.URL)
+	}
+	return urls, cmp.Or(manifest.OperatorToken, os.Getenv("EBBGATE_TOKEN")), nil
+}
+
+func readToken(path string) (string, error) {
+	const maxBytes = 4096
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(file), maxBytes))
+	if words := strings.Fields(string(text)); err == nil && len(words) == 1 {
+		return words[0], nil
+	}
+	return "", errors.Join(fmt.Errorf("%s must hold one token and nothing else", path), err)
+}
+
+// trusting returns nil, for the default client, if there is no file.
+func trusting(caFile string) (*http.Client, error) {
+	if caFile == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
+	}
+	return &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}}}, nil
+}
+
+// print writes value as JSON, or else as describe does.
+func (o *operator) print(cmd *cobra.Command, value any, describe func(io.Writer)) error {
+	if o.json {
+		return printJSON(cmd.OutOrStdout(), value)
+	}
+	describe(cmd.OutOrStdout())
+	return nil
+}
+
+func printJSON(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// printFact writes one labelled line. Someone's note must not move the cursor or forge a line.
+func printFact(w io.Writer, name, format string, args ...any) {
+	value := strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, fmt.Sprintf(format, args...))
+	fmt.Fprintf(w, "%-14s %s\n", name, value)
+}

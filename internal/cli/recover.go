@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/ledger"
+	"github.com/ebbgate/ebbgate/internal/node"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var configPath string
+	var confirmed bool
+	member := ledger.Config{Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)}
+	cmd := &cobra.Command{
+		Use:     "recover --name NAME --data-dir DIR",
+		GroupID: groupDeploy,
+		Short:   "Rebuild the controllers from one survivor, after most have lost their data",
+		Long: `Make one stopped controller's data the truth for the controllers in the site config.
+
+Without --yes it only shows what the data holds. Stop every controller, run it on each survivor,
+and then run it with --yes on the one with the highest position. Commands that this one never
+received are lost. The others must start with empty data directories.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			site, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			for _, controller := range site.Controllers {
+				member.Members = append(member.Members, controller.Name)
+			}
+			open, next := ledger.Inspect, "Nothing was changed. To recover from this data, add --yes."
+			if confirmed {
+				open, next = ledger.Recover, "Recovered. Start this controller, and the others with empty data directories."
+			}
+			found, err := open(member)
+			if err != nil {
+				return err
+			}
+			w := cmd.OutOrStdout()
+			printFact(w, "Position", "generation %d, term %d, index %d", found.Generation, found.Term, found.Index)
+			printFact(w, "Controllers", "%s", strings.Join(found.Members, ", "))
+			printFact(w, "Holds", "%d commands and %d cordons, in epoch %d", len(found.State.Commands), len(found.State.Cordons), found.State.Epoch)
+			for _, c := range found.State.Commands {
+				if c.Open() {
+					printFact(w, string(c.Outcome), "%s", describeCommand(c))
+				}
+			}
+			_, err = fmt.Fprintln(w, next)
+			return err
+		},
+	}
+	node.RegisterConfigPath(cmd.Flags(), &configPath)
+	cmd.Flags().StringVar(&member.Name, "name", "", "this controller's name")
+	cmd.Flags().StringVar(&member.Dir, "data-dir", "", "this controller's data directory")
+	cmd.Flags().BoolVar(&confirmed, "yes", false, "recover, and accept the loss of any command that this data lacks")
+	cobra.CheckErr(cmd.MarkFlagRequired("name"))
+	cobra.CheckErr(cmd.MarkFlagRequired("data-dir"))
+	return cmd
+}

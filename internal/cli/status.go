@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/control"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+func newStatusCommand() *cobra.Command {
+	var o operator
+	var all bool
+	cmd := o.command(&cobra.Command{
+		Use:   "status",
+		Short: "Show the site's power, the command in force and what could be cut now",
+		Args:  cobra.NoArgs,
+	}, func(cmd *cobra.Command, client *control.Client, _ []string) error {
+		if all {
+			return o.printCommands(cmd, client)
+		}
+		status, err := client.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return o.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
+	})
+	cmd.Flags().BoolVar(&all, "commands", false, "list past, present and scheduled commands instead")
+	return cmd
+}
+
+func (o *operator) printCommands(cmd *cobra.Command, client *control.Client) error {
+	commands, err := client.Commands(cmd.Context())
+	if err != nil {
+		return err
+	}
+	return o.print(cmd, control.Curtailments{Curtailments: commands}, func(w io.Writer) {
+		for _, c := range commands {
+			printFact(w, string(c.Outcome), "%s, by %s", describeCommand(c), c.By)
+		}
+	})
+}
+
+func printStatus(w io.Writer, s control.Status) {
+	printFact(w, "State", "%s", s.State)
+	printFact(w, "Power", "%s", formatPower(s.PowerKW))
+	if s.Command != nil {
+		printFact(w, "Command", "%s, by %s", describeCommand(*s.Command), s.Command.By)
+		printFact(w, "Baseline", "%s (%s)", formatPower(s.Command.Baseline.KW), s.Command.Baseline.Source)
+		printFact(w, "Delivered", "%s", describeDelivery(s))
+	}
+	if s.State == planner.Short {
+		printFact(w, "Shortfall", "%s", describeShortfall(s))
+	} else if s.Reason != "" {
+		printFact(w, "Note", "%s", s.Reason)
+	}
+	printFact(w, "Available", "%s firm, if called now", formatPower(s.AvailableKW))
+	if s.Next != nil {
+		printFact(w, "Next", "%s", describeCommand(*s.Next))
+	}
+	printNames(w, "Silent", s.Silent)
+	printNames(w, "On an old plan", s.OldPlan)
+	printFact(w, "Leader", "%s", s.Leader)
+}
+
+func printNames(w io.Writer, label string, names []string) {
+	const most = 8
+	if len(names) > most {
+		printFact(w, label, "%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	} else if len(names) > 0 {
+		printFact(w, label, "%s", strings.Join(names, ", "))
+	}
+}
+
+func describeCommand(c command.Command) string {
+	asked := "stay under " + formatPower(c.Baseline.KW-c.TargetKW())
+	if c.CutKW != nil {
+		asked = "cut " + formatPower(*c.CutKW)
+	}
+	if !c.Open() && !c.Started() {
+		return fmt.Sprintf("%s: %s from %s", c.ID, asked, formatInstant(c.Start))
+	}
+	return fmt.Sprintf("%s: %s from %s to %s", c.ID, asked, formatInstant(c.Start), formatInstant(c.End))
+}
+
+func describeDelivery(s control.Status) string {
+	if s.TargetKW <= 0 {
+		return fmt.Sprintf("%s against a ceiling of %s", formatPower(s.PowerKW), formatPower(s.BaselineKW-s.TargetKW))
+	}
+	return fmt.Sprintf("%s of %s (%.0f%%)", formatPower(s.DeliveredKW), formatPower(s.TargetKW), 100*s.DeliveredKW/s.TargetKW)
+}
+
+func describeShortfall(s control.Status) string {
+	return fmt.Sprintf("%s; the site can deliver %s of %s: %s",
+		formatPower(s.ShortfallKW), formatPower(s.DeliverableKW), formatPower(s.TargetKW), s.Reason)
+}
