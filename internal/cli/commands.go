@@ -13,14 +13,22 @@ func commands() []*cobra.Command {
 		newUncordonCommand(),
 
 		// Deploy.
+		newInit(),
+		newCerts(),
+		newConfig(),
 		newKeys(),
 		newRecoverCommand(),
 		newConnect(),
 
 		// Simulate.
+		newDemo(),
+		newUp(),
+		newDrill(),
 		newLabCommand(),
 		simCommand(),
 		meterCommand(),
 		newScore(),
+
+		newVersion(),
 	}
 }

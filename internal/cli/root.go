@@ -23,6 +23,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "ebbgate",
 		Short:         "Route LLM requests so that a datacenter can cut its power on command",
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -52,6 +53,26 @@ func Load(dir, name string) (*Identity, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return id, nil
+}
+
+// LoadAll reads every identity in a certificate directory, and says what is wrong with the others.
+func LoadAll(dir string) (identities []*Identity, err error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("certificates: %w", err)
+	}
+	for _, entry := range entries {
+		if name, isNode := strings.CutSuffix(entry.Name(), nodeFileSuffix); isNode {
+			id, loadErr := Load(dir, name)
+			if err = errors.Join(err, loadErr); loadErr == nil {
+				identities = append(identities, id)
+			}
+		}
+	}
+	if len(identities) == 0 && err == nil {
+		err = fmt.Errorf("certificates: %s holds no node's; `ebbgate certs` issues them", dir)
+	}
+	return identities, err
 }
 
 // Expires is when the certificate stops being accepted.

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/lab/drill"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+//go:embed demo.yaml
+var demoScenario []byte
+
+func newDemo() *cobra.Command {
+	var outDir string
+	cmd := &cobra.Command{
+		Use:     "demo",
+		GroupID: groupSimulate,
+		Short:   "Load a small simulated facility, cut its power, and score the result",
+		Long:    "Start a small simulated facility, load it, call a cut, show it live, print the score and clean up.\nIt takes a little over two minutes.",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := scenario.Read(bytes.NewReader(demoScenario), "")
+			if err != nil {
+				return err
+			}
+			if outDir == "" {
+				if outDir, err = os.MkdirTemp("", "ebbgate-demo-"); err != nil {
+					return err
+				}
+				defer os.RemoveAll(outDir)
+			}
+			out := cmd.OutOrStdout()
+			report, err := drill.Run(cmd.Context(), drill.Options{
+				Scenario: s, OutDir: outDir,
+				Started: func(cluster *local.Cluster) { introduceDemo(out, s, cluster) },
+				Watcher: &drill.Live{Out: out, PeriodS: 2},
+			})
+			return printVerdict(out, report, err)
+		},
+	}
+	cmd.Flags().StringVar(&outDir, "out", "", "keep the records, the report and the nodes' logs in this directory")
+	return cmd
+}
+
+func introduceDemo(out io.Writer, s *scenario.Scenario, cluster *local.Cluster) {
+	call := s.Events[0]
+	fmt.Fprintf(out, "%d processes are up: %d routers, %d controllers, a meter, and %d machines that simulate\n",
+		len(cluster.Processes()), s.Fleet.Routers, s.Fleet.Controllers, s.Fleet.Machines)
+	fmt.Fprintf(out, "%d large and %d small model instances. Clients send %.0f chat requests a second and check\n",
+		s.Fleet.Large, s.Fleet.Small, s.Traffic.Rate)
+	fmt.Fprintf(out, "every token. At %.0f s the grid asks for %.0f kW less, for %.0f s.\n\n", call.AtS, call.Curtail.CutKW, call.Curtail.ForS)
+	fmt.Fprintf(out, "  Dashboard  %s/\n  Token      %s\n\n", cluster.Controllers[0].URL, cluster.OperatorToken)
+}

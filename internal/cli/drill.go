@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/lab/drill"
+	"github.com/ebbgate/ebbgate/internal/lab/rival"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+type drillFlags struct {
+	outDir, policy                  string
+	virtual, quiet, profile         bool
+	scale, clockScale               float64
+	seed                            uint64
+	routers, machines, randomFaults int
+}
+
+// placements holds the policies that real processes can run. None given is the config's default.
+var placements = map[string]config.Placement{"": "", virtual.ShippedPolicy: config.Prepared, rival.Spread: config.Spread}
+
+func newDrill() *cobra.Command {
+	var f drillFlags
+	cmd := &cobra.Command{
+		Use:     "drill SCENARIO.yaml --out DIR",
+		GroupID: groupSimulate,
+		Short:   "Run and score a scenario",
+		Long: `Run a scenario on real processes, or in virtual time, and score it from what clients,
+engines and the facility recorded. DIR gets report.json, power.csv and history.jsonl.
+The exit code is 0 only if every promise held.`,
+		Example: `  ebbgate drill scenarios/larkspur-peak.yaml --out out --scale 0.1
+  ebbgate drill scenarios/larkspur-peak.yaml --out out --virtual`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := f.load(args[0], cmd.Flags().Changed)
+			if err != nil {
+				return err
+			}
+			report, err := f.run(cmd.Context(), s, cmd.ErrOrStderr())
+			return printVerdict(cmd.OutOrStdout(), report, err)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.outDir, "out", "", "directory for the records and the report")
+	flags.BoolVar(&f.virtual, "virtual", false, "run in virtual time, on one thread")
+	flags.Float64Var(&f.scale, "scale", 1, "multiply the fleet, the traffic and the cuts")
+	flags.Uint64Var(&f.seed, "seed", 0, "seed of the traffic and the faults (default: the scenario's)")
+	flags.StringVar(&f.policy, "policy", "", "ebbgate or spread; with --virtual, any that \"ebbgate lab --help\" lists")
+	flags.Float64Var(&f.clockScale, "clock-scale", 0, "simulated seconds per real second (default: the scenario's)")
+	flags.IntVar(&f.routers, "routers", 0, "number of routers (default: the scenario's)")
+	flags.IntVar(&f.machines, "machines", 0, "number of machines that the instances are dealt to (default: the scenario's, scaled)")
+	flags.IntVar(&f.randomFaults, "random-faults", 0, "add this many faults, drawn from the seed")
+	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
+	flags.BoolVar(&f.profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+func (f *drillFlags) load(path string, given func(flag string) bool) (*scenario.Scenario, error) {
+	const (
+		maxRandomFaults = 10_000
+		// Random faults fall in the middle of the run, so that its ends show a healthy site.
+		firstFaultShare, lastFaultShare = 0.1, 0.8
+	)
+	s, err := scenario.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if s, err = s.Scaled(f.scale); err != nil {
+		return nil, err
+	}
+	keepUnless(!given("seed"), &s.Seed, f.seed)
+	keepUnless(!given("clock-scale"), &s.ClockScale, f.clockScale)
+	keepUnless(!given("routers"), &s.Fleet.Routers, f.routers)
+	keepUnless(!given("machines"), &s.Fleet.Machines, f.machines)
+	err = cmp.Or(
+		flagWithin("clock-scale", s.ClockScale, config.MinClockScale, config.MaxClockScale),
+		flagWithin("random-faults", f.randomFaults, 0, maxRandomFaults),
+		s.Complete(),
+	)
+	if err != nil || f.randomFaults == 0 {
+		return s, err
+	}
+	return s.WithRandomFaults(s.Seed, f.randomFaults, firstFaultShare*s.DurationS, lastFaultShare*s.DurationS)
+}
+
+func (f *drillFlags) run(ctx context.Context, s *scenario.Scenario, progress io.Writer) (*score.Report, error) {
+	if f.virtual {
+		return f.runVirtual(ctx, s)
+	}
+	placement, known := placements[f.policy]
+	if !known {
+		return nil, fmt.Errorf("--policy is %q: real processes run %s or %s, and other rivals need --virtual",
+			f.policy, virtual.ShippedPolicy, rival.Spread)
+	}
+	options := drill.Options{Scenario: s, OutDir: f.outDir, Placement: placement, Profile: f.profile}
+	if !f.quiet {
+		options.Watcher = &drill.Live{Out: progress, PeriodS: 10}
+	}
+	return drill.Run(ctx, options)
+}
+
+func (f *drillFlags) runVirtual(ctx context.Context, s *scenario.Scenario) (*score.Report, error) {
+	policy, err := rival.Named(f.policy)
+	if err != nil {
+		return nil, err
+	}
+	return virtual.Run(ctx, s, virtual.Options{Policy: policy, OutDir: f.outDir})
+}
+
+// printVerdict shows the report, if there is one, and fails unless all went well.
+func printVerdict(out io.Writer, report *score.Report, err error) error {
+	if report == nil {
+		return err
+	}
+	fmt.Fprintf(out, "\n%s", report.Summary())
+	if err == nil && !report.Passed {
+		return errors.New("the run broke a promise")
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+func newUp() *cobra.Command {
+	var placement string
+	options := local.Options{Seed: 1, Fleet: scenario.Fleet{Controllers: 3}}
+	cmd := &cobra.Command{
+		Use:     "up --dir DIR",
+		GroupID: groupSimulate,
+		Short:   "Run a local cluster with simulated engines",
+		Long: `Run a whole site on this machine, a process a node, on free loopback ports, until
+SIGINT or SIGTERM. DIR/cluster.json says where it is, and DIR/logs has each node's log.
+
+A killed node is not restarted. On the same DIR the cluster comes back with its
+commands and credentials, and with its old size unless flags give another.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := sizeCluster(cmd, &options); err != nil {
+				return err
+			}
+			options.Edit = func(site *config.Config) { site.Placement = config.Placement(placement) }
+			cluster, err := local.Start(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			defer cluster.Stop()
+			printCluster(cmd.OutOrStdout(), cluster)
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&options.Dir, "dir", "", "directory for the cluster's config, records and logs")
+	flags.IntVar(&options.Fleet.Large, "large", 8, "large-model instances")
+	flags.IntVar(&options.Fleet.Small, "small", 16, "small-model instances")
+	flags.IntVar(&options.Fleet.Routers, "routers", 2, "routers")
+	flags.IntVar(&options.Fleet.Machines, "machines", 4, "machines that the instances are dealt to")
+	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
+	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
+	flags.BoolVar(&options.Profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}
+
+// sizeCluster takes what the flags leave unsaid from the directory's last run, and checks the result.
+func sizeCluster(cmd *cobra.Command, options *local.Options) error {
+	previous, previousScale, err := local.Previous(options.Dir)
+	if err != nil {
+		return err
+	}
+	size, given := &options.Fleet, cmd.Flags().Changed
+	if previousScale > 0 {
+		keepUnless(given("large"), &size.Large, previous.Large)
+		keepUnless(given("small"), &size.Small, previous.Small)
+		keepUnless(given("routers"), &size.Routers, previous.Routers)
+		keepUnless(given("machines"), &size.Machines, previous.Machines)
+		keepUnless(given("clock-scale"), &options.ClockScale, previousScale)
+	}
+	instances := size.Large + size.Small
+	keepUnless(given("machines"), &size.Machines, min(size.Machines, instances))
+	return cmp.Or(
+		flagWithin("large", size.Large, 0, scenario.MaxInstances),
+		flagWithin("small", size.Small, 0, scenario.MaxInstances),
+		flagWithin("large plus --small", instances, 1, scenario.MaxInstances),
+		flagWithin("routers", size.Routers, 1, local.MaxProcesses),
+		flagWithin("machines", size.Machines, 1, instances),
+		flagWithin("clock-scale", options.ClockScale, config.MinClockScale, config.MaxClockScale),
+	)
+}
+
+func keepUnless[T any](given bool, setting *T, kept T) {
+	if !given {
+		*setting = kept
+	}
+}
+
+func flagWithin[T int | float64](name string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, but must be from %v to %v", name, value, low, high)
+}
+
+func printCluster(out io.Writer, cluster *local.Cluster) {
+	fmt.Fprintf(out, "Serving, with simulated engines. Ctrl-C stops it.\n\n")
+	fmt.Fprintf(out, "  Chat       %s/v1\n", cluster.Routers[0].URL)
+	fmt.Fprintf(out, "  Dashboard  %s/\n", cluster.Controllers[0].URL)
+	fmt.Fprintf(out, "  Keys       %s\n", filepath.Join(cluster.Dir, local.ManifestFile))
+	fmt.Fprintf(out, "  Logs       %s\n", filepath.Join(cluster.Dir, "logs"))
+}

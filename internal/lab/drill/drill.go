@@ -1,0 +1,169 @@
+// Package drill runs a scenario on real processes: it starts a local cluster,
+// sends the traffic, gives the commands, injects the faults, and has the
+// records scored.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/load"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/sim/meter"
+)
+
+// NodesDir, under a drill's directory, keeps its cluster's config, data and logs.
+const NodesDir = "nodes"
+
+// retransmitS is Linux's least wait before it sends a lost packet again.
+const retransmitS = 0.2
+
+// Options describe a drill.
+type Options struct {
+	Scenario *scenario.Scenario
+	OutDir   string
+	// Placement is the config's default if empty.
+	Placement config.Placement
+	// Binary and Profile are as in local.Options.
+	Binary  string
+	Profile bool
+
+	// Started, if set, is called when the cluster serves, just before the traffic starts.
+	Started func(*local.Cluster)
+	// Watcher, if set, also gets what clients and the operator record, from many goroutines.
+	Watcher record.Sink
+}
+
+// drill is one run. Its times count from originS.
+type drill struct {
+	*scenario.Scenario
+	cluster *local.Cluster
+	network *netfault.Network
+	clock   clock.Clock
+	originS float64
+	sink    record.Sink
+	leader  *leaderWatch
+}
+
+func (d *drill) nowS() float64 { return d.clock.NowS() - d.originS }
+
+func (d *drill) sleepUntil(ctx context.Context, atS float64) bool {
+	return d.clock.Sleep(ctx, atS-d.nowS()) && ctx.Err() == nil
+}
+
+// Run runs and scores a drill. If a node crashed of its own accord, it returns both a report and an error.
+func Run(ctx context.Context, options Options) (*score.Report, error) {
+	s := options.Scenario
+	options.Placement = cmp.Or(options.Placement, config.Default().Placement)
+	run, err := record.Describe(s)
+	if err != nil {
+		return nil, err
+	}
+	run.Policy = string(options.Placement)
+	clusterOptions := clusterFor(options)
+	if err := local.Forget(clusterOptions.Dir); err != nil {
+		return nil, err
+	}
+	cluster, err := local.Start(ctx, clusterOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Kill()
+	if options.Started != nil {
+		options.Started(cluster)
+	}
+	d := &drill{Scenario: s, cluster: cluster, network: clusterOptions.Network, clock: clock.New(s.ClockScale)}
+	ownRecords := filepath.Join(cluster.Dir, "logs", "drill.jsonl")
+	if err := d.record(ctx, options, run, ownRecords); err != nil {
+		return nil, errors.Join(err, cluster.Crashes())
+	}
+	crashes := cluster.Crashes()
+	cluster.Kill()
+
+	paths := []string{ownRecords, cluster.RecordPath(cluster.Meter)}
+	for _, sim := range cluster.Sims() {
+		paths = append(paths, cluster.RecordPath(sim))
+	}
+	report, err := score.Files(options.OutDir, paths...)
+	return report, errors.Join(err, crashes)
+}
+
+// clusterFor puts proxies only on the links that the scenario breaks, since they cost time and CPU.
+func clusterFor(options Options) local.Options {
+	s := options.Scenario
+	cluster := local.Options{
+		Dir: filepath.Join(options.OutDir, NodesDir), Binary: options.Binary, Profile: options.Profile, Witness: true,
+		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines,
+		Edit: func(site *config.Config) { site.Placement = options.Placement },
+	}
+	for i := range s.Events {
+		kind := s.Events[i].Kind()
+		cluster.Skewable = cluster.Skewable || kind == scenario.Skew
+		if isNetworkFault(kind) {
+			cluster.Network = netfault.New(s.Seed, clock.New(s.ClockScale).Real(retransmitS))
+			cluster.ProxyGates = cluster.ProxyGates || slices.ContainsFunc(s.Nodes(i, 0), func(struck scenario.Node) bool {
+				return onRequestPath(struck, s.Peers(i, 0))
+			})
+		}
+	}
+	return cluster
+}
+
+func (d *drill) record(ctx context.Context, options Options, run record.Run, path string) error {
+	if err := meter.Settle(ctx, d.cluster.Meter.URL); err != nil {
+		return err
+	}
+	d.originS = d.clock.NowS()
+	records, err := record.Create(path, record.Header{OriginS: d.originS, Run: &run})
+	if err != nil {
+		return err
+	}
+	d.leader = &leaderWatch{controllers: d.cluster.Controllers}
+	sinks := record.Tee{records, d.leader}
+	if options.Watcher != nil {
+		sinks = append(sinks, options.Watcher)
+	}
+	d.sink = sinks
+	return errors.Join(d.play(ctx, filepath.Join(options.OutDir, ResourcesFile)), records.Close())
+}
+
+// play lasts until the scenario and the last answer have ended. Faults go on for as long.
+func (d *drill) play(ctx context.Context, resourcesPath string) error {
+	operator := &load.Operator{
+		Clock: d.clock, OriginS: d.originS, Sink: d.sink,
+		Controllers: local.URLs(d.cluster.Controllers), Token: d.cluster.OperatorToken,
+	}
+	generator := &load.Generator{
+		Clock: d.clock, OriginS: d.originS, Sink: d.sink,
+		Routers: local.URLs(d.cluster.Routers), APIKey: d.cluster.APIKey, Targets: fleet.DefaultTargets(),
+	}
+	all, allCtx := errgroup.WithContext(ctx)
+	besideCtx, finish := context.WithCancel(allCtx)
+	all.Go(func() error { return newInjector(d).run(besideCtx) })
+	all.Go(func() error { return d.sampleResources(besideCtx, resourcesPath) })
+	all.Go(func() error {
+		defer finish()
+		users, usersCtx := errgroup.WithContext(allCtx)
+		users.Go(func() error { return operator.Play(usersCtx, d.Scenario) })
+		users.Go(func() error { return generator.Play(usersCtx, d.Scenario) })
+		return users.Wait()
+	})
+	err := all.Wait()
+	if ctx.Err() != nil {
+		return fmt.Errorf("interrupted at %.0f s, so there is no score", d.nowS())
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+// undo reverses one fault.
+type undo func() error
+
+// injector plays a scenario's faults. They may overlap in any way: a node is
+// whole again when the last fault on it is undone.
+type injector struct {
+	*drill
+	hosts map[scenario.Node]*host
+	meter meterFaults
+}
+
+func newInjector(d *drill) *injector {
+	in := &injector{drill: d, hosts: map[scenario.Node]*host{}, meter: meterFaults{url: d.cluster.Meter.URL}}
+	for i, router := range d.cluster.Routers {
+		in.hosts[scenario.Node{Role: scenario.Router, Index: i}] = &host{node: router}
+	}
+	for i, controller := range d.cluster.Controllers {
+		in.hosts[scenario.Node{Role: scenario.Controller, Index: i}] = &host{node: controller}
+	}
+	for i, machine := range d.cluster.Machines {
+		in.hosts[scenario.Node{Role: scenario.Machine, Index: i}] = &host{node: machine.Gate, sim: machine.Sim}
+	}
+	return in
+}
+
+func (in *injector) hostOf(node scenario.Node) *host {
+	if pool, isInstance := node.Role.Pool(); isInstance {
+		node = scenario.Node{Role: scenario.Machine, Index: in.Fleet.MachineOf(pool, node.Index)}
+	}
+	return in.hosts[node]
+}
+
+func (in *injector) run(ctx context.Context) error {
+	faults, ctx := errgroup.WithContext(ctx)
+	for i := range in.Events {
+		if kind := in.Events[i].Kind(); kind.IsFault() {
+			faults.Go(func() error {
+				if err := in.play(ctx, i); err != nil && ctx.Err() == nil {
+					return fmt.Errorf("injecting %s at %g s: %w", kind, in.Events[i].AtS, err)
+				}
+				return nil
+			})
+		}
+	}
+	return faults.Wait()
+}
+
+// play takes event i from its start to its end.
+func (in *injector) play(ctx context.Context, i int) error {
+	event := &in.Events[i]
+	if event.Kind() == scenario.Restore && in.sleepUntil(ctx, event.DiskFromS) {
+		if err := in.copyDisks(i); err != nil {
+			return err
+		}
+	}
+	if !in.sleepUntil(ctx, event.AtS) {
+		return nil
+	}
+	leader := in.leader.last()
+	fault := in.describeFault(i, leader)
+	fault.AtS = in.nowS()
+	in.sink.Fault(fault)
+	reverse, err := in.strike(ctx, i, leader)
+	if err != nil || event.BackAfterS == 0 || !in.sleepUntil(ctx, event.AtS+event.BackAfterS) {
+		return err
+	}
+	if err := reverse(); err != nil {
+		return err
+	}
+	fault.AtS, fault.Over = in.nowS(), true
+	in.sink.Fault(fault)
+	return nil
+}
+
+func (in *injector) strike(ctx context.Context, i, leader int) (undo, error) {
+	event, nodes := &in.Events[i], in.Nodes(i, leader)
+	if isNetworkFault(event.Kind()) {
+		return in.breakLinks(event, nodes, in.Peers(i, leader)), nil
+	}
+	if event.Kind() == scenario.Meter {
+		return in.meter.add(ctx, event)
+	}
+	undos := make([]undo, len(nodes))
+	var striking errgroup.Group
+	for n, node := range nodes {
+		striking.Go(func() (err error) {
+			undos[n], err = in.strikeNode(ctx, i, node)
+			return err
+		})
+	}
+	return func() error {
+		var undoing errgroup.Group
+		for _, reverse := range undos {
+			undoing.Go(reverse)
+		}
+		return undoing.Wait()
+	}, striking.Wait()
+}
+
+func (in *injector) strikeNode(ctx context.Context, i int, node scenario.Node) (undo, error) {
+	event, on := &in.Events[i], in.hostOf(node)
+	if _, isInstance := node.Role.Pool(); isInstance || event.Kind() == scenario.Slow {
+		return on.breakEngines(ctx, engineFault{event: event, instances: in.instancesOf(node)})
+	}
+	switch event.Kind() {
+	case scenario.Pause:
+		return on.pause(ctx), nil
+	case scenario.Stop:
+		return on.stop(ctx), nil
+	case scenario.Skew:
+		return on.skew(in.cluster.SkewPath(on.node), in.clock.Real(event.ByS))
+	case scenario.Wipe:
+		return on.kill(ctx), replaceDisk(in.cluster.DataDir(on.node), "")
+	case scenario.Restore:
+		return on.kill(ctx), replaceDisk(in.cluster.DataDir(on.node), in.diskCopy(i, on))
+	default:
+		return on.kill(ctx), nil
+	}
+}
+
+// instancesOf lists an instance, or those of a machine.
+func (in *injector) instancesOf(node scenario.Node) []record.Instance {
+	if pool, isInstance := node.Role.Pool(); isInstance {
+		return []record.Instance{{Pool: pool, Index: node.Index}}
+	}
+	var instances []record.Instance
+	for _, pool := range fleet.Pools {
+		for index := range in.Fleet.Instances(pool) {
+			if node.Role == scenario.Machine && in.Fleet.MachineOf(pool, index) == node.Index {
+				instances = append(instances, record.Instance{Pool: pool, Index: index})
+			}
+		}
+	}
+	return instances
+}
+
+// describeFault lists the components whose requests the scorer counts apart.
+// A graceful stop and a wrong clock excuse no request.
+func (in *injector) describeFault(i, leader int) record.Fault {
+	event := &in.Events[i]
+	kind := event.Kind()
+	fault := record.Fault{ID: i + 1, Kind: string(kind), Target: strings.Join(event.Targets(), ", ") + event.Meter}
+	for _, node := range in.Nodes(i, leader) {
+		switch {
+		case kind == scenario.Skew:
+		case node.Role == scenario.Controller:
+			fault.Controllers = append(fault.Controllers, node.Index)
+		case kind == scenario.Stop || isNetworkFault(kind) && !onRequestPath(node, in.Peers(i, leader)):
+		case node.Role == scenario.Router:
+			fault.Routers = append(fault.Routers, node.Index)
+		default:
+			fault.Instances = slices.Concat(fault.Instances, in.instancesOf(node))
+		}
+	}
+	return fault
+}
