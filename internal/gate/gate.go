@@ -1,0 +1,232 @@
+// Package gate is the process beside a machine's engines. Every request to them
+// passes through it, so it has the last word on admission. It owns each running
+// answer, and keeps it briefly, so that a client can resume through any router.
+package gate
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/feed"
+	"github.com/ebbgate/ebbgate/internal/gatelink"
+	"github.com/ebbgate/ebbgate/internal/pki"
+)
+
+// tickS is how often joined tokens are sent and timeouts are checked. It leaves
+// room for scheduling under the 50 ms that a token may be held.
+const tickS = 0.045
+
+// Options are a gate's settings.
+type Options struct {
+	Identity *pki.Identity
+	// Advertise is the host:port at which routers reach the gate.
+	Advertise string
+	Machine   config.Machine
+	Models    config.Models
+	Targets   fleet.Targets
+	// NoJoin sends every token as it comes.
+	NoJoin bool
+	// DrainS is how long a stopping gate lets its answers run. Routers continue the rest elsewhere.
+	DrainS float64
+	// MeasuredW, if set, gives the power that an engine's accelerators report, or 0.
+	MeasuredW func(nowS float64, engine int) float64
+
+	Clock   clock.Clock
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Feed is the gate's connection to the controllers.
+type Feed interface {
+	View() *feed.View
+	Export() []byte
+	Accept(exported []byte) error
+	Declare(plan.Gate)
+	ReportNow()
+}
+
+// Gate admits requests to one machine's engines and runs them.
+type Gate struct {
+	Options
+	feed      Feed
+	instances []*instance
+	answers   *answers
+	directory *directory
+	leases    leases
+	metrics   *metrics
+	// awake stands still while the process is paused, so that waking does not look like everyone else's silence.
+	awake awakeClock
+
+	draining atomic.Bool
+	// readers counts the streams that carry an answer.
+	readers atomic.Int64
+	// declaring keeps an older declaration from being sent after a newer one.
+	declaring sync.Mutex
+}
+
+// New returns a gate that has asked each engine once what it serves and how busy it is.
+func New(ctx context.Context, options Options) (*Gate, error) {
+	g := &Gate{Options: options, answers: newAnswers(), directory: newDirectory()}
+	for index, engine := range options.Machine.Engines {
+		in, err := newInstance(g, index, engine)
+		if err != nil {
+			return nil, err
+		}
+		g.instances = append(g.instances, in)
+	}
+	g.metrics = newMetrics(g)
+	var probes sync.WaitGroup
+	for _, in := range g.instances {
+		probes.Go(func() { in.probe(ctx, true) })
+	}
+	probes.Wait()
+	return g, nil
+}
+
+// Declaration is what the gate says about itself in the roster.
+func (g *Gate) Declaration() plan.Gate {
+	declared := plan.Gate{Name: g.Identity.Name, Address: g.Advertise, Labels: g.Machine.Labels}
+	for _, in := range g.instances {
+		in.mu.Lock()
+		declared.Instances = append(declared.Instances, in.spec)
+		in.mu.Unlock()
+	}
+	return declared
+}
+
+func (g *Gate) declare() {
+	g.declaring.Lock()
+	defer g.declaring.Unlock()
+	g.feed.Declare(g.Declaration())
+}
+
+// Report gives each instance's state, and what happened on it since the last call.
+func (g *Gate) Report(nowS float64) []report.Instance {
+	states := make([]report.Instance, len(g.instances))
+	for index, in := range g.instances {
+		in.mu.Lock()
+		states[index] = in.ledger.Report(nowS)
+		in.mu.Unlock()
+		if g.MeasuredW != nil {
+			states[index].MeasuredW = float32(g.MeasuredW(nowS, index))
+		}
+		g.metrics.reported(index, states[index])
+	}
+	return states
+}
+
+// Ready says why the gate takes no work, or returns nil.
+func (g *Gate) Ready() error {
+	var faults []error
+	for _, in := range g.instances {
+		in.mu.Lock()
+		faults = append(faults, in.fault())
+		in.mu.Unlock()
+	}
+	if slices.Contains(faults, nil) {
+		return nil
+	}
+	return errors.Join(faults...)
+}
+
+// Serve takes routers' links on listener. When ctx ends it refuses new work,
+// lets accepted answers finish for up to DrainS, and returns.
+func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Feed) {
+	g.feed = controllers
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	server := &gatelink.Server{
+		Identity: g.Identity, Clock: g.Clock, Log: g.Log,
+		Handle: func(stream *gatelink.Stream) { g.handle(life, stream) },
+	}
+	running.Go(func() { server.Serve(life, listener) })
+	running.Go(func() { g.Clock.Every(life, tickS, g.tick) })
+	for _, in := range g.instances {
+		running.Go(func() { in.watch(life) })
+	}
+	<-ctx.Done()
+	g.drain(life)
+	stop()
+	running.Wait()
+}
+
+func (g *Gate) handle(ctx context.Context, stream *gatelink.Stream) {
+	first, err := stream.Receive()
+	if err != nil {
+		return
+	}
+	// A failed Send means that the router has gone, and it treats that as this gate's failure.
+	switch message := first.(type) {
+	case *gatelink.Offer:
+		g.serveOffer(ctx, stream, message)
+	case *gatelink.Attach:
+		g.serveAttach(stream, message)
+	case *gatelink.Claim:
+		_ = stream.Send(&gatelink.Claimed{Pointer: g.directory.claim(g.Clock.NowS(), message)})
+	case *gatelink.Lease:
+		g.leases.serve(stream, message)
+	case *gatelink.Gossip:
+		if err := g.feed.Accept(message.Plan); err != nil {
+			g.Log.Warn("a router passed on a bad plan", "error", err)
+		}
+	}
+}
+
+func (g *Gate) tick() {
+	nowS := g.Clock.NowS()
+	awakeS := g.awake.advance(nowS)
+	for _, in := range g.instances {
+		in.tick(awakeS)
+	}
+	g.answers.expire(nowS)
+}
+
+func (g *Gate) drain(ctx context.Context) {
+	g.draining.Store(true)
+	for _, in := range g.instances {
+		in.update(func() {})
+	}
+	g.feed.ReportNow()
+	g.Log.Info("draining", "answers", g.active())
+	for endS := g.Clock.NowS() + g.DrainS; g.active() > 0 && g.Clock.NowS() < endS; {
+		g.Clock.Sleep(ctx, tickS)
+	}
+	g.Log.Info("drained", "unfinished", g.active())
+}
+
+// active counts holds and running answers, or the streams still being sent, whichever is more.
+func (g *Gate) active() int {
+	runs := 0
+	for _, in := range g.instances {
+		in.mu.Lock()
+		runs += len(in.runs)
+		in.mu.Unlock()
+	}
+	return max(runs, int(g.readers.Load()))
+}
+
+// awakeClock counts the site seconds for which the process has been running. It moves a tick at a time.
+type awakeClock struct {
+	microseconds atomic.Int64
+	lastS        float64
+}
+
+func (c *awakeClock) nowS() float64 { return float64(c.microseconds.Load()) / 1e6 }
+
+func (c *awakeClock) advance(nowS float64) float64 {
+	c.microseconds.Add(int64(min(nowS-c.lastS, 2*tickS) * 1e6))
+	c.lastS = nowS
+	return c.nowS()
+}

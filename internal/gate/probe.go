@@ -1,0 +1,120 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/upstream"
+)
+
+const (
+	probePeriodS = 1.0
+	// Most probes only read the gauges. One in so many also checks health and the model.
+	fullProbeEvery = 5
+	// A busy engine may be slow to answer, and silence under requests is caught sooner by other means.
+	probeTimeoutS = 5.0
+	// suspectPauseS spaces the probes that failing requests ask for.
+	suspectPauseS = 0.1
+)
+
+// watch probes the engine until ctx ends.
+func (in *instance) watch(ctx context.Context) {
+	defer in.engine.Close()
+	clk := in.gate.Clock
+	timer := time.NewTimer(clk.Real(probePeriodS * rand.Float64()))
+	defer timer.Stop()
+	for count := 1; ; count++ {
+		in.mu.Lock()
+		full := count%fullProbeEvery == 0 || in.probeErr != nil
+		in.mu.Unlock()
+		select {
+		case <-timer.C:
+		case <-in.suspect:
+			full = true
+		case <-ctx.Done():
+			return
+		}
+		timer.Reset(clk.Real(probePeriodS))
+		if in.probe(ctx, full) {
+			in.gate.declare()
+		}
+		clk.Sleep(ctx, suspectPauseS)
+	}
+}
+
+// probe learns the engine's state from the engine itself, and reports whether its declaration has changed.
+func (in *instance) probe(life context.Context, full bool) (changed bool) {
+	ctx, cancel := context.WithTimeout(life, in.gate.Clock.Real(probeTimeoutS))
+	defer cancel()
+	// An engine need not have gauges, so their absence only calls for the other checks.
+	gauges, err := in.engine.Gauges(ctx)
+	var model upstream.Model
+	if full = full || err != nil && !errors.Is(err, upstream.ErrNoGauges); full {
+		model, err = in.checkModel(ctx)
+	}
+	if life.Err() != nil {
+		return false
+	}
+	in.update(func() {
+		in.setForeign(gauges)
+		if !full {
+			return
+		}
+		if in.probeErr = err; err != nil {
+			return
+		}
+		changed = model.Name != in.spec.Model
+		in.spec.Model = model.Name
+		if limit := model.ContextTokens; limit > 0 && limit < in.spec.Profile.ContextTokens {
+			in.spec.Profile.ContextTokens, changed = limit, true
+		}
+	})
+	return changed
+}
+
+// checkModel returns what a healthy engine serves, if the site counts that model in the engine's pool.
+func (in *instance) checkModel(ctx context.Context) (upstream.Model, error) {
+	if err := in.engine.Health(ctx); err != nil {
+		return upstream.Model{}, err
+	}
+	models, err := in.engine.Models(ctx)
+	if err != nil {
+		return upstream.Model{}, err
+	}
+	base, want := models[0], in.gate.Machine.Engines[in.index].Pool
+	switch pool, listed := in.gate.Models.PoolOf(base.Name); {
+	case !listed:
+		return base, fmt.Errorf("it serves %q, which the config does not list under models", base.Name)
+	case pool != want:
+		return base, fmt.Errorf("the config puts it in the %s pool, but it serves the %s model %q", want, pool, base.Name)
+	}
+	return base, nil
+}
+
+// setForeign tells the ledger of the work in the engine's gauges that this gate
+// did not send: another balancer's, or what a previous gate left behind.
+func (in *instance) setForeign(gauges upstream.Gauges) {
+	total := gauges.Running + gauges.Waiting
+	foreign := max(total-in.own.recentPeak(), 0)
+	waiting := min(foreign, gauges.Waiting)
+	in.ledger.SetForeign(foreign-waiting, waiting, gauges.KVShare*float64(foreign)/float64(max(total, 1)))
+}
+
+// ownCount counts the sequences that the gate has on its engine. Gauges lag, so
+// they are compared with the count's peak over the last two probes.
+type ownCount struct{ now, peak, earlierPeak int }
+
+func (c *ownCount) add(sequences int) {
+	c.now += sequences
+	c.peak = max(c.peak, c.now)
+}
+
+// recentPeak also starts the next probe's period.
+func (c *ownCount) recentPeak() int {
+	recent := max(c.peak, c.earlierPeak)
+	c.earlierPeak, c.peak = c.peak, c.now
+	return recent
+}

@@ -1,0 +1,138 @@
+package gatelink
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/xtaci/smux"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/pki"
+)
+
+// connectS bounds a dial and its handshake. Callers give up sooner, and the
+// link is then ready for the next one.
+const connectS = 2.0
+
+// Address says which gate to reach, and where.
+type Address struct {
+	Name     string
+	HostPort string
+}
+
+// Client is a router's links, one to each gate that it has used. It is safe for concurrent use.
+type Client struct {
+	identity *pki.Identity
+	dialer   *net.Dialer
+	clock    clock.Clock
+	links    links
+
+	mu    sync.Mutex
+	dials map[Address]*dial
+}
+
+// dial is the latest attempt to connect. Its other fields are set once done is closed.
+type dial struct {
+	done chan struct{}
+	link *link
+	err  error
+}
+
+// NewClient returns a client with no links. Run must be called.
+func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock) *Client {
+	return &Client{identity: identity, dialer: dialer, clock: clk, dials: map[Address]*dial{}}
+}
+
+// Run closes links to silent gates until ctx ends, and then all links.
+func (c *Client) Run(ctx context.Context) {
+	c.links.watch(ctx, c.clock, gateSilentTicks, routerPulseTicks)
+}
+
+// Connect makes a link ahead of its first use, and returns when the attempt is over.
+func (c *Client) Connect(gate Address) { <-c.dialFor(gate).done }
+
+// Open starts a stream to a gate. ctx bounds only the wait for a link.
+func (c *Client) Open(ctx context.Context, gate Address) (*Stream, error) {
+	attempt := c.dialFor(gate)
+	select {
+	case <-attempt.done:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("connecting to gate %s: %w", gate.Name, ctx.Err())
+	}
+	if attempt.err != nil {
+		return nil, fmt.Errorf("connecting to gate %s: %w", gate.Name, attempt.err)
+	}
+	attempt.link.awaiting.Store(true)
+	stream, err := attempt.link.session.OpenStream()
+	if err != nil {
+		attempt.link.wire.Close()
+		return nil, fmt.Errorf("link to gate %s: %w", gate.Name, err)
+	}
+	return &Stream{mux: stream, link: attempt.link}, nil
+}
+
+// Call opens a stream, sends request and reads the first answer into reply. It
+// gives up when ctx ends. On success the caller closes the stream.
+func (c *Client) Call(ctx context.Context, gate Address, request, reply Message) (*Stream, error) {
+	stream, err := c.Open(ctx, gate)
+	if err != nil {
+		return nil, err
+	}
+	keep := context.AfterFunc(ctx, stream.Close)
+	if err = stream.Send(request); err == nil {
+		err = stream.Expect(reply)
+	}
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		stream.Close()
+		return nil, fmt.Errorf("gate %s: %w", gate.Name, err)
+	}
+	return stream, nil
+}
+
+func (c *Client) dialFor(gate Address) *dial {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if attempt := c.dials[gate]; attempt != nil && !attempt.failed() {
+		return attempt
+	}
+	attempt := &dial{done: make(chan struct{})}
+	c.dials[gate] = attempt
+	go func() {
+		defer close(attempt.done)
+		attempt.link, attempt.err = c.connect(gate)
+	}()
+	return attempt
+}
+
+func (d *dial) failed() bool {
+	select {
+	case <-d.done:
+		return d.err != nil || d.link.wire.isClosed()
+	default:
+		return false
+	}
+}
+
+func (c *Client) connect(gate Address) (*link, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.clock.Real(connectS))
+	defer cancel()
+	config := c.identity.ClientConfig(pki.Gate, gate.Name)
+	config.NextProtos = []string{protocolName}
+	config.DynamicRecordSizingDisabled = true
+	conn, err := (&tls.Dialer{NetDialer: c.dialer, Config: config}).DialContext(ctx, "tcp", gate.HostPort)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{wire: newWire(conn)}
+	if l.session, err = smux.Client(l.wire, muxConfig(routerWindowBytes)); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return l, c.links.add(l)
+}

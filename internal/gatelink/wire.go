@@ -1,0 +1,151 @@
+package gatelink
+
+import (
+	"bufio"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/xtaci/smux"
+)
+
+const (
+	protocolName = "ebbgate-link/1"
+	// maxQueuedBytes is how much may wait for the socket before writers block.
+	maxQueuedBytes = 4 << 20
+	// The windows bound what one stream can leave unread at its receiver.
+	gateWindowBytes   = 1 << 20
+	routerWindowBytes = 32 << 10
+	readBufferBytes   = 4 << 10
+	maxSpareBytes     = 64 << 10
+)
+
+// pulse is smux's no-op frame. smux's own keep-alive would also run on idle
+// links, of which a site has routers times gates.
+var pulse = []byte{2, 3, 0, 0, 0, 0, 0, 0}
+
+func muxConfig(windowBytes int) *smux.Config {
+	return &smux.Config{
+		Version:           2,
+		KeepAliveDisabled: true,
+		MaxFrameSize:      32 << 10,
+		// With no limit on the whole link, a stream that nobody reads stalls only itself.
+		MaxReceiveBuffer: math.MaxInt32,
+		MaxStreamBuffer:  windowBytes,
+	}
+}
+
+// wire is the connection under a link. Its writes are queued, so that frames
+// of many streams share a system call and a dead peer blocks nobody.
+type wire struct {
+	conn   net.Conn
+	reader *bufio.Reader
+	heard    atomic.Bool
+	wrote    atomic.Bool
+
+	mu       sync.Mutex
+	drained  sync.Cond
+	queued   []byte
+	spare    []byte
+	flushing bool
+	closed   bool
+}
+
+func newWire(conn net.Conn) *wire {
+	w := &wire{conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}
+	w.drained.L = &w.mu
+	return w
+}
+
+func (w *wire) Read(into []byte) (int, error) {
+	n, err := w.reader.Read(into)
+	if n > 0 && !w.heard.Load() {
+		w.heard.Store(true)
+	}
+	if err != nil {
+		w.Close()
+	}
+	return n, err
+}
+
+func (w *wire) Write(frame []byte) (int, error) { return w.WriteBuffers([][]byte{frame}) }
+
+// WriteBuffers queues one frame, given in parts. It spares smux a buffer for each link.
+func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.queued) > maxQueuedBytes && !w.closed {
+		w.drained.Wait()
+	}
+	if w.closed {
+		return 0, net.ErrClosed
+	}
+	before := len(w.queued)
+	for _, part := range parts {
+		w.enqueue(part)
+	}
+	w.wrote.Store(true)
+	return len(w.queued) - before, nil
+}
+
+// pulse tells the peer that this end is alive. smux writes whole frames, so it cannot split one.
+func (w *wire) pulse() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queued) == 0 && !w.closed {
+		w.enqueue(pulse)
+	}
+}
+
+func (w *wire) enqueue(frame []byte) {
+	w.queued = append(w.queued, frame...)
+	if !w.flushing {
+		w.flushing = true
+		go w.flush()
+	}
+}
+
+func (w *wire) flush() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.queued) > 0 && !w.closed {
+		batch := w.queued
+		w.queued, w.spare = w.spare[:0], nil
+		w.mu.Unlock()
+		_, err := w.conn.Write(batch)
+		if err != nil {
+			w.Close()
+		}
+		w.mu.Lock()
+		if cap(batch) <= maxSpareBytes {
+			w.spare = batch
+		}
+		w.drained.Broadcast()
+	}
+	w.flushing = false
+}
+
+func (w *wire) isClosed() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.closed
+}
+
+// Close drops whatever is queued. It never waits for the peer.
+func (w *wire) Close() error {
+	w.mu.Lock()
+	wasClosed := w.closed
+	w.closed = true
+	w.drained.Broadcast()
+	w.mu.Unlock()
+	if wasClosed {
+		return nil
+	}
+	// Closing the TLS layer would first try to send an alert.
+	if layered, ok := w.conn.(interface{ NetConn() net.Conn }); ok {
+		return layered.NetConn().Close()
+	}
+	return w.conn.Close()
+}
+
