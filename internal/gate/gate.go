@@ -40,8 +40,8 @@ type Options struct {
 	NoJoin bool
 	// DrainS is how long a stopping gate lets its answers run. Routers continue the rest elsewhere.
 	DrainS float64
-	// MeasuredW, if set, gives the power that an engine's accelerators report, or 0.
-	MeasuredW func(nowS float64, engine int) float64
+	// MeasuredW, if set, gives the power that some accelerators report, or 0.
+	MeasuredW func(nowS float64, gpus []int) float32
 
 	Clock   clock.Clock
 	Log     *slog.Logger
@@ -120,7 +120,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 		states[index] = in.ledger.Report(nowS)
 		in.mu.Unlock()
 		if g.MeasuredW != nil {
-			states[index].MeasuredW = float32(g.MeasuredW(nowS, index))
+			states[index].MeasuredW = g.MeasuredW(nowS, g.Machine.Engines[index].GPUs)
 		}
 		g.metrics.reported(index, states[index])
 	}

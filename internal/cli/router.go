@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/auth"
+	"github.com/ebbgate/ebbgate/internal/feed"
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/router"
+)
+
+type routerFlags struct {
+	node.Flags
+	dataDir       string
+	notice, drain time.Duration
+}
+
+func routerCommand() *cobra.Command {
+	var flags routerFlags
+	command := &cobra.Command{
+		Use:     "router",
+		GroupID: groupDeploy,
+		Short:   "Serve the OpenAI chat API",
+		Long: `Serve the OpenAI chat API, and place each request on an instance that the plan has open.
+
+On SIGTERM /readyz fails at once, new requests get a 503 after --drain-notice, and
+the router exits when its answers have ended.`,
+		Example: "  ebbgate router --config ebbgate.yaml --name router-1 --listen 10.0.1.1:8080 --data-dir /var/lib/ebbgate",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runRouter(command.Context(), flags) },
+	}
+	set := command.Flags()
+	flags.Register(set, "127.0.0.1:8080")
+	set.StringVar(&flags.dataDir, "data-dir", "", "where to keep the list of gates, for a restart while every controller is down")
+	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
+	set.DurationVar(&flags.drain, "drain-timeout", defaultDrain, "how long answers may run after that")
+	return command
+}
+
+func runRouter(ctx context.Context, flags routerFlags) error {
+	n, err := node.New(flags.Flags, pki.Router)
+	if err != nil {
+		return err
+	}
+	keys, err := auth.Open(n.Config.Credentials)
+	if err != nil {
+		return err
+	}
+	rt := router.New(router.Options{
+		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.Classes, Keys: keys,
+		NoticeS: flags.notice.Seconds(), DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
+	})
+	options := feedOptions(n)
+	options.StateDir = flags.dataDir
+	controllers := feed.NewRouter(options, rt.Tally)
+	rt.Follow(controllers)
+	rt.Register(n.Mux)
+	n.Ready(rt.Ready)
+	return serveUntilDrained(ctx, n, rt.Run, controllers.Run, func(ctx context.Context) { keys.Watch(ctx, n.Log) })
+}

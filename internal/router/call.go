@@ -1,0 +1,281 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/auth"
+	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/gatelink"
+)
+
+const (
+	// giveUpS is how long an accepted request looks for an instance after a failure.
+	giveUpS = 20.0
+	// The pause between those searches grows from firstPauseS to longestPauseS.
+	firstPauseS   = 0.05
+	longestPauseS = 0.4
+	// maxFruitlessRuns stops a request that crashes engines from going round the fleet.
+	maxFruitlessRuns = 6
+)
+
+// errCancelled ends a call whose client has gone, or whose router has stopped.
+var errCancelled = chat.Interrupted("the request was cancelled")
+
+// call is one client request, over all the runs that it takes. Only its own goroutine uses it.
+type call struct {
+	rt      *Router
+	ctx     context.Context
+	id      string
+	apiKey  *auth.Key
+	request *chat.Request
+	class   fleet.Class
+	target  fleet.Target
+	client  *client
+	// key is zero for a request with no idempotency key.
+	key    gatelink.Key
+	digest uint64
+
+	// accepted is set once a commit may have been sent, by any router. From then on nothing is refused.
+	accepted bool
+	// mark and text are how much of the answer the client has.
+	mark, text []byte
+	// dead lists the runs of this answer that are known to be of no use.
+	dead []gatelink.RunID
+	// fruitless counts the runs since the last token, and silences those of them that fell silent.
+	fruitless, silences int
+	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
+	releasePlace func()
+
+	// For deadlines and the log. progressS is when the client last got anything before a failure.
+	arrivedS, firstS, progressS float64
+	resumed                     bool
+	recoveries, tokens          int
+	model                       gatelink.Model
+	refusal                     fleet.Refusal
+}
+
+// source is a stream from a gate: a hold, and after its commit an answer.
+type source struct {
+	gatelink.Pointer
+	stream *gatelink.Stream
+}
+
+func (c *call) keyed() bool { return c.key != gatelink.Key{} }
+
+// serve gives the client the whole answer, or returns why not.
+func (c *call) serve() *chat.Error {
+	defer c.leave()
+	from, err := c.begin()
+	for err == nil {
+		failure := c.relay(from)
+		switch {
+		case failure == nil:
+			return nil
+		case c.ctx.Err() != nil || c.client.gone():
+			return errCancelled
+		case failure.Rejection != nil:
+			return failure.Rejection
+		}
+		from, err = c.recover(from, failure.Cause)
+	}
+	return err
+}
+
+// begin finds the answer of a repeated request, or starts a new one. Only it can refuse.
+func (c *call) begin() (*source, *chat.Error) {
+	if c.rt.closed.Load() {
+		return nil, c.refuseStopping()
+	}
+	refusal := fleet.RefusedKeyCap
+	if c.resumed {
+		if from, err := c.lookUp(); from != nil || err != nil {
+			return from, err
+		}
+	}
+	if !c.accepted && c.enter(c.apiKey.MaxConcurrent) {
+		from, reason, err := c.start()
+		if from != nil || err != nil {
+			return from, err
+		}
+		refusal = reason
+	}
+	// A repeat looks like any request until its key is looked up, and must not be refused.
+	if !c.accepted && c.keyed() && !c.resumed {
+		if from, err := c.lookUp(); from != nil || err != nil {
+			return from, err
+		}
+	}
+	if c.accepted {
+		return c.restart()
+	}
+	return nil, c.refuse(refusal)
+}
+
+// start places the request and commits it, unless its key leads to a run that
+// already serves it. It returns no source and no error if there was no room.
+func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
+	from, err := chat.ParseProgress(string(c.mark), string(c.text))
+	if err == nil {
+		err = from.CheckContinuable()
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	hold, refusal := c.place(from)
+	if hold == nil {
+		return nil, refusal, nil
+	}
+	if c.keyed() {
+		if owned, other, err := c.claim(hold); !owned {
+			return other, fleet.RefusedDown, err
+		}
+	}
+	if c.ctx.Err() != nil {
+		hold.stream.Close()
+		return nil, 0, errCancelled
+	}
+	if !c.accepted {
+		c.rt.count(fleet.Admitted)
+	}
+	c.accept()
+	defer context.AfterFunc(c.ctx, hold.stream.Close)()
+	// The commit may have arrived even if Send fails. Either way relay finds out.
+	_ = hold.stream.Send(&gatelink.Commit{
+		RequestID: c.id, Body: c.request.Body, Mark: string(c.mark), Text: c.text,
+		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.silences,
+	})
+	return hold, fleet.Admitted, nil
+}
+
+func (c *call) accept() {
+	if !c.accepted {
+		c.accepted = true
+		c.client.keepAlive()
+	}
+}
+
+// recover finds the rest of the answer after a failure.
+func (c *call) recover(failed *source, cause gatelink.Cause) (*source, *chat.Error) {
+	c.rt.metrics.failures[cause].Inc()
+	c.recoveries++
+	if c.fruitless++; c.fruitless >= maxFruitlessRuns {
+		return nil, chat.Failed("the request failed on %d instances in a row (the last: %s)", c.fruitless, cause)
+	}
+	// A connection can break between two healthy nodes, and a keyed run outlives it.
+	if cause == gatelink.CauseLinkBroken && c.keyed() {
+		if from := c.attach(failed.Pointer, false); from != nil {
+			return from, nil
+		}
+	}
+	c.dead = append(c.dead, failed.Run)
+	switch cause {
+	case gatelink.CauseEngineSilent:
+		c.silences++
+	case gatelink.CauseLinkBroken, gatelink.CauseLinkSilent:
+		c.rt.avoid(failed.Gate)
+	case gatelink.CauseEngineFailed:
+		// Its gate is probing it. The pause keeps one dead engine from using up every run.
+		c.rt.Clock.Sleep(c.ctx, firstPauseS*float64(int(1)<<(c.fruitless-1)-1))
+	}
+	return c.restart()
+}
+
+// restart runs an accepted request anew, from what its client has. It waits for room if it must.
+func (c *call) restart() (*source, *chat.Error) {
+	clk := c.rt.Clock
+	for pauseS, endS := firstPauseS, clk.NowS()+giveUpS; ; pauseS = min(2*pauseS, longestPauseS) {
+		from, _, err := c.start()
+		if from == nil && err == nil && c.keyed() {
+			from, err = c.lookUp()
+		}
+		switch {
+		case from != nil || err != nil:
+			return from, err
+		case clk.NowS() > endS:
+			return nil, chat.Interrupted("the instance serving the request failed, and no other could take it over in %v s", giveUpS)
+		case !clk.Sleep(c.ctx, pauseS*(0.5+rand.Float64())):
+			return nil, errCancelled
+		}
+	}
+}
+
+// relay passes a source's events to the client. It returns nil once the answer is whole.
+func (c *call) relay(from *source) *gatelink.Failure {
+	defer from.stream.Close()
+	defer context.AfterFunc(c.ctx, from.stream.Close)()
+	defer c.keepClaim(from.Pointer)()
+	c.model = from.Model
+	c.enter(0)
+	for {
+		message, err := from.stream.Receive()
+		if failure, ok := message.(*gatelink.Failure); ok && err == nil {
+			return failure
+		}
+		events, ok := message.(*gatelink.Events)
+		if !ok || err != nil {
+			return &gatelink.Failure{Cause: from.stream.Cause()}
+		}
+		c.advance(events)
+		if events.Final {
+			c.leave() // first, so that the client's next request finds the place free
+		}
+		if !c.client.write(events.Bytes, events.Final) {
+			return &gatelink.Failure{Cause: gatelink.CauseAbandoned}
+		}
+		if events.Final {
+			return nil
+		}
+	}
+}
+
+// advance keeps what a continuation would need.
+func (c *call) advance(events *gatelink.Events) {
+	before := len(c.text)
+	if events.WholeText {
+		c.text = c.text[:0]
+	}
+	c.text = append(c.text, events.Text...)
+	if len(events.Mark) > 0 {
+		c.mark = append(c.mark[:0], events.Mark...)
+	}
+	c.tokens = events.Tokens
+	if len(c.text) > before || events.Final {
+		c.fruitless, c.progressS = 0, c.rt.Clock.NowS()
+		if c.firstS == 0 {
+			c.firstS = c.progressS
+		}
+	}
+}
+
+// retryAfter is jittered here, since clients add none and would all come back together.
+func (c *call) retryAfter() time.Duration { return c.rt.Clock.Real(1 + 2*rand.Float64()) }
+
+func (c *call) refuseStopping() *chat.Error {
+	c.refusal = fleet.RefusedDown
+	c.rt.count(c.refusal)
+	return chat.Unavailable("this router is stopping: use another", c.retryAfter()/10)
+}
+
+func (c *call) refuse(refusal fleet.Refusal) *chat.Error {
+	if c.ctx.Err() != nil {
+		return errCancelled
+	}
+	c.refusal = refusal
+	c.rt.count(refusal)
+	name := c.request.Model
+	switch {
+	case refusal == fleet.RefusedContext:
+		err := chat.Invalid("messages", "the prompt, of about %d tokens, does not fit the context of model %s", c.request.PromptTokens, name)
+		err.Code = "context_length_exceeded"
+		return err
+	case refusal == fleet.RefusedKeyCap:
+		return chat.Overloaded("this API key is at its cap of concurrent requests", c.retryAfter())
+	case refusal.Overload():
+		return chat.Overloaded("no instance of model "+name+" has room to meet its latency target (limit: "+refusal.String()+")", c.retryAfter())
+	default:
+		return chat.Unavailable("no instance of model "+name+" can be reached", c.retryAfter())
+	}
+}

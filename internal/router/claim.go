@@ -1,0 +1,187 @@
+package router
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/gatelink"
+)
+
+// A keyed request runs once because no router commits a hold before it has
+// claimed the key for it, at the key's homes. A home keeps the first pointer it
+// gets, until a router that has found that run dead replaces it. A majority
+// wins. Without one, the best-ranked home decides who leads; the leader revokes
+// its rivals' holds, and the others wait behind the leader's.
+
+const (
+	// claimS is the wait for homes when those that have answered are no majority.
+	claimS = 0.2
+	// attachS is the wait for the gate that has the run. Giving up on it means running again.
+	attachS = 0.4
+	// maxClaims bounds the rounds of one hold. Each rules out at least one rival.
+	maxClaims = 8
+)
+
+// votes has what each of a key's homes said, in their order of rank. It is nil where one has not answered.
+type votes []*gatelink.Claimed
+
+func (v votes) count(pointer *gatelink.Pointer) (count int) {
+	for _, vote := range v {
+		if vote == nil || (vote.Pointer == nil) != (pointer == nil) {
+			continue
+		}
+		if pointer == nil || vote.Pointer.Run == pointer.Run {
+			count++
+		}
+	}
+	return count
+}
+
+// majority reports whether most homes have the pointer, or have none if it is nil.
+func (v votes) majority(pointer *gatelink.Pointer) bool { return 2*v.count(pointer) > len(v) }
+
+// pointers lists each pointer once, by its votes and then by its home's rank.
+func (v votes) pointers() []gatelink.Pointer {
+	var found []gatelink.Pointer
+	for _, vote := range v {
+		if vote != nil && vote.Pointer != nil && !slices.Contains(found, *vote.Pointer) {
+			found = append(found, *vote.Pointer)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b gatelink.Pointer) int { return v.count(&b) - v.count(&a) })
+	return found
+}
+
+// ask sends a claim to the key's homes. It returns when a majority agree, all have answered or failed, or after waitS.
+func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
+	type answer struct {
+		rank int
+		vote *gatelink.Claimed
+	}
+	homes := rt.homesOf(claim.Key[:])
+	answers := make(chan answer, len(homes))
+	for rank, home := range homes {
+		go func() {
+			// The slowest home still gets the claim after the caller has moved on.
+			ctx, cancel := context.WithTimeout(rt.life, rt.Clock.Real(waitS))
+			defer cancel()
+			vote := new(gatelink.Claimed)
+			if stream, err := rt.links.Call(ctx, home, claim, vote); err == nil {
+				stream.Close()
+			} else {
+				vote = nil
+			}
+			answers <- answer{rank, vote}
+		}()
+	}
+	heard := make(votes, len(homes))
+	for range homes {
+		next := <-answers
+		if heard[next.rank] = next.vote; next.vote != nil && heard.majority(next.vote.Pointer) {
+			break
+		}
+	}
+	return heard
+}
+
+// claim reports whether the hold may be committed. If not, the hold is closed, and
+// other is the run that serves the key, or nil if the request must be placed again.
+func (c *call) claim(hold *source) (owned bool, other *source, err *chat.Error) {
+	defer func() {
+		if !owned {
+			hold.stream.Close()
+		}
+	}()
+	for range maxClaims {
+		heard := c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &hold.Pointer, Replaces: slices.Clone(c.dead)}, claimS)
+		rivals := heard.pointers()
+		leads := len(rivals) > 0 && rivals[0].Run == hold.Run
+		rivals = slices.DeleteFunc(rivals, func(p gatelink.Pointer) bool { return p.Run == hold.Run })
+		// With no home in reach the request still runs: that can waste work, but never gives a wrong answer.
+		if len(rivals) == 0 || heard.majority(&hold.Pointer) {
+			return true, nil, nil
+		}
+		if !leads {
+			hold.stream.Close()
+			c.dead = append(c.dead, hold.Run)
+		}
+		if other, err = c.join(rivals, leads); other != nil || err != nil || !leads {
+			return false, other, err
+		}
+	}
+	return false, nil, nil
+}
+
+// lookUp attaches to the run that serves the request's key, if there is one.
+func (c *call) lookUp() (*source, *chat.Error) {
+	heard := c.rt.ask(&gatelink.Claim{Key: c.key}, claimS)
+	if c.resumed && !heard.majority(nil) {
+		c.accept() // the client has part of an answer, and the homes cannot deny it
+	}
+	return c.join(heard.pointers(), false)
+}
+
+// join attaches to the first of the runs that can serve the client, and rules out those before it.
+func (c *call) join(runs []gatelink.Pointer, leading bool) (*source, *chat.Error) {
+	if len(runs) > 0 && runs[0].Digest != c.digest && !leading {
+		return nil, errKeyReused
+	}
+	for _, pointer := range runs {
+		if slices.Contains(c.dead, pointer.Run) {
+			continue
+		}
+		from := c.attach(pointer, leading)
+		if from != nil && pointer.Digest != c.digest {
+			from.stream.Close()
+			return nil, errKeyReused
+		}
+		if c.ctx.Err() != nil && from == nil {
+			return nil, errCancelled
+		}
+		if from != nil || !leading {
+			c.accept()
+		}
+		if from != nil {
+			c.rt.metrics.attaches.Inc()
+			c.resumed = true
+			return from, nil
+		}
+		c.dead = append(c.dead, pointer.Run)
+	}
+	return nil, nil
+}
+
+var errKeyReused = chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_reused",
+	"this %s was used for a request with another body", chat.HeaderIdempotencyKey)
+
+// attach returns nil if the run cannot give the client the rest of its answer.
+func (c *call) attach(pointer gatelink.Pointer, revoke bool) *source {
+	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(attachS))
+	defer cancel()
+	var attached gatelink.Attached
+	attach := &gatelink.Attach{Run: pointer.Run, Key: c.key, Mark: string(c.mark), Revoke: revoke}
+	stream, err := c.rt.links.Call(ctx, pointer.Gate, attach, &attached)
+	if err != nil {
+		if c.ctx.Err() == nil {
+			c.rt.avoid(pointer.Gate)
+		}
+		return nil
+	}
+	if !attached.OK {
+		stream.Close()
+		return nil
+	}
+	return &source{Pointer: pointer, stream: stream}
+}
+
+// keepClaim repeats a long answer's claim until stop is called, so that its homes do not forget it.
+func (c *call) keepClaim(pointer gatelink.Pointer) (stop func()) {
+	if !c.keyed() {
+		return func() {}
+	}
+	return repeat(c.rt.Clock.Real(gatelink.ReclaimS), func() {
+		c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &pointer}, claimS)
+	})
+}

@@ -1,0 +1,143 @@
+package router
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/clock"
+)
+
+const (
+	// heartbeatS is how often a quiet stream shows its client, and any proxy between, that it is alive.
+	heartbeatS = 0.5
+	// A client that takes nothing for stallTimeout of real time is dropped. Its
+	// deadline is moved at most once a deadlineStep, and each write is at most writeBytes.
+	stallTimeout = 30 * time.Second
+	deadlineStep = time.Second
+	writeBytes   = 64 << 10
+)
+
+// client is the response to one request. The status waits for the first event or
+// heartbeat, so that an engine's own 400 reaches the client as a 400.
+type client struct {
+	w       http.ResponseWriter
+	request *http.Request
+	control *http.ResponseController
+	clock   clock.Clock
+	stream  bool
+	// stopHeartbeats is nil until they start.
+	stopHeartbeats func()
+
+	mu sync.Mutex
+	// started is whether the status has been sent, and wrote whether anything has since the last heartbeat was due.
+	started, wrote bool
+	// closed is set when a write fails or the response ends.
+	closed     bool
+	extendedAt time.Time
+}
+
+func newClient(w http.ResponseWriter, r *http.Request, stream bool, clk clock.Clock) *client {
+	return &client{w: w, request: r, control: http.NewResponseController(w), clock: clk, stream: stream}
+}
+
+// keepAlive starts the heartbeats of an accepted request.
+func (c *client) keepAlive() {
+	if !c.stream {
+		return
+	}
+	c.stopHeartbeats = repeat(c.clock.Real(heartbeatS), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !c.wrote {
+			c.send([]byte(chat.Heartbeat), true)
+		}
+		c.wrote = false
+	})
+}
+
+// write sends part of a stream, or the whole of any other answer. It reports false if the client has gone.
+func (c *client) write(data []byte, last bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(data) > 0 {
+		// The last write leaves with the end of the response, in one packet.
+		c.send(data, !last)
+	}
+	ok := !c.closed
+	c.closed = c.closed || last
+	return ok
+}
+
+func (c *client) send(data []byte, flush bool) {
+	if c.closed {
+		return
+	}
+	if !c.started {
+		c.start(len(data))
+	}
+	c.wrote = true
+	for len(data) > 0 && !c.closed {
+		if time.Since(c.extendedAt) > deadlineStep {
+			c.extendedAt = time.Now()
+			_ = c.control.SetWriteDeadline(c.extendedAt.Add(stallTimeout)) // not every writer has deadlines
+		}
+		n, err := c.w.Write(data[:min(len(data), writeBytes)])
+		data, c.closed = data[n:], err != nil
+	}
+	if flush && !c.closed {
+		c.closed = c.control.Flush() != nil
+	}
+}
+
+func (c *client) start(firstBytes int) {
+	c.started = true
+	if c.stream {
+		chat.SetStreamHeaders(c.w.Header())
+		return
+	}
+	c.w.Header().Set("Content-Type", "application/json")
+	c.w.Header().Set("Content-Length", strconv.Itoa(firstBytes))
+}
+
+func (c *client) gone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
+}
+
+// finish ends the response, with err if it is not nil.
+func (c *client) finish(err *chat.Error) {
+	if c.stopHeartbeats != nil {
+		c.stopHeartbeats()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case err == nil:
+	case c.started:
+		c.send(err.Event(), false)
+	default:
+		err.Write(c.w)
+	}
+	c.closed = true
+}
+
+// repeat calls do each period until stop is called. Between calls it holds no goroutine.
+func repeat(period time.Duration, do func()) (stop func()) {
+	var stopped atomic.Bool
+	var timer atomic.Pointer[time.Timer]
+	timer.Store(time.AfterFunc(time.Hour, func() {
+		if do(); !stopped.Load() {
+			timer.Load().Reset(period)
+		}
+	}))
+	timer.Load().Reset(period)
+	return func() {
+		stopped.Store(true)
+		timer.Load().Stop()
+	}
+}

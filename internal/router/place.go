@@ -1,0 +1,145 @@
+package router
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/gatelink"
+)
+
+const (
+	// offerS leaves even the tightest class time to try a second gate.
+	offerS = 0.15
+	// patientS is the wait for a gate when there is no other to turn to.
+	patientS = 0.6
+	// transitS is allowed for the hops that no node can time: from the client and back to it.
+	transitS = 0.02
+)
+
+func addressOf(member *plan.Member) gatelink.Address {
+	return gatelink.Address{Name: member.Name, HostPort: member.Address}
+}
+
+// place returns a hold for the request, or why there is none.
+func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
+	request := place.Request{
+		Class: c.class, PromptTokens: c.request.PromptTokens,
+		Conversation: c.request.Conversation, NeverDowngrade: c.apiKey.NeverDowngrade,
+	}
+	offer := gatelink.Offer{Key: c.key, Offer: admit.Offer{
+		Class: c.class, PromptTokens: c.request.PromptTokens, MaxTokens: c.request.MaxTokens,
+		Choices: c.request.Choices, Generated: from.Tokens, Recovery: c.accepted,
+	}}
+	if offer.MaxTokens > 0 {
+		offer.MaxTokens = max(offer.MaxTokens-from.Tokens, 1)
+	}
+	if from.Started() {
+		request.Recovery = &place.Recovery{Pool: from.Pool, Model: from.Model, Revision: from.Revision}
+		offer.Only = &gatelink.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
+	}
+	hold, refusal, timedOut := c.search(request, &offer, offerS)
+	if hold == nil && timedOut && refusal == fleet.RefusedDown {
+		hold, refusal, _ = c.search(request, &offer, patientS)
+	}
+	return hold, refusal
+}
+
+func (c *call) search(request place.Request, offer *gatelink.Offer, waitS float64) (hold *source, refusal fleet.Refusal, timedOut bool) {
+	rt := c.rt
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	rt.refresh()
+	search := rt.placer.Begin(rt.Clock.NowS(), request)
+	for c.ctx.Err() == nil {
+		candidate, ok := search.Next(rt.Clock.NowS())
+		if !ok {
+			break
+		}
+		offer.Index, offer.Overflow = candidate.Index, candidate.Overflow
+		rt.mu.Unlock()
+		hold, reply, err := c.offer(addressOf(candidate.Member), offer, waitS)
+		rt.mu.Lock()
+		rt.refresh()
+		if c.ctx.Err() == nil {
+			search.Heard(rt.Clock.NowS(), candidate, forPlacer(reply, err), reply.Load)
+		}
+		if hold != nil {
+			return hold, fleet.Admitted, false
+		}
+		timedOut = timedOut || errors.Is(err, context.DeadlineExceeded)
+	}
+	return nil, search.Refusal(), timedOut
+}
+
+// forPlacer keeps RefusedDown, on which the placer avoids a whole gate, for when the whole gate is down.
+func forPlacer(reply gatelink.Reply, err error) fleet.Refusal {
+	switch {
+	case err != nil || reply.Draining:
+		return fleet.RefusedDown
+	case reply.Refusal == fleet.RefusedDown:
+		return fleet.RefusedModel
+	}
+	return reply.Refusal
+}
+
+// offer asks one gate for room. An offer that times out is closed, so it can never start work.
+func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, waitS float64) (*source, gatelink.Reply, error) {
+	rt := c.rt
+	ctx, cancel := context.WithTimeout(c.ctx, rt.Clock.Real(waitS))
+	defer cancel()
+	offer.FirstLeftS, offer.PlanVersion = c.firstLeftS(offer.Generated), rt.feed.View().Held.Version()
+	var reply gatelink.Reply
+	stream, err := rt.links.Call(ctx, gate, offer, &reply)
+	if err != nil {
+		rt.metrics.unanswered.Inc()
+		rt.Log.Debug("an offer got no reply", "error", err)
+		return nil, gatelink.Reply{Load: plan.FullLoad}, err
+	}
+	rt.metrics.offers.Inc()
+	rt.swapPlans(ctx, gate, &reply)
+	if reply.Refusal != fleet.Admitted {
+		stream.Close()
+		return nil, reply, nil
+	}
+	pointer := gatelink.Pointer{Gate: gate, Run: reply.Run, Model: reply.Model, Digest: c.digest}
+	return &source{Pointer: pointer, stream: stream}, reply, nil
+}
+
+// firstLeftS is the time until the client is due its next token.
+func (c *call) firstLeftS(generated int) float64 {
+	firstS := c.target.FirstTokenS(c.request.PromptTokens + generated)
+	waitedS := c.rt.Clock.NowS() - c.progressS + transitS
+	if !c.accepted {
+		return firstS - waitedS
+	}
+	// An answer that can no longer make the gap must still be finished.
+	return max(fleet.RecoveryGapS-waitedS, firstS)
+}
+
+// swapPlans gives the newer plan to whichever of the router and a gate has missed it.
+func (rt *Router) swapPlans(ctx context.Context, gate gatelink.Address, reply *gatelink.Reply) {
+	if reply.Plan != nil {
+		if err := rt.feed.Accept(reply.Plan); err != nil {
+			rt.Log.Warn("a gate passed on a bad plan", "gate", gate.Name, "error", err)
+		}
+		return
+	}
+	if !gatelink.Behind(reply.PlanVersion, rt.feed.View().Held.Version()) {
+		return
+	}
+	if stream, err := rt.links.Open(ctx, gate); err == nil {
+		_ = stream.Send(&gatelink.Gossip{Plan: rt.feed.Export()}) // the next offer tries again
+		stream.Close()
+	}
+}
+
+func (rt *Router) avoid(gate gatelink.Address) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	rt.placer.Avoid(rt.Clock.NowS(), gate.Name)
+}
