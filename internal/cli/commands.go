@@ -13,6 +13,8 @@ func commands() []*cobra.Command {
 		newUncordonCommand(),
 
 		// Deploy.
+		routerCommand(),
+		gateCommand(),
 		newInit(),
 		newCerts(),
 		newConfig(),
