@@ -21,6 +21,7 @@ func commands() []*cobra.Command {
 		newKeys(),
 		newRecoverCommand(),
 		newConnect(),
+		calibrateCommand(),
 
 		// Simulate.
 		newDemo(),

@@ -1,0 +1,86 @@
+package calibrate
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"text/tabwriter"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
+)
+
+// poorFit is the error beyond which the gate and the planner are not tested to correct a profile.
+const poorFit = 0.15
+
+// Result is a fitted profile, and how well it explains what was measured.
+type Result struct {
+	Profile model.Profile `json:"profile"`
+	Rows    []Row         `json:"loads"`
+	// The worst errors, as shares of what was measured.
+	WorstStepError  float64 `json:"worst_step_error"`
+	WorstPowerError float64 `json:"worst_power_error"`
+}
+
+// Row sets a sample beside what the profile predicts for it.
+type Row struct {
+	Sample
+	FittedStepMs float64 `json:"fitted_step_ms"`
+	FittedW      float64 `json:"fitted_w"`
+}
+
+func (r Row) errors() (step, power float64) { return r.FittedStepMs/r.StepMs - 1, r.FittedW/r.W - 1 }
+
+func newResult(profile model.Profile, samples []Sample) *Result {
+	result := &Result{Profile: profile}
+	for _, s := range samples {
+		row := Row{
+			Sample:       s,
+			FittedStepMs: 1000 * (profile.DecodeS(s.Running) + profile.PrefillS(s.PromptTokens)),
+			FittedW:      profile.BusyW(s.Running, prefillShare(&profile, s)),
+		}
+		step, power := row.errors()
+		result.Rows = append(result.Rows, row)
+		result.WorstStepError = max(result.WorstStepError, math.Abs(step))
+		result.WorstPowerError = max(result.WorstPowerError, math.Abs(power))
+	}
+	return result
+}
+
+func (r *Result) verdict() string {
+	return fmt.Sprintf("Worst error: %.1f%% in step time, %.1f%% in power.", 100*r.WorstStepError, 100*r.WorstPowerError)
+}
+
+// Print shows the fit and its error.
+func (r *Result) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "LOAD\tSTEP MS\tFITTED\tERROR\tWATTS\tFITTED\tERROR\t")
+	for _, row := range r.Rows {
+		step, power := row.errors()
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%+.1f%%\t%.0f\t%.0f\t%+.1f%%\t%s\n", row.Load, row.StepMs, row.FittedStepMs, 100*step,
+			row.W, row.FittedW, 100*power, map[bool]string{true: "not used in the fit"}[row.HeldOut])
+	}
+	p := &r.Profile
+	fmt.Fprintf(table, "\nA step takes %.4g ms + %.3g ms a request + %.3g ms a prompt token, with up to %d prompt tokens.\n",
+		p.StepMs, p.PerRequestMs, p.PerPromptTokenMs, p.PrefillTokensPerStep)
+	fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. There is room for %d requests and %d tokens.\n%s\n",
+		p.IdleW, p.PrefillW, p.MaxRunning, p.KVTokens, r.verdict())
+	if max(r.WorstStepError, r.WorstPowerError) > poorFit {
+		fmt.Fprintln(table, "This is a poor fit. Check that nothing else uses the machine, or lower --max-running.")
+	}
+	return table.Flush()
+}
+
+// Save writes the profile, whole or not at all.
+func (r *Result) Save(path string) error {
+	text := bytes.NewBufferString("# Written by `ebbgate calibrate`. " + r.verdict() + "\n")
+	encoder := yaml.NewEncoder(text)
+	encoder.SetIndent(2)
+	if err := encoder.Encode(r.Profile); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text.Bytes(), 0o644)
+}
