@@ -1,0 +1,116 @@
+// Power compares Ebbgate with HAProxy at shedding power: the same simulated
+// engines, traffic and scorer, with one real HAProxy replica for each router.
+//
+//	go run ./bench/power --out /tmp/power
+//
+// It needs haproxy on the PATH, and must run from the repository's root.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+const ebbgate = "ebbgate"
+
+var (
+	scenarioPath = pflag.String("scenario", "scenarios/larkspur-peak.yaml", "a scenario with one command")
+	scale        = pflag.Float64("scale", 0.1, "multiplies the fleet, traffic and cut")
+	out          = pflag.String("out", "", "the directory for each run's records and report")
+	parallel     = pflag.Int("parallel", 1, "runs at a time; each takes about five cores at scale 0.1")
+	contenders   = pflag.StringSlice("run", []string{ebbgate, "plain-120", "tuned-120", "tuned-120-move"},
+		"ebbgate, or HAProxy as LAYOUT-N[-move]: plain or tuned, N requests on a packed instance, flexible work moved to the small pool")
+)
+
+func main() {
+	pflag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := compare(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "power:", err)
+		os.Exit(1)
+	}
+}
+
+func compare(ctx context.Context) error {
+	if *out == "" {
+		return errors.New("--out is required")
+	}
+	s, err := scenario.Load(*scenarioPath)
+	if err != nil {
+		return err
+	}
+	if s, err = s.Scaled(*scale); err != nil {
+		return err
+	}
+	if len(s.Events) != 1 || s.Events[0].Curtail == nil {
+		return errors.New("the scenario's only event must be a command")
+	}
+	setups := make([]setup, len(*contenders))
+	for i, name := range *contenders {
+		if setups[i], err = parseSetup(name); err != nil && name != ebbgate {
+			return err
+		}
+	}
+
+	reports := make([]*score.Report, len(*contenders))
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(max(1, *parallel))
+	for i, name := range *contenders {
+		runs.Go(func() (err error) {
+			if dir := filepath.Join(*out, name); name == ebbgate {
+				reports[i], err = runEbbgate(ctx, dir)
+			} else {
+				reports[i], err = runHAProxy(ctx, s, setups[i], dir)
+			}
+			return err
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		return err
+	}
+	return printTable(reports)
+}
+
+func runEbbgate(ctx context.Context, dir string) (*score.Report, error) {
+	if err := os.RemoveAll(filepath.Join(dir, score.ReportFile)); err != nil {
+		return nil, err
+	}
+	drill := exec.CommandContext(ctx, "go", "run", "./cmd/ebbgate", "drill", *scenarioPath, "--scale", fmt.Sprint(*scale), "--out", dir)
+	drill.Stdout, drill.Stderr = os.Stderr, os.Stderr
+	drillErr := drill.Run() // a run that broke a promise still belongs in the table
+	report, err := score.Read(dir)
+	if err != nil {
+		return nil, errors.Join(drillErr, err)
+	}
+	return report, nil
+}
+
+func printTable(reports []*score.Report) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\tbaseline kW\tt90\tkW at 10 s\tmean kW\tfirm for kW\tflex moved\tsent\tlate\tnot completed\tvalid run")
+	for i, r := range reports {
+		if len(r.Commands) == 0 {
+			return fmt.Errorf("%s: no command was acknowledged", (*contenders)[i])
+		}
+		c, n := r.Commands[0], r.Requests
+		invalid := slices.ContainsFunc(r.Violations, func(f score.Finding) bool { return f.Kind == score.InvalidRun })
+		fmt.Fprintf(table, "%s\t%.1f\t%s\t%.1f\t%.1f\t%.1f\t%.0f%%\t%d\t%d\t%d\t%t\n", (*contenders)[i],
+			c.BaselineKW, c.T90S, c.At10KW, c.MeanKW, c.SupportedKW, 100*c.FlexMovedShare, n.Sent, n.Late, n.Sent-n.Completed, !invalid)
+	}
+	return table.Flush()
+}
