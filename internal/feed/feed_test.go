@@ -73,7 +73,10 @@ func TestSuccessorKeepsTheRosterAndPlansForTheWholeFleet(t *testing.T) {
 	a, b := s.gate("a", follower), s.gate("b", follower)
 	oldLeader := s.lead(old, 1)
 	s.eventually("both are seated", func() bool { return seated(a) && seated(b) })
-	s.eventually("the follower has the legacy", func() bool { return (&Lead{hub: follower.Hub}).legacy().Heard == 2 })
+	s.eventually("the follower has the legacy", func() bool {
+		left := follower.legacy.Load()
+		return left != nil && left.gatesHeard == 2
+	})
 	seatA, seatB := a.View().Seat, b.View().Seat
 	oldLeader.stop()
 	old.stop()
@@ -82,9 +85,9 @@ func TestSuccessorKeepsTheRosterAndPlansForTheWholeFleet(t *testing.T) {
 	follower.Follow(fresh.address)
 	s.eventually("the follower hands the roster and legacy up", func() bool { return fresh.legacy.Load() != nil })
 	var memory uint64
-	inherited, err := (&Lead{hub: fresh.Hub}).Inherit(&memory)
+	madeAtS, err := (&Lead{hub: fresh.Hub}).Inherit(&memory)
 	require.NoError(t, err)
-	assert.True(t, inherited)
+	assert.InDelta(t, follower.legacy.Load().madeAtS, madeAtS, 2)
 	assert.Equal(t, uint64(1), memory)
 
 	successor := s.lead(fresh, 2)

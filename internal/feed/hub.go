@@ -17,8 +17,7 @@ type Hub struct {
 	*holder
 	uplink *uplink
 	funnel *funnel
-	// legacy is the newest that a leader has sent, encoded.
-	legacy atomic.Pointer[[]byte]
+	legacy atomic.Pointer[heldLegacy]
 
 	peersMu sync.Mutex
 	peers   map[*peer]struct{}
@@ -117,8 +116,7 @@ func (h *Hub) takeFromAbove(k kind, payload []byte, ahead *baggage) error {
 	if k != kindMemory {
 		return h.take(k, payload, ahead)
 	}
-	h.legacy.Store(&payload)
-	return nil
+	return h.takeLegacy(payload)
 }
 
 // openUplink brings a new parent up to date. It may be a new leader that has
@@ -128,7 +126,7 @@ func (h *Hub) openUplink(greeting pulse) (frames []byte) {
 		frames = appendFrame(frames, kindRoster, view.roster.bytes)
 		frames = h.appendPlan(frames, view)
 		if left := h.legacy.Load(); left != nil {
-			frames = appendFrame(frames, kindMemory, *left)
+			frames = h.appendLegacy(frames, left)
 		}
 	}
 	h.redeclare()

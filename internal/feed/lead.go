@@ -62,6 +62,10 @@ func (h *Hub) Lead(epoch, term uint64) *Lead {
 		sinceS:   h.Clock.NowS(),
 		heardAtS: map[string]float64{},
 	}
+	// A leader that lost touch with its quorum for a moment leads again in the same term.
+	if held := h.View().Held.Version(); held.Epoch == epoch && held.Term == term {
+		l.version = held
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup
 	revising.Go(func() { h.Clock.Every(ctx, reviseS, l.revise) })
@@ -100,8 +104,8 @@ func (l *Lead) gathered(waitedS float64) bool {
 		return waitedS >= gatherAllS
 	}
 	expected := len(roster.Members)
-	if left := l.legacy(); left.Heard > 0 {
-		expected = left.Heard
+	if left := l.hub.legacy.Load(); left != nil && left.gatesHeard > 0 {
+		expected = left.gatesHeard
 	}
 	heard := l.heard()
 	return heard >= expected || waitedS >= gatherAllS ||
@@ -180,29 +184,6 @@ func (l *Lead) Publish(madeAtS float64, p plan.Plan, loads plan.Loads) (plan.Ver
 		return true
 	})
 	return p.Version, err
-}
-
-// Bequeath sends the planner's memory to the other hubs with the next plan.
-func (l *Lead) Bequeath(memory any) {
-	encoded := encode(legacy{Heard: l.heard(), Planner: encode(memory)})
-	l.hub.legacy.Store(&encoded)
-}
-
-// Inherit decodes the newest memory that any leader bequeathed, and reports whether there was one.
-func (l *Lead) Inherit(memory any) (bool, error) {
-	left := l.legacy()
-	if left.Planner == nil {
-		return false, nil
-	}
-	return true, decoding.Unmarshal(left.Planner, memory)
-}
-
-// legacy is the zero value if there is none that this release can read.
-func (l *Lead) legacy() (left legacy) {
-	if encoded := l.hub.legacy.Load(); encoded != nil {
-		left, _ = decode[legacy](*encoded)
-	}
-	return left
 }
 
 // hear decodes on the caller's goroutine, so that the work spreads over the hubs' streams.

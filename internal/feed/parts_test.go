@@ -177,7 +177,7 @@ func TestNewLeaderWaitsForTheFleet(t *testing.T) {
 		for i := range c.heard {
 			lead.heardAtS[fmt.Sprint(i)] = math.Inf(1)
 		}
-		hub.legacy.Store(new(encode(legacy{Heard: c.predecessorHeard})))
+		hub.legacy.Store(&heldLegacy{gatesHeard: c.predecessorHeard})
 		assert.Equal(t, c.want, lead.gathered(c.waitedS), "%+v", c)
 	}
 }

@@ -103,7 +103,7 @@ type sent struct {
 	plan   *sealed
 	roster digest
 	seat   *plan.Seat
-	legacy *[]byte
+	legacy *heldLegacy
 }
 
 // framePool keeps a thousand writers from each holding a plan-sized buffer.
@@ -129,7 +129,7 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 	view := p.hub.View()
 	frames = appendFrame(frames, kindPulse, p.hub.pulse(view))
 	if left := p.hub.legacy.Load(); p.Role == pki.Controller && left != given.legacy {
-		frames, given.legacy = appendFrame(frames, kindMemory, *left), left
+		frames, given.legacy = p.hub.appendLegacy(frames, left), left
 	}
 	roster, plain := view.confirmedRoster(), len(frames)
 	switch {

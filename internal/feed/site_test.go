@@ -115,7 +115,7 @@ func (s *site) lead(hub *testHub, term uint64) *testLeader {
 		latest := map[string]report.Gate{}
 		for ok := lead.Gather(ctx); ok; ok = s.clock.Sleep(ctx, plan.PeriodS) {
 			p, loads := leader.step(lead, latest)
-			lead.Bequeath(term)
+			lead.Bequeath(s.clock.NowS(), term)
 			if _, err := lead.Publish(s.clock.NowS(), p, loads); err != nil {
 				return
 			}

@@ -36,7 +36,7 @@ const (
 	kindPlan                    // an aged, sealed plan
 	kindSeat                    // down to a gate: a plan.Seat
 	kindLoads                   // down to routers and hubs: a byte a slot, ahead of their plan
-	kindMemory                  // down to hubs: a legacy
+	kindMemory                  // to hubs: an aged legacy
 	kindDeclare                 // up: []plan.Gate
 	kindReports                 // up: []envelope
 )
@@ -65,13 +65,6 @@ type envelope struct {
 	// Boot and Seq expose a report that was repeated, or overtaken when its node changed hubs.
 	Boot, Seq uint64
 	Body      []byte
-}
-
-// legacy is what a leader leaves to its successor.
-type legacy struct {
-	// Heard is how many gates were reporting.
-	Heard   int
-	Planner []byte
 }
 
 var (
