@@ -18,6 +18,7 @@ func commands() []*cobra.Command {
 		newInit(),
 		newCerts(),
 		newConfig(),
+		newControllerCommand(),
 		newKeys(),
 		newRecoverCommand(),
 		newConnect(),

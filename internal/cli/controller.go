@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/controller"
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/internal/pki"
+)
+
+func newControllerCommand() *cobra.Command {
+	var flags node.Flags
+	var dataDir, feedListen, raftListen string
+	cmd := &cobra.Command{
+		Use:     "controller",
+		GroupID: groupDeploy,
+		Short:   "Run a controller, which records commands and plans which instances take work",
+		Long: `Run one of the controllers that the config lists. Together they keep commands on
+disk, and their leader sends a plan to every router and gate five times a second.
+Any of them serves the control API and the dashboard.
+
+One that the config lists under relays only passes plans and reports on.`,
+		Example: "  ebbgate controller --config /etc/ebbgate/ebbgate.yaml --name controller-0 --data-dir /var/lib/ebbgate",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			n, err := node.New(flags, pki.Controller)
+			if err != nil {
+				return err
+			}
+			feedAddress, raftAddress, err := controller.Addresses(n.Config, n.Name)
+			if err != nil {
+				return err
+			}
+			ctx := cmd.Context()
+			var listeners controller.Listeners
+			defer func() { listeners.Close() }()
+			if listeners.HTTP, err = node.Listen(ctx, "--listen", flags.Listen); err != nil {
+				return err
+			}
+			if listeners.Feed, err = node.Listen(ctx, "--feed-listen", cmp.Or(feedListen, feedAddress)); err != nil {
+				return err
+			}
+			if raftAddress != "" {
+				if listeners.Raft, err = node.Listen(ctx, "--raft-listen", cmp.Or(raftListen, raftAddress)); err != nil {
+					return err
+				}
+			}
+			return controller.Run(ctx, n, dataDir, listeners)
+		},
+	}
+	flags.Register(cmd.Flags(), "127.0.0.1:7400")
+	cmd.Flags().StringVar(&dataDir, "data-dir", "", "directory for the commands and their records (a relay needs none)")
+	cmd.Flags().StringVar(&feedListen, "feed-listen", "", "host:port for routers and gates (default: its feed address in the config)")
+	cmd.Flags().StringVar(&raftListen, "raft-listen", "", "host:port for other controllers (default: its raft address in the config)")
+	return cmd
+}

@@ -1,0 +1,184 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/feed"
+	"github.com/ebbgate/ebbgate/internal/ledger"
+)
+
+const (
+	// bequeathS is how much learning a successor can lose.
+	bequeathS = 1.0
+	// stalledS between plans means that the process was paused. Its picture is
+	// then old, and a plan made from it would take the whole fleet for silent.
+	stalledS = feed.QuietS
+)
+
+// term is one unbroken spell of planning.
+type term struct {
+	site   *site
+	lead   ledger.Lead
+	feed   *feed.Lead
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
+	latest atomic.Pointer[outcome]
+
+	mu            sync.Mutex
+	planner       *planner.Planner
+	roster        *plan.Roster
+	bequeathedAtS float64
+}
+
+// outcome is what the last plan left to be shown. It is never modified.
+type outcome struct {
+	atS, sentAtS float64
+	status       planner.Status
+	roster       *plan.Roster
+}
+
+// memory is what a leader leaves to its successor.
+type memory struct {
+	Planner planner.Memory
+}
+
+func (s *site) beginTerm(ctx context.Context, lead ledger.Lead) *term {
+	t := &term{site: s, lead: lead, feed: s.hub.Lead(lead.Epoch, lead.Term), planner: planner.New(s.settings), done: make(chan struct{})}
+	t.ctx, t.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(t.done)
+		t.run()
+	}()
+	return t
+}
+
+// end returns once the term can send no more plans.
+func (t *term) end() {
+	if t == nil {
+		return
+	}
+	t.cancel()
+	<-t.done
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.feed.Resign()
+}
+
+func (t *term) over() bool { return t.ctx.Err() != nil }
+
+// current reports whether the term's last plan still describes the site.
+func (t *term) current(nowS float64) bool {
+	last := t.latest.Load()
+	return last != nil && !t.over() && nowS-last.sentAtS <= stalledS
+}
+
+func (t *term) withPlanner(use func(*planner.Planner)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	use(t.planner)
+}
+
+func (t *term) run() {
+	c := t.site.clock
+	beganS := c.NowS()
+	if !t.feed.Gather(t.ctx) {
+		return
+	}
+	warm := t.inherit()
+	if t.step(); t.over() {
+		return
+	}
+	t.site.log.Info("planning", "term", t.lead.Term, "first_plan_s", c.NowS()-beganS, "warm", warm)
+	for !t.over() {
+		// A command's plan restarts the period, since nodes time their reports by the last plan.
+		if waitS := t.latest.Load().atS + plan.PeriodS - c.NowS(); waitS > 0 {
+			c.Sleep(t.ctx, waitS)
+		} else {
+			t.step()
+		}
+	}
+}
+
+func (t *term) inherit() (warm bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.syncRoster()
+	var left memory
+	madeAtS, err := t.feed.Inherit(&left)
+	if err != nil {
+		if !errors.Is(err, feed.ErrNoLegacy) {
+			t.site.log.Warn("cannot read the last leader's memory, so starting without it", "error", err)
+		}
+		return false
+	}
+	t.planner.Restore(madeAtS, left.Planner)
+	return true
+}
+
+func (t *term) syncRoster() {
+	if roster := t.feed.Roster(); roster != t.roster {
+		t.roster = roster
+		t.planner.SetRoster(*roster)
+	}
+}
+
+// step makes and sends one plan, or ends the term if it may not.
+func (t *term) step() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, began := t.site, time.Now()
+	t.absorb()
+	order, nowS := s.commands.Order(), s.clock.NowS()
+	decision := t.planner.Step(nowS, order)
+
+	last := t.latest.Load()
+	if last != nil && s.clock.NowS()-last.sentAtS > stalledS {
+		s.log.Warn("planning stalled, so gathering reports afresh", "stalled_s", s.clock.NowS()-last.sentAtS)
+		t.cancel()
+	}
+	if lead, leading := s.commands.Leading(); t.over() || !leading || lead != t.lead {
+		t.cancel()
+		return
+	}
+	if _, err := t.feed.Publish(nowS, *decision.Plan, decision.Loads); err != nil {
+		s.log.Warn("not planning", "error", err)
+		t.cancel()
+		return
+	}
+	s.planSeconds.Observe(time.Since(began).Seconds())
+	t.latest.Store(&outcome{atS: nowS, sentAtS: s.clock.NowS(), status: decision.Status, roster: t.roster})
+	if last != nil && last.status.State != decision.Status.State {
+		t.logState(&decision.Status)
+	}
+	if nowS-t.bequeathedAtS >= bequeathS {
+		t.bequeathedAtS = nowS
+		t.feed.Bequeath(nowS, memory{Planner: t.planner.Memory()})
+	}
+}
+
+// absorb gives the planner all that has changed since its last step.
+func (t *term) absorb() {
+	t.syncRoster()
+	t.planner.SetCordoned(t.site.commands.Cordoned(t.roster.Members))
+	reports := t.feed.Collect()
+	for _, heard := range reports.Gates {
+		t.planner.Gate(heard.AtS, heard.Report)
+		t.site.recorder.Gate(heard.Report)
+	}
+	for _, heard := range reports.Routers {
+		t.planner.Router(heard.AtS, heard.Report)
+		t.site.recorder.Router(heard.Report)
+	}
+}
+
+func (t *term) logState(status *planner.Status) {
+	t.site.log.Info("state changed", "state", status.State, "command", status.CommandID,
+		"target_kw", status.TargetKW, "delivered_kw", status.DeliveredKW, "reason", status.Reason)
+}
