@@ -31,6 +31,7 @@ func commands() []*cobra.Command {
 		newLabCommand(),
 		simCommand(),
 		meterCommand(),
+		newLoad(),
 		newScore(),
 
 		newVersion(),
