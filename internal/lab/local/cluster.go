@@ -134,11 +134,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	c.ports.handOver()
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := c.startControllers(ctx, saved); err != nil {
-		return err
-	}
 	// In this order each tier finds what it needs, and routers start with a full roster.
-	for _, tier := range [][]*Process{append(c.Sims(), c.Meter), c.Gates(), c.Routers} {
+	for _, tier := range [][]*Process{slices.Concat(c.Controllers, c.Sims(), []*Process{c.Meter}), c.Gates(), c.Routers} {
 		if err := startAll(ctx, tier); err != nil {
 			return err
 		}
@@ -146,20 +143,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	return c.writeManifest()
 }
 
-func (c *Cluster) startControllers(ctx context.Context, saved *state) error {
-	if saved.Bootstrapped {
-		return startAll(ctx, c.Controllers)
-	}
-	if err := startAll(ctx, c.Controllers, "--bootstrap"); err != nil {
-		return err
-	}
-	saved.Bootstrapped = true
-	return saved.save(c.Dir)
-}
-
-func startAll(ctx context.Context, processes []*Process, extra ...string) error {
+func startAll(ctx context.Context, processes []*Process) error {
 	for _, process := range processes {
-		if err := process.Start(extra...); err != nil {
+		if err := process.Start(); err != nil {
 			return err
 		}
 	}

@@ -43,7 +43,7 @@ func (c *Cluster) layOut() error {
 		l.addMachine(i, instances)
 	}
 	for i := range c.options.Fleet.Routers {
-		c.Routers = append(c.Routers, l.siteNode(pki.Router, i, c.options.Fleet.Routers))
+		l.addRouter(i)
 	}
 	if c.options.Edit != nil {
 		c.options.Edit(site)
@@ -136,6 +136,12 @@ func (l *layout) addController(index int) {
 	})
 }
 
+func (l *layout) addRouter(index int) {
+	p := l.siteNode(pki.Router, index, l.options.Fleet.Routers)
+	p.flag("data-dir", l.DataDir(p))
+	l.Routers = append(l.Routers, p)
+}
+
 func (l *layout) instancesByMachine() [][fleet.PoolCount][]int {
 	machines := make([][fleet.PoolCount][]int, l.options.Fleet.Machines)
 	for _, pool := range fleet.Pools {
@@ -185,9 +191,9 @@ func (l *layout) addMachine(index int, instances [fleet.PoolCount][]int) {
 	l.Machines = append(l.Machines, Machine{Gate: gate, Sim: sim})
 }
 
-// DataDir is a controller's disk.
-func (c *Cluster) DataDir(controller *Process) string {
-	return filepath.Join(c.Dir, "data", controller.Name)
+// DataDir is a controller's or a router's disk.
+func (c *Cluster) DataDir(p *Process) string {
+	return filepath.Join(c.Dir, "data", p.Name)
 }
 
 // RecordPath is where a simulator or the meter writes its records, with Options.Witness.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -47,8 +46,8 @@ func (l *life) over() bool {
 	}
 }
 
-// Start runs the node, unless it is running, with extra arguments for this run only.
-func (p *Process) Start(extra ...string) error {
+// Start runs the node, unless it is running.
+func (p *Process) Start() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life != nil && !p.life.over() {
@@ -59,7 +58,7 @@ func (p *Process) Start(extra ...string) error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(p.binary, slices.Concat(p.args, extra)...)
+	command := exec.Command(p.binary, p.args...)
 	command.Stdout, command.Stderr = log, log
 	// Hundreds of nodes share this machine; each would otherwise plan on having every core.
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.cores))

@@ -29,8 +29,6 @@ type state struct {
 	Ports         map[string]int `json:"ports"`
 	APIKey        string         `json:"api_key"`
 	OperatorToken string         `json:"operator_token"`
-	// Bootstrapped is set once the controllers have formed their group.
-	Bootstrapped bool `json:"bootstrapped"`
 }
 
 func loadState(dir string) (*state, error) {
