@@ -1,0 +1,97 @@
+// Package tinymodel writes a language model small enough for a real llama.cpp
+// server to run in a test. Its weights are random, except that the output layer
+// is the embedding shifted by one token. So at temperature 0 it recites Cycle,
+// and a test can check every token, also across a continuation.
+package tinymodel
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// Cycle is what the model says over and over, a token a character. It has the
+// characters that go wrong in JSON, in SSE and in chat templates.
+const Cycle = "abc defghijklm\"nop\\qrsétuv世wxyz.\n"
+
+// Recite returns the model's first tokens.
+func Recite(tokens int) string {
+	cycle := []rune(Cycle)
+	return string(slices.Repeat(cycle, tokens/len(cycle)+1)[:tokens])
+}
+
+const (
+	width, layers, heads = 256, 4, 4
+	contextTokens        = 8192
+	// layerSpread keeps the layers too weak to change which token comes next.
+	layerSpread = 0.005
+
+	// The prompt ends in a line feed, which starts the cycle.
+	chatTemplate = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}" +
+		"{% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}"
+)
+
+// llama.cpp's token types.
+const (
+	normal  int32 = 1
+	unknown int32 = 2
+	control int32 = 3
+	oneByte int32 = 6
+)
+
+// Write writes the model as a GGUF file.
+func Write(w io.Writer) error {
+	tokens := []string{"<unk>", "<|im_start|>", "<|im_end|>"}
+	types := []int32{unknown, control, control}
+	for value := range 256 {
+		tokens, types = append(tokens, fmt.Sprintf("<0x%02X>", value)), append(types, oneByte)
+	}
+	cycleStart := len(tokens)
+	for _, character := range strings.ReplaceAll(Cycle, " ", "▁") {
+		tokens, types = append(tokens, string(character)), append(types, normal)
+	}
+	return writeGGUF(w, []setting{
+		{"general.architecture", "llama"},
+		{"llama.context_length", uint32(contextTokens)},
+		{"llama.embedding_length", uint32(width)},
+		{"llama.feed_forward_length", uint32(width)},
+		{"llama.block_count", uint32(layers)},
+		{"llama.attention.head_count", uint32(heads)},
+		{"llama.attention.layer_norm_rms_epsilon", float32(1e-5)},
+		{"tokenizer.ggml.model", "llama"},
+		{"tokenizer.ggml.tokens", tokens},
+		{"tokenizer.ggml.token_type", types},
+		{"tokenizer.ggml.bos_token_id", uint32(1)},
+		{"tokenizer.ggml.eos_token_id", uint32(2)},
+		{"tokenizer.ggml.add_bos_token", false},
+		{"tokenizer.ggml.add_space_prefix", false},
+		{"tokenizer.chat_template", chatTemplate},
+	}, weights(len(tokens), cycleStart))
+}
+
+func weights(vocabulary, cycleStart int) []tensor {
+	dice := rand.New(rand.NewPCG(1, 2))
+	random := func(name string, rows int, spread float64) tensor {
+		values := make([]float32, rows*width)
+		for i := range values {
+			values[i] = float32(dice.NormFloat64() * spread)
+		}
+		return tensor{name, []uint64{width, uint64(rows)}, values}
+	}
+	ones := func(name string) tensor { return tensor{name, []uint64{width}, slices.Repeat([]float32{1}, width)} }
+
+	embedding, output := random("token_embd.weight", vocabulary, 1), random("output.weight", vocabulary, 0)
+	cycle := embedding.values[cycleStart*width:]
+	copy(output.values[cycleStart*width:], slices.Concat(cycle[len(cycle)-width:], cycle))
+	tensors := []tensor{embedding, output, ones("output_norm.weight")}
+	for layer := range layers {
+		name := func(part string) string { return fmt.Sprintf("blk.%d.%s.weight", layer, part) }
+		tensors = append(tensors, ones(name("attn_norm")), ones(name("ffn_norm")))
+		for _, part := range []string{"attn_q", "attn_k", "attn_v", "attn_output", "ffn_gate", "ffn_up", "ffn_down"} {
+			tensors = append(tensors, random(name(part), width, layerSpread))
+		}
+	}
+	return tensors
+}
