@@ -1,0 +1,165 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// forgetAnAcknowledgedWrite has the leader and one follower alone record a
+// command. That follower then loses it, and the leader is cut off.
+func forgetAnAcknowledgedWrite(c *cluster, restoreOldDisk, hearsLeaderFirst bool) (leader string, rest []string) {
+	leader, rest = c.startAll()
+	forgetful, lagging := rest[0], rest[1]
+	c.crash(forgetful)
+	restore := c.backUp(forgetful)
+	c.start(forgetful)
+	time.Sleep(time.Second)
+
+	c.Cut(leader, lagging)
+	c.submit(leader, "acknowledged")
+	c.crash(forgetful)
+	if c.wipe(forgetful); restoreOldDisk {
+		restore()
+	}
+	if hearsLeaderFirst {
+		// It learns every position, but no entry reaches its disk.
+		c.fullDisks.Store(forgetful, true)
+		c.start(forgetful)
+		time.Sleep(500 * time.Millisecond)
+		require.NotNil(c.t, c.member(forgetful).joined.Load())
+		c.Cut(leader, forgetful)
+		time.Sleep(10 * time.Millisecond)
+		c.fullDisks.Clear()
+	} else {
+		c.Cut(leader, forgetful)
+		c.start(forgetful)
+	}
+	return leader, rest
+}
+
+func TestForgetfulDisk(t *testing.T) {
+	for name, story := range map[string]struct{ restored, hearsLeader bool }{
+		"wiped": {}, "restored": {restored: true}, "restored and joined": {true, true},
+	} {
+		t.Run(name+" loses a command without the guard", func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				c.unguarded = true
+				_, rest := forgetAnAcknowledgedWrite(c, story.restored, story.hearsLeader)
+				assert.Empty(t, c.ids(c.leader(rest...)))
+			})
+		})
+		t.Run(name+" loses nothing with it", func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				_, rest := forgetAnAcknowledgedWrite(c, story.restored, story.hearsLeader)
+				assert.Empty(t, c.leaderWithin(10*time.Second, rest...))
+				assert.Error(t, c.member(rest[0]).Ready())
+
+				c.Heal()
+				time.Sleep(5 * time.Second)
+				for _, name := range c.names {
+					assert.Equal(t, []string{"acknowledged"}, c.ids(name))
+					assert.NoError(t, c.member(name).Ready())
+				}
+			})
+		})
+	}
+}
+
+func TestFirstStartWaitsForEveryMember(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.start("c0", "c1")
+		assert.Empty(t, c.leaderWithin(5*time.Second, c.names...))
+		assert.ErrorContains(t, c.member("c0").Ready(), "waiting to hear from c2")
+		c.start("c2")
+		c.submit(c.leader(c.names...), "a")
+	})
+}
+
+func TestLeaderWithAQuorumVouchesWhileAMemberIsDown(t *testing.T) {
+	withCluster(t, 5, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		c.submit(leader, "a")
+		c.crash(followers[0], followers[1])
+		c.wipe(followers[1])
+		c.start(followers[1])
+		time.Sleep(time.Second)
+		require.NoError(t, c.member(followers[1]).Ready())
+
+		c.crash(leader)
+		assert.Equal(t, []string{"a"}, c.ids(c.leader(followers...)), "the wiped member's vote was needed")
+	})
+}
+
+func TestRecoveryFromALostQuorum(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		survivor, before := followers[0], c.lead(leader)
+		c.submit(leader, "kept")
+		time.Sleep(time.Second)
+		_, err := Recover(c.config(survivor))
+		assert.ErrorContains(t, err, "in use by a running controller")
+		c.crash(survivor)
+		c.submit(leader, "lost")
+		c.crash(c.names...)
+		restoreLeader := c.backUp(leader)
+		c.wipe(c.except(survivor)...)
+
+		c.start(c.names...)
+		assert.Empty(t, c.leaderWithin(5*time.Second, c.names...), "to lose a command is for an operator to decide")
+		assert.ErrorContains(t, c.member(leader).Ready(), "ebbgate recover")
+		c.crash(c.names...)
+		_, err = Recover(c.config(leader))
+		assert.ErrorContains(t, err, "holds no controller's data")
+
+		seen, err := Inspect(c.config(survivor))
+		require.NoError(t, err)
+		assert.Equal(t, before.Epoch, seen.State.Epoch)
+		_, err = Recover(c.config(survivor))
+		require.NoError(t, err)
+		now, _ := c.startAll()
+		assert.Greater(t, c.lead(now).Epoch, before.Epoch)
+		assert.Equal(t, []string{"kept"}, c.ids(now))
+
+		c.crash(leader)
+		restoreLeader()
+		c.start(leader)
+		time.Sleep(5 * time.Second)
+		assert.ErrorContains(t, c.member(leader).Ready(), "from before a recovery")
+		c.submit(c.leader(c.except(leader)...), "later")
+	})
+}
+
+func TestChangingTheMembersTakesARecovery(t *testing.T) {
+	withCluster(t, 5, func(t *testing.T, c *cluster) {
+		five := c.names
+		c.names = five[:3]
+		leader, followers := c.startAll()
+		c.submit(leader, "a")
+		c.crash(c.names...)
+
+		c.names = five
+		_, err := Open(c.config(leader))
+		assert.ErrorContains(t, err, "belongs to the controllers [c0 c1 c2]")
+		_, err = Recover(c.config(leader))
+		require.NoError(t, err)
+		c.wipe(followers...)
+		c.startAll()
+		c.crash(leader, followers[0])
+		assert.Equal(t, []string{"a"}, c.ids(c.leader(five...)))
+	})
+}
+
+func TestStartingAgainFromNothingOutranksOldPlans(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, _ := c.startAll()
+		before := c.lead(leader)
+		c.crash(c.names...)
+		c.wipe(c.names...)
+		time.Sleep(time.Second)
+		leader, _ = c.startAll()
+		assert.Greater(t, c.lead(leader).Epoch, before.Epoch)
+	})
+}
