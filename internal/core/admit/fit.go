@@ -16,115 +16,130 @@ const (
 	paceShare = 0.9
 	// slowdownSlack covers error in the observed step time.
 	slowdownSlack = 1.05
-	// unlearnedReserveTokens stands in until a plan brings a learned bound.
-	unlearnedReserveTokens = 1024
-	// growthReserve: an answer past the learned bound is taken to grow by this factor.
-	growthReserve = 1.5
 )
 
-// fit tests the instance with the candidate added.
-func (l *Ledger) fit(nowS float64, candidate *Ticket) fleet.Refusal {
+// fit tests the instance with the candidate added. A cautious test also keeps room for a surprise.
+func (l *Ledger) fit(nowS float64, candidate *Ticket, cautious bool) fleet.Refusal {
 	if !l.up {
 		return fleet.RefusedDown
 	}
-	use := l.use()
-	if use.sequences == 0 {
+	sequences := l.sequences + l.foreign.requests
+	if sequences == 0 {
 		// Nobody can be delayed, and no instance would serve it sooner.
 		return fleet.Admitted
 	}
 	share := newWorkShare
-	if candidate.offer.Recovery {
+	if candidate.recovery {
 		share = 1
 	}
-	// A short prompt is tested as if it filled a step. Otherwise, under
-	// overload, short prompts take each scrap of room and long ones starve.
-	promptTokens := max(candidate.prefillTokens(), l.profile.PrefillTokensPerStep)
-	sequences := float64(use.sequences + candidate.sequences())
-	slowdown := l.observer.slowdown * slowdownSlack
-	stepS := slowdown * l.profile.DecodeS(sequences)
+	sequences += int(candidate.sequences)
+	pace := pace{ledger: l, slowdown: l.observer.slowdown * slowdownSlack}
+	pace.stepS = pace.slowdown * l.profile.DecodeS(float64(sequences))
 	switch {
-	case sequences > math.Ceil(share*float64(l.profile.MaxRunning)),
-		stepS > share*paceShare*min(use.perTokenS, candidate.target.PerTokenS()):
+	case float64(sequences) > math.Ceil(share*float64(l.profile.MaxRunning)),
+		pace.stepS > share*paceShare*l.strictestPerTokenS(candidate):
 		return fleet.RefusedBatch
-	case use.kvTokens+l.kvReserve(candidate) > share*float64(l.profile.KVTokens):
+	case l.kvTokens(candidate) > share*float64(l.profile.KVTokens),
+		cautious && l.surpriseKVTokens(candidate) > float64(l.profile.KVTokens):
 		return fleet.RefusedMemory
-	case !l.prefillFits(nowS, candidate, use.owedTokens, promptTokens, stepS, slowdown):
+	case !pace.allowsPrefill(nowS, candidate):
 		return fleet.RefusedPrefill
 	}
 	return fleet.Admitted
 }
 
-// prefillFits checks every deadline against the stall that the owed prompts
-// and the candidate's will cause. After the stall, steps outpace every target.
-func (l *Ledger) prefillFits(nowS float64, candidate *Ticket, owedTokens, testedTokens int, stepS, slowdown float64) bool {
-	perStep := l.profile.PrefillTokensPerStep
-	stallEndS := func(tokens int) float64 {
-		steps := 1 + math.Ceil(float64(tokens)/float64(perStep)) // with the step under way
-		return nowS + slowdown*l.profile.PrefillS(float64(tokens)) + steps*stepS + deliveryS
+func (l *Ledger) strictestPerTokenS(candidate *Ticket) float64 {
+	perTokenS := candidate.perTokenS
+	for class, count := range l.byClass {
+		if count > 0 {
+			perTokenS = min(perTokenS, l.targets[class].PerTokenS())
+		}
 	}
-	if stallEndS(owedTokens+candidate.prefillTokens()) > candidate.firstDueS {
+	return perTokenS
+}
+
+// kvTokens is the memory that the admitted requests will need, with the candidate if there is one.
+func (l *Ledger) kvTokens(candidate *Ticket) float64 {
+	// The extra answer, of age 0, keeps one old straggler from speaking for all.
+	answerTokens := l.memory.expectedTokens(float64(l.generated) / float64(l.sequences+1))
+	total := l.foreign.kvTokens + float64(l.foreign.requests)*answerTokens
+	for _, t := range l.tickets {
+		total += t.kvTokens(answerTokens)
+	}
+	if candidate != nil {
+		total += candidate.kvTokens(answerTokens)
+	}
+	return total
+}
+
+// surpriseKVTokens leaves out the requests that are vouched for: they will be gone before the rest have grown.
+func (l *Ledger) surpriseKVTokens(candidate *Ticket) float64 {
+	answerTokens := l.memory.surpriseTokens(float64(l.profile.KVTokens))
+	total := candidate.kvTokens(answerTokens)
+	for i := len(l.tickets) - 1; i >= 0 && !l.memory.vouchedFor(l.tickets[i]); i-- {
+		total += l.tickets[i].kvTokens(answerTokens)
+	}
+	return total
+}
+
+// pace is how fast an engine would run with the candidate added.
+type pace struct {
+	ledger          *Ledger
+	stepS, slowdown float64
+}
+
+func (p pace) steps(promptTokens int) float64 {
+	perStep := p.ledger.profile.PrefillTokensPerStep
+	return float64((promptTokens + perStep - 1) / perStep)
+}
+
+// stallS is the time until the client has the token that follows a prefill.
+func (p pace) stallS(promptTokens int) float64 {
+	return p.slowdown*p.ledger.profile.PrefillS(float64(promptTokens)) + (1+p.steps(promptTokens))*p.stepS + deliveryS
+}
+
+// allowsPrefill checks every deadline against the stall that the owed prompts
+// and the candidate's will cause. After the stall, steps outpace every target.
+func (p pace) allowsPrefill(nowS float64, candidate *Ticket) bool {
+	l := p.ledger
+	if nowS+p.stallS(l.owedTokens+candidate.prefillTokens()) > candidate.firstDueS {
 		return false
 	}
-	endS := stallEndS(owedTokens + testedTokens)
-	longestStepS := stepS + slowdown*l.profile.PrefillS(float64(perStep))
-	stalledTokens := owedTokens + testedTokens
+	longestStepS := p.stepS + p.slowdown*l.profile.PrefillS(float64(l.profile.PrefillTokensPerStep))
+	for class, count := range l.byClass {
+		if count > 0 && longestStepS+deliveryS > l.targets[class].MaxGapS {
+			return false
+		}
+	}
+	// A short prompt is tested as if it filled a step. Otherwise, under
+	// overload, short prompts take each scrap of room and long ones starve.
+	stalledTokens := l.owedTokens + max(candidate.prefillTokens(), l.profile.PrefillTokensPerStep)
+	endS, allSteps := nowS+p.stallS(stalledTokens), p.steps(stalledTokens)
 	for _, t := range l.tickets {
-		decodingDuring := owedTokens + testedTokens
+		steps := allSteps
 		if t.stage != decoding {
 			stalledTokens -= t.prefillTokens()
-			decodingDuring = stalledTokens
+			steps = p.steps(stalledTokens)
 		}
-		gainedS := math.Ceil(float64(decodingDuring)/float64(perStep)) * t.target.PerTokenS()
-		if endS > t.nextDueS()+gainedS || longestStepS+deliveryS > t.target.MaxGapS {
+		if endS > t.nextDueS()+steps*t.perTokenS {
 			return false
 		}
 	}
 	return true
 }
 
-// usage sums what the admitted requests hold.
-type usage struct {
-	sequences  int
-	owedTokens int
-	kvTokens   float64
-	perTokenS  float64 // the strictest target among them
-}
-
-func (l *Ledger) use() usage {
-	use := usage{sequences: l.foreign.requests, kvTokens: l.foreign.kvTokens, perTokenS: math.Inf(1)}
-	use.kvTokens += float64(l.foreign.requests * l.reserveTokens)
-	for _, t := range l.tickets {
-		use.sequences += t.sequences()
-		use.kvTokens += l.kvReserve(t)
-		use.perTokenS = min(use.perTokenS, t.target.PerTokenS())
-		if t.stage != decoding {
-			use.owedTokens += t.prefillTokens()
-		}
-	}
-	return use
-}
-
-// kvReserve is the KV memory that a request is taken to need at its end.
-func (l *Ledger) kvReserve(t *Ticket) float64 {
-	outputTokens := max(float64(l.reserveTokens), growthReserve*float64(t.generated()))
-	if t.offer.MaxTokens > 0 {
-		outputTokens = min(outputTokens, float64(t.offer.Generated+t.offer.MaxTokens))
-	}
-	return float64(t.offer.PromptTokens) + outputTokens*float64(t.sequences())
-}
-
 // Load says how full the instance is, by whichever limit is nearest.
 func (l *Ledger) Load() plan.Load {
-	use := l.use()
-	if use.sequences == 0 {
+	sequences := l.sequences + l.foreign.requests
+	if sequences == 0 {
 		return 0
 	}
-	perTokenS := l.targets[fleet.ClassLarge].PerTokenS()
+	perTokenMs := l.targets[fleet.ClassLarge].PerTokenMs
 	if l.pool == fleet.Small {
-		perTokenS = l.targets[fleet.ClassSmall].PerTokenS()
+		perTokenMs = l.targets[fleet.ClassSmall].PerTokenMs
 	}
-	paced := (paceShare*perTokenS/l.observer.slowdown*1000 - l.profile.StepMs) / l.profile.PerRequestMs
+	paced := (paceShare*perTokenMs/l.observer.slowdown - l.profile.StepMs) / l.profile.PerRequestMs
 	batchLimit := max(min(paced, float64(l.profile.MaxRunning)), 1)
-	share := max(float64(use.sequences)/batchLimit, use.kvTokens/float64(l.profile.KVTokens)) / newWorkShare
-	return plan.Load(min(max(math.Round(share*float64(plan.FullLoad)), 1), float64(plan.FullLoad)))
+	share := max(float64(sequences)/batchLimit, l.kvTokens(nil)/float64(l.profile.KVTokens)) / newWorkShare
+	return plan.Load(min(max(share*float64(plan.FullLoad)+0.5, 1), float64(plan.FullLoad)))
 }

@@ -32,48 +32,44 @@ type Offer struct {
 	PlanVersion plan.Version
 }
 
-type stage uint8
-
-const (
-	held stage = iota
-	prefilling
-	decoding
-	gone
-)
-
-// Ticket is one request's place in a Ledger.
-type Ticket struct {
-	offer     Offer
-	stage     stage
-	target    fleet.Target
-	offeredS  float64
-	firstDueS float64
-	firstS    float64
-	lastS     float64
-	tokens    int
-	late      bool
-}
-
-func (t *Ticket) sequences() int     { return max(t.offer.Choices, 1) }
-func (t *Ticket) prefillTokens() int { return t.offer.PromptTokens + t.offer.Generated }
-func (t *Ticket) steps() int         { return t.tokens / t.sequences() }
-func (t *Ticket) generated() int     { return t.offer.Generated + t.steps() }
-func (t *Ticket) nextDueS() float64  { return t.firstDueS + float64(t.steps())*t.target.PerTokenS() }
-
 // Ledger is the exact account of what one instance has been given.
 type Ledger struct {
-	profile model.Profile
-	pool    fleet.Pool
-	targets fleet.Targets
-	up      bool
-	foreign foreignLoad
-	// reserveTokens is the last learned bound that a plan carried.
-	reserveTokens int
-
-	tickets  []*Ticket // in the order of their offers, which is the engine's prefill order
+	tickets []*Ticket // in the order of their offers, which is the engine's prefill order
+	totals
 	observer observer
+	memory   memory
+	foreign  foreignLoad
+	up       bool
+	pool     fleet.Pool
 	started  []report.Started
 	finished []report.Finished
+
+	profile model.Profile
+	targets fleet.Targets
+	slab    slab
+	serial  uint64
+}
+
+// totals sums the tickets.
+type totals struct {
+	sequences, generated int
+	// owedTokens are prompt tokens that have not yet yielded a first token.
+	owedTokens int
+	holds      int
+	byClass    [fleet.ClassCount]int32
+}
+
+// add counts a ticket in if sign is 1, and out if it is -1.
+func (s *totals) add(t *Ticket, sign int) {
+	s.sequences += sign * int(t.sequences)
+	s.generated += sign * int(t.resumedAt+t.tokens)
+	s.byClass[t.class] += int32(sign)
+	if t.stage != decoding {
+		s.owedTokens += sign * t.prefillTokens()
+	}
+	if t.stage == held {
+		s.holds += sign
+	}
 }
 
 type foreignLoad struct {
@@ -83,7 +79,7 @@ type foreignLoad struct {
 
 // New returns an empty ledger for an engine that is up.
 func New(profile model.Profile, pool fleet.Pool, targets fleet.Targets) *Ledger {
-	ledger := &Ledger{profile: profile, pool: pool, targets: targets, up: true, reserveTokens: unlearnedReserveTokens}
+	ledger := &Ledger{profile: profile, pool: pool, targets: targets, up: true, memory: memory{reserveTokens: unlearnedReserveTokens}}
 	ledger.observer = newObserver(&ledger.profile)
 	return ledger
 }
@@ -103,31 +99,49 @@ func (l *Ledger) Len() int { return len(l.tickets) }
 // position among its gate's instances.
 func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
 	l.expireHolds(nowS)
-	if current.Plan != nil && current.Plan.Pools[l.pool].ReserveTokens > 0 {
-		l.reserveTokens = current.Plan.Pools[l.pool].ReserveTokens
+	if !current.Stale(nowS) {
+		l.memory.adopt(&current.Plan.Pools[l.pool])
 	}
-	ticket := &Ticket{offer: offer, target: l.targets[offer.Class], offeredS: nowS, firstDueS: nowS + offer.FirstLeftS}
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
-	switch {
-	case !offer.Class.Allows(l.pool):
+	if offer.Class >= fleet.ClassCount || !offer.Class.Allows(l.pool) {
 		return nil, fleet.RefusedModel
-	case ticket.prefillTokens() >= l.profile.ContextTokens:
+	}
+	candidate := newTicket(nowS, &offer, &l.targets[offer.Class])
+	switch {
+	case candidate.prefillTokens() >= l.profile.ContextTokens:
 		return nil, fleet.RefusedContext
-	case !l.planAllows(offer, role, current.Version()):
+	case !l.planAllows(&offer, role, current.Version()):
 		return nil, fleet.RefusedClosed
 	}
-	if refusal := l.fit(nowS, ticket); refusal != fleet.Admitted {
+	// Only a router that has run out of other choices overflows onto an open
+	// instance. A mere possibility is no reason to refuse its request.
+	lastResort := offer.Overflow && role == plan.Open
+	if refusal := l.fit(nowS, &candidate, !lastResort && !offer.Recovery); refusal != fleet.Admitted {
 		return nil, refusal
 	}
-	l.tickets = append(l.tickets, ticket)
+	ticket := l.slab.keep(candidate)
+	l.enter(ticket)
 	return ticket, fleet.Admitted
+}
+
+func (l *Ledger) enter(t *Ticket) {
+	l.serial++
+	t.stage, t.serial = held, l.serial
+	l.tickets = append(l.tickets, t)
+	l.add(t, 1)
+}
+
+func (l *Ledger) move(t *Ticket, to stage) {
+	l.add(t, -1)
+	t.stage = to
+	l.add(t, 1)
 }
 
 // planSkew is how many plans a router may trail a gate by and still count as
 // current: one plan never reaches every node at the same instant.
 const planSkew = 2
 
-func (l *Ledger) planAllows(offer Offer, role plan.Role, version plan.Version) bool {
+func (l *Ledger) planAllows(offer *Offer, role plan.Role, version plan.Version) bool {
 	switch {
 	case role == plan.Barred:
 		return false
@@ -140,12 +154,11 @@ func (l *Ledger) planAllows(offer Offer, role plan.Role, version plan.Version) b
 }
 
 func (l *Ledger) expireHolds(nowS float64) {
-	l.tickets = slices.DeleteFunc(l.tickets, func(t *Ticket) bool {
-		if t.stage == held && nowS-t.offeredS > HoldS {
-			t.stage = gone
+	for i := len(l.tickets) - 1; i >= 0 && l.holds > 0; i-- {
+		if t := l.tickets[i]; t.stage == held && nowS-t.offeredS > HoldS {
+			l.Abandon(nowS, t)
 		}
-		return t.stage == gone
-	})
+	}
 }
 
 // Commit starts a held request. If the hold has expired it is tested again,
@@ -153,18 +166,21 @@ func (l *Ledger) expireHolds(nowS float64) {
 func (l *Ledger) Commit(nowS float64, t *Ticket) bool {
 	if t.stage == gone {
 		retry := *t
-		retry.stage, retry.offer.Recovery, retry.firstDueS = held, true, nowS+t.offer.FirstLeftS
-		if l.fit(nowS, &retry) != fleet.Admitted {
+		retry.recovery, retry.firstDueS = true, t.firstDueS+nowS-t.offeredS
+		if l.fit(nowS, &retry, false) != fleet.Admitted {
 			return false
 		}
-		l.tickets = append(l.tickets, t)
+		// Kept as the deadline, so that one overdue request does not shut the instance until it catches up.
+		t.firstDueS = retry.firstDueS
+		l.enter(t)
 	}
-	t.stage = prefilling
+	if t.stage != held {
+		return true
+	}
+	l.move(t, prefilling)
 	l.observer.committed(nowS, t)
-	if !t.offer.Recovery {
-		l.started = append(l.started, report.Started{
-			Class: t.offer.Class, PromptTokens: uint32(t.offer.PromptTokens), Overflow: t.offer.Overflow,
-		})
+	if !t.recovery {
+		l.started = append(l.started, report.Started{Class: t.class, PromptTokens: uint32(t.promptTokens), Overflow: t.overflow})
 	}
 	return true
 }
@@ -175,10 +191,12 @@ func (l *Ledger) Tokens(nowS float64, t *Ticket, count int) {
 		return
 	}
 	if t.stage == prefilling {
-		t.stage, t.firstS = decoding, nowS
+		l.move(t, decoding)
+		t.firstS = nowS
 		l.observer.prefilled(nowS, t)
 	}
-	t.tokens += count
+	t.tokens += int32(count)
+	l.generated += count
 	t.lastS = nowS
 	t.late = t.late || nowS > t.nextDueS()
 	l.observer.decoded(count)
@@ -187,10 +205,11 @@ func (l *Ledger) Tokens(nowS float64, t *Ticket, count int) {
 // Finish frees the room of an answer that ended, or that its client stopped.
 func (l *Ledger) Finish(nowS float64, t *Ticket) {
 	if t.stage == decoding {
+		l.memory.finished(t)
 		l.finished = append(l.finished, report.Finished{
-			Class:        t.offer.Class,
+			Class:        t.class,
 			OutputTokens: uint32(t.generated()),
-			FirstTokenS:  float32(t.target.FirstTokenS(t.offer.PromptTokens) - (t.firstDueS - t.firstS)),
+			FirstTokenS:  float32(l.targets[t.class].FirstTokenS(int(t.promptTokens)) - (t.firstDueS - t.firstS)),
 			PerTokenS:    float32((t.lastS - t.firstS) / float64(max(t.steps()-1, 1))),
 			Late:         t.late,
 		})
@@ -204,6 +223,7 @@ func (l *Ledger) Abandon(nowS float64, t *Ticket) {
 		return
 	}
 	l.observer.left(nowS, t)
+	l.add(t, -1)
 	t.stage = gone
 	at := slices.Index(l.tickets, t)
 	l.tickets = slices.Delete(l.tickets, at, at+1)

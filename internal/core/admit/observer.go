@@ -20,13 +20,15 @@ type observer struct {
 	atS               float64
 	running, decoding int
 	owedTokens        int
+	// w and tokenShareS follow from running and decoding.
+	w, tokenShareS float64
 
 	busyS, modelS float64 // since the last measurement
 
 	sinceS, joules, prefillS float64 // since the last report
 }
 
-func newObserver(profile *model.Profile) observer { return observer{profile: profile, slowdown: 1} }
+func newObserver(profile *model.Profile) observer { return observer{profile: profile, slowdown: 1, w: profile.IdleW} }
 
 func (o *observer) advance(nowS float64) {
 	elapsedS := max(nowS-o.atS, 0)
@@ -34,43 +36,53 @@ func (o *observer) advance(nowS float64) {
 		elapsedS, o.sinceS = 0, nowS
 	}
 	o.atS = max(nowS, o.atS)
-	if o.running == 0 {
-		o.joules += o.profile.IdleW * elapsedS
-		return
+	o.joules += o.w * elapsedS
+	if o.running > 0 {
+		o.busyS += elapsedS
 	}
-	o.busyS += elapsedS
-	o.joules += o.profile.DecodeW(float64(o.running)) * elapsedS
 }
 
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
-	o.running += t.sequences()
+	o.addRunning(int(t.sequences))
 	o.owedTokens += t.prefillTokens()
 	o.prefillS += o.slowdown * o.profile.PrefillS(float64(t.prefillTokens()))
 }
 
 func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
-	o.decoding += t.sequences()
+	o.addDecoding(int(t.sequences))
 	o.owedTokens -= t.prefillTokens()
 	o.modelS += o.profile.PrefillS(float64(t.prefillTokens()))
 }
 
 // decoded credits each token with its share of a step.
 func (o *observer) decoded(tokens int) {
-	o.modelS += float64(tokens) * o.profile.DecodeS(float64(o.decoding)) / float64(o.decoding)
+	o.modelS += float64(tokens) * o.tokenShareS
+}
+
+func (o *observer) addDecoding(sequences int) {
+	o.decoding += sequences
+	o.tokenShareS = o.profile.DecodeS(float64(o.decoding)) / float64(max(o.decoding, 1))
+}
+
+func (o *observer) addRunning(sequences int) {
+	o.running += sequences
+	if o.w = o.profile.IdleW; o.running > 0 {
+		o.w = o.profile.DecodeW(float64(o.running))
+	}
 }
 
 func (o *observer) left(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	switch t.stage {
 	case prefilling:
-		o.running -= t.sequences()
+		o.addRunning(-int(t.sequences))
 		o.owedTokens -= t.prefillTokens()
 		o.busyS, o.modelS = 0, 0 // how much of its prompt was done is unknown
 	case decoding:
-		o.running -= t.sequences()
-		o.decoding -= t.sequences()
+		o.addRunning(-int(t.sequences))
+		o.addDecoding(-int(t.sequences))
 	case held, gone:
 	}
 }
@@ -88,6 +100,9 @@ func (o *observer) meanW(nowS float64, foreignRequests int) float64 {
 	case spanS <= 0:
 		return o.profile.IdleW
 	}
+	if o.prefillS == 0 {
+		return joules / spanS
+	}
 	prefillS := min(o.prefillS, spanS)
 	o.prefillS -= prefillS
 	if o.running == 0 {
@@ -98,8 +113,11 @@ func (o *observer) meanW(nowS float64, foreignRequests int) float64 {
 
 // measure folds a sample into the slowdown, unless prompts of unknown progress would blur it.
 func (o *observer) measure() {
+	if o.busyS < sampleS {
+		return
+	}
 	unknownS := o.profile.PrefillS(float64(o.owedTokens))
-	if o.busyS < sampleS || unknownS > 0.15*o.busyS {
+	if unknownS > 0.15*o.busyS {
 		return
 	}
 	sample := min(max(o.busyS/(o.modelS+unknownS/2), minSlowdown), maxSlowdown)

@@ -33,7 +33,7 @@ type instance struct {
 	engine   *engine.Engine
 	sensor   facility.Sensor
 	ledger   Ledger
-	runs     []*run
+	runs     []tally
 
 	// wakeS is when the agenda next calls wake.
 	wakeS float64
@@ -49,11 +49,18 @@ type run struct {
 	engine.Request
 	instance *instance
 	request  *request
-	ticket   *admit.Ticket
-	// told counts the tokens that the ledger has heard of; relayed, those that the client has.
-	told, relayed int
-	// broken is set when the run ended before its answer did.
-	broken bool
+	// relayed counts the tokens that the client has.
+	relayed int
+}
+
+// tally counts the tokens of a run that its ledger has heard of. It stands
+// apart from the run so that catching up, the drill's hottest loop, reads little memory.
+type tally struct {
+	run    *run
+	ticket *admit.Ticket
+	told   int32
+	// fromStep is the engine's step count less the run's tokens, once it has any.
+	fromStep int32
 }
 
 func (w *world) buildMachines() {
@@ -88,7 +95,7 @@ func (in *instance) start(slot uint64) {
 	fleetError := engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1}
 	in.engine = engine.New(0, engine.Config{
 		Profile: profile, Error: engine.SeededError(s.Seed, slot).And(fleetError),
-		FirstToken: func(atS float64, r *engine.Request) { r.Owner.(*run).tell(atS) },
+		FirstToken: func(atS float64, r *engine.Request) { r.Owner.(*run).begin(atS) },
 		Finished:   func(atS float64, r *engine.Request) { r.Owner.(*run).finish(atS) },
 	})
 	in.sensor = facility.NewSensor(0, s.Seed, slot, profile.IdleW)
@@ -122,15 +129,27 @@ func (in *instance) watch() {
 
 // catchUp gives the ledger the tokens made since it last heard, in place of a call for each token.
 func (in *instance) catchUp() {
-	if len(in.runs) > 0 {
-		in.engine.AdvanceTo(in.world.nowS)
-		for _, r := range in.runs {
-			r.tell(in.world.nowS)
+	if len(in.runs) == 0 {
+		return
+	}
+	nowS := in.world.nowS
+	in.engine.AdvanceTo(nowS)
+	stats := in.engine.Stats()
+	for i := range in.runs {
+		if t := &in.runs[i]; stats.Evictions > 0 {
+			t.tell(in.ledger, nowS, t.run.Tokens())
+		} else if t.told > 0 {
+			t.tell(in.ledger, nowS, stats.Steps-int(t.fromStep))
 		}
 	}
 }
 
 func (in *instance) offer(offer admit.Offer) (*admit.Ticket, fleet.Refusal) {
+	// Tokens only add slack, so the ledger need hear of the latest only if it would otherwise refuse.
+	ticket, refusal := in.ledger.Offer(in.world.nowS, offer, in.machine.held, in.machine.seat, in.position)
+	if refusal != fleet.RefusedPrefill {
+		return ticket, refusal
+	}
 	in.catchUp()
 	return in.ledger.Offer(in.world.nowS, offer, in.machine.held, in.machine.seat, in.position)
 }
@@ -141,7 +160,7 @@ func (in *instance) commit(request *request, ticket *admit.Ticket) *run {
 	if !in.ledger.Commit(nowS, ticket) {
 		return nil
 	}
-	r := &run{instance: in, request: request, ticket: ticket}
+	r := &run{instance: in, request: request}
 	r.Request = engine.Request{PromptTokens: request.PromptTokens + prefix, OutputTokens: request.WantTokens - prefix, Owner: r}
 	r.Blocks, r.BlockTokens = request.blocks()
 	if in.killed > 0 || in.engine.Submit(nowS, &r.Request) != nil {
@@ -151,7 +170,7 @@ func (in *instance) commit(request *request, ticket *admit.Ticket) *run {
 	if prefix+r.OutputTokens < request.WantTokens {
 		request.WantTokens = prefix + r.OutputTokens // the context ends the answer, as on any engine
 	}
-	in.runs = append(in.runs, r)
+	in.runs = append(in.runs, tally{run: r, ticket: ticket})
 	in.watch()
 	in.world.sink.Engine(record.Engine{
 		AtS: nowS, Step: record.Start, RequestID: request.ID, Instance: in.Instance,
@@ -164,7 +183,7 @@ func (in *instance) commit(request *request, ticket *admit.Ticket) *run {
 func (in *instance) breakRuns() {
 	in.engine.AdvanceTo(in.world.nowS)
 	for len(in.runs) > 0 {
-		in.runs[0].abort()
+		in.runs[0].run.abort()
 	}
 }
 
@@ -179,35 +198,44 @@ func (m *machine) report(nowS float64) report.Gate {
 	return gate
 }
 
-func (r *run) tell(atS float64) {
-	if tokens := r.Tokens(); tokens > r.told {
-		r.instance.ledger.Tokens(atS, r.ticket, tokens-r.told)
-		r.told = tokens
+func (t *tally) tell(ledger Ledger, atS float64, tokens int) {
+	if tokens > int(t.told) {
+		ledger.Tokens(atS, t.ticket, tokens-int(t.told))
+		t.told = int32(tokens)
 	}
 }
 
+func (r *run) place() int {
+	return slices.IndexFunc(r.instance.runs, func(t tally) bool { return t.run == r })
+}
+
+func (r *run) begin(atS float64) {
+	in := r.instance
+	t := &in.runs[r.place()]
+	t.fromStep = int32(in.engine.Stats().Steps - r.Tokens())
+	t.tell(in.ledger, atS, r.Tokens())
+}
+
 func (r *run) finish(atS float64) {
-	r.tell(atS)
-	r.instance.ledger.Finish(atS, r.ticket)
-	r.leave(record.End)
+	t := r.leave(record.End)
+	t.tell(r.instance.ledger, atS, r.Tokens())
+	r.instance.ledger.Finish(atS, t.ticket)
 	if r.request.run == r {
 		r.request.review()
 	}
 }
 
 func (r *run) abort() {
-	in := r.instance
-	if in.engine.Abort(in.world.nowS, &r.Request) {
-		r.broken = true
-		in.ledger.Abandon(in.world.nowS, r.ticket)
-		r.leave(record.Abort)
+	if in := r.instance; in.engine.Abort(in.world.nowS, &r.Request) {
+		in.ledger.Abandon(in.world.nowS, r.leave(record.Abort).ticket)
 		in.watch()
 	}
 }
 
-func (r *run) leave(step record.EngineStep) {
-	in := r.instance
-	at := slices.Index(in.runs, r)
+func (r *run) leave(step record.EngineStep) tally {
+	in, at := r.instance, r.place()
+	t := in.runs[at]
 	in.runs = slices.Delete(in.runs, at, at+1)
 	in.world.sink.Engine(record.Engine{AtS: in.world.nowS, Step: step, RequestID: r.request.ID, Instance: in.Instance})
+	return t
 }

@@ -20,7 +20,7 @@ const (
 	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
 	linkSilenceS = 1.0
 	// orphanS is how long a gate goes on with an answer that nobody reads.
-	orphanS = 10.0
+	orphanS = 3.0
 	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS.
 	recoveryRetryS    = 0.05
 	recoveryPatienceS = 30.0
