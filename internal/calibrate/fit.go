@@ -75,9 +75,9 @@ func fitPrefill(profile *model.Profile, samples []Sample) {
 	_, prefillW := stat.LinearRegression(shares, restW, nil, true)
 	profile.PrefillW = math.Round(prefillW)
 
-	// The longest step beside the longest prompt spent the whole budget.
+	// Beside the longest prompt, most of the time goes to steps that spend the whole budget.
 	longest := samples[len(samples)-1]
-	budget := (longest.longestStepMs - 1000*profile.DecodeS(longest.Running)) / profile.PerPromptTokenMs
+	budget := (longest.usualStepMs - 1000*profile.DecodeS(longest.Running)) / profile.PerPromptTokenMs
 	profile.PrefillTokensPerStep = budgetUnit * max(int(math.Round(min(budget, float64(longest.promptSize))/budgetUnit)), 1)
 }
 

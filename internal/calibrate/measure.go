@@ -45,15 +45,16 @@ type trial struct {
 	load
 	// running counts the decoding requests that have a token, and held their prompts' and answers' tokens.
 	running, tokens, held atomic.Int64
-	// longestS is the longest step that the first of them saw since the last mark.
-	mu       sync.Mutex
-	longestS float64
-	marks    []mark
+
+	mu    sync.Mutex
+	marks []mark
+	// stepsS holds the steps that the first decoding request saw.
+	stepsS []float64
 }
 
 // mark is the counters at one moment: the end of a prompt, if the load has any.
 type mark struct {
-	atS, longestS   float64
+	atS             float64
 	tokens, prompts int64
 }
 
@@ -103,7 +104,7 @@ func (t *trial) decode(ctx context.Context, timed bool) error {
 		if nowS := t.Clock.NowS(); timed {
 			t.mu.Lock()
 			if lastS > 0 {
-				t.longestS = max(t.longestS, (nowS-lastS)/float64(tokens))
+				t.stepsS = append(t.stepsS, (nowS-lastS)/float64(tokens))
 			}
 			lastS = nowS
 			t.mu.Unlock()
@@ -125,8 +126,7 @@ func (t *trial) prefill(ctx context.Context) error {
 func (t *trial) mark(promptTokens int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.marks = append(t.marks, mark{atS: t.Clock.NowS(), longestS: t.longestS, tokens: t.tokens.Load(), prompts: int64(promptTokens)})
-	t.longestS = 0
+	t.marks = append(t.marks, mark{atS: t.Clock.NowS(), tokens: t.tokens.Load(), prompts: int64(promptTokens)})
 }
 
 func (t *trial) wait(ctx context.Context, forS float64) error {
@@ -154,9 +154,9 @@ func (t *trial) observe(ctx context.Context) (Sample, error) {
 		return Sample{}, err
 	}
 	t.mu.Lock()
-	t.marks = nil
+	t.marks, t.stepsS = nil, nil
 	t.mu.Unlock()
-	var watts []float64
+	var watts, stepsS []float64
 	var marks []mark
 	var running int64
 	for len(marks) <= leastPrompts || marks[len(marks)-1].atS-marks[0].atS < windowS {
@@ -171,7 +171,7 @@ func (t *trial) observe(ctx context.Context) (Sample, error) {
 			return Sample{}, err
 		}
 		t.mu.Lock()
-		marks = t.marks
+		marks, stepsS = t.marks, t.stepsS
 		t.mu.Unlock()
 	}
 	if len(watts) == 0 || t.power.TooSlow(t.Clock.NowS()) {
@@ -184,7 +184,7 @@ func (t *trial) observe(ctx context.Context) (Sample, error) {
 	if err := t.readGauges(ctx, &sample); err != nil || t.batch == 0 {
 		return sample, err
 	}
-	return sample, sample.addSteps(marks)
+	return sample, sample.addSteps(marks, stepsS)
 }
 
 // readGauges checks that the engine is ours alone, and sizes its KV memory from the share in use.
@@ -194,7 +194,7 @@ func (t *trial) readGauges(ctx context.Context, sample *Sample) error {
 	before := t.held.Load()
 	gauges, err := t.Engine.Gauges(ctx)
 	if err != nil {
-		return nil //nolint:nilerr // an engine need not export gauges
+		return nil // an engine need not export gauges
 	}
 	if others := gauges.Running + gauges.Waiting - t.batch - min(t.promptTokens, 1); others > 0 {
 		return fmt.Errorf("the engine has %d requests from elsewhere: take it out of service first", others)
@@ -205,19 +205,17 @@ func (t *trial) readGauges(ctx context.Context, sample *Sample) error {
 	return nil
 }
 
-func (s *Sample) addSteps(marks []mark) error {
+func (s *Sample) addSteps(marks []mark, stepsS []float64) error {
 	first, last := marks[0], marks[len(marks)-1]
-	if last.tokens == first.tokens {
+	if last.tokens == first.tokens || len(stepsS) == 0 {
 		return errors.New("the engine made no tokens")
 	}
 	steps := float64(last.tokens-first.tokens) / s.Running
 	s.StepMs = 1000 * (last.atS - first.atS) / steps
-	var longestS []float64
 	for _, m := range marks[1:] {
 		s.PromptTokens += float64(m.prompts) / steps
-		longestS = append(longestS, m.longestS)
 	}
-	slices.Sort(longestS)
-	s.longestStepMs = 1000 * stat.Quantile(0.5, stat.Empirical, longestS, nil)
+	stepsS = slices.Sorted(slices.Values(stepsS))
+	s.usualStepMs = 1000 * stat.Quantile(0.5, stat.Empirical, stepsS, stepsS)
 	return nil
 }

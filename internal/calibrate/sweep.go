@@ -59,10 +59,10 @@ type Sample struct {
 	// HeldOut samples are left out of the fit.
 	HeldOut bool `json:"held_out"`
 
-	// longestStepMs is the median, over prompts, of the longest step while each was prefilled.
-	longestStepMs float64
-	promptSize    int
-	kvTokens      int
+	// usualStepMs is the median step, weighted by time.
+	usualStepMs float64
+	promptSize  int
+	kvTokens    int
 }
 
 // sweep is one calibration in progress.
