@@ -74,7 +74,7 @@ func TestCommandSurvivesTheDeathOfEveryProcess(t *testing.T) {
 		code, before = call(t, http.MethodPost, cluster.Controllers[1].URL+"/v1/curtailments", cluster.OperatorToken,
 			`{"id": "evening", "cut_kw": 1, "for_s": 7200}`)
 		// A site this young has no baseline at first; a repeat shows it once it is frozen.
-		return code < http.StatusMultipleChoices && gjson.Get(before, "baseline_kw").Exists()
+		return code < http.StatusMultipleChoices && gjson.Get(before, "baseline").Exists()
 	}, patience, poll)
 	require.NoError(t, first.Process.Kill())
 	_ = first.Wait()
@@ -87,7 +87,7 @@ func TestCommandSurvivesTheDeathOfEveryProcess(t *testing.T) {
 		code, after = call(t, http.MethodGet, again.Controllers[2].URL+"/v1/curtailments/evening", cluster.OperatorToken, "")
 		return code == http.StatusOK
 	}, patience, poll)
-	for _, field := range []string{"cut_kw", "baseline_kw", "end"} {
+	for _, field := range []string{"cut_kw", "baseline", "end"} {
 		require.True(t, gjson.Get(before, field).Exists(), "%s in %s", field, before)
 		assert.Equal(t, gjson.Get(before, field).Raw, gjson.Get(after, field).Raw, field)
 	}

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 )
 
@@ -20,7 +22,8 @@ const ResourcesFile = "resources.csv"
 const (
 	resourcePeriodS = 15
 	// scrapeTimeout keeps a paused node from holding up the sample.
-	scrapeTimeout = 300 * time.Millisecond
+	scrapeTimeout = time.Second
+	scrapesAtOnce = 4
 )
 
 func (d *drill) sampleResources(ctx context.Context, path string) error {
@@ -41,11 +44,8 @@ func (d *drill) sampleResources(ctx context.Context, path string) error {
 
 func writeUsage(ctx context.Context, file *os.File, atS float64, role string, processes []*local.Process, diskBytes int64) error {
 	sums, answered := map[string]float64{}, 0
-	for _, process := range processes {
-		scrapeCtx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-		metrics, err := process.Get(scrapeCtx, "/metrics")
-		cancel()
-		if err != nil {
+	for _, metrics := range scrape(ctx, processes) {
+		if metrics == "" {
 			continue
 		}
 		answered++
@@ -62,6 +62,23 @@ func writeUsage(ctx context.Context, file *os.File, atS float64, role string, pr
 	_, err := fmt.Fprintf(file, "%.0f,%s,%d,%.1f,%.0f,%.0f,%.0f,%.2f\n", atS, role, answered, sums["process_cpu_seconds_total"],
 		sums["process_resident_memory_bytes"]/1e6, sums["go_goroutines"], sums["process_open_fds"], float64(diskBytes)/1e6)
 	return err
+}
+
+// scrape returns each node's metrics, or nothing for one that is down.
+func scrape(ctx context.Context, processes []*local.Process) []string {
+	pages := make([]string, len(processes))
+	var scrapes errgroup.Group
+	scrapes.SetLimit(scrapesAtOnce)
+	for i, process := range processes {
+		scrapes.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+			defer cancel()
+			pages[i], _ = process.Get(ctx, "/metrics")
+			return nil
+		})
+	}
+	_ = scrapes.Wait() // none fails
+	return pages
 }
 
 func (d *drill) diskBytes() (total int64) {
