@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -34,9 +36,20 @@ type instance struct {
 	duty duty
 	// backlog ranks instances by how unlikely they are to empty.
 	backlog float64
+	// slowdown is a long average of the reported one, or 0 until the instance has been busy.
+	slowdown float64
 }
 
 func (i *instance) running() int { return len(i.state.Generated) + i.state.Foreign }
+
+// followSlowdown averages out the noise in small differences, and follows large ones at once.
+func (i *instance) followSlowdown(elapsedS float64) {
+	reported := cmp.Or(float64(i.state.Slowdown), 1)
+	if math.Abs(reported-i.slowdown) > 0.1*reported {
+		i.slowdown = reported
+	}
+	i.slowdown += (reported - i.slowdown) * min(elapsedS/5, 1)
+}
 
 // profileW is the profile's power for the instance's load right now.
 func (i *instance) profileW() float64 {

@@ -1,24 +1,53 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-var tune = struct {
-	FastShare, Fast, Slow, WindowS, FillS, CohortK float64
-}{FastShare: 0.58, Fast: 1.085, Slow: 1.33, WindowS: 2, FillS: 0.25, CohortK: 1}
+// A prepared pool spends a little latency to keep the fewest instances tied up
+// for long. Its allowance is set against plain spreading: most requests may be
+// a little slower, and the rest somewhat more.
+const (
+	// medianPace is the median time a token, as a multiple of spreading's.
+	medianPace = 1.097
+	// anchorPace is the mean time a token on anchors, as a multiple of spreading's.
+	anchorPace = 1.48
+	// anchorTargetShare is the most of the per-token target that anchors use.
+	anchorTargetShare = 0.7
+	// quickShare of requests go to cohorts or run alone, so that the median is among them.
+	quickShare = 0.58
+	// cohortWindowS is the least time over which a cohort is collected. Any
+	// shorter, and one plan's delay changes its size too much.
+	cohortWindowS = 1.5
+	// cohortPrefillShare is the most of that time that its prompts may take.
+	cohortPrefillShare = 0.55
+	// closingS is the time from a report to the end of admissions that it leads to.
+	closingS = 0.3
+	// quickDrainS: where spread instances empty this soon anyway, preparing gains nothing.
+	quickDrainS = 6.0
+)
 
 // lanes is what a pool has learned about its prepared layout.
 type lanes struct {
 	Prepared bool
+	// PreparedS is for how long.
+	PreparedS float64
 	// The flow to instances that take one request at a time.
 	SoloPerS, SoloPromptTokensPerS float64
 	Anchors                        int
+	// AnchorSlowdown is their mean step time over the pool's.
+	AnchorSlowdown float64
+	// SizeTrim corrects the cohort size that the model gives, as a logarithm, from the median that results.
+	SizeTrim float64
 
-	solos, soloPromptTokens float64 // since the last step
+	medianS float64
+	// Since the last step:
+	solos, soloPromptTokens float64
+	quick, slow             float64
 }
 
 func (l *lanes) started(d duty, started report.Started) {
@@ -28,7 +57,29 @@ func (l *lanes) started(d duty, started report.Started) {
 	}
 }
 
-func (l *lanes) finished(report.Finished) {}
+func (l *lanes) finished(finished report.Finished) {
+	if float64(finished.PerTokenS) <= l.medianS {
+		l.quick++
+	} else {
+		l.slow++
+	}
+}
+
+// follow folds in what happened since the last step. answerS is how long an answer runs.
+func (l *lanes) follow(elapsedS, perS, answerS float64) {
+	if elapsedS <= 0 {
+		return
+	}
+	approach(&l.SoloPerS, l.solos/elapsedS, elapsedS, 4)
+	approach(&l.SoloPromptTokensPerS, l.soloPromptTokens/elapsedS, elapsedS, 4)
+	l.PreparedS += elapsedS
+	// A size shows in finished answers only an answer's time later, so the trim moves slower than that.
+	if l.Prepared && l.PreparedS > 2*answerS {
+		l.SizeTrim += (l.quick - l.slow) / 2 / max(perS*answerS, 200)
+		l.SizeTrim = min(max(l.SizeTrim, -2), 0.4)
+	}
+	l.solos, l.soloPromptTokens, l.quick, l.slow = 0, 0, 0, 0
+}
 
 // shape is the size of each lane.
 type shape struct {
@@ -36,52 +87,75 @@ type shape struct {
 	anchors, filling int
 	// busy is how many instances spreading would keep busy. Preparing never wakes more.
 	busy        int
-	closeAt     float64
 	cohortShare float64
+	// size is a cohort's on an instance of the pool's mean speed, and lateSize how many still arrive once it is closed.
+	size, lateSize float64
+	// emptyPace is an empty instance's step time as a share of the median allowed.
+	emptyPace float64
+}
+
+// closeAt is the batch at which an instance stops collecting its cohort. A faster one has room for more.
+func (s shape) closeAt(slowdown float64) float64 {
+	return max(s.size*min((1/slowdown-s.emptyPace)/(1-s.emptyPace), 1.5)-s.lateSize, 1)
 }
 
 // shape sizes the lanes for the traffic, and reports whether they would do better than spreading.
 func (p *pool) shape(elapsedS float64, awake int, t model.Traffic) (shape, bool) {
 	l := &p.Lanes
-	if elapsedS > 0 {
-		approach(&l.SoloPerS, l.solos/elapsedS, elapsedS, 4)
-		approach(&l.SoloPromptTokensPerS, l.soloPromptTokens/elapsedS, elapsedS, 4)
-		l.solos, l.soloPromptTokens = 0, 0
+	l.follow(elapsedS, t.PerS, p.answers.RunningMeanTokens*p.profile.DecodeS(crowded))
+	var s shape
+	worthwhile := awake >= 4 && t.PerS > 0 && p.answers.Learned
+	if worthwhile {
+		even := p.profile.Settle(t.Over(float64(awake)))
+		anchorS := min(anchorPace*even.TokenS, anchorTargetShare*p.perTokenS)
+		if worthwhile = p.gains(even, anchorS); worthwhile {
+			l.medianS = medianPace * p.profile.MedianTokenS(t.Over(float64(awake)))
+			s = p.size(t, anchorS)
+			s.busy = int(math.Round(even.BusyShare * float64(awake)))
+			worthwhile = s.anchors+2*s.filling < awake
+		}
 	}
-	wasPrepared := l.Prepared
-	l.Prepared = false
-	if awake < 4 || t.PerS <= 0 || !p.answers.Learned {
-		return shape{}, false
+	if l.Prepared = worthwhile; !worthwhile {
+		l.PreparedS = 0
 	}
-	even := p.profile.Settle(t.Over(float64(awake)))
-	slowS := min(tune.Slow*even.TokenS, 0.7*p.perTokenS)
-	emptiesAnyway := math.Pow(1-p.answers.RunsOn(6/even.TokenS), max(even.Running, 1))
-	leastGain, mostEmptying := 1.15, 0.75
-	if wasPrepared {
-		leastGain, mostEmptying = 1.1, 0.85
-	}
-	if !(slowS > leastGain*even.TokenS) || emptiesAnyway > mostEmptying {
-		return shape{}, false
-	}
+	return s, worthwhile
+}
 
-	soloShare := min(l.SoloPerS/t.PerS, 1)
-	s := shape{perS: t.PerS, busy: int(math.Round(even.BusyShare * float64(awake))), cohortShare: max(tune.FastShare-soloShare, 0)}
-	cohorts := model.Traffic{PerS: s.cohortShare * t.PerS, PromptTokens: p.Prompts.MeanBetween(0, s.cohortShare), OutputTokens: t.OutputTokens}
-	anchored := model.Traffic{PerS: max(t.PerS-cohorts.PerS-l.SoloPerS, 1e-6), OutputTokens: t.OutputTokens}
+// gains reports whether there is latency to spend, and a slow drain to spend it
+// on. It leans toward the present layout, since a change takes an answer's time to settle.
+func (p *pool) gains(even model.Steady, anchorS float64) bool {
+	leastPace, mostEmptying := 1.15, 0.75
+	if p.Lanes.Prepared {
+		leastPace, mostEmptying = 1.1, 0.85
+	}
+	emptying := math.Pow(1-p.answers.RunsOn(quickDrainS/even.TokenS), max(even.Running, 1))
+	return anchorS > leastPace*even.TokenS && emptying < mostEmptying
+}
+
+func (p *pool) size(t model.Traffic, anchorS float64) shape {
+	l := &p.Lanes
+	s := shape{perS: t.PerS, cohortShare: max(quickShare-l.SoloPerS/t.PerS, 0), emptyPace: p.profile.DecodeS(0) / l.medianS}
+	cohorts, anchored := t, t
+	cohorts.PerS, cohorts.PromptTokens = s.cohortShare*t.PerS, p.Prompts.MeanBetween(0, s.cohortShare)
+	anchored.PerS = max(t.PerS-cohorts.PerS-l.SoloPerS, 1e-6)
 	anchored.PromptTokens = max(t.PerS*t.PromptTokens-cohorts.PerS*cohorts.PromptTokens-l.SoloPromptTokensPerS, 0) / anchored.PerS
-	needed := p.profile.InstancesFor(anchored, slowS, packedFill, anchored.PromptTokens+float64(p.reserveTokens()))
-	// A new anchor takes a whole answer's time to empty again, so the count follows only real changes.
-	if anchors := float64(l.Anchors); needed > anchors || needed < 0.95*anchors-1 || !wasPrepared {
-		l.Anchors = int(math.Ceil(needed))
+
+	anchor := p.profile.Slowed(cmp.Or(l.AnchorSlowdown, 1))
+	needed := p.Headroom * anchor.InstancesFor(anchored, anchorS, packedFill, anchored.PromptTokens+float64(p.reserveTokens()))
+	// A former anchor takes a whole answer's time to empty, so the count ignores noise.
+	if anchors := float64(l.Anchors); needed > 1.015*anchors || needed < 0.98*anchors-1 || !l.Prepared {
+		l.Anchors = int(math.Ceil(min(needed, float64(len(p.usable)))))
 	}
 	s.anchors = max(l.Anchors, 1)
 
-	memberS := 0.8*p.profile.PerRequestMs/1000 + p.profile.PrefillS(cohorts.PromptTokens)/t.OutputTokens*0.8
-	size := tune.CohortK * (tune.Fast*even.TokenS - p.profile.DecodeS(0)) / memberS
-	size = min(size, packedFill*float64(p.profile.MaxRunning), packedFill*float64(p.profile.KVTokens)/(cohorts.PromptTokens+float64(p.reserveTokens())))
-	windowS := max(tune.WindowS, 2.5*size*p.profile.PrefillS(cohorts.PromptTokens))
-	s.filling = int(math.Ceil(cohorts.PerS * windowS / size))
-	s.closeAt = max(size-0.3*cohorts.PerS/float64(max(s.filling, 1)), 1)
-	l.Prepared = s.anchors+2*s.filling < awake
-	return s, l.Prepared
+	// Each member slows the cohort's slower requests by most of its decode cost, and most of its prefill spread over an answer.
+	const seenShare = 0.9
+	memberPrefillS := p.profile.PrefillS(cohorts.PromptTokens)
+	memberS := seenShare * (p.profile.PerRequestMs/1000 + memberPrefillS/t.OutputTokens)
+	fitting := packedFill * min(float64(p.profile.MaxRunning), float64(p.profile.KVTokens)/(cohorts.PromptTokens+float64(p.reserveTokens())))
+	s.size = max(min(math.Exp(l.SizeTrim)*(l.medianS-p.profile.DecodeS(0))/memberS, fitting), 1)
+	windowS := max(cohortWindowS, s.size*memberPrefillS/cohortPrefillShare)
+	s.filling = int(math.Ceil(cohorts.PerS * windowS / s.size))
+	s.lateSize = closingS * cohorts.PerS / float64(max(s.filling, 1))
+	return s
 }

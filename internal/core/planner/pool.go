@@ -13,7 +13,7 @@ import (
 
 const (
 	// packedPace is the share of the per-token target that the fewest instances run at.
-	packedPace = 0.78
+	packedPace = 0.82
 	// packedFill is the share of their batch and KV limits that they use.
 	packedFill = 0.75
 	// settledReadingS is how long a load must hold before a one-second power reading reflects it.
@@ -46,6 +46,7 @@ type pool struct {
 	instances []*instance
 	// typical is the most common profile, and profile the same at the observed speed.
 	typical, profile model.Profile
+	slowdown         float64
 
 	started, overflowed int // since the last step
 
@@ -123,7 +124,8 @@ func (p *pool) observe(nowS, elapsedS float64) {
 		}
 		settled := nowS-i.changedAtS > settledReadingS && i.state.MeasuredW > 0 && i.state.Up
 		if i.running() > 0 {
-			slowdown.add(float64(i.state.Slowdown), 1)
+			i.followSlowdown(elapsedS)
+			slowdown.add(i.slowdown, 1)
 			if settled {
 				busy.add(float64(i.state.MeasuredW), i.profileW())
 			}
@@ -138,7 +140,8 @@ func (p *pool) observe(nowS, elapsedS float64) {
 		p.draw.acceleratorW += watts
 		p.assumeDrawing(i, watts)
 	}
-	p.profile = p.typical.Slowed(cmp.Or(slowdown.value(), 1))
+	p.slowdown = cmp.Or(slowdown.value(), p.slowdown, 1)
+	p.profile = p.typical.Slowed(p.slowdown)
 	p.calibrate(elapsedS, idle, busy)
 }
 
