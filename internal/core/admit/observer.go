@@ -28,7 +28,9 @@ type observer struct {
 	sinceS, joules, prefillS float64 // since the last report
 }
 
-func newObserver(profile *model.Profile) observer { return observer{profile: profile, slowdown: 1, w: profile.IdleW} }
+func newObserver(profile *model.Profile) observer {
+	return observer{profile: profile, slowdown: 1, w: profile.IdleW}
+}
 
 func (o *observer) advance(nowS float64) {
 	elapsedS := max(nowS-o.atS, 0)

@@ -25,8 +25,9 @@ func (p *Placer) lanesOf(nowS float64, pool fleet.Pool) *lanes {
 	}
 	// Roles change with time alone once a plan goes stale.
 	*l = lanes{plan: p.held.Plan, untilS: nowS + 2*plan.PeriodS, open: l.open[:0], cohort: l.cohort[:0], solo: l.solo[:0]}
-	for _, i := range p.instances[pool] {
-		switch p.role(nowS, i) {
+	// This runs for every plan, so it stays out of the instances themselves.
+	for at, slot := range p.slots[pool] {
+		switch i := p.instances[pool][at]; p.held.Role(nowS, p.roster.Numbering, slot) {
 		case plan.Open:
 			l.open = append(l.open, i)
 		case plan.Cohort:

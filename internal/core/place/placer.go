@@ -31,6 +31,7 @@ type Placer struct {
 	roster    plan.Roster
 	members   []*plan.Member
 	instances [fleet.PoolCount][]*instance
+	slots     [fleet.PoolCount][]plan.Slot // of instances, in the same order
 	bySlot    []*instance
 	gates     map[string]*gate
 
@@ -68,7 +69,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 		p.loads = nil
 	}
 	p.roster, p.members = roster, p.subset(roster)
-	p.instances, p.lanes = [fleet.PoolCount][]*instance{}, [fleet.PoolCount]lanes{}
+	p.instances, p.slots, p.lanes = [fleet.PoolCount][]*instance{}, [fleet.PoolCount][]plan.Slot{}, [fleet.PoolCount]lanes{}
 	p.bySlot = make([]*instance, roster.SlotCount)
 	gates := make(map[string]*gate, len(p.members))
 	for _, member := range p.members {
@@ -77,6 +78,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 			slot := member.FirstSlot + plan.Slot(index)
 			p.bySlot[slot] = &instance{slot: slot, member: member, index: index, gate: gates[member.Name], heardAtS: -forgetS}
 			p.instances[spec.Pool] = append(p.instances[spec.Pool], p.bySlot[slot])
+			p.slots[spec.Pool] = append(p.slots[spec.Pool], slot)
 		}
 	}
 	p.gates = gates

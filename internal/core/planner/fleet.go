@@ -27,6 +27,7 @@ func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS
 type instance struct {
 	slot    plan.Slot
 	spec    *plan.Instance
+	pool    *pool
 	machine *machine
 	state   report.Instance
 	// changedAtS is when it last went from idle to busy, or back.
@@ -78,13 +79,15 @@ func (p *Planner) SetRoster(roster plan.Roster) {
 		m := known[member.Name]
 		if m == nil || m.firstSlot != member.FirstSlot {
 			m = &machine{name: member.Name, firstSlot: member.FirstSlot}
-			for index := range member.Instances {
-				m.instances = append(m.instances, &instance{slot: member.FirstSlot + plan.Slot(index), machine: m})
+			instances := make([]instance, len(member.Instances)) // side by side, as a report visits them
+			for index := range instances {
+				instances[index] = instance{slot: member.FirstSlot + plan.Slot(index), pool: p.pools[member.Instances[index].Pool], machine: m}
+				m.instances = append(m.instances, &instances[index])
 			}
 		}
 		for index, i := range m.instances {
 			i.spec = &member.Instances[index]
-			p.pools[i.spec.Pool].instances = append(p.pools[i.spec.Pool].instances, i)
+			i.pool.instances = append(i.pool.instances, i)
 		}
 		p.machines, p.byName[m.name] = append(p.machines, m), m
 	}
@@ -124,9 +127,8 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
 	for index, state := range gate.Instances {
 		i := m.instances[index]
-		pool := p.pools[i.spec.Pool]
 		if unbroken && state.Up {
-			pool.learn(i, state)
+			i.pool.learn(i, state)
 			for _, started := range state.Started {
 				p.traffic.add(started)
 			}

@@ -14,6 +14,8 @@ const (
 	MaxBaselineS = 900.0
 	// meterLostS is how long the meter may be silent, or stuck, before it is reported.
 	meterLostS = 5.0
+	// pollS is the mean time that a new reading waits to be polled.
+	pollS = 0.2
 	// trimS is how slowly the meter corrects the model; fastTrimS applies to an error well above its noise.
 	trimS, fastTrimS = 6.0, 2.0
 )
@@ -146,8 +148,7 @@ func (e *estimator) read(nowS, kw float64) {
 	if len(e.modelled) == 0 || math.IsNaN(kw) || math.IsInf(kw, 0) {
 		return
 	}
-	// A reading is on average half its one-second period older than the meter's delay.
-	takenS := nowS - e.site.MeterDelayS - 0.5
+	takenS := nowS - e.site.MeterDelayS - pollS
 	modelKW := e.modelled.at(takenS)
 	previous := e.lastReading
 	e.lastReading = sample{nowS, kw}
