@@ -20,7 +20,8 @@ import (
 )
 
 // An engine can pass its health check and still fail every request. Then it is
-// benched, for twice as long each time until it completes an answer.
+// benched, for twice as long each time until it completes an answer, and must
+// give the gate one token before a client's request is risked on it.
 const (
 	failuresToBench = 3
 	firstBenchS     = 1.0
@@ -214,11 +215,8 @@ func (in *instance) blame(cause gatelink.Cause) {
 func (in *instance) tick(awakeS float64) {
 	in.mu.Lock()
 	runs := slices.AppendSeq(make([]*run, 0, len(in.runs)), maps.Keys(in.runs))
-	quietS, benchedUntilS := awakeS-in.heardS, in.benchedUntilS
+	quietS := awakeS - in.heardS
 	in.mu.Unlock()
-	if benchedUntilS > 0 && awakeS > benchedUntilS {
-		in.update(func() { in.benchedUntilS, in.failures = 0, 0 })
-	}
 	for _, r := range runs {
 		r.tick(awakeS, quietS)
 	}

@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
+
 	"github.com/ebbgate/ebbgate/internal/upstream"
 )
 
@@ -41,7 +44,31 @@ func (in *instance) watch(ctx context.Context) {
 		if in.probe(ctx, full) {
 			in.gate.declare()
 		}
+		in.leaveBench(ctx)
 		clk.Sleep(ctx, suspectPauseS)
+	}
+}
+
+// leaveBench returns an engine to work if it has served its time and can produce a token.
+func (in *instance) leaveBench(ctx context.Context) {
+	in.mu.Lock()
+	due := in.probeErr == nil && in.benchedUntilS > 0 && in.gate.awake.nowS() > in.benchedUntilS
+	model := in.spec.Model
+	in.mu.Unlock()
+	if !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, in.gate.Clock.Real(probeTimeoutS))
+	defer cancel()
+	const canary = `{"messages":[{"role":"user","content":"ping"}],"max_tokens":1,"stream":true}`
+	body, _ := sjson.SetBytes([]byte(canary), "model", model) // the path is well formed
+	stream, err := in.engine.Chat(ctx, "", body)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	if event, err := stream.Next(); err == nil && gjson.GetBytes(event, "choices").Exists() {
+		in.update(func() { in.benchedUntilS, in.failures = 0, 0 })
 	}
 }
 

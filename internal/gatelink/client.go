@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/xtaci/smux"
 
@@ -13,9 +14,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
 
-// connectS bounds a dial and its handshake. Callers give up sooner, and the
-// link is then ready for the next one.
-const connectS = 2.0
+// connectTimeout bounds a dial and its handshake, which a scaled clock does not
+// speed up. Callers give up sooner, and the link is then ready for the next one.
+const connectTimeout = 2 * time.Second
 
 // Address says which gate to reach, and where.
 type Address struct {
@@ -120,7 +121,7 @@ func (d *dial) failed() bool {
 }
 
 func (c *Client) connect(gate Address) (*link, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.clock.Real(connectS))
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()
 	config := c.identity.ClientConfig(pki.Gate, gate.Name)
 	config.NextProtos = []string{protocolName}

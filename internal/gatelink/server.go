@@ -50,7 +50,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) serveLink(ctx context.Context, conn *tls.Conn) {
 	l := &link{wire: newWire(conn)}
 	defer l.wire.Close()
-	ctx, cancel := context.WithTimeout(ctx, s.Clock.Real(connectS))
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	err := conn.HandshakeContext(ctx)
 	cancel()
 	if err == nil {

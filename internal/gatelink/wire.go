@@ -41,8 +41,8 @@ func muxConfig(windowBytes int) *smux.Config {
 type wire struct {
 	conn   net.Conn
 	reader *bufio.Reader
-	heard    atomic.Bool
-	wrote    atomic.Bool
+	heard  atomic.Bool
+	wrote  atomic.Bool
 
 	mu       sync.Mutex
 	drained  sync.Cond
@@ -148,4 +148,3 @@ func (w *wire) Close() error {
 	}
 	return w.conn.Close()
 }
-

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"crypto/tls"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/chat"
 	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/node"
 )
 
 const (
@@ -97,10 +100,30 @@ func (c *client) start(firstBytes int) {
 	c.started = true
 	if c.stream {
 		chat.SetStreamHeaders(c.w.Header())
+		c.resetOnClose(true)
 		return
 	}
 	c.w.Header().Set("Content-Type", "application/json")
 	c.w.Header().Set("Content-Length", strconv.Itoa(firstBytes))
+}
+
+// resetOnClose matters to HTTP/1.0, whose responses end with the connection. If
+// the router dies, the kernel then sends a reset, which cannot be taken for the end.
+func (c *client) resetOnClose(reset bool) {
+	if c.request.ProtoAtLeast(1, 1) {
+		return
+	}
+	conn := node.Conn(c.request.Context())
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		lingerS := -1
+		if reset {
+			lingerS = 0
+		}
+		_ = tcp.SetLinger(lingerS) // it fails only once the connection is closed
+	}
 }
 
 func (c *client) gone() bool {
@@ -123,6 +146,7 @@ func (c *client) finish(err *chat.Error) {
 	default:
 		err.Write(c.w)
 	}
+	c.resetOnClose(false)
 	c.closed = true
 }
 

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
@@ -15,8 +16,8 @@ import (
 const (
 	// offerS leaves even the tightest class time to try a second gate.
 	offerS = 0.15
-	// patientS is the wait for a gate when there is no other to turn to.
-	patientS = 0.6
+	// patientWait is the wait for a gate when there is no other to turn to. A fast clock does not shorten it.
+	patientWait = 600 * time.Millisecond
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
 	transitS = 0.02
 )
@@ -42,14 +43,14 @@ func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 		request.Recovery = &place.Recovery{Pool: from.Pool, Model: from.Model, Revision: from.Revision}
 		offer.Only = &gatelink.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}
-	hold, refusal, timedOut := c.search(request, &offer, offerS)
+	hold, refusal, timedOut := c.search(request, &offer, c.rt.Clock.Real(offerS))
 	if hold == nil && timedOut && refusal == fleet.RefusedDown {
-		hold, refusal, _ = c.search(request, &offer, patientS)
+		hold, refusal, _ = c.search(request, &offer, max(patientWait, c.rt.Clock.Real(patientWait.Seconds())))
 	}
 	return hold, refusal
 }
 
-func (c *call) search(request place.Request, offer *gatelink.Offer, waitS float64) (hold *source, refusal fleet.Refusal, timedOut bool) {
+func (c *call) search(request place.Request, offer *gatelink.Offer, wait time.Duration) (hold *source, refusal fleet.Refusal, timedOut bool) {
 	rt := c.rt
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
@@ -62,7 +63,7 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, waitS float6
 		}
 		offer.Index, offer.Overflow = candidate.Index, candidate.Overflow
 		rt.mu.Unlock()
-		hold, reply, err := c.offer(addressOf(candidate.Member), offer, waitS)
+		hold, reply, err := c.offer(addressOf(candidate.Member), offer, wait)
 		rt.mu.Lock()
 		rt.refresh()
 		if c.ctx.Err() == nil {
@@ -88,9 +89,9 @@ func forPlacer(reply gatelink.Reply, err error) fleet.Refusal {
 }
 
 // offer asks one gate for room. An offer that times out is closed, so it can never start work.
-func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, waitS float64) (*source, gatelink.Reply, error) {
+func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, wait time.Duration) (*source, gatelink.Reply, error) {
 	rt := c.rt
-	ctx, cancel := context.WithTimeout(c.ctx, rt.Clock.Real(waitS))
+	ctx, cancel := context.WithTimeout(c.ctx, wait)
 	defer cancel()
 	offer.FirstLeftS, offer.PlanVersion = c.firstLeftS(offer.Generated), rt.feed.View().Held.Version()
 	var reply gatelink.Reply

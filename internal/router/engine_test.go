@@ -1,0 +1,159 @@
+package router_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+// A step is what a scripted engine does in place of its next token.
+type step int
+
+const (
+	emit       step = iota
+	reset           // break the connection
+	closeClean      // end the body with no finish reason
+	errorEvent      // an error event and then [DONE], as vLLM does
+	hang            // say nothing until the request is cancelled
+)
+
+// run is one request on a scripted engine.
+type run struct {
+	*http.Request
+	engine *engine
+	// number counts the site's runs from 1, and from is the first token that this one makes.
+	number, from int
+	body         gjson.Result
+}
+
+// script is called before token k. It may block, and must then watch the run's context.
+type script func(r run, k int) step
+
+// engine speaks vLLM's protocol. Token k is "<k>.<tag> ". Each fresh run draws
+// a new tag, as sampling would, so that splicing two runs cannot go unseen.
+type engine struct {
+	*httptest.Server
+	site    *site
+	machine *machine
+
+	model         atomic.Value
+	down          atomic.Bool
+	foreign       atomic.Int64
+	running, peak atomic.Int64
+	starts        atomic.Int64
+	peakMu        sync.Mutex
+}
+
+func newEngine(t *testing.T, m *machine, model string) *engine {
+	e := &engine{site: m.site, machine: m}
+	e.model.Store(model)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"data":[{"id":%q}]}`, e.model.Load())
+	})
+	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
+	})
+	mux.HandleFunc("/v1/chat/completions", e.chat)
+	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if e.down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}))
+	t.Cleanup(func() {
+		e.CloseClientConnections()
+		e.Close()
+	})
+	return e
+}
+
+func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
+	raw, _ := io.ReadAll(r.Body)
+	body := gjson.ParseBytes(raw)
+	send := func(format string, args ...any) {
+		fmt.Fprintf(w, "data: "+format+"\n\n", args...)
+		w.(http.Flusher).Flush()
+	}
+	delta := func(delta, finish string) {
+		send(`{"id":"x","model":%q,"choices":[{"index":0,"delta":%s,"finish_reason":%s}]}`, e.model.Load(), delta, finish)
+	}
+	if body.Get("temperature").Num < 0 {
+		http.Error(w, `{"error":{"message":"temperature must not be negative"}}`, http.StatusBadRequest)
+		return
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	if !body.Get("length").Exists() { // the gate's own test of a benched engine
+		if e.site.currentScript()(run{Request: r, engine: e, body: body}, 0) == emit {
+			delta(`{"content":"pong"}`, `"length"`)
+		}
+		return
+	}
+	defer e.count()()
+	current, tag := run{Request: r, engine: e, number: int(e.site.runs.Add(1)), body: body}, rand.Text()[:4]
+	if body.Get("continue_final_message").Bool() {
+		sent := strings.Fields(body.Get("messages.@reverse.0.content").Str)
+		_, tag, _ = strings.Cut(sent[0], ".")
+		current.from = len(sent)
+	}
+	padding := strings.Repeat(" ", int(body.Get("padding").Int()))
+	for k := current.from; k < int(body.Get("length").Int()); k++ {
+		next := e.site.currentScript()(current, k)
+		switch {
+		case next == reset || r.Context().Err() != nil:
+			panic(http.ErrAbortHandler)
+		case next == closeClean:
+			return
+		case next == errorEvent:
+			send(`{"error":{"message":"the engine died","code":500}}`)
+			send("[DONE]")
+			return
+		case next == hang:
+			<-r.Context().Done()
+			return
+		case k == current.from:
+			delta(`{"role":"assistant","content":""}`, "null")
+		}
+		delta(fmt.Sprintf(`{"content":"%d.%s %s"}`, k, tag, padding), "null")
+	}
+	delta("{}", `"stop"`)
+	send("[DONE]")
+}
+
+func (e *engine) count() (done func()) {
+	e.starts.Add(1)
+	e.peakMu.Lock()
+	defer e.peakMu.Unlock()
+	e.peak.Store(max(e.peak.Load(), e.running.Add(1)))
+	return func() { e.running.Add(-1) }
+}
+
+// gap makes a script that stops the site's first run before token at, until release is called.
+// reached gives the engine once it has stopped.
+func gap(at int) (s script, reached <-chan *engine, release func()) {
+	engines, released := make(chan *engine, 1), make(chan struct{})
+	return func(r run, k int) step {
+		if r.number == 1 && k == at {
+			engines <- r.engine
+			r.await(released)
+		}
+		return emit
+	}, engines, sync.OnceFunc(func() { close(released) })
+}
+
+func (r run) await(event <-chan struct{}) {
+	select {
+	case <-event:
+	case <-r.Context().Done():
+	}
+}
