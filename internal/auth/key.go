@@ -33,7 +33,7 @@ type Key struct {
 	Role Role   `yaml:"role"`
 	// SHA256 is the secret's hash in hex. Secrets are random, so a fast hash is enough.
 	SHA256 string `yaml:"sha256"`
-	// MaxConcurrent caps the key's requests in progress at each router. 0 is no cap.
+	// MaxConcurrent caps the key's requests in progress, over the whole site. 0 is no cap.
 	MaxConcurrent int `yaml:"max_concurrent,omitempty"`
 	// NeverDowngrade keeps the key's flexible requests on the large model.
 	NeverDowngrade bool `yaml:"never_downgrade,omitempty"`
@@ -56,8 +56,8 @@ func Hash(secret string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// Acquire counts a request against the cap of a key from a Keyring, and reports
-// false if there is no room. After true, call Release.
+// Acquire counts a request against the cap, in this process only, and reports
+// false if there is no room. The key must come from a Keyring. After true, call Release.
 func (k *Key) Acquire() bool {
 	for {
 		running := k.running.Load()

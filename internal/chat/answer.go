@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/sjson"
 
@@ -142,6 +143,7 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 			a.unfinished--
 		}
 	}
+	a.dropEcho(c)
 	isText := a.streamsText() && len(a.tail) == 0 && !c.beyondText && len(c.finishes) == 0
 	switch {
 	case !isText:
@@ -171,13 +173,25 @@ func (a *Answer) End() (Output, error) {
 		return Output{Bytes: a.tail[0].data}, nil
 	}
 	if a.request.IncludeUsage && a.from.Stage != StageCounted {
-		a.addTail(a.compose("[]", a.appendUsage(nil)), StageCounted)
+		a.addTail(a.compose("[]", a.appendUsage(a.closing)), StageCounted)
 	}
 	a.addTail([]byte(Done), StageCounted)
 	if !a.streamsTail() {
 		a.emitTail(a.tail)
 	}
 	return a.out, nil
+}
+
+// dropEcho removes the text being continued from an engine that sends it again, as some
+// llama.cpp builds do. A model that repeats itself needs as many tokens as the first time.
+func (a *Answer) dropEcho(c *chunk) {
+	if len(a.text) > len(a.from.Text) || len(a.tail) > 0 || a.tokensBefore <= 2*max(a.tokensHere, 1) {
+		return
+	}
+	if rest, echoed := strings.CutPrefix(c.content, a.from.Text); echoed {
+		c.content = rest
+		c.choices.Raw, _ = sjson.Set(c.choices.Raw, "0.delta.content", rest) // the path is well formed
+	}
 }
 
 func (a *Answer) tailStage() Stage {

@@ -216,3 +216,33 @@ func FuzzAnyEngineEventGivesValidJSON(f *testing.F) {
 		}
 	})
 }
+
+func TestLlamaCppGivesUsageForEachChoice(t *testing.T) {
+	answer, c := start(t, parse(t, body(streamed+`,"n":2`)), chat.Progress{}), &client{t: t}
+	c.feed(answer, delta(1, `"content":"a"`, "length"), counted(`{"choices":[]}`, 21, 3),
+		delta(0, `"content":"a"`, "length"), counted(`{"choices":[]}`, 21, 4))
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.EqualValues(t, 21+7, whole.Usage.TotalTokens)
+}
+
+func TestWhatVLLMSaysOnlyBesideItsUsageIsKept(t *testing.T) {
+	for _, more := range []string{"", streamed} {
+		answer := start(t, parse(t, body(more)), chat.Progress{})
+		(&client{t: t}).feed(answer, delta(0, `"content":"a"`, "stop"), counted(`{"choices":[],"system_fingerprint":"fp"}`, 1, 1))
+		out, err := answer.End()
+		require.NoError(t, err)
+		assert.Equal(t, 1, strings.Count(string(out.Bytes), `"system_fingerprint":"fp"`))
+	}
+}
+
+func TestAnEchoedPrefixIsDroppedButARepeatIsNot(t *testing.T) {
+	for tokens, want := range map[int]string{1: "ha ha ha!", 4: "ha ha haha ha ha!"} {
+		request, c := parse(t, body(streamed)), &client{t: t}
+		c.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), counted(text("ha ha ha"), 5, 3))
+		rest := start(t, request, c.progress())
+		c.feed(rest, role, counted(text("ha ha ha!"), 8, tokens), delta(0, "", "stop"))
+		c.take(rest.End())
+		c.requireText(want, 5, int64(3+tokens))
+	}
+}

@@ -15,6 +15,7 @@ func (a *Answer) assemble() []byte {
 	for _, event := range a.tail {
 		whole.merge("", view(event.data))
 	}
+	whole.merge("", view(a.compose("[]", a.closing)))
 	whole.member("object").raw = []byte(`"chat.completion"`)
 	for _, choice := range whole.member("choices").items {
 		message := choice.member("delta")

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,7 +50,7 @@ func readPrompt(top fields) (prompt, *Error) {
 		return read, Invalid("messages", "messages must hold at least one message")
 	}
 	read.conversation = opening.Sum64()
-	if key := top["prompt_cache_key"].Str; key != "" {
+	if key := cmp.Or(top["session_id"].Str, top["prompt_cache_key"].Str); key != "" {
 		read.conversation = xxhash.Sum64String(key)
 	}
 	if top["continue_final_message"].Bool() {

@@ -54,6 +54,8 @@ type Request struct {
 	Choices   int
 	// Continuable is false if even the start of the answer must be held back.
 	Continuable bool
+	// MayPause is whether an engine may keep output to itself for long, while it parses a tool call or hides reasoning.
+	MayPause bool
 	// Conversation is the same for every turn of one conversation.
 	Conversation uint64
 	// Received is the value of ReceivedField.
@@ -120,7 +122,9 @@ func Parse(body []byte) (*Request, *Error) {
 		return nil, err
 	}
 	request.PromptTokens, request.Conversation = prompt.tokens(), prompt.conversation
-	request.Continuable = request.Choices == 1 && top.plainText() && prompt.extendable
+	hidesReasoning := top["include_reasoning"].Type == gjson.False
+	request.MayPause = hidesReasoning || filled(top["tools"]) || filled(top["functions"])
+	request.Continuable = request.Choices == 1 && top.plainText() && prompt.extendable && !hidesReasoning
 	if top[ReceivedField].Exists() {
 		rest := appendMembers([]byte("{"), view(body), func(name string) bool { return name != ReceivedField })
 		request.Body = append(rest, '}')

@@ -117,6 +117,7 @@ func TestWhatCanBeContinued(t *testing.T) {
 		body(`,"response_format":{"type":"json_schema"}`):                            false,
 		body(`,"grammar":"root ::= \"a\""`):                                          false,
 		body(`,"logprobs":true`):                                                     false,
+		body(`,"include_reasoning":false`):                                           false,
 		body(`,"n":2`):                                                               false,
 		withMessages(prefilled):                                                      false,
 		`{"model":"m","continue_final_message":true,"messages":[` + prefilled + `]}`: true,

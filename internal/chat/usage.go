@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,6 +15,9 @@ type tally struct {
 	enginePrompt int // as this run's engine counts it, so with the text that it continues
 	// usageDetails and timings are the engine's last words on the run.
 	usageDetails, timings string
+	closedTokens          int
+	// closing is what came beside the usage, such as vLLM's system_fingerprint, each member after a comma.
+	closing []byte
 }
 
 // Tokens is the length of the answer so far, over all its runs and choices.
@@ -40,14 +44,21 @@ func (a *Answer) count(c *chunk) int {
 			a.origin.PromptTokens, a.encodedOrigin = prompt, nil
 		}
 	}
-	// With several choices, running counts are each choice's own; only the last chunk sums them.
-	if counted && (a.request.Choices == 1 || c.count == 0) {
+	switch {
+	case counted && a.request.Choices == 1:
 		a.tokensHere = completion
-	} else {
+	case counted && c.count == 0:
+		// vLLM closes with one total for all choices, llama.cpp with one for each.
+		a.closedTokens += completion
+		a.tokensHere = max(a.tokensHere, a.closedTokens)
+	default: // running counts would be one choice's own
 		a.tokensHere += c.produced
 	}
 	if counted && (c.count == 0 || len(c.finishes) > 0) {
 		a.usageDetails, a.timings = strings.Clone(c.usage.Raw), strings.Clone(c.timings.Raw)
+	}
+	if c.count == 0 {
+		a.closing = slices.Clone(c.extra)
 	}
 	return max(0, a.tokensHere-before)
 }
