@@ -17,14 +17,25 @@ import (
 )
 
 // Lab runs drills side by side. Its methods are safe for concurrent use, and share its cores.
-type Lab struct{ cores *semaphore.Weighted }
+type Lab struct {
+	// Resolve turns a policy's name into a run's options. New sets it to the rivals.
+	Resolve func(policyName string) (virtual.Options, error)
+	cores   *semaphore.Weighted
+}
 
 // New returns a lab that runs up to parallel drills at once.
-func New(parallel int) *Lab { return &Lab{semaphore.NewWeighted(int64(max(parallel, 1)))} }
+func New(parallel int) *Lab {
+	return &Lab{Resolve: resolveRival, cores: semaphore.NewWeighted(int64(max(parallel, 1)))}
+}
+
+func resolveRival(name string) (virtual.Options, error) {
+	policy, err := rival.Named(name)
+	return virtual.Options{Policy: policy}, err
+}
 
 // Run plays one drill under the named policy, once a core is free.
 func (l *Lab) Run(ctx context.Context, s *scenario.Scenario, policyName string) (*score.Report, error) {
-	policy, err := rival.Named(policyName)
+	options, err := l.Resolve(policyName)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +43,7 @@ func (l *Lab) Run(ctx context.Context, s *scenario.Scenario, policyName string) 
 		return nil, err
 	}
 	defer l.cores.Release(1)
-	return virtual.Run(ctx, s, virtual.Options{Policy: policy})
+	return virtual.Run(ctx, s, options)
 }
 
 // each calls do for every input at once, and returns the results in order.

@@ -210,6 +210,9 @@ func (r *run) place() int {
 }
 
 func (r *run) begin(atS float64) {
+	if prefilled := r.instance.world.options.Prefilled; prefilled != nil {
+		prefilled(atS, r.instance.Pool, r.PromptTokens, r.CachedTokens)
+	}
 	in := r.instance
 	t := &in.runs[r.place()]
 	t.fromStep = int32(in.engine.Stats().Steps - r.Tokens())

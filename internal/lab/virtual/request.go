@@ -24,6 +24,9 @@ type request struct {
 	livePlace int
 	maxTokens int
 	session   string
+	// ownBlocks come from Options.Blocks.
+	ownBlocks      []uint64
+	ownBlockTokens int
 
 	router *router
 	search Search
@@ -52,6 +55,9 @@ func (w *world) send(a traffic.Arrival) {
 	r := &request{world: w, livePlace: len(w.live), maxTokens: a.MaxTokens, session: a.Session}
 	r.Request = record.Request{
 		ID: uint64(a.Index + 1), Class: a.Class, PromptTokens: a.PromptTokens, WantTokens: a.AnswerTokens(), SentS: w.nowS, Router: a.Router,
+	}
+	if w.options.Blocks != nil {
+		r.ownBlocks, r.ownBlockTokens = w.options.Blocks(a)
 	}
 	w.live = append(w.live, r)
 	r.connect(a.Router)
@@ -197,6 +203,9 @@ func (r *request) nextTokenDueS() float64 {
 
 // blocks names the pieces of a conversation, for an engine's prefix cache.
 func (r *request) blocks() (names []uint64, blockTokens int) {
+	if r.ownBlockTokens > 0 {
+		return r.ownBlocks, r.ownBlockTokens
+	}
 	if r.session == "" || !r.world.scenario.Engines.PrefixCache {
 		return nil, 0
 	}

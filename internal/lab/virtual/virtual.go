@@ -36,6 +36,10 @@ type Options struct {
 	OutDir string
 	// Sink, if set, also gets every record.
 	Sink record.Sink
+	// Blocks, if set, names the pieces of each request for the engines' prefix caches, in place of its session.
+	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
+	// Prefilled, if set, is called at each engine run's first token.
+	Prefilled func(atS float64, pool fleet.Pool, promptTokens, cachedTokens int)
 }
 
 // Run plays a scenario to its end and scores it.
@@ -58,7 +62,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Rep
 		sinks = append(sinks, options.Sink)
 	}
 	if options.OutDir == "" {
-		if err := newWorld(s, run, policy, sinks, arrivals).play(ctx); err != nil {
+		if err := newWorld(s, run, policy, sinks, arrivals).with(options).play(ctx); err != nil {
 			return nil, err
 		}
 		return scorer.Report(), nil
@@ -71,7 +75,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Rep
 	if err != nil {
 		return nil, err
 	}
-	err = newWorld(s, run, policy, append(sinks, history), arrivals).play(ctx)
+	err = newWorld(s, run, policy, append(sinks, history), arrivals).with(options).play(ctx)
 	if err := errors.Join(err, history.Close()); err != nil {
 		return nil, err
 	}
@@ -85,6 +89,7 @@ type world struct {
 	run      record.Run
 	site     model.Site
 	policy   Policy
+	options  Options
 	sink     record.Sink
 	random   *rand.Rand
 	arrivals *traffic.Stream
@@ -120,6 +125,11 @@ func newWorld(s *scenario.Scenario, run record.Run, policy Policy, sink record.S
 		w.startRouter(r)
 	}
 	w.buildControl()
+	return w
+}
+
+func (w *world) with(options Options) *world {
+	w.options = options
 	return w
 }
 
