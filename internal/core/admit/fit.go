@@ -16,10 +16,13 @@ const (
 	paceShare = 0.9
 	// slowdownSlack covers error in the observed step time.
 	slowdownSlack = 1.05
+	// Room is kept for starvedS after a long prompt is refused, if it prefills within fairShare of a first token's time.
+	starvedS  = 3.0
+	fairShare = 0.55
 )
 
-// fit tests the instance with the candidate added. A cautious test also keeps room for a surprise.
-func (l *Ledger) fit(nowS float64, candidate *Ticket, cautious bool) fleet.Refusal {
+// fit tests the instance with the candidate added.
+func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Refusal {
 	if !l.up {
 		return fleet.RefusedDown
 	}
@@ -40,7 +43,7 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, cautious bool) fleet.Refus
 		pace.stepS > share*paceShare*l.strictestPerTokenS(candidate):
 		return fleet.RefusedBatch
 	case l.kvTokens(candidate) > share*float64(l.profile.KVTokens),
-		cautious && l.surpriseKVTokens(candidate) > float64(l.profile.KVTokens):
+		!candidate.recovery && !l.withstandsSurprise(candidate, lastResort):
 		return fleet.RefusedMemory
 	case !pace.allowsPrefill(nowS, candidate):
 		return fleet.RefusedPrefill
@@ -72,14 +75,17 @@ func (l *Ledger) kvTokens(candidate *Ticket) float64 {
 	return total
 }
 
-// surpriseKVTokens leaves out the requests that are vouched for: they will be gone before the rest have grown.
-func (l *Ledger) surpriseKVTokens(candidate *Ticket) float64 {
+// withstandsSurprise leaves out the requests that are vouched for: they will be gone before the rest have grown.
+func (l *Ledger) withstandsSurprise(candidate *Ticket, lastResort bool) bool {
 	answerTokens := l.memory.surpriseTokens(float64(l.profile.KVTokens))
-	total := candidate.kvTokens(answerTokens)
+	total, oldestTokens := candidate.kvTokens(answerTokens), 0
 	for i := len(l.tickets) - 1; i >= 0 && !l.memory.vouchedFor(l.tickets[i]); i-- {
 		total += l.tickets[i].kvTokens(answerTokens)
+		oldestTokens = l.tickets[i].generated()
 	}
-	return total
+	// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
+	unsuspecting := !l.memory.unusual(max(l.memory.reserveTokens, float64(oldestTokens)))
+	return total <= float64(l.profile.KVTokens) || lastResort && unsuspecting && 2*l.sequences <= l.profile.MaxRunning
 }
 
 // pace is how fast an engine would run with the candidate added.
@@ -111,9 +117,10 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket) bool {
 			return false
 		}
 	}
-	// A short prompt is tested as if it filled a step. Otherwise, under
-	// overload, short prompts take each scrap of room and long ones starve.
-	stalledTokens := l.owedTokens + max(candidate.prefillTokens(), l.profile.PrefillTokensPerStep)
+	stalledTokens := l.owedTokens + candidate.prefillTokens()
+	if !candidate.recovery {
+		stalledTokens = max(stalledTokens, l.owedTokens+min(l.starved.tokens(nowS), p.longestFairPrompt(candidate)))
+	}
 	endS, allSteps := nowS+p.stallS(stalledTokens), p.steps(stalledTokens)
 	for _, t := range l.tickets {
 		steps := allSteps
@@ -128,18 +135,48 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket) bool {
 	return true
 }
 
+// longestFairPrompt is the longest prompt for which room is kept. Room for a
+// longer one could be had only by leaving the engine without new work.
+func (p pace) longestFairPrompt(candidate *Ticket) int {
+	return int(fairShare * p.ledger.targets[candidate.class].FirstS / (p.slowdown * p.ledger.profile.PrefillS(1)))
+}
+
+// starved remembers the longest prompt refused lately. Shorter ones are tested as
+// if they were as long. Otherwise, under overload, they take each scrap of room as it appears.
+type starved struct {
+	promptTokens int
+	untilS       float64
+}
+
+func (s *starved) note(nowS float64, promptTokens int) {
+	if promptTokens >= s.tokens(nowS) {
+		*s = starved{promptTokens, nowS + starvedS}
+	}
+}
+
+func (s *starved) tokens(nowS float64) int {
+	if nowS > s.untilS {
+		return 0
+	}
+	return s.promptTokens
+}
+
 // Load says how full the instance is, by whichever limit is nearest.
 func (l *Ledger) Load() plan.Load {
 	sequences := l.sequences + l.foreign.requests
 	if sequences == 0 {
 		return 0
 	}
-	perTokenMs := l.targets[fleet.ClassLarge].PerTokenMs
+	target := &l.targets[fleet.ClassLarge]
 	if l.pool == fleet.Small {
-		perTokenMs = l.targets[fleet.ClassSmall].PerTokenMs
+		target = &l.targets[fleet.ClassSmall]
 	}
-	paced := (paceShare*perTokenMs/l.observer.slowdown - l.profile.StepMs) / l.profile.PerRequestMs
+	paced := (paceShare*target.PerTokenMs/l.observer.slowdown - l.profile.StepMs) / l.profile.PerRequestMs
 	batchLimit := max(min(paced, float64(l.profile.MaxRunning)), 1)
 	share := max(float64(sequences)/batchLimit, l.kvTokens(nil)/float64(l.profile.KVTokens)) / newWorkShare
+	if l.owedTokens > l.profile.PrefillTokensPerStep {
+		// A long prompt shuts the instance for as long as it takes, however few requests it has.
+		share = max(share, l.observer.slowdown*l.profile.PrefillS(float64(l.owedTokens))/target.FirstS)
+	}
 	return plan.Load(min(max(share*float64(plan.FullLoad)+0.5, 1), float64(plan.FullLoad)))
 }

@@ -46,6 +46,7 @@ type Ledger struct {
 
 	profile model.Profile
 	targets fleet.Targets
+	starved starved
 	slab    slab
 	serial  uint64
 }
@@ -79,7 +80,7 @@ type foreignLoad struct {
 
 // New returns an empty ledger for an engine that is up.
 func New(profile model.Profile, pool fleet.Pool, targets fleet.Targets) *Ledger {
-	ledger := &Ledger{profile: profile, pool: pool, targets: targets, up: true, memory: memory{reserveTokens: unlearnedReserveTokens}}
+	ledger := &Ledger{profile: profile, pool: pool, targets: targets, up: true, memory: newMemory()}
 	ledger.observer = newObserver(&ledger.profile)
 	return ledger
 }
@@ -99,9 +100,7 @@ func (l *Ledger) Len() int { return len(l.tickets) }
 // position among its gate's instances.
 func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
 	l.expireHolds(nowS)
-	if !current.Stale(nowS) {
-		l.memory.adopt(&current.Plan.Pools[l.pool])
-	}
+	l.memory.adopt(nowS, current, l.pool)
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
 	if offer.Class >= fleet.ClassCount || !offer.Class.Allows(l.pool) {
 		return nil, fleet.RefusedModel
@@ -113,10 +112,12 @@ func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.S
 	case !l.planAllows(&offer, role, current.Version()):
 		return nil, fleet.RefusedClosed
 	}
-	// Only a router that has run out of other choices overflows onto an open
-	// instance. A mere possibility is no reason to refuse its request.
+	// Only a router that has run out of other choices overflows onto an open instance.
 	lastResort := offer.Overflow && role == plan.Open
-	if refusal := l.fit(nowS, &candidate, !lastResort && !offer.Recovery); refusal != fleet.Admitted {
+	if refusal := l.fit(nowS, &candidate, lastResort); refusal != fleet.Admitted {
+		if refusal == fleet.RefusedPrefill {
+			l.starved.note(nowS, candidate.prefillTokens())
+		}
 		return nil, refusal
 	}
 	ticket := l.slab.keep(candidate)
@@ -209,12 +210,21 @@ func (l *Ledger) Finish(nowS float64, t *Ticket) {
 		l.finished = append(l.finished, report.Finished{
 			Class:        t.class,
 			OutputTokens: uint32(t.generated()),
-			FirstTokenS:  float32(l.targets[t.class].FirstTokenS(int(t.promptTokens)) - (t.firstDueS - t.firstS)),
+			FirstTokenS:  float32(l.firstTokenS(t)),
 			PerTokenS:    float32((t.lastS - t.firstS) / float64(max(t.steps()-1, 1))),
 			Late:         t.late,
 		})
 	}
 	l.Abandon(nowS, t)
+}
+
+// firstTokenS is the client's wait for a first token, or this engine's part in it for a recovery.
+func (l *Ledger) firstTokenS(t *Ticket) float64 {
+	hereS := max(t.firstS-t.offeredS, 0)
+	if t.recovery {
+		return hereS
+	}
+	return max(hereS, l.targets[t.class].FirstTokenS(int(t.promptTokens))-(t.firstDueS-t.firstS))
 }
 
 // Abandon frees the room of a dropped hold, or of an answer whose engine failed.

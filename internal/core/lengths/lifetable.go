@@ -71,6 +71,7 @@ func (t *LifeTable) Survival() *Survival {
 		}
 	}
 	s.RunningMeanTokens = meanSquare / s.MeanTokens
+	s.HeldTokens = s.heldTokens(oldest)
 	ended := 0.0
 	for _, count := range t.Ended {
 		ended += count
@@ -87,8 +88,24 @@ type Survival struct {
 	// RunningMeanTokens is the mean final length of the answers running at any
 	// moment, among which long ones are over-represented.
 	RunningMeanTokens float64
+	// HeldTokens is the KV memory that a batch of answers holds for each one admitted, prompts
+	// aside: in steady traffic, or at their peak if they all start together, whichever is more.
+	HeldTokens float64
 
 	beyond [BinCount + 1]float64
+}
+
+// heldTokens takes answers that outlast the oldest seen to end a little after
+// it. The guessed tail is too heavy for this: it would refuse work that fits.
+func (s *Survival) heldTokens(oldestBin int) float64 {
+	var peak, lived, agesLived float64
+	for bin := range min(oldestBin+2, BinCount) {
+		span := (s.beyond[bin] + s.beyond[bin+1]) / 2 * (Edge(bin+1) - Edge(bin))
+		lived += span
+		agesLived += span * Within(bin, 0.5)
+		peak = max(peak, s.beyond[bin]*Within(bin, 0.5))
+	}
+	return max(peak, agesLived/lived)
 }
 
 // Beyond is the share of answers longer than tokens.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -220,10 +221,11 @@ func (p *pool) wakeW() float64 {
 
 // reserveTokens is the length that gates reserve KV memory for, or 0 until one is learned.
 func (p *pool) reserveTokens() int {
-	if !p.answers.Learned {
+	tokens := int(reserveFactor * p.answers.HeldTokens)
+	if !p.answers.Learned && tokens < admit.UnlearnedTokens {
 		return 0
 	}
-	return int(reserveFactor * p.answers.RunningMeanTokens)
+	return tokens
 }
 
 // fewest is the least number of instances that keeps the traffic on time.
@@ -231,7 +233,7 @@ func (p *pool) fewest(t model.Traffic) int {
 	if len(p.usable) == 0 {
 		return 0
 	}
-	kvTokens := t.PromptTokens + reserveFactor*p.answers.RunningMeanTokens
+	kvTokens := t.PromptTokens + float64(cmp.Or(p.reserveTokens(), admit.UnlearnedTokens))
 	needed := p.Headroom * p.profile.InstancesFor(t, packedPace*p.perTokenS, packedFill, kvTokens)
 	needed += 0.3 * math.Sqrt(needed) // a small set pools its bursts less well
 	return max(int(min(math.Ceil(needed), float64(len(p.usable)))), p.shared, 1)

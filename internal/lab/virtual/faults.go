@@ -11,7 +11,7 @@ import (
 )
 
 // engineSilenceS is how long a gate waits on a silent engine before it gives up its answers.
-const engineSilenceS = 1.0
+const engineSilenceS = 1.4
 
 // fault is a scenario's event while it is in force.
 type fault struct {

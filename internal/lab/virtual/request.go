@@ -28,8 +28,11 @@ type request struct {
 	ownBlocks      []uint64
 	ownBlockTokens int
 
-	router *router
-	search Search
+	router     *router
+	connectedS float64
+	search     Search
+	offerWaitS float64
+	timedOut   bool
 	// served is set once the request is accepted. A recovery must match it.
 	served *plan.Instance
 	run    *run
@@ -86,7 +89,7 @@ func (r *request) connect(first int) {
 		} else {
 			r.Retries = append(r.Retries, next.index)
 		}
-		r.router, r.waitingOn = next, silentRouter
+		r.router, r.waitingOn, r.connectedS = next, silentRouter, w.nowS
 		if next.paused > 0 {
 			r.later(clientSilenceS, r.failOver)
 		} else {
@@ -192,13 +195,14 @@ func (r *request) receive(burst engine.Burst) {
 	}
 }
 
-// nextTokenDueS is when the request's next token is due.
-func (r *request) nextTokenDueS() float64 {
-	firstS := r.world.run.Targets[r.Class].FirstTokenS(r.PromptTokens)
-	if r.served != nil {
-		return r.SentS + max(r.LastS+fleet.RecoveryGapS, firstS)
+// firstLeftS is the time until the request's next token is due, as its router reckons it.
+func (r *request) firstLeftS() float64 {
+	firstS := r.world.run.Targets[r.Class].FirstTokenS(r.PromptTokens + r.Tokens)
+	waitedS := r.world.nowS - max(r.connectedS, r.SentS+r.LastS) + transitS
+	if r.served == nil {
+		return firstS - waitedS
 	}
-	return r.SentS + firstS
+	return max(fleet.RecoveryGapS-waitedS, firstS)
 }
 
 // blocks names the pieces of a conversation, for an engine's prefix cache.

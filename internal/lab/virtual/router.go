@@ -15,15 +15,17 @@ import (
 
 // The model's copies of the shells' timeouts.
 const (
-	// offerTimeoutS is how long a router waits for a gate's reply.
-	offerTimeoutS = 0.25
+	// A router waits offerS for a gate's reply, or patientOfferS if no gate has answered in that time.
+	offerS, patientOfferS = 0.15, 0.6
+	// transitS is allowed for the hops that no node can time.
+	transitS = 0.02
 	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
-	linkSilenceS = 1.0
+	linkSilenceS = 1.3
 	// orphanS is how long a gate goes on with an answer that nobody reads.
 	orphanS = 3.0
 	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS.
 	recoveryRetryS    = 0.05
-	recoveryPatienceS = 30.0
+	recoveryPatienceS = 20.0
 )
 
 type router struct {
@@ -68,12 +70,15 @@ func (r *router) report() report.Router {
 }
 
 // place looks for an instance for the request, or for the rest of its answer.
-func (r *request) place() {
-	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens + r.Tokens}
+func (r *request) place() { r.beginSearch(offerS) }
+
+func (r *request) beginSearch(waitS float64) {
+	r.offerWaitS, r.timedOut = waitS, false
+	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens}
 	if r.session != "" {
 		wanted.Conversation = xxhash.Sum64String(r.session)
 	}
-	if r.served != nil {
+	if r.Tokens > 0 {
 		wanted.Recovery = &place.Recovery{Pool: r.served.Pool, Model: r.served.Model, Revision: r.served.Revision}
 	}
 	r.search = r.router.placer.Begin(r.world.nowS, wanted)
@@ -89,16 +94,17 @@ func (r *request) offerNext() {
 	}
 	in := w.instances[candidate.Slot]
 	offer := admit.Offer{
-		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: r.maxTokens, Choices: 1, Generated: r.Tokens,
-		FirstLeftS: r.nextTokenDueS() - w.nowS, Overflow: candidate.Overflow, Recovery: r.served != nil, PlanVersion: from.held.Version(),
+		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: max(r.maxTokens-r.Tokens, 0), Choices: 1, Generated: r.Tokens,
+		FirstLeftS: r.firstLeftS(), Overflow: candidate.Overflow, Recovery: r.served != nil, PlanVersion: from.held.Version(),
 	}
 	thereS, backS := w.delayS(&from.node, &in.machine.node), w.delayS(&from.node, &in.machine.node)
-	r.later(thereS, func() {
+	r.later(min(thereS, r.offerWaitS), func() {
 		switch {
 		case in.machine.killed > 0:
 			r.later(backS, func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
-		case !w.connected(&from.node, &in.machine.node) || thereS+backS > offerTimeoutS:
-			r.later(max(0, offerTimeoutS-thereS), func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
+		case !w.connected(&from.node, &in.machine.node) || thereS+backS > r.offerWaitS:
+			r.timedOut = true
+			r.later(r.offerWaitS-min(thereS, r.offerWaitS), func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
 		default:
 			r.answerOffer(in, candidate, offer, backS)
 		}
@@ -112,6 +118,9 @@ func (r *request) answerOffer(in *instance, candidate place.Candidate, offer adm
 		in.machine.accept(r.router.held)
 	}
 	ticket, refusal := in.offer(offer)
+	if refusal == fleet.RefusedDown && in.machine.stopped == 0 {
+		refusal = fleet.RefusedModel // only the engine is down, so the router must not avoid the whole gate
+	}
 	ledger, load, held := in.ledger, in.ledger.Load(), in.machine.held
 	r.later(backS, func() {
 		if gossip {
@@ -171,6 +180,8 @@ func (r *request) recover() {
 func (r *request) foundNoRoom() {
 	refusal := r.search.Refusal()
 	switch {
+	case refusal == fleet.RefusedDown && r.timedOut && r.offerWaitS == offerS:
+		r.beginSearch(patientOfferS)
 	case r.served != nil && r.world.nowS < r.SentS+r.LastS+recoveryPatienceS:
 		r.later(recoveryRetryS, r.place)
 	case r.served != nil:
