@@ -41,6 +41,7 @@ type attempt struct {
 
 func (c *call) send(target *router) (*attempt, error) {
 	try := &attempt{router: target}
+	c.sent.Store(false)
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
 	request, err := c.build(try.ctx, target)
 	if err != nil {

@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -27,10 +28,14 @@ type call struct {
 	cancel  context.CancelFunc
 	header  http.Header
 	body    []byte
+	isChat  bool
 	repeats bool // whether it is safe to send twice
 
+	// sent is whether the latest try got a connection, and inDoubt whether any may have started work.
+	sent    atomic.Bool
+	inDoubt bool
+
 	// What the caller has been given.
-	accepted bool
 	lastID   []byte
 	received []byte
 
@@ -54,15 +59,18 @@ func (t *Transport) newCall(request *http.Request) (*call, error) {
 			return nil, fmt.Errorf("read the request: %w", err)
 		}
 	}
-	isChat := request.Method == http.MethodPost && apiPath(request.URL.Path) == "/v1/chat/completions"
-	c.repeats = isChat || request.Method == http.MethodGet || request.Method == http.MethodHead
-	if isChat && c.header.Get(chat.HeaderIdempotencyKey) == "" {
+	c.isChat = request.Method == http.MethodPost && apiPath(request.URL.Path) == "/v1/chat/completions"
+	c.repeats = c.isChat || request.Method == http.MethodGet || request.Method == http.MethodHead
+	if c.isChat && c.header.Get(chat.HeaderIdempotencyKey) == "" {
 		c.header.Set(chat.HeaderIdempotencyKey, rand.Text())
 	}
 	if id := c.header.Get(chat.HeaderLastEventID); id != "" { // the caller is itself resuming
+		c.inDoubt = true
 		c.lastID, c.received = []byte(id), []byte(gjson.GetBytes(c.body, chat.ReceivedField).Str)
 	}
-	c.ctx, c.cancel = context.WithCancel(request.Context())
+	// An error cannot tell: net/http itself sends a keyed request again when a reused connection breaks.
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.sent.Store(true) }}
+	c.ctx, c.cancel = context.WithCancel(httptrace.WithClientTrace(request.Context(), trace))
 	return c, nil
 }
 
@@ -85,7 +93,7 @@ func (c *call) connect() (*attempt, error) {
 		if c.ctx.Err() != nil {
 			return nil, context.Cause(c.ctx)
 		}
-		if refused != nil && !c.accepted {
+		if refused != nil && !c.inDoubt {
 			return refused, nil
 		}
 		return nil, err
@@ -93,9 +101,10 @@ func (c *call) connect() (*attempt, error) {
 }
 
 // judge returns why another router should be asked, or nil if this response is the outcome.
+// A refusal says that no work has started, so it cannot be the outcome of a request in doubt.
 func (c *call) judge(try *attempt) error {
 	status := try.response.StatusCode
-	if status < http.StatusTooManyRequests || (status == http.StatusTooManyRequests && !c.accepted) {
+	if status < http.StatusTooManyRequests || (status == http.StatusTooManyRequests && !c.inDoubt) {
 		return nil
 	}
 	failure := chat.ParseError(status, try.whole)
@@ -141,13 +150,17 @@ func (c *call) giveUp(target *router, cause error) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	refusal, answered := errors.AsType[*chat.Error](cause)
-	if !answered || refusal.Status != http.StatusTooManyRequests {
+	reply, answered := errors.AsType[*chat.Error](cause)
+	if answered && reply.Status == http.StatusTooManyRequests {
+		c.tried = append(c.tried[:0], c.routers...) // the site is full, so every router would say the same
+	} else {
 		target.failed.Store(true)
 	}
-	dial, _ := errors.AsType[*net.OpError](cause)
-	sent := dial == nil || dial.Op != "dial"
-	if c.stalledAt.IsZero() && (c.accepted || (sent && !answered) || (answered && refusal.Code == chat.CodeInterrupted)) {
+	sent := answered || c.sent.Load()
+	if sent && c.isChat && (!answered || !reply.Refusal()) {
+		c.inDoubt = true
+	}
+	if c.stalledAt.IsZero() {
 		c.stalledAt = time.Now()
 	}
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
@@ -158,14 +171,13 @@ func (c *call) giveUp(target *router, cause error) {
 // mayGoOn reports whether to try another router. A request that cannot have started
 // gets one round. One that may have started gets more, with a growing pause between them.
 func (c *call) mayGoOn() bool {
-	inDoubt := !c.stalledAt.IsZero()
-	if c.ctx.Err() != nil || !c.repeats || (inDoubt && time.Since(c.stalledAt) > c.patience) {
+	if c.ctx.Err() != nil || !c.repeats || time.Since(c.stalledAt) > c.patience {
 		return false
 	}
 	if len(c.tried) < len(c.routers) {
 		return true
 	}
-	if !inDoubt {
+	if !c.inDoubt {
 		return false
 	}
 	pause := min(c.notice/2, c.notice/40<<min(c.rounds, 5))

@@ -116,6 +116,11 @@ func wholeText() string {
 
 func reset(*fakeRouter, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
+func die(f *fakeRouter, _ http.ResponseWriter, _ *http.Request) {
+	_ = f.Listener.Close()
+	panic(http.ErrAbortHandler)
+}
+
 func closeInsideAnEvent(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
 	chat.SetStreamHeaders(w.Header())
 	fmt.Fprint(w, `data: {"choices":[`)

@@ -90,10 +90,10 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	try, err := call.connect()
 	if err != nil {
 		call.cancel()
-		if call.stalledAt.IsZero() && request.Context().Err() == nil {
+		if !call.inDoubt && request.Context().Err() == nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 		}
-		return nil, fmt.Errorf("no router answered: %w", err)
+		return nil, fmt.Errorf("no router gave the answer, which may have started: %w", err)
 	}
 	response := *try.response
 	response.Request = request

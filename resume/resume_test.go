@@ -144,12 +144,21 @@ func TestWhichResponsesAreFinal(t *testing.T) {
 	assert.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
 }
 
+func TestARequestThatMayHaveStartedIsNeverRefused(t *testing.T) {
+	first := newRouter(t, 0, die)
+	full := newRouter(t, 0, say(chat.Overloaded("full", time.Second)))
+	transport := newTransport(t, resume.Config{Notice: time.Second, Patience: time.Second}, first, full)
+	client := official(first.URL, transport)
+	_, err := client.Models.List(t.Context()) // on a reused connection, net/http hides the first send
+	require.NoError(t, err)
+	_, err = ask(t.Context(), client, question)
+	assert.ErrorContains(t, err, "may have started")
+	assert.NotEmpty(t, full.seenKeys())
+}
+
 func TestAStreamThatCannotBeFinishedNeverEndsCleanly(t *testing.T) {
 	for _, second := range []fault{closeCleanly, say(chat.Failed("lost")), say(chat.Overloaded("full", time.Second))} {
-		first := newRouter(t, 4, func(f *fakeRouter, _ http.ResponseWriter, _ *http.Request) {
-			_ = f.Listener.Close()
-			panic(http.ErrAbortHandler)
-		})
+		first := newRouter(t, 4, die)
 		config := resume.Config{Notice: time.Second, Patience: 100 * time.Millisecond}
 		client := &http.Client{Transport: newTransport(t, config, first, newRouter(t, 0, second))}
 		response, err := client.Post(first.URL+"/v1/chat/completions", "application/json", strings.NewReader(streamedBody))

@@ -34,7 +34,7 @@ type stream struct {
 }
 
 func newStream(c *call, try *attempt) *stream {
-	c.accepted = true
+	c.inDoubt = true
 	return &stream{call: c, try: try, events: sse.NewReader(try)}
 }
 
