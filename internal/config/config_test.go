@@ -73,6 +73,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		{"format: 1", "format: 1\nplacement: packed", "placement:"},
 		{"format: 1", "format: 1\nclock_scale: .nan", "clock_scale:"},
 		{"format: 1", "format: 1\npublic_tls: {key: k.pem}", "public_tls:"},
+		{"format: 1", "format: 1\npublic_tls: {certificate: c.pem, key: k.pem}", "controllers[0].url:"},
 		{"format: 1", "format: 1\nmeter: {url: meter.local}", "meter.url:"},
 		{`"c1:7001"`, `"0.0.0.0:7001"`, "controllers[0].raft:"},
 		{`"c1:7002"`, `"c1:7001"`, "controllers[0].feed:"},

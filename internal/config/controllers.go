@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Controller gives the addresses at which other nodes reach one controller.
@@ -38,6 +39,8 @@ func (c *Config) validateControllers(found *problems) {
 		found.address(field+".raft", controller.Raft)
 		found.address(field+".feed", controller.Feed)
 		found.url(field+".url", controller.URL)
+		plain := strings.HasPrefix(strings.ToLower(controller.URL), "http://")
+		found.check(!plain || !c.PublicTLS.Enabled(), field+".url", "must start with https://, since public_tls is set")
 		unique(field+".name", controller.Name)
 		unique(field+".raft", controller.Raft)
 		unique(field+".feed", controller.Feed)

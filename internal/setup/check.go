@@ -94,7 +94,7 @@ func notes(site *config.Config) (found []string) {
 	}
 	note(len(site.Controllers) < 3, "with fewer than three controllers, losing one stops all commands")
 	note(len(site.MachineTypes)+len(site.Gates) == 0, "no gate can start until machine_types or gates describes its engines")
-	note(site.Meter.URL == "", "with no meter, cuts are modelled and never measured")
+	note(!site.Meter.Enabled(), "with no meter, cuts are modelled and never measured")
 	note(!site.PublicTLS.Enabled(), "with no public_tls, routers and controllers serve plain HTTP")
 	note(site.ClockScale != 1, "clock_scale is not 1, which suits only simulated engines")
 	return found
