@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,7 +33,8 @@ func gateCommand() *cobra.Command {
 		GroupID: groupDeploy,
 		Short:   "Run the gate in front of one machine's engines",
 		Long: `Run the gate in front of one machine's engines. It admits a request only if every
-admitted request will still be on time, and joins the site by itself.
+admitted request will still be on time, and joins the site by itself. If the
+engines want an API key, it is read from EBBGATE_ENGINE_KEY.
 
 On SIGTERM it takes no new work and exits when its answers have ended.`,
 		Example: "  ebbgate gate --config ebbgate.yaml --name gpu-17 --link-listen 10.0.3.17:7411",
@@ -71,7 +73,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	g, err := gate.New(ctx, gate.Options{
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Targets: n.Config.Classes.Targets(),
 		NoJoin: flags.noJoin, DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
-		MeasuredW: accelerators.Watts,
+		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"),
 	})
 	if err != nil {
 		return err

@@ -4,19 +4,22 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/auth"
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/node"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 	"github.com/ebbgate/ebbgate/internal/router"
 )
 
 type routerFlags struct {
 	node.Flags
-	dataDir       string
-	notice, drain time.Duration
+	dataDir, requestLog string
+	notice, drain       time.Duration
 }
 
 func routerCommand() *cobra.Command {
@@ -36,6 +39,7 @@ the router exits when its answers have ended.`,
 	set := command.Flags()
 	flags.Register(set, "127.0.0.1:8080")
 	set.StringVar(&flags.dataDir, "data-dir", "", "where to keep the list of gates, for a restart while every controller is down")
+	set.StringVar(&flags.requestLog, "request-log", "", "CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
 	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
 	set.DurationVar(&flags.drain, "drain-timeout", defaultDrain, "how long answers may run after that")
 	return command
@@ -50,15 +54,28 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	if err != nil {
 		return err
 	}
-	rt := router.New(router.Options{
+	helpers := []func(context.Context){func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
+	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.Classes, Keys: keys,
 		NoticeS: flags.notice.Seconds(), DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
-	})
+	}
+	if flags.requestLog != "" {
+		log, err := requestlog.Open(flags.requestLog)
+		if err != nil {
+			return err
+		}
+		promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
+			Name: "ebbgate_router_request_log_dropped_total", Help: "Rows that a slow or failing disk has lost.",
+		}, func() float64 { return float64(log.Dropped()) })
+		settings.Finished = log.Add
+		helpers = append(helpers, func(ctx context.Context) { log.Run(ctx, n.Log) })
+	}
+	rt := router.New(settings)
 	options := feedOptions(n)
 	options.StateDir = flags.dataDir
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)
 	rt.Register(n.Mux)
 	n.Ready(rt.Ready)
-	return serveUntilDrained(ctx, n, rt.Run, controllers.Run, func(ctx context.Context) { keys.Watch(ctx, n.Log) })
+	return serveUntilDrained(ctx, n, rt.Run, append(helpers, controllers.Run)...)
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Machine   config.Machine
 	Models    config.Models
 	Targets   fleet.Targets
+	// EngineKey, if set, is the API key that the engines want.
+	EngineKey string
 	// NoJoin sends every token as it comes.
 	NoJoin bool
 	// DrainS is how long a stopping gate lets its answers run. Routers continue the rest elsewhere.

@@ -69,7 +69,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	if err != nil {
 		return nil, fmt.Errorf("engine %s: %w", settings.Name, err)
 	}
-	engine, err := upstream.New(settings.URL, "")
+	engine, err := upstream.New(settings.URL, g.EngineKey)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,8 @@ func (s *Stream) Cause() Cause {
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {
-	frame := append(s.out[:0], byte(message.kind()), 0, 0, 0, 0)
+	frame := s.out[:0]
+	frame = append(frame, byte(message.kind()), 0, 0, 0, 0)
 	if events, ok := message.(*Events); ok {
 		frame = appendEvents(frame, events)
 	} else {

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/auth"
 	"github.com/ebbgate/ebbgate/internal/chat"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 	"github.com/ebbgate/ebbgate/internal/router"
 )
 
@@ -56,7 +57,7 @@ func TestEachClassIsServedByItsModel(t *testing.T) {
 
 			row := <-s.routers[0].rows
 			assert.Equal(t, r.Header.Get(router.HeaderRequestID), row.RequestID)
-			assert.Equal(t, []any{router.Completed, class, model, "tenant-0", answerTokens},
+			assert.Equal(t, []any{requestlog.Completed, class, model, "tenant-0", answerTokens},
 				[]any{row.Outcome, row.Class.String(), row.Model, row.KeyName, row.OutputTokens})
 			assert.NotContains(t, fmt.Sprintf("%+v", row), "private")
 		}

@@ -51,6 +51,7 @@ type call struct {
 
 	// For deadlines and the log. progressS is when the client last got anything before a failure.
 	arrivedS, firstS, progressS float64
+	commandID                   string
 	resumed                     bool
 	recoveries, tokens          int
 	model                       gatelink.Model
@@ -91,7 +92,7 @@ func (c *call) begin() (*source, *chat.Error) {
 	}
 	refusal := fleet.RefusedKeyCap
 	if c.resumed {
-		if from, err := c.lookUp(); from != nil || err != nil {
+		if from, err := c.lookUp(claimS); from != nil || err != nil {
 			return from, err
 		}
 	}
@@ -104,7 +105,7 @@ func (c *call) begin() (*source, *chat.Error) {
 	}
 	// A repeat looks like any request until its key is looked up, and must not be refused.
 	if !c.accepted && c.keyed() && !c.resumed {
-		if from, err := c.lookUp(); from != nil || err != nil {
+		if from, err := c.lookUp(lastLookS); from != nil || err != nil {
 			return from, err
 		}
 	}
@@ -189,7 +190,7 @@ func (c *call) restart() (*source, *chat.Error) {
 	for pauseS, endS := firstPauseS, clk.NowS()+giveUpS; ; pauseS = min(2*pauseS, longestPauseS) {
 		from, _, err := c.start()
 		if from == nil && err == nil && c.keyed() {
-			from, err = c.lookUp()
+			from, err = c.lookUp(claimS)
 		}
 		switch {
 		case from != nil || err != nil:

@@ -18,6 +18,8 @@ import (
 const (
 	// claimS is the wait for homes when those that have answered are no majority.
 	claimS = 0.2
+	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
+	lastLookS = 2.0
 	// attachS is the wait for the gate that has the run. Giving up on it means running again.
 	attachS = 0.4
 	// maxClaims bounds the rounds of one hold. Each rules out at least one rival.
@@ -115,8 +117,8 @@ func (c *call) claim(hold *source) (owned bool, other *source, err *chat.Error) 
 }
 
 // lookUp attaches to the run that serves the request's key, if there is one.
-func (c *call) lookUp() (*source, *chat.Error) {
-	heard := c.rt.ask(&gatelink.Claim{Key: c.key}, claimS)
+func (c *call) lookUp(waitS float64) (*source, *chat.Error) {
+	heard := c.rt.ask(&gatelink.Claim{Key: c.key}, waitS)
 	if c.resumed && !heard.majority(nil) {
 		c.accept() // the client has part of an answer, and the homes cannot deny it
 	}

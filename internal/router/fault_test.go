@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
-	"github.com/ebbgate/ebbgate/internal/router"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 )
 
 func TestAnEngineThatStopsEarlyIsContinued(t *testing.T) {
@@ -145,7 +145,7 @@ func TestARequestThatCrashesEnginesIsGivenUp(t *testing.T) {
 	s.setScript(func(run, int) step { return reset })
 	s.send(ask{whole: true}).requireError(t, http.StatusBadGateway, chat.CodeFailed)
 	assert.LessOrEqual(t, s.runs.Load(), int64(6))
-	assert.Equal(t, router.Failed, (<-s.routers[0].rows).Outcome)
+	assert.Equal(t, requestlog.Failed, (<-s.routers[0].rows).Outcome)
 }
 
 func TestARestartedEngineIsNotFlooded(t *testing.T) {

@@ -88,7 +88,8 @@ func (rt *Router) newCall(w http.ResponseWriter, r *http.Request, id string) (*c
 	}
 	c := &call{
 		rt: rt, id: id, apiKey: apiKey, request: request, class: fleet.Class(class), target: rt.targets[class],
-		arrivedS: arrivedS, progressS: arrivedS, client: newClient(w, r, request.Stream, rt.Clock),
+		arrivedS: arrivedS, progressS: arrivedS, commandID: rt.commandInForce(arrivedS),
+		client: newClient(w, r, request.Stream, rt.Clock),
 	}
 	return c, c.readResume(r.Header)
 }

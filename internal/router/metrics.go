@@ -6,11 +6,12 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/gatelink"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 )
 
 // metrics are all created at the start, so no request can add a label.
 type metrics struct {
-	requests    [fleet.ClassCount]map[Outcome]prometheus.Counter
+	requests    [fleet.ClassCount]map[requestlog.Outcome]prometheus.Counter
 	tokens      [fleet.ClassCount][fleet.PoolCount]prometheus.Counter
 	firstTokenS [fleet.ClassCount]prometheus.Observer
 	refusals    [fleet.RefusalCount]prometheus.Counter
@@ -33,8 +34,8 @@ func newMetrics(rt *Router) *metrics {
 		attaches:   counter("attaches_total", "Repeats that attached to an answer already started.", nil),
 	}
 	for _, class := range fleet.Classes {
-		m.requests[class] = map[Outcome]prometheus.Counter{}
-		for _, outcome := range outcomes {
+		m.requests[class] = map[requestlog.Outcome]prometheus.Counter{}
+		for _, outcome := range requestlog.Outcomes {
 			m.requests[class][outcome] = counter("requests_total", "Chat requests, by how they ended.",
 				labels{"class": class.String(), "outcome": string(outcome)})
 		}
@@ -58,12 +59,4 @@ func newMetrics(rt *Router) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_open_requests", Help: "Chat requests in progress."},
 		func() float64 { return float64(rt.open.Load()) })
 	return m
-}
-
-func (m *metrics) finished(row *Row, pool fleet.Pool, streamed bool) {
-	m.requests[row.Class][row.Outcome].Inc()
-	m.tokens[row.Class][pool].Add(float64(row.OutputTokens))
-	if streamed && row.FirstTokenS > 0 && !row.Repeat {
-		m.firstTokenS[row.Class].Observe(row.FirstTokenS)
-	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 )
 
 const (
@@ -44,7 +45,7 @@ type Options struct {
 	// DrainS is how long it then lets answers run.
 	DrainS float64
 	// Finished, if set, gets a row for each chat request that had a valid key and body. It must not block.
-	Finished func(Row)
+	Finished func(requestlog.Row)
 
 	Clock   clock.Clock
 	Log     *slog.Logger

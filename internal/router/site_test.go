@@ -30,6 +30,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/node"
 	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/internal/pki/pkitest"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 	"github.com/ebbgate/ebbgate/internal/router"
 	"github.com/ebbgate/ebbgate/profiles"
 )
@@ -91,7 +92,7 @@ type front struct {
 	listener  *trackingListener
 	drain     context.CancelFunc
 	stopped   chan struct{}
-	rows      chan router.Row
+	rows      chan requestlog.Row
 }
 
 func newSite(t *testing.T, l layout) *site {
@@ -201,13 +202,13 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	require.NoError(s.t, err)
 	f := &front{
 		name: name, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
-		stopped: make(chan struct{}), rows: make(chan router.Row, 10000),
+		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000),
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
 	f.Router = router.New(router.Options{
 		Identity: s.pki.Identity(pki.Router, name), Dialer: n.Dialer, Classes: config.Default().Classes, Keys: keys,
-		DrainS: 60, Finished: func(row router.Row) { f.rows <- row }, Clock: s.clock, Log: n.Log, Metrics: n.Metrics,
+		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Log: n.Log, Metrics: n.Metrics,
 	})
 	f.Follow(f.feed)
 	f.Register(n.Mux)

@@ -17,6 +17,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+
+	"github.com/ebbgate/ebbgate/internal/textfile"
 )
 
 //go:embed page.html
@@ -108,9 +110,9 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	}}
 	for _, row := range r.Intervals {
 		rows = append(rows, []string{
-			cellText(r.ID), cellText(r.Command.By), cellTime(row.From), cell(&row.FromS), cell(&row.ToS),
+			textfile.Cell(r.ID), textfile.Cell(r.Command.By), cellTime(row.From), cell(&row.FromS), cell(&row.ToS),
 			cell(&r.BaselineKW), string(r.BaselineSource), cell(&r.TargetKW),
-			cell(row.MeanKW), cell(row.CutKW), cell(row.DeliveredKWh), cell(&row.Coverage), string(row.Verdict), cellText(r.Command.Note),
+			cell(row.MeanKW), cell(row.CutKW), cell(row.DeliveredKWh), cell(&row.Coverage), string(row.Verdict), textfile.Cell(r.Command.Note),
 		})
 	}
 	return csv.NewWriter(w).WriteAll(rows)
@@ -156,11 +158,3 @@ func cell(value *float64) string {
 }
 
 func cellTime(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05.000Z") }
-
-// cellText keeps a spreadsheet from running someone's text as a formula.
-func cellText(text string) string {
-	if strings.IndexAny(strings.TrimLeft(text, " \t\r\n"), "=+-@") == 0 {
-		return "'" + text
-	}
-	return text
-}

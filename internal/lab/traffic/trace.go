@@ -2,14 +2,17 @@ package traffic
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/requestlog"
 )
 
 const (
@@ -42,12 +45,28 @@ func openTrace(s *scenario.Scenario) (*trace, error) {
 	if err != nil {
 		return nil, fmt.Errorf("trace: %w", err)
 	}
-	table, err := newTable(file, traceColumns, columnOutput+1, nil)
+	table, err := traceTable(file)
 	if err != nil {
 		_ = file.Close()
 		return nil, fmt.Errorf("trace %s: %w", s.Trace, err)
 	}
 	return &trace{file: file, table: table, random: rand.New(rand.NewPCG(s.Seed, 0x77ace)), routers: s.Fleet.Routers, scale: s.Scale}, nil
+}
+
+// traceTable reads a trace, or a request log as one.
+func traceTable(file *os.File) (*table, error) {
+	rows, err := newTable(file, traceColumns, columnOutput+1, nil)
+	if err != nil || !slices.Contains(rows.row, requestlog.FormatColumn) {
+		return rows, err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	converted, err := logAsTrace(file)
+	if err != nil {
+		return nil, err
+	}
+	return newTable(converted, traceColumns, columnOutput+1, nil)
 }
 
 func (t *trace) close() error { return t.file.Close() }
@@ -82,23 +101,29 @@ func (t *trace) next() (Arrival, bool, error) {
 	return arrival, true, nil
 }
 
-func (t *trace) readRow() {
-	table := t.table
+// readArrival reads the columns that traces and request logs share.
+func readArrival(table *table, leastTokens int) Arrival {
 	row := Arrival{
 		AtS:          table.number(columnAt),
-		PromptTokens: table.whole(columnPrompt, 1, scenario.MaxTokens),
-		OutputTokens: table.whole(columnOutput, 1, scenario.MaxTokens),
+		PromptTokens: table.whole(columnPrompt, leastTokens, scenario.MaxTokens),
+		OutputTokens: table.whole(columnOutput, leastTokens, scenario.MaxTokens),
 		Session:      table.text(columnSession),
-		Router:       t.random.IntN(t.routers),
-	}
-	if row.AtS < t.row.AtS {
-		table.fail(columnAt, fmt.Sprintf("at least the %g of the row before: sort the trace by time", t.row.AtS))
 	}
 	if row.Class.UnmarshalText([]byte(table.text(columnClass))) != nil {
 		table.fail(columnClass, "large, small or flex")
 	}
 	if table.text(columnMaxTokens) != "" {
 		row.MaxTokens = table.whole(columnMaxTokens, 0, scenario.MaxTokens)
+	}
+	return row
+}
+
+func (t *trace) readRow() {
+	table := t.table
+	row := readArrival(table, 1)
+	row.Router = t.random.IntN(t.routers)
+	if row.AtS < t.row.AtS {
+		table.fail(columnAt, fmt.Sprintf("at least the %g of the row before: sort the trace by time", t.row.AtS))
 	}
 	if table.text(columnRouter) != "" {
 		row.Router = table.whole(columnRouter, 0, t.routers-1)
