@@ -82,9 +82,9 @@ func (p *Profile) InstancesFor(t Traffic, tokenS, fill, kvTokens float64) float6
 
 // MedianTokenS is the median request's time a token on one instance under the
 // traffic. It is below the mean when a request meets few prompts in its life.
-func (p *Profile) MedianTokenS(t Traffic) float64 {
+func (p *Profile) MedianTokenS(t Traffic, medianOutputTokens float64) float64 {
 	state := p.Settle(t)
 	decodeS := p.DecodeS(max(state.Running, 1))
-	promptsMet := t.PerS * t.OutputTokens * state.TokenS
+	promptsMet := t.PerS * medianOutputTokens * state.TokenS
 	return decodeS + max(state.TokenS-decodeS, 0)*max(1-1/promptsMet, 0)
 }

@@ -45,6 +45,7 @@ const (
 	fromOtherLane
 	fromOverflow
 	fromEmptiest
+	fromRoomy
 )
 
 // attempt is one step of a search. window is how far down an ordered source it draws.
@@ -55,13 +56,13 @@ type attempt struct {
 
 // attempts is the order in which a pool is searched. Windows widen so that
 // routers that overflow together do not wake, or crowd, the same instance.
-var attempts = []attempt{
+var attempts = slices.Concat([]attempt{
 	{source: fromSolo}, {source: fromSolo},
 	{source: fromOwnLane}, {source: fromOwnLane}, {source: fromOwnLane},
 	{source: fromOtherLane},
 	{fromOverflow, 4}, {fromOverflow, 16}, {fromOverflow, 64},
 	{fromEmptiest, 16}, {fromEmptiest, 64}, {fromEmptiest, 256}, {fromEmptiest, 1},
-}
+}, slices.Repeat([]attempt{{fromRoomy, 256}}, 16))
 
 // guestLoad is the most that flexible work may fill a pool to when it overflows
 // there, so that it never crowds out the class that has nowhere else to go.
@@ -148,6 +149,8 @@ func (s *Search) draw(nowS float64, step attempt) *instance {
 		return s.betterOfTwo(nowS, other)
 	case fromOverflow:
 		return s.fromWindow(nowS, p.overflowOf(nowS, s.pool), step.window)
+	case fromRoomy:
+		return s.roomy(nowS, step.window)
 	default:
 		return s.lastResort(nowS, step.window)
 	}
@@ -218,6 +221,17 @@ func (s *Search) lastResort(nowS float64, window int) *instance {
 		s.refusal = fleet.RefusedContext
 	}
 	return nil
+}
+
+// roomy keeps a search going while instances look half empty. Load does not show
+// whether one has the slack for a long prompt, so finding one can take many tries.
+func (s *Search) roomy(nowS float64, window int) *instance {
+	chosen := s.fromWindow(nowS, s.placer.emptiestOf(nowS, s.pool), window)
+	if chosen == nil || s.placer.load(nowS, chosen) > plan.FullLoad/2 || s.placer.role(nowS, chosen) == plan.Out {
+		s.next = len(attempts)
+		return nil
+	}
+	return chosen
 }
 
 func (s *Search) usable(nowS float64, i *instance) bool {

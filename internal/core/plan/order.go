@@ -20,7 +20,7 @@ type Order struct {
 
 // The defaults for a command that does not set them.
 const (
-	DefaultMargin    = 0.015
+	DefaultMargin    = 0.02
 	DefaultReleaseS  = 60.0
 	DefaultBaselineS = 30.0
 )

@@ -13,7 +13,7 @@ import (
 // a little slower, and the rest somewhat more.
 const (
 	// medianPace is the median time a token, as a multiple of spreading's.
-	medianPace = 1.097
+	medianPace = 1.096
 	// anchorPace is the mean time a token on anchors, as a multiple of spreading's.
 	anchorPace = 1.48
 	// anchorTargetShare is the most of the per-token target that anchors use.
@@ -29,6 +29,8 @@ const (
 	closingS = 0.3
 	// quickDrainS: where spread instances empty this soon anyway, preparing gains nothing.
 	quickDrainS = 6.0
+	// mostStallShare: where one prompt takes more of an answer's time than this, crowding prompts costs too much.
+	mostStallShare = 0.05
 )
 
 // lanes is what a pool has learned about its prepared layout.
@@ -99,21 +101,21 @@ func (s shape) closeAt(slowdown float64) float64 {
 	return max(s.size*min((1/slowdown-s.emptyPace)/(1-s.emptyPace), 1.5)-s.lateSize, 1)
 }
 
-// shape sizes the lanes for the traffic, and reports whether they would do better than spreading.
-func (p *pool) shape(elapsedS float64, awake int, t model.Traffic) (shape, bool) {
+// shape sizes the lanes for awake instances, and reports whether they would do
+// better than spreading. settled is how many will be awake once a cut has settled.
+func (p *pool) shape(elapsedS float64, awake, settled int, t model.Traffic) (shape, bool) {
 	l := &p.Lanes
 	l.follow(elapsedS, t.PerS, p.answers.RunningMeanTokens*p.profile.DecodeS(crowded))
 	var s shape
-	worthwhile := awake >= 4 && t.PerS > 0 && p.answers.Learned
+	// While a cut is still biting, the few instances awake have no latency to spare.
+	worthwhile := awake >= max(4, settled*3/4) && t.PerS > 0 && p.answers.Learned && p.gains(t.Over(float64(settled)))
 	if worthwhile {
-		even := p.profile.Settle(t.Over(float64(awake)))
-		anchorS := min(anchorPace*even.TokenS, anchorTargetShare*p.perTokenS)
-		if worthwhile = p.gains(even, anchorS); worthwhile {
-			l.medianS = medianPace * p.profile.MedianTokenS(t.Over(float64(awake)))
-			s = p.size(t, anchorS)
-			s.busy = int(math.Round(even.BusyShare * float64(awake)))
-			worthwhile = s.anchors+2*s.filling < awake
-		}
+		each := t.Over(float64(awake))
+		even := p.profile.Settle(each)
+		l.medianS = medianPace * p.profile.MedianTokenS(each, p.answers.Quantile(0.5))
+		s = p.size(t, p.anchorS(even))
+		s.busy = int(math.Round(even.BusyShare * float64(awake)))
+		worthwhile = s.anchors+2*s.filling < awake
 	}
 	if l.Prepared = worthwhile; !worthwhile {
 		l.PreparedS = 0
@@ -121,15 +123,22 @@ func (p *pool) shape(elapsedS float64, awake int, t model.Traffic) (shape, bool)
 	return s, worthwhile
 }
 
+// anchorS is the time a token on anchors, where spreading would settle at even.
+func (p *pool) anchorS(even model.Steady) float64 {
+	return min(anchorPace*even.TokenS, anchorTargetShare*p.perTokenS)
+}
+
 // gains reports whether there is latency to spend, and a slow drain to spend it
 // on. It leans toward the present layout, since a change takes an answer's time to settle.
-func (p *pool) gains(even model.Steady, anchorS float64) bool {
-	leastPace, mostEmptying := 1.15, 0.75
+func (p *pool) gains(each model.Traffic) bool {
+	leastPace, mostEmptying, mostStall := 1.15, 0.75, mostStallShare
 	if p.Lanes.Prepared {
-		leastPace, mostEmptying = 1.1, 0.85
+		leastPace, mostEmptying, mostStall = 1.1, 0.85, 1.3*mostStallShare
 	}
+	even := p.profile.Settle(each)
 	emptying := math.Pow(1-p.answers.RunsOn(quickDrainS/even.TokenS), max(even.Running, 1))
-	return anchorS > leastPace*even.TokenS && emptying < mostEmptying
+	stallShare := p.profile.PrefillS(each.PromptTokens) / (each.OutputTokens * even.TokenS)
+	return p.anchorS(even) > leastPace*even.TokenS && emptying < mostEmptying && stallShare < mostStall
 }
 
 func (p *pool) size(t model.Traffic, anchorS float64) shape {
@@ -148,10 +157,11 @@ func (p *pool) size(t model.Traffic, anchorS float64) shape {
 	}
 	s.anchors = max(l.Anchors, 1)
 
-	// Each member slows the cohort's slower requests by most of its decode cost, and most of its prefill spread over an answer.
-	const seenShare = 0.9
+	// The median falls on a cohort's early, shortish answers. Each other member
+	// costs them most of its decode time, and its prefill spread over their length.
+	const decodeSeen, prefillSeen, shortish = 0.9, 0.7, 0.35
 	memberPrefillS := p.profile.PrefillS(cohorts.PromptTokens)
-	memberS := seenShare * (p.profile.PerRequestMs/1000 + memberPrefillS/t.OutputTokens)
+	memberS := decodeSeen*p.profile.PerRequestMs/1000 + prefillSeen*memberPrefillS/max(p.answers.Quantile(shortish), 1)
 	fitting := packedFill * min(float64(p.profile.MaxRunning), float64(p.profile.KVTokens)/(cohorts.PromptTokens+float64(p.reserveTokens())))
 	s.size = max(min(math.Exp(l.SizeTrim)*(l.medianS-p.profile.DecodeS(0))/memberS, fitting), 1)
 	windowS := max(cohortWindowS, s.size*memberPrefillS/cohortPrefillShare)

@@ -32,11 +32,11 @@ const (
 )
 
 // layOut gives a role to each usable instance, of which awake may take work.
-func (p *pool) layOut(elapsedS float64, awake int, t model.Traffic, prepare bool) plan.PoolPlan {
+func (p *pool) layOut(elapsedS float64, awake, settled int, t model.Traffic, prepare bool) plan.PoolPlan {
 	result := plan.PoolPlan{ReserveTokens: p.reserveTokens(), SoloFromTokens: math.MaxInt32}
 	var s shape
 	if prepare {
-		s, prepare = p.shape(elapsedS, awake, t)
+		s, prepare = p.shape(elapsedS, awake, settled, t)
 	}
 	if prepare || awake < len(p.usable) {
 		p.rank()

@@ -85,12 +85,13 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	}
 	loads := make(plan.Loads, p.roster.SlotCount)
 	for id, pool := range p.pools {
-		next.Pools[id] = pool.layOut(elapsedS, awake.count[id], p.poolTraffic(pool.id, awake.flexToSmall), p.settings.Prepare)
+		settled := p.steering.settled.count[id]
+		next.Pools[id] = pool.layOut(elapsedS, awake.count[id], settled, p.poolTraffic(pool.id, awake.flexToSmall), p.settings.Prepare)
 		for _, i := range pool.instances {
 			next.Roles[i.slot], loads[i.slot] = i.role, i.state.Load
 		}
 		if order != nil {
-			for _, i := range pool.usable[:p.steering.settled.count[id]] {
+			for _, i := range pool.usable[:settled] {
 				next.Fallback[i.slot] = true
 			}
 		}

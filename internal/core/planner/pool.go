@@ -20,7 +20,7 @@ const (
 	// settledReadingS is how long a load must hold before a one-second power reading reflects it.
 	settledReadingS = 2.5
 	// toleratedOverflow is the share of requests that may miss the open set before it grows.
-	toleratedOverflow = 0.01
+	toleratedOverflow = 0.05
 	// reserveFactor covers the chance that an instance holds more long answers than most.
 	reserveFactor = 1.4
 )
@@ -172,9 +172,8 @@ func (p *pool) observeTraffic(elapsedS float64) {
 		approach(&p.OverflowPerS, float64(p.overflowed)/elapsedS, elapsedS, 2)
 		p.started, p.overflowed = 0, 0
 	}
-	keep := fade(elapsedS, memoryFor(10_000, p.StartedPerS, 5, 300))
-	p.Lives.Fade(keep)
-	p.Prompts.Fade(keep)
+	p.Lives.Fade(fade(elapsedS, memoryFor(10_000, p.StartedPerS, 5, 300)))
+	p.Prompts.Fade(fade(elapsedS, memoryFor(1000, p.StartedPerS, 2, 30)))
 	p.answers = p.Lives.Survival()
 }
 

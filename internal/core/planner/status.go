@@ -134,11 +134,7 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 		status.DeliverableKW = min(status.DeliveredKW, order.CutKW)
 	}
 
-	// Chance alone moves power by about the root of the number of busy instances.
-	noiseKW := 0.0
-	for _, pool := range p.pools {
-		noiseKW += 0.3 * math.Sqrt(float64(pool.busy)) * pool.wakeW() / 1000
-	}
+	noiseKW := p.noiseKW()
 	asked := askedKW(nowS, order)
 	below := func(kw, ofKW, share float64) bool { return kw < ofKW-max((1-share)*math.Abs(ofKW), noiseKW) }
 	// The estimate has its own error, so it must clear 90% before it claims to.

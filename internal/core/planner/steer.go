@@ -15,6 +15,8 @@ const (
 	DeadlineS, DeadlineShare = 10.0, 0.9
 	// trimReserve is the share of a cut kept in hand for the fast loop before flexible work is moved.
 	trimReserve = 0.03
+	// noiseMargin is the least margin, as a share of the noise, so that a small cut is whole too.
+	noiseMargin = 0.6
 	// settlingS is how long after a change of command the fleet is unlike its steady state.
 	settlingS = 15.0
 )
@@ -75,11 +77,11 @@ func (p *Planner) settledKW(a allocation) float64 {
 func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	s := &p.steering
 	if order == nil {
-		*s = steering{}
+		*s = steering{settled: p.everything()}
 		for _, pool := range p.pools {
 			pool.adjustHeadroom(elapsedS, false)
 		}
-		return p.everything()
+		return s.settled
 	}
 	if order.CommandID != s.CommandID {
 		*s = steering{CommandID: order.CommandID, SettledErrorKW: s.SettledErrorKW, FlexToSmall: s.FlexToSmall}
@@ -119,6 +121,15 @@ func (p *Planner) drainingW(awake allocation) float64 {
 	return watts
 }
 
+// noiseKW is how far chance alone moves power, which goes with the root of the number of busy instances.
+func (p *Planner) noiseKW() float64 {
+	kw := 0.0
+	for _, pool := range p.pools {
+		kw += 0.3 * math.Sqrt(float64(pool.busy)) * pool.wakeW() / 1000
+	}
+	return kw
+}
+
 // askedKW is the cut that the order asks for at a moment, given its ramp limit.
 func askedKW(atS float64, order *plan.Order) float64 {
 	if order.RampDownKWPerS > 0 {
@@ -133,7 +144,11 @@ func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
 	s := &p.steering
 	if p.stepAtS < order.EndS {
 		cutKW := askedKW(atS, order)
-		return order.BaselineKW - cutKW - order.Margin*math.Abs(cutKW)
+		marginKW := order.Margin * math.Abs(cutKW)
+		if order.Margin > 0 {
+			marginKW = max(marginKW, noiseMargin*p.noiseKW())
+		}
+		return order.BaselineKW - cutKW - marginKW
 	}
 	share := min((atS-order.EndS)/order.ReleaseS, 1)
 	if s.ReleaseFromKW == 0 {
@@ -151,7 +166,7 @@ func (p *Planner) flexShare(nowS, elapsedS float64, order *plan.Order) float64 {
 		return 0
 	}
 	share := p.neededFlexShare(order.BaselineKW, s.targetKW)
-	if leftS := order.StartS + DeadlineS - nowS; leftS > 0 && order.RampDownKWPerS == 0 {
+	if leftS := order.StartS + DeadlineS - nowS; leftS > 2 && order.RampDownKWPerS == 0 {
 		const caution = 1.04
 		if order.BaselineKW-p.outlook.unmoved.at(leftS-p.outlook.ageS) < caution*DeadlineShare*order.CutKW {
 			share = p.outlook.flexToSmall
