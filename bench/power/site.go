@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/lab/drill"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/sim/engine"
@@ -34,7 +35,8 @@ func startSite(ctx context.Context, s *scenario.Scenario, siteClock clock.Clock,
 	servers := []*httptest.Server{httptest.NewServer(facility)}
 	config := machine.Config{
 		Name: "site", Clock: siteClock, Seed: s.Seed, MeterURL: servers[0].URL, Record: log.Engine,
-		Error: engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1},
+		StreamIntervalMs: drill.DefaultStreamIntervalMs,
+		Error:            engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1},
 	}
 	for _, pool := range fleet.Pools {
 		config.Profiles[pool] = profiles.Larkspur(pool)

@@ -20,7 +20,7 @@ import (
 type drillFlags struct {
 	outDir, policy                  string
 	virtual, quiet, profile         bool
-	scale, clockScale               float64
+	scale, clockScale, streamMs     float64
 	seed                            uint64
 	routers, machines, randomFaults int
 }
@@ -59,6 +59,7 @@ The exit code is 0 only if every promise held.`,
 	flags.IntVar(&f.routers, "routers", 0, "number of routers (default: the scenario's)")
 	flags.IntVar(&f.machines, "machines", 0, "number of machines that the instances are dealt to (default: the scenario's, scaled)")
 	flags.IntVar(&f.randomFaults, "random-faults", 0, "add this many faults, drawn from the seed")
+	flags.Float64Var(&f.streamMs, "stream-interval-ms", drill.DefaultStreamIntervalMs, "least time between an engine's chunks of one answer; 0 sends each token alone")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.BoolVar(&f.profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
@@ -102,7 +103,7 @@ func (f *drillFlags) run(ctx context.Context, s *scenario.Scenario, progress io.
 		return nil, fmt.Errorf("--policy is %q: real processes run %s or %s, and other rivals need --virtual",
 			f.policy, virtual.ShippedPolicy, rival.Spread)
 	}
-	options := drill.Options{Scenario: s, OutDir: f.outDir, Placement: placement, Profile: f.profile}
+	options := drill.Options{Scenario: s, OutDir: f.outDir, Placement: placement, Profile: f.profile, StreamIntervalMs: f.streamMs}
 	if !f.quiet {
 		options.Watcher = &drill.Live{Out: progress, PeriodS: 10}
 	}

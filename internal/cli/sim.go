@@ -105,6 +105,7 @@ func simCommand() *cobra.Command {
 	cmd.Flags().StringVar(&config.MeterURL, "meter", "", "URL of the simulated meter, to which true power is pushed")
 	cmd.Flags().Float64Var(&config.Error.Time, "time-error", 0, "make every step this much longer than the profile says: 0.15 is 15%")
 	cmd.Flags().Float64Var(&config.Error.Power, "power-error", 0, "draw this much more power than the profile says")
+	cmd.Flags().Float64Var(&config.StreamIntervalMs, "stream-interval-ms", 0, "send an answer's tokens in chunks at least this far apart, to save CPU")
 	cmd.Flags().BoolVar(&config.PrefixCache, "prefix-cache", false, "skip the prefill of prompt prefixes that are still in KV memory")
 	return cmd
 }

@@ -31,15 +31,20 @@ const NodesDir = "nodes"
 // retransmitS is Linux's least wait before it sends a lost packet again.
 const retransmitS = 0.2
 
+// DefaultStreamIntervalMs lets one machine carry a larger fleet: a socket write
+// for each token is most of a drill's CPU. Tokens only arrive later for it.
+const DefaultStreamIntervalMs = 50
+
 // Options describe a drill.
 type Options struct {
 	Scenario *scenario.Scenario
 	OutDir   string
 	// Placement is the config's default if empty.
 	Placement config.Placement
-	// Binary and Profile are as in local.Options.
-	Binary  string
-	Profile bool
+	// Binary, Profile and StreamIntervalMs are as in local.Options.
+	Binary           string
+	Profile          bool
+	StreamIntervalMs float64
 
 	// Started, if set, is called when the cluster serves, just before the traffic starts.
 	Started func(*local.Cluster)
@@ -106,7 +111,7 @@ func clusterFor(options Options) local.Options {
 	s := options.Scenario
 	cluster := local.Options{
 		Dir: filepath.Join(options.OutDir, NodesDir), Binary: options.Binary, Profile: options.Profile, Witness: true,
-		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines,
+		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines, StreamIntervalMs: options.StreamIntervalMs,
 		Edit: func(site *config.Config) { site.Placement = options.Placement },
 	}
 	for i := range s.Events {

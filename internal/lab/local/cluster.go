@@ -42,6 +42,8 @@ type Options struct {
 	ClockScale float64
 	Seed       uint64
 	Engines    scenario.Engines
+	// StreamIntervalMs is as in machine.Config.
+	StreamIntervalMs float64
 	// Witness makes the engines and the meter write records for the scorer.
 	Witness bool
 	// Profile gives each node a port for Go's profiler; its log says which.

@@ -157,6 +157,7 @@ func (l *layout) addMachine(index int, instances [fleet.PoolCount][]int) {
 	const machinesPerRack = 4
 	sim := l.simulator("sim", fmt.Sprintf("sim-%d", index), l.options.Fleet.Machines)
 	sim.flag("meter", l.Meter.URL)
+	sim.flag("stream-interval-ms", l.options.StreamIntervalMs)
 	sim.flag("time-error", cmp.Or(l.options.Engines.StepFactor, 1)-1)
 	sim.flag("power-error", cmp.Or(l.options.Engines.PowerFactor, 1)-1)
 	entry := config.Machine{PowerURL: sim.URL + "/metrics", Labels: map[string]string{"rack": "r" + strconv.Itoa(index/machinesPerRack)}}

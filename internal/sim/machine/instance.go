@@ -48,8 +48,9 @@ type job struct {
 
 type sequence struct {
 	// The request is the engine's, under its lock, except for what is fixed once there is a token.
-	request engine.Request
-	made    atomic.Int64
+	request    engine.Request
+	made       atomic.Int64
+	publishedS float64
 }
 
 func newInstance(config *Config, id record.Instance, firstAccelerator int) *instance {
@@ -98,7 +99,7 @@ func (i *instance) run(ctx context.Context) {
 		}
 		i.with(func(nowS float64) {
 			for _, j := range i.jobs {
-				j.publish()
+				j.publish(nowS, i.config.StreamIntervalMs/1000)
 			}
 			if nextS := i.engine.NextStepS(); !math.IsInf(nextS, 1) {
 				timer.Reset(i.config.Clock.Real(nextS - nowS))
@@ -107,11 +108,13 @@ func (i *instance) run(ctx context.Context) {
 	}
 }
 
-func (j *job) publish() {
+func (j *job) publish(nowS, intervalS float64) {
 	for n := range j.sequences {
 		s := &j.sequences[n]
-		if made := int64(s.request.Tokens()); made > s.made.Load() {
-			s.made.Store(made)
+		made, published := s.request.Tokens(), int(s.made.Load())
+		if made > published && (published == 0 || made == s.request.OutputTokens || nowS >= s.publishedS+intervalS) {
+			s.made.Store(int64(made))
+			s.publishedS = nowS
 			signal(j.progress)
 		}
 	}

@@ -37,6 +37,10 @@ type Config struct {
 	// Error puts every engine further off its profile.
 	Error       engine.Error
 	PrefixCache bool
+	// StreamIntervalMs, like vLLM's stream interval, is the least time between an
+	// answer's chunks; its first and last tokens never wait. It saves a socket
+	// write for each token that it delays, and changes no physics.
+	StreamIntervalMs float64
 
 	// MeterURL, if set, is where true power goes.
 	MeterURL string
