@@ -66,6 +66,7 @@ Exit codes:
 	flags.Duration("release", 0, "the length of the ramp back up (default 1m)")
 	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
 	flags.StringVar(&request.Replaces, "replaces", "", "the id of a command that this one may weaken or shorten")
+	flags.BoolVar(&request.Alongside, "alongside", false, "leave other commands in force; the deepest binds")
 	flags.StringVar(&request.Note, "note", "", "text for the record")
 	flags.BoolVar(&noWait, "no-wait", false, "stop once the command is recorded")
 	negative := regexp.MustCompile(` in (-[0-9.]\S*)$`)
@@ -145,7 +146,7 @@ func (r *curtailResult) follow(ctx context.Context, client *control.Client, prog
 		if err != nil {
 			return unconfirmed(err)
 		}
-		r.Status = &status
+		r.Status = new(status)
 		waitedS, rampS := time.Since(began).Seconds()*r.ClockScale, 0.0
 		if r.RampDownKWPerS > 0 {
 			rampS = max(status.TargetKW, 0) / r.RampDownKWPerS
@@ -154,11 +155,18 @@ func (r *curtailResult) follow(ctx context.Context, client *control.Client, prog
 			return unconfirmed(fmt.Errorf("after %.0f s the site is %s", waitedS, status.State))
 		}
 		if status.CommandID != r.ID || status.State == planner.Releasing {
-			if now, err := client.Command(ctx, r.ID); err == nil && !now.Open() {
-				r.Command = now
+			now, err := client.Command(ctx, r.ID)
+			if err != nil || now.Outcome == command.Scheduled {
+				continue
+			}
+			if r.Command = now; !now.Open() {
 				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
 			}
-			continue
+			// A deeper command binds, so restate its figures against this one.
+			offsetKW := now.Baseline.KW - status.BaselineKW
+			status.BaselineKW, status.TargetKW = now.Baseline.KW, now.TargetKW()
+			status.DeliveredKW, status.DeliverableKW = status.DeliveredKW+offsetKW, status.DeliverableKW+offsetKW
+			status.ShortfallKW = max(0, status.TargetKW-status.DeliverableKW)
 		}
 		sinceS, neededKW := r.SinceStartS(status.At), min(reachedShare*status.TargetKW, status.TargetKW)
 		switch {

@@ -62,6 +62,9 @@ func printStatus(w io.Writer, s control.Status) {
 	if s.Next != nil {
 		printFact(w, "Next", "%s", describeCommand(*s.Next))
 	}
+	for _, warning := range s.Warnings {
+		printFact(w, "Warning", "%s", warning)
+	}
 	printNames(w, "Silent", s.Silent)
 	printNames(w, "On an old plan", s.OldPlan)
 	printFact(w, "Leader", "%s", s.Leader)

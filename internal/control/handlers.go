@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/ledger"
 )
 
 // Status is the body of GET /v1/status.
@@ -24,6 +25,8 @@ type Status struct {
 	// Command is in force or being released; Next is the first that is scheduled.
 	Command *command.Command `json:"command,omitempty"`
 	Next    *command.Command `json:"next,omitempty"`
+	// Warnings are faults that do not show in the figures, such as a failing grid poll.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Curtailments is the body of GET /v1/curtailments, oldest first.
@@ -102,7 +105,21 @@ func (s *Server) getRecord(r *http.Request) (_ int, _ any, err error) {
 }
 
 func (s *Server) getStatus(*http.Request) (int, any, error) {
+	status, err := s.Status()
+	return http.StatusOK, status, err
+}
+
+// Status is the site's status if this controller leads. Unlike the endpoint, it does not confirm that.
+func (s *Server) Status() (Status, error) {
 	status := Status{Status: s.cfg.Site.Status(), Leader: s.cfg.Ledger.Name(), At: s.cfg.Clock.UTC()}
+	if status.State == "" {
+		return Status{}, ledger.ErrNotLeader
+	}
+	for _, check := range s.warnings {
+		if err := check(); err != nil {
+			status.Warnings = append(status.Warnings, err.Error())
+		}
+	}
 	s.cfg.Ledger.View(func(state *command.State) {
 		if current, ok := state.Current(status.At); ok {
 			status.Command = &current
@@ -113,7 +130,7 @@ func (s *Server) getStatus(*http.Request) (int, any, error) {
 			}
 		}
 	})
-	return http.StatusOK, status, nil
+	return status, nil
 }
 
 func (s *Server) postCordon(r *http.Request) (int, any, error) {
@@ -124,11 +141,12 @@ func (s *Server) postCordon(r *http.Request) (int, any, error) {
 	if err := cordon.Validate(); err != nil {
 		return 0, nil, err
 	}
+	members := s.cfg.Site.Roster().Members
 	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		return 0, nil, err
 	}
 	// A mistyped name would leave someone working on a machine that still serves.
-	if r.URL.Query().Get("absent") != "true" && command.Selected(s.cfg.Site.Roster().Members, cordon) == nil {
+	if r.URL.Query().Get("absent") != "true" && command.Selected(members, cordon) == nil {
 		return 0, nil, fmt.Errorf("%w: %q selects no machine that has joined; to cordon one ahead of time, say that it is absent",
 			command.ErrNotFound, cordon.Selector)
 	}

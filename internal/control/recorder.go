@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,8 @@ import (
 const (
 	// storePeriodS is how much of a record is at risk if only the leader saw it, and dies.
 	storePeriodS = 1.0
-	// keptS reaches back over the longest baseline window, and a late start after it.
-	keptS = command.MaxBaselineWindowS + 60
+	// keptS covers a day's report to the grid, and so any baseline window.
+	keptS = 25 * 3600
 )
 
 // recorder keeps what this controller saw lately. Only the part that some
@@ -45,10 +46,22 @@ type phase struct {
 func (r *recorder) Meter(kw float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sample, samples := command.Sample{AtMS: r.clock.UTC().UnixMilli(), KW: kw}, r.recent.Samples
-	if !math.IsNaN(kw) && !math.IsInf(kw, 0) && (len(samples) == 0 || samples[len(samples)-1].AtMS < sample.AtMS) {
-		r.recent.Samples = append(samples, sample)
+	if !math.IsNaN(kw) && !math.IsInf(kw, 0) {
+		r.recent.Add(command.Record{Samples: []command.Sample{{AtMS: r.clock.UTC().UnixMilli(), KW: kw}}})
 	}
+}
+
+// Samples returns the meter's readings between two times: those that this
+// controller took, and from before it started, those in the ledger.
+func (s *Server) Samples(from, to time.Time) (samples []command.Sample) {
+	s.mu.Lock()
+	own := s.recent.Between(from, to).Samples
+	s.mu.Unlock()
+	if len(own) > 0 {
+		to = time.UnixMilli(own[0].AtMS - 1)
+	}
+	s.cfg.Ledger.View(func(state *command.State) { samples = state.Record.Between(from, to).Samples })
+	return slices.Concat(samples, own)
 }
 
 // Gate counts the requests in a gate's report.
@@ -113,15 +126,15 @@ func (s *Server) observe() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent = s.recent.Between(now.Add(-s.cfg.Clock.Real(keptS)), now)
+	s.recent = s.recent.Since(now.Add(-s.cfg.Clock.Real(keptS)))
 	age := now.Sub(time.UnixMilli(s.period.FromMS))
-	if !leading || s.period.FromMS == 0 || age < 0 {
+	if status.State == "" || s.period.FromMS == 0 || age < 0 {
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 		return
 	}
 	if next != s.phase || s.cfg.Clock.Seconds(age) >= command.PeriodS {
 		s.period.ToMS = now.UnixMilli()
-		s.recent.Periods = append(s.recent.Periods, s.period)
+		s.recent.Add(command.Record{Periods: []command.Period{s.period}})
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 	}
 	if status.State == planner.Short && status.ShortfallKW > s.period.ShortfallKW {

@@ -42,6 +42,7 @@ type Server struct {
 	public, onLeader *http.ServeMux
 	patterns         []string
 	peers            *http.Transport
+	warnings         []func() error
 	recorder
 }
 
@@ -78,6 +79,9 @@ func (s *Server) route(pattern string, role auth.Role, onLeader http.Handler) {
 	s.public.Handle(pattern, s.cfg.Keys.Require(role, http.HandlerFunc(s.forward)))
 	s.onLeader.Handle(pattern, onLeader)
 }
+
+// Warn has status carry check's error, while it has one. Call it before Register.
+func (s *Server) Warn(check func() error) { s.warnings = append(s.warnings, check) }
 
 // Register mounts the API.
 func (s *Server) Register(mux *http.ServeMux) {
@@ -147,11 +151,10 @@ func (s *Server) advance(ctx context.Context) {
 	if !due {
 		return
 	}
-	var entry command.Entry
-	if windowS > 0 {
-		if entry.Baseline = s.cfg.Site.Baseline(windowS); entry.Baseline.KW <= 0 {
-			return
-		}
+	baseline := s.cfg.Site.Baseline(windowS)
+	_, _ = s.change(ctx, command.Entry{Baseline: baseline}) // Whoever leads next tries again.
+	if baseline.KW <= 0 {
+		// No machine reports, so a command may be unable to start. Do not fill the log with tries.
+		s.cfg.Clock.Sleep(ctx, 1)
 	}
-	_, _ = s.change(ctx, entry) // Whoever leads next tries again.
 }

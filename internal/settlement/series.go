@@ -38,6 +38,17 @@ type series struct {
 	holdS   float64
 }
 
+// MeanKW is the mean of the good samples between two times, and the share of that time which they cover.
+func MeanKW(raw []command.Sample, from, to time.Time, clockScale float64) (kw, coverage float64) {
+	timeline := command.Command{Start: from, ClockScale: clockScale}
+	spanS := timeline.SinceStartS(to)
+	kwS, meteredS := newSeries(timeline, raw).integral(0, spanS)
+	if meteredS <= 0 {
+		return 0, 0
+	}
+	return kwS / meteredS, meteredS / spanS
+}
+
 func newSeries(c command.Command, raw []command.Sample) series {
 	s := series{samples: make([]Sample, len(raw)), holdS: 1}
 	var spacingsS []float64

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -12,7 +13,7 @@ type Outcome string
 
 // The outcomes. All but the first two are final.
 const (
-	Scheduled Outcome = "scheduled" // waits for its start, a baseline, or a deeper command to end
+	Scheduled Outcome = "scheduled" // waits for its start, or for a baseline
 	Active    Outcome = "active"
 	Completed Outcome = "completed" // ran to its end
 	Released  Outcome = "released"  // ended early by an operator
@@ -60,6 +61,8 @@ type Command struct {
 	// End is when its release starts or started, or when it was replaced.
 	End      time.Time `json:"end"`
 	Baseline Frozen    `json:"baseline,omitzero"`
+	// FromKW is the cut that was already in force when it started. A ramp down goes on from there.
+	FromKW float64 `json:"from_kw,omitempty"`
 	// EndedBy is the credential that released it, or the command that replaced it.
 	EndedBy string `json:"ended_by,omitempty"`
 }
@@ -85,9 +88,9 @@ func (c Command) ReleaseSpanS() float64 {
 	return min(spanS, MaxReleaseS)
 }
 
-// ReleasedAt is when the ramp back up is over. A replaced command has no ramp.
+// ReleasedAt is when the ramp back up is over. A replaced command has none, unless its rise is limited.
 func (c Command) ReleasedAt() time.Time {
-	if c.Outcome == Replaced || !c.Started() {
+	if c.Outcome == Replaced && c.RampUpKWPerS == 0 || !c.Started() {
 		return c.End
 	}
 	return c.End.Add(c.Real(c.ReleaseSpanS()))
@@ -109,6 +112,18 @@ func (c Command) levelKW(sharedKW float64) float64 {
 		return *c.LimitKW
 	}
 	return cmp.Or(c.Baseline.KW, c.BaselineKW, sharedKW) - *c.CutKW
+}
+
+// allowedKW is the most that a started command lets the site draw at a time, its release included.
+func (c Command) allowedKW(at time.Time) float64 {
+	cutKW := c.TargetKW()
+	if at.After(c.End) {
+		if cutKW <= 0 {
+			return math.Inf(1)
+		}
+		cutKW *= max(0, 1-at.Sub(c.End).Seconds()/c.ReleasedAt().Sub(c.End).Seconds())
+	}
+	return c.Baseline.KW - cutKW
 }
 
 // weakens reports whether c would let the site draw more than other does.

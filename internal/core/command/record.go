@@ -78,13 +78,21 @@ func (r Record) Between(from, to time.Time) Record {
 	}
 }
 
+// Since drops the rows from before a time. Only one of r and the result may be added to.
+func (r Record) Since(from time.Time) Record {
+	return Record{
+		Samples: r.Samples[firstFrom(r.Samples, sampleMS, from.UnixMilli()):],
+		Periods: r.Periods[firstFrom(r.Periods, periodMS, from.UnixMilli()):],
+	}
+}
+
 // Beyond returns the rows of r that are newer than all of stored's.
 func (r Record) Beyond(stored Record) Record {
 	return Record{Samples: beyond(r.Samples, stored.Samples, sampleMS), Periods: beyond(r.Periods, stored.Periods, periodMS)}
 }
 
-// add ignores rows that are not new, so that a batch is safe to send twice.
-func (r *Record) add(batch Record) {
+// Add ignores rows that are not new, so that a batch is safe to send twice.
+func (r *Record) Add(batch Record) {
 	batch = batch.Beyond(*r)
 	r.Samples = append(r.Samples, batch.Samples...)
 	r.Samples = r.Samples[max(0, len(r.Samples)-MaxSamples):]
@@ -130,6 +138,9 @@ func (s *State) Wanted(recent Record) Record {
 				spans = append(spans, [2]int64{from.UnixMilli(), to.UnixMilli()})
 			}
 		}
+	}
+	if spans == nil {
+		return Record{}
 	}
 	return Record{Samples: within(recent.Samples, sampleMS, spans), Periods: within(recent.Periods, periodMS, spans)}
 }

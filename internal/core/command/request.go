@@ -41,9 +41,13 @@ type Request struct {
 	StartAt time.Time `json:"start_at,omitzero"`
 	// Replaces names a command that this one may weaken or shorten.
 	Replaces string `json:"replaces,omitempty"`
+	// Alongside commands neither replace others nor are replaced unless named. The deepest in force binds.
+	Alongside bool `json:"alongside,omitempty"`
 	// BaselineKW is the contract's own baseline. Without it the meter is averaged over BaselineWindowS.
 	BaselineKW      float64 `json:"baseline_kw,omitempty"`
 	BaselineWindowS float64 `json:"baseline_window_s,omitempty"`
+	// FreshBaseline counts the cut from recent power even during another command.
+	FreshBaseline bool `json:"fresh_baseline,omitempty"`
 	// Margin is the share above the cut to aim for.
 	Margin         *float64 `json:"margin,omitempty"`
 	RampDownKWPerS float64  `json:"ramp_down_kw_per_s,omitempty"`
@@ -67,8 +71,8 @@ func (r Request) Validate() error {
 		return invalid("replaces names the command itself; a changed command needs a new id")
 	case (r.CutKW == nil) == (r.LimitKW == nil):
 		return invalid("give exactly one of cut_kw and limit_kw")
-	case r.BaselineKW != 0 && r.BaselineWindowS != 0:
-		return invalid("give baseline_kw or baseline_window_s, not both")
+	case r.BaselineKW != 0 && (r.BaselineWindowS != 0 || r.FreshBaseline):
+		return invalid("baseline_kw leaves no use for baseline_window_s or fresh_baseline")
 	case len(r.Note) > MaxNoteBytes:
 		return invalid("note is longer than %d bytes", MaxNoteBytes)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// Current returns the command in force or, failing that, the one being released.
+// Current returns the command that binds: of those in force or being released, the one that allows least.
 func (s *State) Current(now time.Time) (Command, bool) {
 	if c := s.current(now); c != nil {
 		return *c, true
@@ -36,6 +36,9 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	if c.CutKW != nil {
 		order.CutKW = *c.CutKW
 	}
+	if c.RampDownKWPerS > 0 {
+		order.StartS -= c.FromKW / c.RampDownKWPerS
+	}
 	if !c.Open() {
 		// A leader with a slow clock must not bring back a command that has ended.
 		order.EndS = min(order.EndS, nowS)
@@ -43,56 +46,32 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	return order
 }
 
-// Due reports whether the leader should record an entry that lets time pass.
-// windowS is that of the baseline which the entry needs, or 0 if it needs none.
+// Due reports whether the leader should record an entry that lets time pass,
+// and over what window that entry's Baseline should be taken.
 func (s *State) Due(now time.Time) (due bool, windowS float64) {
 	if next := s.nextToStart(now); next != nil {
-		if next.BaselineKW > 0 || s.current(now) != nil {
-			return true, 0
-		}
 		return true, next.WindowS()
 	}
-	for i := range s.Commands {
-		if c := &s.Commands[i]; c.Open() && !now.Before(c.End) {
-			return true, 0
-		}
-	}
-	return false, 0
+	return slices.ContainsFunc(s.Commands, func(c Command) bool { return c.Open() && !now.Before(c.End) }), plan.DefaultBaselineS
 }
 
 func (s *State) current(now time.Time) *Command {
-	if c := s.inForce(now); c != nil {
-		return c
-	}
-	var last *Command
+	var binding *Command
 	for _, id := range s.Running {
-		if c := s.find(id); now.Before(c.ReleasedAt()) && (last == nil || !c.End.Before(last.End)) {
-			last = c
+		if c := s.find(id); now.Before(c.ReleasedAt()) && (binding == nil || c.allowedKW(now) <= binding.allowedKW(now)) {
+			binding = c
 		}
 	}
-	return last
+	return binding
 }
 
-// inForce is the last to start of the active commands.
-func (s *State) inForce(at time.Time) *Command {
-	for _, id := range slices.Backward(s.Running) {
-		if c := s.find(id); c.Outcome == Active && at.Before(c.End) {
-			return c
-		}
-	}
-	return nil
-}
-
-// expectedAt is the command that should be in force at a time, if nothing changes.
+// expectedAt is the command that a new one starting at a time would replace, if nothing changes.
 func (s *State) expectedAt(at, now time.Time) *Command {
-	expected := s.inForce(at)
-	if expected != nil && !at.After(now) {
-		return expected
-	}
+	var expected *Command
 	for i := range s.Commands {
 		c := &s.Commands[i]
-		covers := c.Outcome == Scheduled && !c.Start.After(at) && at.Before(c.End)
-		if covers && (expected == nil || expected.Started() || !c.Start.Before(expected.Start)) {
+		covers := c.Open() && !c.Alongside && (c.Started() || !c.Start.After(at)) && at.Before(c.End)
+		if covers && (expected == nil || !c.weakens(*expected, 0) || c.Replaces == expected.ID && at.After(now)) {
 			expected = c
 		}
 	}
@@ -101,6 +80,8 @@ func (s *State) expectedAt(at, now time.Time) *Command {
 
 // expire closes the commands whose end has come.
 func (s *State) expire(now time.Time) {
+	// A command that follows another back to back is started a moment late, and must still find its baseline.
+	const lingerS = 5
 	for i := range s.Commands {
 		switch c := &s.Commands[i]; {
 		case now.Before(c.End):
@@ -112,46 +93,47 @@ func (s *State) expire(now time.Time) {
 	}
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
 		c := s.find(id)
-		return !c.Open() && !now.Before(c.ReleasedAt())
+		return !c.Open() && !now.Before(c.ReleasedAt()) && now.After(c.End.Add(c.Real(lingerS)))
 	})
 }
 
 func (s *State) nextToStart(now time.Time) *Command {
 	var next *Command
 	for i := range s.Commands {
-		if c := &s.Commands[i]; s.mayStart(c, now) && (next == nil || c.Start.Before(next.Start)) {
+		if c := &s.Commands[i]; c.due(now) && (next == nil || c.Start.Before(next.Start)) {
 			next = c
 		}
 	}
 	return next
 }
 
-// mayStart holds back a scheduled command while it would weaken one that was
-// recorded after it, and that it therefore could not name.
-func (s *State) mayStart(c *Command, now time.Time) bool {
-	if c.Outcome != Scheduled || now.Before(c.Start) || !now.Before(c.End) {
-		return false
-	}
-	other := s.inForce(now)
-	return other == nil || other.ID == c.Replaces || !c.weakens(*other, 0)
+func (c *Command) due(now time.Time) bool {
+	return c.Outcome == Scheduled && !now.Before(c.Start) && now.Before(c.End)
 }
 
-// start puts a command in force, unless no baseline is known yet. An active
-// command that outlasts it, and that it does not name, resumes afterwards.
+// start puts a command in force, unless no baseline is known yet. It never
+// weakens or shortens a command that it does not name, as a scheduled one could
+// if the other was recorded later: both then stay active.
 func (s *State) start(c *Command, e Entry) {
 	if c.Baseline = s.freeze(c, e); c.Baseline.KW <= 0 {
 		c.Baseline = Frozen{}
 		return
+	}
+	if earlier := s.current(e.At); earlier != nil {
+		c.FromKW = max(0, min(c.Baseline.KW-earlier.allowedKW(e.At), c.TargetKW()))
 	}
 	if named := s.find(c.Replaces); named != nil && named.Open() {
 		named.finish(Replaced, e.At, c.ID)
 	}
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
 		other := s.find(id)
-		if other.Outcome == Active && !other.End.After(c.End) && !c.weakens(*other, 0) {
+		if c.Alongside {
+			return false
+		}
+		if other.Outcome == Active && !other.Alongside && !other.End.After(c.End) && !c.weakens(*other, 0) {
 			other.finish(Replaced, e.At, c.ID)
 		}
-		return !other.Open()
+		return !other.Open() && other.RampUpKWPerS == 0
 	})
 	c.Outcome, c.StartedAt = Active, e.At
 	s.Running = append(s.Running, c.ID)
@@ -160,17 +142,26 @@ func (s *State) start(c *Command, e Entry) {
 // freeze picks a baseline. During a command or its release the meter shows a
 // site that is already cut, so that command's baseline is kept.
 func (s *State) freeze(c *Command, e Entry) Frozen {
-	earlier := s.current(e.At)
-	switch {
-	case c.BaselineKW > 0:
+	if c.BaselineKW > 0 {
 		return Frozen{KW: c.BaselineKW, Source: FromContract}
-	case earlier != nil:
-		kept := earlier.Baseline
-		kept.InheritedFrom = cmp.Or(kept.InheritedFrom, earlier.ID)
-		return kept
-	case e.Baseline.Measured:
-		return Frozen{KW: e.Baseline.KW, Source: FromMeter}
-	default:
-		return Frozen{KW: e.Baseline.KW, Source: FromModel}
 	}
+	for _, id := range slices.Backward(s.Running) {
+		if earlier := s.find(id); !c.FreshBaseline && !earlier.slack(e) {
+			kept := earlier.Baseline
+			kept.InheritedFrom = cmp.Or(kept.InheritedFrom, earlier.ID)
+			return kept
+		}
+	}
+	if e.Baseline.Measured {
+		return Frozen{KW: e.Baseline.KW, Source: FromMeter}
+	}
+	return Frozen{KW: e.Baseline.KW, Source: FromModel}
+}
+
+// slack reports whether the command is a ceiling that the site is well under
+// anyway. Such a one may stand for days, and its baseline says nothing of today.
+func (c *Command) slack(e Entry) bool {
+	const settledS, slackShare = plan.DefaultReleaseS + plan.DefaultBaselineS, 0.95
+	settled := c.Baseline.InheritedFrom == "" || c.SinceStartS(e.At) > settledS
+	return c.LimitKW != nil && c.TargetKW() <= 0 && settled && e.Baseline.KW > 0 && e.Baseline.KW < *c.LimitKW*slackShare
 }

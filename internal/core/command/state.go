@@ -71,7 +71,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 	case e.Uncordon != nil:
 		return s.uncordon(*e.Uncordon)
 	case e.Observed != nil:
-		s.Record.add(*e.Observed)
+		s.Record.Add(*e.Observed)
 	case e.RaiseEpoch != nil:
 		s.Epoch = max(s.Epoch+1, *e.RaiseEpoch)
 	default:
@@ -129,7 +129,7 @@ func (s *State) submit(e Entry) (Result, error) {
 	s.forgetOldest()
 	s.Commands = append(s.Commands, c)
 	recorded := &s.Commands[len(s.Commands)-1]
-	if s.mayStart(recorded, e.At) {
+	if recorded.due(e.At) {
 		s.start(recorded, e)
 	}
 	return Result{Command: *recorded}, nil
@@ -149,7 +149,7 @@ func (s *State) check(c Command, e Entry) error {
 	}
 	other := s.expectedAt(c.Start, e.At)
 	switch {
-	case other == nil || other.ID == c.Replaces:
+	case other == nil || other.ID == c.Replaces || c.Alongside:
 		return nil
 	case c.weakens(*other, e.Baseline.KW):
 		return conflict("this would weaken the command %q; to do that, name it in replaces", other.ID)
