@@ -30,7 +30,7 @@ type fakeRouter struct {
 	keys       []string
 }
 
-func newRouter(t *testing.T, faultAfter int, fail fault) *fakeRouter {
+func newRouter(t testing.TB, faultAfter int, fail fault) *fakeRouter {
 	router := &fakeRouter{fault: fail, faultAfter: faultAfter}
 	router.Server = httptest.NewServer(router)
 	t.Cleanup(func() {

@@ -25,7 +25,7 @@ var question = openai.ChatCompletionNewParams{Model: "large", Messages: []openai
 
 const streamedBody = `{"model":"large","stream":true,"messages":[{"role":"user","content":"hi"}]}`
 
-func newTransport(t *testing.T, config resume.Config, routers ...*fakeRouter) *resume.Transport {
+func newTransport(t testing.TB, config resume.Config, routers ...*fakeRouter) *resume.Transport {
 	for _, router := range routers {
 		config.Routers = append(config.Routers, router.URL+"/v1")
 	}
@@ -168,6 +168,16 @@ func TestAStreamThatCannotBeFinishedNeverEndsCleanly(t *testing.T) {
 		assert.Contains(t, string(got), `data: {"error":`)
 		assert.NotContains(t, string(got), chat.Done)
 	}
+}
+
+func TestHeartbeatsReachTheCaller(t *testing.T) {
+	quiet := newRouter(t, 1, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, ": ping\n\n") })
+	client := &http.Client{Transport: newTransport(t, resume.Config{}, quiet, newRouter(t, 0, nil))}
+	response, err := client.Post(quiet.URL+"/v1/chat/completions", "application/json", strings.NewReader(streamedBody))
+	require.NoError(t, err)
+	got, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	assert.Contains(t, string(got), "\n\n:\nid: ", "a comment with a blank line of its own would crash openai-python")
 }
 
 func TestClosingAStreamStopsItsRouterAndTriesNoOther(t *testing.T) {

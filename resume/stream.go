@@ -35,10 +35,17 @@ type stream struct {
 
 func newStream(c *call, try *attempt) *stream {
 	c.inDoubt = true
-	return &stream{call: c, try: try, events: sse.NewReader(try)}
+	s := &stream{call: c}
+	s.follow(try)
+	return s
 }
 
-// Read implements io.Reader. It only ever gives whole events.
+func (s *stream) follow(try *attempt) {
+	s.try, s.events = try, sse.NewReader(try)
+	s.events.Comments = true
+}
+
+// Read implements io.Reader. It only ever gives whole events, and heartbeats.
 func (s *stream) Read(into []byte) (int, error) {
 	for s.ready.Len() == 0 && s.end == nil {
 		if cause := s.next(); cause != nil {
@@ -65,6 +72,10 @@ func (s *stream) next() error {
 	}
 	if err != nil {
 		return s.try.explain(err)
+	}
+	if event.Comment { // the caller may have an idle timeout of its own
+		s.ready.WriteString(chat.Heartbeat)
+		return nil
 	}
 	if string(event.Data) == chat.Done {
 		s.finish(event)
@@ -113,7 +124,7 @@ func (s *stream) failOver(cause error) {
 	if !s.unmarked && s.mayGoOn() {
 		var try *attempt
 		if try, cause = s.connect(); cause == nil && try.streaming() {
-			s.try, s.events = try, sse.NewReader(try)
+			s.follow(try)
 			return
 		}
 		if cause == nil {

@@ -23,10 +23,15 @@ type Event struct {
 	// ID is the event's own id line. It is empty if there was none.
 	ID   []byte
 	Data []byte
+	// Comment marks a comment line between events, if the Reader's Comments is set.
+	Comment bool
 }
 
 // Reader splits a stream into events, however the stream is cut into reads.
 type Reader struct {
+	// Comments makes Next report the comments that keep a quiet stream alive.
+	Comments bool
+
 	source  io.Reader
 	err     error
 	buffer  []byte
@@ -72,6 +77,10 @@ func (r *Reader) Next() (Event, error) {
 			r.event.Data, hasData = append(r.event.Data, value...), true
 			if len(r.event.Data) > MaxEventBytes {
 				return Event{}, ErrTooLarge
+			}
+		case "":
+			if r.Comments && !hasData && len(r.event.ID) == 0 {
+				return Event{Comment: true}, nil
 			}
 		case "id":
 			r.event.ID = append(r.event.ID[:0], value...)

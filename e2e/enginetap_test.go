@@ -1,0 +1,158 @@
+package e2e_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/sse"
+)
+
+// engineTap stands between gates and their engines. It records runs and breaks
+// them as scripted, telling requests apart by their user field.
+type engineTap struct {
+	engines []string
+
+	mu      sync.Mutex
+	scripts map[string][]runScript
+	bodies  map[string][]string
+	running int
+}
+
+// runScript is what happens to one run.
+type runScript struct {
+	// stop, if set, is called in place of event number after, which counts from 0.
+	stop  func(http.ResponseWriter, *http.Request)
+	after int
+	// dribble sends each byte on its own, with CRLF line ends.
+	dribble bool
+}
+
+func newEngineTap() *engineTap {
+	return &engineTap{scripts: map[string][]runScript{}, bodies: map[string][]string{}}
+}
+
+func (tap *engineTap) install(t *testing.T) func(*local.Options) {
+	return editSite(func(site *config.Config) {
+		server := httptest.NewUnstartedServer(tap)
+		for _, gate := range site.Gates {
+			for i, engine := range gate.Engines {
+				gate.Engines[i].URL = "http://" + server.Listener.Addr().String() + "/" + strconv.Itoa(len(tap.engines))
+				tap.engines = append(tap.engines, engine.URL)
+			}
+		}
+		server.Start()
+		t.Cleanup(server.Close)
+	})
+}
+
+func (tap *engineTap) script(user string, runs ...runScript) {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	tap.scripts[user] = runs
+}
+
+// runs returns the bodies that engines have been sent for user.
+func (tap *engineTap) runs(user string) []string {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	return tap.bodies[user]
+}
+
+func (tap *engineTap) idle() bool {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	return tap.running == 0
+}
+
+func (tap *engineTap) begin(body []byte) (script runScript, end func()) {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	user := gjson.GetBytes(body, "user").Str
+	if earlier := len(tap.bodies[user]); earlier < len(tap.scripts[user]) {
+		script = tap.scripts[user][earlier]
+	}
+	tap.bodies[user] = append(tap.bodies[user], string(body))
+	tap.running++
+	return script, func() {
+		tap.mu.Lock()
+		defer tap.mu.Unlock()
+		tap.running--
+	}
+}
+
+func (tap *engineTap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	place, path, _ := strings.Cut(r.URL.Path[1:], "/")
+	index, _ := strconv.Atoi(place)
+	body, _ := io.ReadAll(r.Body)
+	var script runScript
+	if r.Method == http.MethodPost {
+		var end func()
+		script, end = tap.begin(body)
+		defer end()
+	}
+	request, _ := http.NewRequestWithContext(r.Context(), r.Method, tap.engines[index]+"/"+path, bytes.NewReader(body))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	defer response.Body.Close()
+	w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
+	w.WriteHeader(response.StatusCode)
+	if r.Method != http.MethodPost || response.StatusCode != http.StatusOK {
+		_, _ = io.Copy(w, response.Body)
+		return
+	}
+	script.relay(w, r, sse.NewReader(response.Body))
+}
+
+func (s runScript) relay(w http.ResponseWriter, r *http.Request, events *sse.Reader) {
+	for sent := 0; ; sent++ {
+		w.(http.Flusher).Flush()
+		event, err := events.Next()
+		if err != nil {
+			return
+		}
+		if s.stop != nil && sent == s.after {
+			s.stop(w, r)
+			return
+		}
+		if !s.dribble {
+			_, _ = w.Write(sse.Append(nil, nil, event.Data))
+			continue
+		}
+		for _, one := range []byte(":\r\n\r\ndata: " + string(event.Data) + "\r\n\r\n") {
+			_, _ = w.Write([]byte{one})
+			w.(http.Flusher).Flush()
+		}
+	}
+}
+
+func stopByReset(w http.ResponseWriter, _ *http.Request) {
+	if conn, _, err := w.(http.Hijacker).Hijack(); err == nil {
+		_ = conn.(*net.TCPConn).SetLinger(0)
+		_ = conn.Close()
+	}
+}
+
+func stopCleanly(http.ResponseWriter, *http.Request) {}
+
+func stopWithErrorAndDone(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, `data: {"error":{"message":"EngineCore died","type":"InternalServerError","code":500}}`+"\n\ndata: [DONE]\n\n")
+}
+
+func stopWithOnlyDone(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, "data: [DONE]\n\n")
+}
+
+func fallSilent(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
