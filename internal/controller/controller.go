@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/config"
 	"github.com/ebbgate/ebbgate/internal/control"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/dashboard"
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/ledger"
 	"github.com/ebbgate/ebbgate/internal/node"
@@ -76,6 +77,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	})
 	api := control.New(control.Config{Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log})
 	site.recorder = api
+	dashboard.Register(n.Mux, dashboard.Config{Site: site, ToLeader: api.ToLeader, Keys: keys, Metered: meter != nil})
 	api.Register(n.Mux)
 	n.Ready(commands.Ready)
 	n.Ready(site.ready)

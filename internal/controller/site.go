@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/dashboard"
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/ledger"
 	"github.com/ebbgate/ebbgate/internal/node"
@@ -43,7 +44,7 @@ type recorder interface {
 }
 
 // site plans while this controller leads, and otherwise points the feed at the
-// one that does. It implements control.Site.
+// one that does. It implements control.Site and dashboard.Site.
 type site struct {
 	name     string
 	config   *config.Config
@@ -119,7 +120,10 @@ func (s *site) planning() *term {
 func (s *site) meter(kw float64) {
 	s.recorder.Meter(kw)
 	if t := s.term.Load(); t != nil {
-		t.withPlanner(func(p *planner.Planner) { p.Meter(s.clock.NowS(), kw) })
+		t.withPlanner(func(p *planner.Planner) {
+			p.Meter(s.clock.NowS(), kw)
+			t.meterKW = kw
+		})
 	}
 }
 
@@ -152,4 +156,23 @@ func (s *site) Roster() plan.Roster {
 		return *t.latest.Load().roster
 	}
 	return plan.Roster{}
+}
+
+// Picture implements dashboard.Site.
+func (s *site) Picture() (dashboard.Picture, bool) {
+	t := s.planning()
+	if t == nil {
+		return dashboard.Picture{}, false
+	}
+	last := t.latest.Load()
+	return dashboard.Picture{AtS: last.atS, Roster: last.roster, Activity: last.status.Activity, Loads: last.loads, History: last.history}, true
+}
+
+// Preview implements dashboard.Site.
+func (s *site) Preview(cutKW float64) (preview planner.Preview, leading bool) {
+	t := s.planning()
+	if t != nil {
+		t.withPlanner(func(p *planner.Planner) { preview = p.Preview(cutKW) })
+	}
+	return preview, t != nil
 }

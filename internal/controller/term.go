@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/dashboard"
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/ledger"
 )
@@ -34,6 +35,8 @@ type term struct {
 	mu            sync.Mutex
 	planner       *planner.Planner
 	roster        *plan.Roster
+	history       dashboard.History
+	meterKW       float64
 	bequeathedAtS float64
 }
 
@@ -42,11 +45,15 @@ type outcome struct {
 	atS, sentAtS float64
 	status       planner.Status
 	roster       *plan.Roster
+	loads        plan.Loads
+	history      dashboard.History
 }
 
 // memory is what a leader leaves to its successor.
 type memory struct {
 	Planner planner.Memory
+	AtS     float64
+	History dashboard.History
 }
 
 func (s *site) beginTerm(ctx context.Context, lead ledger.Lead) *term {
@@ -119,6 +126,7 @@ func (t *term) inherit() (warm bool) {
 		return false
 	}
 	t.planner.Restore(madeAtS, left.Planner)
+	t.history = left.History.Shifted(madeAtS - left.AtS)
 	return true
 }
 
@@ -153,13 +161,22 @@ func (t *term) step() {
 		return
 	}
 	s.planSeconds.Observe(time.Since(began).Seconds())
-	t.latest.Store(&outcome{atS: nowS, sentAtS: s.clock.NowS(), status: decision.Status, roster: t.roster})
-	if last != nil && last.status.State != decision.Status.State {
-		t.logState(&decision.Status)
-	}
+	t.remember(nowS, &decision)
+}
+
+// remember keeps what a plan leaves for operators and for a successor.
+func (t *term) remember(nowS float64, decision *planner.Decision) {
+	status := &decision.Status
 	if nowS-t.bequeathedAtS >= bequeathS {
-		t.bequeathedAtS = nowS
-		t.feed.Bequeath(nowS, memory{Planner: t.planner.Memory()})
+		t.history, t.bequeathedAtS = t.history.With(nowS, status, t.meterKW), nowS
+		t.feed.Bequeath(nowS, memory{Planner: t.planner.Memory(), AtS: nowS, History: t.history})
+	}
+	last := t.latest.Swap(&outcome{
+		atS: nowS, sentAtS: t.site.clock.NowS(), status: *status, roster: t.roster, loads: decision.Loads, history: t.history,
+	})
+	if last != nil && last.status.State != status.State {
+		t.site.log.Info("state changed", "state", status.State, "command", status.CommandID,
+			"target_kw", status.TargetKW, "delivered_kw", status.DeliveredKW, "reason", status.Reason)
 	}
 }
 
@@ -176,9 +193,4 @@ func (t *term) absorb() {
 		t.planner.Router(heard.AtS, heard.Report)
 		t.site.recorder.Router(heard.Report)
 	}
-}
-
-func (t *term) logState(status *planner.Status) {
-	t.site.log.Info("state changed", "state", status.State, "command", status.CommandID,
-		"target_kw", status.TargetKW, "delivered_kw", status.DeliveredKW, "reason", status.Reason)
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -35,6 +34,8 @@ type Options struct {
 	Log      *slog.Logger
 	// OnChange, if set, gets each new View, in order. It must be quick and must not call Accept.
 	OnChange func(*View)
+	// Shared is for a process that runs many nodes. It may be nil.
+	Shared *Shared
 }
 
 // View is what a node holds at one moment. It is never modified.
@@ -152,7 +153,7 @@ func (h *holder) take(k kind, payload []byte, ahead *baggage) (err error) {
 	case kindPlan:
 		return h.takePlan(payload, ahead)
 	case kindRoster:
-		ahead.roster, err = unpackRoster(payload)
+		ahead.roster, err = h.Shared.unpackRoster(payload)
 	case kindLoads:
 		ahead.loads = payload
 	case kindSeat:
@@ -176,7 +177,7 @@ func (h *holder) takePlan(aged []byte, ahead *baggage) error {
 	}
 	var newer *sealed
 	if version.Compare(h.View().Held.Version()) > 0 {
-		if newer, err = unseal(h.trust, bytes.Clone(data)); err != nil {
+		if newer, err = h.Shared.unseal(h.trust, data); err != nil {
 			return err
 		}
 	}

@@ -217,21 +217,27 @@ func (r *Reports) add(nowS float64, cover envelope) error {
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(gate.Instances, unusable); i >= 0 {
-		return fmt.Errorf("instance %d has an unknown class, or a figure that is negative or not finite", i)
+	for i := range gate.Instances {
+		mend(&gate.Instances[i])
 	}
 	gate.Name = cover.Name
 	r.Gates = append(r.Gates, Heard[report.Gate]{nowS, gate})
 	return nil
 }
 
-// unusable keeps one faulty gate from poisoning the sums of the whole fleet.
-func unusable(instance report.Instance) bool {
+// mend keeps a faulty figure out of the sums of the whole fleet. It keeps the
+// rest of the report, since a gate that seems silent gets no work.
+func mend(instance *report.Instance) {
 	const beyondReason = 1e9
 	bad := func(figure float32) bool { return !(figure >= 0 && figure < beyondReason) }
-	return bad(instance.ModelW) || bad(instance.MeasuredW) || bad(instance.Slowdown) || instance.Foreign < 0 ||
-		slices.ContainsFunc(instance.Started, func(s report.Started) bool { return s.Class >= fleet.ClassCount }) ||
-		slices.ContainsFunc(instance.Finished, func(f report.Finished) bool {
-			return f.Class >= fleet.ClassCount || bad(f.FirstTokenS) || bad(f.PerTokenS)
-		})
+	for _, figure := range [...]*float32{&instance.ModelW, &instance.MeasuredW, &instance.Slowdown} {
+		if bad(*figure) {
+			*figure = 0
+		}
+	}
+	instance.Foreign = max(instance.Foreign, 0)
+	instance.Started = slices.DeleteFunc(instance.Started, func(s report.Started) bool { return s.Class >= fleet.ClassCount })
+	instance.Finished = slices.DeleteFunc(instance.Finished, func(f report.Finished) bool {
+		return f.Class >= fleet.ClassCount || bad(f.FirstTokenS) || bad(f.PerTokenS)
+	})
 }

@@ -136,7 +136,7 @@ func TestSilentGatesLeaveAndUnusedSlotsAreReclaimed(t *testing.T) {
 	assert.Equal(t, 2, m.next.Load().SlotCount)
 }
 
-func TestLeaderHearsEachSoundReportOnce(t *testing.T) {
+func TestLeaderHearsEachReportOnceAndMendsIt(t *testing.T) {
 	s := newSite(t)
 	hub := NewHub(s.options(pki.Controller, "root"))
 	send := func(boot, seq uint64, instance report.Instance) {
@@ -153,9 +153,11 @@ func TestLeaderHearsEachSoundReportOnce(t *testing.T) {
 	var loads plan.Loads
 	for _, heard := range lead.Collect().Gates {
 		assert.Equal(t, "a", heard.Report.Name)
+		assert.Zero(t, heard.Report.Instances[0].ModelW)
+		assert.Empty(t, heard.Report.Instances[0].Started)
 		loads = append(loads, heard.Report.Instances[0].Load)
 	}
-	assert.Equal(t, plan.Loads{1, 4}, loads)
+	assert.Equal(t, plan.Loads{1, 4, 5, 6}, loads)
 	assert.Empty(t, lead.Collect().Gates)
 }
 

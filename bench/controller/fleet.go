@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/feed"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// fleetOf is every gate and router, in this process.
+type fleetOf struct {
+	clock   clock.Clock
+	gates   []*gate
+	byName  map[string]*gate
+	routers []*router
+	reports atomic.Int64
+}
+
+type gate struct {
+	node     *feed.Node
+	declared plan.Gate
+
+	mu      sync.Mutex
+	engines []engine
+}
+
+type router struct {
+	node     *feed.Node
+	placer   *place.Placer
+	view     *feed.View
+	accepted atomic.Uint32
+}
+
+func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf, error) {
+	f := &fleetOf{clock: clock.New(1), byName: map[string]*gate{}}
+	if err := f.declare(s.Fleet); err != nil {
+		return nil, err
+	}
+	common := feed.Options{Clock: f.clock, Controllers: site.config.Feeds(), Log: slog.New(slog.DiscardHandler), Shared: &feed.Shared{}}
+	var starting errgroup.Group
+	starting.SetLimit(16)
+	start := func(role pki.Role, name string, build func(feed.Options) *feed.Node) {
+		starting.Go(func() (err error) {
+			options := common
+			if options.Identity, err = site.identity(role, name); err == nil {
+				go build(options).Run(ctx)
+			}
+			return err
+		})
+	}
+	for _, g := range f.gates {
+		start(pki.Gate, g.declared.Name, func(options feed.Options) *feed.Node {
+			g.node = feed.NewGate(options, g.declared, func(nowS float64) []report.Instance { f.reports.Add(1); return g.report(nowS) })
+			return g.node
+		})
+	}
+	for i := range s.Fleet.Routers {
+		r := &router{placer: place.New(uint64(i)), view: &feed.View{}}
+		f.routers = append(f.routers, r)
+		start(pki.Router, fmt.Sprint("router-", i), func(options feed.Options) *feed.Node {
+			r.node = feed.NewRouter(options, func(float64) report.Router { f.reports.Add(1); return report.Router{Accepted: r.accepted.Swap(0)} })
+			return r.node
+		})
+	}
+	if err := starting.Wait(); err != nil {
+		return nil, err
+	}
+	if err := f.await(ctx, func(p *plan.Plan) bool { return len(p.Roles) == s.Fleet.Large+s.Fleet.Small }); err != nil {
+		return nil, err
+	}
+	arrivals, err := traffic.Open(s)
+	if err == nil {
+		go f.deal(ctx, arrivals)
+	}
+	return f, err
+}
+
+func (f *fleetOf) declare(size scenario.Fleet) error {
+	for i := range size.Machines {
+		name := fmt.Sprint("gate-", i)
+		f.byName[name] = &gate{declared: plan.Gate{Name: name, Address: name + ":7000", Labels: map[string]string{"rack": fmt.Sprint(i / 20)}}}
+		f.gates = append(f.gates, f.byName[name])
+	}
+	for _, pool := range fleet.Pools {
+		profile, err := profiles.Load("larkspur-" + pool.String())
+		if err != nil {
+			return err
+		}
+		for index := range size.Instances(pool) {
+			g := f.gates[size.MachineOf(pool, index)]
+			name := fmt.Sprint(g.declared.Name, "/", len(g.engines))
+			g.declared.Instances = append(g.declared.Instances, plan.Instance{Name: name, Pool: pool, Model: profile.Name, Profile: profile})
+			g.engines = append(g.engines, engine{profile: &profile})
+		}
+	}
+	return nil
+}
+
+// await returns once every node holds a plan that satisfies holds.
+func (f *fleetOf) await(ctx context.Context, holds func(*plan.Plan) bool) error {
+	var waiting []*feed.Node
+	for _, g := range f.gates {
+		waiting = append(waiting, g.node)
+	}
+	for _, r := range f.routers {
+		waiting = append(waiting, r.node)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*time.Minute, errors.New("timed out"))
+	defer cancel()
+	for len(waiting) > 0 {
+		if !f.clock.Sleep(ctx, 0.002) {
+			return fmt.Errorf("%d nodes never got the plan: %w", len(waiting), context.Cause(ctx))
+		}
+		waiting = slices.DeleteFunc(waiting, func(n *feed.Node) bool {
+			held := n.View().Held
+			return held.Plan != nil && holds(held.Plan)
+		})
+	}
+	return nil
+}
+
+// deal places the scenario's requests with the routers' own placement code.
+func (f *fleetOf) deal(ctx context.Context, arrivals *traffic.Stream) {
+	defer arrivals.Close()
+	originS := f.clock.NowS()
+	for arrival, ok := arrivals.Next(); ok && ctx.Err() == nil; arrival, ok = arrivals.Next() {
+		nowS := f.clock.NowS()
+		if waitS := originS + arrival.AtS - nowS; waitS > 0.002 {
+			f.clock.Sleep(ctx, waitS)
+		}
+		r := f.routers[arrival.Router]
+		r.refresh()
+		search := r.placer.Begin(nowS, place.Request{Class: arrival.Class, PromptTokens: arrival.PromptTokens})
+		for candidate, ok := search.Next(nowS); ok; candidate, ok = search.Next(nowS) {
+			refusal, load := f.byName[candidate.Member.Name].offer(nowS, candidate, arrival)
+			if search.Heard(nowS, candidate, refusal, load); refusal == fleet.Admitted {
+				r.accepted.Add(1)
+				break
+			}
+		}
+	}
+}
+
+func (r *router) refresh() {
+	view := r.node.View()
+	if view == r.view {
+		return
+	}
+	if view.Roster != r.view.Roster {
+		r.placer.SetRoster(*view.Roster)
+	}
+	r.placer.SetPlan(view.Held)
+	r.placer.SetLoads(view.LoadsAtS, view.Loads)
+	r.view = view
+}
+
+func (g *gate) offer(nowS float64, candidate place.Candidate, arrival traffic.Arrival) (fleet.Refusal, plan.Load) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	e := &g.engines[candidate.Index]
+	return e.admit(nowS, arrival, candidate.Overflow), e.load()
+}
+
+func (g *gate) report(nowS float64) []report.Instance {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	instances := make([]report.Instance, len(g.engines))
+	for i := range g.engines {
+		instances[i] = g.engines[i].report(nowS)
+	}
+	return instances
+}
+
+func (f *fleetOf) running() (count int) {
+	for _, g := range f.gates {
+		g.mu.Lock()
+		for _, e := range g.engines {
+			count += len(e.answers)
+		}
+		g.mu.Unlock()
+	}
+	return count
+}

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/ebbgate/ebbgate/internal/auth"
+	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/control"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/pki"
+)
+
+const voters = 3
+
+// site is the controllers and relays, a process each.
+type site struct {
+	dir       string
+	config    *config.Config
+	authority *pki.Authority
+	processes []*local.Process
+	client    *control.Client
+}
+
+func startSite(ctx context.Context, dir string) (s *site, err error) {
+	s = &site{dir: dir, config: config.Default()}
+	binary := filepath.Join(dir, "ebbgate")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "./cmd/ebbgate").CombinedOutput(); err != nil {
+		return s, fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	if s.authority, err = pki.CreateAuthority(filepath.Join(dir, s.config.Certificates)); err != nil {
+		return s, err
+	}
+	key, token := auth.NewKey("bench", auth.Command)
+	if err := auth.WriteFile(filepath.Join(dir, s.config.Credentials), key); err != nil {
+		return s, err
+	}
+	if err := s.layOut(binary); err != nil {
+		return s, err
+	}
+	var urls []string
+	for _, controller := range s.config.Controllers {
+		urls = append(urls, controller.URL)
+	}
+	s.client = control.NewClient(urls, token, http.DefaultClient)
+	for _, process := range s.processes {
+		if err := process.Start(); err != nil {
+			return s, err
+		}
+	}
+	for _, process := range s.processes {
+		if err := process.WaitReady(ctx); err != nil {
+			return s, err
+		}
+	}
+	return s, nil
+}
+
+func (s *site) layOut(binary string) error {
+	var addresses []string
+	for range 4 * (voters + *relays) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	path := filepath.Join(s.dir, config.FileName)
+	for i := range voters + *relays {
+		web, feed, raft, profiler := addresses[4*i], addresses[4*i+1], addresses[4*i+2], addresses[4*i+3]
+		name := fmt.Sprint("controller-", i)
+		if i < voters {
+			s.config.Controllers = append(s.config.Controllers, config.Controller{Name: name, Raft: raft, Feed: feed, URL: "http://" + web})
+		} else {
+			name = fmt.Sprint("relay-", i-voters)
+			s.config.Relays = append(s.config.Relays, config.Relay{Name: name, Feed: feed})
+		}
+		if _, err := s.identity(pki.Controller, name); err != nil {
+			return err
+		}
+		s.processes = append(s.processes, local.NewProcess(name, "http://"+web, s.dir, *cores, binary, "controller",
+			"--config", path, "--name", name, "--listen", web, "--pprof", profiler, "--data-dir", filepath.Join(s.dir, name)))
+	}
+	s.config.Format, s.config.Placement = config.Format, config.Prepared
+	s.config.Models = config.Models{Large: []string{"larkspur-large"}, Small: []string{"larkspur-small"}}
+	return s.config.Write(path, "Written by bench/controller.")
+}
+
+func (s *site) identity(role pki.Role, name string) (*pki.Identity, error) {
+	path, err := s.authority.Issue(pki.Peer{Role: role, Name: name}, pki.DefaultLifetime)
+	if err != nil {
+		return nil, err
+	}
+	return pki.Load(filepath.Dir(path), name)
+}
+
+func (s *site) stop() {
+	for _, process := range s.processes {
+		process.Kill()
+	}
+}
+
+// metrics is one process's /metrics.
+type metrics map[string]*dto.MetricFamily
+
+func (s *site) scrape(ctx context.Context) (all []metrics, err error) {
+	for _, process := range s.processes {
+		page, err := process.Get(ctx, "/metrics")
+		if err != nil {
+			return nil, err
+		}
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(strings.NewReader(page))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, families)
+	}
+	return all, nil
+}
+
+func (m metrics) sum(name string) (total float64) {
+	for _, series := range m[name].GetMetric() {
+		total += series.GetGauge().GetValue() + series.GetCounter().GetValue()
+	}
+	return total
+}
+
+func (m metrics) leads() bool { return m.sum("ebbgate_controller_leader") == 1 }
+
+// planTimesSince gives each quantile as the upper edge of its bucket, so it errs on the slow side.
+func (m metrics) planTimesSince(earlier metrics) string {
+	const name = "ebbgate_controller_plan_seconds"
+	now, then := m[name].GetMetric()[0].GetHistogram(), earlier[name].GetMetric()[0].GetHistogram()
+	plans := float64(now.GetSampleCount() - then.GetSampleCount())
+	withinMs := func(share float64) float64 {
+		edgeS := 0.0
+		for i, bucket := range now.GetBucket() {
+			if edgeS = bucket.GetUpperBound(); float64(bucket.GetCumulativeCount()-then.GetBucket()[i].GetCumulativeCount()) >= share*plans {
+				break
+			}
+		}
+		return edgeS * 1000
+	}
+	return fmt.Sprintf("%.0f plans, mean %.1f ms, p50 within %g ms, p99 within %g ms, all within %g ms",
+		plans, (now.GetSampleSum()-then.GetSampleSum())/plans*1000, withinMs(0.5), withinMs(0.99), withinMs(1))
+}

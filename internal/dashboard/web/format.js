@@ -1,0 +1,50 @@
+// Figures as an operator reads them. The locale is fixed: 1,200 must not read as 1.2 on the next desk.
+
+/**
+ * @param {number} value
+ * @param {number} [decimals]
+ */
+export function figure(value, decimals = 0) {
+  const rounded = Number(value.toFixed(decimals)) || 0; // never "-0"
+  return rounded.toLocaleString("en-US", { minimumFractionDigits: decimals, maximumFractionDigits: decimals });
+}
+
+/** @param {number} value */
+export const fine = (value) => figure(value, Math.abs(value) < 100 ? 1 : 0);
+
+/** @param {number} kw */
+export const kilowatts = (kw) => `${fine(kw)} kW`;
+
+/** @param {number} share */
+export const percent = (share) => `${figure(100 * share)}%`;
+
+/** @param {number} seconds as 1:05 or 2:00:00 */
+export function countdown(seconds) {
+  const whole = Math.max(Math.round(seconds), 0);
+  const two = (/** @type {number} */ part) => String(part % 60).padStart(2, "0");
+  const minutes = Math.floor(whole / 60);
+  return whole < 3600 ? `${minutes}:${two(whole)}` : `${Math.floor(minutes / 60)}:${two(minutes)}:${two(whole)}`;
+}
+
+/** @param {number} seconds as 1 h 30 min */
+export function span(seconds) {
+  const parts = [
+    [Math.floor(seconds / 3600), "h"],
+    [Math.floor(seconds / 60) % 60, "min"],
+    [Number((seconds % 60).toFixed(3)), "s"],
+  ];
+  return parts.flatMap((part) => (part[0] ? part : [])).join(" ") || "0 s";
+}
+
+/**
+ * @param {string} time
+ * @param {string} now the date is left out if it is that of now
+ */
+export function utc(time, now) {
+  const text = new Date(time).toISOString();
+  const sameDay = text.slice(0, 10) === new Date(now).toISOString().slice(0, 10);
+  return `${text.slice(sameDay ? 11 : 0, 19).replace("T", " ")} UTC`;
+}
+
+/** @param {string} text */
+export const sentence = (text) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
