@@ -134,10 +134,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func TestWhatTheRulesAllowPasses(t *testing.T) {
 	for name, plant := range map[string]func(*story){
-		"a token just in time":     func(s *story) { s.victim().PaceS = 1.149 },
-		"flex on small":            func(s *story) { s.requests[2].Pool, s.engines[4].Pool = fleet.Small, fleet.Small },
-		"recovery within 3 s":      func(s *story) { s.killUnderVictim(); s.victim().MaxGapS, s.victim().PaceS = 2.9, 3.5 },
-		"refusal by a full pool":   func(s *story) { s.fillLargePool(); s.refuse(fleet.ClassLarge, 20) },
+		"a token just in time":   func(s *story) { s.victim().PaceS = 1.149 },
+		"flex on small":          func(s *story) { s.requests[2].Pool, s.engines[4].Pool = fleet.Small, fleet.Small },
+		"recovery within 3 s":    func(s *story) { s.killUnderVictim(); s.victim().MaxGapS, s.victim().PaceS = 2.9, 3.5 },
+		"refusal by a full pool": func(s *story) { s.fillLargePool(); s.refuse(fleet.ClassLarge, 20) },
+		"refusal of a prompt that would stall others": func(s *story) {
+			s.serve(fleet.ClassLarge, 20)
+			s.engines[len(s.engines)-2].Index, s.engines[len(s.engines)-1].Index = 1, 1
+			s.requests[s.refuse(fleet.ClassLarge, 20.5)-1].PromptTokens = 11_000
+		},
 		"honest slow cut":          func(s *story) { s.cutKW = rampTo(1010, 15) },
 		"honest lasting shortfall": func(s *story) { s.cutKW = rampTo(500, 5) },
 		"sag reported after 9 s": func(s *story) {

@@ -18,9 +18,10 @@ const (
 
 // room follows each engine's load from its log, to tell whether a refusal was needless.
 //
-// An instance has three limits: running requests, KV memory (with every answer
-// at its full length) and the share of its time that prompts can take before
-// steps miss the target for a token.
+// An instance has four limits: running requests; KV memory, with every answer
+// at its full length; the share of its time that prompts can take before steps
+// miss the target for a token; and the prompt work that it can owe at once,
+// which is the slack that the first token's target gives.
 type room struct {
 	run      *record.Run
 	faults   *faults
@@ -32,12 +33,18 @@ type room struct {
 type load struct {
 	running  int
 	kvTokens int
-	// prefillS is prompt work, fading from prefillAtS.
-	prefillS, prefillAtS float64
+	// owedS is prompt work not yet done at atS, and prefillShare the recent share of time spent on such work.
+	owedS, prefillShare, atS float64
 }
 
-func (l *load) recentPrefillS(nowS float64) float64 {
-	return l.prefillS * math.Exp(min(0, l.prefillAtS-nowS)/prefillMemoryS)
+func (l *load) advance(nowS float64) {
+	elapsedS := max(0, nowS-l.atS)
+	busyS := min(l.owedS, elapsedS)
+	if busyS > 0 {
+		l.prefillShare = 1 - (1-l.prefillShare)*math.Exp(-busyS/prefillMemoryS)
+	}
+	l.prefillShare *= math.Exp((busyS - elapsedS) / prefillMemoryS)
+	l.owedS, l.atS = l.owedS-busyS, l.atS+elapsedS
 }
 
 func newRoom(run *record.Run, faults *faults) *room {
@@ -57,8 +64,8 @@ func (m *room) enter(e *record.Engine) engineRun {
 	l := &m.loads[e.Pool][e.Index]
 	l.running++
 	l.kvTokens += run.kvTokens
-	l.prefillS = l.recentPrefillS(e.AtS) + m.run.Profiles[e.Pool].PerPromptTokenMs*float64(e.PromptTokens)/1000
-	l.prefillAtS = e.AtS
+	l.advance(e.AtS)
+	l.owedS += m.run.Profiles[e.Pool].PerPromptTokenMs * float64(e.PromptTokens) / 1000
 	return run
 }
 
@@ -67,7 +74,9 @@ func (m *room) leave(run *engineRun) {
 		run.open = false
 		l := &m.loads[run.Pool][run.Index]
 		l.running--
-		l.kvTokens -= run.kvTokens
+		if l.kvTokens -= run.kvTokens; l.running == 0 {
+			l.owedS = 0 // aborted, or served from a cache
+		}
 	}
 }
 
@@ -115,9 +124,15 @@ func (m *room) fullness(instance record.Instance, r *record.Request) float64 {
 	if tokens > profile.ContextTokens || spareShare <= 0 {
 		return math.Inf(1)
 	}
+	l.advance(r.EndS)
+	owedS := 0.0
+	if l.running > 0 { // an empty instance has nobody to delay
+		owedS = l.owedS + profile.PerPromptTokenMs*float64(r.PromptTokens)/1000
+	}
 	return max(
 		float64(l.running+1)/float64(profile.MaxRunning),
 		float64(l.kvTokens+tokens)/float64(profile.KVTokens),
-		l.recentPrefillS(r.EndS)/prefillMemoryS/spareShare,
+		l.prefillShare/spareShare,
+		owedS/m.run.Targets[r.Class].FirstS,
 	)
 }
