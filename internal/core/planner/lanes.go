@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -65,6 +66,14 @@ func (l *lanes) finished(finished report.Finished) {
 	} else {
 		l.slow++
 	}
+}
+
+// vacancies is how many resting instances stand empty at a time, waiting for a plan to refill them.
+func (l *lanes) vacancies() float64 {
+	if !l.Prepared {
+		return 0
+	}
+	return l.SoloPerS * plan.PeriodS
 }
 
 // follow folds in what happened since the last step. answerS is how long an answer runs.
@@ -137,8 +146,7 @@ func (p *pool) gains(each model.Traffic) bool {
 	}
 	even := p.profile.Settle(each)
 	emptying := math.Pow(1-p.answers.RunsOn(quickDrainS/even.TokenS), max(even.Running, 1))
-	stallShare := p.profile.PrefillS(each.PromptTokens) / (each.OutputTokens * even.TokenS)
-	return p.anchorS(even) > leastPace*even.TokenS && emptying < mostEmptying && stallShare < mostStall
+	return p.anchorS(even) > leastPace*even.TokenS && emptying < mostEmptying && p.stallShare(each) < mostStall
 }
 
 func (p *pool) size(t model.Traffic, anchorS float64) shape {

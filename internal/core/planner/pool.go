@@ -227,6 +227,12 @@ func (p *pool) reserveTokens() int {
 	return tokens
 }
 
+// stallShare is a mean prompt's prefill as a share of a mean answer's time.
+func (p *pool) stallShare(t model.Traffic) float64 {
+	prefillS := p.profile.PrefillS(t.PromptTokens)
+	return prefillS / max(prefillS+t.OutputTokens*p.profile.DecodeS(crowded), 1e-9)
+}
+
 // fewest is the least number of instances that keeps the traffic on time.
 func (p *pool) fewest(t model.Traffic) int {
 	if len(p.usable) == 0 {
@@ -234,7 +240,8 @@ func (p *pool) fewest(t model.Traffic) int {
 	}
 	kvTokens := t.PromptTokens + float64(cmp.Or(p.reserveTokens(), admit.UnlearnedTokens))
 	needed := p.Headroom * p.profile.InstancesFor(t, packedPace*p.perTokenS, packedFill, kvTokens)
-	needed += 0.3 * math.Sqrt(needed) // a small set pools its bursts less well
+	needed *= 1 + 5*max(p.stallShare(t)-0.03, 0) // a long prompt needs an instance with slack, not just room
+	needed += 0.3 * math.Sqrt(needed)            // a small set pools its bursts less well
 	return max(int(min(math.Ceil(needed), float64(len(p.usable)))), p.shared, 1)
 }
 

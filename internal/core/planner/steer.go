@@ -94,7 +94,7 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	awake, onTarget := p.trim(least, s.settled, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
 
 	missKW := p.power.instantKW() - s.targetKW
-	if onTarget && math.Abs(missKW) < 0.01*s.targetKW {
+	if (onTarget || s.SinceS > settlingS && awake.count != least.count && awake.count != p.everything().count) && math.Abs(missKW) < 0.01*s.targetKW {
 		s.SoonErrorKW += missKW * elapsedS / 3
 		s.SoonErrorKW = min(max(s.SoonErrorKW, -0.02*s.targetKW), 0.02*s.targetKW)
 	}
@@ -182,7 +182,7 @@ func (p *Planner) flexShare(nowS, elapsedS float64, order *plan.Order) float64 {
 // neededFlexShare is the least share of flexible work in the small pool with which the site can settle at targetKW.
 func (p *Planner) neededFlexShare(baselineKW, targetKW float64) float64 {
 	const steps = 50
-	neededKW := targetKW - trimReserve*max(baselineKW-targetKW, 0)
+	neededKW := targetKW - max(trimReserve*(baselineKW-targetKW), 3*p.noiseKW())
 	shareAt := func(step int) float64 { return p.outlook.flexToSmall * float64(step) / steps }
 	return shareAt(sort.Search(steps, func(step int) bool { return p.settledKW(p.fewest(shareAt(step))) <= neededKW }))
 }
@@ -209,7 +209,8 @@ func (p *Planner) trim(least, settled allocation, targetKW float64) (allocation,
 	for id, pool := range p.pools {
 		emptyCounts, perS := pool.emptyCounts(soonS), p.poolTraffic(pool.id, settled.flexToSmall).PerS
 		soonW[id] = func(awake int) float64 {
-			return pool.usableW + (busyAt(emptyCounts, awake, perS, soonS)-float64(pool.busy))*pool.wakeW()
+			busy := busyAt(emptyCounts, awake, perS, soonS) - pool.Lanes.vacancies()
+			return pool.usableW + (busy-float64(pool.busy))*pool.wakeW()
 		}
 	}
 	within := func(large, small int) bool {
