@@ -16,11 +16,11 @@ const (
 	// medianPace is the median time a token, as a multiple of spreading's.
 	medianPace = 1.096
 	// anchorPace is the mean time a token on anchors, as a multiple of spreading's.
-	anchorPace = 1.48
+	anchorPace = 1.465
 	// anchorTargetShare is the most of the per-token target that anchors use.
 	anchorTargetShare = 0.7
 	// quickShare of requests go to cohorts or run alone, so that the median is among them.
-	quickShare = 0.58
+	quickShare = 0.68
 	// cohortWindowS is the least time over which a cohort is collected. Any
 	// shorter, and one plan's delay changes its size too much.
 	cohortWindowS = 1.5
@@ -167,7 +167,7 @@ func (p *pool) size(t model.Traffic, anchorS float64) shape {
 
 	// The median falls on a cohort's early, shortish answers. Each other member
 	// costs them most of its decode time, and its prefill spread over their length.
-	const decodeSeen, prefillSeen, shortish = 0.9, 0.7, 0.35
+	const decodeSeen, prefillSeen, shortish = 0.76, 0.59, 0.35
 	memberPrefillS := p.profile.PrefillS(cohorts.PromptTokens)
 	memberS := decodeSeen*p.profile.PerRequestMs/1000 + prefillSeen*memberPrefillS/max(p.answers.Quantile(shortish), 1)
 	fitting := packedFill * min(float64(p.profile.MaxRunning), float64(p.profile.KVTokens)/(cohorts.PromptTokens+float64(p.reserveTokens())))

@@ -13,11 +13,11 @@ const (
 	// overflowWindow is how many closed instances a plan lists for overflow. Routers find the rest by load.
 	overflowWindow = 64
 	// refillS is how soon an empty resting instance should get its next request.
-	refillS = 0.1
+	refillS = 0.16
 	// swapGain is how much faster an instance must be to take an anchor's place.
 	swapGain = 0.04
 	// speedWorth trades speed against the chance of being busy at the deadline anyway, in choosing where a cohort goes.
-	speedWorth = 15
+	speedWorth = 7
 )
 
 // duty is what an instance is for, which outlasts its role in any one plan.

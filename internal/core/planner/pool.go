@@ -14,7 +14,7 @@ import (
 
 const (
 	// packedPace is the share of the per-token target that the fewest instances run at.
-	packedPace = 0.82
+	packedPace = 0.88
 	// packedFill is the share of their batch and KV limits that they use.
 	packedFill = 0.75
 	// settledReadingS is how long a load must hold before a one-second power reading reflects it.
