@@ -59,10 +59,16 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 	start := func(role pki.Role, name string, build func(feed.Options) *feed.Node) {
 		starting.Go(func() (err error) {
 			options := common
-			if options.Identity, err = site.identity(role, name); err == nil {
-				go build(options).Run(ctx)
+			if options.Identity, err = site.identity(role, name); err != nil {
+				return err
 			}
-			return err
+			node := build(options)
+			go node.Run(ctx)
+			// One process cannot make ten thousand handshakes at once, as ten thousand machines could.
+			for !node.Connected() && f.clock.Sleep(ctx, 0.005) {
+				continue
+			}
+			return ctx.Err()
 		})
 	}
 	for _, g := range f.gates {

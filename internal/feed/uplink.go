@@ -9,8 +9,12 @@ import (
 	"time"
 )
 
-// watchS is how often an uplink judges its hub.
-const watchS = 0.1
+const (
+	// watchS is how often an uplink judges its hub.
+	watchS = 0.1
+	// overlapS is how long a dial has to itself.
+	overlapS = 0.15
+)
 
 // searchPace is the first and the longest wait between dials, by the standing of
 // the hub in use. A whole fleet dials at this pace, so it is slow unless the need is great.
@@ -52,12 +56,13 @@ func (u *uplink) send(frames []byte) { u.current.Load().send(frames) }
 
 // search is the state of the hunt for a better hub.
 type search struct {
-	addresses *[]string
-	standing  standing
-	turn      int
-	waitS     float64
-	dueS      float64
-	dialling  map[string]bool
+	addresses  *[]string
+	standing   standing
+	turn       int
+	waitS      float64
+	dueS       float64
+	dialledAtS float64
+	dialling   map[string]bool
 	// failed holds the hubs whose last dial failed, so that an outage is logged once.
 	failed map[string]bool
 }
@@ -121,7 +126,9 @@ func (u *uplink) nextDial(hunt *search) (string, bool) {
 			hunt.dueS += hunt.waitS * rand.Float64()
 		}
 	}
-	if nowS < hunt.dueS {
+	// Slow handshakes may mean that the hubs are swamped, so each dial under way puts the next off further.
+	underWay := float64(len(hunt.dialling))
+	if nowS < hunt.dueS || nowS < hunt.dialledAtS+overlapS*underWay*underWay {
 		return "", false
 	}
 	for range *addresses {
@@ -130,7 +137,7 @@ func (u *uplink) nextDial(hunt *search) (string, bool) {
 		if hunt.dialling[address] || (current != nil && !current.closed.Load() && address == current.address) {
 			continue
 		}
-		hunt.dialling[address] = true
+		hunt.dialling[address], hunt.dialledAtS = true, nowS
 		hunt.dueS = nowS + hunt.waitS*(0.5+rand.Float64())
 		hunt.waitS = min(1.5*hunt.waitS, searchPace[now].longestS)
 		return address, true
