@@ -184,7 +184,7 @@ func TestRequestsAndAnswersPassUnchanged(t *testing.T) {
 		assert.True(t, gjson.Get(runs[len(runs)-1], "continue_final_message").Bool())
 		for _, run := range runs {
 			for _, part := range append(members, message) {
-				assert.True(t, strings.Contains(run, part), "lost %.60s", part)
+				assert.Equal(t, 1, strings.Count(run, part), "%.60s", part)
 			}
 		}
 	})

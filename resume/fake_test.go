@@ -2,12 +2,15 @@ package resume_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,7 +28,7 @@ type fakeRouter struct {
 	fault      fault
 	faultAfter int // events
 	firstWait  time.Duration
-	hung       atomic.Bool
+	hung, dead atomic.Bool
 	mu         sync.Mutex
 	keys       []string
 }
@@ -117,8 +120,20 @@ func wholeText() string {
 func reset(*fakeRouter, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func die(f *fakeRouter, _ http.ResponseWriter, _ *http.Request) {
-	_ = f.Listener.Close()
+	f.dead.Store(true)
 	panic(http.ErrAbortHandler)
+}
+
+// network refuses connections to dead routers. They keep their ports, which other programs might take.
+func network(routers []*fakeRouter) *http.Transport {
+	return &http.Transport{DialContext: func(ctx context.Context, kind, address string) (net.Conn, error) {
+		for _, router := range routers {
+			if router.Listener.Addr().String() == address && !router.dead.Load() {
+				return new(net.Dialer).DialContext(ctx, kind, address)
+			}
+		}
+		return nil, syscall.ECONNREFUSED
+	}}
 }
 
 func closeInsideAnEvent(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {

@@ -29,6 +29,7 @@ func newTransport(t testing.TB, config resume.Config, routers ...*fakeRouter) *r
 	for _, router := range routers {
 		config.Routers = append(config.Routers, router.URL+"/v1")
 	}
+	config.Base = network(routers)
 	config.Notice = cmp.Or(config.Notice, time.Minute)
 	transport, err := resume.New(config)
 	require.NoError(t, err)
@@ -196,19 +197,22 @@ func TestClosingAStreamStopsItsRouterAndTriesNoOther(t *testing.T) {
 
 func TestTheProxyGivesAStockClientFailover(t *testing.T) {
 	one, other := newRouter(t, 3, reset), newRouter(t, 4, closeCleanly)
-	proxy := httptest.NewServer(newTransport(t, resume.Config{Notice: time.Second}, one, other).Proxy(slog.New(slog.DiscardHandler)))
+	transport := newTransport(t, resume.Config{Notice: time.Second}, one, other)
+	one.Config.SetKeepAlivesEnabled(false)
+	other.Config.SetKeepAlivesEnabled(false)
+	proxy := httptest.NewServer(transport.Proxy(slog.New(slog.DiscardHandler)))
 	defer proxy.Close()
 	client := official(proxy.URL, http.DefaultTransport)
 	text, err := ask(t.Context(), client, question)
 	require.NoError(t, err)
 	assert.Equal(t, wholeText(), text)
 
-	one.Close()
+	one.dead.Store(true)
 	models, err := client.Models.List(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, "large", models.Data[0].ID)
 
-	other.Close()
+	other.dead.Store(true)
 	_, err = ask(t.Context(), client, question)
 	refusal, ok := errors.AsType[*openai.Error](err)
 	require.True(t, ok, err)

@@ -126,8 +126,8 @@ func Parse(body []byte) (*Request, *Error) {
 	request.MayPause = hidesReasoning || filled(top["tools"]) || filled(top["functions"])
 	request.Continuable = request.Choices == 1 && top.plainText() && prompt.extendable && !hidesReasoning
 	if top[ReceivedField].Exists() {
-		rest := appendMembers([]byte("{"), view(body), func(name string) bool { return name != ReceivedField })
-		request.Body = append(rest, '}')
+		request.Body = appendMembers([]byte("{"), view(body), func(name string) bool { return name != ReceivedField })
+		request.Body = append(request.Body, '}')
 	}
 	return request, nil
 }
