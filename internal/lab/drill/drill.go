@@ -25,7 +25,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/sim/meter"
 )
 
-// NodesDir, under a drill's directory, keeps its cluster's config, data and logs.
+// NodesDir is the folder in which a drill keeps its cluster's config, data and logs.
 const NodesDir = "nodes"
 
 // retransmitS is Linux's least wait before it sends a lost packet again.

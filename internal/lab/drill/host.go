@@ -71,7 +71,7 @@ func (h *host) lifter(ctx context.Context, count *int) undo {
 
 // revive brings back whatever no fault still holds down.
 func (h *host) revive(ctx context.Context) error {
-	if h.kills > 0 || h.pauses > 0 || ctx.Err() != nil {
+	if h.kills > 0 || h.pauses > 0 {
 		return nil
 	}
 	h.each((*local.Process).Resume)

@@ -16,7 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 )
 
-// ResourcesFile, in a drill's directory, has what each role's processes used, summed, over time.
+// ResourcesFile is a drill's table of what each role's processes used, summed, over time.
 const ResourcesFile = "resources.csv"
 
 const (
@@ -44,7 +44,7 @@ func (d *drill) sampleResources(ctx context.Context, path string) error {
 
 func writeUsage(ctx context.Context, file *os.File, atS float64, role string, processes []*local.Process, diskBytes int64) error {
 	sums, answered := map[string]float64{}, 0
-	for _, metrics := range scrape(ctx, processes) {
+	for _, metrics := range scrape(context.WithoutCancel(ctx), processes) {
 		if metrics == "" {
 			continue
 		}
@@ -55,9 +55,6 @@ func writeUsage(ctx context.Context, file *os.File, atS float64, role string, pr
 				sums[name] += value
 			}
 		}
-	}
-	if ctx.Err() != nil {
-		return nil
 	}
 	_, err := fmt.Fprintf(file, "%.0f,%s,%d,%.1f,%.0f,%.0f,%.0f,%.2f\n", atS, role, answered, sums["process_cpu_seconds_total"],
 		sums["process_resident_memory_bytes"]/1e6, sums["go_goroutines"], sums["process_open_fds"], float64(diskBytes)/1e6)
