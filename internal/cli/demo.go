@@ -56,5 +56,5 @@ func introduceDemo(out io.Writer, s *scenario.Scenario, cluster *local.Cluster) 
 	fmt.Fprintf(out, "%d large and %d small model instances. Clients send %.0f chat requests a second and check\n",
 		s.Fleet.Large, s.Fleet.Small, s.Traffic.Rate)
 	fmt.Fprintf(out, "every token. At %.0f s the grid asks for %.0f kW less, for %.0f s.\n\n", call.AtS, call.Curtail.CutKW, call.Curtail.ForS)
-	fmt.Fprintf(out, "  Dashboard  %s/\n  Token      %s\n\n", cluster.Controllers[0].URL, cluster.OperatorToken)
+	fmt.Fprintf(out, "  Dashboard  %s/#token=%s\n\n", cluster.Controllers[0].URL, cluster.OperatorToken)
 }
