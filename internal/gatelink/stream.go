@@ -62,7 +62,7 @@ func (s *Stream) Send(message Message) error {
 		frame = append(frame, payload...)
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-headerBytes))
-	if cap(frame) <= maxIdleBufferBytes {
+	if message.kind() == kindEvents && cap(frame) <= maxIdleBufferBytes {
 		s.out = frame
 	}
 	_, err := s.mux.Write(frame)

@@ -195,6 +195,8 @@ func (c *call) restart() (*source, *chat.Error) {
 		switch {
 		case from != nil || err != nil:
 			return from, err
+		case c.keyed() && c.rt.reach.cutOff.Load():
+			return nil, chat.Interrupted("%v: repeat the request at another", errCutOff)
 		case clk.NowS() > endS:
 			return nil, chat.Interrupted("the instance serving the request failed, and no other could take it over in %v s", giveUpS)
 		case !clk.Sleep(c.ctx, pauseS*(0.5+rand.Float64())):

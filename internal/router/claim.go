@@ -62,7 +62,7 @@ func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
 		rank int
 		vote *gatelink.Claimed
 	}
-	homes := rt.homesOf(claim.Key[:])
+	homes := rt.allHomes().of(claim.Key[:])
 	answers := make(chan answer, len(homes))
 	for rank, home := range homes {
 		go func() {
@@ -118,7 +118,10 @@ func (c *call) claim(hold *source) (owned bool, other *source, err *chat.Error) 
 
 // lookUp attaches to the run that serves the request's key, if there is one.
 func (c *call) lookUp(waitS float64) (*source, *chat.Error) {
-	heard := c.rt.ask(&gatelink.Claim{Key: c.key}, waitS)
+	var heard votes
+	if !c.rt.reach.cutOff.Load() {
+		heard = c.rt.ask(&gatelink.Claim{Key: c.key}, waitS)
+	}
 	if c.resumed && !heard.majority(nil) {
 		c.accept() // the client has part of an answer, and the homes cannot deny it
 	}

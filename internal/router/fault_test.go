@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/requestlog"
 )
 
@@ -254,4 +255,26 @@ func TestAStoppingRouterFinishesItsAnswers(t *testing.T) {
 	release()
 	r.requireWhole(t, answerTokens)
 	<-stopping.stopped
+}
+
+func TestARouterThatIsCutOffHandsKeyedAnswersBack(t *testing.T) {
+	s := newSite(t, layout{machines: 3, routers: 2, clockScale: 1})
+	s.setScript(func(r run, _ int) step {
+		s.clock.Sleep(r.Context(), 0.04)
+		return emit
+	})
+	const tokens = 75
+	long := map[string]any{"length": tokens}
+	first := s.send(ask{key: "k", extra: long}).readTo(3)
+	island, machines := s.routers[0], []string{"machine-0", "machine-1", "machine-2"}
+	heal := s.network.Apply(&netfault.Rule{From: machines, To: []string{island.name}, Block: true})
+
+	first.requireError(t, http.StatusOK, chat.CodeInterrupted)
+	assert.Contains(t, first.failure.Message, "no gate answers")
+	require.Error(t, island.Ready())
+	s.send(ask{key: "new"}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	s.send(ask{router: 1, key: "k", extra: long, after: first}).requireWhole(t, tokens)
+
+	heal()
+	s.await("the router to recover", func() bool { return island.Ready() == nil })
 }

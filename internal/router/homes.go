@@ -58,10 +58,9 @@ func scramble(x uint64) uint64 {
 	return (x ^ x>>32) * golden
 }
 
-func (rt *Router) homesOf(key []byte) []gatelink.Address {
+func (rt *Router) allHomes() homes {
 	rt.mu.Lock()
+	defer rt.mu.Unlock()
 	rt.refresh()
-	all := rt.homes
-	rt.mu.Unlock()
-	return all.of(key)
+	return rt.homes
 }

@@ -18,7 +18,7 @@ func (c *call) enter(limit int) bool {
 	if c.apiKey.MaxConcurrent == 0 || c.releasePlace != nil {
 		return true
 	}
-	for _, home := range c.rt.homesOf([]byte(c.apiKey.Name)) {
+	for _, home := range c.rt.allHomes().of([]byte(c.apiKey.Name)) {
 		granted, err := c.lease(home, limit)
 		if err == nil && !granted && c.rt.Clock.Sleep(c.ctx, settleS) {
 			granted, err = c.lease(home, limit)

@@ -56,7 +56,7 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, wait time.Du
 	defer rt.mu.Unlock()
 	rt.refresh()
 	search := rt.placer.Begin(rt.Clock.NowS(), request)
-	for c.ctx.Err() == nil {
+	for c.ctx.Err() == nil && !rt.reach.cutOff.Load() {
 		candidate, ok := search.Next(rt.Clock.NowS())
 		if !ok {
 			break
@@ -102,6 +102,7 @@ func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, wait time.Dur
 		return nil, gatelink.Reply{Load: plan.FullLoad}, err
 	}
 	rt.metrics.offers.Inc()
+	rt.reach.hear()
 	rt.swapPlans(ctx, gate, &reply)
 	if reply.Refusal != fleet.Admitted {
 		stream.Close()

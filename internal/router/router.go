@@ -67,6 +67,7 @@ type Router struct {
 	names   [fleet.ClassCount]string
 	targets fleet.Targets
 	metrics *metrics
+	reach   reach
 
 	// life ends when a stopping router gives up on its answers.
 	life   context.Context
@@ -118,6 +119,9 @@ func (rt *Router) Ready() error {
 	if rt.stopping.Load() {
 		return errors.New("the router is stopping")
 	}
+	if rt.reach.cutOff.Load() {
+		return errCutOff
+	}
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {
 		return errors.New("no gate is known yet")
 	}
@@ -150,6 +154,7 @@ func (rt *Router) Run(ctx context.Context) {
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { rt.links.Run(linked) })
+	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	<-ctx.Done()
 
