@@ -22,7 +22,6 @@ import (
 type gateFlags struct {
 	node.Flags
 	linkListen, advertise, machineType string
-	noJoin                             bool
 	drain                              time.Duration
 }
 
@@ -46,7 +45,6 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	set.StringVar(&flags.linkListen, "link-listen", "127.0.0.1:7411", "host:port for routers' links, which use mutual TLS")
 	set.StringVar(&flags.advertise, "advertise", "", "host:port at which routers reach this gate (default: --link-listen)")
 	set.StringVar(&flags.machineType, "machine-type", "", "the config's machine type, for a gate with no entry of its own")
-	set.BoolVar(&flags.noJoin, "no-join", false, "send each token as it comes, instead of joining up to 50 ms of them")
 	set.DurationVar(&flags.drain, "drain-timeout", defaultDrain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }
@@ -72,7 +70,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	accelerators := power.NewAccelerators(machine.PowerURL, n.Clock, n.Log)
 	g, err := gate.New(ctx, gate.Options{
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Targets: n.Config.Classes.Targets(),
-		NoJoin: flags.noJoin, DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
+		NoJoin: !n.Config.JoinTokens, DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"),
 	})
 	if err != nil {

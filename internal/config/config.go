@@ -42,6 +42,8 @@ type Config struct {
 	Placement   Placement    `yaml:"placement"`
 	Site        model.Site   `yaml:"site"`
 	Meter       Meter        `yaml:"meter,omitempty"`
+	// JoinTokens lets gates join up to 50 ms of a stream's tokens into one write.
+	JoinTokens bool `yaml:"join_tokens"`
 
 	MachineTypes map[string]Machine `yaml:"machine_types,omitempty"`
 	Gates        map[string]Gate    `yaml:"gates,omitempty"`
@@ -76,6 +78,7 @@ func Default() *Config {
 		Credentials:  "credentials.yaml",
 		Classes:      defaultClasses(),
 		Placement:    Spread,
+		JoinTokens:   true,
 		Site:         model.DefaultSite(),
 	}
 }

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// These engines write vLLM's chunks at the pace of Larkspur's at peak. They have no
+// physics, and give the first token at once, so that any wait for it is the relay's.
+const answerTokens = 500
+
+var steps = [fleet.PoolCount]time.Duration{fleet.Large: 19 * time.Millisecond, fleet.Small: 7 * time.Millisecond}
+
+// engines has each pool's host:ports.
+type engines [fleet.PoolCount][]string
+
+func startEngines(ctx context.Context, machines int) (engines, error) {
+	var all engines
+	for _, pool := range fleet.Pools {
+		for range machines {
+			listener, err := node.Listen(ctx, "engine", "")
+			if err != nil {
+				return all, err
+			}
+			e := &engine{model: profiles.LarkspurName(pool), step: steps[pool], epoch: time.Now().Add(-rand.N(steps[pool]))}
+			server := &http.Server{Handler: e, ReadHeaderTimeout: time.Minute}
+			go func() { _ = server.Serve(listener) }() // it ends with Close
+			context.AfterFunc(ctx, func() { server.Close() })
+			all[pool] = append(all[pool], listener.Addr().String())
+		}
+	}
+	return all, nil
+}
+
+type engine struct {
+	model string
+	// As in a batch, all of an engine's answers get a token at the same steps.
+	step  time.Duration
+	epoch time.Time
+}
+
+func (e *engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/v1/models":
+		fmt.Fprintf(w, `{"data":[{"id":%q}]}`, e.model)
+	case "/metrics":
+		fmt.Fprintln(w, "vllm:num_requests_running 0")
+	case "/v1/chat/completions":
+		body, _ := io.ReadAll(r.Body) // a short one is a request that is not streamed
+		fields := gjson.GetManyBytes(body, "stream", "stream_options.continuous_usage_stats")
+		head := fmt.Sprintf(`{"id":"chatcmpl-%016x%016x","created":%d,"model":%q`, rand.Uint64(), rand.Uint64(), time.Now().Unix(), e.model)
+		if fields[0].Bool() {
+			e.stream(w, r, head, fields[1].Bool())
+		} else {
+			e.whole(w, r, head)
+		}
+	}
+}
+
+func (e *engine) stream(w http.ResponseWriter, r *http.Request, head string, counted bool) {
+	w.Header().Set("Content-Type", "text/event-stream")
+	var event []byte
+	write := func(delta, finish string, tokens int) {
+		event = append(append(append(event[:0], "data: "...), head...), `,"object":"chat.completion.chunk","choices":[{"index":0,"delta":`...)
+		event = append(append(append(append(event, delta...), `,"logprobs":null,"finish_reason":`...), finish...), "}]"...)
+		if counted {
+			event = strconv.AppendInt(append(event, `,"usage":{"prompt_tokens":600,"total_tokens":`...), int64(600+tokens), 10)
+			event = append(strconv.AppendInt(append(event, `,"completion_tokens":`...), int64(tokens), 10), '}')
+		}
+		event = append(event, "}\n\n"...)
+		_, _ = w.Write(event) // the request's context says when the client has gone
+	}
+	write(`{"role":"assistant","content":""}`, "null", 0)
+	for k := 1; k <= answerTokens && r.Context().Err() == nil; k++ {
+		write(`{"content":"`+token+`"}`, "null", k)
+		w.(http.Flusher).Flush()
+		time.Sleep(e.step - time.Since(e.epoch)%e.step)
+	}
+	write("{}", `"stop"`, answerTokens)
+	fmt.Fprint(w, "data: [DONE]\n\n")
+}
+
+func (e *engine) whole(w http.ResponseWriter, r *http.Request, head string) {
+	select {
+	case <-time.After(answerTokens * e.step):
+	case <-r.Context().Done():
+	}
+	w.Header().Set("Content-Type", "application/json")
+	fmt.Fprintf(w, `%s,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":%q},"finish_reason":"stop"}]}`,
+		head, strings.Repeat(token, answerTokens))
+}

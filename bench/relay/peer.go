@@ -1,0 +1,86 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"text/template"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/node"
+)
+
+//go:embed *.tmpl
+var templateFiles embed.FS
+
+var templates = template.Must(template.ParseFS(templateFiles, "*.tmpl"))
+
+// peer fills in HAProxy's or nginx's configuration.
+type peer struct {
+	Name, Dir, Listen string
+	Threads           int
+	Engines           engines
+}
+
+func startPeer(ctx context.Context, p peer) (*relay, error) {
+	free, err := node.Listen(ctx, p.Name, "")
+	if err != nil {
+		return nil, err
+	}
+	p.Listen = free.Addr().String()
+	free.Close()
+
+	path := filepath.Join(p.Dir, "config")
+	file, command := "haproxy.cfg.tmpl", exec.CommandContext(ctx, "haproxy", "-db", "-f", path)
+	if strings.HasPrefix(p.Name, "nginx") {
+		file, command = "nginx.conf.tmpl", exec.CommandContext(ctx, "nginx", "-e", "stderr", "-p", p.Dir, "-c", path)
+	}
+	var text bytes.Buffer
+	if err := templates.ExecuteTemplate(&text, file, p); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(path, text.Bytes(), 0o600); err != nil {
+		return nil, err
+	}
+	command.Stderr = os.Stderr
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // so that nginx ends its workers
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("%w (on Debian: apt install haproxy nginx, and put /usr/sbin in PATH)", err)
+	}
+	r := &relay{url: func(fleet.Pool, int) string { return "http://" + p.Listen }, stop: func() {
+		_ = command.Cancel() // it may have ended already
+		_ = command.Wait()
+	}}
+	time.Sleep(time.Second)
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.Listen)
+	if err == nil {
+		conn.Close()
+		r.pids, err = withChildren(command.Process.Pid)
+	}
+	if err != nil {
+		r.stop()
+		return nil, err
+	}
+	return r, nil
+}
+
+func withChildren(parent int) ([]int, error) {
+	processes, err := procfs.AllProcs()
+	pids := []int{parent}
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil && stat.PPID == parent {
+			pids = append(pids, process.PID)
+		}
+	}
+	return pids, err
+}
