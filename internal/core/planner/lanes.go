@@ -167,7 +167,7 @@ func (p *pool) size(t model.Traffic, anchorS float64) shape {
 
 	// The median falls on a cohort's early, shortish answers. Each other member
 	// costs them most of its decode time, and its prefill spread over their length.
-	const decodeSeen, prefillSeen, shortish = 0.76, 0.59, 0.35
+	const decodeSeen, prefillSeen, shortish = 0.79, 0.61, 0.35
 	memberPrefillS := p.profile.PrefillS(cohorts.PromptTokens)
 	memberS := decodeSeen*p.profile.PerRequestMs/1000 + prefillSeen*memberPrefillS/max(p.answers.Quantile(shortish), 1)
 	fitting := packedFill * min(float64(p.profile.MaxRunning), float64(p.profile.KVTokens)/(cohorts.PromptTokens+float64(p.reserveTokens())))
