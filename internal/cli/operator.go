@@ -2,8 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -81,15 +79,15 @@ func (o *operator) client(configGiven bool) (*control.Client, error) {
 		}
 	}
 	if o.tokenFile != "" {
-		if token, err = readToken(o.tokenFile); err != nil {
+		if token, err = textfile.ReadSecret(o.tokenFile); err != nil {
 			return nil, err
 		}
 	}
 	if token == "" {
 		return nil, errors.New("no token: set EBBGATE_TOKEN, or give --token-file")
 	}
-	httpClient, err := trusting(o.caFile)
-	return control.NewClient(urls, token, httpClient), err
+	transport, err := control.Trusting(o.caFile)
+	return control.NewClient(urls, token, &http.Client{Transport: transport}), err
 }
 
 // find takes flags before the environment, so that a stale variable never redirects a command.
@@ -133,36 +131,6 @@ func findLocal(dir string) (urls []string, token string, err error) {
 		urls = append(urls, controller.URL)
 	}
 	return urls, cmp.Or(manifest.OperatorToken, os.Getenv("EBBGATE_TOKEN")), nil
-}
-
-func readToken(path string) (string, error) {
-	const maxBytes = 4096
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(file), maxBytes))
-	if words := strings.Fields(string(text)); err == nil && len(words) == 1 {
-		return words[0], nil
-	}
-	return "", errors.Join(fmt.Errorf("%s must hold one token and nothing else", path), err)
-}
-
-// trusting returns nil, for the default client, if there is no file.
-func trusting(caFile string) (*http.Client, error) {
-	if caFile == "" {
-		return nil, nil
-	}
-	text, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
-	}
-	return &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}}}, nil
 }
 
 // print writes value as JSON, or else as describe does.

@@ -42,6 +42,7 @@ type Config struct {
 	Placement   Placement    `yaml:"placement"`
 	Site        model.Site   `yaml:"site"`
 	Meter       Meter        `yaml:"meter,omitempty"`
+	Grid        Grid         `yaml:"grid,omitempty"`
 	// JoinTokens lets gates join up to 50 ms of a stream's tokens into one write.
 	JoinTokens bool `yaml:"join_tokens"`
 
@@ -97,7 +98,7 @@ func Load(path string) (*Config, error) {
 }
 
 func (c *Config) resolvePaths(dir string) {
-	for _, path := range []*string{&c.Certificates, &c.Credentials, &c.PublicTLS.Certificate, &c.PublicTLS.Key} {
+	for _, path := range []*string{&c.Certificates, &c.Credentials, &c.PublicTLS.Certificate, &c.PublicTLS.Key, &c.Grid.SecretFile, &c.Grid.CAFile} {
 		*path = resolve(dir, *path)
 	}
 	for _, machine := range c.MachineTypes {
@@ -132,6 +133,7 @@ func (c *Config) Validate() error {
 	c.Classes.validate(&found)
 	c.Models.validate(&found)
 	c.Meter.validate(&found)
+	c.Grid.validate(&found)
 	c.validateMachines(&found)
 	return errors.Join(found...)
 }

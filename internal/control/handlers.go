@@ -20,7 +20,7 @@ import (
 type Status struct {
 	planner.Status
 	Leader string `json:"leader"`
-	// At is the leader's time.
+	// At is the site's time.
 	At time.Time `json:"at"`
 	// Command is in force or being released; Next is the first that is scheduled.
 	Command *command.Command `json:"command,omitempty"`
@@ -44,7 +44,7 @@ type Cordons struct {
 // Evidence is the body of GET /v1/curtailments/{id}/record: all that a settlement report is made from.
 type Evidence struct {
 	Command command.Command `json:"command"`
-	// At is the leader's time.
+	// At is the site's time.
 	At time.Time `json:"at"`
 	command.Record
 }
@@ -95,7 +95,7 @@ func (s *Server) getCurtailment(r *http.Request) (_ int, reply any, err error) {
 
 func (s *Server) getRecord(r *http.Request) (_ int, _ any, err error) {
 	s.storeRecord(r.Context())
-	reply := Evidence{At: s.cfg.Clock.UTC()}
+	reply := Evidence{At: s.cfg.Ledger.Now()}
 	s.cfg.Ledger.View(func(state *command.State) {
 		if reply.Command, err = state.Find(r.PathValue("id")); reply.Command.Started() {
 			reply.Record = state.Record.Between(reply.Command.Observed())
@@ -111,7 +111,7 @@ func (s *Server) getStatus(*http.Request) (int, any, error) {
 
 // Status is the site's status if this controller leads. Unlike the endpoint, it does not confirm that.
 func (s *Server) Status() (Status, error) {
-	status := Status{Status: s.cfg.Site.Status(), Leader: s.cfg.Ledger.Name(), At: s.cfg.Clock.UTC()}
+	status := Status{Status: s.cfg.Site.Status(), Leader: s.cfg.Ledger.Name(), At: s.cfg.Ledger.Now()}
 	if status.State == "" {
 		return Status{}, ledger.ErrNotLeader
 	}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -25,7 +24,7 @@ const (
 // recorder keeps what this controller saw lately. Only the part that some
 // command's settlement needs goes into the ledger.
 type recorder struct {
-	clock clock.Clock
+	now func() time.Time
 
 	mu     sync.Mutex
 	recent command.Record
@@ -47,7 +46,7 @@ func (r *recorder) Meter(kw float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !math.IsNaN(kw) && !math.IsInf(kw, 0) {
-		r.recent.Add(command.Record{Samples: []command.Sample{{AtMS: r.clock.UTC().UnixMilli(), KW: kw}}})
+		r.recent.Add(command.Record{Samples: []command.Sample{{AtMS: r.now().UnixMilli(), KW: kw}}})
 	}
 }
 
@@ -112,7 +111,7 @@ func (r *recorder) setRoster(roster plan.Roster) {
 
 // observe closes periods and forgets what is too old.
 func (s *Server) observe() {
-	now := s.cfg.Clock.UTC()
+	now := s.now()
 	_, leading := s.cfg.Ledger.Leading()
 	var status Status
 	var next phase

@@ -49,7 +49,8 @@ type Server struct {
 // New returns a Server. It does its part only while Run runs.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
-	s.clock = cfg.Clock
+	s.now = cfg.Ledger.Now
+	s.Warn(cfg.Ledger.WrongClock)
 	s.route("POST /v1/curtailments", auth.Command, endpoint(s.postCurtailment))
 	s.route("DELETE /v1/curtailments/{id}", auth.Command, endpoint(s.deleteCurtailment))
 	s.route("POST /v1/cordons", auth.Command, endpoint(s.postCordon))
@@ -147,7 +148,7 @@ func (s *Server) advance(ctx context.Context) {
 	}
 	var due bool
 	var windowS float64
-	s.cfg.Ledger.View(func(state *command.State) { due, windowS = state.Due(s.cfg.Clock.UTC()) })
+	s.cfg.Ledger.View(func(state *command.State) { due, windowS = state.Due(s.cfg.Ledger.Now()) })
 	if !due {
 		return
 	}

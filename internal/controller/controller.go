@@ -77,6 +77,10 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	})
 	api := control.New(control.Config{Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log})
 	site.recorder = api
+	runGrid, err := gridLink(n, commands, api)
+	if err != nil {
+		return errors.Join(err, commands.Close())
+	}
 	dashboard.Register(n.Mux, dashboard.Config{Site: site, ToLeader: api.ToLeader, Keys: keys, Metered: meter != nil})
 	api.Register(n.Mux)
 	n.Ready(commands.Ready)
@@ -87,6 +91,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	running.Go(func() { hub.Serve(serving, listeners.Feed) })
 	running.Go(func() { site.run(serving) })
 	running.Go(func() { api.Run(serving) })
+	running.Go(func() { runGrid(serving) })
 	running.Go(func() { keys.Watch(serving, n.Log) })
 	if meter != nil {
 		running.Go(func() { meter.Run(serving, n.Clock, n.Log, site.meter) })

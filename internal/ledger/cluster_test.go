@@ -29,6 +29,7 @@ type cluster struct {
 	unguarded bool
 	members   sync.Map // name to *Ledger, while it runs
 	fullDisks sync.Map
+	skews     sync.Map // name to time.Duration
 }
 
 // withCluster runs a test on members that have not started yet.
@@ -48,9 +49,14 @@ func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
 }
 
 func (c *cluster) config(name string) Config {
+	skewed := clock.New(1).SkewedBy(func() time.Duration {
+		value, _ := c.skews.Load(name)
+		skew, _ := value.(time.Duration)
+		return skew
+	})
 	return Config{
 		Name: name, Members: c.names, Dir: filepath.Join(c.root, name), Dial: c.Dialer(name),
-		Clock: clock.New(1), Log: slog.New(slog.DiscardHandler), unguarded: c.unguarded,
+		Clock: skewed, Log: slog.New(slog.DiscardHandler), unguarded: c.unguarded,
 		diskFault: func() error {
 			if _, full := c.fullDisks.Load(name); full {
 				return syscall.ENOSPC

@@ -42,6 +42,8 @@ type position struct {
 	Leading   bool   `json:"leading"`
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
+	// Wall is its own wall clock.
+	Wall time.Time `json:"wall"`
 }
 
 // blank reports whether the member has never joined with this disk.
@@ -170,7 +172,7 @@ func (l *Ledger) answer(ctx context.Context, commit bool) (position, error) {
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}
-	p.Members, p.Committed = l.cfg.Members, committed
+	p.Members, p.Committed, p.Wall = l.cfg.Members, committed, l.cfg.Clock.UTC()
 	_, p.Leading = l.Leading()
 	return p, err
 }

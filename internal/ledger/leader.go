@@ -89,7 +89,7 @@ func (l *Ledger) takeLead(ctx context.Context, j *joined) bool {
 		return false
 	}
 	if l.machine.epoch() == 0 {
-		if _, err := l.apply(ctx, j, command.Entry{RaiseEpoch: new(epochAt(l.cfg.Clock.UTC()))}); err != nil {
+		if _, err := l.apply(ctx, j, command.Entry{RaiseEpoch: new(epochAt(l.Now()))}); err != nil {
 			return false
 		}
 	}

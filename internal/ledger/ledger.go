@@ -87,6 +87,9 @@ func Open(cfg Config) (*Ledger, error) {
 	l.peers = newPeers(ctx, cfg, l.answer)
 	l.waiting.Store(new(errors.New("asking the other controllers for their positions")))
 	l.running.Go(l.peers.serve)
+	for _, name := range cfg.others() {
+		l.running.Go(func() { l.readClock(ctx, name) })
+	}
 	l.running.Go(func() {
 		if j := l.join(ctx); j != nil {
 			l.followLeadership(ctx, j)
@@ -144,7 +147,7 @@ func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result
 }
 
 func (l *Ledger) apply(ctx context.Context, j *joined, entry command.Entry) (command.Result, error) {
-	entry.At = l.cfg.Clock.UTC()
+	entry.At = l.Now()
 	if entry.Submit != nil {
 		entry.ClockScale = l.cfg.Clock.Scale()
 	}
@@ -186,7 +189,7 @@ func (l *Ledger) View(read func(*command.State)) {
 
 // Order is the command in force or being released, or nil.
 func (l *Ledger) Order() (order *plan.Order) {
-	l.View(func(s *command.State) { order = s.Order(l.cfg.Clock.UTC(), l.cfg.Clock.NowS()) })
+	l.View(func(s *command.State) { order = s.Order(l.Now(), l.cfg.Clock.NowS()) })
 	return order
 }
 

@@ -163,3 +163,25 @@ func TestEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 		assert.Equal(t, want, c.ids(leader))
 	})
 }
+
+func TestOneWrongClockEndsNoCommand(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		c.submit(leader, "a")
+		c.crash(followers[0])
+		for _, skew := range []time.Duration{3 * time.Hour, -3 * time.Hour} {
+			c.skews.Store(leader, skew)
+			assert.WithinDuration(t, time.Now(), c.member(leader).Now(), 10*time.Millisecond)
+			assert.Equal(t, command.Active, c.submit(leader, "a").Outcome)
+			assert.ErrorContains(t, c.member(leader).WrongClock(), leader)
+		}
+
+		c.start(followers[0])
+		for _, name := range c.names {
+			c.skews.Store(name, time.Hour)
+		}
+		time.Sleep(3 * time.Second)
+		assert.WithinDuration(t, time.Now().Add(time.Hour), c.member(leader).Now(), 10*time.Millisecond, "a correction that all make is followed")
+		assert.NoError(t, c.member(leader).WrongClock())
+	})
+}

@@ -42,12 +42,13 @@ type peers struct {
 	cfg    Config
 	answer func(ctx context.Context, commit bool) (position, error)
 	calls  *inbox
+	clocks clocks
 	// raft is nil until the member has joined, so until then it answers no Raft message.
 	raft atomic.Pointer[stream]
 }
 
 func newPeers(ctx context.Context, cfg Config, answer func(context.Context, bool) (position, error)) *peers {
-	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name)}
+	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{readings: map[string]reading{}}}
 }
 
 func (p *peers) serve() {
@@ -112,8 +113,11 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 		return answer, err
 	}
 	defer func() { _ = conn.Close() }()
-	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
-	err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
+	askedAt := time.Now()
+	_ = conn.SetDeadline(askedAt.Add(peerTimeout))
+	if err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer); err == nil {
+		p.clocks.note(name, answer.Wall, askedAt)
+	}
 	return answer, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -51,7 +52,7 @@ func (n *Network) Heal() {
 }
 
 func (n *Network) awaitLink(ctx context.Context, from, to string) bool {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && n.ctx.Err() == nil {
 		n.mu.Lock()
 		cut, healed := n.cut[[2]string{from, to}], n.healed
 		n.mu.Unlock()
@@ -61,6 +62,7 @@ func (n *Network) awaitLink(ctx context.Context, from, to string) bool {
 		select {
 		case <-healed:
 		case <-ctx.Done():
+		case <-n.ctx.Done():
 		}
 	}
 	return false
@@ -80,7 +82,7 @@ func (n *Network) Listen(name string) net.Listener {
 func (n *Network) Dialer(from string) func(ctx context.Context, to string) (net.Conn, error) {
 	return func(ctx context.Context, to string) (net.Conn, error) {
 		if !n.awaitLink(ctx, from, to) || !n.awaitLink(ctx, to, from) {
-			return nil, ctx.Err()
+			return nil, os.ErrDeadlineExceeded
 		}
 		n.mu.Lock()
 		l := n.listeners[to]

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+var writeFixture = flag.Bool("write-fixture", false, "write testdata for the present format; never rewrite a released one")
+
+// Each directory in testdata was written by a release, and holds a snapshot with entries after it.
+func TestEveryStoredFormatStillOpens(t *testing.T) {
+	for version := 1; version <= format; version++ {
+		fixture := fmt.Sprintf("testdata/format-%d", version)
+		t.Run(fixture, func(t *testing.T) {
+			withCluster(t, 1, func(t *testing.T, c *cluster) {
+				if *writeFixture && version == format {
+					makeFixture(t, c, fixture)
+				}
+				dir := c.config("c0").Dir
+				require.NoError(t, os.CopyFS(dir, os.DirFS(fixture)))
+				packed, err := os.Open(filepath.Join(fixture, storeFile+".gz"))
+				require.NoError(t, err)
+				defer packed.Close()
+				unpacker, err := gzip.NewReader(packed)
+				require.NoError(t, err)
+				db, err := io.ReadAll(unpacker)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(filepath.Join(dir, storeFile), db, 0o600))
+
+				c.startAll()
+				want, err := os.ReadFile(fixture + ".json")
+				require.NoError(t, err)
+				assert.JSONEq(t, string(want), string(stateJSON(t, c)))
+			})
+		})
+	}
+}
+
+func stateJSON(t *testing.T, c *cluster) (text []byte) {
+	var err error
+	c.member("c0").View(func(s *command.State) { text, err = json.MarshalIndent(s, "", " ") })
+	require.NoError(t, err)
+	return text
+}
+
+func makeFixture(t *testing.T, c *cluster, fixture string) {
+	c.startAll()
+	l := c.member("c0")
+	for i, round := range []string{"in-snapshot", "in-log"} {
+		ms := time.Now().UnixMilli()
+		users := command.Users{Accepted: 1, Refused: 2, Finished: 3, Late: 4, Flex: 5, FlexSmall: 6, FirstTokenS: 7, PerTokenS: 8}
+		for _, entry := range []command.Entry{
+			submission(round),
+			{By: "ana", Submit: &command.Request{
+				ID: round + "-full", LimitKW: new(5000.0), ForS: 9000, Replaces: round, Alongside: true, BaselineKW: 6500, Margin: new(0.02),
+				RampDownKWPerS: 50, RampUpKWPerS: 20, ReleaseS: new(90.0), Note: "note",
+			}},
+			{Submit: &command.Request{ID: round + "-later", CutKW: new(1.0), ForS: 5, StartAt: time.Now().Add(24 * time.Hour), Alongside: true, FreshBaseline: true, BaselineWindowS: 300}},
+			{By: "bo", Release: new(round + "-full")},
+			{By: "ana", Cordon: &command.Cordon{Selector: command.Selector("rack=" + round), Note: "fans"}},
+			{Cordon: &command.Cordon{Selector: "m1"}},
+			{Uncordon: new(command.Selector("m1"))},
+			{Observed: &command.Record{
+				Samples: []command.Sample{{AtMS: ms, KW: 7001.5}},
+				Periods: []command.Period{{FromMS: ms - 5000, ToMS: ms, ShortfallKW: 9, Reason: "why", Users: users}},
+			}},
+			{RaiseEpoch: new(uint64(5))},
+			{},
+		} {
+			_, err := l.Apply(t.Context(), entry)
+			require.NoError(t, err)
+		}
+		if time.Sleep(time.Second); i == 0 {
+			require.NoError(t, l.joined.Load().raft.Snapshot().Error())
+		}
+	}
+	state := stateJSON(t, c)
+	c.crash("c0")
+	require.NoError(t, os.CopyFS(fixture, os.DirFS(l.cfg.Dir)))
+	require.NoError(t, os.WriteFile(fixture+".json", append(state, '\n'), 0o644))
+	path := filepath.Join(fixture, storeFile)
+	db, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var packed strings.Builder
+	packer := gzip.NewWriter(&packed)
+	_, err = packer.Write(db)
+	require.NoError(t, err)
+	require.NoError(t, packer.Close())
+	require.NoError(t, os.WriteFile(path+".gz", []byte(packed.String()), 0o644))
+	require.NoError(t, os.Remove(path))
+	c.wipe("c0")
+}
+
+func TestDataFromALaterReleaseIsRefused(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.startAll()
+		require.NoError(t, c.member("c0").store.SetUint64([]byte(keyFormat), format+1))
+		c.crash("c0")
+		_, err := Open(c.config("c0"))
+		assert.ErrorContains(t, err, "from a later release")
+	})
+}

@@ -1,0 +1,95 @@
+package openadr
+
+import (
+	"encoding/json"
+	"math"
+	"sort"
+	"time"
+)
+
+// maxReportIntervals bounds one report.
+const maxReportIntervals = 1000
+
+// reportDescriptor is an event's request for reports. Its numbers count the event's intervals.
+type reportDescriptor struct {
+	PayloadType   string `json:"payloadType"`
+	StartInterval int    `json:"startInterval"`
+	NumIntervals  int    `json:"numIntervals"`
+	Historical    bool   `json:"historical"`
+	Frequency     int    `json:"frequency"`
+	Repeat        int    `json:"repeat"`
+}
+
+func (d *reportDescriptor) UnmarshalJSON(raw []byte) error {
+	type plain reportDescriptor
+	*d = reportDescriptor{StartInterval: -1, NumIntervals: -1, Historical: true, Frequency: -1, Repeat: 1}
+	return json.Unmarshal(raw, (*plain)(d))
+}
+
+// series is the reports that a descriptor asks for, numbered from 0.
+type series struct {
+	timetable
+	historical bool
+	// Report k covers count slots, from slot first + k*step.
+	first, count, step int
+	// reports is how many there are.
+	reports int
+}
+
+// seriesOf lays out a descriptor's reports. Where the timing is left to the
+// site, there is one every period, on the period just past.
+func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
+	const endless = math.MaxInt32
+	if d.Frequency == 0 || len(t.slots) == 0 {
+		from := time.Unix(0, 0).AddDate(30, 0, 0)
+		if len(t.slots) > 0 {
+			from = t.slots[0].from
+		}
+		own := timetable{slots: []slot{{span: span{from, from.Add(period)}}}, lap: period, end: t.end, implied: true}
+		return series{timetable: own, historical: true, count: 1, step: 1, reports: endless}
+	}
+	s := series{timetable: t, historical: d.Historical, first: max(d.StartInterval, 0), count: d.NumIntervals, step: d.Frequency, reports: d.Repeat}
+	all := len(t.slots)
+	if t.lap > 0 && t.end.Before(forever) {
+		all = sort.Search(endless, func(n int) bool { _, ok := t.at(n); return !ok })
+	}
+	switch {
+	case s.count <= 0 && s.step > 0:
+		s.count = s.step
+	case s.count <= 0:
+		s.count = max(all-s.first, 1)
+	case d.StartInterval < 0 && d.Historical && d.Repeat == 1:
+		s.first = max(all-s.count, 0)
+	}
+	if s.step < 0 {
+		s.step = s.count
+	}
+	s.first, s.count, s.step = min(s.first, endless), min(s.count, maxReportIntervals), min(s.step, endless)
+	if s.reports < 0 || s.reports > endless {
+		s.reports = endless
+	}
+	return s
+}
+
+// covers returns the slots of report k.
+func (s series) covers(k int) (slots []slot) {
+	for n := range s.count {
+		if next, ok := s.at(s.first + k*s.step + n); ok {
+			next.to = earlier(next.to, s.end)
+			slots = append(slots, next)
+		}
+	}
+	return slots
+}
+
+// due counts the reports whose time has come: a forecast's at its start, another's at its end.
+func (s series) due(now time.Time) int {
+	return sort.Search(s.reports, func(k int) bool {
+		first, ok := s.at(s.first + k*s.step)
+		if !ok || !s.historical {
+			return !ok || first.from.After(now)
+		}
+		last, ok := s.at(s.first + k*s.step + s.count - 1)
+		return s.end.After(now) && (!ok || last.to.After(now))
+	})
+}

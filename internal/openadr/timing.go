@@ -1,0 +1,155 @@
+package openadr
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// span is from one time up to another.
+type span struct{ from, to time.Time }
+
+func (s span) empty() bool { return !s.to.After(s.from) }
+
+// slot is an interval placed in time.
+type slot struct {
+	span
+	id       int
+	payloads []payload
+}
+
+// timetable is an event's intervals placed in time, perhaps repeating.
+type timetable struct {
+	slots []slot
+	// lap is the time between repeats, or 0. Nothing goes past end.
+	lap time.Duration
+	end time.Time
+	// implied is set if the event gave a period but no intervals.
+	implied bool
+	// immediate is the start of an event that said "now", on the VTN's clock.
+	immediate time.Time
+}
+
+// timetableOf gives the same answer whenever and wherever it is asked, so a
+// new leader derives the same commands. "Now" is therefore when the VTN last
+// changed the event, and random shifts are seeded by the site's name.
+func timetableOf(e event, site string) (timetable, error) {
+	t := timetable{end: forever}
+	intervals := e.Intervals
+	if len(intervals) == 0 && e.Period.Duration != nil {
+		intervals, t.implied = []interval{{}}, true
+	}
+	var next time.Time
+	var shift time.Duration
+	for i, in := range intervals {
+		start, length := in.Period.Start, cmp.Or(in.Period.Duration, e.Period.Duration)
+		randomize := in.Period.Randomize
+		if i == 0 {
+			randomize = cmp.Or(randomize, e.Period.Randomize)
+			if next, t.immediate = firstStart(e, start); next.IsZero() {
+				return t, errors.New("it has no start")
+			}
+		} else if start != nil && !start.IsZero() {
+			next = start.Time
+		}
+		if length == nil || length.negative {
+			return t, fmt.Errorf("interval %d has no duration, or a negative one", in.ID)
+		}
+		if randomize != nil {
+			shift = randomShift(randomize.after(next).Sub(next), site, e.ID, i)
+		}
+		placed := span{next.Add(shift), length.after(next)}
+		if next = placed.to; placed.to.Before(forever) {
+			placed.to = placed.to.Add(shift)
+		}
+		t.slots = append(t.slots, slot{placed, in.ID, in.Payloads})
+	}
+	t.bound(e.Duration)
+	return t, nil
+}
+
+func firstStart(e event, own *instant) (start, immediate time.Time) {
+	for _, given := range []*instant{own, e.Period.Start} {
+		if given != nil && !given.IsZero() {
+			return given.Time, time.Time{}
+		}
+	}
+	if own == nil && e.Period.Start == nil {
+		return time.Time{}, time.Time{}
+	}
+	now := cmp.Or(e.Modified, e.Created).Time
+	return now, now
+}
+
+// bound applies the event's own duration, which cuts the intervals short or repeats them.
+func (t *timetable) bound(total *duration) {
+	if len(t.slots) == 0 {
+		return
+	}
+	whole := t.slots[0].span
+	for _, s := range t.slots {
+		whole = span{earlier(whole.from, s.from), later(whole.to, s.to)}
+	}
+	// PT0S is the schema's default, so a VTN may write it where none was given.
+	if total != nil && total.after(whole.from).After(whole.from) {
+		t.end = total.after(whole.from)
+	} else if !t.implied {
+		t.end = whole.to
+	}
+	if t.end.After(whole.to) {
+		t.lap = whole.to.Sub(whole.from)
+	}
+}
+
+// at returns the nth slot, counting through repeats, or false if it lies past the end.
+func (t timetable) at(n int) (slot, bool) {
+	if len(t.slots) == 0 {
+		return slot{}, false
+	}
+	s, laps := t.slots[n%len(t.slots)], n/len(t.slots)
+	if laps > 0 && (t.lap == 0 || int64(laps) > int64(t.end.Sub(s.from)/t.lap)) {
+		return slot{}, false
+	}
+	s.from, s.to = s.from.Add(time.Duration(laps)*t.lap), s.to.Add(time.Duration(laps)*t.lap)
+	if t.implied {
+		s.id = n
+	}
+	return s, s.from.Before(t.end)
+}
+
+// upcoming returns the slots that end after now, leaving out repeats that start after the horizon.
+func (t timetable) upcoming(now, horizon time.Time) (slots []slot) {
+	first := 0
+	if t.lap > 0 {
+		first = max(0, int(now.Sub(t.slots[0].from)/t.lap)-1) * len(t.slots)
+	}
+	for n := first; n < first+2*len(t.slots)+maxDirectives; n++ {
+		if s, ok := t.at(n); ok && s.to.After(now) && (n < len(t.slots) || s.from.Before(horizon)) {
+			slots = append(slots, s)
+		}
+	}
+	return slots
+}
+
+func randomShift(most time.Duration, site, eventID string, interval int) time.Duration {
+	sum := sha256.Sum256(fmt.Append(nil, site, "\n", eventID, "\n", interval))
+	share := float64(binary.BigEndian.Uint32(sum[:]))/(1<<31) - 1
+	return time.Duration(share * float64(most)).Round(time.Millisecond)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
