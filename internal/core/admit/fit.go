@@ -19,6 +19,9 @@ const (
 	// Room is kept for starvedS after a long prompt is refused, if it prefills within fairShare of a first token's time.
 	starvedS  = 3.0
 	fairShare = 0.55
+	// recoveryQueueS is the most prefill that a recovery waits behind while there may be
+	// another instance. Its router cannot know how long the client has already waited.
+	recoveryQueueS = 0.3
 )
 
 // fit tests the instance with the candidate added.
@@ -45,7 +48,8 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Ref
 	case l.kvTokens(candidate) > share*float64(l.profile.KVTokens),
 		!candidate.recovery && !l.withstandsSurprise(candidate, lastResort):
 		return fleet.RefusedMemory
-	case !pace.allowsPrefill(nowS, candidate):
+	case !pace.allowsPrefill(nowS, candidate),
+		candidate.recovery && !lastResort && pace.slowdown*l.profile.PrefillS(float64(l.owedTokens)) > recoveryQueueS:
 		return fleet.RefusedPrefill
 	}
 	return fleet.Admitted

@@ -168,7 +168,7 @@ func (l *Ledger) Commit(nowS float64, t *Ticket) bool {
 	if t.stage == gone {
 		retry := *t
 		retry.recovery, retry.firstDueS = true, t.firstDueS+nowS-t.offeredS
-		if l.fit(nowS, &retry, false) != fleet.Admitted {
+		if l.fit(nowS, &retry, true) != fleet.Admitted {
 			return false
 		}
 		// Kept as the deadline, so that one overdue request does not shut the instance until it catches up.

@@ -67,6 +67,7 @@ func (w *world) startControl() {
 	if w.run.PlannedFaults > 0 {
 		w.every(0.02, quorumCheckS, w.checkQuorum)
 		w.every(0.03, memoryPeriodS, w.shareMemory)
+		w.every(0.06, routerProbeS, w.probeRouters)
 	}
 }
 

@@ -51,6 +51,7 @@ type run struct {
 	request  *request
 	// relayed counts the tokens that the client has.
 	relayed int
+	aborted bool
 }
 
 // tally counts the tokens of a run that its ledger has heard of. It stands
@@ -230,6 +231,7 @@ func (r *run) finish(atS float64) {
 
 func (r *run) abort() {
 	if in := r.instance; in.engine.Abort(in.world.nowS, &r.Request) {
+		r.aborted = true
 		in.ledger.Abandon(in.world.nowS, r.leave(record.Abort).ticket)
 		in.watch()
 	}

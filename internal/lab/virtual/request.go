@@ -1,6 +1,9 @@
 package virtual
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -12,9 +15,9 @@ import (
 
 const (
 	// clientSilenceS is how long a client waits on a silent router before it tries another.
-	clientSilenceS = 1.5
-	// unreachableRetries is how many more routers a client tries after a 503.
-	unreachableRetries = 3
+	clientSilenceS  = 1.6
+	clientPatienceS = 30
+	routerProbeS    = 2
 )
 
 // request follows one answer through its client and whichever router has it.
@@ -29,13 +32,16 @@ type request struct {
 	ownBlockTokens int
 
 	router     *router
+	tried      []*router
 	connectedS float64
 	search     Search
 	offerWaitS float64
-	timedOut   bool
+	timeouts   int
 	// served is set once the request is accepted. A recovery must match it.
 	served *plan.Instance
 	run    *run
+	// orphan is a run that one router gave up, and that another may still reach.
+	orphan *run
 
 	// turn cancels what later has scheduled, by changing.
 	turn      int
@@ -76,41 +82,65 @@ func (r *request) later(delayS float64, do func()) {
 	})
 }
 
-// connect sends the request to the first router, from the given one on, that takes connections.
+// connect sends the request to a router that it has not tried, the given one if it is in good standing.
 func (r *request) connect(first int) {
 	w := r.world
-	for i := range w.routers {
-		next := w.routers[(first+i)%len(w.routers)]
-		if next.killed > 0 || next.stopped > 0 {
-			continue
-		}
-		if r.router == nil {
-			r.Router = next.index
-		} else {
-			r.Retries = append(r.Retries, next.index)
-		}
-		r.router, r.waitingOn, r.connectedS = next, silentRouter, w.nowS
-		if next.paused > 0 {
-			r.later(clientSilenceS, r.failOver)
-		} else {
-			r.later(hopS, r.review)
-		}
-		return
-	}
+	next := r.pickRouter(first)
 	switch {
-	case w.nowS < r.SentS+r.LastS+recoveryPatienceS:
-		r.later(recoveryRetryS, func() { r.connect(first) })
-	case r.served == nil:
+	case next == nil && r.served == nil:
 		r.refuse(fleet.RefusedDown)
-	default:
-		r.Error = "no router is reachable"
+		return
+	case r.served != nil && w.nowS > r.SentS+r.LastS+clientPatienceS && r.run == nil:
+		r.Error = "no router could finish the answer"
 		r.end(record.Failed)
+		return
+	case next == nil:
+		r.tried = nil
+		r.later(recoveryRetryS, func() { r.connect(first) })
+		return
+	case r.router == nil:
+		r.Router = next.index
+	default:
+		r.Retries = append(r.Retries, next.index)
+	}
+	r.router, r.waitingOn, r.connectedS = next, silentRouter, w.nowS
+	if next.paused > 0 {
+		r.later(clientSilenceS, r.failOver)
+	} else {
+		r.later(hopS, r.review)
 	}
 }
 
+func (r *request) pickRouter(first int) (picked *router) {
+	routers := r.world.routers
+	if routers[first].failed {
+		first = r.world.random.IntN(len(routers))
+	}
+	for i := range routers {
+		candidate := routers[(first+i)%len(routers)]
+		if candidate.killed > 0 || candidate.stopped > 0 || slices.Contains(r.tried, candidate) {
+			continue
+		}
+		if !candidate.failed {
+			return candidate
+		}
+		picked = cmp.Or(picked, candidate)
+	}
+	return picked
+}
+
+// failOver gives up on the request's router. Clients share what they learn of routers.
 func (r *request) failOver() {
 	r.turn++
+	r.router.failed, r.tried = true, append(r.tried, r.router)
 	r.connect(r.world.random.IntN(len(r.world.routers)))
+}
+
+// probeRouters is how clients learn that a router is back.
+func (w *world) probeRouters() {
+	for _, r := range w.routers {
+		r.failed = r.failed && (!r.running() || w.cutOff(r))
+	}
 }
 
 // review acts on the state of the request's path. It is called whenever that may have changed.
@@ -124,7 +154,11 @@ func (r *request) review() {
 		r.wait(silentRouter, clientSilenceS, r.failOver)
 	case r.run != nil:
 		r.reviewRun()
-	case r.waitingOn != nothing:
+	case r.waitingOn == nothing:
+	case r.orphan != nil && !r.orphan.aborted && r.world.connected(&r.router.node, &r.orphan.instance.machine.node):
+		r.run, r.orphan = r.orphan, nil
+		r.reviewRun()
+	default:
 		r.recover()
 	}
 }

@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"math"
 	"net/http"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,7 +22,9 @@ const (
 	// transitS is allowed for the hops that no node can time.
 	transitS = 0.02
 	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
-	linkSilenceS = 1.3
+	linkSilenceS = 1.2
+	// cutOffS is how long a router hears from no gate before it sends its clients elsewhere.
+	cutOffS = 1.0
 	// orphanS is how long a gate goes on with an answer that nobody reads.
 	orphanS = 3.0
 	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS.
@@ -35,13 +39,28 @@ type router struct {
 	placer Placer
 	held   plan.Held
 	counts report.Router
+	// failed is what clients think of it.
+	failed bool
+	aloneS float64
 }
 
 func (w *world) startRouter(r *router) {
-	r.held, r.counts = plan.Held{}, report.Router{}
+	r.held, r.counts, r.aloneS = plan.Held{}, report.Router{}, math.Inf(1)
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
 	r.placer.SetRoster(w.roster)
 }
+
+// noteReach records since when a router has been out of reach of every gate. A refused connection counts as a reply.
+func (w *world) noteReach(r *router) {
+	replies := func(m *machine) bool { return m.killed > 0 || w.connected(&r.node, &m.node) }
+	if r.running() && !slices.ContainsFunc(w.machines, replies) {
+		r.aloneS = min(r.aloneS, w.nowS)
+	} else {
+		r.aloneS = math.Inf(1)
+	}
+}
+
+func (w *world) cutOff(r *router) bool { return w.nowS >= r.aloneS+cutOffS }
 
 func newer(offered, held plan.Held) bool {
 	return offered.Plan != held.Plan && offered.Version().Compare(held.Version()) > 0
@@ -73,7 +92,7 @@ func (r *router) report() report.Router {
 func (r *request) place() { r.beginSearch(offerS) }
 
 func (r *request) beginSearch(waitS float64) {
-	r.offerWaitS, r.timedOut = waitS, false
+	r.offerWaitS, r.timeouts = waitS, 0
 	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens}
 	if r.session != "" {
 		wanted.Conversation = xxhash.Sum64String(r.session)
@@ -87,6 +106,10 @@ func (r *request) beginSearch(waitS float64) {
 
 func (r *request) offerNext() {
 	w, from := r.world, r.router
+	if w.cutOff(from) {
+		r.failOver()
+		return
+	}
 	candidate, ok := r.search.Next(w.nowS)
 	if !ok {
 		r.foundNoRoom()
@@ -103,7 +126,7 @@ func (r *request) offerNext() {
 		case in.machine.killed > 0:
 			r.later(backS, func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
 		case !w.connected(&from.node, &in.machine.node) || thereS+backS > r.offerWaitS:
-			r.timedOut = true
+			r.timeouts++
 			r.later(r.offerWaitS-min(thereS, r.offerWaitS), func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
 		default:
 			r.answerOffer(in, candidate, offer, backS)
@@ -145,7 +168,7 @@ func (r *request) commit(in *instance, ledger Ledger, ticket *admit.Ticket) {
 	if r.served == nil {
 		r.router.counts.Accepted++
 	}
-	r.served, r.search = in.declared, nil
+	r.served, r.search, r.orphan = in.declared, nil, nil
 	r.later(w.delayS(&r.router.node, &in.machine.node), func() {
 		switch {
 		case in.machine.killed > 0 || in.ledger != ledger:
@@ -162,11 +185,14 @@ func (r *request) commit(in *instance, ledger Ledger, ticket *admit.Ticket) {
 
 // recover gives up the run, if there is one, and continues the answer elsewhere.
 func (r *request) recover() {
-	if orphan := r.run; orphan != nil && !orphan.Ended() {
-		r.world.after(orphanS, orphan.abort)
-	}
-	if r.run != nil && r.Tokens < r.WantTokens {
-		r.router.placer.Avoid(r.world.nowS, r.run.instance.machine.name)
+	if lost := r.run; lost != nil && r.Tokens < r.WantTokens {
+		r.router.placer.Avoid(r.world.nowS, lost.instance.machine.name)
+		r.orphan = lost
+		r.world.after(orphanS, func() {
+			if r.run != lost {
+				lost.abort()
+			}
+		})
 	}
 	r.run, r.waitingOn = nil, nothing
 	r.turn++
@@ -180,14 +206,13 @@ func (r *request) recover() {
 func (r *request) foundNoRoom() {
 	refusal := r.search.Refusal()
 	switch {
-	case refusal == fleet.RefusedDown && r.timedOut && r.offerWaitS == offerS:
+	case refusal == fleet.RefusedDown && r.timeouts > 0 && r.offerWaitS == offerS:
 		r.beginSearch(patientOfferS)
-	case r.served != nil && r.world.nowS < r.SentS+r.LastS+recoveryPatienceS:
+	case r.served != nil && r.world.nowS < max(r.connectedS, r.SentS+r.LastS)+recoveryPatienceS:
 		r.later(recoveryRetryS, r.place)
 	case r.served != nil:
-		r.Error = "no instance could continue the answer: " + refusal.String()
-		r.end(record.Failed)
-	case refusal == fleet.RefusedDown && len(r.Retries) < unreachableRetries:
+		r.failOver()
+	case refusal == fleet.RefusedDown:
 		r.router.counts.Refused[refusal]++
 		r.failOver()
 	default:
