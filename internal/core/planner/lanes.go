@@ -30,6 +30,8 @@ const (
 	closingS = 0.3
 	// quickDrainS: where spread instances empty this soon anyway, preparing gains nothing.
 	quickDrainS = 6.0
+	// When cohorts have shrunk by hopelessTrim and the median is still too slow, the pool spreads for retryS.
+	hopelessTrim, retryS = -1.0, 900.0
 	// mostStallShare: where one prompt takes more of an answer's time than this, crowding prompts costs too much.
 	mostStallShare = 0.05
 )
@@ -46,6 +48,8 @@ type lanes struct {
 	AnchorSlowdown float64
 	// SizeTrim corrects the cohort size that the model gives, as a logarithm, from the median that results.
 	SizeTrim float64
+	// RestS is how much longer the pool spreads, because no size met the median.
+	RestS float64
 
 	medianS float64
 	// Since the last step:
@@ -87,7 +91,11 @@ func (l *lanes) follow(elapsedS, perS, answerS float64) {
 	// A size shows in finished answers only an answer's time later, so the trim moves slower than that.
 	if l.Prepared && l.PreparedS > 2*answerS {
 		l.SizeTrim += (l.quick - l.slow) / 2 / max(perS*answerS, 200)
-		l.SizeTrim = min(max(l.SizeTrim, -2), 0.4)
+		l.SizeTrim = min(l.SizeTrim, 0.4)
+	}
+	l.RestS = max(l.RestS-elapsedS, 0)
+	if l.SizeTrim < hopelessTrim {
+		l.SizeTrim, l.RestS = hopelessTrim/2, retryS
 	}
 	l.solos, l.soloPromptTokens, l.quick, l.slow = 0, 0, 0, 0
 }
@@ -117,7 +125,7 @@ func (p *pool) shape(elapsedS float64, awake, settled int, t model.Traffic) (sha
 	l.follow(elapsedS, t.PerS, p.answers.RunningMeanTokens*p.profile.DecodeS(crowded))
 	var s shape
 	// While a cut is still biting, the few instances awake have no latency to spare.
-	worthwhile := awake >= max(4, settled*3/4) && t.PerS > 0 && p.answers.Learned && p.gains(t.Over(float64(settled)))
+	worthwhile := l.RestS == 0 && awake >= max(4, settled*3/4) && t.PerS > 0 && p.answers.Learned && p.gains(t.Over(float64(settled)))
 	if worthwhile {
 		each := t.Over(float64(awake))
 		even := p.profile.Settle(each)

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
 // ShippedPolicy is the name of the zero Policy.
@@ -44,6 +45,11 @@ type Placer interface {
 	SetLoads(nowS float64, loads plan.Loads)
 	Avoid(nowS float64, gateName string)
 	Begin(nowS float64, request place.Request) Search
+}
+
+// ArrivalPlacer is a rival's Placer that is told more about a request than a router knows.
+type ArrivalPlacer interface {
+	BeginFor(nowS float64, request place.Request, arrival traffic.Arrival) Search
 }
 
 // Search is the part of place.Search that a drill uses.

@@ -25,8 +25,7 @@ type request struct {
 	record.Request
 	world     *world
 	livePlace int
-	maxTokens int
-	session   string
+	arrival   traffic.Arrival
 	// ownBlocks come from Options.Blocks.
 	ownBlocks      []uint64
 	ownBlockTokens int
@@ -61,7 +60,7 @@ const (
 )
 
 func (w *world) send(a traffic.Arrival) {
-	r := &request{world: w, livePlace: len(w.live), maxTokens: a.MaxTokens, session: a.Session}
+	r := &request{world: w, livePlace: len(w.live), arrival: a}
 	r.Request = record.Request{
 		ID: uint64(a.Index + 1), Class: a.Class, PromptTokens: a.PromptTokens, WantTokens: a.AnswerTokens(), SentS: w.nowS, Router: a.Router,
 	}
@@ -244,11 +243,11 @@ func (r *request) blocks() (names []uint64, blockTokens int) {
 	if r.ownBlockTokens > 0 {
 		return r.ownBlocks, r.ownBlockTokens
 	}
-	if r.session == "" || !r.world.scenario.Engines.PrefixCache {
+	if r.arrival.Session == "" || !r.world.scenario.Engines.PrefixCache {
 		return nil, 0
 	}
 	blockTokens = 64
-	first := xxhash.Sum64String(r.session)
+	first := xxhash.Sum64String(r.arrival.Session)
 	for i := range (r.PromptTokens + r.WantTokens) / blockTokens {
 		names = append(names, first+uint64(i))
 	}

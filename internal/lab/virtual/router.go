@@ -94,13 +94,17 @@ func (r *request) place() { r.beginSearch(offerS) }
 func (r *request) beginSearch(waitS float64) {
 	r.offerWaitS, r.timeouts = waitS, 0
 	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens}
-	if r.session != "" {
-		wanted.Conversation = xxhash.Sum64String(r.session)
+	if r.arrival.Session != "" {
+		wanted.Conversation = xxhash.Sum64String(r.arrival.Session)
 	}
 	if r.Tokens > 0 {
 		wanted.Recovery = &place.Recovery{Pool: r.served.Pool, Model: r.served.Model, Revision: r.served.Revision}
 	}
-	r.search = r.router.placer.Begin(r.world.nowS, wanted)
+	if informed, ok := r.router.placer.(ArrivalPlacer); ok {
+		r.search = informed.BeginFor(r.world.nowS, wanted, r.arrival)
+	} else {
+		r.search = r.router.placer.Begin(r.world.nowS, wanted)
+	}
 	r.offerNext()
 }
 
@@ -117,7 +121,7 @@ func (r *request) offerNext() {
 	}
 	in := w.instances[candidate.Slot]
 	offer := admit.Offer{
-		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: max(r.maxTokens-r.Tokens, 0), Choices: 1, Generated: r.Tokens,
+		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: max(r.arrival.MaxTokens-r.Tokens, 0), Choices: 1, Generated: r.Tokens,
 		FirstLeftS: r.firstLeftS(), Overflow: candidate.Overflow, Recovery: r.served != nil, PlanVersion: from.held.Version(),
 	}
 	thereS, backS := w.delayS(&from.node, &in.machine.node), w.delayS(&from.node, &in.machine.node)
