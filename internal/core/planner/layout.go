@@ -115,7 +115,7 @@ func (p *pool) startCohorts(rest []*instance, count int, s shape) {
 		*instance
 		crowding, cost float64
 	}
-	d := p.drainWithin(DeadlineS)
+	d := p.drainWithin(deadlineS)
 	choices := make([]choice, len(rest))
 	for at, i := range rest {
 		choices[at] = choice{i, max(float64(i.running()), s.size/8, 1), d.empties(i) + speedWorth*p.relativeSlowdown(i)}

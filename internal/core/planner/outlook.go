@@ -17,7 +17,7 @@ const (
 )
 
 // horizonsS are the times ahead at which a curve is computed.
-var horizonsS = [...]float64{0, 2, 4, 6, 8, DeadlineS, 15, 20, heldFromS, 60, heldForS}
+var horizonsS = [...]float64{0, 2, 4, 6, 8, deadlineS, 15, 20, heldFromS, 60, heldForS}
 
 // curve is facility power in kW at each of horizonsS.
 type curve [len(horizonsS)]float64
@@ -68,7 +68,7 @@ func (p *Planner) refreshOutlook(nowS float64, order *plan.Order) {
 			emptyCounts := pool.emptyCounts(horizonS - actS)
 			deepestW += p.forecastW(pool, deepest, emptyCounts, horizonS)
 			unmovedW += p.forecastW(pool, unmoved, emptyCounts, horizonS)
-			if pool.id == fleet.Large && horizonS == DeadlineS {
+			if pool.id == fleet.Large && horizonS == deadlineS {
 				o.stuckLarge = mostWithin(0, len(pool.usable), func(n int) bool { return emptyCounts[n] < 0.01*float64(n) })
 			}
 		}
@@ -140,7 +140,7 @@ func (p *Planner) firmKW() float64 {
 	if !p.pools[fleet.Large].answers.Learned && !p.pools[fleet.Small].answers.Learned {
 		return 0
 	}
-	inTimeKW := (o.baselineKW - o.deepest.at(DeadlineS)) / DeadlineShare
+	inTimeKW := (o.baselineKW - o.deepest.at(deadlineS)) / deadlineShare
 	heldKW := o.baselineKW - (o.deepest.at(heldFromS)+o.deepest.at(60)+o.deepest.at(heldForS))/3
 	return offerShare * max(min(inTimeKW, heldKW), 0)
 }
@@ -171,7 +171,7 @@ func (p *Planner) Preview(cutKW float64) Preview {
 	}
 	const tenths = heldForS * 10
 	tenth := mostWithin(0, tenths, func(tenth int) bool {
-		return o.baselineKW-o.deepest.at(float64(tenth)/10) < DeadlineShare*cutKW
+		return o.baselineKW-o.deepest.at(float64(tenth)/10) < deadlineShare*cutKW
 	})
 	if tenth < tenths {
 		preview.ReachS = new(float64(tenth+1) / 10)

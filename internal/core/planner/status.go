@@ -111,9 +111,11 @@ func (p *Planner) status(nowS float64, order *plan.Order, next *plan.Plan) Statu
 
 const (
 	// warnS is when a cut that has not reached 90% is reported short, leaving time for the report to arrive.
-	warnS = DeadlineS - 1.5
+	warnS = deadlineS - 1.5
 	// wholeShare of a cut counts as holding it.
 	wholeShare = 0.97
+	// estimateError is how far the estimate must clear 90% before it claims to have.
+	estimateError = 0.015
 )
 
 func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Status) {
@@ -130,31 +132,31 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 		deepestKW -= p.steering.SettledErrorKW
 	}
 	status.DeliverableKW = min(max(deepestKW, status.DeliveredKW), order.CutKW)
-	if sinceS > heldFromS && deepestKW < status.DeliveredKW {
-		status.DeliverableKW = min(status.DeliveredKW, order.CutKW)
-	}
 
 	noiseKW := p.noiseKW()
-	asked := askedKW(nowS, order)
 	below := func(kw, ofKW, share float64) bool { return kw < ofKW-max((1-share)*math.Abs(ofKW), noiseKW) }
-	// The estimate has its own error, so it must clear 90% before it claims to.
-	late := status.DeliveredKW < asked-(1-DeadlineShare-0.015)*math.Abs(asked) && below(status.DeliveredKW, asked, 1)
-	shallow := below(status.DeliverableKW, order.CutKW, wholeShare)
+	// Each step of a ramp has the same time to arrive as a whole cut has.
+	dueKW := func(atS float64) float64 { return askedKW(max(atS-deadlineS, order.StartS), order) }
+	nowDueKW, aheadDueKW := dueKW(nowS), dueKW(nowS+aheadS)
+	late := status.DeliveredKW < nowDueKW-(1-deadlineShare-estimateError)*math.Abs(nowDueKW) && below(status.DeliveredKW, nowDueKW, 1)
 	switch {
-	case shallow:
-		status.State, status.ShortfallKW = Short, order.CutKW-status.DeliverableKW
-		status.Reason = "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
-	case late && sinceS >= warnS, sinceS >= heldFromS && below(status.DeliveredKW, asked, wholeShare):
-		status.State, status.ShortfallKW = Short, asked-status.DeliveredKW
-		status.Reason = "running answers have not finished yet; the cut deepens as they do"
-	case late || asked < order.CutKW:
+	case below(status.DeliverableKW, aheadDueKW, wholeShare):
+		status.State, status.ShortfallKW = Short, aheadDueKW-status.DeliverableKW
+	case late && sinceS >= warnS, sinceS >= heldFromS && below(status.DeliveredKW, nowDueKW, wholeShare):
+		status.State, status.ShortfallKW = Short, nowDueKW-status.DeliveredKW
+	case below(status.DeliveredKW, order.CutKW, deadlineShare+estimateError):
 		status.State = Shedding
 	default:
 		status.State = Holding
 	}
-	if status.State == Short {
-		status.Reason += outOfHand(status.Pools)
+	if status.State != Short {
+		return
 	}
+	status.Reason = "running answers have not finished yet; the cut deepens as they do"
+	if below(order.BaselineKW-p.settledKW(p.fewest(p.outlook.flexToSmall)), nowDueKW, 1) {
+		status.Reason = "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
+	}
+	status.Reason += outOfHand(status.Pools)
 }
 
 // outOfHand names the instances whose power Ebbgate cannot lower.

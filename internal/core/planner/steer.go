@@ -11,8 +11,8 @@ import (
 const (
 	// soonS is the horizon of the fast loop: long enough for a plan to act, short enough to forecast well.
 	soonS = 0.8
-	// DeadlineS and DeadlineShare are the promise: this share of a cut, this soon, or a shortfall is reported.
-	DeadlineS, DeadlineShare = 10.0, 0.9
+	// deadlineS and deadlineShare are the promise: this share of a cut, this soon, or a shortfall is reported.
+	deadlineS, deadlineShare = 10.0, 0.9
 	// trimReserve is the share of a cut kept in hand for the fast loop before flexible work is moved.
 	trimReserve = 0.03
 	// noiseMargin is the least margin, as a share of the noise, so that a small cut is whole too.
@@ -166,9 +166,9 @@ func (p *Planner) flexShare(nowS, elapsedS float64, order *plan.Order) float64 {
 		return 0
 	}
 	share := p.neededFlexShare(order.BaselineKW, s.targetKW)
-	if leftS := order.StartS + DeadlineS - nowS; leftS > 2 && order.RampDownKWPerS == 0 {
+	if leftS := order.StartS + deadlineS - nowS; leftS > 2 && order.RampDownKWPerS == 0 {
 		const caution = 1.04
-		if order.BaselineKW-p.outlook.unmoved.at(leftS-p.outlook.ageS) < caution*DeadlineShare*order.CutKW {
+		if order.BaselineKW-p.outlook.unmoved.at(leftS-p.outlook.ageS) < caution*deadlineShare*order.CutKW {
 			share = p.outlook.flexToSmall
 		}
 	}

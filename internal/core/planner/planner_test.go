@@ -1,0 +1,274 @@
+package planner_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+const (
+	machines = 100
+	// Every answer is 300 tokens and gains 12 a report, so it lasts 5 s.
+	answerTokens, tokensPerReport = 300, 12
+	// busyKW is what a machine with a few requests draws above idle.
+	busyKW = 1.25
+)
+
+// site is a fleet of large instances with no network and no noise. Closed-loop
+// tests against the simulator's physics are in package virtual.
+type site struct {
+	*planner.Planner
+	roster  plan.Roster
+	profile model.Profile
+	nowS    float64
+	ages    [][]uint32
+	next    int
+	last    planner.Decision
+
+	order    *plan.Order
+	perTick  int
+	silent   map[int]bool
+	foreign  map[int]int
+	meter    func(trueKW float64) (kw float64, ok bool)
+	recentKW []float64
+}
+
+func newPlanner(roster plan.Roster) *planner.Planner {
+	p := planner.New(planner.Settings{Targets: fleet.DefaultTargets(), Site: model.Site{CoolingLagS: 120, MeterDelayS: 2}})
+	p.SetRoster(roster)
+	return p
+}
+
+func newSite() *site {
+	s := &site{profile: profiles.Larkspur(fleet.Large), ages: make([][]uint32, machines), perTick: 20, silent: map[int]bool{}, foreign: map[int]int{}}
+	for m := range machines {
+		s.roster = s.roster.Join(plan.Gate{Name: fmt.Sprint("gate-", m), Instances: []plan.Instance{{Pool: fleet.Large, Profile: s.profile}}})
+	}
+	s.Planner = newPlanner(s.roster)
+	s.meter = func(trueKW float64) (float64, bool) { return trueKW + 1e-6*s.nowS, true }
+	s.run(40)
+	return s
+}
+
+func (s *site) watts(m int) float64 {
+	if running := len(s.ages[m]) + s.foreign[m]; running > 0 {
+		return s.profile.DecodeW(float64(running))
+	}
+	return s.profile.IdleW
+}
+
+func (s *site) trueKW() float64 {
+	kw := 0.0
+	for m := range machines {
+		kw += s.watts(m) / 1000
+	}
+	return kw
+}
+
+func (s *site) run(forS float64) {
+	for range int(forS/plan.PeriodS + 0.5) {
+		s.nowS += plan.PeriodS
+		s.serve()
+		const reportsPerS, meterDelay = 5, 11
+		if s.recentKW = append(s.recentKW, s.trueKW()); len(s.recentKW)%reportsPerS == 0 && len(s.recentKW) > meterDelay {
+			if kw, ok := s.meter(s.recentKW[len(s.recentKW)-1-meterDelay]); ok {
+				s.Meter(s.nowS, kw)
+			}
+		}
+		s.last = s.Step(s.nowS, s.order)
+	}
+}
+
+func (s *site) serve() {
+	states := make([]report.Instance, machines)
+	for m := range machines {
+		var ages []uint32
+		for _, age := range s.ages[m] {
+			if s.silent[m] { // as if paused
+				ages = append(ages, age)
+			} else if age += tokensPerReport; age < answerTokens {
+				ages = append(ages, age)
+			} else {
+				states[m].Finished = append(states[m].Finished, report.Finished{OutputTokens: answerTokens})
+			}
+		}
+		s.ages[m] = ages
+	}
+	for placed := 0; placed < s.perTick && s.last.Plan != nil; {
+		if s.next = (s.next + 1) % machines; s.last.Plan.Roles[s.next] == plan.Open {
+			s.ages[s.next] = append(s.ages[s.next], 0)
+			states[s.next].Started = append(states[s.next].Started, report.Started{PromptTokens: 10})
+			placed++
+		}
+	}
+	for m, state := range states {
+		state.Up, state.Slowdown, state.Generated, state.Foreign = true, 1, s.ages[m], s.foreign[m]
+		if !s.silent[m] {
+			s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("gate-", m), Instances: []report.Instance{state}})
+		}
+	}
+}
+
+// command starts a cut and returns a function that gives its true depth.
+func (s *site) command(cutKW, forS float64) func() float64 {
+	baselineKW, _ := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+	s.order = &plan.Order{
+		CommandID: fmt.Sprint(s.nowS), StartS: s.nowS, EndS: s.nowS + forS, BaselineKW: baselineKW, CutKW: cutKW,
+		Margin: plan.DefaultMargin, ReleaseS: plan.DefaultReleaseS,
+	}
+	return func() float64 { return baselineKW - s.trueKW() }
+}
+
+func TestACutIsDeliveredHeldAndRampedBack(t *testing.T) {
+	s := newSite()
+	cutKW := s.command(60, 60)
+	s.run(1)
+	assert.Equal(t, planner.Shedding, s.last.Status.State)
+	s.run(8)
+	for range 50 {
+		require.InDelta(t, 62, cutKW(), 3, "at %.0f s", s.nowS)
+		require.Equal(t, planner.Holding, s.last.Status.State)
+		s.run(1)
+	}
+	s.run(31)
+	assert.Equal(t, planner.Releasing, s.last.Status.State)
+	assert.InDelta(t, 31, cutKW(), 5)
+	s.run(32)
+	assert.Equal(t, planner.Normal, s.last.Status.State)
+	assert.Nil(t, s.last.Plan.Cut)
+	assert.InDelta(t, 0, cutKW(), 3)
+}
+
+func TestAnImpossibleCutIsShortAtOnceWithTheRightFigure(t *testing.T) {
+	s := newSite()
+	offeredKW := s.last.Status.AvailableKW
+	cutKW := s.command(500, 100)
+	s.run(1)
+	promised := s.last.Status
+	s.run(29)
+
+	assert.Equal(t, planner.Short, promised.State)
+	assert.InEpsilon(t, cutKW(), promised.DeliverableKW, 0.05)
+	assert.InDelta(t, 500-promised.DeliverableKW, promised.ShortfallKW, 1e-6)
+	assert.LessOrEqual(t, offeredKW, cutKW())
+	assert.Greater(t, offeredKW, 0.9*cutKW())
+}
+
+func TestARampLimitIsKept(t *testing.T) {
+	s := newSite()
+	cutKW := s.command(60, 100)
+	s.order.RampDownKWPerS = 1
+	s.run(30)
+	assert.InDelta(t, 30, cutKW(), 4)
+	assert.Equal(t, planner.Shedding, s.last.Status.State)
+}
+
+func TestSilentMachinesAreAssumedToDrawUntilTheMeterShowsOtherwise(t *testing.T) {
+	s := newSite()
+	beforeKW := s.trueKW()
+	for m := range 20 {
+		s.silent[m], s.ages[m] = true, nil // killed: idle power
+	}
+	s.run(2)
+	assert.Len(t, s.last.Status.Silent, 20)
+	assert.Equal(t, plan.Out, s.last.Plan.Roles[0])
+	assert.InDelta(t, beforeKW, s.last.Status.PowerKW, 2)
+	s.run(15)
+	assert.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 1)
+
+	clear(s.silent)
+	s.run(1)
+	assert.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 3, "the correction outlived the silence")
+}
+
+func TestABadMeterIsNamedAndIgnored(t *testing.T) {
+	for state, read := range map[planner.MeterState]func(float64) (float64, bool){
+		planner.MeterZero:    func(float64) (float64, bool) { return 0, true },
+		planner.MeterFrozen:  func(float64) (float64, bool) { return 175, true },
+		planner.MeterMissing: func(float64) (float64, bool) { return 0, false },
+	} {
+		s := newSite()
+		s.meter = read
+		cutKW := s.command(60, 100)
+		s.run(40)
+		assert.Equal(t, state, s.last.Status.Meter)
+		assert.InDelta(t, 62, cutKW(), 3, state)
+		_, measured := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+		assert.False(t, measured, state)
+	}
+}
+
+func TestCordonedMachinesTakeNothing(t *testing.T) {
+	s := newSite()
+	s.SetCordoned([]string{"gate-7"})
+	s.run(6)
+	assert.Equal(t, plan.Barred, s.last.Plan.Roles[7])
+	assert.Equal(t, planner.Cordoned, s.last.Status.Activity[7])
+	s.SetCordoned(nil)
+	s.run(1)
+	assert.Equal(t, plan.Open, s.last.Plan.Roles[7])
+}
+
+func TestSharedInstancesAreLeftOutOfTheOffer(t *testing.T) {
+	s := newSite()
+	wholeKW := s.last.Status.AvailableKW
+	for m := range 40 {
+		s.foreign[m] = 1
+	}
+	s.run(5)
+	assert.Less(t, s.last.Status.AvailableKW, wholeKW-25*busyKW)
+	assert.Greater(t, s.last.Status.AvailableKW, 50*busyKW)
+}
+
+func TestTheFallbackSetHoldsTheCutFromTheFirstPlan(t *testing.T) {
+	s := newSite()
+	s.command(60, 100)
+	s.run(plan.PeriodS)
+	open := len(slices.DeleteFunc(slices.Clone(s.last.Plan.Fallback), func(open bool) bool { return !open }))
+	assert.InDelta(t, machines-61/busyKW, open, 4)
+}
+
+func TestASuccessorCarriesOnFromMemory(t *testing.T) {
+	s := newSite()
+	cutKW := s.command(60, 100)
+	s.run(2)
+	encoded, err := json.Marshal(s.Memory()) // it must survive the wire
+	require.NoError(t, err)
+	var memory planner.Memory
+	require.NoError(t, json.Unmarshal(encoded, &memory))
+	offeredKW := s.last.Status.AvailableKW
+
+	s.Planner = newPlanner(s.roster)
+	s.Restore(s.nowS, memory)
+	s.run(plan.PeriodS)
+	assert.InEpsilon(t, offeredKW, s.last.Status.AvailableKW, 0.05)
+	s.run(7)
+	assert.InDelta(t, 62, cutKW(), 3)
+}
+
+func TestPreviewForecastsTheDrain(t *testing.T) {
+	s := newSite()
+	preview := s.Preview(60)
+	require.NotNil(t, preview.ReachS)
+	assert.True(t, preview.Firm)
+	cutKW, fromS := s.command(60, 100), s.nowS
+	for cutKW() < 54 && s.nowS < fromS+30 {
+		s.run(plan.PeriodS)
+	}
+	assert.InDelta(t, s.nowS-fromS, *preview.ReachS, 1.2)
+
+	impossible := newSite().Preview(500)
+	assert.Nil(t, impossible.ReachS)
+	assert.False(t, impossible.Firm)
+}
