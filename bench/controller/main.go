@@ -118,13 +118,42 @@ func measure(ctx context.Context, site *site, fleet *fleetOf, cutKW float64) err
 	fmt.Printf("command: acknowledged in %d ms, on every gate and router in %d ms; a plan is %d bytes\n",
 		acknowledged.Milliseconds(), delivered.Milliseconds(), len(fleet.gates[0].node.Export()))
 
-	term, killed := fleet.gates[0].node.View().Held.Version().Term, time.Now()
-	site.processes[leader].Kill()
-	if err := fleet.await(ctx, func(p *plan.Plan) bool { return p.Version.Term > term }); err != nil {
+	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
 	}
-	fmt.Printf("leader killed: its successor's plan on every gate and router in %d ms\n\n", time.Since(killed).Milliseconds())
-	return printCosts(site, before, after, elapsedS)
+	follower := site.processes[(leader+1)%voters]
+	if err := fault(ctx, fleet, "follower paused", follower.Pause); err != nil {
+		return err
+	}
+	follower.Resume()
+	fleet.clock.Sleep(ctx, faultWatchS)
+	return fault(ctx, fleet, "leader killed", site.processes[leader].Kill)
+}
+
+const faultWatchS = 5.0
+
+// fault reports how long any node went without a plan, and how much of the fleet any plan gave up on.
+func fault(ctx context.Context, fleet *fleetOf, name string, strike func()) error {
+	strike()
+	oldestS, mostOut := 0.0, 0
+	for untilS := fleet.clock.NowS() + faultWatchS; fleet.clock.NowS() < untilS && fleet.clock.Sleep(ctx, 0.01); {
+		nowS, newest := fleet.clock.NowS(), plan.Held{}
+		for _, g := range fleet.gates {
+			held := g.node.View().Held
+			if oldestS = max(oldestS, nowS-held.MadeAtS); held.Version().Compare(newest.Version()) > 0 {
+				newest = held
+			}
+		}
+		out := 0
+		for _, role := range newest.Plan.Roles {
+			if role == plan.Out {
+				out++
+			}
+		}
+		mostOut = max(mostOut, out)
+	}
+	fmt.Printf("%s: the oldest plan on any gate was %.2f s old, and at most %d instances were taken for silent\n", name, oldestS, mostOut)
+	return ctx.Err()
 }
 
 func printCosts(site *site, before, after []metrics, elapsedS float64) error {

@@ -9,6 +9,7 @@ func commands() []*cobra.Command {
 		newReleaseCommand(),
 		newStatusCommand(),
 		newReportCommand(),
+		newOfferCommand(),
 		newCordonCommand(),
 		newUncordonCommand(),
 

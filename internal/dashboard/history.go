@@ -27,6 +27,9 @@ type History []Point
 
 // With adds the present and forgets what is older than HistoryS.
 func (h History) With(nowS float64, status *planner.Status, meterKW float64) History {
+	if status.PowerKW <= 0 { // no gate has joined yet
+		return h
+	}
 	point := Point{AtS: nowS, PowerKW: float32(status.PowerKW)}
 	if status.Meter == planner.MeterOK {
 		point.MeterKW = float32(meterKW)
@@ -35,7 +38,7 @@ func (h History) With(nowS float64, status *planner.Status, meterKW float64) His
 		point.BaselineKW = float32(status.BaselineKW)
 	}
 	if status.State != planner.Normal && status.State != planner.Releasing {
-		point.LimitKW = float32(status.BaselineKW - status.TargetKW)
+		point.LimitKW = float32(max(status.BaselineKW-status.TargetKW, 0))
 	}
 	return append(h.since(nowS-HistoryS), point)
 }

@@ -97,7 +97,8 @@ export class Chart {
    */
   draw(status, history, windowS, leftS) {
     const commanded = status.state !== "normal";
-    const limitKW = commanded && status.state !== "releasing" ? status.baseline_kw - status.target_kw : undefined;
+    const allowedKW = status.baseline_kw - status.target_kw;
+    const limitKW = commanded && status.state !== "releasing" && allowedKW > 0 ? allowedKW : undefined;
     const now = { at_s: 0, power_kw: status.power_kw, baseline_kw: commanded ? status.baseline_kw : undefined, limit_kw: limitKW };
     this.#history = [...history.filter((point) => point.at_s < 0), now];
     [this.#fromS, this.#toS] = [-windowS, windowS > 120 ? 60 : 30];

@@ -1,0 +1,128 @@
+# Prometheus rules for one site. docs/monitoring.md says what to do about each alert.
+groups:
+  - name: ebbgate
+    interval: 5s
+    rules:
+      # Set this to the cut that the site has promised the grid, in watts.
+      - record: ebbgate:commitment_watts
+        expr: vector(0)
+
+      - alert: EbbgateShortfall
+        expr: max(ebbgate_shortfall_watts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cut in force is short by {{ $value | humanize }}W."
+
+      - alert: EbbgateOfferBelowCommitment
+        expr: max(ebbgate_available_watts) < max(ebbgate:commitment_watts) and max(ebbgate_state{state="normal"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value | humanize }}W is on offer, which is less than the site has promised."
+
+      - alert: EbbgateNoLeader
+        expr: absent(ebbgate_controller_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller is planning, so no command can be taken and no delivery confirmed."
+
+      - alert: EbbgateGridPollFailing
+        expr: max(ebbgate_grid_poll_age_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "The grid's events were last read {{ $value | humanizeDuration }} ago, so a call could be missed."
+
+      - alert: EbbgateGridEventUnusable
+        expr: max(ebbgate_grid_unusable_events) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The grid has sent an event that Ebbgate cannot act on."
+
+      - alert: EbbgateGridReportsFailing
+        expr: sum(increase(ebbgate_grid_failures_total{call="report"}[10m])) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Reports to the grid are failing."
+
+      - alert: EbbgateMeterBad
+        expr: max by (state) (ebbgate_meter_state{state!="ok"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The facility meter is {{ $labels.state }}, so power figures come from the model alone."
+
+      - alert: EbbgateNodesSilent
+        expr: max(ebbgate_silent_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gates or routers have stopped reporting."
+
+      - alert: EbbgateNodesOnOldPlan
+        expr: max(ebbgate_old_plan_nodes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gates or routers report, but get no new plans."
+
+      - alert: EbbgateEnginesDown
+        expr: sum by (pool) (ebbgate_instances{activity="down"}) / sum by (pool) (ebbgate_instances) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the {{ $labels.pool }} pool is down."
+
+      - alert: EbbgateRefusingRequests
+        expr: sum(rate(ebbgate_router_refusals_total{reason!~"key_cap|context"}[2m])) / sum(rate(ebbgate_router_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused for lack of room."
+
+      - alert: EbbgateRequestsFailing
+        expr: sum(increase(ebbgate_router_requests_total{outcome="failed"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Accepted requests have ended in an error."
+
+      - alert: EbbgateAnswersLate
+        expr: sum(rate(ebbgate_gate_late_total[5m])) / sum(rate(ebbgate_gate_runs_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of answers miss their latency target."
+
+      - alert: EbbgateControllerUnfed
+        expr: ebbgate_controller_plan_age_seconds > 10 and on () max(ebbgate_controller_leader) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no plans from the leader."
+
+      - alert: EbbgatePlanningSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(ebbgate_controller_plan_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader spends over half of each period on planning."
+
+      - alert: EbbgateNodeUnreachable
+        expr: up{job=~"ebbgate.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot reach {{ $labels.instance }}."
+
+      - alert: EbbgateCertificateExpiring
+        expr: count(ebbgate_certificate_expiry_timestamp_seconds - time() < 30 * 86400)
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificates of {{ $value }} nodes expire within 30 days."
+
+      - alert: EbbgateAcceleratorPowerSlow
+        expr: count(ebbgate_gate_accelerator_power_too_slow == 1)
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "Accelerator power refreshes too slowly to use on {{ $value }} machines."

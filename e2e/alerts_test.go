@@ -1,0 +1,60 @@
+package e2e_test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func repositoryText(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile("../" + path)
+	require.NoError(t, err)
+	return string(text)
+}
+
+func TestAlertRulesPassPromtool(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("needs promtool")
+	}
+	for _, args := range [][]string{
+		{"check", "rules", "--lint-fatal", "../deploy/alerts.yaml"},
+		{"test", "rules", "../deploy/alerts_test.yaml"},
+	} {
+		output, err := exec.CommandContext(t.Context(), "promtool", args...).CombinedOutput()
+		assert.NoError(t, err, string(output))
+	}
+}
+
+func TestEveryAlertHasATestAndAdvice(t *testing.T) {
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(repositoryText(t, "deploy/alerts.yaml"), -1)
+	require.NotEmpty(t, alerts)
+	tests, advice := repositoryText(t, "deploy/alerts_test.yaml"), repositoryText(t, "docs/monitoring.md")
+	for _, alert := range alerts {
+		assert.True(t, strings.Contains(tests, "alertname: "+alert[1]+"\n"), "%s has no test", alert[1])
+		assert.True(t, strings.Contains(advice, "`"+alert[1]+"`"), "%s has no advice", alert[1])
+	}
+}
+
+// A rule on a misspelt metric passes promtool and never fires.
+func TestAlertsAndTheirManualNameRealMetrics(t *testing.T) {
+	cluster := startCluster(t)
+	var served strings.Builder
+	for _, process := range cluster.Processes() {
+		page, err := process.Get(t.Context(), "/metrics")
+		require.NoError(t, err)
+		served.WriteString(page)
+	}
+	named := repositoryText(t, "deploy/alerts.yaml") + repositoryText(t, "docs/monitoring.md")
+	for _, metric := range regexp.MustCompile(`ebbgate_\w+`).FindAllString(named, -1) {
+		// This cluster has no grid link.
+		if !strings.HasPrefix(metric, "ebbgate_grid_") {
+			assert.True(t, regexp.MustCompile(`\b`+metric+`\b`).MatchString(served.String()), "no node serves %s", metric)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package offer
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/study"
+)
+
+// level is hours of blocks that could shed 30 kW in time and hold 40.
+func level(hours int) []block {
+	return slices.Repeat([]block{{requests: 240, reach: reach{baselineKW: 100, firmKW: 30, leastKW: 60}}}, hours*blocksPerHour)
+}
+
+func bidsKW(hours []Hour) (kw []float64) {
+	for _, hour := range hours {
+		kw = append(kw, hour.BidKW)
+	}
+	return kw
+}
+
+func TestOneBusyBlockLowersEveryHourWhoseHoldReachesIt(t *testing.T) {
+	blocks := level(5)
+	blocks[3*blocksPerHour+10].leastKW = 90
+	assert.Equal(t, []float64{30, 30, 30, 10, 30}, bidsKW(bids(blocks, Options{HoldS: 600})))
+	hours := bids(blocks, Options{HoldS: 7200, Margin: 0.1})
+	assert.Equal(t, []float64{27, 9, 9, 9, 27}, bidsKW(hours))
+	assert.Equal(t, Hour{Hour: 1, BidKW: 9, Limit: Depth, WorstAtS: 3600 + 10*BlockS, BaselineKW: 100, RequestsPerS: 2}, hours[1])
+	assert.Equal(t, Speed, hours[0].Limit)
+	assert.True(t, hours[3].Partial)
+}
+
+func TestHoldWrapsAroundAWholeDay(t *testing.T) {
+	blocks := level(24)
+	blocks[5].overloaded = true
+	hours := bids(blocks, Options{HoldS: 3600})
+	assert.Equal(t, []float64{30, 0}, bidsKW(hours[22:]))
+	assert.Equal(t, Overload, hours[23].Limit)
+	assert.False(t, hours[23].Partial)
+}
+
+func TestBlocksLieBetweenTheHoursExtremes(t *testing.T) {
+	blocks := []block{{workS: 15}, {workS: 30, reach: reach{200, 50, 120, false}}, {workS: 10, reach: reach{100, 30, 60, false}}}
+	interpolate(blocks)
+	assert.Equal(t, reach{125, 35, 75, false}, blocks[0].reach)
+	assert.Equal(t, reach{200, 50, 120, false}, blocks[1].reach)
+}
+
+const rising = `
+fleet: {large: 20, small: 80, routers: 2, machines: 10}
+duration_s: 600
+traffic:
+  rate: 36
+  classes: {large: 0.25, small: 0.40, flex: 0.35}
+  prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+  output_tokens: {mean: 500, sigma: 0.5, max: 1024}
+events:
+  - {at_s: 240, traffic: {rate: 55}}
+`
+
+// The bid is checked by the long drill that it avoids, on a seed that it has not seen.
+func TestBidIsFirmWhileTrafficRises(t *testing.T) {
+	s, err := scenario.Read(strings.NewReader(rising), "")
+	require.NoError(t, err)
+	lab := study.New(2)
+	hours, err := Day(t.Context(), lab, s, Options{HoldS: 400, Margin: 0.05})
+	require.NoError(t, err)
+	require.Len(t, hours, 1)
+	require.Positive(t, hours[0].BidKW)
+
+	held := func(cutKW float64) bool {
+		called := s.Clone()
+		called.Seed++
+		called.Events = append(called.Events, scenario.Event{AtS: 150, Curtail: &scenario.Command{CutKW: cutKW, ForS: 400}})
+		require.NoError(t, called.Complete())
+		report, err := lab.Run(t.Context(), called, "")
+		require.NoError(t, err)
+		return report.Commands[0].Firm
+	}
+	assert.True(t, held(hours[0].BidKW), "%+v", hours[0])
+	assert.False(t, held(3*hours[0].BidKW), "the bid is not needlessly small")
+}
+
+func TestTrafficTooShortToJudge(t *testing.T) {
+	s, err := scenario.Read(strings.NewReader(rising), "")
+	require.NoError(t, err)
+	s.DurationS = 60
+	_, err = Day(t.Context(), study.New(1), s, Options{HoldS: 60})
+	assert.ErrorContains(t, err, "too short")
+}
