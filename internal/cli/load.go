@@ -27,6 +27,7 @@ type loadFlags struct {
 	scale               float64
 	seed                uint64
 	operator, noTraffic bool
+	sampled             bool
 }
 
 func newLoad() *cobra.Command {
@@ -54,6 +55,7 @@ clocks must agree to a few milliseconds. Faults are not injected.`,
 	set.Uint64Var(&flags.seed, "seed", 0, "the traffic's seed (default the scenario's)")
 	set.BoolVar(&flags.operator, "operator", false, "also send the scenario's commands and sample status")
 	set.BoolVar(&flags.noTraffic, "no-traffic", false, "with --operator, leave the traffic to other processes")
+	set.BoolVar(&flags.sampled, "sampled", false, "have engines tag each run of an answer at random, as they do if the scenario has faults")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -88,7 +90,7 @@ func (f *loadFlags) run(ctx context.Context, path string) error {
 	if !f.noTraffic {
 		generator := &load.Generator{
 			Clock: siteClock, OriginS: header.OriginS, Routers: endpointURLs(cluster.Routers), APIKey: cluster.APIKey,
-			Targets: fleet.DefaultTargets(), Shard: f.shard, Shards: f.shards, Sink: records,
+			Targets: fleet.DefaultTargets(), Shard: f.shard, Shards: f.shards, Sampled: f.sampled, Sink: records,
 		}
 		tasks.Go(func() error { return generator.Play(ctx, s) })
 	}

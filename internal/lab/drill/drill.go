@@ -48,7 +48,7 @@ type Options struct {
 
 	// Started, if set, is called when the cluster serves, just before the traffic starts.
 	Started func(*local.Cluster)
-	// Watcher, if set, also gets what clients and the operator record, from many goroutines.
+	// Watcher, if set, also gets what this process records, from many goroutines: under heavy traffic, no requests.
 	Watcher record.Sink
 }
 
@@ -61,6 +61,7 @@ type drill struct {
 	originS float64
 	sink    record.Sink
 	leader  *leaderWatch
+	shards  []*local.Process
 }
 
 func (d *drill) nowS() float64 { return d.clock.NowS() - d.originS }
@@ -99,8 +100,8 @@ func Run(ctx context.Context, options Options) (*score.Report, error) {
 	cluster.Kill()
 
 	paths := []string{ownRecords, cluster.RecordPath(cluster.Meter)}
-	for _, sim := range cluster.Sims() {
-		paths = append(paths, cluster.RecordPath(sim))
+	for _, witness := range append(cluster.Sims(), d.shards...) {
+		paths = append(paths, cluster.RecordPath(witness))
 	}
 	report, err := score.Files(options.OutDir, paths...)
 	return report, errors.Join(err, crashes)
@@ -128,10 +129,16 @@ func clusterFor(options Options) local.Options {
 }
 
 func (d *drill) record(ctx context.Context, options Options, run record.Run, path string) error {
+	defer d.killShards()
+	start, err := d.startShards(options.Binary, run)
+	if err != nil {
+		return err
+	}
+	d.originS = d.clock.At(start)
+	d.sleepUntil(ctx, 0)
 	if err := meter.Settle(ctx, d.cluster.Meter.URL); err != nil {
 		return err
 	}
-	d.originS = d.clock.NowS()
 	records, err := record.Create(path, record.Header{OriginS: d.originS, Run: &run})
 	if err != nil {
 		return err
@@ -163,7 +170,12 @@ func (d *drill) play(ctx context.Context, resourcesPath string) error {
 		defer finish()
 		users, usersCtx := errgroup.WithContext(allCtx)
 		users.Go(func() error { return operator.Play(usersCtx, d.Scenario) })
-		users.Go(func() error { return generator.Play(usersCtx, d.Scenario) })
+		users.Go(func() error {
+			if len(d.shards) > 0 {
+				return d.waitForShards(usersCtx)
+			}
+			return generator.Play(usersCtx, d.Scenario)
+		})
 		return users.Wait()
 	})
 	err := all.Wait()

@@ -66,8 +66,10 @@ func (l *Live) Status(status record.Status) {
 	if status.TargetKW > 0 {
 		detail = fmt.Sprintf("%s %.0f of %.0f kW", bar(status.DeliveredKW/status.TargetKW), status.DeliveredKW, status.TargetKW)
 	}
-	fmt.Fprintf(l.Out, "%5.0f s  %-9s %6.0f kW  %-32s %7d answered, %d not\n",
-		status.AtS, status.State, status.PowerKW, detail, l.completed, l.others)
+	if l.completed+l.others > 0 {
+		detail = fmt.Sprintf("%-32s %7d answered, %d not", detail, l.completed, l.others)
+	}
+	fmt.Fprintf(l.Out, "%5.0f s  %-9s %6.0f kW  %s\n", status.AtS, status.State, status.PowerKW, detail)
 	if changed && status.Reason != "" {
 		fmt.Fprintf(l.Out, "%9s%s\n", "", status.Reason)
 	}
