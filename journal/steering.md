@@ -1,0 +1,32 @@
+# Steering by forecast, with the meter as a slow trim
+
+## The problem
+
+A closed instance keeps drawing for up to 19 s, and the meter is 2 s late. A loop that closes instances until the meter reads the target has by then closed far too
+many. The `pid` rival is that loop; [results](../docs/results.md) has its figures.
+
+## The design
+
+The plant is lopsided: closing acts over seconds, but waking acts within one plan. So there is no need to guess the right number of instances at the command.
+Close everything that latency allows, and wake as the forecast 0.8 s ahead crosses the aim. The forecast needs only the chance that each running answer ends in that time.
+On the reference run t90 is 4.7 s, against 4.1 s if nothing at all is admitted, and the peak is 104% of the command.
+
+Three details mattered:
+
+- **Two loops.** A large instance opened by mistake takes 19 s to give back, and a small one 3 s. So a steady-state model sets the large pool, and only the small pool follows the fast forecast, until it runs out of range.
+- **A life table, not a histogram of finished answers.** Finished answers under-count long ones for exactly as long as they matter. Counting how many running answers pass each length needs
+  nothing but the reports, and finds a cap such as 1,024 tokens.
+- **A fallback set in each plan.** The first plans of a cut close far more than the command needs. If the controllers died then, holding "the last plan" would cut 2,000 kW instead of 1,200. Each plan therefore also names the settled allocation, and stale plans fall back to that.
+
+## What went wrong
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A 150 kW cut peaked at 194 kW | The forecast assumed that the 20 empty solos would fill. Some are always empty, so it read 20 kW high | Subtract standing vacancies: peak 179 kW |
+| Cuts averaged 99.3 to 100.4% | The meter reads 0.5% high, and a 30-sample baseline is a few kW off | Margin from 1.5% to 2%, and at least 0.6 of the traffic's noise |
+| A small cut moved 7 to 17% of flexible work | Near the deadline, noise made the forecast look late | No such move in the last 2 s |
+| With Mooncake's prompts the least open set grew 2.3 times, and 67% of flexible work moved | It grew whenever 1% of requests overflowed, but a 100,000-token prompt always needs an empty instance | Tolerate 5%: 36% moved |
+
+## Chosen without a comparison
+
+Outside a cut the planner takes cooling as settled, and lets the meter's trim absorb the difference. A filter that starts on an idle fleet would be about 460 kW wrong and take minutes to forget it.
