@@ -5,7 +5,7 @@ All figures are from the virtual-time drill of `scenarios/larkspur-peak.yaml` at
 
 ## The problem
 
-With two-choice spreading the cut at 10 s was 1,020 kW (firm 1,133), although 2,000 kW was there after 30 s. The planner's own forecast showed why:
+With two-choice spreading the cut at 10 s was 1,020 kW (firm 1,133), although 2,000 kW was there after 30 s. The power left shows why:
 about 790 of 1,000 large instances still held an answer at 10 s. No controller can change that after the command.
 
 What may be spent beforehand is small. Against spreading (18.74 ms a token at the median, 20.45 at p99, 1,843 kW in the large pool)
