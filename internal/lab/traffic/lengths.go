@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -35,7 +34,7 @@ func readLengths(path string) ([]lengthRow, error) {
 	}
 	rows, err := read(file)
 	if err == nil && len(rows) == 0 {
-		err = errors.New("no rows")
+		err = errNoRows
 	}
 	if err != nil {
 		return nil, fmt.Errorf("lengths %s: %w", path, err)

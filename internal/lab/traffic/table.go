@@ -3,7 +3,9 @@ package traffic
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -14,6 +16,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/textfile"
 )
 
+var errNoRows = errors.New("no rows")
+
 // table reads delimited rows as spreadsheets save them: with commas,
 // semicolons or tabs, with or without a header, and with blank rows.
 type table struct {
@@ -22,7 +26,7 @@ type table struct {
 	// position has each name's place in a row, or -1.
 	position []int
 	row      []string
-	// unread is set while the first row is data that next has not yet returned.
+	// unread is set while row is one that next has not yet returned.
 	unread bool
 	// err is the first failure to read a row or a field.
 	err error
@@ -37,10 +41,7 @@ func newTable(raw io.Reader, names []string, required int, aliases map[string]st
 	t.reader.FieldsPerRecord, t.reader.ReuseRecord = -1, true
 	t.reader.TrimLeadingSpace = t.reader.Comma != '\t'
 	if !t.next() {
-		if t.err == nil {
-			t.err = io.ErrUnexpectedEOF
-		}
-		return nil, fmt.Errorf("no rows: %w", t.err)
+		return nil, cmp.Or(t.err, errNoRows)
 	}
 	_, err := t.parse(t.row[0])
 	t.unread = err == nil
@@ -55,6 +56,9 @@ func newTable(raw io.Reader, names []string, required int, aliases map[string]st
 	}
 	if missing := slices.Index(t.position[:required], -1); missing >= 0 {
 		return nil, fmt.Errorf("the header has no column %s: expected %s", names[missing], strings.Join(names, ","))
+	}
+	if t.unread = t.next(); !t.unread {
+		return nil, cmp.Or(t.err, errNoRows)
 	}
 	return t, nil
 }

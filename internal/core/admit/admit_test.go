@@ -1,0 +1,252 @@
+package admit_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// rig is a large instance's ledger, under a plan that is always fresh.
+type rig struct {
+	*admit.Ledger
+	nowS    float64
+	plan    plan.Plan
+	running []*admit.Ticket
+}
+
+func newRig(role plan.Role, reserveTokens int) *rig {
+	r := &rig{Ledger: admit.New(profiles.Larkspur(fleet.Large), fleet.Large, fleet.DefaultTargets()), nowS: 1}
+	r.plan = plan.Plan{Version: plan.Version{Term: 1, Seq: 100}, Roles: []plan.Role{role}}
+	r.plan.Pools[fleet.Large].ReserveTokens = reserveTokens
+	return r
+}
+
+func (r *rig) offer(offer admit.Offer) (*admit.Ticket, fleet.Refusal) {
+	if offer.FirstLeftS == 0 {
+		offer.FirstLeftS = fleet.DefaultTargets()[fleet.ClassLarge].FirstTokenS(offer.PromptTokens)
+	}
+	return r.Offer(r.nowS, offer, plan.Held{Plan: &r.plan, MadeAtS: r.nowS}, plan.Seat{}, 0)
+}
+
+func (r *rig) refusal(offer admit.Offer) fleet.Refusal {
+	ticket, refusal := r.offer(offer)
+	if ticket != nil {
+		r.Abandon(r.nowS, ticket)
+	}
+	return refusal
+}
+
+// start admits a request and gives it tokens at once, so that it has ample slack.
+func (r *rig) start(offer admit.Offer, tokens int) fleet.Refusal {
+	ticket, refusal := r.offer(offer)
+	if refusal == fleet.Admitted {
+		r.Commit(r.nowS, ticket)
+		r.Tokens(r.nowS, ticket, tokens)
+		r.running = append(r.running, ticket)
+	}
+	return refusal
+}
+
+func (r *rig) fill(offer admit.Offer, tokens int) (refusal fleet.Refusal) {
+	for refusal == fleet.Admitted {
+		refusal = r.start(offer, tokens)
+	}
+	return refusal
+}
+
+func TestPlanAndClassAreEnforced(t *testing.T) {
+	current, old := plan.Version{Term: 1, Seq: 99}, plan.Version{Term: 1, Seq: 50}
+	for name, c := range map[string]struct {
+		role  plan.Role
+		offer admit.Offer
+		want  fleet.Refusal
+	}{
+		"open":               {plan.Open, admit.Offer{Class: fleet.ClassFlex}, fleet.Admitted},
+		"wrong pool":         {plan.Open, admit.Offer{Class: fleet.ClassSmall}, fleet.RefusedModel},
+		"unknown class":      {plan.Open, admit.Offer{Class: 9}, fleet.RefusedModel},
+		"past the context":   {plan.Open, admit.Offer{PromptTokens: 131_000, Generated: 72}, fleet.RefusedContext},
+		"absurd prompt":      {plan.Open, admit.Offer{PromptTokens: 1 << 32}, fleet.RefusedContext},
+		"closed":             {plan.Closed, admit.Offer{PlanVersion: current}, fleet.RefusedClosed},
+		"overflow":           {plan.Closed, admit.Offer{Overflow: true, PlanVersion: current}, fleet.Admitted},
+		"stale overflow":     {plan.Closed, admit.Offer{Overflow: true, PlanVersion: old}, fleet.RefusedClosed},
+		"recovery":           {plan.Closed, admit.Offer{Recovery: true}, fleet.Admitted},
+		"cordoned, recovery": {plan.Barred, admit.Offer{Recovery: true}, fleet.RefusedClosed},
+	} {
+		assert.Equal(t, c.want, newRig(c.role, 0).refusal(c.offer), name)
+	}
+
+	solo := newRig(plan.Solo, 0)
+	assert.Equal(t, fleet.RefusedClosed, solo.fill(admit.Offer{}, 1))
+	assert.Equal(t, 1, solo.Len())
+
+	down := newRig(plan.Open, 0)
+	down.SetUp(false)
+	assert.Equal(t, fleet.RefusedDown, down.refusal(admit.Offer{Recovery: true}))
+}
+
+func TestRoomIsKeptForRecoveries(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	short := admit.Offer{PromptTokens: 10, MaxTokens: 100}
+	assert.Equal(t, fleet.RefusedBatch, r.fill(short, 50))
+	assert.Equal(t, plan.FullLoad, r.Load())
+	fresh := r.Len()
+	short.Recovery = true
+	assert.Equal(t, fleet.RefusedBatch, r.fill(short, 50))
+	assert.Greater(t, r.Len(), fresh+10)
+	assert.LessOrEqual(t, r.Len(), 256)
+}
+
+func TestALongPromptWaitsUntilOthersHaveSlack(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	long := admit.Offer{PromptTokens: 60_000}
+	assert.Equal(t, fleet.Admitted, r.refusal(long), "an empty engine delays nobody")
+	r.start(admit.Offer{PromptTokens: 100}, 1)
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(long), "its 4.2 s would make the young request late")
+	r.nowS += 3.4
+	r.Tokens(r.nowS, r.running[0], 200)
+	assert.Equal(t, fleet.Admitted, r.refusal(long))
+}
+
+func TestShortPromptsCannotStarveALongOne(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	r.start(admit.Offer{PromptTokens: 100, FirstLeftS: 0.4}, 1)
+	short := admit.Offer{PromptTokens: 100}
+	assert.Equal(t, fleet.Admitted, r.refusal(short))
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Offer{PromptTokens: 7000}))
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(short), "the slack is now being saved up")
+	r.Tokens(r.nowS, r.running[0], 10)
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 7000}))
+}
+
+func TestUnprovenAnswersWouldFitAtTenTimesTheirLength(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	offer := admit.Offer{PromptTokens: 600}
+	assert.Equal(t, fleet.RefusedMemory, r.fill(offer, 100))
+	assert.LessOrEqual(t, r.Len()*(600+5000), 450_000)
+	unproven := r.Len()
+
+	r.Finish(r.nowS, r.running[unproven-1])
+	r.fill(offer, 100)
+	assert.Equal(t, unproven, r.Len(), "one early end could be a client that hung up")
+
+	r.Finish(r.nowS, r.running[unproven-2])
+	r.fill(offer, 100)
+	assert.Greater(t, r.Len(), 2*unproven-5, "two vouch for all that came before")
+}
+
+func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
+	lastResort := admit.Offer{PromptTokens: 600, Overflow: true}
+	calm := newRig(plan.Open, 500)
+	calm.fill(lastResort, 100)
+	assert.Greater(t, calm.Len(), 128)
+
+	warned := newRig(plan.Open, 2500)
+	warned.fill(lastResort, 100)
+	assert.Less(t, warned.Len(), 80)
+}
+
+func TestOldAnswersRaiseTheReserveWithoutAPlan(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	assert.Equal(t, fleet.RefusedMemory, r.fill(admit.Offer{PromptTokens: 600}, 4000))
+	assert.InDelta(t, 40, r.Len(), 8)
+
+	capped := newRig(plan.Open, 0)
+	capped.fill(admit.Offer{PromptTokens: 600, MaxTokens: 4100}, 4000)
+	assert.Equal(t, 90, capped.Len(), "max_tokens is a certain bound")
+}
+
+func TestHoldsExpire(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	huge := admit.Offer{PromptTokens: 100_000}
+	first, _ := r.offer(huge)
+	second, _ := r.offer(admit.Offer{PromptTokens: 10, FirstLeftS: 20})
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Offer{PromptTokens: 10}), "a hold takes room")
+
+	r.nowS += 2 * admit.HoldS
+	assert.Equal(t, fleet.Admitted, r.start(admit.Offer{PromptTokens: 10}, 1))
+	assert.False(t, r.Commit(r.nowS, first), "its room has gone")
+	assert.True(t, r.Commit(r.nowS, second), "there is still room for this one")
+	assert.Len(t, r.Report(r.nowS).Started, 2)
+}
+
+func TestASlowEngineIsNoticedAndGetsLess(t *testing.T) {
+	capacity := func(slowdown float64) int {
+		r, profile := newRig(plan.Open, 0), profiles.Larkspur(fleet.Large)
+		short := admit.Offer{PromptTokens: 10, MaxTokens: 400}
+		r.start(short, 1)
+		var seen float32
+		for range 300 {
+			r.nowS += slowdown * profile.DecodeS(1)
+			r.Tokens(r.nowS, r.running[0], 1)
+			seen = r.Report(r.nowS).Slowdown
+		}
+		assert.InEpsilon(t, slowdown, seen, 0.05)
+		r.fill(short, 50)
+		return r.Len()
+	}
+	assert.Greater(t, capacity(1), 200)
+	assert.Less(t, capacity(2), 60)
+	assert.Equal(t, 1, capacity(3))
+}
+
+func TestReportsGiveTheClientsLatency(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	for _, offer := range []admit.Offer{{FirstLeftS: 0.9}, {FirstLeftS: 3, Recovery: true, Generated: 40}} {
+		ticket, _ := r.offer(offer)
+		r.Commit(r.nowS, ticket)
+		r.Tokens(r.nowS+0.2, ticket, 1)
+		r.Tokens(r.nowS+0.4, ticket, 10)
+		r.Finish(r.nowS+0.4, ticket)
+	}
+	state := r.Report(r.nowS + 1)
+	assert.Len(t, state.Started, 1, "a recovery is not new traffic")
+	require.Len(t, state.Finished, 2)
+	assert.InDelta(t, 0.3, state.Finished[0].FirstTokenS, 1e-6)
+	assert.InDelta(t, 0.02, state.Finished[0].PerTokenS, 1e-6)
+	assert.InDelta(t, 0.2, state.Finished[1].FirstTokenS, 1e-6)
+	assert.EqualValues(t, 51, state.Finished[1].OutputTokens)
+}
+
+func TestNoOrderOfCallsLeaksRoom(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	r := newRig(plan.Open, 0)
+	var tickets []*admit.Ticket
+	for range 20_000 {
+		r.nowS += random.Float64() * 0.02
+		if ticket, _ := r.offer(admit.Offer{PromptTokens: random.IntN(3000), Choices: random.IntN(3), Generated: random.IntN(9)}); ticket != nil {
+			tickets = append(tickets, ticket)
+		}
+		at := len(tickets) - 1 - random.IntN(min(len(tickets), 20))
+		switch ticket := tickets[at]; random.IntN(6) {
+		case 0, 1:
+			r.Commit(r.nowS, ticket)
+		case 2, 3:
+			r.Tokens(r.nowS, ticket, random.IntN(5000))
+		case 4:
+			r.Finish(r.nowS, ticket)
+		default:
+			r.Abandon(r.nowS, ticket)
+		}
+		if len(tickets) > 20 {
+			r.Abandon(r.nowS, tickets[0])
+			tickets = slices.Delete(tickets, 0, 1)
+		}
+	}
+	for _, ticket := range tickets {
+		r.Abandon(r.nowS, ticket)
+	}
+	assert.Zero(t, r.Load())
+	assert.Zero(t, r.Len())
+	r.nowS += 100
+	r.start(admit.Offer{MaxTokens: 10}, 5)
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 1000, MaxTokens: 10, FirstLeftS: 20}))
+	assert.EqualValues(t, 1, r.Load())
+}

@@ -1,0 +1,151 @@
+package scenario_test
+
+import (
+	"bytes"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+const base = `
+fleet: {large: 100, small: 400, routers: 40, machines: 100}
+duration_s: 200
+traffic:
+  rate: 250
+  classes: {large: 0.25, small: 0.40, flex: 0.35}
+  prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+  output_tokens: {mean: 500, sigma: 0.5}
+`
+
+func withEvents(events ...string) string {
+	return base + "events:\n  - {" + strings.Join(events, "}\n  - {") + "}\n"
+}
+
+func read(t *testing.T, text string) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Read(strings.NewReader(text), "dir")
+	require.NoError(t, err)
+	return s
+}
+
+func TestEveryShippedScenarioLoads(t *testing.T) {
+	loaded := 0
+	require.NoError(t, filepath.WalkDir("../../../scenarios", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == ".yaml" {
+			_, err = scenario.Load(path)
+			loaded++
+		}
+		return err
+	}))
+	assert.Greater(t, loaded, 20)
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	change := func(old, replacement string) string { return strings.Replace(base, old, replacement, 1) }
+	for want, text := range map[string]string{
+		"durration_s":                        change("duration_s", "durration_s"),
+		"fleet.routers: is 0":                change("routers: 40", "routers: 0"),
+		"fleet.machines: is 501":             change("machines: 100", "machines: 501"),
+		"traffic.rate: is NaN":               change("rate: 250", "rate: .nan"),
+		"shares add up to 1.5":               change("large: 0.25", "large: 0.75"),
+		"traffic.output_tokens.sigma":        change("sigma: 0.5", "sigma: -1"),
+		"either traffic or trace":            base + "trace: t.csv\n",
+		"events[0]: does nothing":            withEvents("at_s: 1"),
+		"both kill and pause":                withEvents("at_s: 1, kill: router/1, pause: router/2"),
+		"events[1]: at_s: is 201":            withEvents("at_s: 1, release: true", "at_s: 201, release: true"),
+		`unknown target "rooter/1"`:          withEvents("at_s: 1, kill: rooter/1"),
+		`unknown target "router/-1"`:         withEvents("at_s: 1, kill: router/-1"),
+		"router/40: the fleet has 40":        withEvents("at_s: 1, kill: router/40"),
+		"cannot strike a node of type route": withEvents("at_s: 1, slow: router/1, factor: 2"),
+		"factor: is 0":                       withEvents("at_s: 1, slow: machine/1"),
+		"factor: has no meaning for kill":    withEvents("at_s: 1, kill: machine/1, factor: 2"),
+		"curtail.cut_kw: is -5":              withEvents("at_s: 1, curtail: {cut_kw: -5, for_s: 60}"),
+		"cut_kw, limit_kw: give one":         withEvents("at_s: 1, curtail: {cut_kw: 5, limit_kw: 5, for_s: 60}"),
+		`meter: is "broken"`:                 withEvents("at_s: 1, meter: broken"),
+		"disk_from_s: is 9":                  withEvents("at_s: 5, restore: controller/1, disk_from_s: 9"),
+	} {
+		_, err := scenario.Read(strings.NewReader(text), ".")
+		assert.ErrorContains(t, err, want)
+	}
+}
+
+func TestScalingKeepsRoutersAndLeavesTheOriginal(t *testing.T) {
+	s := read(t, withEvents("at_s: 70, kill: machine/12", "at_s: 60, curtail: {cut_kw: 120, for_s: 60}", "at_s: 80, traffic: {rate: 500}"))
+	small, err := s.Scaled(0.1)
+	require.NoError(t, err)
+
+	assert.Equal(t, scenario.Fleet{Large: 10, Small: 40, Routers: 40, Machines: 10, Controllers: 3}, small.Fleet)
+	assert.InDelta(t, 25, small.Traffic.Rate, 1e-9)
+	assert.InDelta(t, 12, small.Events[0].Curtail.CutKW, 1e-9, "events are sorted by time")
+	assert.Equal(t, []scenario.Node{{Role: scenario.Machine, Index: 2}}, small.Nodes(1, 0), "targets wrap")
+	assert.InDelta(t, 50, *small.Events[2].Traffic.Rate, 1e-9)
+	assert.Equal(t, []float64{250, 120, 500}, []float64{s.Traffic.Rate, s.Events[0].Curtail.CutKW, *s.Events[2].Traffic.Rate})
+
+	_, err = s.Scaled(0)
+	assert.ErrorContains(t, err, "scale")
+}
+
+func TestTargets(t *testing.T) {
+	s := read(t, withEvents(
+		"at_s: 1, curtail: {cut_kw: 1, for_s: 1}",
+		"at_s: 2, kill: [controller/leader, controller/follower, Router/3-4, router/4]",
+		"at_s: 3, kill: machine/5%",
+		"at_s: 4, isolate: [router/0-9, machine/1]",
+		"at_s: 5, isolate: controller/leader, from: controllers",
+	))
+	names := func(nodes []scenario.Node) (names []string) {
+		for _, node := range nodes {
+			names = append(names, node.String())
+		}
+		return names
+	}
+	assert.Equal(t, []string{"controller/0", "controller/2", "router/3", "router/4"}, names(s.Nodes(1, 2)))
+	assert.Len(t, s.Nodes(2, 0), 5)
+	assert.Equal(t, s.Nodes(2, 0), s.WithoutCommands().Nodes(2, 0), "the run with no command meets the same faults")
+	assert.Len(t, s.Peers(3, 0), 30+99+3)
+	assert.Equal(t, []string{"controller/0", "controller/2"}, names(s.Peers(4, 1)))
+}
+
+func TestEveryMachineGetsAnInstance(t *testing.T) {
+	f := scenario.Fleet{Large: 3, Small: 4, Machines: 7}
+	used := map[int]bool{}
+	for _, pool := range fleet.Pools {
+		for index := range f.Instances(pool) {
+			used[f.MachineOf(pool, index)] = true
+		}
+	}
+	assert.Len(t, used, 7)
+}
+
+func TestRandomFaultsCoverEveryKindAndSurviveAFile(t *testing.T) {
+	s := read(t, base)
+	kinds := map[scenario.Kind]bool{}
+	for seed := range uint64(100) {
+		faulty, err := s.WithRandomFaults(seed+1, 8, 30, 150)
+		require.NoError(t, err)
+		lostDisks := 0
+		for _, event := range faulty.Events {
+			kinds[event.Kind()] = true
+			if event.Kind() == scenario.Wipe || event.Kind() == scenario.Restore {
+				lostDisks++
+			}
+		}
+		assert.LessOrEqual(t, lostDisks, 1)
+
+		text, err := yaml.Marshal(faulty)
+		require.NoError(t, err)
+		again, err := scenario.Read(bytes.NewReader(text), ".")
+		require.NoError(t, err)
+		assert.Equal(t, faulty, again)
+	}
+	assert.Len(t, kinds, 11)
+	assert.Empty(t, s.Events)
+}

@@ -1,0 +1,204 @@
+package traffic_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+	"gonum.org/v1/gonum/stat"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+)
+
+const (
+	site     = "fleet: {large: 10, small: 40, routers: 40, machines: 10}\nduration_s: 100\n"
+	mix      = "traffic:\n  rate: 1000\n  classes: {large: 0.25, small: 0.40, flex: 0.35}\n"
+	larkspur = site + mix + "  prompt_tokens: {mean: 600, sigma: 0.8}\n  output_tokens: {mean: 500, sigma: 0.5, max: 1024}\n"
+)
+
+// load reads a scenario from a folder that also holds one file.
+func load(t *testing.T, text, fileName, fileText string) *scenario.Scenario {
+	t.Helper()
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, fileName), []byte(fileText), 0o600))
+	s, err := scenario.Read(strings.NewReader(text), dir)
+	require.NoError(t, err)
+	return s
+}
+
+func drain(t *testing.T, s *scenario.Scenario) (arrivals []traffic.Arrival) {
+	t.Helper()
+	stream, err := traffic.Open(s)
+	require.NoError(t, err)
+	defer stream.Close()
+	for a, ok := stream.Next(); ok; a, ok = stream.Next() {
+		if len(arrivals) > 0 && a.AtS < arrivals[len(arrivals)-1].AtS {
+			t.Fatalf("arrival %d is out of order", a.Index)
+		}
+		arrivals = append(arrivals, a)
+	}
+	require.NoError(t, stream.Err())
+	return arrivals
+}
+
+func generate(t *testing.T, text string) []traffic.Arrival {
+	t.Helper()
+	return drain(t, load(t, text, "unused", ""))
+}
+
+func count(arrivals []traffic.Arrival, matches func(traffic.Arrival) bool) (n float64) {
+	for _, a := range arrivals {
+		if matches(a) {
+			n++
+		}
+	}
+	return n
+}
+
+func perSecond(arrivals []traffic.Arrival) []float64 {
+	counts := make([]float64, 100)
+	for _, a := range arrivals {
+		counts[int(a.AtS)]++
+	}
+	return counts
+}
+
+func TestGeneratedTrafficHasTheShapeAskedFor(t *testing.T) {
+	arrivals := generate(t, larkspur+"  router_skew: 0.6\n")
+	total := float64(len(arrivals))
+	mean, variance := stat.MeanVariance(perSecond(arrivals), nil)
+	assert.InEpsilon(t, 1000, mean, 0.01)
+	assert.InEpsilon(t, mean, variance, 0.4, "Poisson")
+	assert.InDelta(t, 0.35, count(arrivals, func(a traffic.Arrival) bool { return a.Class == fleet.ClassFlex })/total, 0.01)
+	assert.InDelta(t, 4.4, count(arrivals, func(a traffic.Arrival) bool { return a.Router == 0 })/(total/40), 0.15)
+	assert.InDelta(t, 0.046, count(arrivals, func(a traffic.Arrival) bool { return a.OutputTokens == 1024 })/total, 0.004, "the tail is clipped, not redrawn")
+	promptTokens := 0
+	for _, a := range arrivals {
+		promptTokens += a.PromptTokens
+	}
+	assert.InEpsilon(t, 600, float64(promptTokens)/total, 0.01)
+
+	assert.Equal(t, arrivals[:100], generate(t, larkspur+"  router_skew: 0.6\n")[:100])
+	assert.NotEqual(t, arrivals[:100], generate(t, larkspur+"  router_skew: 0.6\nseed: 2\n")[:100])
+}
+
+func TestTrafficChanges(t *testing.T) {
+	arrivals := generate(t, larkspur+`events:
+  - {at_s: 10, traffic: {rate: 2000, over_s: 20}}
+  - {at_s: 40, surge: 2, back_after_s: 10}
+  - {at_s: 60, traffic: {rate: 0}}
+  - {at_s: 70, traffic: {rate: 500, classes: {large: 1}, output_tokens: {mean: 5000, sigma: 0}}}
+`)
+	counts := perSecond(arrivals)
+	for decade, want := range []float64{1000, 1250, 1750, 2000, 4000, 2000, 0, 500} {
+		assert.InDelta(t, want, stat.Mean(counts[10*decade:10*decade+10], nil), 0.04*want, "from %d s", 10*decade)
+	}
+	assert.Zero(t, count(arrivals, func(a traffic.Arrival) bool {
+		return (a.AtS >= 70) != (a.OutputTokens == 5000 && a.Class == fleet.ClassLarge)
+	}))
+}
+
+func TestBurstsKeepTheRateAndRaiseItsVariance(t *testing.T) {
+	arrivals := generate(t, larkspur+"  keys: {count: 100, skew: 1, burst: 10}\n")
+	mean, variance := stat.MeanVariance(perSecond(arrivals), nil)
+	assert.InEpsilon(t, 1000, mean, 0.05)
+	assert.Greater(t, variance, 10*mean)
+	assert.InDelta(t, 0.193, count(arrivals, func(a traffic.Arrival) bool { return a.Key == 0 })/float64(len(arrivals)), 0.02)
+}
+
+func TestEachTurnCarriesItsConversation(t *testing.T) {
+	arrivals := generate(t, larkspur+"  sessions: {turns: 4, gap_s: 2}\n")
+	last := map[string]traffic.Arrival{}
+	broken := count(arrivals, func(a traffic.Arrival) bool {
+		earlier, seen := last[a.Session]
+		last[a.Session] = a
+		return seen && (a.AtS < earlier.AtS+2 || a.Class != earlier.Class || a.PromptTokens <= earlier.PromptTokens+earlier.OutputTokens)
+	})
+	assert.Zero(t, broken)
+	assert.InDelta(t, 4, float64(len(arrivals))/float64(len(last)), 0.3)
+}
+
+func TestLengthsComeFromAzureAndMooncakeFiles(t *testing.T) {
+	for name, text := range map[string]string{
+		"azure.csv":      "TIMESTAMP,ContextTokens,GeneratedTokens\r\n2023-11-16 18:15:46.68,374,44\r\n2023-11-16 18:15:50.99,396,109\r\n",
+		"mooncake.jsonl": `{"timestamp": 0, "input_length": 374, "output_length": 44, "hash_ids": [0]}` + "\n" + `{"input_length": 396, "output_length": 109}`,
+	} {
+		pairs := map[[2]int]bool{}
+		for _, a := range drain(t, load(t, site+mix+"  lengths: "+name+"\n", name, text)) {
+			pairs[[2]int{a.PromptTokens, a.OutputTokens}] = true
+		}
+		assert.Equal(t, map[[2]int]bool{{374, 44}: true, {396, 109}: true}, pairs, name)
+	}
+}
+
+const header = "at_s,class,prompt_tokens,output_tokens,max_tokens,session,router\n"
+
+func loadTrace(t *testing.T, text string) *scenario.Scenario {
+	t.Helper()
+	return load(t, site+"trace: t.csv\n", "t.csv", text)
+}
+
+func TestTracesReadTheSameHoweverTheyWereSaved(t *testing.T) {
+	const rows = "0.5,large,600,500,,,3\n1.25,flex,70,900,256,chat 1,39\n100,small,1,1,,,0\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(header+rows, ",", "\t"))
+	require.NoError(t, err)
+	for name, text := range map[string]string{
+		"plain":      header + rows,
+		"no header":  rows,
+		"windows":    "\ufeff" + strings.ReplaceAll(header+rows, "\n", "\r\n"),
+		"european":   strings.NewReplacer(",", ";", ".", ",").Replace(header + rows),
+		"hinted":     "sep=|\n" + strings.ReplaceAll(header+rows, ",", "|"),
+		"utf-16":     utf16,
+		"blank rows": "\n" + header + ",,,,,,\n" + rows + "\n  \n",
+		"reordered":  "Router, Class,AT_S,note,Prompt_Tokens,output_tokens,session,max_tokens\n3.0, LARGE,0.5,x,600,500\n39,Flex,1.25,,70,900,\"chat 1\",256.0",
+	} {
+		assert.Equal(t, []traffic.Arrival{
+			{AtS: 0.5, Class: fleet.ClassLarge, PromptTokens: 600, OutputTokens: 500, Router: 3},
+			{Index: 1, AtS: 1.25, Class: fleet.ClassFlex, PromptTokens: 70, OutputTokens: 900, MaxTokens: 256, Session: "chat 1", Router: 39},
+		}, drain(t, loadTrace(t, text)), name)
+	}
+}
+
+func TestBadTracesNameTheLineAndColumn(t *testing.T) {
+	const good = "1,large,5,5,,,\n"
+	for text, want := range map[string]string{
+		"":                                     "no rows",
+		header:                                 "no rows",
+		"at_s,class,prompt\n":                  "no column prompt_tokens",
+		header + good + "0.5,large,5,5,,,\n":   "line 3: at_s",
+		header + good + "NaN,large,5,5,,,\n":   "line 3: at_s",
+		header + "1,huge,5,5,,,\n":             "line 2: class",
+		header + "1,large,5\n":                 "line 2: output_tokens",
+		header + "1,large,5.5,5\n":             "line 2: prompt_tokens",
+		header + "1,large,5,5,,,40\n":          "line 2: router",
+		"1;large;1.000;5\n":                    "line 1: prompt_tokens",
+		header + good + "2,large,5,5,,\"a,1\n": "line 3",
+	} {
+		assert.ErrorContains(t, traffic.Check(loadTrace(t, text)), want, text)
+	}
+}
+
+func TestScalingATraceKeepsConversationsWhole(t *testing.T) {
+	var text strings.Builder
+	for i := range 4000 {
+		text.WriteString("1,large,5,5,," + string(rune('一'+i/4)) + ",\n")
+	}
+	for _, scale := range []float64{0.25, 2.5} {
+		s, err := loadTrace(t, text.String()).Scaled(scale)
+		require.NoError(t, err)
+		turns := map[string]int{}
+		for _, a := range drain(t, s) {
+			turns[a.Session]++
+		}
+		assert.InEpsilon(t, 1000*scale, len(turns), 0.15)
+		for session, n := range turns {
+			require.Equal(t, 4, n, session)
+		}
+	}
+}
