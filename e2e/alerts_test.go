@@ -36,8 +36,8 @@ func TestEveryAlertHasATestAndAdvice(t *testing.T) {
 	require.NotEmpty(t, alerts)
 	tests, advice := repositoryText(t, "deploy/alerts_test.yaml"), repositoryText(t, "docs/monitoring.md")
 	for _, alert := range alerts {
-		assert.True(t, strings.Contains(tests, "alertname: "+alert[1]+"\n"), "%s has no test", alert[1])
-		assert.True(t, strings.Contains(advice, "`"+alert[1]+"`"), "%s has no advice", alert[1])
+		assert.Contains(t, tests, "alertname: "+alert[1]+"\n", "%s has no test", alert[1])
+		assert.Contains(t, advice, "`"+alert[1]+"`", "%s has no advice", alert[1])
 	}
 }
 

@@ -34,8 +34,12 @@ func openTab(t *testing.T, browserPath, url string) tab {
 	page := browser.MustPage().MustSetViewport(1440, 900, 1, false).Context(t.Context())
 	var watching sync.WaitGroup
 	watching.Go(page.EachEvent(
-		func(e *proto.RuntimeExceptionThrown) { t.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description) },
-		func(e *proto.NetworkRequestWillBeSent) { assert.True(t, strings.HasPrefix(e.Request.URL, url), e.Request.URL) },
+		func(e *proto.RuntimeExceptionThrown) {
+			t.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description)
+		},
+		func(e *proto.NetworkRequestWillBeSent) {
+			assert.True(t, strings.HasPrefix(e.Request.URL, url), e.Request.URL)
+		},
 	))
 	t.Cleanup(func() {
 		watching.Wait()
