@@ -25,6 +25,7 @@ type table struct {
 	names  []string
 	// position has each name's place in a row, or -1.
 	position []int
+	header   []string
 	row      []string
 	// unread is set while row is one that next has not yet returned.
 	unread bool
@@ -56,6 +57,9 @@ func newTable(raw io.Reader, names []string, required int, aliases map[string]st
 	}
 	if missing := slices.Index(t.position[:required], -1); missing >= 0 {
 		return nil, fmt.Errorf("the header has no column %s: expected %s", names[missing], strings.Join(names, ","))
+	}
+	if !t.unread {
+		t.header = slices.Clone(t.row)
 	}
 	if t.unread = t.next(); !t.unread {
 		return nil, cmp.Or(t.err, errNoRows)

@@ -56,7 +56,7 @@ func openTrace(s *scenario.Scenario) (*trace, error) {
 // traceTable reads a trace, or a request log as one.
 func traceTable(file *os.File) (*table, error) {
 	rows, err := newTable(file, traceColumns, columnOutput+1, nil)
-	if err != nil || !slices.Contains(rows.row, requestlog.FormatColumn) {
+	if err != nil || !slices.Contains(rows.header, requestlog.FormatColumn) {
 		return rows, err
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
