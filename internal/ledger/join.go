@@ -130,7 +130,7 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 		return nil, fmt.Errorf("cannot write to %s: %w", l.cfg.Dir, err)
 	}
 	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause())
-	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, l.store, l.store.snapshots, guard)
+	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, patientStore{l.store, ctx}, l.store.snapshots, guard)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot read %s: %w", l.cfg.Dir, err), guard.Close())
 	}

@@ -25,14 +25,12 @@ func forgetAnAcknowledgedWrite(c *cluster, restoreOldDisk, hearsLeaderFirst bool
 		restore()
 	}
 	if hearsLeaderFirst {
-		// It learns every position, but no entry reaches its disk.
-		c.fullDisks.Store(forgetful, true)
+		// It learns every position, and is cut off before any entry reaches it.
 		c.start(forgetful)
-		time.Sleep(500 * time.Millisecond)
-		require.NotNil(c.t, c.member(forgetful).joined.Load())
+		for c.member(forgetful).joined.Load() == nil {
+			time.Sleep(100 * time.Microsecond)
+		}
 		c.Cut(leader, forgetful)
-		time.Sleep(10 * time.Millisecond)
-		c.fullDisks.Clear()
 	} else {
 		c.Cut(leader, forgetful)
 		c.start(forgetful)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -88,19 +89,39 @@ func (s *store) number(key string) (uint64, error) {
 	return value, err
 }
 
-// StoreLogs remembers whether the last write failed, as it does on a full disk.
-func (s *store) StoreLogs(logs []*raft.Log) (err error) {
+// StoreLogs stores entries, or remembers why it cannot.
+func (s *store) StoreLogs(logs []*raft.Log) error {
+	return s.write(func() error { return s.BoltStore.StoreLogs(logs) })
+}
+
+func (s *store) write(do func() error) (err error) {
 	if s.cfg.diskFault != nil {
 		err = s.cfg.diskFault()
 	}
 	if err == nil {
-		err = s.BoltStore.StoreLogs(logs)
+		err = do()
 	}
 	if err != nil && s.failure() == nil {
 		s.cfg.Log.Error("cannot write the ledger", "dir", s.cfg.Dir, "error", err)
 	}
 	s.failed.Store(&err)
 	return err
+}
+
+// patientStore holds Raft's term and vote. Raft panics if it cannot save a
+// term, so on a full disk this waits for room, and the member promises nothing meanwhile.
+type patientStore struct {
+	*store
+	ctx context.Context
+}
+
+func (s patientStore) SetUint64(key []byte, value uint64) error {
+	for s.write(func() error { return s.BoltStore.SetUint64(key, value) }) != nil {
+		if !pause(s.ctx, s.cfg.patience()) {
+			break // The member is stopping, and takes a new floor when it starts.
+		}
+	}
+	return nil
 }
 
 func (s *store) failure() error {
@@ -158,58 +179,4 @@ func membersEntry(at mark, members []string) *raft.Log {
 		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
 	}
 	return &raft.Log{Term: at.Term, Index: at.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(c)}
-}
-
-// read returns the state and the members as of the last entry on this disk, committed or not.
-func (s *store) read() (*machine, []string, error) {
-	m := &machine{}
-	var members raft.Configuration
-	from, err := s.FirstIndex()
-	snapshots, listErr := s.snapshots.List()
-	last, lastErr := s.LastIndex()
-	if err = errors.Join(err, listErr, lastErr); err != nil {
-		return nil, nil, err
-	}
-	if len(snapshots) > 0 {
-		meta, body, err := s.snapshots.Open(snapshots[0].ID)
-		if err != nil {
-			return nil, nil, err
-		}
-		if err := errors.Join(m.Restore(body), body.Close()); err != nil {
-			return nil, nil, err
-		}
-		from, members = meta.Index+1, meta.Configuration
-	}
-	for index := max(from, 1); index <= last; index++ {
-		var log raft.Log
-		if err := s.GetLog(index, &log); err != nil {
-			return nil, nil, fmt.Errorf("entry %d: %w", index, err)
-		}
-		if log.Type == raft.LogConfiguration {
-			members = raft.DecodeConfiguration(log.Data)
-		} else if log.Type == raft.LogCommand {
-			entry, err := decodeEntry(log.Data)
-			if err != nil {
-				return nil, nil, fmt.Errorf("entry %d: %w", index, err)
-			}
-			_, _ = m.state.Apply(entry) // Refused entries are in the log too.
-		}
-	}
-	var names []string
-	for _, server := range members.Servers {
-		names = append(names, string(server.ID))
-	}
-	return m, names, nil
-}
-
-// checkMembers also proves, at the start, that everything on the disk can be read.
-func (s *store) checkMembers(members []string) error {
-	_, found, err := s.read()
-	if err != nil {
-		return fmt.Errorf("cannot read %s: %w; move it aside and this controller will copy the others' data", s.cfg.Dir, err)
-	}
-	if len(found) > 0 && !slices.Equal(found, members) {
-		return fmt.Errorf("%s belongs to the controllers %v, but the config lists %v; `ebbgate recover` changes the set", s.cfg.Dir, found, members)
-	}
-	return nil
 }
