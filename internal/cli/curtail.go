@@ -117,6 +117,9 @@ func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {
 	if r.ForS <= 0 {
 		problems = append(problems, errors.New("--for must say how long to hold it, such as 2h"))
 	}
+	if flags.Changed("baseline") && r.BaselineKW == 0 {
+		problems = append(problems, errors.New("--baseline must be above zero"))
+	}
 	if r.ID == "" {
 		r.ID = time.Now().UTC().Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
 	}

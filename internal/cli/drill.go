@@ -10,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/drill"
+	"github.com/ebbgate/ebbgate/internal/lab/receipt"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -35,7 +37,8 @@ func newDrill() *cobra.Command {
 		GroupID: groupSimulate,
 		Short:   "Run and score a scenario",
 		Long: `Run a scenario on real processes, or in virtual time, and score it from what clients,
-engines and the facility recorded. DIR gets report.json, power.csv and history.jsonl.
+engines and the facility recorded. DIR gets report.json, power.csv, history.jsonl
+and a settlement report for each command.
 The exit code is 0 only if every promise held.`,
 		Example: `  ebbgate drill scenarios/larkspur-peak.yaml --out out --scale 0.1
   ebbgate drill scenarios/larkspur-peak.yaml --out out --virtual`,
@@ -107,7 +110,11 @@ func (f *drillFlags) run(ctx context.Context, s *scenario.Scenario, progress io.
 	if !f.quiet {
 		options.Watcher = &drill.Live{Out: progress, PeriodS: 10}
 	}
-	return drill.Run(ctx, options)
+	report, err := drill.Run(ctx, options)
+	if report != nil {
+		err = errors.Join(err, receipt.FromHistory(f.outDir))
+	}
+	return report, err
 }
 
 func (f *drillFlags) runVirtual(ctx context.Context, s *scenario.Scenario) (*score.Report, error) {
@@ -115,7 +122,12 @@ func (f *drillFlags) runVirtual(ctx context.Context, s *scenario.Scenario) (*sco
 	if err != nil {
 		return nil, err
 	}
-	return virtual.Run(ctx, s, virtual.Options{Policy: policy, OutDir: f.outDir})
+	clerk := receipt.New(fleet.DefaultTargets())
+	report, err := virtual.Run(ctx, s, virtual.Options{Policy: policy, OutDir: f.outDir, Sink: clerk})
+	if err != nil {
+		return report, err
+	}
+	return report, clerk.WriteFiles(f.outDir)
 }
 
 // printVerdict shows the report, if there is one, and fails unless all went well.
