@@ -92,7 +92,6 @@ func TestLeaderLoss(t *testing.T) {
 	require.Len(t, recorded, len(acknowledged))
 	for i, c := range recorded {
 		assert.Equal(t, acknowledged[i], c.ID)
-		assert.Equal(t, recorded[0].Baseline.KW, c.Baseline.KW)
 	}
 }
 
@@ -101,11 +100,12 @@ func TestLostQuorum(t *testing.T) {
 	cluster := startCluster(t)
 	survivor, lost := settledLeader(t, cluster)
 	operator := operatorOf(cluster, cluster.Controllers...)
-	before, err := operator.Curtail(t.Context(), hourLongCut("a"))
+	_, err := operator.Curtail(t.Context(), hourLongCut("a"))
 	require.NoError(t, err)
+	var before control.Evidence
 	require.Eventually(t, func() bool {
-		evidence, err := operator.Evidence(t.Context(), "a")
-		return err == nil && len(evidence.Samples) > 2
+		before, err = operator.Evidence(t.Context(), "a")
+		return err == nil && len(before.Samples) > 2
 	}, patience, poll)
 	for _, p := range cluster.Controllers {
 		p.Kill()

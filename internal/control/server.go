@@ -117,7 +117,7 @@ func (s *Server) Submit(ctx context.Context, by string, request command.Request)
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return command.Result{}, ledger.ErrNotLeader
 	}
-	result, err := s.change(ctx, command.Entry{By: by, Submit: &request, Baseline: s.cfg.Site.Baseline(request.WindowS())})
+	result, err := s.change(ctx, command.Entry{By: by, Submit: &request, Baseline: s.baseline(ctx, request.WindowS())})
 	if c := result.Command; err == nil && !result.Repeat {
 		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End, "baseline_kw", c.Baseline.KW)
 	}
@@ -152,10 +152,18 @@ func (s *Server) advance(ctx context.Context) {
 	if !due {
 		return
 	}
-	baseline := s.cfg.Site.Baseline(windowS)
-	_, _ = s.change(ctx, command.Entry{Baseline: baseline}) // Whoever leads next tries again.
-	if baseline.KW <= 0 {
-		// No machine reports, so a command may be unable to start. Do not fill the log with tries.
-		s.cfg.Clock.Sleep(ctx, 1)
+	_, _ = s.change(ctx, command.Entry{Baseline: s.baseline(ctx, windowS)}) // Whoever leads next tries again.
+}
+
+// baseline gives a site that has only just started a moment to report. If it
+// does not, a command is still recorded, and starts once there is a baseline.
+func (s *Server) baseline(ctx context.Context, windowS float64) command.Baseline {
+	const patienceS = 1.5
+	for giveUpS := s.cfg.Clock.NowS() + patienceS; ; {
+		baseline := s.cfg.Site.Baseline(windowS)
+		_, leading := s.cfg.Ledger.Leading()
+		if baseline.KW > 0 || !leading || s.cfg.Clock.NowS() >= giveUpS || !s.cfg.Clock.Sleep(ctx, plan.PeriodS/4) {
+			return baseline
+		}
 	}
 }
