@@ -37,7 +37,7 @@ Exit codes:
 		Args: func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
 	}, func(cmd *cobra.Command, client *control.Client, _ []string) error {
 		recorded, err := client.Curtail(cmd.Context(), request)
-		if problem, ok := errors.AsType[*control.Problem](err); ok && problem.Outcome == control.Unknown {
+		if problem, ok := errors.AsType[*control.Error](err); ok && problem.Outcome == control.Unknown {
 			problem.Detail.Message += fmt.Sprintf(" (use --id %s)", request.ID)
 		}
 		if err != nil {

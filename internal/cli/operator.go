@@ -53,7 +53,7 @@ func (o *operator) command(cmd *cobra.Command, run func(*cobra.Command, *control
 		if err == nil {
 			err = run(cmd, client, args)
 		}
-		problem, failed := errors.AsType[*control.Problem](err)
+		problem, failed := errors.AsType[*control.Error](err)
 		if _, hasCode := errors.AsType[exitError](err); !failed || hasCode {
 			return err
 		}

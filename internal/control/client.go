@@ -18,7 +18,7 @@ import (
 )
 
 // Client calls the control API through whichever controller answers. Its
-// errors are *Problem. It is safe for concurrent use.
+// errors are *Error. It is safe for concurrent use.
 type Client struct {
 	// Patience is how long a call goes on trying while no controller has a leader.
 	Patience time.Duration
@@ -179,8 +179,8 @@ func (t try) decode(reply any) error {
 	return nil
 }
 
-func (t try) problem() *Problem {
-	p := &Problem{Status: t.status, Outcome: Refused}
+func (t try) problem() *Error {
+	p := &Error{Status: t.status, Outcome: Refused}
 	if t.connected && !t.final() {
 		p.Outcome = Unknown
 	}
@@ -196,7 +196,7 @@ func (t try) problem() *Problem {
 type failures struct {
 	unknown bool
 	// telling is the most useful cause: a controller's own words, if any answered.
-	telling *Problem
+	telling *Error
 }
 
 func (f *failures) add(t try) {
@@ -209,7 +209,7 @@ func (f *failures) add(t try) {
 	}
 }
 
-func (f *failures) problem(method string) *Problem {
+func (f *failures) problem(method string) *Error {
 	cause := "the call was cancelled"
 	if f.telling != nil {
 		cause = f.telling.Error()

@@ -196,7 +196,7 @@ func TestClientSaysWhetherTheOutcomeIsUnknown(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		outcome := func(client *control.Client) control.Outcome {
 			_, err := client.Curtail(t.Context(), cut("a", 100, 100))
-			problem, ok := errors.AsType[*control.Problem](err)
+			problem, ok := errors.AsType[*control.Error](err)
 			require.True(t, ok, "%v", err)
 			return problem.Outcome
 		}

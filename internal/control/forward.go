@@ -135,7 +135,7 @@ func (r *reply) final() (*reply, Outcome) {
 	if r.status != http.StatusServiceUnavailable {
 		return r, ""
 	}
-	problem := Problem{Outcome: Unknown}
+	problem := Error{Outcome: Unknown}
 	_ = json.Unmarshal(r.body.Bytes(), &problem)
 	return nil, problem.Outcome
 }

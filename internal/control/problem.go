@@ -20,8 +20,8 @@ const (
 	Unknown Outcome = "unknown"
 )
 
-// Problem is the body of every failed request.
-type Problem struct {
+// Error is the body of every failed request.
+type Error struct {
 	Status  int     `json:"-"`
 	Detail  Detail  `json:"error"`
 	Outcome Outcome `json:"outcome"`
@@ -33,19 +33,19 @@ type Detail struct {
 	Message string `json:"message"`
 }
 
-func (p *Problem) Error() string { return p.Detail.Message }
+func (p *Error) Error() string { return p.Detail.Message }
 
-func refusal(status int, code, message string) *Problem {
-	return &Problem{Status: status, Detail: Detail{code, message}, Outcome: Refused}
+func refusal(status int, code, message string) *Error {
+	return &Error{Status: status, Detail: Detail{code, message}, Outcome: Refused}
 }
 
-func unknownOutcome(cause string) *Problem {
+func unknownOutcome(cause string) *Error {
 	message := "the outcome is unknown, so send the same request again: " + cause
-	return &Problem{Status: http.StatusServiceUnavailable, Detail: Detail{"outcome_unknown", message}, Outcome: Unknown}
+	return &Error{Status: http.StatusServiceUnavailable, Detail: Detail{"outcome_unknown", message}, Outcome: Unknown}
 }
 
-func problemOf(err error) *Problem {
-	if problem, ok := errors.AsType[*Problem](err); ok {
+func problemOf(err error) *Error {
+	if problem, ok := errors.AsType[*Error](err); ok {
 		return problem
 	}
 	switch {
@@ -62,7 +62,7 @@ func problemOf(err error) *Problem {
 	}
 }
 
-func (p *Problem) write(w http.ResponseWriter) {
+func (p *Error) write(w http.ResponseWriter) {
 	if p.Status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}

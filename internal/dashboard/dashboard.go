@@ -155,7 +155,7 @@ func refuseDeposed(w http.ResponseWriter) {
 }
 
 func refuse(w http.ResponseWriter, status int, code, message string) {
-	reply(w, status, control.Problem{Detail: control.Detail{Code: code, Message: message}, Outcome: control.Refused})
+	reply(w, status, control.Error{Detail: control.Detail{Code: code, Message: message}, Outcome: control.Refused})
 }
 
 func reply(w http.ResponseWriter, status int, body any) {

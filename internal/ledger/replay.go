@@ -33,9 +33,10 @@ func (s *store) read() (*machine, []string, error) {
 		if err := s.GetLog(index, &log); err != nil {
 			return nil, nil, fmt.Errorf("entry %d: %w", index, err)
 		}
-		if log.Type == raft.LogConfiguration {
+		switch log.Type {
+		case raft.LogConfiguration:
 			members = raft.DecodeConfiguration(log.Data)
-		} else if log.Type == raft.LogCommand {
+		case raft.LogCommand:
 			entry, err := decodeEntry(log.Data)
 			if err != nil {
 				return nil, nil, fmt.Errorf("entry %d: %w", index, err)
