@@ -1,7 +1,6 @@
 package resume
 
 import (
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -24,11 +23,7 @@ func (t *Transport) Proxy(log *slog.Logger) http.Handler {
 			proxied.Out = proxied.Out.WithContext(WithTrace(proxied.Out.Context(), observe))
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			if errors.Is(err, ErrUnreachable) {
-				chat.Unavailable(err.Error(), time.Second).Write(w)
-				return
-			}
-			chat.Failed("%v", err).Write(w)
+			chat.Unavailable(err.Error(), time.Second).Write(w) // once work may have started, failures are responses
 		},
 	}
 }

@@ -7,14 +7,18 @@
 package resume
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/chat"
 )
 
 // The defaults of Config.
@@ -90,10 +94,13 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	try, err := call.connect()
 	if err != nil {
 		call.cancel()
-		if !call.inDoubt && request.Context().Err() == nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		switch {
+		case request.Context().Err() != nil:
+			return nil, err
+		case call.inDoubt:
+			return failure(request, chat.Failed("no router gave the answer, which may have started: %v", err)), nil
 		}
-		return nil, fmt.Errorf("no router gave the answer, which may have started: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	response := *try.response
 	response.Request = request
@@ -104,6 +111,19 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response.Body, response.ContentLength = newStream(call, try), -1
 	response.Header.Del("Content-Length")
 	return &response, nil
+}
+
+// failure is a response and not an error, because clients repeat a request
+// after a transport's error, and it would then run again under a new key.
+func failure(request *http.Request, err *chat.Error) *http.Response {
+	body := err.JSON()
+	response := &http.Response{
+		StatusCode: err.Status, Status: fmt.Sprint(err.Status, " ", http.StatusText(err.Status)),
+		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, Request: request,
+		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
+	}
+	err.SetHeaders(response.Header)
+	return response
 }
 
 // CloseIdleConnections closes those of the base transport.

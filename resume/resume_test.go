@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -152,9 +153,11 @@ func TestARequestThatMayHaveStartedIsNeverRefused(t *testing.T) {
 	client := official(first.URL, transport)
 	_, err := client.Models.List(t.Context()) // on a reused connection, net/http hides the first send
 	require.NoError(t, err)
-	_, err = ask(t.Context(), client, question)
-	assert.ErrorContains(t, err, "may have started")
-	assert.NotEmpty(t, full.seenKeys())
+	_, err = client.Chat.Completions.New(t.Context(), question, option.WithMaxRetries(2))
+	failure, ok := errors.AsType[*openai.Error](err)
+	require.True(t, ok, err)
+	assert.Equal(t, chat.CodeFailed, failure.Code)
+	assert.Equal(t, first.seenKeys()[:1], slices.Compact(full.seenKeys()), "the client must not run it again under a new key")
 }
 
 func TestAStreamThatCannotBeFinishedNeverEndsCleanly(t *testing.T) {

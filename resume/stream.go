@@ -17,7 +17,7 @@ import (
 // body, without which the connection cannot be used again.
 const drainTimeout = 20 * time.Millisecond
 
-var errCutShort = errors.New("the stream ended before [DONE]")
+var errCutShort = errors.New("the stream ended before the answer did")
 
 // stream is a response body that goes on from router to router.
 type stream struct {

@@ -18,7 +18,7 @@ func (a *Answer) EngineBody() []byte {
 	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
 	body = appendMembers(body, root, func(name string) bool {
 		switch name {
-		case "model", "stream", "stream_options":
+		case "model", "stream", "stream_options", "n", "n_cmpl":
 			return false
 		case "messages", "continue_final_message", "add_generation_prompt", "min_tokens":
 			return !continuing
@@ -27,8 +27,11 @@ func (a *Answer) EngineBody() []byte {
 	})
 	body = appendMember(body, `"model"`, string(quote(a.settings.Model)))
 	body = appendStreaming(body, root.Get("stream_options"))
+	// One spelling that every engine reads, so that what was admitted is what runs.
+	if a.request.Choices > 1 || root.Get("n").Exists() {
+		body = appendMember(body, `"n"`, strconv.Itoa(a.request.Choices))
+	}
 	if a.request.MaxTokens > 0 {
-		// One spelling that every engine reads, so that the cap admitted is the cap obeyed.
 		body = appendMember(body, `"max_tokens"`, strconv.Itoa(a.request.MaxTokens-a.tokensBefore))
 	}
 	if continuing {

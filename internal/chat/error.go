@@ -91,10 +91,16 @@ func (e *Error) Refusal() bool {
 	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
 }
 
-// Write sends the error as the whole response. The official clients would
-// silently repeat any 409 or 5xx; only a refusal is marked as safe for that.
+// Write sends the error as the whole response.
 func (e *Error) Write(w http.ResponseWriter) {
-	header := w.Header()
+	e.SetHeaders(w.Header())
+	w.WriteHeader(e.Status)
+	_, _ = w.Write(append(e.JSON(), '\n')) // the client has gone: nobody is left to tell
+}
+
+// SetHeaders sets those of the error's response. The official clients would
+// silently repeat any 409 or 5xx; only a refusal is marked as safe for that.
+func (e *Error) SetHeaders(header http.Header) {
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("X-Should-Retry", strconv.FormatBool(e.Refusal()))
@@ -102,8 +108,6 @@ func (e *Error) Write(w http.ResponseWriter) {
 		header.Set("Retry-After", strconv.Itoa(int(math.Ceil(e.RetryAfter.Seconds()))))
 		header.Set("Retry-After-Ms", strconv.FormatInt(max(1, e.RetryAfter.Milliseconds()), 10))
 	}
-	w.WriteHeader(e.Status)
-	_, _ = w.Write(append(e.JSON(), '\n')) // the client has gone: nobody is left to tell
 }
 
 // Event returns the in-stream form, which all official clients raise. No [DONE] follows it.

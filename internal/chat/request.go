@@ -36,7 +36,7 @@ var guardedFields = append([]string{"model", "messages", "stream", "stream_optio
 // wholeOnlyFields ask for output that cannot be continued or replayed from its text.
 var wholeOnlyFields = []string{
 	"structured_outputs", "guided_json", "guided_regex", "guided_choice", "guided_grammar", "structural_tag",
-	"grammar", "json_schema", "echo", "use_beam_search", "logprobs", "return_token_ids", "audio",
+	"grammar", "json_schema", "echo", "use_beam_search", "logprobs", "n_probs", "return_token_ids", "audio",
 }
 
 // Request is a checked chat request.
@@ -238,5 +238,5 @@ func (f fields) plainText() bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(wholeOnlyFields, func(name string) bool { return filled(f[name]) })
+	return !slices.ContainsFunc(wholeOnlyFields, func(name string) bool { return filled(f[name]) && f[name].Raw != "0" })
 }

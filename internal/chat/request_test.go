@@ -107,6 +107,14 @@ func TestTheCapThatEnginesObeyIsTheOneAdmitted(t *testing.T) {
 	}
 }
 
+func TestEveryEngineIsAskedForTheChoicesAdmitted(t *testing.T) {
+	request := parse(t, body(`,"n":1,"n_cmpl":3`))
+	sent := gjson.ParseBytes(start(t, request, chat.Progress{}).EngineBody())
+	assert.Equal(t, 3, request.Choices)
+	assert.EqualValues(t, 3, sent.Get("n").Int())
+	assert.False(t, sent.Get("n_cmpl").Exists())
+}
+
 func TestWhatCanBeContinued(t *testing.T) {
 	prefilled := `{"role":"user","content":"hi"},{"role":"assistant","content":"Well"}`
 	for text, want := range map[string]bool{

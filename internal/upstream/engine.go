@@ -33,6 +33,7 @@ type Engine struct {
 	apiKey   string
 	client   *http.Client
 	llamaCpp atomic.Bool
+	runs     atomic.Uint64
 }
 
 // New returns a client for the engine at baseURL, with or without its /v1. apiKey may be empty.

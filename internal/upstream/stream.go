@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tidwall/sjson"
@@ -34,7 +35,8 @@ func (e *Engine) Chat(ctx context.Context, requestID string, body []byte) (*Stre
 	}
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	if requestID != "" {
-		header.Set("X-Request-Id", requestID)
+		// vLLM names its run after this, and clients may reuse an ID.
+		header.Set("X-Request-Id", requestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
 	}
 	run, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	detach := context.AfterFunc(ctx, cancel)

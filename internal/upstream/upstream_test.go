@@ -79,7 +79,7 @@ func TestAnEnginesRejectionKeepsItsWords(t *testing.T) {
 func TestCancellingOrClosingStopsTheEngine(t *testing.T) {
 	stopped := make(chan struct{})
 	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
-		assert.Equal(t, "/v1/chat/completions Bearer engine-key req-1", r.URL.Path+" "+r.Header.Get("Authorization")+" "+r.Header.Get("X-Request-Id"))
+		assert.Regexp(t, `^/v1/chat/completions Bearer engine-key req-1\.[12]$`, r.URL.Path+" "+r.Header.Get("Authorization")+" "+r.Header.Get("X-Request-Id"))
 		_, _ = io.Copy(io.Discard, r.Body)
 		w.(http.Flusher).Flush()
 		<-r.Context().Done()
