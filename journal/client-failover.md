@@ -1,0 +1,34 @@
+# Failing over between routers
+
+## The problem
+
+A client must see a gap of at most 3 s when its router fails. A killed router breaks its connections, which is easy. A paused one does
+not, and silence is also what a healthy router gives for as long as a non-streamed answer takes.
+
+## Silence, then a probe
+
+A timeout on silence alone would have to outlast the longest answer. So `resume` uses silence only as a reason to ask: after 0.4 to 0.8 s
+of it, it probes the router's `/readyz`, and moves if that gets no answer in 0.8 s. All requests share one probe. The gaps are in
+[docs/clients.md](../docs/clients.md#surviving-a-router). A wrong verdict costs little, because the repeat attaches to the same answer.
+
+Behind a balancer a probe may reach a healthy router while the stream's own is hung. Streams have heartbeats, so 5 s without one ends the
+attempt anyway. That misses the 3 s, and a non-streamed request there waits for the balancer's timeout.
+
+The usual heartbeat, a comment and a blank line, crashes openai-python once any event has had an id. Ours has no blank line, so it becomes
+part of the next event. The llama.cpp test pauses an engine to make the Python and Node clients meet one.
+
+## What went wrong
+
+- **A refusal after work had started.** The first version passed on any 429 that came before a stream. In a drill starved of CPU, 107
+  requests were committed by a slow router, repeated at another, and refused there. Now a request that may have started waits and tries
+  again, and in the end fails instead.
+- **Judging "never sent" by the error.** A refused connection seemed proof enough. But net/http itself repeats a request that has an
+  `Idempotency-Key` when a reused connection breaks, and reports only the second error. Now any try that got a connection counts.
+- **Giving up with an error.** openai-go repeats a request after any transport error, which would run it again under a new key. Now the
+  transport gives a 502 with `X-Should-Retry: false`.
+
+## HTTP/1.0
+
+It ends a response by closing the connection, and the kernel closes a killed process's sockets cleanly. A router sets `SO_LINGER` to 0 on
+such a stream, so that its death is a reset; nginx, which has long spoken 1.0 to its upstreams by default, then breaks its own client's
+stream. That does not help an HTTP/1.0 client of the proxy, so the shipped configs refuse one.

@@ -1,0 +1,57 @@
+# Continuing an answer
+
+## The problem
+
+An accepted request must get one whole answer, even if its engine, its gate and its router all die. An engine can continue plain text,
+given as a partial assistant message, and nothing else. No official client reconnects, and all three take a stream that simply stops for a
+success. At Larkspur's peak about 1.25 million tokens a second pass through whatever does this work.
+
+## Who remembers
+
+When the router and the machine die together, only the client is left. So each event's id holds all that the next gate needs except the
+text: completion id, model, revision, token counts and a checksum. The client returns the text itself.
+
+The checksum is there for sampling. A gate that was only cut off goes on with its own version of the answer, while another continues from
+the same prefix. Counts alone would let a client attach to the wrong one and get a splice of two answers.
+
+A gate keeps an answer's text and not its events, about 9 bytes a simulated token against about 300. The price is that a client which falls
+behind gets the missed text as one chunk, and that anything else in a chunk, such as `logprobs`, cannot be replayed. Those requests are held back.
+
+## What to hold back
+
+Deciding from the request alone would hold every answer that merely offers tools, and would miss reasoning, which a model produces
+unasked. So the decision is made on the stream: text flows until the first chunk that is not text, and everything from there is the tail.
+The finish reason is the start of a tail too, which means that a client never sees it before an error that vLLM sends afterwards.
+
+The cost falls on reasoning models: nothing shows until the end. `stream_unsafe` gives that choice to each key. Not tried: releasing the
+reasoning once the text starts, and continuing from the text alone.
+
+## Translating a token
+
+`go test ./internal/chat -run '^$' -bench Token -benchmem`, on vLLM-shaped events, on a busy 32-core AMD EPYC:
+
+| | Time an event | Allocations |
+|---|---|---|
+| Decode, edit and encode with `encoding/json` | 11.0 to 11.8 µs | 78 |
+| Validate, scan with gjson, copy the members as they are | 2.0 to 2.2 µs | 0 |
+
+The second also makes the event id and frames the event, and it leaves 64-bit numbers alone. At peak it is under 3 cores over 1,000
+machines, so we stopped there.
+
+## What real engines changed
+
+The first version was written from notes on the engines. Running llama.cpp (build 9222) and reading vLLM's source showed:
+
+| We assumed | In fact | Now |
+|---|---|---|
+| One usage chunk closes a stream | With `n=2`, llama.cpp sends one for each choice | They are summed |
+| The usage chunk holds only usage | vLLM puts `system_fingerprint` and `metrics` only there | Its other members are kept |
+| A client's request ID is harmless to pass on | A repeated one has crashed vLLM (its issues 10583 and 15041) | Each run gets a suffix |
+| A working engine keeps sending | With `include_reasoning: false`, vLLM is silent while it reasons | Such a request may pause, and is held back |
+| `n` is the number of choices | llama.cpp prefers `n_cmpl` | One spelling goes to the engine |
+
+One mismatch is left. Chat templates that trim a message hide the whitespace at the end of the text, so after a failover on vLLM the model may
+repeat it. Dropping whitespace that matches would also drop some that is meant, such as a second line break, so we leave it.
+
+A test with a purely random model can only show that some text arrived. `internal/lab/tinymodel` ties the output layer to the embedding, so
+that the real server recites a known cycle, and a lost or repeated token shows.
