@@ -40,7 +40,7 @@ func TestEachRoleDoesOnlyItsOwnWork(t *testing.T) {
 		"Bearer " + commandSecret:  {403, 200, 200},
 		"Bearer " + chatKey.SHA256: {401, 401, 401},
 		"Basic " + chatSecret:      {401, 401, 401},
-		"Bearer":                  {401, 401, 401},
+		"Bearer":                   {401, 401, 401},
 		"":                         {401, 401, 401},
 	} {
 		for i, role := range []auth.Role{auth.Chat, auth.View, auth.Command} {
