@@ -52,6 +52,7 @@ The first version was written from notes on the engines. Running llama.cpp (buil
 
 One mismatch is left. Chat templates that trim a message hide the whitespace at the end of the text, so after a failover on vLLM the model may
 repeat it. Dropping whitespace that matches would also drop some that is meant, such as a second line break, so we leave it.
+llama.cpp does not have the problem: with a trimming template, with and without tools, it went on exactly from a trailing space or line break.
 
 A test with a purely random model can only show that some text arrived. `internal/lab/tinymodel` ties the output layer to the embedding, so
 that the real server recites a known cycle, and a lost or repeated token shows.
