@@ -26,6 +26,10 @@ part of the next event. The llama.cpp test pauses an engine to make the Python a
   `Idempotency-Key` when a reused connection breaks, and reports only the second error. Now any try that got a connection counts.
 - **Giving up with an error.** openai-go repeats a request after any transport error, which would run it again under a new key. Now the
   transport gives a 502 with `X-Should-Retry: false`.
+- **Failing over to another hung router.** With a quarter of the routers paused, 6 of 200 random fault schedules in virtual time had two
+  waits of 1.6 s in a row. Now a failover probes several routers at once, and takes the first that answers.
+- **Asking every router.** A 503 might mean that one router is cut off, so the first version tried them all. With the large pool dead, that
+  multiplied its traffic by 40, made small requests late and turned 1,854 refusals into failures. Now three routers are enough.
 
 ## HTTP/1.0
 

@@ -49,8 +49,7 @@ func (c *call) send(target *router) (*attempt, error) {
 		return nil, err
 	}
 	try.reads.Add(1)
-	// Each fruitless round doubles the limits, in case it is the network that is slow.
-	go try.watch(c.base, c.notice/looksPerNotice<<min(c.rounds, 3))
+	go try.watch(c.base, c.look())
 	try.response, err = c.base.RoundTrip(request) //nolint:bodyclose // close does
 	try.reads.Add(1)
 	if err == nil && try.streaming() {

@@ -10,7 +10,6 @@ import (
 	mathrand "math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +18,9 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/chat"
 )
+
+// maxDeclines ends a round. With a pool down every router says 503, and asking all would multiply the site's load.
+const maxDeclines = 3
 
 // call is one request of the caller's, over all the routers that it tries.
 type call struct {
@@ -41,6 +43,7 @@ type call struct {
 
 	// The search for a router, since the last progress.
 	tried     []*router
+	declined  int // routers in this round that answered, but with an error
 	rounds    int
 	stalledAt time.Time
 }
@@ -79,6 +82,7 @@ func (c *call) connect() (*attempt, error) {
 	var refused *attempt
 	for {
 		target := c.pick()
+		c.tried = append(c.tried, target)
 		try, err := c.send(target)
 		if err == nil {
 			if err = c.judge(try); err == nil {
@@ -117,44 +121,20 @@ func (c *call) judge(try *attempt) error {
 	return fmt.Errorf("status %d: %w", status, failure)
 }
 
-// pick returns a router not yet tried in this round: the one the caller named, else any in good standing.
-func (c *call) pick() *router {
-	start := slices.IndexFunc(c.routers, func(r *router) bool { return r.base.Host == c.request.URL.Host })
-	if start < 0 || len(c.tried) > 0 || c.routers[start].failed.Load() {
-		if start >= 0 {
-			c.routers[start].recheck(c.base, c.notice)
-		}
-		start = mathrand.IntN(len(c.routers))
-	}
-	var picked *router
-	for offset := range c.routers {
-		candidate := c.routers[(start+offset)%len(c.routers)]
-		if slices.Contains(c.tried, candidate) {
-			continue
-		}
-		if !candidate.failed.Load() {
-			picked = candidate
-			break
-		}
-		candidate.recheck(c.base, c.notice)
-		if picked == nil {
-			picked = candidate
-		}
-	}
-	c.tried = append(c.tried, picked)
-	return picked
-}
-
 // giveUp records that target did not serve the call.
 func (c *call) giveUp(target *router, cause error) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	reply, answered := errors.AsType[*chat.Error](cause)
-	if answered && reply.Status == http.StatusTooManyRequests {
-		c.tried = append(c.tried[:0], c.routers...) // the site is full, so every router would say the same
-	} else {
+	switch {
+	case !answered:
 		target.failed.Store(true)
+	case reply.Status == http.StatusTooManyRequests:
+		c.declined = maxDeclines // the site is full, so every router would say the same
+	default: // the fault may be the site's: only its /readyz can tell
+		c.declined++
+		target.recheck(c.base, c.notice)
 	}
 	sent := answered || c.sent.Load()
 	if sent && c.isChat && (!answered || !reply.Refusal()) {
@@ -174,14 +154,14 @@ func (c *call) mayGoOn() bool {
 	if c.ctx.Err() != nil || !c.repeats || time.Since(c.stalledAt) > c.patience {
 		return false
 	}
-	if len(c.tried) < len(c.routers) {
+	if len(c.tried) < len(c.routers) && c.declined < maxDeclines {
 		return true
 	}
 	if !c.inDoubt {
 		return false
 	}
 	pause := min(c.notice/2, c.notice/40<<min(c.rounds, 5))
-	c.tried, c.rounds = c.tried[:0], c.rounds+1
+	c.tried, c.declined, c.rounds = c.tried[:0], 0, c.rounds+1
 	select {
 	case <-c.ctx.Done():
 		return false
@@ -192,7 +172,7 @@ func (c *call) mayGoOn() bool {
 
 // progressed starts the search afresh, from the router in use.
 func (c *call) progressed(current *router) {
-	c.tried, c.rounds, c.stalledAt = append(c.tried[:0], current), 0, time.Time{}
+	c.tried, c.declined, c.rounds, c.stalledAt = append(c.tried[:0], current), 0, 0, time.Time{}
 }
 
 // build returns the request for the rest of the answer.

@@ -111,6 +111,35 @@ func TestAHungRouterIsReplacedAndThenAvoided(t *testing.T) {
 	}
 }
 
+func TestAFailoverPassesOverOtherHungRouters(t *testing.T) {
+	routers := []*fakeRouter{newRouter(t, 4, reset), newRouter(t, 0, nil)}
+	for range 6 {
+		hung := newRouter(t, 0, hang)
+		hung.hung.Store(true)
+		routers = append(routers, hung)
+	}
+	text, err := ask(t.Context(), newClient(t, resume.Config{}, routers...), question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+	for _, hung := range routers[2:] {
+		assert.Empty(t, hung.seenKeys())
+	}
+}
+
+func TestASiteWideRefusalIsNotAskedOfEveryRouter(t *testing.T) {
+	var routers []*fakeRouter
+	for range 10 {
+		routers = append(routers, newRouter(t, 0, say(chat.Unavailable("no instance", time.Second))))
+	}
+	_, err := ask(t.Context(), newClient(t, resume.Config{}, routers...), question)
+	require.ErrorContains(t, err, "503")
+	asked := 0
+	for _, router := range routers {
+		asked += len(router.seenKeys())
+	}
+	assert.Equal(t, 3, asked)
+}
+
 func TestADeadConnectionToALiveRouterIsReplaced(t *testing.T) {
 	mute := newRouter(t, 4, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	text, err := ask(t.Context(), newClient(t, resume.Config{Notice: 200 * time.Millisecond}, mute, newRouter(t, 0, nil)), question)

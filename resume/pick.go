@@ -1,0 +1,68 @@
+package resume
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// raceWidth is how many routers a failover probes at once.
+const raceWidth = 8
+
+// pick returns a router that this round has not tried.
+func (c *call) pick() *router {
+	first := c.stalledAt.IsZero()
+	if first {
+		named := slices.IndexFunc(c.routers, func(r *router) bool { return r.base.Host == c.request.URL.Host })
+		if named >= 0 && !c.routers[named].failed.Load() {
+			return c.routers[named]
+		}
+	}
+	var good, failed []*router
+	for _, index := range rand.Perm(len(c.routers)) {
+		switch candidate := c.routers[index]; {
+		case slices.Contains(c.tried, candidate):
+		case candidate.failed.Load():
+			candidate.recheck(c.base, c.notice)
+			failed = append(failed, candidate)
+		default:
+			good = append(good, candidate)
+		}
+	}
+	if len(good) == 0 {
+		return failed[0]
+	}
+	if first || len(good) == 1 {
+		return good[0]
+	}
+	return c.firstReady(good[:min(len(good), raceWidth)])
+}
+
+// firstReady returns the first candidate to pass a probe, or any if none does. What
+// hung one router may have hung others, and a client cannot wait out two in a row.
+func (c *call) firstReady(candidates []*router) *router {
+	look := c.look()
+	verdicts := make(chan *router, len(candidates))
+	for _, candidate := range candidates {
+		go func() {
+			if candidate.responds(c.base, look/2, probeLooks*look) && !candidate.failed.Load() {
+				verdicts <- candidate
+			} else {
+				verdicts <- nil
+			}
+		}()
+	}
+	for range candidates {
+		select {
+		case ready := <-verdicts:
+			if ready != nil {
+				return ready
+			}
+		case <-c.ctx.Done():
+		}
+	}
+	return candidates[0]
+}
+
+// look is the watch's period. Each fruitless round doubles it, in case it is the network that is slow.
+func (c *call) look() time.Duration { return c.notice / looksPerNotice << min(c.rounds, 3) }
