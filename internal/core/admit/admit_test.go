@@ -117,6 +117,13 @@ func TestALongPromptWaitsUntilOthersHaveSlack(t *testing.T) {
 
 func TestShortPromptsCannotStarveALongOne(t *testing.T) {
 	r := newRig(plan.Open, 0)
+	for range 20 { // a busy second
+		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000})
+		r.Commit(r.nowS, ticket)
+		r.nowS += 0.07
+		r.Tokens(r.nowS, ticket, 200)
+	}
+	r.running = nil
 	r.start(admit.Offer{PromptTokens: 100, FirstLeftS: 0.4}, 1)
 	short := admit.Offer{PromptTokens: 100}
 	assert.Equal(t, fleet.Admitted, r.refusal(short))

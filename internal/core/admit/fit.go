@@ -16,6 +16,10 @@ const (
 	paceShare = 0.9
 	// slowdownSlack covers error in the observed step time.
 	slowdownSlack = 1.05
+	// An instance under roomyShare of its limits refuses only what would certainly be unsafe.
+	roomyShare = 0.6
+	// A prompt load under noisyShare of the limit comes and goes too fast to steer by.
+	noisyShare = 0.3
 	// Room is kept for starvedS after a long prompt is refused, if it prefills within fairShare of a first token's time.
 	starvedS  = 3.0
 	fairShare = 0.55
@@ -29,6 +33,7 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Ref
 	if !l.up {
 		return fleet.RefusedDown
 	}
+	l.observer.advance(nowS)
 	sequences := l.sequences + l.foreign.requests
 	if sequences == 0 {
 		// Nobody can be delayed, and no instance would serve it sooner.
@@ -82,14 +87,19 @@ func (l *Ledger) kvTokens(candidate *Ticket) float64 {
 // withstandsSurprise leaves out the requests that are vouched for: they will be gone before the rest have grown.
 func (l *Ledger) withstandsSurprise(candidate *Ticket, lastResort bool) bool {
 	answerTokens := l.memory.surpriseTokens(float64(l.profile.KVTokens))
-	total, oldestTokens := candidate.kvTokens(answerTokens), 0
-	for i := len(l.tickets) - 1; i >= 0 && !l.memory.vouchedFor(l.tickets[i]); i-- {
-		total += l.tickets[i].kvTokens(answerTokens)
-		oldestTokens = l.tickets[i].generated()
+	total, usualTotal, oldestTokens := candidate.kvTokens(answerTokens), 0.0, 0
+	for _, t := range l.tickets {
+		if !l.memory.vouchedFor(t) {
+			total += t.kvTokens(answerTokens)
+			usualTotal += t.kvTokens(l.memory.usualTokens)
+			oldestTokens = max(oldestTokens, t.generated())
+		}
 	}
 	// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
 	unsuspecting := !l.memory.unusual(max(l.memory.reserveTokens, float64(oldestTokens)))
-	return total <= float64(l.profile.KVTokens) || lastResort && unsuspecting && 2*l.sequences <= l.profile.MaxRunning
+	kvTokens := float64(l.profile.KVTokens)
+	roomy := float64(l.sequences) < roomyShare*float64(l.profile.MaxRunning) && usualTotal < roomyShare*kvTokens
+	return total <= kvTokens || lastResort && unsuspecting && roomy
 }
 
 // pace is how fast an engine would run with the candidate added.
@@ -122,7 +132,7 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket) bool {
 		}
 	}
 	stalledTokens := l.owedTokens + candidate.prefillTokens()
-	if !candidate.recovery {
+	if !candidate.recovery && l.promptLoad() > roomyShare {
 		stalledTokens = max(stalledTokens, l.owedTokens+min(l.starved.tokens(nowS), p.longestFairPrompt(candidate)))
 	}
 	endS, allSteps := nowS+p.stallS(stalledTokens), p.steps(stalledTokens)
@@ -171,16 +181,27 @@ func (l *Ledger) Load() plan.Load {
 	if sequences == 0 {
 		return 0
 	}
-	target := &l.targets[fleet.ClassLarge]
-	if l.pool == fleet.Small {
-		target = &l.targets[fleet.ClassSmall]
-	}
+	target := l.homeTarget()
 	paced := (paceShare*target.PerTokenMs/l.observer.slowdown - l.profile.StepMs) / l.profile.PerRequestMs
 	batchLimit := max(min(paced, float64(l.profile.MaxRunning)), 1)
 	share := max(float64(sequences)/batchLimit, l.kvTokens(nil)/float64(l.profile.KVTokens)) / newWorkShare
-	if l.owedTokens > l.profile.PrefillTokensPerStep {
-		// A long prompt shuts the instance for as long as it takes, however few requests it has.
-		share = max(share, l.observer.slowdown*l.profile.PrefillS(float64(l.owedTokens))/target.FirstS)
+	if promptLoad := l.promptLoad(); promptLoad > noisyShare {
+		share = max(share, promptLoad)
 	}
 	return plan.Load(min(max(share*float64(plan.FullLoad)+0.5, 1), float64(plan.FullLoad)))
+}
+
+func (l *Ledger) homeTarget() *fleet.Target {
+	if l.pool == fleet.Small {
+		return &l.targets[fleet.ClassSmall]
+	}
+	return &l.targets[fleet.ClassLarge]
+}
+
+// promptLoad is how near prompts are to filling the instance, however few requests it
+// has: by the work that it owes now, or by their recent share of the time that steps can spare.
+func (l *Ledger) promptLoad() float64 {
+	target, slowdown := l.homeTarget(), l.observer.slowdown
+	spareShare := 1 - slowdown*l.profile.DecodeS(float64(l.sequences))/target.PerTokenS()
+	return max(l.observer.backlogS/target.FirstS, l.observer.prefillShare/max(spareShare, 0.01))
 }

@@ -112,8 +112,9 @@ func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.S
 	case !l.planAllows(&offer, role, current.Version()):
 		return nil, fleet.RefusedClosed
 	}
-	// Only a router that has run out of other choices overflows onto an open instance.
-	lastResort := offer.Overflow && role == plan.Open
+	// Only a router that has run out of other choices overflows onto an open instance,
+	// unless plans have stopped during a cut: then its list of closed ones is out of date.
+	lastResort := offer.Overflow && role == plan.Open && (!current.Stale(nowS) || current.Plan == nil || current.Plan.Cut == nil)
 	if refusal := l.fit(nowS, &candidate, lastResort); refusal != fleet.Admitted {
 		if refusal == fleet.RefusedPrefill {
 			l.starved.note(nowS, candidate.prefillTokens())

@@ -14,6 +14,8 @@ const (
 	ownMargin = 1.3
 	// An answer of over unusualFactor times the usual length suggests that traffic has changed.
 	unusualFactor = 2
+	// One that ends within vouchingFactor times that length shows that it has not.
+	vouchingFactor = 1.2
 	// Running answers are expected to have reached explainedShare of the reserve, on
 	// average. Each token beyond that raises the reserve by catchUpFactor.
 	explainedShare = 0.8
@@ -54,7 +56,7 @@ func (m *memory) unusual(tokens float64) bool { return tokens > unusualFactor*m.
 
 func (m *memory) finished(t *Ticket) {
 	length := float64(t.generated())
-	if !m.unusual(length) && t.serial > m.vouchers[0] {
+	if length <= vouchingFactor*m.usualTokens && t.serial > m.vouchers[0] {
 		m.vouchers = [2]uint64{min(t.serial, m.vouchers[1]), max(t.serial, m.vouchers[1])}
 	}
 	m.usualTokens += (length - m.usualTokens) * length / (length + learningAnswers*m.usualTokens)
@@ -69,7 +71,9 @@ func (m *memory) surpriseTokens(kvTokens float64) float64 {
 	return min(surpriseFactor*m.usualTokens, mostSurpriseShare*kvTokens)
 }
 
-func (m *memory) vouchedFor(t *Ticket) bool { return t.serial <= m.vouchers[0] }
+func (m *memory) vouchedFor(t *Ticket) bool {
+	return t.serial <= m.vouchers[0] && !m.unusual(float64(t.generated()))
+}
 
 // kvTokens is the memory that a request holds at its end, if answers have the given length.
 func (t *Ticket) kvTokens(answerTokens float64) float64 {

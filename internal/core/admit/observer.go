@@ -5,6 +5,8 @@ import "github.com/ebbgate/ebbgate/internal/core/model"
 const (
 	// sampleS is the least busy time behind one measurement of the slowdown.
 	sampleS = 0.8
+	// prefillMemoryS is the time over which the share of prompt work is averaged.
+	prefillMemoryS = 1.0
 	// A slower engine is believed at once, and a faster one gradually.
 	slowerWeight, fasterWeight = 0.7, 0.3
 	// An engine that seems far faster than its profile is serving prompts from
@@ -20,6 +22,8 @@ type observer struct {
 	atS               float64
 	running, decoding int
 	owedTokens        int
+	// backlogS is the prompt work that the profile says is left, and prefillShare the recent share of time spent on it.
+	backlogS, prefillShare float64
 	// w and tokenShareS follow from running and decoding.
 	w, tokenShareS float64
 
@@ -39,6 +43,10 @@ func (o *observer) advance(nowS float64) {
 	}
 	o.atS = max(nowS, o.atS)
 	o.joules += o.w * elapsedS
+	o.prefillShare /= 1 + elapsedS/prefillMemoryS
+	doneS := min(o.backlogS, elapsedS)
+	o.backlogS -= doneS
+	o.prefillShare += doneS / (prefillMemoryS + elapsedS)
 	if o.running > 0 {
 		o.busyS += elapsedS
 	}
@@ -48,7 +56,8 @@ func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	o.addRunning(int(t.sequences))
 	o.owedTokens += t.prefillTokens()
-	o.prefillS += o.slowdown * o.profile.PrefillS(float64(t.prefillTokens()))
+	workS := o.slowdown * o.profile.PrefillS(float64(t.prefillTokens()))
+	o.prefillS, o.backlogS = o.prefillS+workS, o.backlogS+workS
 }
 
 func (o *observer) prefilled(nowS float64, t *Ticket) {
@@ -56,6 +65,12 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.addDecoding(int(t.sequences))
 	o.owedTokens -= t.prefillTokens()
 	o.modelS += o.profile.PrefillS(float64(t.prefillTokens()))
+	o.capBacklog()
+}
+
+// capBacklog allows for prompts that were dropped, or that came from the engine's cache.
+func (o *observer) capBacklog() {
+	o.backlogS = min(o.backlogS, o.slowdown*o.profile.PrefillS(float64(o.owedTokens)))
 }
 
 // decoded credits each token with its share of a step.
@@ -87,6 +102,7 @@ func (o *observer) left(nowS float64, t *Ticket) {
 		o.addDecoding(-int(t.sequences))
 	case held, gone:
 	}
+	o.capBacklog()
 }
 
 // meanW returns the profile's mean power since the last call.

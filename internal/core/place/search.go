@@ -226,13 +226,24 @@ func (s *Search) lastResort(nowS float64, window int) *instance {
 // roomy keeps a search going while instances look half empty. Load does not show
 // whether one has the slack for a long prompt, so finding one can take many tries.
 func (s *Search) roomy(nowS float64, window int) *instance {
-	chosen := s.fromWindow(nowS, s.placer.emptiestOf(nowS, s.pool), window)
-	if chosen == nil || s.placer.load(nowS, chosen) > plan.FullLoad/2 || s.placer.role(nowS, chosen) == plan.Out {
+	var chosen *instance
+	seen := 0
+	order := s.placer.emptiestOf(nowS, s.pool)
+	for _, i := range order[:min(window, len(order))] {
+		if s.placer.load(nowS, i) <= roomyLoad && s.placer.role(nowS, i) != plan.Out && s.usable(nowS, i) {
+			if seen++; s.placer.random.IntN(seen) == 0 {
+				chosen = i
+			}
+		}
+	}
+	if chosen == nil {
 		s.next = len(attempts)
-		return nil
 	}
 	return chosen
 }
+
+// roomyLoad is a little over half, since a load is up to a plan old.
+const roomyLoad = plan.FullLoad / 5 * 3
 
 func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guest && s.pool == fleet.Small && s.placer.load(nowS, i) > guestLoad {
