@@ -2,9 +2,11 @@ package e2e_test
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control"
 	commands "github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/internal/settlement"
 )
 
@@ -174,4 +177,29 @@ func TestGridEventReachesARealController(t *testing.T) {
 	leader.Kill()
 	deleted.Store(true)
 	await(commands.Released)
+}
+
+// Controllers pass commands to the leader with no token, so that port must admit no other role.
+func TestOnlyAControllersCertificateReachesTheLeadersInside(t *testing.T) {
+	cluster := startCluster(t)
+	leader, others := settledLeader(t, cluster)
+	site, err := config.Load(filepath.Join(cluster.Dir, config.FileName))
+	require.NoError(t, err)
+	address, err := site.Controller(leader.Name)
+	require.NoError(t, err)
+	for _, sender := range []*local.Process{cluster.Machines[0].Gate, cluster.Routers[0], others[0]} {
+		identity, err := pki.Load(site.Certificates, sender.Name)
+		require.NoError(t, err)
+		conn, err := tls.Dial("tcp", address.Raft, identity.ClientConfig(pki.Controller, leader.Name))
+		require.NoError(t, err)
+		const greeting = "\x04\x00\x00\x00\x00\x00\x00\x00\x00"
+		body := fmt.Sprintf(`{"id": %q, "cut_kw": 1, "for_s": 60}`, sender.Name)
+		fmt.Fprintf(conn, "%sPOST /v1/curtailments HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", greeting, len(body), body)
+		_, _ = io.Copy(io.Discard, conn)
+		conn.Close()
+	}
+	recorded, err := operatorOf(cluster, leader).Commands(t.Context())
+	require.NoError(t, err)
+	require.Len(t, recorded, 1)
+	assert.Equal(t, others[0].Name, recorded[0].ID)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -26,10 +27,7 @@ func forgetAnAcknowledgedWrite(c *cluster, restoreOldDisk, hearsLeaderFirst bool
 	}
 	if hearsLeaderFirst {
 		// It learns every position, and is cut off before any entry reaches it.
-		c.start(forgetful)
-		for c.member(forgetful).joined.Load() == nil {
-			time.Sleep(100 * time.Microsecond)
-		}
+		c.startUntilJoined(forgetful)
 		c.Cut(leader, forgetful)
 	} else {
 		c.Cut(leader, forgetful)
@@ -64,6 +62,42 @@ func TestForgetfulDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *cluster) startUntilJoined(name string) {
+	c.start(name)
+	for c.member(name).joined.Load() == nil {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
+func TestWipedMemberKeepsThePromisesThatItMayHaveMade(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		wiped, other, term := followers[0], followers[1], c.lead(leader).Term
+		c.crash(wiped)
+		c.wipe(wiped)
+		c.startUntilJoined(wiped)
+		c.Cut(leader, wiped)
+		c.crash(leader, other)
+
+		id, address := raft.ServerID(wiped), raft.ServerAddress(wiped)
+		header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(other), Addr: []byte(other)}
+		peer := func(generation uint64) *raft.NetworkTransport {
+			return newPeers(t.Context(), c.config(other), nil).transport(generation)
+		}
+		var appended raft.AppendEntriesResponse
+		require.NoError(t, peer(0).AppendEntries(id, address, &raft.AppendEntriesRequest{RPCHeader: header, Term: term - 1}, &appended))
+		assert.False(t, appended.Success, "it must not count toward a deposed leader's quorum")
+
+		for _, inTerm := range []uint64{term, term + 1} {
+			var vote raft.RequestVoteResponse
+			request := &raft.RequestVoteRequest{RPCHeader: header, Term: inTerm, LastLogTerm: term, LastLogIndex: 1000}
+			assert.Error(t, peer(7).RequestVote(id, address, request, &vote), "from another generation")
+			require.NoError(t, peer(0).RequestVote(id, address, request, &vote))
+			assert.Equal(t, inTerm > term, vote.Granted, "it must not vote twice in a term")
+		}
+	})
 }
 
 func TestFirstStartWaitsForEveryMember(t *testing.T) {
