@@ -147,7 +147,7 @@ func (s *Server) postCordon(r *http.Request) (int, any, error) {
 	}
 	// A mistyped name would leave someone working on a machine that still serves.
 	if r.URL.Query().Get("absent") != "true" && command.Selected(members, cordon) == nil {
-		return 0, nil, fmt.Errorf("%w: %q selects no machine that has joined; to cordon one ahead of time, say that it is absent",
+		return 0, nil, fmt.Errorf("%w: %q selects no machine that has joined; to cordon one ahead of time, add --absent (?absent=true)",
 			command.ErrNotFound, cordon.Selector)
 	}
 	return s.changeCordons(r, command.Entry{Cordon: &cordon})

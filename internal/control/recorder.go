@@ -136,8 +136,8 @@ func (s *Server) observe() {
 		s.recent.Add(command.Record{Periods: []command.Period{s.period}})
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 	}
-	if status.State == planner.Short && status.ShortfallKW > s.period.ShortfallKW {
-		s.period.ShortfallKW, s.period.Reason = status.ShortfallKW, status.Reason
+	if status.State == planner.Short && status.CommandID == next.commandID && status.ShortfallKW > s.period.ShortfallKW {
+		s.period.CommandID, s.period.ShortfallKW, s.period.Reason = status.CommandID, status.ShortfallKW, status.Reason
 	}
 }
 

@@ -75,7 +75,7 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 			{Uncordon: new(command.Selector("m1"))},
 			{Observed: &command.Record{
 				Samples: []command.Sample{{AtMS: ms, KW: 7001.5}},
-				Periods: []command.Period{{FromMS: ms - 5000, ToMS: ms, ShortfallKW: 9, Reason: "why", Users: users}},
+				Periods: []command.Period{{FromMS: ms - 5000, ToMS: ms, CommandID: round, ShortfallKW: 9, Reason: "why", Users: users}},
 			}},
 			{RaiseEpoch: new(uint64(5))},
 			{},

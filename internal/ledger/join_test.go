@@ -84,7 +84,9 @@ func TestWipedMemberKeepsThePromisesThatItMayHaveMade(t *testing.T) {
 		id, address := raft.ServerID(wiped), raft.ServerAddress(wiped)
 		header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(other), Addr: []byte(other)}
 		peer := func(generation uint64) *raft.NetworkTransport {
-			return newPeers(t.Context(), c.config(other), nil).transport(generation)
+			transport := newPeers(t.Context(), c.config(other), nil).transport(generation)
+			t.Cleanup(func() { _ = transport.Close() })
+			return transport
 		}
 		var appended raft.AppendEntriesResponse
 		require.NoError(t, peer(0).AppendEntries(id, address, &raft.AppendEntriesRequest{RPCHeader: header, Term: term - 1}, &appended))

@@ -204,7 +204,9 @@ func (r *Report) readPeriods(periods []command.Period) {
 		case middleS <= r.HeldS:
 			during.Add(p.Users)
 			duringS += toS - fromS
-			r.addShortfall(Shortfall{max(fromS, 0), min(toS, r.HeldS), p.ShortfallKW, p.Reason})
+		}
+		if p.CommandID == r.ID {
+			r.addShortfall(Shortfall{min(max(fromS, 0), r.HeldS), min(toS, r.HeldS), p.ShortfallKW, p.Reason})
 		}
 	}
 	r.Before, r.During = effectOf(before, beforeS), effectOf(during, duringS)
@@ -212,9 +214,6 @@ func (r *Report) readPeriods(periods []command.Period) {
 
 // addShortfall joins adjacent spells, under the reason for the deepest.
 func (r *Report) addShortfall(s Shortfall) {
-	if s.ReportedKW <= 0 && s.Reason == "" {
-		return
-	}
 	last := len(r.Shortfalls) - 1
 	if last < 0 || s.FromS-r.Shortfalls[last].ToS > 1 {
 		r.Shortfalls = append(r.Shortfalls, s)

@@ -116,20 +116,21 @@ func TestCommandStillInForceOnAScaledClock(t *testing.T) {
 
 func TestShortfallsAndUsers(t *testing.T) {
 	in := hour(nil)
-	period := func(from int, shortKW float64, reason string, users command.Users) command.Period {
-		return command.Period{FromMS: at(from).UnixMilli(), ToMS: at(from + 5).UnixMilli(), ShortfallKW: shortKW, Reason: reason, Users: users}
+	period := func(from int, id string, shortKW float64, reason string, users command.Users) command.Period {
+		return command.Period{FromMS: at(from).UnixMilli(), ToMS: at(from + 5).UnixMilli(), CommandID: id, ShortfallKW: shortKW, Reason: reason, Users: users}
 	}
 	in.Record.Periods = []command.Period{
-		period(-5, 0, "", command.Users{Accepted: 7}),
-		period(0, 10, "draining", command.Users{Accepted: 4, Refused: 1, Flex: 4, FlexSmall: 1, Finished: 2, PerTokenS: 0.1}),
-		period(5, 30, "traffic", command.Users{Late: 1}),
-		period(100, 5, "silent", command.Users{}),
-		period(3600, 0, "", command.Users{Accepted: 99}),
+		period(-5, "", 0, "", command.Users{Accepted: 7}),
+		period(0, "peak", 10, "draining", command.Users{Accepted: 4, Refused: 1, Flex: 4, FlexSmall: 1, Finished: 2, PerTokenS: 0.1}),
+		period(5, "peak", 30, "traffic", command.Users{Late: 1}),
+		period(100, "peak", 5, "silent", command.Users{}),
+		period(200, "a deeper one", 900, "traffic", command.Users{}),
+		period(3600, "", 0, "", command.Users{Accepted: 99}),
 	}
 	r := settle(t, in)
 	assert.Equal(t, []Shortfall{{0, 10, 30, "traffic"}, {100, 105, 5, "silent"}}, r.Shortfalls)
 	assert.Equal(t, Effect{ObservedS: 5, Accepted: 7}, r.Before)
-	assert.Equal(t, Effect{ObservedS: 15, Accepted: 4, Refused: 1, Late: 1, FlexToSmall: new(0.25), MeanFirstTokenS: new(0.0), MeanPerTokenS: new(0.05)}, r.During)
+	assert.Equal(t, Effect{ObservedS: 20, Accepted: 4, Refused: 1, Late: 1, FlexToSmall: new(0.25), MeanFirstTokenS: new(0.0), MeanPerTokenS: new(0.05)}, r.During)
 }
 
 func TestUsersTextStaysText(t *testing.T) {

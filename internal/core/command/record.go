@@ -35,7 +35,8 @@ type Sample struct {
 type Period struct {
 	FromMS int64 `json:"from"`
 	ToMS   int64 `json:"to"`
-	// ShortfallKW is the largest that status reported, with its Reason.
+	// ShortfallKW is the largest that status reported, with its Reason, while CommandID bound.
+	CommandID   string  `json:"command_id,omitempty"`
 	ShortfallKW float64 `json:"shortfall_kw,omitempty"`
 	Reason      string  `json:"reason,omitempty"`
 	Users       Users   `json:"users,omitzero"`

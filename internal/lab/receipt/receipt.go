@@ -89,7 +89,7 @@ func (c *Clerk) Request(r record.Request) {
 // Status implements record.Sink.
 func (c *Clerk) Status(s record.Status) {
 	if period := c.second(s.AtS); s.State == string(planner.Short) && s.ShortfallKW > period.ShortfallKW {
-		period.ShortfallKW, period.Reason = s.ShortfallKW, s.Reason
+		period.CommandID, period.ShortfallKW, period.Reason = s.CommandID, s.ShortfallKW, s.Reason
 	}
 }
 

@@ -24,7 +24,7 @@ func TestReportRestsOnTheMeterAndOnAcknowledgedCalls(t *testing.T) {
 	clerk.Call(record.Call{Op: record.Curtail, CommandID: "refused", SentS: 35, Code: 409, CutKW: 1, ForS: 1})
 	clerk.Call(record.Call{Op: record.Curtail, CommandID: "a", SentS: 40, Code: 201, CutKW: 100, ForS: 500})
 	clerk.Call(record.Call{Op: record.Release, CommandID: "a", SentS: 80, Code: 200})
-	clerk.Status(record.Status{AtS: 50.5, State: "short", ShortfallKW: 7, Reason: "why"})
+	clerk.Status(record.Status{AtS: 50.5, State: "short", CommandID: "a", ShortfallKW: 7, Reason: "why"})
 	clerk.Request(record.Request{SentS: 50, Outcome: record.Refused})
 	clerk.Request(record.Request{SentS: 50, Outcome: record.Completed, Timing: record.Timing{PaceS: 9}})
 
