@@ -72,7 +72,12 @@ func (r *run) sequences() int { return max(r.offer.Choices, 1) }
 
 // start begins the work, if the hold still stands, and returns the committing router's reader.
 func (r *run) start(ctx context.Context, commit *gatelink.Commit) *reader {
-	answer, from, rejection := r.newAnswer(commit)
+	request, rejection := chat.Parse(commit.Body)
+	var answer *chat.Answer
+	var from chat.Progress
+	if rejection == nil {
+		answer, from, rejection = r.newAnswer(request, commit)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rd := r.addReader(from)
@@ -87,19 +92,15 @@ func (r *run) start(ctx context.Context, commit *gatelink.Commit) *reader {
 		r.answer, r.heardS = answer, r.in.gate.awake.nowS()
 		r.keptBytes = len(commit.Body) + len(commit.Text)
 		r.patience = float64(int(1) << min(max(commit.Silences, 0), maxDoublings))
-		r.buffers = gjson.GetBytes(commit.Body, "tools").Exists()
+		r.buffers = request.MayPause
 		ctx, r.stopEngine = context.WithCancel(ctx)
 		go r.pump(ctx, commit.RequestID, answer.EngineBody())
 	}
 	return rd
 }
 
-func (r *run) newAnswer(commit *gatelink.Commit) (*chat.Answer, chat.Progress, *chat.Error) {
+func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.Answer, chat.Progress, *chat.Error) {
 	from, err := chat.ParseProgress(commit.Mark, string(commit.Text))
-	if err != nil {
-		return nil, from, err
-	}
-	request, err := chat.Parse(commit.Body)
 	if err != nil {
 		return nil, from, err
 	}

@@ -103,7 +103,7 @@ func TestRequestIDIsKeptOnlyIfPlain(t *testing.T) {
 		request.Header.Set(router.HeaderRequestID, given)
 		id := (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).Header.Get(router.HeaderRequestID)
 		assert.Equal(t, kept, id == given)
-		assert.Equal(t, id, <-seen)
+		assert.True(t, strings.HasPrefix(<-seen, id))
 	}
 }
 

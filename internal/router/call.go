@@ -105,7 +105,11 @@ func (c *call) begin() (*source, *chat.Error) {
 	}
 	// A repeat looks like any request until its key is looked up, and must not be refused.
 	if !c.accepted && c.keyed() && !c.resumed {
-		if from, err := c.lookUp(lastLookS); from != nil || err != nil {
+		waitS := lastLookS
+		if c.rt.reach.inMinority() {
+			waitS = claimS
+		}
+		if from, err := c.lookUp(waitS); from != nil || err != nil {
 			return from, err
 		}
 	}
@@ -176,7 +180,7 @@ func (c *call) recover(failed *source, cause gatelink.Cause) (*source, *chat.Err
 	case gatelink.CauseEngineSilent:
 		c.silences++
 	case gatelink.CauseLinkBroken, gatelink.CauseLinkSilent:
-		c.rt.avoid(failed.Gate)
+		c.rt.avoid(failed.Gate, cause == gatelink.CauseLinkSilent)
 	case gatelink.CauseEngineFailed:
 		// Its gate is probing it. The pause keeps one dead engine from using up every run.
 		c.rt.Clock.Sleep(c.ctx, firstPauseS*float64(int(1)<<(c.fruitless-1)-1))
@@ -189,13 +193,13 @@ func (c *call) restart() (*source, *chat.Error) {
 	clk := c.rt.Clock
 	for pauseS, endS := firstPauseS, clk.NowS()+giveUpS; ; pauseS = min(2*pauseS, longestPauseS) {
 		from, _, err := c.start()
-		if from == nil && err == nil && c.keyed() {
+		if from == nil && err == nil && c.keyed() && !c.rt.reach.inMinority() {
 			from, err = c.lookUp(claimS)
 		}
 		switch {
 		case from != nil || err != nil:
 			return from, err
-		case c.keyed() && c.rt.reach.cutOff.Load():
+		case c.keyed() && c.rt.reach.inMinority():
 			return nil, chat.Interrupted("%v: repeat the request at another", errCutOff)
 		case clk.NowS() > endS:
 			return nil, chat.Interrupted("the instance serving the request failed, and no other could take it over in %v s", giveUpS)
@@ -276,6 +280,8 @@ func (c *call) refuse(refusal fleet.Refusal) *chat.Error {
 		return err
 	case refusal == fleet.RefusedKeyCap:
 		return chat.Overloaded("this API key is at its cap of concurrent requests", c.retryAfter())
+	case c.rt.reach.inMinority(): // a 503 sends the client to another router
+		return chat.Unavailable(errCutOff.Error(), c.retryAfter())
 	case refusal.Overload():
 		return chat.Overloaded("no instance of model "+name+" has room to meet its latency target (limit: "+refusal.String()+")", c.retryAfter())
 	default:

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -62,6 +63,7 @@ func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
 		rank int
 		vote *gatelink.Claimed
 	}
+	waitS = max(waitS, rt.reach.waitS())
 	homes := rt.allHomes().of(claim.Key[:])
 	answers := make(chan answer, len(homes))
 	for rank, home := range homes {
@@ -119,7 +121,7 @@ func (c *call) claim(hold *source) (owned bool, other *source, err *chat.Error) 
 // lookUp attaches to the run that serves the request's key, if there is one.
 func (c *call) lookUp(waitS float64) (*source, *chat.Error) {
 	var heard votes
-	if !c.rt.reach.cutOff.Load() {
+	if !c.rt.reach.cutOff() {
 		heard = c.rt.ask(&gatelink.Claim{Key: c.key}, waitS)
 	}
 	if c.resumed && !heard.majority(nil) {
@@ -163,14 +165,14 @@ var errKeyReused = chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_
 
 // attach returns nil if the run cannot give the client the rest of its answer.
 func (c *call) attach(pointer gatelink.Pointer, revoke bool) *source {
-	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(attachS))
+	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(max(attachS, c.rt.reach.waitS())))
 	defer cancel()
 	var attached gatelink.Attached
 	attach := &gatelink.Attach{Run: pointer.Run, Key: c.key, Mark: string(c.mark), Revoke: revoke}
 	stream, err := c.rt.links.Call(ctx, pointer.Gate, attach, &attached)
 	if err != nil {
 		if c.ctx.Err() == nil {
-			c.rt.avoid(pointer.Gate)
+			c.rt.avoid(pointer.Gate, errors.Is(err, context.DeadlineExceeded))
 		}
 		return nil
 	}

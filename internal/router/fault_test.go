@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -270,11 +271,44 @@ func TestARouterThatIsCutOffHandsKeyedAnswersBack(t *testing.T) {
 	heal := s.network.Apply(&netfault.Rule{From: machines, To: []string{island.name}, Block: true})
 
 	first.requireError(t, http.StatusOK, chat.CodeInterrupted)
-	assert.Contains(t, first.failure.Message, "no gate answers")
+	assert.Contains(t, first.failure.Message, "gates do not answer")
 	require.Error(t, island.Ready())
 	s.send(ask{key: "new"}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
 	s.send(ask{router: 1, key: "k", extra: long, after: first}).requireWhole(t, tokens)
 
 	heal()
 	s.await("the router to recover", func() bool { return island.Ready() == nil })
+}
+
+func TestARouterOnAnIslandServesFromItWithoutTryingTheRest(t *testing.T) {
+	s := newSite(t, layout{machines: 8, maxRunning: 2, clockScale: 0.5})
+	island := s.routers[0]
+	var heals []func()
+	for _, m := range s.machines[1:] {
+		heals = append(heals, m.isolate())
+	}
+	s.await("the pings", func() bool { return total(island.metrics, "ebbgate_router_unreachable_gates") == 7 })
+	release := s.holdAll()
+	first, second := s.send(ask{}), s.send(ask{key: "k"})
+	s.send(ask{}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable) // another router may have room
+	release()
+	first.requireWhole(t, answerTokens)
+	second.requireWhole(t, answerTokens)
+	assert.Zero(t, total(island.metrics, "ebbgate_router_unanswered_offers_total"))
+
+	for _, heal := range heals {
+		heal()
+	}
+	s.await("the gates' return", func() bool { return total(island.metrics, "ebbgate_router_unreachable_gates") == 0 })
+}
+
+func TestARouterLearnsThatItsNetworkIsSlow(t *testing.T) {
+	s := newSite(t, layout{machines: 3, clockScale: 1})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	far := s.routers[0]
+	s.network.Apply(&netfault.Rule{From: []string{far.name}, To: []string{"machine-0", "machine-1", "machine-2"}, Delay: 200 * time.Millisecond})
+	s.await("an offer answered at the first try", func() bool {
+		before := total(far.metrics, "ebbgate_router_unanswered_offers_total")
+		return s.send(ask{}).readAll().done && total(far.metrics, "ebbgate_router_unanswered_offers_total") == before
+	})
 }

@@ -35,7 +35,7 @@ func (c *call) enter(limit int) bool {
 }
 
 func (c *call) lease(home gatelink.Address, limit int) (granted bool, err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(offerS))
+	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(c.rt.reach.waitS()))
 	defer cancel()
 	var leased gatelink.Leased
 	stream, err := c.rt.links.Call(ctx, home, &gatelink.Lease{Name: c.apiKey.Name, Limit: limit}, &leased)

@@ -58,5 +58,7 @@ func newMetrics(rt *Router) *metrics {
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_open_requests", Help: "Chat requests in progress."},
 		func() float64 { return float64(rt.open.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_unreachable_gates", Help: "Gates that do not answer this router."},
+		func() float64 { return float64(rt.reach.downCount()) })
 	return m
 }

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// offerS leaves even the tightest class time to try a second gate.
-	offerS = 0.15
 	// patientWait is the wait for a gate when there is no other to turn to. A fast clock does not shorten it.
 	patientWait = 600 * time.Millisecond
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
@@ -43,27 +41,27 @@ func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 		request.Recovery = &place.Recovery{Pool: from.Pool, Model: from.Model, Revision: from.Revision}
 		offer.Only = &gatelink.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}
-	hold, refusal, timedOut := c.search(request, &offer, c.rt.Clock.Real(offerS))
+	hold, refusal, timedOut := c.search(request, &offer, 0)
 	if hold == nil && timedOut && refusal == fleet.RefusedDown {
 		hold, refusal, _ = c.search(request, &offer, max(patientWait, c.rt.Clock.Real(patientWait.Seconds())))
 	}
 	return hold, refusal
 }
 
-func (c *call) search(request place.Request, offer *gatelink.Offer, wait time.Duration) (hold *source, refusal fleet.Refusal, timedOut bool) {
+func (c *call) search(request place.Request, offer *gatelink.Offer, leastWait time.Duration) (hold *source, refusal fleet.Refusal, timedOut bool) {
 	rt := c.rt
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	rt.refresh()
 	search := rt.placer.Begin(rt.Clock.NowS(), request)
-	for c.ctx.Err() == nil && !rt.reach.cutOff.Load() {
+	for c.ctx.Err() == nil && !rt.reach.cutOff() {
 		candidate, ok := search.Next(rt.Clock.NowS())
 		if !ok {
 			break
 		}
 		offer.Index, offer.Overflow = candidate.Index, candidate.Overflow
 		rt.mu.Unlock()
-		hold, reply, err := c.offer(addressOf(candidate.Member), offer, wait)
+		hold, reply, err := c.offer(addressOf(candidate.Member), offer, leastWait)
 		rt.mu.Lock()
 		rt.refresh()
 		if c.ctx.Err() == nil {
@@ -89,20 +87,24 @@ func forPlacer(reply gatelink.Reply, err error) fleet.Refusal {
 }
 
 // offer asks one gate for room. An offer that times out is closed, so it can never start work.
-func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, wait time.Duration) (*source, gatelink.Reply, error) {
+func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, leastWait time.Duration) (*source, gatelink.Reply, error) {
 	rt := c.rt
-	ctx, cancel := context.WithTimeout(c.ctx, wait)
+	ctx, cancel := context.WithTimeout(c.ctx, max(leastWait, rt.Clock.Real(rt.reach.waitS())))
 	defer cancel()
 	offer.FirstLeftS, offer.PlanVersion = c.firstLeftS(offer.Generated), rt.feed.View().Held.Version()
 	var reply gatelink.Reply
+	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, offer, &reply)
 	if err != nil {
-		rt.metrics.unanswered.Inc()
+		if c.ctx.Err() == nil {
+			rt.metrics.unanswered.Inc()
+			rt.reach.fail(gate, errors.Is(err, context.DeadlineExceeded))
+		}
 		rt.Log.Debug("an offer got no reply", "error", err)
 		return nil, gatelink.Reply{Load: plan.FullLoad}, err
 	}
 	rt.metrics.offers.Inc()
-	rt.reach.hear()
+	rt.reach.answered(rt.Clock.NowS() - sentS)
 	rt.swapPlans(ctx, gate, &reply)
 	if reply.Refusal != fleet.Admitted {
 		stream.Close()
@@ -138,10 +140,4 @@ func (rt *Router) swapPlans(ctx context.Context, gate gatelink.Address, reply *g
 		_ = stream.Send(&gatelink.Gossip{Plan: rt.feed.Export()}) // the next offer tries again
 		stream.Close()
 	}
-}
-
-func (rt *Router) avoid(gate gatelink.Address) {
-	rt.mu.Lock()
-	defer rt.mu.Unlock()
-	rt.placer.Avoid(rt.Clock.NowS(), gate.Name)
 }

@@ -4,68 +4,176 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 )
 
-// A router that hears from no gate pings some. If they are silent too, it is
-// more likely cut off than alone in working. It then says so at once, so that its
-// clients have the time to try another router. It knows before its links time out.
+// A router finds out with pings, not with requests, which gates it can reach.
+// Each gate newly found down sets off pingsPerLoss more. That dies out when a few
+// machines have failed, and covers the fleet within a second when the router is
+// on the wrong side of a partition: before its links time out.
 const (
-	reachTickS  = 0.2
-	cutOffTicks = 4
-	maxPings    = 32
+	reachTickS   = 0.1
+	pingsPerLoss = 16
+	// Every so many ticks: one ping to a gate that is up, and one to each that is down.
+	routineTicks = 2
+	retryTicks   = 5
+	// cutOffTicks without a reply from any gate mean that the router is cut off.
+	cutOffTicks = 8
+
+	// A reply is awaited for promptS, which leaves even the tightest class time to try
+	// a second gate, or for roundTrips of the usual round trip, up to longestWaitS.
+	promptS      = 0.15
+	roundTrips   = 3
+	longestWaitS = 1.0
 )
 
-var errCutOff = errors.New("no gate answers this router")
+var errCutOff = errors.New("most gates do not answer this router")
 
-// reach is whether the router can hear any gate.
+// reach is what a router knows of the network between it and the gates. It is safe for concurrent use.
 type reach struct {
-	heard  atomic.Bool
-	cutOff atomic.Bool
+	mu sync.Mutex
+	// down has the gates that have failed. It is true for those that were silent;
+	// the others refused a connection, which shows that the network works.
+	down          map[gatelink.Address]bool
+	gates, silent int
+	newlyDown     int
+	quietTicks    int
+	roundTripS    float64
 }
 
-func (r *reach) hear() {
-	r.heard.Store(true)
-	r.cutOff.Store(false)
+// waitS is how long to wait for a gate's reply.
+func (r *reach) waitS() float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return min(max(promptS, roundTrips*r.roundTripS), longestWaitS)
+}
+
+// cutOff reports whether the router hears no gate at all. With one gate there is no telling which of the two is at fault.
+func (r *reach) cutOff() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.quietTicks >= cutOffTicks && r.silent > 1
+}
+
+// inMinority reports whether another router is likely to reach more gates.
+func (r *reach) inMinority() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.silent > 1 && r.silent > r.gates-len(r.down)
+}
+
+func (r *reach) downCount() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.down)
+}
+
+// answered records a reply's round trip.
+func (r *reach) answered(roundTripS float64) {
+	const newestShare = 0.25
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.quietTicks = 0
+	r.roundTripS += newestShare * (min(roundTripS, longestWaitS) - r.roundTripS)
+}
+
+func (r *reach) fail(gate gatelink.Address, silent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, known := r.down[gate]; !known {
+		r.newlyDown++
+	}
+	r.down[gate] = silent
+}
+
+// restore reports whether the gate was down.
+func (r *reach) restore(gate gatelink.Address) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, was := r.down[gate]
+	delete(r.down, gate)
+	return was
+}
+
+// tick returns the gates to ping now.
+func (r *reach) tick(number int, gates homes) []gatelink.Address {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.quietTicks++
+	count := pingsPerLoss * r.newlyDown
+	if number%routineTicks == 0 {
+		count++
+	}
+	if r.newlyDown = 0; count == 0 && len(r.down) == 0 {
+		r.silent = 0
+		return nil
+	}
+	// Built anew, so that gates which have left the roster drop out.
+	down := make(map[gatelink.Address]bool, len(r.down))
+	var up, retried []gatelink.Address
+	r.gates, r.silent = len(gates), 0
+	for _, gate := range gates {
+		silent, isDown := r.down[gate.Address]
+		if !isDown {
+			up = append(up, gate.Address)
+			continue
+		}
+		if down[gate.Address] = silent; silent {
+			r.silent++
+		}
+		if number%retryTicks == 0 {
+			retried = append(retried, gate.Address)
+		}
+	}
+	r.down = down
+	rand.Shuffle(len(up), func(i, j int) { up[i], up[j] = up[j], up[i] })
+	return slices.Concat(retried, up[:min(count, len(up))])
 }
 
 func (rt *Router) watchReach(ctx context.Context) {
-	silentTicks := 0
+	number := 0
 	// A fast clock does not make the network faster.
-	tickS := max(reachTickS, reachTickS*rt.Clock.Scale()/2)
-	rt.Clock.Every(ctx, tickS, func() {
-		gates := rt.allHomes()
-		// With one gate there is no telling which of the two is at fault.
-		if rt.reach.heard.Swap(false) || len(gates) < 2 {
-			silentTicks = 0
-			rt.reach.cutOff.Store(false)
-			return
-		}
-		if silentTicks++; silentTicks >= cutOffTicks && !rt.reach.cutOff.Swap(true) {
-			rt.Log.Warn("cut off", "reason", errCutOff)
-		}
-		pings := 1
-		if silentTicks > 1 {
-			pings = min(len(gates), maxPings)
-		}
-		for first, i := rand.IntN(len(gates)), 0; i < pings; i++ {
-			go rt.ping(ctx, gates[(first+i)%len(gates)].Address, cutOffTicks*tickS)
+	rt.Clock.Every(ctx, max(reachTickS, reachTickS*rt.Clock.Scale()/2), func() {
+		number++
+		for _, gate := range rt.reach.tick(number, rt.allHomes()) {
+			go rt.ping(ctx, gate)
 		}
 	})
 }
 
-func (rt *Router) ping(ctx context.Context, gate gatelink.Address, waitS float64) {
-	ctx, cancel := context.WithTimeout(ctx, rt.Clock.Real(waitS))
+// ping counts a gate as down once it is late, but waits on, to learn if the whole network is slow.
+func (rt *Router) ping(ctx context.Context, gate gatelink.Address) {
+	ctx, cancel := context.WithTimeout(ctx, max(rt.Clock.Real(longestWaitS), patientWait))
 	defer cancel()
+	late := time.AfterFunc(rt.Clock.Real(rt.reach.waitS()), func() { rt.avoid(gate, true) })
+	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, &gatelink.Claim{}, &gatelink.Claimed{})
-	if err == nil {
-		stream.Close()
+	prompt := late.Stop()
+	if err != nil {
+		if prompt {
+			rt.avoid(gate, !errors.Is(err, syscall.ECONNREFUSED))
+		}
+		return
 	}
-	// A refused connection shows that the network works.
-	if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
-		rt.reach.hear()
+	stream.Close()
+	roundTripS := rt.Clock.NowS() - sentS
+	rt.reach.answered(roundTripS)
+	if roundTripS <= rt.reach.waitS() && rt.reach.restore(gate) {
+		rt.mu.Lock()
+		defer rt.mu.Unlock()
+		rt.placer.Trust(gate.Name)
 	}
+}
+
+// avoid keeps requests away from a gate until it answers a ping.
+func (rt *Router) avoid(gate gatelink.Address, silent bool) {
+	rt.reach.fail(gate, silent)
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	rt.placer.Avoid(rt.Clock.NowS(), gate.Name)
 }

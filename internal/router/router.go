@@ -93,6 +93,7 @@ func New(options Options) *Router {
 		targets: options.Classes.Targets(),
 		placer:  place.New(rand.Uint64()),
 		view:    &feed.View{},
+		reach:   reach{down: map[gatelink.Address]bool{}},
 	}
 	rt.life, rt.giveUp = context.WithCancel(context.Background())
 	rt.metrics = newMetrics(rt)
@@ -119,7 +120,7 @@ func (rt *Router) Ready() error {
 	if rt.stopping.Load() {
 		return errors.New("the router is stopping")
 	}
-	if rt.reach.cutOff.Load() {
+	if rt.reach.cutOff() {
 		return errCutOff
 	}
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {

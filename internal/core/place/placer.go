@@ -114,6 +114,13 @@ func (p *Placer) Avoid(nowS float64, gateName string) {
 	}
 }
 
+// Trust ends the avoidance of a gate that answers again.
+func (p *Placer) Trust(gateName string) {
+	if back := p.gates[gateName]; back != nil {
+		back.avoidUntilS = 0
+	}
+}
+
 // load is the fresher of what the controller and the gate last said.
 func (p *Placer) load(nowS float64, i *instance) plan.Load {
 	switch {
