@@ -51,6 +51,7 @@ func startSite(ctx context.Context, dir string) (s *site, err error) {
 	for _, controller := range s.config.Controllers {
 		urls = append(urls, controller.URL)
 	}
+	fmt.Printf("dashboard: %s/#token=%s\n", urls[0], token)
 	s.client = control.NewClient(urls, token, http.DefaultClient)
 	for _, process := range s.processes {
 		if err := process.Start(); err != nil {

@@ -6,7 +6,7 @@ import { figure, percent } from "./format.js";
 
 // In the order of planner.Activity.
 const activities = ["vacated", "idle", "open", "draining", "silent", "down", "cordoned"];
-const mapHeight = 210;
+const mapHeight = 230;
 const largestCell = 34;
 const fadeMs = 400;
 
