@@ -65,7 +65,9 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, joi
 		Edit: func(site *config.Config) {
 			site.Placement, site.JoinTokens = config.Spread, join
 			var next [fleet.PoolCount]int
-			for _, gate := range site.Gates {
+			for name, gate := range site.Gates {
+				gate.PowerURL = ""
+				site.Gates[name] = gate
 				for i := range gate.Engines {
 					engine := &gate.Engines[i]
 					engine.URL, engine.Profile = "http://"+all[engine.Pool][next[engine.Pool]], paths[engine.Pool]
@@ -76,6 +78,9 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, joi
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, unused := range cluster.Sims() {
+		unused.Kill()
 	}
 	router := cluster.Routers[0]
 	r := &relay{

@@ -99,7 +99,7 @@ type Commit struct {
 	Silences int `cbor:",omitempty"`
 }
 
-// Events is a piece of an answer, ready for the client. Its slices are valid until the next Receive.
+// Events is a piece of an answer, ready for the client. Its slices are valid only while it is being taken.
 type Events struct {
 	Bytes []byte
 	// Text is the content in Bytes or, if WholeText is set, all content so far.

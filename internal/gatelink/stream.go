@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/xtaci/smux"
@@ -20,10 +19,6 @@ const (
 	maxFrameBytes = 4 * chat.MaxAnswerBytes
 	// A buffer that one large frame has grown past this is not kept.
 	maxIdleBufferBytes = 16 << 10
-
-	eventsHeaderBytes = 13 // flags, tokens, and the lengths of the mark and the text
-	flagFinal         = 1
-	flagWholeText     = 2
 )
 
 var errMalformed = errors.New("malformed frame")
@@ -32,21 +27,12 @@ var errMalformed = errors.New("malformed frame")
 type Stream struct {
 	mux  *smux.Stream
 	link *link
-
-	in, out []byte
-	events  Events
+	// out is reused for Events.
+	out []byte
 }
 
 // Close gives up the exchange, and wakes whoever is blocked on it.
 func (s *Stream) Close() { _ = s.mux.Close() } // it fails only if already closed
-
-// Cause says why the stream has failed.
-func (s *Stream) Cause() Cause {
-	if s.link.silenced.Load() {
-		return CauseLinkSilent
-	}
-	return CauseLinkBroken
-}
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {
@@ -69,7 +55,7 @@ func (s *Stream) Send(message Message) error {
 	return err
 }
 
-// Receive reads the next message.
+// Receive reads the message with which a router opens a stream.
 func (s *Stream) Receive() (Message, error) {
 	k, payload, err := s.readFrame()
 	if err != nil {
@@ -77,10 +63,6 @@ func (s *Stream) Receive() (Message, error) {
 	}
 	var message Message
 	switch k {
-	case kindEvents:
-		return &s.events, parseEvents(payload, &s.events)
-	case kindFailure:
-		message = new(Failure)
 	case kindOffer:
 		message = new(Offer)
 	case kindAttach:
@@ -120,51 +102,23 @@ func (s *Stream) Wait() {
 }
 
 func (s *Stream) readFrame() (kind, []byte, error) {
-	buffer := slices.Grow(s.in[:0], headerBytes)[:headerBytes]
-	if _, err := io.ReadFull(s.mux, buffer); err != nil {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(s.mux, header[:]); err != nil {
 		return 0, nil, err
 	}
-	k, size := kind(buffer[0]), binary.LittleEndian.Uint32(buffer[1:])
+	k, size, err := parseHeader(header[:])
+	if err != nil {
+		return 0, nil, err
+	}
+	payload := make([]byte, size)
+	_, err = io.ReadFull(s.mux, payload)
+	return k, payload, err
+}
+
+func parseHeader(header []byte) (kind, int, error) {
+	size := binary.LittleEndian.Uint32(header[1:])
 	if size > maxFrameBytes {
-		return 0, nil, fmt.Errorf("%w: %d bytes", errMalformed, size)
+		return 0, 0, fmt.Errorf("%w: %d bytes", errMalformed, size)
 	}
-	buffer = slices.Grow(buffer[:0], int(size))[:size]
-	if cap(buffer) <= maxIdleBufferBytes {
-		s.in = buffer
-	}
-	_, err := io.ReadFull(s.mux, buffer)
-	return k, buffer, err
-}
-
-func appendEvents(frame []byte, events *Events) []byte {
-	var flags byte
-	if events.Final {
-		flags |= flagFinal
-	}
-	if events.WholeText {
-		flags |= flagWholeText
-	}
-	frame = append(frame, flags)
-	for _, count := range []int{events.Tokens, len(events.Mark), len(events.Text)} {
-		frame = binary.LittleEndian.AppendUint32(frame, uint32(count))
-	}
-	return append(append(append(frame, events.Mark...), events.Text...), events.Bytes...)
-}
-
-func parseEvents(payload []byte, events *Events) error {
-	if len(payload) < eventsHeaderBytes {
-		return errMalformed
-	}
-	count := func(at int) int64 { return int64(binary.LittleEndian.Uint32(payload[at:])) }
-	markEnd := count(5)
-	textEnd := markEnd + count(9)
-	rest := payload[eventsHeaderBytes:]
-	if textEnd > int64(len(rest)) {
-		return errMalformed
-	}
-	*events = Events{
-		Final: payload[0]&flagFinal != 0, WholeText: payload[0]&flagWholeText != 0, Tokens: int(count(1)),
-		Mark: rest[:markEnd], Text: rest[markEnd:textEnd], Bytes: rest[textEnd:],
-	}
-	return nil
+	return kind(header[0]), int(size), nil
 }

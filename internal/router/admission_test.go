@@ -291,3 +291,19 @@ func TestCancellingAtAnyStageReturnsEveryCountToZero(t *testing.T) {
 		})
 	}
 }
+
+func TestADeadPoolCostsFewOffers(t *testing.T) {
+	s := newSite(t, layout{machines: 6, clockScale: 0.5})
+	p := s.onlyLargeOn(0, 0)
+	for i, m := range s.machines {
+		p.Roles[2*i] = plan.Out
+		m.large.down.Store(true)
+	}
+	for _, m := range s.machines {
+		s.await("the probe", func() bool { return !m.gate.Report(s.clock.NowS())[0].Up })
+	}
+	s.routers[0].feed.hold(p)
+	s.send(ask{}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	assert.InDelta(t, 3, total(s.routers[0].metrics, "ebbgate_router_offers_total"), 1) // twice if one timed out
+	assert.Equal(t, smallModel, s.send(ask{class: "flex"}).readAll().model)
+}

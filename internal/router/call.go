@@ -216,26 +216,19 @@ func (c *call) relay(from *source) *gatelink.Failure {
 	defer c.keepClaim(from.Pointer)()
 	c.model = from.Model
 	c.enter(0)
-	for {
-		message, err := from.stream.Receive()
-		if failure, ok := message.(*gatelink.Failure); ok && err == nil {
-			return failure
-		}
-		events, ok := message.(*gatelink.Events)
-		if !ok || err != nil {
-			return &gatelink.Failure{Cause: from.stream.Cause()}
-		}
+	delivered := false
+	failure := from.stream.Follow(func(events *gatelink.Events) bool {
 		c.advance(events)
 		if events.Final {
 			c.leave() // first, so that the client's next request finds the place free
 		}
-		if !c.client.write(events.Bytes, events.Final) {
-			return &gatelink.Failure{Cause: gatelink.CauseAbandoned}
-		}
-		if events.Final {
-			return nil
-		}
+		delivered = c.client.write(events.Bytes, events.Final)
+		return delivered
+	})
+	if failure == nil && !delivered {
+		return &gatelink.Failure{Cause: gatelink.CauseAbandoned}
 	}
+	return failure
 }
 
 // advance keeps what a continuation would need.

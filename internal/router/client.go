@@ -41,6 +41,8 @@ type client struct {
 	// closed is set when a write fails or the response ends.
 	closed     bool
 	extendedAt time.Time
+	// chunked is the connection of an HTTP/1.1 stream, once its headers have left.
+	chunked net.Conn
 }
 
 func newClient(w http.ResponseWriter, r *http.Request, stream bool, clk clock.Clock) *client {
@@ -88,12 +90,35 @@ func (c *client) send(data []byte, flush bool) {
 			c.extendedAt = time.Now()
 			_ = c.control.SetWriteDeadline(c.extendedAt.Add(stallTimeout)) // not every writer has deadlines
 		}
-		n, err := c.w.Write(data[:min(len(data), writeBytes)])
-		data, c.closed = data[n:], err != nil
+		part := data[:min(len(data), writeBytes)]
+		data, c.closed = data[len(part):], c.writePart(part, flush) != nil
 	}
-	if flush && !c.closed {
-		c.closed = c.control.Flush() != nil
+}
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writePart frames HTTP/1.1 chunks itself: net/http would copy each through two
+// buffers that have left the CPU's cache since the stream's last write. Chunks
+// carry no state, so net/http can still end the response and reuse the connection.
+func (c *client) writePart(data []byte, flush bool) error {
+	if c.chunked == nil || !flush {
+		if _, err := c.w.Write(data); err != nil || !flush {
+			return err
+		}
+		if c.request.ProtoMajor == 1 && c.request.ProtoMinor == 1 {
+			c.chunked = node.Conn(c.request.Context())
+		}
+		return c.control.Flush()
 	}
+	buffer := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(buffer)
+	chunk := append(strconv.AppendInt((*buffer)[:0], int64(len(data)), 16), "\r\n"...)
+	*buffer = append(append(chunk, data...), "\r\n"...)
+	_, err := c.chunked.Write(*buffer)
+	if err != nil {
+		c.chunked.Close() // nothing may follow half a chunk
+	}
+	return err
 }
 
 func (c *client) start(firstBytes int) {

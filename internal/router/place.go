@@ -16,6 +16,9 @@ import (
 const (
 	// patientWait is the wait for a gate when there is no other to turn to. A fast clock does not shorten it.
 	patientWait = 600 * time.Millisecond
+	// maxDoubtfulOffers go to instances that the controllers count as down. They
+	// may be back, but a dead pool must not cost a full search for each request.
+	maxDoubtfulOffers = 2
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
 	transitS = 0.02
 )
@@ -54,10 +57,17 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, leastWait ti
 	defer rt.mu.Unlock()
 	rt.refresh()
 	search := rt.placer.Begin(rt.Clock.NowS(), request)
+	doubtful := 0
 	for c.ctx.Err() == nil && !rt.reach.cutOff() {
-		candidate, ok := search.Next(rt.Clock.NowS())
+		nowS := rt.Clock.NowS()
+		candidate, ok := search.Next(nowS)
 		if !ok {
 			break
+		}
+		if held := rt.view.Held; !held.Stale(nowS) && held.Role(nowS, rt.view.Roster.Numbering, candidate.Slot) == plan.Out {
+			if doubtful++; doubtful > maxDoubtfulOffers {
+				continue
+			}
 		}
 		offer.Index, offer.Overflow = candidate.Index, candidate.Overflow
 		rt.mu.Unlock()

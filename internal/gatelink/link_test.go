@@ -1,0 +1,104 @@
+package gatelink
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/pki/pkitest"
+)
+
+// countingListener counts its connections and the bytes that they carry.
+type countingListener struct {
+	net.Listener
+	conns, bytes atomic.Int64
+}
+
+type countingConn struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.conns.Add(1)
+	return countingConn{conn, &l.bytes}, err
+}
+
+func (c countingConn) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c countingConn) Write(data []byte) (int, error) {
+	c.bytes.Add(int64(len(data)))
+	return c.Conn.Write(data)
+}
+
+type pair struct {
+	site     *pkitest.Site
+	clock    clock.Clock
+	gate     Address
+	listener *countingListener
+}
+
+// newPair starts a gate that answers each claim and then keeps the stream open.
+func newPair(t *testing.T) *pair {
+	t.Parallel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	p := &pair{site: pkitest.New(t), clock: clock.New(1), listener: &countingListener{Listener: listener}}
+	p.gate = Address{Name: "gate-0", HostPort: listener.Addr().String()}
+	server := &Server{Identity: p.site.Identity(pki.Gate, p.gate.Name), Clock: p.clock, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
+		if _, err := s.Receive(); err == nil && s.Send(&Claimed{}) == nil {
+			s.Wait()
+		}
+	}}
+	go server.Serve(t.Context(), p.listener)
+	return p
+}
+
+func (p *pair) client(ctx context.Context, identity *pki.Identity) *Client {
+	client := NewClient(identity, new(net.Dialer), p.clock)
+	go client.Run(ctx)
+	return client
+}
+
+func TestOnlyTheSitesRoutersReachOnlyTheGateThatTheyName(t *testing.T) {
+	p := newPair(t)
+	call := func(identity *pki.Identity, gate Address) error {
+		_, err := p.client(t.Context(), identity).Call(t.Context(), gate, &Claim{}, &Claimed{})
+		return err
+	}
+	router := p.site.Identity(pki.Router, "router-0")
+	require.NoError(t, call(router, p.gate))
+	assert.ErrorIs(t, call(router, Address{Name: "gate-1", HostPort: p.gate.HostPort}), pki.ErrWrongPeer)
+	assert.Error(t, call(p.site.Identity(pki.Gate, "gate-1"), p.gate))
+	assert.Error(t, call(pkitest.New(t).Identity(pki.Router, "router-0"), p.gate))
+}
+
+func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
+	p := newPair(t)
+	const pastSilenceS = 1.5 * gateSilentTicks * tickS
+	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+	stream, err := client.Call(t.Context(), p.gate, &Claim{}, &Claimed{})
+	require.NoError(t, err)
+	p.clock.Sleep(t.Context(), pastSilenceS)
+	stream.Close()
+
+	p.clock.Sleep(t.Context(), 4*tickS)
+	before := p.listener.bytes.Load()
+	p.clock.Sleep(t.Context(), pastSilenceS)
+	assert.Equal(t, before, p.listener.bytes.Load())
+	_, err = client.Call(t.Context(), p.gate, &Claim{}, &Claimed{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, p.listener.conns.Load())
+}
