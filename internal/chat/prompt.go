@@ -20,6 +20,7 @@ const (
 type prompt struct {
 	bytes        int
 	conversation uint64
+	returning    bool
 	// extendable is whether a partial answer can be put after the messages.
 	extendable bool
 }
@@ -41,6 +42,7 @@ func readPrompt(top fields) (prompt, *Error) {
 			return read, Invalid(param, "%s %s", param, problem)
 		}
 		read.bytes += last.bytes
+		read.returning = read.returning || opened && last.role == "assistant"
 		if !opened {
 			_, _ = opening.WriteString(last.content.String()) // a hash cannot fail
 			opened = last.role == "user"
@@ -51,7 +53,7 @@ func readPrompt(top fields) (prompt, *Error) {
 	}
 	read.conversation = opening.Sum64()
 	if key := cmp.Or(top["session_id"].Str, top["prompt_cache_key"].Str); key != "" {
-		read.conversation = xxhash.Sum64String(key)
+		read.conversation, read.returning = xxhash.Sum64String(key), true
 	}
 	if top["continue_final_message"].Bool() {
 		read.extendable = last.role == "assistant" && last.content.Type == gjson.String

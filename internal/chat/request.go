@@ -58,6 +58,8 @@ type Request struct {
 	MayPause bool
 	// Conversation is the same for every turn of one conversation.
 	Conversation uint64
+	// Returning is whether the prompt holds earlier turns, or the client named the conversation.
+	Returning bool
 	// Received is the value of ReceivedField.
 	Received string
 }
@@ -121,7 +123,7 @@ func Parse(body []byte) (*Request, *Error) {
 	if err != nil {
 		return nil, err
 	}
-	request.PromptTokens, request.Conversation = prompt.tokens(), prompt.conversation
+	request.PromptTokens, request.Conversation, request.Returning = prompt.tokens(), prompt.conversation, prompt.returning
 	hidesReasoning := top["include_reasoning"].Type == gjson.False
 	request.MayPause = hidesReasoning || filled(top["tools"]) || filled(top["functions"])
 	request.Continuable = request.Choices == 1 && top.plainText() && prompt.extendable && !hidesReasoning

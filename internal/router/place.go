@@ -31,7 +31,7 @@ func addressOf(member *plan.Member) gatelink.Address {
 func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 	request := place.Request{
 		Class: c.class, PromptTokens: c.request.PromptTokens,
-		Conversation: c.request.Conversation, NeverDowngrade: c.apiKey.NeverDowngrade,
+		Conversation: c.request.Conversation, Returning: c.request.Returning, NeverDowngrade: c.apiKey.NeverDowngrade,
 	}
 	offer := gatelink.Offer{Key: c.key, Offer: admit.Offer{
 		Class: c.class, PromptTokens: c.request.PromptTokens, MaxTokens: c.request.MaxTokens,

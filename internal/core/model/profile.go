@@ -24,6 +24,8 @@ type Profile struct {
 	MaxRunning           int `yaml:"max_running" json:"max_running"`
 	KVTokens             int `yaml:"kv_tokens" json:"kv_tokens"`
 	ContextTokens        int `yaml:"context_tokens" json:"context_tokens"`
+	// NoPrefixCache marks an engine that prefills every prompt whole, so that a conversation gains nothing by returning to it.
+	NoPrefixCache bool `yaml:"no_prefix_cache,omitempty" json:"no_prefix_cache,omitempty"`
 
 	IdleW    float64      `yaml:"idle_w" json:"idle_w"`
 	PrefillW float64      `yaml:"prefill_w" json:"prefill_w"`

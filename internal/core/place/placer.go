@@ -39,6 +39,7 @@ type Placer struct {
 	loads    plan.Loads
 	loadsAtS float64
 	lanes    [fleet.PoolCount]lanes
+	affinity affinity
 }
 
 type gate struct {
@@ -82,6 +83,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 		}
 	}
 	p.gates = gates
+	p.affinity.adopt(p.instances)
 }
 
 // subset ranks gates by a hash of their slot, so that a join or leave changes few of them.

@@ -13,7 +13,9 @@ type Request struct {
 	Class        fleet.Class
 	PromptTokens int
 	// Conversation is a hash that is the same for every turn of a chat, or 0.
-	Conversation   uint64
+	Conversation uint64
+	// Returning is set when the prompt holds earlier turns, or the client named the conversation.
+	Returning      bool
 	NeverDowngrade bool
 	// Recovery is set for an answer that must go on with the model that began it.
 	Recovery *Recovery
@@ -40,7 +42,8 @@ type Candidate struct {
 type source uint8
 
 const (
-	fromSolo source = iota
+	fromHome source = iota
+	fromSolo
 	fromOwnLane
 	fromOtherLane
 	fromOverflow
@@ -57,6 +60,7 @@ type attempt struct {
 // attempts is the order in which a pool is searched. Windows widen so that
 // routers that overflow together do not wake, or crowd, the same instance.
 var attempts = slices.Concat([]attempt{
+	{source: fromHome}, {source: fromHome},
 	{source: fromSolo}, {source: fromSolo},
 	{source: fromOwnLane}, {source: fromOwnLane}, {source: fromOwnLane},
 	{source: fromOtherLane},
@@ -75,6 +79,7 @@ type Search struct {
 	// laneTokens is the prompt length, blurred within its bin so that a lane's
 	// bound splits equal prompts in the right proportion.
 	laneTokens int
+	wantsHome  bool
 
 	pool    fleet.Pool
 	guest   bool
@@ -87,6 +92,7 @@ type Search struct {
 func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s := &Search{placer: p, request: request, pool: request.Class.Home(), refusal: fleet.RefusedDown}
 	s.laneTokens = int(lengths.Within(lengths.Bin(uint32(request.PromptTokens)), p.random.Float64()))
+	s.wantsHome = p.affinity.wantsHome(request)
 	if request.Recovery != nil {
 		s.pool = request.Recovery.Pool
 	} else if s.flexible() && p.flexDraw(request) < p.held.FlexToSmall(nowS) {
@@ -138,6 +144,8 @@ func (s *Search) draw(nowS float64, step attempt) *instance {
 		own, other = other, own
 	}
 	switch step.source {
+	case fromHome:
+		return s.home(nowS, l)
 	case fromSolo:
 		if len(l.solo) == 0 || s.laneTokens < l.plan.Pools[s.pool].SoloFromTokens {
 			return nil

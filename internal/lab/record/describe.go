@@ -17,6 +17,7 @@ func Describe(s *scenario.Scenario) (Run, error) {
 	accelerators := 0
 	for _, pool := range fleet.Pools {
 		run.Instances[pool], run.Profiles[pool] = s.Fleet.Instances(pool), profiles.Larkspur(pool)
+		run.Profiles[pool].NoPrefixCache = !s.Engines.PrefixCache
 		accelerators += run.Instances[pool] * run.Profiles[pool].Accelerators
 	}
 	run.FleetScale = float64(accelerators) / larkspurAccelerators

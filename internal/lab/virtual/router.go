@@ -95,7 +95,7 @@ func (r *request) beginSearch(waitS float64) {
 	r.offerWaitS, r.timeouts = waitS, 0
 	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens}
 	if r.arrival.Session != "" {
-		wanted.Conversation = xxhash.Sum64String(r.arrival.Session)
+		wanted.Conversation, wanted.Returning = xxhash.Sum64String(r.arrival.Session), true
 	}
 	if r.Tokens > 0 {
 		wanted.Recovery = &place.Recovery{Pool: r.served.Pool, Model: r.served.Model, Revision: r.served.Revision}
