@@ -142,6 +142,9 @@ func TestConversationIsStableAcrossTurns(t *testing.T) {
 	assert.Equal(t, of(withMessages(first)), of(withMessages(later)))
 	assert.NotEqual(t, of(withMessages(first)), of(withMessages(system+`{"role":"user","content":"tea"}`)))
 	assert.NotEqual(t, of(body(`,"prompt_cache_key":"a"`)), of(body(`,"prompt_cache_key":"b"`)))
+	assert.False(t, parse(t, withMessages(first)).Returning)
+	assert.True(t, parse(t, withMessages(later)).Returning)
+	assert.True(t, parse(t, body(`,"prompt_cache_key":"a"`)).Returning)
 }
 
 func TestDigestIgnoresOnlyLayoutAndReceivedText(t *testing.T) {

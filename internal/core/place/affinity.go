@@ -60,7 +60,11 @@ func (a *affinity) wantsHome(request Request) bool {
 	if a.returningTokens *= keep; request.Returning {
 		a.returningTokens += float64(request.PromptTokens)
 	}
-	return request.Returning || a.returningTokens > returningShare*a.recentTokens
+	return request.Returning || a.amongConversations()
+}
+
+func (a *affinity) amongConversations() bool {
+	return a.returningTokens > returningShare*a.recentTokens
 }
 
 // home returns the conversation's first home that has not been tried, or nil.

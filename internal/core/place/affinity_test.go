@@ -17,7 +17,11 @@ func turn(conversation uint64) Request {
 // homes places one turn of each of 500 conversations.
 func homes(t *testing.T, placer *Placer) (slots []plan.Slot) {
 	for conversation := range uint64(500) {
-		slots = append(slots, first(t, placer, turn(conversation)).Slot)
+		search := placer.Begin(nowS, turn(conversation))
+		home, found := search.Next(nowS)
+		require.True(t, found)
+		search.Heard(nowS, home, fleet.Admitted, 0)
+		slots = append(slots, home.Slot)
 	}
 	return slots
 }

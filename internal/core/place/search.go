@@ -147,7 +147,8 @@ func (s *Search) draw(nowS float64, step attempt) *instance {
 	case fromHome:
 		return s.home(nowS, l)
 	case fromSolo:
-		if len(l.solo) == 0 || s.laneTokens < l.plan.Pools[s.pool].SoloFromTokens {
+		// Among conversations the long prompts go home, which leaves the vacancies to whoever did not.
+		if len(l.solo) == 0 || s.laneTokens < l.plan.Pools[s.pool].SoloFromTokens && !s.placer.affinity.amongConversations() {
 			return nil
 		}
 		return s.takeSolo(nowS, l)

@@ -34,6 +34,8 @@ const (
 	hopelessTrim, retryS = -1.0, 900.0
 	// mostStallShare: where one prompt takes more of an answer's time than this, crowding prompts costs too much.
 	mostStallShare = 0.05
+	// homeboundFactor: anchors that get this much more than their share are the homes of conversations.
+	homeboundFactor = 1.25
 )
 
 // lanes is what a pool has learned about its prepared layout.
@@ -43,7 +45,9 @@ type lanes struct {
 	PreparedS float64
 	// The flow to instances that take one request at a time.
 	SoloPerS, SoloPromptTokensPerS float64
-	Anchors                        int
+	// The flow to anchors.
+	AnchorPerS, AnchorPromptTokensPerS float64
+	Anchors                            int
 	// AnchorSlowdown is their mean step time over the pool's.
 	AnchorSlowdown float64
 	// SizeTrim corrects the cohort size that the model gives, as a logarithm, from the median that results.
@@ -53,14 +57,18 @@ type lanes struct {
 
 	medianS float64
 	// Since the last step:
-	solos, soloPromptTokens float64
-	quick, slow             float64
+	solos, soloPromptTokens        float64
+	anchored, anchoredPromptTokens float64
+	quick, slow                    float64
 }
 
 func (l *lanes) started(d duty, started report.Started) {
 	if d == resting && !started.Overflow {
 		l.solos++
 		l.soloPromptTokens += float64(started.PromptTokens)
+	} else if d == anchor {
+		l.anchored++
+		l.anchoredPromptTokens += float64(started.PromptTokens)
 	}
 }
 
@@ -87,6 +95,9 @@ func (l *lanes) follow(elapsedS, perS, answerS float64) {
 	}
 	approach(&l.SoloPerS, l.solos/elapsedS, elapsedS, 4)
 	approach(&l.SoloPromptTokensPerS, l.soloPromptTokens/elapsedS, elapsedS, 4)
+	approach(&l.AnchorPerS, l.anchored/elapsedS, elapsedS, 10)
+	approach(&l.AnchorPromptTokensPerS, l.anchoredPromptTokens/elapsedS, elapsedS, 10)
+	l.anchored, l.anchoredPromptTokens = 0, 0
 	l.PreparedS += elapsedS
 	// A size shows in finished answers only an answer's time later, so the trim moves slower than that.
 	if l.Prepared && l.PreparedS > 2*answerS {
@@ -164,6 +175,14 @@ func (p *pool) size(t model.Traffic, anchorS float64) shape {
 	cohorts.PerS, cohorts.PromptTokens = s.cohortShare*t.PerS, p.Prompts.MeanBetween(0, s.cohortShare)
 	anchored.PerS = max(t.PerS-cohorts.PerS-l.SoloPerS, 1e-6)
 	anchored.PromptTokens = max(t.PerS*t.PromptTokens-cohorts.PerS*cohorts.PromptTokens-l.SoloPromptTokensPerS, 0) / anchored.PerS
+	if l.AnchorPerS > homeboundFactor*anchored.PerS {
+		anchored.PerS, anchored.PromptTokens = l.AnchorPerS, l.AnchorPromptTokensPerS/l.AnchorPerS
+		cohorts.PerS = max(t.PerS-l.AnchorPerS-l.SoloPerS, 0)
+		cohorts.PromptTokens = p.Prompts.MeanBetween(0, cohorts.PerS/t.PerS)
+		// The median is then on the anchors, so its trim sets their pace: cache hits buy a smaller set.
+		evenS := anchorS / anchorPace
+		anchorS = min(evenS+(anchorS-evenS)*math.Exp(l.SizeTrim), anchorTargetShare*p.perTokenS)
+	}
 
 	anchor := p.profile.Slowed(cmp.Or(l.AnchorSlowdown, 1))
 	needed := p.Headroom * anchor.InstancesFor(anchored, anchorS, packedFill, anchored.PromptTokens+float64(p.reserveTokens()))
