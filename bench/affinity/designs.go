@@ -20,13 +20,9 @@ var designs = map[string]design{
 	// pure hashes over every instance, whatever the plan says.
 	"pure": hashed(0, anyRole),
 	// long does so only for long prompts.
-	"long1k": hashed(1024, anyRole),
-	"long2k": hashed(2048, anyRole),
-	"long4k": hashed(4096, anyRole),
+	"long": hashed(1024, anyRole),
 	// open hashes over the instances that stay open.
-	"open":   hashed(0, isOpen),
-	"open1k": hashed(1024, isOpen),
-	"open2k": hashed(2048, isOpen),
+	"open": hashed(0, isOpen),
 	// lane hashes over the lane that the prompt's length would have picked anyway.
 	"lane": func(p *placer, nowS float64, r place.Request) []place.Candidate {
 		if p.held.Plan != nil && r.PromptTokens < p.held.Plan.Pools[r.Class.Home()].CohortBelowTokens {

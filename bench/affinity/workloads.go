@@ -44,7 +44,6 @@ func (w *workload) scenario(dir string) (*scenario.Scenario, error) {
 	s := &scenario.Scenario{
 		Name: w.name, Fleet: w.fleet, DurationS: w.commandS + holdS, Trace: filepath.Join(dir, w.name+".csv"),
 		Engines: scenario.Engines{PrefixCache: true},
-		Engines: scenario.Engines{PrefixCache: true},
 		Events:  []scenario.Event{{AtS: w.commandS, Curtail: &scenario.Command{CutKW: 1, ForS: holdS}}},
 	}
 	return s, errors.Join(os.WriteFile(s.Trace, []byte(rows.String()), 0o600), s.Complete())

@@ -102,6 +102,7 @@ func TestSweepOfASimulatedEngine(t *testing.T) {
 	require.NoError(t, err)
 	got := result.Profile
 	assert.Equal(t, 1, left)
+	assert.False(t, got.NoPrefixCache)
 	assert.Equal(t, []int{6, 16384}, []int{got.MaxRunning, got.ContextTokens})
 	assert.InEpsilon(t, large.DecodeS(3), got.DecodeS(3), 0.15)
 	assert.InEpsilon(t, large.PerPromptTokenMs, got.PerPromptTokenMs, 0.15)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,6 +74,23 @@ func (c *client) ask(ctx context.Context, promptTokens, outputTokens int, got fu
 	if err != nil {
 		return 0, err
 	}
+	return c.send(ctx, body, got)
+}
+
+// caches reports whether a prompt is answered much sooner when it is sent again.
+func (c *client) caches(ctx context.Context, promptTokens int) (bool, error) {
+	const repeats = 3
+	body, err := c.body(promptTokens, 1)
+	var took []time.Duration
+	for err == nil && len(took) <= repeats {
+		started := time.Now()
+		_, err = c.send(ctx, body, func(int) {})
+		took = append(took, time.Since(started))
+	}
+	return err == nil && slices.Min(took[1:]) < took[0]/2, err
+}
+
+func (c *client) send(ctx context.Context, body []byte, got func(tokens int)) (counted int, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(replyTimeout, func() { cancel(fmt.Errorf("silent for %v", replyTimeout)) })

@@ -207,7 +207,7 @@ func (t *trial) readGauges(ctx context.Context, sample *Sample) error {
 
 func (s *Sample) addSteps(marks []mark, stepsS []float64) error {
 	first, last := marks[0], marks[len(marks)-1]
-	if last.tokens == first.tokens || len(stepsS) == 0 {
+	if last.tokens == first.tokens {
 		return errors.New("the engine made no tokens")
 	}
 	steps := float64(last.tokens-first.tokens) / s.Running
@@ -215,7 +215,9 @@ func (s *Sample) addSteps(marks []mark, stepsS []float64) error {
 	for _, m := range marks[1:] {
 		s.PromptTokens += float64(m.prompts) / steps
 	}
-	stepsS = slices.Sorted(slices.Values(stepsS))
-	s.usualStepMs = 1000 * stat.Quantile(0.5, stat.Empirical, stepsS, stepsS)
+	// The timed request may be one of those that a full engine left waiting.
+	if stepsS = slices.Sorted(slices.Values(stepsS)); len(stepsS) > 0 {
+		s.usualStepMs = 1000 * stat.Quantile(0.5, stat.Empirical, stepsS, stepsS)
+	}
 	return nil
 }

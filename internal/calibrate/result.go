@@ -1,16 +1,13 @@
 package calibrate
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"math"
 	"text/tabwriter"
 
-	"github.com/google/renameio/v2"
-	"go.yaml.in/yaml/v3"
-
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 // poorFit is the error beyond which the gate and the planner are not tested to correct a profile.
@@ -66,8 +63,8 @@ func (r *Result) Print(w io.Writer) error {
 	p := &r.Profile
 	fmt.Fprintf(table, "\nA step takes %.4g ms + %.3g ms a request + %.3g ms a prompt token, with up to %d prompt tokens.\n",
 		p.StepMs, p.PerRequestMs, p.PerPromptTokenMs, p.PrefillTokensPerStep)
-	fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. There is room for %d requests and %d tokens.\n%s\n",
-		p.IdleW, p.PrefillW, p.MaxRunning, p.KVTokens, r.verdict())
+	fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. There is room for %d requests and %d tokens. Prefixes are %scached.\n%s\n",
+		p.IdleW, p.PrefillW, p.MaxRunning, p.KVTokens, map[bool]string{true: "not "}[p.NoPrefixCache], r.verdict())
 	if max(r.WorstStepError, r.WorstPowerError) > poorFit {
 		fmt.Fprintln(table, "This is a poor fit. Check that nothing else uses the machine, or lower --max-running.")
 	}
@@ -76,11 +73,5 @@ func (r *Result) Print(w io.Writer) error {
 
 // Save writes the profile, whole or not at all.
 func (r *Result) Save(path string) error {
-	text := bytes.NewBufferString("# Written by `ebbgate calibrate`. " + r.verdict() + "\n")
-	encoder := yaml.NewEncoder(text)
-	encoder.SetIndent(2)
-	if err := encoder.Encode(r.Profile); err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, text.Bytes(), 0o644)
+	return profiles.Save(path, r.Profile, "Written by `ebbgate calibrate`. "+r.verdict())
 }

@@ -106,6 +106,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	caches, err := s.client.caches(ctx, longestFor(profile))
+	if err != nil {
+		return nil, err
+	}
+	profile.NoPrefixCache = !caches
 	return fit(profile, append(decoding, prefilling...))
 }
 
@@ -171,8 +176,12 @@ func (s *sweep) sweepBatches(ctx context.Context) (samples []Sample, err error) 
 	return samples, nil
 }
 
+func longestFor(profile model.Profile) int {
+	return min(longestPrompt, min(profile.ContextTokens, profile.KVTokens)/2)
+}
+
 func (s *sweep) sweepPrompts(ctx context.Context, profile model.Profile) (samples []Sample, err error) {
-	longest := min(longestPrompt, min(profile.ContextTokens, profile.KVTokens)/2)
+	longest := longestFor(profile)
 	for _, l := range []load{
 		{batch: 1, promptTokens: longest / 16},
 		{batch: 1, promptTokens: longest / 4},

@@ -47,6 +47,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.IntVar(&options.Fleet.Small, "small", 16, "small-model instances")
 	flags.IntVar(&options.Fleet.Routers, "routers", 2, "routers")
 	flags.IntVar(&options.Fleet.Machines, "machines", 4, "machines that the instances are dealt to")
+	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home")
 	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
 	flags.BoolVar(&options.Profile, "pprof", false, "give each node a port for Go's profiler; its log says which")

@@ -20,9 +20,10 @@ import (
 // its first error, so that the steps read as a list.
 type layout struct {
 	*Cluster
-	site      *config.Config
-	authority *pki.Authority
-	err       error
+	site         *config.Config
+	authority    *pki.Authority
+	profileNames [fleet.PoolCount]string
+	err          error
 }
 
 func (c *Cluster) layOut() error {
@@ -35,6 +36,7 @@ func (c *Cluster) layOut() error {
 		return err
 	}
 	l := &layout{Cluster: c, site: site, authority: authority}
+	l.addProfiles()
 	l.addMeter()
 	for i := range c.options.Fleet.Controllers {
 		l.addController(i)
@@ -115,6 +117,16 @@ func (l *layout) front(p *Process, use, address string) string {
 	return listener.Addr().String()
 }
 
+// addProfiles tells the site whether its engines have a prefix cache.
+func (l *layout) addProfiles() {
+	for _, pool := range fleet.Pools {
+		profile := profiles.Larkspur(pool)
+		profile.NoPrefixCache = !l.options.Engines.PrefixCache
+		l.profileNames[pool] = profile.Name + ".yaml"
+		l.err = cmp.Or(l.err, profiles.Save(filepath.Join(l.Dir, l.profileNames[pool]), profile, "Written by each start of this local cluster; edits are lost."))
+	}
+}
+
 func (l *layout) addMeter() {
 	l.Meter = l.simulator("meter", "meter", runtime.GOMAXPROCS(0))
 	l.Meter.flag("machines", l.options.Fleet.Machines)
@@ -157,6 +169,9 @@ func (l *layout) addMachine(index int, instances [fleet.PoolCount][]int) {
 	const machinesPerRack = 4
 	sim := l.simulator("sim", fmt.Sprintf("sim-%d", index), l.options.Fleet.Machines)
 	sim.flag("meter", l.Meter.URL)
+	if l.options.Engines.PrefixCache {
+		sim.args = append(sim.args, "--prefix-cache")
+	}
 	sim.flag("stream-interval-ms", l.options.StreamIntervalMs)
 	sim.flag("time-error", cmp.Or(l.options.Engines.StepFactor, 1)-1)
 	sim.flag("power-error", cmp.Or(l.options.Engines.PowerFactor, 1)-1)
@@ -171,7 +186,7 @@ func (l *layout) addMachine(index int, instances [fleet.PoolCount][]int) {
 		for _, instance := range instances[pool] {
 			engine := config.Engine{
 				Name: fmt.Sprintf("%s/%d", pool, instance), URL: machine.InstanceURL(sim.URL, pool, instance),
-				Pool: pool, Profile: profiles.LarkspurName(pool),
+				Pool: pool, Profile: l.profileNames[pool],
 			}
 			for range gpuCount {
 				engine.GPUs = append(engine.GPUs, nextGPU)
