@@ -36,6 +36,8 @@ const (
 	mostStallShare = 0.05
 	// homeboundFactor: anchors that get this much more than their share are the homes of conversations.
 	homeboundFactor = 1.25
+	// homeSlack is how much of anchorPace's slowing they start with, before any cache hit has shown.
+	homeSlack = 0.7
 )
 
 // lanes is what a pool has learned about its prepared layout.
@@ -45,6 +47,8 @@ type lanes struct {
 	PreparedS float64
 	// The flow to instances that take one request at a time.
 	SoloPerS, SoloPromptTokensPerS float64
+	// Homebound is set while conversations bring the anchors well over their share.
+	Homebound bool
 	// The flow to anchors.
 	AnchorPerS, AnchorPromptTokensPerS float64
 	Anchors                            int
@@ -141,7 +145,7 @@ func (p *pool) shape(elapsedS float64, awake, settled int, t model.Traffic) (sha
 		each := t.Over(float64(awake))
 		even := p.profile.Settle(each)
 		l.medianS = medianPace * p.profile.MedianTokenS(each, p.answers.Quantile(0.5))
-		s = p.size(t, p.anchorS(even))
+		s = p.size(awake, t, p.anchorS(even))
 		s.busy = int(math.Round(even.BusyShare * float64(awake)))
 		worthwhile = s.anchors+2*s.filling < awake
 	}
@@ -168,20 +172,23 @@ func (p *pool) gains(each model.Traffic) bool {
 	return p.anchorS(even) > leastPace*even.TokenS && emptying < mostEmptying && p.stallShare(each) < mostStall
 }
 
-func (p *pool) size(t model.Traffic, anchorS float64) shape {
+func (p *pool) size(awake int, t model.Traffic, anchorS float64) shape {
 	l := &p.Lanes
 	s := shape{perS: t.PerS, cohortShare: max(quickShare-l.SoloPerS/t.PerS, 0), emptyPace: p.profile.DecodeS(0) / l.medianS}
 	cohorts, anchored := t, t
 	cohorts.PerS, cohorts.PromptTokens = s.cohortShare*t.PerS, p.Prompts.MeanBetween(0, s.cohortShare)
 	anchored.PerS = max(t.PerS-cohorts.PerS-l.SoloPerS, 1e-6)
 	anchored.PromptTokens = max(t.PerS*t.PromptTokens-cohorts.PerS*cohorts.PromptTokens-l.SoloPromptTokensPerS, 0) / anchored.PerS
-	if l.AnchorPerS > homeboundFactor*anchored.PerS {
+	if awake == len(p.usable) { // a cut upsets the shares for reasons of its own
+		l.Homebound = l.AnchorPerS > homeboundFactor*anchored.PerS
+	}
+	if l.Homebound && l.AnchorPerS > anchored.PerS {
 		anchored.PerS, anchored.PromptTokens = l.AnchorPerS, l.AnchorPromptTokensPerS/l.AnchorPerS
 		cohorts.PerS = max(t.PerS-l.AnchorPerS-l.SoloPerS, 0)
 		cohorts.PromptTokens = p.Prompts.MeanBetween(0, cohorts.PerS/t.PerS)
 		// The median is then on the anchors, so its trim sets their pace: cache hits buy a smaller set.
 		evenS := anchorS / anchorPace
-		anchorS = min(evenS+(anchorS-evenS)*math.Exp(l.SizeTrim), anchorTargetShare*p.perTokenS)
+		anchorS = min(evenS+(anchorS-evenS)*homeSlack*math.Exp(l.SizeTrim), anchorTargetShare*p.perTokenS)
 	}
 
 	anchor := p.profile.Slowed(cmp.Or(l.AnchorSlowdown, 1))

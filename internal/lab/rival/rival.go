@@ -28,7 +28,7 @@ func All() []Rival {
 	return []Rival{
 		{virtual.Policy{Name: virtual.ShippedPolicy}, "Ebbgate as shipped"},
 		{virtual.Policy{Name: Floor, NewPlacer: newFloorPlacer}, "admits nothing during a command, which no policy can beat"},
-		{virtual.Policy{Name: Spread, NewPlanner: newSpreadPlanner}, "Ebbgate with no preparation: two choices over all instances until a command"},
+		{virtual.Policy{Name: Spread, NewPlanner: newSpreadPlanner, NewPlacer: newHomelessPlacer}, "Ebbgate with no preparation: two choices over all instances until a command"},
 		{virtual.Policy{Name: "fixed-cohorts", NewPlanner: steered(newFixedCohorts)}, "admits to 17% of the large pool for 3 s at a time, and cuts as deep as it can"},
 		{virtual.Policy{Name: "pid", NewPlanner: steered(newPID)}, "sizes the open set and the flexible share by feedback on the meter"},
 		{virtual.Policy{Name: "share-only", NewPlanner: steered(newShareOnly(false))}, "moves flexible work and nothing else, on a fleet that spreads"},
