@@ -1,7 +1,7 @@
 # Answers become ten times longer, with no warning, during a cut.
 name: long-answers
 fleet: {large: 1000, small: 4000, routers: 40, machines: 1000}
-duration_s: 170
+duration_s: 300
 traffic:
   rate: 2500
   classes: {large: 0.25, small: 0.40, flex: 0.35}
@@ -9,5 +9,5 @@ traffic:
   output_tokens: {mean: 500, sigma: 0.5, max: 1024}
   router_skew: 0.6
 events:
-  - {at_s: 60, curtail: {cut_kw: 1200, for_s: 110}}
+  - {at_s: 60, curtail: {cut_kw: 1200, for_s: 60}}
   - {at_s: 75, traffic: {output_tokens: {mean: 5000, sigma: 0.5, max: 10240}}}
