@@ -50,8 +50,7 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Ref
 	case float64(sequences) > math.Ceil(share*float64(l.profile.MaxRunning)),
 		pace.stepS > share*paceShare*l.strictestPerTokenS(candidate):
 		return fleet.RefusedBatch
-	case l.kvTokens(candidate) > share*float64(l.profile.KVTokens),
-		!candidate.recovery && !l.withstandsSurprise(candidate, lastResort):
+	case !l.memoryFits(candidate, share, lastResort):
 		return fleet.RefusedMemory
 	case !pace.allowsPrefill(nowS, candidate),
 		candidate.recovery && !lastResort && pace.slowdown*l.profile.PrefillS(float64(l.owedTokens)) > recoveryQueueS:
@@ -70,16 +69,28 @@ func (l *Ledger) strictestPerTokenS(candidate *Ticket) float64 {
 	return perTokenS
 }
 
-// kvTokens is the memory that the admitted requests will need, with the candidate if there is one.
+func (l *Ledger) memoryFits(candidate *Ticket, share float64, lastResort bool) bool {
+	return l.kvTokens(candidate) <= share*float64(l.profile.KVTokens) && (candidate.recovery || l.withstandsSurprise(candidate, lastResort))
+}
+
+// expectedTokens counts one extra answer, of age 0, so that one old straggler does not speak for all.
+func (l *Ledger) expectedTokens() float64 {
+	return l.memory.expectedTokens(float64(l.generated) / float64(l.sequences+1))
+}
+
+// roughKVTokens is kvTokens from the totals alone, which is good enough to steer by.
+func (l *Ledger) roughKVTokens() float64 {
+	answerTokens := l.expectedTokens()
+	bounded := min(float64(l.boundTokens), float64(l.bounded)*answerTokens)
+	return l.foreign.kvTokens + float64(l.promptTokens) + bounded + float64(l.sequences-l.bounded+l.foreign.requests)*answerTokens
+}
+
+// kvTokens is the memory that the admitted requests and the candidate will need.
 func (l *Ledger) kvTokens(candidate *Ticket) float64 {
-	// The extra answer, of age 0, keeps one old straggler from speaking for all.
-	answerTokens := l.memory.expectedTokens(float64(l.generated) / float64(l.sequences+1))
-	total := l.foreign.kvTokens + float64(l.foreign.requests)*answerTokens
+	answerTokens := l.expectedTokens()
+	total := l.foreign.kvTokens + float64(l.foreign.requests)*answerTokens + candidate.kvTokens(answerTokens)
 	for _, t := range l.tickets {
 		total += t.kvTokens(answerTokens)
-	}
-	if candidate != nil {
-		total += candidate.kvTokens(answerTokens)
 	}
 	return total
 }
@@ -184,7 +195,7 @@ func (l *Ledger) Load() plan.Load {
 	target := l.homeTarget()
 	paced := (paceShare*target.PerTokenMs/l.observer.slowdown - l.profile.StepMs) / l.profile.PerRequestMs
 	batchLimit := max(min(paced, float64(l.profile.MaxRunning)), 1)
-	share := max(float64(sequences)/batchLimit, l.kvTokens(nil)/float64(l.profile.KVTokens)) / newWorkShare
+	share := max(float64(sequences)/batchLimit, l.roughKVTokens()/float64(l.profile.KVTokens)) / newWorkShare
 	if promptLoad := l.promptLoad(); promptLoad > noisyShare {
 		share = max(share, promptLoad)
 	}

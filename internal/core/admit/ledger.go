@@ -53,7 +53,9 @@ type Ledger struct {
 
 // totals sums the tickets.
 type totals struct {
-	sequences, generated int
+	sequences, generated, promptTokens int
+	// bounded counts the sequences that have a max_tokens, and boundTokens sums those.
+	bounded, boundTokens int
 	// owedTokens are prompt tokens that have not yet yielded a first token.
 	owedTokens int
 	holds      int
@@ -64,7 +66,12 @@ type totals struct {
 func (s *totals) add(t *Ticket, sign int) {
 	s.sequences += sign * int(t.sequences)
 	s.generated += sign * int(t.resumedAt+t.tokens)
+	s.promptTokens += sign * int(t.promptTokens)
 	s.byClass[t.class] += int32(sign)
+	if t.maxTokens > 0 {
+		s.bounded += sign * int(t.sequences)
+		s.boundTokens += sign * int(t.sequences) * int(t.maxTokens)
+	}
 	if t.stage != decoding {
 		s.owedTokens += sign * t.prefillTokens()
 	}

@@ -175,8 +175,12 @@ func (w *world) feed(from, to *node, deliver func()) {
 func (w *world) sendReports(phase int) {
 	// A report goes to the planner that led when it was sent; a deposed one makes no use of it.
 	leader, to := w.control.leader, w.control.planner
-	for i := phase; i < len(w.machines); i += reportPhases {
-		if m := w.machines[i]; m.running() {
+	machines := w.machines[phase*len(w.machines)/reportPhases : (phase+1)*len(w.machines)/reportPhases]
+	for i, m := range machines {
+		if i%warmMachines == 0 {
+			w.warm(machines[i:min(i+warmMachines, len(machines))])
+		}
+		if m.running() {
 			if gate := m.report(w.nowS); leader != nil {
 				w.feed(&m.node, &leader.node, func() { to.Gate(w.nowS, gate) })
 			}

@@ -20,6 +20,7 @@ type machine struct {
 	name      string
 	seat      plan.Seat
 	held      plan.Held
+	sensedS   float64
 	instances []*instance
 }
 
@@ -190,9 +191,15 @@ func (in *instance) breakRuns() {
 
 func (m *machine) report(nowS float64) report.Gate {
 	gate := report.Gate{Name: m.name, PlanVersion: m.held.Version(), Instances: make([]report.Instance, len(m.instances))}
+	sense := nowS-m.sensedS > facility.SensorPeriodS-plan.PeriodS/2
+	if sense {
+		m.sensedS = nowS
+	}
 	for i, in := range m.instances {
 		in.catchUp()
-		in.sensor.Observe(nowS, in.engine.EnergyJ(nowS))
+		if sense {
+			in.sensor.Observe(nowS, in.engine.EnergyJ(nowS))
+		}
 		gate.Instances[i] = in.ledger.Report(nowS)
 		gate.Instances[i].MeasuredW = float32(in.sensor.W())
 	}
@@ -243,4 +250,29 @@ func (r *run) leave(step record.EngineStep) tally {
 	in.runs = slices.Delete(in.runs, at, at+1)
 	in.world.sink.Engine(record.Engine{AtS: in.world.nowS, Step: step, RequestID: r.request.ID, Instance: in.Instance})
 	return t
+}
+
+// warmMachines is how many machines' state fits a core's cache with room to spare.
+const warmMachines = 32
+
+// warm reads what the machines' reports are about to, in loops so short that the
+// processor waits for many cache misses at once and not for each in turn.
+func (w *world) warm(machines []*machine) {
+	sum := 0.0
+	for _, m := range machines {
+		for _, in := range m.instances {
+			sum += in.engine.NextChangeS() + float64(len(in.runs))
+			if l, ok := in.ledger.(*admit.Ledger); ok {
+				sum += float64(l.Len())
+			}
+		}
+	}
+	for _, m := range machines {
+		for _, in := range m.instances {
+			for i := range in.runs {
+				w.warmed.ticket = *in.runs[i].ticket
+			}
+		}
+	}
+	w.warmed.sum = sum
 }

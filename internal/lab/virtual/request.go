@@ -15,9 +15,10 @@ import (
 
 const (
 	// clientSilenceS is how long a client waits on a silent router before it tries another.
-	clientSilenceS  = 1.6
-	clientPatienceS = 30
-	routerProbeS    = 2
+	clientSilenceS   = 1.6
+	clientPatienceS  = 30
+	mostRoutersTried = 3
+	routerProbeS     = 2
 )
 
 // request follows one answer through its client and whichever router has it.
@@ -86,7 +87,7 @@ func (r *request) connect(first int) {
 	w := r.world
 	next := r.pickRouter(first)
 	switch {
-	case next == nil && r.served == nil:
+	case r.served == nil && (next == nil || len(r.tried) >= mostRoutersTried):
 		r.refuse(fleet.RefusedDown)
 		return
 	case r.served != nil && w.nowS > r.SentS+r.LastS+clientPatienceS && r.run == nil:
@@ -120,7 +121,8 @@ func (r *request) pickRouter(first int) (picked *router) {
 		if candidate.killed > 0 || candidate.stopped > 0 || slices.Contains(r.tried, candidate) {
 			continue
 		}
-		if !candidate.failed {
+		// After a failure, a client probes several routers and takes one that is ready.
+		if !candidate.failed && (r.router == nil || r.world.ready(candidate)) {
 			return candidate
 		}
 		picked = cmp.Or(picked, candidate)
@@ -131,14 +133,16 @@ func (r *request) pickRouter(first int) (picked *router) {
 // failOver gives up on the request's router. Clients share what they learn of routers.
 func (r *request) failOver() {
 	r.turn++
-	r.router.failed, r.tried = true, append(r.tried, r.router)
+	r.router.failed, r.tried = !r.world.ready(r.router), append(r.tried, r.router)
 	r.connect(r.world.random.IntN(len(r.world.routers)))
 }
+
+func (w *world) ready(r *router) bool { return r.running() && !w.cutOff(r) }
 
 // probeRouters is how clients learn that a router is back.
 func (w *world) probeRouters() {
 	for _, r := range w.routers {
-		r.failed = r.failed && (!r.running() || w.cutOff(r))
+		r.failed = r.failed && !w.ready(r)
 	}
 }
 

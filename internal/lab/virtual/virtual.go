@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -34,7 +35,7 @@ type Options struct {
 	Policy Policy
 	// OutDir, if set, receives power.csv, history.jsonl and report.json.
 	OutDir string
-	// Sink, if set, also gets every record.
+	// Sink, if set, also gets every record, on another goroutine, before Run returns.
 	Sink record.Sink
 	// Blocks, if set, names the pieces of each request for the engines' prefix caches, in place of its session.
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
@@ -61,8 +62,13 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Rep
 	if options.Sink != nil {
 		sinks = append(sinks, options.Sink)
 	}
+	play := func(sink record.Sink) error {
+		recorder := newRecorder(sink)
+		defer recorder.close()
+		return newWorld(s, run, policy, recorder, arrivals).with(options).play(ctx)
+	}
 	if options.OutDir == "" {
-		if err := newWorld(s, run, policy, sinks, arrivals).with(options).play(ctx); err != nil {
+		if err := play(sinks); err != nil {
 			return nil, err
 		}
 		return scorer.Report(), nil
@@ -75,7 +81,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Rep
 	if err != nil {
 		return nil, err
 	}
-	err = newWorld(s, run, policy, append(sinks, history), arrivals).with(options).play(ctx)
+	err = play(append(sinks, history))
 	if err := errors.Join(err, history.Close()); err != nil {
 		return nil, err
 	}
@@ -109,6 +115,11 @@ type world struct {
 	meter    *facility.Meter
 	faults   []*fault
 	err      error
+	// warmed keeps the compiler from dropping the reads in warm.
+	warmed struct {
+		ticket admit.Ticket
+		sum    float64
+	}
 }
 
 func newWorld(s *scenario.Scenario, run record.Run, policy Policy, sink record.Sink, arrivals *traffic.Stream) *world {
