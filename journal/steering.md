@@ -9,7 +9,7 @@ many. The `pid` rival is that loop; [results](../docs/results.md) has its figure
 
 The plant is lopsided: closing acts over seconds, but waking acts within one plan. So there is no need to guess the right number of instances at the command.
 Close everything that latency allows, and wake as the forecast 0.8 s ahead crosses the aim. The forecast needs only the chance that each running answer ends in that time.
-On the reference run t90 is 4.7 s, against 4.1 s if nothing at all is admitted, and the peak is 104% of the command.
+On the reference run t90 is 4.7 s, against 4.1 s if nothing at all is admitted, and the peak is under 103% of the command.
 
 Three details mattered:
 
@@ -26,6 +26,8 @@ Three details mattered:
 | Cuts averaged 99.3 to 100.4% | The meter reads 0.5% high, and a 30-sample baseline is a few kW off | Margin from 1.5% to 2%, and at least 0.6 of the traffic's noise |
 | A small cut moved 7 to 17% of flexible work | Near the deadline, noise made the forecast look late | No such move in the last 2 s |
 | With Mooncake's prompts the least open set grew 2.3 times, and 67% of flexible work moved | It grew whenever 1% of requests overflowed, but a 100,000-token prompt always needs an empty instance | Tolerate 5%: 36% moved |
+| Cuts of 400 and 700 kW peaked 25 to 40 kW over, about 5 s in | The forecast gave busy instances the doubled share that two choices give only to idle ones, and the margin added to it | Separate rates, and the margin comes in between 7 and 22 s: peaks of 423 and 732 kW. Allowing for the reports' travel time instead changed nothing, and made a fleet with equal answers swing |
+| An island of routers and machines, cut off in mid-drain, left status at `holding` with 83% delivered | Its routers woke its machines, which the meter showed 4 s later | Machines that fall silent together with routers are assumed busy |
 
 ## Chosen without a comparison
 

@@ -102,14 +102,15 @@ func (p *pool) emptyCounts(horizonS float64) []float64 {
 
 // busyAt is the expected number of busy instances at the horizon of emptyCounts,
 // when the first awake of them share perS new requests a second.
-func busyAt(emptyCounts []float64, awake int, perS, horizonS float64) float64 {
+func (p *pool) busyAt(emptyCounts []float64, awake int, perS, horizonS float64) float64 {
 	total := len(emptyCounts) - 1
 	busy := float64(total) - emptyCounts[total]
 	if awake == 0 {
 		return busy
 	}
-	// Two choices give an empty instance up to twice its share.
-	empty := emptyCounts[awake]
-	fillPerS := perS / float64(awake) * (2 - empty/float64(awake))
-	return busy + empty*(1-math.Exp(-fillPerS*horizonS))
+	idle := float64(max(awake-p.busy, 0))
+	emptying := max(emptyCounts[awake]-idle, 0)
+	// Two choices give an idle instance up to twice its share, and a busy one less than its share.
+	idleShare, requests := idle/float64(awake), perS/float64(awake)*horizonS
+	return busy + idle*(1-math.Exp(-requests*(2-idleShare))) + emptying*(1-math.Exp(-requests*(1.3-idleShare)))
 }

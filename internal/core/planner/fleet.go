@@ -65,6 +65,23 @@ type routerState struct {
 	version  plan.Version
 }
 
+// span is a stretch of time.
+type span struct{ fromS, toS float64 }
+
+func (s span) holds(atS float64) bool { return s.fromS <= atS && atS <= s.toS }
+
+// routerSilence is when routers fell silent. A machine that did so with them
+// may be on an island with them, where they wake it unseen.
+func (p *Planner) routerSilence(nowS float64) span {
+	silence := span{math.Inf(1), math.Inf(-1)}
+	for _, r := range p.routers {
+		if nowS-r.heardAtS > silentS {
+			silence = span{min(silence.fromS, r.heardAtS-silentS), max(silence.toS, r.heardAtS+silentS)}
+		}
+	}
+	return silence
+}
+
 // SetRoster replaces the list of gates. What is known about the ones that stay is kept.
 func (p *Planner) SetRoster(roster plan.Roster) {
 	known := p.byName

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -18,7 +17,7 @@ const (
 	// anchorPace is the mean time a token on anchors, as a multiple of spreading's.
 	anchorPace = 1.465
 	// anchorTargetShare is the most of the per-token target that anchors use.
-	anchorTargetShare = 0.7
+	anchorTargetShare = 0.62
 	// quickShare of requests go to cohorts or run alone, so that the median is among them.
 	quickShare = 0.68
 	// cohortWindowS is the least time over which a cohort is collected. Any
@@ -52,6 +51,8 @@ type lanes struct {
 	// The flow to anchors.
 	AnchorPerS, AnchorPromptTokensPerS float64
 	Anchors                            int
+	// VacantShare is the share of awake instances that wait for a request to run alone.
+	VacantShare float64
 	// AnchorSlowdown is their mean step time over the pool's.
 	AnchorSlowdown float64
 	// SizeTrim corrects the cohort size that the model gives, as a logarithm, from the median that results.
@@ -84,12 +85,12 @@ func (l *lanes) finished(finished report.Finished) {
 	}
 }
 
-// vacancies is how many resting instances stand empty at a time, waiting for a plan to refill them.
-func (l *lanes) vacancies() float64 {
+// vacancies is how many of the awake instances stand empty at a time, waiting for a plan to refill them.
+func (l *lanes) vacancies(awake int) float64 {
 	if !l.Prepared {
 		return 0
 	}
-	return l.SoloPerS * plan.PeriodS
+	return l.VacantShare * float64(awake)
 }
 
 // follow folds in what happened since the last step. answerS is how long an answer runs.

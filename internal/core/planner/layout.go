@@ -43,7 +43,8 @@ func (p *pool) layOut(elapsedS float64, awake, settled int, t model.Traffic, pre
 	}
 	if prepare {
 		p.assignDuties(p.usable[:awake], s)
-		p.assignRoles(p.usable[:awake], s, &result)
+		vacancies := p.assignRoles(p.usable[:awake], s, &result)
+		approach(&p.Lanes.VacantShare, float64(vacancies)/float64(awake), elapsedS, 20)
 	} else {
 		for _, i := range p.usable[:awake] {
 			i.role, i.duty = plan.Open, spread
@@ -129,8 +130,7 @@ func (p *pool) startCohorts(rest []*instance, count int, s shape) {
 }
 
 // assignRoles turns duties into roles. awake is in ranked order, so its empty instances come last.
-func (p *pool) assignRoles(awake []*instance, s shape, result *plan.PoolPlan) {
-	vacancies := 0
+func (p *pool) assignRoles(awake []*instance, s shape, result *plan.PoolPlan) (vacancies int) {
 	for rank, i := range awake {
 		switch {
 		case i.duty == anchor:
@@ -149,6 +149,7 @@ func (p *pool) assignRoles(awake []*instance, s shape, result *plan.PoolPlan) {
 		// The longest prompts go alone, where they stall nobody.
 		result.SoloFromTokens = int(p.Prompts.Quantile(max(1-float64(vacancies)/(refillS*s.perS), 0)))
 	}
+	return vacancies
 }
 
 // relativeSlowdown is an instance's step time over its pool's mean.

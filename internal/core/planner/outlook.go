@@ -41,7 +41,7 @@ type outlook struct {
 	// deepest moves flexToSmall of the flexible work, and unmoved none.
 	deepest, unmoved curve
 	flexToSmall      float64
-	// stuckLarge counts large instances that will not empty by the deadline, so closing them gains no speed.
+	// stuckLarge counts large instances that will hardly empty by the deadline, so closing them gains no speed.
 	stuckLarge  int
 	availableKW float64
 }

@@ -97,7 +97,7 @@ func (p *pool) learn(i *instance, next report.Instance) {
 	}
 }
 
-func (p *pool) observe(nowS, elapsedS float64) {
+func (p *pool) observe(nowS, elapsedS float64, island span) {
 	p.observeTraffic(elapsedS)
 	p.usable, p.ranked, p.shared, p.busy, p.usableW, p.draw = p.usable[:0], false, 0, 0, 0, draw{}
 	var idle, busy ratio
@@ -111,6 +111,9 @@ func (p *pool) observe(nowS, elapsedS float64) {
 			continue
 		}
 		watts, silent := p.watts(i), i.machine.silent(nowS)
+		if silent && island.holds(i.machine.heardAtS) {
+			watts = max(watts, p.BusyGain*profile.DecodeW(1))
+		}
 		p.draw.acceleratorW += watts
 		switch {
 		case silent:
@@ -254,7 +257,7 @@ func (p *pool) settledW(awake int, t model.Traffic) float64 {
 	state := p.profile.Settle(t.Over(float64(awake)))
 	busyPartW := state.W - (1-state.BusyShare)*p.profile.IdleW
 	watts += float64(awake) * (p.BusyGain*busyPartW - state.BusyShare*p.idleW())
-	return watts + float64(min(p.shared, awake))*(1-state.BusyShare)*p.wakeW()
+	return watts + (float64(min(p.shared, awake))*(1-state.BusyShare)-p.Lanes.vacancies(awake))*p.wakeW()
 }
 
 // ratio is a sum of observed values over a sum of expected ones.

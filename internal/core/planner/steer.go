@@ -93,10 +93,11 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	s.settled = p.settle(least, s.targetKW)
 	awake, onTarget := p.trim(least, s.settled, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
 
+	// The forecast's own error shows only once power has arrived, and while there is room to act on it.
 	missKW := p.power.instantKW() - s.targetKW
-	if (onTarget || s.SinceS > settlingS && awake.count != least.count && awake.count != p.everything().count) && math.Abs(missKW) < 0.01*s.targetKW {
-		s.SoonErrorKW += missKW * elapsedS / 3
-		s.SoonErrorKW = min(max(s.SoonErrorKW, -0.02*s.targetKW), 0.02*s.targetKW)
+	hasRoom := onTarget || s.SinceS > settlingS && awake.count != least.count && awake.count != p.everything().count
+	if arrived := s.SinceS > 3 && math.Abs(missKW) < 0.01*s.targetKW; arrived && hasRoom {
+		s.SoonErrorKW = min(max(s.SoonErrorKW+missKW*elapsedS/3, -0.02*s.targetKW), 0.02*s.targetKW)
 	}
 	if s.SinceS > settlingS && nowS < order.EndS {
 		approach(&s.SettledErrorKW, p.power.instantKW()-p.kwIf(p.settledW(awake)+p.drainingW(awake)), elapsedS, 8)
@@ -144,7 +145,8 @@ func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
 	s := &p.steering
 	if p.stepAtS < order.EndS {
 		cutKW := askedKW(atS, order)
-		marginKW := order.Margin * math.Abs(cutKW)
+		// Power tends to overshoot while instances drain, so the margin comes in afterwards.
+		marginKW := order.Margin * math.Abs(cutKW) * min(max((atS-order.StartS)/settlingS-0.5, 0), 1)
 		if order.Margin > 0 {
 			marginKW = max(marginKW, noiseMargin*p.noiseKW())
 		}
@@ -209,7 +211,7 @@ func (p *Planner) trim(least, settled allocation, targetKW float64) (allocation,
 	for id, pool := range p.pools {
 		emptyCounts, perS := pool.emptyCounts(soonS), p.poolTraffic(pool.id, settled.flexToSmall).PerS
 		soonW[id] = func(awake int) float64 {
-			busy := busyAt(emptyCounts, awake, perS, soonS) - pool.Lanes.vacancies()
+			busy := pool.busyAt(emptyCounts, awake, perS, soonS) - pool.Lanes.vacancies(awake)
 			return pool.usableW + (busy-float64(pool.busy))*pool.wakeW()
 		}
 	}
