@@ -21,6 +21,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
@@ -121,20 +122,38 @@ func measure(ctx context.Context, site *site, fleet *fleetOf, cutKW float64) err
 	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
 	}
-	follower := site.processes[(leader+1)%voters]
-	if err := fault(ctx, fleet, "follower paused", follower.Pause); err != nil {
-		return err
+	return faults(ctx, site, fleet)
+}
+
+func faults(ctx context.Context, site *site, fleet *fleetOf) error {
+	for _, f := range []struct {
+		name string
+		// after is the victim's place after the leader.
+		after  int
+		strike func(*local.Process)
+	}{
+		{"follower paused", 1, (*local.Process).Pause},
+		{"leader paused", 0, (*local.Process).Pause},
+		{"leader killed", 0, (*local.Process).Kill},
+	} {
+		status, err := site.client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		leader := slices.IndexFunc(site.processes, func(p *local.Process) bool { return p.Name == status.Leader })
+		victim := site.processes[(leader+f.after)%voters]
+		f.strike(victim)
+		watch(ctx, fleet, f.name)
+		victim.Resume()
+		fleet.clock.Sleep(ctx, faultWatchS)
 	}
-	follower.Resume()
-	fleet.clock.Sleep(ctx, faultWatchS)
-	return fault(ctx, fleet, "leader killed", site.processes[leader].Kill)
+	return ctx.Err()
 }
 
 const faultWatchS = 5.0
 
-// fault reports how long any node went without a plan, and how much of the fleet any plan gave up on.
-func fault(ctx context.Context, fleet *fleetOf, name string, strike func()) error {
-	strike()
+// watch reports how long any node went without a plan, and how much of the fleet any plan gave up on.
+func watch(ctx context.Context, fleet *fleetOf, name string) {
 	oldestS, mostOut := 0.0, 0
 	for untilS := fleet.clock.NowS() + faultWatchS; fleet.clock.NowS() < untilS && fleet.clock.Sleep(ctx, 0.01); {
 		nowS, newest := fleet.clock.NowS(), plan.Held{}
@@ -153,7 +172,6 @@ func fault(ctx context.Context, fleet *fleetOf, name string, strike func()) erro
 		mostOut = max(mostOut, out)
 	}
 	fmt.Printf("%s: the oldest plan on any gate was %.2f s old, and at most %d instances were taken for silent\n", name, oldestS, mostOut)
-	return ctx.Err()
 }
 
 func printCosts(site *site, before, after []metrics, elapsedS float64) error {

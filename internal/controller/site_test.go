@@ -166,7 +166,7 @@ func TestPlansStopWithoutALeaderAndResumeInTheSameTerm(t *testing.T) {
 	r := newRig(t)
 	r.elected.Store(&election{"", 1})
 	r.eventually("plans stop", func() bool { return r.gate.View().Held.Stale(r.clock.NowS()) })
-	assert.ErrorContains(t, r.sites["b"].ready(), "no plans")
+	r.eventually("the follower is no longer ready", func() bool { return r.sites["b"].ready() != nil })
 	last := r.gate.View().Held.Version()
 
 	r.elected.Store(&election{"a", 1})

@@ -21,6 +21,7 @@ type Hub struct {
 
 	peersMu sync.Mutex
 	peers   map[*peer]struct{}
+	wokeAtS atomic.Pointer[float64]
 
 	sentBytes atomic.Uint64
 }
@@ -28,7 +29,8 @@ type Hub struct {
 // NewHub returns a hub that relays to and from options.Controllers, if any.
 func NewHub(options Options) *Hub {
 	h := &Hub{peers: map[*peer]struct{}{}}
-	h.holder = newHolder(options, func(*View) { h.eachPeer((*peer).wake) })
+	h.holder = newHolder(options, func(*View) { h.wakePeers() })
+	h.wakePeers()
 	h.uplink = newUplink(h.holder, h.openUplink, h.takeFromAbove)
 	h.funnel = newFunnel(h.Clock, h.uplink.send)
 	h.loadRoster()
@@ -52,7 +54,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.uplink.run(ctx) })
 	running.Go(func() { h.funnel.run(ctx) })
 	running.Go(func() { h.saveRosters(ctx) })
-	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS, h.pulseIfIdle) })
+	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS/4, h.pulseIfIdle) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })
 	context.AfterFunc(ctx, func() { listener.Close() })
 	config := h.Identity.ServerConfig(pki.Gate, pki.Router, pki.Controller)
@@ -107,9 +109,14 @@ func (h *Hub) pulse(view *View) []byte {
 
 // pulseIfIdle lets peers tell a hub that has no plans from one that is dead.
 func (h *Hub) pulseIfIdle() {
-	if h.Clock.NowS()-h.View().Held.MadeAtS > 1.25*plan.PeriodS {
-		h.eachPeer((*peer).wake)
+	if h.Clock.NowS()-*h.wokeAtS.Load() > 1.25*plan.PeriodS {
+		h.wakePeers()
 	}
+}
+
+func (h *Hub) wakePeers() {
+	h.wokeAtS.Store(new(h.Clock.NowS()))
+	h.eachPeer((*peer).wake)
 }
 
 func (h *Hub) takeFromAbove(k kind, payload []byte, ahead *baggage) error {

@@ -15,6 +15,9 @@ import (
 const (
 	// QuietS is how long a stream may go without a plan before its node looks for a better hub.
 	QuietS = 3.5 * plan.PeriodS
+	// muteS is how long a hub may send nothing at all before its node takes any other. The
+	// node must have reported through that one before the planner takes it for silent.
+	muteS = 2.5 * plan.PeriodS
 	// deadS is how long a stream may carry nothing, or a write may take, before it is closed.
 	deadS = plan.StaleS
 	// minPatience keeps a fast simulated clock from timing out real handshakes.
@@ -129,7 +132,7 @@ func (l *link) standing() standing {
 	last := l.last.Load()
 	sinceS := l.clock.NowS() - last.atS
 	switch {
-	case sinceS > QuietS:
+	case sinceS > muteS:
 		return standingDead
 	case last.Plan == plan.Version{} || last.PlanAgeS+sinceS > QuietS:
 		return standingUnfed

@@ -11,7 +11,7 @@ import (
 
 const (
 	// watchS is how often an uplink judges its hub.
-	watchS = 0.1
+	watchS = 0.05
 	// overlapS is how long a dial has to itself.
 	overlapS = 0.15
 )

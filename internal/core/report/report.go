@@ -1,5 +1,7 @@
 // Package report defines what gates and routers tell the leading controller
 // each plan.PeriodS. A lost report costs a few samples and nothing else.
+//
+// On the wire a field goes by its number, which must never be given to another.
 package report
 
 import (
@@ -9,52 +11,52 @@ import (
 
 // Gate is one machine's state.
 type Gate struct {
-	Name        string
-	PlanVersion plan.Version
+	Name        string       `cbor:"1,keyasint,omitempty"`
+	PlanVersion plan.Version `cbor:"2,keyasint,omitempty"`
 	// Instances are in the order that the gate declared them.
-	Instances []Instance
+	Instances []Instance `cbor:"3,keyasint,omitempty"`
 }
 
 // Instance is one engine's state, and what happened on it since the last report.
 type Instance struct {
 	// Up is false when the engine is unhealthy, serves the wrong model, or its gate is stopping.
-	Up   bool
-	Load plan.Load
+	Up   bool      `cbor:"1,keyasint,omitempty"`
+	Load plan.Load `cbor:"2,keyasint,omitempty"`
 	// Generated has an entry for each running request: its tokens so far.
-	Generated []uint32
+	Generated []uint32 `cbor:"3,keyasint,omitempty"`
 	// Foreign counts requests that reached the engine around its gate.
-	Foreign int
+	Foreign int `cbor:"4,keyasint,omitempty"`
 	// ModelW is the profile's power for the load since the last report.
-	ModelW float32
+	ModelW float32 `cbor:"5,keyasint,omitempty"`
 	// MeasuredW is the accelerators' own reading, or 0 when there is no fresh one.
-	MeasuredW float32
+	MeasuredW float32 `cbor:"6,keyasint,omitempty"`
 	// Slowdown is observed step time over the profile's.
-	Slowdown float32
-	Started  []Started
-	Finished []Finished
+	Slowdown float32    `cbor:"7,keyasint,omitempty"`
+	Started  []Started  `cbor:"8,keyasint,omitempty"`
+	Finished []Finished `cbor:"9,keyasint,omitempty"`
 }
 
 // Started is a new request. Recoveries are left out.
 type Started struct {
-	Class        fleet.Class
-	PromptTokens uint32
+	Class        fleet.Class `cbor:"1,keyasint,omitempty"`
+	PromptTokens uint32      `cbor:"2,keyasint,omitempty"`
 	// Overflow is set when the request found no room in the open set.
-	Overflow bool
+	Overflow bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Finished is an answer that ran to its end, or that its client stopped.
 type Finished struct {
-	Class        fleet.Class
-	OutputTokens uint32
-	FirstTokenS  float32
-	PerTokenS    float32
-	Late         bool
+	Class        fleet.Class `cbor:"1,keyasint,omitempty"`
+	OutputTokens uint32      `cbor:"2,keyasint,omitempty"`
+	FirstTokenS  float32     `cbor:"3,keyasint,omitempty"`
+	PerTokenS    float32     `cbor:"4,keyasint,omitempty"`
+	Late         bool        `cbor:"5,keyasint,omitempty"`
 }
 
 // Router is one router's state, and what it did since its last report.
 type Router struct {
-	Name        string
-	PlanVersion plan.Version
-	Accepted    uint32
-	Refused     [fleet.RefusalCount]uint32
+	Name        string                     `cbor:"1,keyasint,omitempty"`
+	PlanVersion plan.Version               `cbor:"2,keyasint,omitempty"`
+	Accepted    uint32                     `cbor:"3,keyasint,omitempty"`
+	Refused     [fleet.RefusalCount]uint32 `cbor:"4,keyasint,omitempty"`
 }
