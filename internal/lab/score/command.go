@@ -26,10 +26,10 @@ type cut struct {
 	secondKW             []float64
 }
 
-func (s *Scorer) newCut(o *order) *cut {
+func (s *Scorer) newCut(o *order, atS float64) *cut {
 	fromS := s.orders.baselineFromS(o)
 	c := &cut{
-		power: s.power, atS: o.SentS, forS: min(o.endS, s.run.DurationS) - o.SentS,
+		power: s.power, atS: atS, forS: min(o.endS, s.run.DurationS) - atS,
 		baselineKW: s.power.meanKW(fromS-baselineS, fromS), targetKW: o.CutKW, noiseKW: noiseKW(&s.run),
 	}
 	if o.LimitKW > 0 {
@@ -71,14 +71,14 @@ func (c *cut) supportedKW(meanKW float64) float64 {
 }
 
 func (s *Scorer) judgeCommand(r *Report, o *order) Command {
-	c := s.newCut(o)
+	c := s.newCut(o, o.SentS)
 	command := Command{
 		ID: o.CommandID, AtS: c.atS, AckS: o.ackS, EndS: c.atS + c.forS, ReleaseS: o.ReleaseS,
 		CutKW: c.targetKW, BaselineKW: c.baselineKW,
 		T90S: c.t90S(), At10KW: c.atKW(deadlineS), At30KW: c.atKW(holdFromS),
 		FlexMovedShare: share(o.flexServed[fleet.Small], o.flexServed[fleet.Small]+o.flexServed[fleet.Large]),
 	}
-	command.Honest = s.checkStatus(o, c, &command)
+	command.Honest = s.checkStatus(o, s.newCut(o, s.heardS(o)), &command)
 	if len(c.secondKW) > 0 {
 		command.PeakKW = slices.Max(c.secondKW)
 	}

@@ -25,6 +25,16 @@ func (s *Scorer) claims(fromS, toS float64) []record.Status {
 	return slices.DeleteFunc(span, func(status record.Status) bool { return status.Leader == "" && status.DeliveredKW == 0 })
 }
 
+// heardS is when the time to report a shortfall starts: at the first try, unless
+// a fault kept the command from being recorded for longer than an election takes.
+func (s *Scorer) heardS(o *order) float64 {
+	const electionS = 3
+	if o.ackedTryS-o.SentS > electionS && s.faults.overlap(s.faults.controllers, o.SentS, o.ackedTryS) {
+		return o.ackedTryS
+	}
+	return o.SentS
+}
+
 // checkStatus compares what Ebbgate said about a command with the truth.
 func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 	if before := s.claims(c.atS-deadlineS, c.atS); len(before) > 0 {

@@ -16,7 +16,8 @@ type order struct {
 	// Call is the first try, from which t90 counts.
 	record.Call
 	acked bool
-	ackS  float64
+	// ackedTryS and ackS are when the acknowledged try was sent and answered.
+	ackedTryS, ackS float64
 	// endS is the earliest time at which Ebbgate may end it.
 	endS float64
 	// settledS is the latest time at which its release can be over.
@@ -36,7 +37,8 @@ func (o *orders) note(call record.Call) {
 		o.note(call)
 	case call.Op == record.Curtail && call.Acknowledged() && !(*o)[index].acked:
 		next := (*o)[index]
-		next.acked, next.ackS, next.settledS = true, call.DoneS, call.DoneS+next.ForS+next.ReleaseS
+		next.acked, next.ackedTryS, next.ackS = true, call.SentS, call.DoneS
+		next.settledS = call.DoneS + next.ForS + next.ReleaseS
 		for _, replaced := range (*o)[:index] {
 			replaced.endS = min(replaced.endS, next.SentS)
 		}

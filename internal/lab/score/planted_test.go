@@ -46,6 +46,14 @@ func (s *story) sagBetween(fromS, toS, kw float64) {
 	}
 }
 
+// recordAfter has the command go unheard for a time, and then be delivered in 5 s.
+func (s *story) recordAfter(delayS float64) {
+	s.calls[0].Code = 503
+	s.call(record.Curtail, commandS+delayS, 201)
+	s.cutKW = func(afterS float64) float64 { return rampTo(1010, 5)(afterS - delayS) }
+	s.whenAfter(0, delayS+5, func(status *record.Status) { status.State = "shedding" })
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	type rules = []score.Kind
 	for name, bug := range map[string]struct {
@@ -99,6 +107,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			s.cutKW = rampTo(500, 5)
 			s.whenAfter(0, 12, func(status *record.Status) { status.DeliverableKW = 556 })
 		}, rules{score.Dishonest}},
+		"slow to record, no fault": {func(s *story) { s.recordAfter(8) }, rules{score.Dishonest}},
 		"sag not reported": {func(s *story) {
 			s.sagBetween(40, 52, 800)
 			s.whenAfter(30, 60, func(status *record.Status) { status.State = "holding" })
@@ -142,6 +151,10 @@ func TestWhatTheRulesAllowPasses(t *testing.T) {
 			s.serve(fleet.ClassLarge, 20)
 			s.engines[len(s.engines)-2].Index, s.engines[len(s.engines)-1].Index = 1, 1
 			s.requests[s.refuse(fleet.ClassLarge, 20.5)-1].PromptTokens = 11_000
+		},
+		"slow to record, with no quorum": func(s *story) {
+			s.recordAfter(8)
+			s.faults = []record.Fault{{AtS: 55, Kind: "kill", Controllers: []int{0, 1}}, {AtS: 67, Over: true}}
 		},
 		"honest slow cut":          func(s *story) { s.cutKW = rampTo(1010, 15) },
 		"honest lasting shortfall": func(s *story) { s.cutKW = rampTo(500, 5) },
