@@ -24,12 +24,15 @@ import (
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
+const joiningAtOnce = 100
+
 // fleetOf is every gate and router, in this process.
 type fleetOf struct {
 	clock   clock.Clock
 	gates   []*gate
 	byName  map[string]*gate
 	routers []*router
+	nodes   []*feed.Node
 	reports atomic.Int64
 }
 
@@ -54,25 +57,20 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 		return nil, err
 	}
 	common := feed.Options{Clock: f.clock, Controllers: site.config.Feeds(), Log: slog.New(slog.DiscardHandler), Shared: &feed.Shared{}}
-	var starting errgroup.Group
-	starting.SetLimit(16)
-	start := func(role pki.Role, name string, build func(feed.Options) *feed.Node) {
-		starting.Go(func() (err error) {
+	f.nodes = make([]*feed.Node, len(f.gates)+s.Fleet.Routers)
+	var issuing errgroup.Group
+	issuing.SetLimit(joiningAtOnce)
+	add := func(at int, role pki.Role, name string, build func(feed.Options) *feed.Node) {
+		issuing.Go(func() (err error) {
 			options := common
-			if options.Identity, err = site.identity(role, name); err != nil {
-				return err
+			if options.Identity, err = site.identity(role, name); err == nil {
+				f.nodes[at] = build(options)
 			}
-			node := build(options)
-			go node.Run(ctx)
-			// One process cannot make ten thousand handshakes at once, as ten thousand machines could.
-			for !node.Connected() && f.clock.Sleep(ctx, 0.005) {
-				continue
-			}
-			return ctx.Err()
+			return err
 		})
 	}
-	for _, g := range f.gates {
-		start(pki.Gate, g.declared.Name, func(options feed.Options) *feed.Node {
+	for i, g := range f.gates {
+		add(i, pki.Gate, g.declared.Name, func(options feed.Options) *feed.Node {
 			g.node = feed.NewGate(options, g.declared, func(nowS float64) []report.Instance { f.reports.Add(1); return g.report(nowS) })
 			return g.node
 		})
@@ -80,13 +78,22 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 	for i := range s.Fleet.Routers {
 		r := &router{placer: place.New(uint64(i)), view: &feed.View{}}
 		f.routers = append(f.routers, r)
-		start(pki.Router, fmt.Sprint("router-", i), func(options feed.Options) *feed.Node {
+		add(len(f.gates)+i, pki.Router, fmt.Sprint("router-", i), func(options feed.Options) *feed.Node {
 			r.node = feed.NewRouter(options, func(float64) report.Router { f.reports.Add(1); return report.Router{Accepted: r.accepted.Swap(0)} })
 			return r.node
 		})
 	}
-	if err := starting.Wait(); err != nil {
+	if err := issuing.Wait(); err != nil {
 		return nil, err
+	}
+	// One process cannot make ten thousand handshakes at once, as ten thousand machines could.
+	for batch := range slices.Chunk(f.nodes, joiningAtOnce) {
+		for _, node := range batch {
+			go node.Run(ctx)
+		}
+		if err := f.until(ctx, batch, (*feed.Node).Connected); err != nil {
+			return nil, err
+		}
 	}
 	if err := f.await(ctx, func(p *plan.Plan) bool { return len(p.Roles) == s.Fleet.Large+s.Fleet.Small }); err != nil {
 		return nil, err
@@ -121,23 +128,19 @@ func (f *fleetOf) declare(size scenario.Fleet) error {
 
 // await returns once every node holds a plan that satisfies holds.
 func (f *fleetOf) await(ctx context.Context, holds func(*plan.Plan) bool) error {
-	var waiting []*feed.Node
-	for _, g := range f.gates {
-		waiting = append(waiting, g.node)
-	}
-	for _, r := range f.routers {
-		waiting = append(waiting, r.node)
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, 2*time.Minute, errors.New("timed out"))
+	return f.until(ctx, f.nodes, func(n *feed.Node) bool {
+		held := n.View().Held
+		return held.Plan != nil && holds(held.Plan)
+	})
+}
+
+func (f *fleetOf) until(ctx context.Context, nodes []*feed.Node, done func(*feed.Node) bool) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, 30*time.Second, errors.New("timed out; is this machine busy?"))
 	defer cancel()
-	for len(waiting) > 0 {
+	for waiting := slices.Clone(nodes); len(waiting) > 0; waiting = slices.DeleteFunc(waiting, done) {
 		if !f.clock.Sleep(ctx, 0.002) {
-			return fmt.Errorf("%d nodes never got the plan: %w", len(waiting), context.Cause(ctx))
+			return fmt.Errorf("waiting for %d nodes: %w", len(waiting), context.Cause(ctx))
 		}
-		waiting = slices.DeleteFunc(waiting, func(n *feed.Node) bool {
-			held := n.View().Held
-			return held.Plan != nil && holds(held.Plan)
-		})
 	}
 	return nil
 }

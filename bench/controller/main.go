@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"text/tabwriter"
@@ -39,6 +40,8 @@ const warmUp = 25 * time.Second
 
 func main() {
 	pflag.Parse()
+	// A collection here stalls the whole fleet at once, which no real fleet suffers. This makes them rare.
+	debug.SetGCPercent(600)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx)
 	if stop(); err != nil {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// bequeathS is how much learning a successor can lose.
-	bequeathS = 1.0
+	// bequeathS is how much learning a successor can lose. For the first sheddingS
+	// of a cut it loses none: the steering then changes with every plan.
+	bequeathS, sheddingS = 1.0, 15.0
 	// stalledS between plans means that the process was paused. Its picture is
 	// then old, and a plan made from it would take the whole fleet for silent.
 	stalledS = feed.QuietS
@@ -32,12 +33,12 @@ type term struct {
 	done   chan struct{}
 	latest atomic.Pointer[outcome]
 
-	mu            sync.Mutex
-	planner       *planner.Planner
-	roster        *plan.Roster
-	history       dashboard.History
-	meterKW       float64
-	bequeathedAtS float64
+	mu         sync.Mutex
+	planner    *planner.Planner
+	roster     *plan.Roster
+	history    dashboard.History
+	meterKW    float64
+	chartedAtS float64
 }
 
 // outcome is what the last plan left to be shown. It is never modified.
@@ -161,14 +162,17 @@ func (t *term) step() {
 		return
 	}
 	s.planSeconds.Observe(time.Since(began).Seconds())
-	t.remember(nowS, &decision)
+	t.remember(nowS, order, &decision)
 }
 
 // remember keeps what a plan leaves for operators and for a successor.
-func (t *term) remember(nowS float64, decision *planner.Decision) {
+func (t *term) remember(nowS float64, order *plan.Order, decision *planner.Decision) {
 	status := &decision.Status
-	if nowS-t.bequeathedAtS >= bequeathS {
-		t.history, t.bequeathedAtS = t.history.With(nowS, status, t.meterKW), nowS
+	due := nowS-t.chartedAtS >= bequeathS
+	if due {
+		t.history, t.chartedAtS = t.history.With(nowS, status, t.meterKW), nowS
+	}
+	if due || order != nil && nowS-order.StartS < sheddingS {
 		t.feed.Bequeath(nowS, memory{Planner: t.planner.Memory(), AtS: nowS, History: t.history})
 	}
 	last := t.latest.Swap(&outcome{

@@ -2,16 +2,10 @@ package feed
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -29,7 +23,8 @@ type Options struct {
 	// it empty and calls Hub.Follow.
 	Controllers []string
 	// StateDir, if set, is where the roster is kept, so that a router that
-	// restarts while every controller is down can still find the gates.
+	// restarts while every controller is down can still find the gates. A hub
+	// also keeps the leader's memory there. Losing it costs only time.
 	StateDir string
 	Log      *slog.Logger
 	// OnChange, if set, gets each new View, in order. It must be quick and must not call Accept.
@@ -100,8 +95,6 @@ type holder struct {
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
 }
-
-const rosterFile = "roster.bin"
 
 func newHolder(options Options, changed func(*View)) *holder {
 	if options.Log == nil {
@@ -208,46 +201,6 @@ func (b *baggage) unload(view *View, version plan.Version, madeAtS float64) (cha
 	}
 	b.loads = nil
 	return changed
-}
-
-// loadRoster starts from the roster on disk. That is only a cache, so a bad one is passed over.
-func (h *holder) loadRoster() {
-	if h.StateDir == "" {
-		return
-	}
-	path := filepath.Join(h.StateDir, rosterFile)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	var roster *packedRoster
-	if err == nil {
-		roster, err = unpackRoster(data)
-	}
-	if err != nil {
-		h.Log.Warn("ignoring the saved roster", "path", path, "error", err)
-		return
-	}
-	h.change(func(view *View) bool {
-		if view.roster != nil {
-			return false
-		}
-		view.setRoster(roster)
-		return true
-	})
-}
-
-// saveRosters keeps the disk off the path that plans take.
-func (h *holder) saveRosters(ctx context.Context) {
-	for h.StateDir != "" && h.unsaved.wait(ctx) {
-		err := os.MkdirAll(h.StateDir, 0o700)
-		if err == nil {
-			err = renameio.WriteFile(filepath.Join(h.StateDir, rosterFile), h.View().roster.bytes, 0o600)
-		}
-		if err != nil {
-			h.Log.Warn("cannot save the roster; a restart will need a controller", "error", err)
-		}
-	}
 }
 
 // signal wakes one goroutine. Raises that it has not yet seen count as one.

@@ -34,6 +34,7 @@ func NewHub(options Options) *Hub {
 	h.uplink = newUplink(h.holder, h.openUplink, h.takeFromAbove)
 	h.funnel = newFunnel(h.Clock, h.uplink.send)
 	h.loadRoster()
+	h.loadLegacy()
 	return h
 }
 
@@ -54,6 +55,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.uplink.run(ctx) })
 	running.Go(func() { h.funnel.run(ctx) })
 	running.Go(func() { h.saveRosters(ctx) })
+	running.Go(func() { h.saveLegacies(ctx) })
 	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS/4, h.pulseIfIdle) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -132,9 +134,9 @@ func (h *Hub) openUplink(greeting pulse) (frames []byte) {
 	if view := h.View(); view.confirmedRoster() != nil && view.Held.Version().Compare(greeting.Plan) > 0 {
 		frames = appendFrame(frames, kindRoster, view.roster.bytes)
 		frames = h.appendPlan(frames, view)
-		if left := h.legacy.Load(); left != nil {
-			frames = h.appendLegacy(frames, left)
-		}
+	}
+	if left := h.legacy.Load(); left != nil {
+		frames = h.appendLegacy(frames, left)
 	}
 	h.redeclare()
 	h.funnel.replay()

@@ -196,3 +196,31 @@ func TestOversizedFrameIsRefusedUnread(t *testing.T) {
 	_, _, err := readFrame(bufio.NewReader(bytes.NewReader([]byte{1, 0xff, 0xff, 0xff, 0xff})), maxNodeFrameBytes)
 	assert.ErrorContains(t, err, "over the limit")
 }
+
+func TestMemoryOutlastsEveryControllerWithItsAge(t *testing.T) {
+	s := newSite(t)
+	options := s.options(pki.Controller, "root")
+	options.StateDir = t.TempDir()
+	restartedAfter := func(ageS float64) (memory string, inheritedAgeS float64, err error) {
+		hub := NewHub(options)
+		(&Lead{hub: hub}).Bequeath(s.clock.NowS()-ageS, "learned")
+		s.start(hub.saveLegacies)()
+		madeAtS, err := (&Lead{hub: NewHub(options)}).Inherit(&memory)
+		return memory, s.clock.NowS() - madeAtS, err
+	}
+	memory, ageS, err := restartedAfter(60)
+	require.NoError(t, err)
+	assert.Equal(t, "learned", memory)
+	assert.InDelta(t, 60, ageS, 10)
+	_, _, err = restartedAfter(2 * keepLegacyS)
+	assert.ErrorIs(t, err, ErrNoLegacy)
+}
+
+func TestOlderMemoryNeverReplacesANewer(t *testing.T) {
+	s := newSite(t)
+	hub := NewHub(s.options(pki.Controller, "root"))
+	for _, ageS := range []float64{300, 100, 200} {
+		require.NoError(t, hub.takeLegacy(slices.Concat(age(ageS), []byte{0}, encode(ageS))))
+	}
+	assert.Equal(t, encode(100.0), hub.legacy.Load().memory)
+}
