@@ -59,7 +59,11 @@ type site struct {
 
 	// term is nil unless this controller leads.
 	term atomic.Pointer[term]
+	// lastReading lets a new leader's first plan rest on the meter.
+	lastReading atomic.Pointer[reading]
 }
+
+type reading struct{ atS, kw float64 }
 
 func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Settings) *site {
 	s := &site{
@@ -119,6 +123,7 @@ func (s *site) planning() *term {
 
 func (s *site) meter(kw float64) {
 	s.recorder.Meter(kw)
+	s.lastReading.Store(&reading{atS: s.clock.NowS(), kw: kw})
 	if t := s.term.Load(); t != nil {
 		t.withPlanner(func(p *planner.Planner) {
 			p.Meter(s.clock.NowS(), kw)

@@ -93,6 +93,9 @@ func (t *term) withPlanner(use func(*planner.Planner)) {
 	use(t.planner)
 }
 
+// readingFreshS is the oldest meter reading that a new term starts from.
+const readingFreshS = 2.0
+
 func (t *term) run() {
 	c := t.site.clock
 	beganS := c.NowS()
@@ -100,6 +103,9 @@ func (t *term) run() {
 		return
 	}
 	warm := t.inherit()
+	if last := t.site.lastReading.Load(); last != nil && c.NowS()-last.atS < readingFreshS {
+		t.withPlanner(func(p *planner.Planner) { p.Meter(last.atS, last.kw) })
+	}
 	if t.step(); t.over() {
 		return
 	}

@@ -36,6 +36,7 @@ func (l *lineFeeds) Read(buffer []byte) (int, error) {
 	}
 	return len(kept), err
 }
+
 // Cell keeps a spreadsheet from running someone's text in a CSV file as a formula.
 func Cell(text string) string {
 	if strings.IndexAny(strings.TrimLeft(text, " \t\r\n"), "=+-@") == 0 {

@@ -272,3 +272,27 @@ func TestPreviewForecastsTheDrain(t *testing.T) {
 	assert.Nil(t, impossible.ReachS)
 	assert.False(t, impossible.Firm)
 }
+
+func TestAPlannerWithNoMemoryLeavesACutAsItFindsIt(t *testing.T) {
+	s := newSite()
+	cutKW := s.command(60, 100)
+	s.run(30)
+	s.Planner = newPlanner(s.roster)
+	s.Meter(s.nowS, s.trueKW())
+	for range 50 {
+		s.run(plan.PeriodS)
+		require.InDelta(t, 61, cutKW(), 4, "at %.1f s", s.nowS)
+		require.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 4)
+	}
+}
+
+func TestAGateThatLeavesDoesNotLookLikeACut(t *testing.T) {
+	s := newSite()
+	s.SetCordoned([]string{"gate-0", "gate-1", "gate-2", "gate-3"})
+	s.run(10)
+	s.SetRoster(s.roster.Leave("gate-0", "gate-1", "gate-2", "gate-3"))
+	for range 20 {
+		s.run(plan.PeriodS)
+		require.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 0.5)
+	}
+}

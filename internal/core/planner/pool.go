@@ -106,6 +106,7 @@ func (p *pool) observe(nowS, elapsedS float64, island span) {
 	for _, i := range p.instances {
 		profile := &i.spec.Profile
 		p.draw.accelerators += profile.Accelerators
+		p.draw.idleW += profile.IdleW
 		if !i.machine.heard {
 			unheard = append(unheard, i)
 			continue
@@ -139,6 +140,7 @@ func (p *pool) observe(nowS, elapsedS float64, island span) {
 	}
 	// A machine that this leader has never heard from is taken to be like the rest.
 	meanW := p.draw.acceleratorW / float64(max(len(p.instances)-len(unheard), 1))
+	p.draw.unheard = len(unheard)
 	for _, i := range unheard {
 		watts := max(meanW, p.IdleGain*i.spec.Profile.IdleW)
 		p.draw.acceleratorW += watts

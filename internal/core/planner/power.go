@@ -35,6 +35,10 @@ const (
 type draw struct {
 	accelerators int
 	acceleratorW float64
+	// unheard counts instances that have yet to report.
+	unheard int
+	// idleW is their profiles' idle power.
+	idleW float64
 	// How far the silent instances could be below or above what is assumed for them.
 	silentAboveIdleW, silentBelowFullW float64
 }
@@ -42,6 +46,8 @@ type draw struct {
 func (d *draw) add(other draw) {
 	d.accelerators += other.accelerators
 	d.acceleratorW += other.acceleratorW
+	d.idleW += other.idleW
+	d.unheard += other.unheard
 	d.silentAboveIdleW += other.silentAboveIdleW
 	d.silentBelowFullW += other.silentBelowFullW
 }
@@ -58,8 +64,11 @@ func (t trace) since(fromS float64) trace {
 	return t[sort.Search(len(t), func(i int) bool { return t[i].AtS >= fromS }):]
 }
 
-// at is the first sample from that time on, or the last one.
+// at is the first sample from that time on, or else the last one, or else 0.
 func (t trace) at(atS float64) float64 {
+	if len(t) == 0 {
+		return 0
+	}
 	return t[min(len(t)-len(t.since(atS)), len(t)-1)].KW
 }
 
@@ -104,6 +113,9 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	if now.silentBelowFullW < e.draw.silentBelowFullW {
 		e.SilentKW *= now.silentBelowFullW / e.draw.silentBelowFullW
 	}
+	if len(e.modelled) > 0 && (now.accelerators != e.draw.accelerators || now.unheard != e.draw.unheard) {
+		e.changeFleet(now)
+	}
 	e.draw = now
 	e.itKW = (now.acceleratorW + float64(now.accelerators)*e.site.HostWPerAccelerator) / 1000
 	if len(e.modelled) == 0 {
@@ -127,11 +139,32 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	}
 
 	e.modelled = append(e.modelled.since(nowS-e.site.MeterDelayS-5), sample{nowS, e.laggedKW + e.CoolingKW})
+	// Until a reading can be compared with the model of its own moment, power is taken as unchanged since the last one.
+	if !e.Trimmed && len(e.metered) > 0 && e.meter == MeterOK {
+		e.trim(e.metered[len(e.metered)-1].KW - e.nowKW())
+	}
 	if len(e.estimated) == 0 || nowS-e.estimated[len(e.estimated)-1].AtS > 0.9 {
 		e.estimated = append(e.estimated.since(nowS-MaxBaselineS), sample{nowS, e.nowKW()})
 	}
 	if e.meter == "" || nowS-e.lastReading.AtS > meterLostS {
 		e.meter = MeterMissing
+	}
+}
+
+// changeFleet allows for gates that joined or left. Their machines drew power
+// before and go on drawing it, so it only passes between the trim and the model.
+func (e *estimator) changeFleet(now draw) {
+	if !e.Trimmed {
+		e.calibration, e.modelled = calibration{}, nil // the fleet is still gathering
+		return
+	}
+	itKW := (now.idleW - e.draw.idleW + float64(now.accelerators-e.draw.accelerators)*e.site.HostWPerAccelerator) / 1000
+	coolingKW := e.site.CoolingShare * itKW
+	e.laggedKW += itKW
+	e.CoolingKW += coolingKW
+	e.TrimKW -= itKW + coolingKW
+	for i := range e.modelled {
+		e.modelled[i].KW += itKW + coolingKW
 	}
 }
 
@@ -145,7 +178,7 @@ func (e *estimator) instantKW() float64 { return e.nowKW() + e.itKW - e.laggedKW
 func (p *Planner) Meter(nowS, kw float64) { p.power.read(nowS, kw) }
 
 func (e *estimator) read(nowS, kw float64) {
-	if len(e.modelled) == 0 || math.IsNaN(kw) || math.IsInf(kw, 0) {
+	if math.IsNaN(kw) || math.IsInf(kw, 0) {
 		return
 	}
 	takenS := nowS - e.site.MeterDelayS - pollS
@@ -164,23 +197,32 @@ func (e *estimator) read(nowS, kw float64) {
 	default:
 		e.meter, e.changed = MeterOK, sample{nowS, modelKW}
 		e.metered = append(e.metered.since(nowS-MaxBaselineS), e.lastReading)
+		if len(e.modelled) == 0 || takenS < e.modelled[0].AtS {
+			return // taken before this planner began
+		}
+		missKW := kw - modelKW - e.TrimKW - e.SilentKW
 		// While power moves fast, a small error in the delay would look like a large one in the model.
-		if math.Abs(e.modelled.at(takenS+1)-e.modelled.at(takenS-1)) < 0.012*modelKW {
-			e.trim(kw-modelKW-e.TrimKW-e.SilentKW, min(nowS-previous.AtS, 2), modelKW)
+		calm := math.Abs(e.modelled.at(takenS+1)-e.modelled.at(takenS-1)) < 0.012*modelKW
+		if !e.Trimmed {
+			e.Trimmed = true
+			e.trim(missKW)
+		} else if calm {
+			e.trim(missKW * (1 - fade(min(nowS-previous.AtS, 2), e.trimMemoryS(missKW, modelKW))))
 		}
 	}
 }
 
-func (e *estimator) trim(missKW, elapsedS, modelKW float64) {
-	memoryS := trimS
-	if noiseKW := 0.005 * modelKW; min(missKW, e.lastMissKW) > noiseKW || max(missKW, e.lastMissKW) < -noiseKW {
-		memoryS = fastTrimS
-	}
+// trimMemoryS shortens when two readings in a row miss the same way by more than noise.
+func (e *estimator) trimMemoryS(missKW, modelKW float64) float64 {
+	noiseKW, lastMissKW := 0.005*modelKW, e.lastMissKW
 	e.lastMissKW = missKW
-	correctionKW := missKW * (1 - fade(elapsedS, memoryS))
-	if !e.Trimmed {
-		e.Trimmed, correctionKW = true, missKW
+	if min(missKW, lastMissKW) > noiseKW || max(missKW, lastMissKW) < -noiseKW {
+		return fastTrimS
 	}
+	return trimS
+}
+
+func (e *estimator) trim(correctionKW float64) {
 	// A silent machine is assumed to be drawing power until the meter shows otherwise.
 	silentKW := min(max(e.SilentKW+correctionKW, -e.draw.silentAboveIdleW/1000), e.draw.silentBelowFullW/1000)
 	e.TrimKW += correctionKW - (silentKW - e.SilentKW)

@@ -17,6 +17,8 @@ const (
 	trimReserve = 0.03
 	// noiseMargin is the least margin, as a share of the noise, so that a small cut is whole too.
 	noiseMargin = 0.6
+	// warmS is how much traffic a planner must have seen before it can size the open set.
+	warmS = 1.5
 	// settlingS is how long after a change of command the fleet is unlike its steady state.
 	settlingS = 15.0
 )
@@ -46,6 +48,17 @@ type steering struct {
 
 func (p *Planner) everything() allocation {
 	return allocation{count: [fleet.PoolCount]int{len(p.pools[fleet.Large].usable), len(p.pools[fleet.Small].usable)}}
+}
+
+// asFound keeps awake the instances that are busy. A planner with no memory, finding a cut
+// in force, leaves it as the last plan's fallback has held it.
+func (p *Planner) asFound() allocation {
+	var found allocation
+	for id, pool := range p.pools {
+		pool.rank()
+		found.count[id] = min(pool.busy+1, len(pool.usable))
+	}
+	return found
 }
 
 func (p *Planner) fewest(flexToSmall float64) allocation {
@@ -88,6 +101,10 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	}
 	s.SinceS += elapsedS
 	s.targetKW = p.targetKW(nowS, order)
+	if p.traffic.SpanS < warmS && nowS-order.StartS > warmS {
+		s.settled = p.asFound()
+		return s.settled
+	}
 	s.FlexToSmall = p.flexShare(nowS, elapsedS, order)
 	least := p.fewest(s.FlexToSmall)
 	s.settled = p.settle(least, s.targetKW)

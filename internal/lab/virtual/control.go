@@ -126,6 +126,7 @@ func (w *world) elect(winner *controller) {
 	if winner.memory != nil {
 		c.planner.Restore(w.nowS, *winner.memory)
 	}
+	w.pollMeter()
 }
 
 func (w *world) shareMemory() {
