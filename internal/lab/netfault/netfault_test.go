@@ -107,3 +107,27 @@ func TestLossCostsRetransmissionsAtItsRate(t *testing.T) {
 	}
 	assert.InDelta(t, 500, late, 70)
 }
+
+func TestCallerThatGivesUpDuringABlockNeverArrives(t *testing.T) {
+	network := New(1, time.Millisecond)
+	heal := network.Apply(&Rule{From: []string{"server"}, To: []string{Outsider}, Block: true})
+	dial := func(text string) (caller net.Conn, arrived <-chan string) {
+		caller, proxied := net.Pipe()
+		outcome := make(chan string, 1)
+		go func() {
+			defer close(outcome)
+			if early, ok := handshake(t.Context(), proxied, network.direction(Outsider, "server"), network.direction("server", Outsider)); ok {
+				outcome <- early.String()
+			}
+		}()
+		send(t, caller, text)
+		return caller, outcome
+	}
+
+	impatient, first := dial("first")
+	_, second := dial("second")
+	impatient.Close()
+	assert.Empty(t, <-first)
+	heal()
+	assert.Equal(t, "second", <-second)
+}

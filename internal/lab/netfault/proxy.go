@@ -1,7 +1,9 @@
 package netfault
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -36,8 +38,8 @@ func (n *Network) carry(ctx context.Context, caller net.Conn, name, target strin
 		callerName = n.nameOf(address.AddrPort().Addr().Unmap())
 	}
 	out, back := n.direction(callerName, name), n.direction(name, callerName)
-	// A handshake needs both directions.
-	if !out.waitOpen(ctx) || !back.waitOpen(ctx) {
+	early, ok := handshake(ctx, caller, out, back)
+	if !ok {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
@@ -53,9 +55,27 @@ func (n *Network) carry(ctx context.Context, caller net.Conn, name, target strin
 	})
 	go func() {
 		defer hangUp()
-		out.pump(ctx, caller, callee)
+		out.pump(ctx, io.MultiReader(early, caller), callee)
 	}()
 	back.pump(ctx, callee, caller)
+}
+
+// handshake waits until both directions are open, and returns what the caller
+// sent meanwhile. A caller that gives up first never reaches the other end.
+func handshake(ctx context.Context, caller net.Conn, out, back *direction) (early *bytes.Buffer, ok bool) {
+	early = new(bytes.Buffer)
+	if !out.now().blocked && !back.now().blocked {
+		return early, true
+	}
+	waiting, giveUp := context.WithCancel(ctx)
+	go func() {
+		defer giveUp()
+		_, _ = early.ReadFrom(caller) // until the caller hangs up, or the deadline below
+	}()
+	ok = out.waitOpen(waiting) && back.waitOpen(waiting)
+	_ = caller.SetReadDeadline(time.Now())
+	<-waiting.Done()
+	return early, ok && ctx.Err() == nil && caller.SetReadDeadline(time.Time{}) == nil
 }
 
 // direction is one way along one link. One goroutine uses it at a time.
@@ -90,7 +110,7 @@ func (d *direction) waitOpen(ctx context.Context) bool {
 }
 
 // pump copies directly while the link has never been slow, which costs least.
-func (d *direction) pump(ctx context.Context, source, sink net.Conn) {
+func (d *direction) pump(ctx context.Context, source io.Reader, sink io.Writer) {
 	buffer := make([]byte, packetBytes)
 	for {
 		size, err := source.Read(buffer)
@@ -114,7 +134,7 @@ type packet struct {
 
 // pumpDelayed goes on reading while earlier packets are in flight, so that
 // delay does not limit throughput. buffer already holds size bytes.
-func (d *direction) pumpDelayed(ctx context.Context, source, sink net.Conn, buffer []byte, size int) {
+func (d *direction) pumpDelayed(ctx context.Context, source io.Reader, sink io.Writer, buffer []byte, size int) {
 	inFlight := make(chan packet, windowPackets)
 	go func() {
 		defer close(inFlight)
