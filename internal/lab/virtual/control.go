@@ -67,6 +67,7 @@ func (w *world) startControl() {
 	if w.run.PlannedFaults > 0 {
 		w.every(0.02, quorumCheckS, w.checkQuorum)
 		w.every(0.03, memoryPeriodS, w.shareMemory)
+		w.watchReach()
 		w.every(0.06, routerProbeS, w.probeRouters)
 	}
 }
@@ -201,7 +202,7 @@ func (w *world) replan() {
 	if !c.leading() {
 		return
 	}
-	now := w.wallTime(c.leader)
+	now := w.wallTime()
 	if due, windowS := c.log.Due(now); due && w.hasQuorum(c.leader) {
 		_, _ = c.log.Apply(command.Entry{At: now, Baseline: w.baseline(windowS)}) // an entry that only lets time pass cannot fail
 	}

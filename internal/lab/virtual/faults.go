@@ -151,9 +151,6 @@ func (w *world) change(f *fault, step int) {
 	for _, in := range f.engines {
 		w.settleEngine(in)
 	}
-	for _, r := range w.routers {
-		w.noteReach(r)
-	}
 	w.reviewAll()
 }
 

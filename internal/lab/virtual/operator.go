@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -26,9 +27,15 @@ type operator struct {
 
 func (w *world) startOperator() { w.every(0.04, record.StatusPeriodS, w.readStatus) }
 
-func (w *world) wallTime(c *controller) time.Time {
+// wallTime is the median of the controllers' wall clocks.
+func (w *world) wallTime() time.Time {
+	var skewsS []float64
+	for _, member := range w.control.members {
+		skewsS = append(skewsS, member.skewS)
+	}
+	slices.Sort(skewsS)
 	origin := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	return origin.Add(time.Duration((w.nowS + c.skewS) * float64(time.Second)))
+	return origin.Add(time.Duration((w.nowS + skewsS[(len(skewsS)-1)/2]) * float64(time.Second)))
 }
 
 func (w *world) baseline(windowS float64) command.Baseline {
@@ -79,7 +86,7 @@ func (w *world) serve(call record.Call) int {
 	if !c.leading() || !w.hasQuorum(c.leader) {
 		return http.StatusServiceUnavailable
 	}
-	entry, code := command.Entry{At: w.wallTime(c.leader), Release: &call.CommandID}, http.StatusOK
+	entry, code := command.Entry{At: w.wallTime(), Release: &call.CommandID}, http.StatusOK
 	if call.Op == record.Curtail {
 		request := &command.Request{ID: call.CommandID, Replaces: call.Replaces, ForS: call.ForS, CutKW: &call.CutKW}
 		if call.LimitKW > 0 {

@@ -44,6 +44,7 @@ type Placer interface {
 	SetPlan(plan.Held)
 	SetLoads(nowS float64, loads plan.Loads)
 	Avoid(nowS float64, gateName string)
+	Trust(gateName string)
 	Begin(nowS float64, request place.Request) Search
 }
 

@@ -35,7 +35,8 @@ type request struct {
 	tried      []*router
 	connectedS float64
 	search     Search
-	offerWaitS float64
+	leastWaitS float64
+	doubtful   int
 	timeouts   int
 	// served is set once the request is accepted. A recovery must match it.
 	served *plan.Instance

@@ -1,9 +1,7 @@
 package virtual
 
 import (
-	"math"
 	"net/http"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,14 +15,14 @@ import (
 
 // The model's copies of the shells' timeouts.
 const (
-	// A router waits offerS for a gate's reply, or patientOfferS if no gate has answered in that time.
-	offerS, patientOfferS = 0.15, 0.6
+	// patientOfferS is a router's wait for a reply when no gate has answered promptly.
+	patientOfferS = 0.6
+	// maxDoubtfulOffers go to instances that a fresh plan counts as down.
+	maxDoubtfulOffers = 2
 	// transitS is allowed for the hops that no node can time.
 	transitS = 0.02
 	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
 	linkSilenceS = 1.2
-	// cutOffS is how long a router hears from no gate before it sends its clients elsewhere.
-	cutOffS = 1.0
 	// orphanS is how long a gate goes on with an answer that nobody reads.
 	orphanS = 3.0
 	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS.
@@ -41,26 +39,14 @@ type router struct {
 	counts report.Router
 	// failed is what clients think of it.
 	failed bool
-	aloneS float64
+	reach
 }
 
 func (w *world) startRouter(r *router) {
-	r.held, r.counts, r.aloneS = plan.Held{}, report.Router{}, math.Inf(1)
+	r.held, r.counts, r.reach = plan.Held{}, report.Router{}, reach{down: map[*machine]bool{}, heardS: w.nowS}
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
 	r.placer.SetRoster(w.roster)
 }
-
-// noteReach records since when a router has been out of reach of every gate. A refused connection counts as a reply.
-func (w *world) noteReach(r *router) {
-	replies := func(m *machine) bool { return m.killed > 0 || w.connected(&r.node, &m.node) }
-	if r.running() && !slices.ContainsFunc(w.machines, replies) {
-		r.aloneS = min(r.aloneS, w.nowS)
-	} else {
-		r.aloneS = math.Inf(1)
-	}
-}
-
-func (w *world) cutOff(r *router) bool { return w.nowS >= r.aloneS+cutOffS }
 
 func newer(offered, held plan.Held) bool {
 	return offered.Plan != held.Plan && offered.Version().Compare(held.Version()) > 0
@@ -89,10 +75,10 @@ func (r *router) report() report.Router {
 }
 
 // place looks for an instance for the request, or for the rest of its answer.
-func (r *request) place() { r.beginSearch(offerS) }
+func (r *request) place() { r.beginSearch(0) }
 
-func (r *request) beginSearch(waitS float64) {
-	r.offerWaitS, r.timeouts = waitS, 0
+func (r *request) beginSearch(leastWaitS float64) {
+	r.leastWaitS, r.timeouts, r.doubtful = leastWaitS, 0, 0
 	wanted := place.Request{Class: r.Class, PromptTokens: r.PromptTokens}
 	if r.arrival.Session != "" {
 		wanted.Conversation, wanted.Returning = xxhash.Sum64String(r.arrival.Session), true
@@ -119,20 +105,31 @@ func (r *request) offerNext() {
 		r.foundNoRoom()
 		return
 	}
-	in := w.instances[candidate.Slot]
+	if !from.held.Stale(w.nowS) && from.held.Role(w.nowS, w.roster.Numbering, candidate.Slot) == plan.Out {
+		if r.doubtful++; r.doubtful > maxDoubtfulOffers {
+			r.offerNext()
+			return
+		}
+	}
+	in, waitS := w.instances[candidate.Slot], max(r.leastWaitS, from.waitS())
+	unanswered := func() {
+		w.avoid(from, in.machine)
+		r.heard(candidate, fleet.RefusedDown, plan.FullLoad)
+	}
 	offer := admit.Offer{
 		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: max(r.arrival.MaxTokens-r.Tokens, 0), Choices: 1, Generated: r.Tokens,
 		FirstLeftS: r.firstLeftS(), Overflow: candidate.Overflow, Recovery: r.served != nil, PlanVersion: from.held.Version(),
 	}
 	thereS, backS := w.delayS(&from.node, &in.machine.node), w.delayS(&from.node, &in.machine.node)
-	r.later(min(thereS, r.offerWaitS), func() {
+	r.later(min(thereS, waitS), func() {
 		switch {
 		case in.machine.killed > 0:
-			r.later(backS, func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
-		case !w.connected(&from.node, &in.machine.node) || thereS+backS > r.offerWaitS:
+			r.later(backS, unanswered)
+		case !w.connected(&from.node, &in.machine.node) || thereS+backS > waitS:
 			r.timeouts++
-			r.later(r.offerWaitS-min(thereS, r.offerWaitS), func() { r.heard(candidate, fleet.RefusedDown, plan.FullLoad) })
+			r.later(waitS-min(thereS, waitS), unanswered)
 		default:
+			from.answered(w.nowS, thereS+backS)
 			r.answerOffer(in, candidate, offer, backS)
 		}
 	})
@@ -190,7 +187,9 @@ func (r *request) commit(in *instance, ledger Ledger, ticket *admit.Ticket) {
 // recover gives up the run, if there is one, and continues the answer elsewhere.
 func (r *request) recover() {
 	if lost := r.run; lost != nil && r.Tokens < r.WantTokens {
-		r.router.placer.Avoid(r.world.nowS, lost.instance.machine.name)
+		if m := lost.instance.machine; !r.world.connected(&r.router.node, &m.node) {
+			r.world.avoid(r.router, m)
+		}
 		r.orphan = lost
 		r.world.after(orphanS, func() {
 			if r.run != lost {
@@ -210,8 +209,10 @@ func (r *request) recover() {
 func (r *request) foundNoRoom() {
 	refusal := r.search.Refusal()
 	switch {
-	case refusal == fleet.RefusedDown && r.timeouts > 0 && r.offerWaitS == offerS:
+	case refusal == fleet.RefusedDown && r.timeouts > 0 && r.leastWaitS == 0:
 		r.beginSearch(patientOfferS)
+	case r.world.inMinority(r.router):
+		r.failOver()
 	case r.served != nil && r.world.nowS < max(r.connectedS, r.SentS+r.LastS)+recoveryPatienceS:
 		r.later(recoveryRetryS, r.place)
 	case r.served != nil:
