@@ -31,7 +31,7 @@ func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*
 		policy   string
 	}
 	commandS := s.Events[first].AtS
-	reports, err := each(ctx, []drill{
+	reports, err := Each(ctx, []drill{
 		{s, policy},
 		{s.WithoutCommands(), policy},
 		{until(s, commandS+1), rival.Spread},
@@ -49,7 +49,7 @@ func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*
 
 // CheckAll is Check for several scenarios at once. If alone is set, each is only played and scored.
 func (l *Lab) CheckAll(ctx context.Context, scenarios []*scenario.Scenario, policy string, alone bool) ([]*score.Report, error) {
-	return each(ctx, scenarios, func(ctx context.Context, s *scenario.Scenario) (*score.Report, error) {
+	return Each(ctx, scenarios, func(ctx context.Context, s *scenario.Scenario) (*score.Report, error) {
 		if alone {
 			return l.Run(ctx, s, policy)
 		}

@@ -46,8 +46,8 @@ func (l *Lab) Run(ctx context.Context, s *scenario.Scenario, policyName string) 
 	return virtual.Run(ctx, s, options)
 }
 
-// each calls do for every input at once, and returns the results in order.
-func each[In, Out any](ctx context.Context, inputs []In, do func(context.Context, In) (Out, error)) ([]Out, error) {
+// Each calls do for every input at once, and returns the results in order.
+func Each[In, Out any](ctx context.Context, inputs []In, do func(context.Context, In) (Out, error)) ([]Out, error) {
 	results := make([]Out, len(inputs))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, input := range inputs {

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/rival"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/study"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// job is a scenario under a policy.
+type job struct {
+	scenario *scenario.Scenario
+	policy   string
+}
+
+// outcome is a job's own command, and the largest that is firm.
+type outcome struct {
+	*score.Report
+	firm study.Firm
+}
+
+// shortHold cuts a scenario's first command to a minute, which is enough to tell if it is firm.
+func shortHold(s *scenario.Scenario) *scenario.Scenario {
+	s = s.Clone()
+	for _, event := range s.Events {
+		if event.Curtail != nil {
+			event.Curtail.ForS = 60
+			s.DurationS = event.AtS + 60
+		}
+	}
+	return s
+}
+
+func (b *bench) firmOf(ctx context.Context, jobs []job, seeds int) ([]study.Firm, error) {
+	return study.Each(ctx, jobs, func(ctx context.Context, j job) (study.Firm, error) {
+		return b.Firm(ctx, j.scenario, j.policy, seeds)
+	})
+}
+
+func firmSection(ctx context.Context, b *bench) (string, error) {
+	all, err := b.loadAll(1, reference, "workloads/uncapped")
+	if err != nil {
+		return "", err
+	}
+	jobs := []job{{all[0], virtual.ShippedPolicy}, {all[0], rival.Spread}, {all[1], virtual.ShippedPolicy}}
+	found, err := b.firmOf(ctx, jobs, seeds)
+	if err != nil {
+		return "", err
+	}
+	t := newTable("Scenario\tPolicy\tFirm kW\tIts t90\tMost on offer\tDeepest held")
+	for i, f := range found {
+		t.row("%s\t%s\t**%.0f**\t%s\t%.0f\t%.0f", jobs[i].scenario.Name, jobs[i].policy, f.KW, f.T90S, f.AvailableKW, f.DeepestKW)
+	}
+	return t.String(), nil
+}
+
+func tenfoldSection(ctx context.Context, b *bench) (string, error) {
+	all, err := b.loadAll(1, reference, "larkspur-tenfold")
+	if err != nil {
+		return "", err
+	}
+	outcomes, err := b.outcomes(ctx, []job{{shortHold(all[0]), ""}, {all[1], ""}}, b.Run)
+	if err != nil {
+		return "", err
+	}
+	t := newTable("Instances\tAsked\tt90\tFirm kW\tFirm W an instance\tOn offer\tMisses")
+	for _, o := range outcomes {
+		instances, c := o.Run.Instances[fleet.Large]+o.Run.Instances[fleet.Small], o.Commands[0]
+		t.row("%d\t%.0f\t%s\t%.0f\t%.0f\t%.0f\t%s", instances, c.CutKW, c.T90S, o.firm.KW, 1000*o.firm.KW/float64(instances), o.firm.AvailableKW, verdict(o.Report))
+	}
+	return t.String(), nil
+}
+
+// outcomes plays each job, and searches for its firm cut on one seed.
+func (b *bench) outcomes(ctx context.Context, jobs []job, play func(context.Context, *scenario.Scenario, string) (*score.Report, error)) ([]outcome, error) {
+	return study.Each(ctx, jobs, func(ctx context.Context, j job) (o outcome, err error) {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() (err error) {
+			o.Report, err = play(ctx, j.scenario, j.policy)
+			return err
+		})
+		group.Go(func() (err error) {
+			o.firm, err = b.Firm(ctx, shortHold(j.scenario), j.policy, 1)
+			return err
+		})
+		err = group.Wait()
+		return o, err
+	})
+}
+
+func rivalsSection(ctx context.Context, b *bench) (string, error) {
+	s, err := b.load(reference, smallShare)
+	if err != nil {
+		return "", err
+	}
+	var jobs []job
+	for _, r := range rival.All() {
+		jobs = append(jobs, job{s, r.Name})
+	}
+	outcomes, err := b.outcomes(ctx, jobs, b.Run)
+	if err != nil {
+		return "", err
+	}
+	t := newTable("Policy\tWhat it does\tFirm kW\tt90 of 1,200 kW\tPeak\tLeast\tLate\tRefused")
+	curves := map[string]*score.Report{}
+	for i, o := range outcomes {
+		c, n := o.Commands[0], o.Requests
+		t.row("`%s`\t%s\t%.0f\t%s\t%.0f\t%.0f\t%s\t%s", jobs[i].policy, rival.All()[i].About, o.firm.KW/s.Scale, c.T90S,
+			c.PeakKW/s.Scale, c.LeastKW/s.Scale, percentOf(n.Late, n.Sent), percentOf(n.Refused, n.Sent))
+		curves[jobs[i].policy] = o.Report
+	}
+	return t.String(), b.plotCuts(curves, s.Scale)
+}
+
+func percentOf(part, whole int) string {
+	if part == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%.2g%%", 100*float64(part)/float64(whole))
+}
+
+func workloadsSection(ctx context.Context, b *bench) (string, error) {
+	all, err := b.loadAll(1, "larkspur-azure", "workloads/*")
+	if err != nil {
+		return "", err
+	}
+	var ours, spread []job
+	for _, s := range all {
+		ours, spread = append(ours, job{s, ""}), append(spread, job{shortHold(s), rival.Spread})
+	}
+	outcomes, err := b.outcomes(ctx, ours, b.Check)
+	if err != nil {
+		return "", err
+	}
+	unprepared, err := b.firmOf(ctx, spread, 1)
+	if err != nil {
+		return "", err
+	}
+	t := newTable("Scenario\tFirm kW\tOn offer\tFirm kW of `spread`\tDeepest held\tAsked\tt90\tFloor's t90\tMean\tLarge p50 a token / spreading's\tMisses")
+	for i, o := range outcomes {
+		c := o.Commands[0]
+		t.row("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%.0f\t%.3f\t%s", o.Run.Scenario, o.firm.KW, o.firm.AvailableKW, unprepared[i].KW, o.firm.DeepestKW,
+			c.CutKW, c.T90S, c.Floor.T90S, c.MeanKW, o.Padding.PerTokenP50[fleet.Large], verdict(o.Report))
+	}
+	return t.String(), nil
+}
