@@ -217,7 +217,7 @@ func (c Config) quorum() int { return len(c.Members)/2 + 1 }
 // quorum. Its floor is there because disks and schedulers do not speed up
 // with a scaled clock.
 func (c Config) patience() time.Duration {
-	const patienceS, floor = 0.25, 100 * time.Millisecond
+	const patienceS, floor = 0.2, 100 * time.Millisecond
 	return max(c.Clock.Real(patienceS), floor)
 }
 

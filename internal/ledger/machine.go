@@ -14,7 +14,8 @@ import (
 )
 
 // format is the version of everything in a data directory. A release reads
-// every earlier format, and refuses a later one.
+// every earlier format, and refuses a later one. The rules in command.State.Apply
+// are part of it: members replay the same entries, and must reach the same state.
 const format = 1
 
 // stored wraps an entry or a snapshot.

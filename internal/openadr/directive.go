@@ -151,7 +151,7 @@ func (d directive) conflicts(other directive) bool {
 func resolve(directives []directive, now, horizon time.Time) (standing []directive) {
 	slices.SortStableFunc(directives, func(a, b directive) int { return cmp.Or(a.from.Compare(b.from), cmp.Compare(a.eventID, b.eventID)) })
 	keep := func(d directive, from, to time.Time) {
-		if d.span = (span{from, to}); !d.empty() && to.After(now) && from.Before(horizon) && (d.isCeiling || d.kw > 0) {
+		if d.span = (span{from, to}); !d.empty() && to.After(now) && from.Before(horizon) {
 			standing = append(standing, d)
 		}
 	}
@@ -159,9 +159,15 @@ func resolve(directives []directive, now, horizon time.Time) (standing []directi
 		if len(standing) >= 2*maxDirectives && d.from.After(now) {
 			break
 		}
+		if !d.isCeiling && d.kw == 0 {
+			continue
+		}
 		from := d.from
 		for _, other := range directives {
-			if other.priority < d.priority && other.conflicts(d) && other.from.Before(d.to) {
+			if !other.from.Before(d.to) {
+				break
+			}
+			if other.priority < d.priority && other.conflicts(d) {
 				keep(d, from, other.from)
 				from = later(from, other.to)
 			}

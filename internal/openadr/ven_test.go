@@ -121,7 +121,7 @@ func TestEventsBecomeCommandsOnceEachAcrossFailover(t *testing.T) {
 			cutsKW = append(cutsKW, l.status().TargetKW)
 			assert.Equal(t, controltest.BaselineKW, l.status().BaselineKW)
 		}
-		assert.Equal(t, []float64{400, 1200, 1200, 800}, cutsKW, "the third is still ramping back")
+		assert.InDeltaSlice(t, []float64{400, 1200, 940, 800}, cutsKW, 10, "the third is 13 s into the ramp back")
 		time.Sleep(10 * time.Second)
 		assert.Equal(t, []string{"limit 6900 active", "steps 400 completed", "steps 1200 completed", "steps 800 completed"}, l.ledger())
 		assert.NoError(t, l.ven().Problem())

@@ -8,7 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// Current returns the command that binds: of those in force or being released, the one that allows least.
+// Current returns the command that binds: the deepest in force or, failing that, one being released.
 func (s *State) Current(now time.Time) (Command, bool) {
 	if c := s.current(now); c != nil {
 		return *c, true
@@ -17,6 +17,7 @@ func (s *State) Current(now time.Time) (Command, bool) {
 }
 
 // Order is Current as the planner takes it, or nil. nowS is the planner's reading of now.
+// While a deeper command ramps back to it, its cut follows that ramp.
 func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	c := s.current(now)
 	if c == nil {
@@ -35,6 +36,9 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	}
 	if c.CutKW != nil {
 		order.CutKW = *c.CutKW
+	}
+	if releasing := s.deepest(now, Command.ReleasedAt); releasing != c {
+		order.CutKW = c.Baseline.KW - releasing.allowedKW(now)
 	}
 	if c.RampDownKWPerS > 0 {
 		order.StartS -= c.FromKW / c.RampDownKWPerS
@@ -55,14 +59,31 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 	return slices.ContainsFunc(s.Commands, func(c Command) bool { return c.Open() && !now.Before(c.End) }), plan.DefaultBaselineS
 }
 
+// current prefers an active cut to a deeper one's release. A planner releases
+// toward whatever the traffic wants, which could overrun the active one.
 func (s *State) current(now time.Time) *Command {
-	var binding *Command
+	deepest := s.deepest(now, Command.ReleasedAt)
+	active := s.deepest(now, func(c Command) time.Time {
+		if !c.Open() {
+			return time.Time{}
+		}
+		return c.End
+	})
+	if active != nil && active.allowedKW(now) < deepest.Baseline.KW {
+		return active
+	}
+	return deepest
+}
+
+// deepest is the command that allows least power, among those that count until after now.
+func (s *State) deepest(now time.Time, countsUntil func(Command) time.Time) *Command {
+	var deepest *Command
 	for _, id := range s.Running {
-		if c := s.find(id); now.Before(c.ReleasedAt()) && (binding == nil || c.allowedKW(now) <= binding.allowedKW(now)) {
-			binding = c
+		if c := s.find(id); now.Before(countsUntil(*c)) && (deepest == nil || c.allowedKW(now) <= deepest.allowedKW(now)) {
+			deepest = c
 		}
 	}
-	return binding
+	return deepest
 }
 
 // expectedAt is the command that a new one starting at a time would replace, if nothing changes.
@@ -119,8 +140,8 @@ func (s *State) start(c *Command, e Entry) {
 		c.Baseline = Frozen{}
 		return
 	}
-	if earlier := s.current(e.At); earlier != nil {
-		c.FromKW = max(0, min(c.Baseline.KW-earlier.allowedKW(e.At), c.TargetKW()))
+	if earlier := s.deepest(e.At, Command.ReleasedAt); earlier != nil {
+		c.FromKW = max(0, c.Baseline.KW-earlier.allowedKW(e.At))
 	}
 	if named := s.find(c.Replaces); named != nil && named.Open() {
 		named.finish(Replaced, e.At, c.ID)

@@ -200,8 +200,9 @@ func TestOldScheduleCannotWeakenOrShortenAnEmergency(t *testing.T) {
 	s.submit(10, cut("emergency", 1000, 990))
 	assert.Equal(t, "emergency", s.order(100).CommandID)
 	assert.Equal(t, "brief", s.order(200).CommandID)
-	assert.Equal(t, "brief", s.order(279).CommandID, "its ramp is still the deeper")
-	assert.Equal(t, "emergency", s.order(281).CommandID)
+	assert.Equal(t, "emergency", s.order(265).CommandID)
+	assert.Equal(t, 1500.0, s.order(265).CutKW, "on the way back from the deeper one")
+	assert.Equal(t, 1000.0, s.order(281).CutKW)
 }
 
 func TestAlongsideCommandOutlivesADeeperOne(t *testing.T) {
@@ -232,8 +233,9 @@ func TestRampLimitsHoldAcrossReplacements(t *testing.T) {
 	s.submit(200, cut("b", 1000, 1000, limited))
 	assert.Equal(t, 150.0, s.order(200).StartS, "the ramp goes on from 500 kW")
 	s.submit(400, cut("c", 500, 1000, limited, replacing("b")))
-	assert.Equal(t, "b", s.order(499).CommandID)
-	assert.Equal(t, "c", s.order(501).CommandID)
+	assert.Equal(t, 300.0, s.order(400).StartS, "the ramp down must not let power jump up")
+	assert.Equal(t, 750.0, s.order(450).CutKW)
+	assert.Equal(t, 500.0, s.order(501).CutKW)
 }
 
 func TestSlowClockRevivesNothing(t *testing.T) {
