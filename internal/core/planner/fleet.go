@@ -74,10 +74,15 @@ func (s span) holds(atS float64) bool { return s.fromS <= atS && atS <= s.toS }
 // may be on an island with them, where they wake it unseen.
 func (p *Planner) routerSilence(nowS float64) span {
 	silence := span{math.Inf(1), math.Inf(-1)}
+	silent := 0
 	for _, r := range p.routers {
-		if nowS-r.heardAtS > silentS {
+		if nowS-r.heardAtS > silentS/2 {
 			silence = span{min(silence.fromS, r.heardAtS-silentS), max(silence.toS, r.heardAtS+silentS)}
+			silent++
 		}
+	}
+	if 2*silent > len(p.routers) {
+		return span{math.Inf(1), math.Inf(-1)} // it is this controller that is cut off
 	}
 	return silence
 }

@@ -47,6 +47,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		}
 		return samples
 	}
+	p.restoredAtS = &receivedS
 	p.traffic, p.power.calibration, p.steering = memory.Traffic, memory.Power, memory.Steering
 	p.power.estimated, p.power.metered = shifted(memory.Estimated), shifted(memory.Metered)
 	for id, pool := range p.pools {
@@ -57,4 +58,15 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 			}
 		}
 	}
+}
+
+// oldMemoryS is the age at which a memory's traffic and cooling no longer describe the site.
+const oldMemoryS = 10
+
+// distrustOldMemory keeps only what changes slowly, such as lengths, gains and the baseline's samples.
+func (p *Planner) distrustOldMemory(nowS float64) {
+	if p.restoredAtS != nil && nowS-*p.restoredAtS > oldMemoryS {
+		p.traffic, p.power.Trimmed, p.power.SilentKW = traffic{}, false, 0
+	}
+	p.restoredAtS = nil
 }

@@ -33,13 +33,15 @@ type Planner struct {
 	routers  map[string]*routerState
 	pools    [fleet.PoolCount]*pool
 
-	stepAtS  float64
-	stepped  bool
-	traffic  traffic
-	power    estimator
-	steering steering
-	outlook  outlook
-	service  service
+	stepAtS float64
+	stepped bool
+	// restoredAtS is the time of a Memory that no Step has used yet.
+	restoredAtS *float64
+	traffic     traffic
+	power       estimator
+	steering    steering
+	outlook     outlook
+	service     service
 }
 
 // New returns a planner that has learned nothing yet.
@@ -70,6 +72,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		order = nil
 	}
 
+	p.distrustOldMemory(nowS)
 	p.observe(nowS, elapsedS, order != nil)
 	p.refreshOutlook(nowS, order)
 	awake := p.steer(nowS, elapsedS, order)

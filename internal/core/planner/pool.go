@@ -113,7 +113,7 @@ func (p *pool) observe(nowS, elapsedS float64, island span) {
 		}
 		watts, silent := p.watts(i), i.machine.silent(nowS)
 		if silent && island.holds(i.machine.heardAtS) {
-			watts = max(watts, p.BusyGain*profile.DecodeW(1))
+			p.draw.islandW += max(p.BusyGain*profile.DecodeW(1)-watts, 0)
 		}
 		p.draw.acceleratorW += watts
 		switch {

@@ -41,6 +41,8 @@ type draw struct {
 	idleW float64
 	// How far the silent instances could be below or above what is assumed for them.
 	silentAboveIdleW, silentBelowFullW float64
+	// islandW is what it would add if routers that fell silent with them woke them all.
+	islandW float64
 }
 
 func (d *draw) add(other draw) {
@@ -48,6 +50,7 @@ func (d *draw) add(other draw) {
 	d.acceleratorW += other.acceleratorW
 	d.idleW += other.idleW
 	d.unheard += other.unheard
+	d.islandW += other.islandW
 	d.silentAboveIdleW += other.silentAboveIdleW
 	d.silentBelowFullW += other.silentBelowFullW
 }
@@ -110,9 +113,11 @@ type estimator struct {
 
 func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	// What was put down to a silent machine goes when it reports again.
+	e.SilentKW = min(max(e.SilentKW, -now.silentAboveIdleW/1000), now.silentBelowFullW/1000)
 	if now.silentBelowFullW < e.draw.silentBelowFullW {
 		e.SilentKW *= now.silentBelowFullW / e.draw.silentBelowFullW
 	}
+	e.SilentKW += max(now.islandW-e.draw.islandW, 0) / 1000
 	if len(e.modelled) > 0 && (now.accelerators != e.draw.accelerators || now.unheard != e.draw.unheard) {
 		e.changeFleet(now)
 	}
@@ -140,7 +145,7 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 
 	e.modelled = append(e.modelled.since(nowS-e.site.MeterDelayS-5), sample{nowS, e.laggedKW + e.CoolingKW})
 	// Until a reading can be compared with the model of its own moment, power is taken as unchanged since the last one.
-	if !e.Trimmed && len(e.metered) > 0 && e.meter == MeterOK {
+	if !e.Trimmed && len(e.metered.since(nowS-meterLostS)) > 0 {
 		e.trim(e.metered[len(e.metered)-1].KW - e.nowKW())
 	}
 	if len(e.estimated) == 0 || nowS-e.estimated[len(e.estimated)-1].AtS > 0.9 {
@@ -212,11 +217,11 @@ func (e *estimator) read(nowS, kw float64) {
 	}
 }
 
-// trimMemoryS shortens when two readings in a row miss the same way by more than noise.
+// trimMemoryS shortens when machines are silent, or two readings in a row miss the same way by more than noise.
 func (e *estimator) trimMemoryS(missKW, modelKW float64) float64 {
 	noiseKW, lastMissKW := 0.005*modelKW, e.lastMissKW
 	e.lastMissKW = missKW
-	if min(missKW, lastMissKW) > noiseKW || max(missKW, lastMissKW) < -noiseKW {
+	if e.draw.silentBelowFullW/1000 > noiseKW || min(missKW, lastMissKW) > noiseKW || max(missKW, lastMissKW) < -noiseKW {
 		return fastTrimS
 	}
 	return trimS
