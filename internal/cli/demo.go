@@ -38,7 +38,7 @@ func newDemo() *cobra.Command {
 			}
 			out := cmd.OutOrStdout()
 			report, err := drill.Run(cmd.Context(), drill.Options{
-				Scenario: s, OutDir: outDir,
+				Scenario: s, OutDir: outDir, StreamIntervalMs: drill.DefaultStreamIntervalMs,
 				Started: func(cluster *local.Cluster) { introduceDemo(out, s, cluster) },
 				Watcher: &drill.Live{Out: out, PeriodS: 2},
 			})
