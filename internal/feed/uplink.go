@@ -61,6 +61,7 @@ type search struct {
 	turn       int
 	waitS      float64
 	dueS       float64
+	lookedAtS  float64
 	dialledAtS float64
 	dialling   map[string]bool
 	// failed holds the hubs whose last dial failed, so that an outage is logged once.
@@ -115,6 +116,11 @@ func (u *uplink) nextDial(hunt *search) (string, bool) {
 		current.close()
 	}
 	nowS, now := u.holder.Clock.NowS(), current.standing()
+	// A node that was itself held up has unread pulses waiting, and must not blame its hub.
+	heldUp := nowS-hunt.lookedAtS > overlapS && current != nil && !current.closed.Load()
+	if hunt.lookedAtS = nowS; heldUp {
+		return "", false
+	}
 	if now == standingRelaying {
 		hunt.standing = now
 		return "", false
