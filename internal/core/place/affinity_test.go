@@ -104,5 +104,6 @@ func TestEnginesWithoutACacheAreNoHomes(t *testing.T) {
 		member.Instances[0].Profile.NoPrefixCache = true
 	}
 	placer.SetRoster(placer.roster)
-	assert.NotEqual(t, homes(t, placer), homes(t, placer))
+	firstTurns := homes(t, placer)
+	assert.NotEqual(t, firstTurns, homes(t, placer))
 }
