@@ -42,8 +42,9 @@ type position struct {
 	Leading   bool   `json:"leading"`
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
-	// Wall is its own wall clock.
+	// Wall is its own wall clock, and Site its Now.
 	Wall time.Time `json:"wall"`
+	Site time.Time `json:"site"`
 }
 
 // blank reports whether the member has never joined with this disk.
@@ -172,7 +173,7 @@ func (l *Ledger) answer(ctx context.Context, commit bool) (position, error) {
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}
-	p.Members, p.Committed, p.Wall = l.cfg.Members, committed, l.cfg.Clock.UTC()
+	p.Members, p.Committed, p.Wall, p.Site = l.cfg.Members, committed, l.cfg.Clock.UTC(), l.Now()
 	_, p.Leading = l.Leading()
 	return p, err
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -45,7 +47,11 @@ func decodeEntry(data []byte) (command.Entry, error) {
 type machine struct {
 	mu    sync.RWMutex
 	state command.State
+	// busyUntilMS is the state's BusyUntil, for readers that may already hold mu.
+	busyUntilMS atomic.Int64
 }
+
+func (m *machine) busy(at time.Time) bool { return at.UnixMilli() < m.busyUntilMS.Load() }
 
 type applied struct {
 	result command.Result
@@ -61,6 +67,7 @@ func (m *machine) Apply(log *raft.Log) any {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	result, err := m.state.Apply(entry)
+	m.busyUntilMS.Store(m.state.BusyUntil().UnixMilli())
 	return applied{result, err}
 }
 
@@ -88,6 +95,7 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state = state
+	m.busyUntilMS.Store(state.BusyUntil().UnixMilli())
 	return nil
 }
 

@@ -48,7 +48,7 @@ type peers struct {
 }
 
 func newPeers(ctx context.Context, cfg Config, answer func(context.Context, bool) (position, error)) *peers {
-	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{readings: map[string]reading{}}}
+	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{walls: map[string]reading{}}}
 }
 
 func (p *peers) serve() {
@@ -116,7 +116,7 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 	askedAt := time.Now()
 	_ = conn.SetDeadline(askedAt.Add(peerTimeout))
 	if err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer); err == nil {
-		p.clocks.note(name, answer.Wall, askedAt)
+		p.clocks.note(name, answer, askedAt)
 	}
 	return answer, err
 }

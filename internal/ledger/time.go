@@ -9,67 +9,99 @@ import (
 	"time"
 )
 
-// Commands end at UTC times, so one leader with a wrong clock could end a cut
-// early, and for good. The ledger therefore goes by the median of the members'
-// wall clocks. Each reading is carried forward on the monotonic clock, which
-// does not step, so it stays useful while its member is down.
+// Commands end at UTC times, so a wrong clock could end a cut early, and for
+// good. The site's time is therefore the median of the members' wall clocks.
+// If most of them step together, as with a bad time server, the leader goes on
+// by its monotonic clock while a command runs, and followers keep its time.
 
-// clocks holds the last reading of each other member's wall clock.
-type clocks struct {
-	mu       sync.Mutex
-	readings map[string]reading
-}
+// doubtStepFor is how long a step must last to be believed during a command.
+const doubtStepFor = 15 * time.Minute
 
+// reading is a time that is carried forward on the monotonic clock, which does
+// not step. So it stays useful while the member that gave it is down.
 type reading struct {
-	wall    time.Time
+	was     time.Time
 	takenAt time.Time
 }
 
-func (c *clocks) note(name string, wall, askedAt time.Time) {
+func (r reading) now() time.Time { return r.was.Add(time.Since(r.takenAt)).UTC() }
+
+type clocks struct {
+	mu sync.Mutex
+	// walls has the other members' wall clocks.
+	walls map[string]reading
+	// site is unset until this member has led, or heard a leader.
+	site reading
+	// steppedAt is when the wall clocks were first seen to disagree with site.
+	steppedAt time.Time
+}
+
+func (c *clocks) note(name string, p position, askedAt time.Time) {
 	const slowest = 200 * time.Millisecond
 	took := time.Since(askedAt)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, known := c.readings[name]; !known || took < slowest {
-		c.readings[name] = reading{wall, askedAt.Add(took / 2)}
+	if _, known := c.walls[name]; !known || took < slowest {
+		c.walls[name] = reading{p.Wall, askedAt.Add(took / 2)}
+	}
+	if p.Leading && took < slowest {
+		c.site = reading{p.Site, askedAt.Add(took / 2)}
 	}
 }
 
-// wallClocks returns what each member's clock reads now, and the median: with an even number, the earlier.
+// wallClocks returns what each member's clock reads now, and the median: with
+// an even number, the earlier. The caller holds the lock.
 func (l *Ledger) wallClocks() (all map[string]time.Time, median time.Time) {
 	all = map[string]time.Time{l.cfg.Name: l.cfg.Clock.UTC()}
-	c := &l.peers.clocks
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for name, r := range c.readings {
-		all[name] = r.wall.Add(time.Since(r.takenAt)).UTC()
+	for name, r := range l.peers.clocks.walls {
+		all[name] = r.now()
 	}
 	return all, slices.SortedFunc(maps.Values(all), time.Time.Compare)[(len(all)-1)/2]
 }
 
-// Now is the site's UTC. It is this member's own while that agrees with the others', since readings jitter.
+// Now is the site's UTC.
 func (l *Ledger) Now() time.Time {
-	all, median := l.wallClocks()
-	if own := all[l.cfg.Name]; own.Sub(median).Abs() < 2*l.cfg.patience() {
-		return own
+	_, leading := l.Leading()
+	c, jitter := &l.peers.clocks, 2*l.cfg.patience()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all, wall := l.wallClocks()
+	if own := all[l.cfg.Name]; own.Sub(wall).Abs() < jitter {
+		wall = own
 	}
-	return median
+	if c.site.takenAt.IsZero() {
+		if !leading {
+			return wall
+		}
+	} else if steady := c.site.now(); steady.Sub(wall).Abs() > jitter {
+		if c.steppedAt.IsZero() {
+			c.steppedAt = time.Now()
+		}
+		if !leading || l.machine.busy(steady) && time.Since(c.steppedAt) < doubtStepFor {
+			return steady
+		}
+	}
+	c.site, c.steppedAt = reading{wall, time.Now()}, time.Time{}
+	return wall
 }
 
-// WrongClock names a member whose wall clock is outvoted, or returns nil.
+// WrongClock names a member whose wall clock is not followed, or returns nil.
 func (l *Ledger) WrongClock() error {
 	const tolerance = 2 * time.Second
-	all, median := l.wallClocks()
+	now := l.Now()
+	l.peers.clocks.mu.Lock()
+	defer l.peers.clocks.mu.Unlock()
+	all, _ := l.wallClocks()
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if off := all[name].Sub(median); off.Abs() > tolerance {
-			return fmt.Errorf("the clock of %s is %+.0f s from the other controllers', and is ignored", name, off.Seconds())
+		if off := all[name].Sub(now); off.Abs() > tolerance {
+			return fmt.Errorf("the clock of %s is %+.0f s from the site's time, and is not followed", name, off.Seconds())
 		}
 	}
 	return nil
 }
 
 func (l *Ledger) readClock(ctx context.Context, name string) {
-	const period = 2 * time.Second
+	const period = time.Second
 	for pause(ctx, period) {
 		_, _ = l.peers.ask(ctx, name, kindPosition) // The last reading stands.
 	}

@@ -59,6 +59,16 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 	return slices.ContainsFunc(s.Commands, func(c Command) bool { return c.Open() && !now.Before(c.End) }), plan.DefaultBaselineS
 }
 
+// BusyUntil is when the last release of the commands that have started is over.
+func (s *State) BusyUntil() (until time.Time) {
+	for _, id := range s.Running {
+		if at := s.find(id).ReleasedAt(); at.After(until) {
+			until = at
+		}
+	}
+	return until
+}
+
 // current prefers an active cut to a deeper one's release. A planner releases
 // toward whatever the traffic wants, which could overrun the active one.
 func (s *State) current(now time.Time) *Command {
