@@ -41,7 +41,7 @@ func main() {
 	pflag.StringSliceVar(&s.runs, "run", defaultRuns, "TRAFFIC/RELAY[/THREADS]: stream, keyed, whole or long; "+strings.Join(relayNames, ", "))
 	pflag.Float64Var(&s.rate, "rate", 275, "requests a second; the default is Larkspur's busiest router")
 	pflag.IntVar(&s.machines, "machines", 100, "machines, each with a large engine and a small one")
-	pflag.IntVar(&s.threads, "threads", 2, "threads or workers of each relay")
+	pflag.IntVar(&s.threads, "threads", 4, "threads or workers of each relay")
 	pflag.DurationVar(&s.warmUp, "warm-up", 10*time.Second, "time before measuring, at least one answer's length")
 	pflag.DurationVar(&s.measured, "measure", 10*time.Second, "time measured")
 	pflag.StringVar(&s.profileDir, "profiles", "", "directory for CPU and heap profiles of the router and one gate")

@@ -23,7 +23,7 @@ import (
 )
 
 var relayNames = []string{
-	"direct", "ebbgate", "ebbgate-unjoined", "haproxy", "haproxy-no-delay", "haproxy-splice", "nginx", "nginx-buffered",
+	"direct", "ebbgate", "ebbgate-unjoined", "haproxy", "haproxy-corked", "haproxy-splice", "nginx", "nginx-buffered",
 }
 
 // relay is whatever stands between the clients and the engines.

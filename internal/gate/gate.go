@@ -24,9 +24,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
 
-// tickS is how often joined tokens are sent and timeouts are checked. It leaves
-// room for scheduling under the 50 ms that a token may be held.
-const tickS = 0.045
+// tickS is how often timeouts are checked.
+const tickS = 0.1
 
 // Options are a gate's settings.
 type Options struct {

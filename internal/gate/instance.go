@@ -46,6 +46,7 @@ type instance struct {
 	engine *upstream.Engine
 	// suspect asks for a full probe now.
 	suspect chan struct{}
+	joiner  joiner
 
 	// mu is taken after a run's, never before.
 	mu     sync.Mutex
@@ -76,6 +77,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	in := &instance{
 		gate: g, index: index, engine: engine, suspect: make(chan struct{}, 1),
 		spec:   plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: settings.Revision, Profile: profile},
+		joiner: joiner{wait: g.Clock.Real(joinS)},
 		ledger: admit.New(profile, settings.Pool, g.Targets),
 		runs:   map[*run]struct{}{}, probeErr: errNotProbed, trial: math.MaxInt32,
 	}

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -15,7 +14,7 @@ import (
 
 const (
 	probePeriodS = 1.0
-	// Most probes only read the gauges. One in so many also checks health and the model.
+	// Every probe reads the engine's health and gauges. One in so many also checks its model.
 	fullProbeEvery = 5
 	// A busy engine may be slow to answer, and silence under requests is caught sooner by other means.
 	probeTimeoutS = 5.0
@@ -76,21 +75,21 @@ func (in *instance) leaveBench(ctx context.Context) {
 func (in *instance) probe(life context.Context, full bool) (changed bool) {
 	ctx, cancel := context.WithTimeout(life, in.gate.Clock.Real(probeTimeoutS))
 	defer cancel()
-	// An engine need not have gauges, so their absence only calls for the other checks.
-	gauges, err := in.engine.Gauges(ctx)
+	var gauges upstream.Gauges
 	var model upstream.Model
-	if full = full || err != nil && !errors.Is(err, upstream.ErrNoGauges); full {
+	err := in.engine.Health(ctx)
+	if err == nil && full {
 		model, err = in.checkModel(ctx)
+	}
+	if err == nil {
+		gauges, _ = in.engine.Gauges(ctx) // an engine need not have any
 	}
 	if life.Err() != nil {
 		return false
 	}
 	in.update(func() {
 		in.setForeign(gauges)
-		if !full {
-			return
-		}
-		if in.probeErr = err; err != nil {
+		if in.probeErr = err; err != nil || !full {
 			return
 		}
 		changed = model.Name != in.spec.Model
@@ -102,11 +101,8 @@ func (in *instance) probe(life context.Context, full bool) (changed bool) {
 	return changed
 }
 
-// checkModel returns what a healthy engine serves, if the site counts that model in the engine's pool.
+// checkModel returns what the engine serves, if the site counts that model in the engine's pool.
 func (in *instance) checkModel(ctx context.Context) (upstream.Model, error) {
-	if err := in.engine.Health(ctx); err != nil {
-		return upstream.Model{}, err
-	}
 	models, err := in.engine.Models(ctx)
 	if err != nil {
 		return upstream.Model{}, err

@@ -20,6 +20,8 @@ type reader struct {
 	mark []byte
 	// behind is set while the reader needs a replay instead of pending.
 	behind bool
+	// held is set while the joiner has the reader. The joiner's mutex guards it.
+	held bool
 }
 
 func (rd *reader) signal() {
@@ -28,8 +30,6 @@ func (rd *reader) signal() {
 	default:
 	}
 }
-
-func (rd *reader) due() bool { return rd.behind || len(rd.pending.Bytes) > 0 }
 
 // add queues an answer's output, and reports whether the reader has anything to take.
 func (rd *reader) add(out chat.Output) bool {
@@ -43,7 +43,7 @@ func (rd *reader) add(out chat.Output) bool {
 		pending.Text = append(pending.Text, out.Text...)
 		pending.Mark = append(pending.Mark[:0], out.Mark...)
 	}
-	return rd.due()
+	return rd.behind || len(pending.Bytes) > 0
 }
 
 func (r *run) addReader(from chat.Progress) *reader {

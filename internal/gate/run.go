@@ -27,8 +27,6 @@ const (
 	stallS = 10.0
 	// maxDoublings bounds the growth of a gate's patience with a request that met silence before.
 	maxDoublings = 6
-	// joinMarginS is how early a token must still be after waiting for the next tick.
-	joinMarginS = 0.1
 )
 
 // run is one attempt at an answer on one instance: a hold, then work, then an end.
@@ -160,7 +158,7 @@ func (r *run) feed(data []byte, more bool) error {
 	}
 	dueS := r.firstDueS + float64(r.tokens/r.sequences())*r.target.PerTokenS()
 	first := r.tokens == 0
-	urgent := g.NoJoin || first || nowS+tickS+joinMarginS > dueS
+	urgent := g.NoJoin || first || nowS+joinS+joinMarginS > dueS
 	r.in.heard(nowS, r, out.Tokens)
 	r.tokens += out.Tokens
 	r.heardS = g.awake.nowS()
@@ -168,9 +166,12 @@ func (r *run) feed(data []byte, more bool) error {
 		r.keptBytes += len(data)
 	}
 	for _, rd := range r.readers {
-		// A role chunk can wait for a token that is already here.
-		if rd.add(out) && urgent && (out.Tokens > 0 || !more) {
+		switch {
+		case !rd.add(out):
+		case urgent && (out.Tokens > 0 || !more): // a role chunk can wait for a token that is already here
 			rd.signal()
+		default:
+			r.in.joiner.hold(rd)
 		}
 	}
 	return nil
@@ -212,7 +213,7 @@ func (r *run) revoke() {
 	}
 }
 
-// tick sends joined tokens and applies the timeouts. engineQuietS is the time since any run of the instance had an event.
+// tick applies the timeouts. engineQuietS is the time since any run of the instance had an event.
 func (r *run) tick(awakeS, engineQuietS float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -228,12 +229,6 @@ func (r *run) tick(awakeS, engineQuietS float64) {
 	case r.hung(quietS, engineQuietS):
 		r.in.gate.Log.Warn("an engine fell silent in an answer", "engine", r.in.name(), "tokens", r.tokens)
 		r.fail(gatelink.CauseEngineSilent)
-	default:
-		for _, rd := range r.readers {
-			if rd.due() {
-				rd.signal()
-			}
-		}
 	}
 }
 

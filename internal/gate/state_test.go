@@ -2,10 +2,13 @@ package gate
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 )
@@ -91,7 +94,7 @@ func TestAPauseDoesNotAgeTheAwakeClock(t *testing.T) {
 	var c awakeClock
 	beforeS := c.advance(1000)
 	assert.InDelta(t, tickS, c.advance(1000+tickS)-beforeS, 1e-5)
-	assert.Less(t, c.advance(1060)-beforeS, 0.2)
+	assert.Less(t, c.advance(1060)-beforeS, 0.5)
 }
 
 func TestLaggingGaugesAreNotTakenForAnotherBalancer(t *testing.T) {
@@ -99,4 +102,22 @@ func TestLaggingGaugesAreNotTakenForAnotherBalancer(t *testing.T) {
 	own.add(8)
 	own.add(-6)
 	assert.Equal(t, []int{8, 8, 2}, []int{own.recentPeak(), own.recentPeak(), own.recentPeak()})
+}
+
+func TestNoTokenWaitsLongerThanTheJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := joiner{wait: clock.New(1).Real(joinS)}
+		early, late := &reader{wake: make(chan struct{}, 1)}, &reader{wake: make(chan struct{}, 1)}
+		for range 2 {
+			oldest := time.Now()
+			j.hold(early)
+			time.Sleep(30 * time.Millisecond)
+			j.hold(early)
+			j.hold(late)
+			<-early.wake
+			<-late.wake
+			assert.Equal(t, j.wait, time.Since(oldest))
+			assert.Less(t, j.wait, 50*time.Millisecond)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package gatelink
 
 import (
 	"bufio"
+	"encoding/binary"
 	"math"
 	"net"
 	"sync"
@@ -21,13 +22,28 @@ const (
 	maxSpareBytes     = 64 << 10
 )
 
-// pulse is smux's no-op frame. smux's own keep-alive would also run on idle
-// links, of which a site has routers times gates.
-var pulse = []byte{2, 3, 0, 0, 0, 0, 0, 0}
+// What this file knows of smux's frames: a version, a command, a length and a stream.
+const (
+	muxVersion    = 2
+	commandOpen   = 0
+	commandNoOp   = 3
+	commandWindow = 4
+)
+
+// pulse is sent only on links with streams. smux's own keep-alive would also run
+// on idle links, of which a site has routers times gates.
+var pulse = []byte{muxVersion, commandNoOp, 0, 0, 0, 0, 0, 0}
+
+// canWait reports whether a frame may wait for the next one, and share its system
+// call. A stream's opening is followed by its first message, and the window
+// update that smux sends on reading a stream's first header frees nobody.
+func canWait(header, payload []byte) bool {
+	return header[1] == commandOpen || header[1] == commandWindow && binary.LittleEndian.Uint32(payload) <= headerBytes
+}
 
 func muxConfig(windowBytes int) *smux.Config {
 	return &smux.Config{
-		Version:           2,
+		Version:           muxVersion,
 		KeepAliveDisabled: true,
 		MaxFrameSize:      32 << 10,
 		// With no limit on the whole link, a stream that nobody reads stalls only itself.
@@ -71,7 +87,7 @@ func (w *wire) Read(into []byte) (int, error) {
 
 func (w *wire) Write(frame []byte) (int, error) { return w.WriteBuffers([][]byte{frame}) }
 
-// WriteBuffers queues one frame, given in parts. It spares smux a buffer for each link.
+// WriteBuffers queues one frame, given as its header and payload. It spares smux a buffer for each link.
 func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -83,9 +99,12 @@ func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
 	}
 	before := len(w.queued)
 	for _, part := range parts {
-		w.enqueue(part)
+		w.queued = append(w.queued, part...)
 	}
-	w.wrote.Store(true)
+	if len(parts) != 2 || !canWait(parts[0], parts[1]) {
+		w.wrote.Store(true)
+		w.startFlush()
+	}
 	return len(w.queued) - before, nil
 }
 
@@ -93,13 +112,13 @@ func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
 func (w *wire) pulse() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.queued) == 0 && !w.closed {
-		w.enqueue(pulse)
+	if !w.flushing && !w.closed {
+		w.queued = append(w.queued, pulse...)
+		w.startFlush()
 	}
 }
 
-func (w *wire) enqueue(frame []byte) {
-	w.queued = append(w.queued, frame...)
+func (w *wire) startFlush() {
 	if !w.flushing {
 		w.flushing = true
 		go w.flush()

@@ -44,6 +44,8 @@ type call struct {
 	mark, text []byte
 	// dead lists the runs of this answer that are known to be of no use.
 	dead []gatelink.RunID
+	// patienceS is the least wait for homes and gates, if only the original run could serve the client.
+	patienceS float64
 	// fruitless counts the runs since the last token, and silences those of them that fell silent.
 	fruitless, silences int
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
@@ -92,7 +94,7 @@ func (c *call) begin() (*source, *chat.Error) {
 	}
 	refusal := fleet.RefusedKeyCap
 	if c.resumed {
-		if from, err := c.lookUp(claimS); from != nil || err != nil {
+		if from, err := c.lookUp(max(claimS, c.patienceS)); from != nil || err != nil {
 			return from, err
 		}
 	}

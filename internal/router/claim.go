@@ -165,7 +165,7 @@ var errKeyReused = chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_
 
 // attach returns nil if the run cannot give the client the rest of its answer.
 func (c *call) attach(pointer gatelink.Pointer, revoke bool) *source {
-	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(max(attachS, c.rt.reach.waitS())))
+	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(max(attachS, c.patienceS, c.rt.reach.waitS())))
 	defer cancel()
 	var attached gatelink.Attached
 	attach := &gatelink.Attach{Run: pointer.Run, Key: c.key, Mark: string(c.mark), Revoke: revoke}

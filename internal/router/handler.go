@@ -109,6 +109,9 @@ func (c *call) readResume(header http.Header) *chat.Error {
 		return chat.Invalid("", "%s belongs to another request", chat.HeaderLastEventID)
 	}
 	c.mark, c.text, c.resumed = []byte(mark), []byte(from.Text), from.Started()
+	if from.CheckContinuable() != nil {
+		c.patienceS = lastLookS
+	}
 	if key != "" {
 		// A name holds no NUL, so no two tenants can make the same key.
 		sum := sha256.Sum256([]byte(c.apiKey.Name + "\x00" + key))

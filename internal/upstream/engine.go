@@ -114,6 +114,13 @@ func (e *Engine) send(ctx context.Context, method, path string, header http.Head
 		request.Header.Set("Authorization", "Bearer "+e.apiKey)
 	}
 	response, err := e.client.Do(request)
+	// llama.cpp may close a kept connection just as it is reused, before it reads anything.
+	// net/http has no value for that error, and does not send a POST again by itself.
+	if err != nil && strings.HasSuffix(err.Error(), "server closed idle connection") {
+		request = request.Clone(ctx)
+		request.Body, _ = request.GetBody() // it only rewinds the bytes
+		response, err = e.client.Do(request)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,47 @@
+package gate
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// joinS is the longest that a token waits for others. It leaves room for scheduling under the promised 50 ms.
+	joinS = 0.046
+	// joinMarginS is how early a token must still be after that wait, or it is sent at once.
+	joinMarginS = 0.1
+)
+
+// joiner sends an engine's waiting tokens together, joinS after the oldest came.
+// An engine steps all its answers at once, so counting from a step fits the most
+// steps into each write, and the answers for one router share a packet.
+type joiner struct {
+	wait time.Duration
+
+	mu      sync.Mutex
+	waiting []*reader
+}
+
+// hold makes sure that the reader is woken within joinS.
+func (j *joiner) hold(rd *reader) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if rd.held {
+		return
+	}
+	if len(j.waiting) == 0 {
+		time.AfterFunc(j.wait, j.release)
+	}
+	rd.held, j.waiting = true, append(j.waiting, rd)
+}
+
+func (j *joiner) release() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, rd := range j.waiting {
+		rd.held = false
+		rd.signal()
+	}
+	clear(j.waiting)
+	j.waiting = j.waiting[:0]
+}
