@@ -1,0 +1,142 @@
+package audit
+
+import (
+	"encoding/json"
+	"flag"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	planName   = flag.String("plan", "quick", "which of the plans to run")
+	seed       = flag.Uint64("seed", 1, "seed of the traffic, the commands and the faults")
+	forS       = flag.Float64("for", 0, "site seconds of traffic, in place of the plan's")
+	large      = flag.Int("large", 0, "large instances, in place of the plan's; the traffic grows with them")
+	clockScale = flag.Float64("clock-scale", 0.5, "site seconds per real second")
+	timing     = flag.Bool("timing", false, "also fail on broken promises about time; needs a machine with cores to spare")
+	binary     = flag.String("binary", "", "an ebbgate binary (default: build one)")
+	outDir     = flag.String("out", "", "new directory in which to keep history.json and the nodes' logs")
+	sitePath   = flag.String("cluster", "", "attach to this cluster.json and inject nothing")
+	faultsPath = flag.String("faults", "", "with -cluster: a JSON array of the Faults injected from outside, in Unix seconds, read at the end")
+)
+
+var plans = map[string]Plan{
+	"quick": {
+		Large: 4, ForS: 15, RatePerS: 12, MeanPromptTokens: 200, MeanOutputTokens: 60, Churn: true,
+		ServingFaults: true, ControlFaults: true, FaultsFromS: 1, LongestFaultS: 1.5, CalmS: 0.3,
+	},
+	"calm": {Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, CutShare: 0.15, CutAtS: 35},
+	"faults": {
+		Large: 12, ForS: 90, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, Churn: true,
+		ServingFaults: true, ControlFaults: true, FaultsFromS: 2, LongestFaultS: 4, CalmS: 1.5,
+	},
+	"overload": {
+		Large: 4, ForS: 90, RatePerS: 40, MeanPromptTokens: 2500, MeanOutputTokens: 150,
+		ServingFaults: true, FaultsFromS: 5, LongestFaultS: 4, CalmS: 1.5,
+	},
+	"cut": {
+		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, CutShare: 0.15, CutAtS: 35,
+		ServingFaults: true, ControlFaults: true, FaultsFromS: 34, LongestFaultS: 4, CalmS: 3,
+	},
+	"short": {
+		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, CutShare: 0.5, CutAtS: 35,
+		ControlFaults: true, FaultsFromS: 34, LongestFaultS: 2, CalmS: 3,
+	},
+}
+
+func TestPromises(t *testing.T) {
+	plan := chosenPlan(t)
+	dir := *outDir
+	if dir == "" {
+		dir = t.TempDir()
+	}
+	require.NoError(t, os.MkdirAll(dir, 0o700))
+	history, runErr := record(t, plan, dir)
+	require.NotNil(t, history, runErr)
+	data, err := json.Marshal(history)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "history.json"), data, 0o600))
+	require.NoError(t, runErr)
+
+	verdict := Check(history, 6*plan.Large)
+	t.Logf("%v; longest gap under a fault %.2f s; cuts %q", verdict.Counts, verdict.LongestGapS, verdict.Cuts)
+	report(t.Errorf, verdict.Breaches)
+	if *timing {
+		report(t.Errorf, verdict.Delays)
+	} else {
+		report(t.Logf, verdict.Delays)
+	}
+	for _, count := range mustReach(plan) {
+		assert.Positive(t, verdict.Counts[count], "the run proves nothing without %q", count)
+	}
+}
+
+func chosenPlan(t *testing.T) Plan {
+	plan, known := plans[*planName]
+	require.True(t, known, "-plan must be one of %v", slices.Sorted(maps.Keys(plans)))
+	plan.Seed, plan.ClockScale = *seed, *clockScale
+	if *forS > 0 {
+		plan.ForS = *forS
+	}
+	if *large > 0 {
+		plan.RatePerS *= float64(*large) / float64(plan.Large)
+		plan.Large = *large
+	}
+	return plan
+}
+
+func record(t *testing.T, plan Plan, dir string) (*History, error) {
+	if *sitePath != "" {
+		site, err := ReadSite(*sitePath)
+		require.NoError(t, err)
+		return Run(t.Context(), site, plan, Outside(*faultsPath))
+	}
+	program := *binary
+	if program == "" {
+		program = filepath.Join(t.TempDir(), "ebbgate")
+		output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../../cmd/ebbgate").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	local, err := StartLocal(t.Context(), program, dir, plan)
+	require.NoError(t, err)
+	defer local.Stop()
+	return Run(t.Context(), local.Site, plan, local)
+}
+
+func mustReach(plan Plan) []string {
+	counts := []string{"completed"}
+	if *sitePath == "" {
+		counts = append(counts, "engine starts")
+		if plan.ServingFaults {
+			counts = append(counts, "completed through a fault")
+		}
+	}
+	if plan.Churn {
+		counts = append(counts, "commands", "lists")
+	}
+	if plan.CutShare > 0 {
+		counts = append(counts, "cuts judged")
+	}
+	return counts
+}
+
+// report prints the first few breaches of each rule, and how many there were.
+func report(printf func(format string, args ...any), breaches []Breach) {
+	const examples = 4
+	counts := map[string]int{}
+	for _, breach := range breaches {
+		if counts[breach.Rule]++; counts[breach.Rule] <= examples {
+			printf("%s: %s", breach.Rule, breach.Detail)
+		}
+	}
+	if len(counts) > 0 {
+		printf("in all: %v", counts)
+	}
+}

@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Verdict is what Check found.
+type Verdict struct {
+	// Breaches are wrong however slow the machine was.
+	Breaches []Breach
+	// Delays break a promise about time, or one that timeouts decide, by more than the audit's own stalls explain.
+	Delays []Breach
+	// Counts says what the run reached, so that an empty run cannot pass for a clean one.
+	Counts map[string]int
+	// LongestGapS is the longest wait for a token by a request that a fault touched.
+	LongestGapS float64
+	// Cuts has a line for each command that was held long enough to judge.
+	Cuts []string
+}
+
+// Breach is one broken promise.
+type Breach struct{ Rule, Detail string }
+
+type checker struct {
+	*History
+	Verdict
+	accelerators int
+}
+
+// Check judges a history from a site with that many accelerators.
+func Check(history *History, accelerators int) Verdict {
+	c := checker{history, Verdict{Counts: map[string]int{"faults": len(history.Faults), "stalls": len(history.Stalls)}}, accelerators}
+	starts := map[int][]Start{}
+	for _, start := range history.Starts {
+		starts[start.Request] = append(starts[start.Request], start)
+	}
+	for _, request := range history.Requests {
+		c.checkRequest(request, starts[request.ID])
+	}
+	c.checkCommands()
+	c.checkCuts()
+	return c.Verdict
+}
+
+func (c *checker) breach(rule, format string, args ...any) {
+	c.Breaches = append(c.Breaches, Breach{rule, fmt.Sprintf(format, args...)})
+}
+
+// delay reports that something in the span was overS late, unless the audit was itself stalled for that long.
+func (c *checker) delay(span Span, overS float64, rule, format string, args ...any) {
+	stalledS := 0.0
+	for _, stall := range c.Stalls {
+		stalledS += max(0, stall.overlapS(span))
+	}
+	if stalledS >= overS {
+		c.Counts["excused by a stall"]++
+		return
+	}
+	c.Delays = append(c.Delays, Breach{rule, fmt.Sprintf(format, args...)})
+}
+
+// faultsIn returns the faults during the span on nodes of those roles.
+func (c *checker) faultsIn(span Span, roles ...Role) []Fault {
+	var faults []Fault
+	for _, fault := range c.Faults {
+		if fault.overlaps(span) && slices.Contains(roles, fault.Role) {
+			faults = append(faults, fault)
+		}
+	}
+	return faults
+}

@@ -1,0 +1,191 @@
+package audit
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+const (
+	longestGapS        = 1
+	longestGapInFaultS = 3
+)
+
+// target is a class's latency target.
+type target struct{ firstS, perPromptTokenS, perTokenS float64 }
+
+var targets = map[string]target{"large": {1, 0.15e-3, 0.05}, "flex": {1, 0.15e-3, 0.05}, "small": {0.5, 0.06e-3, 0.025}}
+
+func (c *checker) checkRequest(request *Request, starts []Start) {
+	var faults []Fault
+	for _, answer := range request.Answers {
+		faults = append(faults, c.faultsUnder(answer, starts)...)
+	}
+	for _, answer := range request.Answers {
+		c.Counts[string(answer.Outcome)]++
+		name := fmt.Sprintf("request %d (%s, stream %t, tool %t, %.2f to %.2f s, faults %v)",
+			request.ID, request.Client, request.Stream, request.Tool, answer.FromS, answer.ToS, faultNames(faults))
+		c.checkOutcome(name, request, answer, faults)
+		c.checkText(name, request, answer)
+		if answer.Outcome == Completed {
+			c.checkFraming(name, request, answer)
+			c.checkTimes(name, request, answer, len(faults) > 0)
+		}
+	}
+	c.checkWork(request, starts, len(faults) > 0)
+}
+
+type faultNames []Fault
+
+func (faults faultNames) Format(state fmt.State, _ rune) {
+	for _, f := range faults {
+		fmt.Fprintf(state, "[%s %s %d, %.2f to %.2f s]", f.Kind, f.Role, f.Index, f.FromS, f.ToS)
+	}
+}
+
+// faultsUnder returns the faults that may have touched an answer. It clears a machine only if an engine's log places the answer elsewhere.
+func (c *checker) faultsUnder(answer *Answer, starts []Start) []Fault {
+	return slices.DeleteFunc(c.faultsIn(answer.Span, Router, Gate, Sim), func(fault Fault) bool {
+		if fault.Role == Router {
+			return !slices.ContainsFunc(answer.Tries, func(try Try) bool { return try.Router == fault.Index })
+		}
+		return len(starts) > 0 && !slices.ContainsFunc(starts, func(start Start) bool {
+			return start.Machine == fault.Index || start.AtS >= fault.FromS && answer.FromS <= fault.ToS
+		})
+	})
+}
+
+func (c *checker) checkOutcome(name string, request *Request, answer *Answer, faults []Fault) {
+	routerFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.Kind != restart })
+	switch {
+	case answer.Outcome == Lost:
+		c.breach("lost", "%s: %s", name, answer.Error)
+	case answer.Outcome == Failed && request.Client == Keyless && routerFailed:
+		c.Counts["keyless, ended by its router"]++
+	case answer.Outcome == Failed:
+		c.breach("failed", "%s: %s", name, answer.Error)
+	case answer.Outcome == Refused && answer.Text != "":
+		c.breach("refused_after_accepted", "%s: after text", name)
+	}
+	for _, try := range answer.Tries {
+		if try.Status != http.StatusTooManyRequests {
+			continue
+		}
+		if !try.RetryAfter {
+			c.breach("no_retry_after", "%s", name)
+		}
+		if try.Resumed {
+			c.breach("refused_after_accepted", "%s: 429 at %.2f s for a repeat with Last-Event-ID", name, try.AtS)
+			break
+		}
+	}
+	if answer.Outcome == Completed && len(faults) > 0 {
+		c.Counts["completed through a fault"]++
+	}
+}
+
+// checkText checks every token, also of an answer that broke off.
+func (c *checker) checkText(name string, request *Request, answer *Answer) {
+	text := answer.Text
+	if request.Tool {
+		if answer.Outcome != Completed {
+			return
+		}
+		text = strings.TrimSuffix(strings.TrimPrefix(text, `{"text":"`), `"}`)
+	}
+	tokens := strings.Count(text, " ")
+	if answer.Outcome == Completed && tokens != request.OutputTokens {
+		c.breach("wrong_length", "%s: %d tokens of %d", name, tokens, request.OutputTokens)
+	}
+	if text == "" {
+		return
+	}
+	letter, tag := text[:1], request.Tag
+	if request.Sampled {
+		first, _, _ := strings.Cut(text, " ")
+		_, tag, _ = strings.Cut(first, ".")
+	}
+	for k, token := range strings.Split(strings.TrimSuffix(text, " "), " ") {
+		if want := fmt.Sprintf("%s%d.%s", letter, k, tag); token != want {
+			c.breach("wrong_token", "%s: %q in place of %q", name, token, want)
+			break
+		}
+	}
+	pool := map[string]string{"L": "large", "S": "small"}[letter]
+	if pool == "" || request.Class != "flex" && pool != request.Class || len(answer.Models) != 1 || !strings.Contains(answer.Models[0], pool) {
+		c.breach("misrouted", "%s: class %s, token letter %s, models %v", name, request.Class, letter, answer.Models)
+	}
+	if request.Class == "flex" && pool == "small" {
+		c.Counts["flex served small"]++
+	}
+}
+
+func (c *checker) checkFraming(name string, request *Request, answer *Answer) {
+	if len(answer.IDs) != 1 || answer.Roles != 1 || answer.Finishes != 1 {
+		c.breach("bad_framing", "%s: ids %v, %d roles, %d finish reasons", name, answer.IDs, answer.Roles, answer.Finishes)
+	}
+	// How the simulator counts a tool's definition and wrapping is not documented.
+	want := Usage{request.PromptTokens, request.OutputTokens}
+	if len(answer.Usages) != 1 || !request.Tool && answer.Usages[0] != want {
+		c.breach("wrong_usage", "%s: %v in place of %v", name, answer.Usages, want)
+	}
+}
+
+func (c *checker) checkTimes(name string, request *Request, answer *Answer, touched bool) {
+	target := targets[request.Class]
+	firstS := target.firstS + target.perPromptTokenS*float64(request.PromptTokens)
+	if !request.Stream || request.Tool {
+		// Only the end can be seen. A fault may make the whole answer run again, so it has no deadline.
+		if overS := answer.ToS - answer.FromS - firstS - target.perTokenS*float64(request.OutputTokens); overS > 0 && !touched {
+			c.delay(answer.Span, overS, "late", "%s: ended %.2f s late", name, overS)
+		}
+		return
+	}
+	previousS := answer.FromS
+	for _, chunk := range answer.Chunks {
+		gap := Span{previousS, chunk.AtS}
+		gapS, lateS := gap.ToS-gap.FromS, chunk.AtS-answer.FromS-firstS-target.perTokenS*float64(chunk.First)
+		previousS = chunk.AtS
+		if touched {
+			c.LongestGapS = max(c.LongestGapS, gapS)
+		}
+		switch {
+		case touched && gapS > longestGapInFaultS:
+			c.delay(gap, gapS-longestGapInFaultS, "gap", "%s: waited %.2f s for token %d", name, gapS, chunk.First)
+		case !touched && chunk.First > 0 && gapS > longestGapS:
+			c.delay(gap, gapS-longestGapS, "gap", "%s: waited %.2f s for token %d", name, gapS, chunk.First)
+		case !touched && lateS > 0:
+			c.delay(Span{answer.FromS, chunk.AtS}, lateS, "late", "%s: token %d was %.2f s late", name, chunk.First, lateS)
+		default:
+			continue
+		}
+		return
+	}
+}
+
+// checkWork compares what engines started with what clients were told.
+func (c *checker) checkWork(request *Request, starts []Start, touched bool) {
+	name := fmt.Sprintf("request %d (%s, stream %t, hops %v), started %v", request.ID, request.Client, request.Stream, request.HopAfter, starts)
+	c.Counts["engine starts"] += len(starts)
+	if len(starts) > 0 && !slices.ContainsFunc(request.Answers, func(a *Answer) bool { return a.Outcome != Refused }) {
+		c.breach("refused_but_started", "%s", name)
+	}
+	if request.Class != "flex" && slices.ContainsFunc(starts, func(s Start) bool { return s.Pool != request.Class }) {
+		c.breach("misrouted", "%s: class %s", name, request.Class)
+	}
+	first, last := request.Answers[0], request.Answers[len(request.Answers)-1]
+	differ := first.Outcome == Completed && last.Outcome == Completed && (first.Text != last.Text || !slices.Equal(first.IDs, last.IDs))
+	switch {
+	case touched && len(starts) > 1:
+		c.Counts["moved by a fault"]++
+	case touched:
+	case differ:
+		c.delay(first.Span, stallThatMovesS, "two_answers", "%s: %v and %v", name, first.IDs, last.IDs)
+	case len(starts) > 1:
+		c.delay(first.Span, stallThatMovesS, "ran_twice", "%s", name)
+	}
+}
+
+// stallThatMovesS is the shortest stall that Ebbgate may take for a failure: the wait for a gate's reply to an offer.
+const stallThatMovesS = 0.15

@@ -1,0 +1,148 @@
+package audit
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const (
+	testAccelerators = 72
+	testCutKW        = 20
+)
+
+// cleanHistory has one request, and one command that is given at 40 s, met at 45 s and released at 100 s.
+func cleanHistory() *History {
+	answer := &Answer{
+		Span: Span{1, 1.2}, Outcome: Completed, Text: "L0.abcd L1.abcd L2.abcd ", Chunks: []Chunk{{1.1, 0}, {1.15, 1}, {1.2, 2}},
+		Tries: []Try{{AtS: 1, Status: http.StatusOK}}, IDs: []string{"a"}, Models: []string{"larkspur-large"},
+		Roles: 1, Finishes: 1, Usages: []Usage{{100, 3}},
+	}
+	active := Command{Order: Order{ID: "c", CutKW: testCutKW, ForS: commandS}, RecordedAt: "noon", Outcome: "active"}
+	active.Baseline.KW = 100
+	released := active
+	released.Outcome = "released"
+	history := &History{
+		Requests: []*Request{{
+			ID: 1, Client: Literal, Class: "large", Stream: true, PromptTokens: 100, OutputTokens: 3, Tag: "abcd", Answers: []*Answer{answer},
+		}},
+		Starts: []Start{{AtS: 1.01, Request: 1, Pool: "large"}},
+		Calls: []Call{
+			{Span: Span{40, 40.1}, Op: Curtail, Order: active.Order, Code: http.StatusCreated, Commands: []Command{active}},
+			{Span: Span{50, 50.1}, Op: List, Code: http.StatusOK, Commands: []Command{active}},
+			{Span: Span{100, 100.1}, Op: Release, Order: active.Order, Code: http.StatusOK, Commands: []Command{released}},
+			{Span: Span{101, 101.1}, Op: List, Code: http.StatusOK, Commands: []Command{released}},
+		},
+	}
+	for tenth := range 1100 {
+		atS, cutKW := float64(tenth)/10, 0.0
+		if atS >= 45 {
+			cutKW = testCutKW
+		}
+		history.Power = append(history.Power, Power{atS, 100 - cutKW})
+		if atS > 41 && atS < 99 && tenth%5 == 0 {
+			status := Status{State: "holding", CommandID: "c", DeliveredKW: cutKW}
+			history.Calls = append(history.Calls, Call{Span: Span{atS, atS + 0.01}, Op: Look, Code: http.StatusOK, Status: status})
+		}
+	}
+	return history
+}
+
+// halveCut makes the site deliver half of the command from fromS on.
+func halveCut(h *History, fromS float64) {
+	for i, reading := range h.Power {
+		if reading.AtS >= fromS {
+			h.Power[i].KW += testCutKW / 2
+		}
+	}
+}
+
+func editStatus(h *History, edit func(*Status)) {
+	for i := range h.Calls {
+		edit(&h.Calls[i].Status)
+	}
+}
+
+func TestCheckSeesPlantedBugs(t *testing.T) {
+	routerKilled := []Fault{{Span{1.12, 2}, kill, Router, 0}}
+	wait := func(a *Answer, waitS float64) { a.Chunks[2].AtS += waitS; a.ToS += waitS }
+	bugs := []struct {
+		name, rules string
+		plant       func(h *History, q *Request, a *Answer)
+	}{
+		{"nothing wrong", "", func(*History, *Request, *Answer) {}},
+		{"a token repeats", "wrong_length wrong_token", func(_ *History, _ *Request, a *Answer) { a.Text += "L2.abcd " }},
+		{"the last token is missing", "wrong_length", func(_ *History, _ *Request, a *Answer) { a.Text = "L0.abcd L1.abcd " }},
+		{"another request's answer", "wrong_token", func(_ *History, q *Request, _ *Answer) { q.Tag = "ffff" }},
+		{"two runs spliced", "wrong_token", func(_ *History, q *Request, a *Answer) { q.Sampled, a.Text = true, "L0.1111 L1.1111 L2.2222 " }},
+		{"a change of pool", "wrong_token", func(_ *History, q *Request, a *Answer) { q.Class, a.Text = "flex", "L0.abcd S1.abcd S2.abcd " }},
+		{"small tokens", "misrouted", func(_ *History, _ *Request, a *Answer) {
+			a.Text, a.Models = strings.ReplaceAll(a.Text, "L", "S"), []string{"larkspur-small"}
+		}},
+		{"a small engine", "misrouted", func(h *History, _ *Request, _ *Answer) { h.Starts[0].Pool = "small" }},
+		{"two finishes", "bad_framing", func(_ *History, _ *Request, a *Answer) { a.Finishes++ }},
+		{"prefix billed as prompt", "wrong_usage", func(_ *History, _ *Request, a *Answer) { a.Usages[0] = Usage{101, 2} }},
+		{"silence", "lost", func(_ *History, _ *Request, a *Answer) { a.Outcome = Lost }},
+		{"a keyed stream dies with its router", "failed", func(h *History, _ *Request, a *Answer) { h.Faults, a.Outcome = routerKilled, Failed }},
+		{"a keyless one does", "", func(h *History, q *Request, a *Answer) { h.Faults, q.Client, a.Outcome = routerKilled, Keyless, Failed }},
+		{"a keyless one dies with a gate", "failed", func(h *History, q *Request, a *Answer) {
+			h.Faults, q.Client, a.Outcome = []Fault{{Span{1.12, 2}, kill, Gate, 0}}, Keyless, Failed
+		}},
+		{"refused, but run", "refused_but_started", func(_ *History, _ *Request, a *Answer) { a.Outcome, a.Text = Refused, "" }},
+		{"a repeat is refused", "refused_after_accepted", func(_ *History, _ *Request, a *Answer) {
+			a.Tries = append(a.Tries, Try{Status: http.StatusTooManyRequests, RetryAfter: true, Resumed: true})
+		}},
+		{"a bare 429", "no_retry_after", func(_ *History, _ *Request, a *Answer) { a.Tries[0].Status = http.StatusTooManyRequests }},
+		{"run twice", "ran_twice", func(h *History, _ *Request, _ *Answer) { h.Starts = append(h.Starts, h.Starts[0]) }},
+		{"twins differ", "two_answers", func(_ *History, q *Request, a *Answer) {
+			twin := *a
+			twin.IDs = []string{"b"}
+			q.Answers = append(q.Answers, &twin)
+		}},
+		{"a late token", "late", func(_ *History, _ *Request, a *Answer) { wait(a, 0.93) }},
+		{"a late whole answer", "late", func(_ *History, q *Request, a *Answer) { q.Stream = false; wait(a, 1) }},
+		{"a gap", "gap", func(_ *History, _ *Request, a *Answer) { wait(a, 2) }},
+		{"a gap while the audit stalls", "", func(h *History, _ *Request, a *Answer) { h.Stalls = []Span{{1.2, 3}}; wait(a, 2) }},
+		{"a gap during a fault", "", func(h *History, _ *Request, a *Answer) { h.Faults = routerKilled; wait(a, 2) }},
+		{"a gap during another machine's fault", "gap", func(h *History, _ *Request, a *Answer) {
+			h.Faults = []Fault{{Span{1.12, 2}, kill, Gate, 1}}
+			wait(a, 2)
+		}},
+		{"a long gap during a fault", "gap", func(h *History, _ *Request, a *Answer) { h.Faults = routerKilled; wait(a, 3) }},
+		{"a command is forgotten", "command_lost", func(h *History, _ *Request, _ *Answer) { h.Calls[1].Commands = nil }},
+		{"it ends by itself", "command_lost status_stale", func(h *History, _ *Request, _ *Answer) { h.Calls[1].Commands[0].Outcome = "completed" }},
+		{"its baseline moves", "command_changed", func(h *History, _ *Request, _ *Answer) { h.Calls[1].Commands[0].Baseline.KW++ }},
+		{"its release is forgotten", "command_revived", func(h *History, _ *Request, _ *Answer) { h.Calls[3].Commands[0].Outcome = "active" }},
+		{"it is recorded twice", "command_doubled", func(h *History, _ *Request, _ *Answer) { h.Calls = append(h.Calls, h.Calls[0]) }},
+		{"it is refused, and recorded", "refused_but_recorded", func(h *History, _ *Request, _ *Answer) {
+			h.Calls[0].Code, h.Calls[0].Refused, h.Calls[0].Commands = http.StatusServiceUnavailable, true, nil
+		}},
+		{"status forgets it", "status_stale", func(h *History, _ *Request, _ *Answer) { h.Calls[9].Status.State = "normal" }},
+		{"a hidden shortfall", "shortfall_hidden status_wrong", func(h *History, _ *Request, _ *Answer) { halveCut(h, 45) }},
+		{"a hidden later shortfall", "status_wrong", func(h *History, _ *Request, _ *Answer) { halveCut(h, 70) }},
+		{"an honest shortfall", "", func(h *History, _ *Request, _ *Answer) {
+			halveCut(h, 45)
+			editStatus(h, func(s *Status) { s.State, s.DeliveredKW, s.DeliverableKW = "short", testCutKW/2, testCutKW/2 })
+		}},
+		{"a rosy forecast", "shortfall_hidden", func(h *History, _ *Request, _ *Answer) {
+			halveCut(h, 45)
+			editStatus(h, func(s *Status) { s.State, s.DeliveredKW, s.DeliverableKW = "short", testCutKW/2, testCutKW })
+		}},
+	}
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			history := cleanHistory()
+			bug.plant(history, history.Requests[0], history.Requests[0].Answers[0])
+			verdict := Check(history, testAccelerators)
+			var rules []string
+			for _, breach := range slices.Concat(verdict.Breaches, verdict.Delays) {
+				rules = append(rules, breach.Rule)
+			}
+			slices.Sort(rules)
+			assert.Equal(t, bug.rules, strings.Join(slices.Compact(rules), " "), "%v", verdict)
+		})
+	}
+}

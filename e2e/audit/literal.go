@@ -1,0 +1,164 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// silenceS is when a keyed client leaves a stream. A router writes a heartbeat at least once a second.
+const silenceS = 1.3
+
+var (
+	errHop       = errors.New("the client hung up")
+	errCleanEnd  = errors.New("the stream closed cleanly without [DONE]")
+	errNoWrapper = errors.New("the error is not in OpenAI's shape")
+)
+
+// literal is a client written from the documented contract alone.
+type literal struct {
+	*reading
+	lastEventID string
+	events      int
+	hopAfter    []int
+}
+
+func (r *reading) askLiterally(ctx context.Context, router int) {
+	client := literal{reading: r, hopAfter: r.request.HopAfter}
+	for inDoubt := false; ; router = (router + 1) % len(r.site.Routers) {
+		try := Try{AtS: r.nowS(), Router: router, Resumed: client.lastEventID != ""}
+		err := client.try(ctx, &try)
+		if err != nil {
+			try.Error, try.Unsent = err.Error(), neverSent(err)
+		}
+		r.Tries = append(r.Tries, try)
+		refusal := try.Status == http.StatusTooManyRequests || try.Status == http.StatusServiceUnavailable
+		reported, isReported := errors.AsType[*apiError](err)
+		switch {
+		case err == nil:
+			r.end(Completed, nil)
+		case refusal && isReported && !inDoubt:
+			r.end(Refused, err)
+		case errors.Is(err, errCleanEnd):
+			r.end(Lost, err)
+		case ctx.Err() != nil, r.request.Client == Keyless && !try.Unsent,
+			isReported && !refusal && reported.Code != "answer_interrupted":
+			r.end(Failed, err)
+		default:
+			inDoubt = inDoubt || !try.Unsent
+			if len(r.Tries)%len(r.site.Routers) == 0 {
+				r.sleep(0.1)
+			}
+			continue
+		}
+		return
+	}
+}
+
+func neverSent(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
+func (l *literal) try(ctx context.Context, try *Try) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	quiet := l.wall(patienceS)
+	if l.request.Stream && l.request.Client != Keyless {
+		quiet = l.wall(silenceS)
+	}
+	watchdog := time.AfterFunc(quiet, hangUp)
+	defer watchdog.Stop()
+
+	response, err := l.post(ctx, try.Router)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	try.Status, try.RetryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
+	if try.Status == http.StatusOK && l.request.Stream {
+		announce(l.accepted, try.Router)
+		return l.readStream(response.Body, try.Router, func() { watchdog.Reset(quiet) })
+	}
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if err = l.take(body, try.Router); err == nil && try.Status != http.StatusOK {
+		return errNoWrapper
+	}
+	return err
+}
+
+func (l *literal) post(ctx context.Context, router int) (*http.Response, error) {
+	body := l.request.body()
+	if l.lastEventID != "" {
+		body["ebbgate_received"] = l.content.String()
+	}
+	data, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	// A body that cannot be rewound keeps net/http from repeating the request unseen.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.site.Routers[router].URL+"/v1/chat/completions",
+		io.NopCloser(bytes.NewReader(data)))
+	if err != nil {
+		return nil, err
+	}
+	request.ContentLength = int64(len(data))
+	request.Header.Set("Authorization", "Bearer "+l.site.APIKey)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("X-Request-Id", strconv.Itoa(l.request.ID))
+	if l.request.Client != Keyless {
+		request.Header.Set("Idempotency-Key", fmt.Sprintf("%s-%d", l.name, l.request.ID))
+	}
+	if l.lastEventID != "" {
+		request.Header.Set("Last-Event-ID", l.lastEventID)
+	}
+	return l.http.Do(request)
+}
+
+// readStream counts an event only once its blank line has come.
+func (l *literal) readStream(body io.Reader, router int, heard func()) error {
+	lines := bufio.NewReader(body)
+	var id string
+	var data []byte
+	for {
+		if len(l.hopAfter) > 0 && l.events >= l.hopAfter[0] {
+			l.hopAfter = l.hopAfter[1:]
+			return errHop
+		}
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return errCleanEnd
+		} else if err != nil {
+			return err
+		}
+		heard()
+		field, value, _ := bytes.Cut(bytes.TrimRight(line, "\r\n"), []byte(": "))
+		switch {
+		case string(field) == "id":
+			id = string(value)
+		case string(field) == "data":
+			data = slices.Clone(value)
+		case len(field) > 0 || data == nil:
+		case string(data) == "[DONE]":
+			return nil
+		default:
+			if err := l.take(data, router); err != nil {
+				return err
+			}
+			l.lastEventID, data = id, nil
+			l.events++
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/openai/openai-go/v3"
+	"github.com/openai/openai-go/v3/option"
+
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+func (r *run) setUpOfficial() error {
+	config := resume.Config{Base: tap{r}, ClockScale: r.clockScale}
+	for _, router := range r.site.Routers {
+		config.Routers = append(config.Routers, router.URL)
+	}
+	transport, err := resume.New(config)
+	if err != nil {
+		return err
+	}
+	r.official = openai.NewClient(option.WithAPIKey(r.site.APIKey), option.WithMaxRetries(0),
+		option.WithHTTPClient(&http.Client{Transport: transport}))
+	return nil
+}
+
+func (r *reading) askOfficially(ctx context.Context, router int) {
+	var seen tries
+	err := r.readOfficially(context.WithValue(ctx, tap{}, &seen), router)
+	seen.mu.Lock()
+	defer seen.mu.Unlock()
+	r.Tries = slices.Clone(seen.all)
+	reply, replied := errors.AsType[*openai.Error](err)
+	switch {
+	case err == nil:
+		r.end(Completed, nil)
+	case replied && (reply.StatusCode == http.StatusTooManyRequests || reply.StatusCode == http.StatusServiceUnavailable):
+		r.end(Refused, err)
+	default:
+		r.end(Failed, err)
+	}
+}
+
+func (r *reading) readOfficially(ctx context.Context, router int) error {
+	options := []option.RequestOption{
+		option.WithBaseURL(r.site.Routers[router].URL + "/v1"), option.WithHeader("X-Request-Id", strconv.Itoa(r.request.ID)),
+	}
+	for field, value := range r.request.body() {
+		options = append(options, option.WithJSONSet(field, value))
+	}
+	completions := r.official.Chat.Completions
+	if !r.request.Stream {
+		whole, err := completions.New(ctx, openai.ChatCompletionNewParams{}, options...)
+		if err != nil {
+			return err
+		}
+		return r.take([]byte(whole.RawJSON()), router)
+	}
+	stream := completions.NewStreaming(ctx, openai.ChatCompletionNewParams{}, options...)
+	defer stream.Close()
+	for stream.Next() {
+		if err := r.take([]byte(stream.Current().RawJSON()), router); err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}
+
+type tries struct {
+	mu  sync.Mutex
+	all []Try
+}
+
+// tap sits under the resume package, and notes each try in the tries that its context holds.
+type tap struct{ *run }
+
+func (t tap) RoundTrip(request *http.Request) (*http.Response, error) {
+	try := Try{
+		AtS: t.nowS(), Resumed: request.Header.Get("Last-Event-ID") != "",
+		Router: slices.IndexFunc(t.site.Routers, func(e Endpoint) bool { return strings.HasSuffix(e.URL, "//"+request.URL.Host) }),
+	}
+	response, err := t.http.Transport.RoundTrip(request)
+	if err != nil {
+		try.Error, try.Unsent = err.Error(), neverSent(err)
+	} else {
+		try.Status, try.RetryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
+	}
+	if seen, ok := request.Context().Value(tap{}).(*tries); ok && request.Method == http.MethodPost {
+		seen.mu.Lock()
+		defer seen.mu.Unlock()
+		seen.all = append(seen.all, try)
+	}
+	return response, err
+}

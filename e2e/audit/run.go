@@ -1,0 +1,137 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/openai/openai-go/v3"
+)
+
+// Plan describes a run. Times are site seconds.
+type Plan struct {
+	Seed uint64
+	// Large is the number of large instances. There are twice as many small ones.
+	Large      int
+	ClockScale float64
+	ForS       float64
+	// RatePerS is the mean rate of requests, and MeanOutputTokens and MeanPromptTokens their size.
+	RatePerS                           float64
+	MeanPromptTokens, MeanOutputTokens int
+	// Churn makes two operators step and release commands all the time.
+	Churn bool
+	// CutShare, if set, calls one cut of that share of the site's power, from CutAtS to the end.
+	CutShare, CutAtS float64
+
+	ServingFaults, ControlFaults      bool
+	FaultsFromS, LongestFaultS, CalmS float64
+}
+
+// Each part of a run has its own dice, so that the timing of one does not change the draws of another.
+const (
+	diceTraffic = iota
+	diceServingFaults
+	diceControlFaults
+	diceOperator // and up
+)
+
+// Saboteur breaks a cluster during a run, and afterwards adds what it knows to the history.
+type Saboteur interface {
+	inject(ctx context.Context, r *run) error
+	testify(rec *recorder) error
+}
+
+type run struct {
+	*recorder
+	plan     Plan
+	site     Site
+	name     string // makes keys and command ids unique on a cluster that has been audited before
+	http     *http.Client
+	official openai.Client
+	abort    context.CancelCauseFunc
+	latest   atomic.Pointer[Status]
+	// These announce awkward moments to a saboteur that is waiting for one. The first two carry a router's index.
+	accepted, lastToken, writing chan int
+}
+
+// Run loads the site and records what happens. The history is worth keeping even if there is an error.
+func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History, error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	transport := &http.Transport{MaxIdleConnsPerHost: 256}
+	defer transport.CloseIdleConnections()
+	r := &run{
+		recorder: &recorder{clockScale: site.ClockScale, origin: time.Now(), history: History{Format: 1}},
+		plan:     plan, site: site, name: time.Now().Format("20060102T150405.000"), http: &http.Client{Transport: transport}, abort: abort,
+		accepted: make(chan int), lastToken: make(chan int), writing: make(chan int),
+	}
+	r.latest.Store(&Status{})
+	if err := r.setUpOfficial(); err != nil {
+		return nil, err
+	}
+	if err := r.awaitService(ctx); err != nil {
+		return nil, err
+	}
+	r.origin = time.Now()
+
+	var actors, witnesses sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	witnesses.Go(func() { r.watchStalls(watching) })
+	witnesses.Go(func() { r.watchPower(watching) })
+	witnesses.Go(func() { r.watchStatus(watching) })
+	actors.Go(func() { r.sendTraffic(ctx) })
+	actors.Go(func() { r.operate(ctx) })
+	err := saboteur.inject(ctx, r)
+	actors.Wait()
+	r.insist(ctx, r.dice(diceOperator), List, Order{})
+	stopWatching()
+	witnesses.Wait()
+	if err == nil {
+		err = saboteur.testify(r.recorder)
+	}
+	return &r.history, err
+}
+
+func (r *run) dice(part uint64) *rand.Rand { return rand.New(rand.NewPCG(r.plan.Seed, part)) }
+
+func (r *run) over(ctx context.Context) bool { return ctx.Err() != nil || r.nowS() >= r.plan.ForS }
+
+// announce never waits: a moment that nobody is waiting for passes.
+func announce(moment chan<- int, router int) {
+	select {
+	case moment <- router:
+	default:
+	}
+}
+
+// watchStalls notices when this process wakes late, which suggests that the nodes beside it are starved too.
+func (r *run) watchStalls(ctx context.Context) {
+	const periodS, noticeS = 0.005, 0.02
+	for ctx.Err() == nil {
+		dueS := r.nowS() + periodS
+		r.sleep(periodS)
+		if nowS := r.nowS(); nowS-dueS > noticeS {
+			r.add(func(h *History) { h.Stalls = append(h.Stalls, Span{dueS, nowS}) })
+		}
+	}
+}
+
+func (r *run) watchPower(ctx context.Context) {
+	for ; ctx.Err() == nil; r.sleep(0.1) {
+		if kw, ok := r.truePowerKW(ctx); ok {
+			reading := Power{r.nowS(), kw}
+			r.add(func(h *History) { h.Power = append(h.Power, reading) })
+		}
+	}
+}
+
+func (r *run) truePowerKW(ctx context.Context) (float64, bool) {
+	var truth struct{ KW float64 }
+	body, err := get(ctx, r.site.MeterURL+"/truth")
+	ok := err == nil && json.Unmarshal(body, &truth) == nil
+	return truth.KW, ok
+}
