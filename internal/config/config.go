@@ -78,7 +78,7 @@ func Default() *Config {
 		Certificates: "certs",
 		Credentials:  "credentials.yaml",
 		Classes:      defaultClasses(),
-		Placement:    Spread,
+		Placement:    Prepared,
 		JoinTokens:   true,
 		Site:         model.DefaultSite(),
 	}
