@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
@@ -25,11 +26,12 @@ type labFlags struct {
 
 func newLabCommand() *cobra.Command {
 	flags := &labFlags{}
-	long := "Run studies that take many virtual-time drills.\n\nPolicies:"
+	var long strings.Builder
+	long.WriteString("Run studies that take many virtual-time drills.\n\nPolicies:")
 	for _, r := range rival.All() {
-		long += fmt.Sprintf("\n  %-14s %s", r.Name, r.About)
+		fmt.Fprintf(&long, "\n  %-14s %s", r.Name, r.About)
 	}
-	cmd := &cobra.Command{Use: "lab", Short: "Run studies that take many virtual-time drills", Long: long, GroupID: groupSimulate}
+	cmd := &cobra.Command{Use: "lab", Short: "Run studies that take many virtual-time drills", Long: long.String(), GroupID: groupSimulate}
 	cmd.PersistentFlags().Float64Var(&flags.scale, "scale", 1, "multiply the fleet, traffic and cuts")
 	cmd.PersistentFlags().Uint64Var(&flags.seed, "seed", 0, "the first seed (default: the scenario's)")
 	cmd.PersistentFlags().StringVar(&flags.policy, "policy", "", "the policy to run (default: Ebbgate's)")

@@ -107,7 +107,7 @@ func (l *Ledger) withstandsSurprise(candidate *Ticket, lastResort bool) bool {
 		}
 	}
 	// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
-	unsuspecting := !l.memory.unusual(max(l.memory.reserveTokens, float64(oldestTokens)))
+	unsuspecting := !l.memory.unusual(float64(oldestTokens)) && !l.memory.warned()
 	kvTokens := float64(l.profile.KVTokens)
 	roomy := float64(l.sequences) < roomyShare*float64(l.profile.MaxRunning) && usualTotal < roomyShare*kvTokens
 	return total <= kvTokens || lastResort && unsuspecting && roomy

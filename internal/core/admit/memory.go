@@ -14,7 +14,9 @@ const (
 	ownMargin = 1.3
 	// An answer of over unusualFactor times the usual length suggests that traffic has changed.
 	unusualFactor = 2
-	// One that ends within vouchingFactor times that length shows that it has not.
+	// So does a reserve of over warningFactor times it, which answers all of one length just stay under.
+	warningFactor = 1.6
+	// An answer that ends within vouchingFactor times it shows that traffic has not.
 	vouchingFactor = 1.2
 	// Running answers are expected to have reached explainedShare of the reserve, on
 	// average. Each token beyond that raises the reserve by catchUpFactor.
@@ -53,6 +55,9 @@ func (m *memory) adopt(nowS float64, current plan.Held, pool fleet.Pool) {
 }
 
 func (m *memory) unusual(tokens float64) bool { return tokens > unusualFactor*m.usualTokens }
+
+// warned reports whether the pool has seen longer answers than this instance has.
+func (m *memory) warned() bool { return m.reserveTokens > warningFactor*m.usualTokens }
 
 func (m *memory) finished(t *Ticket) {
 	length := float64(t.generated())

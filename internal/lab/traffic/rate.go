@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -37,8 +38,7 @@ func newRateCurve(s *scenario.Scenario) rateCurve {
 
 // level is the rate before drift and surges.
 func (c *rateCurve) level(atS float64) float64 {
-	for i := len(c.ramps) - 1; i >= 0; i-- {
-		r := c.ramps[i]
+	for _, r := range slices.Backward(c.ramps) {
 		if atS >= r.startS+r.overS {
 			return r.to
 		}

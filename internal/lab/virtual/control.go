@@ -17,11 +17,12 @@ const (
 	// quorumCheckS is how often the model looks at who can lead.
 	quorumCheckS = 0.05
 	// leaseS is how long a leader goes on without a quorum.
-	leaseS = 0.25
+	leaseS = 0.2
 	// An election takes between these times.
-	quickElectionS, slowElectionS = 0.3, 0.8
+	quickElectionS, slowElectionS = 0.25, 0.75
 	meterPollS                    = 0.5
-	memoryPeriodS                 = 1
+	// A leader shares what it has learned each memoryPeriodS, and with every plan in the first sheddingS of a cut.
+	memoryPeriodS, sheddingS = 1, 15
 )
 
 type controller struct {
@@ -29,9 +30,11 @@ type controller struct {
 	index int
 	name  string
 	// votes is false from a start until the controller has caught up.
-	votes  bool
-	skewS  float64
-	memory *planner.Memory
+	votes bool
+	skewS float64
+	// memory is what the leader last shared, at memoryS. It is kept on disk.
+	memory  *planner.Memory
+	memoryS float64
 }
 
 // control is the controllers together. Raft's promise, that there is one log
@@ -39,6 +42,9 @@ type controller struct {
 type control struct {
 	members []*controller
 	log     command.State
+	// skewS is how far the log's time is from the truth. It is forgotten when all have restarted.
+	skewS     float64
+	restarted bool
 
 	leader  *controller
 	planner Planner
@@ -125,8 +131,9 @@ func (w *world) elect(winner *controller) {
 	c.planner = w.policy.NewPlanner(planner.Settings{Targets: w.run.Targets, Site: w.site, Prepare: true})
 	c.planner.SetRoster(w.roster)
 	if winner.memory != nil {
-		c.planner.Restore(w.nowS, *winner.memory)
+		c.planner.Restore(winner.memoryS, *winner.memory)
 	}
+	w.pollMeter()
 	w.pollMeter()
 }
 
@@ -135,7 +142,7 @@ func (w *world) shareMemory() {
 		memory := c.planner.Memory()
 		for _, member := range c.members {
 			if w.carries(&c.leader.node, &member.node) {
-				member.memory = &memory
+				member.memory, member.memoryS = &memory, w.nowS
 			}
 		}
 	}
@@ -206,7 +213,11 @@ func (w *world) replan() {
 	if due, windowS := c.log.Due(now); due && w.hasQuorum(c.leader) {
 		_, _ = c.log.Apply(command.Entry{At: now, Baseline: w.baseline(windowS)}) // an entry that only lets time pass cannot fail
 	}
-	decision := c.planner.Step(w.nowS, c.log.Order(now, w.nowS))
+	order := c.log.Order(now, w.nowS)
+	decision := c.planner.Step(w.nowS, order)
+	if order != nil && w.nowS-order.StartS < sheddingS && w.run.PlannedFaults > 0 {
+		w.shareMemory()
+	}
 	c.status = &decision.Status
 	c.version.Seq++
 	decision.Plan.Version = c.version

@@ -179,12 +179,12 @@ func (w *world) changeNode(f *fault, n scenario.Node, step int) {
 		process.stopped += step
 	default:
 		process.killed += step
-		w.forget(n)
+		w.forget(n, f.kind == scenario.Wipe || f.kind == scenario.Restore)
 	}
 }
 
 // forget drops what a node held in memory.
-func (w *world) forget(n scenario.Node) {
+func (w *world) forget(n scenario.Node, diskToo bool) {
 	switch n.Role {
 	case scenario.Router:
 		w.startRouter(w.routers[n.Index])
@@ -197,7 +197,10 @@ func (w *world) forget(n scenario.Node) {
 		}
 	default:
 		c := w.control.members[n.Index]
-		c.votes, c.memory = false, nil
+		if c.votes = false; diskToo {
+			c.memory = nil
+		}
+		w.control.restarted = !slices.ContainsFunc(w.control.members, func(m *controller) bool { return m.votes })
 		if w.control.leader == c {
 			w.control.resign()
 		}

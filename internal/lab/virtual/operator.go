@@ -27,15 +27,19 @@ type operator struct {
 
 func (w *world) startOperator() { w.every(0.04, record.StatusPeriodS, w.readStatus) }
 
-// wallTime is the median of the controllers' wall clocks.
+// wallTime is the median of the controllers' wall clocks, whose steps are ignored while a command runs.
 func (w *world) wallTime() time.Time {
 	var skewsS []float64
 	for _, member := range w.control.members {
 		skewsS = append(skewsS, member.skewS)
 	}
 	slices.Sort(skewsS)
-	origin := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	return origin.Add(time.Duration((w.nowS + skewsS[(len(skewsS)-1)/2]) * float64(time.Second)))
+	c, origin := &w.control, time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	now := func() time.Time { return origin.Add(time.Duration((w.nowS + c.skewS) * float64(time.Second))) }
+	if _, running := c.log.Current(now()); !running || c.restarted {
+		c.skewS, c.restarted = skewsS[(len(skewsS)-1)/2], false
+	}
+	return now()
 }
 
 func (w *world) baseline(windowS float64) command.Baseline {

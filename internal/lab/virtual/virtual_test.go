@@ -1,0 +1,116 @@
+package virtual_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+func load(t *testing.T, name string, scale float64) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Load("../../../scenarios/" + name + ".yaml")
+	require.NoError(t, err)
+	s, err = s.Scaled(scale)
+	require.NoError(t, err)
+	return s
+}
+
+func play(t *testing.T, s *scenario.Scenario) *score.Report {
+	t.Helper()
+	report, err := virtual.Run(t.Context(), s, virtual.Options{})
+	require.NoError(t, err)
+	return report
+}
+
+func TestASeedReplaysToTheByteAndItsHistoryScoresTheSame(t *testing.T) {
+	t.Parallel()
+	s, err := load(t, "conditions/random-faults", 0.02).WithRandomFaults(7, 12, 20, 110)
+	require.NoError(t, err)
+	files := func(dir string) (texts []string) {
+		for _, name := range []string{record.HistoryFile, record.PowerFile, score.ReportFile} {
+			text, err := os.ReadFile(filepath.Join(dir, name))
+			require.NoError(t, err)
+			texts = append(texts, string(text))
+		}
+		return texts
+	}
+	first, second, rescored := t.TempDir(), t.TempDir(), t.TempDir()
+	for _, dir := range []string{first, second} {
+		_, err := virtual.Run(t.Context(), s, virtual.Options{OutDir: dir})
+		require.NoError(t, err)
+	}
+	_, err = score.Files(rescored, filepath.Join(first, record.HistoryFile))
+	require.NoError(t, err)
+
+	assert.True(t, slices.Equal(files(first), files(second)))
+	assert.JSONEq(t, files(first)[2], files(rescored)[2])
+}
+
+func TestACancelledRunStops(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := virtual.Run(ctx, load(t, "commands/three-hours", 0.01), virtual.Options{})
+	assert.ErrorIs(t, err, context.Canceled)
+}
+
+func TestFaultsStrikeRequestsAndBreakNoPromise(t *testing.T) {
+	for _, name := range []string{"kill-routers", "kill-machines", "island"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := play(t, load(t, "faults/"+name, 0.04))
+			assert.True(t, report.Passed, report.Summary())
+			assert.Greater(t, report.Requests.Recovered, 10)
+			assert.Equal(t, report.Requests.Sent, report.Requests.Completed+report.Requests.Refused)
+		})
+	}
+}
+
+func TestAPausedEngineIsSeenAsAGapAndItsAnswersMove(t *testing.T) {
+	t.Parallel()
+	s := load(t, "conditions/random-faults", 0.02)
+	s.DurationS, s.Events = 40, []scenario.Event{{AtS: 20, Pause: scenario.Targets{"instance/large/25%"}}}
+	report := play(t, s)
+	assert.True(t, report.Passed, report.Summary())
+	assert.Greater(t, report.Requests.Recovered, 10)
+	assert.Greater(t, report.Requests.OnFailedMaxGapS, 1.4)
+}
+
+func TestThreeTimesCapacity(t *testing.T) {
+	t.Parallel()
+	s := load(t, "overload", 0.02)
+	s.DurationS = 70
+	report := play(t, s)
+	assert.True(t, report.Passed, report.Summary())
+	assert.Less(t, report.Classes[fleet.ClassLarge].AdmittedShare(), 0.45)
+	assert.Zero(t, report.Classes[fleet.ClassSmall].Refused)
+	const allowedTokensPerS = 3800
+	assert.Greater(t, report.TokensPerS[fleet.Large], 0.8*allowedTokensPerS*float64(s.Fleet.Large))
+	admitted := map[int]float64{}
+	for _, band := range report.Prompts {
+		admitted[band.UnderTokens] = band.AdmittedShare()
+	}
+	assert.Greater(t, admitted[8192], admitted[256]/2)
+}
+
+func TestAnswersTenTimesLongerAreRefusedAndNotSlowed(t *testing.T) {
+	for _, name := range []string{"tenfold-answers", "tenfold-no-controllers"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requests := play(t, load(t, "admission/"+name, 0.04)).Requests
+			assert.Greater(t, requests.Refused, 500)
+			assert.Zero(t, requests.Late)
+			assert.Equal(t, requests.Sent, requests.Completed+requests.Refused)
+		})
+	}
+}
