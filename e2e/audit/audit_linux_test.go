@@ -29,24 +29,24 @@ var (
 
 var plans = map[string]Plan{
 	"quick": {
-		Large: 4, ForS: 15, RatePerS: 12, MeanPromptTokens: 200, MeanOutputTokens: 60, Churn: true,
+		Large: 4, ForS: 15, RatePerS: 12, MeanPromptTokens: 200, MeanOutputTokens: 60, LongestAwayS: 1, Churn: true,
 		ServingFaults: true, ControlFaults: true, FaultsFromS: 1, LongestFaultS: 1.5, CalmS: 0.3,
 	},
-	"calm": {Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, CutShare: 0.15, CutAtS: 35},
+	"calm": {Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35},
 	"faults": {
-		Large: 12, ForS: 90, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, Churn: true,
+		Large: 12, ForS: 90, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 8, Churn: true,
 		ServingFaults: true, ControlFaults: true, FaultsFromS: 2, LongestFaultS: 4, CalmS: 1.5,
 	},
 	"overload": {
-		Large: 4, ForS: 90, RatePerS: 40, MeanPromptTokens: 2500, MeanOutputTokens: 150,
+		Large: 4, ForS: 90, RatePerS: 40, MeanPromptTokens: 2500, MeanOutputTokens: 150, LongestAwayS: 8,
 		ServingFaults: true, FaultsFromS: 5, LongestFaultS: 4, CalmS: 1.5,
 	},
 	"cut": {
-		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, CutShare: 0.15, CutAtS: 35,
+		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35,
 		ServingFaults: true, ControlFaults: true, FaultsFromS: 34, LongestFaultS: 4, CalmS: 3,
 	},
 	"short": {
-		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, CutShare: 0.5, CutAtS: 35,
+		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.5, CutAtS: 35,
 		ControlFaults: true, FaultsFromS: 34, LongestFaultS: 2, CalmS: 3,
 	},
 }

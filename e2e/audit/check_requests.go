@@ -10,6 +10,8 @@ import (
 const (
 	longestGapS        = 1
 	longestGapInFaultS = 3
+	// unreadS is how long an engine goes on with an answer that nobody reads, less a margin.
+	unreadS = 2.8
 )
 
 // target is a class's latency target.
@@ -18,10 +20,7 @@ type target struct{ firstS, perPromptTokenS, perTokenS float64 }
 var targets = map[string]target{"large": {1, 0.15e-3, 0.05}, "flex": {1, 0.15e-3, 0.05}, "small": {0.5, 0.06e-3, 0.025}}
 
 func (c *checker) checkRequest(request *Request, starts []Start) {
-	var faults []Fault
-	for _, answer := range request.Answers {
-		faults = append(faults, c.faultsUnder(answer, starts)...)
-	}
+	faults := c.faultsUnder(request, starts)
 	for _, answer := range request.Answers {
 		c.Counts[string(answer.Outcome)]++
 		name := fmt.Sprintf("request %d (%s, stream %t, tool %t, %.2f to %.2f s, faults %v)",
@@ -30,11 +29,18 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 		c.checkText(name, request, answer)
 		if answer.Outcome == Completed {
 			c.checkFraming(name, request, answer)
+		}
+		// A client without a key cannot leave a paused router.
+		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.Kind == pause })
+		if answer.Outcome == Completed && !stuck && !request.stayedAway() {
 			c.checkTimes(name, request, answer, len(faults) > 0)
 		}
 	}
-	c.checkWork(request, starts, len(faults) > 0)
+	// A router's death is no reason to run a keyed answer again: its client is back at once.
+	c.checkWork(request, starts, slices.ContainsFunc(faults, func(f Fault) bool { return f.Role != Router || f.Kind == pause }))
 }
+
+func (q *Request) stayedAway() bool { return q.Client == Hopper && q.AwayS > 0 }
 
 type faultNames []Fault
 
@@ -44,25 +50,36 @@ func (faults faultNames) Format(state fmt.State, _ rune) {
 	}
 }
 
-// faultsUnder returns the faults that may have touched an answer. It clears a machine only if an engine's log places the answer elsewhere.
-func (c *checker) faultsUnder(answer *Answer, starts []Start) []Fault {
-	return slices.DeleteFunc(c.faultsIn(answer.Span, Router, Gate, Sim), func(fault Fault) bool {
+// faultsUnder returns the faults that may have touched a request. It clears a machine only if the engines' logs place it elsewhere.
+func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
+	span := request.Answers[0].Span
+	var tries []Try
+	for _, answer := range request.Answers {
+		span.ToS, tries = max(span.ToS, answer.ToS), append(tries, answer.Tries...)
+	}
+	return slices.DeleteFunc(c.faultsIn(span, Router, Gate, Sim), func(fault Fault) bool {
 		if fault.Role == Router {
-			return !slices.ContainsFunc(answer.Tries, func(try Try) bool { return try.Router == fault.Index })
+			return !slices.ContainsFunc(tries, func(try Try) bool { return try.Router == fault.Index })
 		}
 		return len(starts) > 0 && !slices.ContainsFunc(starts, func(start Start) bool {
-			return start.Machine == fault.Index || start.AtS >= fault.FromS && answer.FromS <= fault.ToS
+			return start.Machine == fault.Index || start.AtS >= fault.FromS
 		})
 	})
 }
 
 func (c *checker) checkOutcome(name string, request *Request, answer *Answer, faults []Fault) {
 	routerFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.Kind != restart })
+	machineFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role != Router && f.Kind != restart })
+	// A documented limit, which only the resume package removes.
+	brokeInHeldOutput := request.Tool && request.Client != Official && len(answer.Tries) > 1 && answer.Roles > 0 &&
+		strings.HasPrefix(answer.Error, "answer_failed")
 	switch {
 	case answer.Outcome == Lost:
 		c.breach("lost", "%s: %s", name, answer.Error)
 	case answer.Outcome == Failed && request.Client == Keyless && routerFailed:
 		c.Counts["keyless, ended by its router"]++
+	case answer.Outcome == Failed && machineFailed && brokeInHeldOutput:
+		c.Counts["held output, cut by a double fault"]++
 	case answer.Outcome == Failed:
 		c.breach("failed", "%s: %s", name, answer.Error)
 	case answer.Outcome == Refused && answer.Text != "":
@@ -166,7 +183,8 @@ func (c *checker) checkTimes(name string, request *Request, answer *Answer, touc
 
 // checkWork compares what engines started with what clients were told.
 func (c *checker) checkWork(request *Request, starts []Start, touched bool) {
-	name := fmt.Sprintf("request %d (%s, stream %t, hops %v), started %v", request.ID, request.Client, request.Stream, request.HopAfter, starts)
+	name := fmt.Sprintf("request %d (%s, stream %t, hops %v, away %.1f s), started %v",
+		request.ID, request.Client, request.Stream, request.HopAfter, request.AwayS, starts)
 	c.Counts["engine starts"] += len(starts)
 	if len(starts) > 0 && !slices.ContainsFunc(request.Answers, func(a *Answer) bool { return a.Outcome != Refused }) {
 		c.breach("refused_but_started", "%s", name)
@@ -182,6 +200,8 @@ func (c *checker) checkWork(request *Request, starts []Start, touched bool) {
 	case touched:
 	case differ:
 		c.delay(first.Span, stallThatMovesS, "two_answers", "%s: %v and %v", name, first.IDs, last.IDs)
+	case len(starts) > 1 && request.stayedAway() && request.AwayS > unreadS:
+		c.Counts["continued after an absence"]++
 	case len(starts) > 1:
 		c.delay(first.Span, stallThatMovesS, "ran_twice", "%s", name)
 	}

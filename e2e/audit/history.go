@@ -39,7 +39,7 @@ const (
 	Literal Client = "literal"
 	// Hopper is Literal, but also hangs up at chosen events and asks another router for the rest.
 	Hopper Client = "hopper"
-	// Twins is two Literal clients that send one key to two routers at once.
+	// Twins is two Literal clients that send one key to two routers, mostly at once.
 	Twins Client = "twins"
 	// Keyless has no key, and tries once.
 	Keyless Client = "keyless"
@@ -59,7 +59,9 @@ type Request struct {
 	OutputTokens int
 	Tag          string // the tag of an answer that is not sampled
 	HopAfter     []int  // a Hopper hangs up after these numbers of events
-	Answers      []*Answer
+	// AwayS is how long a Hopper stays away, or how much later the second of Twins sends.
+	AwayS   float64
+	Answers []*Answer
 }
 
 // Outcome is how an answer ended for its client.

@@ -55,6 +55,9 @@ func (r *reading) askLiterally(ctx context.Context, router int) {
 			r.end(Failed, err)
 		default:
 			inDoubt = inDoubt || !try.Unsent
+			if errors.Is(err, errHop) {
+				r.sleep(r.request.AwayS)
+			}
 			if len(r.Tries)%len(r.site.Routers) == 0 {
 				r.sleep(0.1)
 			}

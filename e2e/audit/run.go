@@ -22,6 +22,8 @@ type Plan struct {
 	// RatePerS is the mean rate of requests, and MeanOutputTokens and MeanPromptTokens their size.
 	RatePerS                           float64
 	MeanPromptTokens, MeanOutputTokens int
+	// LongestAwayS bounds Request.AwayS.
+	LongestAwayS float64
 	// Churn makes two operators step and release commands all the time.
 	Churn bool
 	// CutShare, if set, calls one cut of that share of the site's power, from CutAtS to the end.

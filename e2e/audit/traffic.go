@@ -40,7 +40,10 @@ func (r *run) sendTraffic(ctx context.Context) {
 		request, router := r.draw(dice, id), dice.IntN(len(r.site.Routers))
 		r.add(func(h *History) { h.Requests = append(h.Requests, request) })
 		for i := range request.Answers {
-			clients.Go(func() { request.Answers[i] = r.ask(ctx, request, (router+i)%len(r.site.Routers)) })
+			clients.Go(func() {
+				r.sleep(float64(i) * request.AwayS)
+				request.Answers[i] = r.ask(ctx, request, (router+i)%len(r.site.Routers))
+			})
 		}
 		dueS += dice.ExpFloat64() / r.plan.RatePerS
 	}
@@ -62,6 +65,7 @@ func (r *run) draw(dice *rand.Rand, id int) *Request {
 	switch request.Client {
 	case Twins:
 		request.Answers = make([]*Answer, 2)
+		request.AwayS = []float64{0, 0, 0.002, dice.Float64() * r.plan.LongestAwayS}[dice.IntN(4)]
 	case Hopper:
 		// The role is event 1, so the last token is event OutputTokens+1, and the usage follows it.
 		last := request.OutputTokens + 1
@@ -69,6 +73,9 @@ func (r *run) draw(dice *rand.Rand, id int) *Request {
 		request.Stream = true
 		request.HopAfter = []int{places[dice.IntN(len(places))], places[dice.IntN(len(places))]}
 		slices.Sort(request.HopAfter)
+		if dice.IntN(4) == 0 {
+			request.HopAfter, request.AwayS = request.HopAfter[1:], dice.Float64()*r.plan.LongestAwayS
+		}
 	}
 	sum := sha256.Sum256([]byte(request.prompt()))
 	request.Tag = hex.EncodeToString(sum[:2])
