@@ -21,9 +21,10 @@ const (
 	// leastHomeTokens is the shortest prompt that passes up a cohort for its home.
 	leastHomeTokens = 512
 	// A home is crowded above crowdedFactor times the open instances' mean load,
-	// plus crowdedSlack. A hot key then spills down its order, onto few instances.
+	// plus crowdedSlack, which one long prompt must not fill. A hot key then spills
+	// down its order, onto few instances.
 	crowdedFactor = 1.5
-	crowdedSlack  = 16
+	crowdedSlack  = 128
 	// mostProbes finds a home all but surely while one slot in 500 is open.
 	mostProbes = 4096
 
