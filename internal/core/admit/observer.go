@@ -64,8 +64,19 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	o.addDecoding(int(t.sequences))
 	o.owedTokens -= t.prefillTokens()
-	o.modelS += o.profile.PrefillS(float64(t.prefillTokens()))
+	o.modelS += o.prefillCreditS(nowS, t)
 	o.capBacklog()
+}
+
+// prefillCreditS is the profile's time for a prompt, but no more than it can have
+// taken. A cache hit must not pass for a fast engine: the next prompt may miss.
+func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
+	workS := o.profile.PrefillS(float64(t.prefillTokens()))
+	if o.profile.NoPrefixCache {
+		return workS
+	}
+	const leastSteps = 2 // the one under way, and one of its own
+	return min(workS, max((nowS-t.offeredS)/o.slowdown-leastSteps*o.profile.DecodeS(float64(o.decoding)), 0))
 }
 
 // capBacklog allows for prompts that were dropped, or that came from the engine's cache.
