@@ -48,7 +48,7 @@ var (
 	perTokenDesc    = describe("site_per_token_p99_seconds", "Time a token, over the last few seconds.", "class")
 	possibleStates  = []planner.State{planner.Normal, planner.Shedding, planner.Holding, planner.Short, planner.Releasing}
 	possibleMeters  = []planner.MeterState{planner.MeterOK, planner.MeterMissing, planner.MeterFrozen, planner.MeterZero}
-	planTimeBuckets = []float64{.001, .002, .005, .01, .015, .02, .03, .04, .05, .075, .1, .2, .5}
+	planTimeBuckets = []float64{.001, .002, .005, .01, .015, .02, .025, .03, .035, .04, .045, .05, .06, .075, .1, .2, .5, 2}
 )
 
 func newPlanSeconds() prometheus.Histogram {

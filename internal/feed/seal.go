@@ -45,7 +45,7 @@ func seal(signer trust, p *plan.Plan, roster digest) *sealed {
 			body.Slots[slot] |= fallbackBit
 		}
 	}
-	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), pack(body)...)
+	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), packWith(&planDeflaters, body)...)
 	proof := signer.prove(signed)
 	data := binary.BigEndian.AppendUint16(nil, uint16(len(proof)))
 	return &sealed{plan: p, roster: roster, bytes: append(append(data, proof...), signed...)}
