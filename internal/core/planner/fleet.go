@@ -75,14 +75,18 @@ func (s span) holds(atS float64) bool { return s.fromS <= atS && atS <= s.toS }
 func (p *Planner) routerSilence(nowS float64) span {
 	silence := span{math.Inf(1), math.Inf(-1)}
 	silent := 0
-	for _, r := range p.routers {
-		if nowS-r.heardAtS > silentS/2 {
-			silence = span{min(silence.fromS, r.heardAtS-silentS), max(silence.toS, r.heardAtS+silentS)}
+	for _, m := range p.machines {
+		if !m.heard || nowS-m.heardAtS > silentS/2 {
 			silent++
 		}
 	}
-	if 2*silent > len(p.routers) {
-		return span{math.Inf(1), math.Inf(-1)} // it is this controller that is cut off
+	if 2*silent > len(p.machines) {
+		return silence // it is this controller that is cut off
+	}
+	for _, r := range p.routers {
+		if nowS-r.heardAtS > silentS/2 {
+			silence = span{min(silence.fromS, r.heardAtS-silentS), max(silence.toS, r.heardAtS+silentS)}
+		}
 	}
 	return silence
 }

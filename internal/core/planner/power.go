@@ -16,8 +16,9 @@ const (
 	meterLostS = 5.0
 	// pollS is the mean time that a new reading waits to be polled.
 	pollS = 0.2
-	// trimS is how slowly the meter corrects the model; fastTrimS applies to an error well above its noise.
-	trimS, fastTrimS = 6.0, 2.0
+	// trimS is how slowly the meter corrects the model. fastTrimS applies to an error well
+	// above its noise, and blindTrimS when it is the only witness to silent machines.
+	trimS, fastTrimS, blindTrimS = 6.0, 2.0, 0.7
 )
 
 // MeterState says whether the facility meter can be believed.
@@ -211,8 +212,8 @@ func (e *estimator) read(nowS, kw float64) {
 		if !e.Trimmed {
 			e.Trimmed = true
 			e.trim(missKW)
-		} else if calm {
-			e.trim(missKW * (1 - fade(min(nowS-previous.AtS, 2), e.trimMemoryS(missKW, modelKW))))
+		} else if memoryS := e.trimMemoryS(missKW, modelKW); calm || memoryS == blindTrimS {
+			e.trim(missKW * (1 - fade(min(nowS-previous.AtS, 2), memoryS)))
 		}
 	}
 }
@@ -221,10 +222,14 @@ func (e *estimator) read(nowS, kw float64) {
 func (e *estimator) trimMemoryS(missKW, modelKW float64) float64 {
 	noiseKW, lastMissKW := 0.005*modelKW, e.lastMissKW
 	e.lastMissKW = missKW
-	if e.draw.silentBelowFullW/1000 > noiseKW || min(missKW, lastMissKW) > noiseKW || max(missKW, lastMissKW) < -noiseKW {
+	switch {
+	case e.draw.silentBelowFullW/1000 > 2*noiseKW:
+		return blindTrimS
+	case min(missKW, lastMissKW) > noiseKW || max(missKW, lastMissKW) < -noiseKW:
 		return fastTrimS
+	default:
+		return trimS
 	}
-	return trimS
 }
 
 func (e *estimator) trim(correctionKW float64) {
