@@ -23,6 +23,7 @@ var (
 	timing     = flag.Bool("timing", false, "also fail on broken promises about time; needs a machine with cores to spare")
 	binary     = flag.String("binary", "", "an ebbgate binary (default: build one)")
 	outDir     = flag.String("out", "", "new directory in which to keep history.json and the nodes' logs")
+	recheck    = flag.String("recheck", "", "judge this history.json, and run nothing")
 	sitePath   = flag.String("cluster", "", "attach to this cluster.json and inject nothing")
 	faultsPath = flag.String("faults", "", "with -cluster: a JSON array of the Faults injected from outside, in Unix seconds, read at the end")
 )
@@ -40,6 +41,10 @@ var plans = map[string]Plan{
 	"overload": {
 		Large: 4, ForS: 90, RatePerS: 40, MeanPromptTokens: 2500, MeanOutputTokens: 150, LongestAwayS: 8,
 		ServingFaults: true, FaultsFromS: 5, LongestFaultS: 4, CalmS: 1.5,
+	},
+	"upgrade": {
+		Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 20, Churn: true,
+		Upgrade: true, FaultsFromS: 5,
 	},
 	"cut": {
 		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35,
@@ -93,6 +98,11 @@ func chosenPlan(t *testing.T) Plan {
 }
 
 func record(t *testing.T, plan Plan, dir string) (*History, error) {
+	if *recheck != "" {
+		var history History
+		require.NoError(t, readJSON(*recheck, &history))
+		return &history, nil
+	}
 	if *sitePath != "" {
 		site, err := ReadSite(*sitePath)
 		require.NoError(t, err)
@@ -114,7 +124,7 @@ func mustReach(plan Plan) []string {
 	counts := []string{"completed"}
 	if *sitePath == "" {
 		counts = append(counts, "engine starts")
-		if plan.ServingFaults {
+		if plan.ServingFaults || plan.Upgrade {
 			counts = append(counts, "completed through a fault")
 		}
 	}

@@ -36,8 +36,17 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 			c.checkTimes(name, request, answer, len(faults) > 0)
 		}
 	}
-	// A router's death is no reason to run a keyed answer again: its client is back at once.
-	c.checkWork(request, starts, slices.ContainsFunc(faults, func(f Fault) bool { return f.Role != Router || f.Kind == pause }))
+	c.checkWork(request, starts, slices.ContainsFunc(faults, func(fault Fault) bool { return c.mayRerun(fault, starts) }))
+}
+
+// mayRerun reports whether the fault is a reason to run an answer again. A router's death is not, since a keyed client is back
+// at once, and nor is a fault on a machine that never had the answer. A killed engine's log may not show that it had.
+func (c *checker) mayRerun(fault Fault, starts []Start) bool {
+	if fault.Role == Router {
+		return fault.Kind == pause
+	}
+	return len(c.Starts) == 0 || fault.Role == Sim && fault.Kind == kill ||
+		slices.ContainsFunc(starts, func(start Start) bool { return start.Machine == fault.Index })
 }
 
 func (q *Request) stayedAway() bool { return q.Client == Hopper && q.AwayS > 0 }

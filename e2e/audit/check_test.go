@@ -97,6 +97,9 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		}},
 		{"a bare 429", "no_retry_after", func(_ *History, _ *Request, a *Answer) { a.Tries[0].Status = http.StatusTooManyRequests }},
 		{"run twice", "ran_twice", func(h *History, _ *Request, _ *Answer) { h.Starts = append(h.Starts, h.Starts[0]) }},
+		{"run twice while another machine restarts", "ran_twice", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = []Fault{{Span{1, 2}, restart, Gate, 1}}, append(h.Starts, h.Starts[0])
+		}},
 		{"twins differ", "two_answers", func(_ *History, q *Request, a *Answer) {
 			twin := *a
 			twin.IDs = []string{"b"}

@@ -27,6 +27,9 @@ type breaker struct {
 
 // inject causes the plan's faults until the run's traffic ends.
 func (l *Local) inject(ctx context.Context, r *run) error {
+	if r.plan.Upgrade {
+		return breaker{r, l, r.dice(diceServingFaults)}.upgrade(ctx)
+	}
 	var group sync.WaitGroup
 	var serving, control error
 	if r.plan.ServingFaults {
@@ -50,12 +53,22 @@ func (b breaker) rounds(ctx context.Context, kinds []func() []blow) error {
 				return nil
 			}
 			if err := b.strike(ctx, kinds[kind](), 0.2+b.dice.Float64()*b.plan.LongestFaultS); err != nil {
-				b.abort(err)
 				return err
 			}
 			b.sleep(b.plan.CalmS * (0.5 + b.dice.Float64()))
 		}
 	}
+}
+
+func (b breaker) upgrade(ctx context.Context) error {
+	b.sleep(b.plan.FaultsFromS)
+	nodes := slices.Concat(b.local.nodes[Controller], b.local.nodes[Gate], b.local.nodes[Router])
+	for i := 0; !b.over(ctx); i++ {
+		if err := b.strike(ctx, []blow{{restart, nodes[i%len(nodes)], 0}}, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b breaker) any(role Role) *node {
@@ -155,7 +168,11 @@ func (b breaker) strike(ctx context.Context, blows []blow, downS float64) error 
 		})
 	}
 	group.Wait()
-	return errors.Join(errs...)
+	err := errors.Join(errs...)
+	if err != nil {
+		b.abort(err) // a node is gone for good, so nothing more may be sent to its port
+	}
+	return err
 }
 
 func (b blow) inflict(down time.Duration) error {

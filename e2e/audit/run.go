@@ -29,6 +29,8 @@ type Plan struct {
 	// CutShare, if set, calls one cut of that share of the site's power, from CutAtS to the end.
 	CutShare, CutAtS float64
 
+	// Upgrade restarts every node in turn with SIGTERM, as the runbook does, in place of other faults.
+	Upgrade                           bool
 	ServingFaults, ControlFaults      bool
 	FaultsFromS, LongestFaultS, CalmS float64
 }
