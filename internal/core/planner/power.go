@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
@@ -109,7 +110,10 @@ type estimator struct {
 	meter       MeterState
 	lastReading sample
 	changed     sample // the model's power when the reading last changed
-	lastMissKW  float64
+	// islandUnseenS is until when an island may not have woken yet, so that readings cannot clear it.
+	islandUnseenS float64
+	pinned        bool
+	lastMissKW    float64
 }
 
 func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
@@ -118,7 +122,10 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	if now.silentBelowFullW < e.draw.silentBelowFullW {
 		e.SilentKW *= now.silentBelowFullW / e.draw.silentBelowFullW
 	}
-	e.SilentKW += max(now.islandW-e.draw.islandW, 0) / 1000
+	if now.islandW > e.draw.islandW {
+		e.SilentKW += (now.islandW - e.draw.islandW) / 1000
+		e.islandUnseenS = nowS + plan.StaleS
+	}
 	if len(e.modelled) > 0 && (now.accelerators != e.draw.accelerators || now.unheard != e.draw.unheard) {
 		e.changeFleet(now)
 	}
@@ -145,8 +152,9 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	}
 
 	e.modelled = append(e.modelled.since(nowS-e.site.MeterDelayS-5), sample{nowS, e.laggedKW + e.CoolingKW})
-	// Until a reading can be compared with the model of its own moment, power is taken as unchanged since the last one.
-	if !e.Trimmed && len(e.metered.since(nowS-meterLostS)) > 0 {
+	// Until a reading can be compared with the model of its own moment, the model starts from the last one.
+	if !e.Trimmed && !e.pinned && len(e.metered.since(nowS-meterLostS)) > 0 {
+		e.pinned = true
 		e.trim(e.metered[len(e.metered)-1].KW - e.nowKW())
 	}
 	if len(e.estimated) == 0 || nowS-e.estimated[len(e.estimated)-1].AtS > 0.9 {
@@ -161,7 +169,7 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 // before and go on drawing it, so it only passes between the trim and the model.
 func (e *estimator) changeFleet(now draw) {
 	if !e.Trimmed {
-		e.calibration, e.modelled = calibration{}, nil // the fleet is still gathering
+		e.calibration, e.modelled, e.pinned = calibration{}, nil, false // the fleet is still gathering
 		return
 	}
 	itKW := (now.idleW - e.draw.idleW + float64(now.accelerators-e.draw.accelerators)*e.site.HostWPerAccelerator) / 1000
@@ -207,6 +215,9 @@ func (e *estimator) read(nowS, kw float64) {
 			return // taken before this planner began
 		}
 		missKW := kw - modelKW - e.TrimKW - e.SilentKW
+		if takenS < e.islandUnseenS {
+			missKW = max(missKW, 0)
+		}
 		// While power moves fast, a small error in the delay would look like a large one in the model.
 		calm := math.Abs(e.modelled.at(takenS+1)-e.modelled.at(takenS-1)) < 0.012*modelKW
 		if !e.Trimmed {
@@ -241,14 +252,18 @@ func (e *estimator) trim(correctionKW float64) {
 
 // BaselineKW is mean facility power over the last windowS. It is measured if
 // the meter covered at least half of that time, and else the model's estimate.
+// If no controller was watching either, it is the last windowS that one was.
 func (p *Planner) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
 	e := &p.power
-	estimated, metered := e.estimated.since(nowS-windowS), e.metered.since(nowS-windowS)
-	if len(metered) > 0 && 2*len(metered) >= len(estimated) {
+	estimated := e.estimated.since(nowS - windowS)
+	if float64(len(estimated)) < windowS/2 {
+		estimated = e.estimated[max(len(e.estimated)-int(windowS), 0):]
+	}
+	if len(estimated) == 0 {
+		return e.nowKW(), false
+	}
+	if metered := e.metered.since(estimated[0].AtS - 1); 2*len(metered) >= len(estimated) {
 		return metered.mean(), true
 	}
-	if len(estimated) > 0 {
-		return estimated.mean(), false
-	}
-	return e.nowKW(), false
+	return estimated.mean(), false
 }

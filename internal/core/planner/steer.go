@@ -107,12 +107,12 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	}
 	s.FlexToSmall = p.flexShare(nowS, elapsedS, order)
 	least := p.fewest(s.FlexToSmall)
-	s.settled = p.settle(least, s.targetKW)
+	s.settled = p.settle(least, s.targetKW-max(s.SoonErrorKW, 0))
 	awake, onTarget := p.trim(least, s.settled, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
 
 	// The forecast's own error shows only once power has arrived, and while there is room to act on it.
 	missKW := p.power.instantKW() - s.targetKW
-	hasRoom := onTarget || s.SinceS > settlingS && awake.count != least.count && awake.count != p.everything().count
+	hasRoom := onTarget || s.SinceS > settlingS && s.settled.count != least.count && s.settled.count != p.everything().count
 	if arrived := s.SinceS > 3 && math.Abs(missKW) < 0.01*s.targetKW; arrived && hasRoom {
 		s.SoonErrorKW = min(max(s.SoonErrorKW+missKW*elapsedS/3, -0.02*s.targetKW), 0.02*s.targetKW)
 	}
@@ -184,7 +184,7 @@ func (p *Planner) flexShare(nowS, elapsedS float64, order *plan.Order) float64 {
 	if len(p.pools[fleet.Small].usable) == 0 {
 		return 0
 	}
-	share := p.neededFlexShare(order.BaselineKW, s.targetKW)
+	share := p.neededFlexShare(order.BaselineKW, s.targetKW-max(s.SoonErrorKW, 0))
 	if leftS := order.StartS + deadlineS - nowS; leftS > 2 && order.RampDownKWPerS == 0 {
 		const caution = 1.04
 		if order.BaselineKW-p.outlook.unmoved.at(leftS-p.outlook.ageS) < caution*deadlineShare*order.CutKW {
