@@ -16,7 +16,7 @@ The batch limit is where new requests stop getting a first token while the other
 ## What went wrong
 
 - **The budget from the longest step.** The longest step beside a long prompt should be one full budget. But a maximum also collects whatever delayed a token, and three of six
-  fits said 2,176 for 2,048. The median step, weighted by time, gave 2,048 in all five fits that finished.
+  fits said 2,176 for 2,048. The median step, weighted by time, gave 2,048 in all five fits that finished, and in six more later.
 - **The sixth did not finish.** When the sweep sends more requests than the engine runs, the one being timed may be among those left waiting. That was read as "the engine made no tokens".
 - **llama.cpp closes kept connections** just as the next short request is written, which ended the first sweep of a real server. A request that fails to start is now tried three times.
 

@@ -1,0 +1,52 @@
+# Affinity against lanes
+
+## The problem
+
+A prefix cache wants a conversation to return to its instance. [Lanes](lanes.md) want most instances to be left alone until they are empty. Without affinity, growing chats found 1% of their
+prompt tokens in a cache; hashing over all instances found 88.5%, and lost nearly 40% of the cut. We wanted 90% of both.
+
+The workloads are in `bench/affinity`, with the designs that lost. Mooncake is ten stretches of the trace at its own pace, with its real block names and its second block as the conversation's key.
+"Cut" below is the kW that the power curve of an impossible command would support, on seed 1.
+
+## The designs
+
+| Design | Chats: reuse, cut | Hot keys | Mooncake |
+|---|---|---|---|
+| None | 1.0%, 369 | 10.2%, 353 | 4.4%, 123 |
+| Pure: hash over all instances, whatever the plan says | 88.5%, 225 | 88.7%, 210 | 26.3%, 84 |
+| The same for prompts of 1,024 tokens or more | 76.0%, 272 | 77.7%, 261 | 26.1%, 88 |
+| Hash within the lane that the prompt's length picks | 66.6%, 206 | 67.9%, 190 | 26.3%, 84 |
+| Hash everything over the anchors | 88.5%, 229 | 88.7%, 218 | 26.3%, 84 |
+| A free, perfect directory of where the last turn ran, used if that instance takes work | 82.3%, 311 | 69.8%, 348 | 27.1%, 100 |
+| **Hash over the anchors, except short prompts**, as it stood in that run | 80.1%, 346 | 81.0%, 325 | 22.5%, 107 |
+
+The last one shipped, after the changes below; its figures now are in [docs/affinity.md](../docs/affinity.md). It works because reuse is counted in tokens, and lanes are filled by requests: first turns are a quarter
+of the requests and hold few of the reusable tokens, and they are enough to keep the other instances busy with work that ends soon. The directory was its only rival, and would cost a round trip and shared state.
+
+## What had to change around it
+
+- **Lone requests must be left alone.** Every request has a conversation hash. Hashing those of 1,024 tokens or more over the anchors cost the reference traffic 2.5% of its cut (421 against 432 kW) for no reuse.
+  So a request needs history or a name, or must arrive among requests that have.
+- **The planner has to see it.** Anchors sized for their planned 32% of requests got most of them. The median token took 27 ms against spreading's 19.6, and reuse in the large pool fell to 60%. Now the planner sizes them
+  from their measured flow when that is a quarter over plan, and the median's trim sets their pace. Starting at the usual pace left the median 13% over spreading's on short chats, so they start at 70% of its slack.
+- **Solos starved.** They took the longest prompts, which now go home. Instances stood empty, and the cut was 302 kW; offering the vacancies to any homeless request gave 337.
+- **A tight load bound threw away hits.** Slacks of 16, 48 and 128 (of 255) gave 22.6%, 23.4% and 25.0% on Mooncake, where one prompt makes an instance look loaded. With hot keys, p99 went from 28.5 to 32.3 ms, still below the 33 ms without affinity.
+- **Preparing and Mooncake do not mix.** While the planner prepared that pool, the few anchors were full and reuse was 6%. Preparing gained nothing there anyway (90 kW against spreading's 95), and the planner now spreads such traffic.
+- **Without a cache it is pure loss:** 246 kW against about 370. Hence `no_prefix_cache` in the profile.
+
+## A late answer, and what fixing it cost
+
+One Mooncake run had one late request. Cache hits had made an engine look up to 20% faster than its profile, and its gate then admitted an uncached prompt of 123,000 tokens. A gate now credits a prompt with no more
+time than it can have taken. Six seeds had none late.
+
+The same mistake had been telling the planner that anchors were fast, so that it kept fewer. Firm kW on chats was 92% of that without affinity before the fix, and 88% after. The promise comes first.
+
+## What did not help
+
+- A band five times wider before the count of anchors changes, to move fewer conversations: reuse 79.8% against 80.1%.
+- Letting the median's trim crowd the anchors further, to win back those four points: 320 kW against 321.
+
+## What is left
+
+Firm kW misses the goal: 88%, 87% and 77%. The baseline is 35 to 73 kW lower with affinity, which is more than the whole loss. Winning it back means cutting deeper, and for that gates and the planner would have to count
+cached tokens: both take every prompt at its full length. We did not try that.
