@@ -62,8 +62,7 @@ func (p *Process) Start() error {
 	command.Stdout, command.Stderr = log, log
 	// Hundreds of nodes share this machine; each would otherwise plan on having every core.
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.cores))
-	command.SysProcAttr = childAttributes()
-	if err := command.Start(); err != nil {
+	if err := spawn(command); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
 	started := &life{process: command.Process, ended: make(chan struct{})}

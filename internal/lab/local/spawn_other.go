@@ -2,8 +2,8 @@
 
 package local
 
-import "syscall"
+import "os/exec"
 
-// childAttributes leaves a node in its parent's process group: this system
-// cannot end it with its parent, but the terminal's signals still reach it.
-func childAttributes() *syscall.SysProcAttr { return nil }
+// spawn leaves a node in its parent's process group: this system cannot end it
+// with its parent, but the terminal's signals still reach it.
+func spawn(command *exec.Cmd) error { return command.Start() }

@@ -1,0 +1,13 @@
+# Some machines stop hearing the other nodes, and later some stop being heard.
+name: one-way
+fleet: {large: 1000, small: 4000, routers: 40, machines: 1000}
+duration_s: 60
+traffic:
+  rate: 2500
+  classes: {large: 0.25, small: 0.40, flex: 0.35}
+  prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+  output_tokens: {mean: 500, sigma: 0.5, max: 1024}
+  router_skew: 0.6
+events:
+  - {at_s: 20, isolate: machine/10%, one_way: in, back_after_s: 10}
+  - {at_s: 40, isolate: machine/10%, one_way: out, back_after_s: 10}
