@@ -49,7 +49,7 @@ func firmSection(ctx context.Context, b *bench) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	jobs := []job{{all[0], virtual.ShippedPolicy}, {all[0], rival.Spread}, {all[1], virtual.ShippedPolicy}}
+	jobs := []job{{all[0], virtual.ShippedPolicy}, {shortHold(all[0]), rival.Spread}, {shortHold(all[1]), virtual.ShippedPolicy}}
 	found, err := b.firmOf(ctx, jobs, seeds)
 	if err != nil {
 		return "", err

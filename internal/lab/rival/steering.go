@@ -40,7 +40,8 @@ func (f *feedback) effort(c *controller, nowS float64, order *plan.Order) float6
 }
 
 func newPID() steering {
-	loop := feedback{gain: 1, integralS: 10, derivativeS: 2}
+	// The quickest to 90% of six tunings; see journal/virtual-time.md.
+	loop := feedback{gain: 0.4, integralS: 5, derivativeS: 3}
 	return func(c *controller, nowS float64, order *plan.Order, p *plan.Plan) {
 		p.FlexToSmall = loop.effort(c, nowS, order)
 		c.packBoth(p, p.FlexToSmall)

@@ -1,0 +1,75 @@
+# Why the gate decides, and how
+
+Forty routers place work from loads that are 200 ms old, onto a set of instances that a cut keeps as small as it
+can. Somebody must know whether one more request fits. The figures here are from virtual-time drills on simulated
+accelerators, at a twentieth of Larkspur unless stated. [Results](../docs/results.md) has the current ones.
+
+## Who decides
+
+All four were built and run on the reference scenario, at a fifth of Larkspur. The first three remain as `--policy` rivals.
+
+| Who | Policy | What happened |
+|---|---|---|
+| Each router, from the shared view plus its own sends | `fullest` | 25% of the run's requests late. All routers see the same gap and fill it |
+| Each router, on instances that only it uses | `slices` | None late, but 379 refused beside idle instances: the busiest router gets 4.4 times the mean |
+| The gate, by a count of 96 | `fixed-count` | 0.5% late. Under overload (at a tenth of Larkspur) 9% late, 64% on Azure's lengths and 92% on Mooncake's |
+| The gate, by predicted deadlines | shipped | None late or refused. It also rescues the herd: `fullest-gated` has none late |
+
+A count fails because requests are not alike. A 2,000-token prompt stalls every answer on its engine for 140 ms, which is
+as long as 1,500 more running requests would add to one step. So the gate keeps each request's next deadline, and admits a
+prompt only if the stall that it causes leaves all of them on time.
+
+## Long prompts under overload
+
+At three times capacity every scrap of slack is taken as it appears, and a short prompt needs the least.
+
+| Test applied to a short prompt | Admitted: under 512 tokens | 4,096 to 8,191 |
+|---|---|---|
+| As if it filled one step, 2,048 tokens | 36% | 3% |
+| As if it were as long as the longest refused in the last 3 s, up to about 7,500 | 34% | 22 to 27% |
+
+The second is shipped. At first it applied always, and at the start of an overload it refused requests on instances that were
+under half their limits. Now it applies only above 60% of the prompt limit.
+
+It does not help Mooncake's prompts of 16,000 tokens and more, which are almost all refused at three times capacity. A prompt of
+100,000 tokens stalls an engine for 7 s. To have that much slack an instance must take nothing for over 3 s, while it is nearly idle and short requests are
+being turned away. We chose not to refuse work that fits. At ordinary load those prompts find an empty instance.
+
+## KV memory, when lengths are unknown
+
+An engine that runs out of memory evicts an answer, and that answer is late. The test is answers that suddenly become ten times
+longer during a cut, with lognormal lengths or all exactly 5,000 tokens, and with or without controllers.
+
+| Step | Lognormal | Exact | No controllers | Long answers at 3 times capacity |
+|---|---|---|---|---|
+| Reserve 1.4 times the learned mean of running answers, raised by their ages; cap the unproven, except as a last resort | 0 late, 1,922 refused needlessly | 853 late | 393 late | 33 late, 7,552 needless, 2,200 tokens/s an instance |
+| Reserve what a batch really holds; make that exception only without evidence of a change | 0, 0 | 180 late | 3 late | 0, 0, 3,100 tokens/s |
+| Only short answers vouch; no exception on a stale plan during a cut | 0, 0 | 0 late, 13 needless | 0, 0 | 0, 0 |
+
+What we learned on the way:
+
+- **The learned reserve was the first problem.** The planner guesses a heavy tail beyond the oldest answer it has seen, which is
+  right for forecasting a drain. As a reserve it swung between 300 and 47,000 tokens within a minute. The reserve now takes unseen
+  answers to end soon after the oldest, and the gate's other guards cover the rest.
+- **The mean final length is twice too much.** Lognormal answers do not peak together: a batch holds about 0.6 of the mean length
+  for each. Answers of one length hold all of it. `Survival.HeldTokens` works out which applies.
+- **No estimate can see a change before answers fail to end.** By then an instance that took overflow held 241 long answers. So
+  the gate bounds what it has taken on trust. A request is vouched for once two that were admitted after it have ended at a usual
+  length, and the unvouched must fit at ten times that length. With Larkspur's lengths that allows about 72 at a time. It costs
+  throughput under overload, together with the room kept for long prompts: from 3,940 tokens/s an instance to 3,570.
+- **A wrong guess.** We blamed the evictions without controllers on long answers that ended early and vouched for longer ones. A stricter
+  rule only took 13 late requests to 8. The cause was a stale plan's overflow list, which made a flood look like a last resort.
+
+The limits: the bound is for a tenfold change, and at most 1/80 of KV memory an answer. It is waived for a request that would otherwise be refused by an
+instance under 60% of its limits with no sign of a change. An overload and a tenfold change that arrive together can therefore still evict. `max_tokens` removes the doubt.
+
+## Recoveries
+
+A recovery outranks new work and may use the last 6% of each limit. It was also allowed to queue behind other prompts for as long as its router
+thought it had, but a second router does not know how long the client has waited. It now waits behind at most 0.3 s of prompts unless nothing else is left.
+
+## Still wrong
+
+The gate counts a prompt as owed until its first token arrives, though most of it may be done. In the first second of an overload of Azure's lengths, and
+now and then on Mooncake's, that refuses requests that the scorer finds room for. Counting progress by the clock would fix it, but would make
+requests late whenever an engine is slower than the gate believes.
