@@ -204,6 +204,21 @@ func TestASlowEngineIsNoticedAndGetsLess(t *testing.T) {
 	assert.Equal(t, 1, capacity(3))
 }
 
+func TestAnEngineTooSlowForOneAnswerRests(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	r.start(admit.Offer{}, 1)
+	for range 50 {
+		r.nowS += 0.1
+		r.Tokens(r.nowS, r.running[0], 1)
+		r.Report(r.nowS)
+	}
+	r.Finish(r.nowS, r.running[0])
+	assert.Equal(t, fleet.RefusedBatch, r.refusal(admit.Offer{}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{Overflow: true}), "unless there is nowhere else")
+	r.nowS += 11
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{}))
+}
+
 func TestReportsGiveTheClientsLatency(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	for _, offer := range []admit.Offer{{FirstLeftS: 0.9}, {FirstLeftS: 3, Recovery: true, Generated: 40}} {

@@ -26,6 +26,8 @@ const (
 	// recoveryQueueS is the most prefill that a recovery waits behind while there may be
 	// another instance. Its router cannot know how long the client has already waited.
 	recoveryQueueS = 0.3
+	// retrySlowS is how long an engine too slow for even one answer rests. Only an answer can show that it has recovered.
+	retrySlowS = 10
 )
 
 // fit tests the instance with the candidate added.
@@ -36,7 +38,11 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Ref
 	l.observer.advance(nowS)
 	sequences := l.sequences + l.foreign.requests
 	if sequences == 0 {
-		// Nobody can be delayed, and no instance would serve it sooner.
+		// Nobody can be delayed, and no instance would serve it sooner unless this one is slow.
+		tooSlow := l.observer.slowdown*l.profile.DecodeS(1) > candidate.perTokenS
+		if tooSlow && !lastResort && !candidate.recovery && nowS < l.observer.busyAtS+retrySlowS {
+			return fleet.RefusedBatch
+		}
 		return fleet.Admitted
 	}
 	share := newWorkShare

@@ -19,7 +19,7 @@ type observer struct {
 	profile  *model.Profile
 	slowdown float64
 
-	atS               float64
+	atS, busyAtS      float64
 	running, decoding int
 	owedTokens        int
 	// backlogS is the prompt work that the profile says is left, and prefillShare the recent share of time spent on it.
@@ -48,7 +48,7 @@ func (o *observer) advance(nowS float64) {
 	o.backlogS -= doneS
 	o.prefillShare += doneS / (prefillMemoryS + elapsedS)
 	if o.running > 0 {
-		o.busyS += elapsedS
+		o.busyS, o.busyAtS = o.busyS+elapsedS, o.atS
 	}
 }
 
