@@ -26,10 +26,11 @@ At three times capacity every scrap of slack is taken as it appears, and a short
 | Test applied to a short prompt | Admitted: under 512 tokens | 4,096 to 8,191 |
 |---|---|---|
 | As if it filled one step, 2,048 tokens | 36% | 3% |
-| As if it were as long as the longest refused in the last 3 s, up to about 7,500 | 34% | 22 to 27% |
+| As if it were as long as the longest refused in the last 3 s, up to about 7,500 | 33% | 15 to 27% |
+| The same, in the test of KV memory too | 33% | 28% |
 
-The second is shipped. At first it applied always, and at the start of an overload it refused requests on instances that were
-under half their limits. Now it applies only above 60% of the prompt limit.
+The last is shipped. At first it applied always, and at the start of an overload it refused requests on instances that were
+under half their limits. Now the test of deadlines applies it only above 70% of the prompt limit.
 
 It does not help Mooncake's prompts of 16,000 tokens and more, which are almost all refused at three times capacity. A prompt of
 100,000 tokens stalls an engine for 7 s. To have that much slack an instance must take nothing for over 3 s, while it is nearly idle and short requests are
@@ -68,8 +69,15 @@ instance under 60% of its limits with no sign of a change. An overload and a ten
 A recovery outranks new work and may use the last 6% of each limit. It was also allowed to queue behind other prompts for as long as its router
 thought it had, but a second router does not know how long the client has waited. It now waits behind at most 0.3 s of prompts unless nothing else is left.
 
-## Still wrong
+## Caution that refuses needlessly
 
-The gate counts a prompt as owed until its first token arrives, though most of it may be done. In the first second of an overload of Azure's lengths, and
-now and then on Mooncake's, that refuses requests that the scorer finds room for. Counting progress by the clock would fix it, but would make
-requests late whenever an engine is slower than the gate believes.
+Every margin above can turn a client away from an instance that the scorer finds under half its limits. Ten overloads that the gate was not tuned on
+(at a fiftieth of Larkspur) had nobody late, but four refused needlessly. Answers of exactly 500 tokens gave 1,353 such refusals, and a sudden surge 514.
+
+- The gate took an overflow onto an open instance for a router's last resort. But the planner sees only admitted traffic, and may keep most instances closed under overload.
+  The router now says so in the offer, and may ask again where it was refused cautiously.
+- A prompt counted as owed until its first token, though most of it might be done. For a last resort, 70% of the progress that the clock suggests is now believed.
+  Believing it always would make requests late whenever an engine is slower than the gate thinks.
+
+Those two fell to 0 and 0 to 2. What remains: up to 2% of refusals with engines 15% slower than their profile, and a few dozen in a run on Mooncake's lengths, on very heavy tails and on the exact tenfold change.
+Answers that last minutes get only about 70% of the throughput that KV memory allows.

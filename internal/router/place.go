@@ -69,7 +69,7 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, leastWait ti
 				continue
 			}
 		}
-		offer.Index, offer.Overflow = candidate.Index, candidate.Overflow
+		offer.Index, offer.Overflow, offer.LastResort = candidate.Index, candidate.Overflow, candidate.LastResort
 		rt.mu.Unlock()
 		hold, reply, err := c.offer(addressOf(candidate.Member), offer, leastWait)
 		rt.mu.Lock()

@@ -150,7 +150,7 @@ func TestUnprovenAnswersWouldFitAtTenTimesTheirLength(t *testing.T) {
 }
 
 func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
-	lastResort := admit.Offer{PromptTokens: 600, Overflow: true}
+	lastResort := admit.Offer{PromptTokens: 600, LastResort: true}
 	calm := newRig(plan.Open, 500)
 	calm.fill(lastResort, 100)
 	assert.Greater(t, calm.Len(), 128)
@@ -163,7 +163,7 @@ func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
 func TestOldAnswersRaiseTheReserveWithoutAPlan(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	assert.Equal(t, fleet.RefusedMemory, r.fill(admit.Offer{PromptTokens: 600}, 4000))
-	assert.InDelta(t, 40, r.Len(), 8)
+	assert.InDelta(t, 50, r.Len(), 5)
 
 	capped := newRig(plan.Open, 0)
 	capped.fill(admit.Offer{PromptTokens: 600, MaxTokens: 4100}, 4000)
@@ -214,7 +214,7 @@ func TestAnEngineTooSlowForOneAnswerRests(t *testing.T) {
 	}
 	r.Finish(r.nowS, r.running[0])
 	assert.Equal(t, fleet.RefusedBatch, r.refusal(admit.Offer{}))
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{Overflow: true}), "unless there is nowhere else")
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{LastResort: true}), "unless there is nowhere else")
 	r.nowS += 11
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{}))
 }

@@ -18,6 +18,8 @@ const (
 	slowdownSlack = 1.05
 	// An instance under roomyShare of its limits refuses only what would certainly be unsafe.
 	roomyShare = 0.6
+	// The same goes for prompts, whose load swings more.
+	busyPromptLoad = 0.7
 	// A prompt load under noisyShare of the limit comes and goes too fast to steer by.
 	noisyShare = 0.3
 	// Room is kept for starvedS after a long prompt is refused, if it prefills within fairShare of a first token's time.
@@ -50,15 +52,22 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Ref
 		share = 1
 	}
 	sequences += int(candidate.sequences)
-	pace := pace{ledger: l, slowdown: l.observer.slowdown * slowdownSlack}
+	pace := pace{ledger: l, slowdown: l.observer.slowdown * slowdownSlack, owedTokens: l.owedTokens}
+	if lastResort && l.promptLoad() <= busyPromptLoad {
+		pace.owedTokens -= l.observer.probablyDoneTokens()
+	}
+	padded := *candidate
+	if !candidate.recovery {
+		padded.promptTokens = max(padded.promptTokens, int32(min(l.starved.tokens(nowS), pace.longestFairPrompt(candidate))))
+	}
 	pace.stepS = pace.slowdown * l.profile.DecodeS(float64(sequences))
 	switch {
 	case float64(sequences) > math.Ceil(share*float64(l.profile.MaxRunning)),
 		pace.stepS > share*paceShare*l.strictestPerTokenS(candidate):
 		return fleet.RefusedBatch
-	case !l.memoryFits(candidate, share, lastResort):
+	case !l.memoryFits(&padded, share, lastResort):
 		return fleet.RefusedMemory
-	case !pace.allowsPrefill(nowS, candidate),
+	case !pace.allowsPrefill(nowS, candidate, &padded),
 		candidate.recovery && !lastResort && pace.slowdown*l.profile.PrefillS(float64(l.owedTokens)) > recoveryQueueS:
 		return fleet.RefusedPrefill
 	}
@@ -73,123 +82,6 @@ func (l *Ledger) strictestPerTokenS(candidate *Ticket) float64 {
 		}
 	}
 	return perTokenS
-}
-
-func (l *Ledger) memoryFits(candidate *Ticket, share float64, lastResort bool) bool {
-	return l.kvTokens(candidate) <= share*float64(l.profile.KVTokens) && (candidate.recovery || l.withstandsSurprise(candidate, lastResort))
-}
-
-// expectedTokens counts one extra answer, of age 0, so that one old straggler does not speak for all.
-func (l *Ledger) expectedTokens() float64 {
-	return l.memory.expectedTokens(float64(l.generated) / float64(l.sequences+1))
-}
-
-// roughKVTokens is kvTokens from the totals alone, which is good enough to steer by.
-func (l *Ledger) roughKVTokens() float64 {
-	answerTokens := l.expectedTokens()
-	bounded := min(float64(l.boundTokens), float64(l.bounded)*answerTokens)
-	return l.foreign.kvTokens + float64(l.promptTokens) + bounded + float64(l.sequences-l.bounded+l.foreign.requests)*answerTokens
-}
-
-// kvTokens is the memory that the admitted requests and the candidate will need.
-func (l *Ledger) kvTokens(candidate *Ticket) float64 {
-	answerTokens := l.expectedTokens()
-	total := l.foreign.kvTokens + float64(l.foreign.requests)*answerTokens + candidate.kvTokens(answerTokens)
-	for _, t := range l.tickets {
-		total += t.kvTokens(answerTokens)
-	}
-	return total
-}
-
-// withstandsSurprise leaves out the requests that are vouched for: they will be gone before the rest have grown.
-func (l *Ledger) withstandsSurprise(candidate *Ticket, lastResort bool) bool {
-	answerTokens := l.memory.surpriseTokens(float64(l.profile.KVTokens))
-	total, usualTotal, oldestTokens := candidate.kvTokens(answerTokens), 0.0, 0
-	for _, t := range l.tickets {
-		if !l.memory.vouchedFor(t) {
-			total += t.kvTokens(answerTokens)
-			usualTotal += t.kvTokens(l.memory.usualTokens)
-			oldestTokens = max(oldestTokens, t.generated())
-		}
-	}
-	// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
-	unsuspecting := !l.memory.unusual(float64(oldestTokens)) && !l.memory.warned()
-	kvTokens := float64(l.profile.KVTokens)
-	roomy := float64(l.sequences) < roomyShare*float64(l.profile.MaxRunning) && usualTotal < roomyShare*kvTokens
-	return total <= kvTokens || lastResort && unsuspecting && roomy
-}
-
-// pace is how fast an engine would run with the candidate added.
-type pace struct {
-	ledger          *Ledger
-	stepS, slowdown float64
-}
-
-func (p pace) steps(promptTokens int) float64 {
-	perStep := p.ledger.profile.PrefillTokensPerStep
-	return float64((promptTokens + perStep - 1) / perStep)
-}
-
-// stallS is the time until the client has the token that follows a prefill.
-func (p pace) stallS(promptTokens int) float64 {
-	return p.slowdown*p.ledger.profile.PrefillS(float64(promptTokens)) + (1+p.steps(promptTokens))*p.stepS + deliveryS
-}
-
-// allowsPrefill checks every deadline against the stall that the owed prompts
-// and the candidate's will cause. After the stall, steps outpace every target.
-func (p pace) allowsPrefill(nowS float64, candidate *Ticket) bool {
-	l := p.ledger
-	if nowS+p.stallS(l.owedTokens+candidate.prefillTokens()) > candidate.firstDueS {
-		return false
-	}
-	longestStepS := p.stepS + p.slowdown*l.profile.PrefillS(float64(l.profile.PrefillTokensPerStep))
-	for class, count := range l.byClass {
-		if count > 0 && longestStepS+deliveryS > l.targets[class].MaxGapS {
-			return false
-		}
-	}
-	stalledTokens := l.owedTokens + candidate.prefillTokens()
-	if !candidate.recovery && l.promptLoad() > roomyShare {
-		stalledTokens = max(stalledTokens, l.owedTokens+min(l.starved.tokens(nowS), p.longestFairPrompt(candidate)))
-	}
-	endS, allSteps := nowS+p.stallS(stalledTokens), p.steps(stalledTokens)
-	for _, t := range l.tickets {
-		steps := allSteps
-		if t.stage != decoding {
-			stalledTokens -= t.prefillTokens()
-			steps = p.steps(stalledTokens)
-		}
-		if endS > t.nextDueS()+steps*t.perTokenS {
-			return false
-		}
-	}
-	return true
-}
-
-// longestFairPrompt is the longest prompt for which room is kept. Room for a
-// longer one could be had only by leaving the engine without new work.
-func (p pace) longestFairPrompt(candidate *Ticket) int {
-	return int(fairShare * p.ledger.targets[candidate.class].FirstS / (p.slowdown * p.ledger.profile.PrefillS(1)))
-}
-
-// starved remembers the longest prompt refused lately. Shorter ones are tested as
-// if they were as long. Otherwise, under overload, they take each scrap of room as it appears.
-type starved struct {
-	promptTokens int
-	untilS       float64
-}
-
-func (s *starved) note(nowS float64, promptTokens int) {
-	if promptTokens >= s.tokens(nowS) {
-		*s = starved{promptTokens, nowS + starvedS}
-	}
-}
-
-func (s *starved) tokens(nowS float64) int {
-	if nowS > s.untilS {
-		return 0
-	}
-	return s.promptTokens
 }
 
 // Load says how full the instance is, by whichever limit is nearest.

@@ -30,6 +30,8 @@ type Offer struct {
 	Overflow    bool
 	Recovery    bool
 	PlanVersion plan.Version
+	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.
+	LastResort bool
 }
 
 // Ledger is the exact account of what one instance has been given.
@@ -119,11 +121,8 @@ func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.S
 	case !l.planAllows(&offer, role, current.Version()):
 		return nil, fleet.RefusedClosed
 	}
-	// Only a router that has run out of other choices overflows onto an open instance,
-	// unless plans have stopped during a cut: then its list of closed ones is out of date.
-	lastResort := offer.Overflow && role == plan.Open && (!current.Stale(nowS) || current.Plan == nil || current.Plan.Cut == nil)
-	if refusal := l.fit(nowS, &candidate, lastResort); refusal != fleet.Admitted {
-		if refusal == fleet.RefusedPrefill {
+	if refusal := l.fit(nowS, &candidate, offer.LastResort); refusal != fleet.Admitted {
+		if refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory {
 			l.starved.note(nowS, candidate.prefillTokens())
 		}
 		return nil, refusal

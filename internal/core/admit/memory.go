@@ -42,6 +42,8 @@ type memory struct {
 	// vouchers are the serials of the two latest requests to end at a usual
 	// length, the earlier first. One alone could be a client that hung up.
 	vouchers [2]uint64
+	// blind is set while plans have stopped during a cut: work is packed, and nobody can warn of a change.
+	blind bool
 }
 
 func newMemory() memory { return memory{reserveTokens: UnlearnedTokens, usualTokens: UnlearnedTokens} }
@@ -49,6 +51,7 @@ func newMemory() memory { return memory{reserveTokens: UnlearnedTokens, usualTok
 // adopt prefers the whole pool's experience to this instance's own, while it is fresh.
 func (m *memory) adopt(nowS float64, current plan.Held, pool fleet.Pool) {
 	m.reserveTokens = ownMargin * m.usualTokens
+	m.blind = current.Plan != nil && current.Plan.Cut != nil && current.Stale(nowS)
 	if !current.Stale(nowS) && current.Plan.Pools[pool].ReserveTokens > 0 {
 		m.reserveTokens = float64(current.Plan.Pools[pool].ReserveTokens)
 	}
@@ -56,8 +59,8 @@ func (m *memory) adopt(nowS float64, current plan.Held, pool fleet.Pool) {
 
 func (m *memory) unusual(tokens float64) bool { return tokens > unusualFactor*m.usualTokens }
 
-// warned reports whether the pool has seen longer answers than this instance has.
-func (m *memory) warned() bool { return m.reserveTokens > warningFactor*m.usualTokens }
+// warned reports whether the pool may have seen longer answers than this instance has.
+func (m *memory) warned() bool { return m.blind || m.reserveTokens > warningFactor*m.usualTokens }
 
 func (m *memory) finished(t *Ticket) {
 	length := float64(t.generated())
@@ -69,7 +72,9 @@ func (m *memory) finished(t *Ticket) {
 
 // expectedTokens is the length to reserve, given the mean tokens so far of the running answers.
 func (m *memory) expectedTokens(meanGenerated float64) float64 {
-	return m.reserveTokens + catchUpFactor*max(0, meanGenerated-explainedShare*m.reserveTokens)
+	raised := m.reserveTokens + catchUpFactor*(meanGenerated-explainedShare*m.reserveTokens)
+	// In steady traffic an answer is on average half done, whatever the distribution.
+	return max(m.reserveTokens, min(raised, 2*meanGenerated))
 }
 
 func (m *memory) surpriseTokens(kvTokens float64) float64 {
@@ -89,4 +94,48 @@ func (t *Ticket) kvTokens(answerTokens float64) float64 {
 		answerTokens = float64(t.maxTokens)
 	}
 	return float64(t.promptTokens) + answerTokens*float64(t.sequences)
+}
+
+func (l *Ledger) memoryFits(candidate *Ticket, share float64, lastResort bool) bool {
+	return l.kvTokens(candidate) <= share*float64(l.profile.KVTokens) && (candidate.recovery || l.withstandsSurprise(candidate, lastResort))
+}
+
+// expectedTokens counts one extra answer, of age 0, so that one old straggler does not speak for all.
+func (l *Ledger) expectedTokens() float64 {
+	return l.memory.expectedTokens(float64(l.generated) / float64(l.sequences+1))
+}
+
+// roughKVTokens is kvTokens from the totals alone, which is good enough to steer by.
+func (l *Ledger) roughKVTokens() float64 {
+	answerTokens := l.expectedTokens()
+	bounded := min(float64(l.boundTokens), float64(l.bounded)*answerTokens)
+	return l.foreign.kvTokens + float64(l.promptTokens) + bounded + float64(l.sequences-l.bounded+l.foreign.requests)*answerTokens
+}
+
+// kvTokens is the memory that the admitted requests and the candidate will need.
+func (l *Ledger) kvTokens(candidate *Ticket) float64 {
+	answerTokens := l.expectedTokens()
+	total := l.foreign.kvTokens + float64(l.foreign.requests)*answerTokens + candidate.kvTokens(answerTokens)
+	for _, t := range l.tickets {
+		total += t.kvTokens(answerTokens)
+	}
+	return total
+}
+
+// withstandsSurprise leaves out the requests that are vouched for: they will be gone before the rest have grown.
+func (l *Ledger) withstandsSurprise(candidate *Ticket, lastResort bool) bool {
+	answerTokens := l.memory.surpriseTokens(float64(l.profile.KVTokens))
+	total, usualTotal, oldestTokens := candidate.kvTokens(answerTokens), 0.0, 0
+	for _, t := range l.tickets {
+		if !l.memory.vouchedFor(t) {
+			total += t.kvTokens(answerTokens)
+			usualTotal += t.kvTokens(l.memory.usualTokens)
+			oldestTokens = max(oldestTokens, t.generated())
+		}
+	}
+	// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
+	unsuspecting := !l.memory.unusual(float64(oldestTokens)) && !l.memory.warned()
+	kvTokens := float64(l.profile.KVTokens)
+	roomy := float64(l.sequences) < roomyShare*float64(l.profile.MaxRunning) && usualTotal < roomyShare*kvTokens
+	return total <= kvTokens || lastResort && unsuspecting && roomy
 }

@@ -79,6 +79,14 @@ func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
 	return min(workS, max((nowS-t.offeredS)/o.slowdown-leastSteps*o.profile.DecodeS(float64(o.decoding)), 0))
 }
 
+// probablyDoneTokens gives the engine credit for the prompt work that it should have done
+// by now, but not all of it: steps also decode, and only a first token proves progress.
+func (o *observer) probablyDoneTokens() int {
+	const trustedShare = 0.7
+	backlogTokens := o.backlogS / (o.slowdown * o.profile.PrefillS(1))
+	return int(trustedShare * max(0, float64(o.owedTokens)-backlogTokens))
+}
+
 // capBacklog allows for prompts that were dropped, or that came from the engine's cache.
 func (o *observer) capBacklog() {
 	o.backlogS = min(o.backlogS, o.slowdown*o.profile.PrefillS(float64(o.owedTokens)))

@@ -58,7 +58,7 @@ func TestAHomeNeverWakesAnInstanceOrHoldsARefusedRequest(t *testing.T) {
 	for at, offer := range offers {
 		assert.Equal(t, at >= 5, offer.Overflow, "two homes and three ordinary tries come first")
 		assert.True(t, offer.Overflow || offer.Slot < 20)
-		assert.False(t, seen[offer.Slot])
+		assert.False(t, seen[offer.Slot] && !offer.LastResort)
 		seen[offer.Slot] = true
 	}
 	assert.Greater(t, len(offers), 5)

@@ -36,6 +36,8 @@ type Candidate struct {
 	Index int
 	// Overflow asks the gate to wake the instance if it is closed.
 	Overflow bool
+	// LastResort says that the request may be refused altogether if this offer is.
+	LastResort bool
 }
 
 // A source is where one attempt draws its candidate from.
@@ -86,6 +88,8 @@ type Search struct {
 	next    int
 	tried   []*instance
 	refusal fleet.Refusal
+	// The first retryable of tried may be asked again: a gate is less cautious with a last resort.
+	retryable int
 }
 
 // Begin starts the search for a request.
@@ -118,8 +122,15 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	for s.next < len(attempts) {
 		step := attempts[s.next]
 		s.next++
+		if step.source < fromEmptiest {
+			s.retryable = 0
+		} else if attempts[s.next-2].source < fromEmptiest {
+			s.retryable = len(s.tried)
+		}
 		if chosen := s.draw(nowS, step); chosen != nil {
-			return s.offer(nowS, chosen, step.source >= fromOverflow), true
+			candidate := s.offer(nowS, chosen, step.source >= fromOverflow)
+			candidate.LastResort = step.source >= fromEmptiest
+			return candidate, true
 		}
 	}
 	if s.flexible() && !s.guest {
@@ -258,7 +269,7 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guest && s.pool == fleet.Small && s.placer.load(nowS, i) > guestLoad {
 		return false
 	}
-	return nowS >= i.gate.avoidUntilS && s.serves(i) && !slices.Contains(s.tried, i)
+	return nowS >= i.gate.avoidUntilS && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i)
 }
 
 func (s *Search) serves(i *instance) bool {
