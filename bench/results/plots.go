@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"image/color"
 	"os"
 	"path/filepath"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/text"
 	"gonum.org/v1/plot/vg"
 
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -16,9 +18,13 @@ import (
 var palette = []color.RGBA{{0, 114, 178, 255}, {120, 120, 120, 255}, {0, 158, 115, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}, {213, 94, 0, 255}}
 
 // savePlot draws a line for each of the plotted policies.
-func (b *bench) savePlot(name, xLabel, yLabel string, lines []plotter.XYs) error {
+func (b *bench) savePlot(name, xLabel, yLabel string, xTicks []float64, lines []plotter.XYs) error {
 	p := plot.New()
 	p.X.Label.Text, p.Y.Label.Text = xLabel, yLabel
+	p.X.Tick.Marker, p.Y.Tick.Marker = ticks(xTicks...), ticks(0, 500, 1000, 1500, 2000, 2500)
+	for _, style := range []*text.Style{&p.X.Label.TextStyle, &p.Y.Label.TextStyle, &p.X.Tick.Label, &p.Y.Tick.Label, &p.Legend.TextStyle} {
+		style.Font.Variant = "Sans"
+	}
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{230}, color.Gray{230}
 	p.Add(grid)
@@ -43,7 +49,14 @@ func (b *bench) savePlot(name, xLabel, yLabel string, lines []plotter.XYs) error
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}
-	return p.Save(17*vg.Centimeter, 9*vg.Centimeter, filepath.Join(dir, name+".svg"))
+	return p.Save(21*vg.Centimeter, 10*vg.Centimeter, filepath.Join(dir, name+".png"))
+}
+
+func ticks(values ...float64) (marks plot.ConstantTicks) {
+	for _, value := range values {
+		marks = append(marks, plot.Tick{Value: value, Label: fmt.Sprint(value)})
+	}
+	return marks
 }
 
 // plotCuts draws the first minute of each policy's cut, at Larkspur's size.
@@ -56,5 +69,5 @@ func (b *bench) plotCuts(reports map[string]*score.Report, scale float64) error 
 			lines[i] = append(lines[i], plotter.XY{X: float64(second) + 0.5, Y: (c.BaselineKW - r.PowerKW[int(c.AtS)+second]) / scale})
 		}
 	}
-	return b.savePlot("cut", "Seconds after a command for 1,200 kW", "Cut, kW", lines)
+	return b.savePlot("cut", "Seconds after a command for 1,200 kW", "Cut, kW", []float64{0, 5, 10, 20, 30, 40, 50, 60}, lines)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// plotted are the policies that are firm for anything on the reference run, and the floor.
+// plotted are the floor and the main rivals that serve every request on time.
 var plotted = []string{virtual.ShippedPolicy, rival.Floor, "fixed-cohorts", rival.Spread, "fullest-gated", "pid"}
 
 // sweep varies one thing about the reference run's traffic.
@@ -65,7 +65,7 @@ func sweepsSection(ctx context.Context, b *bench) (string, error) {
 			}
 			t.row("%s\t%g%s", sw.label, value, cells)
 		}
-		if err := b.savePlot(sw.file, sw.label, "Firm kW", lines); err != nil {
+		if err := b.savePlot(sw.file, sw.label, "Firm kW", sw.values, lines); err != nil {
 			return "", err
 		}
 	}

@@ -91,7 +91,7 @@ func (r *request) connect(first int) {
 	case r.served == nil && (next == nil || len(r.tried) >= mostRoutersTried):
 		r.refuse(fleet.RefusedDown)
 		return
-	case r.served != nil && w.nowS > r.SentS+r.LastS+clientPatienceS && r.run == nil:
+	case r.served != nil && w.nowS > r.SentS+r.LastS+clientPatienceS:
 		r.Error = "no router could finish the answer"
 		r.end(record.Failed)
 		return
