@@ -97,7 +97,7 @@ func (d *directive) read(value any, e event, grid config.Grid) (bool, error) {
 	case meaning == "":
 		return false, fmt.Errorf("the standard leaves its meaning open: set grid.%s", setting)
 	case !isNumber || math.Abs(number*kwPerUnit) > command.MaxKW || meaning == config.Ceiling && number < 0:
-		return false, fmt.Errorf("%.40v is not a usable power", value)
+		return false, fmt.Errorf("%.40s is not a usable power", fmt.Sprint(value))
 	case meaning == config.NegativeCuts:
 		number = -number
 	}
@@ -111,7 +111,7 @@ func (d *directive) readLevel(value any, grid config.Grid) error {
 	level := slices.Index([]any{0.0, 1.0, 2.0, 3.0}, value)
 	switch {
 	case level < 0:
-		return fmt.Errorf("%.40v is not a level from 0 to 3", value)
+		return fmt.Errorf("%.40s is not a level from 0 to 3", fmt.Sprint(value))
 	case level > len(grid.SimpleKW):
 		return fmt.Errorf("no cut is agreed for level %d: set grid.simple_kw", level)
 	case level > 0:

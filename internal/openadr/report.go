@@ -1,6 +1,7 @@
 package openadr
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -146,18 +147,27 @@ func (r *reporter) sendDue(ctx context.Context) {
 			if !begun {
 				next = due - 1
 			}
-			for next = max(next, due-maxBacklog, sent[key]); next < due; next++ {
-				if err := r.vtn.report(ctx, r.compose(e.ID, d.PayloadType, s.covers(next), f)); err != nil {
-					failure = err
-					break
-				}
-			}
-			sent[key] = next
+			sent[key], err = r.sendRange(ctx, key, s, max(next, due-maxBacklog, sent[key]), due, f)
+			failure = cmp.Or(err, failure)
 		}
 	}
 	if r.sent = sent; ctx.Err() == nil {
 		r.reported(failure)
 	}
+}
+
+// sendRange sends a series' reports from next up to due, and returns the first that is not done.
+func (r *reporter) sendRange(ctx context.Context, key seriesKey, s series, next, due int, f facts) (int, error) {
+	for ; next < due; next++ {
+		slots := s.covers(next)
+		if len(slots) == 0 {
+			continue // They are listed early, but start after the event's end.
+		}
+		if err := r.vtn.report(ctx, r.compose(key.eventID, key.descriptor.PayloadType, slots, f)); err != nil {
+			return next, err
+		}
+	}
+	return next, nil
 }
 
 // compose marks every interval MISSING if the site cannot give the type at all.

@@ -304,6 +304,16 @@ func TestReports(t *testing.T) {
 	})
 }
 
+func TestAnIntervalPastTheEventsEndIsNotReported(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const interval = `{"id": %d, "intervalPeriod": {"start": %q, "duration": "PT20S"}, "payloads": [{"type": "SIMPLE", "values": [0]}]}`
+		l.put("e", fmt.Sprintf(`"duration": "PT30S", "intervals": [`+interval+`, `+interval+`],
+			"reportDescriptors": [{"payloadType": "OPERATING_STATE", "frequency": 1, "repeat": -1}]`, 1, in(time.Hour), 2, in(5*time.Second)))
+		time.Sleep(40 * time.Second)
+		assert.Equal(t, []string{"2 PT20S RUNNING_NORMAL OK"}, l.reported("OPERATING_STATE"))
+	})
+}
+
 func TestTokensAreReusedRenewedAndKeptPrivate(t *testing.T) {
 	withLink(t, func(t *testing.T, l *link) {
 		time.Sleep(70 * time.Second)
