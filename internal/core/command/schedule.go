@@ -40,6 +40,9 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	if releasing := s.deepest(now, Command.ReleasedAt); releasing != c {
 		order.CutKW = c.Baseline.KW - releasing.allowedKW(now)
 	}
+	if active := s.deepestActive(now); active != nil && active != c {
+		order.ReleaseToKW = active.allowedKW(now)
+	}
 	if c.RampDownKWPerS > 0 {
 		order.StartS -= c.FromKW / c.RampDownKWPerS
 	}
@@ -69,20 +72,24 @@ func (s *State) BusyUntil() (until time.Time) {
 	return until
 }
 
-// current prefers an active cut to a deeper one's release. A planner releases
-// toward whatever the traffic wants, which could overrun the active one.
+// current prefers an active cut to a deeper one's release, which then only leads
+// up to it. A ceiling above the released command's baseline may never be reached,
+// so it leaves that release alone, and only bounds it.
 func (s *State) current(now time.Time) *Command {
 	deepest := s.deepest(now, Command.ReleasedAt)
-	active := s.deepest(now, func(c Command) time.Time {
+	if active := s.deepestActive(now); active != nil && active.allowedKW(now) < deepest.Baseline.KW {
+		return active
+	}
+	return deepest
+}
+
+func (s *State) deepestActive(now time.Time) *Command {
+	return s.deepest(now, func(c Command) time.Time {
 		if !c.Open() {
 			return time.Time{}
 		}
 		return c.End
 	})
-	if active != nil && active.allowedKW(now) < deepest.Baseline.KW {
-		return active
-	}
-	return deepest
 }
 
 // deepest is the command that allows least power, among those that count until after now.

@@ -11,7 +11,7 @@ import (
 const (
 	// MaxCommands is how many are kept. The oldest finished ones are forgotten, ids included.
 	MaxCommands = 2000
-	// MaxOpen is how many may be scheduled or active at once.
+	// MaxOpen is how many may be open before no more can be scheduled. One that starts now is always taken.
 	MaxOpen = 500
 	// MaxLead is how far ahead a command may be scheduled.
 	MaxLead = 366 * 24 * time.Hour

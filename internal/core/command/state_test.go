@@ -225,6 +225,16 @@ func TestStandingCeilingDoesNotLendAStaleBaseline(t *testing.T) {
 	assert.Equal(t, "limit", s.order(40161).CommandID)
 }
 
+func TestAReleaseIsBoundedByACeilingAboveItsBaseline(t *testing.T) {
+	s := newSite(t)
+	s.submit(0, cut("limit", 7200, 1000, ceiling, alongside))
+	s.submit(10, cut("a", 1000, 100))
+	releasing := s.order(140)
+	assert.Equal(t, "a", releasing.CommandID)
+	assert.Equal(t, 7200.0, releasing.ReleaseToKW)
+	assert.Zero(t, s.order(171).ReleaseToKW, "the ceiling is now the order itself")
+}
+
 func TestRampLimitsHoldAcrossReplacements(t *testing.T) {
 	limited := func(r *Request) { r.RampDownKWPerS, r.RampUpKWPerS, r.Margin = 10, 5, new(0.0) }
 	s := newSite(t)

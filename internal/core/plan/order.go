@@ -16,6 +16,8 @@ type Order struct {
 	RampDownKWPerS float64
 	// ReleaseS is the length of the ramp back up.
 	ReleaseS float64
+	// ReleaseToKW is the most that the release may climb to, under another command's ceiling. 0 is no limit.
+	ReleaseToKW float64
 }
 
 // The defaults for a command that does not set them.

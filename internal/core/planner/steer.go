@@ -174,7 +174,11 @@ func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
 		s.ReleaseFromKW, s.ReleasedShare = p.power.nowKW(), min(share, 0.99)
 	}
 	normalKW := max(p.kwIf(p.settledW(p.everything())), s.ReleaseFromKW)
-	return s.ReleaseFromKW + (normalKW-s.ReleaseFromKW)*(share-s.ReleasedShare)/(1-s.ReleasedShare)
+	rampKW := s.ReleaseFromKW + (normalKW-s.ReleaseFromKW)*(share-s.ReleasedShare)/(1-s.ReleasedShare)
+	if order.ReleaseToKW > 0 {
+		return min(rampKW, order.ReleaseToKW-noiseMargin*p.noiseKW())
+	}
+	return rampKW
 }
 
 // flexShare moves flexible work only as far as the cut and its deadline need,
