@@ -24,7 +24,7 @@ func BenchmarkFailover(b *testing.B) {
 					failedAt = time.Now()
 					fail(f, w, r)
 				})
-				first.firstWait = rand.N(resume.DefaultNotice / 5) // any phase of the watch
+				first.before = func(http.ResponseWriter) { time.Sleep(rand.N(resume.DefaultNotice / 5)) } // any phase of the watch
 				client := &http.Client{Transport: newTransport(b, resume.Config{Notice: resume.DefaultNotice}, first, newRouter(b, 0, nil))}
 				response, err := client.Post(first.URL+"/v1/chat/completions", "application/json", strings.NewReader(streamedBody))
 				require.NoError(b, err)

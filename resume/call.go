@@ -137,12 +137,12 @@ func (c *call) giveUp(target *router, cause error) {
 		target.recheck(c.base, c.notice)
 	}
 	sent := answered || c.sent.Load()
-	if sent && c.isChat && (!answered || !reply.Refusal()) {
-		c.inDoubt = true
-	}
-	if c.stalledAt.IsZero() {
+	// Patience is for a broken answer, so a refusal before it began uses none.
+	firstBreak := !c.inDoubt && sent && c.isChat && (!answered || !reply.Refusal())
+	if firstBreak || c.stalledAt.IsZero() {
 		c.stalledAt = time.Now()
 	}
+	c.inDoubt = c.inDoubt || firstBreak
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
 		observe(Failover{Router: target.name, Cause: cause, Sent: sent})
 	}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
 )
@@ -26,8 +25,8 @@ type fault func(*fakeRouter, http.ResponseWriter, *http.Request)
 type fakeRouter struct {
 	*httptest.Server
 	fault      fault
-	faultAfter int // events
-	firstWait  time.Duration
+	faultAfter int                       // events
+	before     func(http.ResponseWriter) // if set, runs ahead of each answer
 	hung, dead atomic.Bool
 	mu         sync.Mutex
 	keys       []string
@@ -65,7 +64,9 @@ func (f *fakeRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err.Write(w)
 		return
 	}
-	time.Sleep(f.firstWait)
+	if f.before != nil {
+		f.before(w)
+	}
 	for sent, piece := range pieces {
 		if f.fault != nil && sent == f.faultAfter {
 			f.fault(f, w, r)
@@ -83,7 +84,11 @@ func (f *fakeRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // run returns the rest of the answer, an event a piece.
 func run(w http.ResponseWriter, r *http.Request) (*chat.Request, [][]byte, *chat.Error) {
-	request, err := chat.Read(w, r)
+	body, err := chat.ReadBody(w, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	request, err := chat.Parse(body)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,6 +98,35 @@ func TestProgressRenewsPatience(t *testing.T) {
 	assert.Len(t, flaky.seenKeys(), 4)
 }
 
+func TestPatienceStartsWhenAnAnswerBreaksAndNotAtAnEarlierRefusal(t *testing.T) {
+	const patience = time.Second
+	held := question
+	held.Logprobs = openai.Bool(true)
+	for name, get := range map[string]func(*openai.Client) error{
+		"whole": func(c *openai.Client) error { _, err := c.Chat.Completions.New(t.Context(), question); return err },
+		"held":  func(c *openai.Client) error { _, err := ask(t.Context(), c, held); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var broke atomic.Bool
+			slow := newRouter(t, 0, nil)
+			slow.before = func(w http.ResponseWriter) {
+				if broke.Swap(true) {
+					return
+				}
+				if name == "held" {
+					chat.SetStreamHeaders(w.Header())
+					w.(http.Flusher).Flush()
+				}
+				time.Sleep(patience + patience/10)
+				panic(http.ErrAbortHandler)
+			}
+			refusing := newRouter(t, 0, say(chat.Unavailable("stopping", time.Second)))
+			require.NoError(t, get(newClient(t, resume.Config{Notice: 4 * time.Second, Patience: patience}, refusing, slow)))
+		})
+	}
+}
+
 func TestAHungRouterIsReplacedAndThenAvoided(t *testing.T) {
 	for _, after := range []int{0, 4} {
 		hung := newRouter(t, after, hang)
@@ -149,7 +179,7 @@ func TestADeadConnectionToALiveRouterIsReplaced(t *testing.T) {
 
 func TestASlowAnswerIsNotAHungRouter(t *testing.T) {
 	slow := newRouter(t, 0, nil)
-	slow.firstWait = 2500 * time.Millisecond
+	slow.before = func(http.ResponseWriter) { time.Sleep(2500 * time.Millisecond) }
 	_, err := newClient(t, resume.Config{Notice: 2 * time.Second}, slow).Chat.Completions.New(t.Context(), question)
 	require.NoError(t, err)
 	assert.Len(t, slow.seenKeys(), 1)

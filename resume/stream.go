@@ -35,6 +35,7 @@ type stream struct {
 
 func newStream(c *call, try *attempt) *stream {
 	c.inDoubt = true
+	c.progressed(try.router)
 	s := &stream{call: c}
 	s.follow(try)
 	return s
