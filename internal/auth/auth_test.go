@@ -8,9 +8,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,6 +88,37 @@ func TestChangesApplyWithoutARestartAndABadFileChangesNothing(t *testing.T) {
 	})
 }
 
+func TestEditsAtTheSameTimeLoseNoKey(t *testing.T) {
+	const editors = 12
+	path := filepath.Join(t.TempDir(), "credentials.yaml")
+	var editing sync.WaitGroup
+	for i := range editors {
+		editing.Go(func() {
+			key, _ := auth.NewKey("team-"+strconv.Itoa(i), auth.Chat)
+			assert.NoError(t, auth.EditFile(path, func(keys []auth.Key) ([]auth.Key, error) { return append(keys, key), nil }))
+		})
+	}
+	editing.Wait()
+	keys, err := auth.ReadFile(path)
+	require.NoError(t, err)
+	assert.Len(t, keys, editors)
+}
+
+func TestARewrittenFileStaysReadableByTheNodes(t *testing.T) {
+	const nodesGroup = 4242
+	path := filepath.Join(t.TempDir(), "credentials.yaml")
+	require.NoError(t, auth.WriteFile(path))
+	require.NoError(t, os.Chmod(path, 0o640))
+	if os.Chown(path, -1, nodesGroup) != nil {
+		t.Skip("only root can give a file to another group")
+	}
+	require.NoError(t, auth.WriteFile(path))
+	var now syscall.Stat_t
+	require.NoError(t, syscall.Stat(path, &now))
+	assert.EqualValues(t, nodesGroup, now.Gid)
+	assert.EqualValues(t, 0o640, now.Mode&0o777)
+}
+
 func TestTheCapIsExactUnderARush(t *testing.T) {
 	key, secret := auth.NewKey("app", auth.Chat)
 	key.MaxConcurrent = 40
@@ -122,7 +155,7 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 		entry("a", "chat", one, "") + entry("a", "view", two, ""): `two keys are named "a"`,
 		entry("a", "chat", one, "") + entry("b", "view", one, ""): "same secret",
 	} {
-		require.NoError(t, os.WriteFile(path, []byte("\ufeffversion: 1\r\nkeys:\r\n"+entries), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte("\ufeffformat: 1\r\nkeys:\r\n"+entries), 0o600))
 		keys, err := auth.ReadFile(path)
 		if cause == "" {
 			assert.Equal(t, []auth.Key{{Name: "a", Role: auth.Chat, SHA256: one}}, keys)

@@ -1,8 +1,13 @@
 package auth
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
@@ -10,11 +15,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/textfile"
 )
 
-const fileVersion = 1
+const fileFormat = 1
 
 type file struct {
-	Version int   `yaml:"version"`
-	Keys    []Key `yaml:"keys"`
+	Format int   `yaml:"format"`
+	Keys   []Key `yaml:"keys"`
 }
 
 // ReadFile reads and checks a credentials file.
@@ -23,8 +28,8 @@ func ReadFile(path string) ([]Key, error) {
 	if err := textfile.ReadYAML(path, &read); err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
-	if read.Version != fileVersion {
-		return nil, fmt.Errorf("%s: version must be %d, not %d", path, fileVersion, read.Version)
+	if read.Format != fileFormat {
+		return nil, fmt.Errorf("%s: format: is %d, but this release reads format %d", path, read.Format, fileFormat)
 	}
 	if err := normalizeAll(read.Keys); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -38,11 +43,51 @@ func WriteFile(path string, keys ...Key) error {
 	if err := normalizeAll(keys); err != nil {
 		return err
 	}
-	text, err := yaml.Marshal(file{Version: fileVersion, Keys: keys})
+	text, err := yaml.Marshal(file{Format: fileFormat, Keys: keys})
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600)
+	next, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = next.Cleanup() }()
+	keepOwner(path, next.File)
+	if _, err := next.Write(text); err != nil {
+		return err
+	}
+	return next.CloseAtomicallyReplace()
+}
+
+// keepOwner lets the nodes go on reading a file that root edits. If they could
+// not, they would keep the old keys, and a removed one would still work.
+func keepOwner(path string, next *os.File) {
+	var old syscall.Stat_t
+	if syscall.Stat(path, &old) == nil && next.Chown(int(old.Uid), int(old.Gid)) != nil {
+		_ = next.Chown(-1, int(old.Gid)) // only root can give a file away
+	}
+}
+
+// EditFile changes the keys in a credentials file, which it creates if need be.
+// Edits take turns, so that none undoes another.
+func EditFile(path string, edit func([]Key) ([]Key, error)) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	// The file itself is replaced, and a lock on it would be lost with it.
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("cannot lock %s: %w", dir.Name(), err)
+	}
+	keys, err := ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if keys, err = edit(keys); err != nil {
+		return err
+	}
+	return WriteFile(path, keys...)
 }
 
 func normalizeAll(keys []Key) error {

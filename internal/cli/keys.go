@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"text/tabwriter"
 
@@ -33,13 +31,10 @@ func newKeysAdd(path *string) *cobra.Command {
 		Example: "  ebbgate keys add search-team --max-concurrent 200 --never-downgrade\n  ebbgate keys add night-shift --role command",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			keys, err := auth.ReadFile(*path)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
 			fresh, secret := auth.NewKey(args[0], key.Role)
 			key.Name, key.SHA256 = fresh.Name, fresh.SHA256
-			if err := auth.WriteFile(*path, append(keys, key)...); err != nil {
+			add := func(keys []auth.Key) ([]auth.Key, error) { return append(keys, key), nil }
+			if err := auth.EditFile(*path, add); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), secret)
@@ -83,15 +78,13 @@ func newKeysRemove(path *string) *cobra.Command {
 		Short: "Remove a key; its answers in progress finish",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			keys, err := auth.ReadFile(*path)
-			if err != nil {
-				return err
-			}
-			index := slices.IndexFunc(keys, func(key auth.Key) bool { return key.Name == args[0] })
-			if index < 0 {
-				return fmt.Errorf("%s has no key named %q", *path, args[0])
-			}
-			return auth.WriteFile(*path, slices.Delete(keys, index, index+1)...)
+			return auth.EditFile(*path, func(keys []auth.Key) ([]auth.Key, error) {
+				index := slices.IndexFunc(keys, func(key auth.Key) bool { return key.Name == args[0] })
+				if index < 0 {
+					return nil, fmt.Errorf("%s has no key named %q", *path, args[0])
+				}
+				return slices.Delete(keys, index, index+1), nil
+			})
 		},
 	}
 }
