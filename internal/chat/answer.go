@@ -110,11 +110,6 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	return answer, nil
 }
 
-// Holding reports whether the client is waiting for output that is held back.
-func (a *Answer) Holding() bool {
-	return !a.ended && !a.streamsTail() && (!a.streamsText() || len(a.tail) > 0)
-}
-
 func (a *Answer) streamsText() bool { return a.request.Stream && a.request.Continuable }
 func (a *Answer) streamsTail() bool { return a.request.Stream && a.settings.StreamUnsafe }
 

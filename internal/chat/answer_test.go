@@ -147,7 +147,6 @@ func TestTextBeforeAToolCallStreamsAndIsContinued(t *testing.T) {
 	request, c := parse(t, body(streamed+`,"tools":[{}]`)), &client{t: t}
 	first := start(t, request, chat.Progress{})
 	c.feed(first, role, text("Let me look."), toolCalls[0], toolCalls[1])
-	assert.True(t, first.Holding())
 	assert.Equal(t, "Let me look.", c.progress().Text)
 	assert.Equal(t, 1, c.progress().Tokens, "held tokens were never sent")
 }

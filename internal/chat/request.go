@@ -64,15 +64,6 @@ type Request struct {
 	Received string
 }
 
-// Read reads and parses the body of a chat request.
-func Read(w http.ResponseWriter, r *http.Request) (*Request, *Error) {
-	body, err := ReadBody(w, r)
-	if err != nil {
-		return nil, err
-	}
-	return Parse(body)
-}
-
 // ReadBody reads a body of at most MaxBodyBytes.
 func ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, *Error) {
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {

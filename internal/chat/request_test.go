@@ -63,13 +63,13 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 	}
 }
 
-func TestReadHoldsTheSizeLimitWithOrWithoutALength(t *testing.T) {
+func TestReadBodyHoldsTheSizeLimitWithOrWithoutALength(t *testing.T) {
 	read := func(size int, declared bool) *chat.Error {
 		var text io.Reader = strings.NewReader(body(strings.Repeat(" ", size-len(body("")))))
 		if !declared {
 			text = io.MultiReader(text)
 		}
-		_, err := chat.Read(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", text))
+		_, err := chat.ReadBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", text))
 		return err
 	}
 	for _, declared := range []bool{true, false} {

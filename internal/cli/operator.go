@@ -119,18 +119,11 @@ func (o *operator) find(configGiven bool) (urls []string, token string, err erro
 }
 
 func findLocal(dir string) (urls []string, token string, err error) {
-	var manifest local.Manifest
-	text, err := os.ReadFile(filepath.Join(dir, local.ManifestFile))
-	if err != nil {
+	manifest, err := readManifest(filepath.Join(dir, local.ManifestFile))
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, "", fmt.Errorf("no cluster is up in %s: %w", dir, err)
 	}
-	if err := json.Unmarshal(text, &manifest); err != nil {
-		return nil, "", fmt.Errorf("%s in %s: %w", local.ManifestFile, dir, err)
-	}
-	for _, controller := range manifest.Controllers {
-		urls = append(urls, controller.URL)
-	}
-	return urls, cmp.Or(manifest.OperatorToken, os.Getenv("EBBGATE_TOKEN")), nil
+	return endpointURLs(manifest.Controllers), cmp.Or(manifest.OperatorToken, os.Getenv("EBBGATE_TOKEN")), err
 }
 
 // print writes value as JSON, or else as describe does.

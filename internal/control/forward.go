@@ -10,8 +10,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/auth"
@@ -67,8 +65,7 @@ func (s *Server) tryLeader(ctx context.Context, r *http.Request, body []byte) (*
 	leader := s.cfg.Ledger.Leader()
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, leaderKey{}, leader))
 	defer cancel()
-	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	ctx, connected := watchConnection(ctx)
 	// Each leader gets a host of its own, and so its own connections.
 	url := fmt.Sprintf("http://%x%s", leader, r.URL.RequestURI())
 	request, err := http.NewRequestWithContext(ctx, r.Method, url, bytes.NewReader(body))

@@ -224,4 +224,5 @@ func (c Config) patience() time.Duration {
 // RetryPause is a sensible wait before trying the leader again.
 func (l *Ledger) RetryPause() time.Duration { return l.cfg.patience() / 10 }
 
+// pause waits in real time, and reports false if ctx ended first.
 func pause(ctx context.Context, d time.Duration) bool { return clock.New(1).Sleep(ctx, d.Seconds()) }

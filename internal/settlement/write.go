@@ -17,7 +17,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
-
 	"github.com/ebbgate/ebbgate/internal/textfile"
 )
 

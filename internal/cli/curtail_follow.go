@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/control"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+// curtailResult is what curtail --json prints.
+type curtailResult struct {
+	command.Command
+	// Result is recorded, delivered, shortfall or unconfirmed.
+	Result string          `json:"result"`
+	Status *control.Status `json:"status,omitempty"`
+}
+
+// follow polls status until the cut is at 90%, or is not going to be.
+func (r *curtailResult) follow(ctx context.Context, client *control.Client, progress io.Writer) error {
+	const pollS, promisedS, patienceS, reachedShare = 0.25, 10.0, 60.0, 0.9
+	r.Result = "unconfirmed"
+	unconfirmed := func(cause error) error {
+		return exitError{fmt.Errorf("%s is recorded, but its delivery is not confirmed: %w", r.ID, cause), exitUnconfirmed}
+	}
+	for began, printedS := time.Now(), -1.0; ; time.Sleep(r.Real(pollS)) {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return unconfirmed(err)
+		}
+		r.Status = new(status)
+		waitedS, rampS := time.Since(began).Seconds()*r.ClockScale, 0.0
+		if r.RampDownKWPerS > 0 {
+			rampS = max(status.TargetKW, 0) / r.RampDownKWPerS
+		}
+		if waitedS > patienceS+rampS {
+			return unconfirmed(fmt.Errorf("after %.0f s the site is %s", waitedS, status.State))
+		}
+		if status.CommandID != r.ID || status.State == planner.Releasing {
+			now, err := client.Command(ctx, r.ID)
+			if err != nil || now.Outcome == command.Scheduled {
+				continue
+			}
+			if r.Command = now; !now.Open() {
+				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
+			}
+			status = restated(status, now)
+		}
+		sinceS, neededKW := r.SinceStartS(status.At), min(reachedShare*status.TargetKW, status.TargetKW)
+		switch {
+		case status.DeliveredKW >= neededKW:
+			r.Result = "delivered"
+			printFact(progress, "Delivered", "%s, after %.1f s", describeDelivery(status), sinceS)
+			return nil
+		case status.State == planner.Short && (status.DeliverableKW < neededKW || sinceS >= promisedS+rampS):
+			r.Result = "shortfall"
+			return exitError{fmt.Errorf("%s stays in force with a shortfall: %s", r.ID, describeShortfall(status)), exitShortfall}
+		case waitedS >= printedS+1:
+			printedS = waitedS
+			printFact(progress, fmt.Sprintf("%5.1f s", sinceS), "%s", describeDelivery(status))
+		}
+	}
+}
+
+// restated gives the figures of the deeper command that binds as they count for c.
+func restated(status control.Status, c command.Command) control.Status {
+	offsetKW := c.Baseline.KW - status.BaselineKW
+	status.BaselineKW, status.TargetKW = c.Baseline.KW, c.TargetKW()
+	status.DeliveredKW, status.DeliverableKW = status.DeliveredKW+offsetKW, status.DeliverableKW+offsetKW
+	status.ShortfallKW = max(0, status.TargetKW-status.DeliverableKW)
+	return status
+}
