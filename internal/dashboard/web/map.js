@@ -58,16 +58,18 @@ class PoolMap {
   /** Picks the largest cell that fits, and reports whether that changed the grid. */
   #layOut() {
     const [count, width] = [this.pool.slots.length, Math.max(this.element.clientWidth, 1)];
-    let cell = Math.min(largestCell, width);
-    while (cell > 2 && Math.ceil(count / Math.floor(width / cell)) * cell > mapHeight) cell--;
-    const columns = Math.min(Math.floor(width / cell), count);
+    // Cells and gaps are whole pixels of the screen, or hairlines would show between them.
+    const across = (/** @type {number} */ size) => Math.max(Math.floor((width * devicePixelRatio) / size), 1);
+    let pixels = Math.round(largestCell * devicePixelRatio);
+    while (pixels > 2 && Math.ceil(count / across(pixels)) * pixels > mapHeight * devicePixelRatio) pixels--;
+    const [cell, columns] = [pixels / devicePixelRatio, Math.min(across(pixels), count)];
     if (cell === this.#cell && columns === this.#image.width) return false;
     this.#cell = cell;
     this.#image = new ImageData(columns, Math.ceil(count / columns));
     [this.#canvas.width, this.#canvas.height] = [columns, this.#image.height];
     this.#canvas.style.width = `${columns * cell}px`;
     this.#cells.style.setProperty("--cell", `${cell}px`);
-    this.#cells.style.setProperty("--gap", `${cell < 4 ? 0 : Math.ceil(cell / 10)}px`);
+    this.#cells.style.setProperty("--gap", `${pixels < 4 ? 0 : Math.ceil(pixels / 10) / devicePixelRatio}px`);
     return true;
   }
 
