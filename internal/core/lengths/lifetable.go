@@ -37,7 +37,7 @@ func (t *LifeTable) Fade(keep float64) {
 }
 
 // unseenHazard is the share of answers taken to end in each bin beyond any
-// seen so far: half of them are gone with each doubling and a half.
+// seen so far: over half of them are gone with each doubling.
 const unseenHazard = 0.1
 
 // priorAnswers is the weight of that guess against real counts.

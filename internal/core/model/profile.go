@@ -4,6 +4,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"math"
 )
 
 // ProfileFormat is the version of the profile file that this release writes.
@@ -58,8 +59,8 @@ func (p *Profile) Validate() error {
 		{"idle_w", p.IdleW},
 		{"prefill_w", p.PrefillW},
 	} {
-		if !(field.value > 0) {
-			return fmt.Errorf("%s: must be above 0", field.name)
+		if !(field.value > 0) || math.IsInf(field.value, 0) {
+			return fmt.Errorf("%s: must be a number above 0", field.name)
 		}
 	}
 	if len(p.Decode) == 0 {
@@ -67,7 +68,7 @@ func (p *Profile) Validate() error {
 	}
 	previous := 0.0
 	for i, point := range p.Decode {
-		if !(point.Running > previous && point.W >= p.IdleW) {
+		if !(point.Running > previous && point.W >= p.IdleW) || math.IsInf(point.Running+point.W, 0) {
 			return fmt.Errorf("decode[%d]: running must rise from point to point, and w must be at least idle_w", i)
 		}
 		previous = point.Running

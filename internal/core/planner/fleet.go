@@ -20,6 +20,7 @@ type machine struct {
 	heard     bool
 	heardAtS  float64
 	version   plan.Version
+	stranding stranding
 }
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
@@ -65,30 +66,44 @@ type routerState struct {
 	version  plan.Version
 }
 
-// span is a stretch of time.
-type span struct{ fromS, toS float64 }
+// stranding says whether a silent machine may be on an island with routers, which would wake it unseen.
+type stranding uint8
 
-func (s span) holds(atS float64) bool { return s.fromS <= atS && atS <= s.toS }
+const (
+	unjudged stranding = iota
+	newlyStranded
+	judged
+)
 
-// routerSilence is when routers fell silent. A machine that did so with them
-// may be on an island with them, where they wake it unseen.
-func (p *Planner) routerSilence(nowS float64) span {
-	silence := span{math.Inf(1), math.Inf(-1)}
-	silent := 0
+// findIslands marks, for one step, the machines that have just fallen silent together with a router.
+func (p *Planner) findIslands(nowS float64) {
+	var fallen []*machine
+	quiet := 0
 	for _, m := range p.machines {
 		if !m.heard || nowS-m.heardAtS > silentS/2 {
-			silent++
+			quiet++
+		}
+		switch {
+		case !m.silent(nowS):
+			m.stranding = unjudged
+		case m.stranding == unjudged && m.heard:
+			fallen = append(fallen, m)
+			fallthrough
+		default:
+			m.stranding = judged
 		}
 	}
-	if 2*silent > len(p.machines) {
-		return silence // it is this controller that is cut off
+	if len(fallen) == 0 || 2*quiet > len(p.machines) {
+		return // if most are quiet, it is this controller that is cut off
 	}
 	for _, r := range p.routers {
-		if nowS-r.heardAtS > silentS/2 {
-			silence = span{min(silence.fromS, r.heardAtS-silentS), max(silence.toS, r.heardAtS+silentS)}
+		if quietS := nowS - r.heardAtS; quietS > silentS/2 && quietS < 2*silentS {
+			for _, m := range fallen {
+				m.stranding = newlyStranded
+			}
+			return
 		}
 	}
-	return silence
 }
 
 // SetRoster replaces the list of gates. What is known about the ones that stay is kept.

@@ -105,11 +105,11 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 func (p *Planner) observe(nowS, elapsedS float64, commanded bool) {
 	p.traffic.advance(elapsedS)
 	p.service.advance(elapsedS)
-	island := p.routerSilence(nowS)
-	var draw draw
+	p.findIslands(nowS)
+	var total draw
 	for _, pool := range p.pools {
-		pool.observe(nowS, elapsedS, island)
-		draw.add(pool.draw)
+		pool.observe(nowS, elapsedS)
+		total.add(pool.draw)
 	}
-	p.power.advance(nowS, elapsedS, draw, commanded)
+	p.power.advance(nowS, elapsedS, total, commanded)
 }

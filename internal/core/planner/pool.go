@@ -8,8 +8,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/model"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 const (
@@ -32,6 +30,8 @@ type learned struct {
 	// IdleGain and BusyGain are measured power over the profile's.
 	IdleGain, BusyGain float64
 	IdleMeasured       bool
+	// MeanW is what an instance draws, on average over the pool.
+	MeanW float64
 	// Headroom multiplies the fewest instances that the model allows. Overflow raises it.
 	Headroom float64
 	// StartedPerS and OverflowPerS are recent rates.
@@ -78,121 +78,6 @@ func (p *pool) adoptInstances() {
 		if counts[name]++; counts[name] > most {
 			most, p.typical = counts[name], i.spec.Profile
 		}
-	}
-}
-
-func (p *pool) learn(i *instance, next report.Instance) {
-	p.Lives.Advance(i.state.Generated, next.Generated)
-	for _, finished := range next.Finished {
-		p.Lives.End(finished.OutputTokens)
-		p.Lanes.finished(finished)
-	}
-	for _, started := range next.Started {
-		p.Prompts.Add(started.PromptTokens)
-		p.Lanes.started(i.duty, started)
-		p.started++
-		if started.Overflow {
-			p.overflowed++
-		}
-	}
-}
-
-func (p *pool) observe(nowS, elapsedS float64, island span) {
-	p.observeTraffic(elapsedS)
-	p.usable, p.ranked, p.shared, p.busy, p.usableW, p.draw = p.usable[:0], false, 0, 0, 0, draw{}
-	var idle, busy ratio
-	var slowdown ratio
-	var unheard []*instance
-	for _, i := range p.instances {
-		profile := &i.spec.Profile
-		p.draw.accelerators += profile.Accelerators
-		p.draw.idleW += profile.IdleW
-		if !i.machine.heard {
-			unheard = append(unheard, i)
-			continue
-		}
-		watts, silent := p.watts(i), i.machine.silent(nowS)
-		if silent && island.holds(i.machine.heardAtS) {
-			p.draw.islandW += max(p.BusyGain*profile.DecodeW(1)-watts, 0)
-		}
-		p.draw.acceleratorW += watts
-		switch {
-		case silent:
-			p.assumeDrawing(i, watts)
-			continue
-		case i.machine.cordoned:
-			i.role, i.duty = plan.Barred, asleep
-		case !i.state.Up:
-			i.role, i.duty = plan.Out, asleep
-		default:
-			p.use(i, watts)
-		}
-		settled := nowS-i.changedAtS > settledReadingS && i.state.MeasuredW > 0 && i.state.Up
-		if i.running() > 0 {
-			i.followSlowdown(elapsedS)
-			slowdown.add(i.slowdown, 1)
-			if settled {
-				busy.add(float64(i.state.MeasuredW), i.profileW())
-			}
-		} else if settled {
-			idle.add(float64(i.state.MeasuredW), profile.IdleW)
-		}
-	}
-	// A machine that this leader has never heard from is taken to be like the rest.
-	meanW := p.draw.acceleratorW / float64(max(len(p.instances)-len(unheard), 1))
-	p.draw.unheard = len(unheard)
-	for _, i := range unheard {
-		watts := max(meanW, p.IdleGain*i.spec.Profile.IdleW)
-		p.draw.acceleratorW += watts
-		p.assumeDrawing(i, watts)
-	}
-	p.slowdown = cmp.Or(slowdown.value(), p.slowdown, 1)
-	p.profile = p.typical.Slowed(p.slowdown)
-	p.calibrate(elapsedS, idle, busy)
-}
-
-func (p *pool) use(i *instance, watts float64) {
-	p.usable = append(p.usable, i)
-	p.usableW += watts
-	if i.running() > 0 {
-		p.busy++
-	}
-	if i.state.Foreign > 0 {
-		p.shared++
-	}
-}
-
-func (p *pool) assumeDrawing(i *instance, watts float64) {
-	i.role, i.duty = plan.Out, asleep
-	if i.machine.cordoned {
-		i.role = plan.Barred
-	}
-	p.draw.silentAboveIdleW += watts - p.IdleGain*i.spec.Profile.IdleW
-	p.draw.silentBelowFullW += max(p.BusyGain*i.spec.Profile.PrefillW-watts, 0)
-}
-
-func (p *pool) observeTraffic(elapsedS float64) {
-	if elapsedS > 0 {
-		approach(&p.StartedPerS, float64(p.started)/elapsedS, elapsedS, 2)
-		approach(&p.OverflowPerS, float64(p.overflowed)/elapsedS, elapsedS, 2)
-		p.started, p.overflowed = 0, 0
-	}
-	p.Lives.Fade(fade(elapsedS, memoryFor(10_000, p.StartedPerS, 5, 300)))
-	p.Prompts.Fade(fade(elapsedS, memoryFor(1000, p.StartedPerS, 2, 30)))
-	p.answers = p.Lives.Survival()
-}
-
-// calibrate follows the accelerators' readings. The more instances a sample covers, the more it counts.
-func (p *pool) calibrate(elapsedS float64, idle, busy ratio) {
-	memoryS := func(r ratio) float64 { return 3 * float64(len(p.instances)+20) / float64(r.count+20) }
-	if busy.count > 0 {
-		approach(&p.BusyGain, min(max(busy.value(), 0.5), 2), elapsedS, memoryS(busy))
-	}
-	if idle.count > 0 {
-		p.IdleMeasured = true
-		approach(&p.IdleGain, min(max(idle.value(), 0.5), 2), elapsedS, memoryS(idle))
-	} else if !p.IdleMeasured {
-		p.IdleGain = p.BusyGain
 	}
 }
 
@@ -260,23 +145,4 @@ func (p *pool) settledW(awake int, t model.Traffic) float64 {
 	busyPartW := state.W - (1-state.BusyShare)*p.profile.IdleW
 	watts += float64(awake) * (p.BusyGain*busyPartW - state.BusyShare*p.idleW())
 	return watts + (float64(min(p.shared, awake))*(1-state.BusyShare)-p.Lanes.vacancies(awake))*p.wakeW()
-}
-
-// ratio is a sum of observed values over a sum of expected ones.
-type ratio struct {
-	observed, expected float64
-	count              int
-}
-
-func (r *ratio) add(observed, expected float64) {
-	r.observed += observed
-	r.expected += expected
-	r.count++
-}
-
-func (r *ratio) value() float64 {
-	if r.expected == 0 {
-		return 0
-	}
-	return r.observed / r.expected
 }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"sort"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -43,8 +42,8 @@ type draw struct {
 	idleW float64
 	// How far the silent instances could be below or above what is assumed for them.
 	silentAboveIdleW, silentBelowFullW float64
-	// islandW is what it would add if routers that fell silent with them woke them all.
-	islandW float64
+	// strandedW is what it would add to wake the instances that have just been found on an island.
+	strandedW float64
 }
 
 func (d *draw) add(other draw) {
@@ -52,37 +51,9 @@ func (d *draw) add(other draw) {
 	d.acceleratorW += other.acceleratorW
 	d.idleW += other.idleW
 	d.unheard += other.unheard
-	d.islandW += other.islandW
+	d.strandedW += other.strandedW
 	d.silentAboveIdleW += other.silentAboveIdleW
 	d.silentBelowFullW += other.silentBelowFullW
-}
-
-// sample is a power at a time.
-type sample struct {
-	AtS, KW float64
-}
-
-// trace is samples in order of time.
-type trace []sample
-
-func (t trace) since(fromS float64) trace {
-	return t[sort.Search(len(t), func(i int) bool { return t[i].AtS >= fromS }):]
-}
-
-// at is the first sample from that time on, or else the last one, or else 0.
-func (t trace) at(atS float64) float64 {
-	if len(t) == 0 {
-		return 0
-	}
-	return t[min(len(t)-len(t.since(atS)), len(t)-1)].KW
-}
-
-func (t trace) mean() float64 {
-	sum := 0.0
-	for _, s := range t {
-		sum += s.KW
-	}
-	return sum / float64(len(t))
 }
 
 // calibration is the part of the estimate that took time to learn.
@@ -122,8 +93,8 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	if now.silentBelowFullW < e.draw.silentBelowFullW {
 		e.SilentKW *= now.silentBelowFullW / e.draw.silentBelowFullW
 	}
-	if now.islandW > e.draw.islandW {
-		e.SilentKW += (now.islandW - e.draw.islandW) / 1000
+	if now.strandedW > 0 {
+		e.SilentKW += now.strandedW / 1000
 		e.islandUnseenS = nowS + plan.StaleS
 	}
 	if len(e.modelled) > 0 && (now.accelerators != e.draw.accelerators || now.unheard != e.draw.unheard) {
@@ -262,8 +233,8 @@ func (p *Planner) BaselineKW(nowS, windowS float64) (kw float64, measured bool) 
 	if len(estimated) == 0 {
 		return e.nowKW(), false
 	}
-	if metered := e.metered.since(estimated[0].AtS - 1); 2*len(metered) >= len(estimated) {
-		return metered.mean(), true
+	if metered := e.metered.since(estimated[0].AtS - 1); 2*metered.seconds() >= len(estimated) {
+		return metered.mean(), float64(e.metered.since(nowS-windowS).seconds()) >= windowS/2
 	}
 	return estimated.mean(), false
 }

@@ -19,6 +19,8 @@ const (
 	noiseMargin = 0.6
 	// warmS is how much traffic a planner must have seen before it can size the open set.
 	warmS = 1.5
+	// nearLeastFactor: overflow from an open set this near the fewest means that the fewest is too few.
+	nearLeastFactor = 1.25
 	// settlingS is how long after a change of command the fleet is unlike its steady state.
 	settlingS = 15.0
 )
@@ -110,19 +112,34 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	s.settled = p.settle(least, s.targetKW-max(s.SoonErrorKW, 0))
 	awake, onTarget := p.trim(least, s.settled, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
 
-	// The forecast's own error shows only once power has arrived, and while there is room to act on it.
-	missKW := p.power.instantKW() - s.targetKW
-	hasRoom := onTarget || s.SinceS > settlingS && s.settled.count != least.count && s.settled.count != p.everything().count
-	if arrived := s.SinceS > 3 && math.Abs(missKW) < 0.01*s.targetKW; arrived && hasRoom {
-		s.SoonErrorKW = min(max(s.SoonErrorKW+missKW*elapsedS/3, -0.02*s.targetKW), 0.02*s.targetKW)
-	}
-	if s.SinceS > settlingS && nowS < order.EndS {
-		approach(&s.SettledErrorKW, p.power.instantKW()-p.kwIf(p.settledW(awake)+p.drainingW(awake)), elapsedS, 8)
-	}
+	p.learnErrors(elapsedS, awake, least, onTarget, nowS < order.EndS)
 	for id, pool := range p.pools {
-		pool.adjustHeadroom(elapsedS, awake.count[id] < len(pool.usable) && awake.count[id] <= least.count[id]*5/4)
+		nearLeast := float64(awake.count[id]) <= nearLeastFactor*float64(least.count[id])
+		pool.adjustHeadroom(elapsedS, nearLeast && awake.count[id] < len(pool.usable))
 	}
 	return awake
+}
+
+// learnErrors corrects both loops' forecasts by what the fleet really draws.
+func (p *Planner) learnErrors(elapsedS float64, awake, least allocation, onTarget, holding bool) {
+	const (
+		soonMemoryS, settledMemoryS = 3, 8
+		// As shares of the power aimed for: how near it counts as arrived, and the most that the fast forecast is corrected.
+		arrivedShare, mostErrorShare = 0.01, 0.02
+	)
+	s := &p.steering
+	settled := s.SinceS > settlingS
+	// The fast forecast's own error shows only once power has arrived, and while there is room to act on it.
+	missKW := p.power.instantKW() - s.targetKW
+	arrived := s.SinceS > soonMemoryS && math.Abs(missKW) < arrivedShare*s.targetKW
+	hasRoom := onTarget || settled && s.settled.count != least.count && s.settled.count != p.everything().count
+	if arrived && hasRoom {
+		mostKW := mostErrorShare * s.targetKW
+		s.SoonErrorKW = min(max(s.SoonErrorKW+missKW*elapsedS/soonMemoryS, -mostKW), mostKW)
+	}
+	if settled && holding {
+		approach(&s.SettledErrorKW, p.power.instantKW()-p.kwIf(p.settledW(awake)+p.drainingW(awake)), elapsedS, settledMemoryS)
+	}
 }
 
 // drainingW is what instances outside the awake set still draw above idle.

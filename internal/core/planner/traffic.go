@@ -1,25 +1,10 @@
 package planner
 
 import (
-	"math"
-
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
-
-// fade is the share of an exponential average that is left after elapsedS.
-func fade(elapsedS, memoryS float64) float64 { return math.Exp(-elapsedS / memoryS) }
-
-// approach moves an exponential average toward a sample.
-func approach(average *float64, sample, elapsedS, memoryS float64) {
-	*average = sample + (*average-sample)*fade(elapsedS, memoryS)
-}
-
-// memoryFor is the time in which a stream gives that many samples, within bounds.
-func memoryFor(samples, perS, leastS, mostS float64) float64 {
-	return min(max(samples/max(perS, 1e-9), leastS), mostS)
-}
 
 // traffic is the recent flow of each class, as fading sums.
 type traffic struct {
@@ -35,7 +20,10 @@ func (t *traffic) add(started report.Started) {
 
 func (t *traffic) advance(elapsedS float64) {
 	t.SpanS += elapsedS
-	perS := (t.Requests[0] + t.Requests[1] + t.Requests[2]) / max(t.SpanS, 1e-9)
+	perS := 0.0
+	for _, requests := range t.Requests {
+		perS += requests / max(t.SpanS, 1e-9)
+	}
 	keep := fade(elapsedS, memoryFor(2000, perS, 3, 15))
 	t.SpanS *= keep
 	for class := range t.Requests {

@@ -1,0 +1,137 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+func (p *pool) learn(i *instance, next report.Instance) {
+	p.Lives.Advance(i.state.Generated, next.Generated)
+	for _, finished := range next.Finished {
+		p.Lives.End(finished.OutputTokens)
+		p.Lanes.finished(finished)
+	}
+	for _, started := range next.Started {
+		p.Prompts.Add(started.PromptTokens)
+		p.Lanes.started(i.duty, started)
+		p.started++
+		if started.Overflow {
+			p.overflowed++
+		}
+	}
+}
+
+// readings compares what a pool's instances report with their profiles.
+type readings struct {
+	idleW, busyW, slowdown ratio
+}
+
+func (r *readings) add(nowS float64, i *instance) {
+	power := &r.idleW
+	if i.running() > 0 {
+		power = &r.busyW
+		r.slowdown.add(i.slowdown, 1)
+	}
+	if nowS-i.changedAtS > settledReadingS && i.state.MeasuredW > 0 && i.state.Up {
+		power.add(float64(i.state.MeasuredW), i.profileW())
+	}
+}
+
+// observe works out from the latest reports which instances can be used, and what the pool draws.
+func (p *pool) observe(nowS, elapsedS float64) {
+	p.observeTraffic(elapsedS)
+	p.usable, p.ranked, p.shared, p.busy, p.usableW, p.draw = p.usable[:0], false, 0, 0, 0, draw{}
+	var seen readings
+	var unheard []*instance
+	for _, i := range p.instances {
+		p.draw.accelerators += i.spec.Profile.Accelerators
+		p.draw.idleW += i.spec.Profile.IdleW
+		switch {
+		case !i.machine.heard:
+			unheard = append(unheard, i)
+		case i.machine.silent(nowS):
+			p.assumeDrawing(i, p.watts(i))
+		default:
+			p.classify(i, elapsedS)
+			seen.add(nowS, i)
+		}
+	}
+	// A machine that this leader has never heard from is taken to be like the rest, or like the pool was.
+	if heard := len(p.instances) - len(unheard); heard > len(unheard) || heard > 0 && p.MeanW == 0 {
+		p.MeanW = p.draw.acceleratorW / float64(heard)
+	}
+	p.draw.unheard = len(unheard)
+	for _, i := range unheard {
+		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.spec.Profile.IdleW))
+	}
+	p.slowdown = cmp.Or(seen.slowdown.value(), p.slowdown, 1)
+	p.profile = p.typical.Slowed(p.slowdown)
+	p.calibrate(elapsedS, seen.idleW, seen.busyW)
+}
+
+// classify accounts for an instance that is reporting.
+func (p *pool) classify(i *instance, elapsedS float64) {
+	watts := p.watts(i)
+	p.draw.acceleratorW += watts
+	if i.running() > 0 {
+		i.followSlowdown(elapsedS)
+	}
+	if i.machine.cordoned || !i.state.Up {
+		i.setAside()
+		return
+	}
+	p.usable = append(p.usable, i)
+	p.usableW += watts
+	if i.running() > 0 {
+		p.busy++
+	}
+	if i.state.Foreign > 0 {
+		p.shared++
+	}
+}
+
+// assumeDrawing accounts for an instance that is not reporting.
+func (p *pool) assumeDrawing(i *instance, watts float64) {
+	i.setAside()
+	profile := &i.spec.Profile
+	p.draw.acceleratorW += watts
+	p.draw.silentAboveIdleW += watts - p.IdleGain*profile.IdleW
+	p.draw.silentBelowFullW += max(p.BusyGain*profile.PrefillW-watts, 0)
+	if i.machine.stranding == newlyStranded {
+		p.draw.strandedW += max(p.BusyGain*profile.DecodeW(1)-watts, 0)
+	}
+}
+
+func (i *instance) setAside() {
+	i.role, i.duty = plan.Out, asleep
+	if i.machine.cordoned {
+		i.role = plan.Barred
+	}
+}
+
+func (p *pool) observeTraffic(elapsedS float64) {
+	if elapsedS > 0 {
+		approach(&p.StartedPerS, float64(p.started)/elapsedS, elapsedS, 2)
+		approach(&p.OverflowPerS, float64(p.overflowed)/elapsedS, elapsedS, 2)
+		p.started, p.overflowed = 0, 0
+	}
+	p.Lives.Fade(fade(elapsedS, memoryFor(10_000, p.StartedPerS, 5, 300)))
+	p.Prompts.Fade(fade(elapsedS, memoryFor(1000, p.StartedPerS, 2, 30)))
+	p.answers = p.Lives.Survival()
+}
+
+// calibrate follows the accelerators' readings. The more instances a sample covers, the more it counts.
+func (p *pool) calibrate(elapsedS float64, idle, busy ratio) {
+	memoryS := func(r ratio) float64 { return 3 * float64(len(p.instances)+20) / float64(r.count+20) }
+	if busy.count > 0 {
+		approach(&p.BusyGain, min(max(busy.value(), 0.5), 2), elapsedS, memoryS(busy))
+	}
+	if idle.count > 0 {
+		p.IdleMeasured = true
+		approach(&p.IdleGain, min(max(idle.value(), 0.5), 2), elapsedS, memoryS(idle))
+	} else if !p.IdleMeasured {
+		p.IdleGain = p.BusyGain
+	}
+}

@@ -1,0 +1,45 @@
+package planner
+
+import (
+	"math"
+	"sort"
+)
+
+// sample is a power at a time.
+type sample struct {
+	AtS, KW float64
+}
+
+// trace is samples in order of time.
+type trace []sample
+
+func (t trace) since(fromS float64) trace {
+	return t[sort.Search(len(t), func(i int) bool { return t[i].AtS >= fromS }):]
+}
+
+// at is the first sample from that time on, or else the last one, or else 0.
+func (t trace) at(atS float64) float64 {
+	if len(t) == 0 {
+		return 0
+	}
+	return t[min(len(t)-len(t.since(atS)), len(t)-1)].KW
+}
+
+// seconds counts the seconds that have a sample.
+func (t trace) seconds() int {
+	count := 0
+	for i, s := range t {
+		if i == 0 || math.Floor(s.AtS) != math.Floor(t[i-1].AtS) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t trace) mean() float64 {
+	sum := 0.0
+	for _, s := range t {
+		sum += s.KW
+	}
+	return sum / float64(len(t))
+}
