@@ -130,6 +130,12 @@ func (w *world) elect(winner *controller) {
 	c.version = plan.Version{Term: c.version.Term + 1}
 	c.planner = w.policy.NewPlanner(planner.Settings{Targets: w.run.Targets, Site: w.site, Prepare: true})
 	c.planner.SetRoster(w.roster)
+	// Each follower brings the memory that it has, and the newest wins.
+	for _, member := range c.members {
+		if member.memory != nil && (winner.memory == nil || member.memoryS > winner.memoryS) && w.carries(&member.node, &winner.node) {
+			winner.memory, winner.memoryS = member.memory, member.memoryS
+		}
+	}
 	if winner.memory != nil {
 		c.planner.Restore(winner.memoryS, *winner.memory)
 	}
