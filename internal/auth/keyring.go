@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -85,7 +86,10 @@ func sameContent(was, now os.FileInfo) bool {
 func (k *Keyring) Problem() error {
 	k.reloading.Lock()
 	defer k.reloading.Unlock()
-	return k.problem
+	if k.problem == nil {
+		return nil
+	}
+	return fmt.Errorf("the old keys stay in force: %w", k.problem)
 }
 
 // Watch reloads the file within a second of each change, until ctx ends.
