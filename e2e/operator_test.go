@@ -187,13 +187,17 @@ func TestOnlyAControllersCertificateReachesTheLeadersInside(t *testing.T) {
 	require.NoError(t, err)
 	address, err := site.Controller(leader.Name)
 	require.NoError(t, err)
-	for _, sender := range []*local.Process{cluster.Machines[0].Gate, cluster.Routers[0], others[0]} {
-		identity, err := pki.Load(site.Certificates, sender.Name)
+	authority, err := pki.OpenAuthority(site.Certificates)
+	require.NoError(t, err)
+	_, err = authority.Issue(pki.Peer{Role: pki.Relay, Name: "relay"}, time.Hour)
+	require.NoError(t, err)
+	for _, sender := range []string{cluster.Machines[0].Gate.Name, cluster.Routers[0].Name, "relay", others[0].Name} {
+		identity, err := pki.Load(site.Certificates, sender)
 		require.NoError(t, err)
 		conn, err := tls.Dial("tcp", address.Raft, identity.ClientConfig(pki.Controller, leader.Name))
 		require.NoError(t, err)
 		const greeting = "\x04\x00\x00\x00\x00\x00\x00\x00\x00"
-		body := fmt.Sprintf(`{"id": %q, "cut_kw": 1, "for_s": 60}`, sender.Name)
+		body := fmt.Sprintf(`{"id": %q, "cut_kw": 1, "for_s": 60}`, sender)
 		fmt.Fprintf(conn, "%sPOST /v1/curtailments HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", greeting, len(body), body)
 		_, _ = io.Copy(io.Discard, conn)
 		conn.Close()

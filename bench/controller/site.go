@@ -79,14 +79,14 @@ func (s *site) layOut(binary string) error {
 	path := filepath.Join(s.dir, config.FileName)
 	for i := range voters + *relays {
 		web, feed, raft, profiler := addresses[4*i], addresses[4*i+1], addresses[4*i+2], addresses[4*i+3]
-		name := fmt.Sprint("controller-", i)
+		role, name := pki.Controller, fmt.Sprint("controller-", i)
 		if i < voters {
 			s.config.Controllers = append(s.config.Controllers, config.Controller{Name: name, Raft: raft, Feed: feed, URL: "http://" + web})
 		} else {
-			name = fmt.Sprint("relay-", i-voters)
+			role, name = pki.Relay, fmt.Sprint("relay-", i-voters)
 			s.config.Relays = append(s.config.Relays, config.Relay{Name: name, Feed: feed})
 		}
-		if _, err := s.identity(pki.Controller, name); err != nil {
+		if _, err := s.identity(role, name); err != nil {
 			return err
 		}
 		s.processes = append(s.processes, local.NewProcess(name, "http://"+web, s.dir, *cores, binary, "controller",

@@ -16,7 +16,7 @@ func newCerts() *cobra.Command {
 	var configPath string
 	var days int
 	cmd := &cobra.Command{
-		Use:     "certs controller|router|gate NAME...",
+		Use:     "certs controller|relay|router|gate NAME...",
 		GroupID: groupDeploy,
 		Short:   "Issue or renew nodes' certificates",
 		Long: `Issue a key and a certificate for each named node, as NAME.pem in the config's
@@ -24,7 +24,7 @@ certificates directory, which must hold the site's ca.key. Copy that file and ca
 but never ca.key, to the node's host. A node reads them when it starts.`,
 		Example:   "  ebbgate certs gate gpu-{001..250}",
 		Args:      cobra.MinimumNArgs(2),
-		ValidArgs: []string{string(pki.Controller), string(pki.Router), string(pki.Gate)},
+		ValidArgs: []string{string(pki.Controller), string(pki.Relay), string(pki.Router), string(pki.Gate)},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			role, err := pki.ParseRole(args[0])
 			if err != nil {

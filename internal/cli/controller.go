@@ -21,7 +21,8 @@ func newControllerCommand() *cobra.Command {
 disk, and their leader sends a plan to every router and gate five times a second.
 Any of them serves the control API and the dashboard.
 
-One that the config lists under relays only passes plans and reports on.`,
+One that the config lists under relays only passes plans and reports on, and needs
+a relay's certificate.`,
 		Example: "  ebbgate controller --config /etc/ebbgate/ebbgate.yaml --name controller-0 --data-dir /var/lib/ebbgate",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

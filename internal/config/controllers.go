@@ -60,6 +60,15 @@ type Relay struct {
 	Feed string `yaml:"feed"`
 }
 
+// Relay finds a relay by name.
+func (c *Config) Relay(name string) (Relay, bool) {
+	i := slices.IndexFunc(c.Relays, func(relay Relay) bool { return relay.Name == name })
+	if i < 0 {
+		return Relay{}, false
+	}
+	return c.Relays[i], true
+}
+
 // VoterFeeds lists the feed addresses of the voting controllers.
 func (c *Config) VoterFeeds() (addresses []string) {
 	for _, controller := range c.Controllers {

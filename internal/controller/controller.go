@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/auth"
@@ -40,8 +39,8 @@ func (l Listeners) Close() {
 
 // Addresses returns where the config says that the named controller listens. A relay has no Raft address.
 func Addresses(site *config.Config, name string) (feedAddress, raftAddress string, err error) {
-	if i := slices.IndexFunc(site.Relays, func(relay config.Relay) bool { return relay.Name == name }); i >= 0 {
-		return site.Relays[i].Feed, "", nil
+	if relay, isRelay := site.Relay(name); isRelay {
+		return relay.Feed, "", nil
 	}
 	own, err := site.Controller(name)
 	return own.Feed, own.Raft, err
@@ -51,7 +50,7 @@ func Addresses(site *config.Config, name string) (feedAddress, raftAddress strin
 // A leader then hands over before it stops serving, so that plans do not pause for an election.
 func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners) error {
 	defer listeners.Close()
-	if _, err := n.Config.Controller(n.Name); err != nil {
+	if n.Identity.Role == pki.Relay {
 		return runRelay(ctx, n, listeners)
 	}
 	if dataDir == "" {
@@ -77,6 +76,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	})
 	api := control.New(control.Config{Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log})
 	site.recorder = api
+	api.Warn(keys.Problem)
 	runGrid, err := gridLink(n, commands, api)
 	if err != nil {
 		return errors.Join(err, commands.Close())

@@ -19,7 +19,7 @@ import (
 func TestReportsGoUpAndPlansComeDownThroughRelays(t *testing.T) {
 	s := newSite(t)
 	root := s.hub("root")
-	relay := s.hub("relay", s.hub("follower", root))
+	relay := s.hubAs(pki.Relay, "relay", s.hub("follower", root))
 	a, b := s.gate("a", relay), s.gate("b", root)
 	router, _ := s.router(s.options(pki.Router, "router", relay))
 	leader := s.lead(root, 1)

@@ -59,7 +59,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS/4, h.pulseIfIdle) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })
 	context.AfterFunc(ctx, func() { listener.Close() })
-	config := h.Identity.ServerConfig(pki.Gate, pki.Router, pki.Controller)
+	config := h.Identity.ServerConfig(pki.Roles...)
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -86,7 +86,7 @@ type Stats struct {
 // Stats returns the hub's counts.
 func (h *Hub) Stats() Stats {
 	stats := Stats{
-		Streams:   map[pki.Role]int{pki.Gate: 0, pki.Router: 0, pki.Controller: 0},
+		Streams:   map[pki.Role]int{pki.Gate: 0, pki.Router: 0, pki.Relay: 0, pki.Controller: 0},
 		SentBytes: h.sentBytes.Load(), Moves: h.uplink.moves.Load(),
 	}
 	h.eachPeer(func(p *peer) { stats.Streams[p.Role]++ })

@@ -59,7 +59,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 		defer cancel()
 		p.writeAll(ctx, greeted.Roster)
 	})
-	if p.Role == pki.Controller {
+	if p.Role == pki.Controller || p.Role == pki.Relay {
 		p.wake()
 		p.logEnd("dropped a feed stream", p.readAll(maxFrameBytes, p.takeFromHub))
 		return
@@ -214,7 +214,12 @@ func (p *peer) takeFromHub(k kind, payload []byte) error {
 			p.hub.funnel.declare(gates...)
 		}
 		return err
+	case kindMemory:
+		if p.Role != pki.Controller {
+			return fmt.Errorf("%s sent a leader's memory, which only controllers hold", p.Peer)
+		}
+		return p.hub.takeLegacy(payload)
 	default:
-		return p.hub.takeFromAbove(k, payload, &p.ahead)
+		return p.hub.take(k, payload, &p.ahead)
 	}
 }

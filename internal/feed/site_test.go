@@ -69,7 +69,11 @@ type testHub struct {
 }
 
 func (s *site) hub(name string, above ...*testHub) *testHub {
-	hub, listener := NewHub(s.options(pki.Controller, name, above...)), s.listen()
+	return s.hubAs(pki.Controller, name, above...)
+}
+
+func (s *site) hubAs(role pki.Role, name string, above ...*testHub) *testHub {
+	hub, listener := NewHub(s.options(role, name, above...)), s.listen()
 	return &testHub{hub, listener.Addr().String(), s.start(func(ctx context.Context) { hub.Serve(ctx, listener) })}
 }
 

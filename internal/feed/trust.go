@@ -25,7 +25,11 @@ func (t trust) check(message, proof []byte) error {
 }
 
 func (t trust) dial(ctx context.Context, through *net.Dialer, address string) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: through, Config: t.identity.ClientConfig(pki.Controller, "")}
+	above := []pki.Role{pki.Controller, pki.Relay}
+	if t.identity.Role == pki.Controller { // it takes the leader's memory from above, which is not signed
+		above = []pki.Role{pki.Controller}
+	}
+	dialer := tls.Dialer{NetDialer: through, Config: t.identity.ClientConfigForAny(above...)}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

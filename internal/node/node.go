@@ -44,6 +44,7 @@ type Node struct {
 }
 
 // New loads the site config and the node's certificate, which must be for role.
+// A controller that the config lists under relays needs a relay's.
 func New(flags Flags, role pki.Role) (*Node, error) {
 	site, err := config.Load(flags.ConfigPath)
 	if err != nil {
@@ -56,6 +57,9 @@ func New(flags Flags, role pki.Role) (*Node, error) {
 	n.Config = site
 	if n.Identity, err = pki.Load(site.Certificates, n.Name); err != nil {
 		return nil, err
+	}
+	if _, isRelay := site.Relay(n.Name); isRelay && role == pki.Controller {
+		role = pki.Relay
 	}
 	if n.Identity.Role != role {
 		return nil, fmt.Errorf("the certificate of %s is for a %s, not a %s", n.Name, n.Identity.Role, role)

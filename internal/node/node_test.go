@@ -84,6 +84,20 @@ func TestRefusesAnotherRolesCertificateAndBadFlags(t *testing.T) {
 	assert.ErrorContains(t, err, "--log-level")
 }
 
+func TestARelayDoesNotRunOnAControllersCertificate(t *testing.T) {
+	certificates, flags := siteWithRouter(t)
+	site, err := config.Load(flags.ConfigPath)
+	require.NoError(t, err)
+	flags.Name, site.Relays = "relay-1", []config.Relay{{Name: "relay-1", Feed: "127.0.0.1:9"}}
+	require.NoError(t, site.Write(flags.ConfigPath, ""))
+	certificates.Identity(pki.Controller, flags.Name)
+	_, err = New(flags, pki.Controller)
+	require.ErrorContains(t, err, "for a controller, not a relay")
+	certificates.Identity(pki.Relay, flags.Name)
+	_, err = New(flags, pki.Controller)
+	assert.NoError(t, err)
+}
+
 func TestRenewedPublicCertificateNeedsNoRestart(t *testing.T) {
 	certificates, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)

@@ -49,7 +49,7 @@ func Load(dir, name string) (*Identity, error) {
 		return nil, fmt.Errorf("%s: the key must be Ed25519", path)
 	}
 	id := &Identity{Peer: peerIn(own.Leaf), own: own, key: key, roots: roots}
-	if err := id.check(own.Leaf, name, Controller, Router, Gate); err != nil {
+	if err := id.check(own.Leaf, name, Roles...); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return id, nil
@@ -86,9 +86,18 @@ func (id *Identity) ServerConfig(roles ...Role) *tls.Config {
 	return config
 }
 
-// ClientConfig connects only to the site's node of that role and name. An empty name allows any.
+// ClientConfig connects only to the site's node of that role and name.
 func (id *Identity) ClientConfig(role Role, name string) *tls.Config {
-	config := id.tlsConfig(name, role)
+	return id.clientConfig(name, role)
+}
+
+// ClientConfigForAny connects to any of the site's nodes that has one of the roles.
+func (id *Identity) ClientConfigForAny(roles ...Role) *tls.Config {
+	return id.clientConfig("", roles...)
+}
+
+func (id *Identity) clientConfig(name string, roles ...Role) *tls.Config {
+	config := id.tlsConfig(name, roles...)
 	// Nodes are known by role and name, not by host: VerifyConnection does the whole check.
 	config.InsecureSkipVerify = true
 	return config

@@ -21,14 +21,19 @@ type Role string
 // The roles.
 const (
 	Controller Role = "controller"
-	Router     Role = "router"
-	Gate       Role = "gate"
+	// Relay passes plans and reports on. It cannot vote, command or sign a plan.
+	Relay  Role = "relay"
+	Router Role = "router"
+	Gate   Role = "gate"
 )
+
+// Roles lists every role.
+var Roles = []Role{Controller, Relay, Router, Gate}
 
 // ParseRole checks a role's name.
 func ParseRole(text string) (Role, error) {
-	if !slices.Contains([]Role{Controller, Router, Gate}, Role(text)) {
-		return "", fmt.Errorf("unknown role %q: use controller, router or gate", text)
+	if !slices.Contains(Roles, Role(text)) {
+		return "", fmt.Errorf("unknown role %q: use controller, relay, router or gate", text)
 	}
 	return Role(text), nil
 }

@@ -47,14 +47,14 @@ func TestConnectionsCheckRoleNameAndSite(t *testing.T) {
 	require.NoError(t, clientErr)
 	assert.Equal(t, pki.Peer{Role: pki.Router, Name: "r1"}, seen)
 
-	_, serverErr, _ = handshake(t, gate.ServerConfig(pki.Controller), router.ClientConfig(pki.Gate, ""))
+	_, serverErr, _ = handshake(t, gate.ServerConfig(pki.Controller), router.ClientConfigForAny(pki.Gate))
 	assert.ErrorIs(t, serverErr, pki.ErrWrongPeer, "a client of the wrong role")
-	_, _, clientErr = handshake(t, gate.ServerConfig(pki.Router), router.ClientConfig(pki.Controller, ""))
+	_, _, clientErr = handshake(t, gate.ServerConfig(pki.Router), router.ClientConfigForAny(pki.Controller))
 	assert.ErrorIs(t, clientErr, pki.ErrWrongPeer, "a gate that poses as a controller")
 	_, _, clientErr = handshake(t, gate.ServerConfig(pki.Router), router.ClientConfig(pki.Gate, "g2"))
 	assert.ErrorIs(t, clientErr, pki.ErrWrongPeer, "another gate")
 
-	trusting := pkitest.New(t).Identity(pki.Router, "r1").ClientConfig(pki.Gate, "")
+	trusting := pkitest.New(t).Identity(pki.Router, "r1").ClientConfigForAny(pki.Gate)
 	trusting.VerifyConnection = nil
 	_, serverErr, _ = handshake(t, gate.ServerConfig(pki.Router), trusting)
 	assert.ErrorContains(t, serverErr, "unknown authority", "another site's router")
@@ -73,6 +73,8 @@ func TestOnlyTheSitesControllersSignPlans(t *testing.T) {
 	assert.Error(t, reader.Verify(controller.Certificate(), []byte("open everything"), controller.Sign(plan)))
 	assert.Error(t, reader.Verify(controller.Certificate(), plan, gate.Sign(plan)))
 	assert.ErrorIs(t, reader.Verify(gate.Certificate(), plan, gate.Sign(plan)), pki.ErrWrongPeer)
+	relay := site.Identity(pki.Relay, "relay-1")
+	assert.ErrorIs(t, reader.Verify(relay.Certificate(), plan, relay.Sign(plan)), pki.ErrWrongPeer)
 	assert.Error(t, reader.Verify(stranger.Certificate(), plan, stranger.Sign(plan)))
 	assert.Error(t, reader.Verify(nil, plan, nil))
 }

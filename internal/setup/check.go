@@ -45,6 +45,9 @@ func checkCertificates(out io.Writer, site *config.Config) ([]*pki.Identity, err
 		if _, notListed := site.Controller(id.Name); notListed == nil && id.Role != pki.Controller {
 			err = errors.Join(err, fmt.Errorf("certificates: %s is a controller, but its certificate is for a %s", id.Name, id.Role))
 		}
+		if _, isRelay := site.Relay(id.Name); isRelay && id.Role != pki.Relay {
+			err = errors.Join(err, fmt.Errorf("certificates: %s is a relay, but its certificate is for a %s", id.Name, id.Role))
+		}
 	}
 	if len(identities) > 0 {
 		first := slices.MinFunc(identities, func(a, b *pki.Identity) int { return a.Expires().Compare(b.Expires()) })
