@@ -23,11 +23,14 @@ Three details mattered:
 | Symptom | Cause | Fix |
 |---|---|---|
 | A 150 kW cut peaked at 194 kW | The forecast assumed that the 20 empty solos would fill. Some are always empty, so it read 20 kW high | Subtract standing vacancies: peak 179 kW |
-| Cuts averaged 99.3 to 100.4% | The meter reads 0.5% high, and a 30-sample baseline is a few kW off | Margin from 1.5% to 2%, and at least 0.6 of the traffic's noise |
+| Cuts averaged 99.3 to 100.4% | The meter reads 0.5% high, and a 30-sample baseline is a few kW off | Margin from 1.5% to 2%, and at least 0.9 of the traffic's noise |
 | A small cut moved 7 to 17% of flexible work | Near the deadline, noise made the forecast look late | No such move in the last 2 s |
 | With Mooncake's prompts the least open set grew 2.3 times, and 67% of flexible work moved | It grew whenever 1% of requests overflowed, but a 100,000-token prompt always needs an empty instance | Tolerate 5%: 36% moved |
 | Cuts of 400 and 700 kW peaked 25 to 40 kW over, about 5 s in | The forecast gave busy instances the doubled share that two choices give only to idle ones, and the margin added to it | Separate rates, and the margin comes in between 7 and 22 s: peaks of 423 and 732 kW. Allowing for the reports' travel time instead changed nothing, and made a fleet with equal answers swing |
 | An island of routers and machines, cut off in mid-drain, left status at `holding` with 83% delivered | Its routers woke its machines, which the meter showed 4 s later | Machines that fall silent together with routers are assumed busy |
+| A leader elected in mid-drain overshot by 10% | It compared a 2 s old meter reading with its model of the present | Readings from before a planner began are not compared |
+| A leader with no memory woke 27 of 120 kW | It sized the open set from one report | For 1.5 s it keeps awake what is busy. Controllers also keep the memory on disk |
+| Assuming an island busy made status wrong for 10 s when the controller itself was cut off | Every machine was "on an island", and the meter corrected slowly | The guess is made once, only for a minority of machines, and the meter overrules it within a second |
 
 ## Chosen without a comparison
 

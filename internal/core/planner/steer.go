@@ -16,7 +16,7 @@ const (
 	// trimReserve is the share of a cut kept in hand for the fast loop before flexible work is moved.
 	trimReserve = 0.03
 	// noiseMargin is the least margin, as a share of the noise, so that a small cut is whole too.
-	noiseMargin = 0.6
+	noiseMargin = 0.9
 	// warmS is how much traffic a planner must have seen before it can size the open set.
 	warmS = 1.5
 	// nearLeastFactor: overflow from an open set this near the fewest means that the fewest is too few.
