@@ -33,7 +33,7 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 	switch {
 	case !h.Stale(nowS) || role == Barred:
 		return role
-	case h.Plan.Cut == nil || h.Plan.Fallback[slot] || releaseOrder(slot) < h.released(nowS):
+	case h.Plan.Cut == nil || h.Plan.Fallback[slot] || slot.Scattered() < h.released(nowS):
 		return Open
 	default:
 		return Closed
@@ -65,10 +65,4 @@ func (h Held) released(nowS float64) float64 {
 	default:
 		return sinceS / spanS
 	}
-}
-
-// releaseOrder spreads slots evenly over [0, 1), the same way on every node.
-func releaseOrder(slot Slot) float64 {
-	const goldenRatio32 = 2654435769
-	return float64(uint32(slot)*goldenRatio32) / (1 << 32)
 }

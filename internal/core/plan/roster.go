@@ -10,6 +10,12 @@ import (
 // Slot is an instance's position in a plan.
 type Slot int32
 
+// Scattered maps slots evenly over [0, 1), the same way on every node, with neighbours far apart.
+func (s Slot) Scattered() float64 {
+	const goldenRatio32 = 2654435769
+	return float64(uint32(s)*goldenRatio32) / (1 << 32)
+}
+
 // Instance is what a gate declares about one of its engines.
 type Instance struct {
 	Name     string

@@ -82,7 +82,7 @@ func (p *pool) rank() {
 		if a.backlog != b.backlog {
 			return cmp.Compare(b.backlog, a.backlog)
 		}
-		return int(a.slot - b.slot)
+		return cmp.Compare(a.slot.Scattered(), b.slot.Scattered()) // so that one machine's failure takes few open instances
 	})
 }
 
