@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +17,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/requestlog"
 	"github.com/ebbgate/ebbgate/internal/router"
 )
+
+const routerGCPercent = 40
 
 type routerFlags struct {
 	node.Flags
@@ -49,6 +53,11 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	n, err := node.New(flags.Flags, pki.Router)
 	if err != nil {
 		return err
+	}
+	// A router's heap is mostly open streams, and it makes little garbage. Go's
+	// default would keep as much again in reserve.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(routerGCPercent)
 	}
 	keys, err := auth.Open(n.Config.Credentials)
 	if err != nil {

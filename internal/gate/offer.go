@@ -17,12 +17,15 @@ func (g *Gate) serveOffer(ctx context.Context, stream *gatelink.Stream, offer *g
 	if r == nil {
 		return
 	}
-	var commit gatelink.Commit
-	if err != nil || stream.Expect(&commit) != nil {
+	var commit *gatelink.Commit
+	if err == nil {
+		commit, err = stream.AwaitCommit()
+	}
+	if err != nil {
 		r.revoke()
 		return
 	}
-	g.relay(stream, r, r.start(ctx, &commit))
+	g.relay(stream, r, r.start(ctx, commit))
 }
 
 func (g *Gate) hold(offer *gatelink.Offer) (*run, gatelink.Reply) {

@@ -89,7 +89,9 @@ type Reply struct {
 // Commit starts the work. From the moment it is sent, the request is accepted.
 type Commit struct {
 	RequestID string
-	Body      []byte
+	// Body travels after the message, as it is, to spare copies of a long prompt.
+	Body      []byte `cbor:"-"`
+	BodyBytes int
 	// Mark and Text are how much of the answer the client already has.
 	Mark string `cbor:",omitempty"`
 	Text []byte `cbor:",omitempty"`

@@ -55,6 +55,30 @@ func (s *Stream) Send(message Message) error {
 	return err
 }
 
+// Commit starts the work that the stream's hold is for. It fills in BodyBytes.
+func (s *Stream) Commit(commit *Commit) error {
+	commit.BodyBytes = len(commit.Body)
+	if err := s.Send(commit); err != nil {
+		return err
+	}
+	_, err := s.mux.Write(commit.Body)
+	return err
+}
+
+// AwaitCommit reads a Commit with its body.
+func (s *Stream) AwaitCommit() (*Commit, error) {
+	commit := new(Commit)
+	if err := s.Expect(commit); err != nil {
+		return nil, err
+	}
+	if commit.BodyBytes < 0 || commit.BodyBytes > chat.MaxBodyBytes {
+		return nil, fmt.Errorf("%w: a body of %d bytes", errMalformed, commit.BodyBytes)
+	}
+	commit.Body = make([]byte, commit.BodyBytes)
+	_, err := io.ReadFull(s.mux, commit.Body)
+	return commit, err
+}
+
 // Receive reads the message with which a router opens a stream.
 func (s *Stream) Receive() (Message, error) {
 	k, payload, err := s.readFrame()

@@ -2,6 +2,7 @@ package gatelink
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"math"
 	"net"
@@ -19,7 +20,6 @@ const (
 	gateWindowBytes   = 1 << 20
 	routerWindowBytes = 32 << 10
 	readBufferBytes   = 4 << 10
-	maxSpareBytes     = 64 << 10
 )
 
 // What this file knows of smux's frames: a version, a command, a length and a stream.
@@ -60,10 +60,10 @@ type wire struct {
 	heard  atomic.Bool
 	wrote  atomic.Bool
 
-	mu       sync.Mutex
-	drained  sync.Cond
-	queued   []byte
-	spare    []byte
+	mu      sync.Mutex
+	drained sync.Cond
+	// queued is nil when nothing waits, so that an idle link holds no buffer.
+	queued   *bytes.Buffer
 	flushing bool
 	closed   bool
 }
@@ -91,21 +91,21 @@ func (w *wire) Write(frame []byte) (int, error) { return w.WriteBuffers([][]byte
 func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for len(w.queued) > maxQueuedBytes && !w.closed {
+	for w.queued != nil && w.queued.Len() > maxQueuedBytes && !w.closed {
 		w.drained.Wait()
 	}
 	if w.closed {
 		return 0, net.ErrClosed
 	}
-	before := len(w.queued)
+	size := 0
 	for _, part := range parts {
-		w.queued = append(w.queued, part...)
+		size += w.enqueue(part)
 	}
 	if len(parts) != 2 || !canWait(parts[0], parts[1]) {
 		w.wrote.Store(true)
 		w.startFlush()
 	}
-	return len(w.queued) - before, nil
+	return size, nil
 }
 
 // pulse tells the peer that this end is alive. smux writes whole frames, so it cannot split one.
@@ -113,9 +113,19 @@ func (w *wire) pulse() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.flushing && !w.closed {
-		w.queued = append(w.queued, pulse...)
+		w.enqueue(pulse)
 		w.startFlush()
 	}
+}
+
+var queueBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (w *wire) enqueue(data []byte) int {
+	if w.queued == nil {
+		w.queued = queueBuffers.Get().(*bytes.Buffer)
+	}
+	w.queued.Write(data)
+	return len(data)
 }
 
 func (w *wire) startFlush() {
@@ -128,18 +138,16 @@ func (w *wire) startFlush() {
 func (w *wire) flush() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for len(w.queued) > 0 && !w.closed {
+	for w.queued != nil && !w.closed {
 		batch := w.queued
-		w.queued, w.spare = w.spare[:0], nil
+		w.queued = nil
 		w.mu.Unlock()
-		_, err := w.conn.Write(batch)
-		if err != nil {
+		if _, err := batch.WriteTo(w.conn); err != nil {
 			w.Close()
+		} else {
+			queueBuffers.Put(batch)
 		}
 		w.mu.Lock()
-		if cap(batch) <= maxSpareBytes {
-			w.spare = batch
-		}
 		w.drained.Broadcast()
 	}
 	w.flushing = false

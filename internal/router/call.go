@@ -149,8 +149,8 @@ func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
 	}
 	c.accept()
 	defer context.AfterFunc(c.ctx, hold.stream.Close)()
-	// The commit may have arrived even if Send fails. Either way relay finds out.
-	_ = hold.stream.Send(&gatelink.Commit{
+	// The commit may have arrived even if sending fails. Either way relay finds out.
+	_ = hold.stream.Commit(&gatelink.Commit{
 		RequestID: c.id, Body: c.request.Body, Mark: string(c.mark), Text: c.text,
 		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.silences,
 	})
