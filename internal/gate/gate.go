@@ -65,6 +65,7 @@ type Gate struct {
 	instances []*instance
 	answers   *answers
 	directory *directory
+	startedS  float64
 	leases    leases
 	metrics   *metrics
 	// awake stands still while the process is paused, so that waking does not look like everyone else's silence.
@@ -79,7 +80,7 @@ type Gate struct {
 
 // New returns a gate that has asked each engine once what it serves and how busy it is.
 func New(ctx context.Context, options Options) (*Gate, error) {
-	g := &Gate{Options: options, answers: newAnswers(), directory: newDirectory()}
+	g := &Gate{Options: options, answers: newAnswers(), directory: newDirectory(), startedS: options.Clock.NowS()}
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
 		if err != nil {
@@ -175,7 +176,8 @@ func (g *Gate) handle(ctx context.Context, stream *gatelink.Stream) {
 	case *gatelink.Attach:
 		g.serveAttach(stream, message)
 	case *gatelink.Claim:
-		_ = stream.Send(&gatelink.Claimed{Pointer: g.directory.claim(g.Clock.NowS(), message)})
+		nowS := g.Clock.NowS()
+		_ = stream.Send(&gatelink.Claimed{Pointer: g.directory.claim(nowS, message), Unsure: nowS-g.startedS < generationS})
 	case *gatelink.Lease:
 		g.leases.serve(stream, message)
 	case *gatelink.Gossip:

@@ -175,6 +175,8 @@ const ReclaimS = 60.0
 // Claimed gives the pointer that the key has after a Claim, if any.
 type Claimed struct {
 	Pointer *Pointer `cbor:",omitempty"`
+	// Unsure is set by a gate that started so recently that it may have lost an earlier pointer for the key.
+	Unsure bool `cbor:",omitempty"`
 }
 
 // Lease takes one of an API key's places for as long as its stream is open.

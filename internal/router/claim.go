@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
 	"github.com/ebbgate/ebbgate/internal/gatelink"
@@ -14,11 +15,14 @@ import (
 // claimed the key for it, at the key's homes. A home keeps the first pointer it
 // gets, until a router that has found that run dead replaces it. A majority
 // wins. Without one, the best-ranked home decides who leads; the leader revokes
-// its rivals' holds, and the others wait behind the leader's.
+// its rivals' holds, and the others wait behind the leader's. A home that has
+// just restarted may have forgotten the key, so it counts toward no majority.
 
 const (
 	// claimS is the wait for homes when those that have answered are no majority.
 	claimS = 0.2
+	// graceS is the wait for the last home when the others agree but are unsure.
+	graceS = 0.05
 	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
 	lastLookS = 2.0
 	// attachS is the wait for the gate that has the run. Giving up on it means running again.
@@ -42,8 +46,14 @@ func (v votes) count(pointer *gatelink.Pointer) (count int) {
 	return count
 }
 
-// majority reports whether most homes have the pointer, or have none if it is nil.
-func (v votes) majority(pointer *gatelink.Pointer) bool { return 2*v.count(pointer) > len(v) }
+// agree reports whether most homes have the pointer, or have none if it is nil.
+func (v votes) agree(pointer *gatelink.Pointer) bool { return 2*v.count(pointer) > len(v) }
+
+// majority reports whether most homes agree, and are sure.
+func (v votes) majority(pointer *gatelink.Pointer) bool {
+	sure := slices.DeleteFunc(slices.Clone(v), func(vote *gatelink.Claimed) bool { return vote != nil && vote.Unsure })
+	return 2*sure.count(pointer) > len(v)
+}
 
 // pointers lists each pointer once, by its votes and then by its home's rank.
 func (v votes) pointers() []gatelink.Pointer {
@@ -81,10 +91,19 @@ func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
 		}()
 	}
 	heard := make(votes, len(homes))
+	var grace <-chan time.Time
 	for range homes {
-		next := <-answers
-		if heard[next.rank] = next.vote; next.vote != nil && heard.majority(next.vote.Pointer) {
-			break
+		select {
+		case <-grace:
+			return heard
+		case next := <-answers:
+			switch heard[next.rank] = next.vote; {
+			case next.vote == nil:
+			case heard.majority(next.vote.Pointer):
+				return heard
+			case heard.agree(next.vote.Pointer):
+				grace = time.After(rt.Clock.Real(graceS))
+			}
 		}
 	}
 	return heard

@@ -82,6 +82,23 @@ func TestDuplicatesRunOnceWhileHomesAreDead(t *testing.T) {
 	assert.EqualValues(t, keys, s.runs.Load())
 }
 
+func TestARepeatFindsItsAnswerAfterTwoHomesRestart(t *testing.T) {
+	s := newSite(t, layout{machines: 3, routers: 2})
+	first, serving, release := s.midAnswer(ask{key: "k"})
+	for _, home := range s.machines {
+		if home != serving {
+			home.kill()
+			<-home.stopped
+			home.start()
+		}
+	}
+	repeat := s.send(ask{router: 1, key: "k"})
+	release()
+	repeat.requireWhole(t, answerTokens)
+	assert.Equal(t, first.readAll().ids, repeat.ids)
+	assert.EqualValues(t, 1, s.runs.Load())
+}
+
 func TestAKeyBelongsToOneTenantAndOneBody(t *testing.T) {
 	s := newSite(t, layout{machines: 3, routers: 2})
 	first := s.send(ask{key: "k"}).readAll()
