@@ -52,6 +52,8 @@ type instance struct {
 	mu     sync.Mutex
 	spec   plan.Instance
 	ledger *admit.Ledger
+	// contextTokens is the profile's limit. spec has the engine's own, if that is lower.
+	contextTokens int
 	// runs are those that are held or running.
 	runs map[*run]struct{}
 	// probeErr is why the last probe failed.
@@ -79,7 +81,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		spec:   plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: settings.Revision, Profile: profile},
 		joiner: joiner{wait: g.Clock.Real(joinS)},
 		ledger: admit.New(profile, settings.Pool, g.Targets),
-		runs:   map[*run]struct{}{}, probeErr: errNotProbed, trial: math.MaxInt32,
+		runs:   map[*run]struct{}{}, probeErr: errNotProbed, contextTokens: profile.ContextTokens, trial: math.MaxInt32,
 	}
 	// A guess until the engine answers. If it is right, the roster need not change then.
 	if listed := g.Models.Of(settings.Pool); len(listed) > 0 {
@@ -150,6 +152,9 @@ func (in *instance) offer(offer *gatelink.Offer, view *feed.View) (*run, gatelin
 	r := newRun(in, reply.Run, offer, reply.Model, ticket, nowS)
 	in.runs[r] = struct{}{}
 	in.unproven++
+	if r.keyed() {
+		in.gate.answers.add(r)
+	}
 	return r, reply
 }
 

@@ -35,9 +35,6 @@ func (g *Gate) hold(offer *gatelink.Offer) (*run, gatelink.Reply) {
 	if offer.Index >= 0 && offer.Index < len(g.instances) { // the router's roster may be old
 		r, reply = g.instances[offer.Index].offer(offer, view)
 	}
-	if r != nil && r.keyed() {
-		g.answers.add(r)
-	}
 	reply.Draining = g.draining.Load()
 	reply.PlanVersion = view.Held.Version()
 	if gatelink.Behind(offer.PlanVersion, reply.PlanVersion) {

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -92,11 +93,9 @@ func (in *instance) probe(life context.Context, full bool) (changed bool) {
 		if in.probeErr = err; err != nil || !full {
 			return
 		}
-		changed = model.Name != in.spec.Model
-		in.spec.Model = model.Name
-		if limit := model.ContextTokens; limit > 0 && limit < in.spec.Profile.ContextTokens {
-			in.spec.Profile.ContextTokens, changed = limit, true
-		}
+		limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
+		changed = model.Name != in.spec.Model || limit != in.spec.Profile.ContextTokens
+		in.spec.Model, in.spec.Profile.ContextTokens = model.Name, limit
 	})
 	return changed
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ import (
 // connectTimeout bounds a dial and its handshake, which a scaled clock does not
 // speed up. Callers give up sooner, and the link is then ready for the next one.
 const connectTimeout = 2 * time.Second
+
+// forgetS is how often failed links are dropped, so that gates which have left cost nothing.
+const forgetS = 60.0
 
 // Address says which gate to reach, and where.
 type Address struct {
@@ -49,6 +53,11 @@ func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock) *Cli
 
 // Run closes links to silent gates until ctx ends, and then all links.
 func (c *Client) Run(ctx context.Context) {
+	go c.clock.Every(ctx, forgetS, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		maps.DeleteFunc(c.dials, func(_ Address, attempt *dial) bool { return attempt.failed() })
+	})
 	c.links.watch(ctx, c.clock, gateSilentTicks, routerPulseTicks)
 }
 

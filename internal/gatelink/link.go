@@ -19,9 +19,10 @@ const (
 	// A router gives up on a gate after 1.0 to 1.2 s. That leaves more than
 	// half of fleet.RecoveryGapS to continue the answer elsewhere.
 	gateSilentTicks = 6
-	// A gate is in less of a hurry: all it loses to a dead router is wasted work.
-	routerSilentTicks = 20
-	routerPulseTicks  = 5
+	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
+	// the router sends is lost, this is how the router finds out.
+	routerSilentTicks = 10
+	routerPulseTicks  = 4
 )
 
 // link is one multiplexed connection, at either end.

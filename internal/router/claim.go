@@ -21,7 +21,7 @@ import (
 const (
 	// claimS is the wait for homes when those that have answered are no majority.
 	claimS = 0.2
-	// graceS is the wait for the last home when the others agree but are unsure.
+	// graceS is how long a claim waits for the last home when the others agree but are unsure.
 	graceS = 0.05
 	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
 	lastLookS = 2.0
@@ -101,7 +101,7 @@ func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
 			case next.vote == nil:
 			case heard.majority(next.vote.Pointer):
 				return heard
-			case heard.agree(next.vote.Pointer):
+			case claim.Pointer != nil && heard.agree(next.vote.Pointer):
 				grace = time.After(rt.Clock.Real(graceS))
 			}
 		}

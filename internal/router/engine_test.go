@@ -46,6 +46,7 @@ type engine struct {
 
 	model         atomic.Value
 	down          atomic.Bool
+	contextTokens atomic.Int64
 	foreign       atomic.Int64
 	running, peak atomic.Int64
 	starts        atomic.Int64
@@ -58,7 +59,7 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"data":[{"id":%q}]}`, e.model.Load())
+		fmt.Fprintf(w, `{"data":[{"id":%q,"max_model_len":%d}]}`, e.model.Load(), e.contextTokens.Load())
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
@@ -156,4 +157,19 @@ func (r run) await(event <-chan struct{}) {
 	case <-event:
 	case <-r.Context().Done():
 	}
+}
+
+// paceFirstRun gives the site's first run a real engine's pace, and later ones none. It tells which machine has it.
+func (s *site) paceFirstRun() <-chan *machine {
+	serving := make(chan *machine, 1)
+	s.setScript(func(r run, k int) step {
+		if r.number == 1 {
+			if k == 0 {
+				serving <- r.engine.machine
+			}
+			s.clock.Sleep(r.Context(), 0.02)
+		}
+		return emit
+	})
+	return serving
 }

@@ -91,16 +91,7 @@ func TestAnAnswerSurvivesItsMachine(t *testing.T) {
 
 func TestAnAnswerLeavesAMachineThatIsCutOff(t *testing.T) {
 	s := newSite(t, layout{machines: 3, clockScale: 2})
-	serving := make(chan *machine, 1)
-	s.setScript(func(r run, k int) step {
-		if r.number == 1 {
-			if k == 0 {
-				serving <- r.engine.machine
-			}
-			s.clock.Sleep(r.Context(), 0.02)
-		}
-		return emit
-	})
+	serving := s.paceFirstRun()
 	r := s.send(ask{key: "k", extra: map[string]any{"length": 5000}}).readTo(3)
 	cutOff := <-serving
 	heal := cutOff.isolate()
@@ -311,4 +302,23 @@ func TestARouterLearnsThatItsNetworkIsSlow(t *testing.T) {
 		before := total(far.metrics, "ebbgate_router_unanswered_offers_total")
 		return s.send(ask{}).readAll().done && total(far.metrics, "ebbgate_router_unanswered_offers_total") == before
 	})
+}
+
+func TestAnAnswerLeavesAMachineThatCannotHearItsRouter(t *testing.T) {
+	s := newSite(t, layout{machines: 3, clockScale: 1})
+	serving := s.paceFirstRun()
+	r := s.send(ask{extra: map[string]any{"length": 5000}}).readTo(3)
+	s.network.Apply(&netfault.Rule{From: []string{s.routers[0].name}, To: []string{(<-serving).name}, Block: true})
+	r.requireWhole(t, 5000)
+	assert.GreaterOrEqual(t, s.runs.Load(), int64(2))
+	s.awaitIdle()
+}
+
+func TestAGateFollowsItsEnginesContextBothWays(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 10})
+	m := s.machines[0]
+	for _, tokens := range []int{4096, 32768} {
+		m.large.contextTokens.Store(int64(tokens))
+		s.await("the probe", func() bool { return m.gate.Declaration().Instances[0].Profile.ContextTokens == tokens })
+	}
 }

@@ -67,6 +67,7 @@ func requestID(given string) string {
 func (rt *Router) newCall(w http.ResponseWriter, r *http.Request, id string) (*call, *chat.Error) {
 	apiKey, err := rt.Keys.Check(r, auth.Chat)
 	if err != nil {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="ebbgate"`)
 		return nil, err
 	}
 	// Not every writer has deadlines. Once the body is read, one would end the request.

@@ -176,12 +176,7 @@ func TestAClientOfAnotherRunIsNeverSplicedIntoThisOne(t *testing.T) {
 
 func TestAnOrphanIsStoppedAndCanStillBeResumed(t *testing.T) {
 	s := newSite(t, layout{machines: 3, routers: 2, clockScale: 2})
-	s.setScript(func(r run, _ int) step {
-		if r.number == 1 {
-			s.clock.Sleep(r.Context(), 0.02)
-		}
-		return emit
-	})
+	s.paceFirstRun()
 	long := map[string]any{"length": 5000}
 	first := s.send(ask{key: "k", extra: long}).readTo(3)
 	s.routers[0].kill()

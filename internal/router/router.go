@@ -193,9 +193,11 @@ func (rt *Router) connectAhead(ctx context.Context) {
 		rt.refresh()
 		members := rt.placer.Members()
 		rt.mu.Unlock()
+		before := known
+		known = map[gatelink.Address]bool{}
 		for _, at := range rand.Perm(len(members)) {
-			if gate := addressOf(members[at]); !known[gate] && ctx.Err() == nil {
-				known[gate] = true
+			gate := addressOf(members[at])
+			if known[gate] = true; !before[gate] && ctx.Err() == nil {
 				slots <- struct{}{}
 				go func() {
 					rt.links.Connect(gate)
