@@ -201,5 +201,9 @@ func (s *State) freeze(c *Command, e Entry) Frozen {
 func (c *Command) slack(e Entry) bool {
 	const settledS, slackShare = plan.DefaultReleaseS + plan.DefaultBaselineS, 0.95
 	settled := c.Baseline.InheritedFrom == "" || c.SinceStartS(e.At) > settledS
-	return c.LimitKW != nil && c.TargetKW() <= 0 && settled && e.Baseline.KW > 0 && e.Baseline.KW < *c.LimitKW*slackShare
+	if c.LimitKW == nil || !settled || e.Baseline.KW <= 0 {
+		return false
+	}
+	aimKW := *c.LimitKW - c.margin()*max(c.TargetKW(), 0)
+	return e.Baseline.KW < aimKW*slackShare
 }

@@ -225,6 +225,15 @@ func TestStandingCeilingDoesNotLendAStaleBaseline(t *testing.T) {
 	assert.Equal(t, "limit", s.order(40161).CommandID)
 }
 
+func TestACeilingLendsItsBaselineOnlyWhileItBinds(t *testing.T) {
+	for meterKW, wantKW := range map[float64]float64{4000: 4000, 5480: 7000} {
+		s := newSite(t)
+		s.submit(0, cut("limit", 6000, 90000, ceiling, alongside, func(r *Request) { r.Margin = new(0.5) }))
+		s.meterKW = meterKW
+		assert.Equal(t, wantKW, s.submit(40000, cut("a", 1000, 100)).Baseline.KW, "at %g kW", meterKW)
+	}
+}
+
 func TestAReleaseIsBoundedByACeilingAboveItsBaseline(t *testing.T) {
 	s := newSite(t)
 	s.submit(0, cut("limit", 7200, 1000, ceiling, alongside))
