@@ -23,7 +23,7 @@ or hangs in mid-answer, the proxy gets exactly the rest from another.`,
 		Example: `  ebbgate connect http://10.0.0.1:8080 http://10.0.0.2:8080
   export OPENAI_BASE_URL=http://127.0.0.1:8484/v1`,
 		RunE: func(cmd *cobra.Command, routers []string) error {
-			config.Routers = append(config.Routers, routers...)
+			config.Routers = routers
 			transport, err := resume.New(config)
 			if err != nil {
 				return err
@@ -42,7 +42,6 @@ or hangs in mid-answer, the proxy gets exactly the rest from another.`,
 		},
 	}
 	flags.RegisterStandalone(cmd.Flags(), "127.0.0.1:8484")
-	cmd.Flags().StringSliceVar(&config.Routers, "routers", nil, "router URLs, separated by commas, in place of arguments")
 	cmd.Flags().DurationVar(&config.Notice, "notice", resume.DefaultNotice, "the longest that a hung router goes unnoticed")
 	cmd.Flags().DurationVar(&config.Patience, "patience", resume.DefaultPatience, "how long to keep trying to finish a broken answer")
 	cmd.Flags().Float64Var(&config.ClockScale, "clock-scale", 1, "the clock scale of a simulated site")

@@ -59,8 +59,3 @@ func Settle(ctx context.Context, url string) error {
 func Inject(ctx context.Context, url string, fault facility.MeterFault) error {
 	return control.Post(ctx, control.Join(url, "fault"), faultCall{Kind: fault})
 }
-
-// PowerOff tells the meter of a machine that died without closing its sockets.
-func PowerOff(ctx context.Context, url, machine string) error {
-	return control.Post(ctx, control.Join(url, "power-off"), powerOffCall{Machine: machine})
-}

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/sim/control"
 	"github.com/ebbgate/ebbgate/internal/sim/facility"
 )
 
@@ -73,9 +74,9 @@ func TestMachinesJoinFallSilentAndDie(t *testing.T) {
 	await("/truth", idleKW+busyKW)
 	push("a", busy)
 	await("/truth", 2*busyKW)
-	require.NoError(t, PowerOff(t.Context(), server.URL, "paused"))
+	require.NoError(t, powerOff(t, server.URL, "paused"))
 	await("/truth", idleKW+busyKW)
-	assert.ErrorContains(t, PowerOff(t.Context(), server.URL, "c"), `"c"`)
+	assert.ErrorContains(t, powerOff(t, server.URL, "c"), `"c"`)
 
 	require.NoError(t, Settle(t.Context(), server.URL))
 	require.NoError(t, Inject(t.Context(), server.URL, facility.MeterZero))
@@ -101,4 +102,8 @@ func TestAStalledMeterNeverBackdatesACut(t *testing.T) {
 	now, _ := m.sample(1.2, false)
 	assert.Equal(t, before.TrueKW, missed.TrueKW)
 	assert.Zero(t, now.TrueKW)
+}
+
+func powerOff(t *testing.T, url, machine string) error {
+	return control.Post(t.Context(), url+"/power-off", map[string]string{"machine": machine})
 }
