@@ -1,18 +1,15 @@
 package upstream
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
-
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/promtext"
 )
 
 // ErrNoGauges reports an engine whose metrics do not say how busy it is.
@@ -40,46 +37,37 @@ func (e *Engine) Gauges(ctx context.Context) (Gauges, error) {
 	if err != nil {
 		return Gauges{}, err
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(gaugeLines(page)))
-	if err != nil {
+	page = promtext.Lines(page, slices.Concat(runningNames, waitingNames, kvNames)...)
+	running, runningErr := combine(page, runningNames)
+	waiting, waitingErr := combine(page, waitingNames)
+	kv, kvErr := combine(page, kvNames)
+	if err := errors.Join(runningErr, waitingErr, kvErr); err != nil {
 		return Gauges{}, fmt.Errorf("read the engine's metrics: %w", err)
 	}
-	running, _, found := total(families, runningNames)
-	if !found {
+	if !running.found {
 		return Gauges{}, ErrNoGauges
 	}
-	waiting, _, _ := total(families, waitingNames)
-	_, fullest, _ := total(families, kvNames)
-	return Gauges{Running: int(running), Waiting: int(waiting), KVShare: min(1, fullest)}, nil
+	return Gauges{Running: int(running.sum), Waiting: int(waiting.sum), KVShare: min(1, kv.most)}, nil
 }
 
-// gaugeLines keeps the few wanted samples, so that vLLM's histograms are not parsed at every scrape.
-func gaugeLines(page []byte) []byte {
-	var kept []byte
-	for line := range bytes.Lines(page) {
-		for _, names := range [][]string{runningNames, waitingNames, kvNames} {
-			for _, name := range names {
-				if bytes.HasPrefix(line, []byte(name)) {
-					kept = append(append(kept, bytes.TrimSpace(line)...), '\n')
-				}
-			}
-		}
-	}
-	return kept
+// combined is a gauge over all its series, of which there is one for each model and engine index.
+type combined struct {
+	sum, most float64
+	found     bool
 }
 
-// total combines the series, one for each model and engine index, of the first name that is present.
-func total(families map[string]*dto.MetricFamily, names []string) (sum, most float64, found bool) {
+// combine reads the first of the names that the page has.
+func combine(page []byte, names []string) (gauge combined, err error) {
 	for _, name := range names {
-		for _, series := range families[name].GetMetric() {
-			if value := series.GetUntyped().GetValue(); value >= 0 && value <= math.MaxInt32 {
-				sum, most, found = sum+value, max(most, value), true
+		samples, err := promtext.Samples(page, name)
+		for _, s := range samples {
+			if s.Value >= 0 && s.Value <= math.MaxInt32 {
+				gauge = combined{sum: gauge.sum + s.Value, most: max(gauge.most, s.Value), found: true}
 			}
 		}
-		if found {
-			break
+		if gauge.found || err != nil {
+			return gauge, err
 		}
 	}
-	return sum, most, found
+	return gauge, nil
 }

@@ -1,0 +1,49 @@
+// Package promtext reads single metrics from a page in Prometheus's text format.
+// It parses only their own lines, since the rest of an engine's page is mostly histograms.
+package promtext
+
+import (
+	"bytes"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+)
+
+// Sample is one series of a metric.
+type Sample struct {
+	Labels map[string]string
+	Value  float64
+}
+
+// Lines picks the lines of a page that are samples of the metrics. They are a page too.
+func Lines(page []byte, metrics ...string) (lines []byte) {
+	for line := range bytes.Lines(page) {
+		for _, metric := range metrics {
+			if rest, ok := bytes.CutPrefix(line, []byte(metric)); ok && len(rest) > 0 && bytes.IndexByte([]byte("{ \t"), rest[0]) >= 0 {
+				lines = append(append(lines, bytes.TrimSpace(line)...), '\n')
+			}
+		}
+	}
+	return lines
+}
+
+// Samples returns a metric's samples, or none if the page lacks it.
+func Samples(page []byte, metric string) (samples []Sample, err error) {
+	lines := Lines(page, metric)
+	if lines == nil {
+		return nil, nil
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(lines))
+	if err != nil {
+		return nil, err
+	}
+	for _, series := range families[metric].GetMetric() {
+		sample := Sample{Labels: map[string]string{}, Value: series.GetUntyped().GetValue()}
+		for _, label := range series.GetLabel() {
+			sample.Labels[label.GetName()] = label.GetValue()
+		}
+		samples = append(samples, sample)
+	}
+	return samples, nil
+}
