@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -155,6 +156,7 @@ func startReplica(path, config string) (*replica, error) {
 	defer socket.Close()
 	process := exec.Command("haproxy", "-db", "-f", path+".cfg")
 	process.ExtraFiles, process.Stderr = []*os.File{socket}, os.Stderr
+	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // the same share of the CPU as a drill's nodes get
 	return &replica{url: "http://" + listener.Addr().String(), socketPath: path + ".sock", process: process}, process.Start()
 }
 

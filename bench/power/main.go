@@ -25,15 +25,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
-const ebbgate = "ebbgate"
-
 var (
-	scenarioPath = pflag.String("scenario", "scenarios/larkspur-peak.yaml", "a scenario with one command")
+	scenarioPath = pflag.String("scenario", "bench/power/scenario.yaml", "a scenario with one command")
+	deepPath     = pflag.String("deep-scenario", "bench/power/deep.yaml", "the same with a deeper command, for ebbgate-deep")
 	scale        = pflag.Float64("scale", 0.1, "multiplies the fleet, traffic and cut")
 	out          = pflag.String("out", "", "the directory for each run's records and report")
-	parallel     = pflag.Int("parallel", 1, "runs at a time; each takes about five cores at scale 0.1")
-	contenders   = pflag.StringSlice("run", []string{ebbgate, "plain-120", "tuned-120", "tuned-120-move"},
-		"ebbgate, or HAProxy as LAYOUT-N[-move]: plain or tuned, N requests on a packed instance, flexible work moved to the small pool")
+	parallel     = pflag.Int("parallel", 1, "runs at a time; each takes about ten cores at scale 0.1")
+	contenders   = pflag.StringSlice("run", []string{"ebbgate", "ebbgate-deep", "plain-120-move", "tuned-120", "tuned-120-move", "tuned-160-move"},
+		"ebbgate, ebbgate-deep, or HAProxy as LAYOUT-N[-move]: plain or tuned, N requests on a packed instance, flexible work moved to the small pool")
 )
 
 func main() {
@@ -60,9 +59,10 @@ func compare(ctx context.Context) error {
 	if len(s.Events) != 1 || s.Events[0].Curtail == nil {
 		return errors.New("the scenario's only event must be a command")
 	}
+	drills := map[string]string{"ebbgate": *scenarioPath, "ebbgate-deep": *deepPath}
 	setups := make([]setup, len(*contenders))
 	for i, name := range *contenders {
-		if setups[i], err = parseSetup(name); err != nil && name != ebbgate {
+		if setups[i], err = parseSetup(name); err != nil && drills[name] == "" {
 			return err
 		}
 	}
@@ -72,8 +72,8 @@ func compare(ctx context.Context) error {
 	runs.SetLimit(max(1, *parallel))
 	for i, name := range *contenders {
 		runs.Go(func() (err error) {
-			if dir := filepath.Join(*out, name); name == ebbgate {
-				reports[i], err = runEbbgate(ctx, dir)
+			if dir := filepath.Join(*out, name); drills[name] != "" {
+				reports[i], err = runEbbgate(ctx, drills[name], dir)
 			} else {
 				reports[i], err = runHAProxy(ctx, s, setups[i], dir)
 			}
@@ -86,11 +86,11 @@ func compare(ctx context.Context) error {
 	return printTable(reports)
 }
 
-func runEbbgate(ctx context.Context, dir string) (*score.Report, error) {
+func runEbbgate(ctx context.Context, scenarioPath, dir string) (*score.Report, error) {
 	if err := os.RemoveAll(filepath.Join(dir, score.ReportFile)); err != nil {
 		return nil, err
 	}
-	drill := exec.CommandContext(ctx, "go", "run", "./cmd/ebbgate", "drill", *scenarioPath, "--scale", fmt.Sprint(*scale), "--out", dir)
+	drill := exec.CommandContext(ctx, "go", "run", "./cmd/ebbgate", "drill", scenarioPath, "--scale", fmt.Sprint(*scale), "--out", dir)
 	drill.Stdout, drill.Stderr = os.Stderr, os.Stderr
 	drillErr := drill.Run() // a run that broke a promise still belongs in the table
 	report, err := score.Read(dir)
@@ -102,15 +102,15 @@ func runEbbgate(ctx context.Context, dir string) (*score.Report, error) {
 
 func printTable(reports []*score.Report) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\tbaseline kW\tt90\tkW at 10 s\tmean kW\tfirm for kW\tflex moved\tsent\tlate\tnot completed\tvalid run")
+	fmt.Fprintln(table, "\tcommand kW\tbaseline kW\tt90\tkW at 10 s\tmean kW\tfirm for kW\tflex moved\tsent\tlate\tnot completed\tvalid run")
 	for i, r := range reports {
 		if len(r.Commands) == 0 {
 			return fmt.Errorf("%s: no command was acknowledged", (*contenders)[i])
 		}
 		c, n := r.Commands[0], r.Requests
 		invalid := slices.ContainsFunc(r.Violations, func(f score.Finding) bool { return f.Kind == score.InvalidRun })
-		fmt.Fprintf(table, "%s\t%.1f\t%s\t%.1f\t%.1f\t%.1f\t%.0f%%\t%d\t%d\t%d\t%t\n", (*contenders)[i],
-			c.BaselineKW, c.T90S, c.At10KW, c.MeanKW, c.SupportedKW, 100*c.FlexMovedShare, n.Sent, n.Late, n.Sent-n.Completed, !invalid)
+		fmt.Fprintf(table, "%s\t%.0f\t%.1f\t%s\t%.1f\t%.1f\t%.1f\t%.0f%%\t%d\t%d\t%d\t%t\n", (*contenders)[i],
+			c.CutKW, c.BaselineKW, c.T90S, c.At10KW, c.MeanKW, c.SupportedKW, 100*c.FlexMovedShare, n.Sent, n.Late, n.Sent-n.Completed, !invalid)
 	}
 	return table.Flush()
 }
