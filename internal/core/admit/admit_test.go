@@ -104,6 +104,22 @@ func TestRoomIsKeptForRecoveries(t *testing.T) {
 	assert.LessOrEqual(t, r.Len(), 256)
 }
 
+func TestFreedRoomGoesToAWaitingRecovery(t *testing.T) {
+	for lastResort, want := range map[bool]fleet.Refusal{false: fleet.Admitted, true: fleet.RefusedBatch} {
+		r := newRig(plan.Open, 0)
+		fresh := admit.Offer{PromptTokens: 10, MaxTokens: 100}
+		recovery := admit.Offer{PromptTokens: 10, MaxTokens: 100, Recovery: true, LastResort: lastResort}
+		r.fill(recovery, 50)
+		for _, ticket := range r.running[1:] {
+			r.Finish(r.nowS, ticket)
+		}
+		assert.Equal(t, want, r.refusal(fresh), "only a recovery with nowhere else to go shuts out new work")
+		assert.Equal(t, fleet.Admitted, r.refusal(recovery))
+		r.nowS++
+		assert.Equal(t, fleet.Admitted, r.refusal(fresh), "the recovery has gone elsewhere")
+	}
+}
+
 func TestALongPromptWaitsUntilOthersHaveSlack(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	long := admit.Offer{PromptTokens: 60_000}

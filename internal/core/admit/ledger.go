@@ -41,10 +41,13 @@ type Ledger struct {
 	observer observer
 	memory   memory
 	foreign  foreignLoad
-	up       bool
-	pool     fleet.Pool
-	started  []report.Started
-	finished []report.Finished
+	// A recovery that found no room anywhere shuts out new work until yieldUntilS.
+	yieldUntilS float64
+	yieldFor    fleet.Refusal
+	up          bool
+	pool        fleet.Pool
+	started     []report.Started
+	finished    []report.Finished
 
 	profile model.Profile
 	targets fleet.Targets
@@ -121,7 +124,13 @@ func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.S
 	case !l.planAllows(&offer, role, current.Version()):
 		return nil, fleet.RefusedClosed
 	}
+	if !offer.Recovery && nowS < l.yieldUntilS && len(l.tickets) > 0 {
+		return nil, l.yieldFor
+	}
 	if refusal := l.fit(nowS, &candidate, offer.LastResort); refusal != fleet.Admitted {
+		if offer.Recovery && offer.LastResort && refusal.Overload() {
+			l.yieldUntilS, l.yieldFor = nowS+yieldS, refusal
+		}
 		if refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory {
 			l.starved.note(nowS, candidate.prefillTokens())
 		}
@@ -144,6 +153,9 @@ func (l *Ledger) move(t *Ticket, to stage) {
 	t.stage = to
 	l.add(t, 1)
 }
+
+// yieldS outlasts a router's pause between searches, so that the room that frees up goes to its waiting recovery.
+const yieldS = 0.7
 
 // planSkew is how many plans a router may trail a gate by and still count as
 // current: one plan never reaches every node at the same instant.
