@@ -78,8 +78,8 @@ func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
 
 func (c *checker) checkOutcome(name string, request *Request, answer *Answer, faults []Fault) {
 	routerFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.Kind != restart })
-	machineFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role != Router && f.Kind != restart })
-	// A documented limit, which only the resume package removes.
+	machineFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role != Router && (f.Kind != restart || request.stayedAway()) })
+	// A documented limit, which only the resume package removes. A stopping gate does not wait for a client that is away.
 	brokeInHeldOutput := request.Tool && request.Client != Official && len(answer.Tries) > 1 && answer.Roles > 0 &&
 		strings.HasPrefix(answer.Error, "answer_failed")
 	switch {
