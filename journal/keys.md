@@ -28,7 +28,7 @@ and drops it. If there is no room, the key is looked up before the refusal.
 ## What went wrong
 
 - **A refusal after a start.** On a machine starved of CPU, 107 requests ended in 429 although an engine had started them: the first router
-  was slow, the client moved on, and the second router's 0.2 s lookup came back empty. That lookup now waits 2 s. But no router can rule out
+  was slow, the client moved on, and the second router refused it. Its lookup waited only 0.2 s, and now waits 2 s. But no router can rule out
   a first try that a slow router has yet to commit, so the client also changed: once in doubt, it does not take a refusal as final.
 - **Homes that forget.** We had reasoned that two homes restarting was a double fault. A rolling restart does it routinely: two fresh homes
   outvoted the one that remembered, and 11 of 1,715 keys ran twice. A gate now says that it is unsure for its first 3 minutes, and none did.
