@@ -68,7 +68,7 @@ func TestFaultsStrikeRequestsAndBreakNoPromise(t *testing.T) {
 	for _, name := range []string{"kill-routers", "kill-machines", "island"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := play(t, load(t, "faults/"+name, 0.04))
+			report := play(t, load(t, "faults/"+name, 0.1))
 			assert.True(t, report.Passed, report.Summary())
 			assert.Greater(t, report.Requests.Recovered, 10)
 			assert.Equal(t, report.Requests.Sent, report.Requests.Completed+report.Requests.Refused)
