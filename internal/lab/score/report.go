@@ -135,7 +135,7 @@ type Latency struct {
 	MaxGapS     Quantiles `json:"max_gap_s"`
 }
 
-// Quantiles are within 0.4% of the truth.
+// Quantiles are within 0.05% of the truth.
 type Quantiles struct {
 	P50  float64 `json:"p50"`
 	P99  float64 `json:"p99"`

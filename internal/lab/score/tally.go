@@ -104,17 +104,17 @@ func (p *phase) latency() map[fleet.Pool]Latency {
 	return latency
 }
 
-// A histogram's bucket is a float's exponent and the top 7 bits of its
+// A histogram's bucket is a float's exponent and the top 10 bits of its
 // fraction, so no logarithm is taken. It spans about 15 µs to an hour.
 const (
-	bucketShift = 52 - 7
+	bucketShift = 52 - 10
 	leastS      = 0x1p-16
-	bucketCount = 28 << 7
+	bucketCount = 28 << 10
 )
 
 type histogram struct {
 	count   int
-	buckets [bucketCount]int
+	buckets [bucketCount]int32
 }
 
 func (h *histogram) add(valueS float64) {
@@ -132,7 +132,7 @@ func (h *histogram) quantiles() Quantiles {
 
 func (h *histogram) quantile(q float64) float64 {
 	var bucket uint64
-	for left := int(math.Ceil(q*float64(h.count))) - h.buckets[0]; left > 0; left -= h.buckets[bucket] {
+	for left := int32(math.Ceil(q*float64(h.count))) - h.buckets[0]; left > 0; left -= h.buckets[bucket] {
 		bucket++
 	}
 	return math.Float64frombits(math.Float64bits(leastS) + bucket<<bucketShift + 1<<(bucketShift-1))
