@@ -1,0 +1,47 @@
+# A second checker
+
+## The problem
+
+The scorer and the load generator grew up with the product. Drills use one client, `resume`, which retries well enough to hide a
+router's mistake. And they restart few gates within one answer's life. So `e2e/audit` was written from the docs alone, with clients that
+take the contract at its word. Its results are in [docs/guarantees.md](../docs/guarantees.md#the-audit).
+
+## Can it fail?
+
+Planted histories show that each rule fires, but not that a run reaches the moment that matters. So one build had two bugs put in:
+
+| Bug | Found in one `faults` run of 70 s, with 4 large instances |
+|---|---|
+| A restarted controller votes for a peer whose log is behind | `command_lost`, `command_revived` and `status_stale`, from 16 s on |
+| A router commits although another holds the key | 25 keys with two answers, and 10 more that ran twice |
+
+## Found: restarted gates outvoted the one that remembered
+
+Three gates keep each key, and a router stopped listening once two agreed. A restarted gate said "no such key" as firmly as an old one.
+In the first `overload` run three repeats with a `Last-Event-ID` got 429; one had every token already. `resume` hid that by trying again.
+
+The first checker missed the worse half, because it excused a second run after any machine's fault. Once it asked for a fault on the
+machine that had the answer, a plain rolling restart showed 11 of 1,715 keys running twice. Now a young gate marks its vote as unsure.
+
+## Found, and not cured: gaps when a machine dies under overload
+
+With a quarter of an overloaded fleet dead, recoveries waited up to 5 s. The record showed new requests taking the room that freed up
+between a recovery's searches. So an instance that refuses a recovery's last resort now refuses new work for 0.7 s.
+
+| Two `overload` runs of 50 s, seeds 2 and 3 | Before | After |
+|---|---|---|
+| New requests admitted past an answer that had waited 1.5 s | 85 | 7 |
+| Answers with a gap over 3 s | 12 | 7 |
+| Longest gap | 4.9 s | 5.4 s |
+
+A third pair, seed 1 for 90 s, went the other way: 11 such gaps before and 17 after. So the change makes recoveries outrank new work, and
+there is no evidence that it shortens gaps. The guess that queue-jumping caused them was wrong. The likely cause is that the survivors must read every moved prompt again without
+making their own requests late. Keeping a machine's worth of room free at all times was not tried.
+
+## Alarms that were limits
+
+Three alarms changed the checker and not the product. A client without a key waits out its router's pause. A plain client that breaks off
+inside a tool call gets `answer_failed` if the gate dies before it returns, and also if the gate restarts while it is away. Each is a stated limit.
+
+One false alarm remains. A request whose first try met a paused router keeps trying through 429s, and the checker counts that wait as a gap,
+though nothing had accepted it. That is one of those 17.
