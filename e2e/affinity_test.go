@@ -18,11 +18,12 @@ func TestAConversationFindsItsCacheThroughAnyRouter(t *testing.T) {
 	const conversations, turns, turnTokens = 4, 5, 600
 	hits := 0
 	for conversation := range conversations {
-		messages := fmt.Sprintf(`{"role":"user","content":"Chat %d"}`, conversation)
+		var messages strings.Builder
+		fmt.Fprintf(&messages, `{"role":"user","content":"Chat %d"}`, conversation)
 		for turn := range turns {
-			messages += `,{"role":"assistant","content":"Go on."},{"role":"user","content":"` + strings.Repeat("tide", turnTokens) + `"}`
+			messages.WriteString(`,{"role":"assistant","content":"Go on."},{"role":"user","content":"` + strings.Repeat("tide", turnTokens) + `"}`)
 			code, reply := call(t, http.MethodPost, cluster.Routers[turn%2].URL+"/v1/chat/completions", cluster.APIKey,
-				`{"model":"large","max_tokens":1,"messages":[`+messages+`]}`)
+				`{"model":"large","max_tokens":1,"messages":[`+messages.String()+`]}`)
 			require.Equal(t, http.StatusOK, code, reply)
 			if turn > 0 && gjson.Get(reply, "usage.prompt_tokens_details.cached_tokens").Int() > int64(turn*turnTokens-16) {
 				hits++

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -74,7 +75,8 @@ func readEvidence(cmd *cobra.Command, client *control.Client, args []string) (co
 	return client.Evidence(cmd.Context(), last.ID)
 }
 
-func printSettlement(r *settlement.Report, w io.Writer) error {
+func printSettlement(r *settlement.Report, out io.Writer) error {
+	w := bufio.NewWriter(out)
 	printFact(w, "Command", "%s", r.ID)
 	for _, fact := range r.Summary() {
 		printFact(w, fact.Name, "%s", fact.Value)
@@ -86,5 +88,5 @@ func printSettlement(r *settlement.Report, w io.Writer) error {
 	for _, caution := range r.Cautions {
 		printFact(w, "Caution", "%s", caution)
 	}
-	return nil
+	return w.Flush()
 }

@@ -91,7 +91,7 @@ func (s *State) Find(id string) (Command, error) {
 }
 
 func (s *State) find(id string) *Command {
-	for i := len(s.Commands) - 1; i >= 0; i-- {
+	for i := range slices.Backward(s.Commands) {
 		if s.Commands[i].ID == id {
 			return &s.Commands[i]
 		}

@@ -80,14 +80,14 @@ func TestReasoningAndRunningUsage(t *testing.T) {
 	_, body := r.chat(r.large, fields+`,"stream":true,"stream_options":{"include_usage":true,"continuous_usage_stats":true}`)
 	events, ok := strings.CutSuffix(body, "\n\ndata: [DONE]\n\n")
 	require.True(t, ok)
-	text := ""
+	var text strings.Builder
 	for event := range strings.SplitSeq(events, "\n\n") {
 		chunk := strings.TrimPrefix(event, "data: ")
 		require.True(t, json.Valid([]byte(chunk)), chunk)
-		text += gjson.Get(chunk, "choices.0.delta.reasoning").Str + gjson.Get(chunk, "choices.0.delta.content").Str
-		require.Len(t, strings.Fields(text), int(gjson.Get(chunk, "usage.completion_tokens").Int()))
+		text.WriteString(gjson.Get(chunk, "choices.0.delta.reasoning").Str + gjson.Get(chunk, "choices.0.delta.content").Str)
+		require.Len(t, strings.Fields(text.String()), int(gjson.Get(chunk, "usage.completion_tokens").Int()))
 	}
-	assert.Regexp(t, `^R0.2cf2 R1.2cf2 L0.2cf2 .* L39.2cf2 $`, text)
+	assert.Regexp(t, `^R0.2cf2 R1.2cf2 L0.2cf2 .* L39.2cf2 $`, text.String())
 
 	_, body = r.chat(r.large, fields+`,"max_tokens":1`)
 	assert.JSONEq(t, `{"role":"assistant","content":null,"reasoning":"R0.2cf2 "}`, gjson.Get(body, "choices.0.message").Raw)
