@@ -62,3 +62,6 @@ The first sizing rule used the mean answer length, and broke the median limit el
 A slow loop also trims the cohort size from the share of answers that beat the allowed median, and gives up for 15 minutes if no size does.
 
 With Azure's lengths lanes buy speed but no size: t90 fell from 7.2 to 4.0 s, and the offer from 319 to 303 kW, because 3.5 s solos leave 3% of the pool empty.
+
+We first aimed the median at 1.096 times spreading's. Real processes then measured 1.097 to 1.102, over the limit on two seeds of three, and the scorer's
+histogram had been too coarse to show how near we were. The aim is now 1.089, and five seeds still give 1,711 to 1,730 kW.

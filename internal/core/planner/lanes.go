@@ -13,9 +13,9 @@ import (
 // a little slower, and the rest somewhat more.
 const (
 	// medianPace is the median time a token, as a multiple of spreading's.
-	medianPace = 1.096
+	medianPace = 1.089
 	// anchorPace is the mean time a token on anchors, as a multiple of spreading's.
-	anchorPace = 1.465
+	anchorPace = 1.475
 	// anchorTargetShare is the most of the per-token target that anchors use.
 	anchorTargetShare = 0.62
 	// quickShare of requests go to cohorts or run alone, so that the median is among them.
