@@ -24,9 +24,9 @@ import (
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
-const joiningAtOnce = 100
+const joiningAtOnce = 20
 
-// fleetOf is every gate and router, in this process.
+// fleetOf is one copy of the fleet: the gates and routers of one process.
 type fleetOf struct {
 	clock   clock.Clock
 	gates   []*gate
@@ -51,7 +51,7 @@ type router struct {
 	accepted atomic.Uint32
 }
 
-func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf, error) {
+func startFleet(ctx context.Context, site *site, s *scenario.Scenario, slots int) (*fleetOf, error) {
 	f := &fleetOf{clock: clock.New(1), byName: map[string]*gate{}}
 	if err := f.declare(s.Fleet); err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 	for i := range s.Fleet.Routers {
 		r := &router{placer: place.New(uint64(i)), view: &feed.View{}}
 		f.routers = append(f.routers, r)
-		add(len(f.gates)+i, pki.Router, fmt.Sprint("router-", i), func(options feed.Options) *feed.Node {
+		add(len(f.gates)+i, pki.Router, fmt.Sprint("router-", *shard*s.Fleet.Routers+i), func(options feed.Options) *feed.Node {
 			r.node = feed.NewRouter(options, func(float64) report.Router { f.reports.Add(1); return report.Router{Accepted: r.accepted.Swap(0)} })
 			return r.node
 		})
@@ -86,7 +86,7 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 	if err := issuing.Wait(); err != nil {
 		return nil, err
 	}
-	// One process cannot make ten thousand handshakes at once, as ten thousand machines could.
+	// One process cannot make a thousand handshakes at once, as a thousand machines could.
 	for batch := range slices.Chunk(f.nodes, joiningAtOnce) {
 		for _, node := range batch {
 			go node.Run(ctx)
@@ -95,7 +95,7 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 			return nil, err
 		}
 	}
-	if err := f.await(ctx, func(p *plan.Plan) bool { return len(p.Roles) == s.Fleet.Large+s.Fleet.Small }); err != nil {
+	if err := f.await(ctx, func(p *plan.Plan) bool { return len(p.Roles) == slots }); err != nil {
 		return nil, err
 	}
 	arrivals, err := traffic.Open(s)
@@ -107,7 +107,7 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario) (*fleetOf
 
 func (f *fleetOf) declare(size scenario.Fleet) error {
 	for i := range size.Machines {
-		name := fmt.Sprint("gate-", i)
+		name := fmt.Sprint("gate-", *shard*size.Machines+i)
 		f.byName[name] = &gate{declared: plan.Gate{Name: name, Address: name + ":7000", Labels: map[string]string{"rack": fmt.Sprint(i / 20)}}}
 		f.gates = append(f.gates, f.byName[name])
 	}
@@ -135,7 +135,7 @@ func (f *fleetOf) await(ctx context.Context, holds func(*plan.Plan) bool) error 
 }
 
 func (f *fleetOf) until(ctx context.Context, nodes []*feed.Node, done func(*feed.Node) bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, 30*time.Second, errors.New("timed out; is this machine busy?"))
+	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("timed out; is this machine busy?"))
 	defer cancel()
 	for waiting := slices.Clone(nodes); len(waiting) > 0; waiting = slices.DeleteFunc(waiting, done) {
 		if !f.clock.Sleep(ctx, 0.002) {
@@ -155,7 +155,7 @@ func (f *fleetOf) deal(ctx context.Context, arrivals *traffic.Stream) {
 			f.clock.Sleep(ctx, waitS)
 		}
 		r := f.routers[arrival.Router]
-		r.refresh()
+		r.refresh(f)
 		search := r.placer.Begin(nowS, place.Request{Class: arrival.Class, PromptTokens: arrival.PromptTokens})
 		for candidate, ok := search.Next(nowS); ok; candidate, ok = search.Next(nowS) {
 			refusal, load := f.byName[candidate.Member.Name].offer(nowS, candidate, arrival)
@@ -167,13 +167,16 @@ func (f *fleetOf) deal(ctx context.Context, arrivals *traffic.Stream) {
 	}
 }
 
-func (r *router) refresh() {
+// refresh gives a router this process's gates, as a real one gets a subset of a large fleet.
+func (r *router) refresh(f *fleetOf) {
 	view := r.node.View()
 	if view == r.view {
 		return
 	}
 	if view.Roster != r.view.Roster {
-		r.placer.SetRoster(*view.Roster)
+		subset := *view.Roster
+		subset.Members = slices.DeleteFunc(slices.Clone(subset.Members), func(m plan.Member) bool { return f.byName[m.Name] == nil })
+		r.placer.SetRoster(subset)
 	}
 	r.placer.SetPlan(view.Held)
 	r.placer.SetLoads(view.LoadsAtS, view.Loads)

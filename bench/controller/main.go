@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"syscall"
 	"text/tabwriter"
@@ -21,14 +20,14 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 var (
 	scenarioPath = pflag.String("scenario", "scenarios/larkspur-peak.yaml", "gives the fleet, the traffic and the cut")
-	scale        = pflag.Float64("scale", 10, "multiplies the fleet, the routers, the traffic and the cut")
+	scale        = pflag.Int("scale", 10, "copies of the fleet, its routers and its traffic; each is a process")
+	shard        = pflag.Int("shard", -1, "run that copy of the fleet against the site in --dir; the benchmark passes this to itself")
 	relays       = pflag.Int("relays", 8, "relay-only controllers, beside the three that vote")
 	cores        = pflag.Int("cores", 8, "GOMAXPROCS of each controller")
 	measureFor   = pflag.Duration("for", time.Minute, "how long to measure; the cut is called half way")
@@ -40,8 +39,6 @@ const warmUp = 25 * time.Second
 
 func main() {
 	pflag.Parse()
-	// A collection here stalls the whole fleet at once, which no real fleet suffers. This makes them rare.
-	debug.SetGCPercent(600)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx)
 	if stop(); err != nil {
@@ -55,11 +52,9 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s, err := reference.Scaled(*scale)
-	if err != nil {
-		return err
+	if *shard >= 0 {
+		return runShard(ctx, reference)
 	}
-	s.Fleet.Routers, s.DurationS = max(int(float64(reference.Fleet.Routers)**scale), 1), 3600
 	dir := *keep
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "ebbgate-bench"); err != nil {
@@ -75,29 +70,32 @@ func run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	fleet, err := startFleet(ctx, site, s)
+	fleet, err := startShards(ctx, dir)
+	if err == nil {
+		err = fleet.await(ctx, func(t tally) bool { return t.Joined })
+	}
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%d gates with %d instances and %d routers joined in %.1f s\n",
-		len(fleet.gates), s.Fleet.Large+s.Fleet.Small, len(fleet.routers), time.Since(began).Seconds())
+	fmt.Printf("%d gates with %d instances and %d routers joined in %.1f s\n", *scale*reference.Fleet.Machines,
+		*scale*(reference.Fleet.Large+reference.Fleet.Small), *scale*reference.Fleet.Routers, time.Since(began).Seconds())
 	fleet.clock.Sleep(ctx, warmUp.Seconds())
-	return measure(ctx, site, fleet, s.Events[0].Curtail.CutKW)
+	return measure(ctx, site, fleet, float64(*scale)*reference.Events[0].Curtail.CutKW)
 }
 
-func measure(ctx context.Context, site *site, fleet *fleetOf, cutKW float64) error {
+func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) error {
 	before, err := site.scrape(ctx)
 	if err != nil {
 		return err
 	}
-	began, reportsBefore := time.Now(), fleet.reports.Load()
+	began, reportsBefore := time.Now(), fleet.total().Reports
 	fleet.clock.Sleep(ctx, measureFor.Seconds()/2)
 	sent := time.Now()
 	if _, err := site.client.Curtail(ctx, command.Request{ID: "bench", CutKW: &cutKW, ForS: 3600}); err != nil {
 		return err
 	}
 	acknowledged := time.Since(sent)
-	if err := fleet.await(ctx, func(p *plan.Plan) bool { return p.Cut != nil }); err != nil {
+	if err := fleet.await(ctx, func(t tally) bool { return t.HaveCut }); err != nil {
 		return err
 	}
 	delivered := time.Since(sent)
@@ -116,11 +114,11 @@ func measure(ctx context.Context, site *site, fleet *fleetOf, cutKW float64) err
 		return fmt.Errorf("the leader changed during the measurement; see the logs in %s with --dir", site.dir)
 	}
 	fmt.Printf("%.0f reports/s, %.0f requests/s, %d running answers; at the end: %s, %.0f of %.0f kW, %d nodes silent, %d on an old plan\n",
-		float64(fleet.reports.Load()-reportsBefore)/elapsedS, status.Service.AcceptedPerS, fleet.running(),
+		float64(fleet.total().Reports-reportsBefore)/elapsedS, status.Service.AcceptedPerS, fleet.total().Running,
 		status.State, status.DeliveredKW, cutKW, len(status.Silent), len(status.OldPlan))
 	fmt.Println("planning:", after[leader].planTimesSince(before[leader]))
 	fmt.Printf("command: acknowledged in %d ms, on every gate and router in %d ms; a plan is %d bytes\n",
-		acknowledged.Milliseconds(), delivered.Milliseconds(), len(fleet.gates[0].node.Export()))
+		acknowledged.Milliseconds(), delivered.Milliseconds(), fleet.total().PlanBytes)
 
 	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
@@ -128,7 +126,7 @@ func measure(ctx context.Context, site *site, fleet *fleetOf, cutKW float64) err
 	return faults(ctx, site, fleet)
 }
 
-func faults(ctx context.Context, site *site, fleet *fleetOf) error {
+func faults(ctx context.Context, site *site, fleet *shards) error {
 	for _, f := range []struct {
 		name string
 		// after is the victim's place after the leader.
@@ -156,25 +154,11 @@ func faults(ctx context.Context, site *site, fleet *fleetOf) error {
 const faultWatchS = 5.0
 
 // watch reports how long any node went without a plan, and how much of the fleet any plan gave up on.
-func watch(ctx context.Context, fleet *fleetOf, name string) {
-	oldestS, mostOut := 0.0, 0
-	for untilS := fleet.clock.NowS() + faultWatchS; fleet.clock.NowS() < untilS && fleet.clock.Sleep(ctx, 0.01); {
-		nowS, newest := fleet.clock.NowS(), plan.Held{}
-		for _, g := range fleet.gates {
-			held := g.node.View().Held
-			if oldestS = max(oldestS, nowS-held.MadeAtS); held.Version().Compare(newest.Version()) > 0 {
-				newest = held
-			}
-		}
-		out := 0
-		for _, role := range newest.Plan.Roles {
-			if role == plan.Out {
-				out++
-			}
-		}
-		mostOut = max(mostOut, out)
-	}
-	fmt.Printf("%s: the oldest plan on any gate was %.2f s old, and at most %d instances were taken for silent\n", name, oldestS, mostOut)
+func watch(ctx context.Context, fleet *shards, name string) {
+	fleet.resetWorst()
+	fleet.clock.Sleep(ctx, faultWatchS)
+	worst := fleet.total()
+	fmt.Printf("%s: the oldest plan on any gate was %.2f s old, and at most %d instances were taken for silent\n", name, worst.OldestS, worst.Out)
 }
 
 func printCosts(site *site, before, after []metrics, elapsedS float64) error {
