@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/promtext"
 )
 
 const (
@@ -83,7 +84,7 @@ func (a *Accelerators) Run(ctx context.Context) {
 
 func (a *Accelerators) observe(nowS float64, page []byte) error {
 	next := *a.latest.Load()
-	lines := append(linesOf(page, powerMetric), linesOf(page, energyMetric)...)
+	lines := promtext.Lines(page, powerMetric, energyMetric)
 	if next.lines != nil && bytes.Equal(lines, next.lines) {
 		if nowS-next.unchangedSinceS <= tooSlowS {
 			return nil
@@ -96,7 +97,7 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 		a.latest.Store(&next)
 		return nil
 	}
-	all, err := seriesOf(lines, powerMetric)
+	all, err := samplesOf(lines, powerMetric)
 	if err != nil {
 		return err
 	}
@@ -107,8 +108,8 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 	next.lines, next.unchangedSinceS, next.wattsByGPU = lines, nowS, make(map[int]float64, len(all))
 	for _, s := range all {
 		// A partitioned GPU repeats its whole power for each partition, so readings are not summed.
-		if gpu, err := strconv.Atoi(s.label("gpu")); err == nil && s.value() > 0 && s.value() < maxWatts {
-			next.wattsByGPU[gpu] = s.value()
+		if gpu, err := strconv.Atoi(s.Labels["gpu"]); err == nil && s.Value > 0 && s.Value < maxWatts {
+			next.wattsByGPU[gpu] = s.Value
 		}
 	}
 	a.latest.Store(&next)

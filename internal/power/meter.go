@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/config"
+	"github.com/ebbgate/ebbgate/internal/promtext"
 )
 
 // A meter's values carry no timestamp, and polling once a second would add up to
@@ -126,32 +128,39 @@ func jsonSource(client *http.Client, url, field string) source {
 	}
 }
 
+// exporterSource fails while a series that it has summed is missing. The sum of the rest would pass for a cut.
 func exporterSource(client *http.Client, url, metric string, labels map[string]string) source {
-	matches := func(s series) bool {
-		for name, value := range labels {
-			if s.label(name) != value {
-				return false
-			}
-		}
-		return true
-	}
+	mostSeries := 0
 	return func(ctx context.Context) (sum float64, err error) {
 		page, err := get(ctx, client, url)
 		if err != nil {
 			return 0, err
 		}
-		all, err := seriesOf(page, metric)
+		samples, err := samplesOf(page, metric)
 		if err != nil {
 			return 0, err
 		}
-		err = fmt.Errorf("no series of %s has the labels %v", metric, labels)
-		for _, s := range all {
-			if matches(s) {
-				sum, err = sum+s.value(), nil
-			}
+		samples = slices.DeleteFunc(samples, func(s promtext.Sample) bool { return !hasAll(s.Labels, labels) })
+		switch mostSeries = max(mostSeries, len(samples)); {
+		case len(samples) == 0:
+			return 0, fmt.Errorf("no series of %s has the labels %v", metric, labels)
+		case len(samples) < mostSeries:
+			return 0, fmt.Errorf("%s has only %d of its %d series; if the rest are gone for good, restart this controller", metric, len(samples), mostSeries)
 		}
-		return sum, err
+		for _, s := range samples {
+			sum += s.Value
+		}
+		return sum, nil
 	}
+}
+
+func hasAll(labels, wanted map[string]string) bool {
+	for name, value := range wanted {
+		if labels[name] != value {
+			return false
+		}
+	}
+	return true
 }
 
 func querySource(client *http.Client, url, query string) (source, error) {

@@ -80,6 +80,23 @@ pdu_watts_limit{hall="a"} 9e9
 	}
 }
 
+func TestAMissingFeederIsNotACut(t *testing.T) {
+	const first, second = "kw{feeder=\"1\"} 3000\n", "kw{feeder=\"2\"} 4000\n"
+	pages := make(chan string, 1)
+	meter, err := NewMeter(config.Meter{Metric: "kw", URL: serve(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, <-pages) })})
+	require.NoError(t, err)
+	defer meter.Close()
+	for range 2 {
+		pages <- first + second
+		kw, err := meter.Read(t.Context())
+		require.NoError(t, err)
+		assert.InDelta(t, 7000, kw, 1e-6)
+		pages <- first
+		_, err = meter.Read(t.Context())
+		assert.ErrorContains(t, err, "only 1 of its 2 series")
+	}
+}
+
 func TestMeterErrorsHoldNoSecret(t *testing.T) {
 	url := serve(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	_, err := readOnce(t, config.Meter{URL: url + "/?token=hunter2"})

@@ -2,7 +2,6 @@
 package power
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,9 +11,7 @@ import (
 	"net/url"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
+	"github.com/ebbgate/ebbgate/internal/promtext"
 )
 
 const (
@@ -51,44 +48,13 @@ func withoutURL(err error) error {
 	return err
 }
 
-// linesOf picks one metric's samples from a Prometheus page, which spares parsing the rest.
-func linesOf(page []byte, metric string) (lines []byte) {
-	for line := range bytes.Lines(page) {
-		if rest, ok := bytes.CutPrefix(line, []byte(metric)); ok && len(rest) > 0 && (rest[0] == '{' || rest[0] == ' ') {
-			lines = append(append(lines, bytes.TrimSpace(line)...), '\n')
-		}
+// samplesOf fails if the page lacks the metric.
+func samplesOf(page []byte, metric string) ([]promtext.Sample, error) {
+	samples, err := promtext.Samples(page, metric)
+	if err == nil && len(samples) == 0 {
+		err = fmt.Errorf("the reply has no metric %s", metric)
 	}
-	return lines
-}
-
-// series is one sample of a metric.
-type series struct{ *dto.Metric }
-
-func (s series) value() float64 { return s.GetUntyped().GetValue() }
-
-func (s series) label(name string) string {
-	for _, pair := range s.GetLabel() {
-		if pair.GetName() == name {
-			return pair.GetValue()
-		}
-	}
-	return ""
-}
-
-func seriesOf(page []byte, metric string) ([]series, error) {
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(linesOf(page, metric)))
-	if err != nil {
-		return nil, err
-	}
-	var all []series
-	for _, sample := range families[metric].GetMetric() {
-		all = append(all, series{sample})
-	}
-	if len(all) == 0 {
-		return nil, fmt.Errorf("the reply has no metric %s", metric)
-	}
-	return all, nil
+	return samples, err
 }
 
 // outage logs when a source starts to fail and when it recovers, not at every poll.
