@@ -17,7 +17,8 @@ if that fault is between routers and machines.
 
 A proxy cannot drop bytes, so it holds them, as TCP's retransmissions would. That makes a one-way partition harsher than a real one, where
 lost acknowledgements soon stop both directions. We kept it: a peer that talks and does not listen is a fault too, and it showed a stream
-stalling for 3.3 s on a link that still looked alive.
+stalling for 3.3 s on a link that still looked alive. Our first guess, that the gate's pulses kept it so, was wrong: without them the gap was
+still 3.0 s. A gate now closes a link on which it has heard nothing for 2 s instead of 4, and the gap is 1.4 s.
 
 ## What went wrong
 
