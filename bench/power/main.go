@@ -31,7 +31,7 @@ var (
 	scale        = pflag.Float64("scale", 0.1, "multiplies the fleet, traffic and cut")
 	out          = pflag.String("out", "", "the directory for each run's records and report")
 	parallel     = pflag.Int("parallel", 1, "runs at a time; each takes about ten cores at scale 0.1")
-	contenders   = pflag.StringSlice("run", []string{"ebbgate", "ebbgate-deep", "plain-120-move", "tuned-120", "tuned-120-move", "tuned-160-move"},
+	contenders   = pflag.StringSlice("run", []string{"ebbgate", "ebbgate-deep", "plain-120-move", "tuned-140-move"},
 		"ebbgate, ebbgate-deep, or HAProxy as LAYOUT-N[-move]: plain or tuned, N requests on a packed instance, flexible work moved to the small pool")
 )
 

@@ -1,0 +1,41 @@
+# Against HAProxy
+
+## The question
+
+`balance first` with a `maxconn` is the stock way to pack servers so that the rest can rest. If forty HAProxy replicas could shed as well
+by switching to it, Ebbgate would not be needed. `bench/power` runs real replicas on the same simulated engines, traffic and scorer.
+
+## Making it as good as it can be
+
+HAProxy 2.6 cannot change a backend's algorithm while it runs, so each pool has two backends and the command flips a variable in every
+replica. It was given what an operator would not have: the run's own traffic, read beforehand.
+
+- **plain:** every replica has the same `maxconn` and the same order of servers. At the command all forty fill the same instance first.
+- **tuned:** each replica's `maxconn` follows its share of the traffic, and each lists the instances that will stay busy in its own random order.
+
+N is the sum of the replicas' `maxconn` on a large instance, and 0.8 N on a small one. A tenth of Larkspur, a command of 120 kW, seed 1,
+25,002 requests, three runs at a time on one 32-core machine:
+
+| Layout | N | Flexible work | t90 | Cut from 30 s | Would be firm for | Late |
+|---|---|---|---|---|---|---|
+| plain | 120 | moved | 12.4 s | 160 kW | 90 kW | 348 |
+| tuned | 120 | stays | 12.7 s | 151 kW | 100 kW | 1 |
+| tuned | 90 | moved | 12.0 s | 173 kW | 100 kW | 0 |
+| tuned | 120 | moved | 12.2 s | 178 kW | 96 kW | 0 |
+| tuned | 140 | moved | 11.3 s | 185 kW | 102 kW | 0 |
+| tuned | 160 | moved | 11.2 s | 188 kW | 107 kW | 24 |
+
+The best with nobody late is the one in [docs/performance.md](../docs/performance.md#against-haproxy).
+
+## What it shows
+
+Packing harder deepens the cut that is held, but hardly moves t90: under `leastconn` every large instance holds a young answer, and nothing
+done after the command can empty it sooner. Ebbgate with `placement: spread` is in the same place, at 10.5 s. The gain comes from what it does
+before the command, not from a better way to pack.
+
+HAProxy also cannot aim. It gave 185 kW for a command of 120, and moved every flexible request to do so.
+
+## A wrong start
+
+The first sweep ran while other work had the cores, and every setup had late requests, 47 or more. The load generator reported that it had
+been starved too, so the scorer voided those runs. Publishing them would have flattered Ebbgate.
