@@ -55,3 +55,10 @@ Arrays would also have stopped a release from adding a field.
 
 The default level was the first choice, and would have taken over a quarter of the leader's 50 ms. We did not try sending differences between plans: a plan must be whole for a
 router to take it from any gate.
+
+## Ten times Larkspur: a miss
+
+With 10,000 gates in one load process, four runs of four never finished joining. With one process for each thousand, two runs of three did. They held the cut, but planned in
+45 to 48 ms on average and over 75 ms at p99, against a goal of 50, and a killed leader left some gates without a plan for 2.5 s. Neither has been profiled at that size.
+Untried: giving reports to the planner as they arrive (about a quarter of a step, in a profile of a small fleet), computing the outlook off the planning thread,
+TLS session resumption, and slowing a node's search when every hub that it finds is also without plans.
