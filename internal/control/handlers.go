@@ -49,10 +49,10 @@ type Evidence struct {
 	command.Record
 }
 
-// endpoint is a handler that returns its JSON reply.
-type endpoint func(r *http.Request) (status int, reply any, err error)
+// Endpoint is a handler that returns its JSON reply, or an error that becomes an Error.
+type Endpoint func(r *http.Request) (status int, reply any, err error)
 
-func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (e Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	status, reply, err := e(r)
 	if err != nil {
 		problemOf(err).write(w)

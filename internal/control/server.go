@@ -51,15 +51,15 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
 	s.now = cfg.Ledger.Now
 	s.Warn(cfg.Ledger.WrongClock)
-	s.route("POST /v1/curtailments", auth.Command, endpoint(s.postCurtailment))
-	s.route("DELETE /v1/curtailments/{id}", auth.Command, endpoint(s.deleteCurtailment))
-	s.route("POST /v1/cordons", auth.Command, endpoint(s.postCordon))
-	s.route("DELETE /v1/cordons/{selector}", auth.Command, endpoint(s.deleteCordon))
-	s.ToLeader("GET /v1/curtailments", endpoint(s.getCurtailments))
-	s.ToLeader("GET /v1/curtailments/{id}", endpoint(s.getCurtailment))
-	s.ToLeader("GET /v1/curtailments/{id}/record", endpoint(s.getRecord))
-	s.ToLeader("GET /v1/cordons", endpoint(s.getCordons))
-	s.ToLeader("GET /v1/status", endpoint(s.getStatus))
+	s.route("POST /v1/curtailments", auth.Command, Endpoint(s.postCurtailment))
+	s.route("DELETE /v1/curtailments/{id}", auth.Command, Endpoint(s.deleteCurtailment))
+	s.route("POST /v1/cordons", auth.Command, Endpoint(s.postCordon))
+	s.route("DELETE /v1/cordons/{selector}", auth.Command, Endpoint(s.deleteCordon))
+	s.ToLeader("GET /v1/curtailments", Endpoint(s.getCurtailments))
+	s.ToLeader("GET /v1/curtailments/{id}", Endpoint(s.getCurtailment))
+	s.ToLeader("GET /v1/curtailments/{id}/record", Endpoint(s.getRecord))
+	s.ToLeader("GET /v1/cordons", Endpoint(s.getCordons))
+	s.ToLeader("GET /v1/status", Endpoint(s.getStatus))
 	return s
 }
 

@@ -6,7 +6,6 @@ package dashboard
 
 import (
 	"embed"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -17,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/ledger"
 )
 
 //go:embed web/*.html web/*.css web/*.js web/*.svg
@@ -52,10 +52,10 @@ type Config struct {
 func Register(mux *http.ServeMux, c Config) {
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { serveFile(w, r, "index.html") })
 	mux.HandleFunc("GET /assets/{name}", func(w http.ResponseWriter, r *http.Request) { serveFile(w, r, r.PathValue("name")) })
-	mux.Handle("GET /v1/dashboard/session", c.Keys.Require(auth.View, http.HandlerFunc(c.session)))
-	c.ToLeader("GET /v1/dashboard/live", http.HandlerFunc(c.live))
-	c.ToLeader("GET /v1/dashboard/roster", http.HandlerFunc(c.roster))
-	c.ToLeader("GET /v1/preview", http.HandlerFunc(c.preview))
+	mux.Handle("GET /v1/dashboard/session", c.Keys.Require(auth.View, control.Endpoint(c.session)))
+	c.ToLeader("GET /v1/dashboard/live", control.Endpoint(c.live))
+	c.ToLeader("GET /v1/dashboard/roster", control.Endpoint(c.roster))
+	c.ToLeader("GET /v1/preview", control.Endpoint(c.preview))
 }
 
 func serveFile(w http.ResponseWriter, r *http.Request, name string) {
@@ -67,9 +67,9 @@ func serveFile(w http.ResponseWriter, r *http.Request, name string) {
 	http.ServeFileFS(w, r, files, "web/"+name)
 }
 
-func (c Config) session(w http.ResponseWriter, r *http.Request) {
+func (c Config) session(r *http.Request) (int, any, error) {
 	key := auth.From(r.Context())
-	reply(w, http.StatusOK, map[string]any{"name": key.Name, "can_command": key.Role.Allows(auth.Command), "metered": c.Metered})
+	return http.StatusOK, map[string]any{"name": key.Name, "can_command": key.Role.Allows(auth.Command), "metered": c.Metered}, nil
 }
 
 // live is the body of GET /v1/dashboard/live.
@@ -84,15 +84,17 @@ type live struct {
 
 func tag(roster *plan.Roster) string { return fmt.Sprintf("%x.%d", roster.Numbering, roster.Revision) }
 
-func (c Config) live(w http.ResponseWriter, r *http.Request) {
-	windowS, ok := number(w, r, "window_s", HistoryS)
-	if !ok {
-		return
+func (c Config) live(r *http.Request) (int, any, error) {
+	windowS, err := number(r, "window_s", HistoryS)
+	if err != nil {
+		return 0, nil, err
 	}
-	if picture, ok := c.picture(w); ok {
-		history := append(History{}, picture.History.since(picture.AtS-windowS)...).Shifted(-picture.AtS)
-		reply(w, http.StatusOK, live{Roster: tag(picture.Roster), Activity: picture.Activity, Loads: picture.Loads, History: history})
+	picture, leading := c.Site.Picture()
+	if !leading {
+		return 0, nil, ledger.ErrNotLeader
 	}
+	history := append(History{}, picture.History.since(picture.AtS-windowS)...).Shifted(-picture.AtS)
+	return http.StatusOK, live{Roster: tag(picture.Roster), Activity: picture.Activity, Loads: picture.Loads, History: history}, nil
 }
 
 // poolSlots lists one pool's instances, in the order of the map.
@@ -102,10 +104,10 @@ type poolSlots struct {
 	Names []string    `json:"names"`
 }
 
-func (c Config) roster(w http.ResponseWriter, _ *http.Request) {
-	picture, ok := c.picture(w)
-	if !ok {
-		return
+func (c Config) roster(*http.Request) (int, any, error) {
+	picture, leading := c.Site.Picture()
+	if !leading {
+		return 0, nil, ledger.ErrNotLeader
 	}
 	var pools [fleet.PoolCount]poolSlots
 	for _, pool := range fleet.Pools {
@@ -117,50 +119,26 @@ func (c Config) roster(w http.ResponseWriter, _ *http.Request) {
 			pool.Slots, pool.Names = append(pool.Slots, member.FirstSlot+plan.Slot(i)), append(pool.Names, instance.Name)
 		}
 	}
-	reply(w, http.StatusOK, map[string]any{"tag": tag(picture.Roster), "pools": pools})
+	return http.StatusOK, map[string]any{"tag": tag(picture.Roster), "pools": pools}, nil
 }
 
-func (c Config) preview(w http.ResponseWriter, r *http.Request) {
-	cutKW, ok := number(w, r, "cut_kw", command.MaxKW)
-	if !ok {
-		return
+func (c Config) preview(r *http.Request) (int, any, error) {
+	cutKW, err := number(r, "cut_kw", command.MaxKW)
+	if err != nil {
+		return 0, nil, err
 	}
-	if preview, leading := c.Site.Preview(cutKW); leading {
-		reply(w, http.StatusOK, preview)
-	} else {
-		refuseDeposed(w)
-	}
-}
-
-func (c Config) picture(w http.ResponseWriter) (Picture, bool) {
-	picture, leading := c.Site.Picture()
+	preview, leading := c.Site.Preview(cutKW)
 	if !leading {
-		refuseDeposed(w)
+		return 0, nil, ledger.ErrNotLeader
 	}
-	return picture, leading
+	return http.StatusOK, preview, nil
 }
 
-// number reads a positive query parameter, or answers that it cannot.
-func number(w http.ResponseWriter, r *http.Request, name string, most float64) (float64, bool) {
+// number reads a positive query parameter.
+func number(r *http.Request, name string, most float64) (float64, error) {
 	value, err := strconv.ParseFloat(r.URL.Query().Get(name), 64)
 	if err != nil || !(value > 0 && value <= most) {
-		refuse(w, http.StatusBadRequest, "invalid_request", fmt.Sprintf("%s must be a number above 0 and at most %.0f", name, most))
-		return 0, false
+		return 0, fmt.Errorf("%w: %s must be a number above 0 and at most %.0f", command.ErrInvalid, name, most)
 	}
-	return value, true
-}
-
-func refuseDeposed(w http.ResponseWriter) {
-	refuse(w, http.StatusServiceUnavailable, "no_leader", "this controller no longer leads")
-}
-
-func refuse(w http.ResponseWriter, status int, code, message string) {
-	reply(w, status, control.Error{Detail: control.Detail{Code: code, Message: message}, Outcome: control.Refused})
-}
-
-func reply(w http.ResponseWriter, status int, body any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+	return value, nil
 }
