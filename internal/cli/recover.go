@@ -46,7 +46,7 @@ received are lost. The others must start with empty data directories.`,
 			w := cmd.OutOrStdout()
 			printFact(w, "Position", "generation %d, term %d, index %d", found.Generation, found.Term, found.Index)
 			printFact(w, "Controllers", "%s", strings.Join(found.Members, ", "))
-			printFact(w, "Holds", "%d commands and %d cordons, in epoch %d", len(found.State.Commands), len(found.State.Cordons), found.State.Epoch)
+			printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(found.State.Commands), len(found.State.Cordons), found.State.Epoch)
 			for _, c := range found.State.Commands {
 				if c.Open() {
 					printFact(w, string(c.Outcome), "%s", describeCommand(c))

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ func (c *Client) do(ctx context.Context, method, path string, request, reply any
 	defer cancel()
 	tries, busy := make(chan try, len(c.urls)), make([]bool, len(c.urls))
 	var failed failures
+	untrusted := map[int]bool{}
 	next, start := int(c.preferred.Load()), time.NewTimer(0)
 	defer start.Stop()
 	for {
@@ -50,6 +52,11 @@ func (c *Client) do(ctx context.Context, method, path string, request, reply any
 			}
 			busy[t.controller] = false
 			failed.add(t)
+			if t.untrusted() {
+				if untrusted[t.controller] = true; len(untrusted) == len(c.urls) {
+					cancel() // waiting will not mend that
+				}
+			}
 			start.Reset(roundPause / time.Duration(len(c.urls)))
 		case <-ctx.Done():
 			for _, waiting := range busy {
@@ -98,6 +105,11 @@ func watchConnection(ctx context.Context) (_ context.Context, connected *atomic.
 
 func (t try) final() bool { return t.err == nil && t.status < http.StatusInternalServerError }
 
+func (t try) untrusted() bool {
+	_, is := errors.AsType[*tls.CertificateVerificationError](t.err)
+	return is
+}
+
 func (t try) decode(reply any) error {
 	if t.status >= http.StatusMultipleChoices {
 		return t.problem()
@@ -113,9 +125,12 @@ func (t try) problem() *Error {
 	if t.connected && !t.final() {
 		p.Outcome = Unknown
 	}
-	if t.err != nil {
+	switch {
+	case t.untrusted():
+		p.Detail = Detail{"unreachable", t.err.Error() + "; if its authority is private, give that with --ca-file"}
+	case t.err != nil:
 		p.Detail = Detail{"unreachable", t.err.Error()}
-	} else if json.Unmarshal(t.body, p) != nil || p.Detail.Message == "" {
+	case json.Unmarshal(t.body, p) != nil || p.Detail.Message == "":
 		p.Detail = Detail{"unexpected_reply", fmt.Sprintf("HTTP %d, with a body that is not a controller's", t.status)}
 	}
 	return p
