@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/offer"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
@@ -25,6 +26,7 @@ func newOfferCommand() *cobra.Command {
 	var margin string
 	var asJSON bool
 	var parallel int
+	var profileNames [fleet.PoolCount]string
 	cmd := &cobra.Command{
 		Use:     "offer TRACE.csv --large N --small N --hold DURATION",
 		GroupID: groupOperate,
@@ -35,7 +37,7 @@ of --hold against the baseline at the call, however the traffic moves meanwhile.
 
 The traffic is a trace, a router's request log, or a scenario (.yaml), which also gives
 the fleet. It is replayed on simulated engines; no cluster is needed.`,
-		Example: "  ebbgate offer monday.csv --large 1000 --small 4000 --hold 2h",
+		Example: "  ebbgate offer monday.csv --large 1000 --small 4000 --hold 2h --large-profile large.yaml --small-profile small.yaml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			share, err := parseShare(margin)
@@ -54,6 +56,13 @@ the fleet. It is replayed on simulated engines; no cluster is needed.`,
 					fmt.Fprintf(cmd.ErrOrStderr(), "%d of %d drills done\n", done, total)
 				}
 			}}
+			if cmd.Flags().Changed("large-profile") {
+				own, err := loadProfiles(profileNames)
+				if err != nil {
+					return err
+				}
+				options.Profiles = &own
+			}
 			hours, err := offer.Day(cmd.Context(), study.New(parallel), s, options)
 			if err != nil {
 				return err
@@ -61,7 +70,7 @@ the fleet. It is replayed on simulated engines; no cluster is needed.`,
 			if asJSON {
 				return printJSON(cmd.OutOrStdout(), map[string]any{"hold_s": options.HoldS, "margin": share, "hours": hours})
 			}
-			return printBids(cmd.OutOrStdout(), hours)
+			return printBids(cmd.OutOrStdout(), hours, options.Profiles != nil)
 		},
 	}
 	flags := cmd.Flags()
@@ -69,6 +78,10 @@ the fleet. It is replayed on simulated engines; no cluster is needed.`,
 	flags.IntVar(&size.Large, "large", 0, "large instances in the fleet")
 	flags.IntVar(&size.Small, "small", 0, "small instances in the fleet")
 	flags.IntVar(&size.Routers, "routers", 0, "routers in the fleet (default 40)")
+	for _, pool := range fleet.Pools {
+		flags.StringVar(&profileNames[pool], pool.String()+"-profile", "", "the "+pool.String()+" engines' profile, from ebbgate calibrate (default: Larkspur's)")
+	}
+	cmd.MarkFlagsRequiredTogether("large-profile", "small-profile")
 	flags.StringVar(&margin, "margin", "5%", "taken off every bid, for a day that differs from this one")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "drills to run at once")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
@@ -91,7 +104,7 @@ func offerScenario(path string, size scenario.Fleet) (*scenario.Scenario, error)
 	return s, s.Complete()
 }
 
-func printBids(out io.Writer, hours []offer.Hour) error {
+func printBids(out io.Writer, hours []offer.Hour, ownEngines bool) error {
 	why := map[offer.Limit]string{
 		offer.Speed:    "how fast answers finish",
 		offer.Depth:    "the traffic during the hold",
@@ -110,6 +123,10 @@ func printBids(out io.Writer, hours []offer.Hour) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintln(out, "\nHours count from the start of the traffic. The figures come from simulated accelerators.")
+	engines := "Larkspur's profiles. For another site's engines, give --large-profile and --small-profile"
+	if ownEngines {
+		engines = "the profiles given"
+	}
+	_, err := fmt.Fprintf(out, "\nHours count from the start of the traffic. The accelerators were simulated,\nwith %s.\n", engines)
 	return err
 }

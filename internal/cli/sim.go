@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/node"
 	"github.com/ebbgate/ebbgate/internal/sim/machine"
@@ -79,9 +80,9 @@ func simCommand() *cobra.Command {
 				if config.Instances[pool], err = parseIndexes(indexes[pool]); err != nil {
 					return fmt.Errorf("--%s: %w", pool, err)
 				}
-				if config.Profiles[pool], err = profiles.Load(profileNames[pool]); err != nil {
-					return fmt.Errorf("--%s-profile: %w", pool, err)
-				}
+			}
+			if config.Profiles, err = loadProfiles(profileNames); err != nil {
+				return err
 			}
 			return flags.serve(cmd.Context(), func(n *node.Node, log *record.Writer) (func(context.Context), error) {
 				config.Name, config.Clock, config.Log, config.Seed = n.Name, n.Clock, n.Log, flags.seed
@@ -132,4 +133,14 @@ func parseIndexes(list string) ([]int, error) {
 		}
 	}
 	return indexes, nil
+}
+
+// loadProfiles reads what --large-profile and --small-profile name.
+func loadProfiles(names [fleet.PoolCount]string) (loaded [fleet.PoolCount]model.Profile, err error) {
+	for _, pool := range fleet.Pools {
+		if loaded[pool], err = profiles.Load(names[pool]); err != nil {
+			return loaded, fmt.Errorf("--%s-profile: %w", pool, err)
+		}
+	}
+	return loaded, nil
 }

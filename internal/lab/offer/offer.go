@@ -15,8 +15,12 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 const (
@@ -54,13 +58,16 @@ type Options struct {
 	HoldS float64
 	// Margin is the share taken off every bid, for a day that differs from this one.
 	Margin float64
+	// Profiles, if set, are the site's own engines. Otherwise they are Larkspur's.
+	Profiles *[fleet.PoolCount]model.Profile
 	// Progress, if set, is called after each drill, one call at a time.
 	Progress func(done, total int)
 }
 
 // Day returns a bid for each hour of a scenario's traffic. Its commands and faults are ignored.
 func Day(ctx context.Context, lab *study.Lab, s *scenario.Scenario, options Options) ([]Hour, error) {
-	blocks, err := survey(s)
+	s, engines := withEngines(s, options.Profiles)
+	blocks, err := survey(s, engines)
 	if err != nil {
 		return nil, err
 	}
@@ -77,11 +84,23 @@ func Day(ctx context.Context, lab *study.Lab, s *scenario.Scenario, options Opti
 		quiet, busy := extremes(blocks, first)
 		chosen = append(chosen, min(quiet, busy), max(quiet, busy))
 	}
-	if err := probe(ctx, lab, s, dir, blocks, slices.Compact(chosen), options.Progress); err != nil {
+	site := *lab
+	site.Resolve = func(string) (virtual.Options, error) { return virtual.Options{Profiles: options.Profiles}, nil }
+	if err := probe(ctx, &site, s, dir, blocks, slices.Compact(chosen), options.Progress); err != nil {
 		return nil, err
 	}
 	interpolate(blocks)
 	return bids(blocks, options), nil
+}
+
+// withEngines returns the profiles to bid for. The site's own also say whether there is a prefix cache, which lowers bids.
+func withEngines(s *scenario.Scenario, own *[fleet.PoolCount]model.Profile) (*scenario.Scenario, [fleet.PoolCount]model.Profile) {
+	if own == nil {
+		return s, [fleet.PoolCount]model.Profile{fleet.Large: profiles.Larkspur(fleet.Large), fleet.Small: profiles.Larkspur(fleet.Small)}
+	}
+	s = s.Clone()
+	s.Engines.PrefixCache = !own[fleet.Large].NoPrefixCache || !own[fleet.Small].NoPrefixCache
+	return s, *own
 }
 
 // block is BlockS of traffic, and what the site can do under it.

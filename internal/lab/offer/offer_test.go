@@ -86,6 +86,27 @@ func TestBidIsFirmWhileTrafficRises(t *testing.T) {
 	assert.False(t, held(3*hours[0].BidKW), "the bid is not needlessly small")
 }
 
+func TestBidFollowsTheSitesOwnProfiles(t *testing.T) {
+	s, err := scenario.Read(strings.NewReader(rising), "")
+	require.NoError(t, err)
+	s.DurationS, s.Events = BlockS, nil
+	bidKW := func(powerFactor float64) float64 {
+		_, own := withEngines(s, nil)
+		for pool := range own {
+			profile := &own[pool]
+			profile.IdleW, profile.PrefillW = powerFactor*profile.IdleW, powerFactor*profile.PrefillW
+			for i := range profile.Decode {
+				profile.Decode[i].W *= powerFactor
+			}
+		}
+		hours, err := Day(t.Context(), study.New(1), s, Options{HoldS: 60, Profiles: &own})
+		require.NoError(t, err)
+		require.Positive(t, hours[0].BidKW)
+		return hours[0].BidKW
+	}
+	assert.InEpsilon(t, bidKW(1)/2, bidKW(0.5), 0.15)
+}
+
 func TestTrafficTooShortToJudge(t *testing.T) {
 	s, err := scenario.Read(strings.NewReader(rising), "")
 	require.NoError(t, err)

@@ -18,7 +18,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
-	"github.com/ebbgate/ebbgate/profiles"
 )
 
 // A drill plays the end of its block first, to fill the fleet, and then the whole block.
@@ -44,13 +43,7 @@ func eachArrival(s *scenario.Scenario, visit func(traffic.Arrival) error) error 
 }
 
 // survey counts each block's work. A last block that the traffic does not fill is left out.
-func survey(s *scenario.Scenario) (blocks []block, err error) {
-	var profileOf [fleet.PoolCount]model.Profile
-	for _, pool := range fleet.Pools {
-		if profileOf[pool], err = profiles.Load("larkspur-" + pool.String()); err != nil {
-			return nil, err
-		}
-	}
+func survey(s *scenario.Scenario, profileOf [fleet.PoolCount]model.Profile) (blocks []block, err error) {
 	endS := 0.0
 	err = eachArrival(s, func(a traffic.Arrival) error {
 		index, profile := int(a.AtS/BlockS), &profileOf[a.Class.Home()]
@@ -90,8 +83,8 @@ func probe(ctx context.Context, lab *study.Lab, s *scenario.Scenario, dir string
 }
 
 func drill(ctx context.Context, lab *study.Lab, day *scenario.Scenario, trace string) (reach, error) {
-	// No accelerator draws a kilowatt, so this asks for more than can be shed.
-	impossible := &scenario.Command{CutKW: float64(4*day.Fleet.Large + day.Fleet.Small), ForS: drillS - callAtS}
+	const moreThanAnInstanceKW = 20
+	impossible := &scenario.Command{CutKW: min(moreThanAnInstanceKW*float64(day.Fleet.Large+day.Fleet.Small), 1e7), ForS: drillS - callAtS}
 	s := &scenario.Scenario{
 		Name: "offer", Fleet: day.Fleet, Engines: day.Engines, Seed: day.Seed, Trace: trace, DurationS: drillS,
 		Events: []scenario.Event{{AtS: callAtS, Curtail: impossible}},

@@ -33,6 +33,8 @@ const drainS = 3600
 type Options struct {
 	// Policy's zero value is Ebbgate as shipped.
 	Policy Policy
+	// Profiles, if set, are the engines' in place of Larkspur's.
+	Profiles *[fleet.PoolCount]model.Profile
 	// OutDir, if set, receives power.csv, history.jsonl and report.json.
 	OutDir string
 	// Sink, if set, also gets every record, on another goroutine, before Run returns.
@@ -56,6 +58,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Rep
 		return nil, err
 	}
 	run.Policy, run.Virtual = policy.Name, true
+	if options.Profiles != nil {
+		run.Profiles = *options.Profiles
+	}
 
 	scorer := score.New(run)
 	sinks := record.Tee{scorer}
