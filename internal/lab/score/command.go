@@ -48,6 +48,16 @@ func (c *cut) meanKW(fromS, toS float64) float64 {
 	return c.baselineKW - c.power.meanKW(c.atS+fromS, c.atS+toS)
 }
 
+// meanFromS is where the mean begins: at the hold or, for a command that ends before that, as late as it can.
+func (c *cut) meanFromS() int {
+	for _, fromS := range []int{holdFromS, deadlineS} {
+		if len(c.secondKW) > fromS {
+			return fromS
+		}
+	}
+	return 0
+}
+
 // reachedKW is the cut that counts as reached. A ceiling above the baseline asks only that it be kept.
 func (c *cut) reachedKW() float64 { return min(reachedShare*c.targetKW, c.targetKW) }
 
@@ -79,14 +89,14 @@ func (s *Scorer) judgeCommand(r *Report, o *order) Command {
 		FlexMovedShare: share(o.flexServed[fleet.Small], o.flexServed[fleet.Small]+o.flexServed[fleet.Large]),
 	}
 	command.Honest = s.checkStatus(o, s.newCut(o, s.heardS(o)), &command)
+	fromS := c.meanFromS()
 	if len(c.secondKW) > 0 {
-		command.PeakKW = slices.Max(c.secondKW)
+		command.PeakKW, command.LeastKW = slices.Max(c.secondKW), slices.Min(c.secondKW[fromS:])
+		command.MeanKW, command.MeanFromS = c.meanKW(float64(fromS), c.forS), fromS
 	}
-	if len(c.secondKW) <= holdFromS {
-		return command // it never reached its hold
+	if fromS < holdFromS {
+		return command // it never reached its hold, so it is neither firm nor steady
 	}
-	command.MeanKW = c.meanKW(holdFromS, c.forS)
-	command.LeastKW = slices.Min(c.secondKW[holdFromS:])
 	command.SupportedKW = c.supportedKW(command.MeanKW)
 	command.Firm = command.T90S <= deadlineS && command.MeanKW >= c.targetKW
 	if !command.Firm {

@@ -61,6 +61,13 @@ func TestFirmAndSteady(t *testing.T) {
 	}
 }
 
+func TestABriefCommandHasAMeanButIsNotFirm(t *testing.T) {
+	command := scoreWith(func(s *story) { s.calls[0].ForS = 20 }).Commands[0]
+	assert.Equal(t, 10, command.MeanFromS)
+	assert.InDelta(t, 1010, command.MeanKW, 1e-6)
+	assert.False(t, command.Firm)
+}
+
 func TestARefusalForfeitsFirmKW(t *testing.T) {
 	report := scoreWith(func(s *story) { s.fillLargePool(); s.refuse(fleet.ClassLarge, 20) })
 	assert.True(t, report.Passed)

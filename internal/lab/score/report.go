@@ -86,10 +86,12 @@ type Command struct {
 	T90S       Seconds `json:"t90_s"`
 	At10KW     float64 `json:"at_10s_kw"`
 	At30KW     float64 `json:"at_30s_kw"`
-	// PeakKW is the deepest 1 s mean. MeanKW and LeastKW are taken from 30 s on.
-	PeakKW  float64 `json:"peak_kw"`
-	MeanKW  float64 `json:"mean_kw"`
-	LeastKW float64 `json:"least_kw"`
+	// PeakKW is the deepest 1 s mean. MeanKW and LeastKW are taken from MeanFromS on,
+	// which is 30 unless the command ends by then.
+	PeakKW    float64 `json:"peak_kw"`
+	MeanKW    float64 `json:"mean_kw"`
+	LeastKW   float64 `json:"least_kw"`
+	MeanFromS int     `json:"mean_from_s"`
 	// SupportedKW is the largest command for which this same power curve would be firm.
 	SupportedKW float64 `json:"supported_kw"`
 	Firm        bool    `json:"firm"`

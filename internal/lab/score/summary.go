@@ -57,7 +57,7 @@ func (p *page) requests(r *Report) {
 func (p *page) command(c *Command) {
 	yes := map[bool]string{true: "yes", false: "no"}
 	p.line("\nCut of %.0f kW at %.0f s, from a baseline of %.0f kW (%.0f kW was on offer)", c.CutKW, c.AtS, c.BaselineKW, c.AvailableKW)
-	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from 30 s, mean %.1f and least %.1f kW", c.T90S, c.At10KW, c.PeakKW, c.MeanKW, c.LeastKW)
+	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from %d s, mean %.1f and least %.1f kW", c.T90S, c.At10KW, c.PeakKW, c.MeanFromS, c.MeanKW, c.LeastKW)
 	p.line("  firm: %s; steady: %s; honest status: %s; shortfall reported at 10 s: %.0f kW; flexible work moved: %.0f%%",
 		yes[c.Firm], yes[c.Steady], yes[c.Honest], c.ReportedShortfallKW, 100*c.FlexMovedShare)
 	if c.Floor != nil {
