@@ -3,6 +3,7 @@ package chat
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 )
 
 // Heartbeat keeps a quiet stream alive. It is a comment line with no blank line
@@ -20,8 +21,22 @@ func SetStreamHeaders(header http.Header) {
 func WriteModels(w http.ResponseWriter, names []string) {
 	models := make([]map[string]any, len(names))
 	for i, name := range names {
-		models[i] = map[string]any{"id": name, "object": "model", "created": 0, "owned_by": "ebbgate"}
+		models[i] = modelObject(name)
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(map[string]any{"object": "list", "data": models}) // the client has gone
+}
+
+// WriteModel answers GET /v1/models/{name}.
+func WriteModel(w http.ResponseWriter, names []string, name string) {
+	if !slices.Contains(names, name) {
+		UnknownModel(name, names).Write(w)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(modelObject(name)) // the client has gone
+}
+
+func modelObject(name string) map[string]any {
+	return map[string]any{"id": name, "object": "model", "created": 0, "owned_by": "ebbgate"}
 }

@@ -109,12 +109,18 @@ func TestRequestIDIsKeptOnlyIfPlain(t *testing.T) {
 
 func TestModelsListsTheClasses(t *testing.T) {
 	s := newSite(t, layout{machines: 1})
-	request := s.request(ask{})
-	request.Method, request.URL.Path = http.MethodGet, "/v1/models"
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	body, _ := io.ReadAll(response.Body)
-	assert.Regexp(t, `"large".*"small".*"flex"`, string(body))
+	for path, want := range map[string]string{
+		"/v1/models":       `^200 .*"large".*"small".*"flex"`,
+		"/v1/models/small": `^200 .*"id":"small"`,
+		"/v1/models/a/b":   `^404 .*"model_not_found"`,
+	} {
+		request := s.request(ask{})
+		request.Method, request.URL.Path = http.MethodGet, path
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, _ := io.ReadAll(response.Body)
+		assert.Regexp(t, want, response.Status+" "+string(body))
+	}
 }
 
 func TestTwoHundredRequestsForFortyPlacesStartForty(t *testing.T) {

@@ -109,6 +109,9 @@ func (rt *Router) Register(mux *http.ServeMux) {
 	mux.Handle("GET /v1/models", rt.Keys.Require(auth.Chat, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		chat.WriteModels(w, rt.names[:])
 	})))
+	mux.Handle("GET /v1/models/{name...}", rt.Keys.Require(auth.Chat, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		chat.WriteModel(w, rt.names[:], r.PathValue("name"))
+	})))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		chat.Errorf(http.StatusNotFound, "unknown_url",
 			"there is no %s %.80q: this API has POST /v1/chat/completions and GET /v1/models", r.Method, r.URL.Path).Write(w)
