@@ -138,7 +138,7 @@ func newLabFaultsCommand(flags *labFlags) *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&seeds, "seeds", 200, "schedules to run")
-	cmd.Flags().BoolVar(&show, "show", false, "print the first seed's schedule as a scenario for `drill`, and run nothing")
+	cmd.Flags().BoolVar(&show, "show", false, "print the first seed's schedule as a scenario for drill, and run nothing")
 	return cmd
 }
 
