@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -43,8 +42,8 @@ func (d drain) empties(i *instance) float64 {
 		chances = d.heavy
 	}
 	// The youngest answers come last, and settle the matter soonest.
-	for _, tokens := range slices.Backward(i.state.Generated) {
-		if chance *= chances[lengths.Bin(tokens)]; chance < 1e-3 {
+	for ages := i.state.Generated; len(ages) > 0; ages = ages[:len(ages)-1] {
+		if chance *= chances[lengths.Bin(ages[len(ages)-1])]; chance < 1e-3 {
 			return 0
 		}
 	}
@@ -53,6 +52,7 @@ func (d drain) empties(i *instance) float64 {
 
 // rank orders the usable instances by how unlikely they are to empty within a
 // mean answer's time. Any number of them from the front is the best set to keep awake.
+// Equals stay in the pool's own order.
 func (p *pool) rank() {
 	if p.ranked || len(p.usable) == 0 {
 		return
@@ -62,40 +62,58 @@ func (p *pool) rank() {
 	for bin, chance := range backlogs {
 		backlogs[bin] = 1e-3 - math.Log(max(chance, 1e-3))
 	}
-	const (
-		onDutyBacklog = 1e6 // an instance just given a lane is still empty, but not for long
-		sharedBacklog = 1e9
-	)
-	for _, i := range p.usable {
-		i.backlog = 0
-		for _, tokens := range i.state.Generated {
-			i.backlog += backlogs[lengths.Bin(tokens)]
-		}
-		if i.duty == anchor || i.duty == filling {
-			i.backlog += onDutyBacklog
-		}
-		if i.state.Foreign > 0 {
-			i.backlog += sharedBacklog
+	// Sorting plain integers is several times quicker: each is a backlog's bits, inverted, above a position.
+	keys := make([]uint64, 0, len(p.usable))
+	var empty []*instance
+	for at, i := range p.usable {
+		if backlog := i.backlog(backlogs); backlog > 0 {
+			keys = append(keys, uint64(^math.Float32bits(float32(backlog)))<<32|uint64(at))
+		} else {
+			empty = append(empty, i)
 		}
 	}
-	slices.SortFunc(p.usable, func(a, b *instance) int {
-		if a.backlog != b.backlog {
-			return cmp.Compare(b.backlog, a.backlog)
-		}
-		return cmp.Compare(a.slot.Scattered(), b.slot.Scattered()) // so that one machine's failure takes few open instances
-	})
+	slices.Sort(keys)
+	ranked := make([]*instance, 0, len(p.usable))
+	for _, key := range keys {
+		ranked = append(ranked, p.usable[uint32(key)])
+	}
+	p.usable = append(ranked, empty...)
 }
 
-// emptyCounts has, at n, how many of the first n ranked instances would be empty at the horizon with no new work.
-func (p *pool) emptyCounts(horizonS float64) []float64 {
-	counts := make([]float64, len(p.usable)+1)
-	if len(p.usable) == 0 {
-		return counts
+// backlog is minus the logarithm of the chance of emptying, given each answer's part of that by its age.
+func (i *instance) backlog(byAge *endChances) float64 {
+	const (
+		onDuty = 1e4 // an instance just given a lane is still empty, but not for long
+		shared = 1e6
+	)
+	backlog := 0.0
+	for _, tokens := range i.state.Generated {
+		backlog += byAge[lengths.Bin(tokens)]
 	}
+	if i.duty == anchor || i.duty == filling {
+		backlog += onDuty
+	}
+	if i.state.Foreign > 0 {
+		backlog += shared
+	}
+	return backlog
+}
+
+// emptyCounts has, for each horizon and at n, how many of the first n ranked
+// instances would be empty by then with no new work.
+func (p *pool) emptyCounts(horizonsS ...float64) [][]float64 {
 	p.rank()
-	d := p.drainWithin(horizonS)
+	counts, drains := make([][]float64, len(horizonsS)), make([]drain, len(horizonsS))
+	for h, horizonS := range horizonsS {
+		if counts[h] = make([]float64, len(p.usable)+1); len(p.usable) > 0 {
+			drains[h] = p.drainWithin(horizonS)
+		}
+	}
+	// Instances are the outer loop, since fetching one from memory costs more than all its forecasts.
 	for n, i := range p.usable {
-		counts[n+1] = counts[n] + d.empties(i)
+		for h, d := range drains {
+			counts[h][n+1] = counts[h][n] + d.empties(i)
+		}
 	}
 	return counts
 }

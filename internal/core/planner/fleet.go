@@ -36,8 +36,6 @@ type instance struct {
 
 	role plan.Role
 	duty duty
-	// backlog ranks instances by how unlikely they are to empty.
-	backlog float64
 	// slowdown is a long average of the reported one, or 0 until the instance has been busy.
 	slowdown float64
 }

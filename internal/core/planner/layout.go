@@ -122,7 +122,10 @@ func (p *pool) startCohorts(rest []*instance, count int, s shape) {
 		choices[at] = choice{i, max(float64(i.running()), s.size/8, 1), d.empties(i) + speedWorth*p.relativeSlowdown(i)}
 	}
 	slices.SortFunc(choices, func(a, b choice) int {
-		return cmp.Or(cmp.Compare(a.crowding, b.crowding), cmp.Compare(a.cost, b.cost), int(a.slot-b.slot))
+		if a.crowding != b.crowding {
+			return cmp.Compare(a.crowding, b.crowding)
+		}
+		return cmp.Compare(a.cost, b.cost)
 	})
 	for _, chosen := range choices[:min(count, len(choices))] {
 		chosen.duty = filling

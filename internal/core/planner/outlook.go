@@ -62,17 +62,21 @@ func (p *Planner) refreshOutlook(nowS float64, order *plan.Order) {
 	}
 	o.flexToSmall = p.bestFlexShare()
 	deepest, unmoved := p.fewest(o.flexToSmall), p.fewest(0)
+	var deepestW, unmovedW, drainS curve
 	for at, horizonS := range horizonsS {
-		var deepestW, unmovedW float64
-		for _, pool := range p.pools {
-			emptyCounts := pool.emptyCounts(horizonS - actS)
-			deepestW += p.forecastW(pool, deepest, emptyCounts, horizonS)
-			unmovedW += p.forecastW(pool, unmoved, emptyCounts, horizonS)
-			if pool.id == fleet.Large && horizonS == deadlineS {
+		drainS[at] = horizonS - actS
+	}
+	for _, pool := range p.pools {
+		for at, emptyCounts := range pool.emptyCounts(drainS[:]...) {
+			deepestW[at] += p.forecastW(pool, deepest, emptyCounts, horizonsS[at])
+			unmovedW[at] += p.forecastW(pool, unmoved, emptyCounts, horizonsS[at])
+			if pool.id == fleet.Large && horizonsS[at] == deadlineS {
 				o.stuckLarge = mostWithin(0, len(pool.usable), func(n int) bool { return emptyCounts[n] < 0.01*float64(n) })
 			}
 		}
-		o.deepest[at], o.unmoved[at] = p.kwIf(deepestW), p.kwIf(unmovedW)
+	}
+	for at := range horizonsS {
+		o.deepest[at], o.unmoved[at] = p.kwIf(deepestW[at]), p.kwIf(unmovedW[at])
 	}
 	p.addCooling(&o.deepest)
 	p.addCooling(&o.unmoved)

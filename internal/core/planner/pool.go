@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -71,7 +72,9 @@ func newPool(id fleet.Pool, targets fleet.Targets) *pool {
 	return p
 }
 
+// adoptInstances scatters them, so that those a cut wakes are on different machines and one failure takes few.
 func (p *pool) adoptInstances() {
+	slices.SortFunc(p.instances, func(a, b *instance) int { return cmp.Compare(a.slot.Scattered(), b.slot.Scattered()) })
 	counts, most := map[string]int{}, 0
 	for _, i := range p.instances {
 		name := i.spec.Profile.Name

@@ -131,7 +131,7 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 	if sinceS > settlingS {
 		deepestKW -= p.steering.SettledErrorKW
 	}
-	status.DeliverableKW = min(max(deepestKW, status.DeliveredKW), order.CutKW)
+	status.DeliverableKW = min(max(deepestKW, status.DeliveredKW, 0), order.CutKW)
 
 	noiseKW := p.noiseKW()
 	below := func(kw, ofKW, share float64) bool { return kw < ofKW-max((1-share)*math.Abs(ofKW), noiseKW) }
@@ -153,7 +153,9 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 		return
 	}
 	status.Reason = "running answers have not finished yet; the cut deepens as they do"
-	if below(order.BaselineKW-p.settledKW(p.fewest(p.outlook.flexToSmall)), nowDueKW, 1) {
+	if p.pools[fleet.Large].busy+p.pools[fleet.Small].busy == 0 {
+		status.Reason = "no instance is busy, so there is no power left to cut"
+	} else if below(order.BaselineKW-p.settledKW(p.fewest(p.outlook.flexToSmall)), nowDueKW, 1) {
 		status.Reason = "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
 	}
 	status.Reason += outOfHand(status.Pools)

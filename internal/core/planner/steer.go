@@ -247,7 +247,7 @@ func (p *Planner) settle(least allocation, targetKW float64) allocation {
 func (p *Planner) trim(least, settled allocation, targetKW float64) (allocation, bool) {
 	var soonW [fleet.PoolCount]func(awake int) float64
 	for id, pool := range p.pools {
-		emptyCounts, perS := pool.emptyCounts(soonS), p.poolTraffic(pool.id, settled.flexToSmall).PerS
+		emptyCounts, perS := pool.emptyCounts(soonS)[0], p.poolTraffic(pool.id, settled.flexToSmall).PerS
 		soonW[id] = func(awake int) float64 {
 			busy := pool.busyAt(emptyCounts, awake, perS, soonS) - pool.Lanes.vacancies(awake)
 			return pool.usableW + (busy-float64(pool.busy))*pool.wakeW()
