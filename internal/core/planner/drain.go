@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 )
 
 // endChances gives, for each bin of an answer's age, the chance that it ends within some horizon.
@@ -119,16 +120,22 @@ func (p *pool) emptyCounts(horizonsS ...float64) [][]float64 {
 }
 
 // busyAt is the expected number of busy instances at the horizon of emptyCounts,
-// when the first awake of them share perS new requests a second.
-func (p *pool) busyAt(emptyCounts []float64, awake int, perS, horizonS float64) float64 {
+// when the first awake of them share the traffic.
+func (p *pool) busyAt(emptyCounts []float64, awake int, t model.Traffic, horizonS float64) float64 {
 	total := len(emptyCounts) - 1
 	busy := float64(total) - emptyCounts[total]
 	if awake == 0 {
 		return busy
 	}
+	if p.Lanes.Prepared {
+		// Empty instances get first call on requests, until as many are busy as spreading would keep.
+		wanted := p.profile.Settle(t.Over(float64(awake))).BusyShare * float64(awake)
+		missing := max(wanted-(float64(awake)-emptyCounts[awake]), 0)
+		return busy + min(missing, t.PerS*horizonS) - p.Lanes.vacancies(awake)
+	}
 	idle := float64(max(awake-p.busy, 0))
 	emptying := max(emptyCounts[awake]-idle, 0)
 	// Two choices give an idle instance up to twice its share, and a busy one less than its share.
-	idleShare, requests := idle/float64(awake), perS/float64(awake)*horizonS
+	idleShare, requests := idle/float64(awake), t.PerS/float64(awake)*horizonS
 	return busy + idle*(1-math.Exp(-requests*(2-idleShare))) + emptying*(1-math.Exp(-requests*(1.3-idleShare)))
 }

@@ -20,7 +20,9 @@ type machine struct {
 	heard     bool
 	heardAtS  float64
 	version   plan.Version
-	stranding stranding
+	// versionAtS is when it last had a new plan.
+	versionAtS float64
+	stranding  stranding
 }
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
@@ -62,6 +64,17 @@ func (i *instance) profileW() float64 {
 type routerState struct {
 	heardAtS float64
 	version  plan.Version
+}
+
+// obeyed reports whether plans are reaching most gates. If not, what the fleet does says nothing about them.
+func (p *Planner) obeyed(nowS float64) bool {
+	current := 0
+	for _, m := range p.machines {
+		if nowS-m.versionAtS < silentS {
+			current++
+		}
+	}
+	return 2*current > len(p.machines)
 }
 
 // stranding says whether a silent machine may be on an island with routers, which would wake it unseen.
@@ -163,6 +176,9 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 	}
 	// After a gap, answers may have ended in reports that were lost.
 	unbroken := !m.silent(nowS)
+	if gate.PlanVersion != m.version {
+		m.versionAtS = nowS
+	}
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
 	for index, state := range gate.Instances {
 		i := m.instances[index]

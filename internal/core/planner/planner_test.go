@@ -115,7 +115,7 @@ func (s *site) serve() {
 	for m, state := range states {
 		state.Up, state.Slowdown, state.Generated, state.Foreign = true, 1, s.ages[m], s.foreign[m]
 		if !s.silent[m] {
-			s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("gate-", m), Instances: []report.Instance{state}})
+			s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("gate-", m), PlanVersion: plan.Version{Seq: uint64(len(s.recentKW))}, Instances: []report.Instance{state}})
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// soonS is the horizon of the fast loop: long enough for a plan to act, short enough to forecast well.
-	soonS = 0.8
+	// The fast loop's horizon is long enough for a plan to act, and for soonShare of running answers to end.
+	leastSoonS, soonShare = 0.8, 0.17
 	// deadlineS and deadlineShare are the promise: this share of a cut, this soon, or a shortfall is reported.
 	deadlineS, deadlineShare = 10.0, 0.9
 	// trimReserve is the share of a cut kept in hand for the fast loop before flexible work is moved.
@@ -34,13 +34,15 @@ type allocation struct {
 // steering is the state of the two loops that follow a command. The slow loop
 // picks the allocation that would draw the target once settled. The fast loop
 // departs from it to make up for instances that are still draining: waking is
-// immediate, so it closes all it can until the target is soonS away.
+// immediate, so it closes all it can until the target is one short horizon away.
 type steering struct {
 	CommandID string
 	SinceS    float64 // time under this command
 	// SettledErrorKW is what the fleet draws beyond the steady model; SoonErrorKW corrects the fast forecast.
 	SettledErrorKW, SoonErrorKW float64
-	FlexToSmall                 float64
+	// Arrived is set once power has come down to the aim.
+	Arrived     bool
+	FlexToSmall float64
 	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
 	ReleaseFromKW, ReleasedShare float64
 
@@ -110,14 +112,37 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	s.FlexToSmall = p.flexShare(nowS, elapsedS, order)
 	least := p.fewest(s.FlexToSmall)
 	s.settled = p.settle(least, s.targetKW-max(s.SoonErrorKW, 0))
-	awake, onTarget := p.trim(least, s.settled, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
+	// A long horizon holds power steadily, but would approach it too gently for the deadline.
+	soonS := leastSoonS
+	if s.Arrived = s.Arrived || p.power.instantKW() <= s.targetKW; s.Arrived {
+		soonS = p.soonS()
+	}
+	awake, onTarget := p.trim(least, s.settled, soonS, p.targetKW(nowS+soonS, order)-s.SoonErrorKW)
 
-	p.learnErrors(elapsedS, awake, least, onTarget, nowS < order.EndS)
+	if !p.obeyed(nowS) {
+		return awake
+	}
+	// Both loops learn more slowly where answers are long, as the fleet responds more slowly.
+	p.learnErrors(elapsedS*leastSoonS/soonS, awake, least, onTarget, nowS < order.EndS)
 	for id, pool := range p.pools {
 		nearLeast := float64(awake.count[id]) <= nearLeastFactor*float64(least.count[id])
 		pool.adjustHeadroom(elapsedS, nearLeast && awake.count[id] < len(pool.usable))
 	}
 	return awake
+}
+
+// soonS is the fast loop's horizon once it has arrived, set by the pool whose answers end soonest.
+func (p *Planner) soonS() float64 {
+	answerS := math.Inf(1)
+	for _, pool := range p.pools {
+		if pool.busy > 0 && pool.answers.Learned {
+			answerS = min(answerS, pool.answers.RunningMeanTokens*pool.profile.DecodeS(1))
+		}
+	}
+	if math.IsInf(answerS, 1) {
+		return leastSoonS
+	}
+	return max(soonShare*answerS, leastSoonS)
 }
 
 // learnErrors corrects both loops' forecasts by what the fleet really draws.
@@ -133,7 +158,7 @@ func (p *Planner) learnErrors(elapsedS float64, awake, least allocation, onTarge
 	missKW := p.power.instantKW() - s.targetKW
 	arrived := s.SinceS > soonMemoryS && math.Abs(missKW) < arrivedShare*s.targetKW
 	hasRoom := onTarget || settled && s.settled.count != least.count && s.settled.count != p.everything().count
-	if arrived && hasRoom {
+	if unwinding := missKW*s.SoonErrorKW < 0; hasRoom && (arrived || unwinding) {
 		mostKW := mostErrorShare * s.targetKW
 		s.SoonErrorKW = min(max(s.SoonErrorKW+missKW*elapsedS/soonMemoryS, -mostKW), mostKW)
 	}
@@ -244,13 +269,12 @@ func (p *Planner) settle(least allocation, targetKW float64) allocation {
 
 // trim adjusts the settled allocation until the power forecast soonS ahead
 // meets targetKW, and reports whether it could. Small instances move first: they are finer, and drain sooner.
-func (p *Planner) trim(least, settled allocation, targetKW float64) (allocation, bool) {
+func (p *Planner) trim(least, settled allocation, soonS, targetKW float64) (allocation, bool) {
 	var soonW [fleet.PoolCount]func(awake int) float64
 	for id, pool := range p.pools {
-		emptyCounts, perS := pool.emptyCounts(soonS)[0], p.poolTraffic(pool.id, settled.flexToSmall).PerS
+		emptyCounts, t := pool.emptyCounts(soonS)[0], p.poolTraffic(pool.id, settled.flexToSmall)
 		soonW[id] = func(awake int) float64 {
-			busy := pool.busyAt(emptyCounts, awake, perS, soonS) - pool.Lanes.vacancies(awake)
-			return pool.usableW + (busy-float64(pool.busy))*pool.wakeW()
+			return pool.usableW + (pool.busyAt(emptyCounts, awake, t, soonS)-float64(pool.busy))*pool.wakeW()
 		}
 	}
 	within := func(large, small int) bool {
