@@ -18,6 +18,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/textfile"
 )
 
+// Format is the version of the scenario file. A file that names none has format 1.
+const Format = 1
+
 // The limits of a scenario.
 const (
 	MaxInstances = 1_000_000
@@ -28,6 +31,7 @@ const (
 
 // Scenario is one drill. Times are simulated seconds from its start.
 type Scenario struct {
+	Format    int     `yaml:"format,omitempty"`
 	Name      string  `yaml:"name"`
 	Fleet     Fleet   `yaml:"fleet"`
 	DurationS float64 `yaml:"duration_s"`
@@ -53,6 +57,9 @@ type Fleet struct {
 	Machines    int `yaml:"machines"`
 	Controllers int `yaml:"controllers,omitempty"`
 }
+
+// ImpossibleKW is a cut that no policy can deliver, since no accelerator draws a kilowatt.
+func (f Fleet) ImpossibleKW() float64 { return float64(4*f.Large + f.Small) }
 
 // Instances is the size of a pool.
 func (f Fleet) Instances(pool fleet.Pool) int {
@@ -143,6 +150,9 @@ func (s *Scenario) Complete() error {
 }
 
 func (s *Scenario) validate() error {
+	if format := cmp.Or(s.Format, 1); format != Format {
+		return fmt.Errorf("format: is %d, but this release reads format %d", format, Format)
+	}
 	f := s.Fleet
 	err := cmp.Or(
 		within("fleet.large", f.Large, 0, MaxInstances),

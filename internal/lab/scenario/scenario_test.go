@@ -52,6 +52,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 	change := func(old, replacement string) string { return strings.Replace(base, old, replacement, 1) }
 	for want, text := range map[string]string{
 		"durration_s":                        change("duration_s", "durration_s"),
+		"format: is 2":                       base + "format: 2\n",
 		"fleet.routers: is 0":                change("routers: 40", "routers: 0"),
 		"fleet.machines: is 501":             change("machines: 100", "machines: 501"),
 		"traffic.rate: is NaN":               change("rate: 250", "rate: .nan"),
