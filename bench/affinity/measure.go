@@ -48,7 +48,7 @@ func measure(ctx context.Context, w *workload, s *scenario.Scenario, design stri
 	}
 	r := &row{workload: w.name, design: design, firmKW: "-"}
 	deepest := s.Clone()
-	deepest.Events[0].Curtail.CutKW = float64(4*w.fleet.Large + w.fleet.Small)
+	deepest.Events[0].Curtail.CutKW = w.fleet.ImpossibleKW()
 	r.report, err = virtual.Run(ctx, deepest, virtual.Options{Policy: policy, Blocks: blocks, Prefilled: func(atS float64, pool fleet.Pool, prompt, cached int) {
 		if atS > w.commandS {
 			r.inCut.add(prompt, cached)

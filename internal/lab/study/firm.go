@@ -50,8 +50,7 @@ func (l *Lab) Firm(ctx context.Context, s *scenario.Scenario, policy string, see
 	if firstCommand(s) < 0 {
 		return Firm{}, errNoCommand
 	}
-	// No accelerator draws a kilowatt, so no policy can shed that from each.
-	probe, err := l.try(ctx, s, policy, seeds, float64(4*s.Fleet.Large+s.Fleet.Small))
+	probe, err := l.try(ctx, s, policy, seeds, s.Fleet.ImpossibleKW())
 	if err != nil {
 		return Firm{}, err
 	}

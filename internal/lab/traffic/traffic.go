@@ -65,20 +65,6 @@ func Open(s *scenario.Scenario) (*Stream, error) {
 	return stream, nil
 }
 
-// Check reads the files that a scenario names to their end, so that a bad row
-// is found before a drill starts.
-func Check(s *scenario.Scenario) error {
-	stream, err := Open(s)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for more := s.Trace != ""; more; {
-		_, more = stream.Next()
-	}
-	return stream.Err()
-}
-
 // Next returns the next arrival, or false at the end. Then see Err.
 func (s *Stream) Next() (Arrival, bool) {
 	if s.done {

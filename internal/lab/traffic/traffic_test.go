@@ -180,7 +180,7 @@ func TestBadTracesNameTheLineAndColumn(t *testing.T) {
 		"1;large;1.000;5\n":                    "line 1: prompt_tokens",
 		header + good + "2,large,5,5,,\"a,1\n": "line 3",
 	} {
-		assert.ErrorContains(t, traffic.Check(loadTrace(t, text)), want, text)
+		assert.ErrorContains(t, readToEnd(loadTrace(t, text)), want, text)
 	}
 }
 
@@ -201,4 +201,16 @@ func TestScalingATraceKeepsConversationsWhole(t *testing.T) {
 			require.Equal(t, 4, n, session)
 		}
 	}
+}
+
+func readToEnd(s *scenario.Scenario) error {
+	stream, err := traffic.Open(s)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for more := s.Trace != ""; more; {
+		_, more = stream.Next()
+	}
+	return stream.Err()
 }
