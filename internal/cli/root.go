@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -55,9 +56,17 @@ func Run(args []string) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "ebbgate:", err)
+	fmt.Fprintln(os.Stderr, "ebbgate:", explain(err))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
 	return 1
+}
+
+// explain puts a signal in plain words, and keeps whatever else the error says.
+func explain(err error) string {
+	if errors.Is(err, context.Canceled) {
+		return strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted")
+	}
+	return err.Error()
 }
