@@ -68,17 +68,19 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.Classes, Keys: keys,
 		NoticeS: flags.notice.Seconds(), DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
 	}
+	droppedRows := func() float64 { return 0 }
 	if flags.requestLog != "" {
 		log, err := requestlog.Open(flags.requestLog)
 		if err != nil {
 			return err
 		}
-		promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
-			Name: "ebbgate_router_request_log_dropped_total", Help: "Rows that a slow or failing disk has lost.",
-		}, func() float64 { return float64(log.Dropped()) })
+		droppedRows = func() float64 { return float64(log.Dropped()) }
 		settings.Finished = log.Add
 		helpers = append(helpers, func(ctx context.Context) { log.Run(ctx, n.Log) })
 	}
+	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "ebbgate_router_request_log_dropped_total", Help: "Rows that a slow or failing disk has lost.",
+	}, droppedRows)
 	rt := router.New(settings)
 	options := feedOptions(n)
 	options.StateDir = flags.dataDir
