@@ -112,10 +112,7 @@ func (f *fleetOf) declare(size scenario.Fleet) error {
 		f.gates = append(f.gates, f.byName[name])
 	}
 	for _, pool := range fleet.Pools {
-		profile, err := profiles.Load("larkspur-" + pool.String())
-		if err != nil {
-			return err
-		}
+		profile := profiles.Larkspur(pool)
 		for index := range size.Instances(pool) {
 			g := f.gates[size.MachineOf(pool, index)]
 			name := fmt.Sprint(g.declared.Name, "/", len(g.engines))

@@ -17,7 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/upstream"
 )
 
-func calibrateCommand() *cobra.Command {
+func newCalibrate() *cobra.Command {
 	var (
 		options       calibrate.Options
 		out           string

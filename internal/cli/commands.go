@@ -5,33 +5,33 @@ import "github.com/spf13/cobra"
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// Operate.
-		newCurtailCommand(),
-		newReleaseCommand(),
-		newStatusCommand(),
-		newReportCommand(),
-		newOfferCommand(),
-		newCordonCommand(),
-		newUncordonCommand(),
+		newCurtail(),
+		newRelease(),
+		newStatus(),
+		newReport(),
+		newOffer(),
+		newCordon(),
+		newUncordon(),
 
 		// Deploy.
-		routerCommand(),
-		gateCommand(),
+		newRouter(),
+		newGate(),
 		newInit(),
 		newCerts(),
 		newConfig(),
-		newControllerCommand(),
+		newController(),
 		newKeys(),
-		newRecoverCommand(),
+		newRecover(),
 		newConnect(),
-		calibrateCommand(),
+		newCalibrate(),
 
 		// Simulate.
 		newDemo(),
 		newUp(),
 		newDrill(),
-		newLabCommand(),
-		simCommand(),
-		meterCommand(),
+		newLab(),
+		newSim(),
+		newMeter(),
 		newLoad(),
 		newScore(),
 

@@ -10,7 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
 
-func newControllerCommand() *cobra.Command {
+func newController() *cobra.Command {
 	var flags node.Flags
 	var dataDir, feedListen, raftListen string
 	cmd := &cobra.Command{

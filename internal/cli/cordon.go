@@ -9,7 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-func newCordonCommand() *cobra.Command {
+func newCordon() *cobra.Command {
 	var o operator
 	var note string
 	var absent bool
@@ -32,7 +32,7 @@ func newCordonCommand() *cobra.Command {
 	return cmd
 }
 
-func newUncordonCommand() *cobra.Command {
+func newUncordon() *cobra.Command {
 	var o operator
 	return o.command(&cobra.Command{
 		Use:   "uncordon MACHINE | LABEL=VALUE",

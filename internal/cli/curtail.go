@@ -15,7 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-func newCurtailCommand() *cobra.Command {
+func newCurtail() *cobra.Command {
 	var o operator
 	var request command.Request
 	var noWait bool

@@ -82,10 +82,10 @@ func (f *drillFlags) load(path string, given func(flag string) bool) (*scenario.
 	if s, err = s.Scaled(f.scale); err != nil {
 		return nil, err
 	}
-	keepUnless(!given("seed"), &s.Seed, f.seed)
-	keepUnless(!given("clock-scale"), &s.ClockScale, f.clockScale)
-	keepUnless(!given("routers"), &s.Fleet.Routers, f.routers)
-	keepUnless(!given("machines"), &s.Fleet.Machines, f.machines)
+	setIf(given("seed"), &s.Seed, f.seed)
+	setIf(given("clock-scale"), &s.ClockScale, f.clockScale)
+	setIf(given("routers"), &s.Fleet.Routers, f.routers)
+	setIf(given("machines"), &s.Fleet.Machines, f.machines)
 	err = cmp.Or(
 		flagWithin("clock-scale", s.ClockScale, config.MinClockScale, config.MaxClockScale),
 		flagWithin("random-faults", f.randomFaults, 0, maxRandomFaults),

@@ -25,7 +25,7 @@ type gateFlags struct {
 	drain                              time.Duration
 }
 
-func gateCommand() *cobra.Command {
+func newGate() *cobra.Command {
 	var flags gateFlags
 	command := &cobra.Command{
 		Use:     "gate",

@@ -24,7 +24,7 @@ type labFlags struct {
 	parallel int
 }
 
-func newLabCommand() *cobra.Command {
+func newLab() *cobra.Command {
 	flags := &labFlags{}
 	var long strings.Builder
 	long.WriteString("Run studies that take many virtual-time drills.\n\nPolicies:")

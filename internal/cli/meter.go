@@ -11,7 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/sim/meter"
 )
 
-func meterCommand() *cobra.Command {
+func newMeter() *cobra.Command {
 	var flags simulatorFlags
 	config := meter.Config{Site: model.DefaultSite()}
 	cmd := &cobra.Command{

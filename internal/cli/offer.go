@@ -20,7 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/study"
 )
 
-func newOfferCommand() *cobra.Command {
+func newOffer() *cobra.Command {
 	var size scenario.Fleet
 	var hold time.Duration
 	var margin string

@@ -13,7 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/node"
 )
 
-func newRecoverCommand() *cobra.Command {
+func newRecover() *cobra.Command {
 	var configPath string
 	var confirmed bool
 	member := ledger.Config{Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)}

@@ -9,7 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control"
 )
 
-func newReleaseCommand() *cobra.Command {
+func newRelease() *cobra.Command {
 	var o operator
 	return o.command(&cobra.Command{
 		Use:   "release [ID]",

@@ -15,7 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/settlement"
 )
 
-func newReportCommand() *cobra.Command {
+func newReport() *cobra.Command {
 	var o operator
 	var format, outDir string
 	var interval time.Duration

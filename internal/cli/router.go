@@ -26,7 +26,7 @@ type routerFlags struct {
 	notice, drain       time.Duration
 }
 
-func routerCommand() *cobra.Command {
+func newRouter() *cobra.Command {
 	var flags routerFlags
 	command := &cobra.Command{
 		Use:     "router",

@@ -58,7 +58,7 @@ func (f *simulatorFlags) serve(ctx context.Context, build func(*node.Node, *reco
 	return n.Serve(ctx)
 }
 
-func simCommand() *cobra.Command {
+func newSim() *cobra.Command {
 	var (
 		flags                 simulatorFlags
 		config                machine.Config

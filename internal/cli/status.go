@@ -12,7 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 )
 
-func newStatusCommand() *cobra.Command {
+func newStatus() *cobra.Command {
 	var o operator
 	var all bool
 	cmd := o.command(&cobra.Command{

@@ -63,14 +63,14 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 	}
 	size, given := &options.Fleet, cmd.Flags().Changed
 	if previousScale > 0 {
-		keepUnless(given("large"), &size.Large, previous.Large)
-		keepUnless(given("small"), &size.Small, previous.Small)
-		keepUnless(given("routers"), &size.Routers, previous.Routers)
-		keepUnless(given("machines"), &size.Machines, previous.Machines)
-		keepUnless(given("clock-scale"), &options.ClockScale, previousScale)
+		setIf(!given("large"), &size.Large, previous.Large)
+		setIf(!given("small"), &size.Small, previous.Small)
+		setIf(!given("routers"), &size.Routers, previous.Routers)
+		setIf(!given("machines"), &size.Machines, previous.Machines)
+		setIf(!given("clock-scale"), &options.ClockScale, previousScale)
 	}
 	instances := size.Large + size.Small
-	keepUnless(given("machines"), &size.Machines, min(size.Machines, instances))
+	setIf(!given("machines"), &size.Machines, min(size.Machines, instances))
 	return cmp.Or(
 		flagWithin("large", size.Large, 0, scenario.MaxInstances),
 		flagWithin("small", size.Small, 0, scenario.MaxInstances),
@@ -81,9 +81,9 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 	)
 }
 
-func keepUnless[T any](given bool, setting *T, kept T) {
-	if !given {
-		*setting = kept
+func setIf[T any](applies bool, setting *T, value T) {
+	if applies {
+		*setting = value
 	}
 }
 

@@ -20,12 +20,7 @@ type Clock struct {
 // New returns a clock with the given site seconds per real second.
 func New(scale float64) Clock { return Clock{scale: scale, started: time.Now()} }
 
-// Skewed returns the clock set wrong by skew, for drills.
-func (c Clock) Skewed(skew time.Duration) Clock {
-	return c.SkewedBy(func() time.Duration { return skew })
-}
-
-// SkewedBy is Skewed for an error that changes, which steps UTC but not NowS.
+// SkewedBy returns the clock set wrong by skew, for drills. A change of skew steps UTC but not NowS.
 func (c Clock) SkewedBy(skew func() time.Duration) Clock {
 	c.skew, c.startSkew = skew, skew()
 	return c
