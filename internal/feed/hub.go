@@ -105,6 +105,7 @@ func (h *Hub) pulse(view *View) []byte {
 	p := pulse{Format: format, Leading: h.funnel.leading(), Plan: view.Held.Version()}
 	if view.sealed != nil {
 		p.PlanAgeS = h.Clock.NowS() - view.Held.MadeAtS
+		p.Seeking = h.Identity.Role == pki.Relay && h.uplink.current.Load().standing() != standingDead
 	}
 	return encode(p)
 }

@@ -16,12 +16,27 @@ const (
 	overlapS = 0.15
 )
 
-// searchPace is the first and the longest wait between dials, by the standing of
-// the hub in use. A whole fleet dials at this pace, so it is slow unless the need is great.
-var searchPace = [standingRelaying]struct{ firstS, longestS float64 }{
-	standingDead:    {0.05, 0.25},
-	standingUnfed:   {0.2, 2},
-	standingLeading: {1, 15},
+// pace is how long a search holds off, and its first and longest wait between dials.
+type pace struct{ holdS, firstS, longestS float64 }
+
+// searchPace goes by the standing of the hub in use. A whole fleet dials at this
+// pace, so it is slow unless the need is great.
+var searchPace = [standingRelaying]pace{
+	standingDead:    {0, 0.05, 0.25},
+	standingUnfed:   {0, 0.2, 2},
+	standingLeading: {0, 1, 15},
+}
+
+// seekingPace is for the nodes of a relay that is itself looking for plans. Most
+// likely no hub has any, and a large fleet's handshakes would hold up the new
+// leader. The first dial still comes before the plan is stale.
+var seekingPace = pace{0.5, 0.6, 5}
+
+func paceUnder(l *link, now standing) pace {
+	if now == standingUnfed && l.last.Load().Seeking {
+		return seekingPace
+	}
+	return searchPace[now]
 }
 
 // uplink keeps a stream to the best hub it can find. It leaves one hub only
@@ -57,7 +72,7 @@ func (u *uplink) send(frames []byte) { u.current.Load().send(frames) }
 // search is the state of the hunt for a better hub.
 type search struct {
 	addresses  *[]string
-	standing   standing
+	pace       pace
 	turn       int
 	waitS      float64
 	dueS       float64
@@ -122,12 +137,12 @@ func (u *uplink) nextDial(hunt *search) (string, bool) {
 		return "", false
 	}
 	if now == standingRelaying {
-		hunt.standing = now
+		hunt.pace = pace{}
 		return "", false
 	}
-	if now != hunt.standing || addresses != hunt.addresses {
-		hunt.standing, hunt.addresses, hunt.waitS = now, addresses, searchPace[now].firstS
-		hunt.dueS = nowS
+	if next := paceUnder(current, now); next != hunt.pace || addresses != hunt.addresses {
+		hunt.pace, hunt.addresses, hunt.waitS = next, addresses, next.firstS
+		hunt.dueS = nowS + next.holdS
 		if now != standingDead {
 			hunt.dueS += hunt.waitS * rand.Float64()
 		}
@@ -145,7 +160,7 @@ func (u *uplink) nextDial(hunt *search) (string, bool) {
 		}
 		hunt.dialling[address], hunt.dialledAtS = true, nowS
 		hunt.dueS = nowS + hunt.waitS*(0.5+rand.Float64())
-		hunt.waitS = min(1.5*hunt.waitS, searchPace[now].longestS)
+		hunt.waitS = min(1.5*hunt.waitS, hunt.pace.longestS)
 		return address, true
 	}
 	return "", false

@@ -49,6 +49,8 @@ type pulse struct {
 	Leading  bool
 	Plan     plan.Version
 	PlanAgeS float64
+	// Seeking is set by a relay that reaches a voter. If plans stop, it looks for them on its peers' behalf.
+	Seeking bool
 }
 
 // hello opens a stream, once the dialler has chosen this hub.
