@@ -141,7 +141,7 @@ func (m metrics) leads() bool { return m.sum("ebbgate_controller_leader") == 1 }
 
 // planTimesSince gives each quantile as the upper edge of its bucket, so it errs on the slow side.
 func (m metrics) planTimesSince(earlier metrics) string {
-	const name = "ebbgate_controller_plan_seconds"
+	const name, ahead = "ebbgate_controller_plan_seconds", "ebbgate_controller_absorb_seconds_total"
 	now, then := m[name].GetMetric()[0].GetHistogram(), earlier[name].GetMetric()[0].GetHistogram()
 	plans := float64(now.GetSampleCount() - then.GetSampleCount())
 	withinMs := func(share float64) float64 {
@@ -153,6 +153,7 @@ func (m metrics) planTimesSince(earlier metrics) string {
 		}
 		return edgeS * 1000
 	}
-	return fmt.Sprintf("%.0f plans, mean %.1f ms, p50 within %g ms, p99 within %g ms, all within %g ms",
-		plans, (now.GetSampleSum()-then.GetSampleSum())/plans*1000, withinMs(0.5), withinMs(0.99), withinMs(1))
+	return fmt.Sprintf("%.0f plans, mean %.1f ms, p50 within %g ms, p99 within %g ms, all within %g ms; between plans, %.1f ms a plan on reports",
+		plans, (now.GetSampleSum()-then.GetSampleSum())/plans*1000, withinMs(0.5), withinMs(0.99), withinMs(1),
+		(m.sum(ahead)-earlier.sum(ahead))/plans*1000)
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +11,10 @@ import (
 	"github.com/ebbgate/ebbgate/internal/node"
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
+
+// voterGCPercent trades memory for fewer collections. A leader's heap is small and its
+// reports are all garbage, and a collection slows any plan that it overlaps.
+const voterGCPercent = 300
 
 func newController() *cobra.Command {
 	var flags node.Flags
@@ -33,6 +39,9 @@ a relay's certificate.`,
 			feedAddress, raftAddress, err := controller.Addresses(n.Config, n.Name)
 			if err != nil {
 				return err
+			}
+			if raftAddress != "" && os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(voterGCPercent)
 			}
 			ctx := cmd.Context()
 			var listeners controller.Listeners

@@ -54,7 +54,13 @@ var (
 func newPlanSeconds() prometheus.Histogram {
 	return prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "ebbgate_controller_plan_seconds", Buckets: planTimeBuckets,
-		Help: "Real time to take in the reports, plan, sign the plan and hand it to every stream.",
+		Help: "Real time to take in the reports still waiting, plan, sign the plan and hand it to every stream.",
+	})
+}
+
+func newAbsorbSeconds() prometheus.Counter {
+	return prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "ebbgate_controller_absorb_seconds_total", Help: "Real time spent taking in reports between plans.",
 	})
 }
 

@@ -55,7 +55,8 @@ type site struct {
 	commands commands
 	recorder recorder
 
-	planSeconds prometheus.Histogram
+	planSeconds   prometheus.Histogram
+	absorbSeconds prometheus.Counter
 
 	// term is nil unless this controller leads.
 	term atomic.Pointer[term]
@@ -68,9 +69,9 @@ type reading struct{ atS, kw float64 }
 func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Settings) *site {
 	s := &site{
 		name: n.Name, config: n.Config, settings: settings, clock: n.Clock, log: n.Log,
-		hub: hub, commands: commands, planSeconds: newPlanSeconds(),
+		hub: hub, commands: commands, planSeconds: newPlanSeconds(), absorbSeconds: newAbsorbSeconds(),
 	}
-	n.Metrics.MustRegister(s.planSeconds, collector(s.metrics))
+	n.Metrics.MustRegister(s.planSeconds, s.absorbSeconds, collector(s.metrics))
 	return s
 }
 

@@ -45,6 +45,8 @@ type rig struct {
 	sites   map[string]*site
 	metrics map[string]*prometheus.Registry
 	gate    *feed.Node
+	// recorded counts the gate reports that reached the recorder.
+	recorded atomic.Int64
 }
 
 type member struct {
@@ -61,7 +63,7 @@ func (r *rig) Order() *plan.Order            { return r.order.Load() }
 func (*rig) Changed() <-chan struct{}        { return nil }
 func (*rig) Cordoned([]plan.Member) []string { return nil }
 func (*rig) Meter(float64)                   {}
-func (*rig) Gate(report.Gate)                {}
+func (r *rig) Gate(report.Gate)              { r.recorded.Add(1) }
 func (*rig) Router(report.Router)            {}
 
 func newRig(t *testing.T) *rig {
@@ -186,4 +188,23 @@ func TestLeaderThatWasPausedGathersAfresh(t *testing.T) {
 	})
 	r.eventually("it plans again", func() bool { return a.hub.View().Held.Version().Seq > before.Seq })
 	assert.True(t, paused.over(), "the plan came from a new picture")
+}
+
+func TestReportsAreTakenInBetweenPlans(t *testing.T) {
+	r := newRig(t)
+	a := r.sites["a"]
+	var plans plan.Version
+	var recorded int64
+	r.eventually("a report is recorded with no plan made", func() (between bool) {
+		r.gate.ReportNow()
+		if current := a.planning(); current != nil {
+			current.withPlanner(func(*planner.Planner) {
+				plansNow, recordedNow := a.hub.View().Held.Version(), r.recorded.Load()
+				between = plansNow == plans && recordedNow > recorded
+				plans, recorded = plansNow, recordedNow
+			})
+		}
+		return between
+	})
+	assert.Positive(t, testutil.ToFloat64(a.absorbSeconds), "and the time is accounted for")
 }

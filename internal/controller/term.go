@@ -21,6 +21,8 @@ const (
 	// stalledS between plans means that the process was paused. Its picture is
 	// then old, and a plan made from it would take the whole fleet for silent.
 	stalledS = feed.QuietS
+	// absorbS is how often reports are taken in between plans.
+	absorbS = 0.02
 )
 
 // term is one unbroken spell of planning.
@@ -112,10 +114,14 @@ func (t *term) run() {
 	t.site.log.Info("planning", "term", t.lead.Term, "first_plan_s", c.NowS()-beganS, "warm", warm)
 	for !t.over() {
 		// A command's plan restarts the period, since nodes time their reports by the last plan.
-		if waitS := t.latest.Load().atS + plan.PeriodS - c.NowS(); waitS > 0 {
-			c.Sleep(t.ctx, waitS)
-		} else {
+		switch waitS := t.latest.Load().atS + plan.PeriodS - c.NowS(); {
+		case waitS <= 0:
 			t.step()
+		case waitS <= absorbS:
+			c.Sleep(t.ctx, waitS)
+		default:
+			c.Sleep(t.ctx, absorbS)
+			t.absorbAhead()
 		}
 	}
 }
@@ -146,9 +152,11 @@ func (t *term) syncRoster() {
 
 // step makes and sends one plan, or ends the term if it may not.
 func (t *term) step() {
+	s, began := t.site, time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s, began := t.site, time.Now()
+	t.syncRoster()
+	t.planner.SetCordoned(s.commands.Cordoned(t.roster.Members))
 	t.absorb()
 	order, nowS := s.commands.Order(), s.clock.NowS()
 	decision := t.planner.Step(nowS, order)
@@ -190,10 +198,20 @@ func (t *term) remember(nowS float64, order *plan.Order, decision *planner.Decis
 	}
 }
 
-// absorb gives the planner all that has changed since its last step.
+// absorbAhead leaves the next plan few reports to take in. While the roster is
+// changing they wait, since the planner ignores a gate that it does not know yet.
+func (t *term) absorbAhead() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.feed.RosterSettled() {
+		began := time.Now()
+		t.absorb()
+		t.site.absorbSeconds.Add(time.Since(began).Seconds())
+	}
+}
+
+// absorb gives the planner and the recorder the reports that are waiting.
 func (t *term) absorb() {
-	t.syncRoster()
-	t.planner.SetCordoned(t.site.commands.Cordoned(t.roster.Members))
 	reports := t.feed.Collect()
 	for _, heard := range reports.Gates {
 		t.planner.Gate(heard.AtS, heard.Report)

@@ -150,13 +150,16 @@ func (l *Lead) Roster() *plan.Roster {
 	return l.roster.Roster
 }
 
+// RosterSettled reports whether the last Roster is still the newest, with no change on its way.
+func (l *Lead) RosterSettled() bool { return l.members.settledAt(l.roster) }
+
 // Collect returns the reports that have arrived since the last call.
 func (l *Lead) Collect() Reports {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reports := l.inbox
 	l.inbox = Reports{
-		Gates:   make([]Heard[report.Gate], 0, len(l.heardAtS)),
+		Gates:   make([]Heard[report.Gate], 0, len(reports.Gates)),
 		Routers: make([]Heard[report.Router], 0, len(reports.Routers)),
 	}
 	return reports

@@ -40,6 +40,17 @@ func (m *members) declare(gates []plan.Gate) {
 	}
 }
 
+// settledAt reports whether roster is the newest, and no gate is waiting to enter it.
+func (m *members) settledAt(roster *packedRoster) bool {
+	if !m.revising.TryLock() {
+		return false
+	}
+	defer m.revising.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.joining) == 0 && m.next.Load() == roster
+}
+
 // inherit starts from a predecessor's roster, or from an empty one under a new numbering.
 func (m *members) inherit(roster *packedRoster) {
 	m.revising.Lock()

@@ -224,3 +224,16 @@ func TestOlderMemoryNeverReplacesANewer(t *testing.T) {
 	}
 	assert.Equal(t, encode(100.0), hub.legacy.Load().memory)
 }
+
+func TestRosterIsUnsettledFromAJoinUntilThePlannerHasIt(t *testing.T) {
+	lead := &Lead{members: &members{log: slog.New(slog.DiscardHandler), joining: map[string]plan.Gate{}}}
+	lead.members.inherit(nil)
+	lead.Roster()
+	assert.True(t, lead.RosterSettled())
+	lead.members.declare([]plan.Gate{declaration(t, "a", 1)})
+	assert.False(t, lead.RosterSettled(), "a gate is waiting")
+	lead.members.revise(nil)
+	assert.False(t, lead.RosterSettled(), "the planner lacks the new roster")
+	lead.Roster()
+	assert.True(t, lead.RosterSettled())
+}
