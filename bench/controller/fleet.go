@@ -53,9 +53,7 @@ type router struct {
 
 func startFleet(ctx context.Context, site *site, s *scenario.Scenario, slots int) (*fleetOf, error) {
 	f := &fleetOf{clock: clock.New(1), byName: map[string]*gate{}}
-	if err := f.declare(s.Fleet); err != nil {
-		return nil, err
-	}
+	f.declare(s.Fleet)
 	common := feed.Options{Clock: f.clock, Controllers: site.config.Feeds(), Log: slog.New(slog.DiscardHandler), Shared: &feed.Shared{}}
 	f.nodes = make([]*feed.Node, len(f.gates)+s.Fleet.Routers)
 	var issuing errgroup.Group
@@ -105,7 +103,7 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario, slots int
 	return f, err
 }
 
-func (f *fleetOf) declare(size scenario.Fleet) error {
+func (f *fleetOf) declare(size scenario.Fleet) {
 	for i := range size.Machines {
 		name := fmt.Sprint("gate-", *shard*size.Machines+i)
 		f.byName[name] = &gate{declared: plan.Gate{Name: name, Address: name + ":7000", Labels: map[string]string{"rack": fmt.Sprint(i / 20)}}}
@@ -120,7 +118,6 @@ func (f *fleetOf) declare(size scenario.Fleet) error {
 			g.engines = append(g.engines, engine{profile: &profile})
 		}
 	}
-	return nil
 }
 
 // await returns once every node holds a plan that satisfies holds.
