@@ -110,8 +110,9 @@ func (p *Planner) status(nowS float64, order *plan.Order, next *plan.Plan) Statu
 }
 
 const (
-	// warnS is when a cut that has not reached 90% is reported short, leaving time for the report to arrive.
-	warnS = deadlineS - 1.5
+	// From warnS, a cut that is forecast to miss its deadline is short. From lastWarnS one that has
+	// not reached 90% is short whatever the forecast, which leaves time for the report to arrive.
+	warnS, lastWarnS = deadlineS / 2, deadlineS - 0.7
 	// wholeShare of a cut counts as holding it.
 	wholeShare = 0.97
 	// estimateError is how far the estimate must clear 90% before it claims to have.
@@ -138,11 +139,15 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 	// Each step of a ramp has the same time to arrive as a whole cut has.
 	dueKW := func(atS float64) float64 { return askedKW(max(atS-deadlineS, order.StartS), order) }
 	nowDueKW, aheadDueKW := dueKW(nowS), dueKW(nowS+aheadS)
-	late := status.DeliveredKW < nowDueKW-(1-deadlineShare-estimateError)*math.Abs(nowDueKW) && below(status.DeliveredKW, nowDueKW, 1)
+	misses := func(kw float64) bool {
+		return kw < nowDueKW-(1-deadlineShare-estimateError)*math.Abs(nowDueKW) && below(kw, nowDueKW, 1)
+	}
+	lastWarnKW := order.BaselineKW - p.outlook.deepest.at(lastWarnS-sinceS+p.outlook.ageS)
+	late := misses(status.DeliveredKW) && (sinceS >= lastWarnS || sinceS >= warnS && misses(lastWarnKW))
 	switch {
 	case below(status.DeliverableKW, aheadDueKW, wholeShare):
 		status.State, status.ShortfallKW = Short, aheadDueKW-status.DeliverableKW
-	case late && sinceS >= warnS, sinceS >= heldFromS && below(status.DeliveredKW, nowDueKW, wholeShare):
+	case late, sinceS >= heldFromS && below(status.DeliveredKW, nowDueKW, wholeShare):
 		status.State, status.ShortfallKW = Short, nowDueKW-status.DeliveredKW
 	case below(status.DeliveredKW, order.CutKW, deadlineShare+estimateError):
 		status.State = Shedding
