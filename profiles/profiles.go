@@ -7,9 +7,6 @@ import (
 	"embed"
 	"fmt"
 
-	"github.com/google/renameio/v2"
-	"go.yaml.in/yaml/v3"
-
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/textfile"
@@ -38,13 +35,7 @@ func Load(nameOrPath string) (model.Profile, error) {
 
 // Save writes a profile under a one-line comment, whole or not at all.
 func Save(path string, profile model.Profile, comment string) error {
-	text := bytes.NewBufferString("# " + comment + "\n")
-	encoder := yaml.NewEncoder(text)
-	encoder.SetIndent(2)
-	if err := encoder.Encode(profile); err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, text.Bytes(), 0o644)
+	return textfile.WriteYAML(path, comment, profile)
 }
 
 // LarkspurName names the built-in profile of one of Larkspur's pools.

@@ -77,9 +77,6 @@ type Engine struct {
 	OutputTokens int `json:"output_tokens,omitempty"`
 }
 
-// PowerPeriodS is the time between Power records.
-const PowerPeriodS = 0.1
-
 // Power is the facility's draw at one moment.
 type Power struct {
 	AtS     float64 `json:"at_s"`
