@@ -74,11 +74,12 @@ func (p *pool) rank() {
 		}
 	}
 	slices.Sort(keys)
-	ranked := make([]*instance, 0, len(p.usable))
+	ranked := make([]*instance, 0, len(keys))
 	for _, key := range keys {
 		ranked = append(ranked, p.usable[uint32(key)])
 	}
-	p.usable = append(ranked, empty...)
+	copy(p.usable, ranked)
+	copy(p.usable[len(ranked):], empty)
 }
 
 // backlog is minus the logarithm of the chance of emptying, given each answer's part of that by its age.
