@@ -1,4 +1,4 @@
-// Package internal_test holds the rules about which packages may import which.
+// Package internal_test holds the rules for the whole tree: which packages may import which, and that links in the docs resolve.
 package internal_test
 
 import (

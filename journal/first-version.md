@@ -18,7 +18,7 @@ ebbgate drill scenarios/larkspur-peak.yaml --scale 0.1 --policy spread --out out
 
 The real Azure run was made a little earlier, at `dd02e3b`.
 
-So spreading is honest and steady, but it is not firm at 120 kW: only 99 kW had gone at 10 s. The rough model had predicted 10.4 to 10.6 s.
+So spreading is honest and steady, but it is not firm at 120 kW: only 99 kW had gone at 10 s. An estimate made beforehand had given 10.4 to 10.6 s.
 
 Under `overload`, three times what the large pool can serve:
 
