@@ -88,6 +88,7 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 	if err != nil {
 		return err
 	}
+	fleet.resetWorst()
 	began, reportsBefore := time.Now(), fleet.total().Reports
 	fleet.clock.Sleep(ctx, measureFor.Seconds()/2)
 	sent := time.Now()
@@ -119,6 +120,7 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 	fmt.Println("planning:", after[leader].planTimesSince(before[leader]))
 	fmt.Printf("command: acknowledged in %d ms, on every gate and router in %d ms; a plan is %d bytes\n",
 		acknowledged.Milliseconds(), delivered.Milliseconds(), fleet.total().PlanBytes)
+	printWorst(fleet, "no fault")
 
 	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
@@ -157,6 +159,10 @@ const faultWatchS = 5.0
 func watch(ctx context.Context, fleet *shards, name string) {
 	fleet.resetWorst()
 	fleet.clock.Sleep(ctx, faultWatchS)
+	printWorst(fleet, name)
+}
+
+func printWorst(fleet *shards, name string) {
 	worst := fleet.total()
 	fmt.Printf("%s: the oldest plan on any gate was %.2f s old, and at most %d instances were taken for silent\n", name, worst.OldestS, worst.Out)
 }
