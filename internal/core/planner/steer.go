@@ -204,12 +204,7 @@ func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
 	s := &p.steering
 	if p.stepAtS < order.EndS {
 		cutKW := askedKW(atS, order)
-		// Power tends to overshoot while instances drain, so the margin comes in afterwards.
-		marginKW := order.Margin * math.Abs(cutKW) * min(max((atS-order.StartS)/settlingS-0.5, 0), 1)
-		if order.Margin > 0 {
-			marginKW = max(marginKW, noiseMargin*p.noiseKW())
-		}
-		return order.BaselineKW - cutKW - marginKW
+		return order.BaselineKW - cutKW - p.marginKW(math.Abs(cutKW), atS-order.StartS, order.Margin)
 	}
 	share := min((atS-order.EndS)/order.ReleaseS, 1)
 	if s.ReleaseFromKW == 0 {
@@ -221,6 +216,18 @@ func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
 		return min(rampKW, order.ReleaseToKW-noiseMargin*p.noiseKW())
 	}
 	return rampKW
+}
+
+// marginKW is how much deeper than the cut to aim. Power tends to overshoot while
+// instances drain, so at first there is only what keeps noise from undoing 90% of a small cut.
+func (p *Planner) marginKW(cutKW, sinceS, margin float64) float64 {
+	if margin == 0 {
+		return 0
+	}
+	noiseKW := p.noiseKW()
+	wholeKW := max(margin*cutKW, noiseMargin*noiseKW)
+	earlyKW := min(max(2*noiseKW-(1-deadlineShare)*cutKW, 0), wholeKW)
+	return earlyKW + (wholeKW-earlyKW)*min(max(sinceS/settlingS-0.5, 0), 1)
 }
 
 // flexShare moves flexible work only as far as the cut and its deadline need,
