@@ -59,6 +59,33 @@ router to take it from any gate.
 ## Ten times Larkspur: a miss
 
 With 10,000 gates in one load process, four runs of four never finished joining. With one process for each thousand, two runs of three did. They held the cut, but planned in
-45 to 48 ms on average and over 75 ms at p99, against a goal of 50, and a killed leader left some gates without a plan for 2.5 s. Neither has been profiled at that size.
-Untried: giving reports to the planner as they arrive (about a quarter of a step, in a profile of a small fleet), computing the outlook off the planning thread,
-TLS session resumption, and slowing a node's search when every hub that it finds is also without plans.
+45 to 48 ms on average and over 75 ms at p99, against a goal of 50, and a killed leader left some gates without a plan for 2.4 and 2.5 s. We then changed three things:
+
+- **Reports are taken in every 20 ms**, not all at the start of a plan. They still wait while a gate is joining, or the planner would drop its first report.
+- **Voters collect garbage a third as often** (`GOGC=300`). That nearly doubled their memory.
+- **A relay searches for its nodes.** Once plans were 0.7 s late, ten thousand nodes dialled hubs that had no plans either, just as the new leader needed the processor. A node whose relay
+  still reaches a voter now waits 0.5 to 1.1 s more. We did not slow every node's search: a follower that is cut off looks the same from below, and its gates must leave quickly.
+
+Commits e7fc8f5 and fc44d18 ran in turn, three times each, on an otherwise idle 32-core machine; the last column is three more runs a little later.
+
+| | Before | After | After, again |
+|---|---|---|---|
+| Runs that never joined | 1 | 0 | 1 |
+| Planning, mean (ms) | 48.8, 52.8 | 40.1, 33.3, 36.5 | 40.2, 38.8 |
+| Planning, p99 bucket (ms) | 100 to 200 in both | 60 to 75 in all | 60 to 75, 75 to 100 |
+| Reports between plans (ms a plan) | none | 21.1, 19.4, 21.0 | 22.1, 21.2 |
+| Plans in 30 s, of 150 due | 141, 139 | 151, 152, and 213 in 43 s | 150, 151 |
+| Command on every node (s) | 0.28, 0.20 | 0.24, 0.16, **12.6** | 0.20, 0.19 |
+| Oldest plan, follower paused (s) | 0.74, 0.66 | 0.81, 0.78, 0.78 | 0.89, 0.82 |
+| Leader paused (s) | 0.84, 0.65 | 0.78, 0.97, 0.88 | 0.92, 0.81 |
+| Leader killed (s) | 0.70, 2.54 | 0.83, 1.07, 0.59 | 0.65, 0.79 |
+| Instances taken for silent | 0, 1,395 | 0 | 0 |
+| Leader's memory (MB) | 136, 144 | 251, 253, 252 | 259, 251 |
+
+The goal is still missed. The work on reports moved and did not shrink: the planning thread is busy for a little longer than before. The changes were measured together, so we cannot say what each gave.
+No kill in five took over 1.1 s, where three of the four before had taken over 2.4 s; but the pauses cost about 0.1 s more, and we do not know why.
+
+Two failures are unexplained. The 12.6 s came once, after the changes, and we cannot rule them out as its cause; the benchmark now also prints the oldest plan before any fault, which was under 0.4 s in the next two
+runs that joined. And we had blamed the failed joins on the search that the relays now hold back, yet one happened again, with no stall in the leader's log.
+
+Untried: computing the once-a-second outlook off the planning thread, which is the likeliest way to 50 ms since it about doubles one plan in five; and TLS session resumption.
