@@ -296,3 +296,19 @@ func TestAGateThatLeavesDoesNotLookLikeACut(t *testing.T) {
 		require.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 0.5)
 	}
 }
+
+func TestReadingsFromABlindSpellDoNotTrimTheModelAfterIt(t *testing.T) {
+	s := newSite()
+	for m := range machines {
+		s.silent[m], s.ages[m] = true, nil
+	}
+	s.perTick = 0
+	s.run(2.6)
+	clear(s.silent)
+	for range 25 {
+		s.run(plan.PeriodS)
+		if s.nowS > 43.5 { // once power's own lag has passed
+			require.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 1, "at %.1f s", s.nowS)
+		}
+	}
+}

@@ -93,6 +93,10 @@ func (e *estimator) advance(nowS, elapsedS float64, now draw, commanded bool) {
 	if now.silentBelowFullW < e.draw.silentBelowFullW {
 		e.SilentKW *= now.silentBelowFullW / e.draw.silentBelowFullW
 	}
+	// The model of a time when much of the fleet was silent is no yardstick for the readings still to come from it.
+	if (e.draw.silentBelowFullW-now.silentBelowFullW)/1000 > 0.01*e.itKW {
+		e.modelled = nil
+	}
 	if now.strandedW > 0 {
 		e.SilentKW += now.strandedW / 1000
 		e.islandUnseenS = nowS + plan.StaleS
