@@ -9,7 +9,7 @@ many. The `pid` rival is that loop; [results](../docs/results.md) has its figure
 
 The plant is lopsided: closing acts over seconds, but waking acts within one plan. So there is no need to guess the right number of instances at the command.
 Close everything that latency allows, and wake as the forecast 0.8 s ahead crosses the aim. The forecast needs only the chance that each running answer ends in that time.
-On the reference run t90 is 4.7 s, against 4.1 s if nothing at all is admitted, and the peak is under 103% of the command.
+On the reference run t90 is 4.6 to 4.9 s, against 4.0 to 4.2 s if nothing at all is admitted, and the peak is under 103% of the command.
 
 Three details mattered:
 
@@ -31,6 +31,7 @@ Three details mattered:
 | A leader elected in mid-drain overshot by 10% | It compared a 2 s old meter reading with its model of the present | Readings from before a planner began are not compared |
 | A leader with no memory woke 27 of 120 kW | It sized the open set from one report | For 1.5 s it keeps awake what is busy. Controllers also keep the memory on disk |
 | Assuming an island busy made status wrong for 10 s when the controller itself was cut off | Every machine was "on an island", and the meter corrected slowly | The guess is made once, only for a minority of machines, and the meter overrules it within a second |
+| After a spell with no reports, the estimate stayed 10% of the cut too low | Late readings from that spell were compared with the frozen model | They are ignored |
 | After 15 s in which no plan reached the nodes, the cut stayed 10% short | The loops had learned from a fleet that was not obeying, and the error was then too large to count as "arrived", so it never unwound | Learn only while most gates get new plans; always allow unwinding |
 | With answers that last minutes, power hunted by ±6% | In 0.8 s almost nothing ends, so the fast loop swung between its limits | Once it has arrived, the horizon is 17% of an answer's time. Testing both horizons at once brought the hunting back |
 | The same traffic then dipped 20%, 25 s in | The forecast filled empty instances at the two-choice rate, but lanes fill them first | A fill rule for prepared pools. Discounting the drain instead changed nothing |
