@@ -48,6 +48,8 @@ type call struct {
 	patienceS float64
 	// fruitless counts the runs since the last token, and silences those of them that fell silent.
 	fruitless, silences int
+	// silentGate is where an engine last fell silent under this answer.
+	silentGate string
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
 	releasePlace func()
 
@@ -181,6 +183,7 @@ func (c *call) recover(failed *source, cause gatelink.Cause) (*source, *chat.Err
 	switch cause {
 	case gatelink.CauseEngineSilent:
 		c.silences++
+		c.silentGate = failed.Gate.Name
 	case gatelink.CauseLinkBroken, gatelink.CauseLinkSilent:
 		c.rt.avoid(failed.Gate, cause == gatelink.CauseLinkSilent)
 	case gatelink.CauseEngineFailed:

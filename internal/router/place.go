@@ -32,6 +32,7 @@ func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 	request := place.Request{
 		Class: c.class, PromptTokens: c.request.PromptTokens,
 		Conversation: c.request.Conversation, Returning: c.request.Returning, NeverDowngrade: c.apiKey.NeverDowngrade,
+		Suspect: c.silentGate,
 	}
 	offer := gatelink.Offer{Key: c.key, Offer: admit.Offer{
 		Class: c.class, PromptTokens: c.request.PromptTokens, MaxTokens: c.request.MaxTokens,

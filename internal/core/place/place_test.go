@@ -3,6 +3,7 @@ package place
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -93,6 +94,17 @@ func TestAConversationKeepsItsPoolOnEveryRouter(t *testing.T) {
 		moved += index
 	}
 	assert.InDelta(t, 600, moved, 70)
+}
+
+func TestASuspectMachineIsOnlyALastResort(t *testing.T) {
+	placer, current := site(1, 3, plan.Closed)
+	current.Roles[0] = plan.Open
+	current.Pools[fleet.Large].Overflow = []plan.Slot{2, 4}
+	offers, _ := exhaust(placer, Request{Class: fleet.ClassLarge, Suspect: "gate-0"}, fleet.RefusedBatch)
+
+	at := slices.IndexFunc(offers, func(offer Candidate) bool { return offer.Member.Name == "gate-0" })
+	require.GreaterOrEqual(t, at, 2, "it is asked, but after both other machines")
+	assert.True(t, offers[at].LastResort)
 }
 
 func TestClosedInstancesAreOnlyAskedToOverflow(t *testing.T) {

@@ -19,6 +19,9 @@ type Request struct {
 	NeverDowngrade bool
 	// Recovery is set for an answer that must go on with the model that began it.
 	Recovery *Recovery
+	// Suspect names a gate where an engine fell silent under this request. Its other engines may
+	// have hung too, unnoticed while they are idle, so they are asked only as a last resort.
+	Suspect string
 }
 
 // Recovery names the model that an answer must stay on.
@@ -267,6 +270,9 @@ const roomyLoad = plan.FullLoad / 5 * 3
 
 func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guest && s.pool == fleet.Small && s.placer.load(nowS, i) > guestLoad {
+		return false
+	}
+	if i.member.Name == s.request.Suspect && attempts[s.next-1].source < fromEmptiest {
 		return false
 	}
 	return nowS >= i.gate.avoidUntilS && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i)
