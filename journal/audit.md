@@ -45,3 +45,33 @@ inside a tool call gets `answer_failed` if the gate dies before it returns, and 
 
 One false alarm remains. A request whose first try met a paused router keeps trying through 429s, and the checker counts that wait as a gap,
 though nothing had accepted it. That is one of those 17.
+
+## Found: an answer moved from one hung engine to the next
+
+With seed 41, two answers in `cut` waited 3.2 and 3.3 s, which was as long as their machine's simulator was paused. The engines' logs showed
+their second start on that same machine. A gate learns that an engine has hung only from a request on it, so idle siblings still looked
+healthy, and a request that has met one silence gets twice the patience. Seed 1 had shown no gap over 1.6 s.
+
+Now the machine where an answer met silence is that answer's last resort. It is not barred, since it may have the only room.
+
+| Longest gap under a fault, seed 41, one run each | Before | After |
+|---|---|---|
+| `cut` | 3.31 s | 1.82 s |
+| `faults` | 3.32 s, excused by the audit's stalls | 1.75 s |
+
+So excusing a delay by the audit's stalls can hide a real one on a busy machine.
+
+## The last check
+
+The plan was a machine for each drill, and the audit against a site on 13 more. No machines could be had, so everything ran on one.
+Running three drills of a tenth of Larkspur beside the soak was a mistake: it spoiled the soak's second half, and the later drills' latency.
+A fourth, `island`, was stopped at 40 s to make room, and run later. Attach mode passed once on loopback, against a site set up by the runbook with
+public TLS: 4,367 answers, while a router and a machine were each paused and killed during a cut.
+
+Earlier builds, with more CPU to spare, gave these:
+
+| Run | Result |
+|---|---|
+| The six plans, seed 1 | No breach but 17 of `gap` in `overload`, of up to 5.2 s |
+| The soak, seed 7 | All 89,651 requests completed, once each. 20 were late, one by 4 s on a router that was cut off. In one cut, with the controllers cut off twice, status was about 9 kW wrong for over 10 s. Seven cuts were firm. Controllers went from 33 to 37 MB |
+| `kill-machines` with 100 machines | t90 was 16 s there too |
