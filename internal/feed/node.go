@@ -37,9 +37,8 @@ func NewGate(options Options, declared plan.Gate, instances func(nowS float64) [
 	options.StateDir = ""
 	n := newNode(options)
 	n.Declare(declared)
-	n.body = func(nowS float64) any {
-		return report.Gate{PlanVersion: n.View().Held.Version(), Instances: instances(nowS)}
-	}
+	var reporter report.Reporter
+	n.body = func(nowS float64) any { return reporter.Report(nowS, n.View().Held, instances(nowS)) }
 	return n
 }
 

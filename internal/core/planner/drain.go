@@ -120,6 +120,12 @@ func (p *pool) emptyCounts(horizonsS ...float64) [][]float64 {
 	return counts
 }
 
+// stillBusy is how many instances beyond the first awake have not emptied by the horizon of emptyCounts.
+func stillBusy(emptyCounts []float64, awake int) float64 {
+	total := len(emptyCounts) - 1
+	return float64(total-awake) - (emptyCounts[total] - emptyCounts[awake])
+}
+
 // busyAt is the expected number of busy instances at the horizon of emptyCounts,
 // when the first awake of them share the traffic.
 func (p *pool) busyAt(emptyCounts []float64, awake int, t model.Traffic, horizonS float64) float64 {

@@ -23,6 +23,8 @@ type machine struct {
 	// versionAtS is when it last had a new plan.
 	versionAtS float64
 	stranding  stranding
+	// pastW is the past that its first report told of.
+	pastW []float32
 }
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
@@ -178,6 +180,10 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 	unbroken := !m.silent(nowS)
 	if gate.PlanVersion != m.version {
 		m.versionAtS = nowS
+	}
+	if !m.heard && !p.recalled && len(gate.PastW) > 0 {
+		m.pastW = gate.PastW
+		p.pastTellers++
 	}
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
 	for index, state := range gate.Instances {

@@ -66,6 +66,9 @@ const oldMemoryS = 10
 // distrustOldMemory keeps only what changes slowly, such as lengths, gains and the baseline's samples.
 func (p *Planner) distrustOldMemory(nowS float64) {
 	if p.restoredAtS != nil && nowS-*p.restoredAtS > oldMemoryS {
+		if p.power.Trimmed {
+			p.power.oldTrimKW = new(p.power.TrimKW)
+		}
 		p.traffic, p.power.Trimmed, p.power.SilentKW = traffic{}, false, 0
 	}
 	p.restoredAtS = nil

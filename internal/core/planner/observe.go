@@ -97,8 +97,8 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 	i.setAside()
 	profile := &i.spec.Profile
 	p.draw.acceleratorW += watts
-	p.draw.silentAboveIdleW += watts - p.IdleGain*profile.IdleW
-	p.draw.silentBelowFullW += max(p.BusyGain*profile.PrefillW-watts, 0)
+	p.draw.doubt.lessKW += (watts - p.IdleGain*profile.IdleW) / 1000
+	p.draw.doubt.moreKW += max(p.BusyGain*profile.PrefillW-watts, 0) / 1000
 	if i.machine.stranding == newlyStranded {
 		p.draw.strandedW += max(p.BusyGain*profile.DecodeW(1)-watts, 0)
 	}

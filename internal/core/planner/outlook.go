@@ -114,7 +114,7 @@ func (p *Planner) forecastW(pool *pool, a allocation, emptyCounts []float64, hor
 	awake, total := a.count[pool.id], len(pool.usable)
 	t := p.poolTraffic(pool.id, a.flexToSmall)
 	state := pool.profile.Settle(t.Over(float64(awake)))
-	draining := float64(total-awake) - (emptyCounts[total] - emptyCounts[awake])
+	draining := stillBusy(emptyCounts, awake)
 
 	// Power beyond each busy instance's first request passes from today's answers to new ones.
 	idleW := float64(total) * pool.idleW()

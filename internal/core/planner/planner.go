@@ -37,11 +37,15 @@ type Planner struct {
 	stepped bool
 	// restoredAtS is the time of a Memory that no Step has used yet.
 	restoredAtS *float64
-	traffic     traffic
-	power       estimator
-	steering    steering
-	outlook     outlook
-	service     service
+	// pastTellers counts the gates whose first report told of a spell with no plans.
+	pastTellers int
+	recalled    bool
+
+	traffic  traffic
+	power    estimator
+	steering steering
+	outlook  outlook
+	service  service
 }
 
 // New returns a planner that has learned nothing yet.
@@ -94,7 +98,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 			next.Roles[i.slot], loads[i.slot] = i.role, i.state.Load
 		}
 		if order != nil {
-			for _, i := range pool.usable[:settled] {
+			for _, i := range pool.usable[:p.steering.fallback.count[id]] {
 				next.Fallback[i.slot] = true
 			}
 		}
@@ -111,5 +115,5 @@ func (p *Planner) observe(nowS, elapsedS float64, commanded bool) {
 		pool.observe(nowS, elapsedS)
 		total.add(pool.draw)
 	}
-	p.power.advance(nowS, elapsedS, total, commanded)
+	p.power.advance(nowS, elapsedS, total, p.recallPast(nowS), commanded)
 }

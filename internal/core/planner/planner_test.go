@@ -42,6 +42,10 @@ type site struct {
 	foreign  map[int]int
 	meter    func(trueKW float64) (kw float64, ok bool)
 	recentKW []float64
+	// With leaderless set, no planner hears or plans. With deaf set, gates get no plans.
+	leaderless, deaf bool
+	held             plan.Held
+	reporters        [machines]report.Reporter
 }
 
 func newPlanner(roster plan.Roster) *planner.Planner {
@@ -81,12 +85,18 @@ func (s *site) run(forS float64) {
 		s.nowS += plan.PeriodS
 		s.serve()
 		const reportsPerS, meterDelay = 5, 11
-		if s.recentKW = append(s.recentKW, s.trueKW()); len(s.recentKW)%reportsPerS == 0 && len(s.recentKW) > meterDelay {
+		if s.recentKW = append(s.recentKW, s.trueKW()); s.leaderless {
+			continue
+		}
+		if len(s.recentKW)%reportsPerS == 0 && len(s.recentKW) > meterDelay {
 			if kw, ok := s.meter(s.recentKW[len(s.recentKW)-1-meterDelay]); ok {
 				s.Meter(s.nowS, kw)
 			}
 		}
 		s.last = s.Step(s.nowS, s.order)
+		if s.last.Plan.Version.Seq = uint64(len(s.recentKW)); !s.deaf {
+			s.held = plan.Held{Plan: s.last.Plan, MadeAtS: s.nowS}
+		}
 	}
 }
 
@@ -105,8 +115,8 @@ func (s *site) serve() {
 		}
 		s.ages[m] = ages
 	}
-	for placed := 0; placed < s.perTick && s.last.Plan != nil; {
-		if s.next = (s.next + 1) % machines; s.last.Plan.Roles[s.next] == plan.Open {
+	for placed := 0; placed < s.perTick && s.held.Plan != nil; {
+		if s.next = (s.next + 1) % machines; s.held.Plan.Roles[s.next] == plan.Open {
 			s.ages[s.next] = append(s.ages[s.next], 0)
 			states[s.next].Started = append(states[s.next].Started, report.Started{PromptTokens: 10})
 			placed++
@@ -114,8 +124,10 @@ func (s *site) serve() {
 	}
 	for m, state := range states {
 		state.Up, state.Slowdown, state.Generated, state.Foreign = true, 1, s.ages[m], s.foreign[m]
-		if !s.silent[m] {
-			s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("gate-", m), PlanVersion: plan.Version{Seq: uint64(len(s.recentKW))}, Instances: []report.Instance{state}})
+		state.ModelW = float32(s.watts(m))
+		gate := s.reporters[m].Report(s.nowS, s.held, []report.Instance{state})
+		if gate.Name = fmt.Sprint("gate-", m); !s.silent[m] && !s.leaderless {
+			s.Gate(s.nowS, gate)
 		}
 	}
 }

@@ -132,6 +132,10 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 	if sinceS > settlingS {
 		deepestKW -= p.steering.SettledErrorKW
 	}
+	obeyed := p.obeyed(nowS)
+	if !obeyed {
+		deepestKW = 0
+	}
 	status.DeliverableKW = min(max(deepestKW, status.DeliveredKW, 0), order.CutKW)
 
 	noiseKW := p.noiseKW()
@@ -157,11 +161,15 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 	if status.State != Short {
 		return
 	}
-	status.Reason = "running answers have not finished yet; the cut deepens as they do"
-	if p.pools[fleet.Large].busy+p.pools[fleet.Small].busy == 0 {
+	switch {
+	case !obeyed:
+		status.Reason = "plans are not reaching most gates"
+	case p.pools[fleet.Large].busy+p.pools[fleet.Small].busy == 0:
 		status.Reason = "no instance is busy, so there is no power left to cut"
-	} else if below(order.BaselineKW-p.settledKW(p.fewest(p.outlook.flexToSmall)), nowDueKW, 1) {
+	case below(order.BaselineKW-p.settledKW(p.fewest(p.outlook.flexToSmall)), nowDueKW, 1):
 		status.Reason = "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
+	default:
+		status.Reason = "running answers have not finished yet; the cut deepens as they do"
 	}
 	status.Reason += outOfHand(status.Pools)
 }

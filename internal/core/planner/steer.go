@@ -46,8 +46,9 @@ type steering struct {
 	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
 	ReleaseFromKW, ReleasedShare float64
 
-	settled  allocation
-	targetKW float64
+	// fallback is what nodes keep open if plans stop.
+	settled, fallback allocation
+	targetKW          float64
 }
 
 func (p *Planner) everything() allocation {
@@ -107,11 +108,13 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 	s.targetKW = p.targetKW(nowS, order)
 	if p.traffic.SpanS < warmS && nowS-order.StartS > warmS {
 		s.settled = p.asFound()
+		s.fallback = s.settled
 		return s.settled
 	}
 	s.FlexToSmall = p.flexShare(nowS, elapsedS, order)
 	least := p.fewest(s.FlexToSmall)
 	s.settled = p.settle(least, s.targetKW-max(s.SoonErrorKW, 0))
+	s.fallback = p.fallback(nowS, order, least)
 	// A long horizon holds power steadily, but would approach it too gently for the deadline.
 	soonS := leastSoonS
 	if s.Arrived = s.Arrived || p.power.instantKW() <= s.targetKW; s.Arrived {
@@ -129,6 +132,21 @@ func (p *Planner) steer(nowS, elapsedS float64, order *plan.Order) allocation {
 		pool.adjustHeadroom(elapsedS, nearLeast && awake.count[id] < len(pool.usable))
 	}
 	return awake
+}
+
+// fallback is the settled allocation, less what would make it miss the deadline: with
+// no plans there is no fast loop to make up for instances that are still draining.
+func (p *Planner) fallback(nowS float64, order *plan.Order, least allocation) allocation {
+	s := &p.steering
+	if nowS-order.StartS > settlingS || nowS >= order.EndS || order.RampDownKWPerS > 0 {
+		return s.settled
+	}
+	drainingW := 0.0
+	for id, pool := range p.pools {
+		emptyCounts := pool.emptyCounts(max(order.StartS+deadlineS-nowS-actS, plan.StaleS))[0]
+		drainingW += stillBusy(emptyCounts, s.settled.count[id]) * pool.wakeW()
+	}
+	return p.settle(least, s.targetKW-max(s.SoonErrorKW, 0)-drainingW/1000)
 }
 
 // soonS is the fast loop's horizon once it has arrived, set by the pool whose answers end soonest.

@@ -17,13 +17,7 @@ func (t trace) since(fromS float64) trace {
 	return t[sort.Search(len(t), func(i int) bool { return t[i].AtS >= fromS }):]
 }
 
-// at is the first sample from that time on, or else the last one, or else 0.
-func (t trace) at(atS float64) float64 {
-	if len(t) == 0 {
-		return 0
-	}
-	return t[min(len(t)-len(t.since(atS)), len(t)-1)].KW
-}
+func (t trace) before(toS float64) trace { return t[:len(t)-len(t.since(toS))] }
 
 // seconds counts the seconds that have a sample.
 func (t trace) seconds() int {
@@ -36,10 +30,11 @@ func (t trace) seconds() int {
 	return count
 }
 
+// mean is 0 for no samples.
 func (t trace) mean() float64 {
 	sum := 0.0
 	for _, s := range t {
 		sum += s.KW
 	}
-	return sum / float64(len(t))
+	return sum / float64(max(len(t), 1))
 }

@@ -15,6 +15,8 @@ type Gate struct {
 	PlanVersion plan.Version `cbor:"2,keyasint,omitempty"`
 	// Instances are in the order that the gate declared them.
 	Instances []Instance `cbor:"3,keyasint,omitempty"`
+	// PastW is the sum of their ModelW in each past second, the latest first. Only a gate that has lacked plans sends it.
+	PastW []float32 `cbor:"4,keyasint,omitempty"`
 }
 
 // Instance is one engine's state, and what happened on it since the last report.

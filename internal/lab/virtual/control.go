@@ -52,6 +52,8 @@ type control struct {
 	status  *planner.Status
 	// electionS is when the present leader is replaced or the vacancy filled, or 0.
 	electionS float64
+	// gatheredS is when a new leader has had a report from every node, and so starts to plan.
+	gatheredS float64
 	// leaseEndS is when the leader steps down unless it hears from a quorum.
 	leaseEndS float64
 }
@@ -127,6 +129,9 @@ func (c *control) resign() { c.leader, c.planner, c.status = nil, nil, nil }
 func (w *world) elect(winner *controller) {
 	c := &w.control
 	c.leader, c.status, c.electionS, c.leaseEndS = winner, nil, 0, w.nowS+leaseS
+	if c.version.Term > 0 {
+		c.gatheredS = w.nowS + plan.PeriodS
+	}
 	c.version = plan.Version{Term: c.version.Term + 1}
 	c.planner = w.policy.NewPlanner(planner.Settings{Targets: w.run.Targets, Site: w.site, Prepare: true})
 	c.planner.SetRoster(w.roster)
@@ -144,7 +149,7 @@ func (w *world) elect(winner *controller) {
 }
 
 func (w *world) shareMemory() {
-	if c := &w.control; c.leading() {
+	if c := &w.control; c.leading() && c.status != nil {
 		memory := c.planner.Memory()
 		for _, member := range c.members {
 			if w.carries(&c.leader.node, &member.node) {
@@ -212,7 +217,7 @@ func (w *world) sendReports(phase int) {
 
 func (w *world) replan() {
 	c := &w.control
-	if !c.leading() {
+	if !c.leading() || w.nowS < c.gatheredS {
 		return
 	}
 	now := w.wallTime()

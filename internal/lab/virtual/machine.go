@@ -21,6 +21,7 @@ type machine struct {
 	seat      plan.Seat
 	held      plan.Held
 	sensedS   float64
+	reporter  report.Reporter
 	instances []*instance
 }
 
@@ -190,7 +191,7 @@ func (in *instance) breakRuns() {
 }
 
 func (m *machine) report(nowS float64) report.Gate {
-	gate := report.Gate{Name: m.name, PlanVersion: m.held.Version(), Instances: make([]report.Instance, len(m.instances))}
+	states := make([]report.Instance, len(m.instances))
 	sense := nowS-m.sensedS > facility.SensorPeriodS-plan.PeriodS/2
 	if sense {
 		m.sensedS = nowS
@@ -200,9 +201,11 @@ func (m *machine) report(nowS float64) report.Gate {
 		if sense {
 			in.sensor.Observe(nowS, in.engine.EnergyJ(nowS))
 		}
-		gate.Instances[i] = in.ledger.Report(nowS)
-		gate.Instances[i].MeasuredW = float32(in.sensor.W())
+		states[i] = in.ledger.Report(nowS)
+		states[i].MeasuredW = float32(in.sensor.W())
 	}
+	gate := m.reporter.Report(nowS, m.held, states)
+	gate.Name = m.name
 	return gate
 }
 

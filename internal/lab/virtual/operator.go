@@ -87,7 +87,7 @@ func (w *world) call() {
 
 func (w *world) serve(call record.Call) int {
 	c := &w.control
-	if !c.leading() || !w.hasQuorum(c.leader) {
+	if !c.leading() || c.status == nil || !w.hasQuorum(c.leader) {
 		return http.StatusServiceUnavailable
 	}
 	entry, code := command.Entry{At: w.wallTime(), Release: &call.CommandID}, http.StatusOK

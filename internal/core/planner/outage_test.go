@@ -1,0 +1,77 @@
+package planner_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+// outage runs the site with no leader, and then starts one with the last one's memory.
+func (s *site) outage(during func()) {
+	memory := s.Memory()
+	s.leaderless = true
+	during()
+	s.leaderless, s.Planner = false, newPlanner(s.roster)
+	s.Restore(memory.AtS, memory)
+	if kw, ok := s.meter(s.recentKW[len(s.recentKW)-12]); ok {
+		s.Meter(s.nowS, kw)
+	}
+}
+
+func TestABaselineCoversASpellWithNoLeader(t *testing.T) {
+	s := newSite()
+	beforeKW := s.trueKW()
+	s.outage(func() {
+		s.perTick = 1
+		s.run(20)
+		s.perTick = 3
+		s.run(15)
+	})
+	s.run(plan.PeriodS)
+	trueKW := 0.0
+	for _, kw := range s.recentKW[len(s.recentKW)-150:] {
+		trueKW += kw / 150
+	}
+	baselineKW, measured := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+	assert.Less(t, trueKW, min(beforeKW, s.trueKW())-20, "neither end of the spell may pass for its mean")
+	assert.InDelta(t, trueKW, baselineKW, 3)
+	assert.False(t, measured)
+}
+
+func TestANewLeaderLetsGoOfAMeterThatWasAlreadyStuck(t *testing.T) {
+	s := newSite()
+	stuckKW := s.trueKW()
+	s.meter = func(float64) (float64, bool) { return stuckKW, true }
+	s.outage(func() {
+		s.perTick = 2
+		s.run(20)
+	})
+	s.run(5)
+	assert.Equal(t, planner.MeterFrozen, s.last.Status.Meter)
+	assert.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 2)
+}
+
+func TestACutThatNoGateHearsOfIsShortAtOnce(t *testing.T) {
+	s := newSite()
+	s.deaf = true
+	s.command(60, 100)
+	s.run(2)
+	assert.Equal(t, planner.Short, s.last.Status.State)
+	assert.InDelta(t, 0, s.last.Status.DeliverableKW, 2)
+	assert.Contains(t, s.last.Status.Reason, "plans are not reaching")
+}
+
+func TestTheFallbackSetAllowsForInstancesThatStillDrain(t *testing.T) {
+	fallback := func(lateS float64) int {
+		s := newSite()
+		s.command(60, 100)
+		s.order.StartS -= lateS
+		s.run(plan.PeriodS)
+		return len(slices.DeleteFunc(slices.Clone(s.last.Plan.Fallback), func(open bool) bool { return !open }))
+	}
+	assert.Less(t, fallback(8), fallback(0)-10, "with 2 s left, most closed instances will still be busy at the deadline")
+}

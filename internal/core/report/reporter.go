@@ -1,0 +1,46 @@
+package report
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// pastSeconds covers a baseline.
+	pastSeconds = int(plan.DefaultBaselineS)
+	// retellS is how long a gate goes on telling its past once plans return, in case a report is lost.
+	retellS = 1.0
+)
+
+// Reporter makes one gate's reports. It remembers the machine's power, so that
+// a leader that follows a spell with none can still give a command its true baseline.
+type Reporter struct {
+	pastW               []float32
+	lastS, sinceS       float64
+	joules, tellsUntilS float64
+}
+
+// Report wraps the instances' states. Call it each plan.PeriodS, whether or not a controller listens.
+func (r *Reporter) Report(nowS float64, held plan.Held, instances []Instance) Gate {
+	if r.lastS == 0 || nowS-r.lastS > 1 {
+		*r = Reporter{lastS: nowS, sinceS: nowS}
+	}
+	for i := range instances {
+		r.joules += float64(instances[i].ModelW) * (nowS - r.lastS)
+	}
+	r.lastS = nowS
+	if spanS := nowS - r.sinceS; spanS > 1-plan.PeriodS/2 {
+		r.pastW = slices.Insert(r.pastW[:min(len(r.pastW), pastSeconds-1)], 0, float32(r.joules/spanS))
+		r.sinceS, r.joules = nowS, 0
+	}
+
+	gate := Gate{PlanVersion: held.Version(), Instances: instances}
+	if held.Stale(nowS) {
+		r.tellsUntilS = nowS + retellS
+	}
+	if nowS < r.tellsUntilS {
+		gate.PastW = slices.Clone(r.pastW)
+	}
+	return gate
+}
