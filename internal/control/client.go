@@ -54,11 +54,6 @@ func (c *Client) Commands(ctx context.Context) ([]command.Command, error) {
 	return reply.Curtailments, err
 }
 
-// Evidence reads a command's record.
-func (c *Client) Evidence(ctx context.Context, id string) (Evidence, error) {
-	return call[Evidence](ctx, c, http.MethodGet, "/v1/curtailments/"+url.PathEscape(id)+"/record", nil)
-}
-
 // Status reads the site's status from a confirmed leader.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call[Status](ctx, c, http.MethodGet, "/v1/status", nil)

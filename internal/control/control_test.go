@@ -287,3 +287,26 @@ func TestRecordSurvivesTheLeaderAndARestartOfAll(t *testing.T) {
 		assert.Equal(t, 500.0, shortfallKW)
 	})
 }
+
+func TestALongRecordIsReadInPages(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		const rows = 25_000
+		client := s.Client(s.Names...)
+		time.Sleep(40 * time.Second)
+		result, err := client.Curtail(t.Context(), cut("a", 100, 3600))
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		var dense command.Record
+		for i := range int64(rows) {
+			dense.Samples = append(dense.Samples, command.Sample{AtMS: result.Command.Start.Add(time.Minute).UnixMilli() + i, KW: float64(i)})
+		}
+		_, err = s.Node(s.leader).Ledger.Apply(t.Context(), command.Entry{Observed: &dense})
+		require.NoError(t, err)
+
+		evidence, err := client.Evidence(t.Context(), "a")
+		require.NoError(t, err)
+		require.InDelta(t, 30+2+rows, len(evidence.Samples), 1)
+		assert.Equal(t, dense.Samples, evidence.Samples[len(evidence.Samples)-rows:])
+		assert.Zero(t, evidence.Next)
+	})
+}

@@ -41,14 +41,6 @@ type Cordons struct {
 	Machines []string `json:"machines"`
 }
 
-// Evidence is the body of GET /v1/curtailments/{id}/record: all that a settlement report is made from.
-type Evidence struct {
-	Command command.Command `json:"command"`
-	// At is the site's time.
-	At time.Time `json:"at"`
-	command.Record
-}
-
 // Endpoint is a handler that returns its JSON reply, or an error that becomes an Error.
 type Endpoint func(r *http.Request) (status int, reply any, err error)
 
@@ -88,20 +80,9 @@ func (s *Server) getCurtailments(*http.Request) (int, any, error) {
 	return http.StatusOK, reply, nil
 }
 
-func (s *Server) getCurtailment(r *http.Request) (_ int, reply any, err error) {
-	s.cfg.Ledger.View(func(state *command.State) { reply, err = state.Find(r.PathValue("id")) })
-	return http.StatusOK, reply, err
-}
-
-func (s *Server) getRecord(r *http.Request) (_ int, _ any, err error) {
-	s.storeRecord(r.Context())
-	reply := Evidence{At: s.cfg.Ledger.Now()}
-	s.cfg.Ledger.View(func(state *command.State) {
-		if reply.Command, err = state.Find(r.PathValue("id")); reply.Command.Started() {
-			reply.Record = state.Record.Between(reply.Command.Observed())
-		}
-	})
-	return http.StatusOK, reply, err
+func (s *Server) getCurtailment(r *http.Request) (int, any, error) {
+	found, err := s.cfg.Ledger.Command(r.PathValue("id"))
+	return http.StatusOK, found, err
 }
 
 func (s *Server) getStatus(*http.Request) (int, any, error) {

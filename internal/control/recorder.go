@@ -17,8 +17,9 @@ import (
 const (
 	// storePeriodS is how much of a record is at risk if only the leader saw it, and dies.
 	storePeriodS = 1.0
-	// keptS covers a day's report to the grid, and so any baseline window.
-	keptS = 25 * 3600
+	// samplesKeptS covers a day's report to the grid. Periods are needed only for a baseline window.
+	samplesKeptS = 25 * 3600
+	periodsKeptS = 2 * command.MaxBaselineWindowS
 )
 
 // recorder keeps what this controller saw lately. Only the part that some
@@ -52,15 +53,18 @@ func (r *recorder) Meter(kw float64) {
 
 // Samples returns the meter's readings between two times: those that this
 // controller took, and from before it started, those in the ledger.
-func (s *Server) Samples(from, to time.Time) (samples []command.Sample) {
+func (s *Server) Samples(from, to time.Time) []command.Sample {
 	s.mu.Lock()
 	own := s.recent.Between(from, to).Samples
 	s.mu.Unlock()
 	if len(own) > 0 {
 		to = time.UnixMilli(own[0].AtMS - 1)
 	}
-	s.cfg.Ledger.View(func(state *command.State) { samples = state.Record.Between(from, to).Samples })
-	return slices.Concat(samples, own)
+	stored, _, err := s.cfg.Ledger.Record(from, to, maxPageRows)
+	if err != nil {
+		s.cfg.Log.Error("cannot read the meter's samples, so their time counts as unmetered", "error", err)
+	}
+	return slices.Concat(stored.Samples, own)
 }
 
 // Gate counts the requests in a gate's report.
@@ -125,7 +129,8 @@ func (s *Server) observe() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent = s.recent.Since(now.Add(-s.cfg.Clock.Real(keptS)))
+	s.recent.Samples = s.recent.Since(now.Add(-s.cfg.Clock.Real(samplesKeptS))).Samples
+	s.recent.Periods = s.recent.Since(now.Add(-s.cfg.Clock.Real(periodsKeptS))).Periods
 	age := now.Sub(time.UnixMilli(s.period.FromMS))
 	if status.State == "" || s.period.FromMS == 0 || age < 0 {
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next

@@ -44,6 +44,12 @@ func TestEveryStoredFormatStillOpens(t *testing.T) {
 				want, err := os.ReadFile(fixture + ".json")
 				require.NoError(t, err)
 				assert.JSONEq(t, string(want), string(stateJSON(t, c)))
+				if version >= 2 {
+					assert.Equal(t, observed(0, fixtureS), wholeRecord(t, c.member("c0"), fixtureS))
+					retired, err := c.member("c0").Command("retired")
+					require.NoError(t, err)
+					assert.Equal(t, "ana", retired.By)
+				}
 			})
 		})
 	}
@@ -56,9 +62,19 @@ func stateJSON(t *testing.T, c *cluster) (text []byte) {
 	return text
 }
 
+// fixtureS is long enough to fill a block of samples.
+const fixtureS = blockSamples + 1
+
 func makeFixture(t *testing.T, c *cluster, fixture string) {
 	c.startAll()
 	l := c.member("c0")
+	l.machine.state.Retired = make([]command.Command, blockCommands+1)
+	l.machine.state.Retired[0] = command.Command{Request: command.Request{ID: "retired"}, By: "ana"}
+	c.observe("c0", 0, fixtureS)
+	older, rest := split(l.machine.state.Record.Periods, fixtureS/int(command.PeriodS))
+	grown, err := l.machine.archive.with(l.cfg, contents{Record: command.Record{Periods: older}})
+	require.NoError(t, err)
+	l.machine.archive, l.machine.state.Record.Periods = grown, rest
 	for i, round := range []string{"in-snapshot", "in-log"} {
 		ms := time.Now().UnixMilli()
 		users := command.Users{Accepted: 1, Refused: 2, Finished: 3, Late: 4, Flex: 5, FlexSmall: 6, FirstTokenS: 7, PerTokenS: 8}

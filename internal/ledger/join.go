@@ -73,8 +73,8 @@ func floorOf(cfg Config, heard map[string]position) (position, error) {
 		case !ok:
 			silent = append(silent, name)
 			continue
-		case p.Format != format:
-			return floor, fmt.Errorf("%s stores format %d, and this release format %d", name, p.Format, format)
+		case p.Format != entryFormat:
+			return floor, fmt.Errorf("%s stores format %d, and this release format %d", name, p.Format, entryFormat)
 		case !slices.Equal(p.Members, cfg.Members):
 			return floor, fmt.Errorf("%s counts %v as the voting controllers, not %v", name, p.Members, cfg.Members)
 		case p.blank():

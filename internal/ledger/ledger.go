@@ -83,7 +83,7 @@ func Open(cfg Config) (*Ledger, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Ledger{cfg: cfg, store: store, changed: make(chan struct{}, 1), stop: stop}
-	l.machine = &machine{}
+	l.machine = &machine{cfg: cfg}
 	l.peers = newPeers(ctx, cfg, l.answer)
 	l.waiting.Store(new(errors.New("asking the other controllers for their positions")))
 	l.running.Go(l.peers.serve)
@@ -111,6 +111,7 @@ func (l *Ledger) halt() (err error) {
 		if j := l.joined.Load(); j != nil {
 			err = j.raft.Shutdown().Error()
 		}
+		l.machine.archive.close()
 		err = errors.Join(err, l.store.Close())
 	})
 	return err

@@ -72,10 +72,10 @@ func withStopped(cfg Config, change func(*store) error) (contents Contents, err 
 	if err := change(s); err != nil {
 		return contents, err
 	}
-	m, members, err := s.read()
+	state, members, err := s.read()
 	if err != nil {
 		return contents, err
 	}
 	own, err := s.position()
-	return Contents{Generation: own.Generation, Term: own.Last.Term, Index: own.Last.Index, Members: members, State: m.state}, err
+	return Contents{Generation: own.Generation, Term: own.Last.Term, Index: own.Last.Index, Members: members, State: *state}, err
 }

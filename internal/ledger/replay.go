@@ -6,11 +6,14 @@ import (
 	"slices"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // read returns the state and the members as of the last entry on this disk, committed or not.
-func (s *store) read() (*machine, []string, error) {
-	m := &machine{}
+// It leaves the archive out.
+func (s *store) read() (*command.State, []string, error) {
+	var state command.State
 	var members raft.Configuration
 	from, err := s.FirstIndex()
 	snapshots, listErr := s.snapshots.List()
@@ -23,7 +26,8 @@ func (s *store) read() (*machine, []string, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if err := errors.Join(m.Restore(body), body.Close()); err != nil {
+		state, _, err = readState(body)
+		if err := errors.Join(err, body.Close()); err != nil {
 			return nil, nil, err
 		}
 		from, members = meta.Index+1, meta.Configuration
@@ -41,14 +45,14 @@ func (s *store) read() (*machine, []string, error) {
 			if err != nil {
 				return nil, nil, fmt.Errorf("entry %d: %w", index, err)
 			}
-			_, _ = m.state.Apply(entry) // Refused entries are in the log too.
+			_, _ = state.Apply(entry) // Refused entries are in the log too.
 		}
 	}
 	var names []string
 	for _, server := range members.Servers {
 		names = append(names, string(server.ID))
 	}
-	return m, names, nil
+	return &state, names, nil
 }
 
 // checkMembers also proves, at the start, that everything on the disk can be read.

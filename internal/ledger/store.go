@@ -151,7 +151,7 @@ func (s *store) position() (position, error) {
 	generation, generationErr := s.number(keyGeneration)
 	recoveredIndex, recoveredErr := s.number(keyRecoveredIndex)
 	return position{
-		Format: format, Generation: generation, Term: max(term, last.Term), Last: last,
+		Format: entryFormat, Generation: generation, Term: max(term, last.Term), Last: last,
 		Recovered: recoveredIndex > 0 && recoveredIndex == last.Index,
 	}, errors.Join(lastErr, termErr, generationErr, recoveredErr)
 }

@@ -1,16 +1,9 @@
 package command
 
 import (
+	"math"
 	"slices"
 	"time"
-)
-
-// The bounds on a Record. Beyond them the oldest rows are forgotten.
-const (
-	// MaxSamples is about 280 hours of commands, at a sample a second.
-	MaxSamples = 1_000_000
-	// MaxPeriods covers as long, at one every PeriodS.
-	MaxPeriods = 200_000
 )
 
 // PeriodS is the usual length of a Period.
@@ -96,9 +89,23 @@ func (r Record) Beyond(stored Record) Record {
 func (r *Record) Add(batch Record) {
 	batch = batch.Beyond(*r)
 	r.Samples = append(r.Samples, batch.Samples...)
-	r.Samples = r.Samples[max(0, len(r.Samples)-MaxSamples):]
 	r.Periods = append(r.Periods, batch.Periods...)
-	r.Periods = r.Periods[max(0, len(r.Periods)-MaxPeriods):]
+}
+
+// Head returns the rows up to the time at which either list reaches limit rows.
+// If that leaves any out, it also returns the time from which they follow.
+func (r Record) Head(limit int) (head Record, rest time.Time) {
+	lastMS := int64(math.MaxInt64)
+	if len(r.Samples) > limit {
+		lastMS = r.Samples[limit-1].AtMS
+	}
+	if len(r.Periods) > limit {
+		lastMS = min(lastMS, r.Periods[limit-1].ToMS)
+	}
+	if lastMS == math.MaxInt64 {
+		return r, time.Time{}
+	}
+	return r.Between(time.Time{}, time.UnixMilli(lastMS)), time.UnixMilli(lastMS + 1).UTC()
 }
 
 func firstFrom[Row any](rows []Row, timeOf func(Row) int64, ms int64) int {

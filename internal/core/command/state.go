@@ -9,7 +9,7 @@ import (
 
 // The bounds on a State.
 const (
-	// MaxCommands is how many are kept. The oldest finished ones are forgotten, ids included.
+	// MaxCommands is how many the rules know of. The oldest finished ones are retired, and their ids are free again.
 	MaxCommands = 2000
 	// MaxOpen is how many may be open before no more can be scheduled. One that starts now is always taken.
 	MaxOpen = 500
@@ -28,7 +28,10 @@ type State struct {
 	// over, in the order in which they started.
 	Running []string `json:"running"`
 	Cordons []Cordon `json:"cordons"`
-	Record  Record   `json:"record"`
+	// Record and Retired only grow here. The ledger moves their older part to disk, so no rule may
+	// read more of them than the last sample and the last period.
+	Record  Record    `json:"record"`
+	Retired []Command `json:"retired,omitempty"`
 }
 
 // Entry is one change, with at most one of its pointers set. An entry with
@@ -126,7 +129,7 @@ func (s *State) submit(e Entry) (Result, error) {
 		(!named.Start.Before(c.Start) || !c.Start.After(e.At)) {
 		named.finish(Replaced, e.At, c.ID)
 	}
-	s.forgetOldest()
+	s.retireOldest()
 	s.Commands = append(s.Commands, c)
 	recorded := &s.Commands[len(s.Commands)-1]
 	if recorded.due(e.At) {
@@ -188,12 +191,13 @@ func (s *State) countOpen() int {
 	return count
 }
 
-func (s *State) forgetOldest() {
+func (s *State) retireOldest() {
 	if len(s.Commands) < MaxCommands {
 		return
 	}
 	finished := func(c Command) bool { return !c.Open() && !slices.Contains(s.Running, c.ID) }
 	if i := slices.IndexFunc(s.Commands, finished); i >= 0 {
+		s.Retired = append(s.Retired, s.Commands[i])
 		s.Commands = slices.Delete(s.Commands, i, i+1)
 	}
 }

@@ -356,11 +356,4 @@ func TestRecordKeepsEachWantedSampleOnce(t *testing.T) {
 	}
 	assert.Equal(t, seen.Samples[70:211], s.Record.Samples)
 	assert.Empty(t, s.Wanted(seen).Samples)
-
-	flood := make([]Sample, MaxSamples)
-	for i := range flood {
-		flood[i].AtMS = at(500).UnixMilli() + int64(i)
-	}
-	s.Record.Add(Record{Samples: flood})
-	assert.Len(t, s.Record.Samples, MaxSamples)
 }

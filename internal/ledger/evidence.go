@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// Record returns the evidence between two times, with at most limit rows in
+// each list. If there is more, next is the time from which to ask again.
+// Like View, it is current only after Confirm.
+func (l *Ledger) Record(from, to time.Time, limit int) (found command.Record, next time.Time, err error) {
+	l.machine.mu.RLock()
+	archived, newest := l.machine.archive, l.machine.state.Record
+	l.machine.mu.RUnlock()
+	add := func(rows command.Record) {
+		found.Add(rows.Between(from, to))
+		if head, rest := found.Head(limit); !rest.IsZero() {
+			found, next, to = head, rest, rest.Add(-time.Millisecond)
+		}
+	}
+	for _, b := range archived.blocks {
+		if b.ToMS != 0 && b.ToMS >= from.UnixMilli() && b.FromMS <= to.UnixMilli() {
+			rows, err := archived.read(b)
+			if err != nil {
+				return command.Record{}, time.Time{}, fmt.Errorf("cannot read evidence from %s: %w", l.cfg.Dir, err)
+			}
+			add(rows.Record)
+		}
+	}
+	add(newest)
+	return found, next, nil
+}
+
+// Command returns the latest command with an id, even a retired one, or command.ErrNotFound.
+func (l *Ledger) Command(id string) (command.Command, error) {
+	l.machine.mu.RLock()
+	found, err := l.machine.state.Find(id)
+	archived, retired := l.machine.archive, l.machine.state.Retired
+	l.machine.mu.RUnlock()
+	if err == nil {
+		return found, nil
+	}
+	if found, err = findAmong(retired, id); err == nil {
+		return found, nil
+	}
+	for _, b := range slices.Backward(archived.blocks) {
+		if b.ToMS != 0 {
+			continue
+		}
+		rows, readErr := archived.read(b)
+		if readErr != nil {
+			return found, fmt.Errorf("cannot read older commands from %s: %w", l.cfg.Dir, readErr)
+		}
+		if found, err = findAmong(rows.Retired, id); err == nil {
+			break
+		}
+	}
+	return found, err
+}
+
+func findAmong(commands []command.Command, id string) (command.Command, error) {
+	return (&command.State{Commands: commands}).Find(id)
+}

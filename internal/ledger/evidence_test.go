@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+var recordStart = time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func second(s int) time.Time { return recordStart.Add(time.Duration(s) * time.Second) }
+
+// observed is what a leader records at peak from one second up to another.
+func observed(fromS, toS int) (r command.Record) {
+	for s := fromS; s < toS; s++ {
+		dice := rand.NewPCG(1, uint64(s))
+		noise := func() float64 { return float64(dice.Uint64()%1e15) / 1e15 }
+		ms := second(s).UnixMilli() + int64(noise()*5)
+		r.Samples = append(r.Samples, command.Sample{AtMS: ms, KW: 5500 + 50*noise()})
+		if s%command.PeriodS == 0 {
+			count := func(mean float64) int { return int(mean + 200*noise()) }
+			r.Periods = append(r.Periods, command.Period{FromMS: ms - 5000, ToMS: ms, Users: command.Users{
+				Accepted: count(12500), Finished: count(12500), Flex: count(4000), FlexSmall: count(1000), FirstTokenS: 1e4 * noise(), PerTokenS: 300 * noise(),
+			}})
+		}
+	}
+	return r
+}
+
+func (c *cluster) observe(on string, fromS, toS int) {
+	_, err := c.member(on).Apply(c.t.Context(), command.Entry{Observed: new(observed(fromS, toS))})
+	require.NoError(c.t, err)
+}
+
+// wholeRecord reads from recordStart until the day before the tests' clock starts.
+func wholeRecord(t *testing.T, l *Ledger, pageRows int) (whole command.Record) {
+	for from := recordStart; !from.IsZero(); {
+		page, next, err := l.Record(from, recordStart.AddDate(0, 0, 364), pageRows)
+		require.NoError(t, err)
+		require.LessOrEqual(t, max(len(page.Samples), len(page.Periods)), pageRows)
+		whole.Samples, whole.Periods, from = append(whole.Samples, page.Samples...), append(whole.Periods, page.Periods...), next
+	}
+	return whole
+}
+
+func samplesInMemory(l *Ledger) (count int) {
+	l.View(func(s *command.State) { count = cap(s.Record.Samples) })
+	return count
+}
+
+func TestEvidenceLeavesMemoryAndOutlivesEveryDisk(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		const batchS, batches = 3000, 6
+		c.startAll()
+		for i, wiped := range c.names {
+			leader := c.leader(c.names...)
+			c.observe(leader, 2*i*batchS, (2*i+1)*batchS)
+			time.Sleep(time.Second)
+			for _, name := range c.names {
+				node := c.member(name).joined.Load().raft
+				settings := node.ReloadableConfig()
+				settings.TrailingLogs = 0
+				require.NoError(t, node.ReloadConfig(settings))
+				require.NoError(t, node.Snapshot().Error())
+			}
+			c.observe(leader, (2*i+1)*batchS-10, (2*i+2)*batchS) // Some rows are sent twice.
+			c.crash(wiped)
+			c.wipe(wiped)
+			c.start(wiped)
+			time.Sleep(5 * time.Second)
+		}
+		c.crash(c.names...)
+		c.startAll()
+		time.Sleep(time.Second)
+		for _, name := range c.names {
+			assert.Equal(t, observed(0, batches*batchS), wholeRecord(t, c.member(name), 5000), name)
+			assert.LessOrEqual(t, samplesInMemory(c.member(name)), 2*blockSamples, name)
+		}
+	})
+}
+
+// alone is a ledger's state without Raft, for tests that need many entries.
+func alone(t testing.TB, diskFault func() error) (*Ledger, func(command.Entry)) {
+	cfg := (&cluster{root: t.TempDir()}).config("")
+	cfg.diskFault = diskFault
+	l := &Ledger{cfg: cfg, machine: &machine{cfg: cfg}}
+	t.Cleanup(func() { l.machine.archive.close() })
+	return l, func(entry command.Entry) {
+		data, err := encodeEntry(entry)
+		require.NoError(t, err)
+		answer, _ := l.machine.Apply(&raft.Log{Data: data}).(applied)
+		require.NoError(t, answer.err)
+	}
+}
+
+func TestEvidenceWaitsInMemoryWhileTheDiskIsFull(t *testing.T) {
+	fault := io.ErrShortWrite
+	l, apply := alone(t, func() error { return fault })
+	apply(command.Entry{Observed: new(observed(0, 3*blockSamples))})
+	assert.Equal(t, observed(0, 3*blockSamples), wholeRecord(t, l, 1e6))
+	fault = nil
+	apply(command.Entry{})
+	assert.Equal(t, observed(0, 3*blockSamples), wholeRecord(t, l, 1e6))
+	assert.LessOrEqual(t, samplesInMemory(l), 2*blockSamples)
+}
+
+func TestAFullSnapshotOfFormat1MovesToDisk(t *testing.T) {
+	l, _ := alone(t, nil)
+	var old bytes.Buffer
+	require.NoError(t, json.NewEncoder(&old).Encode(stored[command.State]{1, command.State{Record: observed(0, 20_000)}}))
+	require.NoError(t, l.machine.Restore(io.NopCloser(&old)))
+	assert.Equal(t, observed(0, 20_000), wholeRecord(t, l, 777))
+	assert.LessOrEqual(t, samplesInMemory(l), 2*blockSamples)
+}
+
+func TestRetiredCommandsCanStillBeRead(t *testing.T) {
+	t.Parallel()
+	l, apply := alone(t, nil)
+	const retired = 2*blockCommands + 10
+	for i := range command.MaxCommands + retired {
+		entry := submission(fmt.Sprint("c", i))
+		entry.At, entry.ClockScale = second(i), 1
+		apply(entry)
+	}
+	for _, i := range []int{0, blockCommands, retired - 1, retired} {
+		found, err := l.Command(fmt.Sprint("c", i))
+		require.NoError(t, err)
+		assert.Equal(t, second(i), found.StartedAt)
+	}
+	_, err := l.Command("never")
+	assert.ErrorIs(t, err, command.ErrNotFound)
+	assert.LessOrEqual(t, len(l.machine.state.Retired), blockCommands)
+}
+
+// BenchmarkStandingCeiling records b.N days under a command, then takes a snapshot and starts from it.
+func BenchmarkStandingCeiling(b *testing.B) {
+	const hourS = 3600
+	l, apply := alone(b, nil)
+	for hour := range 24 * b.N {
+		apply(command.Entry{Observed: new(observed(hour*hourS, (hour+1)*hourS))})
+	}
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+	b.ReportMetric(float64(l.machine.archive.size())/1e6/float64(b.N), "disk-MB/day")
+
+	snapshots, err := raft.NewFileSnapshotStore(b.TempDir(), 1, io.Discard)
+	require.NoError(b, err)
+	sink, err := snapshots.Create(raft.SnapshotVersionMax, 1, 1, raft.Configuration{}, 1, nil)
+	require.NoError(b, err)
+	began := time.Now()
+	require.NoError(b, snapshot{l.machine.state, l.machine.archive}.Persist(sink))
+	b.ReportMetric(time.Since(began).Seconds(), "snapshot-s")
+	began = time.Now()
+	_, body, err := snapshots.Open(sink.ID())
+	require.NoError(b, err)
+	defer body.Close()
+	require.NoError(b, l.machine.Restore(body))
+	b.ReportMetric(time.Since(began).Seconds(), "restore-s")
+}
