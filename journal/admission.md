@@ -81,3 +81,11 @@ Every margin above can turn a client away from an instance that the scorer finds
 
 Those two fell to 0 and 0 to 2. What remains: up to 2% of refusals with engines 15% slower than their profile, and a few dozen in a run on Mooncake's lengths, on very heavy tails and on the exact tenfold change.
 Answers that last minutes get only about 70% of the throughput that KV memory allows.
+
+## Who says that a prompt is too long
+
+The router used to, from its 4 bytes a token, with a final 400. That was wrong both ways. Prose with long words was rejected although it would
+fit, and so was its continuation after a failure. Dense text passed the router, and a flexible request then got the 400 of whichever model it was sent
+to, though the other had the context. We looked for a number of bytes past which nothing can fit, to keep a quick rejection. There is none: templates drop
+earlier reasoning, and vLLM truncates on request. So the estimate is clamped to the longest context that the class has, and only an engine with that
+context rejects. The cost is that a hopeless prompt holds an instance for as long as the engine takes to tokenize it.

@@ -50,8 +50,11 @@ The first version was written from notes on the engines. Running llama.cpp (buil
 | A working engine keeps sending | With `include_reasoning: false`, vLLM is silent while it reasons | Such a request may pause, and is held back |
 | `n` is the number of choices | llama.cpp prefers `n_cmpl` | One spelling goes to the engine |
 
-One mismatch is left. Chat templates that trim a message hide the whitespace at the end of the text, so after a failover on vLLM the model may
-repeat it. Dropping whitespace that matches would also drop some that is meant, such as a second line break, so we leave it.
+Chat templates that trim a message hide the whitespace at the end of the text, so after a failover on vLLM the model writes it again.
+Dropping whitespace that matches, on every engine, would also drop some that is meant, such as a second line break. Trimming the text ourselves
+would make all engines alike, but the model would choose its separator afresh even where it could have gone on exactly. So the gate asks: it has
+`/tokenize` render an open-ended message with and without a last line break. Equal tokens mean that the model never sees that whitespace, and only then is
+the repeat dropped. This was tested against a scripted engine, not against vLLM.
 llama.cpp does not have the problem: with a trimming template, with and without tools, it went on exactly from a trailing space or line break.
 
 A test with a purely random model can only show that some text arrived. `internal/lab/tinymodel` ties the output layer to the embedding, so

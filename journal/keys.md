@@ -39,3 +39,7 @@ and drops it. If there is no room, the key is looked up before the refusal.
 
 A cap counted at each router is 40 times too loose at Larkspur. A place is now an open stream to the gate that the key's name hashes to, so
 it is exact across routers, and a dead router's places free themselves. Only capped keys pay the round trip.
+
+One counting gate was not enough. When it died or restarted, its successor counted from zero, so a key got a second cap's worth. A place is now
+held at two gates, asked in order of rank so that rivals for the last place cannot split them, and running requests take their places again twice
+a second wherever one is missing. `TestAKeysCapOutlivesItsCountingGates` restarts every gate under a running request.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tidwall/sjson"
 
@@ -35,6 +36,8 @@ type Settings struct {
 	EventIDs bool
 	// StreamUnsafe streams the tail instead of holding it back.
 	StreamUnsafe bool
+	// EngineTrims says that the model will not see the whitespace at the end of the text that it continues.
+	EngineTrims bool
 }
 
 // Output is what one step of an Answer adds. Its slices are valid until the next step.
@@ -57,6 +60,9 @@ type Answer struct {
 	origin   Origin
 	// head and encodedOrigin are the parts of a chunk and a mark that never change.
 	head, encodedOrigin []byte
+
+	// unseen is whitespace that the client has, and that the model may still write again.
+	unseen string
 
 	text      []byte
 	textEnd   Position // after the last text event
@@ -105,6 +111,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	if from.TextBytes > 0 || from.Finished() {
 		answer.tokensBefore = from.Tokens
 	}
+	if settings.EngineTrims {
+		answer.unseen = from.Text[len(strings.TrimRightFunc(from.Text, unicode.IsSpace)):]
+	}
 	answer.head = fmt.Appendf(nil, `{"id":%s,"object":"chat.completion.chunk","created":%d,"model":%s`,
 		quote(origin.ID), origin.Created, quote(origin.Model))
 	return answer, nil
@@ -139,6 +148,7 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 		}
 	}
 	a.dropEcho(c)
+	a.dropRepeatedSpace(c)
 	isText := a.streamsText() && len(a.tail) == 0 && !c.beyondText && len(c.finishes) == 0
 	switch {
 	case !isText:
@@ -175,18 +185,6 @@ func (a *Answer) End() (Output, error) {
 		a.emitTail(a.tail)
 	}
 	return a.out, nil
-}
-
-// dropEcho removes the text being continued from an engine that sends it again, as some
-// llama.cpp builds do. A model that repeats itself needs as many tokens as the first time.
-func (a *Answer) dropEcho(c *chunk) {
-	if len(a.text) > len(a.from.Text) || len(a.tail) > 0 || a.tokensBefore <= 2*max(a.tokensHere, 1) {
-		return
-	}
-	if rest, echoed := strings.CutPrefix(c.content, a.from.Text); echoed {
-		c.content = rest
-		c.choices.Raw, _ = sjson.Set(c.choices.Raw, "0.delta.content", rest) // the path is well formed
-	}
 }
 
 func (a *Answer) tailStage() Stage {

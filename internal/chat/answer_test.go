@@ -245,3 +245,34 @@ func TestAnEchoedPrefixIsDroppedButARepeatIsNot(t *testing.T) {
 		c.requireText(want, 5, int64(3+tokens))
 	}
 }
+
+func TestWhitespaceThatATemplateHidIsNotRepeated(t *testing.T) {
+	for _, c := range []struct {
+		trims      bool
+		sent, want string
+		next       []string
+	}{
+		{true, `one `, "one two", []string{` two`}},
+		{true, `one\n\n`, "one\n\ntwo", []string{`\n`, `\n`, `two`}},
+		{true, `one\n`, "one\n\ntwo", []string{`\n\n`, `two`}},
+		{true, `if x:\n   `, "if x:\n    y z", []string{`\n`, `   `, ` y`, ` z`}},
+		{true, `one \n`, "one \ntwo", []string{`\n`, `two`}},
+		{true, `one\n`, "one\ntwo", []string{` two`}},
+		{true, `one `, "one \ntwo", []string{`\ntwo`}},
+		{true, `one`, "one two", []string{` two`}},
+		{false, `one\n`, "one\n\ntwo", []string{`\n`, `two`}},
+	} {
+		request, reader := parse(t, body(streamed)), &client{t: t}
+		reader.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), counted(text(c.sent), 5, 1))
+		second := settings
+		second.EngineTrims = c.trims
+		rest, err := chat.NewAnswer(request, second, reader.progress())
+		require.Nil(t, err)
+		for _, content := range c.next {
+			reader.feed(rest, text(content))
+		}
+		reader.feed(rest, delta(0, "", "stop"))
+		reader.take(rest.End())
+		reader.requireText(c.want, 5, int64(1+len(c.next)))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -137,6 +138,12 @@ func (e *Error) kind() string {
 	return "invalid_request_error"
 }
 
+// CodePastContext is OpenAI's code for a request that does not fit the model's context.
+const CodePastContext = "context_length_exceeded"
+
+// pastContext matches vLLM's and llama.cpp's words for that. Neither has a code for it.
+var pastContext = regexp.MustCompile(`maximum (context|model) length|context size`)
+
 // ParseError reads an engine's or a router's error body. Inside a stream, pass
 // status 0: engines put theirs in the code. An engine's message may quote the
 // prompt, so it is for the client and not for logs.
@@ -156,6 +163,8 @@ func ParseError(status int, body []byte) *Error {
 	code := detail.Get("code")
 	if code.Str != "" {
 		err.Code = code.Str
+	} else if pastContext.MatchString(err.Message) {
+		err.Code = CodePastContext
 	}
 	if err.Status == 0 {
 		err.Status = http.StatusBadGateway

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/config"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
@@ -54,6 +55,9 @@ type instance struct {
 	ledger *admit.Ledger
 	// contextTokens is the profile's limit. spec has the engine's own, if that is lower.
 	contextTokens int
+	// trims is the engine's answer to upstream.Engine.Trims. Only probe uses trimsKnown.
+	trims      atomic.Bool
+	trimsKnown bool
 	// runs are those that are held or running.
 	runs map[*run]struct{}
 	// probeErr is why the last probe failed.

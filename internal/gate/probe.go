@@ -82,6 +82,13 @@ func (in *instance) probe(life context.Context, full bool) (changed bool) {
 	if err == nil && full {
 		model, err = in.checkModel(ctx)
 	}
+	if err != nil {
+		in.trimsKnown = false // It may come back with another template.
+	} else if full && !in.trimsKnown {
+		trims, err := in.engine.Trims(ctx, model.Name)
+		in.trims.Store(trims)
+		in.trimsKnown = err == nil
+	}
 	if err == nil {
 		gauges, _ = in.engine.Gauges(ctx) // an engine need not have any
 	}

@@ -104,7 +104,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	}
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision,
-		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
+		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe, EngineTrims: r.in.trims.Load(),
 	}, from)
 	return answer, from, err
 }

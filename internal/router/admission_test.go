@@ -71,8 +71,6 @@ func TestBadRequestsStartNoWork(t *testing.T) {
 	s.send(ask{class: "medium"}).requireError(t, http.StatusNotFound, "model_not_found")
 	s.send(ask{key: strings.Repeat("k", 256)}).requireError(t, http.StatusBadRequest, "invalid_request")
 	s.send(ask{key: "k", after: &reply{lastID: "7"}}).requireError(t, http.StatusBadRequest, "invalid_request")
-	long := []map[string]string{{"role": "user", "content": strings.Repeat("word ", 200_000)}}
-	s.send(ask{extra: map[string]any{"messages": long}}).requireError(t, http.StatusBadRequest, "context_length_exceeded")
 	s.secrets[1] = "stolen"
 	r := s.send(ask{tenant: 1})
 	assert.Equal(t, http.StatusUnauthorized, r.StatusCode)

@@ -50,6 +50,8 @@ type call struct {
 	fruitless, silences int
 	// silentGate is where an engine last fell silent under this answer.
 	silentGate string
+	// tooShortTokens is the longest context that an engine has found too short for the request.
+	tooShortTokens int
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
 	releasePlace func()
 
@@ -66,6 +68,8 @@ type call struct {
 type source struct {
 	gatelink.Pointer
 	stream *gatelink.Stream
+	// contextTokens is its instance's, or 0 if another router placed it.
+	contextTokens int
 }
 
 func (c *call) keyed() bool { return c.key != gatelink.Key{} }
@@ -81,7 +85,7 @@ func (c *call) serve() *chat.Error {
 			return nil
 		case c.ctx.Err() != nil || c.client.gone():
 			return errCancelled
-		case failure.Rejection != nil:
+		case failure.Rejection != nil && !c.mayFitElsewhere(from, failure.Rejection):
 			return failure.Rejection
 		}
 		from, err = c.recover(from, failure.Cause)
@@ -272,10 +276,6 @@ func (c *call) refuse(refusal fleet.Refusal) *chat.Error {
 	c.rt.count(refusal)
 	name := c.request.Model
 	switch {
-	case refusal == fleet.RefusedContext:
-		err := chat.Invalid("messages", "the prompt, of about %d tokens, does not fit the context of model %s", c.request.PromptTokens, name)
-		err.Code = "context_length_exceeded"
-		return err
 	case refusal == fleet.RefusedKeyCap:
 		return chat.Overloaded("this API key is at its cap of concurrent requests", c.retryAfter())
 	case c.rt.reach.inMinority(): // a 503 sends the client to another router

@@ -45,7 +45,7 @@ type engine struct {
 	machine *machine
 
 	model         atomic.Value
-	down          atomic.Bool
+	down, trims   atomic.Bool
 	contextTokens atomic.Int64
 	foreign       atomic.Int64
 	running, peak atomic.Int64
@@ -64,6 +64,10 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
 	})
+	mux.HandleFunc("/tokenize", func(w http.ResponseWriter, r *http.Request) {
+		raw, _ := io.ReadAll(r.Body)
+		fmt.Fprintf(w, `{"tokens":[%d]}`, len(e.seen(gjson.ParseBytes(raw))))
+	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
 	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if e.down.Load() {
@@ -77,6 +81,15 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 		e.Close()
 	})
 	return e
+}
+
+// seen is the last message, as the chat template leaves it.
+func (e *engine) seen(body gjson.Result) string {
+	text := body.Get("messages.@reverse.0.content").Str
+	if e.trims.Load() {
+		return strings.TrimSpace(text)
+	}
+	return text
 }
 
 func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
@@ -93,6 +106,11 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, `{"error":{"message":"temperature must not be negative"}}`, http.StatusBadRequest)
 		return
 	}
+	// A word of the prompt is a token, however long it is.
+	if limit := e.contextTokens.Load(); limit > 0 && int64(len(strings.Fields(body.Get("messages.0.content").Str))) >= limit {
+		http.Error(w, `{"error":{"message":"This model's maximum context length is less","code":400}}`, http.StatusBadRequest)
+		return
+	}
 	w.Header().Set("Content-Type", "text/event-stream")
 	if !body.Get("length").Exists() { // the gate's own test of a benched engine
 		if e.site.currentScript()(run{Request: r, engine: e, body: body}, 0) == emit {
@@ -106,6 +124,9 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		sent := strings.Fields(body.Get("messages.@reverse.0.content").Str)
 		_, tag, _ = strings.Cut(sent[0], ".")
 		current.from = len(sent)
+		if !strings.HasSuffix(e.seen(body), " ") {
+			delta(`{"content":" "}`, "null")
+		}
 	}
 	padding := strings.Repeat(" ", int(body.Get("padding").Int()))
 	for k := current.from; k < int(body.Get("length").Int()); k++ {

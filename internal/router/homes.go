@@ -35,17 +35,20 @@ func newHomes(roster *plan.Roster) homes {
 }
 
 // of returns a key's homes, in their order of rank.
-func (h homes) of(key []byte) []gatelink.Address {
+func (h homes) of(key []byte) []gatelink.Address { return h.ranked(key, homeCount) }
+
+// ranked returns the count gates that rank best for a key, in that order.
+func (h homes) ranked(key []byte, count int) []gatelink.Address {
 	keyHash := xxhash.Sum64(key)
-	best, weights := make([]gatelink.Address, 0, homeCount+1), make([]uint64, 0, homeCount+1)
+	best, weights := make([]gatelink.Address, 0, count+1), make([]uint64, 0, count+1)
 	for i := range h {
 		weight := scramble(h[i].hash ^ keyHash)
-		if len(weights) == homeCount && weight > weights[homeCount-1] {
+		if len(weights) == count && weight > weights[count-1] {
 			continue
 		}
 		at, _ := slices.BinarySearch(weights, weight)
 		best, weights = slices.Insert(best, at, h[i].Address), slices.Insert(weights, at, weight)
-		kept := min(len(best), homeCount)
+		kept := min(len(best), count)
 		best, weights = best[:kept], weights[:kept]
 	}
 	return best

@@ -52,9 +52,7 @@ func newMetrics(rt *Router) *metrics {
 		m.refusals[refusal] = counter("refusals_total", "Requests refused, by reason.", labels{"reason": refusal.String()})
 	}
 	for _, cause := range gatelink.Causes {
-		if cause != gatelink.CauseRejected {
-			m.failures[cause] = counter("recoveries_total", "Runs that failed under an accepted request, by cause.", labels{"cause": string(cause)})
-		}
+		m.failures[cause] = counter("recoveries_total", "Runs that failed under an accepted request, by cause.", labels{"cause": string(cause)})
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_open_requests", Help: "Chat requests in progress."},
 		func() float64 { return float64(rt.open.Load()) })

@@ -29,13 +29,14 @@ func addressOf(member *plan.Member) gatelink.Address {
 
 // place returns a hold for the request, or why there is none.
 func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
+	promptTokens := c.promptTokens(from)
 	request := place.Request{
-		Class: c.class, PromptTokens: c.request.PromptTokens,
+		Class: c.class, PromptTokens: promptTokens,
 		Conversation: c.request.Conversation, Returning: c.request.Returning, NeverDowngrade: c.apiKey.NeverDowngrade,
 		Suspect: c.silentGate,
 	}
 	offer := gatelink.Offer{Key: c.key, Offer: admit.Offer{
-		Class: c.class, PromptTokens: c.request.PromptTokens, MaxTokens: c.request.MaxTokens,
+		Class: c.class, PromptTokens: promptTokens, MaxTokens: c.request.MaxTokens,
 		Choices: c.request.Choices, Generated: from.Tokens, Recovery: c.accepted,
 	}}
 	if offer.MaxTokens > 0 {
@@ -79,6 +80,7 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, leastWait ti
 			search.Heard(rt.Clock.NowS(), candidate, forPlacer(reply, err), reply.Load)
 		}
 		if hold != nil {
+			hold.contextTokens = candidate.Member.Instances[candidate.Index].Profile.ContextTokens
 			return hold, fleet.Admitted, false
 		}
 		timedOut = timedOut || errors.Is(err, context.DeadlineExceeded)

@@ -79,9 +79,10 @@ type Router struct {
 	mu     sync.Mutex
 	placer *place.Placer
 	// view is the last one given to the placer.
-	view  *feed.View
-	homes homes
-	tally report.Router
+	view     *feed.View
+	homes    homes
+	contexts contexts
+	tally    report.Router
 }
 
 // New returns a router. Follow must be called before it serves.
@@ -220,7 +221,7 @@ func (rt *Router) refresh() {
 	changed := view.Roster != nil && view.Roster != rt.view.Roster
 	if changed {
 		rt.placer.SetRoster(*view.Roster)
-		rt.homes = newHomes(view.Roster)
+		rt.homes, rt.contexts = newHomes(view.Roster), newContexts(view.Roster)
 	}
 	rt.placer.SetPlan(view.Held)
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {

@@ -49,6 +49,8 @@ type layout struct {
 	clockScale        float64
 	// maxRunning, if set, replaces the profile's limit.
 	maxRunning int
+	// prepare may set up a machine's engines, before its gate starts.
+	prepare func(*machine)
 	// adjust may change the second API key.
 	adjust func(*auth.Key)
 }
@@ -109,7 +111,7 @@ func newSite(t *testing.T, l layout) *site {
 	}
 	roster := plan.Roster{Numbering: 1}
 	for i := range l.machines {
-		m := s.addMachine(fmt.Sprint("machine-", i))
+		m := s.addMachine(fmt.Sprint("machine-", i), l.prepare)
 		roster = roster.Join(m.gate.Declaration())
 		m.feed.change(func(view *feed.View) { view.Seat = roster.Seat(roster.Members[i]) })
 	}
@@ -140,9 +142,12 @@ func (s *site) listen(address string) *trackingListener {
 	return &trackingListener{Listener: listener}
 }
 
-func (s *site) addMachine(name string) *machine {
+func (s *site) addMachine(name string, prepare func(*machine)) *machine {
 	m := &machine{site: s, name: name, feed: newFakeFeed(s.clock)}
 	m.large, m.small = newEngine(s.t, m, largeModel), newEngine(s.t, m, smallModel)
+	if prepare != nil {
+		prepare(m)
+	}
 	proxy := s.listen("")
 	m.address = proxy.Addr().String()
 	m.start()

@@ -5,6 +5,8 @@ package upstream
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -92,10 +94,36 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 	return models, nil
 }
 
+// Trims reports whether the engine's chat template hides the whitespace at the end of a message that it
+// continues, as Llama 3's does on vLLM. One that cannot tokenize messages, such as llama.cpp, is taken not to.
+func (e *Engine) Trims(ctx context.Context, model string) (bool, error) {
+	var tokens [2]string
+	for i, text := range []string{"a", "a\n"} {
+		body, _ := json.Marshal(map[string]any{ // these types always can be
+			"model": model, "continue_final_message": true, "add_generation_prompt": false,
+			"messages": []map[string]string{{"role": "user", "content": "ping"}, {"role": "assistant", "content": text}},
+		})
+		reply, err := e.call(ctx, http.MethodPost, "/tokenize", http.Header{"Content-Type": {"application/json"}}, body)
+		if _, answered := errors.AsType[*chat.Error](err); answered {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if tokens[i] = gjson.GetBytes(reply, "tokens").Raw; !gjson.Get(tokens[i], "0").Exists() {
+			return false, nil
+		}
+	}
+	return tokens[0] == tokens[1], nil
+}
+
 func (e *Engine) get(ctx context.Context, path string) ([]byte, error) {
-	response, err := e.send(ctx, http.MethodGet, path, nil, nil)
+	return e.call(ctx, http.MethodGet, path, nil, nil)
+}
+
+func (e *Engine) call(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, error) {
+	response, err := e.send(ctx, method, path, header, body)
 	if err != nil {
-		return nil, fmt.Errorf("GET %s: %w", path, err)
+		return nil, fmt.Errorf("%s %s: %w", method, path, err)
 	}
 	defer response.Body.Close()
 	return io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))

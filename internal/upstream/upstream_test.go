@@ -121,3 +121,13 @@ func TestAFinishedRunKeepsItsConnection(t *testing.T) {
 	}
 	assert.True(t, reused)
 }
+
+func TestAnEngineThatCannotTokenizeMessagesIsTakenNotToTrim(t *testing.T) {
+	for name, handler := range map[string]http.HandlerFunc{
+		"no such endpoint": reply(404, "not found"), "llama.cpp": reply(200, `{"tokens":[]}`), "a proxy's page": reply(200, "<html>"),
+	} {
+		trims, err := serve(t, handler).Trims(t.Context(), "m")
+		require.NoError(t, err, name)
+		assert.False(t, trims, name)
+	}
+}
