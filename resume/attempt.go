@@ -73,11 +73,17 @@ func (a *attempt) streaming() bool {
 		strings.HasPrefix(a.response.Header.Get("Content-Type"), "text/event-stream")
 }
 
-// Read reads the response's body under watch. It costs two atomic adds, and no timer.
+// Read reads the response's body under watch. It costs no timer.
 func (a *attempt) Read(into []byte) (int, error) {
 	a.reads.Add(1)
 	defer a.reads.Add(1)
-	return a.response.Body.Read(into)
+	began := time.Now()
+	n, err := a.response.Body.Read(into)
+	// Bytes that were waiting for a slow caller say nothing of the router now.
+	if n > 0 && !a.router.heard.Load() && time.Since(began) > time.Millisecond {
+		a.router.heard.Store(true)
+	}
+	return n, err
 }
 
 func (a *attempt) watch(base http.RoundTripper, look time.Duration) {

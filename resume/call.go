@@ -22,6 +22,9 @@ import (
 // maxDeclines ends a round. With a pool down every router says 503, and asking all would multiply the site's load.
 const maxDeclines = 3
 
+// codeBusy marks, in a Failover's cause, a 429 that holds for one router only.
+const codeBusy = "router_busy"
+
 // call is one request of the caller's, over all the routers that it tries.
 type call struct {
 	*Transport
@@ -46,6 +49,8 @@ type call struct {
 	declined  int // routers in this round that answered, but with an error
 	rounds    int
 	stalledAt time.Time
+	// kept is whether the latest try has had a heartbeat.
+	kept bool
 }
 
 func (t *Transport) newCall(request *http.Request) (*call, error) {
@@ -108,12 +113,16 @@ func (c *call) connect() (*attempt, error) {
 // A refusal says that no work has started, so it cannot be the outcome of a request in doubt.
 func (c *call) judge(try *attempt) error {
 	status := try.response.StatusCode
-	if status < http.StatusTooManyRequests || (status == http.StatusTooManyRequests && !c.inDoubt) {
+	busy := try.response.Header.Get(chat.HeaderBusy) != ""
+	if status < http.StatusTooManyRequests || (status == http.StatusTooManyRequests && !c.inDoubt && !busy) {
 		return nil
 	}
 	failure := chat.ParseError(status, try.whole)
 	if failure.Code == chat.CodeFailed {
 		return nil
+	}
+	if busy {
+		failure.Code = codeBusy
 	}
 	if failure.Code == "engine_error" { // not a router's words: a proxy's, for a router that is down
 		failure.Message = http.StatusText(status)
@@ -130,6 +139,8 @@ func (c *call) giveUp(target *router, cause error) {
 	switch {
 	case !answered:
 		target.failed.Store(true)
+	case reply.Code == codeBusy:
+		c.declined++
 	case reply.Status == http.StatusTooManyRequests:
 		c.declined = maxDeclines // the site is full, so every router would say the same
 	default: // the fault may be the site's: only its /readyz can tell
@@ -139,10 +150,11 @@ func (c *call) giveUp(target *router, cause error) {
 	sent := answered || c.sent.Load()
 	// Patience is for a broken answer, so a refusal before it began uses none.
 	firstBreak := !c.inDoubt && sent && c.isChat && (!answered || !reply.Refusal())
-	if firstBreak || c.stalledAt.IsZero() {
+	// Nor does the time that a router spent working on it, unless that router then gave up.
+	if firstBreak || c.stalledAt.IsZero() || c.kept && !answered {
 		c.stalledAt = time.Now()
 	}
-	c.inDoubt = c.inDoubt || firstBreak
+	c.inDoubt, c.kept = c.inDoubt || firstBreak, false
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
 		observe(Failover{Router: target.name, Cause: cause, Sent: sent})
 	}
@@ -178,6 +190,9 @@ func (c *call) progressed(current *router) {
 // build returns the request for the rest of the answer.
 func (c *call) build(ctx context.Context, target *router) (*http.Request, error) {
 	body, header := c.body, c.header.Clone()
+	if c.inDoubt {
+		header.Set(chat.HeaderRepeat, "1")
+	}
 	if len(c.lastID) > 0 {
 		header.Set(chat.HeaderLastEventID, string(c.lastID))
 		var err error

@@ -23,7 +23,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultNotice   = 2 * time.Second
+	DefaultNotice   = 1500 * time.Millisecond
 	DefaultPatience = 30 * time.Second
 )
 
@@ -38,7 +38,7 @@ type Config struct {
 	Routers []string
 	// Base carries the requests. The default is like http.DefaultTransport, with more idle connections.
 	Base http.RoundTripper
-	// Notice is the longest that a hung router goes unnoticed. The default is 2 s.
+	// Notice is the longest that a hung router goes unnoticed. The default is 1.5 s.
 	Notice time.Duration
 	// Patience is how long to keep trying to finish a broken answer. The default is 30 s.
 	Patience time.Duration

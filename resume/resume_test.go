@@ -185,6 +185,51 @@ func TestASlowAnswerIsNotAHungRouter(t *testing.T) {
 	assert.Len(t, slow.seenKeys(), 1)
 }
 
+func TestARouterThatStillSendsOtherAnswersIsNotLeft(t *testing.T) {
+	const notice = time.Second
+	slow, spare := newRouter(t, 0, nil), newRouter(t, 0, nil)
+	slow.hung.Store(true) // to probes
+	slow.before = func(w http.ResponseWriter) {
+		if len(slow.seenKeys()) > 1 {
+			time.Sleep(2 * notice)
+			return
+		}
+		chat.SetStreamHeaders(w.Header())
+		for range 300 {
+			_, _ = io.WriteString(w, chat.Heartbeat)
+			w.(http.Flusher).Flush()
+			time.Sleep(notice / 100)
+		}
+	}
+	client := newClient(t, resume.Config{Notice: notice}, slow, spare)
+	flowing := client.Chat.Completions.NewStreaming(t.Context(), question)
+	defer flowing.Close()
+	go flowing.Next()
+	_, err := client.Chat.Completions.New(t.Context(), question)
+	require.NoError(t, err)
+	assert.Empty(t, spare.seenKeys())
+}
+
+func TestABusyRoutersRefusalIsAskedOfTwoMore(t *testing.T) {
+	busy := func(f *fakeRouter, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(chat.HeaderBusy, "1")
+		say(chat.Overloaded("short of CPU", time.Second))(f, w, r)
+	}
+	text, err := ask(t.Context(), newClient(t, resume.Config{}, newRouter(t, 0, busy), newRouter(t, 0, nil)), question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+
+	var routers []*fakeRouter
+	for range 5 {
+		routers = append(routers, newRouter(t, 0, busy))
+	}
+	asked := 0
+	ctx := resume.WithTrace(t.Context(), func(resume.Failover) { asked++ })
+	_, err = ask(ctx, newClient(t, resume.Config{}, routers...), question)
+	require.ErrorContains(t, err, "429")
+	assert.Equal(t, 3, asked)
+}
+
 func TestWhichResponsesAreFinal(t *testing.T) {
 	for failure, final := range map[*chat.Error]bool{
 		chat.Overloaded("full", time.Second):     true,

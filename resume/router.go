@@ -18,6 +18,8 @@ type router struct {
 	base url.URL
 	// failed is set from a failure until the router answers a probe or a request.
 	failed atomic.Bool
+	// heard is set when any answer gets bytes from the router.
+	heard atomic.Bool
 
 	probing  sync.Mutex
 	probedAt time.Time
@@ -69,8 +71,15 @@ func (r *router) probe(base http.RoundTripper, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request := &http.Request{Method: http.MethodGet, URL: r.at("/readyz", ""), Header: http.Header{}}
+	began := time.Now()
+	r.heard.Store(false)
 	response, err := base.RoundTrip(request.WithContext(ctx))
-	r.probedAt, r.answered = time.Now(), err == nil
+	r.probedAt = time.Now()
+	// A router that still sends other answers is slow, not hung. And a timeout that came late was this process's own stall.
+	slow := ctx.Err() != nil && (r.heard.Load() || r.probedAt.Sub(began) > timeout+timeout/2)
+	if r.answered = err == nil || slow; slow && err != nil {
+		return
+	}
 	// A router that is draining is not ready for new requests, but will finish those it has.
 	r.failed.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)
 	if err == nil {

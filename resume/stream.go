@@ -75,6 +75,7 @@ func (s *stream) next() error {
 		return s.try.explain(err)
 	}
 	if event.Comment { // the caller may have an idle timeout of its own
+		s.kept = true
 		s.ready.WriteString(chat.Heartbeat)
 		return nil
 	}

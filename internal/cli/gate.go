@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/node"
 	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/internal/power"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
 type gateFlags struct {
@@ -68,9 +69,14 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		return fmt.Errorf("routers cannot reach this gate at %q: give its host:port in --advertise", advertise)
 	}
 	accelerators := power.NewAccelerators(machine.PowerURL, n.Clock, n.Log)
+	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	g, err := gate.New(ctx, gate.Options{
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Targets: n.Config.Classes.Targets(),
-		NoJoin: !n.Config.JoinTokens, DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
+		NoJoin: !n.Config.JoinTokens, DrainS: flags.drain.Seconds(), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"),
 	})
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/internal/requestlog"
 	"github.com/ebbgate/ebbgate/internal/router"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
 const routerGCPercent = 40
@@ -64,9 +65,14 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		return err
 	}
 	helpers := []func(context.Context){func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
+	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.Classes, Keys: keys,
-		NoticeS: flags.notice.Seconds(), DrainS: flags.drain.Seconds(), Clock: n.Clock, Log: n.Log, Metrics: n.Metrics,
+		NoticeS: flags.notice.Seconds(), DrainS: flags.drain.Seconds(), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 	}
 	droppedRows := func() float64 { return 0 }
 	if flags.requestLog != "" {

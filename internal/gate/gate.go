@@ -22,6 +22,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
 // tickS is how often timeouts are checked.
@@ -44,7 +45,9 @@ type Options struct {
 	// MeasuredW, if set, gives the power that some accelerators report, or 0.
 	MeasuredW func(nowS float64, gpus []int) float32
 
-	Clock   clock.Clock
+	Clock clock.Clock
+	// Strain has the awake clock, on which a gate times others, so that waking from a pause does not look like their silence.
+	Strain  *strain.Monitor
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -68,8 +71,6 @@ type Gate struct {
 	startedS  float64
 	leases    leases
 	metrics   *metrics
-	// awake stands still while the process is paused, so that waking does not look like everyone else's silence.
-	awake awakeClock
 
 	draining atomic.Bool
 	// readers counts the streams that carry an answer.
@@ -150,7 +151,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	server := &gatelink.Server{
-		Identity: g.Identity, Clock: g.Clock, Log: g.Log,
+		Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log,
 		Handle: func(stream *gatelink.Stream) { g.handle(life, stream) },
 	}
 	running.Go(func() { server.Serve(life, listener) })
@@ -188,12 +189,11 @@ func (g *Gate) handle(ctx context.Context, stream *gatelink.Stream) {
 }
 
 func (g *Gate) tick() {
-	nowS := g.Clock.NowS()
-	awakeS := g.awake.advance(nowS)
+	awakeS := g.Strain.AwakeS()
 	for _, in := range g.instances {
 		in.tick(awakeS)
 	}
-	g.answers.expire(nowS)
+	g.answers.expire(g.Clock.NowS())
 }
 
 func (g *Gate) drain(ctx context.Context) {
@@ -218,18 +218,4 @@ func (g *Gate) active() int {
 		in.mu.Unlock()
 	}
 	return max(runs, int(g.readers.Load()))
-}
-
-// awakeClock counts the site seconds for which the process has been running. It moves a tick at a time.
-type awakeClock struct {
-	microseconds atomic.Int64
-	lastS        float64
-}
-
-func (c *awakeClock) nowS() float64 { return float64(c.microseconds.Load()) / 1e6 }
-
-func (c *awakeClock) advance(nowS float64) float64 {
-	c.microseconds.Add(int64(min(nowS-c.lastS, 2*tickS) * 1e6))
-	c.lastS = nowS
-	return c.nowS()
 }

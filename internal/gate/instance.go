@@ -140,6 +140,8 @@ func (in *instance) offer(offer *gatelink.Offer, view *feed.View) (*run, gatelin
 		reply.Refusal = fleet.RefusedDown
 	case offer.Only != nil && *offer.Only != reply.Model:
 		reply.Refusal = fleet.RefusedModel
+	case !offer.Recovery && in.gate.Strain.Refuses():
+		reply.Refusal = fleet.RefusedBusy
 	case in.unproven >= in.trial:
 		reply.Refusal = fleet.RefusedPrefill
 	}
@@ -177,7 +179,7 @@ func (in *instance) commit(r *run) bool {
 func (in *instance) heard(nowS float64, r *run, tokens int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.heardS = in.gate.awake.nowS()
+	in.heardS = in.gate.Strain.AwakeS()
 	in.ledger.Tokens(nowS, r.ticket, tokens)
 	if r.tokens == 0 && tokens > 0 {
 		in.unproven--
@@ -219,7 +221,7 @@ func (in *instance) blame(cause gatelink.Cause) {
 	in.failures++
 	if in.benchedUntilS == 0 && (in.failures >= failuresToBench || cause == gatelink.CauseEngineSilent) {
 		in.benchS = min(max(2*in.benchS, firstBenchS), longestBenchS)
-		in.benchedUntilS = in.gate.awake.nowS() + in.benchS
+		in.benchedUntilS = in.gate.Strain.AwakeS() + in.benchS
 	}
 }
 

@@ -30,6 +30,9 @@ func (g *Gate) serveOffer(ctx context.Context, stream *gatelink.Stream, offer *g
 
 func (g *Gate) hold(offer *gatelink.Offer) (*run, gatelink.Reply) {
 	view := g.feed.View()
+	if !offer.Recovery {
+		offer.FirstLeftS -= g.Strain.DelayS()
+	}
 	var r *run
 	reply := gatelink.Reply{Refusal: fleet.RefusedModel, Load: plan.FullLoad}
 	if offer.Index >= 0 && offer.Index < len(g.instances) { // the router's roster may be old

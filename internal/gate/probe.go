@@ -49,10 +49,20 @@ func (in *instance) watch(ctx context.Context) {
 	}
 }
 
+// foundDead checks the engine's health now, and takes it out of service until the next good probe if that fails.
+func (in *instance) foundDead(ctx context.Context) bool {
+	err := in.engine.Health(ctx)
+	if err == nil || ctx.Err() != nil {
+		return false
+	}
+	in.update(func() { in.probeErr = err })
+	return true
+}
+
 // leaveBench returns an engine to work if it has served its time and can produce a token.
 func (in *instance) leaveBench(ctx context.Context) {
 	in.mu.Lock()
-	due := in.probeErr == nil && in.benchedUntilS > 0 && in.gate.awake.nowS() > in.benchedUntilS
+	due := in.probeErr == nil && in.benchedUntilS > 0 && in.gate.Strain.AwakeS() > in.benchedUntilS
 	model := in.spec.Model
 	in.mu.Unlock()
 	if !due {

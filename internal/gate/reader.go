@@ -115,7 +115,7 @@ func (r *run) detach(rd *reader) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.readers = slices.DeleteFunc(r.readers, func(other *reader) bool { return other == rd })
-	r.leftS = r.in.gate.awake.nowS()
+	r.leftS = r.in.gate.Strain.AwakeS()
 	if !r.keyed() {
 		r.fail(gatelink.CauseAbandoned)
 	}

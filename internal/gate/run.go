@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/tidwall/gjson"
 
@@ -61,7 +62,7 @@ type run struct {
 func newRun(in *instance, id gatelink.RunID, offer *gatelink.Offer, model gatelink.Model, ticket *admit.Ticket, nowS float64) *run {
 	return &run{
 		id: id, key: offer.Key, in: in, model: model, ticket: ticket, offer: offer.Offer,
-		target: in.gate.Targets[offer.Class], firstDueS: nowS + offer.FirstLeftS, heardS: in.gate.awake.nowS(),
+		target: in.gate.Targets[offer.Class], firstDueS: nowS + offer.FirstLeftS, heardS: in.gate.Strain.AwakeS(),
 	}
 }
 
@@ -87,7 +88,7 @@ func (r *run) start(ctx context.Context, commit *gatelink.Commit) *reader {
 	case !r.in.commit(r):
 		r.fail(gatelink.CauseHoldLost)
 	default:
-		r.answer, r.heardS = answer, r.in.gate.awake.nowS()
+		r.answer, r.heardS = answer, r.in.gate.Strain.AwakeS()
 		r.keptBytes = len(commit.Body) + len(commit.Text)
 		r.patience = float64(int(1) << min(max(commit.Silences, 0), maxDoublings))
 		r.buffers = request.MayPause
@@ -118,7 +119,7 @@ func (r *run) pump(ctx context.Context, requestID string, body []byte) {
 	}
 	stream, err := r.in.engine.Chat(ctx, requestID, body)
 	if err != nil {
-		r.finish(err)
+		r.turnedAway(ctx, err)
 		return
 	}
 	defer stream.Close()
@@ -132,6 +133,19 @@ func (r *run) pump(ctx context.Context, requestID string, body []byte) {
 		}
 	}
 	r.finish(err)
+}
+
+// turnedAway ends a run for which the engine opened no stream. An engine that also fails its health check was dead already.
+func (r *run) turnedAway(ctx context.Context, err error) {
+	told, answered := errors.AsType[*chat.Error](err)
+	untouched := errors.Is(err, syscall.ECONNREFUSED) || answered && !told.ClientFault()
+	if !untouched || !r.in.foundDead(ctx) {
+		r.finish(err)
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.end(&gatelink.Failure{Cause: gatelink.CauseEngineFailed, Unstarted: true})
 }
 
 // checkServedModel catches an engine that was swapped for another since the last probe.
@@ -161,7 +175,7 @@ func (r *run) feed(data []byte, more bool) error {
 	urgent := g.NoJoin || first || nowS+joinS+joinMarginS > dueS
 	r.in.heard(nowS, r, out.Tokens)
 	r.tokens += out.Tokens
-	r.heardS = g.awake.nowS()
+	r.heardS = g.Strain.AwakeS()
 	if r.keptBytes += len(out.Text); len(out.Bytes) == 0 {
 		r.keptBytes += len(data)
 	}
@@ -217,16 +231,19 @@ func (r *run) revoke() {
 func (r *run) tick(awakeS, engineQuietS float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	quietS := awakeS - r.heardS
+	quietS, graceS := awakeS-r.heardS, 0.0
+	if r.in.gate.Strain.Strained() { // its engines share its CPU, and routers are slow to get through to it
+		graceS = stallS
+	}
 	switch {
 	case r.ended:
 	case r.answer == nil:
-		if quietS > longestHoldS || quietS > contestedHoldS && len(r.readers) > 0 {
+		if quietS > longestHoldS || quietS > contestedHoldS+graceS && len(r.readers) > 0 {
 			r.fail(gatelink.CauseHoldLost)
 		}
-	case len(r.readers) == 0 && awakeS-r.leftS > orphanS:
+	case len(r.readers) == 0 && awakeS-r.leftS > orphanS+graceS:
 		r.fail(gatelink.CauseAbandoned)
-	case r.hung(quietS, engineQuietS):
+	case r.hung(quietS-graceS, engineQuietS):
 		r.in.gate.Log.Warn("an engine fell silent in an answer", "engine", r.in.name(), "tokens", r.tokens)
 		r.fail(gatelink.CauseEngineSilent)
 	}

@@ -90,13 +90,6 @@ func TestSilenceIsJudgedByWhatTheRequestCanExplain(t *testing.T) {
 	}
 }
 
-func TestAPauseDoesNotAgeTheAwakeClock(t *testing.T) {
-	var c awakeClock
-	beforeS := c.advance(1000)
-	assert.InDelta(t, tickS, c.advance(1000+tickS)-beforeS, 1e-5)
-	assert.Less(t, c.advance(1060)-beforeS, 0.5)
-}
-
 func TestLaggingGaugesAreNotTakenForAnotherBalancer(t *testing.T) {
 	var own ownCount
 	own.add(8)

@@ -13,11 +13,15 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
-// connectTimeout bounds a dial and its handshake, which a scaled clock does not
-// speed up. Callers give up sooner, and the link is then ready for the next one.
-const connectTimeout = 2 * time.Second
+// These bound a dial and its handshake, which a scaled clock does not speed up. Callers give up sooner, and the link
+// is then ready for the next one. A handshake takes CPU, and cutting a strained node's short would waste it.
+const (
+	dialTimeout      = 2 * time.Second
+	handshakeTimeout = 15 * time.Second
+)
 
 // forgetS is how often failed links are dropped, so that gates which have left cost nothing.
 const forgetS = 60.0
@@ -33,22 +37,25 @@ type Client struct {
 	identity *pki.Identity
 	dialer   *net.Dialer
 	clock    clock.Clock
+	strain   *strain.Monitor
 	links    links
 
 	mu    sync.Mutex
 	dials map[Address]*dial
 }
 
-// dial is the latest attempt to connect. Its other fields are set once done is closed.
+// dial is the latest attempt to connect. Its link and err are set once done is closed.
 type dial struct {
 	done chan struct{}
+	// lost is set if the attempt before ended in silence.
+	lost bool
 	link *link
 	err  error
 }
 
 // NewClient returns a client with no links. Run must be called.
-func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock) *Client {
-	return &Client{identity: identity, dialer: dialer, clock: clk, dials: map[Address]*dial{}}
+func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock, own *strain.Monitor) *Client {
+	return &Client{identity: identity, dialer: dialer, clock: clk, strain: own, dials: map[Address]*dial{}}
 }
 
 // Run closes links to silent gates until ctx ends, and then all links.
@@ -58,7 +65,7 @@ func (c *Client) Run(ctx context.Context) {
 		defer c.mu.Unlock()
 		maps.DeleteFunc(c.dials, func(_ Address, attempt *dial) bool { return attempt.failed() })
 	})
-	c.links.watch(ctx, c.clock, gateSilentTicks, routerPulseTicks)
+	c.links.watch(ctx, c.clock, c.strain, habits{silentTicks: gateSilentTicks, pulseTicks: routerPulseTicks})
 }
 
 // Connect makes a link ahead of its first use, and returns when the attempt is over.
@@ -70,7 +77,7 @@ func (c *Client) Open(ctx context.Context, gate Address) (*Stream, error) {
 	select {
 	case <-attempt.done:
 	case <-ctx.Done():
-		return nil, fmt.Errorf("connecting to gate %s: %w", gate.Name, ctx.Err())
+		return nil, fmt.Errorf("connecting to gate %s: %w", gate.Name, context.Cause(ctx))
 	}
 	if attempt.err != nil {
 		return nil, fmt.Errorf("connecting to gate %s: %w", gate.Name, attempt.err)
@@ -96,7 +103,7 @@ func (c *Client) Call(ctx context.Context, gate Address, request, reply Message)
 		err = stream.Expect(reply)
 	}
 	if !keep() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		stream.Close()
@@ -108,10 +115,11 @@ func (c *Client) Call(ctx context.Context, gate Address, request, reply Message)
 func (c *Client) dialFor(gate Address) *dial {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if attempt := c.dials[gate]; attempt != nil && !attempt.failed() {
-		return attempt
+	before := c.dials[gate]
+	if before != nil && !before.failed() {
+		return before
 	}
-	attempt := &dial{done: make(chan struct{})}
+	attempt := &dial{done: make(chan struct{}), lost: before != nil && before.silent()}
 	c.dials[gate] = attempt
 	go func() {
 		defer close(attempt.done)
@@ -129,14 +137,57 @@ func (d *dial) failed() bool {
 	}
 }
 
+// silent reports whether the gate has said nothing since a link to it was given up for silence.
+func (d *dial) silent() bool {
+	select {
+	case <-d.done:
+		return d.err != nil && d.lost || d.err == nil && d.link.silenced.Load()
+	default:
+		return d.lost
+	}
+}
+
+// Lost reports whether the link to a gate fell silent, and no new one has been made.
+func (c *Client) Lost(gate Address) bool {
+	attempt := c.latest(gate)
+	return attempt != nil && attempt.silent()
+}
+
+// Strained reports whether a gate has lately said, on a link that is still open, that it is short of CPU.
+func (c *Client) Strained(gate Address) bool {
+	attempt := c.latest(gate)
+	if attempt == nil {
+		return false
+	}
+	select {
+	case <-attempt.done:
+		return !attempt.failed() && attempt.link.peerStrained()
+	default:
+		return false
+	}
+}
+
+func (c *Client) latest(gate Address) *dial {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.dials[gate]
+}
+
 func (c *Client) connect(gate Address) (*link, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	config := c.identity.ClientConfig(pki.Gate, gate.Name)
 	config.NextProtos = []string{protocolName}
 	config.DynamicRecordSizingDisabled = true
-	conn, err := (&tls.Dialer{NetDialer: c.dialer, Config: config}).DialContext(ctx, "tcp", gate.HostPort)
+	dialer := *c.dialer
+	dialer.Timeout = dialTimeout
+	socket, err := dialer.DialContext(ctx, "tcp", gate.HostPort)
 	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(socket, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.Close()
 		return nil, err
 	}
 	l := &link{wire: newWire(conn)}

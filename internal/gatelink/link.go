@@ -3,26 +3,33 @@ package gatelink
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/xtaci/smux"
 
 	"github.com/ebbgate/ebbgate/internal/clock"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
-// A link that owes bytes and sends none is closed, which fails every stream on
-// it. Silence is counted in ticks, not by the clock, so that a node which was
-// itself paused does not blame its peers on waking.
+// A link that owes bytes and sends none is closed, which fails every stream on it. Silence
+// is counted on the awake clock, so that a node which was itself held up does not blame its peers.
 const (
 	tickS = 0.2
 	// A router gives up on a gate after 1.0 to 1.2 s. That leaves more than
 	// half of fleet.RecoveryGapS to continue the answer elsewhere.
-	gateSilentTicks = 6
+	gateSilentTicks = 5
+	// It gives up after 0.6 to 0.8 s while an answer on the link has already spent part of that gap on another failure.
+	hurriedSilentTicks = 3
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
 	routerSilentTicks = 10
 	routerPulseTicks  = 4
+	// Moving the answers of a node that is slow but alive would only add to the load, so
+	// while either end is strained a link is given 15 s. A peer's word on that holds for 3 s of hearing it.
+	strainedSilentTicks = 75
+	strainHoldsTicks    = 15
 )
 
 // link is one multiplexed connection, at either end.
@@ -34,32 +41,55 @@ type link struct {
 	awaiting atomic.Bool
 	// silenced is set if the link was closed because its peer fell silent.
 	silenced atomic.Bool
+	// strainTicks is positive while the peer counts as strained.
+	strainTicks atomic.Int32
+	// hurried counts the streams that are in a hurry.
+	hurried atomic.Int32
 	// Only the watcher's goroutine uses these.
-	silentTicks, muteTicks int
+	silentTicks float64
+	muteTicks   int
 }
 
-// tick advances the link's liveness checks, and reports whether it is still open.
-func (l *link) tick(maxSilentTicks, pulseTicks int) bool {
-	busy := l.session.NumStreams() > 0
-	l.silentTicks++
-	if l.wire.heard.Swap(false) {
+func (l *link) peerStrained() bool { return l.strainTicks.Load() > 0 || l.wire.heardStrain.Load() }
+
+// habits are how one end keeps its links.
+type habits struct{ silentTicks, pulseTicks int }
+
+// tick advances the link's liveness checks by awakeTicks, and reports whether it is still open.
+func (l *link) tick(h habits, awakeTicks float64, strained bool) bool {
+	busy, heard := l.session.NumStreams() > 0, l.wire.heard.Swap(false)
+	if heard {
 		l.awaiting.Store(false)
-		l.silentTicks = 0
-	} else if !busy && !l.awaiting.Load() {
+	}
+	if l.silentTicks += awakeTicks; heard || !busy && !l.awaiting.Load() {
 		l.silentTicks = 0
 	}
-	l.silenced.Store(l.silentTicks >= maxSilentTicks)
+	if l.wire.heardStrain.Load() {
+		l.strainTicks.Store(strainHoldsTicks)
+		l.wire.heardStrain.Store(false)
+	} else if l.silentTicks == 0 && l.peerStrained() {
+		l.strainTicks.Add(-1)
+	}
+	if strained || l.peerStrained() {
+		h.silentTicks = strainedSilentTicks
+	} else if l.hurried.Load() > 0 {
+		h.silentTicks = hurriedSilentTicks
+	}
+	l.silenced.Store(math.Round(l.silentTicks) >= float64(h.silentTicks))
 	if l.silenced.Load() || l.wire.isClosed() && !busy {
 		l.session.Close()
 		return false
 	}
-	l.muteTicks++
-	if l.wire.wrote.Swap(false) || !busy {
+	wrote := l.wire.wrote.Swap(false)
+	if l.muteTicks++; wrote || !busy {
 		l.muteTicks = 0
 	}
-	if l.muteTicks >= pulseTicks {
+	switch {
+	case strained && (busy || wrote):
+		l.wire.pulse(strainedPulse)
+	case l.muteTicks >= h.pulseTicks:
 		l.muteTicks = 0
-		l.wire.pulse()
+		l.wire.pulse(pulse)
 	}
 	return true
 }
@@ -88,12 +118,16 @@ func (s *links) add(l *link) error {
 }
 
 // watch checks the links until ctx ends, and then closes them.
-func (s *links) watch(ctx context.Context, clk clock.Clock, maxSilentTicks, pulseTicks int) {
+func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor, h habits) {
+	lastS := own.AwakeS()
 	clk.Every(ctx, tickS, func() {
+		awakeS := own.AwakeS()
+		awakeTicks := (awakeS - lastS) / tickS
+		lastS = awakeS
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for l := range s.open {
-			if !l.tick(maxSilentTicks, pulseTicks) {
+			if !l.tick(h, awakeTicks, own.Strained()) {
 				delete(s.open, l)
 			}
 		}

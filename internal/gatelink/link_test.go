@@ -4,8 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,23 +15,27 @@ import (
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/internal/pki/pkitest"
+	"github.com/ebbgate/ebbgate/internal/strain/straintest"
 )
 
 // countingListener counts its connections and the bytes that they carry.
 type countingListener struct {
 	net.Listener
 	conns, bytes atomic.Int64
+	// mute holds up the gate's writes while it is locked.
+	mute sync.Mutex
 }
 
 type countingConn struct {
 	net.Conn
 	bytes *atomic.Int64
+	mute  *sync.Mutex
 }
 
 func (l *countingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	l.conns.Add(1)
-	return countingConn{conn, &l.bytes}, err
+	return countingConn{conn, &l.bytes, &l.mute}, err
 }
 
 func (c countingConn) Read(into []byte) (int, error) {
@@ -39,6 +45,8 @@ func (c countingConn) Read(into []byte) (int, error) {
 }
 
 func (c countingConn) Write(data []byte) (int, error) {
+	c.mute.Lock()
+	defer c.mute.Unlock()
 	c.bytes.Add(int64(len(data)))
 	return c.Conn.Write(data)
 }
@@ -48,6 +56,8 @@ type pair struct {
 	clock    clock.Clock
 	gate     Address
 	listener *countingListener
+
+	gateLag, routerLag *straintest.Lag
 }
 
 // newPair starts a gate that answers each claim and then keeps the stream open.
@@ -56,8 +66,9 @@ func newPair(t *testing.T) *pair {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	p := &pair{site: pkitest.New(t), clock: clock.New(1), listener: &countingListener{Listener: listener}}
+	p.gateLag, p.routerLag = straintest.New(t, p.clock), straintest.New(t, p.clock)
 	p.gate = Address{Name: "gate-0", HostPort: listener.Addr().String()}
-	server := &Server{Identity: p.site.Identity(pki.Gate, p.gate.Name), Clock: p.clock, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
+	server := &Server{Identity: p.site.Identity(pki.Gate, p.gate.Name), Clock: p.clock, Strain: p.gateLag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
 		if _, err := s.Receive(); err == nil && s.Send(&Claimed{}) == nil {
 			s.Wait()
 		}
@@ -67,7 +78,7 @@ func newPair(t *testing.T) *pair {
 }
 
 func (p *pair) client(ctx context.Context, identity *pki.Identity) *Client {
-	client := NewClient(identity, new(net.Dialer), p.clock)
+	client := NewClient(identity, new(net.Dialer), p.clock, p.routerLag.Monitor)
 	go client.Run(ctx)
 	return client
 }
@@ -83,6 +94,30 @@ func TestOnlyTheSitesRoutersReachOnlyTheGateThatTheyName(t *testing.T) {
 	assert.ErrorIs(t, call(router, Address{Name: "gate-1", HostPort: p.gate.HostPort}), pki.ErrWrongPeer)
 	assert.Error(t, call(p.site.Identity(pki.Gate, "gate-1"), p.gate))
 	assert.Error(t, call(pkitest.New(t).Identity(pki.Router, "router-0"), p.gate))
+}
+
+func TestASilentGateIsGivenUpUnlessItSaidThatItIsStrained(t *testing.T) {
+	p := newPair(t)
+	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+	_, err := client.Call(t.Context(), p.gate, &Claim{}, &Claimed{})
+	require.NoError(t, err)
+	await := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
+
+	p.gateLag.Set(1)
+	await(func() bool { return client.Strained(p.gate) })
+	p.listener.mute.Lock()
+	p.clock.Sleep(t.Context(), 1.5*gateSilentTicks*tickS)
+	p.listener.mute.Unlock()
+	assert.False(t, client.Lost(p.gate))
+
+	p.gateLag.Set(0)
+	await(func() bool { return !client.Strained(p.gate) })
+	p.listener.mute.Lock()
+	await(func() bool { return client.Lost(p.gate) })
+	p.listener.mute.Unlock()
+	_, err = client.Call(t.Context(), p.gate, &Claim{}, &Claimed{})
+	require.NoError(t, err)
+	assert.False(t, client.Lost(p.gate))
 }
 
 func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {

@@ -119,6 +119,8 @@ type Failure struct {
 	// Rejection, if set, is for the client: any other instance would say the same.
 	Rejection *chat.Error `cbor:",omitempty"`
 	Cause     Cause
+	// Unstarted says that the engine was dead before the request came, and is now out of service.
+	Unstarted bool `cbor:",omitempty"`
 }
 
 // Cause says why a run or a link failed. It never quotes a request.

@@ -11,12 +11,14 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
 // Server is a gate's end of the links. It accepts only the site's routers.
 type Server struct {
 	Identity *pki.Identity
 	Clock    clock.Clock
+	Strain   *strain.Monitor
 	Log      *slog.Logger
 	// Handle serves one stream, on a goroutine of its own. The stream is closed when it returns.
 	Handle func(*Stream)
@@ -44,13 +46,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		}
 	}()
 	defer listener.Close()
-	s.links.watch(ctx, s.Clock, routerSilentTicks, 1)
+	s.links.watch(ctx, s.Clock, s.Strain, habits{silentTicks: routerSilentTicks, pulseTicks: 1})
 }
 
 func (s *Server) serveLink(ctx context.Context, conn *tls.Conn) {
 	l := &link{wire: newWire(conn)}
 	defer l.wire.Close()
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := conn.HandshakeContext(ctx)
 	cancel()
 	if err == nil {

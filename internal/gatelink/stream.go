@@ -28,11 +28,23 @@ type Stream struct {
 	mux  *smux.Stream
 	link *link
 	// out is reused for Events.
-	out []byte
+	out     []byte
+	hurried bool
 }
 
 // Close gives up the exchange, and wakes whoever is blocked on it.
 func (s *Stream) Close() { _ = s.mux.Close() } // it fails only if already closed
+
+// SetHurried makes the link's silence be noticed sooner, or no longer. Only one goroutine may call it, and must turn it off again.
+func (s *Stream) SetHurried(hurried bool) {
+	switch {
+	case hurried && !s.hurried:
+		s.link.hurried.Add(1)
+	case s.hurried && !hurried:
+		s.link.hurried.Add(-1)
+	}
+	s.hurried = hurried
+}
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {

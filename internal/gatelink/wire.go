@@ -34,6 +34,9 @@ const (
 // on idle links, of which a site has routers times gates.
 var pulse = []byte{muxVersion, commandNoOp, 0, 0, 0, 0, 0, 0}
 
+// strainedPulse adds that its sender is short of CPU, in the stream's number, which smux ignores in this frame.
+var strainedPulse = []byte{muxVersion, commandNoOp, 0, 0, 's', 'l', 'o', 'w'}
+
 // canWait reports whether a frame may wait for the next one, and share its system
 // call. A stream's opening is followed by its first message, and the window
 // update that smux sends on reading a stream's first header frees nobody.
@@ -59,6 +62,8 @@ type wire struct {
 	reader *bufio.Reader
 	heard  atomic.Bool
 	wrote  atomic.Bool
+	// heardStrain is set by a strainedPulse.
+	heardStrain atomic.Bool
 
 	mu      sync.Mutex
 	drained sync.Cond
@@ -78,6 +83,9 @@ func (w *wire) Read(into []byte) (int, error) {
 	n, err := w.reader.Read(into)
 	if n > 0 && !w.heard.Load() {
 		w.heard.Store(true)
+	}
+	if bytes.Equal(into[:n], strainedPulse) { // smux reads each header by itself
+		w.heardStrain.Store(true)
 	}
 	if err != nil {
 		w.Close()
@@ -109,11 +117,11 @@ func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
 }
 
 // pulse tells the peer that this end is alive. smux writes whole frames, so it cannot split one.
-func (w *wire) pulse() {
+func (w *wire) pulse(frame []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.flushing && !w.closed {
-		w.enqueue(pulse)
+	if !w.closed && (w.queued == nil || w.queued.Len() <= maxQueuedBytes) {
+		w.enqueue(frame)
 		w.startFlush()
 	}
 }

@@ -26,7 +26,7 @@ const answerTokens = 12
 type ask struct {
 	router, tenant int
 	class, key     string
-	whole          bool
+	whole, repeat  bool
 	extra          map[string]any
 	// after is the reply that this request resumes. withoutText leaves its content out.
 	after       *reply
@@ -57,6 +57,9 @@ func (s *site) request(a ask) *http.Request {
 	header := http.Header{"Authorization": {"Bearer " + s.secrets[a.tenant]}}
 	if a.key != "" {
 		header.Set(chat.HeaderIdempotencyKey, a.key)
+	}
+	if a.repeat {
+		header.Set(chat.HeaderRepeat, "1")
 	}
 	if a.after != nil && a.after.lastID != "" {
 		header.Set(chat.HeaderLastEventID, a.after.lastID)

@@ -11,16 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 )
 
-const (
-	// giveUpS is how long an accepted request looks for an instance after a failure.
-	giveUpS = 20.0
-	// The pause between those searches grows from firstPauseS to longestPauseS.
-	firstPauseS   = 0.05
-	longestPauseS = 0.4
-	// maxFruitlessRuns stops a request that crashes engines from going round the fleet.
-	maxFruitlessRuns = 6
-)
-
 // errCancelled ends a call whose client has gone, or whose router has stopped.
 var errCancelled = chat.Interrupted("the request was cancelled")
 
@@ -40,14 +30,21 @@ type call struct {
 
 	// accepted is set once a commit may have been sent, by any router. From then on nothing is refused.
 	accepted bool
+	// repeated is set if the client says that an earlier try may have started work. It gets no refusal
+	// for want of room, but that is only its word: until begun is set it is placed as new work.
+	repeated, begun bool
+	// worked is set once an engine may have started the request.
+	worked bool
 	// mark and text are how much of the answer the client has.
 	mark, text []byte
 	// dead lists the runs of this answer that are known to be of no use.
 	dead []gatelink.RunID
 	// patienceS is the least wait for homes and gates, if only the original run could serve the client.
 	patienceS float64
-	// fruitless counts the runs since the last token, and silences those of them that fell silent.
-	fruitless, silences int
+	// setbacks counts the runs since the last token, and fruitless those of them that the request may have brought down.
+	setbacks, fruitless int
+	// silences counts the runs that fell silent.
+	silences int
 	// silentGate is where an engine last fell silent under this answer.
 	silentGate string
 	// tooShortTokens is the longest context that an engine has found too short for the request.
@@ -88,7 +85,7 @@ func (c *call) serve() *chat.Error {
 		case failure.Rejection != nil && !c.mayFitElsewhere(from, failure.Rejection):
 			return failure.Rejection
 		}
-		from, err = c.recover(from, failure.Cause)
+		from, err = c.recover(from, failure)
 	}
 	return err
 }
@@ -99,7 +96,7 @@ func (c *call) begin() (*source, *chat.Error) {
 		return nil, c.refuseStopping()
 	}
 	refusal := fleet.RefusedKeyCap
-	if c.resumed {
+	if c.resumed || c.repeated {
 		if from, err := c.lookUp(max(claimS, c.patienceS)); from != nil || err != nil {
 			return from, err
 		}
@@ -111,8 +108,11 @@ func (c *call) begin() (*source, *chat.Error) {
 		}
 		refusal = reason
 	}
+	if !c.accepted && c.repeated && refusal.Overload() {
+		c.wait()
+	}
 	// A repeat looks like any request until its key is looked up, and must not be refused.
-	if !c.accepted && c.keyed() && !c.resumed {
+	if !c.accepted && c.keyed() && !c.resumed && !c.repeated {
 		waitS := lastLookS
 		if c.rt.reach.inMinority() {
 			waitS = claimS
@@ -137,6 +137,9 @@ func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	if !c.begun && c.rt.Strain.Refuses() {
+		return nil, fleet.RefusedBusy, nil
+	}
 	hold, refusal := c.place(from)
 	if hold == nil {
 		return nil, refusal, nil
@@ -150,7 +153,7 @@ func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
 		hold.stream.Close()
 		return nil, 0, errCancelled
 	}
-	if !c.accepted {
+	if !c.begun {
 		c.rt.count(fleet.Admitted)
 	}
 	c.accept()
@@ -163,58 +166,17 @@ func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
 	return hold, fleet.Admitted, nil
 }
 
+// accept records that a commit may have been sent.
 func (c *call) accept() {
+	c.begun = true
+	c.wait()
+}
+
+// wait makes the request one that waits for room instead of being refused.
+func (c *call) wait() {
 	if !c.accepted {
 		c.accepted = true
 		c.client.keepAlive()
-	}
-}
-
-// recover finds the rest of the answer after a failure.
-func (c *call) recover(failed *source, cause gatelink.Cause) (*source, *chat.Error) {
-	c.rt.metrics.failures[cause].Inc()
-	c.recoveries++
-	if c.fruitless++; c.fruitless >= maxFruitlessRuns {
-		return nil, chat.Failed("the request failed on %d instances in a row (the last: %s)", c.fruitless, cause)
-	}
-	// A connection can break between two healthy nodes, and a keyed run outlives it.
-	if cause == gatelink.CauseLinkBroken && c.keyed() {
-		if from := c.attach(failed.Pointer, false); from != nil {
-			return from, nil
-		}
-	}
-	c.dead = append(c.dead, failed.Run)
-	switch cause {
-	case gatelink.CauseEngineSilent:
-		c.silences++
-		c.silentGate = failed.Gate.Name
-	case gatelink.CauseLinkBroken, gatelink.CauseLinkSilent:
-		c.rt.avoid(failed.Gate, cause == gatelink.CauseLinkSilent)
-	case gatelink.CauseEngineFailed:
-		// Its gate is probing it. The pause keeps one dead engine from using up every run.
-		c.rt.Clock.Sleep(c.ctx, firstPauseS*float64(int(1)<<(c.fruitless-1)-1))
-	}
-	return c.restart()
-}
-
-// restart runs an accepted request anew, from what its client has. It waits for room if it must.
-func (c *call) restart() (*source, *chat.Error) {
-	clk := c.rt.Clock
-	for pauseS, endS := firstPauseS, clk.NowS()+giveUpS; ; pauseS = min(2*pauseS, longestPauseS) {
-		from, _, err := c.start()
-		if from == nil && err == nil && c.keyed() && !c.rt.reach.inMinority() {
-			from, err = c.lookUp(claimS)
-		}
-		switch {
-		case from != nil || err != nil:
-			return from, err
-		case c.keyed() && c.rt.reach.inMinority():
-			return nil, chat.Interrupted("%v: repeat the request at another", errCutOff)
-		case clk.NowS() > endS:
-			return nil, chat.Interrupted("the instance serving the request failed, and no other could take it over in %v s", giveUpS)
-		case !clk.Sleep(c.ctx, pauseS*(0.5+rand.Float64())):
-			return nil, errCancelled
-		}
 	}
 }
 
@@ -225,9 +187,13 @@ func (c *call) relay(from *source) *gatelink.Failure {
 	defer c.keepClaim(from.Pointer)()
 	c.model = from.Model
 	c.enter(0)
+	from.stream.SetHurried(c.request.Stream && (c.recoveries > 0 || c.resumed || c.repeated))
+	defer from.stream.SetHurried(false)
 	delivered := false
 	failure := from.stream.Follow(func(events *gatelink.Events) bool {
-		c.advance(events)
+		if c.advance(events) {
+			from.stream.SetHurried(false)
+		}
 		if events.Final {
 			c.leave() // first, so that the client's next request finds the place free
 		}
@@ -240,8 +206,8 @@ func (c *call) relay(from *source) *gatelink.Failure {
 	return failure
 }
 
-// advance keeps what a continuation would need.
-func (c *call) advance(events *gatelink.Events) {
+// advance keeps what a continuation would need, and reports whether the client gets anything new.
+func (c *call) advance(events *gatelink.Events) bool {
 	before := len(c.text)
 	if events.WholeText {
 		c.text = c.text[:0]
@@ -251,12 +217,14 @@ func (c *call) advance(events *gatelink.Events) {
 		c.mark = append(c.mark[:0], events.Mark...)
 	}
 	c.tokens = events.Tokens
-	if len(c.text) > before || events.Final {
-		c.fruitless, c.progressS = 0, c.rt.Clock.NowS()
-		if c.firstS == 0 {
-			c.firstS = c.progressS
-		}
+	if len(c.text) <= before && !events.Final {
+		return false
 	}
+	c.setbacks, c.fruitless, c.progressS = 0, 0, c.rt.Clock.NowS()
+	if c.firstS == 0 {
+		c.firstS = c.progressS
+	}
+	return true
 }
 
 // retryAfter is jittered here, since clients add none and would all come back together.
@@ -278,6 +246,9 @@ func (c *call) refuse(refusal fleet.Refusal) *chat.Error {
 	switch {
 	case refusal == fleet.RefusedKeyCap:
 		return chat.Overloaded("this API key is at its cap of concurrent requests", c.retryAfter())
+	case refusal == fleet.RefusedBusy && c.rt.Strain.Strained():
+		c.client.w.Header().Set(chat.HeaderBusy, "1")
+		return chat.Overloaded("this router is short of CPU: use another", c.retryAfter())
 	case c.rt.reach.inMinority(): // a 503 sends the client to another router
 		return chat.Unavailable(errCutOff.Error(), c.retryAfter())
 	case refusal.Overload():

@@ -67,19 +67,27 @@ func (v votes) pointers() []gatelink.Pointer {
 	return found
 }
 
-// ask sends a claim to the key's homes. It returns when a majority agree, all have answered or failed, or after waitS.
-func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
+// waitUnlessLost spends no time on a gate whose link has already been given up for silence.
+func (rt *Router) waitUnlessLost(gate gatelink.Address, leastS float64) float64 {
+	if rt.links.Lost(gate) {
+		return 0
+	}
+	return rt.waitFor(gate, leastS)
+}
+
+// ask sends a claim to the key's homes. It returns when all have answered or failed, after waitS,
+// or, unless hearAll is set, when a majority agree.
+func (rt *Router) ask(claim *gatelink.Claim, waitS float64, hearAll bool) votes {
 	type answer struct {
 		rank int
 		vote *gatelink.Claimed
 	}
-	waitS = max(waitS, rt.reach.waitS())
 	homes := rt.allHomes().of(claim.Key[:])
 	answers := make(chan answer, len(homes))
 	for rank, home := range homes {
 		go func() {
 			// The slowest home still gets the claim after the caller has moved on.
-			ctx, cancel := context.WithTimeout(rt.life, rt.Clock.Real(waitS))
+			ctx, cancel := rt.Strain.WithTimeout(rt.life, rt.waitUnlessLost(home, waitS))
 			defer cancel()
 			vote := new(gatelink.Claimed)
 			if stream, err := rt.links.Call(ctx, home, claim, vote); err == nil {
@@ -98,7 +106,7 @@ func (rt *Router) ask(claim *gatelink.Claim, waitS float64) votes {
 			return heard
 		case next := <-answers:
 			switch heard[next.rank] = next.vote; {
-			case next.vote == nil:
+			case next.vote == nil || hearAll:
 			case heard.majority(next.vote.Pointer):
 				return heard
 			case claim.Pointer != nil && heard.agree(next.vote.Pointer):
@@ -117,13 +125,19 @@ func (c *call) claim(hold *source) (owned bool, other *source, err *chat.Error) 
 			hold.stream.Close()
 		}
 	}()
+	// The router that a repeat has left may be starting it too, having reached only one home.
+	racing := c.repeated && !c.begun
 	for range maxClaims {
-		heard := c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &hold.Pointer, Replaces: slices.Clone(c.dead)}, claimS)
+		claim := &gatelink.Claim{Key: c.key, Pointer: &hold.Pointer, Replaces: slices.Clone(c.dead)}
+		heard := c.rt.ask(claim, claimS, racing)
+		if len(heard.pointers()) == 0 && c.rt.reach.waitS() > promptS {
+			heard = c.rt.ask(claim, lastLookS, racing) // this router's network is slow, so its client may be about to try another
+		}
 		rivals := heard.pointers()
 		leads := len(rivals) > 0 && rivals[0].Run == hold.Run
 		rivals = slices.DeleteFunc(rivals, func(p gatelink.Pointer) bool { return p.Run == hold.Run })
 		// With no home in reach the request still runs: that can waste work, but never gives a wrong answer.
-		if len(rivals) == 0 || heard.majority(&hold.Pointer) {
+		if len(rivals) == 0 || heard.majority(&hold.Pointer) && !racing {
 			return true, nil, nil
 		}
 		if !leads {
@@ -141,7 +155,7 @@ func (c *call) claim(hold *source) (owned bool, other *source, err *chat.Error) 
 func (c *call) lookUp(waitS float64) (*source, *chat.Error) {
 	var heard votes
 	if !c.rt.reach.cutOff() {
-		heard = c.rt.ask(&gatelink.Claim{Key: c.key}, waitS)
+		heard = c.rt.ask(&gatelink.Claim{Key: c.key}, waitS, false)
 	}
 	if c.resumed && !heard.majority(nil) {
 		c.accept() // the client has part of an answer, and the homes cannot deny it
@@ -184,7 +198,7 @@ var errKeyReused = chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_
 
 // attach returns nil if the run cannot give the client the rest of its answer.
 func (c *call) attach(pointer gatelink.Pointer, revoke bool) *source {
-	ctx, cancel := context.WithTimeout(c.ctx, c.rt.Clock.Real(max(attachS, c.patienceS, c.rt.reach.waitS())))
+	ctx, cancel := c.rt.Strain.WithTimeout(c.ctx, max(c.patienceS, c.rt.waitUnlessLost(pointer.Gate, attachS)))
 	defer cancel()
 	var attached gatelink.Attached
 	attach := &gatelink.Attach{Run: pointer.Run, Key: c.key, Mark: string(c.mark), Revoke: revoke}
@@ -208,6 +222,6 @@ func (c *call) keepClaim(pointer gatelink.Pointer) (stop func()) {
 		return func() {}
 	}
 	return repeat(c.rt.Clock.Real(gatelink.ReclaimS), func() {
-		c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &pointer}, claimS)
+		c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &pointer}, claimS, false)
 	})
 }

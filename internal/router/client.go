@@ -151,6 +151,14 @@ func (c *client) resetOnClose(reset bool) {
 	}
 }
 
+// withdraw stops the heartbeats if the status has not been sent, and reports whether that was so.
+func (c *client) withdraw() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = c.closed || !c.started
+	return !c.started
+}
+
 func (c *client) gone() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -117,6 +117,7 @@ func (c *call) readResume(header http.Header) *chat.Error {
 		// A name holds no NUL, so no two tenants can make the same key.
 		sum := sha256.Sum256([]byte(c.apiKey.Name + "\x00" + key))
 		c.key, c.digest = gatelink.Key(sum[:]), c.request.Digest()
+		c.repeated = header.Get(chat.HeaderRepeat) != ""
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
@@ -14,14 +13,17 @@ import (
 )
 
 const (
-	// patientWait is the wait for a gate when there is no other to turn to. A fast clock does not shorten it.
-	patientWait = 600 * time.Millisecond
+	// patientS is the wait for a gate when there is no other to turn to.
+	patientS = 0.6
 	// maxDoubtfulOffers go to instances that the controllers count as down. They
 	// may be back, but a dead pool must not cost a full search for each request.
 	maxDoubtfulOffers = 2
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
 	transitS = 0.02
 )
+
+// patientWaitS is not shortened by a fast clock.
+func (rt *Router) patientWaitS() float64 { return patientS * max(rt.Clock.Scale(), 1) }
 
 func addressOf(member *plan.Member) gatelink.Address {
 	return gatelink.Address{Name: member.Name, HostPort: member.Address}
@@ -37,7 +39,7 @@ func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 	}
 	offer := gatelink.Offer{Key: c.key, Offer: admit.Offer{
 		Class: c.class, PromptTokens: promptTokens, MaxTokens: c.request.MaxTokens,
-		Choices: c.request.Choices, Generated: from.Tokens, Recovery: c.accepted,
+		Choices: c.request.Choices, Generated: from.Tokens, Recovery: c.begun,
 	}}
 	if offer.MaxTokens > 0 {
 		offer.MaxTokens = max(offer.MaxTokens-from.Tokens, 1)
@@ -48,12 +50,12 @@ func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 	}
 	hold, refusal, timedOut := c.search(request, &offer, 0)
 	if hold == nil && timedOut && refusal == fleet.RefusedDown {
-		hold, refusal, _ = c.search(request, &offer, max(patientWait, c.rt.Clock.Real(patientWait.Seconds())))
+		hold, refusal, _ = c.search(request, &offer, c.rt.patientWaitS())
 	}
 	return hold, refusal
 }
 
-func (c *call) search(request place.Request, offer *gatelink.Offer, leastWait time.Duration) (hold *source, refusal fleet.Refusal, timedOut bool) {
+func (c *call) search(request place.Request, offer *gatelink.Offer, leastWaitS float64) (hold *source, refusal fleet.Refusal, timedOut bool) {
 	rt := c.rt
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
@@ -73,7 +75,7 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, leastWait ti
 		}
 		offer.Index, offer.Overflow, offer.LastResort = candidate.Index, candidate.Overflow, candidate.LastResort
 		rt.mu.Unlock()
-		hold, reply, err := c.offer(addressOf(candidate.Member), offer, leastWait)
+		hold, reply, err := c.offer(addressOf(candidate.Member), offer, leastWaitS)
 		rt.mu.Lock()
 		rt.refresh()
 		if c.ctx.Err() == nil {
@@ -100,18 +102,25 @@ func forPlacer(reply gatelink.Reply, err error) fleet.Refusal {
 }
 
 // offer asks one gate for room. An offer that times out is closed, so it can never start work.
-func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, leastWait time.Duration) (*source, gatelink.Reply, error) {
+func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, leastWaitS float64) (*source, gatelink.Reply, error) {
 	rt := c.rt
-	ctx, cancel := context.WithTimeout(c.ctx, max(leastWait, rt.Clock.Real(rt.reach.waitS())))
+	if c.begun && rt.slow(gate) { // it gets through in the end, even if every gate is slow
+		leastWaitS = max(leastWaitS, min(rt.Clock.NowS()-c.progressS, slowWaitS))
+	}
+	ctx, cancel := rt.Strain.WithTimeout(c.ctx, max(leastWaitS, rt.reach.waitS()))
 	defer cancel()
 	offer.FirstLeftS, offer.PlanVersion = c.firstLeftS(offer.Generated), rt.feed.View().Held.Version()
 	var reply gatelink.Reply
 	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, offer, &reply)
 	if err != nil {
+		late := errors.Is(err, context.DeadlineExceeded)
 		if c.ctx.Err() == nil {
 			rt.metrics.unanswered.Inc()
-			rt.reach.fail(gate, errors.Is(err, context.DeadlineExceeded))
+			if late && rt.slow(gate) {
+				return nil, gatelink.Reply{Refusal: fleet.RefusedBusy, Load: plan.FullLoad}, nil
+			}
+			rt.reach.fail(gate, late)
 		}
 		rt.Log.Debug("an offer got no reply", "error", err)
 		return nil, gatelink.Reply{Load: plan.FullLoad}, err
@@ -130,7 +139,7 @@ func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, leastWait tim
 // firstLeftS is the time until the client is due its next token.
 func (c *call) firstLeftS(generated int) float64 {
 	firstS := c.target.FirstTokenS(c.request.PromptTokens + generated)
-	waitedS := c.rt.Clock.NowS() - c.progressS + transitS
+	waitedS := c.rt.Clock.NowS() - c.progressS + transitS + c.rt.Strain.DelayS()
 	if !c.accepted {
 		return firstS - waitedS
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 )
@@ -30,6 +29,8 @@ const (
 	promptS      = 0.15
 	roundTrips   = 3
 	longestWaitS = 1.0
+	// slowWaitS is the wait for a reply that matters to an answer already begun, when either end is short of CPU.
+	slowWaitS = 10.0
 )
 
 var errCutOff = errors.New("most gates do not answer this router")
@@ -148,12 +149,14 @@ func (rt *Router) watchReach(ctx context.Context) {
 
 // ping counts a gate as down once it is late, but waits on, to learn if the whole network is slow.
 func (rt *Router) ping(ctx context.Context, gate gatelink.Address) {
-	ctx, cancel := context.WithTimeout(ctx, max(rt.Clock.Real(longestWaitS), patientWait))
+	ctx, cancel := rt.Strain.WithTimeout(ctx, rt.waitFor(gate, max(longestWaitS, rt.patientWaitS())))
 	defer cancel()
-	late := time.AfterFunc(rt.Clock.Real(rt.reach.waitS()), func() { rt.avoid(gate, true) })
+	due, stop := rt.Strain.WithTimeout(ctx, rt.waitFor(gate, 0))
+	defer stop()
+	stopLate := context.AfterFunc(due, func() { rt.avoid(gate, true) })
 	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, &gatelink.Claim{}, &gatelink.Claimed{})
-	prompt := late.Stop()
+	prompt := stopLate()
 	if err != nil {
 		if prompt {
 			rt.avoid(gate, !errors.Is(err, syscall.ECONNREFUSED))
@@ -163,15 +166,31 @@ func (rt *Router) ping(ctx context.Context, gate gatelink.Address) {
 	stream.Close()
 	roundTripS := rt.Clock.NowS() - sentS
 	rt.reach.answered(roundTripS)
-	if roundTripS <= rt.reach.waitS() && rt.reach.restore(gate) {
+	if roundTripS <= rt.waitFor(gate, 0) && rt.reach.restore(gate) {
 		rt.mu.Lock()
 		defer rt.mu.Unlock()
 		rt.placer.Trust(gate.Name)
 	}
 }
 
+// slow reports whether a late reply from a gate is explained by a shortage of CPU, there or here.
+func (rt *Router) slow(gate gatelink.Address) bool {
+	return rt.links.Strained(gate) || rt.Strain.Strained() && !rt.links.Lost(gate)
+}
+
+// waitFor is how long to wait for a gate when giving up on it would cost more than time.
+func (rt *Router) waitFor(gate gatelink.Address, leastS float64) float64 {
+	if rt.slow(gate) {
+		return slowWaitS
+	}
+	return max(leastS, rt.reach.waitS())
+}
+
 // avoid keeps requests away from a gate until it answers a ping.
 func (rt *Router) avoid(gate gatelink.Address, silent bool) {
+	if silent && rt.slow(gate) {
+		return
+	}
 	rt.reach.fail(gate, silent)
 	rt.mu.Lock()
 	defer rt.mu.Unlock()

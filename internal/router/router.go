@@ -26,6 +26,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/gatelink"
 	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/internal/requestlog"
+	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
 const (
@@ -48,6 +49,7 @@ type Options struct {
 	Finished func(requestlog.Row)
 
 	Clock   clock.Clock
+	Strain  *strain.Monitor
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -68,6 +70,8 @@ type Router struct {
 	targets fleet.Targets
 	metrics *metrics
 	reach   reach
+	// searches has an element for each accepted request that is searching again, by class.
+	searches [fleet.ClassCount]chan struct{}
 
 	// life ends when a stopping router gives up on its answers.
 	life   context.Context
@@ -89,12 +93,15 @@ type Router struct {
 func New(options Options) *Router {
 	rt := &Router{
 		Options: options,
-		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock),
+		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
 		names:   options.Classes.Names(),
 		targets: options.Classes.Targets(),
 		placer:  place.New(rand.Uint64()),
 		view:    &feed.View{},
 		reach:   reach{down: map[gatelink.Address]bool{}},
+	}
+	for class := range rt.searches {
+		rt.searches[class] = make(chan struct{}, maxSearches)
 	}
 	rt.life, rt.giveUp = context.WithCancel(context.Background())
 	rt.metrics = newMetrics(rt)

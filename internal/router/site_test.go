@@ -32,6 +32,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/requestlog"
 	"github.com/ebbgate/ebbgate/internal/router"
+	"github.com/ebbgate/ebbgate/internal/strain/straintest"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -79,6 +80,7 @@ type machine struct {
 	address, listen string
 	feed            *fakeFeed
 	gate            *gate.Gate
+	lag             *straintest.Lag
 	metrics         *prometheus.Registry
 	drain           context.CancelFunc
 	stopped         chan struct{}
@@ -89,6 +91,7 @@ type machine struct {
 type front struct {
 	*router.Router
 	name, url string
+	lag       *straintest.Lag
 	feed      *fakeFeed
 	metrics   *prometheus.Registry
 	listener  *trackingListener
@@ -143,7 +146,7 @@ func (s *site) listen(address string) *trackingListener {
 }
 
 func (s *site) addMachine(name string, prepare func(*machine)) *machine {
-	m := &machine{site: s, name: name, feed: newFakeFeed(s.clock)}
+	m := &machine{site: s, name: name, feed: newFakeFeed(s.clock), lag: straintest.New(s.t, s.clock)}
 	m.large, m.small = newEngine(s.t, m, largeModel), newEngine(s.t, m, smallModel)
 	if prepare != nil {
 		prepare(m)
@@ -169,7 +172,7 @@ func (m *machine) start() {
 			{Name: "small", URL: m.small.URL, Pool: fleet.Small, Profile: s.profile},
 		}},
 		Models:  config.Models{Large: []string{largeModel}, Small: []string{smallModel}},
-		Targets: fleet.DefaultTargets(), DrainS: 60, Clock: s.clock, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
+		Targets: fleet.DefaultTargets(), DrainS: 60, Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
 	})
 	require.NoError(s.t, err)
 	ctx, drain := context.WithCancel(s.t.Context())
@@ -207,13 +210,13 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	require.NoError(s.t, err)
 	f := &front{
 		name: name, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
-		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000),
+		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.clock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
 	f.Router = router.New(router.Options{
 		Identity: s.pki.Identity(pki.Router, name), Dialer: n.Dialer, Classes: config.Default().Classes, Keys: keys,
-		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Log: n.Log, Metrics: n.Metrics,
+		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor, Log: n.Log, Metrics: n.Metrics,
 	})
 	f.Follow(f.feed)
 	f.Register(n.Mux)

@@ -15,16 +15,17 @@ const (
 	RefusedModel           // the engine serves a model that the request may not use
 	RefusedDown            // the engine or its gate is unhealthy, stopping or unreachable
 	RefusedKeyCap          // the API key is at its concurrency cap
+	RefusedBusy            // a router or a gate is short of CPU
 	RefusalCount   = iota
 )
 
 var refusalNames = [RefusalCount]string{
-	"admitted", "closed", "batch", "prefill", "memory", "context", "model", "down", "key_cap",
+	"admitted", "closed", "batch", "prefill", "memory", "context", "model", "down", "key_cap", "busy",
 }
 
 func (r Refusal) String() string { return refusalNames[r] }
 
-// Overload reports whether the refusal came from a working instance with no room.
+// Overload reports whether the refusal came from a working instance or node with no room.
 func (r Refusal) Overload() bool {
-	return r == RefusedBatch || r == RefusedPrefill || r == RefusedMemory
+	return r == RefusedBatch || r == RefusedPrefill || r == RefusedMemory || r == RefusedBusy
 }

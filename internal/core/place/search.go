@@ -77,6 +77,9 @@ var attempts = slices.Concat([]attempt{
 // there, so that it never crowds out the class that has nowhere else to go.
 const guestLoad = plan.FullLoad / 4 * 3
 
+// maxBusyGates ends a search: when so many are short of CPU, more offers only take more of it.
+const maxBusyGates = 6
+
 // Search is one request's sequence of offers.
 type Search struct {
 	placer  *Placer
@@ -91,6 +94,8 @@ type Search struct {
 	next    int
 	tried   []*instance
 	refusal fleet.Refusal
+	// busy are the gates that were short of CPU, which holds for all their instances.
+	busy []*gate
 	// The first retryable of tried may be asked again: a gate is less cautious with a last resort.
 	retryable int
 }
@@ -122,6 +127,9 @@ func (s *Search) flexible() bool {
 
 // Next returns the instance to try next, or false when there is no room.
 func (s *Search) Next(nowS float64) (Candidate, bool) {
+	if len(s.busy) >= maxBusyGates {
+		return Candidate{}, false
+	}
 	for s.next < len(attempts) {
 		step := attempts[s.next]
 		s.next++
@@ -275,7 +283,7 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if i.member.Name == s.request.Suspect && attempts[s.next-1].source < fromEmptiest {
 		return false
 	}
-	return nowS >= i.gate.avoidUntilS && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i)
+	return nowS >= i.gate.avoidUntilS && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
 }
 
 func (s *Search) serves(i *instance) bool {
@@ -295,6 +303,8 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	switch {
 	case refusal == fleet.RefusedDown:
 		offered.gate.avoidUntilS = nowS + avoidS
+	case refusal == fleet.RefusedBusy:
+		s.busy, s.refusal = append(s.busy, offered.gate), refusal
 	case refusal.Overload(), refusal == fleet.RefusedContext && !s.refusal.Overload():
 		s.refusal = refusal
 	}

@@ -13,6 +13,7 @@ const refusals = {
   model: "no instance serves the model",
   down: "no instance reachable",
   key_cap: "API key at its cap",
+  busy: "routers or gates short of CPU",
 };
 
 const meterTrouble = { missing: "is not answering", frozen: "is stuck on one value", zero: "reads zero" };

@@ -17,7 +17,9 @@ const (
 // reach is what a router knows of the network between it and the gates.
 type reach struct {
 	// down has the gates that failed. It is true for those that were silent, and false for those that refused a connection.
-	down               map[*machine]bool
+	down map[*machine]bool
+	// downS is when each of them was found so.
+	downS              map[*machine]float64
 	silent, newlyDown  int
 	heardS, roundTripS float64
 }
@@ -27,6 +29,11 @@ func (r *reach) waitS() float64 { return min(max(promptS, roundTrips*r.roundTrip
 func (r *reach) answered(nowS, roundTripS float64) {
 	r.heardS = nowS
 	r.roundTripS += (min(roundTripS, longestWaitS) - r.roundTripS) / 4
+}
+
+// lost reports whether the link to a gate has been given up for silence.
+func (r *reach) lost(nowS float64, m *machine) bool {
+	return r.down[m] && nowS >= r.downS[m]+linkSilenceS
 }
 
 func (r *reach) restore(m *machine) {
@@ -39,6 +46,7 @@ func (r *reach) restore(m *machine) {
 func (w *world) avoid(r *router, m *machine) {
 	if _, known := r.down[m]; !known {
 		r.newlyDown++
+		r.downS[m] = w.nowS
 	}
 	r.restore(m)
 	if r.down[m] = m.killed == 0; r.down[m] {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// clientSilenceS is how long a client waits on a silent router before it tries another.
-	clientSilenceS   = 1.6
+	clientSilenceS   = 1.2
 	clientPatienceS  = 30
 	mostRoutersTried = 3
 	routerProbeS     = 2
@@ -34,6 +34,9 @@ type request struct {
 	router     *router
 	tried      []*router
 	connectedS float64
+	// attaching is set while a router that the request has moved to has had nothing from its run.
+	attaching  bool
+	hurried    bool
 	search     Search
 	leastWaitS float64
 	doubtful   int
@@ -104,7 +107,7 @@ func (r *request) connect(first int) {
 	default:
 		r.Retries = append(r.Retries, next.index)
 	}
-	r.router, r.waitingOn, r.connectedS = next, silentRouter, w.nowS
+	r.router, r.waitingOn, r.connectedS, r.attaching = next, silentRouter, w.nowS, true
 	if next.paused > 0 {
 		r.later(clientSilenceS, r.failOver)
 	} else {
@@ -134,6 +137,7 @@ func (r *request) pickRouter(first int) (picked *router) {
 // failOver gives up on the request's router. Clients share what they learn of routers.
 func (r *request) failOver() {
 	r.turn++
+	r.hurried = true
 	r.router.failed, r.tried = !r.world.ready(r.router), append(r.tried, r.router)
 	r.connect(r.world.random.IntN(len(r.world.routers)))
 }
@@ -173,8 +177,9 @@ func (r *request) reviewRun() {
 	case gate.killed > 0:
 		r.recover()
 	case !r.world.connected(&r.router.node, gate):
-		r.wait(silentGate, linkSilenceS, r.recover)
+		r.wait(silentGate, r.gatePatienceS(), r.recover)
 	default:
+		r.attaching = false
 		if r.waitingOn != nothing {
 			r.turn++
 			r.waitingOn, r.resumedS = nothing, r.world.nowS
@@ -184,6 +189,25 @@ func (r *request) reviewRun() {
 			r.recover()
 		}
 	}
+}
+
+// gatePatienceS is how long the router waits on the silent gate of the request's run.
+func (r *request) gatePatienceS() float64 {
+	switch {
+	case !r.attaching:
+		return r.linkSilenceS()
+	case r.router.lost(r.world.nowS, r.run.instance.machine):
+		return 0
+	}
+	return attachS
+}
+
+// linkSilenceS is shorter for a request that has had no token since it last moved.
+func (r *request) linkSilenceS() float64 {
+	if r.hurried {
+		return hurriedSilenceS
+	}
+	return linkSilenceS
 }
 
 func (r *request) wait(on obstacle, patienceS float64, giveUp func()) {
@@ -201,7 +225,7 @@ func (r *request) collect() {
 	if run == nil || r.waitingOn != nothing || run.Tokens() == run.relayed {
 		return
 	}
-	if r.Tokens == 0 {
+	if r.hurried = false; r.Tokens == 0 {
 		r.Pool = run.instance.Pool
 	}
 	pathS := hopS + r.world.delayS(&r.router.node, &run.instance.machine.node)

@@ -22,12 +22,16 @@ const (
 	// transitS is allowed for the hops that no node can time.
 	transitS = 0.02
 	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
-	linkSilenceS = 1.2
+	linkSilenceS    = 1.2
+	hurriedSilenceS = 0.8
+	// attachS is its wait for a key's homes and then for the gate that they name, when a client comes from another router.
+	attachS = 0.2 + 0.4
 	// orphanS is how long a gate goes on with an answer that nobody reads.
 	orphanS = 3.0
-	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS.
+	// A recovery that finds no room tries again each recoveryRetryS, for recoveryPatienceS, or for fullPatienceS while instances are only full.
 	recoveryRetryS    = 0.05
 	recoveryPatienceS = 20.0
+	fullPatienceS     = 600.0
 )
 
 type router struct {
@@ -43,7 +47,7 @@ type router struct {
 }
 
 func (w *world) startRouter(r *router) {
-	r.held, r.counts, r.reach = plan.Held{}, report.Router{}, reach{down: map[*machine]bool{}, heardS: w.nowS}
+	r.held, r.counts, r.reach = plan.Held{}, report.Router{}, reach{down: map[*machine]bool{}, downS: map[*machine]float64{}, heardS: w.nowS}
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
 	r.placer.SetRoster(w.roster)
 }
@@ -170,13 +174,13 @@ func (r *request) commit(in *instance, ledger Ledger, ticket *admit.Ticket) {
 	if r.served == nil {
 		r.router.counts.Accepted++
 	}
-	r.served, r.search, r.orphan = in.declared, nil, nil
+	r.served, r.search, r.orphan, r.attaching = in.declared, nil, nil, false
 	r.later(w.delayS(&r.router.node, &in.machine.node), func() {
 		switch {
 		case in.machine.killed > 0 || in.ledger != ledger:
 			r.recover()
 		case !w.connected(&r.router.node, &in.machine.node):
-			r.later(linkSilenceS, r.recover)
+			r.later(r.linkSilenceS(), r.recover)
 		default:
 			if r.run = in.commit(r, ticket); r.run == nil {
 				r.recover()
@@ -198,7 +202,7 @@ func (r *request) recover() {
 			}
 		})
 	}
-	r.run, r.waitingOn = nil, nothing
+	r.run, r.waitingOn, r.hurried = nil, nothing, true
 	r.turn++
 	if r.Tokens == r.WantTokens {
 		r.end(record.Completed)
@@ -208,13 +212,16 @@ func (r *request) recover() {
 }
 
 func (r *request) foundNoRoom() {
-	refusal := r.search.Refusal()
+	refusal, patienceS := r.search.Refusal(), recoveryPatienceS
+	if refusal.Overload() {
+		patienceS = fullPatienceS
+	}
 	switch {
 	case refusal == fleet.RefusedDown && r.timeouts > 0 && r.leastWaitS == 0:
 		r.beginSearch(patientOfferS)
 	case r.world.inMinority(r.router):
 		r.failOver()
-	case r.served != nil && r.world.nowS < max(r.connectedS, r.SentS+r.LastS)+recoveryPatienceS:
+	case r.served != nil && r.world.nowS < max(r.connectedS, r.SentS+r.LastS)+patienceS:
 		r.later(recoveryRetryS, r.place)
 	case r.served != nil:
 		r.failOver()
