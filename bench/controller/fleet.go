@@ -2,13 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,8 +22,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki"
 	"github.com/ebbgate/ebbgate/profiles"
 )
-
-const joiningAtOnce = 20
 
 // fleetOf is one copy of the fleet: the gates and routers of one process.
 type fleetOf struct {
@@ -51,13 +48,13 @@ type router struct {
 	accepted atomic.Uint32
 }
 
-func startFleet(ctx context.Context, site *site, s *scenario.Scenario, slots int) (*fleetOf, error) {
+func newFleet(site *site, s *scenario.Scenario) (*fleetOf, error) {
 	f := &fleetOf{clock: clock.New(1), byName: map[string]*gate{}}
 	f.declare(s.Fleet)
 	common := feed.Options{Clock: f.clock, Controllers: site.config.Feeds(), Log: slog.New(slog.DiscardHandler), Shared: &feed.Shared{}}
 	f.nodes = make([]*feed.Node, len(f.gates)+s.Fleet.Routers)
 	var issuing errgroup.Group
-	issuing.SetLimit(joiningAtOnce)
+	issuing.SetLimit(runtime.GOMAXPROCS(0))
 	add := func(at int, role pki.Role, name string, build func(feed.Options) *feed.Node) {
 		issuing.Go(func() (err error) {
 			options := common
@@ -81,26 +78,7 @@ func startFleet(ctx context.Context, site *site, s *scenario.Scenario, slots int
 			return r.node
 		})
 	}
-	if err := issuing.Wait(); err != nil {
-		return nil, err
-	}
-	// One process cannot make a thousand handshakes at once, as a thousand machines could.
-	for batch := range slices.Chunk(f.nodes, joiningAtOnce) {
-		for _, node := range batch {
-			go node.Run(ctx)
-		}
-		if err := f.until(ctx, batch, (*feed.Node).Connected); err != nil {
-			return nil, err
-		}
-	}
-	if err := f.await(ctx, func(p *plan.Plan) bool { return len(p.Roles) == slots }); err != nil {
-		return nil, err
-	}
-	arrivals, err := traffic.Open(s)
-	if err == nil {
-		go f.deal(ctx, arrivals)
-	}
-	return f, err
+	return f, issuing.Wait()
 }
 
 func (f *fleetOf) declare(size scenario.Fleet) {
@@ -118,25 +96,6 @@ func (f *fleetOf) declare(size scenario.Fleet) {
 			g.engines = append(g.engines, engine{profile: &profile})
 		}
 	}
-}
-
-// await returns once every node holds a plan that satisfies holds.
-func (f *fleetOf) await(ctx context.Context, holds func(*plan.Plan) bool) error {
-	return f.until(ctx, f.nodes, func(n *feed.Node) bool {
-		held := n.View().Held
-		return held.Plan != nil && holds(held.Plan)
-	})
-}
-
-func (f *fleetOf) until(ctx context.Context, nodes []*feed.Node, done func(*feed.Node) bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("timed out; is this machine busy?"))
-	defer cancel()
-	for waiting := slices.Clone(nodes); len(waiting) > 0; waiting = slices.DeleteFunc(waiting, done) {
-		if !f.clock.Sleep(ctx, 0.002) {
-			return fmt.Errorf("waiting for %d nodes: %w", len(waiting), context.Cause(ctx))
-		}
-	}
-	return nil
 }
 
 // deal places the scenario's requests with the routers' own placement code.

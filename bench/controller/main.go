@@ -19,6 +19,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -69,18 +70,29 @@ func run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began := time.Now()
-	fleet, err := startShards(ctx, dir)
-	if err == nil {
-		err = fleet.await(ctx, func(t tally) bool { return t.Joined })
-	}
-	if err != nil {
+	fleet := &shards{clock: clock.New(1), instancesEach: reference.Fleet.Large + reference.Fleet.Small}
+	if err := join(ctx, fleet, dir, reference.Fleet); err != nil {
 		return err
 	}
-	fmt.Printf("%d gates with %d instances and %d routers joined in %.1f s\n", *scale*reference.Fleet.Machines,
-		*scale*(reference.Fleet.Large+reference.Fleet.Small), *scale*reference.Fleet.Routers, time.Since(began).Seconds())
 	fleet.clock.Sleep(ctx, warmUp.Seconds())
 	return measure(ctx, site, fleet, float64(*scale)*reference.Events[0].Curtail.CutKW)
+}
+
+// join starts one copy of the fleet, and then all the others at once, to see what their arrival does to it.
+func join(ctx context.Context, fleet *shards, dir string, each scenario.Fleet) error {
+	for _, count := range slices.Compact([]int{1, *scale}) {
+		fleet.resetWorst()
+		began := time.Now()
+		if err := fleet.start(ctx, dir, count); err != nil {
+			return err
+		}
+		if err := fleet.awaitWhole(ctx); err != nil {
+			return err
+		}
+		fmt.Printf("%d gates and %d routers had joined after %.1f s; the oldest plan on any of the first %d was %.2f s old\n",
+			count*each.Machines, count*each.Routers, time.Since(began).Seconds(), each.Machines+each.Routers, fleet.first().OldestS)
+	}
+	return nil
 }
 
 func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) error {
@@ -125,7 +137,28 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
 	}
+	if err := reconnectAll(ctx, site, fleet); err != nil {
+		return err
+	}
 	return faults(ctx, site, fleet)
+}
+
+// reconnectAll pauses every controller and relay until all streams have timed out.
+func reconnectAll(ctx context.Context, site *site, fleet *shards) error {
+	for _, process := range site.processes {
+		process.Pause()
+	}
+	fleet.clock.Sleep(ctx, faultWatchS)
+	for _, process := range site.processes {
+		process.Resume()
+	}
+	resumed := time.Now()
+	if err := fleet.awaitWhole(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("every controller and relay paused for %g s: the fleet was whole again %.1f s later\n", faultWatchS, time.Since(resumed).Seconds())
+	fleet.clock.Sleep(ctx, faultWatchS)
+	return nil
 }
 
 func faults(ctx context.Context, site *site, fleet *shards) error {
@@ -164,7 +197,7 @@ func watch(ctx context.Context, fleet *shards, name string) {
 
 func printWorst(fleet *shards, name string) {
 	worst := fleet.total()
-	fmt.Printf("%s: the oldest plan on any gate was %.2f s old, and at most %d instances were taken for silent\n", name, worst.OldestS, worst.Out)
+	fmt.Printf("%s: the oldest plan on any node was %.2f s old, and at most %d instances were taken for silent\n", name, worst.OldestS, worst.Out)
 }
 
 func printCosts(site *site, before, after []metrics, elapsedS float64) error {

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +19,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/feed"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
 
@@ -27,11 +28,13 @@ const tallyS = 0.02
 
 // tally is the state of one copy of the fleet.
 type tally struct {
-	Joined, HaveCut bool
-	Reports         int64
-	Running         int
-	PlanBytes       int
-	// OldestS is the age of the oldest plan on any gate; Out counts the instances that its newest plan gives up on.
+	// Usable is how many instances the plans use, or 0 unless every node holds a fresh one.
+	Usable    int
+	HaveCut   bool
+	Reports   int64
+	Running   int
+	PlanBytes int
+	// OldestS is the age of the oldest plan on any node that has one; Out counts the instances that its newest plan gives up on.
 	OldestS float64
 	Out     int
 }
@@ -49,19 +52,39 @@ func runShard(ctx context.Context, s *scenario.Scenario) error {
 		return err
 	}
 	s.Seed, s.DurationS = s.Seed+uint64(*shard), scenario.MaxDurationS
-	f, err := startFleet(ctx, &site{config: settings, authority: authority}, s, *scale*(s.Fleet.Large+s.Fleet.Small))
+	f, err := newFleet(&site{config: settings, authority: authority}, s)
+	if err != nil {
+		return err
+	}
+	arrivals, err := traffic.Open(s)
+	if err != nil {
+		return err
+	}
+	for _, node := range f.nodes {
+		go node.Run(ctx)
+	}
+	deal := sync.OnceFunc(func() { go f.deal(ctx, arrivals) })
 	for out := json.NewEncoder(os.Stdout); err == nil && f.clock.Sleep(ctx, tallyS); {
-		err = out.Encode(f.tally())
+		t := f.tally()
+		if t.Usable == *scale*(s.Fleet.Large+s.Fleet.Small) {
+			deal()
+		}
+		err = out.Encode(t)
 	}
 	return err
 }
 
 func (f *fleetOf) tally() tally {
-	t := tally{Joined: true, Reports: f.reports.Load(), Running: f.running(), PlanBytes: len(f.nodes[0].Export())}
-	t.HaveCut = !slices.ContainsFunc(f.nodes, func(n *feed.Node) bool { return n.View().Held.Plan.Cut == nil })
-	nowS, newest := f.clock.NowS(), plan.Held{}
-	for _, g := range f.gates {
-		held := g.node.View().Held
+	t := tally{HaveCut: true, Reports: f.reports.Load(), Running: f.running(), PlanBytes: len(f.nodes[0].Export())}
+	nowS, newest, slots := f.clock.NowS(), plan.Held{Plan: &plan.Plan{}}, math.MaxInt
+	for _, node := range f.nodes {
+		held := node.View().Held
+		if held.Plan == nil {
+			slots, t.HaveCut = 0, false
+			continue
+		}
+		slots = min(slots, len(held.Plan.Roles))
+		t.HaveCut = t.HaveCut && held.Plan.Cut != nil
 		if t.OldestS = max(t.OldestS, nowS-held.MadeAtS); held.Version().Compare(newest.Version()) > 0 {
 			newest = held
 		}
@@ -71,26 +94,31 @@ func (f *fleetOf) tally() tally {
 			t.Out++
 		}
 	}
+	if t.OldestS < feed.QuietS {
+		t.Usable = max(slots-t.Out, 0)
+	}
 	return t
 }
 
 // shards is the whole fleet. Ten thousand gates in one process stall each other, so each copy has its own.
 type shards struct {
-	clock clock.Clock
+	clock         clock.Clock
+	instancesEach int
 
 	mu sync.Mutex
 	// tallies holds each shard's latest, with the worst OldestS and Out since resetWorst.
 	tallies []tally
 }
 
-// startShards starts processes that end with ctx.
-func startShards(ctx context.Context, dir string) (*shards, error) {
+// start adds processes, which end with ctx, until there are count.
+func (s *shards) start(ctx context.Context, dir string, count int) error {
 	self, err := os.Executable()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &shards{clock: clock.New(1), tallies: make([]tally, *scale)}
-	for i := range *scale {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := len(s.tallies); i < count; i++ {
 		process := exec.CommandContext(ctx, self, "--shard", fmt.Sprint(i), "--scale", fmt.Sprint(*scale), "--scenario", *scenarioPath, "--dir", dir)
 		process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stderr
 		output, err := process.StdoutPipe()
@@ -98,11 +126,12 @@ func startShards(ctx context.Context, dir string) (*shards, error) {
 			err = process.Start()
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
+		s.tallies = append(s.tallies, tally{})
 		go s.follow(i, output)
 	}
-	return s, nil
+	return nil
 }
 
 func (s *shards) follow(i int, output io.Reader) {
@@ -123,13 +152,24 @@ func (s *shards) resetWorst() {
 	}
 }
 
+func (s *shards) first() tally {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tallies[0]
+}
+
+// awaitWhole returns once every node holds a fresh plan that uses every instance.
+func (s *shards) awaitWhole(ctx context.Context) error {
+	return s.await(ctx, func(t tally) bool { return t.Usable == len(s.tallies)*s.instancesEach })
+}
+
 func (s *shards) total() tally {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all := tally{Joined: true, HaveCut: true}
+	all := tally{Usable: math.MaxInt, HaveCut: true}
 	for _, t := range s.tallies {
 		all = tally{
-			Joined: all.Joined && t.Joined, HaveCut: all.HaveCut && t.HaveCut, Reports: all.Reports + t.Reports, Running: all.Running + t.Running,
+			Usable: min(all.Usable, t.Usable), HaveCut: all.HaveCut && t.HaveCut, Reports: all.Reports + t.Reports, Running: all.Running + t.Running,
 			PlanBytes: max(all.PlanBytes, t.PlanBytes), OldestS: max(all.OldestS, t.OldestS), Out: max(all.Out, t.Out),
 		}
 	}
