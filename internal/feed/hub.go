@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -59,7 +60,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS/4, h.pulseIfIdle) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })
 	context.AfterFunc(ctx, func() { listener.Close() })
-	config := h.Identity.ServerConfig(pki.Roles...)
+	config := h.trust.pacedServer(runtime.GOMAXPROCS(0), handshakePatience(h.Clock)/2)
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -36,6 +37,9 @@ type stream struct {
 }
 
 func patience(c clock.Clock) time.Duration { return max(c.Real(deadS), minPatience) }
+
+// handshakePatience is long, since giving up on a slow handshake wastes its work and brings another.
+func handshakePatience(c clock.Clock) time.Duration { return 5 * patience(c) }
 
 func newStream(conn net.Conn, c clock.Clock) stream {
 	return stream{conn: conn, reader: bufio.NewReader(conn), patience: patience(c)}
@@ -100,9 +104,11 @@ type heardPulse struct {
 
 // dial connects to a hub and reads its greeting.
 func dial(ctx context.Context, h *holder, address string) (*link, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience(h.Clock))
+	ctx, cancel := context.WithTimeout(ctx, handshakePatience(h.Clock))
 	defer cancel()
-	conn, err := h.trust.dial(ctx, h.Dialer, address)
+	through := *cmp.Or(h.Dialer, &net.Dialer{})
+	through.Timeout = patience(h.Clock) // TCP waits ever longer to try again, and would be slow to find a network healed
+	conn, err := h.trust.dial(ctx, &through, address)
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +131,10 @@ func dial(ctx context.Context, h *holder, address string) (*link, error) {
 
 func (l *link) hear(p pulse) { l.last.Store(&heardPulse{pulse: p, atS: l.clock.NowS()}) }
 
+func (l *link) open() bool { return l != nil && !l.closed.Load() }
+
 func (l *link) standing() standing {
-	if l == nil || l.closed.Load() {
+	if !l.open() {
 		return standingDead
 	}
 	last := l.last.Load()

@@ -42,7 +42,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 	context.AfterFunc(ctx, func() { hangUp(conn) })
 
 	p := &peer{stream: newStream(conn, h.Clock), hub: h, stale: newSignal()}
-	greeted, err := p.greet(conn)
+	greeted, err := p.greet(ctx, conn)
 	if err != nil {
 		p.logEnd("turned away a feed stream", err)
 		return
@@ -78,11 +78,11 @@ func (p *peer) logEnd(message string, err error) {
 	p.hub.Log.Warn(message, "peer", p.Name, "address", p.conn.RemoteAddr().String(), "error", err)
 }
 
-func (p *peer) greet(conn *tls.Conn) (hello, error) {
-	if err := conn.SetDeadline(time.Now().Add(p.patience)); err != nil {
+func (p *peer) greet(ctx context.Context, conn *tls.Conn) (hello, error) {
+	if err := conn.SetDeadline(time.Now().Add(handshakePatience(p.hub.Clock))); err != nil {
 		return hello{}, err
 	}
-	if err := conn.Handshake(); err != nil {
+	if err := conn.HandshakeContext(ctx); err != nil {
 		return hello{}, err
 	}
 	p.Peer = pki.PeerOf(conn.ConnectionState())

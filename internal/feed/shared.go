@@ -10,38 +10,45 @@ import (
 // plan and roster once between them. A benchmark needs that to fit ten thousand
 // gates on one machine. The zero value is ready, and nil shares nothing.
 type Shared struct {
-	mu     sync.Mutex
-	plans  [4]*sealed // the latest few, since streams lag by different amounts
-	roster *packedRoster
+	plans   recent[*sealed]
+	rosters recent[*packedRoster]
 }
 
 func (s *Shared) unseal(verifier trust, data []byte) (*sealed, error) {
 	if s == nil {
 		return unseal(verifier, bytes.Clone(data))
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if i := slices.IndexFunc(s.plans[:], func(p *sealed) bool { return p != nil && bytes.Equal(p.bytes, data) }); i >= 0 {
-		return s.plans[i], nil
-	}
-	p, err := unseal(verifier, bytes.Clone(data))
-	if err == nil {
-		copy(s.plans[1:], s.plans[:])
-		s.plans[0] = p
-	}
-	return p, err
+	return s.plans.decode(data, func(own []byte) (*sealed, error) { return unseal(verifier, own) })
 }
 
 func (s *Shared) unpackRoster(data []byte) (*packedRoster, error) {
 	if s == nil {
 		return unpackRoster(data)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.roster != nil && bytes.Equal(s.roster.bytes, data) {
-		return s.roster, nil
+	return s.rosters.decode(data, unpackRoster)
+}
+
+// recent holds the last few things decoded, since streams lag by different amounts.
+type recent[T any] struct {
+	mu      sync.Mutex
+	entries [8]decoded[T]
+}
+
+type decoded[T any] struct {
+	data  []byte
+	value func() (T, error)
+}
+
+// decode holds up only the callers that want the same thing.
+func (r *recent[T]) decode(data []byte, decode func([]byte) (T, error)) (T, error) {
+	r.mu.Lock()
+	at := slices.IndexFunc(r.entries[:], func(d decoded[T]) bool { return d.value != nil && bytes.Equal(d.data, data) })
+	if at < 0 {
+		own := bytes.Clone(data)
+		copy(r.entries[1:], r.entries[:])
+		at, r.entries[0] = 0, decoded[T]{own, sync.OnceValues(func() (T, error) { return decode(own) })}
 	}
-	var err error
-	s.roster, err = unpackRoster(data)
-	return s.roster, err
+	value := r.entries[at].value
+	r.mu.Unlock()
+	return value()
 }

@@ -4,7 +4,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
@@ -29,14 +35,58 @@ func (t trust) dial(ctx context.Context, through *net.Dialer, address string) (n
 	if t.identity.Role == pki.Controller { // it takes the leader's memory from above, which is not signed
 		above = []pki.Role{pki.Controller}
 	}
-	dialer := tls.Dialer{NetDialer: through, Config: t.identity.ClientConfigForAny(above...)}
-	return dialer.DialContext(ctx, "tcp", address)
+	conn, err := through.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	secured := tls.Client(conn, t.identity.ClientConfigForAny(above...))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return secured, nil
+}
+
+// A hub starts this many handshakes for each core, at once and then each real second. That is about a third of its time.
+const handshakeBurst, handshakesPerS = 100, 600
+
+// pacedServer makes a crowd of callers queue, and turns away any that would wait over longestWait. With no
+// processor time to spare, plans and Raft's heartbeats would be late, and that would bring more callers.
+func (t trust) pacedServer(cores int, longestWait time.Duration) *tls.Config {
+	config, limiter := t.identity.ServerConfig(pki.Roles...), rate.NewLimiter(rate.Limit(cores*handshakesPerS), cores*handshakeBurst)
+	// This runs once a caller has spoken and before the costly part, so a silent one takes nobody's turn.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		ctx, cancel := context.WithTimeout(hello.Context(), longestWait)
+		defer cancel()
+		if limiter.Wait(ctx) != nil {
+			return nil, errSwamped
+		}
+		return nil, nil
+	}
+	return config
+}
+
+var errSwamped = errors.New("too many handshakes are waiting")
+
+// unread reports whether the kernel holds bytes that the process has yet to read.
+func unread(conn net.Conn) (waiting bool) {
+	socket, ok := beneath(conn).(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		waiting = ready > 0
+	}) == nil && waiting
 }
 
 // hangUp closes at once. A TLS goodbye would wait for a peer that has stopped reading.
-func hangUp(conn net.Conn) {
+func hangUp(conn net.Conn) { beneath(conn).Close() }
+
+func beneath(conn net.Conn) net.Conn {
 	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
+		return secured.NetConn()
 	}
-	conn.Close()
+	return conn
 }

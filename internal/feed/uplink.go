@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,35 +10,8 @@ import (
 	"time"
 )
 
-const (
-	// watchS is how often an uplink judges its hub.
-	watchS = 0.05
-	// overlapS is how long a dial has to itself.
-	overlapS = 0.15
-)
-
-// pace is how long a search holds off, and its first and longest wait between dials.
-type pace struct{ holdS, firstS, longestS float64 }
-
-// searchPace goes by the standing of the hub in use. A whole fleet dials at this
-// pace, so it is slow unless the need is great.
-var searchPace = [standingRelaying]pace{
-	standingDead:    {0, 0.05, 0.25},
-	standingUnfed:   {0, 0.2, 2},
-	standingLeading: {0, 1, 15},
-}
-
-// seekingPace is for the nodes of a relay that is itself looking for plans. Most
-// likely no hub has any, and a large fleet's handshakes would hold up the new
-// leader. The first dial still comes before the plan is stale.
-var seekingPace = pace{0.5, 0.6, 5}
-
-func paceUnder(l *link, now standing) pace {
-	if now == standingUnfed && l.last.Load().Seeking {
-		return seekingPace
-	}
-	return searchPace[now]
-}
+// watchS is how often an uplink judges its hub.
+const watchS = 0.05
 
 // uplink keeps a stream to the best hub it can find. It leaves one hub only
 // when it holds a better one, so searching costs no reports and no plans.
@@ -69,24 +43,11 @@ func (u *uplink) aim(addresses ...string) {
 
 func (u *uplink) send(frames []byte) { u.current.Load().send(frames) }
 
-// search is the state of the hunt for a better hub.
-type search struct {
-	addresses  *[]string
-	pace       pace
-	turn       int
-	waitS      float64
-	dueS       float64
-	lookedAtS  float64
-	dialledAtS float64
-	dialling   map[string]bool
-	// failed holds the hubs whose last dial failed, so that an outage is logged once.
-	failed map[string]bool
-}
-
 type dialled struct {
 	address string
 	link    *link
 	err     error
+	tookS   float64
 }
 
 func (u *uplink) run(ctx context.Context) {
@@ -96,85 +57,53 @@ func (u *uplink) run(ctx context.Context) {
 	ticker := time.NewTicker(u.holder.Clock.Real(watchS))
 	defer ticker.Stop()
 	results := make(chan dialled)
-	hunt := search{dialling: map[string]bool{}, failed: map[string]bool{}}
+	hunt := newSearch()
 	for {
-		if address, ok := u.nextDial(&hunt); ok {
-			running.Go(func() { u.dialInto(ctx, address, results) })
+		addresses, current := u.addresses.Load(), u.current.Load()
+		if current != nil && !slices.Contains(*addresses, current.address) {
+			current.close()
+		}
+		if address, ok := hunt.next(u.holder.Clock.NowS(), addresses, current); ok {
+			dialling, cancel := context.WithCancel(ctx)
+			hunt.dialling[address] = cancel
+			running.Go(func() { results <- u.dial(dialling, address) })
 		}
 		select {
 		case result := <-results:
-			if u.adopt(&hunt, result) {
+			if u.adopt(hunt, result) {
 				running.Go(func() { u.serve(result.link) })
 			}
 		case <-ticker.C:
 		case <-u.look:
 		case <-ctx.Done():
+			for range hunt.dialling {
+				(<-results).link.close()
+			}
 			return
 		}
 	}
 }
 
-func (u *uplink) dialInto(ctx context.Context, address string, results chan<- dialled) {
+func (u *uplink) dial(ctx context.Context, address string) dialled {
+	beganS := u.holder.Clock.NowS()
 	l, err := dial(ctx, u.holder, address)
-	select {
-	case results <- dialled{address, l, err}:
-	case <-ctx.Done():
-		l.close()
-	}
-}
-
-// nextDial picks a hub to try now, if one is due. Dials overlap, since a paused
-// hub accepts connections and then says nothing.
-func (u *uplink) nextDial(hunt *search) (string, bool) {
-	addresses, current := u.addresses.Load(), u.current.Load()
-	if current != nil && !slices.Contains(*addresses, current.address) {
-		current.close()
-	}
-	nowS, now := u.holder.Clock.NowS(), current.standing()
-	// A node that was itself held up has unread pulses waiting, and must not blame its hub.
-	heldUp := nowS-hunt.lookedAtS > overlapS && current != nil && !current.closed.Load()
-	if hunt.lookedAtS = nowS; heldUp {
-		return "", false
-	}
-	if now == standingRelaying {
-		hunt.pace = pace{}
-		return "", false
-	}
-	if next := paceUnder(current, now); next != hunt.pace || addresses != hunt.addresses {
-		hunt.pace, hunt.addresses, hunt.waitS = next, addresses, next.firstS
-		hunt.dueS = nowS + next.holdS
-		if now != standingDead {
-			hunt.dueS += hunt.waitS * rand.Float64()
-		}
-	}
-	// Slow handshakes may mean that the hubs are swamped, so each dial under way puts the next off further.
-	underWay := float64(len(hunt.dialling))
-	if nowS < hunt.dueS || nowS < hunt.dialledAtS+overlapS*underWay*underWay {
-		return "", false
-	}
-	for range *addresses {
-		hunt.turn++
-		address := (*addresses)[hunt.turn%len(*addresses)]
-		if hunt.dialling[address] || (current != nil && !current.closed.Load() && address == current.address) {
-			continue
-		}
-		hunt.dialling[address], hunt.dialledAtS = true, nowS
-		hunt.dueS = nowS + hunt.waitS*(0.5+rand.Float64())
-		hunt.waitS = min(1.5*hunt.waitS, hunt.pace.longestS)
-		return address, true
-	}
-	return "", false
+	return dialled{address, l, err, u.holder.Clock.NowS() - beganS}
 }
 
 // adopt moves to a dialled hub if it is better than the one in use.
 func (u *uplink) adopt(hunt *search, result dialled) bool {
-	delete(hunt.dialling, result.address)
+	hunt.finish(u.holder.Clock.NowS(), result)
+	if errors.Is(result.err, context.Canceled) {
+		return false
+	}
 	if result.err != nil && !hunt.failed[result.address] {
 		u.holder.Log.Warn("cannot reach a controller", "address", result.address, "error", result.err)
 	}
-	hunt.failed[result.address] = result.err != nil
-	l := result.link
-	if l.standing() <= u.current.Load().standing() || !slices.Contains(*u.addresses.Load(), result.address) {
+	if hunt.failed[result.address] = result.err != nil; result.err != nil {
+		return false
+	}
+	l, current := result.link, u.current.Load()
+	if current.open() && l.standing() <= current.standing() || !slices.Contains(*u.addresses.Load(), result.address) {
 		l.close()
 		return false
 	}

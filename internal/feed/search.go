@@ -1,0 +1,116 @@
+package feed
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+)
+
+// Overload makes hubs look dead, and handshakes add to overload. So that a fleet's
+// search cannot feed itself, whatever shows overload slows the search down.
+const (
+	// Dials overlap, since a paused hub accepts connections and then says nothing. One has overlapS to
+	// itself while the node may yet move before it is taken for silent, and otherwise unhurriedOverlapS.
+	overlapS, unhurriedOverlapS = 0.15, 1.0
+	// After a handshake, a node keeps its stream for restFactor times as long as that took, up to longestRestS.
+	restFactor, longestRestS = 8, 5.0
+)
+
+// pace is how long a search holds off, and its first and longest wait between dials.
+type pace struct{ holdS, firstS, longestS float64 }
+
+// searchPace goes by the standing of the hub in use. A whole fleet dials at this
+// pace, so it is slow unless the need is great.
+var searchPace = [standingRelaying]pace{
+	standingDead:    {0, 0.05, 0.25},
+	standingUnfed:   {0, 0.2, 2},
+	standingLeading: {0, 1, 15},
+}
+
+// seekingPace is for the nodes of a relay that is itself looking for plans. Most
+// likely no hub has any, and a large fleet's handshakes would hold up the new
+// leader. The first dial still comes before the plan is stale.
+var seekingPace = pace{0.5, 0.6, 5}
+
+func paceUnder(l *link, now standing) pace {
+	if now == standingUnfed && l.last.Load().Seeking {
+		return seekingPace
+	}
+	return searchPace[now]
+}
+
+// search decides when to dial which hub.
+type search struct {
+	addresses  *[]string
+	pace       pace
+	turn       int
+	waitS      float64
+	dueS       float64
+	dialledAtS float64
+	restUntilS float64
+	// dialling can end each dial that is under way.
+	dialling map[string]context.CancelFunc
+	// failed holds the hubs whose last dial failed, so that an outage is logged once.
+	failed map[string]bool
+}
+
+func newSearch() *search {
+	return &search{dialling: map[string]context.CancelFunc{}, failed: map[string]bool{}}
+}
+
+// next picks a hub to try now, if one is due.
+func (s *search) next(nowS float64, addresses *[]string, current *link) (string, bool) {
+	now := current.standing()
+	for address, cancel := range s.dialling {
+		if now == standingRelaying || !slices.Contains(*addresses, address) {
+			cancel()
+		}
+	}
+	if now == standingRelaying {
+		s.pace = pace{}
+		return "", false
+	}
+	// A node that is behind with its reading must not blame its hub.
+	if now < standingLeading && current.open() && unread(current.conn) {
+		return "", false
+	}
+	if next := paceUnder(current, now); next != s.pace || addresses != s.addresses {
+		s.pace, s.addresses, s.waitS = next, addresses, next.firstS
+		s.dueS = nowS + next.holdS
+		if now != standingDead {
+			s.dueS += s.waitS * rand.Float64()
+		}
+	}
+	if nowS < s.earliestS(current.open()) {
+		return "", false
+	}
+	for range *addresses {
+		s.turn++
+		address := (*addresses)[s.turn%len(*addresses)]
+		if s.dialling[address] != nil || (current.open() && address == current.address) {
+			continue
+		}
+		s.dialledAtS, s.dueS = nowS, nowS+s.waitS*(0.5+rand.Float64())
+		s.waitS = min(1.5*s.waitS, s.pace.longestS)
+		return address, true
+	}
+	return "", false
+}
+
+// earliestS is when the next dial may start. Each one under way puts it off further.
+func (s *search) earliestS(streaming bool) float64 {
+	crowding := float64(len(s.dialling) * len(s.dialling))
+	if streaming {
+		return max(s.dueS, s.dialledAtS+overlapS*crowding, s.restUntilS)
+	}
+	return max(s.dueS, s.dialledAtS+unhurriedOverlapS*crowding)
+}
+
+// finish takes the end of a dial. One that failed earns no rest, so a dead hub does not slow the way to a live one.
+func (s *search) finish(nowS float64, result dialled) {
+	s.dialling[result.address]()
+	delete(s.dialling, result.address)
+	if result.err == nil {
+		s.restUntilS = nowS + min(restFactor*result.tookS, longestRestS)
+	}
+}

@@ -1,0 +1,111 @@
+package feed
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/pki"
+)
+
+// muteLink is a stream whose hub was last heard long ago, and that hub's end of it.
+func (s *site) muteLink() (l *link, far net.Conn) {
+	listener := s.listen()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(s.t, err)
+	far, err = listener.Accept()
+	require.NoError(s.t, err)
+	l = &link{stream: newStream(near, s.clock), address: "a", clock: s.clock}
+	l.last.Store(&heardPulse{})
+	s.t.Cleanup(func() { l.close(); far.Close() })
+	return l, far
+}
+
+func TestNodeThatIsBehindWithItsReadingKeepsItsHub(t *testing.T) {
+	s := newSite(t)
+	l, far := s.muteLink()
+	_, err := far.Write([]byte{0})
+	require.NoError(t, err)
+	s.eventually("the byte arrives", func() bool { return unread(l.conn) })
+	hunt, hubs := newSearch(), &[]string{"a", "b"}
+	_, dials := hunt.next(100, hubs, l)
+	assert.False(t, dials)
+
+	_, err = l.reader.ReadByte()
+	require.NoError(t, err)
+	address, _ := hunt.next(100, hubs, l)
+	assert.Equal(t, "b", address)
+}
+
+func TestOnlyASlowHandshakeHoldsUpTheSearch(t *testing.T) {
+	s := newSite(t)
+	open, _ := s.muteLink()
+	hubs := &[]string{"a", "b"}
+	for name, c := range map[string]struct {
+		last    dialled
+		current *link
+		afterS  float64
+		dials   bool
+	}{
+		"quick":               {dialled{tookS: 0.005}, open, 0.1, true},
+		"slow":                {dialled{tookS: 0.5}, open, 3, false},
+		"very slow, long ago": {dialled{tookS: 9}, open, longestRestS, true},
+		"slow, but no stream": {dialled{tookS: 0.5}, nil, 0.1, true},
+		"timed out":           {dialled{tookS: 9, err: io.EOF}, open, 0.1, true},
+	} {
+		hunt := newSearch()
+		hunt.dialling[""] = func() {}
+		hunt.finish(100, c.last)
+		_, dials := hunt.next(100+c.afterS, hubs, c.current)
+		assert.Equal(t, c.dials, dials, name)
+	}
+}
+
+func TestSlowHandshakeIsSeenThrough(t *testing.T) {
+	s := newSite(t)
+	hub, listener := NewHub(s.options(pki.Controller, "root")), s.listen()
+	gate := s.gate("a", &testHub{address: listener.Addr().String()})
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	time.Sleep(patience(s.clock) + 200*time.Millisecond)
+	go hub.servePeer(t.Context(), tls.Server(conn, hub.Identity.ServerConfig(pki.Gate)))
+	s.eventually("the first dial becomes the stream", func() bool { return gate.uplink.moves.Load() == 1 })
+}
+
+func TestHubTurnsAwayHandshakesBeyondItsPace(t *testing.T) {
+	s := newSite(t)
+	const callers, longestWait = 4 * handshakeBurst, time.Millisecond
+	config := trust{s.authority.Identity(pki.Controller, "root")}.pacedServer(1, longestWait)
+	hello := make(chan *tls.ClientHelloInfo, 1)
+	near, far := net.Pipe()
+	defer near.Close()
+	// Only a handshake in progress has a hello with a context.
+	go func() { _ = tls.Client(near, s.authority.Identity(pki.Gate, "a").ClientConfigForAny()).Handshake() }()
+	go func() {
+		_ = tls.Server(far, &tls.Config{GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
+			hello <- info
+			<-t.Context().Done()
+			return nil, io.EOF
+		}}).Handshake()
+	}()
+	info, began := <-hello, time.Now()
+	var admitted atomic.Int64
+	var calling sync.WaitGroup
+	for range callers {
+		calling.Go(func() {
+			if _, err := config.GetConfigForClient(info); err == nil {
+				admitted.Add(1)
+			}
+		})
+	}
+	calling.Wait()
+	assert.Positive(t, admitted.Load())
+	assert.LessOrEqual(t, float64(admitted.Load()), handshakeBurst+handshakesPerS*(time.Since(began)+longestWait).Seconds())
+}
