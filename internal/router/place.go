@@ -20,6 +20,8 @@ const (
 	maxDoubtfulOffers = 2
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
 	transitS = 0.02
+	// unknownWaitS is what a client that comes from another router is taken to have waited there.
+	unknownWaitS = 1.6
 )
 
 // patientWaitS is not shortened by a fast clock.
@@ -142,6 +144,9 @@ func (c *call) firstLeftS(generated int) float64 {
 	waitedS := c.rt.Clock.NowS() - c.progressS + transitS + c.rt.Strain.DelayS()
 	if !c.accepted {
 		return firstS - waitedS
+	}
+	if c.firstS == 0 && (c.resumed || c.repeated) {
+		waitedS += unknownWaitS
 	}
 	// An answer that can no longer make the gap must still be finished.
 	return max(fleet.RecoveryGapS-waitedS, firstS)

@@ -25,9 +25,10 @@ const (
 	// Room is kept for starvedS after a long prompt is refused, if it prefills within fairShare of a first token's time.
 	starvedS  = 3.0
 	fairShare = 0.55
-	// recoveryQueueS is the most prefill that a recovery waits behind while there may be
-	// another instance. Its router cannot know how long the client has already waited.
-	recoveryQueueS = 0.3
+	// While there may be another instance, a recovery waits behind recoveryQueueS of prefill, or behind
+	// as much as leaves it recoveryReserveS, for its own prompt and a second failure. Being pickier wakes closed instances.
+	recoveryQueueS   = 0.3
+	recoveryReserveS = 2.2
 	// retrySlowS is how long an engine too slow for even one answer rests. Only an answer can show that it has recovered.
 	retrySlowS = 10
 )
@@ -68,7 +69,7 @@ func (l *Ledger) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Ref
 	case !l.memoryFits(&padded, share, lastResort):
 		return fleet.RefusedMemory
 	case !pace.allowsPrefill(nowS, candidate, &padded),
-		candidate.recovery && !lastResort && pace.slowdown*l.profile.PrefillS(float64(l.owedTokens)) > recoveryQueueS:
+		candidate.recovery && !lastResort && pace.slowdown*l.profile.PrefillS(float64(l.owedTokens)) > max(recoveryQueueS, candidate.firstDueS-nowS-recoveryReserveS):
 		return fleet.RefusedPrefill
 	}
 	return fleet.Admitted

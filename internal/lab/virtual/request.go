@@ -264,6 +264,9 @@ func (r *request) firstLeftS() float64 {
 	if r.served == nil {
 		return firstS - waitedS
 	}
+	if len(r.Retries) > 0 && r.connectedS > r.SentS+r.LastS {
+		waitedS += unknownWaitS
+	}
 	return max(fleet.RecoveryGapS-waitedS, firstS)
 }
 

@@ -21,6 +21,8 @@ const (
 	maxDoubtfulOffers = 2
 	// transitS is allowed for the hops that no node can time.
 	transitS = 0.02
+	// unknownWaitS is what a client that comes from another router is taken to have waited there.
+	unknownWaitS = 1.6
 	// linkSilenceS is how long a router waits on a silent gate before it continues the answer elsewhere.
 	linkSilenceS    = 1.2
 	hurriedSilenceS = 0.8
