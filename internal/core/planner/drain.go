@@ -33,18 +33,25 @@ func (p *pool) drainWithin(horizonS float64) drain {
 	return drain{light: p.endsWithin(horizonS, 2), heavy: p.endsWithin(horizonS, 2*crowded)}
 }
 
+// work is what an instance must finish before it is empty.
+type work struct {
+	// ageBins has the length so far of each answer.
+	ageBins []uint8
+	foreign bool
+}
+
 // empties is the chance that every answer on the instance ends in time.
-func (d drain) empties(i *instance) float64 {
-	if i.state.Foreign > 0 {
+func (d drain) empties(w *work) float64 {
+	if w.foreign {
 		return 0
 	}
 	chances, chance := d.light, 1.0
-	if len(i.state.Generated) > crowded {
+	if len(w.ageBins) > crowded {
 		chances = d.heavy
 	}
 	// The youngest answers come last, and settle the matter soonest.
-	for ages := i.state.Generated; len(ages) > 0; ages = ages[:len(ages)-1] {
-		if chance *= chances[lengths.Bin(ages[len(ages)-1])]; chance < 1e-3 {
+	for _, bin := range slices.Backward(w.ageBins) {
+		if chance *= chances[bin]; chance < 1e-3 {
 			return 0
 		}
 	}
@@ -59,6 +66,7 @@ func (p *pool) rank() {
 		return
 	}
 	p.ranked = true
+	p.gatherWork()
 	backlogs := p.endsWithin(p.answers.MeanTokens*p.profile.DecodeS(1), 1)
 	for bin, chance := range backlogs {
 		backlogs[bin] = 1e-3 - math.Log(max(chance, 1e-3))
@@ -80,6 +88,21 @@ func (p *pool) rank() {
 	}
 	copy(p.usable, ranked)
 	copy(p.usable[len(ranked):], empty)
+	for _, i := range p.usable {
+		p.work = append(p.work, i.work)
+	}
+}
+
+// gatherWork gathers the ages of all running answers in one small array, which every forecast of this step reads.
+func (p *pool) gatherWork() {
+	p.ageBins = p.ageBins[:0]
+	for _, i := range p.usable {
+		from := len(p.ageBins)
+		for _, tokens := range i.generated {
+			p.ageBins = append(p.ageBins, uint8(lengths.Bin(tokens)))
+		}
+		i.work = work{ageBins: p.ageBins[from:], foreign: i.foreign > 0}
+	}
 }
 
 // backlog is minus the logarithm of the chance of emptying, given each answer's part of that by its age.
@@ -89,13 +112,13 @@ func (i *instance) backlog(byAge *endChances) float64 {
 		shared = 1e6
 	)
 	backlog := 0.0
-	for _, tokens := range i.state.Generated {
-		backlog += byAge[lengths.Bin(tokens)]
+	for _, bin := range i.work.ageBins {
+		backlog += byAge[bin]
 	}
 	if i.duty == anchor || i.duty == filling {
 		backlog += onDuty
 	}
-	if i.state.Foreign > 0 {
+	if i.work.foreign {
 		backlog += shared
 	}
 	return backlog
@@ -111,10 +134,9 @@ func (p *pool) emptyCounts(horizonsS ...float64) [][]float64 {
 			drains[h] = p.drainWithin(horizonS)
 		}
 	}
-	// Instances are the outer loop, since fetching one from memory costs more than all its forecasts.
-	for n, i := range p.usable {
+	for n := range p.work {
 		for h, d := range drains {
-			counts[h][n+1] = counts[h][n] + d.empties(i)
+			counts[h][n+1] = counts[h][n] + d.empties(&p.work[n])
 		}
 	}
 	return counts

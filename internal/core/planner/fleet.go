@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -16,6 +17,8 @@ type machine struct {
 	name      string
 	firstSlot plan.Slot
 	instances []*instance
+	// generated holds its instances' lists, side by side.
+	generated []uint32
 	cordoned  bool
 	heard     bool
 	heardAtS  float64
@@ -29,26 +32,36 @@ type machine struct {
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
 
+// instance is two cache lines, and a report touches only the first. A large fleet's planning is bound by memory.
 type instance struct {
-	slot    plan.Slot
-	spec    *plan.Instance
-	pool    *pool
-	machine *machine
-	state   report.Instance
-	// changedAtS is when it last went from idle to busy, or back.
-	changedAtS float64
-
+	slot plan.Slot
 	role plan.Role
 	duty duty
+	// From its last report:
+	up                                  bool
+	load                                plan.Load
+	foreign                             int32
+	modelW, measuredW, reportedSlowdown float32
+	generated                           []uint32
+	// changedAtS is when it last went from idle to busy, or back.
+	changedAtS float64
+	pool       *pool
+
+	// work is set when the pool is ranked.
+	work work
 	// slowdown is a long average of the reported one, or 0 until the instance has been busy.
 	slowdown float64
+	spec     *plan.Instance
+	// power has the same power figures as the spec's profile, and is shared among like instances.
+	power   *model.Profile
+	machine *machine
 }
 
-func (i *instance) running() int { return len(i.state.Generated) + i.state.Foreign }
+func (i *instance) running() int { return len(i.generated) + int(i.foreign) }
 
 // followSlowdown averages out the noise in small differences, and follows large ones at once.
 func (i *instance) followSlowdown(elapsedS float64) {
-	reported := cmp.Or(float64(i.state.Slowdown), 1)
+	reported := cmp.Or(float64(i.reportedSlowdown), 1)
 	if math.Abs(reported-i.slowdown) > 0.1*reported {
 		i.slowdown = reported
 	}
@@ -58,9 +71,9 @@ func (i *instance) followSlowdown(elapsedS float64) {
 // profileW is the profile's power for the instance's load right now.
 func (i *instance) profileW() float64 {
 	if i.running() == 0 {
-		return i.spec.Profile.IdleW
+		return i.power.IdleW
 	}
-	return max(float64(i.state.ModelW), i.spec.Profile.DecodeW(float64(i.running())))
+	return max(float64(i.modelW), i.power.DecodeW(float64(i.running())))
 }
 
 type routerState struct {
@@ -133,15 +146,12 @@ func (p *Planner) SetRoster(roster plan.Roster) {
 		m := known[member.Name]
 		if m == nil || m.firstSlot != member.FirstSlot {
 			m = &machine{name: member.Name, firstSlot: member.FirstSlot}
-			instances := make([]instance, len(member.Instances)) // side by side, as a report visits them
-			for index := range instances {
-				instances[index] = instance{slot: member.FirstSlot + plan.Slot(index), pool: p.pools[member.Instances[index].Pool], machine: m}
-				m.instances = append(m.instances, &instances[index])
+			for index := range member.Instances {
+				m.instances = append(m.instances, &instance{slot: member.FirstSlot + plan.Slot(index), pool: p.pools[member.Instances[index].Pool], machine: m})
 			}
 		}
 		for index, i := range m.instances {
-			i.spec = &member.Instances[index]
-			i.pool.instances = append(i.pool.instances, i)
+			i.pool.add(i, &member.Instances[index])
 		}
 		p.machines, p.byName[m.name] = append(p.machines, m), m
 	}
@@ -186,8 +196,13 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 		p.pastTellers++
 	}
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
-	for index, state := range gate.Instances {
-		i := m.instances[index]
+	// Asking all the instances first lets their fetches from memory overlap.
+	p.wasIdle = p.wasIdle[:0]
+	for _, i := range m.instances {
+		p.wasIdle = append(p.wasIdle, i.running() == 0)
+	}
+	for index, i := range m.instances {
+		state := &gate.Instances[index]
 		if unbroken && state.Up {
 			i.pool.learn(i, state)
 			for _, started := range state.Started {
@@ -197,11 +212,21 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 		for _, finished := range state.Finished {
 			p.service.finish(finished)
 		}
-		wasIdle := i.running() == 0
-		i.state = state
-		if wasIdle != (i.running() == 0) || wasIdle && len(state.Finished) > 0 {
+		if wasIdle, idle := p.wasIdle[index], len(state.Generated)+state.Foreign == 0; wasIdle != idle || wasIdle && len(state.Finished) > 0 {
 			i.changedAtS = nowS
 		}
+	}
+	m.keep(gate.Instances)
+}
+
+// keep copies what outlasts a report, so that the collector need not trace a fleet's worth of them.
+func (m *machine) keep(states []report.Instance) {
+	m.generated = m.generated[:0]
+	for index, i := range m.instances {
+		state, from := &states[index], len(m.generated)
+		m.generated = append(m.generated, state.Generated...)
+		i.up, i.load, i.foreign, i.generated = state.Up, state.Load, int32(min(state.Foreign, math.MaxInt32)), m.generated[from:]
+		i.modelW, i.measuredW, i.reportedSlowdown = state.ModelW, state.MeasuredW, state.Slowdown
 	}
 }
 

@@ -58,7 +58,7 @@ func (p *pool) layOut(elapsedS float64, awake, settled int, t model.Traffic, pre
 		if len(result.Overflow) == overflowWindow {
 			break
 		}
-		if i.role == plan.Closed && i.state.Load < plan.FullLoad/4*3 {
+		if i.role == plan.Closed && i.load < plan.FullLoad/4*3 {
 			result.Overflow = append(result.Overflow, i.slot)
 		}
 	}
@@ -119,7 +119,7 @@ func (p *pool) startCohorts(rest []*instance, count int, s shape) {
 	d := p.drainWithin(deadlineS)
 	choices := make([]choice, len(rest))
 	for at, i := range rest {
-		choices[at] = choice{i, max(float64(i.running()), s.size/8, 1), d.empties(i) + speedWorth*p.relativeSlowdown(i)}
+		choices[at] = choice{i, max(float64(i.running()), s.size/8, 1), d.empties(&i.work) + speedWorth*p.relativeSlowdown(i)}
 	}
 	slices.SortFunc(choices, func(a, b choice) int {
 		if a.crowding != b.crowding {

@@ -7,8 +7,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-func (p *pool) learn(i *instance, next report.Instance) {
-	p.Lives.Advance(i.state.Generated, next.Generated)
+func (p *pool) learn(i *instance, next *report.Instance) {
+	p.Lives.Advance(i.generated, next.Generated)
 	for _, finished := range next.Finished {
 		p.Lives.End(finished.OutputTokens)
 		p.Lanes.finished(finished)
@@ -34,8 +34,8 @@ func (r *readings) add(nowS float64, i *instance) {
 		power = &r.busyW
 		r.slowdown.add(i.slowdown, 1)
 	}
-	if nowS-i.changedAtS > settledReadingS && i.state.MeasuredW > 0 && i.state.Up {
-		power.add(float64(i.state.MeasuredW), i.profileW())
+	if nowS-i.changedAtS > settledReadingS && i.measuredW > 0 && i.up {
+		power.add(float64(i.measuredW), i.profileW())
 	}
 }
 
@@ -43,11 +43,12 @@ func (r *readings) add(nowS float64, i *instance) {
 func (p *pool) observe(nowS, elapsedS float64) {
 	p.observeTraffic(elapsedS)
 	p.usable, p.ranked, p.shared, p.busy, p.usableW, p.draw = p.usable[:0], false, 0, 0, 0, draw{}
+	p.work = p.work[:0]
 	var seen readings
 	var unheard []*instance
 	for _, i := range p.instances {
-		p.draw.accelerators += i.spec.Profile.Accelerators
-		p.draw.idleW += i.spec.Profile.IdleW
+		p.draw.accelerators += i.power.Accelerators
+		p.draw.idleW += i.power.IdleW
 		switch {
 		case !i.machine.heard:
 			unheard = append(unheard, i)
@@ -64,7 +65,7 @@ func (p *pool) observe(nowS, elapsedS float64) {
 	}
 	p.draw.unheard = len(unheard)
 	for _, i := range unheard {
-		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.spec.Profile.IdleW))
+		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.power.IdleW))
 	}
 	p.slowdown = cmp.Or(seen.slowdown.value(), p.slowdown, 1)
 	p.profile = p.typical.Slowed(p.slowdown)
@@ -78,7 +79,7 @@ func (p *pool) classify(i *instance, elapsedS float64) {
 	if i.running() > 0 {
 		i.followSlowdown(elapsedS)
 	}
-	if i.machine.cordoned || !i.state.Up {
+	if i.machine.cordoned || !i.up {
 		i.setAside()
 		return
 	}
@@ -87,7 +88,7 @@ func (p *pool) classify(i *instance, elapsedS float64) {
 	if i.running() > 0 {
 		p.busy++
 	}
-	if i.state.Foreign > 0 {
+	if i.foreign > 0 {
 		p.shared++
 	}
 }
@@ -95,7 +96,7 @@ func (p *pool) classify(i *instance, elapsedS float64) {
 // assumeDrawing accounts for an instance that is not reporting.
 func (p *pool) assumeDrawing(i *instance, watts float64) {
 	i.setAside()
-	profile := &i.spec.Profile
+	profile := i.power
 	p.draw.acceleratorW += watts
 	p.draw.doubt.lessKW += (watts - p.IdleGain*profile.IdleW) / 1000
 	p.draw.doubt.moreKW += max(p.BusyGain*profile.PrefillW-watts, 0) / 1000

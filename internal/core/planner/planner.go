@@ -40,6 +40,7 @@ type Planner struct {
 	// pastTellers counts the gates whose first report told of a spell with no plans.
 	pastTellers int
 	recalled    bool
+	wasIdle     []bool // scratch space for Gate
 
 	traffic  traffic
 	power    estimator
@@ -95,7 +96,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		settled := p.steering.settled.count[id]
 		next.Pools[id] = pool.layOut(elapsedS, awake.count[id], settled, p.poolTraffic(pool.id, awake.flexToSmall), p.settings.Prepare)
 		for _, i := range pool.instances {
-			next.Roles[i.slot], loads[i.slot] = i.role, i.state.Load
+			next.Roles[i.slot], loads[i.slot] = i.role, i.load
 		}
 		if order != nil {
 			for _, i := range pool.usable[:p.steering.fallback.count[id]] {

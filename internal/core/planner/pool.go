@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
@@ -56,6 +57,8 @@ type pool struct {
 	answers *lengths.Survival
 	usable  []*instance // after rank, the least likely to empty first
 	ranked  bool
+	work    []work // after rank, that of each usable instance: forecasts read it many times
+	ageBins []uint8
 	shared  int // usable instances with work from outside Ebbgate
 	busy    int
 	usableW float64
@@ -72,11 +75,27 @@ func newPool(id fleet.Pool, targets fleet.Targets) *pool {
 	return p
 }
 
+func (p *pool) add(i *instance, spec *plan.Instance) {
+	i.spec, i.power = spec, &spec.Profile
+	if count := len(p.instances); count > 0 && samePower(p.instances[count-1].power, i.power) {
+		i.power = p.instances[count-1].power
+	}
+	p.instances = append(p.instances, i)
+}
+
+func samePower(a, b *model.Profile) bool {
+	return a.Accelerators == b.Accelerators && a.IdleW == b.IdleW && a.PrefillW == b.PrefillW && slices.Equal(a.Decode, b.Decode)
+}
+
 // adoptInstances scatters them, so that those a cut wakes are on different machines and one failure takes few.
+// It moves them into that order in memory too, or a large fleet's step would be mostly waiting for memory.
 func (p *pool) adoptInstances() {
 	slices.SortFunc(p.instances, func(a, b *instance) int { return cmp.Compare(a.slot.Scattered(), b.slot.Scattered()) })
 	counts, most := map[string]int{}, 0
-	for _, i := range p.instances {
+	inOrder := make([]instance, len(p.instances))
+	for at, i := range p.instances {
+		inOrder[at] = *i
+		p.instances[at], i.machine.instances[i.slot-i.machine.firstSlot] = &inOrder[at], &inOrder[at]
 		name := i.spec.Profile.Name
 		if counts[name]++; counts[name] > most {
 			most, p.typical = counts[name], i.spec.Profile
