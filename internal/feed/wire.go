@@ -142,19 +142,47 @@ func checkFormat(theirs int) error {
 }
 
 var (
-	deflaters = sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.DefaultCompression)) }}
+	deflaters = newDeflaterPool(flate.DefaultCompression)
 	// A plan has few kinds of byte and few long repeats. Searching for repeats gains nothing, and takes 14 ms at 50,000 slots.
-	planDeflaters = sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.HuffmanOnly)) }}
+	planDeflaters = newDeflaterPool(flate.HuffmanOnly)
 	inflaters     = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 )
+
+// deflaterPool holds as many compressors as were ever busy at once. Each is
+// nearly 1 MB, and a sync.Pool would in time hold one for every core.
+type deflaterPool struct {
+	level int
+	idle  chan *flate.Writer
+}
+
+func newDeflaterPool(level int) deflaterPool {
+	const mostIdle = 8
+	return deflaterPool{level, make(chan *flate.Writer, mostIdle)}
+}
+
+func (p *deflaterPool) get() *flate.Writer {
+	select {
+	case deflater := <-p.idle:
+		return deflater
+	default:
+		return must(flate.NewWriter(nil, p.level))
+	}
+}
+
+func (p *deflaterPool) put(deflater *flate.Writer) {
+	select {
+	case p.idle <- deflater:
+	default:
+	}
+}
 
 // pack encodes and compresses a value.
 func pack(value any) []byte { return packWith(&deflaters, value) }
 
-func packWith(deflaters *sync.Pool, value any) []byte {
+func packWith(deflaters *deflaterPool, value any) []byte {
 	var packed bytes.Buffer
-	deflater, _ := deflaters.Get().(*flate.Writer)
-	defer deflaters.Put(deflater)
+	deflater := deflaters.get()
+	defer deflaters.put(deflater)
 	deflater.Reset(&packed)
 	must(deflater.Write(encode(value)))
 	must(0, deflater.Close())

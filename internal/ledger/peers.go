@@ -126,7 +126,8 @@ func (p *peers) transport(generation uint64) *raft.NetworkTransport {
 	s := &stream{inbox: newInbox(p.ctx, p.cfg.Name), peers: p, generation: generation}
 	p.raft.Store(s)
 	return raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream: s, Logger: raftLogger(p.cfg.Log), MaxPool: 3, Timeout: peerTimeout,
+		Stream: s, Logger: raftLogger(p.cfg.Log), Timeout: peerTimeout,
+		MaxPool:                 2, // For heartbeats and for entries. Each holds 256 KB at both ends.
 		MaxRPCsInFlight:         1, // A pipeline would go around the guard.
 		MsgpackUseNewTimeFormat: true,
 	})

@@ -100,7 +100,8 @@ func NewStandalone(flags Flags, clockScale float64) (*Node, error) {
 	}
 	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.Name)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	// The page is small, and compressing it would in time keep 1 MB for every core.
+	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.Mux.HandleFunc("GET /readyz", n.serveReady)
 	return n, nil
