@@ -32,9 +32,26 @@ At three times capacity every scrap of slack is taken as it appears, and a short
 The last is shipped. At first it applied always, and at the start of an overload it refused requests on instances that were
 under half their limits. Now the test of deadlines applies it only above 70% of the prompt limit.
 
-It does not help Mooncake's prompts of 16,000 tokens and more, which are almost all refused at three times capacity. A prompt of
-100,000 tokens stalls an engine for 7 s. To have that much slack an instance must take nothing for over 3 s, while it is nearly idle and short requests are
-being turned away. We chose not to refuse work that fits. At ordinary load those prompts find an empty instance.
+That does not help Mooncake's prompts of 16,000 tokens and more. One of 100,000 stalls an engine for 7 s, and to have that much slack an instance
+must take nothing for over 3 s. It is then nearly idle, and a short request that is refused meanwhile is refused needlessly. So someone else must serve the short ones.
+The table gives the share admitted by prompt length, on `overload-mooncake` at a tenth of Larkspur, seed 1. Nobody was late in any of them.
+
+| Rule | Under 4k | 4 to 8k | 8 to 16k | 16 to 32k | 32 to 64k | Over 64k | Refused needlessly | Tokens/s an instance |
+|---|---|---|---|---|---|---|---|---|
+| None | 89% | 89% | 69% | 15% | 0 | 0 | 84 | 506 |
+| An instance that refuses a long prompt saves up for the next, and refuses all shorter ones | 76% | 76% | 53% | 23% | 11% | 8% | 3,128 | 439 |
+| It still takes a short one that has nowhere else to go | 93% | 87% | 43% | 24% | 2% | 0 | 540 | 483 |
+| And between such turns it takes only short ones | 100% | 95% | 17% | 21% | 15% | 3% | 61 | 469 |
+| Only when short ones are running out of room, and turns only after a router has refused someone | 100% | 95% | 18% | 16% | 14% | 6% | 26 | 464 |
+
+The last is shipped (`core/admit/turn.go`). What starved the long prompts was not the short ones, which need under a third of the pool, but those of
+8,000 to 16,000 tokens. They took the room of the short ones, which then broke into every instance that was saving.
+
+- **Fairness costs requests.** One huge prompt takes the room of ten middling ones. At half that rate, prompts over 32,000 tokens went from
+  19% and 1% admitted to 45% and 25%, refusals from 10% of requests to 19%, and output fell by 11%.
+- **A last resort is no sign of overload.** Turns first began whenever a busy gate refused one. That changed runs in which nobody was refused,
+  and at the edge of overload it tripled refusals (72 to 202). Only a router knows that a request was turned away, so its offers now say so for 5 s. Runs with no refusal are identical to before.
+- Short prompts are still favoured: all of them are served before the rest share what is left.
 
 ## KV memory, when lengths are unknown
 

@@ -75,7 +75,7 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, leastWaitS f
 				continue
 			}
 		}
-		offer.Index, offer.Overflow, offer.LastResort = candidate.Index, candidate.Overflow, candidate.LastResort
+		offer.Index, offer.Overflow, offer.LastResort, offer.Overloaded = candidate.Index, candidate.Overflow, candidate.LastResort, candidate.Overloaded
 		rt.mu.Unlock()
 		hold, reply, err := c.offer(addressOf(candidate.Member), offer, leastWaitS)
 		rt.mu.Lock()

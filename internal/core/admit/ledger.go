@@ -32,6 +32,8 @@ type Offer struct {
 	PlanVersion plan.Version
 	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.
 	LastResort bool
+	// Overloaded is set when the router has just had to refuse a request. Long prompts then get turns.
+	Overloaded bool
 }
 
 // Ledger is the exact account of what one instance has been given.
@@ -52,6 +54,7 @@ type Ledger struct {
 	profile model.Profile
 	targets fleet.Targets
 	starved starved
+	turn    turn
 	slab    slab
 	serial  uint64
 }
@@ -127,18 +130,30 @@ func (l *Ledger) Offer(nowS float64, offer Offer, current plan.Held, seat plan.S
 	if !offer.Recovery && nowS < l.yieldUntilS && len(l.tickets) > 0 {
 		return nil, l.yieldFor
 	}
+	if l.outOfTurn(nowS, &candidate, offer.LastResort) {
+		return nil, fleet.RefusedPrefill
+	}
 	if refusal := l.fit(nowS, &candidate, offer.LastResort); refusal != fleet.Admitted {
-		if offer.Recovery && offer.LastResort && refusal.Overload() {
-			l.yieldUntilS, l.yieldFor = nowS+yieldS, refusal
-		}
-		if refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory {
-			l.starved.note(nowS, candidate.prefillTokens())
-		}
+		l.noteRefusal(nowS, &offer, &candidate, refusal)
 		return nil, refusal
 	}
+	l.turn.take(nowS, &candidate)
 	ticket := l.slab.keep(candidate)
 	l.enter(ticket)
 	return ticket, fleet.Admitted
+}
+
+// noteRefusal has the instance keep room for the like of a request that found none.
+func (l *Ledger) noteRefusal(nowS float64, offer *Offer, refused *Ticket, refusal fleet.Refusal) {
+	if offer.Recovery && offer.LastResort && refusal.Overload() {
+		l.yieldUntilS, l.yieldFor = nowS+yieldS, refusal
+	}
+	if refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory {
+		l.starved.note(nowS, refused.prefillTokens())
+		if offer.LastResort && offer.Overloaded {
+			l.offerTurn(nowS, refused)
+		}
+	}
 }
 
 func (l *Ledger) enter(t *Ticket) {

@@ -188,3 +188,13 @@ func TestLargeSitesGiveEachRouterItsOwnSubset(t *testing.T) {
 		require.InDelta(t, 20, count, 14, name)
 	}
 }
+
+func TestOffersSayWhenTheirPoolHasJustRefusedSomeone(t *testing.T) {
+	placer, _ := site(1, 3, plan.Open)
+	offers, _ := exhaust(placer, Request{Class: fleet.ClassLarge}, fleet.RefusedPrefill)
+	assert.False(t, offers[len(offers)-1].Overloaded)
+	assert.True(t, first(t, placer, Request{Class: fleet.ClassLarge}).Overloaded)
+	assert.False(t, first(t, placer, Request{Class: fleet.ClassSmall}).Overloaded)
+	later, _ := placer.Begin(nowS+overloadedS, Request{Class: fleet.ClassLarge}).Next(nowS + overloadedS)
+	assert.False(t, later.Overloaded)
+}

@@ -40,6 +40,8 @@ type Placer struct {
 	loadsAtS float64
 	lanes    [fleet.PoolCount]lanes
 	affinity affinity
+
+	overloadedUntilS [fleet.PoolCount]float64
 }
 
 type gate struct {

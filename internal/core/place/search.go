@@ -41,6 +41,8 @@ type Candidate struct {
 	Overflow bool
 	// LastResort says that the request may be refused altogether if this offer is.
 	LastResort bool
+	// Overloaded says that requests for its pool have just been refused altogether.
+	Overloaded bool
 }
 
 // A source is where one attempt draws its candidate from.
@@ -79,6 +81,9 @@ const guestLoad = plan.FullLoad / 4 * 3
 
 // maxBusyGates ends a search: when so many are short of CPU, more offers only take more of it.
 const maxBusyGates = 6
+
+// overloadedS is how long a pool counts as overloaded after a request found no room in it.
+const overloadedS = 5.0
 
 // Search is one request's sequence of offers.
 type Search struct {
@@ -141,12 +146,16 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		if chosen := s.draw(nowS, step); chosen != nil {
 			candidate := s.offer(nowS, chosen, step.source >= fromOverflow)
 			candidate.LastResort = step.source >= fromEmptiest
+			candidate.Overloaded = nowS < s.placer.overloadedUntilS[s.pool]
 			return candidate, true
 		}
 	}
 	if s.flexible() && !s.guest {
 		s.pool, s.guest, s.next = s.pool.Other(), true, 0
 		return s.Next(nowS)
+	}
+	if s.refusal.Overload() && s.request.Recovery == nil {
+		s.placer.overloadedUntilS[s.request.Class.Home()] = nowS + overloadedS
 	}
 	return Candidate{}, false
 }

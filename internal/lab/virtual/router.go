@@ -124,7 +124,7 @@ func (r *request) offerNext() {
 	}
 	offer := admit.Offer{
 		Class: r.Class, PromptTokens: r.PromptTokens, MaxTokens: max(r.arrival.MaxTokens-r.Tokens, 0), Choices: 1, Generated: r.Tokens,
-		FirstLeftS: r.firstLeftS(), Overflow: candidate.Overflow, LastResort: candidate.LastResort,
+		FirstLeftS: r.firstLeftS(), Overflow: candidate.Overflow, LastResort: candidate.LastResort, Overloaded: candidate.Overloaded,
 		Recovery: r.served != nil, PlanVersion: from.held.Version(),
 	}
 	thereS, backS := w.delayS(&from.node, &in.machine.node), w.delayS(&from.node, &in.machine.node)
