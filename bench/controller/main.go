@@ -31,6 +31,7 @@ var (
 	shard        = pflag.Int("shard", -1, "run that copy of the fleet against the site in --dir; the benchmark passes this to itself")
 	relays       = pflag.Int("relays", 8, "relay-only controllers, beside the three that vote")
 	cores        = pflag.Int("cores", 8, "GOMAXPROCS of each controller")
+	crowd        = pflag.Int("crowd", 0, "also start this many handshakes with each voter at the same instant, as separate machines could")
 	measureFor   = pflag.Duration("for", time.Minute, "how long to measure; the cut is called half way")
 	keep         = pflag.String("dir", "", "where to keep the controllers' logs (default: a temporary directory)")
 )
@@ -136,6 +137,11 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 
 	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
+	}
+	if *crowd > 0 {
+		if err := dialAtOnce(ctx, site, fleet); err != nil {
+			return err
+		}
 	}
 	if err := reconnectAll(ctx, site, fleet); err != nil {
 		return err

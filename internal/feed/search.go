@@ -10,7 +10,7 @@ import (
 // search cannot feed itself, whatever shows overload slows the search down.
 const (
 	// Dials overlap, since a paused hub accepts connections and then says nothing. One has overlapS to
-	// itself while the node may yet move before it is taken for silent, and otherwise unhurriedOverlapS.
+	// itself if the node has only just lost its hub, and may yet move before it is missed. Else it has unhurriedOverlapS.
 	overlapS, unhurriedOverlapS = 0.15, 1.0
 	// After a handshake, a node keeps its stream for restFactor times as long as that took, up to longestRestS.
 	restFactor, longestRestS = 8, 5.0
@@ -81,7 +81,7 @@ func (s *search) next(nowS float64, addresses *[]string, current *link) (string,
 			s.dueS += s.waitS * rand.Float64()
 		}
 	}
-	if nowS < s.earliestS(current.open()) {
+	if nowS < s.earliestS(nowS, current) {
 		return "", false
 	}
 	for range *addresses {
@@ -98,12 +98,16 @@ func (s *search) next(nowS float64, addresses *[]string, current *link) (string,
 }
 
 // earliestS is when the next dial may start. Each one under way puts it off further.
-func (s *search) earliestS(streaming bool) float64 {
-	crowding := float64(len(s.dialling) * len(s.dialling))
-	if streaming {
-		return max(s.dueS, s.dialledAtS+overlapS*crowding, s.restUntilS)
+func (s *search) earliestS(nowS float64, current *link) float64 {
+	underWay := float64(len(s.dialling))
+	gapS := unhurriedOverlapS * underWay
+	if current != nil && nowS-current.last.Load().atS < deadS {
+		gapS = overlapS * underWay * underWay
 	}
-	return max(s.dueS, s.dialledAtS+unhurriedOverlapS*crowding)
+	if current.open() {
+		return max(s.dueS, s.dialledAtS+gapS, s.restUntilS)
+	}
+	return max(s.dueS, s.dialledAtS+gapS)
 }
 
 // finish takes the end of a dial. One that failed earns no rest, so a dead hub does not slow the way to a live one.

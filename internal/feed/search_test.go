@@ -68,6 +68,23 @@ func TestOnlyASlowHandshakeHoldsUpTheSearch(t *testing.T) {
 	}
 }
 
+func TestSecondDialComesSoonOnlyIfTheHubWasJustLost(t *testing.T) {
+	lost, _ := newSite(t).muteLink()
+	lost.close()
+	secondDialAfterS := func(startS float64, current *link) float64 {
+		hunt, hubs, nowS := newSearch(), &[]string{"a", "b"}, startS
+		for ; len(hunt.dialling) < 2; nowS += 0.01 {
+			if address, dials := hunt.next(nowS, hubs, current); dials {
+				hunt.dialling[address] = func() {}
+			}
+		}
+		return nowS - startS
+	}
+	assert.InDelta(t, overlapS, secondDialAfterS(0, lost), 0.03)
+	assert.InDelta(t, unhurriedOverlapS, secondDialAfterS(deadS, lost), 0.03)
+	assert.InDelta(t, unhurriedOverlapS, secondDialAfterS(0, nil), 0.03)
+}
+
 func TestSlowHandshakeIsSeenThrough(t *testing.T) {
 	s := newSite(t)
 	hub, listener := NewHub(s.options(pki.Controller, "root")), s.listen()
