@@ -14,7 +14,8 @@ import (
 // patienceS is how long after its last token was due a request is given up as lost.
 const patienceS = 60
 
-// ask sends one request and follows it to its end.
+// ask sends one request and follows it to its end. It is timed from when it was
+// due, so that a generator which falls behind cannot flatter the site.
 func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Request {
 	target := g.Targets[arrival.Class]
 	result := record.Request{
@@ -28,7 +29,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 
 	body, tag := chatBody(arrival, result.ID, g.Sampled)
 	checker := answer{result: &result, perTokenS: target.PerTokenS(), tag: tag, tagSet: !g.Sampled}
-	result.SentS = g.nowS()
+	result.SentS = arrival.AtS
 	err := g.stream(ctx, body, &checker)
 	result.EndS = g.nowS()
 	if routers := visited.routers(); len(routers) > 0 {

@@ -105,6 +105,7 @@ func TestGeneratorRecordsItsShard(t *testing.T) {
 	assert.Equal(t, 1, book.requests[7].Router, "it never was on the dead router")
 	assert.Equal(t, 4, book.account.Sent)
 	assert.Equal(t, 4, book.account.SentBehind, "the run started 5 s ago")
+	assert.GreaterOrEqual(t, first.FirstS, 5.0, "the wait to be sent counts as latency")
 }
 
 func TestAnAnswerThatNeverEndsIsLost(t *testing.T) {
