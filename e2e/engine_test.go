@@ -232,8 +232,6 @@ func (s tappedSite) testBadInput(t *testing.T) {
 		{s.APIKey, with("large", "hi", `,"model":"small"`), 400, "appears twice"},
 		{s.APIKey, with("large", "hi", `,"max_tokens":-1`), 400, "max_tokens"},
 		{s.APIKey, with("large", "hi", `,"x":`+strings.Repeat("[", 100000)), 400, "deeper than"},
-		{s.APIKey, with("large", strings.Repeat("word", 140000), ""), 400, "context"},
-		{s.APIKey, with("flex", strings.Repeat("word", 140000), `,"stream":true`), 400, "context"},
 		{s.APIKey, with("large", strings.Repeat("x", chat.MaxBodyBytes), ""), 413, "limit of 16 MiB"},
 	} {
 		code, reply := call(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", test.key, test.body)
@@ -241,6 +239,12 @@ func (s tappedSite) testBadInput(t *testing.T) {
 		assert.Contains(t, gjson.Get(reply, "error.message").Str, test.cause)
 	}
 	assert.Empty(t, s.tap.runs("bad"))
+	// Only an engine can tell that a prompt is too long.
+	for model, more := range map[string]string{"large": "", "flex": `,"stream":true`} {
+		code, reply := call(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, with(model, strings.Repeat("word", 140000), more))
+		assert.Equal(t, http.StatusBadRequest, code, reply)
+		assert.Equal(t, chat.CodePastContext, gjson.Get(reply, "error.code").Str)
+	}
 }
 
 func TestASilentEngineIsReplaced(t *testing.T) {

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -11,10 +10,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/node"
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
-
-// voterGCPercent trades memory for fewer collections. A leader's heap is small and its
-// reports are all garbage, and a collection slows any plan that it overlaps.
-const voterGCPercent = 300
 
 func newController() *cobra.Command {
 	var flags node.Flags
@@ -41,7 +36,7 @@ a relay's certificate.`,
 				return err
 			}
 			if raftAddress != "" && os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(voterGCPercent)
+				go paceCollector(cmd.Context())
 			}
 			ctx := cmd.Context()
 			var listeners controller.Listeners
