@@ -182,6 +182,7 @@ func (in *instance) heard(nowS float64, r *run, tokens int) {
 	in.heardS = in.gate.Strain.AwakeS()
 	in.ledger.Tokens(nowS, r.ticket, tokens)
 	if r.tokens == 0 && tokens > 0 {
+		in.ledger.Counted(r.ticket, r.answer.PromptTokens())
 		in.unproven--
 		in.trial = min(in.trial+1, math.MaxInt32-1)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -46,7 +47,11 @@ type header struct {
 type block struct {
 	header
 	offset int64 // of the contents
+	// ids has a hash for each command, so that a new id costs no reading.
+	ids []uint32
 }
+
+func hashOfID(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 
 // takeOlder takes one block's worth of rows out of a state, if it has that many to spare.
 func takeOlder(s *command.State) (older contents, enough bool) {
@@ -112,13 +117,17 @@ func (a archive) withPacked(cfg Config, h header, packed io.Reader) (_ archive, 
 	if err = binary.Write(end, binary.BigEndian, h); err == nil {
 		_, err = io.CopyN(end, packed, h.Bytes)
 	}
+	added := block{header: h, offset: a.size() + int64(binary.Size(h))}
+	if err == nil && h.ToMS == 0 {
+		added.ids, err = grown.readIDs(added)
+	}
 	if err != nil {
 		if a.file == nil {
 			grown.close()
 		}
 		return a, err
 	}
-	grown.blocks = append(grown.blocks, block{h, a.size() + int64(binary.Size(h))})
+	grown.blocks = append(grown.blocks, added)
 	return grown, nil
 }
 
@@ -146,6 +155,14 @@ func (a archive) read(b block) (rows contents, err error) {
 		return rows, err
 	}
 	return rows, json.Unmarshal(text, &rows)
+}
+
+func (a archive) readIDs(b block) (ids []uint32, err error) {
+	rows, err := a.read(b)
+	for _, c := range rows.Retired {
+		ids = append(ids, hashOfID(c.ID))
+	}
+	return ids, err
 }
 
 func (a archive) close() {

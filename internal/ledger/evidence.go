@@ -34,31 +34,31 @@ func (l *Ledger) Record(from, to time.Time, limit int) (found command.Record, ne
 	return found, next, nil
 }
 
-// Command returns the latest command with an id, even a retired one, or command.ErrNotFound.
-func (l *Ledger) Command(id string) (command.Command, error) {
+// Command returns the command with an id, even a retired one, or command.ErrNotFound.
+func (l *Ledger) Command(id string) (found command.Command, err error) {
+	if l.View(func(s *command.State) { found, err = s.Find(id) }); err != nil {
+		return l.retired(id)
+	}
+	return found, nil
+}
+
+func (l *Ledger) retired(id string) (command.Command, error) {
 	l.machine.mu.RLock()
-	found, err := l.machine.state.Find(id)
-	archived, retired := l.machine.archive, l.machine.state.Retired
+	archived, newest := l.machine.archive, l.machine.state.Retired
 	l.machine.mu.RUnlock()
-	if err == nil {
-		return found, nil
-	}
-	if found, err = findAmong(retired, id); err == nil {
-		return found, nil
-	}
-	for _, b := range slices.Backward(archived.blocks) {
-		if b.ToMS != 0 {
-			continue
-		}
-		rows, readErr := archived.read(b)
-		if readErr != nil {
-			return found, fmt.Errorf("cannot read older commands from %s: %w", l.cfg.Dir, readErr)
-		}
-		if found, err = findAmong(rows.Retired, id); err == nil {
-			break
+	hash := hashOfID(id)
+	for _, b := range archived.blocks {
+		if slices.Contains(b.ids, hash) {
+			rows, err := archived.read(b)
+			if err != nil {
+				return command.Command{}, fmt.Errorf("cannot read older commands from %s: %w", l.cfg.Dir, err)
+			}
+			if found, err := findAmong(rows.Retired, id); err == nil {
+				return found, nil
+			}
 		}
 	}
-	return found, err
+	return findAmong(newest, id)
 }
 
 func findAmong(commands []command.Command, id string) (command.Command, error) {

@@ -170,3 +170,17 @@ func BenchmarkStandingCeiling(b *testing.B) {
 	require.NoError(b, l.machine.Restore(body))
 	b.ReportMetric(time.Since(began).Seconds(), "restore-s")
 }
+
+func TestARetiredCommandDoesNotRunAgain(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		leader, _ := c.startAll()
+		first, m := c.submit(leader, "a"), c.member(leader).machine
+		m.mu.Lock()
+		m.state.Retired, m.state.Commands, m.state.Running = m.state.Commands, nil, nil
+		m.mu.Unlock()
+		again, err := c.member(leader).Apply(t.Context(), submission("a"))
+		require.NoError(t, err)
+		assert.Equal(t, command.Result{Command: first, Repeat: true}, again)
+		assert.Empty(t, c.ids(leader))
+	})
+}

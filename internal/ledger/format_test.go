@@ -49,6 +49,8 @@ func TestEveryStoredFormatStillOpens(t *testing.T) {
 					retired, err := c.member("c0").Command("retired")
 					require.NoError(t, err)
 					assert.Equal(t, "ana", retired.By)
+					_, err = c.member("c0").Apply(t.Context(), submission("retired"))
+					assert.ErrorIs(t, err, command.ErrConflict)
 				}
 			})
 		})

@@ -144,6 +144,14 @@ func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result
 	if _, leading := l.Leading(); !leading {
 		return command.Result{}, ErrNotLeader
 	}
+	if entry.Submit != nil {
+		// The rules do not know a retired command. One that they do know is answered after a commit, as ever.
+		if known, err := l.retired(entry.Submit.ID); err == nil {
+			return known.Resubmit(*entry.Submit)
+		} else if !errors.Is(err, command.ErrNotFound) {
+			return command.Result{}, err
+		}
+	}
 	return l.apply(ctx, l.joined.Load(), entry)
 }
 

@@ -121,6 +121,9 @@ func (c *call) begin() (*source, *chat.Error) {
 			return from, err
 		}
 	}
+	if c.accepted && !c.enter(claimedRepeatsFactor*c.apiKey.MaxConcurrent) {
+		return nil, chat.Interrupted("this API key is far past its cap of concurrent requests: repeat this one later")
+	}
 	if c.accepted {
 		return c.restart()
 	}

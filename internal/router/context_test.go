@@ -60,3 +60,10 @@ func TestATrimmingTemplateRepeatsNoSpaceAfterAFailure(t *testing.T) {
 	assert.NotContains(t, r.text, "  ")
 	assert.EqualValues(t, 2, s.runs.Load())
 }
+
+func TestAGateBelievesItsEnginesCountOfAPrompt(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	defer s.holdAll()()
+	s.send(ask{extra: map[string]any{"counted": 10_000_000}}).readTo(1)
+	s.send(ask{}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+}

@@ -119,6 +119,9 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer e.count()()
+	if counted := body.Get("counted"); counted.Exists() {
+		send(`{"choices":[],"usage":{"prompt_tokens":%d,"completion_tokens":0}}`, counted.Int())
+	}
 	current, tag := run{Request: r, engine: e, number: int(e.site.runs.Add(1)), body: body}, rand.Text()[:4]
 	if body.Get("continue_final_message").Bool() {
 		sent := strings.Fields(body.Get("messages.@reverse.0.content").Str)

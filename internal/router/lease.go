@@ -18,6 +18,9 @@ const (
 	renewS = 0.5
 	// settleS lets a place that a request has just given back reach the gates that count it.
 	settleS = 0.02
+	// A request that only says that it was accepted cannot be refused, nor always be disproved. Honest
+	// ones are at most a cap's worth, beside a cap's worth of others, so this bounds only forgeries.
+	claimedRepeatsFactor = 2
 )
 
 // enter takes a place under the API key's cap, if it has one, and reports

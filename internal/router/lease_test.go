@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/ebbgate/ebbgate/internal/auth"
 	"github.com/ebbgate/ebbgate/internal/chat"
 )
@@ -25,4 +27,20 @@ func TestAKeysCapOutlivesItsCountingGates(t *testing.T) {
 		m.start()
 		s.send(ask{tenant: 1, router: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
 	}
+}
+
+// Gates that have just started cannot tell a forged repeat from one whose key they have forgotten.
+func TestForgedRepeatsStopAtTwiceTheCap(t *testing.T) {
+	s := newSite(t, layout{machines: 3, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	release := make(chan struct{})
+	defer close(release)
+	s.setScript(func(r run, k int) step {
+		if k == 2*r.number {
+			r.await(release)
+		}
+		return emit
+	})
+	first := s.send(ask{tenant: 1, key: "true"}).readTo(1)
+	assert.Equal(t, http.StatusOK, s.send(ask{tenant: 1, key: "forged", after: first}).StatusCode)
+	s.send(ask{tenant: 1, key: "forged again", after: first}).requireError(t, http.StatusBadGateway, chat.CodeInterrupted)
 }

@@ -288,3 +288,21 @@ func TestNoOrderOfCallsLeaksRoom(t *testing.T) {
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 1000, MaxTokens: 10, FirstLeftS: 20}))
 	assert.EqualValues(t, 1, r.Load())
 }
+
+func TestMemoryFollowsTheEnginesCountOfAPrompt(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	dense := admit.Offer{PromptTokens: 40_000}
+	for range 4 {
+		require.Equal(t, fleet.Admitted, r.start(dense, 400))
+	}
+	require.Equal(t, fleet.Admitted, r.refusal(dense))
+	for _, ticket := range r.running {
+		r.Counted(ticket, 100_000)
+	}
+	assert.Equal(t, fleet.RefusedMemory, r.refusal(dense))
+	for _, ticket := range r.running {
+		r.Finish(r.nowS, ticket)
+	}
+	r.start(admit.Offer{PromptTokens: 10}, 1)
+	assert.Less(t, r.Load(), plan.FullLoad/10, "the corrections left with their requests")
+}

@@ -74,7 +74,7 @@ type totals struct {
 func (s *totals) add(t *Ticket, sign int) {
 	s.sequences += sign * int(t.sequences)
 	s.generated += sign * int(t.resumedAt+t.tokens)
-	s.promptTokens += sign * int(t.promptTokens)
+	s.promptTokens += sign * int(t.promptTokens+t.missedTokens)
 	s.byClass[t.class] += int32(sign)
 	if t.maxTokens > 0 {
 		s.bounded += sign * int(t.sequences)
@@ -235,6 +235,15 @@ func (l *Ledger) Tokens(nowS float64, t *Ticket, count int) {
 	t.lastS = nowS
 	t.late = t.late || nowS > t.nextDueS()
 	l.observer.decoded(count)
+}
+
+// Counted corrects a request's memory by the engine's own count of its prompt.
+func (l *Ledger) Counted(t *Ticket, promptTokens int) {
+	if t.stage != gone {
+		l.add(t, -1)
+		t.missedTokens = int32(min(promptTokens, mostTokens)) - t.promptTokens
+		l.add(t, 1)
+	}
 }
 
 // Finish frees the room of an answer that ended, or that its client stopped.

@@ -93,7 +93,7 @@ func (t *Ticket) kvTokens(answerTokens float64) float64 {
 	if t.maxTokens > 0 && float64(t.maxTokens) < answerTokens {
 		answerTokens = float64(t.maxTokens)
 	}
-	return float64(t.promptTokens) + answerTokens*float64(t.sequences)
+	return float64(t.promptTokens+t.missedTokens) + answerTokens*float64(t.sequences)
 }
 
 func (l *Ledger) memoryFits(candidate *Ticket, share float64, lastResort bool) bool {

@@ -20,7 +20,8 @@ type Ticket struct {
 	sequences                int32
 	// tokens counts those received, over all sequences. resumedAt is how many an earlier engine made.
 	tokens, resumedAt int32
-	promptTokens      int32
+	// promptTokens is the router's estimate, which sets deadlines. The engine counted missedTokens more.
+	promptTokens, missedTokens int32
 	// maxTokens bounds the whole answer. 0 is no bound.
 	maxTokens            int32
 	firstDueS, perTokenS float64

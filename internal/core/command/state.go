@@ -9,7 +9,7 @@ import (
 
 // The bounds on a State.
 const (
-	// MaxCommands is how many the rules know of. The oldest finished ones are retired, and their ids are free again.
+	// MaxCommands is how many the rules know of. The oldest finished ones are retired. The ledger keeps their ids from running again.
 	MaxCommands = 2000
 	// MaxOpen is how many may be open before no more can be scheduled. One that starts now is always taken.
 	MaxOpen = 500
@@ -109,10 +109,7 @@ func (s *State) submit(e Entry) (Result, error) {
 		return Result{}, err
 	}
 	if known := s.find(request.ID); known != nil {
-		if !reflect.DeepEqual(known.Request, request) {
-			return Result{}, conflict("the id %q was already used for a different command", request.ID)
-		}
-		return Result{Command: *known, Repeat: true}, nil
+		return known.Resubmit(request)
 	}
 	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Outcome: Scheduled, Start: e.At}
 	if !request.StartAt.IsZero() {
@@ -136,6 +133,15 @@ func (s *State) submit(e Entry) (Result, error) {
 		s.start(recorded, e)
 	}
 	return Result{Command: *recorded}, nil
+}
+
+// Resubmit answers a request that has the command's id.
+func (c Command) Resubmit(request Request) (Result, error) {
+	request.StartAt = request.StartAt.UTC()
+	if !reflect.DeepEqual(c.Request, request) {
+		return Result{}, conflict("the id %q was already used for a different command", request.ID)
+	}
+	return Result{Command: c, Repeat: true}, nil
 }
 
 // check says why a new command cannot be recorded.
