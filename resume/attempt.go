@@ -18,7 +18,7 @@ const (
 	// to see, and the probe that confirms it gets the rest less one look of slack.
 	looksPerNotice = 5
 	probeLooks     = 2
-	// stallLooks of silence end a stream even if its router answers probes, as behind
+	// stallLooks of silence end a stream even if its router answers probes promptly, as behind
 	// a balancer. Routers send heartbeats, so only a dead connection is this quiet.
 	stallLooks = 12
 )
@@ -100,9 +100,12 @@ func (a *attempt) watch(base http.RoundTripper, look time.Duration) {
 			seen, silentLooks = reads, 0
 			continue
 		}
-		silentLooks++
+		found := a.router.check(base, look/2, probeLooks*look)
+		if found == prompt { // leaving a slow router would only give it, or this process, more to do
+			silentLooks++
+		}
 		stalled := silentLooks >= stallLooks && a.open.Load()
-		if (stalled || !a.router.responds(base, look/2, probeLooks*look)) && a.reads.Load() == seen {
+		if (stalled || found == silent) && a.reads.Load() == seen {
 			a.stop(errSilent)
 		}
 	}

@@ -45,7 +45,7 @@ func (c *call) firstReady(candidates []*router) *router {
 	verdicts := make(chan *router, len(candidates))
 	for _, candidate := range candidates {
 		go func() {
-			if candidate.responds(c.base, look/2, probeLooks*look) && !candidate.failed.Load() {
+			if candidate.check(c.base, look/2, probeLooks*look) != silent && !candidate.failed.Load() {
 				verdicts <- candidate
 			} else {
 				verdicts <- nil

@@ -23,8 +23,18 @@ type router struct {
 
 	probing  sync.Mutex
 	probedAt time.Time
-	answered bool
+	verdict  verdict
 }
+
+// verdict is what a probe found.
+type verdict int
+
+const (
+	silent verdict = iota
+	// slow is a router that is alive, but it, the network or this process is behind.
+	slow
+	prompt
+)
 
 func newRouter(address string) (*router, error) {
 	base, err := url.Parse(address)
@@ -41,15 +51,15 @@ func (r *router) at(path, query string) *url.URL {
 	return &target
 }
 
-// responds reports whether the router answers at all, which tells a hung router from a slow
+// check probes the router, which tells a hung router from a slow
 // answer. Callers share a verdict that is no older than fresh, so a thousand quiet streams cost one probe.
-func (r *router) responds(base http.RoundTripper, fresh, timeout time.Duration) bool {
+func (r *router) check(base http.RoundTripper, fresh, timeout time.Duration) verdict {
 	r.probing.Lock()
 	defer r.probing.Unlock()
 	if time.Since(r.probedAt) > fresh {
 		r.probe(base, timeout)
 	}
-	return r.answered
+	return r.verdict
 }
 
 // recheck probes a failed router in the background, so that no request has to find out whether it is back.
@@ -75,10 +85,18 @@ func (r *router) probe(base http.RoundTripper, timeout time.Duration) {
 	r.heard.Store(false)
 	response, err := base.RoundTrip(request.WithContext(ctx))
 	r.probedAt = time.Now()
-	// A router that still sends other answers is slow, not hung. And a timeout that came late was this process's own stall.
-	slow := ctx.Err() != nil && (r.heard.Load() || r.probedAt.Sub(began) > timeout+timeout/2)
-	if r.answered = err == nil || slow; slow && err != nil {
+	took := r.probedAt.Sub(began)
+	switch {
+	case err == nil && took < timeout/2:
+		r.verdict = prompt
+	case err == nil:
+		r.verdict = slow
+	// A router that still sends other answers is not hung. And a timeout that came late was this process's own stall.
+	case ctx.Err() != nil && (r.heard.Load() || took > timeout+timeout/2):
+		r.verdict = slow
 		return
+	default:
+		r.verdict = silent
 	}
 	// A router that is draining is not ready for new requests, but will finish those it has.
 	r.failed.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)
