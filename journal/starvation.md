@@ -45,7 +45,6 @@ Each row is one run of 7,113 requests, on cores of a shared 32-core AMD EPYC, wi
 | Routers (`router`, 3 other cores, 6 loops) | Before* | 4,909 | 123 | 2,078 | 3 | 3,078 | 4,720 |
 | | From 20 to 50 ms* | 5,142 | 1,971 | 0 | 0 | 84 | 3,417 |
 | Routers, with 9 other cores | **From 10 to 30 ms** | 4,543 | 2,570 | 0 | 0 | 0 | 61 |
-ALL3
 
 \* The load generator fell behind too, so these runs' lateness is not only Ebbgate's. The third row therefore does not show whether taking lag from the first token's time helps by itself.
 
