@@ -14,7 +14,7 @@ Every timeout took slowness for death, and every verdict of death made more work
 2. A slow router took its own backlog for the gates' silence, decided that it was cut off, and handed its answers back.
 3. Clients took the slow router for a hung one and left it for another, which was as slow. After 30 s of that they gave up.
 
-Of 2,078 failures with starved routers, 1,744 were "the router has gone silent", and 299 or more "most gates do not answer". We had expected the router's own limits,
+Of 2,078 failures with starved routers, 1,744 were "the router has gone silent", and about 300 "most gates do not answer". We had expected the router's own limits,
 six runs and 20 s, to be the cause. They were not among the common errors. The 3 requests that never ended here met the load generator's deadline,
 60 s after their last token was due. We found no deadlock, but did not have the records of the original 4.
 
@@ -45,13 +45,18 @@ Each row is one run of 7,113 requests, on cores of a shared 32-core AMD EPYC, wi
 | Routers (`router`, 3 other cores, 6 loops) | Before* | 4,909 | 123 | 2,078 | 3 | 3,078 | 4,720 |
 | | From 20 to 50 ms* | 5,142 | 1,971 | 0 | 0 | 84 | 3,417 |
 | Routers, with 9 other cores | **From 10 to 30 ms** | 4,543 | 2,570 | 0 | 0 | 0 | 61 |
+| The whole drill, on 3 cores | A client leaves any stream that is quiet for 4 s* | 5,788 | 1,310 | 11 | 4 | 44 | 4,660 |
+| | **Only if its router answers probes promptly*** | 3,944 | 3,169 | 0 | 0 | 8 | 3,360 |
 
 \* The load generator fell behind too, so these runs' lateness is not only Ebbgate's. The third row therefore does not show whether taking lag from the first token's time helps by itself.
 
 The scorer calls these refusals needless, since engines had room. A healthy node's lag is about 1 ms. A drill whose generator stalled for 0.5 s refused nothing for it.
 
+`long-answers` at a tenth, at half speed on 10 cores, is saturated again, with gates at about 40 ms of lag. Of 75,084 requests it refused 27,791, and **none failed, never ended or ran again**.
+
 ## What is still broken
 
+- That run does not pass: 25,725 requests were late, and its generators stalled for up to 4 s. It has still not run at a tenth with enough CPU.
 - With the whole drill on one core, the load generator stalls for over a minute, and most requests fail or never end, before and after. A client that cannot read cannot be served.
 - With 40 routers, 20 gates and the fault proxies on three cores, `island` at a fiftieth failed a third of its requests. The proxies are the network there, and we think that they held bytes for seconds.
   A network that slow still looks dead.
