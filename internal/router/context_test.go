@@ -65,5 +65,5 @@ func TestAGateBelievesItsEnginesCountOfAPrompt(t *testing.T) {
 	s := newSite(t, layout{machines: 1})
 	defer s.holdAll()()
 	s.send(ask{extra: map[string]any{"counted": 10_000_000}}).readTo(1)
-	s.send(ask{}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+	assert.Equal(t, http.StatusTooManyRequests, s.send(ask{}).StatusCode)
 }

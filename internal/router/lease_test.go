@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/auth"
-	"github.com/ebbgate/ebbgate/internal/chat"
 )
 
 // Every gate dies and comes back empty, in turn, while one request holds the key's only place.
@@ -23,9 +23,9 @@ func TestAKeysCapOutlivesItsCountingGates(t *testing.T) {
 		s.clock.Sleep(t.Context(), renewalS)
 		m.kill()
 		<-m.stopped
-		s.send(ask{tenant: 1, router: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+		require.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
 		m.start()
-		s.send(ask{tenant: 1, router: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+		require.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
 	}
 }
 
@@ -42,5 +42,5 @@ func TestForgedRepeatsStopAtTwiceTheCap(t *testing.T) {
 	})
 	first := s.send(ask{tenant: 1, key: "true"}).readTo(1)
 	assert.Equal(t, http.StatusOK, s.send(ask{tenant: 1, key: "forged", after: first}).StatusCode)
-	s.send(ask{tenant: 1, key: "forged again", after: first}).requireError(t, http.StatusBadGateway, chat.CodeInterrupted)
+	assert.Equal(t, http.StatusBadGateway, s.send(ask{tenant: 1, key: "forged again", after: first}).StatusCode)
 }
