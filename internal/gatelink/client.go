@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/socket"
 	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
@@ -88,7 +89,7 @@ func (c *Client) Open(ctx context.Context, gate Address) (*Stream, error) {
 		attempt.link.wire.Close()
 		return nil, fmt.Errorf("link to gate %s: %w", gate.Name, err)
 	}
-	return &Stream{mux: stream, link: attempt.link}, nil
+	return attempt.link.track(stream), nil
 }
 
 // Call opens a stream, sends request and reads the first answer into reply. It
@@ -181,16 +182,17 @@ func (c *Client) connect(gate Address) (*link, error) {
 	config.DynamicRecordSizingDisabled = true
 	dialer := *c.dialer
 	dialer.Timeout = dialTimeout
-	socket, err := dialer.DialContext(ctx, "tcp", gate.HostPort)
+	tcp, err := dialer.DialContext(ctx, "tcp", gate.HostPort)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(socket, config)
+	conn := tls.Client(socket.Quick(tcp), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
-		socket.Close()
+		tcp.Close()
 		return nil, err
 	}
-	l := &link{wire: newWire(conn)}
+	l := &link{wire: newWire(conn), opened: map[uint32]*Stream{}}
+	l.wire.arrived = l.arrived
 	if l.session, err = smux.Client(l.wire, muxConfig(routerWindowBytes)); err != nil {
 		conn.Close()
 		return nil, err

@@ -1,7 +1,6 @@
 package gatelink
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -10,10 +9,15 @@ import (
 )
 
 func eventsFrame(events Events) []byte {
-	frame := appendEvents([]byte{byte(kindEvents), 0, 0, 0, 0}, &events)
-	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-headerBytes))
+	frame, _ := encodeFrame(nil, &events) // only CBOR can fail
 	return frame
 }
+
+// taker makes a Taker of a function.
+type taker func(events *Events, mayWait bool) bool
+
+func (t taker) Take(events *Events) bool    { return t(events, true) }
+func (t taker) TakeNow(events *Events) bool { return t(events, false) }
 
 func TestEventsCutAtAnyByteComeOutUnchanged(t *testing.T) {
 	sent := []Events{
@@ -27,20 +31,22 @@ func TestEventsCutAtAnyByteComeOutUnchanged(t *testing.T) {
 	}
 	for size := 1; size <= len(stream); size++ {
 		var got []Events
-		f := follower{take: func(events *Events) bool {
+		p := parser{taker: taker(func(events *Events, mayWait bool) bool {
+			if !mayWait && len(got) == size%2 {
+				return false
+			}
+			assert.True(t, mayWait || !events.Final)
 			kept := *events
 			kept.Bytes, kept.Text, kept.Mark = slices.Clone(kept.Bytes), slices.Clone(kept.Text), slices.Clone(kept.Mark)
 			got = append(got, kept)
 			return true
-		}}
-		var err error
+		})}
 		for piece := range slices.Chunk(stream, size) {
-			require.NoError(t, err)
 			lent := slices.Clone(piece)
-			_, err = f.Write(lent)
-			clear(lent) // smux reuses its buffers
+			require.NoError(t, p.parse(lent, false))
+			clear(lent)
 		}
-		require.ErrorIs(t, err, errFollowed)
+		require.ErrorIs(t, p.parse(nil, true), errFollowed)
 		require.Equal(t, sent, got, "in pieces of %d bytes", size)
 	}
 }
@@ -51,10 +57,10 @@ func FuzzFollowerNeverPanics(f *testing.F) {
 	f.Add([]byte{byte(kindFailure), 1, 0, 0, 0, 0xff})
 	f.Add([]byte{byte(kindEvents), 255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		reader := follower{take: func(events *Events) bool {
+		p := parser{taker: taker(func(events *Events, _ bool) bool {
 			assert.LessOrEqual(t, len(events.Bytes)+len(events.Text)+len(events.Mark), len(data))
 			return true
-		}}
-		_, _ = reader.Write(data)
+		})}
+		_ = p.parse(data, true)
 	})
 }

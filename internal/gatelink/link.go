@@ -48,6 +48,44 @@ type link struct {
 	// Only the watcher's goroutine uses these.
 	silentTicks float64
 	muteTicks   int
+
+	mu sync.Mutex
+	// opened has a router's open streams.
+	opened map[uint32]*Stream
+}
+
+func (l *link) track(mux *smux.Stream) *Stream {
+	s := &Stream{mux: mux, link: l}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.opened[mux.ID()] = s
+	return s
+}
+
+func (l *link) forget(s *Stream) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.opened, s.mux.ID())
+}
+
+// arrived tells a stream that smux has taken in a frame for it.
+func (l *link) arrived(frame muxHeader) {
+	l.mu.Lock()
+	s := l.opened[frame.stream()]
+	l.mu.Unlock()
+	switch {
+	case s == nil:
+		return
+	case frame.command() == commandData:
+		s.unread.Add(int64(frame.length()))
+	case frame.command() == commandClose:
+		s.finished.Store(true)
+	default:
+		return
+	}
+	if f := s.follower.Load(); f != nil {
+		f.arrived()
+	}
 }
 
 func (l *link) peerStrained() bool { return l.strainTicks.Load() > 0 || l.wire.heardStrain.Load() }

@@ -62,6 +62,12 @@ type pair struct {
 
 // newPair starts a gate that answers each claim and then keeps the stream open.
 func newPair(t *testing.T) *pair {
+	t.Helper()
+	return newPairWith(t, (*Stream).Wait)
+}
+
+// newPairWith starts a gate that answers each claim and then leaves the stream to then.
+func newPairWith(t *testing.T, then func(*Stream)) *pair {
 	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -70,7 +76,7 @@ func newPair(t *testing.T) *pair {
 	p.gate = Address{Name: "gate-0", HostPort: listener.Addr().String()}
 	server := &Server{Identity: p.site.Identity(pki.Gate, p.gate.Name), Clock: p.clock, Strain: p.gateLag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
 		if _, err := s.Receive(); err == nil && s.Send(&Claimed{}) == nil {
-			s.Wait()
+			then(s)
 		}
 	}}
 	go server.Serve(t.Context(), p.listener)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/socket"
 	"github.com/ebbgate/ebbgate/internal/strain"
 )
 
@@ -42,7 +43,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 				s.Clock.Sleep(ctx, tickS)
 				continue
 			}
-			go s.serveLink(ctx, tls.Server(conn, config))
+			go s.serveLink(ctx, tls.Server(socket.Quick(conn), config))
 		}
 	}()
 	defer listener.Close()

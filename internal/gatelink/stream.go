@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/xtaci/smux"
@@ -30,10 +31,24 @@ type Stream struct {
 	// out is reused for Events.
 	out     []byte
 	hurried bool
+	// A router's link keeps these up to date: at least so many bytes can be read at once, and the gate has closed its end.
+	unread   atomic.Int64
+	finished atomic.Bool
+	follower atomic.Pointer[follower]
 }
 
 // Close gives up the exchange, and wakes whoever is blocked on it.
-func (s *Stream) Close() { _ = s.mux.Close() } // it fails only if already closed
+func (s *Stream) Close() {
+	_ = s.mux.Close() // it fails only if already closed
+	s.link.forget(s)
+}
+
+// Read gives the stream's bytes, without regard to frames.
+func (s *Stream) Read(into []byte) (int, error) {
+	n, err := s.mux.Read(into)
+	s.unread.Add(-int64(n))
+	return n, err
+}
 
 // SetHurried makes the link's silence be noticed sooner, or no longer. Only one goroutine may call it, and must turn it off again.
 func (s *Stream) SetHurried(hurried bool) {
@@ -48,32 +63,47 @@ func (s *Stream) SetHurried(hurried bool) {
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {
-	frame := s.out[:0]
-	frame = append(frame, byte(message.kind()), 0, 0, 0, 0)
+	frame, err := encodeFrame(s.out, message)
+	if err != nil {
+		return err
+	}
+	if message.kind() == kindEvents && cap(frame) <= maxIdleBufferBytes {
+		s.out = frame
+	}
+	_, err = s.mux.Write(frame)
+	return err
+}
+
+// encodeFrame reuses the room in frame.
+func encodeFrame(frame []byte, message Message) ([]byte, error) {
+	frame = append(frame[:0], byte(message.kind()), 0, 0, 0, 0)
 	if events, ok := message.(*Events); ok {
 		frame = appendEvents(frame, events)
 	} else {
 		payload, err := cbor.Marshal(message)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		frame = append(frame, payload...)
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-headerBytes))
-	if message.kind() == kindEvents && cap(frame) <= maxIdleBufferBytes {
-		s.out = frame
-	}
-	_, err := s.mux.Write(frame)
-	return err
+	return frame, nil
 }
 
 // Commit starts the work that the stream's hold is for. It fills in BodyBytes.
 func (s *Stream) Commit(commit *Commit) error {
 	commit.BodyBytes = len(commit.Body)
-	if err := s.Send(commit); err != nil {
+	frame, err := encodeFrame(nil, commit)
+	if err != nil {
 		return err
 	}
-	_, err := s.mux.Write(commit.Body)
+	body := commit.Body
+	if len(body) <= maxIdleBufferBytes { // a copy costs less than a second packet
+		frame, body = append(frame, body...), nil
+	}
+	if _, err = s.mux.Write(frame); err == nil {
+		_, err = s.mux.Write(body)
+	}
 	return err
 }
 
@@ -87,7 +117,7 @@ func (s *Stream) AwaitCommit() (*Commit, error) {
 		return nil, fmt.Errorf("%w: a body of %d bytes", errMalformed, commit.BodyBytes)
 	}
 	commit.Body = make([]byte, commit.BodyBytes)
-	_, err := io.ReadFull(s.mux, commit.Body)
+	_, err := io.ReadFull(s, commit.Body)
 	return commit, err
 }
 
@@ -139,7 +169,7 @@ func (s *Stream) Wait() {
 
 func (s *Stream) readFrame() (kind, []byte, error) {
 	var header [headerBytes]byte
-	if _, err := io.ReadFull(s.mux, header[:]); err != nil {
+	if _, err := io.ReadFull(s, header[:]); err != nil {
 		return 0, nil, err
 	}
 	k, size, err := parseHeader(header[:])
@@ -147,7 +177,7 @@ func (s *Stream) readFrame() (kind, []byte, error) {
 		return 0, nil, err
 	}
 	payload := make([]byte, size)
-	_, err = io.ReadFull(s.mux, payload)
+	_, err = io.ReadFull(s, payload)
 	return k, payload, err
 }
 

@@ -22,20 +22,28 @@ const (
 	readBufferBytes   = 4 << 10
 )
 
-// What this file knows of smux's frames: a version, a command, a length and a stream.
+// muxHeader starts each of smux's frames: a version, a command, a length and a stream.
+type muxHeader [8]byte
+
+func (h muxHeader) command() byte  { return h[1] }
+func (h muxHeader) length() int    { return int(binary.LittleEndian.Uint16(h[2:])) }
+func (h muxHeader) stream() uint32 { return binary.LittleEndian.Uint32(h[4:]) }
+
 const (
 	muxVersion    = 2
 	commandOpen   = 0
+	commandClose  = 1
+	commandData   = 2
 	commandNoOp   = 3
 	commandWindow = 4
 )
 
 // pulse is sent only on links with streams. smux's own keep-alive would also run
 // on idle links, of which a site has routers times gates.
-var pulse = []byte{muxVersion, commandNoOp, 0, 0, 0, 0, 0, 0}
+var pulse = muxHeader{muxVersion, commandNoOp, 0, 0, 0, 0, 0, 0}
 
 // strainedPulse adds that its sender is short of CPU, in the stream's number, which smux ignores in this frame.
-var strainedPulse = []byte{muxVersion, commandNoOp, 0, 0, 's', 'l', 'o', 'w'}
+var strainedPulse = muxHeader{muxVersion, commandNoOp, 0, 0, 's', 'l', 'o', 'w'}
 
 // canWait reports whether a frame may wait for the next one, and share its system
 // call. A stream's opening is followed by its first message, and the window
@@ -64,6 +72,16 @@ type wire struct {
 	wrote  atomic.Bool
 	// heardStrain is set by a strainedPulse.
 	heardStrain atomic.Bool
+	// backedUp is set well before writers start to block, and until all has been sent.
+	backedUp atomic.Bool
+	// dead is closed with the connection.
+	dead chan struct{}
+
+	// arrived, if set, is called by smux's reader when it has dealt with a frame.
+	arrived func(muxHeader)
+	// frame is the one that smux is reading, and left is how many of its bytes it has not read.
+	frame muxHeader
+	left  int
 
 	mu      sync.Mutex
 	drained sync.Cond
@@ -74,23 +92,43 @@ type wire struct {
 }
 
 func newWire(conn net.Conn) *wire {
-	w := &wire{conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}
+	w := &wire{conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes), dead: make(chan struct{})}
 	w.drained.L = &w.mu
 	return w
 }
 
-func (w *wire) Read(into []byte) (int, error) {
-	n, err := w.reader.Read(into)
+// Read stops at the end of each frame. smux comes back for more only when it has dealt with that one.
+func (w *wire) Read(into []byte) (n int, err error) {
+	if w.left == 0 {
+		err = w.nextFrame()
+	}
+	if err == nil {
+		n, err = w.reader.Read(into[:min(len(into), w.left)])
+		w.left -= n
+	}
 	if n > 0 && !w.heard.Load() {
 		w.heard.Store(true)
-	}
-	if bytes.Equal(into[:n], strainedPulse) { // smux reads each header by itself
-		w.heardStrain.Store(true)
 	}
 	if err != nil {
 		w.Close()
 	}
 	return n, err
+}
+
+func (w *wire) nextFrame() error {
+	if w.arrived != nil {
+		w.arrived(w.frame)
+	}
+	header, err := w.reader.Peek(len(w.frame))
+	if err != nil {
+		return err
+	}
+	w.frame = muxHeader(header)
+	w.left = len(w.frame) + w.frame.length()
+	if w.frame == strainedPulse {
+		w.heardStrain.Store(true)
+	}
+	return nil
 }
 
 func (w *wire) Write(frame []byte) (int, error) { return w.WriteBuffers([][]byte{frame}) }
@@ -117,11 +155,11 @@ func (w *wire) WriteBuffers(parts [][]byte) (int, error) {
 }
 
 // pulse tells the peer that this end is alive. smux writes whole frames, so it cannot split one.
-func (w *wire) pulse(frame []byte) {
+func (w *wire) pulse(frame muxHeader) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.closed && (w.queued == nil || w.queued.Len() <= maxQueuedBytes) {
-		w.enqueue(frame)
+		w.enqueue(frame[:])
 		w.startFlush()
 	}
 }
@@ -133,6 +171,9 @@ func (w *wire) enqueue(data []byte) int {
 		w.queued = queueBuffers.Get().(*bytes.Buffer)
 	}
 	w.queued.Write(data)
+	if w.queued.Len() > maxQueuedBytes/4 {
+		w.backedUp.Store(true)
+	}
 	return len(data)
 }
 
@@ -159,6 +200,7 @@ func (w *wire) flush() {
 		w.drained.Broadcast()
 	}
 	w.flushing = false
+	w.backedUp.Store(false)
 }
 
 func (w *wire) isClosed() bool {
@@ -177,6 +219,7 @@ func (w *wire) Close() error {
 	if wasClosed {
 		return nil
 	}
+	close(w.dead)
 	// Closing the TLS layer would first try to send an alert.
 	if layered, ok := w.conn.(interface{ NetConn() net.Conn }); ok {
 		return layered.NetConn().Close()

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 // These limits are in real time: they guard against clients, who keep no site clock.
@@ -40,6 +42,7 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 		}
 		defer profiler.Close()
 	}
+	listener = socket.Listener{Listener: listener}
 	if n.publicTLS != nil {
 		listener = tls.NewListener(listener, n.publicTLS)
 	}

@@ -14,7 +14,7 @@ import (
 // errCancelled ends a call whose client has gone, or whose router has stopped.
 var errCancelled = chat.Interrupted("the request was cancelled")
 
-// call is one client request, over all the runs that it takes. Only its own goroutine uses it.
+// call is one client request, over all the runs that it takes. Only its own goroutine uses it, or a link's while that one waits.
 type call struct {
 	rt      *Router
 	ctx     context.Context
@@ -179,7 +179,7 @@ func (c *call) accept() {
 func (c *call) wait() {
 	if !c.accepted {
 		c.accepted = true
-		c.client.keepAlive()
+		c.rt.heartbeats.start(c.client)
 	}
 }
 
@@ -192,21 +192,42 @@ func (c *call) relay(from *source) *gatelink.Failure {
 	c.enter(0)
 	from.stream.SetHurried(c.request.Stream && (c.recoveries > 0 || c.resumed || c.repeated))
 	defer from.stream.SetHurried(false)
-	delivered := false
-	failure := from.stream.Follow(func(events *gatelink.Events) bool {
-		if c.advance(events) {
-			from.stream.SetHurried(false)
-		}
-		if events.Final {
-			c.leave() // first, so that the client's next request finds the place free
-		}
-		delivered = c.client.write(events.Bytes, events.Final)
-		return delivered
-	})
-	if failure == nil && !delivered {
+	to := &delivery{call: c, from: from.stream}
+	failure := from.stream.Follow(to)
+	if failure == nil && !to.delivered {
 		return &gatelink.Failure{Cause: gatelink.CauseAbandoned}
 	}
 	return failure
+}
+
+// delivery takes one source's events for a call.
+type delivery struct {
+	*call
+	from      *gatelink.Stream
+	delivered bool
+}
+
+func (d *delivery) Take(events *gatelink.Events) bool {
+	d.note(events)
+	if events.Final {
+		d.leave() // first, so that the client's next request finds the place free
+	}
+	d.delivered = d.client.write(events.Bytes, events.Final)
+	return d.delivered
+}
+
+func (d *delivery) TakeNow(events *gatelink.Events) bool {
+	taken := d.client.writeNow(events.Bytes)
+	if taken {
+		d.note(events)
+	}
+	return taken
+}
+
+func (d *delivery) note(events *gatelink.Events) {
+	if d.advance(events) {
+		d.from.SetHurried(false)
+	}
 }
 
 // advance keeps what a continuation would need, and reports whether the client gets anything new.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
@@ -224,4 +225,20 @@ func (c *call) keepClaim(pointer gatelink.Pointer) (stop func()) {
 	return repeat(c.rt.Clock.Real(gatelink.ReclaimS), func() {
 		c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &pointer}, claimS, false)
 	})
+}
+
+// repeat calls do each period until stop is called. Between calls it holds no goroutine.
+func repeat(period time.Duration, do func()) (stop func()) {
+	var stopped atomic.Bool
+	var timer atomic.Pointer[time.Timer]
+	timer.Store(time.AfterFunc(time.Hour, func() {
+		if do(); !stopped.Load() {
+			timer.Load().Reset(period)
+		}
+	}))
+	timer.Load().Reset(period)
+	return func() {
+		stopped.Store(true)
+		timer.Load().Stop()
+	}
 }

@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
-	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/node"
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 const (
-	// heartbeatS is how often a quiet stream shows its client, and any proxy between, that it is alive.
-	heartbeatS = 0.5
 	// A client that takes nothing for stallTimeout of real time is dropped. Its
 	// deadline is moved at most once a deadlineStep, and each write is at most writeBytes.
 	stallTimeout = 30 * time.Second
@@ -30,14 +28,13 @@ type client struct {
 	w       http.ResponseWriter
 	request *http.Request
 	control *http.ResponseController
-	clock   clock.Clock
 	stream  bool
-	// stopHeartbeats is nil until they start.
-	stopHeartbeats func()
+	// quietBeats counts the router's looks since the last write.
+	quietBeats atomic.Int32
 
 	mu sync.Mutex
-	// started is whether the status has been sent, and wrote whether anything has since the last heartbeat was due.
-	started, wrote bool
+	// started is whether the status has been sent.
+	started bool
 	// closed is set when a write fails or the response ends.
 	closed     bool
 	extendedAt time.Time
@@ -45,23 +42,16 @@ type client struct {
 	chunked net.Conn
 }
 
-func newClient(w http.ResponseWriter, r *http.Request, stream bool, clk clock.Clock) *client {
-	return &client{w: w, request: r, control: http.NewResponseController(w), clock: clk, stream: stream}
+func newClient(w http.ResponseWriter, r *http.Request, stream bool) *client {
+	return &client{w: w, request: r, control: http.NewResponseController(w), stream: stream}
 }
 
-// keepAlive starts the heartbeats of an accepted request.
-func (c *client) keepAlive() {
-	if !c.stream {
-		return
-	}
-	c.stopHeartbeats = repeat(c.clock.Real(heartbeatS), func() {
-		c.mu.Lock()
+// heartbeat gives up if a write is under way, which says as much.
+func (c *client) heartbeat() {
+	if c.mu.TryLock() {
 		defer c.mu.Unlock()
-		if !c.wrote {
-			c.send([]byte(chat.Heartbeat), true)
-		}
-		c.wrote = false
-	})
+		c.send([]byte(chat.Heartbeat), true)
+	}
 }
 
 // write sends part of a stream, or the whole of any other answer. It reports false if the client has gone.
@@ -84,23 +74,22 @@ func (c *client) send(data []byte, flush bool) {
 	if !c.started {
 		c.start(len(data))
 	}
-	c.wrote = true
+	c.quietBeats.Store(0)
 	for len(data) > 0 && !c.closed {
-		if time.Since(c.extendedAt) > deadlineStep {
-			c.extendedAt = time.Now()
-			_ = c.control.SetWriteDeadline(c.extendedAt.Add(stallTimeout)) // not every writer has deadlines
-		}
 		part := data[:min(len(data), writeBytes)]
 		data, c.closed = data[len(part):], c.writePart(part, flush) != nil
 	}
 }
 
-var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+func (c *client) extendDeadline() {
+	if time.Since(c.extendedAt) > deadlineStep {
+		c.extendedAt = time.Now()
+		_ = c.control.SetWriteDeadline(c.extendedAt.Add(stallTimeout)) // not every writer has deadlines
+	}
+}
 
-// writePart frames HTTP/1.1 chunks itself: net/http would copy each through two
-// buffers that have left the CPU's cache since the stream's last write. Chunks
-// carry no state, so net/http can still end the response and reuse the connection.
 func (c *client) writePart(data []byte, flush bool) error {
+	c.extendDeadline()
 	if c.chunked == nil || !flush {
 		if _, err := c.w.Write(data); err != nil || !flush {
 			return err
@@ -110,15 +99,55 @@ func (c *client) writePart(data []byte, flush bool) error {
 		}
 		return c.control.Flush()
 	}
-	buffer := chunkBuffers.Get().(*[]byte)
-	defer chunkBuffers.Put(buffer)
-	chunk := append(strconv.AppendInt((*buffer)[:0], int64(len(data)), 16), "\r\n"...)
-	*buffer = append(append(chunk, data...), "\r\n"...)
-	_, err := c.chunked.Write(*buffer)
+	chunk := newChunk(data)
+	defer chunkBuffers.Put(chunk)
+	return c.writeChunk(*chunk)
+}
+
+func (c *client) writeChunk(chunk []byte) error {
+	_, err := c.chunked.Write(chunk)
 	if err != nil {
 		c.chunked.Close() // nothing may follow half a chunk
 	}
 	return err
+}
+
+// writeNow is write for a caller that must not wait. It reports false if it has done nothing.
+// It leaves TLS alone, whose lock a client can hold up by asking for new keys.
+func (c *client) writeNow(data []byte) bool {
+	if !c.mu.TryLock() {
+		return false
+	}
+	conn, plain := c.chunked.(socket.Impatient)
+	if !plain || c.closed || len(data) == 0 {
+		c.mu.Unlock()
+		return false
+	}
+	c.quietBeats.Store(0)
+	chunk := newChunk(data)
+	rest := (*chunk)[conn.WriteNow(*chunk):]
+	if len(rest) == 0 {
+		chunkBuffers.Put(chunk)
+		c.mu.Unlock()
+		return true
+	}
+	go func() { // it keeps the lock, so nothing overtakes the rest
+		defer c.mu.Unlock()
+		c.extendDeadline()
+		c.closed = c.writeChunk(rest) != nil
+	}()
+	return true
+}
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// newChunk frames data for HTTP/1.1: net/http would copy it through two buffers that have left the CPU's cache
+// since the stream's last write. Chunks carry no state, so net/http can still end the response and reuse the connection.
+func newChunk(data []byte) *[]byte {
+	buffer := chunkBuffers.Get().(*[]byte)
+	chunk := append(strconv.AppendInt((*buffer)[:0], int64(len(data)), 16), "\r\n"...)
+	*buffer = append(append(chunk, data...), "\r\n"...)
+	return buffer
 }
 
 func (c *client) start(firstBytes int) {
@@ -142,7 +171,7 @@ func (c *client) resetOnClose(reset bool) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
 		lingerS := -1
 		if reset {
 			lingerS = 0
@@ -167,9 +196,6 @@ func (c *client) gone() bool {
 
 // finish ends the response, with err if it is not nil.
 func (c *client) finish(err *chat.Error) {
-	if c.stopHeartbeats != nil {
-		c.stopHeartbeats()
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -179,22 +205,9 @@ func (c *client) finish(err *chat.Error) {
 	default:
 		err.Write(c.w)
 	}
+	if c.chunked != nil {
+		c.extendDeadline() // for the last chunk, which net/http writes
+	}
 	c.resetOnClose(false)
 	c.closed = true
-}
-
-// repeat calls do each period until stop is called. Between calls it holds no goroutine.
-func repeat(period time.Duration, do func()) (stop func()) {
-	var stopped atomic.Bool
-	var timer atomic.Pointer[time.Timer]
-	timer.Store(time.AfterFunc(time.Hour, func() {
-		if do(); !stopped.Load() {
-			timer.Load().Reset(period)
-		}
-	}))
-	timer.Load().Reset(period)
-	return func() {
-		stopped.Store(true)
-		timer.Load().Stop()
-	}
 }

@@ -48,6 +48,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	if err == errCancelled && rt.life.Err() != nil {
 		err = chat.Interrupted("the router stopped before the answer ended")
 	}
+	rt.heartbeats.stop(c.client)
 	c.client.finish(err)
 	c.record(err)
 }
@@ -90,7 +91,7 @@ func (rt *Router) newCall(w http.ResponseWriter, r *http.Request, id string) (*c
 	c := &call{
 		rt: rt, id: id, apiKey: apiKey, request: request, class: fleet.Class(class), target: rt.targets[class],
 		arrivedS: arrivedS, progressS: arrivedS, commandID: rt.commandInForce(arrivedS),
-		client: newClient(w, r, request.Stream, rt.Clock),
+		client: newClient(w, r, request.Stream),
 	}
 	return c, c.readResume(r.Header)
 }

@@ -64,12 +64,13 @@ type Feed interface {
 // Router is the HTTP side of a site.
 type Router struct {
 	Options
-	feed    Feed
-	links   *gatelink.Client
-	names   [fleet.ClassCount]string
-	targets fleet.Targets
-	metrics *metrics
-	reach   reach
+	feed       Feed
+	links      *gatelink.Client
+	names      [fleet.ClassCount]string
+	targets    fleet.Targets
+	metrics    *metrics
+	reach      reach
+	heartbeats heartbeats
 	// searches has an element for each accepted request that is searching again, by class.
 	searches [fleet.ClassCount]chan struct{}
 
@@ -166,6 +167,7 @@ func (rt *Router) Run(ctx context.Context) {
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { rt.links.Run(linked) })
+	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	<-ctx.Done()

@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 const (
@@ -49,6 +50,7 @@ func New(baseURL, apiKey string) (*Engine, error) {
 		apiKey: apiKey,
 		client: &http.Client{
 			Transport: &http.Transport{
+				DialContext:         socket.Dial,
 				MaxIdleConnsPerHost: idleConnections,
 				IdleConnTimeout:     idleTimeout,
 				DisableCompression:  true,
