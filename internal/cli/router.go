@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,8 +16,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/router"
 	"github.com/ebbgate/ebbgate/internal/strain"
 )
-
-const routerGCPercent = 40
 
 type routerFlags struct {
 	node.Flags
@@ -55,16 +51,11 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	if err != nil {
 		return err
 	}
-	// A router's heap is mostly open streams, and it makes little garbage. Go's
-	// default would keep as much again in reserve.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(routerGCPercent)
-	}
 	keys, err := auth.Open(n.Config.Credentials)
 	if err != nil {
 		return err
 	}
-	helpers := []func(context.Context){func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
+	helpers := []func(context.Context){node.LimitGarbage, func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
 	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
 	if err != nil {
 		return err
