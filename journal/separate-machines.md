@@ -1,0 +1,50 @@
+# Running Larkspur on separate machines
+
+## The problem
+
+All of Larkspur passed on one machine with a slowed clock. On 66 virtual machines at full speed the cut held, but three runs had 50, 120 and 935 late requests of 823,724.
+Load generators had stalled, and the busiest router's machine had sent 99,000 packets again. Each stream has a connection and a packet every 50 ms, so we wrote
+that packets give way first, and expected to need HTTP/2.
+
+## Finding the cause
+
+A full run takes 280 cores. But the busiest router takes 11% of the traffic, so one router on 8 cores with 11% of the fleet bears the same load, 275 requests a second, on 32 to 70 cores.
+Beside each process we recorded what the earlier runs had not: packets and drops on each device, TCP's own count of needless retransmissions (DSACK), CPU
+stolen by the host, and a timer in a separate process to show whether a whole machine had stopped. Each row is one run of 60 s and 16,481 requests, with a cut.
+
+| Setup | Router's packets a second, in / out | Cores: router / its machine / generator's machine | Small class, first token p50 / p99 in the cut | Late |
+|---|---|---|---|---|
+| 96 gates on four machines of 4 cores | 41k / 39k | 1.7 / 2.7 / 1.8 | 74 / 358 ms | 6 |
+| The same, each gate and simulator on one thread | 42k / 40k | 1.8 / 2.8 / 1.8 | 58 / 181 ms | 0 |
+| That, with HTTP/2 from the generator and its writes joined for 2 ms | 14k / 8k | 2.3 / 2.9 / 1.0 | 59 / 201 ms | 0 |
+| 54 gates with a core each | 44k / 41k | 1.7 / 2.9 / 1.6 | 47 / 155 ms | 0 |
+| That, with half as many packets again: chunks 30 ms apart, and no joining | 64k / 61k | 1.9 / 3.3 / 1.9 | 53 / 168 ms | 0 |
+| 54 gates, and 38 generators on the gates' machines | 44k / 41k | 1.4 / 2.8 / | 73 / 175 ms | 0 |
+
+- **No packet was lost.** Every retransmission was reported by its receiver as a duplicate: the first copy had been waiting in a queue. The earlier count had no such check beside it, so it showed delay, and perhaps no loss at all.
+- **No machine stopped.** The separate timer never slipped by 50 ms.
+- **The six late requests had one gate machine in common**, which was 86% busy. The router's had room.
+- **A machine needs much more CPU than its process shows.** In the full runs the network's tunnel and the kernel took 1.3 cores beside each core of router, and 1.5 beside each core of generator.
+  The earlier generators' machines were 70% busy on average.
+
+## What we chose
+
+**Not HTTP/2.** It cut the router's packets to a quarter and halved the generator's machine's CPU, but the router's own rose by 30%, its machine's did not fall, and no latency improved.
+A balancer in front would pay the same price. The experiment is [bench/fleet/http2.patch](../bench/fleet/http2.patch).
+
+**Sizing, and no change to the product or the kernel's settings.** Twelve generators' machines instead of eight, and the two busiest routers on 8 cores each.
+
+**A shorter stream interval in the simulator.** It exists to save CPU, and at 50 ms it adds to the gate's own 46 ms of joining: an answer's second token waited for both. In the small class
+the worst token of a median answer came 83 ms into its allowance; at 25 ms it was 39. The router's packets were the same, since the gate then joins two chunks, and gates and simulators took a fifth more CPU.
+
+**A stricter generator.** It timed a request from when it got round to sending it, so a stall hid the wait of the requests that it delayed. It now times each from when it was due.
+
+## The full runs
+
+[docs/performance.md](../docs/performance.md#all-of-larkspur-on-separate-machines) has their figures. The first on 53 machines had 10 late, all small, all sent within one second through the busiest router.
+Its machine was losing 0.57 cores to its host, where most lost under 0.1, and the median request took 61 ms to reach an engine through it, against 26 ms overall. For the second we moved that router
+to a machine that had lost nothing (27 ms), and shortened the stream interval to 30 ms. None was late. We changed both at once, so the runs do not say which was needed.
+A 3 s test of each machine's speed would not have found the bad one by its stolen time, which shows only under real traffic, though it was among the slower.
+
+The first was also not steady: the cut peaked at 106%. With fat machines we had killed two of 36 gates, 278 instances, where the scenario kills 10 machines with 50. Their power
+vanishes at once, and no plan can put it back faster than requests arrive. The second run gave the scenario's ten machines gates of their own.
