@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,10 +24,12 @@ var (
 	clockScale = flag.Float64("clock-scale", 0.5, "site seconds per real second")
 	timing     = flag.Bool("timing", false, "also fail on broken promises about time; needs a machine with cores to spare")
 	binary     = flag.String("binary", "", "an ebbgate binary (default: build one)")
+	oldBinary  = flag.String("old", "", "an earlier release's binary: nodes start as that, and come back from any fault as -binary")
 	outDir     = flag.String("out", "", "new directory in which to keep history.json and the nodes' logs")
 	recheck    = flag.String("recheck", "", "judge this history.json, and run nothing")
 	sitePath   = flag.String("cluster", "", "attach to this cluster.json and inject nothing")
-	faultsPath = flag.String("faults", "", "with -cluster: a JSON array of the Faults injected from outside, in Unix seconds, read at the end")
+	faultsPath = flag.String("faults", "", "with -cluster or -recheck: a JSON array of the Faults injected from outside, in Unix seconds")
+	engineLogs = flag.String("engine-logs", "", "with -cluster or -recheck: each machine's `sim --log` file, in order, with commas between")
 )
 
 var plans = map[string]Plan{
@@ -33,7 +37,9 @@ var plans = map[string]Plan{
 		Large: 4, ForS: 15, RatePerS: 12, MeanPromptTokens: 200, MeanOutputTokens: 60, LongestAwayS: 1, Churn: true,
 		ServingFaults: true, ControlFaults: true, FaultsFromS: 1, LongestFaultS: 1.5, CalmS: 0.3,
 	},
-	"calm": {Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35},
+	"calm": {
+		Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35, Roomy: true,
+	},
 	"faults": {
 		Large: 12, ForS: 90, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 8, Churn: true,
 		ServingFaults: true, ControlFaults: true, FaultsFromS: 2, LongestFaultS: 4, CalmS: 1.5,
@@ -44,8 +50,24 @@ var plans = map[string]Plan{
 	},
 	"upgrade": {
 		Large: 12, ForS: 70, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 20, Churn: true,
-		Upgrade: true, FaultsFromS: 5,
+		Upgrade: true, FaultsFromS: 5, Roomy: true,
 	},
+	"release": {
+		Large: 12, ForS: 140, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35,
+		Upgrade: true, FaultsFromS: 36, CalmS: 1.5, Roomy: true,
+	},
+	"limits": {
+		Large: 12, ForS: 90, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 8, Cap: 8, OddPrompts: true,
+		ServingFaults: true, FaultsFromS: 10, LongestFaultS: 4, CalmS: 1.5,
+	},
+	"starve": {
+		Large: 12, ForS: 60, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 8,
+		Starve: true, FaultsFromS: 5, LongestFaultS: 10, CalmS: 3,
+	},
+	"outage": {Large: 12, ForS: 50, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 8, OutageS: 25, FaultsFromS: 10},
+	// For -cluster: a long cut for someone else to disturb, and the same with churn in place of the cut.
+	"attached-cut":   {Large: 12, ForS: 240, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 40},
+	"attached-churn": {Large: 12, ForS: 240, RatePerS: 25, MeanPromptTokens: 400, MeanOutputTokens: 150, LongestAwayS: 8, Churn: true},
 	"cut": {
 		Large: 12, ForS: 80, RatePerS: 25, MeanPromptTokens: 800, MeanOutputTokens: 300, LongestAwayS: 8, CutShare: 0.15, CutAtS: 35,
 		ServingFaults: true, ControlFaults: true, FaultsFromS: 34, LongestFaultS: 4, CalmS: 3,
@@ -81,6 +103,10 @@ func TestPromises(t *testing.T) {
 	for _, count := range mustReach(plan) {
 		assert.Positive(t, verdict.Counts[count], "the run proves nothing without %q", count)
 	}
+	if plan.Upgrade && *sitePath == "" {
+		const nodes = 3 + 4 + 4
+		assert.GreaterOrEqual(t, verdict.Counts["faults"], nodes, "the run ended before every node had restarted")
+	}
 }
 
 func chosenPlan(t *testing.T) Plan {
@@ -98,26 +124,32 @@ func chosenPlan(t *testing.T) Plan {
 }
 
 func record(t *testing.T, plan Plan, dir string) (*History, error) {
+	outside := Outside{*faultsPath, strings.FieldsFunc(*engineLogs, func(r rune) bool { return r == ',' })}
 	if *recheck != "" {
 		var history History
 		require.NoError(t, readJSON(*recheck, &history))
-		return &history, nil
+		return &history, outside.testify(&history)
 	}
 	if *sitePath != "" {
 		site, err := ReadSite(*sitePath)
 		require.NoError(t, err)
-		return Run(t.Context(), site, plan, Outside(*faultsPath))
+		return Run(t.Context(), site, plan, outside)
 	}
+	local := startLocal(t, dir, plan)
+	return Run(t.Context(), local.Site, plan, local)
+}
+
+func startLocal(t *testing.T, dir string, plan Plan) *Local {
 	program := *binary
 	if program == "" {
 		program = filepath.Join(t.TempDir(), "ebbgate")
 		output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../../cmd/ebbgate").CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	local, err := StartLocal(t.Context(), program, dir, plan)
+	local, err := StartLocal(t.Context(), cmp.Or(*oldBinary, program), program, dir, plan)
 	require.NoError(t, err)
-	defer local.Stop()
-	return Run(t.Context(), local.Site, plan, local)
+	t.Cleanup(local.Stop)
+	return local
 }
 
 func mustReach(plan Plan) []string {
@@ -132,7 +164,19 @@ func mustReach(plan Plan) []string {
 		counts = append(counts, "commands", "lists")
 	}
 	if plan.CutShare > 0 {
-		counts = append(counts, "cuts judged")
+		counts = append(counts, "cuts judged", "samples read again")
+	}
+	if plan.Cap > 0 {
+		counts = append(counts, "refused at the cap")
+	}
+	if plan.OddPrompts {
+		counts = append(counts, "rejected as too long", "served, though it seemed too long")
+	}
+	if plan.Starve {
+		counts = append(counts, "tries refused as busy")
+	}
+	if plan.OutageS > 0 {
+		counts = append(counts, "refused by a dead pool")
 	}
 	return counts
 }

@@ -38,7 +38,9 @@ func Check(history *History, accelerators int) Verdict {
 	for _, request := range history.Requests {
 		c.checkRequest(request, starts[request.ID])
 	}
+	c.checkCap()
 	c.checkCommands()
+	c.checkEvidence()
 	c.checkCuts()
 	return c.Verdict
 }

@@ -81,7 +81,7 @@ func (c *checker) checkCommands() {
 			c.checkInForce(call, stories)
 		case s != nil && s.knownS < call.FromS && call.Code/100 == 4:
 			c.breach("command_lost", "%s of %s got %d at %.2f s", call.Op, s.order.ID, call.Code, call.FromS)
-		case s != nil && (call.Code == 0 || call.Code == http.StatusServiceUnavailable):
+		case s != nil && call.Op != Record && (call.Code == 0 || call.Code == http.StatusServiceUnavailable):
 			c.Counts["writes that met a fault"]++
 		}
 	}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 )
@@ -12,6 +11,8 @@ const (
 	longestGapInFaultS = 3
 	// unreadS is how long an engine goes on with an answer that nobody reads, less a margin.
 	unreadS = 2.8
+	// dyingS is how long a killed process may take to go.
+	dyingS = 0.05
 )
 
 // target is a class's latency target.
@@ -25,15 +26,21 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 		c.Counts[string(answer.Outcome)]++
 		name := fmt.Sprintf("request %d (%s, stream %t, tool %t, %.2f to %.2f s, faults %v)",
 			request.ID, request.Client, request.Stream, request.Tool, answer.FromS, answer.ToS, faultNames(faults))
+		if request.PromptTokens >= contextTokens {
+			c.checkTooLong(name, request, answer, faults, starts)
+			continue
+		}
 		c.checkOutcome(name, request, answer, faults)
+		c.checkRefusals(name, request, answer, faults)
 		c.checkText(name, request, answer)
 		if answer.Outcome == Completed {
 			c.checkFraming(name, request, answer)
 		}
 		// A client without a key cannot leave a paused router.
-		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.Kind == pause })
-		if answer.Outcome == Completed && !stuck && !request.stayedAway() {
-			c.checkTimes(name, request, answer, len(faults) > 0)
+		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.silent() })
+		if answer.Outcome == Completed && !stuck && !request.stayedAway() && !slices.ContainsFunc(faults, isOutage) {
+			// A graceful restart is no reason to be late.
+			c.checkTimes(name, request, answer, slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind != restart }))
 		}
 	}
 	c.checkWork(request, starts, slices.ContainsFunc(faults, func(fault Fault) bool { return c.mayRerun(fault, starts) }))
@@ -42,12 +49,14 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 // mayRerun reports whether the fault is a reason to run an answer again. A router's death is not, since a keyed client is back
 // at once, and nor is a fault on a machine that never had the answer. A killed engine's log may not show that it had.
 func (c *checker) mayRerun(fault Fault, starts []Start) bool {
-	if fault.Role == Router {
-		return fault.Kind == pause
+	if fault.Role == Router || fault.Kind == starve {
+		return fault.silent()
 	}
-	return len(c.Starts) == 0 || fault.Role == Sim && fault.Kind == kill ||
+	return len(c.Starts) == 0 || fault.Role == Sim && (fault.Kind == kill || fault.Kind == outage) ||
 		slices.ContainsFunc(starts, func(start Start) bool { return start.Machine == fault.Index })
 }
+
+func isOutage(fault Fault) bool { return fault.Kind == outage }
 
 func (q *Request) stayedAway() bool { return q.Client == Hopper && q.AwayS > 0 }
 
@@ -77,16 +86,21 @@ func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
 }
 
 func (c *checker) checkOutcome(name string, request *Request, answer *Answer, faults []Fault) {
-	routerFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.Kind != restart })
-	machineFailed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role != Router && (f.Kind != restart || request.stayedAway()) })
+	machineFailed := slices.ContainsFunc(faults, func(f Fault) bool {
+		return f.Role != Router && (f.breaks() || f.Kind == restart && request.stayedAway())
+	})
+	// One that was sent to a pool that was already dead must be refused.
+	poolDied := slices.ContainsFunc(faults, func(f Fault) bool { return isOutage(f) && request.Answers[0].FromS < f.FromS+dyingS })
 	// A documented limit, which only the resume package removes. A stopping gate does not wait for a client that is away.
 	brokeInHeldOutput := request.Tool && request.Client != Official && len(answer.Tries) > 1 && answer.Roles > 0 &&
 		strings.HasPrefix(answer.Error, "answer_failed")
 	switch {
 	case answer.Outcome == Lost:
 		c.breach("lost", "%s: %s", name, answer.Error)
-	case answer.Outcome == Failed && request.Client == Keyless && routerFailed:
+	case answer.Outcome == Failed && request.diesWithRouter(faults):
 		c.Counts["keyless, ended by its router"]++
+	case answer.Outcome == Failed && poolDied:
+		c.Counts["ended by a dead pool"]++
 	case answer.Outcome == Failed && machineFailed && brokeInHeldOutput:
 		c.Counts["held output, cut by a double fault"]++
 	case answer.Outcome == Failed:
@@ -94,21 +108,16 @@ func (c *checker) checkOutcome(name string, request *Request, answer *Answer, fa
 	case answer.Outcome == Refused && answer.Text != "":
 		c.breach("refused_after_accepted", "%s: after text", name)
 	}
-	for _, try := range answer.Tries {
-		if try.Status != http.StatusTooManyRequests {
-			continue
-		}
-		if !try.RetryAfter {
-			c.breach("no_retry_after", "%s", name)
-		}
-		if try.Resumed {
-			c.breach("refused_after_accepted", "%s: 429 at %.2f s for a repeat with Last-Event-ID", name, try.AtS)
-			break
-		}
-	}
 	if answer.Outcome == Completed && len(faults) > 0 {
 		c.Counts["completed through a fault"]++
 	}
+	if answer.Outcome == Completed && request.Images > 0 {
+		c.Counts["served, though it seemed too long"]++
+	}
+}
+
+func (q *Request) diesWithRouter(faults []Fault) bool {
+	return q.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.breaks() })
 }
 
 // checkText checks every token, also of an answer that broke off.
@@ -160,7 +169,7 @@ func (c *checker) checkFraming(name string, request *Request, answer *Answer) {
 
 func (c *checker) checkTimes(name string, request *Request, answer *Answer, touched bool) {
 	target := targets[request.Class]
-	firstS := target.firstS + target.perPromptTokenS*float64(request.PromptTokens)
+	firstS := target.firstS + target.perPromptTokenS*float64(request.PromptTokens+request.Images*imageTokens)
 	if !request.Stream || request.Tool {
 		// Only the end can be seen. A fault may make the whole answer run again, so it has no deadline.
 		if overS := answer.ToS - answer.FromS - firstS - target.perTokenS*float64(request.OutputTokens); overS > 0 && !touched {

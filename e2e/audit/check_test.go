@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ func cleanHistory() *History {
 	released := active
 	released.Outcome = "released"
 	history := &History{
+		ClockScale: 1, Cap: 1,
 		Requests: []*Request{{
 			ID: 1, Client: Literal, Class: "large", Stream: true, PromptTokens: 100, OutputTokens: 3, Tag: "abcd", Answers: []*Answer{answer},
 		}},
@@ -36,6 +38,12 @@ func cleanHistory() *History {
 			{Span: Span{100, 100.1}, Op: Release, Order: active.Order, Code: http.StatusOK, Commands: []Command{released}},
 			{Span: Span{101, 101.1}, Op: List, Code: http.StatusOK, Commands: []Command{released}},
 		},
+	}
+	for i := range 2 {
+		evidence := Evidence{[]Sample{{41000, 99}, {42000, 98}, {43000, 97}, {44000, 96}}, []json.RawMessage{[]byte(`{"from":1}`)}}
+		history.Calls = append(history.Calls, Call{
+			Span: Span{float64(60 + i), 60.1 + float64(i)}, Op: Record, Order: Order{ID: "c"}, Code: http.StatusOK, Evidence: evidence,
+		})
 	}
 	for tenth := range 1100 {
 		atS, cutKW := float64(tenth)/10, 0.0
@@ -64,6 +72,26 @@ func editStatus(h *History, edit func(*Status)) {
 	for i := range h.Calls {
 		edit(&h.Calls[i].Status)
 	}
+}
+
+// addCapped adds a request of the capped key, which lasts a second or is refused at once.
+func addCapped(h *History, fromS float64, outcome Outcome) *Answer {
+	request := cleanHistory().Requests[0]
+	answer := request.Answers[0]
+	request.ID, request.Capped, answer.Span = len(h.Requests)+1, true, Span{fromS, fromS + 1}
+	answer.Chunks = []Chunk{{fromS + 0.1, 0}, {fromS + 0.5, 1}, {fromS + 1, 2}}
+	if outcome == Refused {
+		*answer = Answer{Span: Span{fromS, fromS + 0.01}, Outcome: Refused, Error: "overloaded: this API key is at its cap"}
+	}
+	h.Requests = append(h.Requests, request)
+	return answer
+}
+
+// endUnstarted ends the first request before any engine has started it.
+func endUnstarted(h *History, outcome Outcome, status int, message string) {
+	answer := h.Requests[0].Answers[0]
+	*answer = Answer{Span: answer.Span, Outcome: outcome, Error: message, Tries: []Try{{AtS: 1, Status: status, RetryAfter: true}}}
+	h.Starts = nil
 }
 
 func TestCheckSeesPlantedBugs(t *testing.T) {
@@ -115,6 +143,62 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 			wait(a, 2)
 		}},
 		{"a long gap during a fault", "gap", func(h *History, _ *Request, a *Answer) { h.Faults = routerKilled; wait(a, 3) }},
+		{"a gap during a graceful restart", "gap", func(h *History, _ *Request, a *Answer) {
+			h.Faults = []Fault{{Span{1.12, 2}, restart, Gate, 0}}
+			wait(a, 2)
+		}},
+		{"refused with room to spare", "needless_refusal", func(h *History, _ *Request, _ *Answer) {
+			h.Roomy = true
+			endUnstarted(h, Refused, http.StatusTooManyRequests, "overloaded: full")
+		}},
+		{"a starved router drops an answer", "failed", func(h *History, q *Request, a *Answer) {
+			h.Faults, q.Client, a.Outcome = []Fault{{Span{1, 2}, starve, Router, 0}}, Keyless, Failed
+		}},
+		{"a starved gate is taken for dead", "ran_twice", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = []Fault{{Span{1, 2}, starve, Gate, 0}}, append(h.Starts, h.Starts[0])
+		}},
+		{"a pool dies under an answer", "", func(h *History, _ *Request, a *Answer) {
+			h.Faults, a.Outcome = []Fault{{Span{1.12, 30}, outage, Sim, 0}}, Failed
+		}},
+		{"a dead pool gives an error", "failed", func(h *History, _ *Request, _ *Answer) {
+			h.Faults = []Fault{{Span{0.5, 30}, outage, Sim, 0}}
+			endUnstarted(h, Failed, http.StatusBadGateway, "answer_failed")
+		}},
+		{"too long, and rejected", "", func(h *History, q *Request, _ *Answer) {
+			q.PromptTokens = contextTokens
+			endUnstarted(h, Failed, http.StatusBadRequest, "context_length_exceeded: too long")
+		}},
+		{"too long, under another code", "too_long_not_rejected", func(h *History, q *Request, _ *Answer) {
+			q.PromptTokens = contextTokens
+			endUnstarted(h, Failed, http.StatusBadRequest, "engine_error: too long")
+		}},
+		{"too long, and run", "too_long_not_rejected", func(_ *History, q *Request, _ *Answer) { q.PromptTokens = contextTokens }},
+		{"rejected on an estimate", "failed", func(h *History, q *Request, _ *Answer) {
+			q.Images = 130
+			endUnstarted(h, Failed, http.StatusBadRequest, "context_length_exceeded: too long")
+		}},
+		{"a cap holds", "", func(h *History, _ *Request, _ *Answer) { addCapped(h, 5, Completed); addCapped(h, 5.2, Refused) }},
+		{"a cap is forgotten with a gate", "over_cap", func(h *History, _ *Request, _ *Answer) {
+			h.Faults = []Fault{{Span{5.1, 6}, kill, Gate, 0}}
+			addCapped(h, 5, Completed)
+			addCapped(h, 5.2, Completed)
+		}},
+		{"repeats pass twice the cap", "over_cap", func(h *History, _ *Request, _ *Answer) {
+			for range 3 {
+				answer := addCapped(h, 5, Completed)
+				answer.Tries = append(answer.Tries, answer.Tries[0])
+			}
+		}},
+		{"a place is never given back", "place_leaked", func(h *History, _ *Request, _ *Answer) { addCapped(h, 5, Completed); addCapped(h, 7, Refused) }},
+		{"the oldest sample is dropped", "evidence_lost", func(h *History, _ *Request, _ *Answer) {
+			h.Calls[5].Evidence.Samples = h.Calls[5].Evidence.Samples[1:]
+		}},
+		{"a sample changes", "evidence_lost", func(h *History, _ *Request, _ *Answer) { h.Calls[5].Evidence.Samples[1].KW++ }},
+		{"a period is dropped", "evidence_lost", func(h *History, _ *Request, _ *Answer) { h.Calls[5].Evidence.Periods = nil }},
+		{"samples die with a leader", "evidence_hole", func(h *History, _ *Request, _ *Answer) {
+			h.Faults = []Fault{{Span{44, 48}, kill, Controller, 0}}
+			h.Calls[5].Evidence.Samples = append(h.Calls[5].Evidence.Samples, Sample{48000, 90})
+		}},
 		{"a command is forgotten", "command_lost", func(h *History, _ *Request, _ *Answer) { h.Calls[1].Commands = nil }},
 		{"it ends by itself", "command_lost status_stale", func(h *History, _ *Request, _ *Answer) { h.Calls[1].Commands[0].Outcome = "completed" }},
 		{"its baseline moves", "command_changed", func(h *History, _ *Request, _ *Answer) { h.Calls[1].Commands[0].Baseline.KW++ }},

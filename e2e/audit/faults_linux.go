@@ -27,8 +27,13 @@ type breaker struct {
 
 // inject causes the plan's faults until the run's traffic ends.
 func (l *Local) inject(ctx context.Context, r *run) error {
-	if r.plan.Upgrade {
-		return breaker{r, l, r.dice(diceServingFaults)}.upgrade(ctx)
+	switch b := (breaker{r, l, r.dice(diceServingFaults)}); {
+	case r.plan.Upgrade:
+		return b.upgrade(ctx)
+	case r.plan.OutageS > 0:
+		return b.outage(ctx)
+	case r.plan.Starve:
+		return b.rounds(ctx, b.starvingRounds())
 	}
 	var group sync.WaitGroup
 	var serving, control error
@@ -67,8 +72,26 @@ func (b breaker) upgrade(ctx context.Context) error {
 		if err := b.strike(ctx, []blow{{restart, nodes[i%len(nodes)], 0}}, 0); err != nil {
 			return err
 		}
+		b.sleep(b.plan.CalmS)
 	}
 	return nil
+}
+
+func (b breaker) outage(ctx context.Context) error {
+	b.sleep(b.plan.FaultsFromS)
+	var blows []blow
+	for _, sim := range b.local.nodes[Sim] {
+		blows = append(blows, blow{outage, sim, 0})
+	}
+	return b.strike(ctx, blows, b.plan.OutageS)
+}
+
+func (b breaker) starvingRounds() []func() []blow {
+	return []func() []blow{
+		func() []blow { return []blow{{starve, b.any(Router), 0}} },
+		func() []blow { return []blow{{starve, b.any(Gate), 0}} },
+		func() []blow { return []blow{{starve, b.any(Router), 0}, {starve, b.any(Gate), 0}} },
+	}
 }
 
 func (b breaker) any(role Role) *node {
@@ -178,9 +201,9 @@ func (b breaker) strike(ctx context.Context, blows []blow, downS float64) error 
 func (b blow) inflict(down time.Duration) error {
 	switch b.kind {
 	case pause:
-		err := b.node.Signal(syscall.SIGSTOP)
-		time.Sleep(down)
-		return errors.Join(err, b.node.Signal(syscall.SIGCONT))
+		return b.node.freeze(down)
+	case starve:
+		return b.node.throttle(down)
 	case restart:
 		b.node.stop(syscall.SIGTERM)
 	default:

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"math"
 	"sync"
 	"time"
@@ -10,7 +11,13 @@ import (
 
 // History is all that one run saw. Times are site seconds from its start.
 type History struct {
-	Format   int
+	Format int
+	// StartUnixS and ClockScale relate its times to those in other files.
+	StartUnixS, ClockScale float64
+	// Roomy says that the site had room for every request. Cap is the max_concurrent of the key that Capped requests use.
+	Roomy bool
+	Cap   int
+
 	Requests []*Request
 	Calls    []Call
 	Faults   []Fault
@@ -20,6 +27,9 @@ type History struct {
 	// Stalls are the times when the audit itself was not scheduled.
 	Stalls []Span
 }
+
+// fromUnixS converts a real Unix time.
+func (h *History) fromUnixS(unixS float64) float64 { return (unixS - h.StartUnixS) * h.ClockScale }
 
 // Span is a stretch of time.
 type Span struct{ FromS, ToS float64 }
@@ -55,8 +65,10 @@ type Request struct {
 	Stream       bool
 	Tool         bool // the answer is one tool call, which Ebbgate holds back
 	Sampled      bool // each fresh run picks its own tag, so a splice of two runs shows
+	Capped       bool // it uses the API key that has a cap
 	PromptTokens int
 	OutputTokens int
+	Images       int    // these count toward Ebbgate's estimate of the prompt, and not toward a simulated engine's
 	Tag          string // the tag of an answer that is not sampled
 	HopAfter     []int  // a Hopper hangs up after these numbers of events
 	// AwayS is how long a Hopper stays away, or how much later the second of Twins sends.
@@ -109,6 +121,7 @@ type Try struct {
 	Router     int
 	Status     int
 	RetryAfter bool   `json:",omitempty"`
+	Busy       bool   `json:",omitempty"` // the reply had Ebbgate-Busy
 	Resumed    bool   `json:",omitempty"` // it carried Last-Event-ID
 	Unsent     bool   `json:",omitempty"` // no connection was made
 	Error      string `json:",omitempty"`
@@ -123,6 +136,7 @@ const (
 	Release Op = "release"
 	List    Op = "list"
 	Look    Op = "status"
+	Record  Op = "record"
 )
 
 // Call is one HTTP request to one controller. Code is 0 if no reply came.
@@ -137,6 +151,19 @@ type Call struct {
 	Error    string    `json:",omitempty"`
 	Commands []Command `json:",omitempty"`
 	Status   Status    `json:",omitzero"`
+	Evidence Evidence  `json:",omitzero"`
+}
+
+// Evidence is a command's settlement record.
+type Evidence struct {
+	Samples []Sample          `json:"samples"`
+	Periods []json.RawMessage `json:"periods"`
+}
+
+// Sample is one reading of the meter.
+type Sample struct {
+	UnixMS int64   `json:"t"`
+	KW     float64 `json:"kw"`
 }
 
 func (c Call) succeeded() bool { return c.Code/100 == 2 }
@@ -188,6 +215,9 @@ const (
 	restart  = "restart"  // SIGTERM, as in an upgrade
 	wipe     = "wipe"     // kill, and come back with an empty disk
 	rollBack = "rollback" // kill, and come back with the disk of its last death
+	starve   = "starve"   // it runs for a fifth of the time
+	outage   = "outage"   // kill, together with every other engine
+	isolate  = "isolate"  // its network is cut, which only someone outside can do
 )
 
 // Fault lasts from its injection until its node is ready again.
@@ -197,6 +227,12 @@ type Fault struct {
 	Role  Role
 	Index int
 }
+
+// silent reports whether the node's peers and clients can only tell by waiting.
+func (f Fault) silent() bool { return f.Kind == pause || f.Kind == isolate }
+
+// breaks reports whether the node's answers cannot simply carry on.
+func (f Fault) breaks() bool { return f.Kind != restart && f.Kind != starve }
 
 // Start is an engine's start of work on a request.
 type Start struct {
@@ -219,11 +255,6 @@ type recorder struct {
 }
 
 func (r *recorder) nowS() float64 { return time.Since(r.origin).Seconds() * r.clockScale }
-
-// fromUnixS converts the time in a node's log, which is Unix time multiplied by the clock scale.
-func (r *recorder) fromUnixS(atS float64) float64 {
-	return atS - float64(r.origin.UnixMicro())/1e6*r.clockScale
-}
 
 // wall is how long siteS take on the wall clock.
 func (r *recorder) wall(siteS float64) time.Duration {

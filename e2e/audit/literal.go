@@ -67,6 +67,10 @@ func (r *reading) askLiterally(ctx context.Context, router int) {
 	}
 }
 
+func (t *Try) note(response *http.Response) {
+	t.Status, t.RetryAfter, t.Busy = response.StatusCode, response.Header.Get("Retry-After") != "", response.Header.Get("Ebbgate-Busy") != ""
+}
+
 func neverSent(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
 	return ok && op.Op == "dial"
@@ -87,7 +91,7 @@ func (l *literal) try(ctx context.Context, try *Try) error {
 		return err
 	}
 	defer response.Body.Close()
-	try.Status, try.RetryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
+	try.note(response)
 	if try.Status == http.StatusOK && l.request.Stream {
 		announce(l.accepted, try.Router)
 		return l.readStream(response.Body, try.Router, func() { watchdog.Reset(quiet) })
@@ -119,6 +123,9 @@ func (l *literal) post(ctx context.Context, router int) (*http.Response, error) 
 	}
 	request.ContentLength = int64(len(data))
 	request.Header.Set("Authorization", "Bearer "+l.site.APIKey)
+	if l.request.Capped {
+		request.Header.Set("Authorization", "Bearer "+l.site.CappedKey)
+	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("X-Request-Id", strconv.Itoa(l.request.ID))
 	if l.request.Client != Keyless {

@@ -1,9 +1,7 @@
 package audit
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -29,9 +27,9 @@ type Local struct {
 	nodes map[Role][]*node
 }
 
-// StartLocal runs `ebbgate up` in dir, with a fleet of the given shape.
-func StartLocal(ctx context.Context, binary, dir string, plan Plan) (*Local, error) {
-	up, err := spawn(filepath.Join(dir, "up.log"), binary, "up", "--dir", dir, "--placement", "prepared",
+// StartLocal runs `ebbgate up` in dir, with a fleet of the given shape. Nodes start as firstBinary, and come back from any fault as binary.
+func StartLocal(ctx context.Context, firstBinary, binary, dir string, plan Plan) (*Local, error) {
+	up, err := spawn(filepath.Join(dir, "up.log"), firstBinary, "up", "--dir", dir, "--placement", "prepared",
 		"--large", strconv.Itoa(plan.Large), "--small", strconv.Itoa(2*plan.Large), "--routers", "4", "--machines", "4",
 		"--clock-scale", fmt.Sprint(plan.ClockScale))
 	if err != nil {
@@ -43,7 +41,10 @@ func StartLocal(ctx context.Context, binary, dir string, plan Plan) (*Local, err
 		return err
 	})
 	if err == nil {
-		err = local.adopt(ctx)
+		err = local.adopt(ctx, binary)
+	}
+	if err == nil && plan.Cap > 0 {
+		err = local.addCappedKey(ctx, firstBinary, plan.Cap)
 	}
 	if err != nil {
 		local.Stop()
@@ -52,18 +53,25 @@ func StartLocal(ctx context.Context, binary, dir string, plan Plan) (*Local, err
 	return local, nil
 }
 
+func (l *Local) addCappedKey(ctx context.Context, binary string, limit int) error {
+	secret, err := exec.CommandContext(ctx, binary, "keys", "add", "capped", "--max-concurrent", strconv.Itoa(limit),
+		"--file", filepath.Join(l.dir, "credentials.yaml")).Output()
+	l.Site.CappedKey = strings.TrimSpace(string(secret))
+	return err
+}
+
 // adopt learns each node's command line, so that it can be started again, and makes the engines keep a log.
-func (l *Local) adopt(ctx context.Context) error {
+func (l *Local) adopt(ctx context.Context, binary string) error {
 	var errs []error
 	add := func(role Role, pid int, url string) {
 		line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 		handle, findErr := os.FindProcess(pid)
 		errs = append(errs, err, findErr)
-		index := len(l.nodes[role])
+		index, args := len(l.nodes[role]), strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
+		args[0] = binary
 		l.nodes[role] = append(l.nodes[role], &node{
-			role: role, index: index, url: url, process: &process{handle},
-			args: strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00"),
-			log:  filepath.Join(l.dir, "logs", fmt.Sprintf("%s-%d.again.log", role, index)),
+			role: role, index: index, url: url, process: &process{handle}, args: args,
+			log: filepath.Join(l.dir, "logs", fmt.Sprintf("%s-%d.again.log", role, index)),
 		})
 	}
 	for _, router := range l.Site.Routers {
@@ -99,26 +107,12 @@ func (l *Local) Stop() {
 }
 
 // testify stops the engines, so that their logs are whole, and reads those. A killed engine's last lines are missing.
-func (l *Local) testify(rec *recorder) error {
+func (l *Local) testify(history *History) error {
 	for machine, sim := range l.nodes[Sim] {
 		sim.stop(syscall.SIGTERM)
 		for life := range sim.lives {
-			data, err := os.ReadFile(sim.engineLog(life))
-			if err != nil {
+			if err := history.readEngineLog(sim.engineLog(life), machine); err != nil {
 				return err
-			}
-			for line := range bytes.Lines(data) {
-				var record struct {
-					Engine struct {
-						AtS        float64 `json:"at_s"`
-						Step, Pool string
-						ID         int
-					}
-				}
-				if json.Unmarshal(line, &record) == nil && record.Engine.Step == "start" {
-					start := Start{rec.fromUnixS(record.Engine.AtS), record.Engine.ID, machine, record.Engine.Pool}
-					rec.history.Starts = append(rec.history.Starts, start)
-				}
 			}
 		}
 	}
@@ -193,6 +187,23 @@ func spawn(logPath string, args ...string) (*process, error) {
 }
 
 func (p *process) alive() bool { return p.Signal(syscall.Signal(0)) == nil }
+
+func (p *process) freeze(period time.Duration) error {
+	err := p.Signal(syscall.SIGSTOP)
+	time.Sleep(period)
+	return errors.Join(err, p.Signal(syscall.SIGCONT))
+}
+
+// throttle lets the process run for a fifth of the period, in turns like those of a CPU quota.
+func (p *process) throttle(period time.Duration) error {
+	const running, frozen = 25 * time.Millisecond, 100 * time.Millisecond
+	for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(running) {
+		if err := p.freeze(frozen); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // stop returns once the process has gone, and kills one that outstays startLimit.
 func (p *process) stop(signal syscall.Signal) {

@@ -36,6 +36,9 @@ func (r *reading) askOfficially(ctx context.Context, router int) {
 	defer seen.mu.Unlock()
 	r.Tries = slices.Clone(seen.all)
 	reply, replied := errors.AsType[*openai.Error](err)
+	if replied {
+		err = &apiError{reply.Code, reply.Message}
+	}
 	switch {
 	case err == nil:
 		r.end(Completed, nil)
@@ -88,7 +91,7 @@ func (t tap) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		try.Error, try.Unsent = err.Error(), neverSent(err)
 	} else {
-		try.Status, try.RetryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
+		try.note(response)
 	}
 	if seen, ok := request.Context().Value(tap{}).(*tries); ok && request.Method == http.MethodPost {
 		seen.mu.Lock()

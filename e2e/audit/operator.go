@@ -81,6 +81,17 @@ func (r *run) watchStatus(ctx context.Context) {
 	calls.Wait()
 }
 
+// watchEvidence reads the record of the command in force each second, and returns the commands that it has read.
+func (r *run) watchEvidence(ctx context.Context) map[string]bool {
+	read := map[string]bool{}
+	for dice := r.dice(diceEvidence); !r.over(ctx); r.sleep(1) {
+		if id := r.latest.Load().CommandID; id != "" && r.call(ctx, dice, Record, Order{ID: id}).succeeded() {
+			read[id] = true
+		}
+	}
+	return read
+}
+
 // call asks a controller chosen by the dice, and records the exchange.
 func (r *run) call(ctx context.Context, dice *rand.Rand, op Op, order Order) Call {
 	ctx, cancel := context.WithTimeout(ctx, r.wall(5))
@@ -112,6 +123,8 @@ func (r *run) exchange(ctx context.Context, call Call) (code int, body []byte, e
 		}
 	case Release:
 		method, path = http.MethodDelete, path+"/"+call.Order.ID
+	case Record:
+		path += "/" + call.Order.ID + "/record"
 	case Look:
 		path = "/v1/status"
 	}
@@ -141,6 +154,8 @@ func (c *Call) decode(body []byte) error {
 		return err
 	case c.Op == Look:
 		return json.Unmarshal(body, &c.Status)
+	case c.Op == Record:
+		return json.Unmarshal(body, &c.Evidence)
 	case c.Op == List:
 		return json.Unmarshal(body, &struct{ Curtailments *[]Command }{&c.Commands})
 	default:

@@ -24,13 +24,24 @@ type Plan struct {
 	MeanPromptTokens, MeanOutputTokens int
 	// LongestAwayS bounds Request.AwayS.
 	LongestAwayS float64
+	// Roomy says that the site has room for all of this, so that a refusal is a breach.
+	Roomy bool
+	// Cap, if set, sends a third of the requests with a key that has this max_concurrent.
+	Cap int
+	// OddPrompts adds prompts that are too long, and prompts that only seem so.
+	OddPrompts bool
 	// Churn makes two operators step and release commands all the time.
 	Churn bool
 	// CutShare, if set, calls one cut of that share of the site's power, from CutAtS to the end.
 	CutShare, CutAtS float64
 
 	// Upgrade restarts every node in turn with SIGTERM, as the runbook does, in place of other faults.
-	Upgrade                           bool
+	Upgrade bool
+	// Starve takes the CPU from routers and gates, in place of other faults.
+	Starve bool
+	// OutageS, if set, kills every engine once for that long, in place of other faults.
+	OutageS float64
+
 	ServingFaults, ControlFaults      bool
 	FaultsFromS, LongestFaultS, CalmS float64
 }
@@ -40,13 +51,15 @@ const (
 	diceTraffic = iota
 	diceServingFaults
 	diceControlFaults
-	diceOperator // and up
+	diceOperator // and the next
+	_
+	diceEvidence
 )
 
 // Saboteur breaks a cluster during a run, and afterwards adds what it knows to the history.
 type Saboteur interface {
 	inject(ctx context.Context, r *run) error
-	testify(rec *recorder) error
+	testify(history *History) error
 }
 
 type run struct {
@@ -69,8 +82,10 @@ func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History
 	transport := &http.Transport{MaxIdleConnsPerHost: 256}
 	defer transport.CloseIdleConnections()
 	r := &run{
-		recorder: &recorder{clockScale: site.ClockScale, origin: time.Now(), history: History{Format: 1}},
-		plan:     plan, site: site, name: time.Now().Format("20060102T150405.000"), http: &http.Client{Transport: transport}, abort: abort,
+		recorder: &recorder{clockScale: site.ClockScale, origin: time.Now(), history: History{
+			Format: 1, ClockScale: site.ClockScale, Roomy: plan.Roomy, Cap: plan.Cap,
+		}},
+		plan: plan, site: site, name: time.Now().Format("20060102T150405.000"), http: &http.Client{Transport: transport}, abort: abort,
 		accepted: make(chan int), lastToken: make(chan int), writing: make(chan int),
 	}
 	r.latest.Store(&Status{})
@@ -81,6 +96,7 @@ func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History
 		return nil, err
 	}
 	r.origin = time.Now()
+	r.history.StartUnixS = float64(r.origin.UnixMicro()) / 1e6
 
 	var actors, witnesses sync.WaitGroup
 	watching, stopWatching := context.WithCancel(ctx)
@@ -89,13 +105,18 @@ func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History
 	witnesses.Go(func() { r.watchStatus(watching) })
 	actors.Go(func() { r.sendTraffic(ctx) })
 	actors.Go(func() { r.operate(ctx) })
+	var recorded map[string]bool
+	actors.Go(func() { recorded = r.watchEvidence(ctx) })
 	err := saboteur.inject(ctx, r)
 	actors.Wait()
 	r.insist(ctx, r.dice(diceOperator), List, Order{})
+	for id := range recorded {
+		r.insist(ctx, r.dice(diceEvidence), Record, Order{ID: id})
+	}
 	stopWatching()
 	witnesses.Wait()
 	if err == nil {
-		err = saboteur.testify(r.recorder)
+		err = saboteur.testify(&r.history)
 	}
 	return &r.history, err
 }

@@ -24,6 +24,8 @@ type Site struct {
 	APIKey        string  `json:"api_key"`
 	OperatorToken string  `json:"operator_token"`
 	ClockScale    float64 `json:"clock_scale"`
+	// CappedKey is the audit's own addition: a key whose max_concurrent is the plan's Cap.
+	CappedKey string `json:"capped_key"`
 }
 
 // Endpoint is a router or a controller.

@@ -12,14 +12,19 @@ import (
 	"sync"
 )
 
-// patienceS is how long a client waits for any request to end.
-const patienceS = 90
+const (
+	// patienceS is how long a client waits for any request to end.
+	patienceS = 90
+	// contextTokens is the context of both models, and imageTokens what Ebbgate estimates for an image.
+	contextTokens = 131072
+	imageTokens   = 1024
+)
 
 // awaitService returns once every router has served both pools.
 func (r *run) awaitService(ctx context.Context) error {
 	for router := range r.site.Routers {
 		for _, class := range []string{"large", "small"} {
-			probe := &Request{Client: Keyless, Class: class, PromptTokens: 16, OutputTokens: 1}
+			probe := &Request{Client: Keyless, Capped: r.plan.Cap > 0, Class: class, PromptTokens: 16, OutputTokens: 1}
 			for r.ask(ctx, probe, router).Outcome != Completed {
 				if ctx.Err() != nil || r.nowS() > patienceS {
 					return errors.New("the site does not serve")
@@ -62,6 +67,7 @@ func (r *run) draw(dice *rand.Rand, id int) *Request {
 	if dice.IntN(10) == 0 {
 		request.OutputTokens = 1 + dice.IntN(3) // acceptance and the last token almost coincide
 	}
+	r.specialize(request)
 	switch request.Client {
 	case Twins:
 		request.Answers = make([]*Answer, 2)
@@ -82,14 +88,32 @@ func (r *run) draw(dice *rand.Rand, id int) *Request {
 	return request
 }
 
+// specialize turns some requests into those that test a key's cap or the models' context.
+func (r *run) specialize(request *Request) {
+	const oddEvery = 60
+	switch {
+	case r.plan.Cap > 0 && request.ID%3 == 0:
+		request.Capped, request.Client, request.Stream, request.Tool = true, Literal, true, false
+	case r.plan.OddPrompts && request.ID%oddEvery == 1:
+		request.PromptTokens = contextTokens + request.ID%1000
+	case r.plan.OddPrompts && request.ID%oddEvery == 2:
+		request.Images = contextTokens/imageTokens + 2
+	}
+}
+
 // prompt has four bytes for each token, and differs between requests.
 func (q *Request) prompt() string {
 	return fmt.Sprintf("%016d", q.ID) + strings.Repeat("word", q.PromptTokens-4)
 }
 
 func (q *Request) body() map[string]any {
+	var content any = q.prompt()
+	if q.Images > 0 {
+		image := map[string]any{"type": "image_url", "image_url": map[string]string{"url": "data:image/png;base64,AAAA"}}
+		content = append(slices.Repeat([]any{image}, q.Images), map[string]string{"type": "text", "text": q.prompt()})
+	}
 	body := map[string]any{
-		"model": q.Class, "stream": q.Stream, "messages": []map[string]string{{"role": "user", "content": q.prompt()}},
+		"model": q.Class, "stream": q.Stream, "messages": []map[string]any{{"role": "user", "content": content}},
 		"sim_output_tokens": q.OutputTokens, "sim_sampled": q.Sampled, "sim_request_id": q.ID,
 	}
 	if q.Stream {
