@@ -215,7 +215,7 @@ const (
 	restart  = "restart"  // SIGTERM, as in an upgrade
 	wipe     = "wipe"     // kill, and come back with an empty disk
 	rollBack = "rollback" // kill, and come back with the disk of its last death
-	starve   = "starve"   // it runs for a fifth of the time
+	starve   = "starve"   // it runs for a twentieth of the time
 	outage   = "outage"   // kill, together with every other engine
 	isolate  = "isolate"  // its network is cut, which only someone outside can do
 )

@@ -194,9 +194,9 @@ func (p *process) freeze(period time.Duration) error {
 	return errors.Join(err, p.Signal(syscall.SIGCONT))
 }
 
-// throttle lets the process run for a fifth of the period, in turns like those of a CPU quota.
+// throttle lets the process run for a twentieth of the period, in turns like those of a CPU quota.
 func (p *process) throttle(period time.Duration) error {
-	const running, frozen = 25 * time.Millisecond, 100 * time.Millisecond
+	const running, frozen = 20 * time.Millisecond, 380 * time.Millisecond
 	for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(running) {
 		if err := p.freeze(frozen); err != nil {
 			return err
