@@ -12,14 +12,18 @@ import (
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
 
-// heldConn holds its first write back until the whole crowd has one ready.
+// heldConn connects at its first write, which it holds back until the whole crowd has a hello ready.
 type heldConn struct {
 	net.Conn
-	await func()
+	connect func() (net.Conn, error)
 }
 
-func (c heldConn) Write(data []byte) (int, error) {
-	c.await()
+func (c *heldConn) Write(data []byte) (written int, err error) {
+	if c.Conn == nil {
+		if c.Conn, err = c.connect(); err != nil {
+			return 0, err
+		}
+	}
 	return c.Conn.Write(data)
 }
 
@@ -30,28 +34,29 @@ func dialAtOnce(ctx context.Context, site *site, fleet *shards) error {
 	if err != nil {
 		return err
 	}
-	conns := make([]net.Conn, voters**crowd)
-	for i := range conns {
-		if conns[i], err = new(net.Dialer).DialContext(ctx, "tcp", site.config.Controllers[i%voters].Feed); err != nil {
-			return err
-		}
-	}
+	callers := voters * *crowd
 	fleet.resetWorst()
 	began := time.Now()
 	var ready, done sync.WaitGroup
 	var answered atomic.Int64
-	ready.Add(len(conns))
-	for _, conn := range conns {
+	ready.Add(callers)
+	for i := range callers {
 		done.Go(func() {
-			defer conn.Close()
-			held := heldConn{conn, sync.OnceFunc(func() { ready.Done(); ready.Wait() })}
-			if tls.Client(held, identity.ClientConfigForAny(pki.Controller)).HandshakeContext(ctx) == nil {
+			held := &heldConn{connect: func() (net.Conn, error) {
+				ready.Done()
+				ready.Wait()
+				return new(net.Dialer).DialContext(ctx, "tcp", site.config.Controllers[i%voters].Feed)
+			}}
+			if tls.Client(held, identity.ClientConfigForAny(pki.Controller)).HandshakeContext(context.WithoutCancel(ctx)) == nil {
 				answered.Add(1)
+			}
+			if held.Conn != nil {
+				held.Close()
 			}
 		})
 	}
 	done.Wait()
-	name := fmt.Sprintf("%d of %d handshakes at once answered in %.1f s", answered.Load(), len(conns), time.Since(began).Seconds())
+	name := fmt.Sprintf("%d of %d handshakes at once answered in %.1f s", answered.Load(), callers, time.Since(began).Seconds())
 	fleet.clock.Sleep(ctx, faultWatchS)
 	printWorst(fleet, name)
 	return nil

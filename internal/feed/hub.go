@@ -9,9 +9,16 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
+
+// A hub accepts this many callers for each core, at once and then each real second. Their handshakes take
+// about a third of its time, and the rest of a crowd waits in the kernel at no cost. With no time to
+// spare, plans and Raft's heartbeats would be late, and that would bring more callers.
+const acceptBurst, acceptsPerS = 50, 600
 
 // Hub is a controller's end of the feed. It is safe for concurrent use.
 type Hub struct {
@@ -60,8 +67,9 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS/4, h.pulseIfIdle) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })
 	context.AfterFunc(ctx, func() { listener.Close() })
-	config := h.trust.pacedServer(runtime.GOMAXPROCS(0), handshakePatience(h.Clock)/2)
-	for {
+	defer listener.Close()
+	config, cores := h.Identity.ServerConfig(pki.Roles...), runtime.GOMAXPROCS(0)
+	for pace := rate.NewLimiter(rate.Limit(cores*acceptsPerS), cores*acceptBurst); pace.Wait(ctx) == nil; {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return

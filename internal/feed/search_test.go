@@ -1,10 +1,11 @@
 package feed
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
-	"sync"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,33 +97,24 @@ func TestSlowHandshakeIsSeenThrough(t *testing.T) {
 	s.eventually("the first dial becomes the stream", func() bool { return gate.uplink.moves.Load() == 1 })
 }
 
-func TestHubTurnsAwayHandshakesBeyondItsPace(t *testing.T) {
-	s := newSite(t)
-	const callers, longestWait = 4 * handshakeBurst, time.Millisecond
-	config := trust{s.authority.Identity(pki.Controller, "root")}.pacedServer(1, longestWait)
-	hello := make(chan *tls.ClientHelloInfo, 1)
+// eagerListener always has another caller, who has already hung up.
+type eagerListener struct {
+	net.Listener
+	accepted atomic.Int64
+}
+
+func (l *eagerListener) Accept() (net.Conn, error) {
+	l.accepted.Add(1)
 	near, far := net.Pipe()
-	defer near.Close()
-	// Only a handshake in progress has a hello with a context.
-	go func() { _ = tls.Client(near, s.authority.Identity(pki.Gate, "a").ClientConfigForAny()).Handshake() }()
-	go func() {
-		_ = tls.Server(far, &tls.Config{GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
-			hello <- info
-			<-t.Context().Done()
-			return nil, io.EOF
-		}}).Handshake()
-	}()
-	info, began := <-hello, time.Now()
-	var admitted atomic.Int64
-	var calling sync.WaitGroup
-	for range callers {
-		calling.Go(func() {
-			if _, err := config.GetConfigForClient(info); err == nil {
-				admitted.Add(1)
-			}
-		})
-	}
-	calling.Wait()
-	assert.Positive(t, admitted.Load())
-	assert.LessOrEqual(t, float64(admitted.Load()), handshakeBurst+handshakesPerS*(time.Since(began)+longestWait).Seconds())
+	return near, far.Close()
+}
+
+func TestHubPacesACrowdOfCallers(t *testing.T) {
+	s := newSite(t)
+	hub, crowd, began := NewHub(s.options(pki.Controller, "root")), &eagerListener{Listener: s.listen()}, time.Now()
+	cores := int64(runtime.GOMAXPROCS(0))
+	stop := s.start(func(ctx context.Context) { hub.Serve(ctx, crowd) })
+	s.eventually("it goes on accepting", func() bool { return crowd.accepted.Load() > cores*(acceptBurst+acceptsPerS/4) })
+	stop()
+	assert.LessOrEqual(t, float64(crowd.accepted.Load()), float64(cores)*(acceptBurst+acceptsPerS*time.Since(began).Seconds()))
 }

@@ -4,13 +4,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"errors"
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"github.com/ebbgate/ebbgate/internal/pki"
 )
@@ -46,27 +43,6 @@ func (t trust) dial(ctx context.Context, through *net.Dialer, address string) (n
 	}
 	return secured, nil
 }
-
-// A hub starts this many handshakes for each core, at once and then each real second. That is about a third of its time.
-const handshakeBurst, handshakesPerS = 100, 600
-
-// pacedServer makes a crowd of callers queue, and turns away any that would wait over longestWait. With no
-// processor time to spare, plans and Raft's heartbeats would be late, and that would bring more callers.
-func (t trust) pacedServer(cores int, longestWait time.Duration) *tls.Config {
-	config, limiter := t.identity.ServerConfig(pki.Roles...), rate.NewLimiter(rate.Limit(cores*handshakesPerS), cores*handshakeBurst)
-	// This runs once a caller has spoken and before the costly part, so a silent one takes nobody's turn.
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		ctx, cancel := context.WithTimeout(hello.Context(), longestWait)
-		defer cancel()
-		if limiter.Wait(ctx) != nil {
-			return nil, errSwamped
-		}
-		return nil, nil
-	}
-	return config
-}
-
-var errSwamped = errors.New("too many handshakes are waiting")
 
 // unread reports whether the kernel holds bytes that the process has yet to read.
 func unread(conn net.Conn) (waiting bool) {
