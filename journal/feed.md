@@ -56,36 +56,48 @@ Arrays would also have stopped a release from adding a field.
 The default level was the first choice, and would have taken over a quarter of the leader's 50 ms. We did not try sending differences between plans: a plan must be whole for a
 router to take it from any gate.
 
-## Ten times Larkspur: a miss
+## Two changes for ten times Larkspur
 
-With 10,000 gates in one load process, four runs of four never finished joining. With one process for each thousand, two runs of three did. They held the cut, but planned in
-45 to 48 ms on average and over 75 ms at p99, against a goal of 50, and a killed leader left some gates without a plan for 2.4 and 2.5 s. We then changed three things:
-
-- **Reports are taken in every 20 ms**, not all at the start of a plan. They still wait while a gate is joining, or the planner would drop its first report.
-- **Voters collect garbage a third as often** (`GOGC=300`). That nearly doubled their memory.
 - **A relay searches for its nodes.** Once plans were 0.7 s late, ten thousand nodes dialled hubs that had no plans either, just as the new leader needed the processor. A node whose relay
   still reaches a voter now waits 0.5 to 1.1 s more. We did not slow every node's search: a follower that is cut off looks the same from below, and its gates must leave quickly.
+  Before, three kills of the leader in four left some gate without a plan for over 2.4 s; after, none in five for over 1.1 s.
+- **Reports are taken in every 20 ms**, not all at the start of a plan, and voters collect garbage a third as often (`GOGC=300`, which nearly doubled their memory). A plan's mean fell from
+  49 to 53 ms to 33 to 40, but 20 ms of work had only moved. The two were measured together. [planning-at-scale.md](planning-at-scale.md) has what removed the work.
 
-Commits e7fc8f5 and fc44d18 ran in turn, three times each, on an otherwise idle 32-core machine; the last column is three more runs a little later.
+## The storm that fed itself
 
-| | Before | After | After, again |
+At ten times Larkspur two runs of nine never finished joining. In others a command took 12.6 s and 27 s to reach the last node, though the leader planned throughout.
+Three copies of the fleet on six cores showed it at the first try. Every hub had fresh plans, and yet held only 200 to 400 streams, beside 1,000 to 1,400 connections still in their handshake.
+Handshakes were 56% of a follower's processor time. It never recovered.
+
+Any half-second stall made nodes take their hub for dead. Each then dialled up to four times a second, and the handshakes made the next stall. Most of that work was thrown away: a dial was
+abandoned after 2 s, and a finished one was dropped if its greeting had waited 0.5 s to be looked at. The benchmark made stalls of its own, too: a thousand gates waited on one lock while a router in their process decoded a roster.
+We had suspected rosters, which go out twice a second during a join. They were not among the top costs in any profile.
+
+These are single runs on six cores of a busy machine, with the fleet started all at once. Four copies need about 90% of those cores when all is calm.
+
+| Rules, each row adding to the last | Copies | Joined after | Oldest plan on the copy that was there first |
 |---|---|---|---|
-| Runs that never joined | 1 | 0 | 1 |
-| Planning, mean (ms) | 48.8, 52.8 | 40.1, 33.3, 36.5 | 40.2, 38.8 |
-| Planning, p99 bucket (ms) | 100 to 200 in both | 60 to 75 in all | 60 to 75, 75 to 100 |
-| Reports between plans (ms a plan) | none | 21.1, 19.4, 21.0 | 22.1, 21.2 |
-| Plans in 30 s, of 150 due | 141, 139 | 151, 152, and 213 in 43 s | 150, 151 |
-| Command on every node (s) | 0.28, 0.20 | 0.24, 0.16, **12.6** | 0.20, 0.19 |
-| Oldest plan, follower paused (s) | 0.74, 0.66 | 0.81, 0.78, 0.78 | 0.89, 0.82 |
-| Leader paused (s) | 0.84, 0.65 | 0.78, 0.97, 0.88 | 0.92, 0.81 |
-| Leader killed (s) | 0.70, 2.54 | 0.83, 1.07, 0.59 | 0.65, 0.79 |
-| Instances taken for silent | 0, 1,395 | 0 | 0 |
-| Leader's memory (MB) | 136, 144 | 251, 253, 252 | 259, 251 |
+| 10 s for a handshake; rest after a slow one; few handshakes computing at once | 3 | 23.6 s, and once not in 24 s | |
+| The benchmark's lock split; in place of the rest, patience that grows with late pulses and slow handshakes | 3 | 7.0 s | |
+| The same, with a shorter memory of lateness | 4 | 59.5 s | 39 s |
+| **A node asks the kernel whether bytes wait unread before it blames its hub** | 4 | 10.7 s, 16.1 s | 1.2 s, 1.8 s |
+| The rest again, in place of the growing patience (chosen) | 4 | 13.1 s | 0.7 s |
+| That, without the rest | 4 | 16.7 s | 2.7 s |
+| That, without asking the kernel | 4 | 13.3 s | 4.4 s |
 
-The goal is still missed. The work on reports moved and did not shrink: the planning thread is busy for a little longer than before. The changes were measured together, so we cannot say what each gave.
-No kill in five took over 1.1 s, where three of the four before had taken over 2.4 s; but the pauses cost about 0.1 s more, and we do not know why.
+Asking the kernel replaced a guess from how late the node's own timer was. We dropped the growing patience although it worked: a hub that is always late would teach its nodes never to leave it.
 
-Two failures are unexplained. The 12.6 s came once, after the changes, and we cannot rule them out as its cause; the benchmark now also prints the oldest plan before any fault, which was under 0.4 s in the next two
-runs that joined. And we had blamed the failed joins on the search that the relays now hold back, yet one happened again, with no stall in the leader's log.
+**Limiting handshakes on the hub.** A load process makes hellos no faster than a hub answers them, so it hid a second fault. When 2,000 callers reach each controller at one instant (`--crowd`), Raft's
+heartbeats wait behind them and the leader is deposed.
 
-Untried: computing the once-a-second outlook off the planning thread, which is the likeliest way to 50 ms since it about doubles one plan in five; and TLS session resumption.
+| Hub | Result |
+|---|---|
+| No limit | Two cores each, quiet machine: an election in three runs of three; plans 1.1 to 1.6 s old |
+| A semaphore: half the cores may compute handshakes | One core each: two elections in two crowds, as with no limit. The processor was still never idle. It also sped up no join |
+| A rate, applied once the hello has been read | One core: no election in two crowds. Two cores, quiet machine: one in three runs; plans 0.3 to 0.5 s old |
+| A rate, applied before `accept` (chosen) | Two cores, quiet machine: no election in three runs; plans 0.3 to 0.4 s old |
+
+For the first three rows the crowd connected beforehand and sent only their hellos at once; the last connects at that instant too, as real nodes do. With three such controllers squeezed onto four busy cores, both rates
+gave two elections in eight crowds, and a trace showed goroutines waiting up to 190 ms. We did not lower the rate, because a failed follower's 500 gates have only half a second to move.
+TLS session resumption is untried.
