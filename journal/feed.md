@@ -100,4 +100,5 @@ heartbeats wait behind them and the leader is deposed.
 
 For the first three rows the crowd connected beforehand and sent only their hellos at once; the last connects at that instant too, as real nodes do. With three such controllers squeezed onto four busy cores, both rates
 gave two elections in eight crowds, and a trace showed goroutines waiting up to 190 ms. We did not lower the rate, because a failed follower's 500 gates have only half a second to move.
-TLS session resumption is untried.
+At ten times, a mass reconnect took 2.3 to 2.5 s with the earlier rate and 4.1 and 5.0 s with the chosen one, and a third run was stopped at 140 s. The host was short of processors
+during those three, and badly so in the last, so we cannot say how much was the change. TLS session resumption is untried.
