@@ -68,9 +68,9 @@ func (v votes) pointers() []gatelink.Pointer {
 	return found
 }
 
-// waitUnlessLost spends no time on a gate whose link has already been given up for silence.
+// waitUnlessLost spends no time on a gate whose link has already been given up for silence, or that lies beyond this router's island.
 func (rt *Router) waitUnlessLost(gate gatelink.Address, leastS float64) float64 {
-	if rt.links.Lost(gate) {
+	if rt.links.Lost(gate) || rt.reach.beyondIsland(gate) {
 		return 0
 	}
 	return rt.waitFor(gate, leastS)

@@ -68,6 +68,15 @@ func (r *reach) inMinority() bool {
 	return r.silent > 1 && r.silent > r.gates-len(r.down)
 }
 
+// beyondIsland reports whether a gate is among a silent majority while others still
+// answer. If none did, the network might only have become slow, and be worth waiting for.
+func (r *reach) beyondIsland(gate gatelink.Address) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	up := r.gates - len(r.down)
+	return r.down[gate] && up > 0 && r.silent > up
+}
+
 func (r *reach) downCount() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()

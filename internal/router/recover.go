@@ -101,6 +101,8 @@ func (c *call) restart() (*source, *chat.Error) {
 		switch {
 		case c.keyed() && rt.reach.inMinority():
 			return nil, chat.Interrupted("%v: repeat the request at another", errCutOff)
+		case c.keyed() && len(rt.allHomes()) == 0:
+			return nil, chat.Interrupted("this router knows no gate yet: repeat the request at another")
 		case nowS > min(hopeS+giveUpS, beganS+longestSearchS):
 			return nil, chat.Interrupted("the instance serving the request failed, and no other could take it over in %.0f s", nowS-beganS)
 		}

@@ -194,3 +194,14 @@ func TestABrokenConnectionDoesNotMoveAKeyedAnswer(t *testing.T) {
 	r.requireWhole(t, answerTokens)
 	assert.EqualValues(t, 1, s.runs.Load())
 }
+
+func TestARouterThatKnowsNoGateHandsARepeatBack(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	s.addRouter("newcomer", nil)
+	first, _, release := s.midAnswer(ask{key: "k"})
+	defer release()
+
+	repeat := s.send(ask{router: 1, key: "k", after: first})
+	repeat.requireError(t, http.StatusBadGateway, chat.CodeInterrupted)
+	assert.Contains(t, repeat.failure.Message, "knows no gate")
+}

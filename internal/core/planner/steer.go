@@ -61,7 +61,7 @@ func (p *Planner) asFound() allocation {
 	var found allocation
 	for id, pool := range p.pools {
 		pool.rank()
-		found.count[id] = min(pool.busy+1, len(pool.usable))
+		found.count[id] = min(max(pool.busy, 1), len(pool.usable))
 	}
 	return found
 }
