@@ -17,6 +17,10 @@ Reading smux's source changed three things. Its writes and its `Close` block for
 queues. Its keep-alive runs on idle links, so we send its no-op frame ourselves, only on links with streams. Its receive buffer is shared
 by all streams, so that limit is off and only each stream's window applies.
 
+The connection under smux also tells a router when a frame has been stored, so that the link's reader can
+[pass tokens on itself](relay.md#waking-up-costs-more-than-the-work). That leans on the order in which smux reads, which `follow_test.go` checks.
+smux's other cost stays: about 65 KB and three goroutines for each link, busy or not.
+
 The plan was a heartbeat and a read deadline on every stream. It became one check for each link, since a stream cannot be silent for a reason
 that its gate does not know. Silence is counted in ticks rather than by the clock, or a node that was paused would wake and blame all its peers.
 
