@@ -63,6 +63,8 @@ type Answer struct {
 
 	// unseen is whitespace that the client has, and that the model may still write again.
 	unseen string
+	// brokeLine is set once the model has written one of its line breaks again.
+	brokeLine bool
 
 	text      []byte
 	textEnd   Position // after the last text event

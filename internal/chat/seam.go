@@ -25,9 +25,12 @@ func (a *Answer) dropRepeatedSpace(c *chunk) {
 	rest := c.content
 	for a.unseen != "" && rest != "" {
 		next, size := utf8.DecodeRuneInString(rest)
+		a.brokeLine = a.brokeLine || next == '\n'
 		switch {
 		case strings.HasPrefix(a.unseen, rest[:size]):
 			a.unseen, rest = a.unseen[size:], rest[size:]
+		case a.brokeLine && next != '\n' && strings.Contains(a.unseen, "\n"): // indentation, which only the client's last line can have
+			a.unseen = a.unseen[strings.LastIndex(a.unseen, "\n")+1:]
 		case unicode.IsSpace(next) && next != '\n':
 			rest = rest[size:]
 		case next == '\n' && strings.Contains(a.unseen, "\n"):
