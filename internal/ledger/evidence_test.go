@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -175,12 +176,39 @@ func TestARetiredCommandDoesNotRunAgain(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		leader, _ := c.startAll()
 		first, m := c.submit(leader, "a"), c.member(leader).machine
+		first.Outcome = command.Released // Only a finished command is retired.
 		m.mu.Lock()
-		m.state.Retired, m.state.Commands, m.state.Running = m.state.Commands, nil, nil
+		m.state.Retired, m.state.Commands, m.state.Running = []command.Command{first}, nil, nil
 		m.mu.Unlock()
 		again, err := c.member(leader).Apply(t.Context(), submission("a"))
 		require.NoError(t, err)
 		assert.Equal(t, command.Result{Command: first, Repeat: true}, again)
 		assert.Empty(t, c.ids(leader))
+	})
+}
+
+func TestACommandThatIsAboutToBeRetiredDoesNotRunAgain(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		leader, _ := c.startAll()
+		l := c.member(leader)
+		l.machine.mu.Lock()
+		for i := range command.MaxCommands {
+			l.machine.state.Commands = append(l.machine.state.Commands,
+				command.Command{Request: *submission(fmt.Sprint("c", i)).Submit, Outcome: command.Cancelled})
+		}
+		l.machine.mu.Unlock()
+		for i := range 20 {
+			var both sync.WaitGroup
+			both.Go(func() {
+				again, err := l.Apply(t.Context(), submission(fmt.Sprint("c", i)))
+				assert.NoError(t, err)
+				assert.True(t, again.Repeat, "c%d ran again", i)
+			})
+			both.Go(func() {
+				_, err := l.Apply(t.Context(), submission(fmt.Sprint("new", i)))
+				assert.NoError(t, err)
+			})
+			both.Wait()
+		}
 	})
 }

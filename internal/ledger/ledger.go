@@ -145,10 +145,10 @@ func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result
 		return command.Result{}, ErrNotLeader
 	}
 	if entry.Submit != nil {
-		// The rules do not know a retired command. One that they do know is answered after a commit, as ever.
-		if known, err := l.retired(entry.Submit.ID); err == nil {
+		// The rules do not know a retired command, and any finished one may be retired before this entry commits.
+		if known, err := l.Command(entry.Submit.ID); err == nil && !known.Open() {
 			return known.Resubmit(*entry.Submit)
-		} else if !errors.Is(err, command.ErrNotFound) {
+		} else if err != nil && !errors.Is(err, command.ErrNotFound) {
 			return command.Result{}, err
 		}
 	}
