@@ -5,10 +5,13 @@ import "slices"
 // MaxBaselineS is the longest window that a baseline can be taken over.
 const MaxBaselineS = 900.0
 
+// recallS is how long the gates' pasts are of use once the first has come. They carry no times, and are taken to end now.
+const recallS = 10.0
+
 // recallPast is, for each second before this planner began, what the fleet drew beyond
 // what it does now. It is nil except once, when nearly every gate has told of a spell with no plans.
 func (p *Planner) recallPast(nowS float64) trace {
-	if p.recalled || p.pastTellers == 0 || 10*p.pastTellers < 9*len(p.machines) {
+	if p.recalled || p.pastTellers == 0 || nowS > p.firstToldAtS+recallS || 10*p.pastTellers < 9*len(p.machines) {
 		return nil
 	}
 	p.recalled = true

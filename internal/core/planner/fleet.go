@@ -193,7 +193,9 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 	}
 	if !m.heard && !p.recalled && len(gate.PastW) > 0 {
 		m.pastW = gate.PastW
-		p.pastTellers++
+		if p.pastTellers++; p.pastTellers == 1 {
+			p.firstToldAtS = nowS
+		}
 	}
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
 	// Asking all the instances first lets their fetches from memory overlap.

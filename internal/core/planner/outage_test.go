@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // outage runs the site with no leader, and then starts one with the last one's memory.
@@ -40,6 +42,30 @@ func TestABaselineCoversASpellWithNoLeader(t *testing.T) {
 	assert.Less(t, trueKW, min(beforeKW, s.trueKW())-20, "neither end of the spell may pass for its mean")
 	assert.InDelta(t, trueKW, baselineKW, 3)
 	assert.False(t, measured)
+}
+
+func TestGatesThatReturnLateDoNotBringBackAnOldPast(t *testing.T) {
+	s := newSite()
+	s.outage(func() {
+		s.run(5)
+		for m := range 15 {
+			s.silent[m] = true
+		}
+	})
+	s.perTick = 1
+	s.run(20)
+	s.meter = func(float64) (float64, bool) { return 0, false }
+	s.run(40)
+	for m := range 15 {
+		s.silent[m] = false
+		s.Gate(s.nowS, report.Gate{
+			Name: fmt.Sprint("gate-", m), PastW: slices.Repeat([]float32{float32(s.watts(m))}, 30),
+			Instances: []report.Instance{{Up: true, ModelW: float32(s.watts(m)), Generated: s.ages[m]}},
+		})
+	}
+	s.run(1)
+	baselineKW, _ := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+	assert.InDelta(t, s.trueKW(), baselineKW, 10)
 }
 
 func TestANewLeaderLetsGoOfAMeterThatWasAlreadyStuck(t *testing.T) {

@@ -38,9 +38,10 @@ type Planner struct {
 	// restoredAtS is the time of a Memory that no Step has used yet.
 	restoredAtS *float64
 	// pastTellers counts the gates whose first report told of a spell with no plans.
-	pastTellers int
-	recalled    bool
-	wasIdle     []bool // scratch space for Gate
+	pastTellers  int
+	firstToldAtS float64
+	recalled     bool
+	wasIdle      []bool // scratch space for Gate
 
 	traffic  traffic
 	power    estimator
