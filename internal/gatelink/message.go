@@ -116,7 +116,7 @@ type Events struct {
 
 // Failure ends a run without a whole answer.
 type Failure struct {
-	// Rejection, if set, is for the client: any other instance would say the same.
+	// Rejection, if set, is for the client: any other instance would say the same, unless its context is longer.
 	Rejection *chat.Error `cbor:",omitempty"`
 	Cause     Cause
 	// Unstarted says that the engine was dead before the request came, and is now out of service.

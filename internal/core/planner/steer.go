@@ -46,9 +46,10 @@ type steering struct {
 	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
 	ReleaseFromKW, ReleasedShare float64
 
+	settled allocation
 	// fallback is what nodes keep open if plans stop.
-	settled, fallback allocation
-	targetKW          float64
+	fallback allocation
+	targetKW float64
 }
 
 func (p *Planner) everything() allocation {
