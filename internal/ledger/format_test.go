@@ -131,3 +131,25 @@ func TestDataFromALaterReleaseIsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "from a later release")
 	})
 }
+
+func TestOnlyStartingRaisesTheFormat(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.startAll()
+		require.NoError(t, c.member("c0").store.SetUint64([]byte(keyFormat), 1))
+		c.crash("c0")
+		stamped := func() (found uint64) {
+			_, err := withStopped(c.config("c0"), func(s *store) (err error) {
+				found, err = s.number(keyFormat)
+				return err
+			})
+			require.NoError(t, err)
+			return found
+		}
+		_, err := Inspect(c.config("c0"))
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, stamped())
+		c.startAll()
+		c.crash("c0")
+		assert.EqualValues(t, format, stamped())
+	})
+}

@@ -78,7 +78,10 @@ func Open(cfg Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := store.checkMembers(cfg.Members); err != nil {
+	if err = store.checkMembers(cfg.Members); err == nil {
+		err = store.stamp()
+	}
+	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())

@@ -58,7 +58,7 @@ func openStore(cfg *Config) (*store, error) {
 	}
 	s := &store{BoltStore: bolt, snapshots: snapshots, cfg: *cfg}
 	// The file's name must be as durable as its contents.
-	if err := errors.Join(s.stamp(), syncDir(cfg.Dir), syncDir(filepath.Dir(filepath.Clean(cfg.Dir)))); err != nil {
+	if err := errors.Join(s.checkFormat(), syncDir(cfg.Dir), syncDir(filepath.Dir(filepath.Clean(cfg.Dir)))); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot use %s: %w", cfg.Dir, err), bolt.Close())
 	}
 	return s, nil
@@ -72,12 +72,22 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+func (s *store) checkFormat() error {
+	found, err := s.number(keyFormat)
+	_, err = stored[any]{Format: found}.check(err)
+	return err
+}
+
+// stamp marks the directory as this release's, after which an earlier one refuses it.
 func (s *store) stamp() error {
 	found, err := s.number(keyFormat)
-	if _, err = (stored[any]{Format: found}).check(err); err != nil || found == format {
-		return err
+	if err == nil && found != format {
+		err = s.SetUint64([]byte(keyFormat), format)
 	}
-	return s.SetUint64([]byte(keyFormat), format)
+	if err != nil {
+		return fmt.Errorf("cannot use %s: %w", s.cfg.Dir, err)
+	}
+	return nil
 }
 
 // number is 0 for a key that was never set.
