@@ -78,7 +78,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of requests are refused for lack of room."
+          summary: "{{ $value | humanizePercentage }} of requests are refused for lack of room or CPU."
 
       - alert: EbbgateRequestsFailing
         expr: sum(increase(ebbgate_router_requests_total{outcome="failed"}[5m])) > 0
@@ -92,6 +92,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of answers miss their latency target."
+
+      - alert: EbbgateShortOfCPU
+        expr: avg_over_time(ebbgate_lag_seconds[5m]) > 0.005
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Data waits {{ $value | humanizeDuration }} for the CPU of {{ $labels.instance }}, which refuses new requests from 10ms."
 
       - alert: EbbgateControllerUnfed
         expr: ebbgate_controller_plan_age_seconds > 10 and on () max(ebbgate_controller_leader) == 1

@@ -130,7 +130,7 @@ tests:
         eval_time: 39m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "10% of requests are refused for lack of room."}
+            exp_annotations: {summary: "10% of requests are refused for lack of room or CPU."}
 
   - interval: 1m
     input_series:
@@ -217,3 +217,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: info}
             exp_annotations: {summary: "Accelerator power refreshes too slowly to use on 2 machines."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'ebbgate_lag_seconds{instance="gpu-017"}', values: 0.001x15 0.015 0.001x2 0.008x20}
+      - {series: 'ebbgate_lag_seconds{instance="rtr-1"}', values: 0.003x40}
+    alert_rule_test:
+      - {alertname: EbbgateShortOfCPU, eval_time: 19m}
+      - alertname: EbbgateShortOfCPU
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: gpu-017}
+            exp_annotations: {summary: "Data waits 8ms for the CPU of gpu-017, which refuses new requests from 10ms."}

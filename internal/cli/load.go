@@ -41,7 +41,7 @@ token, and write the records that "ebbgate score" judges.
 
 To spread the work over processes or hosts, give each the same scenario, --start
 and --shards, and its own --shard. Give exactly one of them --operator. The hosts'
-clocks must agree to a few milliseconds. Faults are not injected.`,
+clocks must agree to tens of milliseconds. Faults are not injected.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return flags.run(cmd.Context(), args[0]) },
 	}
