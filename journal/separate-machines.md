@@ -42,9 +42,15 @@ the worst token of a median answer came 83 ms into its allowance; at 25 ms it wa
 ## The full runs
 
 [docs/performance.md](../docs/performance.md#all-of-larkspur-on-separate-machines) has their figures. The first on 53 machines had 10 late, all small, all sent within one second through the busiest router.
-Its machine was losing 0.57 cores to its host, where most lost under 0.1, and the median request took 61 ms to reach an engine through it, against 26 ms overall. For the second we moved that router
+Its machine lost 2 to 3 cores to its host in those seconds and 0.57 during the cut, when most lost under 0.1, and the median request took 61 ms to reach an engine through it, against 26 ms overall. For the second we moved that router
 to a machine that had lost nothing (27 ms), and shortened the stream interval to 30 ms. None was late. We changed both at once, so the runs do not say which was needed.
 A 3 s test of each machine's speed would not have found the bad one by its stolen time, which shows only under real traffic, though it was among the slower.
 
 The first was also not steady: the cut peaked at 106%. With fat machines we had killed two of 36 gates, 278 instances, where the scenario kills 10 machines with 50. Their power
 vanishes at once, and no plan can put it back faster than requests arrive. The second run gave the scenario's ten machines gates of their own.
+
+## A thousand machines
+
+Not done. We rehearsed the shape on 38 gate machines of one core and five instances each, with four routers and all four faults: 13,998 requests, none late, and no gate's machine over 0.28 cores busy in the cut.
+Then we asked for 901 machines, and later for 801, and neither could be had. What the rehearsal cannot show is a router with a link to each of 900 gates, where streams seldom share a packet.
+We estimate 70,000 packets a second each way for the busiest, a little over the most that we measured.
