@@ -4,6 +4,7 @@ package clock
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -78,5 +79,22 @@ func (c Clock) Every(ctx context.Context, periodS float64, tick func()) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// Repeat calls do after firstS site seconds, and again after as many as it returns, until it returns 0 or stop
+// is called. Between calls it holds no goroutine, so every request can have one.
+func (c Clock) Repeat(firstS float64, do func() (nextS float64)) (stop func()) {
+	var stopped atomic.Bool
+	var timer atomic.Pointer[time.Timer]
+	timer.Store(time.AfterFunc(time.Hour, func() {
+		if nextS := do(); nextS > 0 && !stopped.Load() {
+			timer.Load().Reset(max(c.Real(nextS), time.Millisecond))
+		}
+	}))
+	timer.Load().Reset(c.Real(firstS))
+	return func() {
+		stopped.Store(true)
+		timer.Load().Stop()
 	}
 }

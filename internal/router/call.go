@@ -156,6 +156,11 @@ func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
 		hold.stream.Close()
 		return nil, 0, errCancelled
 	}
+	if c.rt.reach.beyondIsland(hold.Gate) { // found out since the offer: a commit would only wait for the link to time out
+		hold.stream.Close()
+		c.dead = append(c.dead, hold.Run)
+		return nil, fleet.RefusedDown, nil
+	}
 	if !c.begun {
 		c.rt.count(fleet.Admitted)
 	}

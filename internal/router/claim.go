@@ -1,11 +1,8 @@
 package router
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
@@ -68,14 +65,6 @@ func (v votes) pointers() []gatelink.Pointer {
 	return found
 }
 
-// waitUnlessLost spends no time on a gate whose link has already been given up for silence, or that lies beyond this router's island.
-func (rt *Router) waitUnlessLost(gate gatelink.Address, leastS float64) float64 {
-	if rt.links.Lost(gate) || rt.reach.beyondIsland(gate) {
-		return 0
-	}
-	return rt.waitFor(gate, leastS)
-}
-
 // ask sends a claim to the key's homes. It returns when all have answered or failed, after waitS,
 // or, unless hearAll is set, when a majority agree.
 func (rt *Router) ask(claim *gatelink.Claim, waitS float64, hearAll bool) votes {
@@ -88,7 +77,7 @@ func (rt *Router) ask(claim *gatelink.Claim, waitS float64, hearAll bool) votes 
 	for rank, home := range homes {
 		go func() {
 			// The slowest home still gets the claim after the caller has moved on.
-			ctx, cancel := rt.Strain.WithTimeout(rt.life, rt.waitUnlessLost(home, waitS))
+			ctx, cancel := rt.whileReachable(rt.life, home, 0, rt.waitFor(home, waitS))
 			defer cancel()
 			vote := new(gatelink.Claimed)
 			if stream, err := rt.links.Call(ctx, home, claim, vote); err == nil {
@@ -199,14 +188,14 @@ var errKeyReused = chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_
 
 // attach returns nil if the run cannot give the client the rest of its answer.
 func (c *call) attach(pointer gatelink.Pointer, revoke bool) *source {
-	ctx, cancel := c.rt.Strain.WithTimeout(c.ctx, max(c.patienceS, c.rt.waitUnlessLost(pointer.Gate, attachS)))
+	ctx, cancel := c.rt.whileReachable(c.ctx, pointer.Gate, c.patienceS, c.rt.waitFor(pointer.Gate, attachS))
 	defer cancel()
 	var attached gatelink.Attached
 	attach := &gatelink.Attach{Run: pointer.Run, Key: c.key, Mark: string(c.mark), Revoke: revoke}
 	stream, err := c.rt.links.Call(ctx, pointer.Gate, attach, &attached)
 	if err != nil {
 		if c.ctx.Err() == nil {
-			c.rt.avoid(pointer.Gate, errors.Is(err, context.DeadlineExceeded))
+			c.rt.avoid(pointer.Gate, symptomOf(err))
 		}
 		return nil
 	}
@@ -222,23 +211,8 @@ func (c *call) keepClaim(pointer gatelink.Pointer) (stop func()) {
 	if !c.keyed() {
 		return func() {}
 	}
-	return repeat(c.rt.Clock.Real(gatelink.ReclaimS), func() {
+	return c.rt.Clock.Repeat(gatelink.ReclaimS, func() float64 {
 		c.rt.ask(&gatelink.Claim{Key: c.key, Pointer: &pointer}, claimS, false)
+		return gatelink.ReclaimS
 	})
-}
-
-// repeat calls do each period until stop is called. Between calls it holds no goroutine.
-func repeat(period time.Duration, do func()) (stop func()) {
-	var stopped atomic.Bool
-	var timer atomic.Pointer[time.Timer]
-	timer.Store(time.AfterFunc(time.Hour, func() {
-		if do(); !stopped.Load() {
-			timer.Load().Reset(period)
-		}
-	}))
-	timer.Load().Reset(period)
-	return func() {
-		stopped.Store(true)
-		timer.Load().Stop()
-	}
 }

@@ -101,7 +101,7 @@ func (l *lease) takeAt(ctx context.Context, gate gatelink.Address, limit int) (g
 	if held {
 		return true, nil
 	}
-	ctx, cancel := l.rt.Strain.WithTimeout(ctx, l.rt.reach.waitS())
+	ctx, cancel := l.rt.whileReachable(ctx, gate, 0, l.rt.reach.waitS())
 	defer cancel()
 	var leased gatelink.Leased
 	stream, err := l.rt.links.Call(ctx, gate, &gatelink.Lease{Name: l.name, Limit: limit}, &leased)

@@ -18,6 +18,8 @@ const (
 	// maxDoubtfulOffers go to instances that the controllers count as down. They
 	// may be back, but a dead pool must not cost a full search for each request.
 	maxDoubtfulOffers = 2
+	// minoritySearchS is how long a router that reaches few gates searches for a request that another could take.
+	minoritySearchS = 0.8
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
 	transitS = 0.02
 	// unknownWaitS is what a client that comes from another router is taken to have waited there.
@@ -50,21 +52,22 @@ func (c *call) place(from chat.Progress) (*source, fleet.Refusal) {
 		request.Recovery = &place.Recovery{Pool: from.Pool, Model: from.Model, Revision: from.Revision}
 		offer.Only = &gatelink.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}
-	hold, refusal, timedOut := c.search(request, &offer, 0)
+	beganS := c.rt.Clock.NowS()
+	hold, refusal, timedOut := c.search(request, &offer, beganS, 0)
 	if hold == nil && timedOut && refusal == fleet.RefusedDown {
-		hold, refusal, _ = c.search(request, &offer, c.rt.patientWaitS())
+		hold, refusal, _ = c.search(request, &offer, beganS, c.rt.patientWaitS())
 	}
 	return hold, refusal
 }
 
-func (c *call) search(request place.Request, offer *gatelink.Offer, leastWaitS float64) (hold *source, refusal fleet.Refusal, timedOut bool) {
+func (c *call) search(request place.Request, offer *gatelink.Offer, beganS, leastWaitS float64) (hold *source, refusal fleet.Refusal, timedOut bool) {
 	rt := c.rt
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	rt.refresh()
 	search := rt.placer.Begin(rt.Clock.NowS(), request)
 	doubtful := 0
-	for c.ctx.Err() == nil && !rt.reach.cutOff() {
+	for c.ctx.Err() == nil && !rt.reach.cutOff() && !c.betterElsewhere(beganS) {
 		nowS := rt.Clock.NowS()
 		candidate, ok := search.Next(nowS)
 		if !ok {
@@ -92,6 +95,11 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, leastWaitS f
 	return nil, search.Refusal(), timedOut
 }
 
+// betterElsewhere reports whether a search should give way to the client's trying another router.
+func (c *call) betterElsewhere(beganS float64) bool {
+	return (c.keyed() || !c.accepted) && c.rt.Clock.NowS()-beganS > minoritySearchS && c.rt.reach.inMinority()
+}
+
 // forPlacer keeps RefusedDown, on which the placer avoids a whole gate, for when the whole gate is down.
 func forPlacer(reply gatelink.Reply, err error) fleet.Refusal {
 	switch {
@@ -109,20 +117,19 @@ func (c *call) offer(gate gatelink.Address, offer *gatelink.Offer, leastWaitS fl
 	if c.begun && rt.slow(gate) { // it gets through in the end, even if every gate is slow
 		leastWaitS = max(leastWaitS, min(rt.Clock.NowS()-c.progressS, slowWaitS))
 	}
-	ctx, cancel := rt.Strain.WithTimeout(c.ctx, max(leastWaitS, rt.reach.waitS()))
+	ctx, cancel := rt.whileReachable(c.ctx, gate, max(leastWaitS, promptS), rt.reach.waitS())
 	defer cancel()
 	offer.FirstLeftS, offer.PlanVersion = c.firstLeftS(offer.Generated), rt.feed.View().Held.Version()
 	var reply gatelink.Reply
 	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, offer, &reply)
 	if err != nil {
-		late := errors.Is(err, context.DeadlineExceeded)
 		if c.ctx.Err() == nil {
 			rt.metrics.unanswered.Inc()
-			if late && rt.slow(gate) {
+			if symptomOf(err) == noReply && rt.slow(gate) {
 				return nil, gatelink.Reply{Refusal: fleet.RefusedBusy, Load: plan.FullLoad}, nil
 			}
-			rt.reach.fail(gate, late)
+			rt.reach.fail(gate, symptomOf(err))
 		}
 		rt.Log.Debug("an offer got no reply", "error", err)
 		return nil, gatelink.Reply{Load: plan.FullLoad}, err

@@ -35,11 +35,31 @@ const (
 
 var errCutOff = errors.New("most gates do not answer this router")
 
+// symptom is how a gate was found to be down.
+type symptom int
+
+const (
+	noReply symptom = iota
+	// dialRefused shows that the network works.
+	dialRefused
+	// linkBroken does not: a gate that cannot hear this router also closes its link.
+	linkBroken
+)
+
+func symptomOf(err error) symptom {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return dialRefused
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH):
+		return noReply
+	}
+	return linkBroken
+}
+
 // reach is what a router knows of the network between it and the gates. It is safe for concurrent use.
 type reach struct {
 	mu sync.Mutex
-	// down has the gates that have failed. It is true for those that were silent;
-	// the others refused a connection, which shows that the network works.
+	// down has the gates that have failed. It is true for those that gave no reply, and have not refused a dial since.
 	down          map[gatelink.Address]bool
 	gates, silent int
 	newlyDown     int
@@ -92,13 +112,14 @@ func (r *reach) answered(roundTripS float64) {
 	r.roundTripS += newestShare * (min(roundTripS, longestWaitS) - r.roundTripS)
 }
 
-func (r *reach) fail(gate gatelink.Address, silent bool) {
+func (r *reach) fail(gate gatelink.Address, found symptom) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, known := r.down[gate]; !known {
+	silent, known := r.down[gate]
+	if !known {
 		r.newlyDown++
 	}
-	r.down[gate] = silent
+	r.down[gate] = found == noReply || found == linkBroken && silent
 }
 
 // restore reports whether the gate was down.
@@ -162,13 +183,15 @@ func (rt *Router) ping(ctx context.Context, gate gatelink.Address) {
 	defer cancel()
 	due, stop := rt.Strain.WithTimeout(ctx, rt.waitFor(gate, 0))
 	defer stop()
-	stopLate := context.AfterFunc(due, func() { rt.avoid(gate, true) })
+	stopLate := context.AfterFunc(due, func() { rt.avoid(gate, noReply) })
 	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, &gatelink.Claim{}, &gatelink.Claimed{})
 	prompt := stopLate()
 	if err != nil {
-		if prompt {
-			rt.avoid(gate, !errors.Is(err, syscall.ECONNREFUSED))
+		if prompt && symptomOf(err) == dialRefused {
+			rt.avoid(gate, dialRefused)
+		} else if prompt {
+			rt.avoid(gate, noReply)
 		}
 		return
 	}
@@ -195,12 +218,34 @@ func (rt *Router) waitFor(gate gatelink.Address, leastS float64) float64 {
 	return max(leastS, rt.reach.waitS())
 }
 
+// whileReachable returns a context for a call to a gate, which ends after waitS. Once leastS have passed, it
+// spends no more time on a gate whose link has been given up for silence, or that lies beyond this router's island.
+func (rt *Router) whileReachable(parent context.Context, gate gatelink.Address, leastS, waitS float64) (context.Context, context.CancelFunc) {
+	unreachable := func() bool { return rt.links.Lost(gate) || rt.reach.beyondIsland(gate) }
+	if unreachable() {
+		return rt.Strain.WithTimeout(parent, leastS)
+	}
+	reachable, giveUp := context.WithCancelCause(parent)
+	ctx, cancel := rt.Strain.WithTimeout(reachable, max(leastS, waitS))
+	stop := rt.Clock.Repeat(max(leastS, reachTickS), func() float64 {
+		if unreachable() {
+			giveUp(context.DeadlineExceeded)
+		}
+		return reachTickS
+	})
+	return ctx, func() {
+		stop()
+		cancel()
+		giveUp(nil)
+	}
+}
+
 // avoid keeps requests away from a gate until it answers a ping.
-func (rt *Router) avoid(gate gatelink.Address, silent bool) {
-	if silent && rt.slow(gate) {
+func (rt *Router) avoid(gate gatelink.Address, found symptom) {
+	if found == noReply && rt.slow(gate) {
 		return
 	}
-	rt.reach.fail(gate, silent)
+	rt.reach.fail(gate, found)
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	rt.placer.Avoid(rt.Clock.NowS(), gate.Name)

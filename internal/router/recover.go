@@ -51,8 +51,10 @@ func (c *call) recover(failed *source, failure *gatelink.Failure) (*source, *cha
 	case gatelink.CauseEngineSilent:
 		c.silences++
 		c.silentGate = failed.Gate.Name
-	case gatelink.CauseLinkBroken, gatelink.CauseLinkSilent:
-		c.rt.avoid(failed.Gate, cause == gatelink.CauseLinkSilent)
+	case gatelink.CauseLinkBroken:
+		c.rt.avoid(failed.Gate, linkBroken)
+	case gatelink.CauseLinkSilent:
+		c.rt.avoid(failed.Gate, noReply)
 	default:
 		// The pause keeps one broken engine from using up every run while its gate probes it, and lost holds from spinning.
 		c.rt.Clock.Sleep(c.ctx, firstPauseS*float64(int(1)<<min(c.setbacks-1, maxFruitlessRuns)-1))

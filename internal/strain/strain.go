@@ -118,17 +118,15 @@ func (m *Monitor) awakeAt(last *state, nowS float64) float64 {
 func (m *Monitor) WithTimeout(parent context.Context, waitS float64) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	endS := m.AwakeS() + waitS
-	var timer atomic.Pointer[time.Timer]
-	timer.Store(time.AfterFunc(time.Hour, func() {
-		if leftS := endS - m.AwakeS(); leftS <= 0 {
+	stop := m.clock.Repeat(waitS, func() float64 {
+		leftS := endS - m.AwakeS()
+		if leftS <= 0 {
 			cancel(context.DeadlineExceeded)
-		} else if ctx.Err() == nil {
-			timer.Load().Reset(max(m.clock.Real(leftS), time.Millisecond))
 		}
-	}))
-	timer.Load().Reset(m.clock.Real(waitS))
+		return max(leftS, 0)
+	})
 	return ctx, func() {
 		cancel(nil)
-		timer.Load().Stop()
+		stop()
 	}
 }
