@@ -106,7 +106,7 @@ func (e *Engine) Trims(ctx context.Context, model string) (bool, error) {
 			"messages": []map[string]string{{"role": "user", "content": "ping"}, {"role": "assistant", "content": text}},
 		})
 		reply, err := e.call(ctx, http.MethodPost, "/tokenize", http.Header{"Content-Type": {"application/json"}}, body)
-		if _, answered := errors.AsType[*chat.Error](err); answered {
+		if refusal, answered := errors.AsType[*chat.Error](err); answered && !mayPass(refusal.Status) {
 			return false, nil
 		} else if err != nil {
 			return false, err
@@ -116,6 +116,12 @@ func (e *Engine) Trims(ctx context.Context, model string) (bool, error) {
 		}
 	}
 	return tokens[0] == tokens[1], nil
+}
+
+// mayPass reports whether an engine that gave this status may well give another next time.
+func mayPass(status int) bool {
+	return status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
 }
 
 func (e *Engine) get(ctx context.Context, path string) ([]byte, error) {

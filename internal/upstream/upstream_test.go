@@ -122,6 +122,13 @@ func TestAFinishedRunKeepsItsConnection(t *testing.T) {
 	assert.True(t, reused)
 }
 
+func TestAnEngineThatIsBusyHasNotSaidWhetherItTrims(t *testing.T) {
+	for _, status := range []int{429, 500, 503} {
+		_, err := serve(t, reply(status, "later")).Trims(t.Context(), "m")
+		assert.Error(t, err, status)
+	}
+}
+
 func TestAnEngineThatCannotTokenizeMessagesIsTakenNotToTrim(t *testing.T) {
 	for name, handler := range map[string]http.HandlerFunc{
 		"no such endpoint": reply(404, "not found"), "llama.cpp": reply(200, `{"tokens":[]}`), "a proxy's page": reply(200, "<html>"),
