@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -35,8 +34,8 @@ a relay's certificate.`,
 			if err != nil {
 				return err
 			}
-			if raftAddress != "" && os.Getenv("GOGC") == "" {
-				go paceCollector(cmd.Context())
+			if raftAddress != "" {
+				go node.AllowGarbage(cmd.Context())
 			}
 			ctx := cmd.Context()
 			var listeners controller.Listeners
