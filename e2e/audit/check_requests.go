@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 )
@@ -40,7 +41,7 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.silent() })
 		if answer.Outcome == Completed && !stuck && !request.stayedAway() && !slices.ContainsFunc(faults, isOutage) {
 			// A graceful restart is no reason to be late.
-			c.checkTimes(name, request, answer, slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind != restart }))
+			c.checkTimes(name, request, answer, starts, slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind != restart }))
 		}
 	}
 	c.checkWork(request, starts, slices.ContainsFunc(faults, func(fault Fault) bool { return c.mayRerun(fault, starts) }))
@@ -167,7 +168,22 @@ func (c *checker) checkFraming(name string, request *Request, answer *Answer) {
 	}
 }
 
-func (c *checker) checkTimes(name string, request *Request, answer *Answer, touched bool) {
+// lastRefusedS is the last time that the site refused a request which it had not yet accepted or started, or else when it was first sent.
+// A client whose first try broke off keeps trying through refusals, and nothing is owed to it meanwhile.
+func (a *Answer) lastRefusedS(starts []Start) float64 {
+	refusedS := a.FromS
+	for _, try := range a.Tries {
+		if len(starts) == 0 || try.Status == http.StatusOK || slices.ContainsFunc(starts, func(s Start) bool { return s.AtS <= try.AtS }) {
+			break
+		}
+		if try.Status == http.StatusTooManyRequests {
+			refusedS = try.AtS
+		}
+	}
+	return refusedS
+}
+
+func (c *checker) checkTimes(name string, request *Request, answer *Answer, starts []Start, touched bool) {
 	target := targets[request.Class]
 	firstS := target.firstS + target.perPromptTokenS*float64(request.PromptTokens+request.Images*imageTokens)
 	if !request.Stream || request.Tool {
@@ -177,7 +193,7 @@ func (c *checker) checkTimes(name string, request *Request, answer *Answer, touc
 		}
 		return
 	}
-	previousS := answer.FromS
+	previousS := answer.lastRefusedS(starts)
 	for _, chunk := range answer.Chunks {
 		gap := Span{previousS, chunk.AtS}
 		gapS, lateS := gap.ToS-gap.FromS, chunk.AtS-answer.FromS-firstS-target.perTokenS*float64(chunk.First)

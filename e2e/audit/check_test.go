@@ -94,6 +94,18 @@ func endUnstarted(h *History, outcome Outcome, status int, message string) {
 	h.Starts = nil
 }
 
+// refuseAfterSilence makes the first request meet a paused router, be refused at refusedS, and get its first token at 6.1 s.
+func refuseAfterSilence(h *History, refusedS float64) {
+	answer := h.Requests[0].Answers[0]
+	answer.ToS, answer.Chunks = 6.2, []Chunk{{6.1, 0}, {6.15, 1}, {6.2, 2}}
+	answer.Tries = []Try{
+		{AtS: 1},
+		{AtS: refusedS, Router: 1, Status: http.StatusTooManyRequests, RetryAfter: true},
+		{AtS: refusedS + 0.1, Router: 2, Status: http.StatusOK},
+	}
+	h.Faults, h.Starts[0].AtS = []Fault{{Span{0.5, 4}, pause, Router, 0}}, 6
+}
+
 func TestCheckSeesPlantedBugs(t *testing.T) {
 	routerKilled := []Fault{{Span{1.12, 2}, kill, Router, 0}}
 	wait := func(a *Answer, waitS float64) { a.Chunks[2].AtS += waitS; a.ToS += waitS }
@@ -143,6 +155,10 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 			wait(a, 2)
 		}},
 		{"a long gap during a fault", "gap", func(h *History, _ *Request, a *Answer) { h.Faults = routerKilled; wait(a, 3) }},
+		{"a long wait through refusals", "", func(h *History, _ *Request, _ *Answer) { refuseAfterSilence(h, 5) }},
+		{"a long wait after the last refusal", "gap", func(h *History, _ *Request, _ *Answer) { refuseAfterSilence(h, 2.5) }},
+		{"refusals after an engine started it", "gap", func(h *History, _ *Request, _ *Answer) { refuseAfterSilence(h, 5); h.Starts[0].AtS = 1.01 }},
+		{"refusals after it was accepted", "gap", func(h *History, _ *Request, a *Answer) { refuseAfterSilence(h, 5); a.Tries[0].Status = http.StatusOK }},
 		{"a gap during a graceful restart", "gap", func(h *History, _ *Request, a *Answer) {
 			h.Faults = []Fault{{Span{1.12, 2}, restart, Gate, 0}}
 			wait(a, 2)

@@ -21,7 +21,7 @@ type History struct {
 	Requests []*Request
 	Calls    []Call
 	Faults   []Fault
-	// Starts is what the simulated engines logged. It is empty for a cluster that the audit did not start.
+	// Starts is what the simulated engines logged. It is empty if the audit was not given their logs.
 	Starts []Start
 	Power  []Power
 	// Stalls are the times when the audit itself was not scheduled.
@@ -217,7 +217,10 @@ const (
 	rollBack = "rollback" // kill, and come back with the disk of its last death
 	starve   = "starve"   // it runs for a twentieth of the time
 	outage   = "outage"   // kill, together with every other engine
-	isolate  = "isolate"  // its network is cut, which only someone outside can do
+
+	// Only someone outside can do these.
+	isolate  = "isolate"  // its network is cut
+	blackout = "blackout" // it loses power: it dies without closing its sockets, and forgets what it had not synced
 )
 
 // Fault lasts from its injection until its node is ready again.
@@ -229,7 +232,7 @@ type Fault struct {
 }
 
 // silent reports whether the node's peers and clients can only tell by waiting.
-func (f Fault) silent() bool { return f.Kind == pause || f.Kind == isolate }
+func (f Fault) silent() bool { return f.Kind == pause || f.Kind == isolate || f.Kind == blackout }
 
 // breaks reports whether the node's answers cannot simply carry on.
 func (f Fault) breaks() bool { return f.Kind != restart && f.Kind != starve }
