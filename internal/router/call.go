@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/auth"
@@ -197,7 +198,10 @@ func (c *call) relay(from *source) *gatelink.Failure {
 	c.enter(0)
 	from.stream.SetHurried(c.request.Stream && (c.recoveries > 0 || c.resumed || c.repeated))
 	defer from.stream.SetHurried(false)
-	to := &delivery{call: c, from: from.stream}
+	to := &delivery{call: c, from: from}
+	if c.request.Stream {
+		defer c.rt.Clock.Repeat(promptS, to.leaveIfUnheard)()
+	}
 	failure := from.stream.Follow(to)
 	if failure == nil && !to.delivered {
 		return &gatelink.Failure{Cause: gatelink.CauseAbandoned}
@@ -208,8 +212,22 @@ func (c *call) relay(from *source) *gatelink.Failure {
 // delivery takes one source's events for a call.
 type delivery struct {
 	*call
-	from      *gatelink.Stream
+	from      *source
 	delivered bool
+	// flowing is set at the first token.
+	flowing atomic.Bool
+}
+
+// leaveIfUnheard gives up a run that has sent nothing from a gate beyond the router's island. Its
+// commit was probably lost, and if only that direction is cut, the link would take 2 s to show it.
+func (d *delivery) leaveIfUnheard() (againS float64) {
+	if d.flowing.Load() {
+		return 0
+	}
+	if d.rt.reach.beyondIsland(d.from.Gate) {
+		d.from.stream.Close()
+	}
+	return reachTickS
 }
 
 func (d *delivery) Take(events *gatelink.Events) bool {
@@ -231,7 +249,8 @@ func (d *delivery) TakeNow(events *gatelink.Events) bool {
 
 func (d *delivery) note(events *gatelink.Events) {
 	if d.advance(events) {
-		d.from.SetHurried(false)
+		d.flowing.Store(true)
+		d.from.stream.SetHurried(false)
 	}
 }
 

@@ -18,8 +18,6 @@ const (
 	// maxDoubtfulOffers go to instances that the controllers count as down. They
 	// may be back, but a dead pool must not cost a full search for each request.
 	maxDoubtfulOffers = 2
-	// minoritySearchS is how long a router that reaches few gates searches for a request that another could take.
-	minoritySearchS = 0.8
 	// transitS is allowed for the hops that no node can time: from the client and back to it.
 	transitS = 0.02
 	// unknownWaitS is what a client that comes from another router is taken to have waited there.
@@ -95,9 +93,10 @@ func (c *call) search(request place.Request, offer *gatelink.Offer, beganS, leas
 	return nil, search.Refusal(), timedOut
 }
 
-// betterElsewhere reports whether a search should give way to the client's trying another router.
+// betterElsewhere reports whether a search should give way to the client's trying another router, while there is time for that.
 func (c *call) betterElsewhere(beganS float64) bool {
-	return (c.keyed() || !c.accepted) && c.rt.Clock.NowS()-beganS > minoritySearchS && c.rt.reach.inMinority()
+	nowS := c.rt.Clock.NowS()
+	return (c.keyed() || !c.accepted) && nowS-beganS > promptS && nowS-c.progressS > fleet.RecoveryGapS/2 && c.rt.reach.inMinority()
 }
 
 // forPlacer keeps RefusedDown, on which the placer avoids a whole gate, for when the whole gate is down.
