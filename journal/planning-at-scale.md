@@ -33,3 +33,6 @@ On a quiet machine, with all 10,000 gates, commits 93f30c4 and f1df313 ran in tu
 So the work fell, and none moved out of the measurement. No sum changed its order: virtual drills of `larkspur-peak`, `kill-machines` and `kill-leader` at scale 0.1 wrote the same files before and after, byte for byte.
 
 Decoding reports is now the leader's largest cost, at a third of its time or more. It runs on other threads, so we left it.
+
+One later run was stopped after 140 s, where the others took 115, and its output was lost. Its host had kept its processors waiting for 724 s in all, against 7 to 167 s
+in the others. Six more runs on a quiet host all finished, and are the ones in [the docs](../docs/scaling.md).
