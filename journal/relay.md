@@ -63,6 +63,9 @@ nothing to collect. The reserve now follows the memory that a collection must sc
 when prompts are long: such a router gains almost no speed from the changes above (77 to 80). Most of its garbage is two copies of each
 prompt that the JSON library makes to unescape it.
 
+We blamed such a request's slow first token on parsing it twice, but a parse takes about 0.2 ms. In six pairs of runs its p99 was 19 to 45 ms as shipped, and 8 to 30 ms
+with `GOGC=400`, lower in every pair, at 550 KB a stream. So it is the collector. Reusing the bodies' buffers would avoid the trade; we have not tried it, since parsed fields point into them.
+
 ## What we got wrong
 
 We expected the gates to cost little, as each handles a hundredth of the tokens. Together they cost over five times the router. Each is a Go process
