@@ -20,7 +20,7 @@ const (
 	// A router gives up on a gate after 1.0 to 1.2 s. That leaves more than
 	// half of fleet.RecoveryGapS to continue the answer elsewhere.
 	gateSilentTicks = 5
-	// It gives up after 0.6 to 0.8 s while an answer on the link has already spent part of that gap on another failure.
+	// It gives up after 0.6 to 0.8 s while an answer on the link has already spent part of that gap.
 	hurriedSilentTicks = 3
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
@@ -43,8 +43,6 @@ type link struct {
 	silenced atomic.Bool
 	// strainTicks is positive while the peer counts as strained.
 	strainTicks atomic.Int32
-	// hurried counts the streams that are in a hurry.
-	hurried atomic.Int32
 	// Only the watcher's goroutine uses these.
 	silentTicks float64
 	muteTicks   int
@@ -88,6 +86,17 @@ func (l *link) arrived(frame muxHeader) {
 	}
 }
 
+func (l *link) hurried() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.opened {
+		if s.hurried != nil && s.hurried() {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *link) peerStrained() bool { return l.strainTicks.Load() > 0 || l.wire.heardStrain.Load() }
 
 // habits are how one end keeps its links.
@@ -110,7 +119,7 @@ func (l *link) tick(h habits, awakeTicks float64, strained bool) bool {
 	}
 	if strained || l.peerStrained() {
 		h.silentTicks = strainedSilentTicks
-	} else if l.hurried.Load() > 0 {
+	} else if math.Round(l.silentTicks) >= hurriedSilentTicks && l.hurried() {
 		h.silentTicks = hurriedSilentTicks
 	}
 	l.silenced.Store(math.Round(l.silentTicks) >= float64(h.silentTicks))

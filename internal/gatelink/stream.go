@@ -29,8 +29,9 @@ type Stream struct {
 	mux  *smux.Stream
 	link *link
 	// out is reused for Events.
-	out     []byte
-	hurried bool
+	out []byte
+	// hurried is guarded by the link's mu.
+	hurried func() bool
 	// A router's link keeps these up to date: at least so many bytes can be read at once, and the gate has closed its end.
 	unread   atomic.Int64
 	finished atomic.Bool
@@ -50,14 +51,10 @@ func (s *Stream) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// SetHurried makes the link's silence be noticed sooner, or no longer. Only one goroutine may call it, and must turn it off again.
-func (s *Stream) SetHurried(hurried bool) {
-	switch {
-	case hurried && !s.hurried:
-		s.link.hurried.Add(1)
-	case s.hurried && !hurried:
-		s.link.hurried.Add(-1)
-	}
+// HurryWhen makes the link's silence be noticed sooner while hurried returns true. Another goroutine calls it, until Close.
+func (s *Stream) HurryWhen(hurried func() bool) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
 	s.hurried = hurried
 }
 
