@@ -2,6 +2,7 @@ package gatelink
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/xtaci/smux"
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/pki"
@@ -142,4 +144,29 @@ func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 	_, err = client.Call(t.Context(), p.gate, &Claim{}, &Claimed{})
 	require.NoError(t, err)
 	assert.EqualValues(t, 1, p.listener.conns.Load())
+}
+
+func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
+	for hurried, wantTicks := range map[bool]int{true: hurriedSilentTicks, false: gateSilentTicks} {
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		l := &link{wire: newWire(near), opened: map[uint32]*Stream{}}
+		l.wire.arrived = l.arrived
+		var err error
+		l.session, err = smux.Client(l.wire, muxConfig(routerWindowBytes))
+		require.NoError(t, err)
+		for _, closed := range []bool{true, false} {
+			mux, err := l.session.OpenStream()
+			require.NoError(t, err)
+			stream := l.track(mux)
+			if stream.HurryWhen(func() bool { return hurried || closed }); closed {
+				stream.Close()
+			}
+		}
+		ticks := 1
+		for l.tick(habits{silentTicks: gateSilentTicks, pulseTicks: routerPulseTicks}, 1, false) {
+			ticks++
+		}
+		assert.Equal(t, wantTicks, ticks)
+	}
 }
