@@ -54,3 +54,15 @@ vanishes at once, and no plan can put it back faster than requests arrive. The s
 Not done. We rehearsed the shape on 38 gate machines of one core and five instances each, with four routers and all four faults: 13,998 requests, none late, and no gate's machine over 0.28 cores busy in the cut.
 Then we asked for 901 machines, and later for 801, and neither could be had. What the rehearsal cannot show is a router with a link to each of 900 gates, where streams seldom share a packet.
 We estimate 70,000 packets a second each way for the busiest, a little over the most that we measured.
+
+A later attempt, after the relay path changed, did not get as far as a rehearsal. Five requests for machines in an hour were refused, the smallest for 13 cores, so we did not ask for 700.
+A sixth, for 13 cores, was granted to another test. The run on 53 machines was not repeated, and the figures are still those of 1d25d9d.
+
+The layout that we meant to try, which has not been run:
+
+| Role | Machines (cores each) | |
+|---|---|---|
+| Controllers; meter | 3 (4); 1 (4) | |
+| Routers | 4 (8), 12 (4), 24 (3) | One each, the busiest first |
+| Load | 12 (4) | |
+| Gates, with their simulators | 644 (1) | The scenario's ten machines keep their five instances; the others have seven or eight |
