@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -134,11 +135,11 @@ func (c *call) begin() (*source, *chat.Error) {
 // already serves it. It returns no source and no error if there was no room.
 func (c *call) start() (*source, fleet.Refusal, *chat.Error) {
 	from, err := chat.ParseProgress(string(c.mark), string(c.text))
-	if err == nil {
-		err = from.CheckContinuable()
-	}
 	if err != nil {
 		return nil, 0, err
+	}
+	if err := from.CheckContinuable(); err != nil {
+		return nil, 0, cmp.Or(c.handBack(), err) // the run that could finish it may be alive, beyond this router's reach
 	}
 	if !c.begun && c.rt.Strain.Refuses() {
 		return nil, fleet.RefusedBusy, nil

@@ -265,6 +265,9 @@ func TestARouterThatIsCutOffHandsKeyedAnswersBack(t *testing.T) {
 	assert.Contains(t, first.failure.Message, "gates do not answer")
 	require.Error(t, island.Ready())
 	s.send(ask{key: "new"}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	uncontinuable := s.send(ask{key: "k", extra: long, after: first, withoutText: true}).readAll()
+	require.NotNil(t, uncontinuable.failure)
+	assert.Equal(t, chat.CodeInterrupted, uncontinuable.failure.Code, "its run may be alive")
 	s.send(ask{router: 1, key: "k", extra: long, after: first}).requireWhole(t, tokens)
 
 	heal()

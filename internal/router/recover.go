@@ -100,17 +100,28 @@ func (c *call) restart() (*source, *chat.Error) {
 		if refusal.Overload() || rt.Strain.Strained() {
 			hopeS = nowS
 		}
-		switch {
-		case c.keyed() && rt.reach.inMinority():
-			return nil, chat.Interrupted("%v: repeat the request at another", errCutOff)
-		case c.keyed() && len(rt.allHomes()) == 0:
-			return nil, chat.Interrupted("this router knows no gate yet: repeat the request at another")
-		case nowS > min(hopeS+giveUpS, beganS+longestSearchS):
+		if err := c.handBack(); err != nil {
+			return nil, err
+		}
+		if nowS > min(hopeS+giveUpS, beganS+longestSearchS) {
 			return nil, chat.Interrupted("the instance serving the request failed, and no other could take it over in %.0f s", nowS-beganS)
 		}
 		from, refusal, err = c.startInTurn(pauseS)
 	}
 	return from, err
+}
+
+// handBack returns an error that sends a keyed request to another router, if one may do what this one could not.
+func (c *call) handBack() *chat.Error {
+	switch {
+	case !c.keyed():
+		return nil
+	case c.rt.reach.inMinority() || c.rt.reach.cutOff():
+		return chat.Interrupted("%v: repeat the request at another", errCutOff)
+	case len(c.rt.allHomes()) == 0:
+		return chat.Interrupted("this router knows no gate yet: repeat the request at another")
+	}
+	return nil
 }
 
 func (c *call) startInTurn(pauseS float64) (*source, fleet.Refusal, *chat.Error) {
