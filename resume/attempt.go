@@ -3,9 +3,12 @@ package resume
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,13 +40,19 @@ type attempt struct {
 	// reads is odd while a read waits for the router. A slow caller leaves it even.
 	reads atomic.Uint64
 	open  atomic.Bool
+	conn  atomic.Pointer[net.Conn]
 }
 
 func (c *call) send(target *router) (*attempt, error) {
 	try := &attempt{router: target}
 	c.sent.Store(false)
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
-	request, err := c.build(try.ctx, target)
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		// An error cannot tell: net/http itself sends a keyed request again when a reused connection breaks.
+		c.sent.Store(true)
+		try.conn.Store(&info.Conn)
+	}}
+	request, err := c.build(httptrace.WithClientTrace(try.ctx, trace), target)
 	if err != nil {
 		try.stop(err)
 		return nil, err
@@ -107,8 +116,25 @@ func (a *attempt) watch(base http.RoundTripper, look time.Duration) {
 		stalled := silentLooks >= stallLooks && a.open.Load()
 		if (stalled || found == silent) && a.reads.Load() == seen {
 			a.stop(errSilent)
+			if found == silent {
+				a.hangUp()
+			}
 		}
 	}
+}
+
+// hangUp closes the connection, which under HTTP/2 a cancel does not. Left open, it would get
+// every later try and probe, and with its send buffer full even the cancel would wait for it.
+func (a *attempt) hangUp() {
+	held := a.conn.Load()
+	if held == nil {
+		return
+	}
+	conn := *held
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn() // TLS would first try to say goodbye
+	}
+	_ = conn.Close() // another attempt may have been first
 }
 
 // explain replaces a bare "context canceled" with its cause.

@@ -9,7 +9,6 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -76,9 +75,7 @@ func (t *Transport) newCall(request *http.Request) (*call, error) {
 		c.inDoubt = true
 		c.lastID, c.received = []byte(id), []byte(gjson.GetBytes(c.body, chat.ReceivedField).Str)
 	}
-	// An error cannot tell: net/http itself sends a keyed request again when a reused connection breaks.
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.sent.Store(true) }}
-	c.ctx, c.cancel = context.WithCancel(httptrace.WithClientTrace(request.Context(), trace))
+	c.ctx, c.cancel = context.WithCancel(request.Context())
 	return c, nil
 }
 

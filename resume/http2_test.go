@@ -1,6 +1,7 @@
 package resume_test
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -14,47 +15,66 @@ import (
 	"github.com/ebbgate/ebbgate/resume"
 )
 
-// mutable is a connection whose peer can be made to hear nothing more, not even a close.
-type mutable struct {
+// doomed is a connection to a host that is about to lose power. It then brings nothing, not even a close.
+type doomed struct {
 	net.Conn
-	muted *atomic.Bool
+	dark *atomic.Bool
+	// full makes writes block from then on, as they do once the send buffer has filled.
+	full   bool
+	closed context.Context
+	close  context.CancelFunc
 }
 
-func (c mutable) Write(data []byte) (int, error) {
-	if c.muted.Load() {
-		return len(data), nil
+func (c doomed) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into)
+	if c.dark.Load() {
+		<-c.closed.Done()
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (c doomed) Write(data []byte) (int, error) {
+	if c.full && c.dark.Load() {
+		<-c.closed.Done()
 	}
 	return c.Conn.Write(data)
 }
 
-// firstMutable makes the first connection that it accepts mutable.
-type firstMutable struct {
-	net.Listener
-	accepted, muted atomic.Bool
-}
-
-func (l *firstMutable) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil && !l.accepted.Swap(true) {
-		conn = mutable{conn, &l.muted}
-	}
-	return conn, err
+func (c doomed) Close() error {
+	c.close()
+	return c.Conn.Close()
 }
 
 // As when a balancer's host loses power and another takes its address.
-func TestADeadHTTP2ConnectionIsNotUsedForEver(t *testing.T) {
-	router := &fakeRouter{}
-	router.Server = httptest.NewUnstartedServer(router)
-	listener := &firstMutable{Listener: router.Listener}
-	router.Listener, router.EnableHTTP2 = listener, true
-	router.before = func(http.ResponseWriter) { listener.muted.Store(true) }
-	router.StartTLS()
-	defer router.Close()
-	defer router.CloseClientConnections()
-	transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: router.Client().Transport, Notice: 300 * time.Millisecond})
-	require.NoError(t, err)
+func TestADeadHTTP2ConnectionIsLeft(t *testing.T) {
+	for name, full := range map[string]bool{"taking writes": false, "with its send buffer full": true} {
+		t.Run(name, func(t *testing.T) {
+			var dialled, dark atomic.Bool
+			router := &fakeRouter{before: func(http.ResponseWriter) { dark.Store(true) }}
+			router.Server = httptest.NewUnstartedServer(router)
+			router.EnableHTTP2 = true
+			router.StartTLS()
+			defer router.Close()
+			defer router.CloseClientConnections()
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			base := router.Client().Transport.(*http.Transport)
+			base.DialContext = func(dialling context.Context, kind, address string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(dialling, kind, address)
+				if err != nil || dialled.Swap(true) {
+					return conn, err
+				}
+				first := doomed{Conn: conn, dark: &dark, full: full}
+				first.closed, first.close = context.WithCancel(ctx)
+				return first, nil
+			}
+			transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: base, Notice: 300 * time.Millisecond})
+			require.NoError(t, err)
 
-	text, err := ask(t.Context(), official(router.URL, transport), question)
-	require.NoError(t, err)
-	assert.Equal(t, wholeText(), text)
+			text, err := ask(ctx, official(router.URL, transport), question)
+			require.NoError(t, err)
+			assert.Equal(t, wholeText(), text)
+		})
+	}
 }

@@ -81,8 +81,6 @@ func (r *router) probe(base http.RoundTripper, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request := &http.Request{Method: http.MethodGet, URL: r.at("/readyz", ""), Header: http.Header{}}
-	// HTTP/2 puts every request on one connection, and keeps it though it is dead. Close retires it.
-	request.Close = r.failed.Load()
 	began := time.Now()
 	r.heard.Store(false)
 	response, err := base.RoundTrip(request.WithContext(ctx))
