@@ -15,8 +15,8 @@ import (
 	"github.com/ebbgate/ebbgate/resume"
 )
 
-func (r *run) setUpOfficial() error {
-	config := resume.Config{Base: tap{r}, ClockScale: r.clockScale}
+func (r *run) setUpOfficial(base http.RoundTripper) error {
+	config := resume.Config{Base: tap{r, base}, ClockScale: r.clockScale}
 	for _, router := range r.site.Routers {
 		config.Routers = append(config.Routers, router.URL)
 	}
@@ -80,14 +80,17 @@ type tries struct {
 }
 
 // tap sits under the resume package, and notes each try in the tries that its context holds.
-type tap struct{ *run }
+type tap struct {
+	*run
+	base http.RoundTripper
+}
 
 func (t tap) RoundTrip(request *http.Request) (*http.Response, error) {
 	try := Try{
 		AtS: t.nowS(), Resumed: request.Header.Get("Last-Event-ID") != "",
 		Router: slices.IndexFunc(t.site.Routers, func(e Endpoint) bool { return strings.HasSuffix(e.URL, "//"+request.URL.Host) }),
 	}
-	response, err := t.http.Transport.RoundTrip(request)
+	response, err := t.base.RoundTrip(request)
 	if err != nil {
 		try.Error, try.Unsent = err.Error(), neverSent(err)
 	} else {

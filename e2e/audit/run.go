@@ -79,17 +79,20 @@ type run struct {
 func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	transport := &http.Transport{MaxIdleConnsPerHost: 256}
-	defer transport.CloseIdleConnections()
+	// A plain client leaves a silent router by cancelling, which is enough only in HTTP/1.1. The resume package must manage in HTTP/2 as well.
+	plain, either := &http.Transport{MaxIdleConnsPerHost: 256, Protocols: new(http.Protocols)}, &http.Transport{MaxIdleConnsPerHost: 256}
+	plain.Protocols.SetHTTP1(true)
+	defer plain.CloseIdleConnections()
+	defer either.CloseIdleConnections()
 	r := &run{
 		recorder: &recorder{clockScale: site.ClockScale, origin: time.Now(), history: History{
 			Format: 1, ClockScale: site.ClockScale, Roomy: plan.Roomy, Cap: plan.Cap,
 		}},
-		plan: plan, site: site, name: time.Now().Format("20060102T150405.000"), http: &http.Client{Transport: transport}, abort: abort,
+		plan: plan, site: site, name: time.Now().Format("20060102T150405.000"), http: &http.Client{Transport: plain}, abort: abort,
 		accepted: make(chan int), lastToken: make(chan int), writing: make(chan int),
 	}
 	r.latest.Store(&Status{})
-	if err := r.setUpOfficial(); err != nil {
+	if err := r.setUpOfficial(either); err != nil {
 		return nil, err
 	}
 	if err := r.awaitService(ctx); err != nil {
