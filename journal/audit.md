@@ -43,8 +43,9 @@ making their own requests late. Keeping a machine's worth of room free at all ti
 Three alarms changed the checker and not the product. A client without a key waits out its router's pause. A plain client that breaks off
 inside a tool call gets `answer_failed` if the gate dies before it returns, and also if the gate restarts while it is away. Each is a stated limit.
 
-One false alarm remains. A request whose first try met a paused router keeps trying through 429s, and the checker counts that wait as a gap,
-though nothing had accepted it. That is one of those 17.
+One alarm was false. A request whose first try met a paused router keeps trying through 429s, and the checker counted that wait as a gap,
+though nothing had accepted it. That is one of those 17, and it made four in a `limits` run. The wait for a first token now starts at the last 429,
+unless a try had got 200 or an engine had started the request.
 
 ## Found: an answer moved from one hung engine to the next
 
@@ -63,7 +64,7 @@ So excusing a delay by the audit's stalls can hide a real one on a busy machine.
 
 ## The last check
 
-The plan was a machine for each drill, and the audit against a site on 13 more. No machines could be had, so everything ran on one.
+For the first release, the plan was a machine for each drill, and the audit against a site on 13 more. No machines could be had, so everything ran on one.
 Running three drills of a tenth of Larkspur beside the soak was a mistake: it spoiled the soak's second half, and the later drills' latency.
 A fourth, `island`, was stopped at 40 s to make room, and run later. Attach mode passed once on loopback, against a site set up by the runbook with
 public TLS: 4,367 answers, while a router and a machine were each paused and killed during a cut.
@@ -75,3 +76,41 @@ Earlier builds, with more CPU to spare, gave these:
 | The six plans, seed 1 | No breach but 17 of `gap` in `overload`, of up to 5.2 s |
 | The soak, seed 7 | All 89,651 requests completed, once each. 20 were late, one by 4 s on a router that was cut off. In one cut, with the controllers cut off twice, status was about 9 kW wrong for over 10 s. Seven cuts were firm. Controllers went from 33 to 37 MB |
 | `kill-machines` with 100 machines | t90 was 16 s there too |
+
+## Real partitions, and TLS
+
+The audit's own site speaks plain HTTP on loopback, where a dead peer always says so. While no separate machines could be had, a site was built
+by the runbook in twelve network namespaces on one machine, with public TLS, and so HTTP/2. Packets were dropped in silence. That found three bugs
+which none of the local plans can reach:
+
+| Found | Cause | Fix |
+|---|---|---|
+| Requests failed or were late for 2 s after a router came back from a loss of power | They went down the dead HTTP/2 connection. This was first put down to the audit's client, but `resume` had the same fault | `resume` closes the connection to a silent router |
+| Four streams waited 6.6 s when their router lost power | With that connection's send buffer full, even a cancel waits. `resume` had not moved after 12 s in a test | The same: it moves in 0.9 s |
+| A repeat inside a tool call got the final `answer_failed` from a router that reached no gate, while its own gate was well | The router asked whether the output could be continued before it asked whether it was itself cut off | It hands the request back |
+
+The audit's plain clients then went over to HTTP/1.1, as the docs now advise. `resume` keeps HTTP/2.
+
+It also found a limit that the docs lacked. For up to 0.7 s after a partition healed or a machine came back, a router had not yet redialled the
+gate with a key's run, and ran the key again: 7 times in 32,621 answers. The runs on separate machines did not meet it, but nothing has cured it.
+
+| Earlier run | Build, seed | Breaches |
+|---|---|---|
+| Namespaces, `attached-cut` | `83b1576`, 811 | 1 `failed` and 6 `late` (the dead connection); 2 `ran_twice`; 1 `shortfall_hidden`: `holding` with 9.3 kW at 10 s, when the true cut was 7.4 of 8.9 |
+| Namespaces, `attached-churn` | `83b1576`, 812 | 6 `failed`, 11 `late` and 1 `gap` (the dead connection); 2 `two_answers`; 1 `ran_twice` |
+| Namespaces, `attached-cut` | `b449057`, 9137 | 2 `failed`, 8 `late` and 4 `gap` (the three bugs); 1 `ran_twice` |
+| Namespaces, `attached-churn` | `b449057`, 9138 | 1 `two_answers` |
+| Separate machines, `attached-cut` | `b449057`, 9141 | None, in 8,197 answers |
+| `cut`, `faults`, `limits`, `starve` | `83b1576`, 811 | Only the false alarm above |
+| All eleven local plans | `b449057`, 9137 | `overload`: 15 `gap`, of up to 6.1 s. `upgrade`: 1 `two_answers`, when three of the four gates restarted between a request and its repeat |
+
+The `shortfall_hidden` was not traced. Status read about 2 kW high for 7 s, after the leader was killed and a gate paused. That is within so small a site's noise.
+
+## Can the power-loss check fail?
+
+In the namespaces each controller had an ext4 image, and a loss of power kept only what had reached that image. 24 losses, each a millisecond after
+an acknowledgement, lost none of 3,117. A build with the ledger's fsync turned off lost 62 of 596 in three. On separate machines, a file that
+was written without fsync before each loss came back empty all 75 times.
+
+Two attempts proved nothing. In one the script crashed, and took a full-disk run with it. In the other a deeper command was still in force, so every
+new one got 409 and none was acknowledged. Count the acknowledgements before believing that none was lost.
