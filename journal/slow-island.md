@@ -20,11 +20,15 @@ Each row adds to the one before, at `--scale 0.02 --routers 8 --machines 10`, wi
 | A router that reaches few gates hands a request on after searching for 0.8 s; offers under way end too | 2, 5 | 3.5 s |
 | No commit to a gate that has proved unreachable since its offer | 0, 5 | 3.3 s |
 | The hand-over comes when the client has waited 1.5 s, however that time was spent; a stream with no token yet is left | 0, 0, 0 | 2.8 s |
+| A link's silence is noticed sooner while a request on it has waited 1.2 s for its first token | 0, 0, 0 | 2.3 s |
 
-The third row was a plain bug. When only the router's sending is cut, gates give up on it and close their links, and the closes do arrive. The router took each for proof that its
+The third row mended a plain bug. When only the router's sending is cut, gates give up on it and close their links, and the closes do arrive. The router took each for proof that its
 network worked, and so forgot that it was on an island just when it needed to know. Only a refused dial proves that.
 
 Its count of late requests did not move, which hid that it had worked: no running answer was late any more, and the eight were all new requests.
+
+The soak followed the same path: 107 late, then 1 after the second row (3.6 s), still 1 after the sixth (3.16 s), and none after the last. That one request was on a slow router that was not on the island.
+Its machine was cut off before its first token, when placing it had already taken 0.7 s, and the usual 1.2 s of patience left too little to place it again.
 
 ## What failed, or was not built
 
@@ -37,4 +41,4 @@ Its count of late requests did not move, which hid that it had worked: no runnin
 
 ## What is left
 
-The margin is 0.2 s, at this round trip. A slower network, or a third fault, can still pass the 3 s.
+The margin is 0.7 s, at this round trip. A slower network, or a third fault, can still pass the 3 s.
