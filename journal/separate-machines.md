@@ -49,6 +49,24 @@ A 3 s test of each machine's speed would not have found the bad one by its stole
 The first was also not steady: the cut peaked at 106%. With fat machines we had killed two of 36 gates, 278 instances, where the scenario kills 10 machines with 50. Their power
 vanishes at once, and no plan can put it back faster than requests arrive. The second run gave the scenario's ten machines gates of their own.
 
+## The repeat on the present relay path
+
+One run of cf25db7, on 53 machines of the same sizes, failed with 45 late requests. The cut was firm and steady, and nothing was lost or doubled.
+Routers took 15.4 cores where they had taken 19.9, and gates 35.3 for 42.5, though on other machines.
+
+All 45 went through the busiest router: 41 were sent between 17.7 and 20.7 s, two at 34 s and two at 116 s. None was sent in the 10 s after a fault.
+
+| In the worst second | |
+|---|---|
+| Median time to reach an engine | 234 ms through that router, against about 30 ms before and 13 ms through the others |
+| Its machine's TCP segments | About 15% fewer arrived, and 1,300 were sent again, against under 100 a second just before. Over 1,000 were also sent again around 34 s, and at 116 s |
+| Its machine's CPU | Under 4 of 8 cores busy, and 0.04 lost to the host. A separate timer slipped by 1 ms |
+| The router | 1.4 cores, a little less than usual. It refused nothing as `busy`, and no offer went unanswered. Its lag, read only every 10 s, never passed 1 ms |
+
+So the wait was probably in that machine's network path, where [the router's lag](starvation.md) cannot see it. That is an inference: we did not record the tunnel's queues or count needless retransmissions this time,
+and one run on each commit cannot clear the new relay path. Unlike the earlier 10 late requests, these are not explained by stolen CPU. The next things to try are the two commits alternately on the same machines,
+and the busiest router's traffic split between two machines.
+
 ## A thousand machines
 
 Not done. We rehearsed the shape on 38 gate machines of one core and five instances each, with four routers and all four faults: 13,998 requests, none late, and no gate's machine over 0.28 cores busy in the cut.
@@ -56,7 +74,7 @@ Then we asked for 901 machines, and later for 801, and neither could be had. Wha
 We estimate 70,000 packets a second each way for the busiest, a little over the most that we measured.
 
 A later attempt, after the relay path changed, did not get as far as a rehearsal. Five requests for machines in an hour were refused, the smallest for 13 cores, so we did not ask for 700.
-A sixth, for 13 cores, was granted to another test. The run on 53 machines was not repeated, and the figures are still those of 1d25d9d.
+When machines could be had again, we repeated the run on 53 instead.
 
 The layout that we meant to try, which has not been run:
 
