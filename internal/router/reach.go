@@ -222,11 +222,11 @@ func (rt *Router) waitFor(gate gatelink.Address, leastS float64) float64 {
 // spends no more time on a gate whose link has been given up for silence, or that lies beyond this router's island.
 func (rt *Router) whileReachable(parent context.Context, gate gatelink.Address, leastS, waitS float64) (context.Context, context.CancelFunc) {
 	unreachable := func() bool { return rt.links.Lost(gate) || rt.reach.beyondIsland(gate) }
-	if unreachable() {
+	if leastS >= waitS || unreachable() {
 		return rt.Strain.WithTimeout(parent, leastS)
 	}
 	reachable, giveUp := context.WithCancelCause(parent)
-	ctx, cancel := rt.Strain.WithTimeout(reachable, max(leastS, waitS))
+	ctx, cancel := rt.Strain.WithTimeout(reachable, waitS)
 	stop := rt.Clock.Repeat(max(leastS, reachTickS), func() float64 {
 		if unreachable() {
 			giveUp(context.DeadlineExceeded)
