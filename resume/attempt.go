@@ -3,7 +3,6 @@ package resume
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/chat"
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 const (
@@ -126,15 +126,9 @@ func (a *attempt) watch(base http.RoundTripper, look time.Duration) {
 // hangUp closes the connection, which under HTTP/2 a cancel does not. Left open, it would get
 // every later try and probe, and with its send buffer full even the cancel would wait for it.
 func (a *attempt) hangUp() {
-	held := a.conn.Load()
-	if held == nil {
-		return
+	if conn := a.conn.Load(); conn != nil {
+		socket.HangUp(*conn)
 	}
-	conn := *held
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn() // TLS would first try to say goodbye
-	}
-	_ = conn.Close() // another attempt may have been first
 }
 
 // explain replaces a bare "context canceled" with its cause.

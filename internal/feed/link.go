@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/clock"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 const (
@@ -194,6 +195,6 @@ func (l *link) writeAll(done <-chan struct{}) {
 
 func (l *link) close() {
 	if l != nil && !l.closed.Swap(true) {
-		hangUp(l.conn)
+		socket.HangUp(l.conn)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/pki"
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 // peer is a gate, a router or another hub that streams to this hub.
@@ -39,7 +40,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer cancel()
-	context.AfterFunc(ctx, func() { hangUp(conn) })
+	context.AfterFunc(ctx, func() { socket.HangUp(conn) })
 
 	p := &peer{stream: newStream(conn, h.Clock), hub: h, stale: newSignal()}
 	greeted, err := p.greet(ctx, conn)

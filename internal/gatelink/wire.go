@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/xtaci/smux"
+
+	"github.com/ebbgate/ebbgate/internal/socket"
 )
 
 const (
@@ -220,9 +222,6 @@ func (w *wire) Close() error {
 		return nil
 	}
 	close(w.dead)
-	// Closing the TLS layer would first try to send an alert.
-	if layered, ok := w.conn.(interface{ NetConn() net.Conn }); ok {
-		return layered.NetConn().Close()
-	}
-	return w.conn.Close()
+	socket.HangUp(w.conn)
+	return nil
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"crypto/tls"
 	"net"
 	"net/http"
 	"strconv"
@@ -167,10 +166,7 @@ func (c *client) resetOnClose(reset bool) {
 	if c.request.ProtoAtLeast(1, 1) {
 		return
 	}
-	conn := node.Conn(c.request.Context())
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
+	conn := socket.Beneath(node.Conn(c.request.Context()))
 	if tcp, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
 		lingerS := -1
 		if reset {

@@ -1,4 +1,4 @@
-// Package socket makes the small reads and writes of a token stream cheaper.
+// Package socket makes the small reads and writes of a token stream cheaper, and reaches beneath TLS.
 //
 // Go treats each system call as one that may block: it wakes its monitor thread, which then polls
 // every 20 µs, and hands the processor to another thread if the call is slow. A socket's calls never
