@@ -74,6 +74,8 @@ type Engine struct {
 	Step      EngineStep `json:"step"`
 	RequestID uint64     `json:"id"`
 	Instance
+	// CachedTokens is set at End only. It is how much of the prompt the prefix cache held.
+	CachedTokens int `json:"cached_tokens,omitempty"`
 	// The rest is set at Start only. PromptTokens includes PrefixTokens, the
 	// part of the answer that a continuation was given; OutputTokens is what this run will add.
 	PromptTokens int `json:"prompt_tokens,omitempty"`

@@ -28,6 +28,8 @@ type Request struct {
 	ID           uint64         `json:"id"`
 	Class        larkspur.Class `json:"class"`
 	PromptTokens int            `json:"prompt_tokens"`
+	// Turn is set if the request belongs to a session.
+	Turn bool `json:"turn,omitempty"`
 	// WantTokens is the length of the right answer. Its first ReasoningTokens are
 	// reasoning, and its last HeldTokens may be held back until they are whole.
 	WantTokens      int     `json:"want_tokens"`
@@ -77,7 +79,7 @@ type Hold struct {
 func NewRequest(a traffic.Arrival) Request {
 	return Request{
 		ID: uint64(a.Index) + 1, Class: a.Class, PromptTokens: a.PromptTokens, SentS: a.AtS, Router: a.Router,
-		WantTokens: a.AnswerTokens(), ReasoningTokens: a.ReasoningTokens(), HeldTokens: a.HeldTokens(),
+		WantTokens: a.AnswerTokens(), ReasoningTokens: a.ReasoningTokens(), HeldTokens: a.HeldTokens(), Turn: a.Session != "",
 	}
 }
 

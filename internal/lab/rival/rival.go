@@ -24,12 +24,12 @@ type Rival struct {
 	About string
 }
 
-// All lists every policy, Ebbgate's own first.
+// All lists every policy, Ebbgate's own first. Each is good for one run.
 func All() []Rival {
 	return []Rival{
 		{virtual.Policy{Name: virtual.ShippedPolicy}, "Ebbgate as shipped"},
 		{virtual.Policy{Name: Floor, NewPlacer: newFloorPlacer}, "admits nothing during a command, which no policy can beat"},
-		{virtual.Policy{Name: Spread, NewPlanner: newSpreadPlanner, NewPlacer: newHomelessPlacer}, "Ebbgate with no preparation: two choices over all instances until a command"},
+		{virtual.Policy{Name: Spread, NewPlanner: newSpreadPlanner, NewPlacer: sessions{}.newPlacer}, "no preparation: two choices over all instances until a command, with sessions kept on their instances"},
 		{virtual.Policy{Name: "fixed-cohorts", NewPlanner: steered(newFixedCohorts)}, "admits to 17% of the large pool for 3 s at a time, and cuts as deep as it can"},
 		{virtual.Policy{Name: "pid", NewPlanner: steered(newPID)}, "sizes the open set and the flexible share by feedback on the meter"},
 		{virtual.Policy{Name: "share-only", NewPlanner: steered(newShareOnly(false))}, "moves flexible work and nothing else, on a fleet that spreads"},

@@ -31,6 +31,7 @@ type Report struct {
 	TokensPerS map[larkspur.Pool]float64 `json:"tokens_per_s"`
 	Latency    Latencies                 `json:"latency"`
 	Lateness   *Lateness                 `json:"lateness,omitempty"`
+	Cache      *Cache                    `json:"cache,omitempty"`
 	Normal     Normal                    `json:"normal"`
 	Padding    *Padding                  `json:"padding,omitempty"`
 	// ReadinessKW is how much less the site draws on the same traffic when it keeps nothing on for a cut.

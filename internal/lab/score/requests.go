@@ -16,10 +16,11 @@ const lingerS = 2
 // engineRun is one engine's work on a request.
 type engineRun struct {
 	record.Instance
-	startS      float64
-	startTokens float64
-	kvTokens    int
-	open        bool
+	startS       float64
+	startTokens  float64
+	kvTokens     int
+	cachedTokens int
+	open         bool
 }
 
 // requests joins what each client saw with what the engines logged.
@@ -36,6 +37,7 @@ type requests struct {
 	room     *room
 	tally    *tally
 	lateness *lateness
+	cache    *cacheTally
 	counts   Requests
 }
 
@@ -44,6 +46,7 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 		run: run, found: found, faults: faults,
 		runs: map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
 		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
+		cache: &cacheTally{run: run, orders: orders},
 	}
 }
 
@@ -54,6 +57,7 @@ func (q *requests) engine(e *record.Engine) {
 	case e.Step != record.Start:
 		runs := q.runs[e.RequestID]
 		if i := slices.IndexFunc(runs, func(r engineRun) bool { return r.open && r.Instance == e.Instance }); i >= 0 {
+			runs[i].cachedTokens = e.CachedTokens
 			q.room.leave(&runs[i], e.AtS)
 		}
 	case q.judged.has(e.RequestID):
@@ -121,6 +125,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkPool(r, runs)
 	q.lateness.add(r, runs, q.checkLatency(r, touched && q.faults.apart(r, runs) || q.faults.caught(r)))
 	q.tally.add(r)
+	q.cache.add(r, runs)
 }
 
 func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
@@ -243,6 +248,7 @@ func (q *requests) finish(report *Report) {
 	report.Requests = q.counts
 	q.tally.finish(report)
 	report.Lateness = q.lateness.report()
+	report.Cache = q.cache.report()
 }
 
 // idSet is a bitmap in pages, so that sparse IDs cost little too.

@@ -32,6 +32,7 @@ func (r *Report) Summary() string {
 		p.command(&r.Commands[i])
 	}
 	p.latency(&r.Latency)
+	p.cache(r.Cache)
 	p.findings("Target missed", r.Misses, 1)
 	p.findings("VIOLATION", r.Violations, 3)
 	if r.Passed {

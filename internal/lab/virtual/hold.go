@@ -195,7 +195,11 @@ func (h *hold) leave(step record.EngineStep) tally {
 	in.read(&t)
 	in.runs[h.place], last.hold.place = last, h.place
 	in.runs, in.endedTokens = slices.Delete(in.runs, len(in.runs)-1, len(in.runs)), in.endedTokens+h.work.Tokens()
-	in.world.sink.Engine(record.Engine{AtS: in.world.nowS, Step: step, RequestID: h.request.ID, Instance: in.Instance})
+	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: h.request.ID, Instance: in.Instance}
+	if step == record.End {
+		line.CachedTokens = h.work.CachedTokens
+	}
+	in.world.sink.Engine(line)
 	return t
 }
 

@@ -247,10 +247,13 @@ func (r *request) blocks() (names []uint64, blockTokens int) {
 	if r.ownBlockTokens > 0 {
 		return r.ownBlocks, r.ownBlockTokens
 	}
-	if r.arrival.Session == "" || !r.world.scenario.Engines.PrefixCache {
+	if !r.world.scenario.Engines.PrefixCache {
 		return nil, 0
 	}
 	blockTokens = 64
+	if r.arrival.Session == "" {
+		return nil, blockTokens
+	}
 	first := xxhash.Sum64String(r.arrival.Session)
 	for i := range (r.PromptTokens + r.WantTokens) / blockTokens {
 		names = append(names, first+uint64(i))

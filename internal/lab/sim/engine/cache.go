@@ -8,6 +8,9 @@ import (
 // prefixCache follows vLLM's: blocks that no request uses stay in whatever KV
 // memory is free, and the least recently used go first. Unlike vLLM, running
 // requests that share a prefix are each charged for it.
+//
+// Tokens that no name covers can never be found again, but they push others out
+// all the same. One nameless block stands for all those of a request.
 type prefixCache struct {
 	blocks     map[uint64]*block
 	idle       list.List // of *block, next to go at the front
@@ -16,6 +19,7 @@ type prefixCache struct {
 
 type block struct {
 	name          uint64
+	nameless      bool
 	tokens, users int
 	idle          *list.Element
 }
@@ -53,12 +57,15 @@ func (c *prefixCache) pin(r *Request, b *block) {
 	r.pinned = append(r.pinned, b)
 }
 
-// release unpins from the end, so that a prefix outlives what follows it.
-func (c *prefixCache) release(r *Request) {
+// release leaves the tokens that a request has computed in the cache. It unpins from the end, so that a prefix outlives what follows it.
+func (c *prefixCache) release(r *Request, computedTokens int) {
+	rest := computedTokens - len(r.pinned)*r.BlockTokens
+	if r.BlockTokens > 0 && rest >= r.BlockTokens {
+		c.enterIdle(&block{nameless: true, tokens: rest - rest%r.BlockTokens})
+	}
 	for _, b := range slices.Backward(r.pinned) {
 		if b.users--; b.users == 0 {
-			b.idle = c.idle.PushBack(b)
-			c.idleTokens += b.tokens
+			c.enterIdle(b)
 		}
 	}
 	r.pinned = nil
@@ -67,9 +74,22 @@ func (c *prefixCache) release(r *Request) {
 func (c *prefixCache) shrinkTo(freeTokens int) {
 	for c.idleTokens > max(freeTokens, 0) {
 		b, _ := c.idle.Front().Value.(*block)
+		over := c.idleTokens - max(freeTokens, 0)
+		if b.nameless && over < b.tokens {
+			b.tokens -= over
+			c.idleTokens -= over
+			return
+		}
 		c.leaveIdle(b)
-		delete(c.blocks, b.name)
+		if !b.nameless {
+			delete(c.blocks, b.name)
+		}
 	}
+}
+
+func (c *prefixCache) enterIdle(b *block) {
+	b.idle = c.idle.PushBack(b)
+	c.idleTokens += b.tokens
 }
 
 func (c *prefixCache) leaveIdle(b *block) {

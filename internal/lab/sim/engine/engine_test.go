@@ -213,6 +213,12 @@ func TestPrefixCache(t *testing.T) {
 
 	ask(750, 1, 11, 12, 13, 14, 15, 16, 17)
 	assert.Equal(t, 200, ask(550, 1, 1, 2, 3, 4, 5).CachedTokens, "other work pushes out the tail first")
+	ask(300, 350)
+	assert.Equal(t, 300, ask(550, 1, 1, 2, 3, 4, 5).CachedTokens, "so does a running request with no names")
+	for range 4 {
+		ask(200, 1)
+	}
+	assert.Equal(t, 100, ask(550, 1, 1, 2, 3, 4, 5).CachedTokens, "and so do the blocks that such requests leave behind")
 	e.Kill(nowS)
 	assert.Zero(t, ask(550, 1, 1, 2, 3, 4, 5).CachedTokens)
 }

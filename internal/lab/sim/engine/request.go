@@ -17,7 +17,8 @@ type Request struct {
 	OutputTokens int
 	// Blocks name the successive pieces of the prompt, and if known of the
 	// answer, each of BlockTokens tokens. Two blocks have the same name only if
-	// all text up to their ends is the same. Without them nothing is cached.
+	// all text up to their ends is the same. Tokens past the last name still take
+	// room in the cache. With no BlockTokens, the engine has no cache.
 	Blocks      []uint64
 	BlockTokens int
 	// Owner is for the caller to find its own record in callbacks.

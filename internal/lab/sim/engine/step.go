@@ -165,21 +165,24 @@ func (e *Engine) evictNewest() {
 
 // remove takes a request out of the engine. Every step that has ended must be in history.
 func (e *Engine) remove(r *Request) {
+	computedTokens := 0
 	switch r.state {
 	case waiting:
 		e.waiting.remove(r)
 	case prefilling:
 		e.prefilling.remove(r)
 		e.kvOffset -= r.contextTokens()
+		computedTokens = r.contextTokens() - r.prefillLeft
 	case running:
 		e.running.remove(r)
 		heap.Remove(&e.finishing, r.heapIndex)
 		e.kvOffset -= r.contextTokens() - r.fromStep
 		r.stints = append(r.stints, stint{runs: e.history.since(r.fromStep), from: r.fromStep, to: e.run.first})
 		r.tokensBefore += e.run.first - r.fromStep
-		e.cache.store(r, r.contextTokens())
+		computedTokens = r.contextTokens()
+		e.cache.store(r, computedTokens)
 	case ended:
 	}
-	e.cache.release(r)
+	e.cache.release(r, computedTokens)
 	r.state = ended
 }

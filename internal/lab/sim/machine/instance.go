@@ -189,7 +189,11 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 			}
 		}
 		i.past.add(j)
-		i.log(nowS, a, record.Engine{Step: step})
+		line := record.Engine{Step: step}
+		if step == record.End {
+			line.CachedTokens = j.sequences[0].request.CachedTokens
+		}
+		i.log(nowS, a, line)
 	})
 }
 
