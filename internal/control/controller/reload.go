@@ -11,7 +11,7 @@ import (
 func settingsOf(c *config.Config) planner.Settings {
 	return planner.Settings{
 		Classes: c.ClassTable(), Site: c.Site, Prepare: c.Placement == config.Prepared,
-		Allowances: c.LatencyAllowance, CommitmentKW: c.CommitmentKW,
+		Allowances: c.LatencyAllowance, CommitmentKW: c.CommitmentKW, FlexAheadShare: c.FlexAheadShare,
 	}
 }
 

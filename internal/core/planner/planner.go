@@ -29,6 +29,8 @@ type Settings struct {
 	Allowances fleet.Allowances
 	// CommitmentKW is the firm cut to keep on offer. 0 is as much as can be.
 	CommitmentKW float64
+	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
+	FlexAheadShare float64
 }
 
 // Planner is the leading controller's picture of the site.

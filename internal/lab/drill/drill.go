@@ -124,6 +124,7 @@ func clusterFor(options Options) local.Options {
 		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines, Facility: s.Facility, StreamIntervalMs: options.StreamIntervalMs,
 		Edit: func(site *config.Config) {
 			site.Placement, site.CommitmentKW = options.Placement, options.Scenario.CommitmentKW
+			site.FlexAheadShare = options.Scenario.FlexAheadShare
 			if allowed := options.Scenario.LatencyAllowance; allowed != nil {
 				site.LatencyAllowance = fleet.Allowances(*allowed)
 			}

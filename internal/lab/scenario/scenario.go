@@ -44,6 +44,8 @@ type Scenario struct {
 	Facility physics.Overheads `yaml:"facility,omitempty"`
 	// CommitmentKW is the site's setting of that name: the firm cut that it wants on offer.
 	CommitmentKW float64 `yaml:"commitment_kw,omitempty"`
+	// FlexAheadShare is the site's setting of that name: the most of its flexible requests that may move before a command.
+	FlexAheadShare float64 `yaml:"flex_ahead_share,omitempty"`
 	// LatencyAllowance is the site's setting of that name. The scorer's limits stay as they are.
 	LatencyAllowance *Allowances `yaml:"latency_allowance,omitempty"`
 	// Exactly one of Traffic and Trace is set.
@@ -204,6 +206,7 @@ func (s *Scenario) validate() error {
 		within("fleet.controllers", f.Controllers, 1, 9),
 		within("duration_s", s.DurationS, 0.1, MaxDurationS),
 		within("commitment_kw", s.CommitmentKW, 0, maxKW),
+		within("flex_ahead_share", s.FlexAheadShare, 0, 1),
 		prefixed("latency_allowance.", s.LatencyAllowance.validate()),
 		within("clock_scale", s.ClockScale, 0.01, 1000),
 		within("engines.step_factor", s.Engines.StepFactor, 0.1, 10),

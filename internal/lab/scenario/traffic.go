@@ -53,6 +53,8 @@ type ToolCalls struct {
 // Clients draws traffic from a table of measured clients.
 type Clients struct {
 	Table string `yaml:"table"`
+	// Hour, if set, says that the table is of a whole day, and when in it the run starts. Rate is then that of its busiest hour.
+	Hour *float64 `yaml:"hour,omitempty"`
 	// ReasoningShare of large and flex requests come from the table's reasoning clients.
 	ReasoningShare float64 `yaml:"reasoning_share"`
 	// ToolCallShare of clients end their answers in a tool call.
@@ -194,6 +196,9 @@ func (t *Traffic) validateClients() error {
 	}
 	if *t != (Traffic{Rate: t.Rate, Mix: Mix{Classes: t.Classes}, MaxTokens: t.MaxTokens, RouterSkew: t.RouterSkew, Drift: t.Drift, Clients: c}) {
 		return errors.New("clients: goes only with rate, classes, max_tokens, router_skew and drift, since the table gives the rest")
+	}
+	if c.Hour != nil && (!(*c.Hour >= 0 && *c.Hour < 24) || c.Draw != 0) {
+		return errors.New("clients.hour: must be from 0 to under 24, and cannot be used with draw")
 	}
 	if c.Table == "" {
 		return errors.New("clients.table: is missing")

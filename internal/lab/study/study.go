@@ -39,6 +39,10 @@ func (l *Lab) Run(ctx context.Context, s *scenario.Scenario, policyName string) 
 	if err != nil {
 		return nil, err
 	}
+	return l.play(ctx, s, options)
+}
+
+func (l *Lab) play(ctx context.Context, s *scenario.Scenario, options virtual.Options) (*score.Report, error) {
 	if err := l.cores.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,11 @@ const (
 	reasoningWorkload = "reasoning"
 )
 
+var (
+	workloads     = []string{chatWorkload, lightWorkload, reasoningWorkload}
+	clientColumns = []string{"workload", "client", "requests_per_s", "gap_cv", "prompt_quantiles", "output_quantiles"}
+)
+
 // What the table does not say, and so is assumed.
 const (
 	leastGapCV, mostGapCV = 0.5, 4.0
@@ -43,6 +48,8 @@ type client struct {
 	number           int
 	perS, gapCV      float64
 	prompts, outputs []float64
+	// maxTokens is what it sends as max_tokens, or 0.
+	maxTokens int
 
 	name          string
 	random        *rand.Rand
@@ -54,14 +61,43 @@ type client struct {
 	next float64
 }
 
-// clientMix draws arrivals from measured clients, each with its own share, clumping and lengths.
-type clientMix struct {
-	traffic   *scenario.Traffic
-	durationS float64
-	rate      rateCurve
-	routers   zipf
+// senders is what all of a scenario's clients have in common.
+type senders struct {
+	traffic *scenario.Traffic
+	rate    rateCurve
+	routers zipf
 	// keys is apart from the clients' own draws, so that the requests stay as they were.
 	keys *rand.Rand
+}
+
+func newSenders(s *scenario.Scenario) senders {
+	return senders{s.Traffic, newRateCurve(s), newZipf(s.Fleet.Routers, s.Traffic.RouterSkew), rand.New(rand.NewPCG(s.Seed, 0x6e75))}
+}
+
+// weights turns a table's rates, which sum to totals in each workload, into shares of the site's requests.
+func (m *senders) weights(totals map[string]float64) (map[string]float64, error) {
+	classes, options := m.traffic.Classes, m.traffic.Clients
+	weights := map[string]float64{
+		lightWorkload:     classes.Small,
+		chatWorkload:      (classes.Large + classes.Flex) * (1 - options.ReasoningShare),
+		reasoningWorkload: (classes.Large + classes.Flex) * options.ReasoningShare,
+	}
+	for _, workload := range workloads {
+		if weights[workload] == 0 {
+			continue
+		}
+		if totals[workload] == 0 {
+			return nil, fmt.Errorf("clients %s: the traffic needs a %s client, and there is none", options.Table, workload)
+		}
+		weights[workload] /= totals[workload]
+	}
+	return weights, nil
+}
+
+// clientMix draws arrivals from measured clients, each with its own share, clumping and lengths.
+type clientMix struct {
+	senders
+	durationS float64
 	// clients are in the order in which they next send.
 	clients       []*client
 	expected, atS float64
@@ -76,25 +112,17 @@ func newClientMix(s *scenario.Scenario) (*clientMix, error) {
 	if options.Draw != 0 {
 		clients = redraw(clients, options.Draw)
 	}
-	classes := s.Traffic.Classes
-	shares := map[string]float64{
-		lightWorkload:     classes.Small,
-		chatWorkload:      (classes.Large + classes.Flex) * (1 - options.ReasoningShare),
-		reasoningWorkload: (classes.Large + classes.Flex) * options.ReasoningShare,
-	}
 	totals := map[string]float64{}
 	for _, c := range clients {
 		totals[c.workload] += c.perS
 	}
-	for _, workload := range []string{chatWorkload, lightWorkload, reasoningWorkload} {
-		if shares[workload] > 0 && totals[workload] == 0 {
-			return nil, fmt.Errorf("clients %s: the traffic needs a %s client, and there is none", options.Table, workload)
-		}
+	m := &clientMix{senders: newSenders(s), durationS: s.DurationS}
+	weights, err := m.weights(totals)
+	if err != nil {
+		return nil, err
 	}
-	m := &clientMix{traffic: s.Traffic, durationS: s.DurationS, rate: newRateCurve(s), routers: newZipf(s.Fleet.Routers, s.Traffic.RouterSkew)}
-	m.keys = rand.New(rand.NewPCG(s.Seed, 0x6e75))
 	for _, c := range clients {
-		if share := shares[c.workload] * c.perS / totals[c.workload]; share > 0 {
+		if share := weights[c.workload] * c.perS; share > 0 {
 			c.start(s.Seed, share, options.ToolCallShare)
 			m.schedule(c)
 		}
@@ -124,7 +152,7 @@ func redraw(clients []*client, seed uint64) (drawn []*client) {
 func (c *client) start(seed uint64, share, toolCallShare float64) {
 	c.name = c.workload + "-" + strconv.Itoa(c.number)
 	c.random = rand.New(rand.NewPCG(seed, xxhash.Sum64String(c.name)))
-	shape := math.Pow(min(max(c.gapCV, leastGapCV), mostGapCV), -2)
+	shape := gapShape(c.gapCV)
 	c.gaps = distuv.Gamma{Alpha: shape, Beta: shape * share, Src: c.random}
 	c.bytesPerToken = leastBytesPerToken * math.Exp2(c.random.Float64())
 	if c.workload == reasoningWorkload && c.number%2 == 1 {
@@ -134,6 +162,9 @@ func (c *client) start(seed uint64, share, toolCallShare float64) {
 	percentile := c.number%5*20 + c.number/5%20
 	c.callsTools = float64(percentile) < math.Round(100*toolCallShare)
 }
+
+// gapShape is that of the gamma distribution with a coefficient of variation.
+func gapShape(gapCV float64) float64 { return math.Pow(min(max(gapCV, leastGapCV), mostGapCV), -2) }
 
 func (m *clientMix) schedule(c *client) {
 	c.next += c.gaps.Rand()
@@ -148,9 +179,13 @@ func (m *clientMix) next() (Arrival, bool, error) {
 	m.atS, m.expected = max(m.atS, m.rate.advance(m.atS, c.next-m.expected, m.durationS)), c.next
 	m.clients = slices.Delete(m.clients, 0, 1)
 	m.schedule(c)
+	return m.request(c, m.atS), true, nil
+}
 
+// request draws one of a client's requests.
+func (m *senders) request(c *client, atS float64) Arrival {
 	a := Arrival{
-		AtS: m.atS, Class: larkspur.ClassSmall, MaxTokens: m.traffic.MaxTokens, Effort: c.effort, Router: m.routers.draw(c.random),
+		AtS: atS, Class: larkspur.ClassSmall, MaxTokens: cmp.Or(m.traffic.MaxTokens, c.maxTokens), Effort: c.effort, Router: m.routers.draw(c.random),
 		PromptTokens: c.length(c.prompts, longestClientPrompt), OutputTokens: c.length(c.outputs, longestAnswer),
 	}
 	options := m.traffic.Clients
@@ -180,7 +215,7 @@ func (m *clientMix) next() (Arrival, bool, error) {
 			a.Key += "-new"
 		}
 	}
-	return a, true, nil
+	return a
 }
 
 // length interpolates the logarithm between quantiles.
@@ -203,8 +238,7 @@ func readClients(path string) ([]*client, error) {
 }
 
 func parseClients(raw io.Reader) (clients []*client, err error) {
-	columns := []string{"workload", "client", "requests_per_s", "gap_cv", "prompt_quantiles", "output_quantiles"}
-	rows, err := newTable(raw, columns, nil)
+	rows, err := newTable(raw, clientColumns, nil)
 	if err == nil {
 		err = rows.require()
 	}
@@ -212,16 +246,21 @@ func parseClients(raw io.Reader) (clients []*client, err error) {
 		return nil, err
 	}
 	for rows.next() {
-		c := &client{
-			workload: strings.ToLower(rows.text(0)), number: rows.whole(1, 0, math.MaxInt32), perS: rows.number(2), gapCV: rows.number(3),
-			prompts: readQuantiles(rows, 4), outputs: readQuantiles(rows, 5),
-		}
-		if !slices.Contains([]string{chatWorkload, lightWorkload, reasoningWorkload}, c.workload) {
-			rows.fail(0, "chat, light or reasoning")
-		}
+		c := readClient(rows)
+		c.perS, c.gapCV = rows.number(2), rows.number(3)
 		clients = append(clients, c)
 	}
 	return clients, rows.err
+}
+
+// readClient reads all of a row but its rate and burstiness.
+func readClient(rows *table) *client {
+	c := &client{workload: strings.ToLower(rows.text(0)), number: rows.whole(1, 0, math.MaxInt32)}
+	if !slices.Contains(workloads, c.workload) {
+		rows.fail(0, "chat, light or reasoning")
+	}
+	c.prompts, c.outputs = readQuantiles(rows, 4), readQuantiles(rows, 5)
+	return c
 }
 
 func readQuantiles(rows *table, column int) (quantiles []float64) {

@@ -43,6 +43,8 @@ func Open(s *scenario.Scenario) (*Stream, error) {
 	switch {
 	case s.Traffic == nil:
 		stream.main, err = openTrace(s, nil)
+	case s.Traffic.Clients != nil && s.Traffic.Clients.Hour != nil:
+		stream.main, err = newDay(s)
 	case s.Traffic.Clients != nil:
 		stream.main, err = newClientMix(s)
 	default:

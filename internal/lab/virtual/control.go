@@ -73,6 +73,7 @@ func (w *world) buildControl() {
 func (w *world) newLoop() *loop.Loop {
 	return loop.New(func() loop.Planner {
 		settings := planner.Settings{Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, CommitmentKW: w.scenario.CommitmentKW}
+		settings.FlexAheadShare = w.scenario.FlexAheadShare
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
 		}
