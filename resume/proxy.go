@@ -24,12 +24,8 @@ func (t *Transport) Proxy(log *slog.Logger) http.Handler {
 			proxied.Out = proxied.Out.WithContext(WithTrace(proxied.Out.Context(), observe))
 		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-			if translator := dialect.For(apiPath(r.URL.Path)); translator != nil {
-				translating := &dialect.Writer{ResponseWriter: w, Translator: translator}
-				defer translating.Close()
-				w = translating
-			}
-			chat.Unavailable(err.Error(), time.Second).Write(w) // once work may have started, failures are responses
+			// Once work may have started, failures are responses.
+			dialect.WriteError(w, apiPath(r.URL.Path), chat.Unavailable(err.Error(), time.Second))
 		},
 	}
 }

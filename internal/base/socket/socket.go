@@ -10,11 +10,14 @@ import (
 	"net"
 )
 
+// PartBytes is the most that may be written to a Spooler between two times at which it is empty.
+const PartBytes = 64 << 10
+
 // Spooler is what Quick adds to a connection, where it does anything. It lets a goroutine that must not wait
 // write through TLS and net/http, since nothing beneath them does.
 type Spooler interface {
 	// Spool turns spooling on or off. While it is on, Write never waits: what the socket cannot take is sent in the
-	// background, under the write deadline. A writer must Drain before it has spooled much, and before it turns spooling off.
+	// background, under the write deadline. A writer must Drain after PartBytes, and before it turns spooling off.
 	Spool(on bool)
 	// Spooled reports whether anything waits to be sent, or has failed to be.
 	Spooled() bool

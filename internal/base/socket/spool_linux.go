@@ -6,7 +6,7 @@ import (
 )
 
 // maxSpooledBytes stops a peer that reads nothing, and has TLS answer it all the same, from filling memory.
-const maxSpooledBytes = 128 << 10
+const maxSpooledBytes = 2 * PartBytes
 
 var errSpoolFull = errors.New("the peer has left too much unread")
 

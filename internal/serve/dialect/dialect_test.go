@@ -3,7 +3,6 @@ package dialect_test
 import (
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -112,16 +111,15 @@ var chatStream = chunk(`"role":"assistant"`, open) + chunk(`"reasoning":"lost"`,
 	`data: {"choices":[],"usage":{"prompt_tokens":10,"completion_tokens":4,"total_tokens":14,"prompt_tokens_details":{"cached_tokens":8}}}` +
 	"\n\ndata: [DONE]\n\n"
 
-// translateStream writes a chat stream a byte at a time, and returns the events that come out as one array.
+// translateStream writes a chat stream a line at a time, and returns the events that come out as one array.
 func translateStream(t *testing.T, path, stream string) gjson.Result {
-	recorder := httptest.NewRecorder()
-	w := &dialect.Writer{ResponseWriter: recorder, Translator: dialect.For(path)}
-	chat.SetStreamHeaders(w.Header())
-	for _, one := range []byte(stream) {
-		_, _ = w.Write([]byte{one})
+	translator := dialect.For(path)
+	var out []byte
+	for line := range strings.Lines(stream) {
+		out = translator.Lines(out, []byte(line))
 	}
 	var events []string
-	for event := range strings.SplitSeq(strings.TrimSpace(strings.ReplaceAll(recorder.Body.String(), "\n:\n", "\n")), "\n\n") {
+	for event := range strings.SplitSeq(strings.TrimSpace(strings.ReplaceAll(string(out), "\n:\n", "\n")), "\n\n") {
 		name, data, _ := strings.Cut(event, "\ndata: ")
 		require.True(t, json.Valid([]byte(data)), event)
 		require.Equal(t, "event: "+gjson.Get(data, "type").Str, name)

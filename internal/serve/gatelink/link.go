@@ -37,8 +37,6 @@ const (
 	gateWindowBytes   = 1 << 20
 	routerWindowBytes = 32 << 10
 	readBufferBytes   = 4 << 10
-	// spoolBytes is the most that is written at a time.
-	spoolBytes = 64 << 10
 	// A queue that has grown past this is not used again.
 	maxIdleQueueBytes = 256 << 10
 )
@@ -131,7 +129,7 @@ func (l *link) push() {
 	if l.flushing || l.queued == nil {
 		return
 	}
-	if l.flushing = true; l.spooler != nil && len(*l.queued) <= spoolBytes && !l.spooler.Spooled() {
+	if l.flushing = true; l.spooler != nil && len(*l.queued) <= socket.PartBytes && !l.spooler.Spooled() {
 		l.writeQueued(false)
 	}
 	if l.flushing = l.queued != nil; l.flushing {
@@ -164,7 +162,7 @@ func (l *link) writeQueued(mayWait bool) {
 	l.queued, l.writes = nil, l.writes+1
 	l.mu.Unlock()
 	defer l.mu.Lock()
-	for part := range slices.Chunk(*batch, spoolBytes) {
+	for part := range slices.Chunk(*batch, socket.PartBytes) {
 		if mayWait && l.spooler != nil {
 			_ = l.spooler.Drain() // the write then fails too
 		}

@@ -8,44 +8,42 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
-const (
-	// A client that takes nothing for stallTimeout of real time is dropped. Its
-	// deadline is moved at most once a deadlineStep, and each write is at most writeBytes.
-	stallTimeout = 30 * time.Second
-	deadlineStep = time.Second
-	writeBytes   = 64 << 10
-)
+// keptCopies of an answer are live at the end of a Responses stream, whose last four events each repeat it.
+const keptCopies = 9
 
-// client is the response to one request. The status waits for the first event or
-// heartbeat, so that an engine's own 400 reaches the client as a 400.
+// client is the response to one request. All that it sends takes one path: chat's events or body, then
+// the form of the API that was asked, then the writer.
+//
+// The status waits for the first event or heartbeat, so that an engine's own 400 reaches the client as a 400.
 type client struct {
 	w       http.ResponseWriter
 	request *http.Request
-	control *http.ResponseController
-	stream  bool
 	peer    string
+	// translator is nil for the engines' own APIs. keep, if set, is told how many bytes it holds.
+	translator *dialect.Translator
+	keep       func(bytes int)
+	// stream is set once the request has been read.
+	stream bool
 	// quietBeats counts the router's looks since the last write.
 	quietBeats atomic.Int32
 
-	mu sync.Mutex
+	mu  sync.Mutex
+	out writer
+	// translated is reused for each piece of a stream.
+	translated []byte
 	// arrived and accepted are in real time, for the Server-Timing header.
 	arrived, accepted time.Time
-	// started is whether the status has been sent.
-	started bool
-	// closed is set when a write fails or the response ends.
-	closed     bool
-	extendedAt time.Time
-	// spooler is the socket of an HTTP/1 stream that has started. HTTP/2 has waits of its own above the socket.
-	spooler socket.Spooler
+	// started is whether the status has been sent, and ended whether nothing more may be.
+	started, ended bool
 }
 
-func newClient(w http.ResponseWriter, r *http.Request, stream bool) *client {
-	return &client{w: w, request: r, control: http.NewResponseController(w), stream: stream, peer: peerOf(r), arrived: time.Now()}
+func newClient(w http.ResponseWriter, r *http.Request) *client {
+	return &client{w: w, request: r, peer: peerOf(r), translator: dialect.For(r.URL.Path), out: newWriter(w, r)}
 }
 
 // accept notes that a gate has the request. The heartbeats have not started yet.
@@ -59,114 +57,101 @@ func (c *client) heartbeat() {
 	}
 }
 
-// write sends part of a stream, or the whole of any other answer. It reports false if the client has gone.
+// write sends whole events of a stream, or the whole of any other answer. It reports false if the client has gone.
 func (c *client) write(data []byte, last bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(data) > 0 {
-		// The last write leaves with the end of the response, in one packet.
-		c.send(data, !last)
+		c.send(data, !last) // The last write leaves with the end of the response, in one packet.
 	}
-	ok := !c.closed
-	c.closed = c.closed || last
+	ok := !c.ended && !c.out.failed
+	c.ended = c.ended || last
 	return ok
 }
 
+// writeNow is write for a caller that must not wait. It reports false if it has done nothing.
+func (c *client) writeNow(events []byte) bool {
+	if len(events) == 0 || len(events) > socket.PartBytes || !c.mu.TryLock() {
+		return false
+	}
+	if c.ended || !c.out.ready() {
+		c.mu.Unlock()
+		return false
+	}
+	c.quietBeats.Store(0)
+	data := c.form(events)
+	if len(data) <= socket.PartBytes {
+		c.out.writePart(data, true)
+		c.mu.Unlock()
+		return true
+	}
+	// A small event can become a large one. The lock goes with it, so that nothing overtakes it.
+	go func() {
+		defer c.mu.Unlock()
+		c.out.write(data, true)
+	}()
+	return true
+}
+
 func (c *client) send(data []byte, flush bool) {
-	if c.closed {
+	if c.ended || c.out.failed {
 		return
 	}
+	data = c.form(data)
 	if !c.started {
 		c.start(len(data))
 	}
 	c.quietBeats.Store(0)
-	for len(data) > 0 && !c.closed {
-		part := data[:min(len(data), writeBytes)]
-		data, c.closed = data[len(part):], c.writePart(part, flush) != nil
-	}
+	c.out.write(data, flush)
 }
 
-func (c *client) extendDeadline() {
-	if time.Since(c.extendedAt) > deadlineStep {
-		c.extendedAt = time.Now()
-		_ = c.control.SetWriteDeadline(c.extendedAt.Add(stallTimeout)) // not every writer has deadlines
+// form puts chat's events or body in the API's own form. The result is valid until the next call.
+func (c *client) form(data []byte) []byte {
+	if c.translator == nil {
+		return data
 	}
-}
-
-func (c *client) writePart(data []byte, flush bool) error {
-	c.extendDeadline()
-	_, err := c.w.Write(data)
-	if err == nil && flush {
-		err = c.control.Flush()
+	if c.stream {
+		data = c.translator.Lines(c.translated[:0], data)
+		if cap(data) <= socket.PartBytes {
+			c.translated = data
+		}
+	} else {
+		data = c.translator.Whole(http.StatusOK, data)
 	}
-	if err == nil && c.spooler != nil {
-		err = c.spooler.Drain()
+	if c.keep != nil {
+		c.keep(keptCopies * c.translator.KeptBytes())
 	}
-	return err
-}
-
-// writeNow is write for a caller that must not wait. It reports false if it has done nothing.
-func (c *client) writeNow(data []byte) bool {
-	if !c.mu.TryLock() {
-		return false
-	}
-	defer c.mu.Unlock()
-	if c.spooler == nil || c.closed || len(data) == 0 || c.spooler.Spooled() {
-		return false
-	}
-	c.quietBeats.Store(0)
-	c.extendDeadline()
-	_, err := c.w.Write(data)
-	c.closed = err != nil || c.control.Flush() != nil
-	return true
+	return data
 }
 
 func (c *client) start(firstBytes int) {
 	c.started = true
+	header := c.w.Header()
 	if !c.accepted.IsZero() {
-		c.w.Header().Set("Server-Timing", fmt.Sprintf("place;dur=%d, total;dur=%d", c.accepted.Sub(c.arrived).Milliseconds(), time.Since(c.arrived).Milliseconds()))
+		place, total := c.accepted.Sub(c.arrived), time.Since(c.arrived)
+		header.Set("Server-Timing", fmt.Sprintf("place;dur=%d, total;dur=%d", place.Milliseconds(), total.Milliseconds()))
 	}
 	if c.stream {
-		chat.SetStreamHeaders(c.w.Header())
-		c.resetOnClose(true)
-		if spooler, ok := socket.Beneath(node.Conn(c.request.Context())).(socket.Spooler); ok && c.request.ProtoMajor == 1 {
-			c.spooler = spooler
-			spooler.Spool(true)
-		}
+		chat.SetStreamHeaders(header)
+		c.out.beginStream()
 		return
 	}
-	c.w.Header().Set("Content-Type", "application/json")
-	c.w.Header().Set("Content-Length", strconv.Itoa(firstBytes))
-}
-
-// resetOnClose matters to HTTP/1.0, whose responses end with the connection. If
-// the router dies, the kernel then sends a reset, which cannot be taken for the end.
-func (c *client) resetOnClose(reset bool) {
-	if c.request.ProtoAtLeast(1, 1) {
-		return
-	}
-	conn := socket.Beneath(node.Conn(c.request.Context()))
-	if tcp, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
-		lingerS := -1
-		if reset {
-			lingerS = 0
-		}
-		_ = tcp.SetLinger(lingerS) // it fails only once the connection is closed
-	}
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", strconv.Itoa(firstBytes))
 }
 
 // withdraw stops the heartbeats if the status has not been sent, and reports whether that was so.
 func (c *client) withdraw() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.closed = c.closed || !c.started
+	c.ended = c.ended || !c.started
 	return !c.started
 }
 
 func (c *client) gone() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.closed
+	return c.ended || c.out.failed
 }
 
 // finish ends the response, with err if it is not nil.
@@ -178,13 +163,10 @@ func (c *client) finish(err *chat.Error) {
 	case c.started:
 		c.send(err.Event(), false)
 	default:
-		err.Write(c.w)
+		dialect.WriteError(c.w, c.request.URL.Path, err)
 	}
-	if c.spooler != nil {
-		c.extendDeadline()    // also for the last chunk, which net/http writes
-		_ = c.spooler.Drain() // a failure has closed the connection
-		c.spooler.Spool(false)
+	if c.started && c.stream {
+		c.out.endStream()
 	}
-	c.resetOnClose(false)
-	c.closed = true
+	c.ended = true
 }

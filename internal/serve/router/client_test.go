@@ -25,7 +25,8 @@ func TestWriteNowGivesUpOnAFullSocketAndKeepsTheOrder(t *testing.T) {
 	n.PublicTLS = issuer.TLS
 	full := make(chan []byte)
 	n.Mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		c, sent := newClient(w, r, true), []byte("first")
+		c, sent := newClient(w, r), []byte("first")
+		c.stream = true
 		defer c.finish(nil)
 		c.write(sent, false)
 		for number := 0; len(sent) < 64<<20; number++ {
@@ -57,7 +58,8 @@ func TestOnlyQuietStreamsGetHeartbeats(t *testing.T) {
 		var all heartbeats
 		open := func(stream bool) (*client, *bytes.Buffer) {
 			w := httptest.NewRecorder()
-			c := newClient(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), stream)
+			c := newClient(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
+			c.stream = stream
 			all.start(c)
 			return c, w.Body
 		}

@@ -69,6 +69,7 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 		fmt.Fprintf(w, `{"tokens":[%d]}`, len(e.seen(gjson.ParseBytes(raw))))
 	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
+	mux.HandleFunc("/v1/completions", e.chat)
 	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if e.down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -100,7 +101,11 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		w.(http.Flusher).Flush()
 	}
 	delta := func(delta, finish string) {
-		send(`{"id":"x","model":%q,"choices":[{"index":0,"delta":%s,"finish_reason":%s}]}`, e.model.Load(), delta, finish)
+		output := `"delta":` + delta
+		if body.Get("prompt").Exists() {
+			output = fmt.Sprintf(`"text":%q`, gjson.Get(delta, "content").Str)
+		}
+		send(`{"id":"x","model":%q,"choices":[{"index":0,%s,"finish_reason":%s}]}`, e.model.Load(), output, finish)
 	}
 	if body.Get("temperature").Num < 0 {
 		http.Error(w, `{"error":{"message":"temperature must not be negative"}}`, http.StatusBadRequest)

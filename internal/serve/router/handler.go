@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -30,21 +30,19 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	if rt.stopping.Load() {
 		w.Header().Set("Connection", "close")
 	}
+	client := newClient(w, r)
 	apiKey, err := rt.Keys.Check(r, auth.Chat)
 	if err != nil {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="ebbgate"`)
-		rt.turnDown(w, err)
+		rt.turnDown(client, err)
 		return
 	}
 	charge := rt.newCharge(apiKey, r.Header)
 	defer charge.release()
-	if translating, ok := w.(*dialect.Writer); ok {
-		translating.Keep = charge.translation.Set
-		defer translating.Close() // while it is still charged
-	}
-	c, err := rt.newCall(w, r, id, charge)
+	client.keep = charge.translation.Set
+	c, err := rt.newCall(client, id, charge)
 	if err != nil {
-		rt.turnDown(w, err)
+		rt.turnDown(client, err)
 		return
 	}
 	var cancel context.CancelFunc
@@ -62,11 +60,11 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 }
 
 // turnDown answers a request that never became a call.
-func (rt *Router) turnDown(w http.ResponseWriter, err *chat.Error) {
+func (rt *Router) turnDown(client *client, err *chat.Error) {
 	if !err.Refusal() && err.Code != chat.CodeInterrupted {
 		rt.metrics.invalid.Inc()
 	}
-	err.Write(w)
+	client.finish(err)
 }
 
 // requestID keeps the caller's own ID if it is plain enough for any log, and otherwise makes one.
@@ -94,8 +92,8 @@ func traceHeaders(header http.Header) (trace map[string]string) {
 }
 
 // newCall checks a request. It starts no work.
-func (rt *Router) newCall(w http.ResponseWriter, r *http.Request, id string, charge *charge) (*call, *chat.Error) {
-	request, err := charge.read(w, r)
+func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *chat.Error) {
+	request, err := charge.read(client)
 	if err != nil {
 		return nil, err
 	}
@@ -111,12 +109,13 @@ func (rt *Router) newCall(w http.ResponseWriter, r *http.Request, id string, cha
 	if request.Endpoint == chat.Embeddings && class.Flexible() {
 		return nil, chat.Invalid("model", "%q may be served by more than one model, and their embeddings cannot be compared", request.Model)
 	}
+	client.stream, client.arrived = request.Stream, time.Now()
 	c := &call{
 		rt: rt, id: id, apiKey: charge.key, request: request, commandID: rt.commandInForce(rt.Clock.NowS()),
-		client: newClient(w, r, request.Stream), charge: charge,
+		client: client, charge: charge,
 	}
 	c.Class, c.Adapter = class, adapter
-	return c, c.readResume(r.Header)
+	return c, c.readResume(client.request.Header)
 }
 
 // readResume reads the headers and the field with which a request is repeated.

@@ -16,7 +16,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
 const (
@@ -79,7 +78,7 @@ type charge struct {
 	key            *auth.Key
 	header         http.Header
 	request, piece budget.Share
-	// translation is what a dialect.Writer holds.
+	// translation is what the client's translator holds.
 	translation budget.Share
 	// fixedBytes is what the request holds besides the text of its answer.
 	fixedBytes int
@@ -100,7 +99,8 @@ func (rt *Router) newCharge(key *auth.Key, header http.Header) *charge {
 }
 
 // read parses the request's body, if there is room for it and its key is within its cap. Both are tested before any of it is read.
-func (c *charge) read(w http.ResponseWriter, r *http.Request) (*chat.Request, *chat.Error) {
+func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
+	w, r := client.w, client.request
 	if err := chat.Decompress(w, r); err != nil {
 		return nil, err
 	}
@@ -122,11 +122,11 @@ func (c *charge) read(w http.ResponseWriter, r *http.Request) (*chat.Request, *c
 	if charged.refused {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}
-	if translating, ok := w.(*dialect.Writer); ok && err == nil {
+	if client.translator != nil && err == nil {
 		if !c.request.Try(c.fixedBytes + (readingCopies+translationCopies)*len(body)) {
 			return nil, c.refuse(w, fleet.RefusedBusy)
 		}
-		body, err = translating.Request(body)
+		body, err = client.translator.Request(body)
 	}
 	if err != nil {
 		return nil, err

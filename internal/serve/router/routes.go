@@ -23,17 +23,18 @@ func (rt *Router) Register(mux *http.ServeMux) {
 	models := rt.Keys.Require(auth.Chat, http.HandlerFunc(rt.serveModels))
 	routes.Handle("GET /v1/models", models)
 	routes.Handle("GET /v1/models/{name...}", models)
-	routes.HandleFunc(dialect.ResponsesPath+"/{id...}", func(w http.ResponseWriter, _ *http.Request) {
-		chat.Invalid("", "Ebbgate stores no responses, so none can be fetched, changed or cancelled by its id").Write(w)
+	routes.HandleFunc(dialect.ResponsesPath+"/{id...}", func(w http.ResponseWriter, r *http.Request) {
+		dialect.WriteError(w, r.URL.Path, chat.Invalid("", "Ebbgate stores no responses, so none can be fetched, changed or cancelled by its id"))
 	})
 	unknown := func(w http.ResponseWriter, r *http.Request) {
-		chat.Errorf(http.StatusNotFound, "unknown_url", "there is no %s %.80q: this API has GET /v1/models, and POST "+
-			"/v1/chat/completions, /v1/responses, /v1/messages, /v1/completions and /v1/embeddings", r.Method, r.URL.Path).Write(w)
+		dialect.WriteError(w, r.URL.Path, chat.Errorf(http.StatusNotFound, "unknown_url",
+			"there is no %s %.80q: this API has GET /v1/models, and POST "+
+				"/v1/chat/completions, /v1/responses, /v1/messages, /v1/completions and /v1/embeddings", r.Method, r.URL.Path))
 	}
 	routes.HandleFunc(dialect.ResponsesPath, unknown)
 	routes.HandleFunc("/", unknown)
 
-	api := translated(routes)
+	var api http.Handler = routes
 	if len(rt.AllowedOrigins) > 0 { // the library would take none for all
 		api = cors.New(cors.Options{
 			AllowedOrigins: rt.AllowedOrigins, AllowedHeaders: []string{"*"}, MaxAge: preflightS,
@@ -42,18 +43,6 @@ func (rt *Router) Register(mux *http.ServeMux) {
 	}
 	mux.Handle("/", api)
 	mux.HandleFunc("GET /readyz/preferred", rt.servePreferred)
-}
-
-// translated puts all that next writes, errors too, in the words of the API that was asked.
-func translated(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if translator := dialect.For(r.URL.Path); translator != nil {
-			translating := &dialect.Writer{ResponseWriter: w, Translator: translator}
-			defer translating.Close()
-			w = translating
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {

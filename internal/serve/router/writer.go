@@ -1,0 +1,104 @@
+package router
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
+)
+
+const (
+	// A client that takes nothing for stallTimeout of real time is dropped. Its deadline is moved at most once a deadlineStep.
+	stallTimeout = 30 * time.Second
+	deadlineStep = time.Second
+)
+
+// writer is the last stage of every response, after which nothing grows. It gives the connection one part at a time, and
+// the next only when that has been taken. After a failure it writes nothing more.
+type writer struct {
+	w          http.ResponseWriter
+	control    *http.ResponseController
+	request    *http.Request
+	extendedAt time.Time
+	failed     bool
+	// spooler is the socket of an HTTP/1 stream. HTTP/2 has waits of its own above the socket.
+	spooler socket.Spooler
+}
+
+func newWriter(w http.ResponseWriter, r *http.Request) writer {
+	return writer{w: w, control: http.NewResponseController(w), request: r}
+}
+
+// beginStream must be followed by endStream.
+func (w *writer) beginStream() {
+	w.resetOnClose(true)
+	spooler, ok := socket.Beneath(node.Conn(w.request.Context())).(socket.Spooler)
+	if ok && w.request.ProtoMajor == 1 {
+		w.spooler = spooler
+		spooler.Spool(true)
+	}
+}
+
+func (w *writer) endStream() {
+	w.extendDeadline() // also for the last chunk, which net/http writes
+	if w.spooler != nil {
+		w.drain()
+		w.spooler.Spool(false)
+	}
+	w.resetOnClose(false)
+}
+
+// ready reports whether writePart would return without waiting.
+func (w *writer) ready() bool { return w.spooler != nil && !w.failed && !w.spooler.Spooled() }
+
+// write waits for the client to take all but the last part.
+func (w *writer) write(data []byte, flush bool) {
+	for part := range slices.Chunk(data, socket.PartBytes) {
+		w.drain()
+		w.writePart(part, flush)
+	}
+}
+
+// writePart takes at most socket.PartBytes.
+func (w *writer) writePart(part []byte, flush bool) {
+	if w.failed {
+		return
+	}
+	w.extendDeadline()
+	_, err := w.w.Write(part)
+	if err == nil && flush {
+		err = w.control.Flush()
+	}
+	w.failed = err != nil
+}
+
+func (w *writer) drain() {
+	if w.spooler != nil && w.spooler.Drain() != nil {
+		w.failed = true
+	}
+}
+
+func (w *writer) extendDeadline() {
+	if time.Since(w.extendedAt) > deadlineStep {
+		w.extendedAt = time.Now()
+		_ = w.control.SetWriteDeadline(w.extendedAt.Add(stallTimeout)) // not every writer has deadlines
+	}
+}
+
+// resetOnClose matters to HTTP/1.0, whose responses end with the connection. If
+// the router dies, the kernel then sends a reset, which cannot be taken for the end.
+func (w *writer) resetOnClose(reset bool) {
+	if w.request.ProtoAtLeast(1, 1) {
+		return
+	}
+	conn := socket.Beneath(node.Conn(w.request.Context()))
+	if tcp, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
+		lingerS := -1
+		if reset {
+			lingerS = 0
+		}
+		_ = tcp.SetLinger(lingerS) // it fails only once the connection is closed
+	}
+}
