@@ -26,7 +26,6 @@ type loadFlags struct {
 	scale               float64
 	seed                uint64
 	operator, noTraffic bool
-	sampled             bool
 }
 
 func newLoad() *cobra.Command {
@@ -54,7 +53,8 @@ clocks must agree to tens of milliseconds. Faults are not injected.`,
 	set.Uint64Var(&flags.seed, "seed", 0, "the traffic's seed (default the scenario's)")
 	set.BoolVar(&flags.operator, "operator", false, "also send the scenario's commands and sample status")
 	set.BoolVar(&flags.noTraffic, "no-traffic", false, "with --operator, leave the traffic to other processes")
-	set.BoolVar(&flags.sampled, "sampled", false, "have engines tag each run of an answer at random, as they do if the scenario has faults")
+	set.Bool("sampled", true, "")
+	cobra.CheckErr(set.MarkDeprecated("sampled", "engines now always tag each run of an answer at random"))
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -89,7 +89,7 @@ func (f *loadFlags) run(ctx context.Context, path string) error {
 	if !f.noTraffic {
 		generator := &load.Generator{
 			Clock: siteClock, OriginS: header.OriginS, Routers: local.EndpointURLs(cluster.Routers), APIKey: cluster.APIKey, TenantKeys: cluster.TenantKeys,
-			Targets: record.LarkspurTargets(), Shard: f.shard, Shards: f.shards, Sampled: f.sampled, Sink: records,
+			Targets: record.LarkspurTargets(), Shard: f.shard, Shards: f.shards, Sink: records,
 		}
 		tasks.Go(func() error { return generator.Play(ctx, s) })
 	}

@@ -133,7 +133,7 @@ func clusterFor(options Options) local.Options {
 	for i := range s.Events {
 		kind := s.Events[i].Kind()
 		cluster.Skewable = cluster.Skewable || kind == scenario.Skew
-		if isNetworkFault(kind) {
+		if kind.OnLinks() {
 			cluster.Network = netfault.New(s.Seed, clock.New(s.ClockScale).Real(retransmitS))
 			cluster.ProxyGates = cluster.ProxyGates || slices.ContainsFunc(s.Nodes(i, 0), func(struck scenario.Node) bool {
 				return onRequestPath(struck, s.Peers(i, 0))

@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -55,7 +53,7 @@ func machineOf(fleet scenario.Fleet, node scenario.Node) scenario.Node {
 // struck returns the nodes here that event i strikes, or for a broken link all of them.
 func (in *injector) struck(i, leader int) []scenario.Node {
 	return slices.DeleteFunc(in.Nodes(i, leader), func(node scenario.Node) bool {
-		return in.hostOf(node) == nil && !isNetworkFault(in.Events[i].Kind())
+		return in.hostOf(node) == nil && !in.Events[i].Kind().OnLinks()
 	})
 }
 
@@ -87,7 +85,7 @@ func (in *injector) play(ctx context.Context, i int) error {
 	if len(event.Targets()) > 0 && len(in.struck(i, leader)) == 0 {
 		return nil
 	}
-	fault := in.describeFault(i, leader)
+	fault := record.DescribeFault(in.Scenario, i, in.struck(i, leader), leader)
 	fault.AtS = in.nowS()
 	in.sink.Fault(fault)
 	reverse, err := in.strike(ctx, i, leader)
@@ -104,7 +102,7 @@ func (in *injector) play(ctx context.Context, i int) error {
 
 func (in *injector) strike(ctx context.Context, i, leader int) (undo, error) {
 	event, nodes := &in.Events[i], in.struck(i, leader)
-	if isNetworkFault(event.Kind()) {
+	if event.Kind().OnLinks() {
 		return in.breakLinks(event, nodes, in.Peers(i, leader)), nil
 	}
 	if event.Kind() == scenario.Meter || event.Kind() == scenario.OtherLoad {
@@ -130,7 +128,7 @@ func (in *injector) strike(ctx context.Context, i, leader int) (undo, error) {
 func (in *injector) strikeNode(ctx context.Context, i int, node scenario.Node) (undo, error) {
 	event, on := &in.Events[i], in.hostOf(node)
 	if _, isInstance := node.Role.Pool(); isInstance || event.Kind() == scenario.Slow {
-		return on.breakEngines(ctx, engineFault{event: event, instances: in.instancesOf(node)})
+		return on.breakEngines(ctx, engineFault{event: event, instances: record.InstancesOf(in.Fleet, node)})
 	}
 	switch event.Kind() {
 	case scenario.Pause:
@@ -146,41 +144,4 @@ func (in *injector) strikeNode(ctx context.Context, i int, node scenario.Node) (
 	default:
 		return on.kill(ctx), nil
 	}
-}
-
-// instancesOf lists an instance, or those of a machine.
-func (in *injector) instancesOf(node scenario.Node) []record.Instance {
-	if pool, isInstance := node.Role.Pool(); isInstance {
-		return []record.Instance{{Pool: pool, Index: node.Index}}
-	}
-	var instances []record.Instance
-	for _, pool := range larkspur.Pools {
-		for index := range in.Fleet.Instances(pool) {
-			if node.Role == scenario.Machine && in.Fleet.MachineOf(pool, index) == node.Index {
-				instances = append(instances, record.Instance{Pool: pool, Index: index})
-			}
-		}
-	}
-	return instances
-}
-
-// describeFault lists the components whose requests the scorer counts apart.
-// A graceful stop and a wrong clock excuse no request.
-func (in *injector) describeFault(i, leader int) record.Fault {
-	event := &in.Events[i]
-	kind := event.Kind()
-	fault := record.Fault{ID: i + 1, Kind: string(kind), Target: strings.Join(event.Targets(), ", ") + event.Meter}
-	for _, node := range in.struck(i, leader) {
-		switch {
-		case kind == scenario.Skew:
-		case node.Role == scenario.Controller:
-			fault.Controllers = append(fault.Controllers, node.Index)
-		case kind == scenario.Stop || isNetworkFault(kind) && !onRequestPath(node, in.Peers(i, leader)):
-		case node.Role == scenario.Router:
-			fault.Routers = append(fault.Routers, node.Index)
-		default:
-			fault.Instances = slices.Concat(fault.Instances, in.instancesOf(node))
-		}
-	}
-	return fault
 }

@@ -9,10 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
-func isNetworkFault(kind scenario.Kind) bool {
-	return kind == scenario.Isolate || kind == scenario.Delay || kind == scenario.Loss || kind == scenario.Cap
-}
-
 // onRequestPath reports whether requests cross a link between node and peers.
 func onRequestPath(node scenario.Node, peers []scenario.Node) bool {
 	return slices.ContainsFunc(peers, func(peer scenario.Node) bool {

@@ -159,7 +159,7 @@ func (p *Plan) timeFaults(seats map[string]local.Seat) error {
 		}
 		for leader := range s.Fleet.Controllers {
 			nodes := s.Nodes(i, leader)
-			if isNetworkFault(kind) {
+			if kind.OnLinks() {
 				var ok bool
 				if nodes, ok = feedCallers(nodes, s.Peers(i, leader)); !ok {
 					return fmt.Errorf("the %s at %g s cannot be played on separate hosts, which break only the links from routers or machines to controllers", kind, s.Events[i].AtS)
@@ -171,7 +171,7 @@ func (p *Plan) timeFaults(seats map[string]local.Seat) error {
 		}
 		for _, name := range names {
 			seat := seats[name]
-			seat.Proxied = seat.Proxied || isNetworkFault(kind)
+			seat.Proxied = seat.Proxied || kind.OnLinks()
 			if seats[name] = seat; !slices.Contains(p.Hosts[seat.Host].Faults, i) {
 				p.Hosts[seat.Host].Faults = append(p.Hosts[seat.Host].Faults, i)
 			}

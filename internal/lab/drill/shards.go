@@ -48,8 +48,7 @@ func (d *drill) startShards(binary string, run record.Run) (start time.Time, err
 		name := "load-" + strconv.Itoa(index)
 		shard := local.NewProcess(name, "", dir, 1, cmp.Or(binary, self), "load", scenarioPath,
 			"--cluster", filepath.Join(d.cluster.Dir, local.ManifestFile), "--out", d.cluster.RecordPath(&local.Process{Name: name}),
-			"--start", start.Format(time.RFC3339Nano), "--shards", strconv.Itoa(count), "--shard", strconv.Itoa(index),
-			"--sampled="+strconv.FormatBool(run.PlannedFaults > 0))
+			"--start", start.Format(time.RFC3339Nano), "--shards", strconv.Itoa(count), "--shard", strconv.Itoa(index))
 		if err := shard.Start(); err != nil {
 			return start, err
 		}

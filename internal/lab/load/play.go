@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -18,7 +17,7 @@ func (g *Generator) Play(ctx context.Context, s *scenario.Scenario) error {
 		return err
 	}
 	defer arrivals.Close()
-	g.Sampled = g.Sampled || slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind().IsFault() })
+	g.Sampled = true // a splice needs no listed fault
 	return g.Run(ctx, arrivals)
 }
 

@@ -174,7 +174,6 @@ func (l *layout) instancesByMachine() [][larkspur.PoolCount][]int {
 }
 
 func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
-	const machinesPerRack = 4
 	sim := l.simulator("sim", fmt.Sprintf("sim-%d", index), l.options.Fleet.Machines)
 	sim.Index = index
 	sim.flag("meter", l.Meter.URL)
@@ -193,7 +192,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 	if more := l.options.SimArgs; more != nil {
 		sim.args = append(sim.args, more(index)...)
 	}
-	entry := config.Machine{PowerURL: sim.URL + "/metrics", Labels: map[string]string{"rack": "r" + strconv.Itoa(index/machinesPerRack)}}
+	entry := config.Machine{PowerURL: sim.URL + "/metrics", Labels: l.options.Fleet.Labels(index)}
 	nextGPU := 0
 	for _, pool := range larkspur.Pools {
 		if len(instances[pool]) == 0 {

@@ -56,22 +56,3 @@ type Status struct {
 	UncertaintyKW float64  `json:"uncertainty_kw,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
 }
-
-// Fault is written when a scenario's fault fires, and again, with Over set, when it is undone.
-type Fault struct {
-	AtS float64 `json:"at_s"`
-	// ID pairs the two records, and is unique in the run. Each host that it strikes may write its own pair.
-	ID   int  `json:"id"`
-	Over bool `json:"over,omitempty"`
-	// Kind and Target are the scenario's words, such as "kill" and "router/3".
-	Kind   string `json:"kind"`
-	Target string `json:"target"`
-
-	// Routers and Instances list what failed, was slowed, or was cut off from the
-	// request path; a machine stands for all its instances. Requests on these
-	// are counted apart. A node cut off from the controllers alone is not listed.
-	Routers   []int      `json:"routers,omitempty"`
-	Instances []Instance `json:"instances,omitempty"`
-	// Controllers lists those that failed or were cut off.
-	Controllers []int `json:"controllers,omitempty"`
-}

@@ -40,6 +40,9 @@ func (k Kind) IsFault() bool {
 	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge, SendBurst}, k)
 }
 
+// OnLinks reports whether the kind acts on the links between nodes.
+func (k Kind) OnLinks() bool { return k == Isolate || k == Delay || k == Loss || k == Cap }
+
 // Event is one command, fault or change of traffic.
 type Event struct {
 	AtS float64 `yaml:"at_s"`

@@ -88,6 +88,35 @@ func (f Fleet) MachineOf(pool larkspur.Pool, index int) int {
 	return index % f.Machines
 }
 
+// mostRacks makes a rack 5% of the machines.
+const mostRacks = 20
+
+// Racks is how many racks the machines stand in.
+func (f Fleet) Racks() int { return min(f.Machines, mostRacks) }
+
+// RackOf fills the racks evenly, each with consecutive machines.
+func (f Fleet) RackOf(machine int) int { return machine * f.Racks() / f.Machines }
+
+// Labels are those of a machine's gate.
+func (f Fleet) Labels(machine int) map[string]string {
+	return map[string]string{"rack": fmt.Sprint("r", f.RackOf(machine))}
+}
+
+// InstancesOf lists an instance, or those of a machine. Other nodes have none.
+func (f Fleet) InstancesOf(node Node) (instances []Node) {
+	if _, isInstance := node.Role.Pool(); isInstance {
+		return []Node{node}
+	}
+	for dealt := node.Index; node.Role == Machine && dealt < f.Large+f.Small; dealt += f.Machines {
+		if dealt < f.Large {
+			instances = append(instances, Node{LargeInstance, dealt})
+		} else {
+			instances = append(instances, Node{SmallInstance, dealt - f.Large})
+		}
+	}
+	return instances
+}
+
 // Engines sets how every engine differs from Larkspur's.
 type Engines struct {
 	// Variant is in place when Ebbgate's profiles are fitted.

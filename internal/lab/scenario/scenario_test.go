@@ -121,6 +121,17 @@ func TestTargets(t *testing.T) {
 	assert.Equal(t, []string{"controller/0", "controller/2"}, names(s.Peers(4, 1)))
 }
 
+func TestARackIsATwentiethOfTheMachinesInARow(t *testing.T) {
+	s := read(t, withEvents("at_s: 1, kill: rack/19", "at_s: 2, slow: rack/10%, factor: 2"))
+	var want []scenario.Node
+	for index := 95; index < 100; index++ {
+		want = append(want, scenario.Node{Role: scenario.Machine, Index: index})
+		assert.Equal(t, "r19", s.Fleet.Labels(index)["rack"])
+	}
+	assert.Equal(t, want, s.Nodes(0, 0))
+	assert.Len(t, s.Nodes(1, 0), 10)
+}
+
 func TestEveryMachineGetsAnInstance(t *testing.T) {
 	f := scenario.Fleet{Large: 3, Small: 4, Machines: 7}
 	used := map[int]bool{}

@@ -24,6 +24,8 @@ const (
 	Controller    Role = "controller"
 	LargeInstance Role = "instance/large"
 	SmallInstance Role = "instance/small"
+	// rack is only a way to name machines.
+	rack Role = "rack"
 )
 
 // Pool returns the pool of an instance role, and false for any other.
@@ -47,10 +49,10 @@ func (f Fleet) Count(role Role) int {
 	if pool, ok := role.Pool(); ok {
 		return f.Instances(pool)
 	}
-	return map[Role]int{Router: f.Routers, Machine: f.Machines, Controller: f.Controllers}[role]
+	return map[Role]int{Router: f.Routers, Machine: f.Machines, Controller: f.Controllers, rack: f.Racks()}[role]
 }
 
-// Targets names nodes: "router/3", "router/0-9", "machine/5%", "instance/large/all",
+// Targets names nodes: "router/3", "router/0-9", "machine/5%", "rack/2", "instance/large/all",
 // "controller/leader", "controller/follower", "routers", "machines",
 // "controllers" or "all". A file may give one name or a list.
 type Targets []string
@@ -109,14 +111,14 @@ func parseTarget(name string) ([]selector, error) {
 	case "controller/follower":
 		return []selector{{role: Controller, fromLeader: true, first: 1, last: 1}}, nil
 	}
-	for _, role := range []Role{Router, Machine, Controller, LargeInstance, SmallInstance} {
+	for _, role := range []Role{Router, Machine, Controller, LargeInstance, SmallInstance, rack} {
 		if which, ok := strings.CutPrefix(name, string(role)+"/"); ok {
 			if parsed, ok := parseWhich(role, which); ok {
 				return []selector{parsed}, nil
 			}
 		}
 	}
-	return nil, fmt.Errorf("unknown target %q: write router/3, machine/0-9, machine/5%%, instance/large/2, "+
+	return nil, fmt.Errorf("unknown target %q: write router/3, machine/0-9, machine/5%%, rack/2, instance/large/2, "+
 		"controller/leader, routers, machines, controllers or all", name)
 }
 
@@ -164,7 +166,7 @@ func (k Kind) strikes(role Role) bool {
 	case Cap:
 		return role == Router
 	case Slow:
-		return isInstance || role == Machine
+		return isInstance || role == Machine || role == rack
 	case Kill, Pause:
 		return true
 	default:
@@ -178,12 +180,25 @@ func (t Targets) resolve(f Fleet, leader int, random *rand.Rand) []Node {
 		selectors, _ := parseTarget(name) // checked by validate
 		for _, sel := range selectors {
 			for _, index := range sel.indexes(f.Count(sel.role), max(leader, 0), random) {
-				nodes = append(nodes, Node{sel.role, index})
+				nodes = append(nodes, f.expand(Node{sel.role, index})...)
 			}
 		}
 	}
 	slices.SortFunc(nodes, compareNodes)
 	return slices.Compact(nodes)
+}
+
+// expand returns a rack's machines, and any other node as it is.
+func (f Fleet) expand(node Node) (nodes []Node) {
+	if node.Role != rack {
+		return []Node{node}
+	}
+	for machine := range f.Machines {
+		if f.RackOf(machine) == node.Index {
+			nodes = append(nodes, Node{Machine, machine})
+		}
+	}
+	return nodes
 }
 
 func (s selector) indexes(count, leader int, random *rand.Rand) []int {

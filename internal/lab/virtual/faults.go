@@ -2,7 +2,6 @@ package virtual
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -44,15 +43,14 @@ func (w *world) inject(i int) {
 	for _, n := range f.nodes {
 		f.engines = append(f.engines, w.enginesOf(n)...)
 	}
-	var peers []scenario.Node
 	if f.kind == scenario.Isolate || f.kind == scenario.Delay || f.kind == scenario.Loss {
-		peers = w.scenario.Peers(i, leader)
 		f.link = &linkFault{
-			struck: w.mark(f.nodes), peers: w.mark(peers), delayS: f.DelayMs / 1000, lossShare: f.Percent / 100,
+			struck: w.mark(f.nodes), peers: w.mark(w.scenario.Peers(i, leader)), delayS: f.DelayMs / 1000, lossShare: f.Percent / 100,
 			cutOut: f.kind == scenario.Isolate && f.OneWay != "in", cutIn: f.kind == scenario.Isolate && f.OneWay != "out",
 		}
 	}
-	note := w.describeFault(i, f, peers)
+	note := record.DescribeFault(w.scenario, i, f.nodes, leader)
+	note.AtS = w.nowS
 	w.sink.Fault(note)
 	w.change(f, 1)
 	if f.BackAfterS > 0 {
@@ -62,31 +60,6 @@ func (w *world) inject(i int) {
 			w.sink.Fault(note)
 		})
 	}
-}
-
-func (w *world) describeFault(i int, f *fault, peers []scenario.Node) record.Fault {
-	note := record.Fault{AtS: w.nowS, ID: i + 1, Kind: string(f.kind), Target: strings.Join(f.Targets(), ",") + f.Meter}
-	facing := func(role scenario.Role) bool {
-		return f.link == nil || slices.ContainsFunc(peers, func(peer scenario.Node) bool { return peer.Role == role })
-	}
-	if f.kind == scenario.Skew {
-		return note
-	}
-	facesMachines, facesRouters := facing(scenario.Machine), facing(scenario.Router)
-	for _, n := range f.nodes {
-		if n.Role == scenario.Controller {
-			note.Controllers = append(note.Controllers, n.Index)
-		}
-		if n.Role == scenario.Router && facesMachines && f.kind != scenario.Stop {
-			note.Routers = append(note.Routers, n.Index)
-		}
-	}
-	for _, in := range f.engines {
-		if facesRouters {
-			note.Instances = append(note.Instances, in.Instance)
-		}
-	}
-	return note
 }
 
 func (w *world) enginesOf(n scenario.Node) []*instance {

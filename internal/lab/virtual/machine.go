@@ -83,6 +83,7 @@ func (w *world) buildMachines() {
 	gates := make([]plan.Gate, f.Machines)
 	for index := range gates {
 		gates[index].Name, gates[index].Classes = fmt.Sprint("machine-", index), w.classes.Names()
+		gates[index].Labels = f.Labels(index)
 		w.machines = append(w.machines, &machine{node: w.addNode(), name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
