@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ Exit codes:
 		}
 		result := curtailResult{Command: recorded.Command, Result: "recorded"}
 		printFact(progress, "Recorded", "%s", describeCommand(result.Command))
+		printReplaced(cmd.Context(), client, progress, result.Command)
 		if !noWait && !result.Start.After(result.RecordedAt) {
 			err = result.follow(cmd.Context(), client, progress)
 		}
@@ -64,7 +66,7 @@ Exit codes:
 	flags.String("ramp-up", "", "the fastest that power may come back, if slower than --release")
 	flags.String("release", "", "the length of the ramp back up (default 1m)")
 	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
-	flags.StringVar(&request.Replaces, "replaces", "", "the id of a command that this one may weaken or shorten")
+	flags.StringVar(&request.Replaces, "replaces", "", "the id of a command that this one may weaken or shorten; a scheduled one is cancelled")
 	flags.BoolVar(&request.Alongside, "alongside", false, "leave other commands in force; the deepest binds")
 	flags.StringVar(&request.Note, "note", "", "text for the record")
 	flags.BoolVar(&noWait, "no-wait", false, "stop once the command is recorded")
@@ -76,6 +78,24 @@ Exit codes:
 		return err
 	})
 	return cmd
+}
+
+// printReplaced says what a command does to the one that it names. It is recorded whether or not that can be read.
+func printReplaced(ctx context.Context, client *api.Client, w io.Writer, c command.Command) {
+	if c.Replaces == "" {
+		return
+	}
+	switch named, err := client.Command(ctx, c.Replaces); {
+	case err != nil:
+	case named.Open():
+		printFact(w, "Replaces", "%s, which stays in force until this one starts", named.ID)
+	case named.EndedBy != c.ID:
+		printFact(w, "Replaces", "nothing: %s was already %s", named.ID, named.Outcome)
+	case named.Started():
+		printFact(w, "Replaces", "%s, which has ended", named.ID)
+	default:
+		printFact(w, "Replaces", "%s, which is cancelled and will not run", named.ID)
+	}
 }
 
 func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {

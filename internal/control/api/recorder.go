@@ -170,6 +170,7 @@ func (s *Server) storeRecord(ctx context.Context) {
 	var batch command.Record
 	s.cfg.Ledger.View(func(state *command.State) { batch = state.Wanted(recent) })
 	if len(batch.Samples)+len(batch.Periods) > 0 {
-		_, _ = s.cfg.Ledger.Apply(ctx, command.Entry{Observed: &batch}) // The next batch has these rows again.
+		entry := command.Entry{Observed: &batch, Baseline: command.Baseline{PowerKW: s.cfg.Site.Account().PowerKW}}
+		_, _ = s.cfg.Ledger.Apply(ctx, entry) // The next batch has these rows again.
 	}
 }

@@ -153,7 +153,8 @@ func (s *Server) Release(ctx context.Context, by, id string) (command.Result, er
 
 // change records an entry, and sends the plan that follows from it before anyone is told.
 func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
-	entry.Started = s.cfg.Site.Account().Started
+	account := s.cfg.Site.Account()
+	entry.Started, entry.Baseline.PowerKW = account.Started, account.PowerKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
 	if err == nil {
 		s.cfg.Site.Replan()

@@ -81,7 +81,8 @@ func (s *Server) describe(account loop.Account) Status {
 	status.describeNodes(s.cfg.Site.Nodes())
 	agenda := s.cfg.Ledger.Agenda()
 	_, _ = agenda.Apply(command.Entry{At: status.At, Started: account.Started}) // It only lets time pass.
-	if current, found := agenda.Current(status.At); found {
+	// The command is the one that the figures are of, though another may have come to bind since they were made.
+	if current, err := agenda.Find(account.CommandID); err == nil {
 		status.Command = &current
 		if dispute := current.Dispute(); dispute != "" {
 			status.Warnings = append(status.Warnings, dispute)

@@ -92,7 +92,7 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 				RampDownKWPerS: 50, RampUpKWPerS: 20, ReleaseS: new(90.0), Note: "note",
 			}},
 			{Submit: &command.Request{ID: round + "-later", CutKW: new(1.0), ForS: 5, StartAt: time.Now().Add(24 * time.Hour), Alongside: true, FreshBaseline: true, BaselineWindowS: 300}},
-			{By: "bo", Release: new(round + "-full")},
+			{By: "bo", Release: new(round + "-full"), Baseline: command.Baseline{PowerKW: 5600}},
 			{By: "ana", Cordon: &command.Cordon{Selector: command.Selector("rack=" + round), Note: "fans"}},
 			{Cordon: &command.Cordon{Selector: "m1"}},
 			{Uncordon: new(command.Selector("m1"))},
@@ -156,4 +156,20 @@ func TestOnlyStartingRaisesTheFormat(t *testing.T) {
 		_, err = Inspect(cfg)
 		assert.ErrorContains(t, err, "in use by a running controller")
 	})
+}
+
+func TestAPostponementReplaysByTheRulesOfItsRelease(t *testing.T) {
+	for version, want := range map[int]command.Outcome{2: command.Scheduled, entryFormat: command.Replaced} {
+		var state command.State
+		for _, request := range []string{
+			`"id":"first","start_at":"2027-01-05T13:00:00Z"`, `"id":"second","start_at":"2027-01-05T15:00:00Z","replaces":"first"`,
+		} {
+			entry, err := decodeEntry(fmt.Appendf(nil,
+				`{"format":%d,"body":{"at":"2027-01-05T12:00:00Z","clock_scale":1,"submit":{"cut_kw":5,"for_s":60,%s}}}`, version, request))
+			require.NoError(t, err)
+			_, err = state.Apply(entry)
+			require.NoError(t, err)
+		}
+		assert.Equal(t, want, state.Commands[0].Outcome, "format %d", version)
+	}
 }

@@ -18,9 +18,9 @@ import (
 // every earlier format, and refuses a later one. The rules in command.State.Apply
 // are part of it: members replay the same entries, and must reach the same state.
 const (
-	format = 3 // put the log in a file with checksums; 2 added the archive, after a snapshot's state
+	format = 4 // changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	entryFormat = 2 // added Started
+	entryFormat = 4 // a postponed command is cancelled, and ramps start from the power found; 2 added Started
 )
 
 var errLaterRelease = errors.New("from a later release")
@@ -45,6 +45,7 @@ func encodeEntry(entry command.Entry) ([]byte, error) {
 func decodeEntry(data []byte) (command.Entry, error) {
 	var s stored[command.Entry]
 	err := json.Unmarshal(data, &s)
+	s.Body.KeepsPostponed = s.Format < 4
 	return s.check(err)
 }
 

@@ -118,7 +118,7 @@ func TestEventsBecomeCommandsOnceEachAcrossFailover(t *testing.T) {
 		for began, i := time.Now(), 1; i <= 4; i++ {
 			l.failOver()
 			time.Sleep(time.Until(began.Add(time.Duration(20*i) * time.Second)))
-			cutsKW = append(cutsKW, l.status().TargetKW)
+			cutsKW = append(cutsKW, l.status().DeliveredKW)
 			assert.Equal(t, apitest.BaselineKW, l.status().BaselineKW)
 		}
 		assert.InDeltaSlice(t, []float64{400, 1200, 940, 800}, cutsKW, 10, "the third is 13 s into the ramp back")

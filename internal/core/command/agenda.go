@@ -4,6 +4,8 @@ import (
 	"hash/fnv"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Start says that a scheduled command took effect, perhaps long ago, while nobody could record it.
@@ -57,7 +59,11 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 			c.Outcome = Scheduled
 		}
 	}
-	a.expire(now)
+	powerKW := 0.0
+	if a.Lapsed(now) {
+		powerKW = baseline(plan.DefaultBaselineS).PowerKW
+	}
+	a.expire(now, powerKW)
 	for due, windowS := a.Due(now); due; due, windowS = a.Due(now) {
 		next := a.nextToStart(now)
 		start := Start{ID: next.ID, At: now, Baseline: baseline(windowS)}
@@ -75,7 +81,7 @@ func (s *State) begin(start Start) {
 	if c == nil || !c.Waiting() || !start.At.Before(c.End) {
 		return
 	}
-	s.expire(start.At)
+	s.expire(start.At, start.Baseline.PowerKW)
 	c.Outcome = Scheduled
 	// News of a start can come late, and must not undo those that followed it.
 	var later []string

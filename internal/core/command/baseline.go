@@ -24,6 +24,8 @@ type Baseline struct {
 	KW        float64   `json:"kw"`
 	Measured  bool      `json:"measured"`
 	Readiness Readiness `json:"readiness,omitzero"`
+	// PowerKW is what the site draws at this moment, or 0 if that is not known. Ramps start from it.
+	PowerKW float64 `json:"power_kw,omitempty"`
 }
 
 // Frozen is the baseline that a command is held to.

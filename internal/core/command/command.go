@@ -42,6 +42,8 @@ type Command struct {
 	Vetted bool `json:"vetted,omitempty"`
 	// FromKW is the cut that was already in force when it started. A ramp down goes on from there.
 	FromKW float64 `json:"from_kw,omitempty"`
+	// EndCutKW is how much of its cut was really there when it ended, if that is known. Its release starts from there.
+	EndCutKW *float64 `json:"end_cut_kw,omitempty"`
 	// EndedBy is the credential that released it, or the command that replaced it.
 	EndedBy string `json:"ended_by,omitempty"`
 }
@@ -70,9 +72,31 @@ func (r Request) WindowS() float64 { return cmp.Or(r.BaselineWindowS, plan.Defau
 func (c Command) ReleaseSpanS() float64 {
 	spanS := valueOr(c.ReleaseS, plan.DefaultReleaseS)
 	if c.RampUpKWPerS > 0 {
-		spanS = max(spanS, c.TargetKW()*(1+c.margin())/c.RampUpKWPerS)
+		spanS = max(spanS, c.releasedKW()*(1+c.margin())/c.RampUpKWPerS)
 	}
 	return min(spanS, MaxReleaseS)
+}
+
+// releasedKW is the cut that the release gives back.
+func (c Command) releasedKW() float64 { return valueOr(c.EndCutKW, c.TargetKW()) }
+
+// unreleasedShare is how much of the release is still to come at a time after the end.
+func (c Command) unreleasedShare(at time.Time) float64 {
+	if !at.After(c.End) {
+		return 1
+	}
+	return max(0, 1-at.Sub(c.End).Seconds()/c.ReleasedAt().Sub(c.End).Seconds())
+}
+
+// measureEnd notes the cut that a command which has just ended leaves, given the site's power at a time.
+// An end may be noticed late, so the ramp is laid through that power.
+func (c *Command) measureEnd(at time.Time, powerKW float64) {
+	share := c.unreleasedShare(at)
+	if powerKW <= 0 || !c.Started() || c.TargetKW() <= 0 || share == 0 {
+		return
+	}
+	cutKW := (c.Baseline.KW - powerKW) / share
+	c.EndCutKW = new(min(max(cutKW, 0), c.TargetKW()))
 }
 
 // ReleasedAt is when the ramp back up is over. A replaced command has none, unless its rise is limited.
@@ -103,14 +127,14 @@ func (c Command) levelKW(sharedKW float64) float64 {
 
 // allowedKW is the most that a started command lets the site draw at a time, its release included.
 func (c Command) allowedKW(at time.Time) float64 {
-	cutKW := c.TargetKW()
-	if at.After(c.End) {
-		if cutKW <= 0 {
-			return math.Inf(1)
-		}
-		cutKW *= max(0, 1-at.Sub(c.End).Seconds()/c.ReleasedAt().Sub(c.End).Seconds())
+	switch {
+	case c.EndCutKW == nil && !at.After(c.End):
+		return c.Baseline.KW - c.TargetKW()
+	case c.TargetKW() <= 0:
+		return math.Inf(1)
+	default:
+		return c.Baseline.KW - c.releasedKW()*c.unreleasedShare(at)
 	}
-	return c.Baseline.KW - cutKW
 }
 
 // weakens reports whether c would let the site draw more than other does.

@@ -100,15 +100,18 @@ func (s *State) aim(at time.Time, atS, nowS float64) plan.Aim {
 	if order == nil {
 		return plan.Aim{AtS: atS}
 	}
-	cutKW := order.CutKW
+	c, cutKW := s.find(order.CommandID), order.CutKW
 	if order.RampDownKWPerS > 0 {
 		cutKW = min(cutKW, order.RampDownKWPerS*(atS-order.StartS))
 	}
 	if atS > order.EndS {
-		cutKW *= 1 - (atS-order.EndS)/order.ReleaseS
+		cutKW = min(cutKW, c.releasedKW()) * c.unreleasedShare(at)
+	}
+	if order.RampKW > 0 {
+		cutKW = max(cutKW, order.BaselineKW-order.RampKW)
 	}
 	aim := plan.Aim{AtS: atS, CommandID: order.CommandID, KW: order.BaselineKW - cutKW, MarginKW: order.Margin * max(cutKW, -cutKW)}
-	if s.find(order.CommandID).LimitKW != nil {
+	if c.LimitKW != nil {
 		aim.Growth = ceilingGrowth
 	}
 	if order.ReleaseToKW > 0 {

@@ -16,7 +16,6 @@ func (s *State) Current(now time.Time) (Command, bool) {
 }
 
 // Order is Current as the planner takes it, or nil. nowS is the planner's reading of now.
-// While a deeper command ramps back to it, its cut follows that ramp.
 func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	c := s.current(now)
 	if c == nil {
@@ -37,7 +36,7 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 		order.CutKW = *c.CutKW
 	}
 	if releasing := s.deepest(now, Command.ReleasedAt); releasing != c {
-		order.CutKW = c.Baseline.KW - releasing.allowedKW(now)
+		order.RampKW = releasing.allowedKW(now)
 	}
 	if active := s.deepestActive(now); active != nil && active != c {
 		order.ReleaseToKW = active.allowedKW(now)
@@ -96,12 +95,13 @@ func (s *State) deepest(now time.Time, countsUntil func(Command) time.Time) *Com
 	return deepest
 }
 
-// expectedAt is the command that a new one starting at a time would replace, if nothing changes.
-func (s *State) expectedAt(at, now time.Time) *Command {
+// expectedAt is the command that a new one starting at a time would replace, if nothing changes
+// but that cancelled, which may be nil, never runs.
+func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 	var expected *Command
 	for i := range s.Commands {
 		c := &s.Commands[i]
-		covers := c.Open() && !c.Alongside && (c.Started() || !c.Start.After(at)) && at.Before(c.End)
+		covers := c != cancelled && c.Open() && !c.Alongside && (c.Started() || !c.Start.After(at)) && at.Before(c.End)
 		if covers && (expected == nil || !c.weakens(*expected, 0) || c.Replaces == expected.ID && at.After(now)) {
 			expected = c
 		}
@@ -109,8 +109,8 @@ func (s *State) expectedAt(at, now time.Time) *Command {
 	return expected
 }
 
-// expire closes the commands whose end has come.
-func (s *State) expire(now time.Time) {
+// expire closes the commands whose end has come. powerKW is the site's now, or 0.
+func (s *State) expire(now time.Time, powerKW float64) {
 	// A command that follows another back to back is started a moment late, and must still find its baseline.
 	const lingerS = 5
 	for i := range s.Commands {
@@ -118,6 +118,7 @@ func (s *State) expire(now time.Time) {
 		case now.Before(c.End):
 		case c.Outcome == Active:
 			c.Outcome = Completed
+			c.measureEnd(now, powerKW)
 		case c.Outcome == Scheduled:
 			c.Outcome = Missed
 		}
@@ -151,10 +152,10 @@ func (s *State) start(c *Command, e Entry) {
 		return
 	}
 	if earlier := s.deepest(e.At, Command.ReleasedAt); earlier != nil {
-		c.FromKW = max(0, c.Baseline.KW-earlier.allowedKW(e.At))
+		c.FromKW = max(0, c.Baseline.KW-max(earlier.allowedKW(e.At), e.Baseline.PowerKW))
 	}
 	if named := s.find(c.Replaces); named != nil && named.Open() {
-		named.finish(Replaced, e.At, c.ID)
+		named.finish(Replaced, e, c.ID)
 	}
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
 		other := s.find(id)
@@ -162,7 +163,7 @@ func (s *State) start(c *Command, e Entry) {
 			return false
 		}
 		if other.Outcome == Active && !other.Alongside && !other.End.After(c.End) && !c.weakens(*other, 0) {
-			other.finish(Replaced, e.At, c.ID)
+			other.finish(Replaced, e, c.ID)
 		}
 		return !other.Open() && other.RampUpKWPerS == 0
 	})

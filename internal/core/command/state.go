@@ -45,6 +45,9 @@ type Entry struct {
 	Vetted     bool    `json:"vetted,omitempty"`
 	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
 	Baseline Baseline `json:"baseline,omitzero"`
+	// KeepsPostponed is set on an entry that 0.3.0 or earlier wrote, so that it replays as it first ran:
+	// a scheduled command that a later one replaced then ran until that one started.
+	KeepsPostponed bool `json:"-"`
 	// Started may go with any change, and comes before it.
 	Started []Start `json:"started,omitempty"`
 
@@ -70,7 +73,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 	for _, start := range e.Started {
 		s.begin(start)
 	}
-	s.expire(e.At)
+	s.expire(e.At, e.Baseline.PowerKW)
 	switch {
 	case e.Submit != nil:
 		return s.submit(e)
@@ -129,9 +132,8 @@ func (s *State) submit(e Entry) (Result, error) {
 	if err := cmp.Or(s.checkBaseline(c, e), s.check(c, e)); err != nil {
 		return Result{}, err
 	}
-	if named := s.find(c.Replaces); named != nil && named.Outcome == Scheduled &&
-		(!named.Start.Before(c.Start) || !c.Start.After(e.At)) {
-		named.finish(Replaced, e.At, c.ID)
+	if named := s.cancelledBy(c, e); named != nil {
+		named.finish(Replaced, e, c.ID)
 	}
 	s.retireOldest()
 	s.Commands = append(s.Commands, c)
@@ -140,6 +142,18 @@ func (s *State) submit(e Entry) (Result, error) {
 		s.start(recorded, e)
 	}
 	return Result{Command: *recorded}, nil
+}
+
+// cancelledBy is the scheduled command that a new one names, and so cancels, or nil. One in force runs until the new one starts.
+func (s *State) cancelledBy(c Command, e Entry) *Command {
+	named := s.find(c.Replaces)
+	if named == nil || named.Outcome != Scheduled {
+		return nil
+	}
+	if postpones := named.Start.Before(c.Start) && c.Start.After(e.At); postpones && e.KeepsPostponed {
+		return nil
+	}
+	return named
 }
 
 // Resubmit answers a request that has the command's id.
@@ -163,7 +177,11 @@ func (s *State) check(c Command, e Entry) error {
 	case s.countOpen() >= MaxOpen && c.Start.After(e.At):
 		return conflict("%d commands are already scheduled; release some first", MaxOpen)
 	}
-	other := s.expectedAt(c.Start, e.At)
+	var cancelled *Command
+	if !e.KeepsPostponed {
+		cancelled = s.cancelledBy(c, e)
+	}
+	other := s.expectedAt(c.Start, e.At, cancelled)
 	switch {
 	case other == nil || other.ID == c.Replaces || c.Alongside:
 		return nil
@@ -183,15 +201,16 @@ func (s *State) release(e Entry) (Result, error) {
 	}
 	c := s.find(known.ID)
 	if c.Started() {
-		c.finish(Released, e.At, e.By)
+		c.finish(Released, e, e.By)
 	} else {
-		c.finish(Cancelled, e.At, e.By)
+		c.finish(Cancelled, e, e.By)
 	}
 	return Result{Command: *c}, nil
 }
 
-func (c *Command) finish(outcome Outcome, at time.Time, by string) {
-	c.Outcome, c.End, c.EndedBy = outcome, at, by
+func (c *Command) finish(outcome Outcome, e Entry, by string) {
+	c.Outcome, c.End, c.EndedBy = outcome, e.At, by
+	c.measureEnd(e.At, e.Baseline.PowerKW)
 }
 
 func (s *State) countOpen() int {

@@ -22,6 +22,8 @@ type site struct {
 	State
 	t       *testing.T
 	meterKW float64
+	// powerKW is what it draws at the moment, or 0 as in entries from before that was recorded.
+	powerKW float64
 	vetting bool
 }
 
@@ -40,9 +42,11 @@ func replacing(id string) func(*Request) { return func(r *Request) { r.Replaces 
 func alongside(r *Request)               { r.Alongside = true }
 func ceiling(r *Request)                 { r.CutKW, r.LimitKW = nil, r.CutKW }
 
+func (s *site) baseline() Baseline { return Baseline{KW: s.meterKW, Measured: true, PowerKW: s.powerKW} }
+
 func (s *site) try(nowS float64, r Request) (Result, error) {
 	s.order(nowS)
-	return s.Apply(Entry{At: at(nowS), By: "ana", ClockScale: 1, Vetted: s.vetting, Submit: &r, Baseline: Baseline{KW: s.meterKW, Measured: true}})
+	return s.Apply(Entry{At: at(nowS), By: "ana", ClockScale: 1, Vetted: s.vetting, Submit: &r, Baseline: s.baseline()})
 }
 
 func (s *site) submit(nowS float64, r Request) Command {
@@ -54,14 +58,14 @@ func (s *site) submit(nowS float64, r Request) Command {
 
 func (s *site) order(nowS float64) *plan.Order {
 	for due, _ := s.Due(at(nowS)); s.Lapsed(at(nowS)) || due && s.meterKW > 0; due, _ = s.Due(at(nowS)) {
-		_, err := s.Apply(Entry{At: at(nowS), Baseline: Baseline{KW: s.meterKW, Measured: true}})
+		_, err := s.Apply(Entry{At: at(nowS), Baseline: s.baseline()})
 		require.NoError(s.t, err)
 	}
 	return s.Order(at(nowS), nowS)
 }
 
 func (s *site) release(nowS float64, id string) Result {
-	result, err := s.Apply(Entry{At: at(nowS), By: "bo", Release: &id})
+	result, err := s.Apply(Entry{At: at(nowS), By: "bo", Release: &id, Baseline: Baseline{PowerKW: s.powerKW}})
 	require.NoError(s.t, err)
 	return result
 }
@@ -202,8 +206,8 @@ func TestOldScheduleCannotWeakenOrShortenAnEmergency(t *testing.T) {
 	assert.Equal(t, "emergency", s.order(100).CommandID)
 	assert.Equal(t, "brief", s.order(200).CommandID)
 	assert.Equal(t, "emergency", s.order(265).CommandID)
-	assert.Equal(t, 1500.0, s.order(265).CutKW, "on the way back from the deeper one")
-	assert.Equal(t, 1000.0, s.order(281).CutKW)
+	assert.Equal(t, 5500.0, s.order(265).RampKW, "on the way back from the deeper one")
+	assert.Zero(t, s.order(281).RampKW)
 }
 
 func TestAlongsideCommandOutlivesADeeperOne(t *testing.T) {
@@ -254,8 +258,8 @@ func TestRampLimitsHoldAcrossReplacements(t *testing.T) {
 	assert.Equal(t, 150.0, s.order(200).StartS, "the ramp goes on from 500 kW")
 	s.submit(400, cut("c", 500, 1000, limited, replacing("b")))
 	assert.Equal(t, 300.0, s.order(400).StartS, "the ramp down must not let power jump up")
-	assert.Equal(t, 750.0, s.order(450).CutKW)
-	assert.Equal(t, 500.0, s.order(501).CutKW)
+	assert.Equal(t, 6250.0, s.order(450).RampKW)
+	assert.Zero(t, s.order(501).RampKW)
 }
 
 func TestSlowClockRevivesNothing(t *testing.T) {

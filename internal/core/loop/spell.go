@@ -37,8 +37,10 @@ type spell struct {
 	// queuesS has the routers whose networks are congested.
 	queuesS map[string]float64
 	// gateAtS is when any gate was last heard.
-	gateAtS   float64
-	normalKW  float64
+	gateAtS  float64
+	normalKW float64
+	// powerKW is the site's as of the last plan.
+	powerKW   float64
 	readiness command.ReadinessLog
 	// coveredAtS is when the offer last covered the commitment, or a command was in force.
 	coveredAtS float64
@@ -139,6 +141,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.advance(nowS, now, &agenda)
 	order := agenda.Order(now, nowS)
 	made := s.planner.Step(nowS, order)
+	s.powerKW = made.Status.PowerKW
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
 	if made.Status.State != planner.Normal || made.Status.AvailableKW >= made.Status.CommitmentKW {
 		s.coveredAtS = nowS
@@ -204,7 +207,7 @@ func (l *Loop) Baseline(nowS, windowS float64) command.Baseline {
 
 func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	kw, measured := s.planner.BaselineKW(nowS, windowS)
-	return command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS)}
+	return command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.powerKW}
 }
 
 func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Agenda, order *plan.Order) {

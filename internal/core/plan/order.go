@@ -18,6 +18,9 @@ type Order struct {
 	ReleaseS float64
 	// ReleaseToKW is the most that the release may climb to, under another command's ceiling. 0 is no limit.
 	ReleaseToKW float64
+	// RampKW is the most that the site may draw now, while a deeper command's release is still climbing. 0 is no limit.
+	// It is steered to, but is no part of this command's figures.
+	RampKW float64
 }
 
 // The defaults for a command that does not set them.

@@ -62,6 +62,7 @@ func (w *world) serving() *controller {
 func (w *world) commit(entry command.Entry) error {
 	c := &w.control
 	entry.At, entry.Started = w.siteTime(), c.leader.account.Started
+	entry.Baseline.PowerKW = c.leader.account.PowerKW
 	_, err := c.log.Apply(entry)
 	c.leader.agenda = c.log.Agenda()
 	w.replan(c.leader)

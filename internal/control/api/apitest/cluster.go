@@ -243,6 +243,9 @@ func statusUnder(order *plan.Order, nowS float64) planner.Status {
 	} else if askedKW > AvailableKW {
 		s.State, s.ShortfallKW, s.Reason = planner.Short, askedKW-AvailableKW, "too much traffic"
 	}
+	if order.RampKW > 0 {
+		askedKW = max(askedKW, BaselineKW-order.RampKW)
+	}
 	s.PowerKW -= max(0, min(askedKW, AvailableKW))
 	s.DeliveredKW = order.BaselineKW - s.PowerKW
 	s.DeliverableKW = s.DeliveredKW
