@@ -40,6 +40,7 @@ type Operator struct {
 	// preferred counts up past each controller that fails to answer.
 	preferred    int
 	acknowledged []string
+	last         record.Call
 }
 
 // body is a command, as it is sent and as it is read back.
@@ -54,11 +55,14 @@ type body struct {
 }
 
 // Curtail repeats the command until it is acknowledged or refused. Unless it
-// names another, it replaces the last one acknowledged.
+// names another, it replaces the last one acknowledged, or follows it.
 func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
-	if call.Op = record.Curtail; call.Replaces == "" {
-		call.Replaces = o.Last()
+	call.Op = record.Curtail
+	o.mu.Lock()
+	if call.Replaces == "" && !call.Follows(o.last, o.nowS()) {
+		call.Replaces = o.last.CommandID
 	}
+	o.mu.Unlock()
 	var startAt time.Time
 	if call.StartS > 0 {
 		startAt = o.Clock.UTC().Add(o.Clock.Real(call.StartS - o.nowS()))
@@ -73,6 +77,7 @@ func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.acknowledged = append(o.acknowledged, call.CommandID)
+	o.last = call
 	return nil
 }
 
@@ -85,10 +90,7 @@ func (o *Operator) Release(ctx context.Context, id string) error {
 func (o *Operator) Last() string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.acknowledged) == 0 {
-		return ""
-	}
-	return o.acknowledged[len(o.acknowledged)-1]
+	return o.last.CommandID
 }
 
 func commandPath(id string) string { return commandsPath + "/" + url.PathEscape(id) }

@@ -33,6 +33,11 @@ type Call struct {
 // Acknowledged reports whether the call succeeded.
 func (c Call) Acknowledged() bool { return c.Code >= 200 && c.Code < 300 }
 
+// Follows reports whether a command sent at nowS is due after one that has yet to start. It must not name that one, which would cancel it.
+func (c Call) Follows(earlier Call, nowS float64) bool {
+	return nowS < earlier.StartS && earlier.StartS < c.StartS
+}
+
 // StatusPeriodS is the time between Status records.
 const StatusPeriodS = 0.25
 

@@ -22,7 +22,7 @@ const (
 type operator struct {
 	queue    []record.Call
 	commands int
-	lastID   string
+	last     record.Call
 }
 
 func (w *world) startOperator() { w.every(0.04, record.StatusPeriodS, w.readStatus) }
@@ -72,16 +72,19 @@ func (w *world) commit(entry command.Entry) error {
 func (w *world) curtail(c *scenario.Command) {
 	o := &w.operator
 	o.commands++
-	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), Replaces: o.lastID, CutKW: c.CutKW, LimitKW: c.LimitKW, ForS: c.ForS}
+	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), CutKW: c.CutKW, LimitKW: c.LimitKW, ForS: c.ForS}
 	if c.StartInS > 0 {
 		call.StartS = w.nowS + c.StartInS
 	}
-	o.lastID = call.CommandID
+	if !call.Follows(o.last, w.nowS) {
+		call.Replaces = o.last.CommandID
+	}
+	o.last = call
 	w.enqueue(call)
 }
 
 func (w *world) release() {
-	if id := w.operator.lastID; id != "" {
+	if id := w.operator.last.CommandID; id != "" {
 		w.enqueue(record.Call{Op: record.Release, CommandID: id})
 	}
 }
