@@ -149,7 +149,7 @@ func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testi
 }
 
 func TestAClientThatHasWaitedLongIsNotKeptWaitingForItsOldRun(t *testing.T) {
-	for waitedS, wantS := range map[float64]float64{0: 0.4, 1.2: 0.4, 2.4: 0.2, 2.9: reach.PromptS, 10: 0.4} {
+	for waitedS, wantS := range map[float64]float64{0: reach.SilenceS, 1.2: 0.9, 2.4: 0.3, 2.9: reach.PromptS, 10: reach.SilenceS} {
 		s := newSite(5, 1)
 		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true, WaitedS: waitedS})
 		vote(r, s.nowS, func(*attempt.Claim) *attempt.Claimed { return &attempt.Claimed{Pointer: &attempt.Pointer{Run: 9}} })

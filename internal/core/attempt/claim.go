@@ -19,8 +19,6 @@ const (
 	claimS = 0.2
 	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
 	lastLookS = 2.0
-	// attachS is the wait for the gate that has the run. Giving up on it means running again.
-	attachS = 0.4
 	// maxClaims bounds the rounds of one hold. Each rules out at least one rival.
 	maxClaims = 8
 )
@@ -35,6 +33,10 @@ type claiming struct {
 	askedAgain bool
 	// patienceS is the least wait for homes and gates, if only the original run could serve the client.
 	patienceS float64
+	// homes is the homes' poll, kept while a census is taken. counted is set once one has been, and found has its runs.
+	homes   *Poll
+	counted bool
+	found   []Pointer
 }
 
 // lookUp asks for the run that serves the request's key.
@@ -60,8 +62,51 @@ func (r *Request) poll(p *Poll) {
 // Polled says that the poll has closed.
 func (r *Request) Polled(nowS float64) {
 	p := r.Poll
-	r.nowS, r.Poll, r.rivals = nowS, nil, p.pointers()
+	r.nowS, r.Poll = nowS, nil
+	if p.Claim.Census {
+		r.censusTaken(p)
+	} else if !r.takesCensus(p) {
+		r.decide(p)
+	}
+}
+
+// takesCensus asks the other gates, if the homes know of no run but may have missed one.
+func (r *Request) takesCensus(homes *Poll) bool {
+	other := func(run Pointer) bool { return !r.Holding() || run.Run != r.hold.Run }
+	if r.counted || r.Recoveries > 0 || slices.ContainsFunc(homes.pointers(), other) {
+		return false
+	}
+	census := r.router.newCensus(r.nowS, homes)
+	if census == nil {
+		return false
+	}
+	r.homes, r.counted = homes, true
+	r.poll(census)
+	return true
+}
+
+// censusTaken tells the homes of a run that the census has found, in place of the request's own hold.
+func (r *Request) censusTaken(census *Poll) {
+	r.found = r.router.counted(census)
+	if len(r.found) == 0 {
+		r.decide(r.homes)
+		return
+	}
+	if r.Holding() {
+		r.dead, r.hold = append(r.dead, r.hold.Run), nil
+	}
+	r.claims = 0
+	r.poll(r.router.newPoll(Claim{Key: r.Key, Pointer: &r.found[0], Replaces: slices.Clone(r.dead)}, claimS, false))
+}
+
+// decide acts on the homes' votes.
+func (r *Request) decide(p *Poll) {
+	r.rivals = p.pointers()
 	if r.claims == 0 {
+		r.rivals = append(r.rivals, r.found...)
+		if r.goal == finding && r.awaitedS > 0 { // the homes may have fallen silent too
+			r.rivals = append(r.rivals, r.Source)
+		}
 		if r.progress.Model != nil && !p.majority(nil) {
 			r.raise(committed) // the client has part of an answer, and the homes cannot deny it
 		}
@@ -75,7 +120,7 @@ func (r *Request) Polled(nowS float64) {
 	}
 	leads := len(r.rivals) > 0 && r.rivals[0].Run == r.hold.Run
 	r.rivals = slices.DeleteFunc(r.rivals, func(rival Pointer) bool { return rival.Run == r.hold.Run })
-	// With no home in reach the request still runs: that can waste work, but never gives a wrong answer.
+	// With no home in reach, and no run at any gate that is, the request still runs.
 	if len(r.rivals) == 0 || p.majority(r.hold) && !p.hearAll {
 		r.commit()
 		return
@@ -101,41 +146,11 @@ func (r *Request) attachNext() {
 	case len(r.rivals) > 0:
 		r.attach(r.rivals[0])
 	case r.claims == 0:
+		r.attaching = attaching{}
 		r.noRun()
 	case r.Holding() && r.claims < maxClaims:
 		r.claim()
 	default:
 		r.noRoom(fleet.RefusedDown)
-	}
-}
-
-func (r *Request) attach(run Pointer) {
-	r.State, r.Source, r.Gate, r.Revoke = Attaching, run, run.Gate, r.Holding()
-	waitS := attachS
-	// Most of what is left of the recovery gap is kept for running again.
-	if leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.ArrivedS); r.FirstS == 0 && leftS > 0 {
-		waitS = min(waitS, leftS/3)
-	}
-	r.Wait = reach.Wait{LeastS: r.patienceS, MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
-}
-
-// Attached says whether the run can give the client the rest of its answer.
-func (r *Request) Attached(nowS float64, ok bool) {
-	switch r.nowS = nowS; {
-	case r.goal == reattaching && ok:
-		r.State = Streaming
-	case r.goal == reattaching:
-		r.replace(fleet.CauseLinkBroken)
-	case ok && r.Source.Digest != r.Digest:
-		r.end(KeyReused, "")
-	case ok:
-		r.raise(committed)
-		r.State, r.Resumed, r.hold, r.ranOn = Streaming, true, nil, nil
-	default:
-		if !r.Holding() {
-			r.raise(committed)
-		}
-		r.dead = append(r.dead, r.Source.Run)
-		r.attachNext()
 	}
 }

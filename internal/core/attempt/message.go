@@ -31,7 +31,9 @@ type Offer struct {
 	Only *Model `cbor:",omitempty"`
 	// Adapter, if set, is the LoRA adapter to run it with.
 	Adapter string `cbor:",omitempty"`
-	Key     Key
+	// Key and Digest are those of a request with an idempotency key.
+	Key    Key
+	Digest uint64 `cbor:",omitempty"`
 	// BodyBytes is the size of the body that a commit would bring.
 	BodyBytes int `cbor:",omitempty"`
 }
@@ -78,6 +80,8 @@ type Claim struct {
 	Key      Key
 	Pointer  *Pointer `cbor:",omitempty"`
 	Replaces []RunID  `cbor:",omitempty"`
+	// Census asks instead for the gate's own latest run of the key, and for a list of all the keys that it has runs of.
+	Census bool `cbor:",omitempty"`
 }
 
 // Wins reports whether a home that has current, or nil, stores the claim's pointer.
@@ -95,6 +99,19 @@ const (
 // Claimed gives the pointer that the key has after a Claim, if any.
 type Claimed struct {
 	Pointer *Pointer `cbor:",omitempty"`
-	// Unsure is set by a gate that started within RememberS, and so may have lost an earlier pointer for the key.
-	Unsure bool `cbor:",omitempty"`
+	// Unsure is set by a gate that started within RememberS, and so may have lost an earlier pointer for the key. UpS is its age.
+	Unsure bool    `cbor:",omitempty"`
+	UpS    float64 `cbor:",omitempty"`
+	// In a census, RunAgeS is the time since Pointer's run began, and Keys has all of the gate's if Listed is set.
+	RunAgeS float64 `cbor:",omitempty"`
+	Listed  bool    `cbor:",omitempty"`
+	Keys    []Mark  `cbor:",omitempty"`
+}
+
+// Vote is the reply of a home that has run for upS, and has the pointer or nil.
+func Vote(pointer *Pointer, upS float64) *Claimed {
+	if upS >= RememberS {
+		return &Claimed{Pointer: pointer}
+	}
+	return &Claimed{Pointer: pointer, Unsure: true, UpS: upS}
 }

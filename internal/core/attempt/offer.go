@@ -42,6 +42,8 @@ type placing struct {
 	timedOut   bool
 	doubtful   int
 	lossy      lossyGates
+	// redialed is the last gate to be asked again because its link broke.
+	redialed reach.Gate
 }
 
 // describe is the one place that tells the placer and the gates about a request.
@@ -88,7 +90,7 @@ func (r *Request) beginSearch(leastWaitS float64) {
 		placer = r.router.Placer
 	}
 	r.search, r.leastWaitS, r.timedOut, r.doubtful = placer.Begin(r.nowS, request), leastWaitS, false, 0
-	r.Offer = Offer{Offer: offer, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key}
+	r.Offer = Offer{Offer: offer, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
 	r.offerNext()
 }
 
@@ -216,6 +218,11 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 }
 
 func (r *Request) offerUnanswered(found reach.Symptom) {
+	if found == reach.LinkBroken && r.redialed != r.Gate { // a new connection shows whether the gate has failed
+		r.redialed = r.Gate
+		r.offerTo(r.candidate)
+		return
+	}
 	heard := fleet.RefusedBusy
 	if r.router.Reach.Fail(r.Gate, found) {
 		heard, r.timedOut = fleet.RefusedDown, r.timedOut || found == reach.NoReply

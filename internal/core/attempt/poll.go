@@ -16,19 +16,26 @@ const (
 // Poll is one Claim put to all of its key's homes at once. The slowest must still get it after the poll has closed.
 type Poll struct {
 	Claim Claim
-	// Homes are in their order of rank, and each has its wait.
+	// Homes are in their order of rank, and each has its wait. In a census they are any gates.
 	Homes []reach.Gate
-	Waits [HomeCount]reach.Wait
+	Waits []reach.Wait
 
 	// hearAll keeps a majority from closing the poll.
 	hearAll bool
 	heard   int
 	// votes are nil where a home has not answered.
-	votes [HomeCount]*Claimed
+	votes []*Claimed
+	// sentS is when a census began.
+	sentS float64
+}
+
+func (p *Poll) ask(gate reach.Gate, waitS float64) {
+	p.Homes, p.Waits, p.votes = append(p.Homes, gate), append(p.Waits, reach.Wait{MostS: waitS}), append(p.votes, nil)
 }
 
 func (rt *Router) newPoll(claim Claim, waitS float64, hearAll bool) *Poll {
 	p := &Poll{Claim: claim, Homes: rt.Homes.Ranked(claim.Key[:], HomeCount), hearAll: hearAll}
+	p.Waits, p.votes = make([]reach.Wait, len(p.Homes)), make([]*Claimed, len(p.Homes))
 	for rank, home := range p.Homes {
 		p.Waits[rank].MostS = rt.Reach.PatienceS(home, waitS)
 	}

@@ -23,6 +23,8 @@ const (
 	maxTurnDowns = 2
 	// maxFruitlessRuns stops a request that crashes engines or gates from going round the fleet.
 	maxFruitlessRuns = 6
+	// maxQuickBreaks, each within quickBreakS of the last, stop a request that itself breaks the link, which others share.
+	maxQuickBreaks, quickBreakS = 32, 0.1
 	// maxDeadEngines in a row are taken for a dead pool. Finding each of a large pool's would outlast the first heartbeat.
 	maxDeadEngines = 12
 	// hurryFromShare of the recovery gap, spent waiting for a first token, leaves too little for the usual patience with a gate.
@@ -44,6 +46,9 @@ type recovery struct {
 	setbacks, fruitless int
 	// errors and overloads count the runs that working engines turned down, and drops those since the last token that they broke off without a word.
 	errors, overloads, drops int
+	// quickBreaks counts the times in a row that its link broke at once. The last was at brokeS.
+	quickBreaks int
+	brokeS      float64
 	// passOver keeps one search from the instance of the last such run.
 	passOver bool
 	// onTime is set from leaving a slowed engine until the next failure. The answer's own targets then still hold.
@@ -102,24 +107,38 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.raise(worked)
 	r.Recoveries++
 	r.setbacks++
-	if r.mayHaveCaused(cause) {
-		r.fruitless++
-	}
-	switch {
-	case r.fruitless >= maxFruitlessRuns:
-		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row (the last: %s)", r.fruitless, cause))
-	case cause == fleet.CauseLinkBroken && r.Keyed(): // a connection can break between two healthy nodes, and a keyed run outlives it
-		r.goal = reattaching
-		r.attach(r.Source)
-	default:
+	switch cause {
+	case fleet.CauseLinkBroken:
+		r.reconnect()
+	case fleet.CauseEngineFailed, fleet.CauseEngineSilent, fleet.CauseStalled:
+		r.brokeDown(cause)
+	default: // slow nodes and networks do these to any request
 		r.replace(cause)
 	}
 }
 
-// mayHaveCaused tells what a request can do to an engine or a gate from what slow nodes and networks do to any request.
-func (r *Request) mayHaveCaused(cause fleet.Cause) bool {
-	return cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent || cause == fleet.CauseStalled ||
-		cause == fleet.CauseLinkBroken && !r.router.Senses.Strained()
+// reconnect asks the run's gate for the rest. A connection can break between two healthy nodes, and a keyed run outlives it.
+func (r *Request) reconnect() {
+	if r.nowS-r.brokeS > quickBreakS {
+		r.quickBreaks = 0
+	}
+	r.quickBreaks, r.brokeS = r.quickBreaks+1, r.nowS
+	if r.quickBreaks > maxQuickBreaks {
+		r.end(Interrupted, fmt.Sprintf("the connection to the request's gate broke %d times in a row", r.quickBreaks))
+		return
+	}
+	r.goal, r.setbacks = reattaching, 1
+	r.attach(r.Source)
+}
+
+// brokeDown goes on from the failure of an engine or a gate, which the request itself may have caused.
+func (r *Request) brokeDown(cause fleet.Cause) {
+	r.fruitless++
+	if r.fruitless < maxFruitlessRuns {
+		r.replace(cause)
+	} else {
+		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row (the last: %s)", r.fruitless, cause))
+	}
 }
 
 // replace gives up the run for another.
@@ -219,9 +238,13 @@ func (r *Request) sleep(forS float64) {
 // Woke says that the pause is over.
 func (r *Request) Woke(nowS float64) {
 	r.router.pausing[r.Class.Name]--
-	if r.nowS = nowS; r.goal == starting && r.standing < committed {
+	r.nowS = nowS
+	switch {
+	case r.goal == finding && r.awaitedS > 0:
+		r.lookUp(finding, claimS)
+	case r.goal == starting && r.standing < committed:
 		r.start(starting)
-	} else {
+	default:
 		r.start(recovering)
 	}
 }

@@ -124,6 +124,7 @@ type Request struct {
 	refusal fleet.Refusal
 	placing
 	claiming
+	attaching
 	recovery
 }
 
@@ -219,10 +220,10 @@ func (r *Request) noRun() {
 
 // Unanswered says that the gate of an offer or an attach gave no reply. The shell has closed the stream, so an offer can never start work.
 func (r *Request) Unanswered(nowS float64, found reach.Symptom) {
-	if r.nowS = nowS; r.State == Offering {
+	r.nowS = nowS
+	if r.State == Offering {
 		r.offerUnanswered(found)
-		return
+	} else {
+		r.attachUnanswered(found)
 	}
-	r.router.Avoid(nowS, r.Gate, found)
-	r.Attached(nowS, false)
 }

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"maps"
 	"math/rand/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
@@ -73,12 +74,16 @@ type Router struct {
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
 	pausing map[string]int
+	census  census
 }
 
 // NewRouter returns a router that knows no gate yet.
 func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
-	return &Router{Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale), random: random, pausing: map[string]int{}}
+	return &Router{
+		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
+		random: random, pausing: map[string]int{}, census: census{},
+	}
 }
 
 // GateOf says how to reach a member of the roster.
@@ -91,6 +96,7 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
 	rt.Homes, rt.contexts, rt.numbering = newHomes(&roster), newContexts(&roster), roster.Numbering
 	rt.Reach.SetGates(rt.Homes.gates)
+	maps.DeleteFunc(rt.census, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) })
 }
 
 // Report returns the tally, and starts a new one.

@@ -10,16 +10,20 @@ const (
 	// A router gives up on a gate after 1.0 to 1.2 s. That leaves more than
 	// half of fleet.RecoveryGapS to continue the answer elsewhere.
 	gateSilentTicks = 5
+	// SilenceS is the longest that this takes.
+	SilenceS = (gateSilentTicks + 1) * LinkTickS
 	// It gives up after 0.6 to 0.8 s while an answer on the link has already spent part of that gap, or will need most of it.
 	hurriedSilentTicks = 3
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
 	routerSilentTicks = 10
 	routerPulseTicks  = 4
-	// Moving the answers of a node that is slow but alive would only add to the load, so
-	// while either end is strained a link is given 15 s. A peer's word on that holds for 3 s of hearing it.
-	strainedSilentTicks = 75
-	strainHoldsTicks    = 15
+	// An end that is short of CPU doubles those times. More would break the recovery gap for a machine that stutters before it hangs.
+	strainedFactor = 2
+	// If both ends are, the shortage is likely to be everywhere, and moving answers would only add to it. The link is then given 15 s.
+	starvedSilentTicks = 75
+	// A peer's word that it is short of CPU holds for 3 s of hearing it.
+	strainHoldsTicks = 15
 )
 
 // Traffic is what one end of a link has seen since its last tick.
@@ -73,10 +77,13 @@ func (l *Liveness) Tick(t Traffic) Duty {
 	if l.AtGate {
 		limitTicks, pulseTicks = routerSilentTicks, 1
 	}
-	if t.Strained || l.PeerStrained() {
-		limitTicks = strainedSilentTicks
-	} else if t.Hurried {
+	if t.Hurried {
 		limitTicks = hurriedSilentTicks
+	}
+	if t.Strained && l.PeerStrained() {
+		limitTicks = starvedSilentTicks
+	} else if t.Strained || l.PeerStrained() {
+		limitTicks *= strainedFactor
 	}
 	switch {
 	case math.Round(l.silentTicks) >= float64(limitTicks):

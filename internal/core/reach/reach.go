@@ -79,15 +79,22 @@ type Senses interface {
 // Wait is how long to wait for a gate's reply: LeastS in any case, and on until MostS while the gate is not Hopeless.
 type Wait struct{ LeastS, MostS float64 }
 
+// failure is what is known of a gate that has failed.
+type failure struct {
+	// silent is set if it gave no reply, and has not refused a dial since.
+	silent bool
+	// tick is when it failed, or last gave a late reply.
+	tick int
+}
+
 // Reach is one router's knowledge.
 type Reach struct {
-	senses  Senses
-	random  *rand.Rand
-	stretch float64
-	gates   []Gate
-	listed  map[Gate]bool
-	// down has the gates that have failed. It is true for those that gave no reply, and have not refused a dial since.
-	down              map[Gate]bool
+	senses            Senses
+	random            *rand.Rand
+	stretch           float64
+	gates             []Gate
+	listed            map[Gate]bool
+	down              map[Gate]failure
 	silent, newlyDown int
 	ticks, quietTicks int
 	// The fading means of round trips, and of whether each was longer than distantS, and than PromptS.
@@ -101,7 +108,7 @@ type Reach struct {
 
 // New returns a reach with no gates. clockScale is the site seconds in a real one.
 func New(senses Senses, random *rand.Rand, clockScale float64) *Reach {
-	return &Reach{senses: senses, random: random, stretch: max(clockScale, 1), down: map[Gate]bool{}, late: map[Gate]bool{}}
+	return &Reach{senses: senses, random: random, stretch: max(clockScale, 1), down: map[Gate]failure{}, late: map[Gate]bool{}}
 }
 
 // SetGates replaces the gates. Neighbours in the list must not be neighbours in the network.
@@ -110,10 +117,12 @@ func (r *Reach) SetGates(gates []Gate) {
 	for _, gate := range gates {
 		r.listed[gate] = true
 	}
-	unlisted := func(gate Gate, _ bool) bool { return !r.listed[gate] }
-	maps.DeleteFunc(r.down, unlisted)
-	maps.DeleteFunc(r.late, unlisted)
+	maps.DeleteFunc(r.down, func(gate Gate, _ failure) bool { return !r.listed[gate] })
+	maps.DeleteFunc(r.late, func(gate Gate, _ bool) bool { return !r.listed[gate] })
 }
+
+// Lists reports whether a gate is among them.
+func (r *Reach) Lists(gate Gate) bool { return r.listed[gate] }
 
 // Position is the one judge of islands. With one silent gate there is no telling which end is at fault.
 func (r *Reach) Position() Position {
@@ -129,7 +138,7 @@ func (r *Reach) Position() Position {
 // Beyond reports whether a gate lies beyond the router's island. If no gate
 // answered, the network might only have become slow, and be worth waiting for.
 func (r *Reach) Beyond(gate Gate) bool {
-	return r.Position() != Mainland && len(r.down) < len(r.gates) && r.down[gate]
+	return r.Position() != Mainland && len(r.down) < len(r.gates) && r.down[gate].silent
 }
 
 // Hopeless reports whether a gate is worth no more than a wait's LeastS.
@@ -175,6 +184,21 @@ func (r *Reach) PatienceS(gate Gate, leastS float64) float64 {
 // Down counts the gates that have failed.
 func (r *Reach) Down() int { return len(r.down) }
 
+// IsDown reports whether a gate is one of them.
+func (r *Reach) IsDown(gate Gate) bool {
+	_, down := r.down[gate]
+	return down
+}
+
+// DownS is how long a gate has been down with no reply at all. It is 0 for one that is up.
+func (r *Reach) DownS(gate Gate) float64 {
+	failed, down := r.down[gate]
+	if !down {
+		return 0
+	}
+	return float64(r.ticks-failed.tick) * TickS
+}
+
 // Silent counts those of them that gave no reply, as of the last Tick.
 func (r *Reach) Silent() int { return r.silent }
 
@@ -185,6 +209,9 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	}
 	const newestShare = 0.25
 	r.quietTicks = 0
+	if failed, down := r.down[gate]; down {
+		r.down[gate] = failure{failed.silent, r.ticks}
+	}
 	r.roundTripS += newestShare * (min(roundTripS, LongestWaitS) - r.roundTripS)
 	late := roundTripS > PromptS*r.stretch
 	if late && r.late[gate] { // one far gate must not make every router call itself distant
@@ -206,11 +233,12 @@ func (r *Reach) Fail(gate Gate, found Symptom) bool {
 	if found == NoReply && r.Slow(gate) {
 		return false
 	}
-	if silent, known := r.down[gate]; r.listed[gate] {
+	if failed, known := r.down[gate]; r.listed[gate] {
 		if !known {
-			r.newlyDown++
+			r.newlyDown, failed.tick = r.newlyDown+1, r.ticks
 		}
-		r.down[gate] = found == NoReply || found == LinkBroken && silent
+		failed.silent = found == NoReply || found == LinkBroken && failed.silent
+		r.down[gate] = failed
 	}
 	return true
 }
@@ -239,8 +267,8 @@ func (r *Reach) Tick() (pings []Gate) {
 		count++
 	}
 	r.newlyDown, r.silent = 0, 0
-	for _, silent := range r.down {
-		if silent {
+	for _, failed := range r.down {
+		if failed.silent {
 			r.silent++
 		}
 	}

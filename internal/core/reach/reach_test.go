@@ -97,7 +97,9 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 		"asked":            {false, reach.Traffic{AwakeTicks: 1, Asked: true}, 5},
 		"hurried":          {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true}, 3},
 		"at a gate":        {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 10},
-		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true, Strained: true}, 75},
+		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 10},
+		"peer strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 10},
+		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true, Strained: true, PeerStrained: true}, 75},
 		"idle, so never":   {false, reach.Traffic{AwakeTicks: 1}, 100},
 		"paused, so never": {false, reach.Traffic{Busy: true}, 100},
 	} {

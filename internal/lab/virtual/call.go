@@ -1,8 +1,6 @@
 package virtual
 
 import (
-	"encoding/binary"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -49,7 +47,7 @@ func (c *call) begin() {
 		c.Conversation, c.Returning = xxhash.Sum64String(a.Session), true
 	}
 	if r.world.run.PlannedFaults > 0 { // with no faults, a key would change nothing but the drill's speed
-		binary.BigEndian.PutUint64(c.Key[:], r.ID)
+		c.Key = r.key()
 	}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
@@ -141,7 +139,7 @@ func (c *call) poll(p *attempt.Poll) {
 	}
 	for rank, home := range p.Homes {
 		var vote *attempt.Claimed
-		c.router.ask(home, p.Waits[rank], func(m *machine) { vote = c.client.claimAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
+		c.router.ask(home, p.Waits[rank], func(m *machine) { vote = c.client.voteAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
 			if !ok {
 				vote = nil
 			}

@@ -21,8 +21,15 @@ const (
 type answers struct {
 	mu                    sync.Mutex
 	byID                  map[attempt.RunID]*run
+	latest                map[attempt.Key]begunRun
 	kept                  map[gatelink.Tenant]*keptRuns
 	keptBytes, limitBytes int
+}
+
+// begunRun is a run that was committed at atS.
+type begunRun struct {
+	run *run
+	atS float64
 }
 
 // keptRuns are one tenant's, oldest first.
@@ -39,7 +46,8 @@ type keptRun struct {
 
 func newAnswers() *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, kept: map[gatelink.Tenant]*keptRuns{}, limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4),
+		byID: map[attempt.RunID]*run{}, latest: map[attempt.Key]begunRun{}, kept: map[gatelink.Tenant]*keptRuns{},
+		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4),
 	}
 }
 
@@ -47,6 +55,30 @@ func (a *answers) add(r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.byID[r.id] = r
+}
+
+// begin makes a committed run its key's latest.
+func (a *answers) begin(nowS float64, r *run) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.latest[r.key] = begunRun{r, nowS}
+}
+
+// census gives the key's latest run, if there is one, and lists every key that has one.
+func (a *answers) census(nowS float64, key attempt.Key) *attempt.Claimed {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	reply := &attempt.Claimed{Listed: len(a.latest) <= attempt.MostListedKeys}
+	if begun, found := a.latest[key]; found {
+		reply.Pointer = &attempt.Pointer{Run: begun.run.id, Model: begun.run.model, Digest: begun.run.digest}
+		reply.RunAgeS = nowS - begun.atS
+	}
+	if reply.Listed {
+		for known := range a.latest {
+			reply.Keys = append(reply.Keys, known.Mark())
+		}
+	}
+	return reply
 }
 
 func (a *answers) forget(r *run) {
@@ -89,6 +121,9 @@ func (a *answers) keep(nowS float64, r *run) {
 
 func (a *answers) dropOldest(from *keptRuns) {
 	oldest := from.runs[0]
+	if r := a.byID[oldest.id]; r != nil && a.latest[r.key].run == r {
+		delete(a.latest, r.key)
+	}
 	delete(a.byID, oldest.id)
 	from.runs, from.bytes, a.keptBytes = from.runs[1:], from.bytes-oldest.bytes, a.keptBytes-oldest.bytes
 }

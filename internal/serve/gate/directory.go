@@ -44,6 +44,15 @@ func (d *directory) claim(nowS float64, claim *attempt.Claim) *attempt.Pointer {
 	return claim.Pointer
 }
 
+// vote answers a claim as one of its key's homes or, in a census, from the gate's own runs.
+func (g *Gate) vote(claim *attempt.Claim) *attempt.Claimed {
+	nowS := g.Clock.NowS()
+	if claim.Census {
+		return g.answers.census(nowS, claim.Key)
+	}
+	return attempt.Vote(g.directory.claim(nowS, claim), nowS-g.startedS)
+}
+
 // leases counts the open requests of the capped API keys that hash to this gate.
 // A place is held by a stream, so a dead router's places free themselves.
 type leases struct {

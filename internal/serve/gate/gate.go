@@ -204,8 +204,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *gatelink.Attach:
 		g.serveAttach(stream, message)
 	case *attempt.Claim:
-		nowS := g.Clock.NowS()
-		_ = stream.Send(&attempt.Claimed{Pointer: g.directory.claim(nowS, message), Unsure: nowS-g.startedS < generationS})
+		_ = stream.Send(g.vote(message))
 	case *gatelink.Lease:
 		g.leases.serve(stream, message)
 	case *gatelink.Gossip:

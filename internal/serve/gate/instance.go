@@ -143,7 +143,7 @@ func (in *instance) offer(offer *attempt.Offer, view *feed.View) (*run, attempt.
 		return nil, reply
 	}
 	reply.Run = attempt.RunID(rand.Uint64())
-	r := &run{id: reply.Run, key: offer.Key, in: in, model: reply.Model, adapter: offer.Adapter, body: body}
+	r := &run{id: reply.Run, key: offer.Key, digest: offer.Digest, in: in, model: reply.Model, adapter: offer.Adapter, body: body}
 	r.state.Owner = r
 	in.state.Hold(now, &r.state, ticket, &offer.Offer, r.keyed())
 	if r.keyed() {

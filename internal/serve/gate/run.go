@@ -22,6 +22,7 @@ import (
 type run struct {
 	id      attempt.RunID
 	key     attempt.Key
+	digest  uint64
 	in      *instance
 	model   attempt.Model
 	adapter string
@@ -73,6 +74,9 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	var ctx context.Context
 	ctx, r.stopEngine = context.WithCancel(r.in.gate.life)
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
+	if r.keyed() {
+		r.in.gate.answers.begin(r.in.gate.Clock.NowS(), r)
+	}
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	r.in.gate.sweepers.start(func(p *pump) { r.pump(ctx, p, call) })
 	return rd

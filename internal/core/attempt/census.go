@@ -1,0 +1,95 @@
+package attempt
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// Homes know only the claims that they have heard since they started. If every home of a key has restarted or is
+// silent, the router takes a census: it asks the gates themselves whether they run the key. Each reply lists all of that
+// gate's keys, so the router need not ask the gate again about any key that is older than the list and not on it.
+
+// Mark is a short hash of a Key. Two keys that share one cost a needless question, and nothing else.
+type Mark uint32
+
+// Mark returns the key's mark.
+func (k Key) Mark() Mark { return Mark(binary.BigEndian.Uint32(k[:]) ^ binary.BigEndian.Uint32(k[4:])) }
+
+// MostListedKeys bounds the size of a reply. A gate with more keys lists none, and is asked every time.
+const MostListedKeys = 100_000
+
+// keyList is the sorted keys that a gate had at atS.
+type keyList struct {
+	atS   float64
+	marks []Mark
+}
+
+// census is a router's latest list from each gate.
+type census map[reach.Gate]keyList
+
+// mayRun reports whether the gate may have a run of the key that began before untilS.
+func (c census) mayRun(gate reach.Gate, key Key, untilS float64) bool {
+	list, known := c[gate]
+	if !known || list.atS < untilS {
+		return true
+	}
+	_, listed := slices.BinarySearch(list.marks, key.Mark())
+	return listed
+}
+
+// newCensus returns the poll of the gates that may have a run which the homes would not know of. It is nil if there are none.
+func (rt *Router) newCensus(nowS float64, homes *Poll) *Poll {
+	knownS := 0.0
+	silentS := math.Inf(1)
+	for rank, vote := range homes.votes {
+		switch {
+		case vote == nil:
+			silentS = min(silentS, rt.Reach.DownS(homes.Homes[rank]))
+		case !vote.Unsure:
+			return nil
+		default:
+			knownS, silentS = max(knownS, vote.UpS), 0
+		}
+	}
+	// Claims made while no home could hear them are beyond help, so the lists need be no newer than that.
+	untilS := nowS - max(knownS, silentS)
+	p := &Poll{Claim: Claim{Key: homes.Claim.Key, Census: true}, hearAll: true, sentS: nowS}
+	for _, gate := range rt.Homes.gates {
+		if rt.census.mayRun(gate, p.Claim.Key, untilS) && !rt.Reach.IsDown(gate) {
+			p.ask(gate, rt.Reach.PatienceS(gate, 0))
+		}
+	}
+	if len(p.Homes) == 0 {
+		return nil
+	}
+	return p
+}
+
+// counted keeps a census's lists, and returns the runs that it found. The latest is first, since it replaced the others.
+func (rt *Router) counted(p *Poll) (runs []Pointer) {
+	var found []*Claimed
+	for rank, vote := range p.votes {
+		gate := p.Homes[rank]
+		if vote == nil {
+			rt.Avoid(p.sentS, gate, reach.NoReply) // or every new request would wait for it
+			continue
+		}
+		if vote.Listed {
+			slices.Sort(vote.Keys)
+			rt.census[gate] = keyList{p.sentS, vote.Keys}
+		}
+		if vote.Pointer != nil {
+			vote.Pointer.Gate = gate
+			found = append(found, vote)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *Claimed) int { return cmp.Compare(a.RunAgeS, b.RunAgeS) })
+	for _, vote := range found {
+		runs = append(runs, *vote.Pointer)
+	}
+	return runs
+}

@@ -1,0 +1,166 @@
+package attempt_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// keeper plays a key's homes, and the gate that has its first run.
+type keeper struct {
+	*site
+	first attempt.Pointer
+	kept  *attempt.Pointer
+	// upS is the age of every home, and the first run's gate is silent until silentUntilS.
+	upS, silentUntilS float64
+	censusAsks        int
+}
+
+func newKeeper(gates int) *keeper {
+	k := &keeper{site: newSite(gates, 1), upS: attempt.RememberS}
+	k.first = attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1 << 40, Model: big}
+	k.kept = &k.first
+	return k
+}
+
+func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
+	if !claim.Census {
+		if claim.Wins(k.kept) {
+			k.kept = claim.Pointer
+		}
+		return attempt.Vote(k.kept, k.upS)
+	}
+	k.censusAsks++
+	reply := &attempt.Claimed{Listed: true}
+	if gate == k.first.Gate {
+		reply.Keys = []attempt.Mark{attempt.Key{1}.Mark()}
+		if claim.Key == (attempt.Key{1}) {
+			reply.Pointer = &attempt.Pointer{Run: k.first.Run, Model: big}
+		}
+	}
+	return reply
+}
+
+// serve takes a request as far as its stream.
+func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
+	r := k.begin(spec)
+	for r.State != attempt.Streaming && r.State != attempt.Ended {
+		switch r.State {
+		case attempt.Offering:
+			k.reply(r, fleet.Admitted)
+		case attempt.Polling:
+			for rank, gate := range r.Poll.Homes {
+				r.Poll.Hear(rank, k.vote(gate, &r.Poll.Claim))
+			}
+			r.Polled(k.nowS)
+		case attempt.Attaching:
+			if k.nowS+r.Wait.MostS < k.silentUntilS {
+				k.nowS += r.Wait.MostS
+				r.Unanswered(k.nowS, reach.NoReply)
+			} else {
+				k.nowS = max(k.nowS, k.silentUntilS)
+				r.Attached(k.nowS, r.Source.Run == k.first.Run)
+			}
+		default:
+			k.nowS += r.Wait.LeastS
+			r.Woke(k.nowS)
+		}
+	}
+	return r
+}
+
+func TestARepeatWaitsForASilentGateUnlessItIsTheAnswersReader(t *testing.T) {
+	for _, c := range []struct {
+		reader  bool
+		silentS float64
+		same    bool
+	}{{true, 0.8, true}, {true, 5, false}, {false, 0.8, true}, {false, 5, true}, {false, 25, true}, {false, 600, false}} {
+		k := newKeeper(5)
+		k.silentUntilS = k.nowS + c.silentS
+		r := k.serve(attempt.Spec{Key: attempt.Key{1}, Repeated: c.reader})
+		require.Equal(t, attempt.Streaming, r.State, "%+v", c)
+		assert.Equal(t, c.same, r.Source == k.first, "%+v", c)
+		assert.Less(t, k.nowS-r.ArrivedS, map[bool]float64{true: 1.5, false: 31}[c.reader], "%+v", c)
+	}
+}
+
+func TestARunIsFoundAfterAllItsHomesRestartAndTheyAreToldOfIt(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		k := newKeeper(50)
+		k.kept, k.upS = nil, 0.5
+		r := k.serve(attempt.Spec{Key: attempt.Key{1}, Repeated: repeated})
+		assert.Equal(t, k.first, r.Source)
+		assert.False(t, r.Holding())
+		assert.Equal(t, k.first, *k.kept)
+	}
+}
+
+func TestOneCensusServesEveryLaterKey(t *testing.T) {
+	k := newKeeper(50)
+	asks := func(key byte, upS float64) int {
+		k.kept, k.upS, k.censusAsks = nil, upS, 0
+		k.nowS += 0.1
+		require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: attempt.Key{key}}).State)
+		return k.censusAsks
+	}
+	assert.Zero(t, asks(2, attempt.RememberS), "the homes are sure")
+	assert.Equal(t, 50, asks(3, 10))
+	assert.Zero(t, asks(4, 10))
+	assert.Equal(t, 1, asks(1, 10), "only the gate that listed it")
+	assert.Equal(t, 50, asks(5, 0.01), "these homes restarted after the lists were made")
+}
+
+func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		key     attempt.Key
+		everyS  float64
+		dies    bool
+		streams int
+		outcome attempt.Outcome
+	}{
+		"keyed":    {attempt.Key{1}, 0.5, false, 100, attempt.Cancelled},
+		"no key":   {attempt.Key{}, 0.5, false, 100, attempt.Cancelled},
+		"at once":  {attempt.Key{1}, 0.01, false, 33, attempt.Interrupted},
+		"it kills": {attempt.Key{}, 0.5, true, 6, attempt.Failed},
+	} {
+		k := newKeeper(20)
+		k.kept = nil
+		r, runs, streams := k.serve(attempt.Spec{Key: c.key}), []attempt.RunID{}, 0
+		for r.State != attempt.Ended && streams < 100 {
+			switch {
+			case r.State == attempt.Offering:
+				k.reply(r, fleet.Admitted)
+			case r.State == attempt.Streaming:
+				k.nowS += c.everyS
+				runs, streams = append(runs, r.Source.Run), streams+1
+				r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{})
+			case c.dies:
+				r.Unanswered(k.nowS, reach.DialRefused)
+			default:
+				r.Unanswered(k.nowS, reach.LinkBroken) // the next connection breaks too
+				r.Attached(k.nowS, r.Keyed())
+			}
+		}
+		r.Cancel()
+		assert.Equal(t, c.streams, streams, name)
+		assert.Equal(t, c.outcome, r.End.Outcome, name)
+		assert.Equal(t, c.dies, k.Reach.Down() > 0, name)
+		assert.Equal(t, r.Keyed(), len(slices.Compact(runs)) == 1, "%s: only a keyed run outlives its link", name)
+	}
+}
+
+func TestAnOfferWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
+	s := newSite(1, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	r.Unanswered(s.nowS, reach.LinkBroken)
+	require.Equal(t, attempt.Offering, r.State)
+	s.reply(r, fleet.Admitted)
+	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Zero(t, s.Reach.Down())
+}
