@@ -13,7 +13,7 @@ spec:
     metadata:
       labels: {app: large}
     spec:
-      terminationGracePeriodSeconds: 330 # the gate's --drain-timeout, and a little
+      terminationGracePeriodSeconds: 7200 # the longest answer: 131,072 tokens at 50 ms. The gate exits as soon as its answers end
       initContainers:
         # A sidecar (Kubernetes 1.29 or later) is stopped only after the gate has drained.
         - name: engine

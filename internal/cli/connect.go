@@ -19,7 +19,8 @@ func newConnect() *cobra.Command {
 		Long: `Run a local proxy that gives any unmodified OpenAI or Anthropic client router failover.
 
 Point the client's base URL at the proxy, and keep its API key. If a router dies
-or hangs in mid-answer, the proxy gets exactly the rest from another.`,
+or hangs in mid-answer, the proxy gets exactly the rest from another.
+On SIGTERM the proxy exits when its answers have ended.`,
 		Example: `  ebbgate connect http://10.0.0.1:8080 http://10.0.0.2:8080
   export OPENAI_BASE_URL=http://127.0.0.1:8484/v1
   export ANTHROPIC_BASE_URL=http://127.0.0.1:8484`,
@@ -37,6 +38,7 @@ or hangs in mid-answer, the proxy gets exactly the rest from another.`,
 			if err != nil {
 				return err
 			}
+			n.FinishRequests = true
 			n.Mux.Handle("/v1/", transport.Proxy(n.Log))
 			fmt.Fprintf(cmd.OutOrStdout(), "OPENAI_BASE_URL=http://%s/v1\n", listener.Addr())
 			return n.ServeOn(cmd.Context(), listener)

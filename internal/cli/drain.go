@@ -2,15 +2,29 @@ package cli
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
+
+	"github.com/spf13/pflag"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 )
 
-// defaultDrain is how long a stopping router or gate waits for its answers.
-const defaultDrain = 5 * time.Minute
+// drainS is how long a stopping router or gate waits for its answers. Nothing limits an answer's length, so by default nothing limits this.
+func drainS(timeout time.Duration) float64 {
+	if timeout < 0 {
+		return math.Inf(1)
+	}
+	return timeout.Seconds()
+}
+
+// registerDrain adds --drain-timeout, which is negative unless it is given.
+func registerDrain(set *pflag.FlagSet, timeout *time.Duration, usage string) {
+	set.DurationVar(timeout, "drain-timeout", -1, usage+" (default: until they end)")
+	set.Lookup("drain-timeout").DefValue = "0"
+}
 
 func feedOptions(n *node.Node) feed.Options {
 	return feed.Options{Clock: n.Clock, Identity: n.Identity, Dialer: n.Dialer, Controllers: n.FeedsOr(n.Config.Feeds()), Log: n.Log, About: n.About}

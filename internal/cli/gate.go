@@ -54,7 +54,7 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	set.StringVar(&flags.advertise, "advertise", os.Getenv("EBBGATE_ADVERTISE"), "host or host:port at which routers reach this gate, also set by EBBGATE_ADVERTISE (default: --link-listen)")
 	set.StringVar(&flags.machineType, "machine-type", os.Getenv("EBBGATE_MACHINE_TYPE"), "the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
-	set.DurationVar(&flags.drain, "drain-timeout", defaultDrain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
+	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }
 
@@ -99,7 +99,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	g, err := gate.New(ctx, gate.Options{
 		Observed: observed,
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
-		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: flags.drain.Seconds(), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
+		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"),
 	})
 	if err != nil {

@@ -43,7 +43,7 @@ the router exits when its answers have ended.`,
 	set.StringVar(&flags.dataDir, "data-dir", "", "where to keep the list of gates, for a restart while every controller is down")
 	set.StringVar(&flags.requestLog, "request-log", "", "CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
 	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
-	set.DurationVar(&flags.drain, "drain-timeout", defaultDrain, "how long answers may run after that")
+	registerDrain(set, &flags.drain, "how long answers may run after that")
 	return command
 }
 
@@ -64,7 +64,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	defer stopWatching()
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, AllowedOrigins: n.Config.AllowedOrigins,
-		NoticeS: flags.notice.Seconds(), DrainS: flags.drain.Seconds(), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
+		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 	}
 	droppedRows := func() float64 { return 0 }
 	if flags.requestLog != "" {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -136,6 +137,7 @@ func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {
 	case !key.Role.Allows(needed):
 		return nil, chat.Errorf(http.StatusForbidden, "wrong_role", "the key %q has the role %s, and this needs %s", key.Name, key.Role, needed)
 	}
+	lobby.Vouch(r.Context())
 	return key, nil
 }
 

@@ -1,22 +1,18 @@
 package node
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 )
 
 const (
-	// connBytes is about what a connection costs, with TLS.
-	connBytes = 32 << 10
 	// HeaderCost is the memory that a byte of headers can take once they are parsed into a map.
 	HeaderCost = 20
 	// A connection with a body unread is drained for up to lingerTimeout, or until lingerPause passes in silence.
@@ -24,84 +20,33 @@ const (
 	lingerPause   = 5 * time.Second
 )
 
-// idlers is a listener that bounds the memory of connections with no request in a handler: new, kept alive, or
-// sending headers. They have shown no credential, so past the limit the one that has waited longest is closed.
-type idlers struct {
+// clients is a listener whose connections wait in a lobby, except while a request with a credential uses them.
+type clients struct {
 	net.Listener
-	limitBytes int
-
-	mu      sync.Mutex
-	waiting list.List
-	bytes   int
+	lobby *lobby.Lobby
 }
 
-func limitIdlers(listener net.Listener) *idlers {
-	return &idlers{Listener: listener, limitBytes: budget.MemoryBytes() / 4}
-}
-
-func (l *idlers) Accept() (net.Conn, error) {
+func (l clients) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: accepted, idlers: l}
-	c.serve(0)
-	return c, nil
-}
-
-// charge makes an idle connection's cost this much. The caller holds mu.
-func (l *idlers) charge(c *conn, bytes int) {
-	l.bytes, c.bytes = l.bytes+bytes-c.bytes, bytes
-	for l.bytes > l.limitBytes {
-		oldest := l.waiting.Front().Value.(*conn)
-		l.remove(oldest)
-		oldest.closed = true
-		go oldest.Conn.Close() // it waits for reads, which may wait for mu
-	}
-}
-
-func (l *idlers) remove(c *conn) {
-	if c.place != nil {
-		l.waiting.Remove(c.place)
-		l.bytes, c.bytes, c.place = l.bytes-c.bytes, 0, nil
-	}
+	return &conn{Conn: accepted, guest: l.lobby.Enter(accepted)}, nil
 }
 
 // conn is a client's connection.
 type conn struct {
 	net.Conn
-	idlers *idlers
-	// requests counts those in a handler.
-	requests atomic.Int32
+	guest *lobby.Guest
 	// unread is set if the last request's body was not read to its end.
 	unread atomic.Bool
-
-	// The idlers' mutex guards the rest. place is nil unless the connection is idle.
-	place  *list.Element
-	bytes  int
-	closed bool
 }
 
-// serve counts requests in or out.
-func (c *conn) serve(requests int32) {
-	l := c.idlers
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.remove(c)
-	if c.requests.Add(requests) == 0 && !c.closed {
-		c.place = l.waiting.PushBack(c)
-		l.charge(c, connBytes)
-	}
-}
-
+// Read takes what a waiting connection sends for headers.
 func (c *conn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
-	if n > 0 && c.requests.Load() == 0 {
-		c.idlers.mu.Lock()
-		defer c.idlers.mu.Unlock()
-		if c.place != nil {
-			c.idlers.charge(c, min(c.bytes+HeaderCost*n, connBytes+HeaderCost*maxHeaderBytes))
-		}
+	if n > 0 {
+		c.guest.Charge(HeaderCost*n, lobby.ConnBytes+HeaderCost*maxHeaderBytes)
 	}
 	return n, err
 }
@@ -118,10 +63,7 @@ func (c *conn) CloseWrite() error {
 // have sent everything, and would otherwise get a reset in place of the reason.
 func (c *conn) Close() error {
 	if !c.unread.Swap(false) {
-		c.idlers.mu.Lock()
-		c.idlers.remove(c)
-		c.closed = true
-		c.idlers.mu.Unlock()
+		c.guest.Leave()
 		return c.Conn.Close()
 	}
 	go func() {
@@ -138,22 +80,26 @@ func (c *conn) Close() error {
 // NetConn serves socket.Beneath.
 func (c *conn) NetConn() net.Conn { return c.Conn }
 
-// countRequests keeps a connection from being closed as idle while it is served. One that
-// only asks for /metrics does not count: that needs no credential, and can be left unread.
-func countRequests(next http.Handler) http.Handler {
+// noteRequests renews a connection's wait at each request. A site's node leaves the vouching to its keyring. A standalone
+// node has none, so it vouches for every request but /metrics, whose reply is long enough to be left unread.
+func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c, requests := connOf(r.Context()), int32(1)
-		if r.URL.Path == "/metrics" {
-			requests = 0
-		}
+		c := connOf(r.Context())
 		c.unread.Store(false)
-		c.serve(requests)
-		defer c.serve(-requests)
+		c.guest.Renew()
+		if n.Config == nil && r.URL.Path != "/metrics" {
+			lobby.Vouch(r.Context())
+		}
 		next.ServeHTTP(w, r)
 	})
 }
 
 type connKey struct{}
+
+func connContext(ctx context.Context, served net.Conn) context.Context {
+	ctx = context.WithValue(ctx, connKey{}, served)
+	return connOf(ctx).guest.Context(ctx)
+}
 
 // connOf returns the connection of a request that a Node serves.
 func connOf(ctx context.Context) *conn {

@@ -40,6 +40,8 @@ type Node struct {
 	PublicTLS *tls.Config
 	// Advise, if set before serving, adds headers to /readyz.
 	Advise func(http.Header, *http.Request)
+	// FinishRequests makes Serve wait for open requests when it stops, however long they take.
+	FinishRequests bool
 
 	flags Flags
 

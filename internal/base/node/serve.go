@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
@@ -44,7 +45,7 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 		}
 		defer profiler.Close()
 	}
-	listener = limitIdlers(socket.Listener{Listener: listener})
+	listener = clients{socket.Listener{Listener: listener}, lobby.Shared()}
 	if n.PublicTLS != nil {
 		listener = tls.NewListener(listener, n.PublicTLS)
 	}
@@ -56,6 +57,9 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 	case err := <-failed:
 		return err
 	case <-ctx.Done():
+	}
+	if n.FinishRequests {
+		return server.Shutdown(context.WithoutCancel(ctx))
 	}
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
@@ -77,15 +81,13 @@ func Listen(ctx context.Context, flag, address string) (net.Listener, error) {
 
 func (n *Node) newServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           countRequests(dropStalled(handler)),
+		Handler:           n.noteRequests(dropStalled(handler)),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: writeTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
-		},
+		ConnContext:       connContext,
 	}
 }
 
@@ -100,7 +102,7 @@ func (n *Node) startProfiler(ctx context.Context) (*http.Server, error) {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	server := n.newServer(mux)
-	go func() { n.Log.Debug("profiler stopped", "error", server.Serve(limitIdlers(listener))) }()
+	go func() { n.Log.Debug("profiler stopped", "error", server.Serve(clients{listener, lobby.Shared()})) }()
 	n.Log.Info("profiler serving", "address", listener.Addr().String())
 	return server, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
 )
 
@@ -55,7 +56,7 @@ func serveInMemory(t *testing.T, idleBytes int) (dial func() net.Conn, flooded <
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	listener := &idlers{Listener: network.Listen("server"), limitBytes: idleBytes}
+	listener := clients{network.Listen("server"), lobby.New(idleBytes, 1<<20)}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		server.Close()
@@ -179,7 +180,7 @@ func TestAClientThatSendsAllBeforeItReadsGetsItsRefusal(t *testing.T) {
 
 func TestPastTheLimitTheLongestIdleConnectionsAreClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		dial, _ := serveInMemory(t, 10*connBytes)
+		dial, _ := serveInMemory(t, 10*lobby.ConnBytes)
 		open := func(text string) (closed chan struct{}) {
 			conn, closed := dial(), make(chan struct{})
 			_, _ = io.WriteString(conn, text)
@@ -207,7 +208,7 @@ func TestPastTheLimitTheLongestIdleConnectionsAreClosed(t *testing.T) {
 			all = append(all, open(""))
 		}
 		assert.Equal(t, "o....oooooooooo", survivors(), "the first is being served")
-		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 5*connBytes/HeaderCost-100)))
+		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 5*lobby.ConnBytes/HeaderCost-100)))
 		assert.Equal(t, "o..........ooooo", survivors(), "headers count")
 	})
 }

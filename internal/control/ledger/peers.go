@@ -14,6 +14,8 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 )
 
 // peerTimeout bounds one exchange between members. It only frees resources:
@@ -60,7 +62,8 @@ func (p *peers) serve() {
 	for {
 		conn, err := p.cfg.Listener.Accept()
 		if err == nil {
-			serving.Go(func() { p.sort(p.own(conn)) })
+			guest := lobby.Shared().Enter(conn)
+			serving.Go(func() { p.sort(p.own(conn), guest) })
 		} else if !pause(p.ctx, p.cfg.patience()) {
 			_ = p.cfg.Listener.Close()
 			return
@@ -68,10 +71,11 @@ func (p *peers) serve() {
 	}
 }
 
-func (p *peers) sort(conn net.Conn) {
+func (p *peers) sort(conn net.Conn, guest *lobby.Guest) {
 	var hello greeting
 	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
 	err := binary.Read(conn, binary.BigEndian, &hello)
+	guest.Leave()
 	switch stream := p.raft.Load(); {
 	case err != nil:
 	case hello.Kind == kindCall:

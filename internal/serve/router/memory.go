@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -104,6 +105,10 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	if err := chat.Decompress(w, r); err != nil {
 		return nil, err
 	}
+	if lobby.Shared().Crowded() {
+		w.Header().Set("Connection", "close")
+		return nil, c.refuseFor(w, fleet.RefusedBusy, "this router is near its limit of open files: use another, or raise the limit")
+	}
 	declared := int(r.ContentLength)
 	if declared < 0 || declared > chat.MaxBodyBytes {
 		declared = 0 // it is charged as it comes, or ReadBody turns it down
@@ -172,6 +177,10 @@ func (c *charge) refuse(w http.ResponseWriter, refusal fleet.Refusal) *chat.Erro
 		reason = fmt.Sprintf("this API key has no room left in this router's %d MiB of memory for requests: send fewer or smaller ones at once, or use another router",
 			c.rt.memory.requests.Limit()>>20)
 	}
+	return c.refuseFor(w, refusal, reason)
+}
+
+func (c *charge) refuseFor(w http.ResponseWriter, refusal fleet.Refusal, reason string) *chat.Error {
 	if c.header.Get(chat.HeaderLastEventID) != "" { // a refusal would say that no work has started
 		return chat.Interrupted("%s; repeat this one later", reason)
 	}

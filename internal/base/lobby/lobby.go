@@ -1,0 +1,140 @@
+// Package lobby bounds what a process spends on connections that have shown no credential, on all of its ports together.
+// Past the limit, the one that has waited longest is closed.
+package lobby
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
+)
+
+// ConnBytes is about what a connection costs, with TLS.
+const ConnBytes = 32 << 10
+
+// Lobby holds the connections that wait: new ones, those kept alive, and those whose request has no valid key.
+type Lobby struct {
+	limitBytes, files int
+
+	mu      sync.Mutex
+	waiting list.List
+	bytes   int
+	// served counts the connections that a request with a credential is using.
+	served int
+}
+
+// New returns a lobby that may use limitBytes, in a process that may open so many files.
+func New(limitBytes, files int) *Lobby { return &Lobby{limitBytes: limitBytes, files: files} }
+
+// Shared is the process's own lobby, which has a quarter of its memory.
+var Shared = sync.OnceValue(func() *Lobby {
+	limit := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // without it, only memory is bounded
+	return New(budget.MemoryBytes()/4, int(min(limit.Cur, math.MaxInt32)))
+})
+
+// clientFiles leaves a quarter of the files for links, engines and the disk.
+func (l *Lobby) clientFiles() int { return l.files - l.files/4 }
+
+// seats is how many connections may wait. Some always may, so that a crowded node can say that it is.
+func (l *Lobby) seats() int { return max(min(l.files/2, l.clientFiles()-l.served), l.files/16) }
+
+// Crowded reports whether requests with a credential hold all the files that clients may have.
+func (l *Lobby) Crowded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.served > l.clientFiles()
+}
+
+// Guest is one connection. Its lobby's mutex guards it.
+type Guest struct {
+	lobby *Lobby
+	conn  net.Conn
+	// seat is nil unless it waits.
+	seat *list.Element
+	// vouchers counts its open requests that have shown a credential.
+	vouchers int
+	bytes    int
+	left     bool
+}
+
+// Enter lets a connection wait. The caller must call Leave when it is closed, or has proved who it is for good.
+func (l *Lobby) Enter(conn net.Conn) *Guest {
+	g := &Guest{lobby: l, conn: conn}
+	g.Renew()
+	return g
+}
+
+// Renew counts the wait from now, and forgets what the connection was charged.
+func (g *Guest) Renew() { g.change(0) }
+
+// Leave may be called more than once.
+func (g *Guest) Leave() {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	g.rise()
+	g.left = true
+}
+
+// Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes.
+func (g *Guest) Charge(bytes, mostBytes int) {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	if g.seat != nil {
+		g.setBytes(min(g.bytes+bytes, mostBytes))
+	}
+}
+
+func (g *Guest) change(vouchers int) {
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	g.rise()
+	l.served += min(g.vouchers+vouchers, 1) - min(g.vouchers, 1)
+	g.vouchers += vouchers
+	if g.vouchers == 0 && !g.left {
+		g.seat = l.waiting.PushBack(g)
+		g.setBytes(ConnBytes)
+	}
+}
+
+func (g *Guest) setBytes(bytes int) {
+	l := g.lobby
+	l.bytes += bytes - g.bytes
+	g.bytes = bytes
+	for l.bytes > l.limitBytes || l.waiting.Len() > l.seats() {
+		oldest := l.waiting.Front().Value.(*Guest)
+		oldest.rise()
+		oldest.left = true
+		go socket.HangUp(oldest.conn) // it waits for reads, which may wait for mu
+	}
+}
+
+func (g *Guest) rise() {
+	if g.seat != nil {
+		g.lobby.waiting.Remove(g.seat)
+		g.lobby.bytes -= g.bytes
+		g.seat, g.bytes = nil, 0
+	}
+}
+
+type guestKey struct{}
+
+// Context returns ctx for the requests on the guest's connection.
+func (g *Guest) Context(ctx context.Context) context.Context {
+	return context.WithValue(ctx, guestKey{}, g)
+}
+
+// Vouch keeps a request's connection open until the request ends. It does nothing if that is in no lobby.
+func Vouch(request context.Context) {
+	g, found := request.Value(guestKey{}).(*Guest)
+	if found {
+		g.change(1)
+		context.AfterFunc(request, func() { g.change(-1) })
+	}
+}
