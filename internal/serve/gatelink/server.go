@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -53,7 +54,9 @@ func (s *Server) serveLink(ctx context.Context, conn *tls.Conn) {
 	l := newLink(conn, s.Handle)
 	defer l.close()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	guest := lobby.Shared().Enter(conn)
 	err := conn.HandshakeContext(ctx)
+	guest.Leave()
 	cancel()
 	if err == nil {
 		err = s.links.add(l)
