@@ -61,6 +61,9 @@ type Share struct {
 // Share returns an empty share, charged to key.
 func (b *Budget) Share(key string) Share { return Share{budget: b, key: key} }
 
+// Bytes is what the share holds.
+func (s *Share) Bytes() int { return s.bytes }
+
 // Try makes the share this large, and reports false, changing nothing, if there is no room.
 func (s *Share) Try(bytes int) bool {
 	s.budget.mu.Lock()

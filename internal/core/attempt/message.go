@@ -34,7 +34,7 @@ type Offer struct {
 	// Key and Digest are those of a request with an idempotency key.
 	Key    Key
 	Digest uint64 `cbor:",omitempty"`
-	// BodyBytes is the size of the body that a commit would bring.
+	// BodyBytes is the size of the body that a commit would bring, and of the reply if that can be foreseen.
 	BodyBytes int `cbor:",omitempty"`
 }
 

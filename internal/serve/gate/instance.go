@@ -130,7 +130,7 @@ func (in *instance) offer(offer *attempt.Offer, view *feed.View) (*run, attempt.
 	if in.state.Up() && !offer.Suits(&in.spec) {
 		return nil, reply
 	}
-	body, fits := in.gate.memory.reserveBody(offer)
+	body, fits := in.gate.memory.reserve(offer)
 	if !fits {
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.
 		return nil, reply

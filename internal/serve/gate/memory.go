@@ -10,21 +10,32 @@ import (
 )
 
 const (
-	// A body or a replay of up to smallBytes is not charged, so that large ones never hold it up.
+	// A run or a replay of up to smallBytes is not charged, so that large ones never hold it up.
 	smallBytes = 64 << 10
-	// A body is held as it came and as the engine gets it. A replay is held as events, as text, and as the frame of both.
-	bodyCopies, replayCopies = 2, 4
+	// A run holds its request and its answer as they came, and as they are passed on.
+	// A replay is held as events, as text, and as the frame of both.
+	runCopies, replayCopies = 2, 4
 	// sharingTenants have a part of each budget set aside. A gate does not know how many API keys there are.
 	sharingTenants = 4
 )
 
-// memory bounds what a gate holds for running requests. Those with no idempotency key count as one tenant's.
-type memory struct{ bodies, replays *budget.Budget }
+// memory bounds what a gate holds for requests, from their offers until their answers have been read.
+// Those with no idempotency key count as one tenant's.
+type memory struct {
+	runs, replays *budget.Budget
+	// maxReplyBytes bounds an engine's reply that comes in one piece.
+	maxReplyBytes int
+}
 
 func newMemory(totalBytes int) memory {
 	tenants := func() int { return sharingTenants }
-	// One tenant may hold half of a budget, which must fit the largest body.
-	return memory{bodies: budget.New(max(totalBytes/2, 2*bodyCopies*chat.MaxBodyBytes), tenants), replays: budget.New(totalBytes/8, tenants)}
+	return memory{
+		// One tenant may hold half of a budget, which must fit the largest body.
+		runs:    budget.New(max(totalBytes/2, 2*runCopies*chat.MaxBodyBytes), tenants),
+		replays: budget.New(totalBytes/8, tenants),
+		// Its copies may take three quarters of the memory, while the gate refuses all else.
+		maxReplyBytes: min(totalBytes/4*3/runCopies, gatelink.MaxReplyBytes),
+	}
 }
 
 func tenantName(key attempt.Key) string {
@@ -32,14 +43,57 @@ func tenantName(key attempt.Key) string {
 	return string(tenant[:])
 }
 
-// reserveBody reports false if there is no room for an offer's body.
-func (m memory) reserveBody(offer *attempt.Offer) (share budget.Share, fits bool) {
+// reserve reports false if there is no room for what an offer is known to bring. What nobody
+// could foresee is charged as it comes, and once that has filled the budget even a small offer is refused.
+func (m memory) reserve(offer *attempt.Offer) (share budget.Share, fits bool) {
+	share = m.runs.Share(tenantName(offer.Key))
 	if offer.BodyBytes <= smallBytes {
-		return share, true
+		return share, m.runs.Used() <= m.runs.Limit()
 	}
-	share = m.bodies.Share(tenantName(offer.Key))
-	fits = share.Try(bodyCopies * min(offer.BodyBytes, chat.MaxBodyBytes))
+	fits = share.Try(min(runCopies*offer.BodyBytes, m.runs.Limit()/2))
 	return share, fits
+}
+
+// chargeKept charges what the run has come to hold, a step at a time. The caller holds mu.
+func (r *run) chargeKept() {
+	if r.keptBytes > smallBytes && runCopies*r.keptBytes > r.body.Bytes() {
+		r.body.Set(runCopies * (r.keptBytes + smallBytes))
+	}
+}
+
+// awaitReply leaves a reply with its engine until there is room for it, if the offer reserved too little.
+func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
+	if replyBytes <= smallBytes {
+		return nil
+	}
+	r.mu.Lock()
+	needed := runCopies * (r.keptBytes + replyBytes)
+	reserved := needed <= r.body.Bytes()
+	if !reserved { // so that waiters cannot block each other
+		r.body.Set(0)
+	}
+	r.mu.Unlock()
+	if reserved {
+		return nil
+	}
+	room := r.in.gate.memory.runs.Share(tenantName(r.key))
+	defer room.Set(0)
+	if !room.Await(ctx, needed) {
+		return ctx.Err()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.ended {
+		r.body.Set(needed)
+	}
+	return nil
+}
+
+// releaseIfRead gives back the run's memory once it has ended and has no reader. The caller holds mu.
+func (r *run) releaseIfRead() {
+	if r.ended && len(r.readers) == 0 {
+		r.body.Set(0)
+	}
 }
 
 // awaitReplay waits for room to replay so many bytes. It reports false if ended returns first.

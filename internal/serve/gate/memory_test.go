@@ -14,11 +14,11 @@ import (
 func TestOneKeysBodiesLeaveRoomForOthers(t *testing.T) {
 	m := newMemory(512 << 20)
 	fits := func(apiKey string, bytes int) bool {
-		_, fits := m.reserveBody(&attempt.Offer{Key: gatelink.NewKey(apiKey, "k"), BodyBytes: bytes})
+		_, fits := m.reserve(&attempt.Offer{Key: gatelink.NewKey(apiKey, "k"), BodyBytes: bytes})
 		return fits
 	}
 	for fits("greedy", 1<<20) {
-		assert.LessOrEqual(t, m.bodies.Used(), 128<<20)
+		assert.LessOrEqual(t, m.runs.Used(), 128<<20)
 	}
 	assert.True(t, fits("greedy", smallBytes))
 	assert.True(t, fits("other", chat.MaxBodyBytes))
@@ -45,5 +45,37 @@ func TestLargeReplaysTakeTurns(t *testing.T) {
 		assert.False(t, <-got)
 		first.Set(0)
 		assert.True(t, <-got)
+	})
+}
+
+func TestAnswersAreChargedFromTheOfferUntilTheyHaveBeenRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Gate{memory: newMemory(512 << 20)}
+		offer := func(bytes int) (*run, bool) {
+			share, fits := g.memory.reserve(&attempt.Offer{BodyBytes: bytes})
+			return &run{in: &instance{gate: g}, body: share, readers: make([]*reader, 1)}, fits
+		}
+		foreseen, fits := offer(1 << 30)
+		assert.True(t, fits, "an estimate may be too high, so one request always has its turn")
+		_, fits = offer(40 << 20)
+		assert.False(t, fits)
+
+		surprise, fits := offer(100)
+		assert.True(t, fits)
+		waited := make(chan error, 1)
+		go func() { waited <- surprise.awaitReply(t.Context(), 40<<20) }()
+		foreseen.ended = true
+		foreseen.releaseIfRead()
+		synctest.Wait()
+		assert.Empty(t, waited, "a reader still needs the first")
+		foreseen.readers = nil
+		foreseen.releaseIfRead()
+		assert.NoError(t, <-waited)
+		assert.Equal(t, 80<<20, g.memory.runs.Used())
+
+		surprise.keptBytes = 200 << 20
+		surprise.chargeKept()
+		_, fits = offer(100)
+		assert.False(t, fits, "the gate is full")
 	})
 }

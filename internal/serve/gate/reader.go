@@ -37,6 +37,8 @@ func (rd *reader) add(out chat.Output) {
 	pending := &rd.pending
 	switch {
 	case rd.behind || len(out.Bytes) == 0:
+	case len(out.Mark) == 0: // a whole body, which never changes
+		pending.Bytes = out.Bytes
 	case len(pending.Bytes) > maxPendingBytes:
 		rd.pending, rd.behind = gatelink.Events{}, true
 	default:
@@ -86,9 +88,8 @@ func (r *run) catchUp(rd *reader) bool {
 		return false
 	}
 	rd.behind = false
-	rd.pending = gatelink.Events{
-		Bytes: slices.Clone(out.Bytes), Mark: slices.Clone(out.Mark), Text: slices.Clone(out.Text), WholeText: true,
-	}
+	rd.pending = gatelink.Events{Text: slices.Clone(out.Text), WholeText: true}
+	rd.add(chat.Output{Bytes: out.Bytes, Mark: out.Mark})
 	return true
 }
 
@@ -170,4 +171,5 @@ func (r *run) detach(rd *reader) {
 	defer r.mu.Unlock()
 	r.readers = slices.DeleteFunc(r.readers, func(other *reader) bool { return other == rd })
 	r.step(func(now core.Now) { r.in.state.Detach(now, &r.state) })
+	r.releaseIfRead()
 }

@@ -40,7 +40,7 @@ type run struct {
 	heardTokens int
 	// keptBytes is about what the run holds in memory, and outputBytes the part of that which a replay may copy.
 	keptBytes, outputBytes int
-	// body is charged from the offer until the run ends.
+	// body is its part of the gate's memory.
 	body budget.Share
 	// reason is what the client will be told, if the run fails by its request's own fault.
 	reason  *chat.Error
@@ -78,6 +78,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 		r.in.gate.answers.begin(r.in.gate.Clock.NowS(), r)
 	}
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
+	call.MaxReplyBytes = r.in.gate.memory.maxReplyBytes
 	r.in.gate.sweepers.start(func(p *pump) { r.pump(ctx, p, call) })
 	return rd
 }
@@ -142,6 +143,10 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 		return 0, err
 	}
 	defer stream.Close()
+	err = r.awaitReply(ctx, stream.ReplyBytes())
+	if err != nil {
+		return 0, err
+	}
 	data, err := stream.Next()
 	if err == nil {
 		err = r.checkServedModel(data)
@@ -181,6 +186,7 @@ func (r *run) feed(data []byte) error {
 		added += len(data)
 	}
 	r.keptBytes, r.outputBytes = r.keptBytes+added, r.outputBytes+added
+	r.chargeKept()
 	for _, rd := range r.readers {
 		rd.add(out)
 	}
@@ -307,7 +313,7 @@ func (r *run) step(event func(core.Now)) {
 // close tells the readers of the end, and keeps the answer for a repeat. failure is nil for a whole answer.
 func (r *run) close(failure *gatelink.Failure) {
 	r.ended, r.failure = true, failure
-	r.body.Set(0)
+	r.releaseIfRead()
 	var cause fleet.Cause
 	if failure != nil {
 		cause = failure.Cause

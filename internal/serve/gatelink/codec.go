@@ -17,20 +17,35 @@ import (
 // laid out by hand, since routers relay them by the million; the rest is CBOR.
 const (
 	headerBytes     = 5
-	maxMessageBytes = 4 * chat.MaxAnswerBytes
+	maxMessageBytes = MaxReplyBytes + 1<<20
 	// A body up to this size is copied, which costs less than a second packet.
 	maxCopiedBytes = 16 << 10
 )
+
+// MaxReplyBytes is the largest answer that can be sent in one piece. It holds 2,048 embeddings of 4,096 dimensions, as floats.
+const MaxReplyBytes = 4 * chat.MaxAnswerBytes
 
 var errMalformed = errors.New("malformed message")
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {
+	if events, ok := message.(*Events); ok && len(events.Bytes) > maxCopiedBytes {
+		return s.sendLarge(events)
+	}
 	frame, err := encode(message)
 	if err != nil {
 		return err
 	}
 	return s.write(frame)
+}
+
+// sendLarge makes no copy of the Bytes, which come last in their message.
+func (s *Stream) sendLarge(events *Events) error {
+	head := *events
+	head.Bytes = nil
+	frame := appendEvents([]byte{byte(kindEvents), 0, 0, 0, 0}, &head)
+	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-headerBytes+len(events.Bytes)))
+	return cmp.Or(s.write(frame), s.write(events.Bytes))
 }
 
 func encode(message Message) ([]byte, error) {

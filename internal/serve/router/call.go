@@ -35,6 +35,8 @@ type call struct {
 	// textTokens is the length at its last text. It and the engine's count of the prompt are for the request log.
 	textTokens, enginePromptTokens int
 	model                          attempt.Model
+	// replyBytes is what a gate should set aside for the answer.
+	replyBytes int
 	// hold and attached are the open streams of an offer and of an attach.
 	hold, attached *gatelink.Stream
 	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.
@@ -53,6 +55,7 @@ func (c *call) describe() {
 	c.Conversation, c.Returning = c.request.Conversation, c.request.Returning
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
+	c.replyBytes = c.request.ReplyBytes()
 	c.NeverDowngrade, c.Cap = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent
 }
 

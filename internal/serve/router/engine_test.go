@@ -70,6 +70,7 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
 	mux.HandleFunc("/v1/completions", e.chat)
+	mux.HandleFunc("/v1/embeddings", e.embed)
 	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if e.down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -163,6 +164,17 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 	}
 	delta("{}", `"stop"`)
 	send("[DONE]")
+}
+
+// embed gives one vector of the request's length. It may claim that its reply is longer.
+func (e *engine) embed(w http.ResponseWriter, r *http.Request) {
+	raw, _ := io.ReadAll(r.Body)
+	e.site.runs.Add(1)
+	w.Header().Set("Content-Type", "application/json")
+	if declared := gjson.GetBytes(raw, "declared"); declared.Exists() {
+		w.Header().Set("Content-Length", declared.Raw)
+	}
+	fmt.Fprintf(w, `{"data":[{"index":0,"embedding":[%s1]}]}`, strings.Repeat("0.5,", max(int(gjson.GetBytes(raw, "length").Int())-1, 0)))
 }
 
 func (e *engine) count() (done func()) {

@@ -55,7 +55,7 @@ func symptomOf(err error) reach.Symptom {
 func (c *call) offer() func(nowS float64) {
 	var reply attempt.Reply
 	var err error
-	c.Offer.BodyBytes = len(c.request.Body)
+	c.Offer.BodyBytes = len(c.request.Body) + c.replyBytes
 	if c.hold, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Offer, &reply); err != nil {
 		if c.ctx.Err() == nil {
 			c.rt.metrics.unanswered.Inc()

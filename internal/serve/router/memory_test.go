@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -96,4 +97,27 @@ func TestAnswersThatNobodyReadsWaitAtTheirGate(t *testing.T) {
 		(<-waiting).requireWhole(t, tokens)
 	}
 	s.await("the budget to empty", func() bool { return s.budgetUsed() == 0 })
+}
+
+func TestALargeEmbeddingIsWholeAndOneTooLargeIsRejectedAfterOneRun(t *testing.T) {
+	s := newSite(t, layout{machines: 2})
+	embed := func(fields string) (*http.Response, []byte) {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/embeddings", strings.NewReader(fields))
+		request.Header.Set("Authorization", "Bearer "+s.secrets[0])
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response, body
+	}
+	response, body := embed(`{"model":"large","input":"a","length":500000}`)
+	assert.Equal(t, http.StatusOK, response.StatusCode)
+	assert.EqualValues(t, 500_000, gjson.GetBytes(body, "data.0.embedding.#").Int())
+
+	response, body = embed(`{"model":"large","input":"a","declared":1000000000}`)
+	assert.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode)
+	assert.Contains(t, string(body), "base64")
+	assert.EqualValues(t, 2, s.runs.Load())
+	s.awaitIdle()
 }

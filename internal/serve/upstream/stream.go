@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,6 +24,8 @@ const drainTimeout = 200 * time.Millisecond
 // Stream is one engine run.
 type Stream struct {
 	body io.ReadCloser
+	// bodyBytes is the length that the engine declared, or -1.
+	bodyBytes, maxBodyBytes int
 	// events is nil if the reply is one JSON body, which then is the only event.
 	events *sse.Reader
 	cancel context.CancelFunc
@@ -40,6 +43,8 @@ type Call struct {
 	Trace     map[string]string
 	// Body is chat.Answer's EngineBody.
 	Body []byte
+	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
+	MaxReplyBytes int
 	// Pause may be nil.
 	Pause Pause
 }
@@ -67,7 +72,8 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		cancel()
 		return nil, err
 	}
-	stream.body = response.Body
+	stream.body, stream.bodyBytes = response.Body, int(response.ContentLength)
+	stream.maxBodyBytes = cmp.Or(call.MaxReplyBytes, chat.MaxAnswerBytes)
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		if stream.events = sse.NewReader(response.Body); response.Body != http.NoBody {
 			stream.pacing.begin()
@@ -117,15 +123,41 @@ func (s *Stream) Next() ([]byte, error) {
 		return nil, io.EOF
 	}
 	if s.events == nil {
-		s.done = true
-		return io.ReadAll(http.MaxBytesReader(nil, s.body, 2*chat.MaxAnswerBytes))
+		return s.readBody()
 	}
 	event, err := s.events.Next()
 	if err == nil && string(event.Data) == chat.Done {
 		s.done = true
 		return nil, io.EOF
 	}
+	if errors.Is(err, sse.ErrTooLarge) {
+		return nil, chat.ReplyTooLarge(sse.MaxEventBytes)
+	}
 	return event.Data, err
+}
+
+// ReplyBytes is the length of a reply that is one body and that Next will read, if the engine has said. Otherwise it is 0.
+func (s *Stream) ReplyBytes() int {
+	if s.events != nil || s.bodyBytes > s.maxBodyBytes {
+		return 0
+	}
+	return max(s.bodyBytes, 0)
+}
+
+func (s *Stream) readBody() (body []byte, err error) {
+	switch {
+	case s.bodyBytes > s.maxBodyBytes:
+	case s.bodyBytes >= 0:
+		body = make([]byte, s.bodyBytes)
+		_, err = io.ReadFull(s.body, body)
+	default:
+		body, err = io.ReadAll(io.LimitReader(s.body, int64(s.maxBodyBytes)+1))
+	}
+	if max(s.bodyBytes, len(body)) > s.maxBodyBytes {
+		return nil, chat.ReplyTooLarge(s.maxBodyBytes)
+	}
+	s.done = true
+	return body, err
 }
 
 // Close stops the run, if it is still going. It does not block, and must not race with Next.
