@@ -49,6 +49,8 @@ func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }
 type Output struct {
 	// Bytes go to the client: whole events, or the JSON body of a request that is not streamed.
 	Bytes []byte
+	// Whole is set for such a body, which stays valid.
+	Whole bool
 	// Text is the reasoning and content in Bytes. Joined to all before it, it is ParseProgress's text.
 	Text []byte
 	// Mark is the point reached, for ParseProgress. It is empty if Bytes holds no event.
@@ -217,7 +219,7 @@ func (a *Answer) End() (Output, error) {
 		if a.body == nil {
 			a.body, a.whole = a.assemble(), node{}
 		}
-		return Output{Bytes: a.body}, nil
+		return Output{Bytes: a.body, Whole: true}, nil
 	}
 	if a.request.IncludeUsage && a.from.Stage != StageCounted {
 		a.hold(a.compose("[]", a.appendUsage(a.closing)), StageCounted)

@@ -17,7 +17,7 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 	}
 	if !a.request.Stream {
 		if a.ended {
-			return Output{Bytes: a.body}, nil
+			return Output{Bytes: a.body, Whole: true}, nil
 		}
 		return Output{}, nil
 	}

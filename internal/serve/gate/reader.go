@@ -37,7 +37,7 @@ func (rd *reader) add(out chat.Output) {
 	pending := &rd.pending
 	switch {
 	case rd.behind || len(out.Bytes) == 0:
-	case len(out.Mark) == 0: // a whole body, which never changes
+	case out.Whole:
 		pending.Bytes = out.Bytes
 	case len(pending.Bytes) > maxPendingBytes:
 		rd.pending, rd.behind = gatelink.Events{}, true
@@ -89,7 +89,8 @@ func (r *run) catchUp(rd *reader) bool {
 	}
 	rd.behind = false
 	rd.pending = gatelink.Events{Text: slices.Clone(out.Text), WholeText: true}
-	rd.add(chat.Output{Bytes: out.Bytes, Mark: out.Mark})
+	out.Text = nil
+	rd.add(out)
 	return true
 }
 
