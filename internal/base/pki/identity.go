@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -21,7 +22,7 @@ type Identity struct {
 	Peer
 	key    ed25519.PrivateKey
 	papers atomic.Pointer[papers]
-	// signers maps the DER of each controller certificate already checked to its *x509.Certificate.
+	// signers maps each signerClaim already checked to its signer.
 	signers sync.Map
 }
 
@@ -124,15 +125,17 @@ func (id *Identity) tlsConfig(name string, roles ...Role) *tls.Config {
 	}
 }
 
-// planSigning keeps a plan's signature apart from those that the same key makes for TLS.
-var planSigning = &ed25519.Options{Context: "ebbgate plan"}
+// feedSigning keeps the signatures on plans and reports apart from those that the same key makes for TLS.
+var feedSigning = &ed25519.Options{Context: "ebbgate plan"}
 
-// Certificate is the DER certificate that travels with this node's signatures.
-func (id *Identity) Certificate() []byte { return id.papers.Load().Leaf.Raw }
+// Certificate is the DER chain that travels with this node's signatures.
+func (id *Identity) Certificate() []byte {
+	return slices.Concat(id.papers.Load().Certificate.Certificate...)
+}
 
-// Sign signs a plan. Only a controller's signature passes Verify.
+// Sign signs a controller's plan, or another node's report.
 func (id *Identity) Sign(message []byte) []byte {
-	signature, err := id.key.Sign(nil, message, planSigning)
+	signature, err := id.key.Sign(nil, message, feedSigning)
 	if err != nil {
 		panic(err) // only the options can be wrong, and they are fixed
 	}
@@ -141,29 +144,39 @@ func (id *Identity) Sign(message []byte) []byte {
 
 // Verify checks that one of the site's controllers, the holder of certificate, signed message.
 func (id *Identity) Verify(certificate, message, signature []byte) error {
-	signer, err := id.signer(certificate)
-	if err != nil {
-		return err
-	}
-	key, isEd25519 := signer.PublicKey.(ed25519.PublicKey)
-	if !isEd25519 {
-		return errors.New("the signer's key is not Ed25519")
-	}
-	return ed25519.VerifyWithOptions(key, message, signature, planSigning)
+	return id.VerifyFrom(Peer{Role: Controller}, certificate, message, signature)
 }
 
-func (id *Identity) signer(der []byte) (*x509.Certificate, error) {
-	cached, _ := id.signers.Load(string(der))
-	if certificate, ok := cached.(*x509.Certificate); ok && time.Now().Before(certificate.NotAfter) {
-		return certificate, nil
+// VerifyFrom checks that a node of the site signed message. An empty name stands for any in the role.
+func (id *Identity) VerifyFrom(want Peer, certificate, message, signature []byte) error {
+	claim := signerClaim{want, sha256.Sum256(certificate)}
+	cached, _ := id.signers.Load(claim)
+	known, _ := cached.(signer)
+	if !time.Now().Before(known.notAfter) {
+		chain, err := x509.ParseCertificates(certificate)
+		if err != nil {
+			return err
+		}
+		if err := id.papers.Load().check(chain, want.Name, want.Role); err != nil {
+			return err
+		}
+		key, isEd25519 := chain[0].PublicKey.(ed25519.PublicKey)
+		if !isEd25519 {
+			return errors.New("the signer's key is not Ed25519")
+		}
+		known = signer{slices.Clone(key), chain[0].NotAfter}
+		id.signers.Store(claim, known)
 	}
-	certificate, err := x509.ParseCertificate(slices.Clone(der))
-	if err != nil {
-		return nil, err
-	}
-	if err := id.papers.Load().check([]*x509.Certificate{certificate}, "", Controller); err != nil {
-		return nil, err
-	}
-	id.signers.Store(string(der), certificate)
-	return certificate, nil
+	return ed25519.VerifyWithOptions(known.key, message, signature, feedSigning)
+}
+
+// signerClaim says that a chain, named by its digest, is a node's.
+type signerClaim struct {
+	Peer
+	chain [sha256.Size]byte
+}
+
+type signer struct {
+	key      ed25519.PublicKey
+	notAfter time.Time
 }

@@ -42,6 +42,11 @@ type heardEnvelope struct {
 	atS float64
 }
 
+// covers reports whether next is this report again, or an earlier one of its process.
+func (h heardEnvelope) covers(next *envelope) bool {
+	return h.Name != "" && h.Boot == next.Boot && h.Seq >= next.Seq
+}
+
 func newBatcher(c clock.Clock, send func([]byte)) *batcher {
 	return &batcher{clock: c, send: send, due: newSignal(), latest: map[string]heardEnvelope{}, declared: map[uint64]declared{}}
 }
@@ -51,7 +56,7 @@ func (b *batcher) report(reports []envelope) {
 	nowS := b.clock.NowS()
 	b.mu.Lock()
 	reports = slices.DeleteFunc(reports, func(next envelope) bool {
-		if last, known := b.latest[next.Name]; known && last.Boot == next.Boot && last.Seq >= next.Seq {
+		if b.latest[next.Name].covers(&next) {
 			return true
 		}
 		b.latest[next.Name] = heardEnvelope{next, nowS}
@@ -66,6 +71,12 @@ func (b *batcher) report(reports []envelope) {
 	if lead != nil {
 		lead.hear(nowS, reports)
 	}
+}
+
+func (b *batcher) seen(next *envelope) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.latest[next.Name].covers(next)
 }
 
 func (b *batcher) declare(gates ...declared) {

@@ -129,8 +129,9 @@ func (h *Hub) eachPeer(visit func(*peer)) {
 	}
 }
 
-func (h *Hub) heartbeat(view *View) []byte {
-	p := heartbeat{Format: protocol, Plan: view.Held.Version()}
+// heartbeat is for a peer that has been silent for unheardS.
+func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
+	p := heartbeat{Format: protocol, Plan: view.Held.Version(), UnheardS: float32(max(unheardS, h.uplink.current.Load().unheardS()))}
 	if lead := h.batcher.lead.Load(); lead != nil {
 		p.Leading, p.StandIn = !lead.keepsNodes.Load(), lead.standsIn
 	}
@@ -153,9 +154,9 @@ func (h *Hub) wakePeers() {
 	h.eachPeer((*peer).wake)
 }
 
-func (h *Hub) takeFromAbove(k kind, payload []byte, ahead *preamble) error {
+func (h *Hub) takeFromAbove(k kind, payload []byte, from *link) error {
 	if k != kindHandover {
-		return h.take(k, payload, ahead)
+		return h.take(k, payload, &from.ahead)
 	}
 	return h.takeHandover(payload)
 }
@@ -175,7 +176,7 @@ func (h *Hub) openUplink(greeting heartbeat) (frames []byte) {
 	return frames
 }
 
-func (h *Hub) appendPlan(frames []byte, view *View) []byte {
+func (h *holder) appendPlan(frames []byte, view *View) []byte {
 	return appendFrame(frames, kindPlan, age(h.Clock.NowS()-view.Held.MadeAtS), view.sealed.bytes)
 }
 

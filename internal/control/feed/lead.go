@@ -28,7 +28,9 @@ type Lead struct {
 	standsIn   bool
 	keepsNodes atomic.Bool
 	sinceS     float64
-	stop       func()
+	// deafAtS is when the leader last heard too little of the site to tell a dead gate from one that routers still use.
+	deafAtS float64
+	stop    func()
 	// roster is the one last given to the planner, and so the one that its plan is for.
 	roster  *packedRoster
 	kinds   *estimate.Table
@@ -53,6 +55,7 @@ type Heard[R any] struct {
 // Lead makes this hub the root of the feed until Resign.
 func (h *Hub) Lead(standsIn bool) *Lead {
 	l := &Lead{hub: h, names: newNames(), standsIn: standsIn, sinceS: h.Clock.NowS()}
+	l.deafAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate string, boot uint64) bool {
 		return !standsIn && l.names.holds(gate, boot)
 	}}
@@ -107,9 +110,15 @@ func (l *Lead) revise() {
 		patience = cutPatience
 	}
 	forgetS := float64(patience) * ForgetS
-	l.names.forget(nowS - forgetS)
+	if !l.names.hearsSite(nowS-plan.StaleS, l.hub.View().roster) {
+		l.deafAtS = nowS
+	}
+	forgets := nowS-l.deafAtS > forgetS
+	if forgets {
+		l.names.forget(nowS - forgetS)
+	}
 	l.members.revise(func(name string) bool {
-		return nowS-l.sinceS > forgetS && !l.names.known(name) || l.names.departed(nowS, l.sinceS, name)
+		return forgets && !l.names.known(name) || l.names.departed(nowS, l.sinceS, name)
 	}, patience)
 }
 

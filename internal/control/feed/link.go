@@ -134,6 +134,14 @@ func (l *link) hear(p heartbeat) { l.last.Store(&lastHeartbeat{heartbeat: p, atS
 
 func (l *link) open() bool { return l != nil && !l.closed.Load() }
 
+// unheardS is what the hub last said of the way up.
+func (l *link) unheardS() float64 {
+	if !l.open() {
+		return 0
+	}
+	return float64(l.last.Load().UnheardS)
+}
+
 func (l *link) standing() standing {
 	if !l.open() {
 		return standingDead
@@ -174,14 +182,14 @@ func (l *link) send(frames []byte) {
 }
 
 // run serves the link until it fails or is closed.
-func (l *link) run(handle func(kind, []byte, *preamble) error) error {
+func (l *link) run(handle func(kind, []byte, *link) error) error {
 	done := make(chan struct{})
 	defer close(done)
 	defer l.close()
 	go l.writeAll(done)
 	return l.readAll(maxFrameBytes, func(k kind, payload []byte) error {
 		if k != kindHeartbeat {
-			return handle(k, payload, &l.ahead)
+			return handle(k, payload, l)
 		}
 		p, err := decode[heartbeat](payload)
 		l.hear(p)

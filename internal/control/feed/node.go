@@ -2,7 +2,10 @@ package feed
 
 import (
 	"context"
+	"io"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +34,7 @@ type Node struct {
 	declared atomic.Pointer[declared] // nil on a router
 	planned  signal
 	urgent   signal
+	detours  detours
 }
 
 // NewGate returns a gate's node. instances is called each plan.PeriodS, and
@@ -62,7 +66,9 @@ func newNode(options Options) *Node {
 	n.uplink = newUplink(n.holder, func(heartbeat) []byte {
 		defer n.ReportNow()
 		return n.declaration()
-	}, n.take)
+	}, n.takeFromHub)
+	n.detours.route.Turn, n.detours.followers = rand.IntN(math.MaxInt32), map[io.Writer]ask{}
+	n.detours.neighbours = func() []io.Writer { return nil }
 	return n
 }
 
@@ -104,6 +110,7 @@ func (n *Node) reportAll(ctx context.Context) {
 	for {
 		select {
 		case <-n.planned:
+			n.tellFollowers()
 			timer.Reset(n.Clock.Real(reportDueS(lastS, n.View().Held, place) - n.Clock.NowS()))
 			continue
 		case <-timer.C:
@@ -117,12 +124,22 @@ func (n *Node) reportAll(ctx context.Context) {
 		if cover.Seq++; !cover.Router {
 			cover.Address = n.declared.Load().Address
 		}
-		if cover.About = nil; n.About != nil && lastS >= aboutDueS {
-			cover.About, aboutDueS = new(n.About()), lastS+aboutS
+		cover.About = nil
+		if n.About != nil && lastS >= aboutDueS {
+			cover.About, aboutDueS = n.about(lastS), lastS+aboutS
 		}
 		cover.Body = encode(n.body(lastS))
 		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
+		n.askAround(lastS, &cover)
 	}
+}
+
+func (n *Node) about(nowS float64) *report.About {
+	about := n.About()
+	if n.detours.detoured(nowS) {
+		about.Problems = append(slices.Clip(about.Problems), detourProblem)
+	}
+	return &about
 }
 
 // reportDueS times a node's next report. place, from 0 to 1, is the node's own

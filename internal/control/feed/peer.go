@@ -26,6 +26,7 @@ type peer struct {
 	declared atomic.Pointer[declared]
 	seating  atomic.Pointer[seating]
 	ahead    preamble
+	heardAtS atomic.Pointer[float64]
 }
 
 // seating remembers what a roster says of a declaration, since comparing them is not free.
@@ -58,6 +59,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 		p.logEnd("turned away a feed stream", err)
 		return
 	}
+	p.hear()
 	h.peersMu.Lock()
 	h.peers[p] = struct{}{}
 	h.peersMu.Unlock()
@@ -91,7 +93,7 @@ func (p *peer) logEnd(message string, err error) {
 
 func (p *peer) greet(conn *tls.Conn) (hello, error) {
 	p.Peer = pki.PeerOf(conn.ConnectionState())
-	if err := p.write(appendFrame(nil, kindHeartbeat, p.hub.heartbeat(p.hub.View()))); err != nil {
+	if err := p.write(appendFrame(nil, kindHeartbeat, p.hub.heartbeat(p.hub.View(), 0))); err != nil {
 		return hello{}, err
 	}
 	greeted, err := readFirst[hello](p.reader, kindHello)
@@ -100,6 +102,8 @@ func (p *peer) greet(conn *tls.Conn) (hello, error) {
 	}
 	return greeted, checkFormat(greeted.Format, protocol)
 }
+
+func (p *peer) hear() { p.heardAtS.Store(new(p.hub.Clock.NowS())) }
 
 func (p *peer) wake() { p.stale.raise() }
 
@@ -133,7 +137,7 @@ func (p *peer) writeAll(ctx context.Context, roster digest) {
 
 func (p *peer) catchUp(frames []byte, given *sent) []byte {
 	view := p.hub.View()
-	frames = appendFrame(frames, kindHeartbeat, p.hub.heartbeat(view))
+	frames = appendFrame(frames, kindHeartbeat, p.hub.heartbeat(view, p.hub.Clock.NowS()-*p.heardAtS.Load()))
 	if left := p.hub.handover.Load(); p.Role == pki.Controller && left != given.handover {
 		frames, given.handover = p.hub.appendHandover(frames, left), left
 	}
@@ -178,38 +182,53 @@ func (p *peer) declareIfUnseated() {
 	}
 }
 
-// takeFromNode lets a node speak only for itself, and only in the role of its certificate.
 func (p *peer) takeFromNode(k kind, payload []byte) error {
+	p.hear()
 	switch k {
 	case kindReports:
 		reports, err := decode[[]envelope](payload)
 		if err != nil {
 			return err
 		}
-		if len(reports) != 1 || reports[0].Name != p.Name || reports[0].Hub || reports[0].Router != (p.Role == pki.Router) {
-			return fmt.Errorf("%s sent a report that is not its own", p.Peer)
-		}
-		p.hub.batcher.report(reports)
+		return p.hub.reportFrom(p.Peer, reports)
 	case kindDeclare:
 		gates, err := decode[[]declared](payload)
 		if err != nil {
 			return err
 		}
-		if p.Role != pki.Gate || len(gates) != 1 || gates[0].Name != p.Name {
-			return fmt.Errorf("%s declared a gate that it is not", p.Peer)
-		}
-		if err := checkDeclaration(&gates[0].Gate); err != nil {
+		if err := checkOwnDeclaration(p.Peer, gates); err != nil {
 			return err
 		}
 		p.declared.Store(&gates[0])
 		p.declareIfUnseated()
 		p.wake()
+	case kindLetter:
+		if err := p.hub.takeLetter(payload); err != nil { // its carrier has not read it, and keeps its stream
+			p.hub.Log.Warn("ignoring a report that came by way of another node", "by", p.Name, "error", err)
+		}
 	default: // a frame from a later release
 	}
 	return nil
 }
 
+// reportFrom lets a node speak only for itself, and only in the role of its certificate.
+func (h *Hub) reportFrom(author pki.Peer, reports []envelope) error {
+	if len(reports) != 1 || reports[0].Name != author.Name || reports[0].Hub || reports[0].Router != (author.Role == pki.Router) {
+		return fmt.Errorf("%s sent a report that is not its own", author)
+	}
+	h.batcher.report(reports)
+	return nil
+}
+
+func checkOwnDeclaration(author pki.Peer, gates []declared) error {
+	if author.Role != pki.Gate || len(gates) != 1 || gates[0].Name != author.Name {
+		return fmt.Errorf("%s declared a gate that it is not", author)
+	}
+	return checkDeclaration(&gates[0].Gate)
+}
+
 func (p *peer) takeFromHub(k kind, payload []byte) error {
+	p.hear()
 	switch k {
 	case kindReports:
 		reports, err := decode[[]envelope](payload)

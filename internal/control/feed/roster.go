@@ -149,20 +149,25 @@ func (r *packedRoster) name() digest {
 	return r.digest
 }
 
+// member is nil if the roster lacks the gate.
+func (r *packedRoster) member(name string) *plan.Member {
+	if r == nil {
+		return nil
+	}
+	return r.byName[name]
+}
+
 // address is where the roster lists a gate, or empty.
 func (r *packedRoster) address(name string) string {
-	if r == nil || r.byName[name] == nil {
-		return ""
+	if member := r.member(name); member != nil {
+		return member.Address
 	}
-	return r.byName[name].Address
+	return ""
 }
 
 // seat finds a gate's seat, and says whether the roster has its declaration as it is now.
 func (r *packedRoster) seat(gate *plan.Gate) (seat plan.Seat, current bool) {
-	if r == nil {
-		return seat, false
-	}
-	member := r.byName[gate.Name]
+	member := r.member(gate.Name)
 	if member == nil || len(member.Instances) != len(gate.Instances) {
 		return seat, false
 	}

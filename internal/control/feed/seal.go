@@ -83,6 +83,15 @@ func age(ageS float64) []byte {
 	return binary.BigEndian.AppendUint64(nil, math.Float64bits(max(ageS, 0)))
 }
 
+// peekPlan reads an aged plan's version and age without checking its proof.
+func peekPlan(aged []byte) (version plan.Version, ageS float64, err error) {
+	ageS, data, err := splitAged(aged)
+	if err == nil {
+		version, _, _, err = splitSealed(data)
+	}
+	return version, ageS, err
+}
+
 func splitAged(data []byte) (ageS float64, rest []byte, err error) {
 	if len(data) < ageBytes {
 		return 0, nil, errShortPlan

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"net"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
@@ -18,11 +19,16 @@ func (t trust) prove(message []byte) []byte {
 	return append(t.identity.Sign(message), t.identity.Certificate()...)
 }
 
+// check accepts any controller's proof.
 func (t trust) check(message, proof []byte) error {
+	return t.checkFrom(pki.Peer{Role: pki.Controller}, message, proof)
+}
+
+func (t trust) checkFrom(author pki.Peer, message, proof []byte) error {
 	if len(proof) < ed25519.SignatureSize {
-		return errShortPlan
+		return errors.New("the signature is cut short")
 	}
-	return t.identity.Verify(proof[ed25519.SignatureSize:], message, proof[:ed25519.SignatureSize])
+	return t.identity.VerifyFrom(author, proof[ed25519.SignatureSize:], message, proof[:ed25519.SignatureSize])
 }
 
 func (t trust) dial(ctx context.Context, through *net.Dialer, address string) (net.Conn, error) {

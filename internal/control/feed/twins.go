@@ -109,6 +109,26 @@ func (n *names) heardSince(sinceS float64) (count int) {
 	return count
 }
 
+// hearsSite reports whether most of a roster's gates, or most routers, have reported since a time.
+func (n *names) hearsSite(sinceS float64, roster *packedRoster) bool {
+	if roster != nil && 2*n.heardSince(sinceS) > len(roster.Members) {
+		return true
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	heard, silent := 0, 0
+	for name, holder := range n.holders {
+		switch {
+		case !name.router:
+		case holder.heardAtS >= sinceS:
+			heard++
+		default:
+			silent++
+		}
+	}
+	return heard > silent
+}
+
 func (n *names) known(gate string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -18,7 +18,7 @@ type uplink struct {
 	holder *holder
 	// opened makes a new link's first frames, which follow the hello.
 	opened func(greeting heartbeat) []byte
-	handle func(kind, []byte, *preamble) error
+	handle func(kind, []byte, *link) error
 
 	addresses atomic.Pointer[[]string]
 	current   atomic.Pointer[link]
@@ -26,7 +26,7 @@ type uplink struct {
 	moves     atomic.Uint64
 }
 
-func newUplink(h *holder, opened func(heartbeat) []byte, handle func(kind, []byte, *preamble) error) *uplink {
+func newUplink(h *holder, opened func(heartbeat) []byte, handle func(kind, []byte, *link) error) *uplink {
 	u := &uplink{holder: h, opened: opened, handle: handle, look: newSignal()}
 	u.aim(h.Controllers...)
 	return u

@@ -41,6 +41,9 @@ const (
 	kindDeclare                   // up: []declared
 	kindReports                   // up: []envelope
 	kindKinds                     // down to routers and hubs: a packed estimate.Table
+	kindLetter                    // up, or to a neighbour: another node's signed letter
+	kindAsk                       // to a neighbour: an ask
+	kindAnswer                    // from a neighbour: an answer
 )
 
 const frameHeaderBytes = 5
@@ -56,6 +59,8 @@ type heartbeat struct {
 	Seeking bool
 	// StandIn is set by a controller that would plan in place of a leader, if most gates came to it.
 	StandIn bool
+	// UnheardS is the longest that any hub on the way up has gone without hearing from the one below it, or from this peer.
+	UnheardS float32 `cbor:",omitempty"`
 }
 
 // hello opens a stream, once the dialler has chosen this hub.

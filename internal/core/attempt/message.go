@@ -53,16 +53,6 @@ type Reply struct {
 	Run      RunID
 	Model    Model
 	Loss     reach.LossReport
-	// Plan is the gate's plan, if the router's is behind it.
-	Plan        []byte `cbor:",omitempty"`
-	PlanVersion plan.Version
-}
-
-// Behind reports whether a node with plan version own should be sent the plan of
-// version other. One plan never reaches all nodes at once, so a small lag does not count.
-func Behind(own, other plan.Version) bool {
-	const usualLag = 2
-	return own.Lags(other, usualLag)
 }
 
 // Pointer says where the answer to a key runs.

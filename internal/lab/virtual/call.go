@@ -6,7 +6,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -93,13 +92,12 @@ func (c *call) act() {
 func (c *call) offer() {
 	r, w := c.client, c.client.world
 	var reply attempt.Reply
-	var theirs plan.Held
 	var given *hold
 	gaveUp := false
 	c.router.ask(c.Gate, c.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it
 			given, reply = m.instances[c.Offer.Index].hold(r, &c.Offer)
-			theirs, reply.Loss = m.held, m.packets.report(c.router)
+			reply.Loss = m.packets.report(c.router)
 		}
 	}, func(ok bool, found reach.Symptom) {
 		if gaveUp = !ok || c.State == attempt.Ended; gaveUp && given != nil {
@@ -111,23 +109,11 @@ func (c *call) offer() {
 		case !ok:
 			c.Unanswered(w.nowS, found)
 		default:
-			c.swapPlans(theirs)
 			c.hold = given
 			c.Replied(w.nowS, &reply)
 		}
 		c.act()
 	})
-}
-
-// swapPlans gives the newer plan to whichever of the router and the gate has missed it.
-func (c *call) swapPlans(theirs plan.Held) {
-	switch w := c.client.world; {
-	case w.policy.NoGossip:
-	case attempt.Behind(c.Offer.PlanVersion, theirs.Version()):
-		c.router.accept(theirs)
-	case attempt.Behind(theirs.Version(), c.router.held.Version()):
-		w.byName[c.Gate.Name].accept(c.router.held)
-	}
 }
 
 func (c *call) poll(p *attempt.Poll) {

@@ -223,8 +223,8 @@ func (w *world) feedDelayS(from, to *node) (float64, bool) {
 	return 0, false
 }
 
-// feed delivers a message between a node and the leader, if it can get there.
-func (w *world) feed(from, to *node, deliver func()) {
+// feed delivers a message between a node and the leader, and reports whether it can get there.
+func (w *world) feed(from, to *node, deliver func()) bool {
 	delayS, ok := w.feedDelayS(from, to)
 	if ok && delayS == hopS {
 		deliver() // too quick to be worth an appointment for every node
@@ -235,6 +235,7 @@ func (w *world) feed(from, to *node, deliver func()) {
 			}
 		})
 	}
+	return ok
 }
 
 // rootOf is the controller that gets a node's reports: the leader or, failing that, the first that volunteers.
@@ -277,11 +278,11 @@ func (w *world) replan(by *controller) {
 			}
 		}
 		for _, m := range w.machines {
-			feed(&m.node, func() { m.accept(held) })
+			feed(&m.node, func() { w.stream(&m.fed, held) })
 		}
 		for _, r := range w.routers {
 			feed(&r.node, func() {
-				if r.accept(held) || r.held == held {
+				if w.stream(&r.fed, held); r.held == held {
 					r.placer.SetLoads(w.nowS, decision.Loads)
 					if placer, learns := r.placer.(interface{ SetKinds(*estimate.Table) }); learns && decision.Kinds != nil {
 						placer.SetKinds(decision.Kinds)

@@ -3,7 +3,6 @@ package virtual
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
@@ -164,7 +163,8 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		w.startRouter(w.routers[n.Index])
 	case scenario.Machine:
 		m := w.machines[n.Index]
-		m.held, m.startedS = plan.Held{}, w.nowS
+		m.startedS = w.nowS
+		m.forget()
 		for _, in := range m.instances {
 			in.crash()
 			in.boot()

@@ -17,10 +17,9 @@ import (
 
 // machine is a gate with its engines.
 type machine struct {
-	node
+	fed
 	name              string
 	seat              plan.Seat
-	held              plan.Held
 	startedS, sensedS float64
 	reporter          report.Reporter
 	instances         []*instance
@@ -84,7 +83,7 @@ func (w *world) buildMachines() {
 	for index := range gates {
 		gates[index].Name, gates[index].Classes = fmt.Sprint("machine-", index), w.classes.Names()
 		gates[index].Labels = f.Labels(index)
-		w.machines = append(w.machines, &machine{node: w.addNode(), name: gates[index].Name})
+		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
 		for index := range f.Instances(pool) {

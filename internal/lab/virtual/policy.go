@@ -25,7 +25,7 @@ type Policy struct {
 	// NewPlacer makes the placer of one of a number of routers.
 	NewPlacer  func(seed uint64, router, routers int) Placer
 	NewAccount func(plan.Instance, fleet.Classes) Account
-	// NoGossip keeps routers and gates from passing plans to each other.
+	// NoGossip keeps routers and gates from passing plans and reports to each other.
 	NoGossip bool
 
 	site *Site

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
@@ -25,9 +26,8 @@ func (w *world) sendReports(phase int) {
 	}
 	for i := phase; i < len(w.routers); i += reportPhases {
 		if r := w.routers[i]; r.running() {
-			if counts, root := r.report(), w.rootOf(&r.node); root != nil {
-				w.feed(&r.node, &root.node, func() { root.loop.Router(w.nowS, counts) })
-			}
+			counts := r.report()
+			w.post(&r.fed, func(root *controller) { root.loop.Router(w.nowS, counts) })
 		}
 	}
 }
@@ -35,14 +35,16 @@ func (w *world) sendReports(phase int) {
 func (w *world) sendReport(m *machine) {
 	root := w.rootOf(&m.node)
 	// A planner keeps nothing of a report, so one that reaches it at once needs no memory of its own.
-	if root != nil && root.loop.State().Planning() && len(w.linkFaults) == 0 && root.running() {
+	if root != nil && root.loop.State() == loop.Leading && len(w.linkFaults) == 0 && root.running() && m.route.Hops(w.nowS) == 0 {
 		for len(w.spareStates) < len(m.instances) {
 			w.spareStates = append(w.spareStates, report.Instance{})
 		}
+		m.streamedAtS = w.nowS
 		root.loop.Gate(w.nowS, m.reportInto(w.nowS, w.spareStates[:len(m.instances)]))
-	} else if gate := m.reportInto(w.nowS, make([]report.Instance, len(m.instances))); root != nil {
-		w.feed(&m.node, &root.node, func() { root.loop.Gate(w.nowS, gate) })
+		return
 	}
+	gate := m.reportInto(w.nowS, make([]report.Instance, len(m.instances)))
+	w.post(&m.fed, func(root *controller) { root.loop.Gate(w.nowS, gate) })
 }
 
 func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate {

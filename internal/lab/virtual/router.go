@@ -3,21 +3,19 @@ package virtual
 import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // router is the shell around one attempt.Router.
 type router struct {
-	node
+	fed
 	world *world
 	index int
 	name  string
 	// core is replaced at each start.
 	core   *attempt.Router
 	placer Placer
-	held   plan.Held
 	// troubled has the links that have been found not to carry both ways.
 	troubled map[*machine]*link
 	// parked is what came due while it was paused.
@@ -27,10 +25,12 @@ type router struct {
 }
 
 func (w *world) startRouter(r *router) {
-	r.world, r.held, r.troubled, r.parked = w, plan.Held{}, map[*machine]*link{}, nil
+	r.world, r.troubled, r.parked = w, map[*machine]*link{}, nil
+	r.forget()
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
 	r.core = attempt.NewRouter(attempt.Settings{Placer: r.placer, Senses: r, Seed: w.random.Uint64()})
 	r.core.SetRoster(w.roster)
+	r.accepted = r.core.SetPlan
 }
 
 // These are attempt.Senses. CPU time is free, so nobody is short of it.
@@ -46,25 +46,6 @@ func (r *router) Lost(gate reach.Gate) bool {
 	}
 	l := r.troubled[r.world.byName[gate.Name]]
 	return l != nil && l.lost
-}
-
-func newer(offered, held plan.Held) bool {
-	return offered.Plan != held.Plan && offered.Version().Compare(held.Version()) > 0
-}
-
-func (r *router) accept(held plan.Held) bool {
-	if !newer(held, r.held) {
-		return false
-	}
-	r.held = held
-	r.core.SetPlan(held)
-	return true
-}
-
-func (m *machine) accept(held plan.Held) {
-	if newer(held, m.held) {
-		m.held = held
-	}
 }
 
 func (r *router) report() report.Router {
@@ -138,13 +119,9 @@ func (w *world) watchReach() {
 
 func (r *router) ping(gate reach.Gate) {
 	w, wait, sentS, answered := r.world, r.core.PingWait(gate), r.world.nowS, false
-	var theirs plan.Held
-	r.ask(gate, reach.Wait{LeastS: wait.MostS}, func(m *machine) { theirs = m.held }, func(ok bool, found reach.Symptom) {
+	r.ask(gate, reach.Wait{LeastS: wait.MostS}, func(*machine) {}, func(ok bool, found reach.Symptom) {
 		if answered = true; ok {
 			r.core.Ponged(gate, w.nowS-sentS)
-			if !w.policy.NoGossip && attempt.Behind(r.held.Version(), theirs.Version()) {
-				r.accept(theirs)
-			}
 		} else if found == reach.DialRefused {
 			r.core.Avoid(w.nowS, gate, found)
 		}

@@ -165,10 +165,11 @@ func newWorld(s *scenario.Scenario, run record.Run, profiles [larkspur.PoolCount
 	w.facility, w.meter = facility.New(0, site), facility.NewMeter(s.Seed, site.MeterDelayS)
 	w.buildMachines()
 	for index := range s.Fleet.Routers {
-		r := &router{node: w.addNode(), index: index, name: fmt.Sprint("router-", index)}
+		r := &router{fed: fed{node: w.addNode()}, index: index, name: fmt.Sprint("router-", index)}
 		w.routers = append(w.routers, r)
 		w.startRouter(r)
 	}
+	w.linkNeighbours()
 	w.buildControl()
 	return w
 }

@@ -6,6 +6,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -61,8 +62,8 @@ type Options struct {
 // Feed is the gate's connection to the controllers.
 type Feed interface {
 	View() *feed.View
-	Export() []byte
-	Accept(exported []byte) error
+	Neighbours(list func() []io.Writer)
+	Hear(from io.Writer, note []byte)
 	Declare(plan.Gate)
 	ReportNow()
 }
@@ -175,7 +176,8 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g.life = life
 	var running sync.WaitGroup
-	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle}
+	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
+	controllers.Neighbours(server.Neighbours)
 	running.Go(func() { server.Serve(life, listener) })
 	running.Go(func() { g.Clock.Every(life, core.TickS, g.tick) })
 	for _, in := range g.instances {
@@ -207,8 +209,8 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		_ = stream.Send(g.vote(message))
 	case *gatelink.Lease:
 		g.leases.serve(stream, message)
-	case *gatelink.Gossip:
-		g.gossip(stream, message)
+	case *gatelink.Ping:
+		_ = stream.Send(message)
 	}
 }
 

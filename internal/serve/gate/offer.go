@@ -39,26 +39,7 @@ func (g *Gate) hold(offer *attempt.Offer) (*run, attempt.Reply) {
 		r, reply = g.instances[offer.Index].offer(offer, view)
 	}
 	reply.Draining = g.draining.Load()
-	reply.PlanVersion = view.Held.Version()
-	if attempt.Behind(offer.PlanVersion, reply.PlanVersion) {
-		reply.Plan = g.feed.Export()
-	}
 	return r, reply
-}
-
-// gossip takes a router's plan or, if it sent none, offers it a newer one.
-func (g *Gate) gossip(stream *gatelink.Stream, theirs *gatelink.Gossip) {
-	if len(theirs.Plan) > 0 {
-		if err := g.feed.Accept(theirs.Plan); err != nil {
-			g.Log.Warn("a router passed on a bad plan", "error", err)
-		}
-		return
-	}
-	own := gatelink.Gossip{Version: g.feed.View().Held.Version()}
-	if attempt.Behind(theirs.Version, own.Version) {
-		own.Plan = g.feed.Export()
-	}
-	_ = stream.Send(&own) // the router asks again
 }
 
 // serveAttach sends the rest of an answer that another stream started.

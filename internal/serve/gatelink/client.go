@@ -30,6 +30,8 @@ const forgetS = 60.0
 type Client struct {
 	// GaveUp, if set before any link is made, is called when one has been closed because its gate fell silent.
 	GaveUp func(reach.Gate)
+	// Noted, if set before any link is made, takes the gates' notes.
+	Noted NoteHandler
 
 	identity *pki.Identity
 	dialer   *net.Dialer
@@ -192,7 +194,7 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 		tcp.Close()
 		return nil, err
 	}
-	l := newLink(conn, nil)
+	l := newLink(conn, nil, c.Noted)
 	go func() {
 		if l.read(); l.silenced.Load() && c.GaveUp != nil {
 			c.GaveUp(gate)

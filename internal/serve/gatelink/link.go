@@ -50,6 +50,9 @@ type link struct {
 	spooler socket.Spooler
 	// handle serves the streams that the peer opens. It is nil at a router.
 	handle func(*Stream)
+	noted  NoteHandler
+	// serial is its place among this node's links, in order of their making.
+	serial uint64
 	// heard and heardStrain are set by what arrives, until the next tick.
 	heard, heardStrain atomic.Bool
 	// pressed is set while this end is under pressure, and peerPressed while the other has said that it is.
@@ -73,8 +76,8 @@ type link struct {
 	wrote, asked bool
 }
 
-func newLink(conn net.Conn, handle func(*Stream)) *link {
-	l := &link{conn: conn, handle: handle, streams: map[uint32]*Stream{}}
+func newLink(conn net.Conn, handle func(*Stream), noted NoteHandler) *link {
+	l := &link{conn: conn, handle: handle, noted: noted, streams: map[uint32]*Stream{}}
 	l.liveness.AtGate = handle != nil
 	if spooler, ok := socket.Beneath(conn).(socket.Spooler); ok {
 		l.spooler = spooler
@@ -101,7 +104,7 @@ func (l *link) open() (*Stream, error) {
 		return nil, net.ErrClosed
 	}
 	l.lastID++
-	for l.streams[l.lastID] != nil { // the numbers wrap around
+	for l.streams[l.lastID] != nil || l.lastID == noteStream { // the numbers wrap around
 		l.lastID++
 	}
 	l.asked = true
@@ -202,6 +205,8 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 	switch {
 	case op > opPressure || count < 0 || count > gateWindowBytes:
 		return errProtocol
+	case op == opData && id == noteStream:
+		return l.readNote(reader, count)
 	case op == opData:
 		return l.readData(reader, s, count)
 	case op == opPulse && count > 0:

@@ -153,7 +153,7 @@ func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
 	for hurried, wantTicks := range map[bool]int{true: 3, false: 5} {
 		near, far := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
-		l := newLink(near, nil)
+		l := newLink(near, nil, nil)
 		for _, closed := range []bool{true, false} {
 			stream, err := l.open()
 			require.NoError(t, err)
@@ -172,7 +172,7 @@ func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
 func TestWhatManyStreamsQueueLeavesInOneWrite(t *testing.T) {
 	const streams, data = 20, "token"
 	near, far := net.Pipe()
-	l := newLink(near, nil)
+	l := newLink(near, nil, nil)
 	defer l.close()
 	l.send(opPulse, 0, 0, nil)
 	written := make([]byte, readBufferBytes)
@@ -200,7 +200,7 @@ func FuzzLinkSurvivesAnyBytes(f *testing.F) {
 			_, _ = far.Write(data)
 			far.Close()
 		}()
-		l := newLink(near, func(s *Stream) { _, _ = s.Receive() })
+		l := newLink(near, func(s *Stream) { _, _ = s.Receive() }, nil)
 		l.read()
 		assert.True(t, l.isClosed())
 	})

@@ -6,7 +6,9 @@
 //	Attach → Attached, then Events... or Failure
 //	Claim  → Claimed
 //	Lease  → Leased
-//	Gossip → Gossip
+//	Ping   → Ping
+//
+// Either end may also send notes, which belong to no stream.
 package gatelink
 
 import (
@@ -15,7 +17,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -26,7 +27,7 @@ type Message any
 var messages = []reflect.Type{
 	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Offer](), reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
 	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
-	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Gossip](),
+	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 }
 
 type kind byte
@@ -102,8 +103,5 @@ type Lease struct {
 // Leased answers a Lease.
 type Leased struct{ OK bool }
 
-// Gossip has the version of its sender's plan, and the plan itself if the other end is known to be behind.
-type Gossip struct {
-	Version plan.Version
-	Plan    []byte
-}
+// Ping shows that a gate answers.
+type Ping struct{}

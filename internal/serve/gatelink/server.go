@@ -23,6 +23,8 @@ type Server struct {
 	Log      *slog.Logger
 	// Handle serves one stream, on a goroutine of its own. The stream is closed when it returns.
 	Handle func(*Stream)
+	// Noted, if set, takes the routers' notes.
+	Noted NoteHandler
 
 	links links
 }
@@ -51,7 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 }
 
 func (s *Server) serveLink(ctx context.Context, conn *tls.Conn) {
-	l := newLink(conn, s.Handle)
+	l := newLink(conn, s.Handle, s.Noted)
 	defer l.close()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	guest := lobby.Shared().Enter(conn)

@@ -85,6 +85,7 @@ func countOf(set bool) int {
 type links struct {
 	mu      sync.Mutex
 	open    map[*link]struct{}
+	made    uint64
 	stopped bool
 }
 
@@ -100,7 +101,8 @@ func (s *links) add(l *link) error {
 	if s.open == nil {
 		s.open = map[*link]struct{}{}
 	}
-	s.open[l] = struct{}{}
+	s.made++
+	s.open[l], l.serial = struct{}{}, s.made
 	return nil
 }
 

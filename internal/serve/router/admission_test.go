@@ -215,25 +215,6 @@ func (s *site) onlyLargeOn(machine int, flexToSmall float64) *plan.Plan {
 	return p
 }
 
-func TestARouterWithNoPlanLearnsItFromAGate(t *testing.T) {
-	s := newSite(t, layout{machines: 4})
-	for _, m := range s.machines {
-		m.feed.hold(s.onlyLargeOn(2, 0))
-	}
-	for range 8 {
-		s.send(ask{}).requireWhole(t, answerTokens)
-	}
-	assert.EqualValues(t, 8, s.machines[2].large.starts.Load())
-	assert.NotNil(t, s.routers[0].feed.View().Held.Plan)
-}
-
-func TestAGateWithNoPlanLearnsItFromARouter(t *testing.T) {
-	s := newSite(t, layout{machines: 2})
-	s.routers[0].feed.hold(s.onlyLargeOn(1, 0))
-	s.send(ask{}).requireWhole(t, answerTokens)
-	s.await("the plan", func() bool { return s.machines[1].feed.View().Held.Plan != nil })
-}
-
 func TestClosedInstancesTakeWhatTheOpenOnesCannot(t *testing.T) {
 	s := newSite(t, layout{machines: 2, maxRunning: 3})
 	for _, f := range []*fakeFeed{s.routers[0].feed, s.machines[0].feed, s.machines[1].feed} {

@@ -64,27 +64,7 @@ func (c *call) offer() func(nowS float64) {
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
 	c.rt.metrics.offers.Inc()
-	c.rt.swapPlans(c.ctx, c.Gate, &reply)
 	return func(nowS float64) { c.Replied(nowS, &reply) }
-}
-
-// swapPlans gives the newer plan to whichever of the router and a gate has missed it.
-func (rt *Router) swapPlans(ctx context.Context, gate reach.Gate, reply *attempt.Reply) {
-	if reply.Plan != nil {
-		if err := rt.feed.Accept(reply.Plan); err != nil {
-			rt.Log.Warn("a gate passed on a bad plan", "gate", gate.Name, "error", err)
-		}
-		return
-	}
-	if !attempt.Behind(reply.PlanVersion, rt.feed.View().Held.Version()) {
-		return
-	}
-	ctx, cancel := rt.Strain.WithTimeout(ctx, reach.PromptS)
-	defer cancel()
-	if stream, err := rt.links.Open(ctx, gate); err == nil {
-		_ = stream.Send(&gatelink.Gossip{Plan: rt.feed.Export()}) // the next offer tries again
-		stream.Close()
-	}
 }
 
 func (c *call) attach() func(nowS float64) {
@@ -154,16 +134,11 @@ func (rt *Router) ping(ctx context.Context, gate reach.Gate, wait reach.Wait) {
 	avoid := func(found reach.Symptom) { rt.decide(func(nowS float64) { rt.core.Avoid(nowS, gate, found) }) }
 	stopLate := context.AfterFunc(due, func() { avoid(reach.NoReply) })
 	sentS := rt.Clock.NowS()
-	// A plan sends no offers across a partition between controllers, so only pings can bring the other side's.
-	var theirs gatelink.Gossip
-	stream, err := rt.links.Call(ctx, gate, &gatelink.Gossip{Version: rt.feed.View().Held.Version()}, &theirs)
+	stream, err := rt.links.Call(ctx, gate, &gatelink.Ping{}, &gatelink.Ping{})
 	switch prompt := stopLate(); {
 	case err == nil:
 		stream.Close()
 		rt.decide(func(nowS float64) { rt.core.Ponged(gate, nowS-sentS) })
-		if len(theirs.Plan) > 0 {
-			rt.swapPlans(ctx, gate, &attempt.Reply{Plan: theirs.Plan})
-		}
 	case prompt && symptomOf(err) == reach.DialRefused:
 		avoid(reach.DialRefused)
 	case prompt:

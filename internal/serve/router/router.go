@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -64,8 +65,8 @@ type Options struct {
 // Feed is the router's connection to the controllers.
 type Feed interface {
 	View() *feed.View
-	Export() []byte
-	Accept(exported []byte) error
+	Neighbours(list func() []io.Writer)
+	Hear(from io.Writer, note []byte)
 }
 
 // Router is the HTTP side of a site.
@@ -128,7 +129,10 @@ func (rt *Router) SetClasses(classes fleet.Classes) {
 }
 
 // Follow sets where plans come from.
-func (rt *Router) Follow(controllers Feed) { rt.feed = controllers }
+func (rt *Router) Follow(controllers Feed) {
+	rt.feed, rt.links.Noted = controllers, controllers.Hear
+	controllers.Neighbours(rt.links.Neighbours)
+}
 
 // Ready says why the router should get no requests, or returns nil.
 func (rt *Router) Ready() error {

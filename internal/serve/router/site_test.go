@@ -3,8 +3,8 @@ package router_test
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -311,7 +311,7 @@ func (l *trackingListener) breakConnections() {
 	}
 }
 
-// fakeFeed holds what a test puts in it, and the plans that peers pass on.
+// fakeFeed holds what a test puts in it.
 type fakeFeed struct {
 	clock clock.Clock
 	mu    sync.Mutex
@@ -344,14 +344,5 @@ func (f *fakeFeed) View() *feed.View { return f.view.Load() }
 func (*fakeFeed) Declare(plan.Gate)  {}
 func (*fakeFeed) ReportNow()         {}
 
-func (f *fakeFeed) Export() []byte {
-	exported, _ := json.Marshal(f.View().Held.Plan)
-	return exported
-}
-
-func (f *fakeFeed) Accept(exported []byte) error {
-	var p plan.Plan
-	err := json.Unmarshal(exported, &p)
-	f.hold(&p)
-	return err
-}
+func (*fakeFeed) Neighbours(func() []io.Writer) {}
+func (*fakeFeed) Hear(io.Writer, []byte)        {}

@@ -1,0 +1,211 @@
+package feed
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/core/detour"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// noticeableS is how long a detour lasts before operators are told of it. It outlasts a move to another hub.
+const noticeableS = 2.0
+
+// detourProblem is what status says of a node on a detour.
+const detourProblem = "no controller answers directly, so reports and plans go by way of other nodes"
+
+// ask goes to a neighbour in each period that a node's own stream does not work.
+type ask struct {
+	Holds   plan.Version
+	Follows bool
+	// Gate is a gate's name, and Declared the digest of its declaration, for a router to find its seat by.
+	Gate     string `cbor:",omitempty"`
+	Declared digest
+}
+
+// answer comes back, behind any newer plan.
+type answer struct {
+	Hops int
+	// Unlisted asks a gate to enclose its declaration.
+	Unlisted bool
+}
+
+// detours is the shell around a node's detour.Route. Its peers write notes.
+type detours struct {
+	mu         sync.Mutex
+	route      detour.Route[io.Writer]
+	neighbours func() []io.Writer
+	// followers are owed the next plan.
+	followers map[io.Writer]ask
+	unlisted  bool
+	// streamedAtS is when the node last had no use for a neighbour.
+	streamedAtS float64
+}
+
+// Neighbours says where to send notes when the node's own stream does not work. Those that come back go to Hear.
+func (n *Node) Neighbours(list func() []io.Writer) {
+	n.detours.mu.Lock()
+	defer n.detours.mu.Unlock()
+	n.detours.neighbours = list
+}
+
+// takeFromHub tells the route of each plan that comes on the node's own stream.
+func (n *Node) takeFromHub(k kind, payload []byte, from *link) error {
+	if version, ageS, err := peekPlan(payload); k == kindPlan && err == nil && ageS < QuietS {
+		n.detours.mu.Lock()
+		n.detours.route.Streamed(n.Clock.NowS(), version, n.View().Held.Version(), from.unheardS())
+		n.detours.mu.Unlock()
+	}
+	return n.take(k, payload, &from.ahead)
+}
+
+// detoured reports whether the node has gone by a neighbour for long enough to say so.
+func (d *detours) detoured(nowS float64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, found := d.route.Via(nowS); !found {
+		d.streamedAtS = nowS
+	}
+	return nowS-d.streamedAtS > noticeableS
+}
+
+// askAround sends the notes that go with one report.
+func (n *Node) askAround(nowS float64, cover *envelope) {
+	d := &n.detours
+	connected := n.uplink.current.Load().standing() != standingDead
+	d.mu.Lock()
+	asks, unlisted := d.route.Asks(nowS, connected, d.neighbours), d.unlisted
+	d.mu.Unlock()
+	if len(asks) == 0 {
+		return
+	}
+	asked, enclosed := ask{Holds: n.View().Held.Version()}, letter{Report: *cover}
+	if gate := n.declared.Load(); gate != nil {
+		asked.Gate, asked.Declared = gate.Name, sha256.Sum256(encode(gate.Gate))
+		if unlisted {
+			enclosed.Declared = &gate.Gate
+		}
+	}
+	signed := sync.OnceValue(func() []byte { return enclosed.sign(n.trust) })
+	for _, next := range asks {
+		var note []byte
+		if next.Report {
+			note = appendFrame(note, kindLetter, []byte{detour.MostHops}, signed())
+		}
+		asked.Follows = next.Follows
+		tell(next.To, appendFrame(note, kindAsk, encode(asked)))
+	}
+}
+
+// tell ignores a note that is dropped, since the next period brings another.
+func tell(to io.Writer, note []byte) { _, _ = to.Write(note) }
+
+// Hear takes a neighbour's note.
+func (n *Node) Hear(from io.Writer, note []byte) {
+	frames, ahead := bufio.NewReaderSize(bytes.NewReader(note), frameHeaderBytes), &preamble{}
+	for {
+		k, payload, err := readFrame(frames, len(note))
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		if err == nil {
+			err = n.takeFromNeighbour(k, payload, from, ahead)
+		}
+		if err != nil {
+			n.Log.Warn("ignoring a bad note from another node", "error", err)
+			return
+		}
+	}
+}
+
+func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *preamble) error {
+	switch k {
+	case kindLetter:
+		n.passOn(payload, from)
+	case kindAsk:
+		asked, err := decode[ask](payload)
+		if err == nil {
+			n.answer(from, asked)
+		}
+		return err
+	case kindAnswer:
+		answered, err := decode[answer](payload)
+		if err == nil {
+			n.takeAnswer(from, answered)
+		}
+		return err
+	case kindSeat, kindPlan:
+		return n.take(k, payload, ahead)
+	default: // a frame from a later release
+	}
+	return nil
+}
+
+// passOn sends another node's letter toward the leader. Its first byte is the hops that it has left.
+func (n *Node) passOn(payload []byte, from io.Writer) {
+	if len(payload) == 0 {
+		return
+	}
+	hopsLeft, signed := min(payload[0], detour.MostHops), payload[1:]
+	n.uplink.send(appendFrame(nil, kindLetter, signed))
+	n.detours.mu.Lock()
+	via, found := n.detours.route.Via(n.Clock.NowS())
+	n.detours.mu.Unlock()
+	if found && via != from && hopsLeft > 1 {
+		tell(via, appendFrame(nil, kindLetter, []byte{hopsLeft - 1}, signed))
+	}
+}
+
+func (n *Node) answer(to io.Writer, asked ask) {
+	d := &n.detours
+	d.mu.Lock()
+	view := n.View()
+	answered := answer{Hops: d.route.Hops(n.Clock.NowS())}
+	if asked.Follows {
+		d.followers[to] = asked
+	}
+	d.mu.Unlock()
+	var note []byte
+	if member := view.roster.member(asked.Gate); member != nil && sha256.Sum256(encode(member.Gate)) == asked.Declared {
+		note = appendFrame(note, kindSeat, encode(view.roster.Seat(*member)))
+	} else {
+		answered.Unlisted = true
+	}
+	if view.Held.Version().Compare(asked.Holds) > 0 {
+		note = n.appendPlan(note, view)
+	}
+	tell(to, appendFrame(note, kindAnswer, encode(answered)))
+}
+
+func (n *Node) takeAnswer(from io.Writer, answered answer) {
+	d, nowS := &n.detours, n.Clock.NowS()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.route.Answered(nowS, from, max(answered.Hops, 0)) {
+		n.ReportNow()
+	}
+	if via, found := d.route.Via(nowS); !found || via == from {
+		d.unlisted = answered.Unlisted
+	}
+}
+
+// tellFollowers gives a new plan to the neighbours that have asked for it.
+func (n *Node) tellFollowers() {
+	d := &n.detours
+	d.mu.Lock()
+	followers := d.followers
+	if len(followers) == 0 {
+		d.mu.Unlock()
+		return
+	}
+	d.followers = map[io.Writer]ask{}
+	d.mu.Unlock()
+	for to, asked := range followers {
+		asked.Follows = false
+		n.answer(to, asked)
+	}
+}

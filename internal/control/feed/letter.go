@@ -1,0 +1,61 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// letter is a report that other nodes carry to a hub. Its author signs it, so that they cannot speak in its name.
+type letter struct {
+	Report envelope
+	// Declared is enclosed while the roster lacks it.
+	Declared *plan.Gate `cbor:",omitempty"`
+}
+
+type signedLetter struct {
+	_             struct{} `cbor:",toarray"`
+	Proof, Letter []byte
+}
+
+func (l *letter) sign(author trust) []byte {
+	body := encode(l)
+	return encode(signedLetter{Proof: author.prove(body), Letter: body})
+}
+
+// takeLetter passes a letter up as if its author had streamed it.
+func (h *Hub) takeLetter(payload []byte) error {
+	signed, err := decode[signedLetter](payload)
+	if err != nil {
+		return err
+	}
+	opened, err := decode[letter](signed.Letter)
+	if err != nil {
+		return err
+	}
+	cover := opened.Report
+	if opened.Declared == nil && h.batcher.seen(&cover) {
+		return nil // a copy is not worth checking
+	}
+	author := pki.Peer{Role: pki.Gate, Name: cover.Name}
+	if cover.Router {
+		author.Role = pki.Router
+	}
+	if author.Name == "" {
+		return errors.New("it names no author")
+	}
+	if err := h.trust.checkFrom(author, signed.Letter, signed.Proof); err != nil {
+		return fmt.Errorf("it is not signed by %s: %w", author, err)
+	}
+	if err := h.reportFrom(author, []envelope{cover}); err != nil || opened.Declared == nil {
+		return err
+	}
+	gate := declared{*opened.Declared, cover.Boot}
+	if err := checkOwnDeclaration(author, []declared{gate}); err != nil {
+		return err
+	}
+	h.batcher.declare(gate)
+	return nil
+}
