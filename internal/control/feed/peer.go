@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -44,6 +45,8 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.HangUp(conn) })
 
+	guest := lobby.Shared().Enter(conn)
+	defer guest.Leave()
 	p := &peer{stream: newStream(conn, h.Clock), hub: h, stale: newSignal()}
 	err := conn.SetDeadline(time.Now().Add(handshakePatience(h.Clock)))
 	if err = cmp.Or(err, conn.HandshakeContext(ctx)); err != nil {
@@ -54,6 +57,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 		h.Enrol(ctx, conn)
 		return
 	}
+	guest.Leave()
 	greeted, err := p.greet(conn)
 	if err != nil {
 		p.logEnd("turned away a feed stream", err)
