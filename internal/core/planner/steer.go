@@ -200,7 +200,9 @@ func (p *Planner) marginKW(cutKW, sinceS, margin float64) float64 {
 	}
 	noiseKW := p.noiseKW()
 	wholeKW := max(margin*cutKW, noiseMargin*noiseKW)
-	earlyKW := min(max(2*noiseKW-(1-deadlineShare)*cutKW, 0), wholeKW)
+	// Dips reach three times the noise, and a tenth of a small cut does not cover them.
+	earlyKW := max(3*noiseKW-(1-deadlineShare)*cutKW, 0)
+	wholeKW = max(wholeKW, earlyKW)
 	// A burst of long prompts wakes instances faster than the loops can answer.
 	burstKW := holdSpreads*p.outlook.noiseKW - (1-deadlineShare)*cutKW
 	return max(earlyKW+(wholeKW-earlyKW)*min(max(sinceS/settlingS-0.5, 0), 1), burstKW)
