@@ -134,7 +134,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 		s.pool = p.poolNamed(request.Recovery.Pool)
 	} else if s.flexible() {
 		// The plan may come from another config, so it only chooses among this one's pools.
-		if move := p.held.Move(nowS, request.Class.Name); p.flexDraw(request) < move.Share && request.Class.Allows(move.To) {
+		if move := p.held.Move(nowS, request.Class.Name); p.flexDraw(request) < move.ShareOf(s.expect.Profile.Tier) && request.Class.Allows(move.To) {
 			s.pool = p.poolNamed(move.To)
 		}
 	}

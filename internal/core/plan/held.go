@@ -1,7 +1,5 @@
 package plan
 
-import "cmp"
-
 // StaleS is the age at which a plan's short-lived roles stop making sense. It
 // outlasts an election, so a change of leader does not show.
 const StaleS = 2.0
@@ -68,8 +66,7 @@ func (h Held) Move(nowS float64, class string) Move {
 		return Move{}
 	default:
 		earlier, later, share := h.Plan.Schedule.at(h.scheduleS(nowS))
-		from, to := earlier.Moves[class], later.Moves[class]
-		return Move{To: cmp.Or(from.To, to.To), Share: from.Share + share*(to.Share-from.Share)}
+		return earlier.Moves[class].toward(later.Moves[class], share)
 	}
 }
 

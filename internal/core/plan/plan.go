@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
@@ -79,6 +80,25 @@ type Move struct {
 
 	To    fleet.Pool
 	Share float64
+	// ByTier, if set, divides that share among the tiers, so that the requests which save most power move first.
+	ByTier []float32
+}
+
+// ShareOf is the share of a tier's requests that move.
+func (m Move) ShareOf(tier estimate.Tier) float64 {
+	if int(tier) < len(m.ByTier) {
+		return float64(m.ByTier[tier])
+	}
+	return m.Share
+}
+
+// toward is the move that lies a part of the way to another.
+func (m Move) toward(next Move, part float64) Move {
+	between := Move{To: cmp.Or(m.To, next.To), Share: m.Share + part*(next.Share-m.Share)}
+	for tier := range estimate.Tier(max(len(m.ByTier), len(next.ByTier))) {
+		between.ByTier = append(between.ByTier, float32(m.ShareOf(tier)+part*(next.ShareOf(tier)-m.ShareOf(tier))))
+	}
+	return between
 }
 
 // PoolPlan is the part of a plan that concerns one pool.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -39,7 +40,7 @@ func (p *Planner) named(m moves) (named plan.Moves) {
 			if named == nil {
 				named = plan.Moves{}
 			}
-			named[p.settings.Classes[class].Name] = plan.Move{To: p.pools[moved.To].name, Share: moved.Share}
+			named[p.settings.Classes[class].Name] = plan.Move{To: p.pools[moved.To].name, Share: moved.Share, ByTier: p.byTier(class, moved.Share)}
 		}
 	}
 	return named
@@ -60,19 +61,44 @@ type allocation struct {
 }
 
 func (p *Planner) demand(id int, m moves) demand {
-	d := make(demand, len(p.classes))
+	d := make(demand, len(p.classes)*estimate.TierCount)
 	for at, c := range p.classes {
 		var moved move
 		if at < len(m) {
 			moved = m[at]
 		}
-		if c.pools[0] == id {
-			d[at] = 1 - moved.Share
-		} else if moved.To == id {
-			d[at] = moved.Share
+		if c.pools[0] != id && moved.To != id {
+			continue
+		}
+		for tier, share := range p.byTier(at, moved.Share) {
+			if c.pools[0] == id {
+				share = 1 - share
+			}
+			d[at*estimate.TierCount+tier] = float64(share)
 		}
 	}
 	return d
+}
+
+// byTier divides a share of a class's requests among its tiers, those that run longest first.
+func (p *Planner) byTier(class int, share float64) []float32 {
+	shares := make([]float32, estimate.TierCount)
+	if share <= 0 {
+		return shares
+	}
+	var requests [estimate.TierCount]float64
+	left := 0.0
+	for _, f := range p.traffic.Flows {
+		if int(f.ID.Class()) == class {
+			requests[f.ID.Tier()] = f.Requests
+			left += share * f.Requests
+		}
+	}
+	for tier := estimate.TierCount - 1; tier >= 0 && left > 0; tier-- {
+		shares[tier] = float32(min(left/requests[tier], 1))
+		left -= requests[tier]
+	}
+	return shares
 }
 
 func (p *Planner) allocate(m moves, count func(*pool) int) allocation {

@@ -22,13 +22,17 @@ type readiness struct {
 	kw float64
 	// dipKW is the margin that the offer's own wander has proved to need, which on a small site is several percent.
 	dipKW float64
+	// ahead is the share of flexible requests that move outside a command.
+	ahead float64
 }
 
 // normal is the allocation when no command is in force.
 func (p *Planner) normal() allocation {
 	r := &p.readiness
 	if r.Saved == 0 {
-		return p.everything()
+		a := p.everything()
+		a.moves = p.ahead()
+		return a
 	}
 	fewest := p.fewest(nil)
 	least := p.allocate(nil, func(pool *pool) int {
@@ -46,6 +50,17 @@ func (p *Planner) normal() allocation {
 		}
 	}
 	return a
+}
+
+// ahead is the flexible work that moves outside a command.
+func (p *Planner) ahead() moves {
+	m := make(moves, len(p.classes))
+	for at, c := range p.classes {
+		if len(c.pools) > 1 {
+			m[at] = move{c.pools[1], p.readiness.ahead}
+		}
+	}
+	return m
 }
 
 // followCommitment is called with each new outlook outside a command.
@@ -67,6 +82,13 @@ func (p *Planner) followCommitment(elapsedS float64) {
 	}
 	spareKW -= o.noiseKW + r.dipKW
 	if spanKW := p.settledKW(p.everything()) - leastKW; spanKW > 0 {
-		r.Saved = min(max(r.Saved+spareKW/spanKW*min(elapsedS/readyS, 1), 0), 1)
+		step := spareKW / spanKW * min(elapsedS/readyS, 1)
+		if r.Saved == 0 {
+			const aheadPerStep = 0.05
+			r.ahead = min(max(r.ahead-aheadPerStep*step, 0), p.settings.FlexAheadShare)
+		}
+		if r.ahead == 0 {
+			r.Saved = min(max(r.Saved+step, 0), 1)
+		}
 	}
 }

@@ -49,7 +49,7 @@ func (s *split) gather(p *pool, d demand) {
 	quickTokens := p.quickTokens()
 	s.spread = s.all.plus(load{prefillTokens: p.traffic.returningTokens(d)}, 1)
 	for _, f := range p.traffic.Flows {
-		share, t := d[f.ID.Class()]/p.traffic.SpanS, &s.tiers[f.ID.Tier()]
+		share, t := d.share(f.ID)/p.traffic.SpanS, &s.tiers[f.ID.Tier()]
 		if !(share*f.Requests > 0) {
 			continue
 		}

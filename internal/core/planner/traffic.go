@@ -228,7 +228,7 @@ func (f *flow) refresh(spanS float64) {
 	}
 }
 
-// demand is the share of each class's requests that a pool gets.
+// demand is the share of each flow's requests that a pool gets.
 type demand []float64
 
 func (d demand) times(factor float64) demand {
@@ -239,13 +239,13 @@ func (d demand) times(factor float64) demand {
 	return d
 }
 
-func (d demand) share(f report.Flow) float64 { return d[f.Class()] }
+func (d demand) share(f report.Flow) float64 { return d[int(f.Class())*estimate.TierCount+int(f.Tier())] }
 
 // load is what a demand brings while its answers have had the time to make withinTokens, which may be infinite.
 func (t *traffic) load(d demand, withinTokens float64) (total load) {
 	perS := 1 / t.SpanS
 	for _, f := range t.Flows {
-		if share := d[f.ID.Class()]; share > 0 && f.Requests > 0 {
+		if share := d.share(f.ID); share > 0 && f.Requests > 0 {
 			tokens := f.Requests * min(f.answers.Lived(withinTokens), f.answers.MeanTokens)
 			heldTokens := f.PromptTokens/f.Requests + min(f.answers.MeanAgeTokens, withinTokens/2)
 			total.add(&load{perS * f.Requests, perS * f.PrefillTokens, perS * f.Positions, perS * f.Stalls, perS * tokens, perS * (tokens * heldTokens)}, share)
@@ -259,8 +259,12 @@ func (t *traffic) settled(d demand) load { return t.load(d, math.Inf(1)) }
 // burstTokens is the standard deviation of a demand's prompt tokens in one second.
 func (t *traffic) burstTokens(d demand) float64 {
 	variance := 0.0
-	for class, share := range d {
-		variance += share * t.Bursts[class].Variance
+	shares := make([]ratio, len(t.Bursts))
+	for _, f := range t.Flows {
+		shares[f.ID.Class()].add(d.share(f.ID)*f.PrefillTokens, f.PrefillTokens)
+	}
+	for class := range shares {
+		variance += shares[class].value() * t.Bursts[class].Variance
 	}
 	return math.Sqrt(variance)
 }
@@ -273,7 +277,7 @@ func (t *traffic) clumping(d demand) float64 {
 // returningTokens is how many prompt tokens a second are cached only because conversations come home.
 func (t *traffic) returningTokens(d demand) (perS float64) {
 	for _, f := range t.Flows {
-		perS += d[f.ID.Class()] * f.ReturningTokens / max(t.SpanS, 1e-9)
+		perS += d.share(f.ID) * f.ReturningTokens / max(t.SpanS, 1e-9)
 	}
 	return perS
 }
@@ -282,7 +286,7 @@ func (t *traffic) returningTokens(d demand) (perS float64) {
 func (t *traffic) meanAgeTokens(d demand) float64 {
 	var age ratio
 	for _, f := range t.Flows {
-		tokens := d[f.ID.Class()] * f.Requests * f.answers.MeanTokens
+		tokens := d.share(f.ID) * f.Requests * f.answers.MeanTokens
 		age.add(tokens*f.answers.MeanAgeTokens, tokens)
 	}
 	return age.value()
