@@ -23,7 +23,7 @@ import (
 func cutPlan(slots int) *plan.Plan {
 	random := rand.New(rand.NewPCG(1, 2))
 	p := &plan.Plan{
-		Version: plan.Version{Epoch: 3, Term: 2, Seq: 1}, Numbering: 5, Moves: plan.Moves{"flex": {To: fleet.Small, Share: 0.37}}, Pools: map[fleet.Pool]plan.PoolPlan{},
+		Version: plan.Version{Epoch: 3, Term: 2, Seq: 1}, Numbering: 5, Moves: plan.Moves{"flex": {To: fleet.Small, Share: 0.37, ByTier: []float32{0, 0.5, 1}}}, Pools: map[fleet.Pool]plan.PoolPlan{},
 		Cut: &plan.Cut{CommandID: "cut", LeftS: 99.5, ReleaseS: 60},
 		Schedule: &plan.Schedule{
 			Stages: []plan.Stage{{AtS: 1, CommandID: "cut", Open: []float32{1, 0.3}}}, Starts: []plan.Start{{CommandID: "cut", BaselineKW: 9}},
