@@ -68,14 +68,12 @@ func (s *Server) tryLeader(ctx context.Context, r *http.Request, body []byte) (*
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if leader != s.cfg.Ledger.Name() {
-		go func() { // A paused leader never answers.
-			for ctx.Err() == nil && s.cfg.Ledger.Leader() == leader {
-				time.Sleep(s.cfg.Ledger.RetryPause())
-			}
-			cancel()
-		}()
-	}
+	go func() { // A leader that is paused, or whose disk hangs, never answers.
+		for ctx.Err() == nil && s.cfg.Ledger.Leader() == leader {
+			time.Sleep(s.cfg.Ledger.RetryPause())
+		}
+		cancel()
+	}()
 	return s.ask(ctx, leader, r, body)
 }
 

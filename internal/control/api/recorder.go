@@ -156,6 +156,18 @@ func (s *Server) observe() {
 	}
 }
 
+// keepRecord stores the record as it grows, until ctx ends. It leaves a slow disk mostly free for commands.
+func (s *Server) keepRecord(ctx context.Context) {
+	const slowPeriod = 15 * time.Second
+	var storedAt time.Time
+	s.cfg.Clock.Every(ctx, storePeriodS, func() {
+		if !s.cfg.Ledger.Slow() || time.Since(storedAt) > slowPeriod {
+			s.storeRecord(ctx)
+			storedAt = time.Now()
+		}
+	})
+}
+
 // storeRecord replicates what recent commands need and the ledger lacks. That
 // includes what this controller read from the meter before it came to lead.
 func (s *Server) storeRecord(ctx context.Context) {

@@ -59,6 +59,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
 	s.now = cfg.Ledger.Now
 	s.Warn(cfg.Ledger.WrongClock)
+	s.Warn(cfg.Ledger.SlowDisks)
 	s.route("POST /v1/curtailments", auth.Command, Endpoint(s.postCurtailment))
 	s.route("DELETE /v1/curtailments/{id}", auth.Command, Endpoint(s.deleteCurtailment))
 	s.route("POST /v1/cordons", auth.Command, Endpoint(s.postCordon))
@@ -87,9 +88,14 @@ func (s *Server) ToLeader(pattern string, handler http.Handler) {
 	}))
 }
 
-// confirm returns nil if this controller leads, and its record has all that has happened.
+// confirm returns nil if this controller leads. Its record then has all that has happened, unless its disk is slow.
 func (s *Server) confirm(ctx context.Context) error {
-	s.advance(ctx)
+	const patience = 500 * time.Millisecond
+	if !s.cfg.Ledger.Slow() {
+		recording, cancel := context.WithTimeout(ctx, patience)
+		s.advance(recording)
+		cancel()
+	}
 	return s.cfg.Ledger.Confirm(ctx)
 }
 
@@ -121,7 +127,7 @@ func (s *Server) Run(ctx context.Context) {
 	running.Go(func() { _ = calls.Serve(s.cfg.Ledger.Calls()) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, advancePeriodS, func() { s.advance(ctx) }) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, plan.PeriodS, s.observe) })
-	s.cfg.Clock.Every(ctx, storePeriodS, func() { s.storeRecord(ctx) })
+	s.keepRecord(ctx)
 	_ = calls.Close()
 	s.peers.CloseIdleConnections()
 	running.Wait()

@@ -41,7 +41,7 @@ type Status struct {
 }
 
 func (s *Server) getStatus(r *http.Request) (int, any, error) {
-	if err := s.confirm(r.Context()); err != nil {
+	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		if account := s.cfg.Site.Account(); account.Leaderless {
 			return http.StatusOK, s.describe(account), nil
 		}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -22,6 +23,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/control/power"
 )
+
+// diskProbePeriod is real time, since disks do not follow the site's clock.
+const diskProbePeriod = 4 * time.Second
 
 // Listeners are plain TCP listeners, which Run closes. A relay has no Raft.
 type Listeners struct {
@@ -137,7 +141,7 @@ func openLedger(n *node.Node, dataDir string, listener net.Listener) (*ledger.Le
 		members = append(members, member.Name)
 	}
 	commands, err := ledger.Open(ledger.Config{
-		Name: n.Name, Members: members, Dir: dataDir, Clock: n.Clock, Boot: clock.Boot, Log: n.Log,
+		Name: n.Name, Members: members, Dir: dataDir, Clock: n.Clock, Boot: clock.Boot, Log: n.Log, ProbePeriod: diskProbePeriod,
 		Listener: tls.NewListener(listener, n.Identity.ServerConfig(pki.Controller)),
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			member, err := n.Config.Controller(name)

@@ -102,8 +102,8 @@ func (a archive) with(cfg Config, rows contents) (archive, error) {
 }
 
 func (a archive) withPacked(cfg Config, h header, packed io.Reader) (_ archive, err error) {
-	if cfg.diskFault != nil {
-		if err := cfg.diskFault(); err != nil {
+	if cfg.DiskFault != nil {
+		if err := cfg.DiskFault(); err != nil {
 			return a, err
 		}
 	}

@@ -58,7 +58,7 @@ func (c *cluster) config(name string) Config {
 	return Config{
 		Name: name, Members: c.names, Dir: filepath.Join(c.root, name), Dial: c.Dialer(name),
 		Clock: skewed, Boot: c.boot, Log: slog.New(slog.DiscardHandler), unguarded: c.unguarded,
-		diskFault: func() error {
+		DiskFault: func() error {
 			if _, full := c.fullDisks.Load(name); full {
 				return syscall.ENOSPC
 			}

@@ -48,6 +48,7 @@ func (s *store) setAside(cause error, names ...string) error {
 	if err != nil {
 		return err
 	}
+	s.aside.Store(&aside)
 	s.cfg.Log.Error("the ledger is damaged, and will be mended", "error", cause, "kept_in", aside)
 	err = os.WriteFile(filepath.Join(aside, "cause.txt"), []byte(cause.Error()+"\n"), 0o600)
 	for _, name := range names {
@@ -74,22 +75,31 @@ func (s *store) startOver(cause error) error {
 	return errors.Join(os.MkdirAll(s.snapshots.dir, 0o700), s.replace())
 }
 
+// watchAside notices files that were set aside before, and that a person has removed them, until ctx ends.
+func (s *store) watchAside(ctx context.Context) {
+	for more := true; more; more = pause(ctx, time.Second/2) {
+		known := s.aside.Load()
+		entries, _ := os.ReadDir(s.cfg.Dir) // Writes report a directory that cannot be used.
+		var aside *string
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), asidePrefix) {
+				aside = new(filepath.Join(s.cfg.Dir, entry.Name()))
+			}
+		}
+		s.aside.CompareAndSwap(known, aside)
+	}
+}
+
 // damage describes what the store has found, until a person removes the files that were set aside.
 func (s *store) damage() string {
-	entries, _ := os.ReadDir(s.cfg.Dir) // Writes report a directory that cannot be used.
-	var aside string
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), asidePrefix) {
-			aside = filepath.Join(s.cfg.Dir, entry.Name())
-		}
-	}
+	aside := s.aside.Load()
 	switch unmended := s.unmended.Load(); {
 	case unmended != nil:
 		return fmt.Sprintf("cannot mend its files yet (%v); a restart copies the others' data", *unmended)
 	case s.number(keyMending) != 0:
 		return "found its data damaged, and has yet to copy the others'"
-	case aside != "":
-		return "found damage and has mended it: check its disk, then remove " + aside
+	case aside != nil:
+		return "found damage and has mended it: check its disk, then remove " + *aside
 	}
 	return ""
 }
@@ -98,8 +108,7 @@ func (s *store) damage() string {
 func (l *Ledger) Damage() error {
 	var found []error
 	for _, name := range l.cfg.Members {
-		heard, _ := l.peers.damage.Load(name)
-		text, _ := heard.(string)
+		text := l.peers.lastPosition(name).Damage
 		if name == l.cfg.Name {
 			text = l.store.damage()
 		}

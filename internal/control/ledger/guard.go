@@ -23,6 +23,8 @@ type guard struct {
 	done     <-chan struct{}
 	incoming chan raft.RPC
 	node     atomic.Pointer[raft.Raft]
+	// heartbeat is the one that Raft is handling, if any.
+	heartbeat atomic.Pointer[raft.AppendEntriesRequest]
 
 	mu       sync.Mutex
 	contacts map[string]contact
@@ -46,6 +48,18 @@ func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position,
 
 // Consumer yields the messages that pass the filter.
 func (g *guard) Consumer() <-chan raft.RPC { return g.incoming }
+
+// SetHeartbeatHandler notes each heartbeat for as long as Raft takes over it.
+func (g *guard) SetHeartbeatHandler(handle func(raft.RPC)) {
+	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
+		beat, _ := rpc.Command.(*raft.AppendEntriesRequest)
+		if pending := g.heartbeat.Load(); pending == nil || beat.Term > pending.Term {
+			g.heartbeat.Store(beat)
+			defer g.heartbeat.CompareAndSwap(beat, nil)
+		}
+		handle(rpc)
+	})
+}
 
 func (g *guard) filter() {
 	for {

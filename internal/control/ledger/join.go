@@ -43,6 +43,8 @@ type position struct {
 	// Mending is set while the member has yet to replace data that it found damaged. Damage is what it tells operators.
 	Mending bool   `json:"mending"`
 	Damage  string `json:"damage,omitempty"`
+	// SlowWriteS is how long its writes take, if that is slow.
+	SlowWriteS float64 `json:"slow_write_s,omitempty"`
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
@@ -182,7 +184,7 @@ func (l *Ledger) answer(ctx context.Context, commit bool) position {
 	j := l.joined.Load()
 	committed := commit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
 	p := l.store.position()
-	p.Damage = l.store.damage()
+	p.Damage, p.SlowWriteS = l.store.damage(), l.store.timer.slowness().Seconds()
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}

@@ -34,18 +34,28 @@ func (l *Ledger) ledSince(since time.Time) (Lead, bool) {
 
 // Confirm returns nil if this member led at some moment after the call began,
 // so that its state holds all that was acknowledged before. Otherwise it
-// returns ErrNotLeader.
+// returns ErrNotLeader. It never waits for a disk.
 //
 // Raft's VerifyLeader is not enough: it counts replies to heartbeats that were
 // sent before the call, such as those waiting in a paused leader's sockets.
+// It also queues behind writes, so here it only hurries the next heartbeats.
 func (l *Ledger) Confirm(ctx context.Context) error {
 	began := time.Now()
+	if _, leading := l.Leading(); !leading {
+		return ErrNotLeader
+	}
+	if j := l.joined.Load(); j.prompting.CompareAndSwap(false, true) {
+		go func() {
+			j.raft.VerifyLeader()
+			j.prompting.Store(false)
+		}()
+	}
 	for {
-		if _, leading := l.Leading(); !leading || await(ctx, l.joined.Load().raft.VerifyLeader()) != nil {
-			return ErrNotLeader
-		}
 		if _, led := l.ledSince(began); led {
 			return nil
+		}
+		if _, leading := l.Leading(); !leading || !pause(ctx, time.Millisecond) {
+			return ErrNotLeader
 		}
 	}
 }
@@ -56,6 +66,10 @@ func (l *Ledger) Leader() string {
 	if j == nil {
 		return ""
 	}
+	// Raft names a new leader only once its term is on the disk.
+	if beat := j.guard.heartbeat.Load(); beat != nil && beat.Term >= j.raft.CurrentTerm() {
+		return string(beat.ID)
+	}
 	_, id := j.raft.LeaderWithID()
 	return string(id)
 }
@@ -63,15 +77,12 @@ func (l *Ledger) Leader() string {
 // Absent names the members that this one is not in touch with, and says how many more may fail before there is no quorum.
 // To a leader, a member that has not caught up since it started is absent.
 func (l *Ledger) Absent() (names []string, spare int) {
-	const silence, clockSilence = 500 * time.Millisecond, 2500 * time.Millisecond
+	const silence = 500 * time.Millisecond
 	if lead, leading := l.Leading(); leading {
 		present := l.joined.Load().guard.followers(lead.Term, time.Now().Add(-max(silence, 2*l.cfg.patience())))
 		names = slices.DeleteFunc(l.cfg.others(), func(name string) bool { return slices.Contains(present, name) })
 	} else {
-		c := &l.peers.clocks
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		names = slices.DeleteFunc(l.cfg.others(), func(name string) bool { return time.Since(c.walls[name].takenAt) < clockSilence })
+		names = slices.DeleteFunc(l.cfg.others(), l.peers.clocks.heardLately)
 	}
 	return names, max(len(l.cfg.Members)-len(names)-l.cfg.quorum(), 0)
 }

@@ -46,9 +46,12 @@ type Config struct {
 	Boot func() (id string, uptime time.Duration)
 	Log  *slog.Logger
 
-	// Tests set these.
+	// ProbePeriod, if set, is the longest that the disk goes untimed.
+	ProbePeriod time.Duration
+
+	// Tests set these. DiskFault runs before each write, and may delay or fail it.
 	unguarded bool
-	diskFault func() error
+	DiskFault func() error
 }
 
 // Ledger is one member. It is safe for concurrent use.
@@ -72,6 +75,8 @@ type Ledger struct {
 type joined struct {
 	raft  *raft.Raft
 	guard *guard
+	// prompting is set while Raft has yet to take a request for heartbeats.
+	prompting atomic.Bool
 }
 
 // Open reads the member's directory, creating it if need be, and joins the others in the background.
@@ -92,6 +97,10 @@ func Open(cfg Config) (*Ledger, error) {
 		l.recallTime()
 		l.running.Go(func() { l.keepTime(ctx) })
 	}
+	if cfg.ProbePeriod > 0 {
+		l.running.Go(func() { l.probeDisk(ctx) })
+	}
+	l.running.Go(func() { store.watchAside(ctx) })
 	l.running.Go(l.peers.serve)
 	for _, name := range cfg.others() {
 		l.running.Go(func() { l.readClock(ctx, name) })
@@ -99,6 +108,7 @@ func Open(cfg Config) (*Ledger, error) {
 	l.running.Go(func() {
 		if j := l.join(ctx); j != nil {
 			l.running.Go(func() { l.tend(ctx, j) })
+			l.running.Go(func() { l.yieldWhenSlow(ctx, j) })
 			l.followLeadership(ctx, j)
 		}
 	})
@@ -174,8 +184,12 @@ func (l *Ledger) apply(ctx context.Context, j *joined, entry command.Entry) (com
 	if err != nil {
 		return command.Result{}, fmt.Errorf("%w: %w", command.ErrInvalid, err)
 	}
-	future := j.raft.Apply(data, peerTimeout)
-	switch err := await(ctx, future); {
+	var future raft.ApplyFuture
+	err = await(ctx, futureFunc(func() error {
+		future = j.raft.Apply(data, peerTimeout) // Even to queue it waits for the write in progress.
+		return future.Error()
+	}))
+	switch {
 	case err == nil:
 		answer, _ := future.Response().(applied)
 		return answer.result, answer.err
@@ -185,6 +199,10 @@ func (l *Ledger) apply(ctx context.Context, j *joined, entry command.Entry) (com
 		return command.Result{}, fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 }
+
+type futureFunc func() error
+
+func (f futureFunc) Error() error { return f() }
 
 // await bounds the wait for a future, which Raft's own timeouts do not.
 func await(ctx context.Context, future raft.Future) error {

@@ -45,8 +45,8 @@ type peers struct {
 	answer func(ctx context.Context, commit bool) position
 	calls  *inbox
 	clocks clocks
-	// damage has each member's last word on its disk.
-	damage sync.Map
+	// positions has each member's last answer.
+	positions sync.Map
 	// raft is nil until the member has joined, so until then it answers no Raft message.
 	raft atomic.Pointer[stream]
 }
@@ -121,9 +121,16 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 	_ = conn.SetDeadline(askedAt.Add(peerTimeout))
 	if err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer); err == nil {
 		p.clocks.note(name, answer, askedAt)
-		p.damage.Store(name, answer.Damage)
+		p.positions.Store(name, answer)
 	}
 	return answer, err
+}
+
+// lastPosition is zero for a member that has never answered.
+func (p *peers) lastPosition(name string) position {
+	heard, _ := p.positions.Load(name)
+	last, _ := heard.(position)
+	return last
 }
 
 // transport starts to accept Raft's connections, from members of one generation only.

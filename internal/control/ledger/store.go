@@ -35,6 +35,9 @@ type store struct {
 	failed, unmended atomic.Pointer[error]
 	// suspected asks for a scrub.
 	suspected chan struct{}
+	// aside is the newest directory of damaged files. It is kept here so that nobody who asks waits for the disk.
+	aside atomic.Pointer[string]
+	timer writeTimer
 }
 
 // lockStore returns a store that has read nothing yet. It also checks cfg, and sorts its members.
@@ -147,13 +150,19 @@ func (s *store) StoreLogs(logs []*raft.Log) error {
 	return s.write(func() error { return s.logFile.StoreLogs(logs) })
 }
 
-func (s *store) write(do func() error) (err error) {
-	if s.cfg.diskFault != nil {
-		err = s.cfg.diskFault()
-	}
-	if err == nil {
-		err = do()
-	}
+func (s *store) timed(write func() error) error {
+	return s.timer.time(func() error {
+		if s.cfg.DiskFault != nil {
+			if err := s.cfg.DiskFault(); err != nil {
+				return err
+			}
+		}
+		return write()
+	})
+}
+
+func (s *store) write(do func() error) error {
+	err := s.timed(do)
 	if err != nil && s.failure() == nil {
 		s.cfg.Log.Error("cannot write the ledger", "dir", s.cfg.Dir, "error", err)
 	}

@@ -47,6 +47,14 @@ func (c *clocks) note(name string, p position, askedAt time.Time) {
 	}
 }
 
+// heardLately reports whether a member has answered any of the last few readings of its clock.
+func (c *clocks) heardLately(name string) bool {
+	const silence = 2500 * time.Millisecond
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.walls[name].takenAt) < silence
+}
+
 // wallClocks returns what each member's clock reads now, and the median: with
 // an even number, the earlier. The caller holds the lock.
 func (l *Ledger) wallClocks() (all map[string]time.Time, median time.Time) {

@@ -48,6 +48,11 @@ type Cluster struct {
 	// Told is every Node's.
 	Told atomic.Pointer[[]command.Start]
 
+	// WriteTimes has, for each controller whose disk is slow, the time.Duration that a write takes.
+	WriteTimes sync.Map
+	// ProbePeriod is that of the controllers that start from now on.
+	ProbePeriod time.Duration
+
 	t      *testing.T
 	root   string
 	beside func(context.Context, *Node)
@@ -119,6 +124,7 @@ func (c *Cluster) Start(name string) {
 	var err error
 	n.Ledger, err = ledger.Open(ledger.Config{
 		Name: name, Members: c.Names, Dir: filepath.Join(c.root, name), Listener: c.Listen(name), Dial: c.Dialer(name), Clock: n.Clock, Log: n.Log,
+		ProbePeriod: c.ProbePeriod, DiskFault: func() error { return c.awaitDisk(name) },
 	})
 	require.NoError(c.t, err)
 	n.Server = api.New(api.Config{Ledger: n.Ledger, Site: site{n}, Keys: c.Keys, Clock: n.Clock, Log: n.Log})
@@ -147,6 +153,15 @@ func (c *Cluster) Start(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes[name] = n
+}
+
+func (c *Cluster) awaitDisk(name string) error {
+	for began := time.Now(); c.Node(name) != nil; time.Sleep(10 * time.Millisecond) {
+		if takes, slow := c.WriteTimes.Load(name); !slow || time.Since(began) >= takes.(time.Duration) {
+			break
+		}
+	}
+	return nil
 }
 
 // Node is a running controller, or nil.

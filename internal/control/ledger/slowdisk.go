@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// A Raft leader writes each entry to its own disk before it sends it, and its heartbeats go on meanwhile. So a slow
+// or hung disk delays every command, and deposes nobody. Each member therefore times its writes, and a
+// leader whose write is overdue has another member campaign, without waiting for that write.
+
+// slowWrite is far over what a healthy disk takes for a write's two syncs, and leaves
+// time for an election and a first plan within the 2 s in which a command is acknowledged.
+const slowWrite = 400 * time.Millisecond
+
+// writeTimer knows how long the disk takes.
+type writeTimer struct {
+	mu sync.Mutex
+	// pending has the start of each write in progress, oldest first.
+	pending  []time.Time
+	lastTook time.Duration
+	lastAt   time.Time
+}
+
+func (w *writeTimer) time(write func() error) error {
+	w.mu.Lock()
+	began := time.Now()
+	w.pending = append(w.pending, began)
+	w.mu.Unlock()
+
+	err := write()
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := slices.Index(w.pending, began)
+	w.pending = slices.Delete(w.pending, i, i+1)
+	w.lastTook, w.lastAt = time.Since(began), time.Now()
+	return err
+}
+
+// slowness is how long the last write took, or one in progress has taken so far. It is 0 unless that is slow.
+func (w *writeTimer) slowness() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	took := w.lastTook
+	if len(w.pending) > 0 {
+		took = max(took, time.Since(w.pending[0]))
+	}
+	if took < slowWrite {
+		return 0
+	}
+	return took
+}
+
+func (w *writeTimer) idleFor(span time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.pending) == 0 && time.Since(w.lastAt) >= span
+}
+
+// probeDisk times a write whenever there has been none for a while, so that a slow disk
+// is found before a command needs it, and one that has recovered is trusted again.
+func (l *Ledger) probeDisk(ctx context.Context) {
+	for pause(ctx, l.cfg.ProbePeriod/4) {
+		if l.store.timer.idleFor(l.cfg.ProbePeriod) {
+			_ = l.store.timed(l.store.probe) // Real writes report a disk that fails.
+		}
+	}
+}
+
+// probe syncs twice, as a write to the log does, in a file that has no name.
+func (s *store) probe() error {
+	file, err := os.CreateTemp(s.cfg.Dir, "probe-")
+	if err != nil {
+		return err
+	}
+	err = os.Remove(file.Name())
+	for range 2 {
+		_, writeErr := file.WriteAt([]byte{1}, 0)
+		err = errors.Join(err, writeErr, file.Sync())
+	}
+	return errors.Join(err, file.Close())
+}
+
+// yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
+func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
+	for pause(ctx, slowWrite/8) {
+		took := l.store.timer.slowness()
+		if took == 0 {
+			continue
+		}
+		successor := l.quickSuccessor(j)
+		if successor == "" {
+			continue
+		}
+		// Raft's own transfer would queue behind the write. An election is safe at any time.
+		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(l.cfg.Name)}}
+		err := j.guard.TimeoutNow(raft.ServerID(successor), raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{})
+		l.cfg.Log.Warn("handing leadership over, since this controller's disk is slow",
+			"to", successor, "dir", l.cfg.Dir, "write_s", took.Seconds(), "error", err)
+		pause(ctx, peerTimeout)
+	}
+}
+
+// quickSuccessor names the follower with the longest log, if this member leads and the followers with quick disks make a quorum.
+// With fewer, commands would wait for a slow disk whoever led.
+func (l *Ledger) quickSuccessor(j *joined) string {
+	lead, leading := l.Leading()
+	if !leading {
+		return ""
+	}
+	followers := j.guard.followers(lead.Term, time.Now().Add(-l.cfg.patience()))
+	quick := slices.DeleteFunc(followers, func(name string) bool { return l.peers.lastPosition(name).SlowWriteS > 0 })
+	if len(quick) < l.cfg.quorum() {
+		return ""
+	}
+	return slices.MaxFunc(quick, func(a, b string) int {
+		return cmp.Compare(l.peers.lastPosition(a).Last.Index, l.peers.lastPosition(b).Last.Index)
+	})
+}
+
+// Slow reports whether this member's disk is slow.
+func (l *Ledger) Slow() bool { return l.store.timer.slowness() > 0 }
+
+// SlowDisks names the members whose disks are slow, or returns nil.
+func (l *Ledger) SlowDisks() error {
+	var found []error
+	for _, name := range l.cfg.Members {
+		tookS := l.peers.lastPosition(name).SlowWriteS
+		effect := "it leaves the lead to others"
+		switch {
+		case name == l.cfg.Name:
+			tookS, effect = l.store.timer.slowness().Seconds(), "commands wait for it unless most controllers have quick disks"
+		case !l.peers.clocks.heardLately(name):
+			continue
+		}
+		if tookS > 0 {
+			found = append(found, fmt.Errorf("the disk of controller %s is slow, at %.1f s for a write: %s", name, tookS, effect))
+		}
+	}
+	return errors.Join(found...)
+}
