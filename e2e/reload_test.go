@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"slices"
@@ -49,6 +50,14 @@ func TestTheConfigChangesWithoutARestart(t *testing.T) {
 	assert.Equal(t, http.StatusOK, chat("auto", 5))
 	assert.Equal(t, http.StatusNotFound, chat("flex", 5))
 	assert.Equal(t, http.StatusOK, <-long)
+
+	whole, err := os.ReadFile(cluster.ConfigPath)
+	require.NoError(t, err)
+	firstPart, _, _ := bytes.Cut(whole, []byte("\nplacement:"))
+	require.NoError(t, os.WriteFile(cluster.ConfigPath, append(firstPart, '\n'), 0o600))
+	await("no node takes up a write that stopped", func(s api.Status) bool {
+		return warns("controller-0, controller-1, controller-2, gate-0, gate-1, router-0: the old")(s) && warns("has lost its end")(s)
+	})
 
 	require.NoError(t, os.WriteFile(cluster.ConfigPath, []byte("format: 1\nclases: {}\n"), 0o600))
 	await("every node refuses a bad file", warns("controller-0, controller-1, controller-2, gate-0, gate-1, router-0: the old config stays in force"))

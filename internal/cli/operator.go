@@ -106,16 +106,11 @@ func (o *operator) find(configGiven bool) (urls []string, token string, err erro
 	if len(urls) > 0 {
 		return urls, token, nil
 	}
-	site, err := config.Load(o.configPath)
+	urls, err = config.ControllerURLs(o.configPath)
 	if errors.Is(err, fs.ErrNotExist) && !configGiven {
 		return nil, "", errors.New("say where the site is: --dir for a local cluster, --controllers, or --config")
-	} else if err != nil {
-		return nil, "", err
 	}
-	for _, controller := range site.Controllers {
-		urls = append(urls, controller.URL)
-	}
-	return urls, token, nil
+	return urls, token, err
 }
 
 func findLocal(dir string) (urls []string, token string, err error) {

@@ -6,7 +6,9 @@ package config
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"regexp"
 
@@ -101,9 +103,19 @@ func Default() *Config {
 
 // Load reads and validates the file at path. Relative paths in it count from its directory.
 func Load(path string) (*Config, error) {
-	config := Default()
-	if err := textfile.ReadYAML(path, config); err != nil {
+	file, err := os.Open(path)
+	if err != nil {
 		return nil, err
+	}
+	defer file.Close()
+	return Read(path, file)
+}
+
+// Read is Load, given the file's contents.
+func Read(path string, contents io.Reader) (*Config, error) {
+	config := Default()
+	if err := textfile.DecodeYAML(contents, config); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config.Digest = config.digest()
 	config.complete(filepath.Dir(path))

@@ -1,9 +1,12 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/base/textfile"
 )
 
 // Controller gives the addresses at which other nodes reach one controller.
@@ -24,6 +27,27 @@ func (c *Config) Controller(name string) (Controller, error) {
 		return Controller{}, fmt.Errorf("controllers: none is named %q", name)
 	}
 	return c.Controllers[i], nil
+}
+
+// ControllerURLs reads only what an operator needs of the file at path, so that no other mistake in it stops a command.
+// One usable URL is enough.
+func ControllerURLs(path string) (urls []string, err error) {
+	var controllers []struct{ URL string }
+	if err := textfile.ReadYAMLSection(path, "controllers", &controllers); err != nil {
+		return nil, err
+	}
+	var found problems
+	found.check(len(controllers) > 0, "controllers", "lists none")
+	for i, controller := range controllers {
+		before := len(found)
+		if found.url(fmt.Sprintf("controllers[%d].url", i), controller.URL); len(found) == before {
+			urls = append(urls, controller.URL)
+		}
+	}
+	if urls == nil {
+		return nil, fmt.Errorf("%s: %w", path, errors.Join(found...))
+	}
+	return urls, nil
 }
 
 func (c *Config) validateControllers(found *problems) {

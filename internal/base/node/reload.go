@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -53,7 +52,7 @@ func (n *Node) About() report.About {
 
 // WatchConfig takes up each change to the config file, until ctx ends.
 func (n *Node) WatchConfig(ctx context.Context, role Reloader) {
-	var seen string
+	file := newConfigFile(n.flags.ConfigPath, n.Config)
 	for ticks, settled := time.Tick(reloadPeriod), false; ; {
 		select {
 		case <-ctx.Done():
@@ -62,17 +61,16 @@ func (n *Node) WatchConfig(ctx context.Context, role Reloader) {
 		}
 		// A file that is still being written can be valid, so it must first rest for a period.
 		// One that was refused is tried again, since a profile that it names may follow it.
-		text, _ := os.ReadFile(n.flags.ConfigPath) // Load says why not
-		if string(text) != seen {
-			seen, settled = string(text), false
+		if file.reread() {
+			settled = false
 		} else if !settled {
-			settled = n.reload(role)
+			settled = n.reload(role, file)
 		}
 	}
 }
 
-func (n *Node) reload(role Reloader) (accepted bool) {
-	next, err := config.Load(n.flags.ConfigPath)
+func (n *Node) reload(role Reloader, file *configFile) (accepted bool) {
+	next, err := file.load()
 	changed := err == nil && next.Digest != n.Current().Digest
 	if changed {
 		err = role.Apply(next)
@@ -86,6 +84,7 @@ func (n *Node) reload(role Reloader) (accepted bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil {
+		file.accept(next)
 		if n.reloaded = next; changed {
 			n.Log.Info("config reloaded", "digest", next.Digest)
 		}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/textfile"
+)
+
+// configFile follows the versions of the config file, to tell an edit from a write that has stalled or died.
+type configFile struct {
+	path string
+
+	text []byte
+	info fs.FileInfo
+	err  error
+	// renamed is set if the text came as a new file, and was not written over the last.
+	renamed bool
+
+	accepted []byte
+	// whole has the digests of all that was accepted. To go back to one of them is no accident.
+	whole map[string]bool
+}
+
+func newConfigFile(path string, loaded *config.Config) *configFile {
+	f := &configFile{path: path, whole: map[string]bool{}}
+	f.reread()
+	f.accept(loaded)
+	return f
+}
+
+// reread reports whether the text has changed.
+func (f *configFile) reread() (changed bool) {
+	text, err := os.ReadFile(f.path)
+	info, _ := os.Stat(f.path) // The read says why not.
+	if changed = !bytes.Equal(text, f.text); changed {
+		f.renamed = f.info != nil && info != nil && !os.SameFile(f.info, info)
+	}
+	f.text, f.info, f.err = text, info, err
+	return changed
+}
+
+func (f *configFile) load() (*config.Config, error) {
+	if f.err != nil {
+		return nil, f.err
+	}
+	next, err := config.Read(f.path, bytes.NewReader(f.text))
+	if err == nil && !f.whole[next.Digest] && textfile.CutShort(f.accepted, f.text, f.renamed) {
+		return nil, fmt.Errorf("%s has lost its end, as if a write had stopped; if that is meant, make %q its last line", f.path, textfile.EndMark)
+	}
+	return next, err
+}
+
+func (f *configFile) accept(c *config.Config) { f.accepted, f.whole[c.Digest] = f.text, true }
