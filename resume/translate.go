@@ -3,6 +3,7 @@ package resume
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -57,7 +58,16 @@ func translate(response *http.Response, translator *dialect.Translator) {
 		return
 	}
 	body, _ := io.ReadAll(response.Body) // it is in memory
-	body = translator.Whole(response.StatusCode, body)
+	var problem *chat.Error
+	if response.StatusCode >= http.StatusMultipleChoices {
+		problem = chat.ParseError(response.StatusCode, body)
+	} else if body, problem = translator.Whole(body); problem != nil {
+		response.StatusCode, response.Status = problem.Status, fmt.Sprint(problem.Status, " ", http.StatusText(problem.Status))
+		problem.SetHeaders(response.Header)
+	}
+	if problem != nil {
+		body = translator.ErrorBody(problem)
+	}
 	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 }
 

@@ -144,6 +144,9 @@ func (a *Answer) take(data []byte) error {
 	if err := c.parse(data, a.choices); err != nil {
 		return err
 	}
+	if err := a.checkStops(c); err != nil {
+		return err
+	}
 	a.out.Tokens = a.count(c)
 	if a.kind == callUnstreamed {
 		a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
@@ -170,6 +173,7 @@ func (a *Answer) take(data []byte) error {
 	if a.request.hidesReasoning && c.hideReasoning() {
 		return nil
 	}
+	a.numberToolCalls(c)
 	if a.request.Stream {
 		a.send(c)
 	} else {

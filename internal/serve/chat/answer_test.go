@@ -183,7 +183,8 @@ func TestAResponseThatIsNotStreamedIsAssembled(t *testing.T) {
 			{"id":"b","type":"function","function":{"name":"g","arguments":"{\"y\":2}"}}]}},
 		{"index":1,"logprobs":{"content":[{"token":"b"},{"token":"c"}]},"finish_reason":"stop",
 			"message":{"role":"assistant","reasoning":"hm","content":"a\nb"}}],
-		"usage":{"prompt_tokens":5,"completion_tokens":9,"total_tokens":14,"prompt_tokens_details":{"cached_tokens":4}}}`, string(out.Bytes))
+		"usage":{"completion_tokens_details":{"reasoning_tokens":2},
+			"prompt_tokens":5,"completion_tokens":9,"total_tokens":14,"prompt_tokens_details":{"cached_tokens":4}}}`, string(out.Bytes))
 	again, err := answer.Replay(chat.Progress{})
 	require.NoError(t, err)
 	assert.Equal(t, out.Bytes, again.Bytes)

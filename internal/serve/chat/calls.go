@@ -24,7 +24,9 @@ type call struct {
 	// restarting is set until the client has been told that its reasoning is void.
 	restarting bool
 	joint
-	failure error
+	// toolCalls are each choice's, once any has begun.
+	toolCalls []toolCalls
+	failure   error
 }
 
 func (a *Answer) beginFirstCall() {
@@ -32,6 +34,8 @@ func (a *Answer) beginFirstCall() {
 	thinking := from.ReasoningBytes > 0 && strings.TrimSpace(from.content()) == ""
 	switch {
 	case a.request.Endpoint == Embeddings:
+		a.begin(callUnstreamed, 0)
+	case a.request.detailed && !a.request.Stream: // a stream leaves out the details of tokens whose text was held back
 		a.begin(callUnstreamed, 0)
 	case from.Finished():
 		a.tokensBefore, a.unfinished = from.Tokens, 0

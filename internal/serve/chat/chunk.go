@@ -32,6 +32,8 @@ type item struct {
 	// named says which of reasoningFields hold the reasoning.
 	named          [2]bool
 	role, finishes bool
+	// matched is the string that SGLang says it stopped at.
+	matched string
 	// bare is set for a completion, whose text has no delta around it.
 	bare bool
 	// beyondText is whether there is output other than reasoning and content.
@@ -119,6 +121,8 @@ func (i *item) parse(choice gjson.Result, choices int) error {
 			i.content, i.bare = i.foundText(value), true
 		case "finish_reason":
 			reason = value.Str
+		case "matched_stop":
+			i.matched = value.Str
 		case "logprobs", "token_ids":
 			i.detailed = i.detailed || filled(value)
 		}

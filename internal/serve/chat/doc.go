@@ -1,6 +1,6 @@
 // Package chat is the OpenAI chat wire format, as routers and gates need it.
 //
-// A [Request] is inspected but never re-encoded, so fields that Ebbgate does
+// A [Request] is checked against its endpoint's rule but not re-encoded, so fields that Ebbgate does
 // not know reach the engine byte for byte. An [Answer] turns an engine's output
 // into what the client receives.
 //

@@ -28,7 +28,7 @@ func (c *chunk) learn(data []byte, choices gjson.Result) {
 	} else if !given(counts) {
 		counts = gjson.Result{Index: len(data)}
 	}
-	if only.texts != 1 || !only.produced() || only.detailed || counts.Index < only.textTo {
+	if only.texts != 1 || !only.produced() || only.detailed || only.matched != "" || counts.Index < only.textTo {
 		return
 	}
 	c.pattern = pattern{

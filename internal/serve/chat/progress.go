@@ -62,6 +62,8 @@ type Position struct {
 	// ReasoningBytes and ReasoningSum are of the reasoning since the last of its Restarts.
 	ReasoningBytes, Restarts int
 	ReasoningSum             uint32
+	// ReasoningTokens is how many of the Tokens were reasoning, shown or hidden.
+	ReasoningTokens int
 }
 
 // Progress is how much of an answer its client has. The zero value is none.
@@ -137,15 +139,15 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
-// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and after any reasoning .<bytes>.<sum>.<restarts>.
+// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and after any reasoning .<bytes>.<sum>.<restarts>.<tokens>.
 func appendMark(mark []byte, at Position, origin []byte) []byte {
 	mark = append(append(mark, markVersion...), byte(at.Stage), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.Tokens), 10), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.TextBytes), 10), '.')
 	mark = append(strconv.AppendUint(mark, uint64(at.Sum), 10), '.')
 	mark = append(mark, origin...)
-	if at.ReasoningBytes > 0 || at.Restarts > 0 {
-		for _, number := range [...]int64{int64(at.ReasoningBytes), int64(at.ReasoningSum), int64(at.Restarts)} {
+	if at.ReasoningBytes > 0 || at.Restarts > 0 || at.ReasoningTokens > 0 {
+		for _, number := range [...]int64{int64(at.ReasoningBytes), int64(at.ReasoningSum), int64(at.Restarts), int64(at.ReasoningTokens)} {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
 		}
 	}
@@ -171,7 +173,8 @@ func parseMark(mark string) (Progress, error) {
 	encoded, reasoning, thought := strings.Cut(encoded, ".")
 	plain, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err == nil && thought {
-		_, err = fmt.Sscanf(reasoning, "%d.%d.%d", &p.ReasoningBytes, &p.ReasoningSum, &p.Restarts)
+		// The last number is absent from the marks of release 0.3.0, which a client may hold during an upgrade.
+		_, err = fmt.Sscanf(reasoning+".0", "%d.%d.%d.%d", &p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens)
 	}
 	if err == nil {
 		_, err = fmt.Sscanf(string(plain), originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)
@@ -181,8 +184,8 @@ func parseMark(mark string) (Progress, error) {
 	}
 	p.ID = idPrefix + p.ID
 	known := p.Stage == StageText || p.Stage == StageHeld || p.Stage == StageUnheld || p.Finished()
-	if !known || min(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.Restarts) < 0 ||
-		max(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes) > math.MaxInt32 {
+	if !known || min(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.Restarts, p.ReasoningTokens) < 0 ||
+		max(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.ReasoningTokens) > math.MaxInt32 {
 		return p, errors.New("a value is out of range")
 	}
 	return p, nil

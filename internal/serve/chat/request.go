@@ -36,7 +36,7 @@ var detailFields = []string{"logprobs", "n_probs", "return_token_ids"}
 // Request is a checked request.
 type Request struct {
 	Endpoint Endpoint
-	// Body is the client's JSON, less what it says that it has received.
+	// Body is the client's JSON, less what it says that it has received, and with its instructions where templates read them.
 	Body []byte
 	// Model is the name of the class.
 	Model        string
@@ -61,6 +61,8 @@ type Request struct {
 	Received string
 
 	detailed, hidesReasoning bool
+	// runningUsage is whether each chunk should have the counts so far.
+	runningUsage bool
 	// prefilled is whether the last message is the assistant's.
 	prefilled bool
 	// prompts share the Choices. readsOnly is set for a completion that asks for no token.
@@ -78,6 +80,15 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := Check(e.Rule(), body); err != nil {
+		return nil, err
+	}
+	if e == Chat {
+		body = withPlainMessages(body, top)
+	}
+	if len(body) > MaxBodyBytes {
+		return nil, tooLarge()
+	}
 	request := &Request{
 		Endpoint:     e,
 		prompts:      1,
@@ -85,6 +96,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		Model:        strings.Clone(top["model"].Str),
 		Stream:       top["stream"].Bool(),
 		IncludeUsage: top["stream_options"].Get("include_usage").Bool(),
+		runningUsage: top["stream_options"].Get("continuous_usage_stats").Bool(),
 		Received:     top[ReceivedReasoningField].Str + top[ReceivedField].Str,
 	}
 	if err := top.checkTypes(); err != nil {

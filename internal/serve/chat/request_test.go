@@ -32,16 +32,17 @@ func parse(t testing.TB, text string) *chat.Request {
 
 func TestBadRequestsNameTheirCause(t *testing.T) {
 	for text, cause := range map[string]string{
-		``:                             "malformed JSON",
-		`{"model":"large",}`:           "malformed JSON at byte 18",
-		body("") + "{}":                "malformed JSON",
-		`[]`:                           "JSON object",
-		body(`,"user":"` + "\xff\""):   "UTF-8",
-		`{"messages":[]}`:              "model is required",
-		`{"model":"large"}`:            "messages is required",
-		withMessages(""):               "at least one message",
-		withMessages(`{"content":""}`): "messages[0] must have a role",
-		withMessages(`{"role":"user"},{"role":"user","content":4}`): "messages[1] must have a string",
+		``:                           "malformed JSON",
+		`{"model":"large",}`:         "malformed JSON at byte 18",
+		body("") + "{}":              "malformed JSON",
+		`[]`:                         "JSON object",
+		body(`,"user":"` + "\xff\""): "UTF-8",
+		`{"messages":[]}`:            "model is required",
+		`{"model":"large"}`:          "messages is required",
+		withMessages(""):             "at least one message",
+		withMessages(`{"role":"user","content":"a","content":"b"}`): "messages[0].content appears twice",
+		withMessages(`{"content":""}`):                              "messages[0].role is required",
+		withMessages(`{"role":"user"},{"role":"user","content":4}`): "messages[1].content must be a string",
 		body(`,"model":"small"`):                                    `"model" appears twice`,
 		body(`,"mod\u0065l":"small"`):                               `"model" appears twice`,
 		body(`,"Model":"small"`):                                    `must be spelled "model"`,
@@ -81,11 +82,10 @@ func TestReadBodyHoldsTheSizeLimitWithOrWithoutALength(t *testing.T) {
 func TestPromptEstimate(t *testing.T) {
 	image := `{"type":"image_url","image_url":{"url":"data:image/png;base64,` + strings.Repeat("A", 1<<20) + `"}}`
 	for text, tokens := range map[string]int{
-		withMessages(`{"role":"system","content":"abcd"},{"role":"user","content":"efghi"}`):          3,
-		withMessages(`{"role":"user","content":"\u4e16\u754c\n\n"}`):                                  2,
-		withMessages(`{"role":"user","content":[{"type":"text","text":"abcd"},` + image + `]}`):       1 + chat.MediaPartTokens,
-		withMessages(`{"role":"user","content":"` + strings.Repeat("x", 400) + `","content":"abcd"}`): 101,
-		body(`,"tools":["` + strings.Repeat("x", 394) + `"]`):                                         100,
+		withMessages(`{"role":"system","content":"abcd"},{"role":"user","content":"efghi"}`):    3,
+		withMessages(`{"role":"user","content":"\u4e16\u754c\n\n"}`):                            2,
+		withMessages(`{"role":"user","content":[{"type":"text","text":"abcd"},` + image + `]}`): 1 + chat.MediaPartTokens,
+		body(`,"tools":["` + strings.Repeat("x", 394) + `"]`):                                   100,
 		"\ufeff" + body(""): 1,
 	} {
 		assert.Equal(t, tokens, parse(t, text).PromptTokens, "%.120s", text)

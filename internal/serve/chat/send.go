@@ -44,7 +44,7 @@ func (a *Answer) send(c *chunk) {
 	if a.restarting && (first == nil || first.produced() || first.finishes) {
 		a.restartReasoning()
 	}
-	data := a.compose(c.choices, c.extra)
+	data := a.compose(c.choices, a.appendCounts(c))
 	switch {
 	case first == nil:
 		a.hold(data, a.tailStage())
@@ -63,7 +63,7 @@ func (a *Answer) send(c *chunk) {
 
 func (a *Answer) restartReasoning() {
 	a.restarting, a.reasoning = false, nil
-	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.Tokens = 0, 0, 0
+	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens = 0, 0, 0, 0
 	a.at.Restarts++
 	a.sendEvent(a.composeDelta("", restartMember))
 }
@@ -88,7 +88,7 @@ func (a *Answer) sendText(data []byte, first *item) {
 	}
 	start := len(a.text)
 	a.text, a.out.Text = append(a.text, first.content...), append(a.out.Text, first.content...)
-	a.at.Stage, a.at.Tokens = StageText, a.firstChoiceTokens()
+	a.at.Stage, a.at.Tokens, a.at.ReasoningTokens = StageText, a.firstChoiceTokens(), a.reasoningTokens()
 	a.at.TextBytes, a.at.Sum = len(a.text), checksum(a.at.Sum, a.text[start:])
 	a.keptBytes += len(first.reasoning) + len(first.content)
 	a.sendEvent(data)
@@ -121,7 +121,7 @@ func (a *Answer) openStage() Stage {
 }
 
 func (a *Answer) hold(data []byte, stage Stage) {
-	a.tail = append(a.tail, a.keep(data, Position{Stage: stage, Tokens: a.Tokens()}))
+	a.tail = append(a.tail, a.keep(data, Position{Stage: stage, Tokens: a.Tokens(), ReasoningTokens: a.reasoningTokens()}))
 }
 
 // release sends what the tail has gained. Only now are its positions known, since text may have overtaken it.
@@ -132,6 +132,7 @@ func (a *Answer) release() {
 			at = a.tail[a.released-1].at
 		}
 		at.Stage, at.Tokens, at.Sum = next.at.Stage, next.at.Tokens, checksum(at.Sum, next.data)
+		at.ReasoningTokens = next.at.ReasoningTokens
 		next.at, a.inTail = at, true
 		a.emit(next.data, at)
 	}

@@ -7,14 +7,22 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 )
+
+// PromptTokensField is on the first chunks of a stream that asks for usage. It is the
+// prompt's length by the engine's count, or by Ebbgate's estimate until the engine gives one.
+const PromptTokensField = "ebbgate_prompt_tokens"
 
 // tally counts an answer's tokens.
 type tally struct {
 	tokensBefore int // produced by earlier runs
 	tokensHere   int
 	firstHere    int // of the first choice
-	enginePrompt int // as this run's engine counts it, so with the text that it continues
+	// reasoningHere is the engine's count if it gives one, and otherwise the tokens of the chunks that held reasoning.
+	reasoningHere int
+	toldPrompt    int // the last value of PromptTokensField
+	enginePrompt  int // as this run's engine counts it, so with the text that it continues
 	// usageDetails and timings are the engine's last words on the run.
 	usageDetails, timings        string
 	closedTokens, finishedTokens int
@@ -89,7 +97,41 @@ func (a *Answer) count(c *chunk) int {
 	if len(c.items) == 0 {
 		a.closing = slices.Clone(c.extra)
 	}
-	return max(0, a.tokensHere-before)
+	tokens := max(0, a.tokensHere-before)
+	a.countReasoning(c, tokens)
+	return tokens
+}
+
+// countReasoning takes a chunk of so many tokens into the count of reasoning.
+func (a *Answer) countReasoning(c *chunk, tokens int) {
+	if slices.ContainsFunc(c.items, func(i item) bool { return i.reasoning != "" }) {
+		a.reasoningHere += tokens
+	}
+	// The engine's own count also has the tags around the reasoning. It stops changing once text has come.
+	if a.reasoningHere == 0 && a.kind != callReasoning || len(a.text) > 0 || a.choices > 1 {
+		return
+	}
+	if counted := ReasoningTokens(c.usage); counted > 0 {
+		a.reasoningHere = counted
+	}
+}
+
+// ReasoningTokens reads a usage's count of reasoning, by vLLM's name or SGLang's. It is 0 if there is none.
+func ReasoningTokens(usage gjson.Result) int {
+	return max(tokenCount(usage.Get("completion_tokens_details.reasoning_tokens")), tokenCount(usage.Get("reasoning_tokens")))
+}
+
+// reasoningTokens is how many of the answer's Tokens are reasoning, over all its runs.
+func (a *Answer) reasoningTokens() int {
+	switch {
+	case a.tokensBefore == 0:
+		return a.reasoningHere
+	case a.kind == callText: // what this run labels as reasoning is text, or is dropped
+		return a.from.ReasoningTokens
+	case a.kind == callOthers:
+		return a.at.ReasoningTokens + a.reasoningHere
+	}
+	return a.from.ReasoningTokens + a.reasoningHere
 }
 
 // countPrompts returns the count of several prompts so far. A choice's chunk counts only its own prompt.
@@ -103,20 +145,57 @@ func (a *Answer) countPrompts(c *chunk, prompt int) int {
 	return a.enginePrompt
 }
 
-// appendUsage appends the usage member of the whole answer, after a comma.
-func (a *Answer) appendUsage(extra []byte) []byte {
-	extra = append(extra, `,"usage":{`...)
-	extra = appendMember(extra, `"prompt_tokens"`, strconv.Itoa(a.PromptTokens()))
-	extra = appendMember(extra, `"completion_tokens"`, strconv.Itoa(a.Tokens()))
-	extra = appendMember(extra, `"total_tokens"`, strconv.Itoa(a.PromptTokens()+a.Tokens()))
-	if a.tokensBefore > 0 { // the engine's details would describe only the last run
-		return append(extra, '}')
+// appendCounts returns a streamed chunk's extra members, with the counts that its client asked for.
+func (a *Answer) appendCounts(c *chunk) []byte {
+	extra := slices.Clip(c.extra) // the next chunk may use it again
+	opening := len(a.text)+len(a.reasoning)+len(a.tail) == 0
+	if opening && a.request.IncludeUsage && a.toldPrompt != a.PromptTokens() {
+		a.toldPrompt = a.PromptTokens()
+		extra = strconv.AppendInt(append(extra, `,"`+PromptTokensField+`":`...), int64(a.toldPrompt), 10)
 	}
-	extra = appendMembers(extra, gjson.Parse(a.usageDetails), func(name string) bool {
+	if a.request.runningUsage {
+		extra = append(a.appendTotals(append(extra, `,"usage":{`...)), '}')
+	}
+	return extra
+}
+
+func (a *Answer) appendTotals(usage []byte) []byte {
+	usage = appendMember(usage, `"prompt_tokens"`, strconv.Itoa(a.PromptTokens()))
+	usage = appendMember(usage, `"completion_tokens"`, strconv.Itoa(a.Tokens()))
+	return appendMember(usage, `"total_tokens"`, strconv.Itoa(a.PromptTokens()+a.Tokens()))
+}
+
+// appendUsage appends the usage member of the whole answer, after a comma. Its details are the last
+// engine's, corrected for the earlier runs that the engine took for part of its prompt.
+func (a *Answer) appendUsage(extra []byte) []byte {
+	details := gjson.Parse(a.usageDetails)
+	usage := appendMembers(a.appendTotals([]byte("{")), details, func(name string) bool {
 		return name != "prompt_tokens" && name != "completion_tokens" && name != "total_tokens"
 	})
-	extra = append(extra, '}')
-	if a.timings != "" {
+	usage = append(usage, '}')
+	set := func(path string, tokens int) { usage, _ = sjson.SetBytes(usage, path, tokens) } // the paths are well formed
+
+	cached, known := a.CachedTokens()
+	cached = min(cached, a.PromptTokens())
+	if known {
+		set("prompt_tokens_details.cached_tokens", cached)
+	}
+	const created = "prompt_tokens_details.created_cache_tokens"
+	if tokenCount(details.Get(created)) > a.PromptTokens()-cached {
+		set(created, a.PromptTokens()-cached)
+	}
+	reasoning := a.reasoningTokens()
+	if a.tokensBefore == 0 {
+		reasoning = cmp.Or(ReasoningTokens(details), reasoning)
+	}
+	if reasoning > 0 || ReasoningTokens(details) > 0 {
+		set("completion_tokens_details.reasoning_tokens", reasoning)
+	}
+	if given(details.Get("reasoning_tokens")) {
+		set("reasoning_tokens", reasoning)
+	}
+	extra = append(append(extra, `,"usage":`...), usage...)
+	if a.timings != "" && a.tokensBefore == 0 { // they describe one run
 		extra = appendMember(extra, `"timings"`, a.timings)
 	}
 	return extra

@@ -1,35 +1,46 @@
 // Package dialect translates OpenAI's Responses API and Anthropic's Messages API to
 // chat and back. It works at the edge, so that admission and failover know only chat.
+//
+// Each API's rule, in its _rules.go file, gives every field's fate. The readers see only requests that have passed it.
 package dialect
 
 import (
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
 // The paths that are translated.
 const (
 	ResponsesPath = "/v1/responses"
 	MessagesPath  = "/v1/messages"
+	// CountPath is answered with the length of the prompt, which Whole takes from a chat response's usage.
+	CountPath = MessagesPath + "/count_tokens"
 )
 
 // dialect is one API's side of one exchange.
 type dialect interface {
+	rule() *fields.Rule
 	// request writes the chat request for the API's own.
-	request(top chat.Fields, to *request) *chat.Error
+	request(top chat.Fields, to *request) *fields.Problem
 	errorBody(err *chat.Error) any
+	// fits reports whether the API can give a call just as the model wrote it.
+	fits(call *block) bool
 	// whole is the body of a response that is not streamed.
 	whole(r *reply) any
 
 	// These write a stream's events. Blocks come one at a time, and the last of the reply's is the open one.
 	begin(r *reply)
 	open(r *reply, b *block)
-	add(r *reply, b *block, text string, logprobs []any)
+	add(r *reply, b *block, text string, scores logprobs)
 	shut(r *reply, b *block)
 	end(r *reply)
+	keepAlive(r *reply)
 	fail(r *reply, err *chat.Error)
 }
 
@@ -37,6 +48,8 @@ type dialect interface {
 type Translator struct {
 	dialect dialect
 	reply   reply
+	// quietSince is when the stream's events paused, or zero while they flow. beatAt is the last heartbeat in that pause.
+	quietSince, beatAt time.Time
 }
 
 // For returns a Translator for a request to path or below it, or nil if that API needs none.
@@ -45,10 +58,13 @@ func For(path string) *Translator {
 	case strings.HasPrefix(path+"/", ResponsesPath+"/"):
 		return &Translator{dialect: &responses{}}
 	case strings.HasPrefix(path+"/", MessagesPath+"/"):
-		return &Translator{dialect: messages{}}
+		return &Translator{dialect: &messages{counts: path == CountPath}}
 	}
 	return nil
 }
+
+// Rule says what becomes of each field of the API's requests.
+func (t *Translator) Rule() *fields.Rule { return t.dialect.rule() }
 
 // Request returns the chat request that asks for the same. Fields that the API does not have pass unchanged, as in chat.
 func (t *Translator) Request(body []byte) ([]byte, *chat.Error) {
@@ -56,52 +72,56 @@ func (t *Translator) Request(body []byte) ([]byte, *chat.Error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range []string{"n", "n_cmpl", chat.ReceivedField} {
-		if top[name].Exists() {
-			return nil, chat.Invalid(name, "%s is not part of this API", name)
-		}
-	}
-	to := newRequest(top, len(body))
-	if err := t.dialect.request(top, to); err != nil {
+	if err := chat.Check(t.Rule(), body); err != nil {
 		return nil, err
 	}
-	t.reply.keptBytes = len(top["instructions"].Raw) + len(top["tools"].Raw) + len(top["metadata"].Raw) + len(top["text"].Raw) // a response may repeat them
-	return to.finish(), nil
+	to := newRequest(top)
+	if problem := t.dialect.request(top, to); problem != nil {
+		return nil, chat.Rejection(problem)
+	}
+	t.reply.tools = to.names()
+	for name := range repeatedFields {
+		t.reply.keptBytes += len(top[name].Raw)
+	}
+	translated, problem := to.finish(t.Rule(), len(body))
+	return translated, chat.Rejection(problem)
 }
 
-// Whole translates a chat response that is not a stream.
-func (t *Translator) Whole(status int, body []byte) []byte {
-	if status >= 300 {
-		return append(encode(nil, t.dialect.errorBody(chat.ParseError(status, body))), '\n')
-	}
+// Whole translates a chat response that is not a stream. It returns an error in place of an answer that the API cannot give.
+func (t *Translator) Whole(body []byte) ([]byte, *chat.Error) {
 	r := &t.reply
 	r.take(silent{t.dialect}, gjson.ParseBytes(body), "message")
-	r.finish(silent{t.dialect})
-	return append(encode(nil, t.dialect.whole(r)), '\n')
+	if err := r.finish(silent{t.dialect}); err != nil {
+		return nil, err
+	}
+	return append(encode(nil, t.dialect.whole(r)), '\n'), nil
+}
+
+// ErrorBody is the body of a response that is an error.
+func (t *Translator) ErrorBody(err *chat.Error) []byte {
+	return append(encode(nil, t.dialect.errorBody(err)), '\n')
+}
+
+// WriteError sends err as the whole response, in the words of the API at path.
+func WriteError(w http.ResponseWriter, path string, err *chat.Error) {
+	translator := For(path)
+	if translator == nil {
+		err.Write(w)
+		return
+	}
+	err.SetHeaders(w.Header())
+	w.WriteHeader(err.Status)
+	_, _ = w.Write(translator.ErrorBody(err)) // the client has gone: nobody is left to tell
 }
 
 // silent reads a whole response as a stream of one chunk, and writes no events.
 type silent struct{ dialect }
 
-func (silent) begin(*reply)                      {}
-func (silent) open(*reply, *block)               {}
-func (silent) add(*reply, *block, string, []any) {}
-func (silent) shut(*reply, *block)               {}
-func (silent) end(*reply)                        {}
-
-// event translates the data of a chat stream's next event. The result is valid until the next call.
-func (t *Translator) event(data []byte) []byte {
-	r := &t.reply
-	r.out = r.out[:0]
-	if string(data) == chat.Done {
-		r.finish(t.dialect)
-		return r.out
-	}
-	if failed := r.take(t.dialect, gjson.ParseBytes(data), "delta"); failed {
-		t.dialect.fail(r, chat.ParseError(0, data))
-	}
-	return r.out
-}
+func (silent) begin(*reply)                         {}
+func (silent) open(*reply, *block)                  {}
+func (silent) add(*reply, *block, string, logprobs) {}
+func (silent) shut(*reply, *block)                  {}
+func (silent) end(*reply)                           {}
 
 // KeptBytes is about what the Translator holds of the answer.
 func (t *Translator) KeptBytes() int { return t.reply.keptBytes }

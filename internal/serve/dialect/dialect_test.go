@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
@@ -44,6 +45,7 @@ func TestAConversationBecomesChat(t *testing.T) {
 	for path, body := range map[string]string{dialect.ResponsesPath: responsesRequest, dialect.MessagesPath: messagesRequest} {
 		got, err := dialect.For(path).Request([]byte("\ufeff" + body))
 		require.Nil(t, err)
+		got, _ = sjson.DeleteBytes(got, "chat_template_kwargs") // Messages switches thinking off
 		assert.JSONEq(t, chatRequest, strings.Replace(string(got), `"name":"output"`, `"name":"x"`, 1), path)
 		assert.Contains(t, string(got), "18446744073709551615")
 	}
@@ -67,13 +69,13 @@ func TestErrorsNameTheAPIsOwnField(t *testing.T) {
 			`"input":[{"id":"msg_1"}]`: "input[0].id", `"input":[{"role":"tool","content":""}]`: "input[0].role", `"input":"a","n":2`: "n",
 			`"input":"a","tools":[{"type":"web_search"}]`: "tools[0].type", `"input":"a","max_output_tokens":0`: "max_output_tokens",
 			`"input":[{"role":"user","content":[{"type":"input_file","file_id":"f"}]}]`: "input[0].content[0].file_id",
-			`"input":[{"type":"function_call","name":"f"}]`:                             "input[0].call_id",
+			`"input":[{"type":"function_call","name":"f","arguments":""}]`:              "input[0].call_id",
 		},
 		dialect.MessagesPath: {
 			`"max_tokens":1`: "messages", user + `7}]`: "messages[0].content", user + `"a"}],"container":"c"`: "container",
-			user + `[{"type":"image","source":{"type":"file"}}]}]`:                       "messages[0].content[0].source",
+			user + `[{"type":"image","source":{"type":"file"}}]}]`:                       "messages[0].content[0].source.type",
 			user + `[{"type":"tool_result","tool_use_id":"c","content":[{"type":7}]}]}]`: "messages[0].content[0].content[0].type",
-			user + `"a"}],"tools":[{"type":"bash_20250124","name":"bash"}]`:              "tools[0].type",
+			user + `"a"}],"tools":[{"type":"web_search_20250305","name":"s"}]`:           "tools[0].type",
 		},
 	} {
 		for members, param := range cases {
@@ -159,7 +161,7 @@ func TestAStreamBecomesMessages(t *testing.T) {
 
 func TestAFailedStreamEndsInAnErrorThatClientsRaise(t *testing.T) {
 	for _, path := range []string{dialect.ResponsesPath, dialect.MessagesPath} {
-		last := translateStream(t, path, chunk(`"content":"a"`, open)+string(chat.Failed("gone").Event())).Get("@reverse.0")
+		last := translateStream(t, path, chunk(`"content":"a"`, open)+string(chat.Failed("gone").Event())).Get(`#(type=="error")`)
 		assert.Equal(t, `["error","gone","answer_failed"]`, last.Get("[type,error.message,error.code]").Raw)
 	}
 }

@@ -5,17 +5,29 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// signature stands where Anthropic signs thinking. Clients send back only thinking that has one.
-const signature = "unsigned"
+// FinishReasonField gives the engine's own finish reason, beside a stop_reason of max_tokens that only stands in for it.
+const FinishReasonField = "ebbgate_finish_reason"
+
+// messages is Anthropic's Messages API.
+type messages struct {
+	// counts is set for count_tokens.
+	counts        bool
+	hidesThinking bool
+	stopSequences gjson.Result
+}
 
 var deltaHeads = [...]string{
-	reasoningBlock: `"type":"thinking_delta","thinking":`, textBlock: `"type":"text_delta","text":`, callBlock: `"type":"input_json_delta","partial_json":`,
+	reasoningBlock: `"type":"thinking_delta","thinking":`,
+	textBlock:      `"type":"text_delta","text":`,
+	refusalBlock:   `"type":"text_delta","text":`,
+	callBlock:      `"type":"input_json_delta","partial_json":`,
 }
 
 var errorTypes = map[int]string{
@@ -24,87 +36,128 @@ var errorTypes = map[int]string{
 	http.StatusTooManyRequests: "overloaded_error", http.StatusServiceUnavailable: "overloaded_error",
 }
 
-func (messages) errorBody(err *chat.Error) any {
-	kind := "invalid_request_error"
+func (*messages) errorBody(err *chat.Error) any {
+	kind, message := "invalid_request_error", err.Message
 	if err.Status >= http.StatusInternalServerError {
 		kind = "api_error"
 	}
-	return object{"type": "error", "error": object{"type": cmp.Or(errorTypes[err.Status], kind), "message": err.Message, "code": err.Code}}
+	if err.Code == chat.CodePastContext { // Anthropic's words, at which Claude Code shortens its conversation
+		message = "prompt is too long: " + message
+	}
+	return object{"type": "error", "error": object{"type": cmp.Or(errorTypes[err.Status], kind), "message": message, "code": err.Code}}
 }
 
-func (messages) whole(r *reply) any {
+// fits is false for arguments that are not an object. Streamed as they are, clients would parse as much as they could and run that.
+func (*messages) fits(call *block) bool { return isObject(call.text) }
+
+func (d *messages) whole(r *reply) any {
+	if d.counts {
+		return object{"input_tokens": r.promptTokens}
+	}
+	message := d.message(r)
+	d.addStop(r, message)
+	return message
+}
+
+func (d *messages) message(r *reply) object {
 	blocks := make([]object, len(r.blocks))
 	for index, b := range r.blocks {
-		blocks[index] = contentBlock(b, string(b.text))
+		blocks[index] = d.contentBlock(b, true)
 	}
-	reason, sequence := stop(r)
 	return object{
 		"id": "msg_" + r.id, "type": "message", "role": "assistant", "model": r.model, "content": blocks,
-		"stop_reason": orNull(reason), "stop_sequence": orNull(sequence), "usage": usage(r),
+		"stop_reason": nil, "stop_sequence": nil, "usage": usage(r.counts()),
 	}
 }
 
-func contentBlock(b *block, text string) object {
+// contentBlock is a block as it begins, or once it is done.
+func (d *messages) contentBlock(b *block, done bool) object {
+	text := ""
+	if done && !d.hides(b) {
+		text = string(b.text)
+	}
 	switch b.kind {
 	case reasoningBlock:
-		return object{"type": "thinking", "thinking": text, "signature": signature}
-	case textBlock:
-		return object{"type": "text", "text": text}
-	default:
-		if !json.Valid([]byte(text)) || !gjson.Parse(text).IsObject() { // as when max_tokens cuts a call short
-			text = "{}"
+		thinking := object{"type": "thinking", "thinking": text, "signature": ""}
+		if done {
+			thinking["signature"] = d.signature(b)
 		}
-		return object{"type": "tool_use", "id": b.callID, "name": b.name, "input": json.RawMessage(text)}
+		return thinking
+	case callBlock:
+		call := object{"type": "tool_use", "id": b.callID, "name": b.tool.name, "input": json.RawMessage(cmp.Or(text, "{}"))}
+		if b.tool.group != "" {
+			call["toolset_name"] = b.tool.group
+		}
+		return call
+	default:
+		return object{"type": "text", "text": text}
 	}
 }
 
-func stop(r *reply) (reason, sequence string) {
-	switch {
-	case r.finishReason == "":
-		return "", ""
-	case r.finishReason == "length":
-		return "max_tokens", ""
-	case r.finishReason == "content_filter":
-		return "refusal", ""
-	case len(r.calls) > 0:
-		return "tool_use", ""
-	case r.stopSequence != "":
-		return "stop_sequence", r.stopSequence
+func (d *messages) hides(b *block) bool { return d.hidesThinking && b.kind == reasoningBlock }
+
+// signature is never empty, since clients send back only thinking that has one.
+func (d *messages) signature(b *block) string {
+	if d.hidesThinking || b.void {
+		return seal(b)
 	}
-	return "end_turn", ""
+	return "unsigned"
+}
+
+func (d *messages) addStop(r *reply, to object) {
+	asked := func(sequence gjson.Result) bool { return sequence.Str == r.stopSequence }
+	refuses := func(b *block) bool { return b.kind == refusalBlock }
+	to["stop_reason"], to["stop_sequence"] = "end_turn", nil
+	switch {
+	case r.finishReason == "content_filter" || slices.ContainsFunc(r.blocks, refuses):
+		to["stop_reason"] = "refusal"
+	case r.finishReason == "length":
+		to["stop_reason"] = "max_tokens"
+	case r.cutOff(): // the API's one word for an answer that is not whole
+		to["stop_reason"], to[FinishReasonField] = "max_tokens", r.finishReason
+	case len(r.calls) > 0:
+		to["stop_reason"] = "tool_use"
+	case r.stopSequence != "" && slices.ContainsFunc(d.stopSequences.Array(), asked):
+		to["stop_reason"], to["stop_sequence"] = "stop_sequence", r.stopSequence
+	}
 }
 
 // usage leaves cached tokens out of the input, as Anthropic does.
-func usage(r *reply) object {
-	cached := r.tokens("prompt_tokens_details.cached_tokens")
+func usage(tokens counts) object {
 	return object{
-		"input_tokens": r.tokens("prompt_tokens") - cached, "cache_read_input_tokens": cached, "cache_creation_input_tokens": 0,
-		"output_tokens": r.tokens("completion_tokens"),
+		"input_tokens":            max(0, tokens.prompt-tokens.cacheRead-tokens.cacheWritten),
+		"cache_read_input_tokens": tokens.cacheRead, "cache_creation_input_tokens": tokens.cacheWritten,
+		"output_tokens": tokens.output, "output_tokens_details": object{"thinking_tokens": tokens.reasoning},
 	}
 }
 
-func (d messages) begin(r *reply) { r.emit("message_start", object{"message": d.whole(r)}) }
+func (d *messages) begin(r *reply) { r.emit("message_start", object{"message": d.message(r)}) }
 
-func (messages) open(r *reply, b *block) {
+func (d *messages) open(r *reply, b *block) {
 	b.head = fmt.Appendf(nil, `"index":%d,"delta":{%s`, b.index, deltaHeads[b.kind])
-	r.emit("content_block_start", markRestart(b, object{"index": b.index, "content_block": contentBlock(b, "")}))
+	r.emit("content_block_start", markRestart(b, object{"index": b.index, "content_block": d.contentBlock(b, false)}))
 }
 
-func (messages) add(r *reply, b *block, text string, _ []any) {
-	r.emitText("content_block_delta", b.head, text, "}")
+func (d *messages) add(r *reply, b *block, text string, _ logprobs) {
+	if !d.hides(b) && text != "" {
+		r.emitText("content_block_delta", b.head, text, "}")
+	}
 }
 
-func (messages) shut(r *reply, b *block) {
+func (d *messages) shut(r *reply, b *block) {
 	if b.kind == reasoningBlock {
-		r.emit("content_block_delta", object{"index": b.index, "delta": object{"type": "signature_delta", "signature": signature}})
+		r.emit("content_block_delta", object{"index": b.index, "delta": object{"type": "signature_delta", "signature": d.signature(b)}})
 	}
 	r.emit("content_block_stop", object{"index": b.index})
 }
 
-func (messages) end(r *reply) {
-	reason, sequence := stop(r)
-	r.emit("message_delta", object{"delta": object{"stop_reason": cmp.Or(reason, "end_turn"), "stop_sequence": orNull(sequence)}, "usage": usage(r)})
+func (d *messages) end(r *reply) {
+	delta := object{}
+	d.addStop(r, delta)
+	r.emit("message_delta", object{"delta": delta, "usage": usage(r.counts())})
 	r.emit("message_stop", object{})
 }
 
-func (d messages) fail(r *reply, err *chat.Error) { r.emit("error", d.errorBody(err).(object)) }
+func (*messages) keepAlive(r *reply) { r.emit("ping", object{}) }
+
+func (d *messages) fail(r *reply, err *chat.Error) { r.emit("error", d.errorBody(err).(object)) }

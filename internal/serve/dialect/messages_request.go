@@ -2,191 +2,215 @@ package dialect
 
 import (
 	"cmp"
+	"maps"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
-// messages is Anthropic's Messages API.
-type messages struct{}
+// billingLine opens Claude Code's system prompt. It is for Anthropic's servers, and it differs between
+// sessions, so that with it no two prompts would share a cached prefix.
+const billingLine = "x-anthropic-billing-header:"
 
-func (messages) request(top chat.Fields, to *request) *chat.Error {
-	to.drop("system", "stop_sequences", "thinking", "output_config", "output_format", "metadata", "container", "mcp_servers",
-		"context_management", "cache_control", "service_tier", "tools", "tool_choice")
-	if top["stop_sequences"].Raw != "[]" {
-		to.set("stop", top["stop_sequences"].Raw)
+func (d *messages) rule() *fields.Rule {
+	if d.counts {
+		return &countRule
 	}
-	if user := top["metadata"].Get("user_id"); given(user) {
-		to.set("user", user.Raw)
-	}
-	return named(cmp.Or(
-		checkCap("max_tokens", top["max_tokens"]), refuseState(top, "container"),
-		readTurns(top, to), readTools(top, to), readThinking(top, to)))
+	return &messagesRule
 }
 
-func readTurns(top chat.Fields, to *request) *chat.Error {
-	if given(top["system"]) {
-		system, err := readBlocks(top, "system", nil)
-		if err != nil {
-			return err
-		}
-		if !system.empty() {
-			to.message("system", "", system)
+func (d *messages) request(top chat.Fields, to *request) *fields.Problem {
+	d.hidesThinking = top["thinking"].Get("display").Str == "omitted"
+	if top["stop_sequences"].Get("0").Exists() {
+		d.stopSequences = gjson.Parse(strings.Clone(top["stop_sequences"].Raw))
+		to.set("stop", d.stopSequences.Raw)
+	}
+	to.copy("top_k")
+	to.set("user", top["metadata"].Get("user_id").Raw)
+	to.set("reasoning_effort", top["output_config"].Get("effort").Raw)
+	for _, format := range []gjson.Result{top["output_format"], top["output_config"].Get("format")} {
+		if given(format) {
+			to.setSchema(`"output"`, format)
 		}
 	}
-	if !top["messages"].IsArray() || !top["messages"].Get("0").Exists() {
-		return problem("messages", "is required, and must be an array of at least one message")
+	problem := cmp.Or(
+		to.setCap("max_tokens"),
+		each(top["tools"], func(tool chat.Fields) *fields.Problem { return addMessagesTool(tool, to) }).In("tools"),
+		readTurns(top, to),
+		readMessagesChoice(top["tool_choice"], to))
+	readThinking(top, to)
+	clearThinking(top["context_management"].Get("edits"), to)
+	return problem
+}
+
+func readTurns(top chat.Fields, to *request) *fields.Problem {
+	if system := withoutBillingLine(readBlocks(top["system"], to)); len(system) > 0 {
+		to.say("system", system)
 	}
-	err := each(top["messages"], "messages", func(message chat.Fields) *chat.Error {
-		role := message["role"].Str
-		if role != "user" && role != "assistant" && role != "system" {
-			return problem("role", "must be user or assistant")
+	usersLeft := len(top["messages"].Get(`#(role=="user")#.role`).Array())
+	problem := each(top["messages"], func(message chat.Fields) *fields.Problem {
+		switch message["role"].Str {
+		case "assistant":
+			readAssistant(message["content"], to)
+		case "user":
+			usersLeft--
+			if said := readBlocks(message["content"], to); len(said) > 0 {
+				to.say("user", said)
+			}
+		default:
+			to.set("reasoning_effort", message["output_config"].Get("effort").Raw)
+			said := readBlocks(message["content"], to)
+			if len(said) > 0 && (message["clear_at"].Str != "next_user_message" || usersLeft == 0) {
+				to.say("system", said)
+			}
+			return each(message["content"], func(block chat.Fields) *fields.Problem { return changeTools(block, to) }).In("content")
 		}
-		said, err := readBlocks(message, "content", to)
-		if role == "assistant" {
-			to.texts, to.inTurn = append(to.texts, said.texts...), true
-		} else if !said.empty() {
-			to.message(role, "", said)
-		}
-		return err
+		return nil
 	})
-	if to.inTurn && len(to.calls) == 0 { // a last message from the assistant is the start of the answer
+	if problem == nil && len(to.turns) == 0 {
+		problem = fields.Problemf("", "must hold at least one message")
+	}
+	// A last message from the assistant is the start of the answer.
+	if to.lastRole() == "assistant" && len(to.turn("assistant").calls) == 0 {
 		to.set("continue_final_message", "true")
 		to.set("add_generation_prompt", "false")
 	}
-	return err
+	return problem.In("messages")
 }
 
-// readBlocks returns the text and media among some blocks. The others go to the request, where there is one.
-func readBlocks(parent chat.Fields, name string, to *request) (said content, err *chat.Error) {
-	value := parent[name]
-	if value.Type == gjson.String {
-		said.addText(value)
-		return said, nil
-	}
-	if !value.IsArray() {
-		return said, problem(name, "is required, and must be a string or an array of blocks")
-	}
-	err = each(value, name, func(block chat.Fields) *chat.Error {
-		switch kind := block["type"].Str; {
-		case kind == "text":
-			if err := needStrings(block, "text"); err != nil {
-				return err
-			}
-			said.addText(block["text"])
-			return nil
-		case kind == "image" || kind == "document":
-			return readSource(kind, block["source"], &said)
-		case to == nil:
-			return unsupported(block["type"], "text, image and document here")
+func withoutBillingLine(system chat.Content) chat.Content {
+	for place, part := range system {
+		if strings.HasPrefix(part.Text, billingLine) {
+			_, rest, _ := strings.Cut(gjson.Parse(`"`+part.Text+`"`).Str, "\n")
+			system[place].Text = escape(rest)
 		}
-		return readTurnBlock(block, to)
-	})
-	return said, err
+	}
+	return slices.DeleteFunc(system, func(part chat.Part) bool { return part.Text == "" })
 }
 
-func readTurnBlock(block chat.Fields, to *request) *chat.Error {
+func readAssistant(content gjson.Result, to *request) {
+	var said prose
+	said.add(chat.Escaped(content), false)
+	_ = each(content, func(block chat.Fields) *fields.Problem {
+		switch block["type"].Str {
+		case "text":
+			said.add(chat.Escaped(block["text"]), block["citations"].Get("0").Exists())
+		case "thinking":
+			to.think(unseal(block["signature"], text(chat.Escaped(block["thinking"]))))
+		case "tool_use":
+			called := toolName{group: block["toolset_name"].Str, name: block["name"].Str}
+			to.call(chat.Escaped(block["id"]), called.function(), block["input"].Raw)
+		}
+		return nil
+	})
+	to.say("assistant", said.content())
+}
+
+// readBlocks returns what a string or some blocks say. Tool results go to the request, as turns of their own.
+func readBlocks(content gjson.Result, to *request) (said chat.Content) {
+	if content.Type == gjson.String {
+		return text(chat.Escaped(content))
+	}
+	_ = each(content, func(block chat.Fields) *fields.Problem {
+		said = append(said, readBlock(block, to)...)
+		return nil
+	})
+	return said
+}
+
+func readBlock(block chat.Fields, to *request) chat.Content {
 	switch block["type"].Str {
-	case "tool_use":
-		if !block["input"].IsObject() {
-			return problem("input", "is required, and must be an object")
-		}
-		to.call(block["id"], block["name"], quote(block["input"].Raw))
-		return needStrings(block, "id", "name")
+	case "text":
+		return text(chat.Escaped(block["text"]))
+	case "image":
+		return media("image_url", members("url", sourceURL(block["source"])))
+	case "document":
+		return labelled("document", block, readDocument(block["source"], to), "title", "context")
+	case "search_result":
+		return labelled("search_result", block, readBlocks(block["content"], to), "source", "title")
+	case "browser_state":
+		return labelled("browser_state", block, nil, "tabs", "state_changes")
+	case "tool_reference":
+		to.load(block["tool_name"].Str)
+		return text("The tool " + chat.Escaped(block["tool_name"]) + " can now be called.")
 	case "tool_result":
-		var result content
-		var err *chat.Error
-		if given(block["content"]) {
-			result, err = readBlocks(block, "content", nil)
-		}
-		to.toolResult(block["tool_use_id"], result)
-		return cmp.Or(needStrings(block, "tool_use_id"), err)
-	case "thinking":
-		if err := needStrings(block, "thinking"); err != nil {
-			return err
-		}
-		to.reasoning = []string{block["thinking"].Raw} // of several, the last is the one that was finished
-		return nil
-	case "redacted_thinking":
-		return nil
-	}
-	return unsupported(block["type"], "text, image, document, tool_use, tool_result and thinking")
-}
-
-func readSource(kind string, source gjson.Result, said *content) *chat.Error {
-	data, mediaType := source.Get("data"), source.Get("media_type")
-	var url string
-	switch form := source.Get("type").Str; {
-	case form == "file":
-		return problem("source", needsState)
-	case form == "text" && data.Type == gjson.String:
-		said.addText(data)
-		return nil
-	case form == "url" && kind == "image" && source.Get("url").Type == gjson.String:
-		url = source.Get("url").Raw
-	case form == "base64" && data.Type == gjson.String && mediaType.Type == gjson.String:
-		url = `"data:` + mediaType.Raw[1:len(mediaType.Raw)-1] + ";base64," + data.Raw[1:]
-	default:
-		return problem("source", "must be base64 with data and media_type, text with data, or an image's url")
-	}
-	if kind == "image" {
-		said.addPart("image_url", members("url", url))
-	} else {
-		said.addPart("file", members("file_data", url))
+		to.result(chat.Escaped(block["tool_use_id"]), readBlocks(block["content"], to), block["is_error"].Bool())
 	}
 	return nil
 }
 
-func readTools(top chat.Fields, to *request) *chat.Error {
-	if top["mcp_servers"].Get("0").Exists() {
-		return problem("mcp_servers", "is not supported: Ebbgate runs no tools itself")
-	}
-	var tools []string
-	err := each(top["tools"], "tools", func(tool chat.Fields) *chat.Error {
-		if given(tool["type"]) && tool["type"].Str != "custom" {
-			return unsupported(tool["type"], "custom: it runs no tools itself")
+// labelled marks up content with the named members of its block, if it has any of them.
+func labelled(tag string, block chat.Fields, content chat.Content, names ...string) chat.Content {
+	var labels []string
+	for _, name := range names {
+		if given(block[name]) {
+			labels = append(labels, "<"+name+">"+show(block[name])+"</"+name+">")
 		}
-		tools = append(tools, function("name", tool["name"].Raw, "description", tool["description"].Raw,
-			"parameters", tool["input_schema"].Raw, "strict", tool["strict"].Raw))
-		return needStrings(tool, "name")
-	})
-	if err != nil || len(tools) == 0 { // engines reject a choice among no tools
-		return err
 	}
-	to.set("tools", "["+strings.Join(tools, ",")+"]")
-	choice := top["tool_choice"]
-	if choice.Get("disable_parallel_tool_use").Bool() {
-		to.set("parallel_tool_calls", "false")
+	if len(labels) == 0 {
+		return content
 	}
-	switch kind := choice.Get("type"); {
-	case !given(choice), kind.Str == "auto", kind.Str == "none":
-		to.set("tool_choice", kind.Raw)
-	case kind.Str == "any":
-		to.set("tool_choice", `"required"`)
-	case kind.Str == "tool" && choice.Get("name").Str != "":
-		to.set("tool_choice", function("name", choice.Get("name").Raw))
-	default:
-		return problem("tool_choice", "must have the type auto, any or none, or tool with a name")
-	}
-	return nil
+	return slices.Concat(text("<"+tag+`>\n`+strings.Join(labels, `\n`)), content, text("</"+tag+">"))
 }
 
-func readThinking(top chat.Fields, to *request) *chat.Error {
-	if effort := top["output_config"].Get("effort"); given(effort) {
-		to.set("reasoning_effort", effort.Raw)
+func readDocument(source gjson.Result, to *request) chat.Content {
+	switch source.Get("type").Str {
+	case "text":
+		return text(chat.Escaped(source.Get("data")))
+	case "content":
+		return readBlocks(source.Get("content"), to)
 	}
-	if schema := cmp.Or(top["output_config"].Get("format.schema").Raw, top["output_format"].Get("schema").Raw); schema != "" {
-		to.set("response_format", members("type", `"json_schema"`, "json_schema", members("name", `"output"`, "schema", schema)))
+	return media("file", members("file_data", sourceURL(source)))
+}
+
+func sourceURL(source gjson.Result) string {
+	if source.Get("type").Str == "url" {
+		return source.Get("url").Raw
 	}
-	thinking := top["thinking"]
-	on, known := map[string]string{"enabled": "true", "adaptive": "true", "disabled": "false"}[thinking.Get("type").Str]
-	if given(thinking) && !known {
-		return problem("thinking.type", "must be enabled, adaptive or disabled")
+	return `"data:` + chat.Escaped(source.Get("media_type")) + ";base64," + chat.Escaped(source.Get("data")) + `"`
+}
+
+// readThinking switches thinking off unless it is asked for. Many models think by default, and would spend a small cap on it.
+func readThinking(top chat.Fields, to *request) {
+	thinking, arguments := top["thinking"], top["chat_template_kwargs"]
+	var on bool
+	switch thinking.Get("type").Str {
+	case "enabled", "adaptive":
+		on = true
+	case "between_tools":
+		on = to.lastRole() == "tool"
+	case "":
+		on = top["reasoning_effort"].Str != "" && top["reasoning_effort"].Str != "none" // chat's own way to ask
 	}
-	if known && !top["chat_template_kwargs"].Exists() { // templates differ in the switch's name
-		to.set("chat_template_kwargs", members("enable_thinking", on, "thinking", on, "thinking_budget", thinking.Get("budget_tokens").Raw))
+	// Templates differ in the switch's name. The client's own arguments stand.
+	switches := chat.Fields{"enable_thinking": gjson.Parse(strconv.FormatBool(on)), "thinking_budget": thinking.Get("budget_tokens")}
+	switches["thinking"] = switches["enable_thinking"]
+	if given(arguments.Get("enable_thinking")) || given(arguments.Get("thinking")) {
+		delete(switches, "enable_thinking")
+		delete(switches, "thinking")
 	}
-	return nil
+	maps.Copy(switches, arguments.Map())
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(switches)) {
+		pairs = append(pairs, escape(name), switches[name].Raw)
+	}
+	to.set("chat_template_kwargs", members(pairs...))
+
+}
+
+// clearThinking applies the edits of context_management, all of which clear earlier thinking.
+func clearThinking(edits gjson.Result, to *request) {
+	answers := len(to.turns)
+	for _, edit := range edits.Array() {
+		keep := edit.Get("keep")
+		if keep.Str != "all" && keep.Get("type").Str != "all" {
+			answers = min(answers, max(1, int(keep.Get("value").Int())))
+		}
+	}
+	to.keepReasoning(answers)
 }

@@ -3,7 +3,7 @@ package dialect
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -11,13 +11,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-type object = map[string]any
-
 type blockKind int
 
 const (
 	reasoningBlock blockKind = iota
 	textBlock
+	refusalBlock
 	callBlock
 )
 
@@ -26,9 +25,10 @@ type block struct {
 	kind  blockKind
 	index int
 	// text is the reasoning, the text, or a call's arguments.
-	text         []byte
-	logprobs     []any
-	callID, name string
+	text     []byte
+	logprobs logprobs
+	callID   string
+	tool     toolName
 	// void is set on reasoning that was started again, and again on the block that follows it.
 	void, again bool
 	// head is the members that each of its pieces repeats.
@@ -37,21 +37,35 @@ type block struct {
 
 // reply is a chat answer so far.
 type reply struct {
+	// tools are the request's, by what the model calls them.
+	tools map[string]toolName
+
 	id, model string
 	created   int64
-	begun     bool
-	blocks    []*block
-	opened    *block
+	// heard is set by the first chunk, and begun once the stream's opening events have been written.
+	heard, begun bool
+	blocks       []*block
+	opened       *block
 	// calls wait for the end, since their pieces may be interleaved. callAt finds one by its index in chat.
 	calls  []*block
 	callAt map[int64]*block
 	again  bool
+	// wordless are the scores of tokens whose text has not come yet.
+	wordless logprobs
 
 	finishReason, stopSequence string
+	promptTokens               int64
 	usage                      gjson.Result
 
 	keptBytes    int
 	out, scratch []byte
+}
+
+// output is what one chunk, or a whole response, says.
+type output struct {
+	reasoning, text, refusal string
+	calls                    bool
+	logprobs                 logprobs
 }
 
 // take reads a chunk or a whole response, whose output is in the named member. It reports whether that was an error.
@@ -64,61 +78,86 @@ func (r *reply) take(d dialect, chunk gjson.Result, member string) (failed bool)
 		case "choices":
 			choice = value.Get("0")
 		case "usage":
-			r.usage = value
+			r.usage, r.promptTokens = value, cmp.Or(value.Get("prompt_tokens").Int(), r.promptTokens)
+		case chat.PromptTokensField:
+			r.promptTokens = value.Int()
 		case chat.RestartField:
-			if r.again = true; r.opened != nil && r.opened.kind == reasoningBlock {
-				r.opened.void = true
-				r.shut(d)
-			}
+			r.restart(d)
 		}
 	}
 	if failed {
 		return true
 	}
-	if !r.begun {
+	if !r.heard {
 		r.id = strings.Clone(strings.TrimPrefix(chunk.Get("id").Str, "chatcmpl-"))
-		r.begun, r.model, r.created = true, strings.Clone(chunk.Get("model").Str), chunk.Get("created").Int()
-		d.begin(r)
+		r.heard, r.model, r.created = true, strings.Clone(chunk.Get("model").Str), chunk.Get("created").Int()
 	}
 	r.takeChoice(d, choice, member)
 	return false
 }
 
+// begin writes the opening events, once. They wait for output, which on SGLang is the first to count the prompt.
+func (r *reply) begin(d dialect) {
+	if !r.begun {
+		r.begun = true
+		d.begin(r)
+	}
+}
+
+func (r *reply) restart(d dialect) {
+	r.again = true
+	if r.opened != nil && r.opened.kind == reasoningBlock {
+		r.opened.void = true
+		r.shut(d)
+	}
+}
+
 func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) {
-	var reasoning, text string
-	var logprobs []any
+	var said output
 	for key, value := range choice.ForEach {
 		switch key.Str {
 		case member:
-			reasoning, text = r.takeOutput(value)
+			r.takeOutput(value, &said)
 		case "finish_reason":
 			r.finishReason = cmp.Or(value.Str, r.finishReason)
 		case "stop_reason", "matched_stop": // vLLM's and SGLang's names
 			r.stopSequence = cmp.Or(value.Str, r.stopSequence)
 		case "logprobs":
-			for _, token := range value.Get("content").Array() {
-				logprobs, r.keptBytes = append(logprobs, json.RawMessage(token.Raw)), r.keptBytes+len(token.Raw)
+			if given(value) {
+				said.logprobs = readLogprobs(value.Get("content"))
+				r.keptBytes += len(value.Raw)
 			}
 		}
 	}
-	r.add(d, reasoningBlock, reasoning, nil)
-	r.add(d, textBlock, text, logprobs)
+	scores := append(r.wordless, said.logprobs...) //nolint:gocritic // it replaces wordless below
+	r.wordless = nil
+	switch {
+	case said.reasoning != "" || said.calls: // the APIs have no place for the scores of those
+		scores = scores.within(said.text)
+	case said.text == "":
+		r.wordless = scores
+	}
+	r.add(d, reasoningBlock, said.reasoning, nil)
+	r.add(d, textBlock, said.text, scores)
+	r.add(d, refusalBlock, said.refusal, nil)
 }
 
-func (r *reply) takeOutput(output gjson.Result) (reasoning, text string) {
-	for key, value := range output.ForEach {
+func (r *reply) takeOutput(from gjson.Result, said *output) {
+	for key, value := range from.ForEach {
 		switch key.Str {
 		case "reasoning", "reasoning_content":
-			reasoning = cmp.Or(reasoning, value.Str)
-		case "content", "refusal":
-			text += value.Str
+			said.reasoning = cmp.Or(said.reasoning, value.Str)
+		case "content":
+			said.text = value.Str
+		case "refusal":
+			said.refusal = value.Str
 		case "tool_calls":
 			for place, call := range value.Array() {
+				said.calls = true
 				r.takeCall(int64(place), call)
 			}
 		}
 	}
-	return reasoning, text
 }
 
 func (r *reply) takeCall(index int64, piece gjson.Result) {
@@ -133,24 +172,32 @@ func (r *reply) takeCall(index int64, piece gjson.Result) {
 		call = &block{kind: callBlock}
 		r.callAt[index], r.calls = call, append(r.calls, call)
 	}
-	arguments := piece.Get("function.arguments").Str
-	call.callID, call.name = cmp.Or(call.callID, piece.Get("id").Str), cmp.Or(call.name, piece.Get("function.name").Str)
-	call.text, r.keptBytes = append(call.text, arguments...), r.keptBytes+len(arguments)
+	function, arguments := piece.Get("function.name").Str, piece.Get("function.arguments")
+	call.callID = cmp.Or(call.callID, piece.Get("id").Str)
+	call.tool = cmp.Or(call.tool, r.tools[function], toolName{name: function})
+	call.text = append(call.text, arguments.String()...) // some engines give an object in place of its text
+	r.keptBytes += len(arguments.Raw)
 }
 
-func (r *reply) add(d dialect, kind blockKind, text string, logprobs []any) {
+func (r *reply) add(d dialect, kind blockKind, text string, scores logprobs) {
 	if text == "" {
 		return
 	}
 	if r.opened == nil || r.opened.kind != kind {
 		r.open(d, &block{kind: kind})
 	}
+	r.extend(d, text, scores)
+}
+
+func (r *reply) extend(d dialect, text string, scores logprobs) {
 	b := r.opened
-	b.text, b.logprobs, r.keptBytes = append(b.text, text...), append(b.logprobs, logprobs...), r.keptBytes+len(text)
-	d.add(r, b, text, logprobs)
+	b.text, b.logprobs = append(b.text, text...), append(b.logprobs, scores...)
+	r.keptBytes += len(text)
+	d.add(r, b, text, scores)
 }
 
 func (r *reply) open(d dialect, b *block) {
+	r.begin(d)
 	r.shut(d)
 	b.index, b.again = len(r.blocks), r.again
 	r.blocks, r.opened, r.again = append(r.blocks, b), b, false
@@ -164,31 +211,77 @@ func (r *reply) shut(d dialect) {
 	}
 }
 
-func (r *reply) finish(d dialect) {
+// finish ends the answer, or returns why the API cannot give it.
+func (r *reply) finish(d dialect) *chat.Error {
+	if err := r.checkCalls(d); err != nil {
+		return err
+	}
+	r.begin(d)
+	if len(r.wordless) > 0 && r.opened != nil && r.opened.kind == textBlock {
+		r.extend(d, "", r.wordless)
+	}
 	for _, call := range r.calls {
-		if len(call.text) == 0 {
-			call.text = []byte("{}")
-		}
 		r.open(d, call)
 		d.add(r, call, string(call.text), nil)
 	}
 	r.shut(d)
 	d.end(r)
+	return nil
 }
 
-func (r *reply) tokens(path string) int64 { return r.usage.Get(path).Int() }
+// checkCalls makes sure that no call looks sound when it is not, since a client would run it. If the answer
+// was cut off, its stop reason says so, and a call that the API cannot show as broken is left out.
+func (r *reply) checkCalls(d dialect) *chat.Error {
+	for place, call := range r.calls {
+		if len(bytes.TrimSpace(call.text)) == 0 && (!r.cutOff() || place < len(r.calls)-1) {
+			call.text = []byte("{}")
+		}
+	}
+	unfit := func(call *block) bool { return call.tool.name == "" || !d.fits(call) }
+	place := slices.IndexFunc(r.calls, unfit)
+	if place >= 0 && !r.cutOff() {
+		call := r.calls[place]
+		return chat.Failed("the model called the tool %.80q with arguments that cannot be read: %.200q", call.tool.name, call.text)
+	}
+	r.calls = slices.DeleteFunc(r.calls, unfit)
+	return nil
+}
+
+func (r *reply) cutOff() bool { return chat.CutOff(r.finishReason) }
+
+// isLast reports whether a block ends an answer that has finished.
+func (r *reply) isLast(b *block) bool {
+	if len(r.calls) > 0 {
+		return b == r.calls[len(r.calls)-1]
+	}
+	return b.index == len(r.blocks)-1
+}
+
+// counts are an answer's tokens. The prompt includes those read from a cache and those written to one, and the output its reasoning.
+type counts struct{ prompt, cacheRead, cacheWritten, output, reasoning int64 }
+
+func (r *reply) counts() counts {
+	details := r.usage.Get("prompt_tokens_details")
+	return counts{
+		prompt: r.promptTokens, cacheRead: details.Get("cached_tokens").Int(),
+		cacheWritten: max(details.Get("cache_write_tokens").Int(), details.Get("created_cache_tokens").Int()), // OpenAI's name and vLLM's
+		output:       r.usage.Get("completion_tokens").Int(), reasoning: int64(chat.ReasoningTokens(r.usage)),
+	}
+}
 
 // emit writes an event, named by its type.
 func (r *reply) emit(kind string, fields object) {
 	fields["type"] = kind
-	r.out = append(encode(append(append(append(r.out, "event: "...), kind...), "\ndata: "...), fields), "\n\n"...)
+	r.out = appendAll(r.out, "event: ", kind, "\ndata: ")
+	r.out = append(encode(r.out, fields), "\n\n"...)
 }
 
 // emitText writes an event that holds a piece of text, from its members before and after that. There is one
 // for each token, and building it from a map would take most of a stream's time.
 func (r *reply) emitText(kind string, before []byte, text, after string) {
-	out := append(append(append(append(append(r.out, "event: "...), kind...), "\ndata: {\"type\":\""...), kind...), `",`...)
-	r.out = append(append(gjson.AppendJSONString(append(out, before...), text), after...), "}\n\n"...)
+	r.out = appendAll(r.out, "event: ", kind, "\ndata: {\"type\":\"", kind, `",`)
+	r.out = gjson.AppendJSONString(append(r.out, before...), text)
+	r.out = appendAll(r.out, after, "}\n\n")
 }
 
 // markRestart adds chat's marker to the event that opens the block after void reasoning.
@@ -197,20 +290,4 @@ func markRestart(b *block, event object) object {
 		event[chat.RestartField] = "reasoning"
 	}
 	return event
-}
-
-func encode(text []byte, value any) []byte {
-	buffer := bytes.NewBuffer(text)
-	encoder := json.NewEncoder(buffer)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(value) // all raw values come from JSON that has been checked
-	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
-}
-
-// orNull is a string, or null for none.
-func orNull(text string) any {
-	if text == "" {
-		return nil
-	}
-	return text
 }

@@ -1,239 +1,120 @@
 package dialect
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
-// request builds a chat request from pieces of another, which are copied as their JSON.
+// chatOnly are chat's fields whose effect the other APIs' answers have no place for. Chat's other fields reach the engine.
+var chatOnly = fields.Each(fields.Reject("is not part of this API"),
+	"n", "n_cmpl", "messages", "logprobs", "top_logprobs", "prompt_logprobs", "n_probs", "return_token_ids", "echo", "audio", "modalities",
+	chat.ReceivedField, chat.ReceivedReasoningField)
+
+// Reasons that a field cannot change an answer.
+var (
+	cacheHint = fields.Ignore("engines cache every prefix unasked")
+	billing   = fields.Ignore("it only labels or prices a request")
+	// madeBySDK are members that the official clients add to an answer, and that come back with it.
+	madeBySDK = fields.Each(fields.Ignore("it repeats what the text says"), "parsed", "parsed_arguments", "parsed_output")
+)
+
+// request is a chat request, built from another API's once that has passed its rule.
 type request struct {
-	// passing holds the fields that go to the engine as they are, and members those that are written here.
-	passing chat.Fields
-	members []string
-	// body is open inside its list of messages.
-	body []byte
-	// The assistant's turn so far, which the APIs may give in several pieces.
-	texts, calls []string
-	reasoning    []string
-	inTurn       bool
+	conversation
+	toolbox
+	// from is the API's own request, and settings are the chat fields, as JSON, that it has been translated to.
+	from     chat.Fields
+	settings map[string]string
 }
 
-func newRequest(top chat.Fields, bytes int) *request {
-	r := &request{passing: maps.Clone(top), body: append(make([]byte, 0, bytes+256), `{"messages":[`...)}
-	r.drop("messages", "stream_options")
-	if top["stream"].Bool() {
+func newRequest(from chat.Fields) *request {
+	r := &request{from: from, settings: map[string]string{}}
+	r.copy("model", "stream", "temperature", "top_p")
+	if from["stream"].Bool() {
 		r.set("stream_options", `{"include_usage":true}`)
 	}
 	return r
 }
 
-func (r *request) drop(names ...string) {
-	for _, name := range names {
-		delete(r.passing, name)
-	}
-}
-
 // set writes a field, unless value is empty or null.
 func (r *request) set(name, value string) {
-	if r.drop(name); value != "" && value != "null" {
-		r.members = append(r.members, `"`+name+`":`+value)
+	if value != "" && value != "null" {
+		r.settings[name] = value
 	}
 }
 
-// message adds a message that is not the assistant's. more is further members, each before a comma.
-func (r *request) message(role, more string, said content) {
-	r.endTurn()
-	r.write(`{"role":"`, role, `",`, more, `"content":`)
-	if len(said.parts) == 0 {
-		r.writeText(said.texts, `\n\n`)
-	} else {
-		r.write("[", strings.Join(said.parts, ","), "]")
+// copy carries the fields that have the same name in chat.
+func (r *request) copy(names ...string) {
+	for _, name := range names {
+		r.set(name, r.from[name].Raw)
 	}
-	r.write("},")
 }
 
-func (r *request) toolResult(callID gjson.Result, result content) {
-	r.message("tool", `"tool_call_id":`+callID.Raw+",", result)
+// setCap carries the named field as the cap on the answer.
+func (r *request) setCap(name string) *fields.Problem {
+	tokens := r.from[name]
+	if given(tokens) && (tokens.Num < 1 || tokens.Num > math.MaxInt32 || tokens.Num != math.Trunc(tokens.Num)) {
+		return fields.Problemf(name, "must be a whole number from 1 to %d", math.MaxInt32)
+	}
+	r.set("max_tokens", tokens.Raw)
+	return nil
 }
 
-// call adds a tool call to the assistant's turn. arguments is a JSON string.
-func (r *request) call(id, name gjson.Result, arguments string) {
-	r.calls, r.inTurn = append(r.calls, `{"id":`+id.Raw+`,"type":"function","function":{"name":`+name.Raw+`,"arguments":`+arguments+`}}`), true
+// setSchema binds the answer to a format's JSON schema.
+func (r *request) setSchema(name string, format gjson.Result) {
+	schema := members("name", name, "description", format.Get("description").Raw,
+		"schema", format.Get("schema").Raw, "strict", format.Get("strict").Raw)
+	r.set("response_format", members("type", `"json_schema"`, "json_schema", schema))
 }
 
-func (r *request) endTurn() {
-	if r.inTurn {
-		r.write(`{"role":"assistant","content":`)
-		r.writeText(r.texts, "")
-		if len(r.reasoning) > 0 { // the one name that vLLM, SGLang and llama.cpp all read
-			r.write(`,"reasoning_content":`)
-			r.writeText(r.reasoning, "")
+// finish writes the request, with the fields that its API's rule does not have as they came.
+func (r *request) finish(rule *fields.Rule, bytes int) ([]byte, *fields.Problem) {
+	if problem := r.setTools(); problem != nil {
+		return nil, problem
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.from)) {
+		value := r.from[name]
+		if _, known := rule.Members[name]; known || !given(value) {
+			continue
 		}
-		if len(r.calls) > 0 {
-			r.write(`,"tool_calls":[`, strings.Join(r.calls, ","), "]")
+		if translated, taken := r.settings[name]; taken && translated != value.Raw {
+			return nil, fields.Problemf(name, "is not part of this API, and would undo what the request's other fields ask for")
 		}
-		r.write("},")
+		r.settings[name] = value.Raw
 	}
-	r.texts, r.calls, r.reasoning, r.inTurn = nil, nil, nil, false
+	body := r.appendJSON(append(make([]byte, 0, bytes+256), `{"messages":`...))
+	for _, name := range slices.Sorted(maps.Keys(r.settings)) {
+		body = appendAll(body, ",", quote(name), ":", r.settings[name])
+	}
+	return append(body, '}'), nil
 }
 
-func (r *request) write(pieces ...string) {
-	for _, piece := range pieces {
-		r.body = append(r.body, piece...)
-	}
-}
-
-// writeText joins JSON strings into one, since some chat templates take nothing else.
-func (r *request) writeText(texts []string, between string) {
-	r.write(`"`)
-	for place, text := range texts {
-		if place > 0 {
-			r.write(between)
-		}
-		r.write(text[1 : len(text)-1])
-	}
-	r.write(`"`)
-}
-
-func (r *request) finish() []byte {
-	r.endTurn()
-	if r.body[len(r.body)-1] == ',' {
-		r.body = r.body[:len(r.body)-1]
-	}
-	r.write("]")
-	for _, member := range r.members {
-		r.write(",", member)
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.passing)) {
-		r.write(",", quote(name), ":", r.passing[name].Raw)
-	}
-	return append(r.body, '}')
-}
-
-// content is what a message says. It has parts only if there is more than text.
-type content struct{ texts, parts []string }
-
-func (c *content) addText(text gjson.Result) {
-	if c.texts = append(c.texts, text.Raw); len(c.parts) > 0 {
-		c.parts = append(c.parts, textPart(text.Raw))
-	}
-}
-
-func (c *content) addPart(kind, value string) {
-	if len(c.parts) == 0 {
-		for _, text := range c.texts {
-			c.parts = append(c.parts, textPart(text))
-		}
-	}
-	c.parts = append(c.parts, `{"type":"`+kind+`","`+kind+`":`+value+`}`)
-}
-
-func (c *content) empty() bool { return len(c.texts)+len(c.parts) == 0 }
-
-func textPart(text string) string { return `{"type":"text","text":` + text + `}` }
-
-// members writes an object from names and JSON values, leaving out those that are empty or null.
-func members(pairs ...string) string {
-	var written []string
-	for pair := range slices.Chunk(pairs, 2) {
-		if pair[1] != "" && pair[1] != "null" {
-			written = append(written, `"`+pair[0]+`":`+pair[1])
-		}
-	}
-	return "{" + strings.Join(written, ",") + "}"
-}
-
-func function(pairs ...string) string {
-	return `{"type":"function","function":` + members(pairs...) + `}`
-}
-
-func quote(text string) string { return string(encode(nil, text)) }
-
-func given(value gjson.Result) bool { return value.Type != gjson.Null }
-
-// each calls read for every item of a list that may be absent, and says where in it a problem lies.
-func each(list gjson.Result, name string, read func(item chat.Fields) *chat.Error) *chat.Error {
-	if !given(list) {
+func (r *request) setTools() *fields.Problem {
+	offered := r.offered()
+	switch {
+	case r.choice.tool != nil && !slices.Contains(offered, r.choice.tool):
+		return fields.Problemf("tool_choice", "names a tool that the model is not offered")
+	case len(offered) == 0 && r.choice.mode == "required":
+		return fields.Problemf("tool_choice", "requires a call, and the model is offered no tool")
+	case len(offered) == 0: // engines reject a choice among no tools
 		return nil
 	}
-	if !list.IsArray() {
-		return problem(name, "must be an array")
+	list := []byte("[")
+	for _, tool := range offered {
+		list = appendAll(list, tool.definition(), ",")
 	}
-	item := chat.Fields{}
-	for index, value := range list.ForEach {
-		err := readMembers(value, item)
-		if err == nil {
-			err = read(item)
-		}
-		if err != nil {
-			err.Param = strings.TrimSuffix(fmt.Sprintf("%s[%d].%s", name, index.Int(), err.Param), ".")
-			return err
-		}
+	list[len(list)-1] = ']'
+	r.set("tools", string(list))
+	if r.choice.tool != nil {
+		r.set("tool_choice", members("type", `"function"`, "function", members("name", quote(r.choice.tool.function()))))
+	} else if r.choice.mode != "" {
+		r.set("tool_choice", quote(r.choice.mode))
 	}
 	return nil
 }
-
-func readMembers(value gjson.Result, into chat.Fields) *chat.Error {
-	if !value.IsObject() {
-		return problem("", "must be an object")
-	}
-	clear(into)
-	for key, member := range value.ForEach {
-		if into[key.Str] = member; len(into) > chat.MaxFields {
-			return problem("", fmt.Sprintf("has more than %d fields", chat.MaxFields))
-		}
-	}
-	return nil
-}
-
-// problem is an error whose message lacks its subject, until named puts the whole path there.
-func problem(param, message string) *chat.Error {
-	return &chat.Error{Param: param, Message: message}
-}
-
-func named(err *chat.Error) *chat.Error {
-	if err == nil {
-		return nil
-	}
-	return chat.Invalid(err.Param, "%s %s", err.Param, err.Message)
-}
-
-func unsupported(kind gjson.Result, want string) *chat.Error {
-	return problem("type", fmt.Sprintf("is %.40q, and Ebbgate takes only %s", kind.Str, want))
-}
-
-// needStrings checks that an item has the named members.
-func needStrings(item chat.Fields, names ...string) *chat.Error {
-	for _, name := range names {
-		if item[name].Type != gjson.String {
-			return problem(name, "is required, and must be a string")
-		}
-	}
-	return nil
-}
-
-func checkCap(name string, tokens gjson.Result) *chat.Error {
-	if tokens.Num < 1 || tokens.Num > math.MaxInt32 || tokens.Num != math.Trunc(tokens.Num) {
-		return problem(name, fmt.Sprintf("must be a whole number from 1 to %d", math.MaxInt32))
-	}
-	return nil
-}
-
-// refuseState rejects the named fields, which need something kept between requests.
-func refuseState(top chat.Fields, names ...string) *chat.Error {
-	for _, name := range names {
-		if value := top[name]; given(value) && value.Raw != "false" && value.Raw != "[]" {
-			return problem(name, needsState)
-		}
-	}
-	return nil
-}
-
-const needsState = "needs state on the server, and Ebbgate keeps none: send the whole conversation in each request"

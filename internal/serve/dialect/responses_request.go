@@ -3,19 +3,14 @@ package dialect
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
-
-// responses is OpenAI's Responses API, without its state.
-type responses struct {
-	// settings are the request's fields that every response object repeats.
-	settings object
-	events   int
-}
 
 // repeatedFields has what a response says of each setting that its request left out.
 var repeatedFields = map[string]string{
@@ -23,170 +18,199 @@ var repeatedFields = map[string]string{
 	"temperature": "null", "text": `{"format":{"type":"text"}}`, "tool_choice": `"auto"`, "tools": "[]", "top_p": "null",
 }
 
-func (d *responses) request(top chat.Fields, to *request) *chat.Error {
-	d.settings = object{}
-	for name, absent := range repeatedFields {
+func (*responses) rule() *fields.Rule { return &responsesRule }
+
+func (d *responses) request(top chat.Fields, to *request) *fields.Problem {
+	d.settings, d.omitted = object{}, map[string]bool{}
+	for name, value := range repeatedFields {
 		if given(top[name]) {
-			absent = top[name].Raw
+			value = top[name].Raw
 		}
-		d.settings[name] = json.RawMessage(absent)
+		d.settings[name] = json.RawMessage(value)
 	}
-	to.drop("input", "instructions", "max_output_tokens", "text", "reasoning", "include", "store", "metadata", "truncation",
-		"previous_response_id", "conversation", "background", "prompt", "max_tool_calls", "service_tier", "tools", "tool_choice")
-	return named(cmp.Or(
-		refuseState(top, "previous_response_id", "conversation", "background", "prompt"),
-		readInput(top, to), readFunctions(top, to), readOutputSettings(top, to)))
+	d.readOutputSettings(top, to)
+	to.copy("parallel_tool_calls", "user", "safety_identifier", "prompt_cache_key")
+	return cmp.Or(
+		to.setCap("max_output_tokens"),
+		d.addTools(top["tools"], to, false).In("tools"),
+		d.readInput(top, to).In("input"),
+		d.reportOmitted(to),
+		readResponsesChoice(top["tool_choice"], to))
 }
 
-func readInput(top chat.Fields, to *request) *chat.Error {
-	if given(top["instructions"]) {
-		if top["instructions"].Type != gjson.String {
-			return problem("instructions", "must be a string")
-		}
-		to.message("system", "", content{texts: []string{top["instructions"].Raw}})
+func (d *responses) readOutputSettings(top chat.Fields, to *request) {
+	includes := func(name string) bool {
+		return slices.ContainsFunc(top["include"].Array(), func(item gjson.Result) bool { return item.Str == name })
 	}
-	switch input := top["input"]; {
-	case input.Type == gjson.String:
-		to.message("user", "", content{texts: []string{input.Raw}})
-		return nil
-	case !input.IsArray() || !input.Get("0").Exists():
-		return problem("input", "is required, and must be a string or an array of items")
-	default:
-		return each(input, "input", func(item chat.Fields) *chat.Error { return readItem(item, to) })
-	}
-}
-
-func readItem(item chat.Fields, to *request) *chat.Error {
-	kind := item["type"].Str
-	if kind == "" && item["id"].Exists() && !item["role"].Exists() {
-		kind = "item_reference"
-	}
-	switch kind {
-	case "", "message":
-		return readMessageItem(item, to)
-	case "function_call":
-		to.call(item["call_id"], item["name"], item["arguments"].Raw)
-		return needStrings(item, "call_id", "name", "arguments")
-	case "function_call_output":
-		result, err := readParts(item, "output")
-		to.toolResult(item["call_id"], result)
-		return cmp.Or(needStrings(item, "call_id"), err)
-	case "reasoning":
-		if !given(item["content"]) {
-			return nil
-		}
-		thought, err := readParts(item, "content")
-		to.reasoning = thought.texts // of several, the last is the one that was finished
-		return err
-	case "item_reference":
-		if strings.HasPrefix(item["id"].Str, itemPrefixes[reasoningBlock]) { // a model can do without its earlier thinking
-			return nil
-		}
-		return problem("id", needsState+" (in the Vercel AI SDK, set store: false)")
-	}
-	return unsupported(item["type"], "message, function_call, function_call_output and reasoning")
-}
-
-func readMessageItem(item chat.Fields, to *request) *chat.Error {
-	said, err := readParts(item, "content")
-	switch role := item["role"].Str; role {
-	case "assistant":
-		to.texts, to.inTurn = append(to.texts, said.texts...), true
-	case "user":
-		to.message(role, "", said)
-	case "system", "developer": // most chat templates know only the first
-		to.message("system", "", said)
-	default:
-		return problem("role", "must be user, assistant, system or developer")
-	}
-	return err
-}
-
-func readParts(item chat.Fields, name string) (said content, err *chat.Error) {
-	value := item[name]
-	if value.Type == gjson.String {
-		said.addText(value)
-		return said, nil
-	}
-	if !value.IsArray() {
-		return said, problem(name, "is required, and must be a string or an array of parts")
-	}
-	err = each(value, name, func(part chat.Fields) *chat.Error {
-		if err := refuseState(part, "file_id"); err != nil {
-			return err
-		}
-		member := "text"
-		switch part["type"].Str {
-		case "input_image":
-			said.addPart("image_url", members("url", part["image_url"].Raw, "detail", part["detail"].Raw))
-			return needStrings(part, "image_url")
-		case "input_file":
-			said.addPart("file", members("file_data", part["file_data"].Raw, "filename", part["filename"].Raw))
-			return needStrings(part, "file_data")
-		case "refusal":
-			member = "refusal"
-		case "input_text", "output_text", "reasoning_text":
-		default:
-			return unsupported(part["type"], "input_text, output_text, refusal, input_image and input_file")
-		}
-		if err := needStrings(part, member); err != nil {
-			return err
-		}
-		said.addText(part[member])
-		return nil
-	})
-	return said, err
-}
-
-func readFunctions(top chat.Fields, to *request) *chat.Error {
-	var tools []string
-	err := each(top["tools"], "tools", func(tool chat.Fields) *chat.Error {
-		if tool["type"].Str != "function" {
-			return unsupported(tool["type"], "function: it runs no tools itself")
-		}
-		tools = append(tools, function("name", tool["name"].Raw, "description", tool["description"].Raw,
-			"parameters", tool["parameters"].Raw, "strict", tool["strict"].Raw))
-		return needStrings(tool, "name")
-	})
-	if err != nil || len(tools) == 0 { // engines reject a choice among no tools
-		return err
-	}
-	to.set("tools", "["+strings.Join(tools, ",")+"]")
-	switch choice := top["tool_choice"]; {
-	case !given(choice), choice.Str == "auto", choice.Str == "none", choice.Str == "required":
-		to.set("tool_choice", choice.Raw)
-	case choice.Get("type").Str == "function" && choice.Get("name").Str != "":
-		to.set("tool_choice", function("name", choice.Get("name").Raw))
-	default:
-		return problem("tool_choice", "must be auto, none, required, or a function with its name")
-	}
-	return nil
-}
-
-func readOutputSettings(top chat.Fields, to *request) *chat.Error {
-	if effort := top["reasoning"].Get("effort"); given(effort) {
-		to.set("reasoning_effort", effort.Raw)
-	}
-	if top["top_logprobs"].Num > 0 || strings.Contains(top["include"].Raw, "message.output_text.logprobs") {
+	d.seals = includes("reasoning.encrypted_content")
+	if top["top_logprobs"].Num != 0 || includes("message.output_text.logprobs") {
 		to.set("logprobs", "true")
-	} else {
-		to.drop("top_logprobs")
+		to.copy("top_logprobs")
 	}
-	switch format := top["text"].Get("format"); format.Get("type").Str {
+	summary := cmp.Or(top["reasoning"].Get("summary").Str, top["reasoning"].Get("generate_summary").Str)
+	d.summarizes = summary != "" && summary != "none"
+	configure(top, to)
+}
+
+// configure reads the settings that a request has, and that an item of its input may update.
+func configure(from chat.Fields, to *request) {
+	to.set("reasoning_effort", from["reasoning"].Get("effort").Raw)
+	to.set("verbosity", from["text"].Get("verbosity").Raw)
+	format := from["text"].Get("format")
+	switch format.Get("type").Str {
 	case "json_schema":
-		to.set("response_format", members("type", `"json_schema"`, "json_schema", members("name", format.Get("name").Raw,
-			"description", format.Get("description").Raw, "schema", format.Get("schema").Raw, "strict", format.Get("strict").Raw)))
+		to.setSchema(format.Get("name").Raw, format)
 	case "json_object":
 		to.set("response_format", format.Raw)
 	case "text":
-	default:
-		if given(format) {
-			return problem("text.format.type", "must be text, json_object or json_schema")
-		}
+		delete(to.settings, "response_format")
 	}
-	if tokens := top["max_output_tokens"]; given(tokens) {
-		to.set("max_tokens", tokens.Raw)
-		return checkCap("max_output_tokens", tokens)
+}
+
+func (d *responses) readInput(top chat.Fields, to *request) *fields.Problem {
+	if given(top["instructions"]) {
+		to.say("system", text(chat.Escaped(top["instructions"])))
+	}
+	if top["input"].Type == gjson.String {
+		to.say("user", text(chat.Escaped(top["input"])))
+	}
+	problem := each(top["input"], func(item chat.Fields) *fields.Problem { return d.readItem(item, to) })
+	if problem == nil && len(to.turns) == 0 {
+		return fields.Problemf("", "must hold at least one message")
+	}
+	if top["reasoning"].Get("context").Str == "current_turn" {
+		answers := 1
+		if to.lastRole() == "user" {
+			answers = 0
+		}
+		to.keepReasoning(answers)
+	}
+	return problem
+}
+
+func (d *responses) readItem(item chat.Fields, to *request) *fields.Problem {
+	switch kind := item["type"].Str; {
+	case kind == "item_reference", kind == "" && given(item["id"]) && !given(item["role"]) && !given(item["content"]):
+		// The Vercel AI SDK refers to reasoning in every tool loop, and most templates would drop that anyway.
+		if !strings.HasPrefix(item["id"].Str, reasoningForm.idPrefix) {
+			return fields.Problemf("id", "%s (in the Vercel AI SDK, set store: false)", chat.NeedsState)
+		}
+	case kind == "message", kind == "":
+		return readMessageItem(item, to)
+	case kind == "reasoning":
+		shown := readParts(item["content"])
+		if len(shown) == 0 {
+			shown = readParts(item["summary"])
+		}
+		to.think(unseal(item["encrypted_content"], shown))
+	case kind == "configuration_update":
+		configure(item, to)
+	case kind == "additional_tools":
+		return d.addTools(item["tools"], to, false).In("tools")
+	case strings.HasSuffix(kind, "_call"):
+		readCall(item, to)
+	default:
+		return d.readResult(item, to)
 	}
 	return nil
+}
+
+func readMessageItem(item chat.Fields, to *request) *fields.Problem {
+	for _, name := range []string{"role", "content"} {
+		if !given(item[name]) {
+			return fields.Problemf(name, "is required")
+		}
+	}
+	switch item["role"].Str {
+	case "assistant":
+		return readAnswer(item["content"], to).In("content")
+	case "user":
+		to.say("user", readParts(item["content"]))
+	default:
+		to.say("system", readParts(item["content"]))
+	}
+	return nil
+}
+
+func readAnswer(content gjson.Result, to *request) *fields.Problem {
+	var said prose
+	said.add(chat.Escaped(content), false)
+	problem := each(content, func(part chat.Fields) *fields.Problem {
+		read := readPart(part)[0]
+		if read.Other != "" {
+			return fields.Problemf("type", "is %q, and an assistant's message can hold only text", part["type"].Str)
+		}
+		said.add(read.Text, false)
+		return nil
+	})
+	to.say("assistant", said.content())
+	return problem
+}
+
+// readParts returns what a string or some parts say.
+func readParts(content gjson.Result) (said chat.Content) {
+	if content.Type == gjson.String {
+		return text(chat.Escaped(content))
+	}
+	_ = each(content, func(part chat.Fields) *fields.Problem {
+		said = append(said, readPart(part)...)
+		return nil
+	})
+	return said
+}
+
+func readPart(part chat.Fields) chat.Content {
+	switch part["type"].Str {
+	case "input_image", "computer_screenshot":
+		return media("image_url", members("url", part["image_url"].Raw, "detail", part["detail"].Raw))
+	case "input_file":
+		return media("file", members("file_data", part["file_data"].Raw, "filename", part["filename"].Raw, "detail", part["detail"].Raw))
+	case "refusal":
+		return text(chat.Escaped(part["refusal"]))
+	}
+	return text(chat.Escaped(part["text"]))
+}
+
+// readCall turns a call of any type into the function call that the model made.
+func readCall(item chat.Fields, to *request) {
+	kind := item["type"].Str
+	called := toolName{group: item["namespace"].Str, name: cmp.Or(item["name"].Str, strings.TrimSuffix(kind, "_call"))}
+	var arguments string
+	switch kind {
+	case "function_call":
+		arguments = cmp.Or(item["arguments"].Str, "{}")
+		if !isObject([]byte(arguments)) { // engines parse it for the template, so it would fail every later turn
+			arguments = members("invalid_arguments", item["arguments"].Raw)
+		}
+	case "custom_tool_call":
+		arguments = members("input", item["input"].Raw)
+	case "apply_patch_call":
+		arguments = item["operation"].Raw
+	case "tool_search_call":
+		arguments = item["arguments"].Raw
+	default:
+		arguments = item["action"].Raw
+		if given(item["actions"]) || !given(item["action"]) {
+			arguments = members("action", arguments, "actions", item["actions"].Raw)
+		}
+	}
+	to.call(chat.Escaped(item["call_id"]), called.function(), arguments)
+}
+
+func (d *responses) readResult(item chat.Fields, to *request) (problem *fields.Problem) {
+	var result chat.Content
+	switch output := item["output"]; item["type"].Str {
+	case "tool_search_output":
+		problem = d.addTools(item["tools"], to, true).In("tools")
+		result = text("These can now be called: " + show(item["tools"].Get("#.name")))
+	case "shell_call_output":
+		result = text(show(output))
+	case "computer_call_output":
+		result = readPart(output.Map())
+	default:
+		result = readParts(output)
+	}
+	callID := cmp.Or(chat.Escaped(item["call_id"]), chat.Escaped(item["id"])) // a local shell's result has only the second
+	to.result(callID, result, item["status"].Str == "failed")
+	return problem
 }

@@ -2,18 +2,68 @@ package dialect
 
 import (
 	"bytes"
+	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
+const (
+	// heartbeatGap spaces the comment lines of a stream whose chunks give no events, as while thinking is hidden.
+	heartbeatGap = 500 * time.Millisecond
+	// keepAliveGap spaces the events of a quiet stream. Codex's idle timer, for one, takes no notice of comment lines.
+	keepAliveGap = 10 * time.Second
+)
+
 // Lines appends the translation of whole lines of a router's stream, in which each event's data is one line.
 func (t *Translator) Lines(out, lines []byte) []byte {
+	r := &t.reply
+	r.out = out
 	for line := range bytes.Lines(lines) {
-		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData {
-			out = append(out, t.event(bytes.TrimSpace(data))...)
+		data, isData := bytes.CutPrefix(line, []byte("data: "))
+		if isData {
+			t.event(bytes.TrimSpace(data))
 		} else if string(line) == chat.Heartbeat {
-			out = append(out, line...)
+			t.heartbeat()
 		}
 	}
+	out, r.out = r.out, nil
 	return out
+}
+
+func (t *Translator) event(data []byte) {
+	r := &t.reply
+	before := len(r.out)
+	if string(data) == chat.Done {
+		if err := r.finish(t.dialect); err != nil {
+			t.dialect.fail(r, err)
+		}
+	} else if failed := r.take(t.dialect, gjson.ParseBytes(data), "delta"); failed {
+		t.dialect.fail(r, chat.ParseError(0, data))
+	}
+	switch {
+	case len(r.out) > before:
+		t.quietSince = time.Time{}
+	case t.quietSince.IsZero():
+		t.quietSince, t.beatAt = time.Now(), time.Now()
+	case time.Since(t.beatAt) >= heartbeatGap:
+		t.heartbeat()
+	}
+}
+
+func (t *Translator) heartbeat() {
+	r := &t.reply
+	t.beatAt = time.Now()
+	if r.heard {
+		r.begin(t.dialect)
+	}
+	if t.quietSince.IsZero() {
+		t.quietSince = t.beatAt
+	}
+	if t.beatAt.Sub(t.quietSince) >= keepAliveGap {
+		t.quietSince = t.beatAt
+		t.dialect.keepAlive(r)
+	}
+	r.out = append(r.out, chat.Heartbeat...)
 }

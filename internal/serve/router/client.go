@@ -79,7 +79,7 @@ func (c *client) writeNow(events []byte) bool {
 		return false
 	}
 	c.quietBeats.Store(0)
-	data := c.form(events)
+	data, _ := c.form(events) // a stream holds its own errors
 	if len(data) <= socket.PartBytes {
 		c.out.writePart(data, true)
 		c.mu.Unlock()
@@ -97,7 +97,12 @@ func (c *client) send(data []byte, flush bool) {
 	if c.ended || c.out.failed {
 		return
 	}
-	data = c.form(data)
+	data, err := c.form(data)
+	if err != nil {
+		c.started = true
+		dialect.WriteError(c.w, c.request.URL.Path, err)
+		return
+	}
 	if !c.started {
 		c.start(len(data))
 	}
@@ -106,9 +111,10 @@ func (c *client) send(data []byte, flush bool) {
 }
 
 // form puts chat's events or body in the API's own form. The result is valid until the next call.
-func (c *client) form(data []byte) []byte {
+// The error is for a body that the API cannot give.
+func (c *client) form(data []byte) (_ []byte, err *chat.Error) {
 	if c.translator == nil {
-		return data
+		return data, nil
 	}
 	if c.stream {
 		data = c.translator.Lines(c.translated[:0], data)
@@ -116,12 +122,12 @@ func (c *client) form(data []byte) []byte {
 			c.translated = data
 		}
 	} else {
-		data = c.translator.Whole(http.StatusOK, data)
+		data, err = c.translator.Whole(data)
 	}
 	if c.keep != nil {
 		c.keep(keptCopies * c.translator.KeptBytes())
 	}
-	return data
+	return data, err
 }
 
 func (c *client) start(firstBytes int) {

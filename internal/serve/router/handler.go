@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -43,6 +45,11 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	c, err := rt.newCall(client, id, charge)
 	if err != nil {
 		rt.turnDown(client, err)
+		return
+	}
+	if r.URL.Path == dialect.CountPath { // by the router's estimate, since no instance should be woken for a count
+		client.stream = false
+		client.write(fmt.Appendf(nil, `{"usage":{"prompt_tokens":%d}}`, c.request.PromptTokens), true)
 		return
 	}
 	var cancel context.CancelFunc

@@ -17,7 +17,9 @@ const preflightS = 600
 // Register adds the API's routes.
 func (rt *Router) Register(mux *http.ServeMux) {
 	routes := http.NewServeMux()
-	for _, path := range []string{chat.Chat.Path(), chat.Completions.Path(), chat.Embeddings.Path(), dialect.ResponsesPath, dialect.MessagesPath} {
+	for _, path := range []string{
+		chat.Chat.Path(), chat.Completions.Path(), chat.Embeddings.Path(), dialect.ResponsesPath, dialect.MessagesPath, dialect.CountPath,
+	} {
 		routes.HandleFunc("POST "+path, rt.serveChat)
 	}
 	models := rt.Keys.Require(auth.Chat, http.HandlerFunc(rt.serveModels))

@@ -1,0 +1,34 @@
+package chat
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// wholeFinishes are the finish reasons of an answer that its model ended. The last two are Text Generation Inference's.
+var wholeFinishes = []string{"stop", "tool_calls", "function_call", "eos_token", "stop_sequence"}
+
+// CutOff reports whether a finish reason says that something other than the model ended the answer. One that is not known does.
+func CutOff(finishReason string) bool {
+	return finishReason != "" && !slices.Contains(wholeFinishes, finishReason)
+}
+
+// checkStops returns an error if the engine gave up a choice and called that a stop. SGLang does after a bad token,
+// and names "NaN happened" as the string that it matched. The stop strings of its own templates are all markup.
+func (a *Answer) checkStops(c *chunk) error {
+	const markup = "<>[]#:|\n"
+	for _, item := range c.items {
+		if item.matched != "" && !strings.ContainsAny(item.matched, markup) && !a.request.stopsAt(item.matched) {
+			return fmt.Errorf("the engine gave up the answer: %.80s", item.matched)
+		}
+	}
+	return nil
+}
+
+func (r *Request) stopsAt(text string) bool {
+	stops := view(r.Body).Get("[stop,stop_regex]|@flatten").Array()
+	return slices.ContainsFunc(stops, func(stop gjson.Result) bool { return stop.Str == text })
+}

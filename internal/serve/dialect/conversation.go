@@ -1,0 +1,161 @@
+package dialect
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// conversation is a list of chat messages, built from another API's. Its strings are escaped, as in a chat.Part.
+type conversation struct {
+	turns []turn
+	// media is what tools have returned besides text. Templates show that only in a user's turn, so it waits for the last result.
+	media chat.Content
+}
+
+// turn is one chat message. The other APIs may give it in several pieces.
+type turn struct {
+	role    string
+	content chat.Content
+	// callID is the call that a tool's turn answers.
+	callID    string
+	reasoning chat.Content
+	// calls are the JSON of the assistant's tool calls.
+	calls []string
+}
+
+// turn returns the last turn if it has the role, and otherwise a new one. Some templates insist that roles alternate.
+func (c *conversation) turn(role string) *turn {
+	if len(c.media) > 0 {
+		c.turns = append(c.turns, turn{role: "user", content: c.media})
+		c.media = nil
+	}
+	if c.lastRole() != role {
+		c.turns = append(c.turns, turn{role: role})
+	}
+	return &c.turns[len(c.turns)-1]
+}
+
+func (c *conversation) lastRole() string {
+	if len(c.turns) == 0 {
+		return ""
+	}
+	return c.turns[len(c.turns)-1].role
+}
+
+func (c *conversation) say(role string, content chat.Content) {
+	turn := c.turn(role)
+	turn.content = append(turn.content, content...)
+}
+
+func (c *conversation) think(reasoning chat.Content) {
+	if len(reasoning) > 0 {
+		turn := c.turn("assistant")
+		turn.reasoning = append(turn.reasoning, reasoning...)
+	}
+}
+
+// call adds a tool call. arguments is the text of a JSON object.
+func (c *conversation) call(id, function, arguments string) {
+	turn := c.turn("assistant")
+	called := members("name", quote(function), "arguments", quote(arguments))
+	turn.calls = append(turn.calls, members("id", `"`+id+`"`, "type", `"function"`, "function", called))
+}
+
+// failureNote opens the result of a tool that failed, for which chat has no flag.
+const failureNote = "Error: the tool call failed."
+
+func (c *conversation) result(callID string, content chat.Content, failed bool) {
+	result := turn{role: "tool", callID: callID}
+	if failed {
+		result.content = text(failureNote)
+	}
+	for _, part := range content {
+		if part.Other == "" {
+			result.content = append(result.content, part)
+			continue
+		}
+		result.content = append(result.content, chat.Part{Text: "[An attachment of this result is in the next message from the user.]"})
+		c.media = append(c.media, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
+	}
+	c.turns = append(c.turns, result)
+}
+
+// keepReasoning drops the reasoning of all but the last so many answers, each of which runs from one turn of the user's to the next.
+func (c *conversation) keepReasoning(answers int) {
+	for place := range slices.Backward(c.turns) {
+		turn := &c.turns[place]
+		if answers <= 0 {
+			turn.reasoning = nil
+		}
+		if turn.role == "user" && place < len(c.turns)-1 && (place == 0 || c.turns[place-1].role != "tool") {
+			answers--
+		}
+	}
+}
+
+func (c *conversation) appendJSON(out []byte) []byte {
+	if len(c.media) > 0 {
+		c.turn("user")
+	}
+	out = append(out, '[')
+	for place := range c.turns {
+		if place > 0 {
+			out = append(out, ',')
+		}
+		out = c.turns[place].appendJSON(out)
+	}
+	return append(out, ']')
+}
+
+func (t *turn) appendJSON(out []byte) []byte {
+	out = appendAll(out, `{"role":"`, t.role, `",`)
+	if t.role == "tool" {
+		out = appendAll(out, `"tool_call_id":"`, t.callID, `",`)
+	}
+	out = t.content.AppendJSON(append(out, `"content":`...))
+	if len(t.reasoning) > 0 { // the one name that vLLM, SGLang and llama.cpp all read
+		out = t.reasoning.AppendJSON(append(out, `,"reasoning_content":`...))
+	}
+	if len(t.calls) > 0 {
+		out = appendAll(out, `,"tool_calls":[`, strings.Join(t.calls, ","), "]")
+	}
+	return append(out, '}')
+}
+
+// text is content of one paragraph, which is already escaped.
+func text(escaped string) chat.Content { return chat.Content{{Text: escaped}} }
+
+// media is content of one part that is not text.
+func media(kind, value string) chat.Content {
+	return chat.Content{{Other: members("type", `"`+kind+`"`, kind, value)}}
+}
+
+// prose gathers the pieces of text in one message of the assistant's. They may be paragraphs, or a sentence split around a citation.
+type prose struct {
+	paragraphs chat.Content
+	pieces     []string
+	// runsOn is whether the next piece belongs to the last one's paragraph.
+	runsOn bool
+}
+
+func (p *prose) add(piece string, cited bool) {
+	if !p.runsOn && !cited && !strings.HasPrefix(piece, " ") && !strings.HasPrefix(piece, `\n`) {
+		p.endParagraph()
+	}
+	p.pieces = append(p.pieces, piece)
+	p.runsOn = cited || strings.HasSuffix(piece, " ") || strings.HasSuffix(piece, `\n`)
+}
+
+func (p *prose) endParagraph() {
+	if len(p.pieces) > 0 {
+		p.paragraphs = append(p.paragraphs, chat.Part{Text: strings.Join(p.pieces, "")})
+	}
+	p.pieces = p.pieces[:0]
+}
+
+func (p *prose) content() chat.Content {
+	p.endParagraph()
+	return p.paragraphs
+}

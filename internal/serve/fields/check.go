@@ -1,0 +1,168 @@
+package fields
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/pretty"
+)
+
+// MaxMembers bounds each object that a rule describes.
+const MaxMembers = 256
+
+// Problem is why a request cannot be served. Its message is the Path and then Why.
+type Problem struct{ Path, Why string }
+
+// Problemf returns a Problem with the value at path.
+func Problemf(path, format string, args ...any) *Problem {
+	return &Problem{Path: path, Why: fmt.Sprintf(format, args...)}
+}
+
+// In puts a problem, which may be nil, inside the named member.
+func (p *Problem) In(name string) *Problem {
+	if p == nil {
+		return nil
+	}
+	if p.Path != "" && p.Path[0] != '[' {
+		name += "."
+	}
+	return &Problem{Path: name + p.Path, Why: p.Why}
+}
+
+// At puts a problem, which may be nil, inside an item of an array.
+func (p *Problem) At(index int) *Problem {
+	if p == nil {
+		return nil
+	}
+	return p.In(fmt.Sprintf("[%d]", index))
+}
+
+// Check returns the first problem with a value, which must be valid JSON, or nil.
+func (r *Rule) Check(value gjson.Result) *Problem {
+	switch {
+	case r.Fate == Ignored:
+		return nil
+	case r.Fate == Rejected:
+		if slices.Contains(r.Harmless, string(pretty.Ugly([]byte(value.Raw)))) {
+			return nil
+		}
+		return &Problem{Why: r.Why}
+	case r.Kinds != 0 && r.Kinds&kindOf(value) == 0:
+		return &Problem{Why: "must be " + r.Kinds.String()}
+	case value.Type == gjson.String:
+		if len(r.Words) > 0 && !slices.Contains(r.Words, value.Str) {
+			return Problemf("", "is %.40q, and must be %s", value.Str, either(r.Words))
+		}
+	case r.Items != nil:
+		return r.checkItems(value)
+	case r.Variants != nil:
+		return r.checkVariant(value)
+	case r.Members != nil:
+		return r.checkMembers(value, "")
+	}
+	return nil
+}
+
+func (r *Rule) checkItems(list gjson.Result) (problem *Problem) {
+	list.ForEach(func(index, item gjson.Result) bool {
+		problem = r.Items.Check(item).At(int(index.Num))
+		return problem == nil
+	})
+	return problem
+}
+
+func (r *Rule) checkVariant(object gjson.Result) *Problem {
+	tag := object.Get(r.Tag)
+	variant, known := r.Variants[Undated(tag.Str)]
+	switch {
+	case tag.Type != gjson.String && tag.Type != gjson.Null, !known && tag.Str == "":
+		return Problemf(r.Tag, "is required, and must be a string")
+	case !known && r.Open:
+		return nil
+	case !known:
+		return Problemf(r.Tag, "is %.40q, and must be %s", tag.Str, either(r.served()))
+	case variant.Fate == Rejected:
+		return Problemf(r.Tag, "is %.40q, which %s", tag.Str, variant.Why)
+	case variant.Members != nil:
+		return variant.checkMembers(object, r.Tag)
+	}
+	return variant.Check(object)
+}
+
+// checkMembers leaves out the object's tag, which has been checked.
+func (r *Rule) checkMembers(object gjson.Result, tag string) (problem *Problem) {
+	var room [16]string
+	names, required := room[:0], 0
+	object.ForEach(func(key, value gjson.Result) bool {
+		rule, known := r.Members[key.Str]
+		switch {
+		case len(names) == MaxMembers:
+			problem = Problemf("", "has more than %d fields", MaxMembers)
+		case slices.Contains(names, key.Str):
+			problem = Problemf(short(key.Str), "appears twice")
+		case value.Type == gjson.Null:
+		case known:
+			problem = rule.Check(value).In(key.Str)
+			if rule.Required {
+				required++
+			}
+		case !r.Open && (tag == "" || key.Str != tag):
+			problem = Problemf(short(key.Str), "is not a field that Ebbgate knows, so it cannot be passed on")
+		}
+		names = append(names, key.Str)
+		return problem == nil
+	})
+	if problem != nil || required == len(r.required) {
+		return problem
+	}
+	missing := slices.IndexFunc(r.required, func(name string) bool { return object.Get(name).Type == gjson.Null })
+	return Problemf(r.required[missing], "is required")
+}
+
+// Undated strips the date from a versioned type, such as "bash_20250124".
+func Undated(tag string) string {
+	const date = "_YYYYMMDD"
+	name := strings.TrimRight(tag, "0123456789")
+	if len(tag)-len(name) == len(date)-1 && strings.HasSuffix(name, "_") {
+		return tag[:len(tag)-len(date)]
+	}
+	return tag
+}
+
+func kindOf(value gjson.Result) Kind {
+	switch {
+	case value.Type == gjson.String:
+		return KindString
+	case value.Type == gjson.Number:
+		return KindNumber
+	case value.IsBool():
+		return KindBool
+	case value.IsArray():
+		return KindArray
+	case value.IsObject():
+		return KindObject
+	}
+	return 0
+}
+
+func (k Kind) String() string {
+	var names []string
+	for bit, name := range []string{"a string", "a number", "a boolean", "an array", "an object"} {
+		if k&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return either(names)
+}
+
+func either(names []string) string {
+	last := len(names) - 1
+	if last == 0 {
+		return names[0]
+	}
+	return strings.Join(names[:last], ", ") + " or " + names[last]
+}
+
+func short(name string) string { return fmt.Sprintf("%.80s", name) }
