@@ -139,6 +139,7 @@ func TestDashboardInABrowser(t *testing.T) {
 	assert.Equal(t, url+"/", page.MustInfo().URL, "the token leaves the address bar")
 
 	page.callsAndEndsCommands(cluster)
+	page.ignoresDoubleTaps(cluster)
 	page.namesFailures(cluster, leader)
 }
 
@@ -229,6 +230,46 @@ func (b tab) callsAndEndsCommands(cluster *local.Cluster) {
 	b.MustActivate()
 }
 
+// ignoresDoubleTaps taps the confirm button as soon as it is there, as the second tap of two would. It leaves a cut in force.
+func (b tab) ignoresDoubleTaps(cluster *local.Cluster) {
+	operate(b.t, cluster, "curtail", "3kW", "--for", "1h", "--id", "deep", "--no-wait")
+	b.MustSetViewport(390, 844, 1, true)
+	// The page's timers stand still, so that a busy machine cannot make the tap late.
+	tapAtOnce := func(opener string) {
+		b.MustEval(`() => {
+			const [plain, held] = [setTimeout, []]
+			window.setTimeout = (act, ms) => ms === 800 ? void held.push(act) : plain(act, ms)
+			window.resume = () => { window.setTimeout = plain; held.at(-1)() }
+		}`)
+		b.click(opener)
+		b.sees("#confirm", ".")
+		at := b.find("#confirm").MustShape().OnePointInside()
+		b.Touch.MustTap(at.X, at.Y)
+		b.sees("#confirm-cancel", "^(Cancel|Keep it)$")
+		b.capture("double-tap-" + opener[1:])
+		b.MustEval(`() => resume()`)
+		b.click("#confirm-cancel")
+	}
+	b.sees("#active", "deep")
+	b.click("#call")
+	b.enter("#cut", "1kW")
+	b.enter("#hold", "1h")
+	b.sees("#preview", `(?s)cuts nothing more while the cut of 3 kW.*stays at about`)
+	tapAtOnce("#review")
+	tapAtOnce("#release")
+	b.MustSetViewport(1440, 900, 1, false)
+	b.sees("#active", `^Cut of 3 kW[^·]*· deep[^·]*$`)
+}
+
+// greys waits until just these cards are grey.
+func (b tab) greys(titles ...string) {
+	b.t.Helper()
+	require.EventuallyWithT(b.t, func(c *assert.CollectT) {
+		seen := b.MustEval(`() => [...document.querySelectorAll(".stale")].map((card) => card.querySelector("h2").firstChild.data.trim()).join()`)
+		assert.Equal(c, strings.Join(titles, ","), seen.Str())
+	}, patience, poll)
+}
+
 // namesFailures starts by killing the leader, which served the page.
 func (b tab) namesFailures(cluster *local.Cluster, leader int) {
 	b.sees("#nodes", `(?s)Controllers.*can lose 1.*Routers 2 up.*Gates 2 up`)
@@ -244,12 +285,47 @@ func (b tab) namesFailures(cluster *local.Cluster, leader int) {
 	b.sees("#state", "Unknown")
 	b.sees(".latency.stale .age", `\d s old`)
 	b.sees("#map", "Silent: ")
+	b.greys("On offer", "Readiness cost", "Flex work moved", "Latency")
 	b.capture("outage")
+	b.click("#call")
+	b.sees("#preview", "^There is no offer or forecast, since no gate is reporting.$")
+	b.click("#call-cancel")
 	assert.Regexp(b.t, `(?s)^Health +outage\n.*`+cluster.Controllers[leader].Name+`.*`+cluster.Routers[0].Name+`.*`+gates+`.*State +unknown`,
 		operate(b.t, cluster, "status"))
+
+	cluster.Routers[1].Kill()
+	b.greys("On offer", "Readiness cost", "Flex work moved", "Latency", "Requests")
 
 	cluster.Controllers[(leader+1)%3].Kill()
 	b.sees("#health", `(?s)No status.*does not answer`)
 	b.sees("#commands.stale .age", `\d s old`)
 	b.capture("no-leader")
+
+	b.MustNavigate(cluster.Controllers[(leader+2)%3].URL + "/#token=" + cluster.OperatorToken)
+	b.sees("#summary", "not known whether a cut is in force")
+	assert.Equal(b.t, `"Not known"`, b.MustEval(`() => getComputedStyle(document.querySelector("#active"), "::before").content`).Str())
+	b.capture("new-page")
+}
+
+func TestANewPageShowsTheCutWithNoLeader(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	cluster := startCluster(t)
+	operate(t, cluster, "curtail", "1kW", "--for", "1h", "--id", "grid", "--no-wait")
+	page := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
+	page.sees("#active", "grid")
+	for _, router := range cluster.Routers {
+		router.Kill()
+	}
+	page.greys("On offer", "Readiness cost", "Flex work moved", "Requests")
+	page.capture("no-routers")
+
+	cluster.Controllers[1].Kill()
+	cluster.Controllers[2].Kill()
+	page.MustReload()
+	page.sees("#notices", "No leader")
+	page.sees("#active", "Cut of 1 kW")
+	page.sees("#commands .age", "no leader")
+	page.capture("stand-in")
 }

@@ -29,8 +29,14 @@ function verdict(preview) {
   return make("p", "warn", "Beyond the offer: it may be reached late, or not held in full.");
 }
 
+/**
+ * The most that a command in force lets the site draw.
+ * @param {Command} command
+ */
+const allowedKW = ({ limit_kw, cut_kw, baseline }) => limit_kw ?? (baseline?.kw ?? 0) - (cut_kw ?? 0);
+
 export class CallForm {
-  /** @type {Status | undefined} */
+  /** @type {Status | undefined} unset while there is no current one */
   status;
   /** @type {Command[]} */
   #open = [];
@@ -81,16 +87,48 @@ export class CallForm {
     byId("replaces-label").hidden = replaces.length === 1;
   }
 
+  /** Says why no offer or forecast can be trusted, if that is so. */
+  #outage() {
+    const causes = this.status ? this.status.health.outages : ["there is no current status"];
+    return causes.length > 0 ? [make("p", "error", `There is no offer or forecast, since ${causes.join(", and ")}.`)] : undefined;
+  }
+
+  /**
+   * The command that would hold power under a level if the form's were called now.
+   * @param {number} levelKW
+   */
+  #deeperThan(levelKW) {
+    const staying = this.#open.filter(({ id, outcome }) => outcome === "active" && id !== replaces.value);
+    return staying.sort((a, b) => allowedKW(a) - allowedKW(b)).find((command) => allowedKW(command) <= levelKW);
+  }
+
   /** @param {Preview} preview */
   #describe(preview) {
-    if (this.status?.health.live_gates === 0) return [make("p", "error", "There is no forecast, since no gate is reporting.")];
+    const { status } = this;
+    const outage = this.#outage();
+    if (outage || !status) return outage ?? [];
+    const ifNow = when.value === "later" ? [make("p", "quiet", "This is the forecast if it were called now.")] : [];
+    const [fromKW, toKW] = [
+      status.state === "normal" ? preview.baseline_kw : status.power_kw,
+      preview.baseline_kw - preview.deliverable_kw,
+    ];
+    const deeper = this.#deeperThan(preview.baseline_kw - preview.cut_kw);
+    if (deeper) {
+      return [
+        make("p", "warn", `This cuts nothing more while the ${named(deeper)} is in force, until ${utc(deeper.end, status.at)}.`),
+        row("Site power", `stays at about ${kilowatts(fromKW)}`),
+        row("If this one outlasts it", kilowatts(toKW)),
+        ...ifNow,
+      ];
+    }
+    const reach = preview.reach_s === null ? "not reached" : `about ${figure(preview.reach_s, 1)} s`;
     return [
       verdict(preview),
-      row("Site power", `${kilowatts(preview.baseline_kw)} → ${kilowatts(preview.baseline_kw - preview.deliverable_kw)}`),
-      row("Time to 90%", preview.reach_s === null ? "not reached" : `about ${figure(preview.reach_s, 1)} s`),
+      row("Site power", `${kilowatts(fromKW)} → ${kilowatts(toKW)}`),
+      row("Time to 90%", reach),
       row("Cut after 30 s", kilowatts(preview.deliverable_kw)),
       row("Flexible work moved", percent(preview.flex_share)),
-      ...(when.value === "later" ? [make("p", "quiet", "This is the forecast if it were called now.")] : []),
+      ...ifNow,
     ];
   }
 
@@ -102,7 +140,7 @@ export class CallForm {
       fill(byId(`${id}-problem`), problem ? sentence(problem) : "");
     }
     const hint = make("p", "quiet", `Enter a cut to see its forecast. ${kilowatts(this.status?.available_kw ?? 0)} is on offer.`);
-    fill(byId("preview"), ...(preview ? this.#describe(preview) : [hint]));
+    fill(byId("preview"), ...(preview ? this.#describe(preview) : (this.#outage() ?? [hint])));
   }
 
   /** Returns nothing if the form has changed or closed meanwhile, or if there is no answer. */
@@ -142,11 +180,16 @@ export class CallForm {
 
   /** @param {CutRequest} request */
   #consequences({ start_at, replaces, note }) {
-    const inMinutes = Math.round((Date.parse(start_at ?? "") - Date.parse(this.status?.at ?? "")) / 60e3);
+    const inMinutes = Math.round((Date.parse(start_at ?? "") - Date.parse(this.status?.at ?? new Date().toISOString())) / 60e3);
     const wait = inMinutes > 0 ? `about ${span(60 * inMinutes)}` : "under a minute";
     const lines = [make("p", "", start_at ? `It starts at ${utc(start_at)}, in ${wait}.` : "It starts at once.")];
     const ended = this.#open.find(({ id }) => id === replaces);
-    if (replaces) lines.push(make("p", "warn", `It replaces the ${ended ? named(ended) : replaces}, even if it is weaker or shorter.`));
+    if (ended?.outcome === "scheduled") {
+      lines.push(make("p", "warn", `It cancels the ${named(ended)}, which was due at ${utc(ended.start)} and will not run.`));
+    } else if (replaces) {
+      const until = start_at ? " That one stays in force until this one starts." : "";
+      lines.push(make("p", "warn", `It replaces the ${ended ? named(ended) : replaces}, even if it is weaker or shorter.${until}`));
+    }
     const others = this.#open.filter((command) => command !== ended && command.outcome === "active");
     if (others.length > 0) {
       lines.push(make("p", "", `It leaves in force the ${others.map(named).join(" and the ")}. Cuts do not add up: the deepest binds.`));

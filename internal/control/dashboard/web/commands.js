@@ -86,11 +86,23 @@ export class CommandList {
   }
 
   /**
+   * Only a leader can list the commands, but status has the one that binds and the next.
    * @param {Session} session
    * @param {Status} status
-   * @param {Live} live
+   */
+  updateFromStatus(session, status) {
+    const open = [status.command, status.next].flatMap((command) => (command?.outcome.match(/^(active|scheduled)$/) ? [command] : []));
+    this.update({ ...session, can_command: false }, status, { open, past: [], older: 0 });
+    byId("commands").classList.add("unlisted");
+  }
+
+  /**
+   * @param {Session} session
+   * @param {Status} status
+   * @param {Pick<Live, "open" | "past" | "older">} live
    */
   update(session, status, { open, past, older }) {
+    byId("commands").classList.remove("unlisted");
     const active = open.filter((command) => command.outcome === "active");
     const groups = { active, scheduled: open.filter((command) => !active.includes(command)), past };
     const [earlier, focused] = [this.#rows, document.activeElement];

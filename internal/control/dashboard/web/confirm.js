@@ -5,9 +5,12 @@ import { byId, control, fill } from "./dom.js";
 import { sentence } from "./format.js";
 
 const dialog = control("confirm-dialog", HTMLDialogElement);
-const [go, back, cancel] = [byId("confirm"), byId("confirm-back"), control("confirm-cancel", HTMLButtonElement)];
+const [go, back, cancel] = [control("confirm", HTMLButtonElement), byId("confirm-back"), byId("confirm-cancel")];
 const receipt = byId("receipt");
+// The dialog can open under the finger, and the second tap of a double tap comes within half a second.
+const readMs = 800;
 let sending = false;
+let arming = 0;
 
 /**
  * @typedef {object} Step
@@ -45,6 +48,15 @@ function setSending(value) {
 function progress(tone, text) {
   byId("confirm-error").className = tone;
   fill(byId("confirm-error"), text);
+}
+
+/** Nothing can be confirmed until the dialog has been open, and untouched, for long enough to be seen. */
+function armLater() {
+  clearTimeout(arming);
+  go.disabled = true;
+  arming = setTimeout(() => {
+    go.disabled = false;
+  }, readMs);
 }
 
 /** @param {Step} step */
@@ -88,10 +100,12 @@ export function confirm({ title, verb, subject, leave = "Cancel", body, act, goB
     if (!dialog.open) receipt.focus();
     else if (go.hidden) cancel.focus();
   };
+  armLater();
   dialog.showModal();
   cancel.focus();
 }
 
+dialog.addEventListener("pointerdown", () => go.disabled && armLater());
 cancel.onclick = () => sending || dialog.close();
 dialog.addEventListener("cancel", (event) => sending && event.preventDefault());
 byId("receipt-dismiss").onclick = () => {

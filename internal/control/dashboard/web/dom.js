@@ -1,7 +1,5 @@
 // Building the page. Everything goes in as text, never as markup, so a name or a note cannot become code.
 
-import { age } from "./format.js";
-
 /**
  * @template {HTMLElement} T
  * @param {string} id
@@ -45,16 +43,15 @@ export function fill(element, ...children) {
 }
 
 /**
- * Greys the cards whose figures come from a source, and gives each their age.
+ * Greys the cards whose figures come from a source, and says why.
  * @param {string} source a card's data-from
- * @param {boolean} stale
- * @param {number} ageS
+ * @param {string} why empty if they are live
  */
-export function markStale(source, stale, ageS) {
+export function markStale(source, why) {
   for (const card of document.querySelectorAll(`[data-from="${source}"]`)) {
-    card.classList.toggle("stale", stale);
+    card.classList.toggle("stale", why !== "");
     const label = card.querySelector(".age");
-    if (label instanceof HTMLElement) fill(label, stale ? `${age(ageS)} old` : "");
+    if (label instanceof HTMLElement) fill(label, why);
   }
 }
 

@@ -30,10 +30,11 @@ function showState(state, summary, condition, tone) {
 /**
  * Old figures stay on show, greyed, but nothing is claimed about the present.
  * @param {string} cause
- * @param {number} ageS
+ * @param {number | undefined} ageS undefined if there has never been a status
  */
 export function showNoStatus(cause, ageS) {
-  showState("unknown", `The figures below are ${age(ageS)} old.`, "no status", "error");
+  const summary = ageS === undefined ? "It is not known whether a cut is in force." : `The figures below are ${age(ageS)} old.`;
+  showState("unknown", summary, "no status", "error");
   fill(byId("nodes"), make("p", "error", `Still trying: ${cause || "no controller has answered"}.`));
   const advice = "Routers and gates start, hold and end recorded cuts by themselves, but delivery cannot be confirmed from here.";
   fill(byId("notices"), notice("error", "No current status.", advice));

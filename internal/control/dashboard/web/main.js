@@ -5,7 +5,7 @@ import { CallForm } from "./call.js";
 import { Chart } from "./chart.js";
 import { CommandList } from "./commands.js";
 import { byId, control, fill, markStale } from "./dom.js";
-import { sentence } from "./format.js";
+import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
 import { FleetMap } from "./map.js";
 import { secondsLeft, showStatus } from "./panels.js";
@@ -36,6 +36,12 @@ class Polled {
     return Math.abs(Date.now() - this.#heardAt) / 1000;
   }
 
+  /** Empty while the value is current. */
+  get staleness() {
+    if (this.ageS <= staleS) return "";
+    return this.value ? `${age(this.ageS)} old` : "not known";
+  }
+
   /**
    * @param {AbortSignal} signal
    * @param {() => Promise<T>} ask
@@ -60,6 +66,22 @@ class Polled {
 }
 
 /**
+ * Greys each card whose own sources are silent, and no other.
+ * @param {Polled<Status>} status
+ * @param {Polled<Live>} live
+ */
+function markSources(status, live) {
+  const health = status.value?.health;
+  const gates = status.staleness || (health?.live_gates === 0 ? `${age(health.report_age_s)} old` : "");
+  const routers = status.staleness || (health?.live_routers === 0 ? "no router reports" : "");
+  // A meter that is believed keeps the power figures true without the gates.
+  const power = status.value?.estimated ? gates : status.staleness;
+  const leader = !live.value && status.value?.leaderless ? "no leader" : live.staleness;
+  const sources = { gates, routers, power, leader, fleet: gates || routers, status: status.staleness, chart: leader || power };
+  for (const [source, why] of Object.entries(sources)) markStale(source, why);
+}
+
+/**
  * Status is polled apart from the rest, because only it can be had without a leader.
  * @param {Session} session
  * @param {AbortSignal} signal
@@ -74,14 +96,9 @@ function watch(session, signal) {
   const showFreshness = () => {
     const current = status.ageS <= staleS ? status.value : undefined;
     if (current) showHealth(current);
-    else if (status.ageS > staleS) showNoStatus(status.cause, status.ageS);
-    const blind = status.value?.health.live_gates === 0;
-    const fleetAgeS = status.ageS + (blind ? (status.value?.health.report_age_s ?? 0) : 0);
-    const [fleetStale, liveStale] = [blind || status.ageS > staleS, live.ageS > staleS];
-    markStale("gates", fleetStale, fleetAgeS);
-    markStale("status", status.ageS > staleS, status.ageS);
-    markStale("leader", liveStale, live.ageS);
-    markStale("both", fleetStale || liveStale, Math.max(fleetAgeS, live.ageS));
+    else if (status.ageS > staleS) showNoStatus(status.cause, status.value && status.ageS);
+    form.status = current;
+    markSources(status, live);
     const link = control("via", HTMLAnchorElement);
     fill(link, serving()?.name ?? "");
     link.href = serving()?.url ?? "";
@@ -92,7 +109,7 @@ function watch(session, signal) {
   status.run(signal, getStatus, (value) => {
     showStatus(value);
     showFreshness();
-    form.status = value;
+    if (!live.value) commands.updateFromStatus(session, value);
   });
   const askLive = async () => {
     const value = await getLive(windowS(), commands.pastShown);

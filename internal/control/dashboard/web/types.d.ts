@@ -90,6 +90,7 @@ interface Command extends CutRequest {
   started_at?: string;
   end: string;
   ended_by?: string;
+  baseline?: { kw: number };
 }
 
 /** dashboard.draft */
