@@ -80,7 +80,7 @@ func Open(path string, options Options) (*Series, error) {
 	return series, nil
 }
 
-// Read reads a table with a row for each interval. The result has at least one reading.
+// Read reads a table with a row for each interval, or for each day. The result has at least one reading.
 func Read(raw io.Reader, options Options) (*Series, error) {
 	if err := options.validate(); err != nil {
 		return nil, err

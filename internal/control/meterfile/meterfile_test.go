@@ -1,6 +1,7 @@
 package meterfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -70,9 +71,65 @@ func TestWhatIsUnclearIsNamed(t *testing.T) {
 		"start,kW\n" + rows + "2027-01-15T17:30Z,x":             "line 4",
 		"start,kW\n" + rows + "2027-01-15T17:15Z,2":             "lines 3 and 4",
 		"start,kW\n" + rows + "2027-01-15T17:35Z,2":             "as long",
-		"date" + strings.Repeat(",00:30", 48):                   "a row for each interval",
+		"date" + strings.Repeat(",00:30", 48):                   "one for each interval",
 	} {
 		_, err := Read(strings.NewReader(text), Options{})
 		assert.ErrorContains(t, err, cause, text)
+	}
+}
+
+// eachHour is a day's cells, with the hour's number from 1.
+func eachHour(separator string, cell func(hour int) string) string {
+	var cells []string
+	for hour := 1; hour <= 24; hour++ {
+		cells = append(cells, cell(hour))
+	}
+	return strings.Join(cells, separator)
+}
+
+func TestNumberedHoursAndRowsOfADay(t *testing.T) {
+	numbered := func(format string, offset int) func(int) string {
+		return func(hour int) string { return fmt.Sprintf(format, hour+offset, 100+hour) }
+	}
+	label := func(format string, offset int) string {
+		return eachHour(",", func(hour int) string { return fmt.Sprintf(format, hour+offset) })
+	}
+	kw := eachHour(",", func(hour int) string { return fmt.Sprint(100 + hour) })
+	halves := eachHour(",", func(hour int) string { return time.Date(1, 1, 1, hour, 0, 0, 0, time.UTC).Format("3:04 PM") })
+	for name, text := range map[string]string{
+		"hour ending":          "Date,Hour Ending,kW\n" + eachHour("\n", numbered("2027-01-15,%d,%d", 0)),
+		"HE":                   "Operating Day,HE,kWh\n" + eachHour("\n", numbered("1/15/2027,HE%02d,%d", 0)),
+		"hundreds":             "Date,HourEnding,kW,Repeated Hour Flag\n" + eachHour("\n", numbered("2027-01-15,%02d00,%d,N", 0)),
+		"hour ending, a clock": "Date,Hour Ending,kW\n" + eachHour("\n", numbered("2027-01-15,%d:00,%d", 0)),
+		"hour beginning":       "Date,Hour Beginning,kW\n" + eachHour("\n", numbered("2027-01-15,%d,%d", -1)),
+		"a day, HE":            "Account,Date,UOM," + label("HE%d", 0) + ",Total\n7,2027-01-15,kWh," + kw + ",9999\n7,2027-01-15,kVArh," + label("%d", 0) + ",1",
+		"a day, numbers":       "Meter 7\nDate," + label("%d (kW)", 0) + "\n1/15/2027," + kw + "\nTotal," + kw,
+		"a day, starts":        "Date,Unit," + label("%02d:00", -1) + "\n2027-01-15,kW," + kw,
+		"a day, ends":          "Date,Unit," + halves + "\n2027-01-15,kW," + kw,
+	} {
+		s, err := Read(strings.NewReader(text), Options{Zone: "America/Chicago"})
+		require.NoError(t, err, name)
+		require.Len(t, s.Readings, 24, name)
+		assert.Equal(t, time.Hour, s.Length, name)
+		assert.Equal(t, time.Date(2027, 1, 15, 23, 0, 0, 0, time.UTC), s.Readings[17].From.UTC(), name)
+		assert.Equal(t, 118.0, s.Readings[17].KW, name)
+	}
+	for want, text := range map[string]string{
+		"not one of a day's 24 hours":  "Date,Hour Ending,kW\n2026-11-01,24,1\n2026-11-01,25,1\n",
+		"do not divide one day evenly": "Date," + label("%d", 0) + ",25\n2026-11-01," + kw + ",1\n",
+		"give --unit":                  "Date," + label("%d", 0) + "\n2026-11-02," + kw + "\n",
+	} {
+		_, err := Read(strings.NewReader(text), Options{Zone: "America/Chicago"})
+		assert.ErrorContains(t, err, want)
+	}
+}
+
+func TestNumberedHoursWhenTheClocksChange(t *testing.T) {
+	for _, rows := range []string{"11-01,1,1\n2026-11-01,2,2\n2026-11-01,2*,3\n2026-11-01,3,4", "03-08,1,1\n2026-03-08,2,2\n2026-03-08,4,3\n2026-03-08,5,4"} {
+		s, err := Read(strings.NewReader("Date,Hour Ending,kW\n2026-"+rows), Options{Zone: "America/Chicago"})
+		require.NoError(t, err)
+		from, to := s.Span()
+		kw, coverage := s.MeanKW(from, to)
+		assert.Equal(t, []float64{4, 2.5, 1}, []float64{to.Sub(from).Hours(), kw, coverage})
 	}
 }

@@ -43,12 +43,12 @@ func words(list string) *regexp.Regexp {
 var (
 	camelHump  = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
 	startWord  = words(`start|starting|begin|beginning|from`)
-	endWord    = words(`end|ending|to|until`)
+	endWord    = words(`end|ending|to|until|he`)
 	dateWord   = words(`date|day`)
-	timeWord   = words(`time|timestamp|datetime|interval|period|hour|utc`)
+	timeWord   = words(`time|timestamp|datetime|interval|period|hour|hr|he|utc`)
 	valueWord  = words(`usage|consumption|import|demand|energy|power|load|value|reading|baseline|[km]?wh?`)
 	unitWord   = words(`units?|uom`)
-	otherWord  = words(`export|exported|generation|reactive|apparent|kvarh?|kvah?|factor|cost|price|rate|type|status|quality|flag|zone|length|duration|revision`)
+	otherWord  = words(`export|exported|generation|reactive|apparent|kvarh?|kvah?|factor|cost|price|rate|type|status|quality|flag|zone|length|duration|revision|repeated`)
 	anyDigit   = regexp.MustCompile(`\d`)
 	clockLabel = regexp.MustCompile(`^\d{1,2}:\d\d`)
 )
@@ -67,10 +67,7 @@ func readTable(text []byte, options Options) (*table, error) {
 				break
 			}
 			t := &table{headings: headings.cells, delimiter: delimiter}
-			if len(t.columns(clockLabel)) >= 24 {
-				return nil, fmt.Errorf("line %d has a column for each time of day: give a row for each interval", headings.line)
-			}
-			if len(t.timeColumns()) > 0 && len(t.valueColumns(options)) > 0 {
+			if t.slotColumns() != nil || len(t.timeColumns()) > 0 && len(t.valueColumns(options)) > 0 {
 				best, rest, bestAt = t, reader, at
 			}
 		}
@@ -80,11 +77,16 @@ func readTable(text []byte, options Options) (*table, error) {
 		return nil, fmt.Errorf("no row of headings has both a time and the --column %q", options.Column)
 	case best == nil:
 		return nil, fmt.Errorf(`none of the first %d rows has headings for a time and a reading, such as "interval start,kWh": add them, or name the reading with --column`, mostTitleRows)
+	case best.slotColumns() != nil:
+		return best.unfoldDays(rest)
 	}
 	if err := errors.Join(best.chooseTimes(options), best.chooseValue(options)); err != nil {
 		return nil, err
 	}
-	return best, best.readRows(rest)
+	if err := best.readRows(rest); err != nil {
+		return nil, err
+	}
+	return best, best.startHours()
 }
 
 func nextRow(reader *csv.Reader) (row, error) {

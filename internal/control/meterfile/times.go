@@ -75,17 +75,12 @@ func parseStamp(text, order string) (s stamp, ok bool) {
 	if found == nil {
 		return s, false
 	}
-	hour, minute, second := integer(found[2]), integer(found[3]), integer(found[4])
-	if half := strings.ToLower(found[5]); half != "" {
-		if hour %= 12; half == "pm" {
-			hour += 12
-		}
-	}
+	minute, second := integer(found[3]), integer(found[4])
 	if found[6] != "" {
 		s.zone, _ = ParseZone(found[6])
 	}
 	day, ok := parseDate(found[1], order)
-	s.wall = day.Add(time.Duration(3600*hour+60*minute+second) * time.Second)
+	s.wall = day.Add(sinceMidnight(found[2], found[3], found[4], found[5]))
 	return s, ok && minute < 60 && second < 60 && s.wall.Sub(day) <= 24*time.Hour
 }
 

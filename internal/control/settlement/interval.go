@@ -51,8 +51,10 @@ type Interval struct {
 	UnconfirmedKW float64  `json:"unconfirmed_kw,omitempty"`
 	CutKW         *float64 `json:"cut_kw"`
 	DeliveredKWh  *float64 `json:"delivered_kwh"`
-	Coverage      float64  `json:"coverage"`
-	Verdict       Verdict  `json:"verdict"`
+	// OwnCutKW is the cut from the site's own baseline, where another was given.
+	OwnCutKW *float64 `json:"own_cut_kw,omitempty"`
+	Coverage float64  `json:"coverage"`
+	Verdict  Verdict  `json:"verdict"`
 }
 
 // grid returns the length of the intervals, and when the first begins.

@@ -56,7 +56,9 @@ type Report struct {
 	BaselineSource command.Source `json:"baseline_source"`
 	// Readiness is null if it was not recorded, as before 0.3.0.
 	Readiness *command.Readiness `json:"readiness"`
-	// Disputed is set if a given baseline is far from what the site drew. No delivery is then claimed.
+	// Own is set if the baseline is a given one.
+	Own *Own `json:"on_own_baseline,omitempty"`
+	// Disputed is set if a given baseline is over twice or under half what the site drew. No delivery is then claimed.
 	Disputed bool `json:"disputed,omitempty"`
 	// Utility is set if the cut is by the utility's meter.
 	Utility  bool    `json:"utility,omitempty"`
@@ -78,6 +80,16 @@ type Report struct {
 
 	meter series
 	input Input
+}
+
+// Own is what the same readings give on the site's own baseline.
+type Own struct {
+	BaselineKW   float64  `json:"baseline_kw"`
+	MeanCutKW    *float64 `json:"mean_cut_kw"`
+	DeliveredKWh *float64 `json:"delivered_kwh"`
+	MetIntervals int      `json:"met_intervals"`
+	// Far is set if the two baselines are far apart.
+	Far bool `json:"far"`
 }
 
 // Shortfall is a spell in which Ebbgate reported one. It is Ebbgate's forecast, not a measurement.
@@ -110,7 +122,7 @@ func New(in Input) (*Report, error) {
 	}
 	r := &Report{
 		Format: Format, ID: c.ID, Command: c, At: in.At, Simulated: in.Simulated, Final: !in.At.Before(c.ReleasedAt()),
-		BaselineKW: c.Baseline.KW, BaselineSource: c.Baseline.Source, Disputed: c.Baseline.Disputed, Utility: in.Utility != nil,
+		BaselineKW: c.Baseline.KW, BaselineSource: c.Baseline.Source, Utility: in.Utility != nil,
 		HeldS: max(0, min(c.SinceStartS(c.End), c.SinceStartS(in.At))), Intervals: []Interval{},
 		meter: newSeries(c, in.Record.Samples), input: in,
 	}
@@ -126,10 +138,8 @@ func New(in Input) (*Report, error) {
 	if !r.Disputed {
 		r.T90S = r.meter.staysUnderFromS(r.BaselineKW-min(reachedShare*r.TargetKW, r.TargetKW), r.HeldS)
 	}
-	for i := 0.0; max(firstS+i*intervalS, 0) < r.HeldS-1e-6; i++ {
-		r.Intervals = append(r.Intervals, r.interval(firstS+i*intervalS, firstS+(i+1)*intervalS))
-	}
-	r.total()
+	r.settle(firstS, intervalS)
+	r.compareOwn(firstS, intervalS)
 	r.readPeriods(in.Record.Periods)
 	r.Cautions = r.cautions()
 	return r, nil
@@ -148,16 +158,54 @@ func (r *Report) covered(name string, file *meterfile.Series) error {
 		name, utc(r.Command.Start), utc(r.timeAt(r.HeldS)), utc(from), utc(to))
 }
 
-// takeBaseline puts a baseline given afterwards in place of the command's. One that changes is judged by how it begins.
+// takeBaseline settles on a given baseline, even one that the site was not steered by. One given afterwards comes first.
 func (r *Report) takeBaseline() {
-	firstKW, meanKW := r.input.BaselineKW, r.input.BaselineKW
+	afterwardsKW := r.input.BaselineKW
 	if file := r.input.Baselines; file != nil {
-		meanKW, _ = file.MeanKW(r.Command.Start, r.timeAt(r.HeldS))
-		firstKW, _ = file.MeanKW(r.Command.Start, r.Command.Start.Add(time.Second))
+		afterwardsKW, _ = file.MeanKW(r.Command.Start, r.timeAt(r.HeldS))
 	}
-	if meanKW > 0 {
-		r.BaselineKW, r.BaselineSource = meanKW, Afterwards
-		r.Disputed = command.Far(cmp.Or(firstKW, meanKW), r.siteKW(), r.targetKW(meanKW))
+	switch {
+	case afterwardsKW > 0:
+		r.BaselineKW, r.BaselineSource = afterwardsKW, Afterwards
+	case r.Command.BaselineKW > 0:
+		r.BaselineKW, r.BaselineSource = r.Command.BaselineKW, command.FromContract
+	}
+	r.Disputed = command.Slipped(r.firstBaselineKW(), r.siteKW())
+}
+
+// firstBaselineKW is what is compared with the site's own baseline: one that changes is judged by how it begins.
+func (r *Report) firstBaselineKW() float64 {
+	if file := r.input.Baselines; file != nil {
+		firstKW, _ := file.MeanKW(r.Command.Start, r.Command.Start.Add(time.Second))
+		return cmp.Or(firstKW, r.BaselineKW)
+	}
+	return r.BaselineKW
+}
+
+func (r *Report) settle(firstS, intervalS float64) {
+	for i := 0.0; max(firstS+i*intervalS, 0) < r.HeldS-1e-6; i++ {
+		r.Intervals = append(r.Intervals, r.interval(firstS+i*intervalS, firstS+(i+1)*intervalS))
+	}
+	r.total()
+}
+
+// compareOwn settles again on the site's own baseline, if that is known and another was used.
+func (r *Report) compareOwn(firstS, intervalS float64) {
+	frozen := r.Command.Baseline
+	given := r.BaselineSource == Afterwards || r.BaselineSource == command.FromContract
+	if !given || frozen.Source == command.FromContract && frozen.SiteKW == 0 {
+		return
+	}
+	own := &Report{Command: r.Command, BaselineKW: r.siteKW(), HeldS: r.HeldS, meter: r.meter, input: Input{Utility: r.input.Utility}}
+	own.settle(firstS, intervalS)
+	for i, row := range own.Intervals {
+		r.Intervals[i].OwnCutKW = row.CutKW
+	}
+	const farShare = 0.1
+	gapKW := math.Abs(r.firstBaselineKW() - own.BaselineKW)
+	r.Own = &Own{
+		BaselineKW: own.BaselineKW, MeanCutKW: own.MeanCutKW, DeliveredKWh: own.DeliveredKWh, MetIntervals: own.MetIntervals(),
+		Far: gapKW > farShare*own.BaselineKW || gapKW > max(agreeShare*own.BaselineKW, r.TargetKW/2),
 	}
 }
 
@@ -216,10 +264,7 @@ func (r *Report) cautions() []string {
 			cautions = append(cautions, fmt.Sprintf(format, args...))
 		}
 	}
-	givenKW, siteKW := r.BaselineKW, r.siteKW()
-	if r.Disputed && r.BaselineSource != Afterwards {
-		givenKW = r.Command.BaselineKW
-	}
+	givenKW, siteKW := r.firstBaselineKW(), r.siteKW()
 	disputed := r.count(func(row Interval) bool { return row.Verdict == Disputed })
 	unconfirmedKW := 0.0
 	for _, row := range r.Intervals {
@@ -229,8 +274,8 @@ func (r *Report) cautions() []string {
 	add(r.Simulated, "This is a drill: the accelerators and the meter are simulated.")
 	add(r.Disputed, "The given baseline of %.1f kW is far from the %.1f kW that the site drew, so no delivery is claimed. "+
 		"Report again with the right --baseline.", givenKW, siteKW)
-	add(!r.Disputed && math.Abs(givenKW-siteKW) > agreeShare*siteKW,
-		"The site drew %.1f kW before the command. Counted from that, every cut here would change by %+.1f kW.", siteKW, siteKW-givenKW)
+	add(!r.Disputed && r.Own != nil && r.Own.Far, "The given baseline of %.1f kW is far from the %.1f kW that the site drew before the command. "+
+		"Counted from that, every cut here would change by %+.1f kW.", givenKW, siteKW, siteKW-givenKW)
 	add(!r.Disputed && disputed > 0, "In %d intervals the utility's reading is far from what the site drew, and no delivery is claimed. "+
 		"Check the file's unit, and that it is this site's.", disputed)
 	add(!r.Final, "The command or its release is not over, so these figures will change.")

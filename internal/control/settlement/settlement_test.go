@@ -260,6 +260,24 @@ func TestADisputedBaselineClaimsNothing(t *testing.T) {
 	assert.Equal(t, 4, settle(t, frozen).MetIntervals(), "the right one, given afterwards, settles it")
 }
 
+func TestTheUtilitysBaselineIsSettledOnWithTheSitesBesideIt(t *testing.T) {
+	own := settle(t, hour(nil))
+	assert.Nil(t, own.Own)
+	for givenKW, far := range map[float64]bool{7840: true, 9500: true, 5000: true, 7100: false} {
+		frozen, afterwards := hour(nil), hour(nil)
+		frozen.Command.BaselineKW, frozen.Command.Baseline.SiteKW, frozen.Command.Baseline.Disputed = givenKW, 7000, far
+		afterwards.BaselineKW = givenKW
+		for _, in := range []Input{frozen, afterwards} {
+			r := settle(t, in)
+			assert.InDelta(t, *own.MeanCutKW+givenKW-7000, *r.MeanCutKW, 1e-6, givenKW)
+			assert.Equal(t, givenKW > 7000, r.MetIntervals() == 4, givenKW)
+			assert.Equal(t, &Own{7000, own.MeanCutKW, own.DeliveredKWh, own.MetIntervals(), far}, r.Own)
+			assert.Equal(t, own.Intervals[1].CutKW, r.Intervals[1].OwnCutKW)
+			assert.Equal(t, far, strings.Contains(strings.Join(r.Cautions, ""), "is far from the 7000.0 kW"), givenKW)
+		}
+	}
+}
+
 // quarters is a file of 15-minute readings from 10 minutes before the command.
 func quarters(t *testing.T, unit string, values ...float64) *meterfile.Series {
 	rows := []string{"start," + unit}

@@ -81,6 +81,10 @@ func (r *Report) Summary() []Fact {
 		{"Delivered", fmt.Sprintf("%s of %.2f kWh asked", figure(r.DeliveredKWh, 1, 2, " kWh"), r.AskedKWh)},
 		{"Intervals met", fmt.Sprintf("%d of %d", r.MetIntervals(), len(r.Intervals))},
 	}
+	if own := r.Own; own != nil {
+		facts = append(facts, Fact{"Own baseline", fmt.Sprintf("%.1f kW would give a mean cut of %s, %s delivered, and %d of %d intervals met",
+			own.BaselineKW, figure(own.MeanCutKW, 1, 1, " kW"), figure(own.DeliveredKWh, 1, 2, " kWh"), own.MetIntervals, len(r.Intervals))})
+	}
 	if r.Utility {
 		compared := r.count(func(row Interval) bool { return row.DifferenceKW != nil })
 		facts = append(facts, Fact{"Meters", fmt.Sprintf("settled on the utility's; the site's differs from it by over %g%% in %d of the %d intervals that both cover",
@@ -137,13 +141,14 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	rows := [][]string{{
 		"command_id", "commanded_by", "from_utc", "from_s", "to_s", "baseline_kw", "baseline_source", "target_kw",
 		"meter_kw", "cut_kw", "delivered_kwh", "coverage", "verdict", "note", "unconfirmed_kw", "utility_kw", "difference_kw", "meters_disagree",
+		"own_cut_kw",
 	}}
 	for _, row := range r.Intervals {
 		rows = append(rows, []string{
 			textfile.Cell(r.ID), textfile.Cell(r.Command.By), cellTime(row.From), cell(&row.FromS), cell(&row.ToS),
 			cell(row.BaselineKW), string(r.BaselineSource), cell(&row.TargetKW),
 			cell(row.MeanKW), cell(row.CutKW), cell(row.DeliveredKWh), cell(&row.Coverage), string(row.Verdict), textfile.Cell(r.Command.Note),
-			cell(&row.UnconfirmedKW), cell(row.UtilityKW), cell(row.DifferenceKW), strconv.FormatBool(row.Disagree),
+			cell(&row.UnconfirmedKW), cell(row.UtilityKW), cell(row.DifferenceKW), strconv.FormatBool(row.Disagree), cell(row.OwnCutKW),
 		})
 	}
 	return csv.NewWriter(w).WriteAll(rows)

@@ -37,7 +37,7 @@ type Frozen struct {
 	// SiteKW and SiteSource are the site's own baseline, where another was given.
 	SiteKW     float64 `json:"site_kw,omitempty"`
 	SiteSource Source  `json:"site_source,omitempty"`
-	// Disputed is set if the given one was far from that. KW is then the lower, and no delivery is claimed.
+	// Disputed is set if the given one was far from that. KW is then the lower, and status claims no delivery.
 	Disputed bool `json:"disputed,omitempty"`
 	// Readiness is that of the site's own baseline.
 	Readiness Readiness `json:"readiness,omitzero"`
@@ -50,13 +50,16 @@ func Far(baselineKW, siteKW, cutKW float64) bool {
 	return math.Abs(gapKW) > siteKW/4 || gapKW > siteKW/10 && gapKW >= 0.9*cutKW
 }
 
-// Dispute says why no delivery is claimed for the command, if that is so.
+// Slipped reports whether a baseline is so far from what a site drew that a digit or a unit must be wrong.
+func Slipped(baselineKW, siteKW float64) bool { return baselineKW > 2*siteKW || baselineKW < siteKW/2 }
+
+// Dispute says why status claims no delivery for the command, if that is so.
 func (c Command) Dispute() string {
 	if !c.Baseline.Disputed {
 		return ""
 	}
-	return fmt.Sprintf("the given baseline of %.1f kW is far from the %.1f kW that the site drew; the cut is counted from the lower, and no delivery is claimed",
-		c.BaselineKW, c.Baseline.SiteKW)
+	return fmt.Sprintf("the given baseline of %.1f kW is far from the %.1f kW that the site drew; "+
+		"the cut is counted from the lower, and only the report can say what it delivers", c.BaselineKW, c.Baseline.SiteKW)
 }
 
 // freeze picks a baseline.
@@ -81,7 +84,7 @@ func (s *State) checkBaseline(c Command, e Entry) error {
 	if !c.Vetted || c.BaselineKW == 0 || c.Start.After(e.At) {
 		return nil
 	}
-	if siteKW := s.kept(&c, e).own().KW; siteKW > 0 && (c.BaselineKW > 2*siteKW || c.BaselineKW < siteKW/2) {
+	if siteKW := s.kept(&c, e).own().KW; siteKW > 0 && Slipped(c.BaselineKW, siteKW) {
 		return invalid("the baseline of %.1f kW is far from the %.1f kW that the site draws: check its unit, leave it out, or give a ceiling in place of a cut",
 			c.BaselineKW, siteKW)
 	}

@@ -42,7 +42,9 @@ func replacing(id string) func(*Request) { return func(r *Request) { r.Replaces 
 func alongside(r *Request)               { r.Alongside = true }
 func ceiling(r *Request)                 { r.CutKW, r.LimitKW = nil, r.CutKW }
 
-func (s *site) baseline() Baseline { return Baseline{KW: s.meterKW, Measured: true, PowerKW: s.powerKW} }
+func (s *site) baseline() Baseline {
+	return Baseline{KW: s.meterKW, Measured: true, PowerKW: s.powerKW}
+}
 
 func (s *site) try(nowS float64, r Request) (Result, error) {
 	s.order(nowS)

@@ -1,0 +1,130 @@
+package meterfile
+
+import (
+	"encoding/csv"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// Markets number a day's hours, and some files give a row to each day. Both are rewritten here with the time at which
+// each interval starts. Its end would not do: on the night that clocks go back, an end is on the wrong side of the change.
+
+var (
+	hourWord = words(`hour|hr|he`)
+	// hourNumber may be marked as the repeat of an hour.
+	hourNumber = regexp.MustCompile(`(?i)^(?:HE ?)?(\d{1,2})(?:00|(:00))?( ?[*X]| DST)?$`)
+	// slotLabel heads one interval of a day: a number or a time of day, perhaps with a word before it and a unit after.
+	slotLabel = regexp.MustCompile(`(?i)^(?:(?:HE|H|Hr|Hour|Hour Ending|Hour Beginning|Interval|Period|Int|[km]wh?)[ _]?)?` +
+		`(\d{1,3})(?::(\d\d)(?::00)? ?([ap]m)?)?(?: ?(?:-|–|to) ?[\d: ]+(?:[ap]m)?)?(?: ?\(?[km]?wh?\)?)?$`)
+)
+
+const oneDay = 24 * time.Hour
+
+func clockText(at time.Duration) string {
+	return fmt.Sprintf("%02d:%02d", int(at.Hours()), int(at.Minutes())%60)
+}
+
+// startHours puts each hour's start in place of its number, if the table numbers hours beside a date.
+func (t *table) startHours() error {
+	if t.date < 0 || !t.is(t.stamp, hourWord) {
+		return nil
+	}
+	starts := make([]string, len(t.rows))
+	for i, r := range t.rows {
+		found := hourNumber.FindStringSubmatch(r.cell(t.stamp))
+		if found == nil {
+			return nil
+		}
+		hour := integer(found[1])
+		if t.stampsEnd {
+			hour--
+		}
+		switch {
+		case hour >= 0 && hour < 24:
+			starts[i] = clockText(time.Duration(hour) * time.Hour)
+		case found[2] != "":
+			return nil // It is a time of day after all.
+		default:
+			return fmt.Errorf("line %d: %q under %q is not one of a day's 24 hours: check --stamps, and give an hour that comes twice the same number twice",
+				r.line, r.cell(t.stamp), t.headings[t.stamp])
+		}
+	}
+	for i, r := range t.rows {
+		r.cells[t.stamp] = starts[i]
+	}
+	t.stampsEnd = false
+	return nil
+}
+
+// slotColumns are the columns of a table with a row for each day, or nil.
+func (t *table) slotColumns() (slots []int) {
+	for column, heading := range t.headings {
+		if slotLabel.MatchString(heading) {
+			slots = append(slots, column)
+		}
+	}
+	if len(slots) < 24 || len(t.columns(dateWord)) == 0 {
+		return nil
+	}
+	return slots
+}
+
+// slotStarts is when each slot's interval starts. The slots must make one whole day: from 0 they are starts, and from 1 ends.
+func (t *table) slotStarts(slots []int) ([]time.Duration, error) {
+	length := oneDay / time.Duration(len(slots))
+	labels := make([]time.Duration, len(slots))
+	for i, column := range slots {
+		found := slotLabel.FindStringSubmatch(t.headings[column])
+		labels[i] = time.Duration(integer(found[1])) * length
+		if found[2] != "" {
+			labels[i] = sinceMidnight(found[1], found[2], "", found[3])
+		}
+	}
+	first := labels[0]
+	for i, label := range labels {
+		inStep := label%oneDay == (first+time.Duration(i)*length)%oneDay
+		if !inStep || length%time.Minute != 0 || first != 0 && first != length {
+			return nil, fmt.Errorf("the %d columns from %q to %q do not divide one day evenly: keep one for each interval",
+				len(slots), t.headings[slots[0]], t.headings[slots[len(slots)-1]])
+		}
+		labels[i] = time.Duration(i) * length
+	}
+	return labels, nil
+}
+
+// unfoldDays reads a table with a row for each day, and returns one with a row for each interval.
+func (t *table) unfoldDays(reader *csv.Reader) (*table, error) {
+	slots := t.slotColumns()
+	starts, err := t.slotStarts(slots)
+	if err != nil {
+		return nil, err
+	}
+	t.stamp = t.columns(dateWord)[0]
+	if err := t.readRows(reader); err != nil {
+		return nil, err
+	}
+	unit := append(t.columns(unitWord), -1)[0]
+	// Only a zone is kept of the date's heading, and only a unit of a slot's.
+	value := strings.TrimSpace("each interval's reading " + unitIn(t.headings[slots[0]]))
+	long := &table{headings: []string{"date", t.headings[t.stamp], value, "unit"}, delimiter: t.delimiter, stamp: 1, end: -1, value: 2, unit: 3}
+	for _, r := range t.rows {
+		for i, column := range slots {
+			long.rows = append(long.rows, row{r.line, []string{r.cell(t.stamp), clockText(starts[i]), r.cell(column), r.cell(unit)}})
+		}
+	}
+	return long, nil
+}
+
+// sinceMidnight takes the parts of a time of day. half is am, pm or empty.
+func sinceMidnight(hours, minutes, seconds, half string) time.Duration {
+	hour := integer(hours)
+	if half != "" {
+		hour %= 12
+	}
+	if strings.EqualFold(half, "pm") {
+		hour += 12
+	}
+	return time.Duration(3600*hour+60*integer(minutes)+integer(seconds)) * time.Second
+}
