@@ -13,7 +13,7 @@ import (
 // PartBytes is the most that may be written to a Spooler between two times at which it is empty.
 const PartBytes = 64 << 10
 
-// Spooler is what Quick adds to a connection, where it does anything. It lets a goroutine that must not wait
+// Spooler is what Quick adds to a connection. It lets a goroutine that must not wait
 // write through TLS and net/http, since nothing beneath them does.
 type Spooler interface {
 	// Spool turns spooling on or off. While it is on, Write never waits: what the socket cannot take is sent in the
@@ -27,10 +27,14 @@ type Spooler interface {
 
 // Poller is the other thing that Quick adds. It lets one goroutine read many connections in turn, and sleep between its rounds.
 type Poller interface {
-	// Mute turns off, or back on, the wake-up that the process gets when a little data arrives. While muted, use only ReadNow.
+	// Mute turns off, or back on, the wake-up that the process gets when a little data arrives.
+	// Much data, or the connection's end, still wakes it. While muted, use only ReadNow.
 	Mute(on bool)
 	// ReadNow is a Read that never waits. It returns 0 and nil if nothing has arrived.
 	ReadNow(into []byte) (int, error)
+	// Watch calls look at once and after each wake-up, until it is done, the read deadline passes or the connection
+	// is closed. No wake-up comes for what look leaves unread. It must not close the connection.
+	Watch(look func() (done bool)) error
 }
 
 // Listener gives Quick connections.

@@ -68,10 +68,7 @@ func TestErrorsAreThoseOfPackageNet(t *testing.T) {
 
 func TestASpooledWriteNeverWaitsAndLosesNothing(t *testing.T) {
 	near, far := pair(t)
-	spooler, ok := near.(socket.Spooler)
-	if !ok {
-		t.Skip("only on Linux")
-	}
+	spooler := near.(socket.Spooler)
 	spooler.Spool(true)
 	var sent []byte
 	random, piece := rand.NewChaCha8([32]byte{}), make([]byte, 10_000)
@@ -96,10 +93,7 @@ func TestASpooledWriteNeverWaitsAndLosesNothing(t *testing.T) {
 
 func TestAPeerThatReadsNothingCannotFillTheSpool(t *testing.T) {
 	near, _ := pair(t)
-	spooler, ok := near.(socket.Spooler)
-	if !ok {
-		t.Skip("only on Linux")
-	}
+	spooler := near.(socket.Spooler)
 	spooler.Spool(true)
 	var err error
 	for sent := 0; err == nil; sent += 1000 {

@@ -35,6 +35,8 @@ type run struct {
 	stopEngine context.CancelFunc
 	readers    []*reader
 	tokens     int
+	// whole is set if the client gets the answer in one piece.
+	whole bool
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
@@ -79,7 +81,9 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	}
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	call.MaxReplyBytes = r.in.gate.memory.maxReplyBytes
-	r.in.gate.sweepers.start(func(p *pump) { r.pump(ctx, p, call) })
+	r.whole = !request.Stream
+	call.HangUp = r.whole && commit.Endpoint != chat.Embeddings
+	go r.work(ctx, call)
 	return rd
 }
 
@@ -96,24 +100,14 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	return answer, from, err
 }
 
-// pump reads the engine's stream to its end. It never waits for a reader.
-func (r *run) pump(ctx context.Context, p *pump, call upstream.Call) {
+// work reads the engine's stream to its end. It never waits for a reader.
+func (r *run) work(ctx context.Context, call upstream.Call) {
 	defer r.stopEngine()
-	call.Pause = func(mayLinger bool) bool {
-		sweeps := r.flush(p.batch())
-		if !mayLinger || r.in.gate.NoJoin {
-			sweeps = 0
-		}
-		p.wait(sweeps)
-		return sweeps > 0
-	}
 	var events int
 	var err error
 	for call.Body != nil {
 		var more int
 		more, err = r.read(ctx, call)
-		r.flush(p.batch())
-		p.wait(0)
 		events += more
 		call.Body, err = r.next(err)
 	}
@@ -147,17 +141,7 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	if err != nil {
 		return 0, err
 	}
-	data, err := stream.Next()
-	if err == nil {
-		err = r.checkServedModel(data)
-	}
-	for err == nil {
-		if err = r.feed(data); err == nil {
-			events++
-			data, err = stream.Next()
-		}
-	}
-	return events, err
+	return (&pump{run: r, stream: stream}).follow()
 }
 
 // checkServedModel catches an engine that was swapped for another since the last probe.
@@ -217,6 +201,12 @@ func (r *run) flush(batch *gatelink.Batch) (sweeps int) {
 		in.account.Counted(r.state.Ticket, r.answer.PromptTokens())
 	}
 	if r.unheard, r.heardTokens = false, r.tokens; r.answer.Finished() { // its end is about to follow
+		return 0
+	}
+	switch {
+	case r.whole:
+		return r.state.WholeSweeps(nowS)
+	case in.gate.NoJoin:
 		return 0
 	}
 	return r.state.Sweeps(nowS, pressed)

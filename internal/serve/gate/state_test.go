@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // The gate as a whole is tested with routers, on real sockets, in package router.
@@ -70,32 +70,32 @@ func TestAReaderThatFallsBehindHoldsBoundedMemory(t *testing.T) {
 	assert.True(t, rd.behind)
 }
 
-func TestNoTokenWaitsLongerThanItsSweeps(t *testing.T) {
+// sweptFunc counts as a pump.
+type sweptFunc func(count int) (stays bool)
+
+func (f sweptFunc) sweep(count int, _ *gatelink.Batch) bool { return f(count) }
+
+func TestNoPumpWaitsLongerThanASweep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := sweepers{clock: clock.New(1)}
 		sweep := s.clock.Real(core.SweepS)
 		assert.Less(t, sweep, 50*time.Millisecond)
 		for range 2 { // the sweeper stops in between
-			began := time.Now()
-			var pumps sync.WaitGroup
-			for index, sweeps := range []int{1, 3, 1, 3} {
-				pumps.Add(1)
-				s.start(func(p *pump) {
-					defer pumps.Done()
-					time.Sleep(time.Duration(index) * 30 * time.Millisecond)
-					for range 5 {
-						since, period := time.Now(), time.Duration(sweeps)*sweep
-						p.wait(sweeps)
-						assert.LessOrEqual(t, time.Since(since), period)
-						assert.Zero(t, time.Since(began)%period, "its turn is with the others'")
-						assert.NotNil(t, p.batch())
-					}
-					p.wait(0)
-					assert.Nil(t, p.batch())
-					time.Sleep(time.Second) // which must hold up nobody
-				})
+			began, turns := time.Now(), 0
+			for range 4 {
+				since, left := time.Now(), 5
+				s.add(sweptFunc(func(int) bool {
+					assert.LessOrEqual(t, time.Since(since), sweep)
+					assert.Zero(t, time.Since(began)%sweep, "its turn is with the others'")
+					since, left, turns = time.Now(), left-1, turns+1
+					return left > 0
+				}))
+				time.Sleep(30 * time.Millisecond)
 			}
-			pumps.Wait()
+			time.Sleep(time.Second)
+			synctest.Wait()
+			assert.Equal(t, 4*5, turns)
+			assert.Empty(t, s.all)
 		}
 	})
 }
@@ -103,16 +103,10 @@ func TestNoTokenWaitsLongerThanItsSweeps(t *testing.T) {
 func TestALargeGateSharesItsAnswersAmongSweepers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := sweepers{clock: clock.New(1)}
-		for range 2 {
-			for range 2*maxPumps + 1 {
-				s.start(func(p *pump) {
-					time.Sleep(time.Second)
-					p.wait(1)
-					p.wait(0)
-				})
-			}
-			time.Sleep(2 * time.Second)
-			assert.Len(t, s.all, 3)
+		for range 2*maxPumps + 1 {
+			s.add(sweptFunc(func(count int) bool { return count < 3 }))
 		}
+		assert.Len(t, s.all, 3)
+		time.Sleep(time.Second)
 	})
 }

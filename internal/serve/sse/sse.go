@@ -6,12 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 )
 
 // MaxEventBytes bounds one event. It is the official Go client's limit for a line.
 const MaxEventBytes = 32 << 20
 
-const firstBufferBytes = 4 << 10
+// bufferBytes holds many events. A Reader has a buffer only while it holds unread bytes or waits
+// for its source, so that streams which are polled in turn share one that is still in the cache.
+const bufferBytes = 16 << 10
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
+// ErrNotYet is for a source that will not wait. Next returns it too, and can then be called again.
+var ErrNotYet = errors.New("nothing more has arrived")
 
 // ErrTooLarge reports an event past MaxEventBytes.
 var ErrTooLarge = fmt.Errorf("a stream event is larger than %d MiB", MaxEventBytes>>20)
@@ -39,29 +47,37 @@ type Reader struct {
 	scanned int  // unread bytes known to hold no line end
 	afterCR bool // a line feed that comes next belongs to the last line end
 	begun   bool
-	event   Event
+	// event is the one being read. It hasData from its first data line, and is given at its end.
+	event          Event
+	hasData, given bool
 }
 
 // NewReader returns a Reader of source.
 func NewReader(source io.Reader) *Reader {
-	return &Reader{source: source, buffer: make([]byte, 0, firstBufferBytes)}
+	return &Reader{source: source}
 }
 
 // Next returns the next event, skipping comments and blocks without data. At
 // the stream's end it returns io.EOF, or io.ErrUnexpectedEOF inside an event.
 func (r *Reader) Next() (Event, error) {
-	r.event.ID, r.event.Data = r.event.ID[:0], r.event.Data[:0]
-	hasData := false
+	if r.given {
+		r.event.ID, r.event.Data = r.event.ID[:0], r.event.Data[:0]
+		r.hasData, r.given = false, false
+	}
 	for {
+		if data, found := r.plainEvent(); found {
+			return Event{Data: data}, nil
+		}
 		line, err := r.line()
 		if err != nil {
-			if errors.Is(err, io.EOF) && (hasData || r.start < len(r.buffer)) {
+			if errors.Is(err, io.EOF) && (r.hasData || r.start < len(r.buffer)) {
 				err = io.ErrUnexpectedEOF
 			}
 			return Event{}, err
 		}
 		if len(line) == 0 {
-			if hasData {
+			if r.hasData {
+				r.given = true
 				return r.event, nil
 			}
 			r.event.ID = r.event.ID[:0]
@@ -71,21 +87,38 @@ func (r *Reader) Next() (Event, error) {
 		value = bytes.TrimPrefix(value, []byte(" "))
 		switch string(name) {
 		case "data":
-			if hasData {
+			if r.hasData {
 				r.event.Data = append(r.event.Data, '\n')
 			}
-			r.event.Data, hasData = append(r.event.Data, value...), true
+			r.event.Data, r.hasData = append(r.event.Data, value...), true
 			if len(r.event.Data) > MaxEventBytes {
 				return Event{}, ErrTooLarge
 			}
 		case "":
-			if r.Comments && !hasData && len(r.event.ID) == 0 {
+			if r.Comments && !r.hasData && len(r.event.ID) == 0 {
 				return Event{Comment: true}, nil
 			}
 		case "id":
 			r.event.ID = append(r.event.ID[:0], value...)
 		}
 	}
+}
+
+// plainEvent takes, with no copy, an event that is whole in the buffer and is only a line of data, as nearly all are.
+func (r *Reader) plainEvent() (data []byte, found bool) {
+	if r.start == len(r.buffer) && r.err == nil {
+		_ = r.fill() // it has no error to give yet
+	}
+	rest, isData := bytes.CutPrefix(r.buffer[r.start:], []byte("data: "))
+	if !isData || r.hasData || len(r.event.ID) > 0 || r.scanned > 0 {
+		return nil, false
+	}
+	end := lineEnd(rest)
+	if end < 0 || !bytes.HasPrefix(rest[end:], []byte("\n\n")) {
+		return nil, false
+	}
+	r.start, r.afterCR, r.begun = len(r.buffer)-len(rest)+end+2, false, true
+	return rest[:end], true
 }
 
 func (r *Reader) line() ([]byte, error) {
@@ -135,7 +168,10 @@ func lineEnd(text []byte) int {
 
 func (r *Reader) fill() error {
 	if r.err != nil {
-		return r.err
+		return r.stop()
+	}
+	if r.buffer == nil {
+		r.buffer = buffers.Get().(*[bufferBytes]byte)[:0]
 	}
 	if r.start > 0 {
 		r.buffer, r.start = append(r.buffer[:0], r.buffer[r.start:]...), 0
@@ -151,6 +187,26 @@ func (r *Reader) fill() error {
 	count, r.err = r.source.Read(r.buffer[held:cap(r.buffer)])
 	r.buffer = r.buffer[:held+count]
 	return nil
+}
+
+// Release drops what is unread, and lets another Reader use the buffer. The last event is no longer valid.
+func (r *Reader) Release() {
+	if cap(r.buffer) == bufferBytes {
+		buffers.Put((*[bufferBytes]byte)(r.buffer[:bufferBytes]))
+	}
+	r.buffer, r.start, r.scanned = nil, 0, 0
+}
+
+// stop returns the source's error, and gives up an empty buffer.
+func (r *Reader) stop() error {
+	if r.start == len(r.buffer) {
+		r.Release()
+	}
+	err := r.err
+	if errors.Is(err, ErrNotYet) {
+		r.err = nil
+	}
+	return err
 }
 
 // Append appends one event to stream. An empty id is left out.

@@ -2,6 +2,7 @@ package sse_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -19,6 +20,9 @@ func readAll(source io.Reader) (events []event, err error) {
 	reader := sse.NewReader(source)
 	for {
 		next, err := reader.Next()
+		if errors.Is(err, sse.ErrNotYet) {
+			continue
+		}
 		if err != nil {
 			return events, err
 		}
@@ -53,10 +57,23 @@ const awkward = "\ufeffdata: héllo 世界 🙂\r\n\r\n: ping\n\nretry: 5\n\nid:
 func TestEventsSurviveASplitAtEveryByte(t *testing.T) {
 	want := []event{{"", "héllo 世界 🙂"}, {"7", "a\n b"}, {"", ""}}
 	for cut := range len(awkward) {
-		got, err := readAll(io.MultiReader(strings.NewReader(awkward[:cut]), strings.NewReader(awkward[cut:])))
+		got, err := readAll(&halting{Reader: io.MultiReader(strings.NewReader(awkward[:cut]), strings.NewReader(awkward[cut:]))})
 		require.ErrorIs(t, err, io.EOF)
 		require.Equal(t, want, got, "cut at byte %d", cut)
 	}
+}
+
+// halting gives ErrNotYet between any two reads.
+type halting struct {
+	io.Reader
+	halts bool
+}
+
+func (h *halting) Read(into []byte) (int, error) {
+	if h.halts = !h.halts; h.halts {
+		return 0, sse.ErrNotYet
+	}
+	return h.Reader.Read(into)
 }
 
 func TestAnEventWithoutItsBlankLineIsNotDelivered(t *testing.T) {
@@ -82,7 +99,7 @@ func FuzzReaderMatchesTheStandard(f *testing.F) {
 	f.Add("data: "+strings.Repeat("y", 1017)+"\r\n\r\ndata: [DONE]\n\n", uint16(1024))
 	f.Fuzz(func(t *testing.T, stream string, cut uint16) {
 		at := int(cut) % (len(stream) + 1)
-		got, _ := readAll(io.MultiReader(strings.NewReader(stream[:at]), iotest.OneByteReader(strings.NewReader(stream[at:]))))
+		got, _ := readAll(&halting{Reader: io.MultiReader(strings.NewReader(stream[:at]), iotest.OneByteReader(strings.NewReader(stream[at:])))})
 		require.Equal(t, naive(stream), got)
 
 		var written []byte

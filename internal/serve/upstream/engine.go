@@ -12,20 +12,13 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-const (
-	// idleTimeout is real time. Engines close an idle connection after 5 s; closing
-	// first means that a request is never written to a connection the engine is closing.
-	idleTimeout     = 3 * time.Second
-	idleConnections = 512
-	maxReplyBytes   = 8 << 20
-)
+const maxReplyBytes = 8 << 20
 
 // The makers whose engines need special handling.
 const (
@@ -55,12 +48,7 @@ func New(baseURL, apiKey string) (*Engine, error) {
 		base:   strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1"),
 		apiKey: apiKey,
 		client: &http.Client{
-			Transport: &http.Transport{
-				DialContext:         dial,
-				MaxIdleConnsPerHost: idleConnections,
-				IdleConnTimeout:     idleTimeout,
-				DisableCompression:  true,
-			},
+			Transport:     newTransport(parsed),
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 	}, nil
@@ -148,17 +136,11 @@ func (e *Engine) send(ctx context.Context, method, path string, header http.Head
 	if header != nil {
 		request.Header = header
 	}
+	request.Close = request.Header.Get("Connection") == "close"
 	if e.apiKey != "" {
 		request.Header.Set("Authorization", "Bearer "+e.apiKey)
 	}
 	response, err := e.client.Do(request)
-	// llama.cpp may close a kept connection just as it is reused, before it reads anything.
-	// net/http has no value for that error, and does not send a POST again by itself.
-	if err != nil && strings.HasSuffix(err.Error(), "server closed idle connection") {
-		request = request.Clone(ctx)
-		request.Body, _ = request.GetBody() // it only rewinds the bytes
-		response, err = e.client.Do(request)
-	}
 	if err != nil {
 		return nil, err
 	}

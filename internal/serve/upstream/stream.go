@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
@@ -17,22 +16,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
-// drainTimeout is how long a finished stream waits for the end of its HTTP
-// body, without which the connection cannot be used again.
-const drainTimeout = 200 * time.Millisecond
-
 // Stream is one engine run.
 type Stream struct {
-	body io.ReadCloser
-	// bodyBytes is the length that the engine declared, or -1.
-	bodyBytes, maxBodyBytes int
+	body *body
 	// events is nil if the reply is one JSON body, which then is the only event.
 	events *sse.Reader
-	cancel context.CancelFunc
-	// detach stops the caller's context from cancelling the run.
-	detach func() bool
-	pacing pacing
-	done   bool
+	// bodyBytes is the length that the engine declared, or -1.
+	bodyBytes, maxBodyBytes int
+	done, muted             bool
 }
 
 // Call is one request to an engine.
@@ -45,15 +36,15 @@ type Call struct {
 	Body []byte
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
 	MaxReplyBytes int
-	// Pause may be nil.
-	Pause Pause
+	// HangUp asks the engine to close the connection after the answer, which wakes Watch even while the stream is muted.
+	HangUp bool
 }
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
 func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
-	body := call.Body
+	text := call.Body
 	if e.madeBy(llamaCpp) { // its only way to give running token counts
-		body, _ = sjson.SetBytes(body, "timings_per_token", true) // the path is well formed
+		text, _ = sjson.SetBytes(text, "timings_per_token", true) // the path is well formed
 	}
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {
@@ -63,21 +54,18 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		// vLLM names its run after this, and clients may reuse an ID.
 		header.Set("X-Request-Id", call.RequestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
 	}
-	run, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	detach := context.AfterFunc(ctx, cancel)
-	stream := &Stream{cancel: cancel, detach: detach, pacing: pacing{pause: call.Pause}}
-	response, err := e.send(stream.pacing.trace(run), http.MethodPost, call.Endpoint.Path(), header, body) //nolint:bodyclose // Close does
+	if call.HangUp {
+		header.Set("Connection", "close")
+	}
+	response, err := e.send(ctx, http.MethodPost, call.Endpoint.Path(), header, text) //nolint:bodyclose // Close does
 	if err != nil {
-		detach()
-		cancel()
 		return nil, err
 	}
-	stream.body, stream.bodyBytes = response.Body, int(response.ContentLength)
-	stream.maxBodyBytes = cmp.Or(call.MaxReplyBytes, chat.MaxAnswerBytes)
+	stream := &Stream{
+		body: response.Body.(*body), bodyBytes: int(response.ContentLength), maxBodyBytes: cmp.Or(call.MaxReplyBytes, chat.MaxAnswerBytes),
+	}
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
-		if stream.events = sse.NewReader(response.Body); response.Body != http.NoBody {
-			stream.pacing.begin()
-		}
+		stream.events = sse.NewReader(stream.body)
 	}
 	return stream, nil
 }
@@ -160,19 +148,57 @@ func (s *Stream) readBody() (body []byte, err error) {
 	return body, err
 }
 
-// Close stops the run, if it is still going. It does not block, and must not race with Next.
+// Poll gives take the events that have arrived, some 32 KB at most. It waits only for a reply that is one body.
+// It returns what Next or take would, or else whether the socket had anything, in which case it may have more.
+func (s *Stream) Poll(take func(data []byte) error) (found bool, err error) {
+	wire := s.body.conn.wire
+	if s.events != nil {
+		wire.beginPoll()
+		defer wire.endPoll()
+	}
+	for err == nil {
+		var data []byte
+		data, err = s.Next()
+		if err == nil {
+			err = take(data)
+		}
+	}
+	if errors.Is(err, sse.ErrNotYet) {
+		return wire.polledBytes > 0, nil
+	}
+	return false, err
+}
+
+// Watch calls look at once and whenever there may be something to Poll, until it is done or Interrupt is called.
+// look must Poll until nothing is found. Others may Poll too, but only one at a time.
+func (s *Stream) Watch(look func() (done bool)) error {
+	if s.events == nil {
+		look()
+		return nil
+	}
+	return s.body.explain(s.body.conn.wire.Watch(look))
+}
+
+// Interrupt ends Watch. Any goroutine may call it, before Close.
+func (s *Stream) Interrupt() { s.body.interrupt() }
+
+// Mute lets events gather without waking Watch, unless they could fill the socket and so stall the engine.
+func (s *Stream) Mute(on bool) {
+	if s.muted != on {
+		s.muted = on
+		s.body.conn.wire.Mute(on)
+	}
+}
+
+// Close stops the run, if it is still going. It does not block, and must not race with Next or Poll.
 func (s *Stream) Close() {
-	s.detach()
-	s.pacing.end()
-	if !s.done {
-		s.cancel()
-		_ = s.body.Close() // nothing was written to it
+	if s.events != nil {
+		s.events.Release()
+	}
+	if s.done && s.body.reusable {
+		s.Mute(false)
+		s.body.finish()
 		return
 	}
-	go func() {
-		defer s.cancel()
-		defer time.AfterFunc(drainTimeout, s.cancel).Stop()
-		_, _ = io.Copy(io.Discard, s.body) // a failure only costs the connection
-		_ = s.body.Close()
-	}()
+	_ = s.body.Close() // it cannot fail
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -110,16 +109,16 @@ func TestCancellingOrClosingStopsTheEngine(t *testing.T) {
 }
 
 func TestAFinishedRunKeepsItsConnection(t *testing.T) {
-	closed := make(chan struct{})
-	engine := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+	closed, peers := make(chan struct{}), make(chan string, 1)
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		peers <- r.RemoteAddr
 		_, _ = io.WriteString(w, "data: [DONE]\n\n")
 		w.(http.Flusher).Flush()
 		<-closed // the body ends only after the caller has gone
 	})
-	reused := false
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { reused = reused || info.Reused }}
+	reused, seen := false, map[string]bool{}
 	for deadline := time.Now().Add(10 * time.Second); !reused && time.Now().Before(deadline); {
-		ctx, cancel := context.WithCancel(httptrace.WithClientTrace(t.Context(), trace))
+		ctx, cancel := context.WithCancel(t.Context())
 		stream, err := engine.Start(ctx, upstream.Call{Body: []byte("{}")})
 		require.NoError(t, err)
 		_, err = stream.Next()
@@ -127,6 +126,8 @@ func TestAFinishedRunKeepsItsConnection(t *testing.T) {
 		stream.Close()
 		cancel()
 		closed <- struct{}{}
+		peer := <-peers
+		reused, seen[peer] = seen[peer], true
 	}
 	assert.True(t, reused)
 }

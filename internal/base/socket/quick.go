@@ -7,9 +7,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxCallBytes keeps one call short, since nothing can interrupt it.
@@ -28,7 +25,8 @@ func Quick(conn net.Conn) net.Conn {
 	q := &quick{TCPConn: tcp, raw: raw}
 	q.in.try, q.out.try = q.in.receive, q.out.send
 	q.spool.drained.L = &q.spool.mu
-	q.once = func(fd uintptr) { q.out.send(fd) }
+	q.in.once = func(fd uintptr) { q.in.receive(fd) }
+	q.out.once = func(fd uintptr) { q.out.send(fd) }
 	return q
 }
 
@@ -36,7 +34,6 @@ type quick struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out transfer
-	once    func(fd uintptr)
 	spool   spool
 }
 
@@ -46,10 +43,11 @@ type transfer struct {
 	data  []byte
 	done  int
 	errno syscall.Errno
-	// wait says what a read does if it finds the socket empty.
-	wait, empty bool
-	// try reports false if the socket is not ready.
-	try func(fd uintptr) bool
+	// empty is set if a read found nothing in the socket.
+	empty bool
+	// try reports false if the socket is not ready. once is try for a caller that will not wait.
+	try  func(fd uintptr) bool
+	once func(fd uintptr)
 }
 
 func (q *quick) Read(into []byte) (int, error) { return q.read(into, true) }
@@ -60,8 +58,14 @@ func (q *quick) read(into []byte, wait bool) (int, error) {
 	}
 	q.in.mu.Lock()
 	defer q.in.mu.Unlock()
-	q.in.data, q.in.done, q.in.errno, q.in.wait = into, 0, 0, wait
-	n, err := q.finish("read", &q.in, q.raw.Read(q.in.try))
+	q.in.data, q.in.done, q.in.errno = into, 0, 0
+	var err error
+	if wait {
+		err = q.raw.Read(q.in.try)
+	} else {
+		err = q.raw.Control(q.in.once)
+	}
+	n, err := q.finish("read", &q.in, err)
 	if n == 0 && err == nil && !q.in.empty {
 		err = io.EOF
 	}
@@ -81,7 +85,7 @@ func (q *quick) writeNow(data []byte) int {
 	q.out.mu.Lock()
 	defer q.out.mu.Unlock()
 	q.out.data, q.out.done, q.out.errno = data, 0, 0
-	_ = q.raw.Control(q.once) // it fails only once the connection is closed
+	_ = q.raw.Control(q.out.once) // it fails only once the connection is closed
 	q.out.data = nil
 	return q.out.done
 }
@@ -100,29 +104,29 @@ func (q *quick) finish(op string, t *transfer, err error) (int, error) {
 }
 
 func (t *transfer) receive(fd uintptr) bool {
-	t.call(unix.SYS_RECVFROM, fd, 0)
+	t.call(receive, fd)
 	t.empty = !t.ready()
-	return !t.empty || !t.wait
+	return !t.empty
 }
 
 func (t *transfer) send(fd uintptr) bool {
 	for t.done < len(t.data) && t.errno == 0 {
-		t.call(unix.SYS_SENDTO, fd, unix.MSG_NOSIGNAL)
+		t.call(send, fd)
 	}
 	return t.ready()
 }
 
-// call cannot be interrupted by a signal, since it never sleeps.
-func (t *transfer) call(trap, fd, flags uintptr) {
+func (t *transfer) call(move func(uintptr, []byte) (int, syscall.Errno), fd uintptr) {
 	rest := t.data[t.done:]
-	n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&rest[0])), uintptr(min(len(rest), maxCallBytes)), flags, 0, 0)
-	if t.errno = errno; errno == 0 {
-		t.done += int(n)
+	var n int
+	n, t.errno = move(fd, rest[:min(len(rest), maxCallBytes)])
+	if t.errno == 0 {
+		t.done += n
 	}
 }
 
 func (t *transfer) ready() bool {
-	if t.errno == unix.EAGAIN {
+	if t.errno == syscall.EAGAIN {
 		t.errno = 0
 		return false
 	}

@@ -1,17 +1,18 @@
 package socket
 
-import "golang.org/x/sys/unix"
-
 // mutedBytes may gather unannounced. It is well within the buffer that a socket starts with.
 const mutedBytes = 32 << 10
 
 func (q *quick) Mute(on bool) {
-	lowWaterBytes := 1
+	lowWaterBytes := int32(1)
 	if on {
 		lowWaterBytes = mutedBytes
 	}
-	// Either fails only once the connection is closed.
-	_ = q.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterBytes) })
+	_ = q.raw.Control(func(fd uintptr) { setLowWater(fd, lowWaterBytes) }) // it fails only once the connection is closed
 }
 
 func (q *quick) ReadNow(into []byte) (int, error) { return q.read(into, false) }
+
+func (q *quick) Watch(look func() (done bool)) error {
+	return q.raw.Read(func(uintptr) bool { return look() })
+}
