@@ -20,6 +20,10 @@ type Offer struct {
 	// Class is the name of its class.
 	Class        string
 	PromptTokens int
+	// BatchTokens, if set, is the length of several prompts together. It may be past the context, which bounds each alone.
+	BatchTokens int
+	// Media is set if the prompt has images, sound or video.
+	Media bool
 	// MaxTokens bounds what is still to be generated. 0 is no bound.
 	MaxTokens int
 	// Choices is the request's n. 0 means 1.
@@ -63,11 +67,12 @@ type Account struct {
 	profile model.Profile
 	classes fleet.Classes
 	// home is the target by which the instance's load is judged.
-	home     *fleet.Target
-	starved  starved
-	turn     turn
-	reading  reading
-	prefixes prefixes
+	home       *fleet.Target
+	starved    starved
+	turn       turn
+	reading    reading
+	prefixes   prefixes
+	unforeseen unforeseen
 	// presumedAtS is when silent requests were last looked for, and flowingAtS when a token last came without a pause.
 	presumedAtS, flowingAtS float64
 	slab                    slab
@@ -107,7 +112,7 @@ type foreignLoad struct {
 
 // New returns an empty account for an engine that is up. Some class must list its pool.
 func New(profile model.Profile, pool fleet.Pool, classes fleet.Classes) *Account {
-	account := &Account{profile: profile, pool: pool, up: true}
+	account := &Account{profile: profile, pool: pool, up: true, unforeseen: unforeseen{heldTokens: -1}}
 	account.SetClasses(classes)
 	account.observer = newObserver(&account.profile)
 	return account
@@ -169,6 +174,7 @@ func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.
 		return nil, fleet.RefusedPrefill
 	}
 	a.turn.take(nowS, &candidate)
+	a.unforeseen.admit(nowS, &candidate)
 	ticket := a.slab.keep(&candidate)
 	a.enter(ticket)
 	return ticket, fleet.Admitted
@@ -289,6 +295,7 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 	}
 	a.observer.advance(nowS)
 	if t.stage == prefilling {
+		a.noteRead(nowS, t)
 		a.beginDecoding(nowS, t)
 	}
 	if count > spanEnds[0] {
@@ -305,6 +312,7 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 }
 
 // Counted corrects a request's memory and deadline by the engine's own count of its prompt, recovered tokens aside.
+// A count that comes with the first token should be given before it.
 func (a *Account) Counted(t *Ticket, promptTokens int) {
 	if t.stage == gone || promptTokens <= 0 {
 		return
@@ -314,7 +322,7 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 		t.firstDueS += target.FirstTokenS(int(counted)) - target.FirstTokenS(int(t.dueTokens))
 	}
 	a.kvTokens += int(counted - t.promptTokens)
-	t.promptTokens, t.dueTokens = counted, counted
+	t.promptTokens, t.dueTokens, t.counted = counted, counted, true
 	if t.estimatedTokens > 0 {
 		t.untold.Estimated, t.untold.Counted, t.estimatedTokens = uint32(t.estimatedTokens), uint32(counted), 0
 	}
@@ -355,6 +363,9 @@ func (a *Account) Abandon(nowS float64, t *Ticket) {
 		return
 	}
 	a.observer.left(nowS, t)
+	if t.stage != held {
+		a.unforeseen.freedTokens += float64(t.kvTokens())
+	}
 	a.add(t, -1)
 	a.memory.leave(t)
 	t.stage = gone

@@ -68,6 +68,10 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	if busy {
 		stalling = padded
 	}
+	if !lastResort {
+		ahead, own := a.surprises(candidate)
+		pace.owed, stalling = pace.owed.plus(ahead), stalling.plus(own)
+	}
 	decodeS, perTokenS := a.profile.DecodeS(float64(sequences)), a.strictestPerTokenS(candidate)
 	pace.stepS = pace.slowdown * (decodeS + a.profile.ReadKVS(a.foreign.kvTokens+float64(a.kvTokens+candidate.kvTokens())))
 	// Steps slow down as memory fills, which may end its use before its size does.

@@ -23,6 +23,7 @@ func (p pace) stallS(work prefill) float64 {
 // longestStepS is the time of the fullest step that the work can make. A prompt's last tokens are its slowest.
 func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 	profile := &p.account.profile
+	longestPrompt = min(longestPrompt, profile.ContextTokens) // a batch is several prompts
 	full := prefillOf(profile, max(longestPrompt-profile.PrefillTokensPerStep, 0), max(longestPrompt, profile.PrefillTokensPerStep))
 	return p.stepS + p.slowdown*min(work.s, full.s)
 }
@@ -33,10 +34,8 @@ func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) bool {
 	a := p.account
 	missS, longestPrompt := candidate.missS, candidate.promptTokens
-	for at, left := len(a.tickets)-1, a.unprefilled; left > 0; at-- {
-		if t := a.tickets[at]; t.stage != decoding {
-			missS, longestPrompt, left = max(missS, t.missS), max(longestPrompt, t.promptTokens), left-1
-		}
+	for t := range a.unread {
+		missS, longestPrompt = max(missS, t.missS), max(longestPrompt, t.promptTokens)
 	}
 	p.owed.s += float64(missS)
 	stalled := p.owed.plus(candidate.owed)

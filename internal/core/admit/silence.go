@@ -7,7 +7,7 @@ package admit
 const (
 	// A request is silent once it has had no token for quietS, and for quietSteps.
 	quietS, quietSteps = 0.3, 12
-	// A prompt is presumed done after prefillPatience times its expected wait, and quietS.
+	// A prompt is overdue after prefillPatience times its expected wait, and quietS.
 	prefillPatience = 2
 	// presumeS is how often the requests are looked over.
 	presumeS = 0.1
@@ -24,6 +24,8 @@ func (a *Account) presume(nowS float64) {
 	clocks := a.observer.clocks
 	for _, t := range a.tickets {
 		switch {
+		case t.stage == prefilling && nowS > t.prefilledByS && a.mayStillBeRead(nowS, t):
+			t.doubtful = true
 		case t.stage == prefilling && nowS > t.prefilledByS:
 			a.beginDecoding(nowS, t)
 			t.silent, t.lastS, t.seen.decodeS = true, nowS, clocks.decodeS

@@ -39,6 +39,7 @@ func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 				r.Tokens(r.nowS, r.running[0], 1)
 			}
 			if step%12 == 0 {
+				r.SetHeld(r.nowS, 0, true)
 				slowdown = r.Report(r.nowS).Slowdown
 			}
 			if step%100 == 99 {

@@ -23,6 +23,8 @@ type Ticket struct {
 	late, recovery bool
 	// choosy is set for a recovery that may yet find an instance with less prompt work ahead of it.
 	choosy bool
+	// doubtful is set while its prompt may be far past its estimate, and counted once its engine has given the length.
+	doubtful, counted, media bool
 	// silent is set while the engine is presumed to work on the request unseen, and wasSilent if it was before its last token too.
 	silent, wasSilent bool
 	sequences         int32
@@ -82,12 +84,13 @@ func narrow(count int) int32 { return int32(min(max(count, 0), mostTokens)) }
 
 func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Ticket {
 	target, expect := &a.classes[class], &offer.Expect
-	estimated := int(narrow(offer.PromptTokens))
+	estimated := int(narrow(max(offer.PromptTokens, offer.BatchTokens)))
 	t := Ticket{
 		flow: report.FlowOf(class, expect.Profile.Tier), recovery: offer.Recovery, choosy: offer.Recovery && (!offer.LastResort || !offer.Overloaded),
 		sequences: max(narrow(offer.Choices), 1), resumedAt: narrow(offer.Generated), toldTokens: narrow(offer.Generated),
 		firstDueS: nowS + offer.FirstLeftS, perTokenS: target.PerTokenS(), offeredS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage, prefixes: expect.Prefixes,
+		doubtful: a.unforeseen.doubtful(nowS, offer), media: offer.Media,
 	}
 	if offer.MaxTokens > 0 {
 		t.maxTokens = t.resumedAt + narrow(offer.MaxTokens)
@@ -97,7 +100,10 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		t.estimatedTokens = int32(estimated)
 		t.firstDueS += target.FirstTokenS(least) - target.FirstTokenS(estimated)
 	}
-	t.promptTokens, t.dueTokens = narrow(min(most, a.profile.ContextTokens)), narrow(least)
+	if offer.BatchTokens == 0 {
+		most = min(most, a.profile.ContextTokens)
+	}
+	t.promptTokens, t.dueTokens = narrow(most), narrow(least)
 	whole := int(t.promptTokens + t.resumedAt)
 	warm := min(a.prefixes.tokens(t.prefixes), likely)
 	cached := min(int(expect.Profile.CachedShare*float32(warm)), whole)

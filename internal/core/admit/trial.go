@@ -13,34 +13,48 @@ const (
 // outset is how things stood when a request was committed. Times of work are the profile's.
 type outset struct {
 	atS float64
-	// aheadS is the prompt work up to and including its own, and promptsS the observer's count of such work.
-	aheadS, promptsS float64
-	// A slowdown past slowFrom is one that its admission did not allow for.
-	slowFrom float32
-	trial    bool
+	// aheadS is the prompt work up to and including its own. promptsS and unforeseenS are the running totals of such work.
+	aheadS, promptsS, unforeseenS float64
+	// takenTokens is the running total of the memory that the engine has taken.
+	takenTokens float64
+	// slowdown is the engine's. One past slowFrom is one that its admission did not allow for.
+	slowdown, slowFrom float32
+	trial              bool
 }
 
 func (a *Account) noteOutset(nowS float64, t *Ticket) {
 	o := &a.observer
 	t.outset = outset{
-		atS: nowS, aheadS: a.owed.s + float64(t.missS), promptsS: o.promptsS,
+		atS: nowS, aheadS: a.owed.s + float64(t.missS), promptsS: o.promptsS, unforeseenS: a.unforeseen.totalS,
+		takenTokens: a.unforeseen.takenTokens, slowdown: float32(o.slowdown),
 		slowFrom: float32(min(alarmFactor*max(o.confirmed, 1), max(t.perTokenS/a.profile.DecodeS(1), alarmFactor))),
 		trial:    o.running == int(t.sequences) || nowS > o.confirmedAtS+trustedS,
 	}
 }
 
-// shown is the least slowdown that explains how far a request has got.
-func (a *Account) shown(nowS float64, t *Ticket) float64 {
-	o, perStep := &a.observer, float64(a.profile.PrefillTokensPerStep)
-	fullStepS := a.profile.PrefillS(perStep)
-	steps := float64(t.tokens+1) + t.outset.aheadS/fullStepS
-	// Later prompts can add no more than a full prefill to each of its steps.
-	laterS := min(o.promptsS-t.outset.promptsS, float64(t.tokens+1)*fullStepS)
-	return (nowS - t.outset.atS) / (t.outset.aheadS + laterS + (steps+1)*o.stepS)
+// shown is the least slowdown that explains how far a request has got, if its engine also did so much unforeseen work.
+func (a *Account) shown(nowS float64, t *Ticket, unforeseenS float64) float64 {
+	aheadS := t.outset.aheadS + unforeseenS
+	steps := float64(t.tokens+1) + aheadS/a.fullStepS()
+	return (nowS - t.outset.atS) / (aheadS + a.laterS(t) + (steps+1)*a.observer.stepS)
 }
 
-// TooSlowFor reports whether a request should go on elsewhere. The caller must know that its engine hides no output.
-func (a *Account) TooSlowFor(nowS float64, t *Ticket) bool {
+// laterS is what later prompts can have added to a request's time: no more than a full prefill in each of its steps.
+func (a *Account) laterS(t *Ticket) float64 {
+	return min(a.observer.promptsS-t.outset.promptsS, float64(t.tokens+1)*a.fullStepS())
+}
+
+func (a *Account) fullStepS() float64 {
+	return a.profile.PrefillS(float64(a.profile.PrefillTokensPerStep))
+}
+
+// unforeseenSince is the most unforeseen work that the engine can have done since a request was committed.
+func (a *Account) unforeseenSince(nowS float64, t *Ticket) float64 {
+	return a.unforeseen.totalS - t.outset.unforeseenS + a.uncountedS(nowS, t)
+}
+
+// Lags reports whether a request is about to be late, and further behind than the work that was foreseen explains.
+func (a *Account) Lags(nowS float64, t *Ticket) bool {
 	if t.stage == held || t.stage == gone || t.tokens > 0 && !t.outset.trial {
 		return false
 	}
@@ -51,14 +65,36 @@ func (a *Account) TooSlowFor(nowS float64, t *Ticket) bool {
 	if t.firstDueS+float64(t.tokens)*t.perTokenS-nowS > takeoverS {
 		return false
 	}
-	o := &a.observer
-	return a.shown(nowS, t) > float64(t.outset.slowFrom) || o.sampledAtS > t.outset.atS && o.sample > float64(t.outset.slowFrom)
+	return a.shown(nowS, t, 0) > float64(t.outset.slowFrom) || a.sampledSlow(t)
+}
+
+// sampledSlow reports whether the engine has been measured as too slow since a request was committed.
+func (a *Account) sampledSlow(t *Ticket) bool {
+	return a.observer.sampledAtS > t.outset.atS && a.observer.sample > float64(t.outset.slowFrom)
+}
+
+// TooSlowFor reports whether a request that Lags should go on elsewhere, because no unforeseen work can explain that.
+// The caller must know that its engine hides no output.
+func (a *Account) TooSlowFor(nowS float64, t *Ticket) bool {
+	if a.foreign.requests > 0 {
+		return false
+	}
+	if a.shown(nowS, t, a.unforeseenSince(nowS, t)) > float64(t.outset.slowFrom) {
+		return true
+	}
+	for waiting := range a.unread {
+		if waiting.stage == prefilling && waiting.outset.atS < a.observer.sampledAtS {
+			return false
+		}
+	}
+	return a.sampledSlow(t) && a.unforeseen.totalS-t.outset.unforeseenS < excessS
 }
 
 // Slowed takes the evidence of a request that is about to leave for that reason.
 func (a *Account) Slowed(nowS float64, t *Ticket) {
 	o := &a.observer
-	if shown := min(a.shown(nowS, t), maxSlowdown); shown > float64(t.outset.slowFrom) {
+	shown := min(a.shown(nowS, t, a.unforeseen.totalS-t.outset.unforeseenS), maxSlowdown)
+	if shown > float64(t.outset.slowFrom) {
 		o.slowdown, o.sample, o.sampledAtS = max(o.slowdown, shown), shown, nowS
 	}
 }

@@ -56,6 +56,10 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 	offer := admit.Offer{
 		Class: r.Class.Name, PromptTokens: promptTokens, Choices: r.Choices, Generated: r.progress.Tokens, Recovery: r.standing >= committed,
 	}
+	offer.Media = r.Traits.Media
+	if r.Batch {
+		offer.BatchTokens = r.PromptTokens
+	}
 	if r.MaxTokens > 0 {
 		offer.MaxTokens = max(r.MaxTokens-r.progress.Tokens, 1)
 	}

@@ -58,6 +58,8 @@ type Spec struct {
 	Adapter string
 	// PromptTokens is an estimate. MaxTokens is 0 for no bound, and Choices 0 for one.
 	PromptTokens, MaxTokens, Choices int
+	// Batch is set if PromptTokens is the sum of several prompts.
+	Batch bool
 	// Traits, Conversation, Returning and NeverDowngrade are place.Request's.
 	Traits                    estimate.Traits
 	Conversation              uint64

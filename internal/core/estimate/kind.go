@@ -18,7 +18,7 @@ type Traits struct {
 	SystemHash uint64
 	// Effort numbers the request's reasoning setting. 0 is none given.
 	Effort               uint8
-	Tools                bool
+	Tools, Media         bool
 	MaxTokens, MinTokens int
 	// LastAnswerBytes is the size of the conversation's last answer.
 	LastAnswerBytes int
@@ -35,6 +35,9 @@ func lineageOf(class string, traits *Traits, promptTokens int) Lineage {
 	shape := uint64(traits.Effort)<<8 | octave(traits.MaxTokens)<<16 | octave(traits.MinTokens)<<24
 	if traits.Tools {
 		shape |= 1 << 32
+	}
+	if traits.Media {
+		shape |= 1 << 33
 	}
 	shape ^= hash(class)
 	key, system := hash(traits.Key), traits.SystemHash

@@ -40,6 +40,12 @@ func (p *Profile) PromptTokens(estimate int) (least, likely, most int) {
 // stranger allows for text from 2 to 6.7 bytes a token.
 var stranger = Profile{Tier: StrangerTier, Least: 0.6, Mean: 1, Most: 2}
 
+// SizeUnsure reports whether the sender's prompts are too few, or too varied, for Most to be a bound.
+func (p *Profile) SizeUnsure() bool {
+	const sureFactor = 4.0 / 3 // of the mean. Ordinary text is within it after about ten prompts.
+	return p.Most > sureFactor*p.Mean
+}
+
 // Entry is one kind in a Table.
 type Entry struct {
 	_       struct{} `cbor:",toarray"`

@@ -3,8 +3,9 @@ package health
 // Gauges is an engine's own count of its work, whoever sent it.
 type Gauges struct {
 	Running, Waiting int
-	// KVShare is the share of KV memory in use, from 0 to 1. llama.cpp has no such gauge, and gives 0.
+	// KVShare is the share of KV memory in use, from 0 to 1, if HasKV is set. llama.cpp has no such gauge.
 	KVShare float64
+	HasKV   bool
 	// Progress is some figure that changes only when the engine works, or 0.
 	Progress float64
 	// Generated counts tokens as they are made, sent or not, if Counted is set.

@@ -51,6 +51,8 @@ type Need struct {
 	DueS, SilenceS float64
 	// ProbeS and WorkS are the latest moments after which a run needs a probe, and a sign of work. They are -Inf if none does.
 	ProbeS, WorkS float64
+	// Gauges is set while a run lags, and only fresh gauges can show whether unforeseen work is why.
+	Gauges bool
 }
 
 // NoNeed is the Need of an engine without runs.
@@ -141,7 +143,7 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 		due.Identify = doubted || e.state != Up || e.probes%identifyEvery == 0
 	}
 	sinceScrapeS := nowS - e.scrape.begunS
-	due.Scrape = e.scrape.begin(nowS, sinceScrapeS >= periodS || sinceScrapeS >= quickScrapeS && within(scrapeShare))
+	due.Scrape = e.scrape.begin(nowS, sinceScrapeS >= periodS || sinceScrapeS >= quickScrapeS && (need.Gauges || within(scrapeShare)))
 	if within(canaryShare) {
 		e.askedS = min(e.askedS, nowS)
 	}
@@ -161,13 +163,14 @@ func (e *Engine) Probed(healthy bool) {
 	}
 }
 
-// Scraped ends a scrape. The zero Gauges stand for a failed one, or for an engine that has none.
-func (e *Engine) Scraped(gauges Gauges) {
+// Scraped ends a scrape, and returns when it began. The zero Gauges stand for a failed one, or for an engine that has none.
+func (e *Engine) Scraped(gauges Gauges) (begunS float64) {
 	// Counters that have moved did so at some time since the scrape before, and perhaps no later.
 	if e.read(gauges) {
 		e.Worked(e.scrape.answeredS)
 	}
 	e.scrape.end()
+	return e.scrape.answeredS
 }
 
 // Answer is how an engine met a canary.

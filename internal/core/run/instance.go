@@ -21,6 +21,8 @@ const (
 	paceTokens = 100
 	// hiccupS is too short a pause of the gate to make an engine seem slow.
 	hiccupS = 0.1
+	// A prompt may take heldMargin times the reading of what its engine's memory shows, however short it was thought to be.
+	heldMargin = 1.25
 )
 
 // Account is the part of admit.Account that runs use.
@@ -30,11 +32,14 @@ type Account interface {
 	Tokens(nowS float64, ticket *admit.Ticket, count int)
 	Finish(nowS float64, ticket *admit.Ticket)
 	Abandon(nowS float64, ticket *admit.Ticket)
+	Lags(nowS float64, ticket *admit.Ticket) bool
 	TooSlowFor(nowS float64, ticket *admit.Ticket) bool
 	Slowed(nowS float64, ticket *admit.Ticket)
 	Load() plan.Load
 	SetUp(up bool)
 	SetForeign(running, waiting int, kvShare float64)
+	SetHeld(atS, kvShare float64, known bool)
+	HeldPromptS() float64
 }
 
 // Instance is one engine as its gate knows it: its health, its account and its runs.
@@ -255,10 +260,15 @@ func (in *Instance) notice(now Now) {
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.notice(now)
 	need, crowd := health.NoNeed(), 0
+	heldS := in.account.HeldPromptS()
 	for _, r := range in.runs {
 		if r.state == Held {
 			continue
 		}
+		if r.state == Prefilling {
+			r.firstS = max(r.firstS, heldMargin*heldS)
+		}
+		need.Gauges = need.Gauges || in.lags(now, r)
 		if dueS := r.dueS(now, in.engine.WorkedS()); dueS < need.DueS {
 			need.DueS, need.SilenceS = dueS, r.silenceS()
 		}
@@ -281,7 +291,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.settle()
 	for _, r := range in.runs {
-		if r.cause = r.verdict(now, &in.engine, in.pausedS); r.cause == "" && in.slowedFor(now, r) {
+		if r.cause = r.verdict(now, &in.engine, in.pausedS); r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
 			r.cause = fleet.CauseEngineSlow
 			in.account.Slowed(now.S, r.Ticket)
 		}
@@ -295,10 +305,10 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	return checks, ended
 }
 
-// slowedFor reports whether a run should leave an engine that it has shown to be too slow. One that has
-// never kept pace has the wrong profile, as the next would, and a gate that is strained, or has paused, makes any engine seem slow.
-func (in *Instance) slowedFor(now Now, r *Run) bool {
-	return in.keptPace && !now.Strained && now.asleepS() < r.asleepS+hiccupS && r.behind(now.S) && in.account.TooSlowFor(now.S, r.Ticket)
+// lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
+// has the wrong profile, as the next would, and a gate that is strained, or has paused, makes any engine seem slow.
+func (in *Instance) lags(now Now, r *Run) bool {
+	return in.keptPace && !now.Strained && now.asleepS() < r.asleepS+hiccupS && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
 }
 
 // Probed ends a probe. After it, as after Answered, the caller should Tick at once.
@@ -308,8 +318,9 @@ func (in *Instance) Probed(healthy bool) {
 }
 
 // Scraped ends a scrape.
-func (in *Instance) Scraped(gauges health.Gauges) {
-	in.engine.Scraped(gauges)
+func (in *Instance) Scraped(now Now, gauges health.Gauges) {
+	begunS := in.engine.Scraped(gauges)
+	in.account.SetHeld(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())
 }
 

@@ -15,7 +15,11 @@ import (
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
-const stepS = 0.025
+const (
+	stepS = 0.025
+	// These are larkspur-large's.
+	readTokensAStep, kvTokens = 350, 450_000
+)
 
 // meter is what an engine's metrics show of its work.
 type meter uint8
@@ -36,12 +40,15 @@ const (
 	withholding
 	nothing
 	queueing
+	// reading is a prompt far longer than its estimate. It fills memory at the profile's speed.
+	reading
 )
 
 type job struct {
 	run.Run
-	doing  doing
-	endedS float64
+	doing      doing
+	endedS     float64
+	readTokens int
 }
 
 // rig drives an Instance as a gate does, against a scripted engine that answers checks within a step.
@@ -60,6 +67,8 @@ type rig struct {
 	// slowdown, if set, is how many of the rig's steps the engine takes for one.
 	slowdown         int
 	generated, steps int
+	// reservesTokens is the memory that the engine takes for a long prompt at once, if it does not take it step by step.
+	reservesTokens int
 
 	canaries int
 	wasOut   bool
@@ -132,6 +141,10 @@ func (r *rig) step() {
 		if j.doing == streaming {
 			r.Heard(r.now.S, &j.Run, 1)
 		}
+		if j.doing == reading {
+			j.readTokens += readTokensAStep
+			r.steps++
+		}
 		if j.doing <= withholding {
 			r.generated++
 		}
@@ -146,7 +159,7 @@ func (r *rig) answer() (answered bool) {
 		r.Probed(!r.dead)
 	}
 	if open.Scrape {
-		r.Scraped(r.gauges())
+		r.Scraped(r.now, r.gauges())
 	}
 	switch {
 	case !open.Canary:
@@ -165,15 +178,17 @@ func (r *rig) gauges() (gauges health.Gauges) {
 	if r.meter == noMetrics || r.dead {
 		return gauges
 	}
+	heldTokens := 0
 	for _, j := range r.jobs {
 		if j.doing == queueing {
 			gauges.Waiting++
 		} else {
 			gauges.Running++
 		}
+		heldTokens += j.readTokens
 	}
 	if gauges.Counted = r.meter == countsTokens; gauges.Counted {
-		gauges.Generated = r.generated
+		gauges.Generated, gauges.HasKV, gauges.KVShare = r.generated, true, float64(max(heldTokens, r.reservesTokens))/kvTokens
 	} else {
 		gauges.Progress = float64(r.steps)
 	}

@@ -143,9 +143,9 @@ func (h *hold) begin(atS float64) {
 	}
 	t := &in.runs[h.place]
 	t.fromStep = int32(in.engine.Stats().Steps - h.work.Tokens())
+	h.account.Counted(h.state.Ticket, h.request.PromptTokens)
 	in.tell(t, atS, h.work.Tokens())
 	h.state.SetMovable(h.request.ReasoningTokens == 0 || !in.world.scenario.Engines.DropsReasoning)
-	h.account.Counted(h.state.Ticket, h.request.PromptTokens)
 }
 
 // finish takes the engine's last token, which like any other may lie unread until a sweep.
@@ -172,6 +172,18 @@ func (w *world) sweep() {
 	w.prefetchEnds(unswept)
 	for _, last := range unswept {
 		last.read(w.nowS)
+	}
+}
+
+// readAllButLast brings an instance's finished answers up to date. A gate would have read their earlier tokens by now.
+func (w *world) readAllButLast(in *instance) {
+	for at := range w.unswept {
+		last := &w.unswept[at]
+		if h := last.hold; h.instance == in && h.known() {
+			earlier := int32(h.work.OutputTokens - 1)
+			in.state.Heard(w.nowS, &h.state, int(earlier-max(last.told, 0)))
+			last.told = earlier
+		}
 	}
 }
 

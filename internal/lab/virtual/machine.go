@@ -217,13 +217,14 @@ func (in *instance) tick() {
 		for i := range in.runs {
 			in.read(&in.runs[i])
 		}
+		in.world.readAllButLast(in)
 		now := in.now()
 		checks, ended := in.state.Tick(now)
 		for _, state := range ended {
 			state.Owner.(*hold).settle()
 		}
 		if checks.Scrape {
-			in.state.Scraped(in.gauges())
+			in.state.Scraped(now, in.gauges())
 		}
 		if checks.Probe {
 			in.state.Probed(in.killed == 0)
@@ -250,7 +251,7 @@ func (in *instance) gauges() health.Gauges {
 	stats := in.engine.Stats()
 	gauges := health.Gauges{
 		Running: stats.Running, Waiting: stats.Waiting, KVShare: float64(stats.KVTokens) / float64(in.world.run.Physics[in.Pool].KVTokens),
-		Generated: in.endedTokens, Counted: true,
+		Generated: in.endedTokens, Counted: true, HasKV: true,
 	}
 	for i := range in.runs {
 		gauges.Generated += in.runs[i].hold.work.Tokens()

@@ -54,7 +54,7 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 	}
 	for i, in := range m.instances {
 		stats := in.catchUp()
-		if len(in.runs) > 0 && (stats.Steps == in.reportedSteps || stats.Waiting > 0 || in.account.TooSlowFor(nowS, in.runs[0].ticket)) {
+		if len(in.runs) > 0 && (stats.Steps == in.reportedSteps || stats.Waiting > 0 || in.account.Lags(nowS, in.runs[0].ticket)) {
 			in.attend()
 		}
 		in.reportedSteps = stats.Steps

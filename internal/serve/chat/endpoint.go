@@ -66,6 +66,7 @@ func (r *Request) readCompletion(top Fields) (prompt, *Error) {
 	if r.MaxTokens == 0 {
 		r.MaxTokens = defaultCompletionTokens
 	}
+	r.Batch = prompts > 1
 	read.extendable = prompts == 1 && onlyPrompt(top["prompt"]).Type == gjson.String && !top["echo"].Bool()
 	r.detailed = given(top["logprobs"]) // a number, and 0 asks for the chosen token's
 	return read, nil
@@ -91,6 +92,7 @@ func (r *Request) readEmbedding(top Fields) (prompt, *Error) {
 		err = Invalid("encoding_format", "encoding_format must be float or base64")
 	}
 	r.Choices, r.MaxTokens = 1, 1 // it is all prefill
+	r.Batch = inputs > 1
 	return read, err
 }
 

@@ -44,6 +44,8 @@ type Request struct {
 	IncludeUsage bool
 	// PromptTokens is an estimate: see BytesPerToken.
 	PromptTokens int
+	// Batch is whether that is the sum of several prompts or texts.
+	Batch bool
 	// MaxTokens caps each choice. It is 0 if the client set no cap.
 	MaxTokens int
 	Choices   int

@@ -74,7 +74,7 @@ func (in *instance) scrape() {
 	ctx, cancel := in.checkContext()
 	defer cancel()
 	gauges, _ := in.engine.Gauges(ctx) // an engine need not have any
-	in.update(func(core.Now) { in.state.Scraped(gauges) })
+	in.update(func(now core.Now) { in.state.Scraped(now, gauges) })
 }
 
 func (in *instance) canary() {

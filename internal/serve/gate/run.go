@@ -193,12 +193,14 @@ func (r *run) flush(batch *gatelink.Batch) (sweeps int) {
 	nowS := in.gate.Clock.NowS()
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if r.unheard && r.heardTokens == 0 {
+		in.account.Counted(r.state.Ticket, r.answer.EnginePromptTokens())
+	}
 	if r.unheard {
 		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens)
 	}
 	if r.heardTokens == 0 && r.tokens > 0 {
 		r.state.SetMovable(r.answer.Continuable())
-		in.account.Counted(r.state.Ticket, r.answer.PromptTokens())
 	}
 	if r.unheard, r.heardTokens = false, r.tokens; r.answer.Finished() { // its end is about to follow
 		return 0

@@ -51,7 +51,9 @@ func (c *call) describe() {
 	c.Traits = estimate.Traits{
 		Key: c.apiKey.Name, SystemHash: c.request.SystemHash, Effort: uint8(c.request.Effort), Tools: c.request.Tools,
 		MaxTokens: c.request.MaxTokens, MinTokens: c.request.MinTokens, LastAnswerBytes: c.request.LastAnswerBytes,
+		Media: c.request.MediaTokens > 0,
 	}
+	c.Batch = c.request.Batch
 	c.Conversation, c.Returning = c.request.Conversation, c.request.Returning
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)

@@ -23,7 +23,9 @@ var (
 	// Only vLLM counts tokens as it makes them. The others add an answer's when it ends, so their steps or their pace must serve.
 	generatedNames = []string{"vllm:generation_tokens_total"}
 	progressNames  = []string{"llamacpp:n_decode_total", "sglang:realtime_tokens_total", "sglang:gen_throughput"}
-	allNames       = slices.Concat(runningNames, waitingNames, kvNames, generatedNames, progressNames)
+	// While an engine works through a batch of embeddings, nothing else moves.
+	promptNames = []string{"vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total"}
+	allNames    = slices.Concat(runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
 )
 
 // Gauges scrapes the engine's metrics.
@@ -63,10 +65,11 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 		err = errors.Join(err, readErr)
 		return gauge
 	}
-	running, generated := read(runningNames), read(generatedNames)
+	running, generated, kv := read(runningNames), read(generatedNames), read(kvNames)
 	gauges := health.Gauges{
-		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)), KVShare: min(1, read(kvNames).most),
-		Progress: read(progressNames).sum, Generated: int(generated.sum), Counted: generated.found, Lagging: e.madeBy(sgLang),
+		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)),
+		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,
+		Generated: int(generated.sum), Counted: generated.found, Lagging: e.madeBy(sgLang),
 	}
 	switch {
 	case err != nil:

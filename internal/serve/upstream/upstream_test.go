@@ -50,7 +50,7 @@ vllm:generation_tokens_total{engine="0"} 4e+09
 vllm:generation_tokens_total{engine="1"} 5.0
 vllm:kv_cache_usage_perc{engine="0"} 0.25
 vllm:kv_cache_usage_perc{engine="1"} 0.5
-vllm:gpu_cache_usage_perc{engine="1"} 0.9`: {Running: 7, Waiting: 2, KVShare: 0.5, Generated: 4e9 + 5, Counted: true},
+vllm:gpu_cache_usage_perc{engine="1"} 0.9`: {Running: 7, Waiting: 2, KVShare: 0.5, HasKV: true, Generated: 4e9 + 5, Counted: true},
 		"llamacpp:requests_processing 4\r\nllamacpp:requests_deferred 1\r\n": {Running: 4, Waiting: 1},
 		"vllm:num_requests_running 1\nvllm:gpu_cache_usage_perc NaN\n":       {Running: 1},
 	} {
@@ -238,7 +238,7 @@ sglang:realtime_tokens_total{mode="prefill_compute"} 1e+09
 	require.NoError(t, engine.Health(t.Context()), "an older build has no /ready")
 	gauges, err := engine.Gauges(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, health.Gauges{Running: 4, Waiting: 2, KVShare: 0.5, Progress: 4e9, Lagging: true}, gauges)
+	assert.Equal(t, health.Gauges{Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Progress: 4e9, Lagging: true}, gauges)
 	assert.Equal(t, []string{"/v1/models", "/ready", "/metrics"}, asked())
 }
 

@@ -1,0 +1,149 @@
+package admit
+
+import "math"
+
+// A prompt's length is a guess until its engine counts it, and an image or a cache miss can make it many times the guess.
+// Such work must not make others late, and must not pass for a slow engine.
+
+const (
+	// surpriseTokens is how far past its estimate a doubtful prompt may be. It is the most that vision models commonly make of one image.
+	surpriseTokens = 16384
+	// Room is kept for a surprise only while doubtful prompts are rare: at most rareDoubts in about doubtMemoryS.
+	// Where they are common, it would cost much of the instance, and the controller soon learns their sizes.
+	rareDoubts, doubtMemoryS = 3, 30.0
+	// excessS of unforeseen work is enough to spoil a measurement of the engine's speed.
+	excessS = blurShare * sampleS
+)
+
+// unforeseen keeps track of prompt work beyond what admission expected. Times of work are the profile's.
+type unforeseen struct {
+	// totalS sums what finished prompts may have needed beyond their estimates.
+	totalS float64
+	// readS is when a prompt last gave its first token, and readFromS the latest commit of such a prompt.
+	readS, readFromS float64
+	// At heldAtS the engine's own gauge showed heldTokens in KV memory. That is -1 if it has no such gauge.
+	heldTokens, heldAtS float64
+	// freedTokens sums the memory of the requests that have left, and takenTokens all that the engine had ever taken by heldAtS.
+	freedTokens, takenTokens float64
+	// doubts is a fading count, as of doubtedAtS, of the doubtful prompts admitted.
+	doubts, doubtedAtS float64
+}
+
+func (u *unforeseen) doubtsAt(nowS float64) float64 {
+	return u.doubts * math.Exp((u.doubtedAtS-nowS)/doubtMemoryS)
+}
+
+// doubtful reports whether room should be kept for the prompt to be far longer than its estimate.
+func (u *unforeseen) doubtful(nowS float64, offer *Offer) bool {
+	if offer.Recovery || !offer.Media && !offer.Expect.Profile.SizeUnsure() {
+		return false
+	}
+	_, likely, most := offer.Expect.Profile.PromptTokens(offer.PromptTokens)
+	return most-likely < surpriseTokens && u.doubtsAt(nowS) < rareDoubts
+}
+
+func (u *unforeseen) admit(nowS float64, t *Ticket) {
+	if t.doubtful {
+		u.doubts, u.doubtedAtS = u.doubtsAt(nowS)+1, nowS
+	}
+}
+
+// surprises returns the work that the waiting prompts may need beyond their estimates, and the same for the candidate's.
+func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
+	surprise := prefillOf(&a.profile, 0, min(surpriseTokens, a.profile.ContextTokens))
+	for t := range a.unread {
+		if t.doubtful {
+			return surprise, own
+		}
+	}
+	if candidate.doubtful {
+		own = surprise
+	}
+	return ahead, own
+}
+
+// unread yields the requests that have had no first token, the latest first.
+func (a *Account) unread(yield func(*Ticket) bool) {
+	for at, left := len(a.tickets)-1, a.unprefilled; left > 0; at-- {
+		t := a.tickets[at]
+		if t.stage == decoding {
+			continue
+		}
+		if !yield(t) {
+			return
+		}
+		left--
+	}
+}
+
+// mayStillBeRead reports whether an overdue prompt may simply be longer than its estimate.
+// Engines read prompts in order, so one that was overtaken, or that takes no memory, is waiting for something else.
+func (a *Account) mayStillBeRead(nowS float64, t *Ticket) bool {
+	longestS := a.profile.PrefillSpanS(0, float64(a.profile.ContextTokens))
+	overtaken := a.unforeseen.readFromS > t.outset.atS
+	gaugedIdle := a.uncountedS(nowS, t) < (nowS-t.outset.atS)/2
+	return !overtaken && !gaugedIdle && nowS < t.prefilledByS+longestS
+}
+
+// noteRead takes a prompt's first token. If the prompt proved long, the engine was not as slow as it has seemed meanwhile.
+func (a *Account) noteRead(nowS float64, t *Ticket) {
+	u, o := &a.unforeseen, &a.observer
+	countedS := t.owed.s + float64(t.missS)
+	if t.counted {
+		countedS = a.profile.PrefillSpanS(0, float64(t.promptTokens+t.resumedAt))
+	}
+	mostS := nowS - t.outset.atS
+	if !t.media && (t.counted || !t.doubtful) { // no count covers the encoding of an image
+		mostS = min(mostS, countedS)
+	}
+	u.totalS += max(mostS-t.owed.s, 0)
+
+	tookS := nowS - max(t.outset.atS, u.readS) - 2*o.slowedStepS()
+	if min(tookS, countedS)-float64(t.likelyS) > excessS {
+		o.slowdown, o.sample = min(o.slowdown, float64(t.outset.slowdown)), 0
+		o.busyS, o.modelS = 0, 0
+		t.seen = o.clocks
+	}
+	u.readS, u.readFromS = nowS, max(u.readFromS, t.outset.atS)
+}
+
+// SetHeld records the share of KV memory that the engine's own gauge showed at atS. known is false if it has no gauge that is current.
+func (a *Account) SetHeld(atS, kvShare float64, known bool) {
+	u := &a.unforeseen
+	u.heldTokens, u.heldAtS = -1, atS
+	if known {
+		u.heldTokens = kvShare * float64(a.profile.KVTokens)
+		u.takenTokens = max(u.takenTokens, u.heldTokens+u.freedTokens)
+	}
+}
+
+// HeldPromptS is the time needed to read what the engine holds in KV memory beside its answers.
+func (a *Account) HeldPromptS() float64 {
+	tokens := a.unforeseen.heldTokens - float64(a.kvTokens)
+	for t := range a.unread {
+		tokens += float64(t.kvTokens())
+	}
+	return a.observer.slowdown * a.profile.PrefillSpanS(0, max(tokens, 0))
+}
+
+// uncountedS is the most unforeseen work that the engine can have done, during a request, on prompts that it has yet to count.
+// It could be all the time since the first of them came, unless the engine's memory shows that it has read less.
+func (a *Account) uncountedS(nowS float64, during *Ticket) float64 {
+	u := &a.unforeseen
+	// A full engine evicts requests and reads them again, in the same memory.
+	gauged := u.heldTokens >= 0 && u.heldTokens < newWorkShare*float64(a.profile.KVTokens)
+	waitedS, takenBefore := 0.0, during.outset.takenTokens
+	for t := range a.unread {
+		if t.stage == prefilling {
+			waitedS, takenBefore = nowS-t.outset.atS, min(takenBefore, t.outset.takenTokens)
+			gauged = gauged && !t.media
+		}
+	}
+	if !gauged {
+		return waitedS
+	}
+	// A gauge is set at the end of a step, so it misses the step in progress.
+	readTokens := min(u.heldTokens, u.takenTokens-takenBefore) + float64(a.profile.PrefillTokensPerStep)
+	beyondS := a.profile.PrefillSpanS(0, readTokens) - during.outset.aheadS - a.laterS(during)
+	return min(waitedS, max(beyondS+nowS-u.heldAtS, 0))
+}
