@@ -149,6 +149,9 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 	}
 	wanted := within(canaryShare) || need.WorkS >= e.workedS || e.state == Hung || e.state == Broken
 	due.Canary = e.canary.begin(nowS, wanted && nowS >= e.canaryS)
+	if due.Canary {
+		e.AddOwn(1)
+	}
 	return due
 }
 
@@ -186,6 +189,7 @@ const (
 // Answered ends a canary.
 func (e *Engine) Answered(nowS float64, answer Answer) {
 	e.canary.end()
+	e.AddOwn(-1)
 	switch answer {
 	case Token:
 		e.Streamed(1)

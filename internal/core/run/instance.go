@@ -268,7 +268,9 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 		if r.state == Prefilling {
 			r.firstS = max(r.firstS, heldMargin*heldS)
 		}
-		need.Gauges = need.Gauges || in.lags(now, r)
+		if r.state == Prefilling && in.lags(now, r) {
+			r.lagged, need.Gauges = true, true
+		}
 		if dueS := r.dueS(now, in.engine.WorkedS()); dueS < need.DueS {
 			need.DueS, need.SilenceS = dueS, r.silenceS()
 		}

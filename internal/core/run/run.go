@@ -112,6 +112,8 @@ type Run struct {
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64
+	// lagged is set if its first token was slow to come.
+	lagged bool
 	// asleepS is the gate's, when it was committed.
 	asleepS float64
 	// ticked is tokens at the last Tick.
@@ -141,11 +143,17 @@ func (r *Run) Unstarted() bool {
 // SetMovable says whether another engine could carry on the answer with nothing done twice.
 func (r *Run) SetMovable(movable bool) { r.movable = movable }
 
-// behind reports whether the run could move, and has had no token or gets them more slowly than their target.
+// behind reports whether the run could move, and has had no token, waited long for the first, or gets them more slowly than their target.
 // A token may lie unread for a sweep, and an engine may send several at once.
 func (r *Run) behind(nowS float64) bool {
-	return !r.work.MayPause && (r.state == Prefilling && !r.work.Media ||
-		r.state == Decoding && r.movable && nowS-r.begunS > float64(r.tokens)*r.perTokenS+SweepS+marginS)
+	if r.work.MayPause {
+		return false
+	}
+	if r.state == Prefilling {
+		return !r.work.Media
+	}
+	slowTokens := nowS-r.begunS > float64(r.tokens)*r.perTokenS+SweepS+marginS
+	return r.state == Decoding && r.movable && (slowTokens || r.lagged && nowS-r.begunS < 2*TickS)
 }
 
 // tokenDueS is when token k, from 0, must be with the client.
