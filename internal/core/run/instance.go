@@ -259,6 +259,26 @@ func (in *Instance) notice(now Now) {
 // Tick applies the timeouts and the evidence. It returns the checks to start, and the runs that it has ended.
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.notice(now)
+	need := in.review(now)
+	checks = in.engine.Tick(now.AwakeS, need)
+	in.settle()
+	for _, r := range in.runs {
+		if r.cause = r.verdict(now, &in.engine, in.pausedS); r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
+			r.cause = fleet.CauseEngineSlow
+			in.account.Slowed(now.S, r.Ticket)
+		}
+		if r.cause != "" {
+			ended = append(ended, r)
+		}
+	}
+	for _, r := range ended {
+		in.End(now, r, r.cause)
+	}
+	return checks, ended
+}
+
+// review brings the runs' waits up to date, and returns what they need to know of the engine.
+func (in *Instance) review(now Now) health.Need {
 	need, crowd := health.NoNeed(), 0
 	heldS := in.account.HeldPromptS()
 	for _, r := range in.runs {
@@ -290,21 +310,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	if crowd >= crowdRuns {
 		need.DueS, need.SilenceS = need.DueS-(slackS-crowdSlackS), need.SilenceS-(slackS-crowdSlackS)
 	}
-	checks = in.engine.Tick(now.AwakeS, need)
-	in.settle()
-	for _, r := range in.runs {
-		if r.cause = r.verdict(now, &in.engine, in.pausedS); r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
-			r.cause = fleet.CauseEngineSlow
-			in.account.Slowed(now.S, r.Ticket)
-		}
-		if r.cause != "" {
-			ended = append(ended, r)
-		}
-	}
-	for _, r := range ended {
-		in.End(now, r, r.cause)
-	}
-	return checks, ended
+	return need
 }
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
