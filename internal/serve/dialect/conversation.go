@@ -10,8 +10,11 @@ import (
 // conversation is a list of chat messages, built from another API's. Its strings are escaped, as in a chat.Part.
 type conversation struct {
 	turns []turn
-	// media is what tools have returned besides text. Templates show that only in a user's turn, so it waits for the last result.
-	media chat.Content
+	// aside is what tools have returned that templates show only in a user's turn. It waits for the last result.
+	aside chat.Content
+	// asked has the turn that made each call, by the call's id, or -1 once it has a result. answering is the assistant's latest turn.
+	asked     map[string]int
+	answering int
 }
 
 // turn is one chat message. The other APIs may give it in several pieces.
@@ -27,12 +30,15 @@ type turn struct {
 
 // turn returns the last turn if it has the role, and otherwise a new one. Some templates insist that roles alternate.
 func (c *conversation) turn(role string) *turn {
-	if len(c.media) > 0 {
-		c.turns = append(c.turns, turn{role: "user", content: c.media})
-		c.media = nil
+	if len(c.aside) > 0 {
+		c.turns = append(c.turns, turn{role: "user", content: c.aside})
+		c.aside = nil
 	}
 	if c.lastRole() != role {
 		c.turns = append(c.turns, turn{role: role})
+	}
+	if role == "assistant" {
+		c.answering = len(c.turns) - 1
 	}
 	return &c.turns[len(c.turns)-1]
 }
@@ -59,25 +65,38 @@ func (c *conversation) think(reasoning chat.Content) {
 // call adds a tool call. arguments is the text of a JSON object.
 func (c *conversation) call(id, function, arguments string) {
 	turn := c.turn("assistant")
+	if c.asked == nil {
+		c.asked = map[string]int{}
+	}
+	c.asked[id] = c.answering
 	called := members("name", quote(function), "arguments", quote(arguments))
 	turn.calls = append(turn.calls, members("id", `"`+id+`"`, "type", `"function"`, "function", called))
 }
 
-// failureNote opens the result of a tool that failed, for which chat has no flag.
-const failureNote = "Error: the tool call failed."
+// statusNotes open a tool's result by its status, for which chat has no field.
+var statusNotes = map[string]string{
+	"failed": "Error: the tool call failed.", "running": "The tool is still running, and more of its result will follow.",
+}
 
-func (c *conversation) result(callID string, content chat.Content, failed bool) {
-	result := turn{role: "tool", callID: callID}
-	if failed {
-		result.content = text(failureNote)
+func (c *conversation) result(callID string, content chat.Content, status string) {
+	if note := statusNotes[status]; note != "" {
+		content = append(text(note), content...)
 	}
+	if asked, known := c.asked[callID]; known {
+		c.asked[callID] = -1
+		if asked != c.answering { // templates match results to the calls just before them, one each
+			c.aside = append(append(c.aside, chat.Part{Text: "A later result of tool call " + callID + ":"}), content...)
+			return
+		}
+	}
+	result := turn{role: "tool", callID: callID}
 	for _, part := range content {
 		if part.Other == "" {
 			result.content = append(result.content, part)
 			continue
 		}
 		result.content = append(result.content, chat.Part{Text: "[An attachment of this result is in the next message from the user.]"})
-		c.media = append(c.media, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
+		c.aside = append(c.aside, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
 	}
 	c.turns = append(c.turns, result)
 }
@@ -96,7 +115,7 @@ func (c *conversation) keepReasoning(answers int) {
 }
 
 func (c *conversation) appendJSON(out []byte) []byte {
-	if len(c.media) > 0 {
+	if len(c.aside) > 0 {
 		c.turn("user")
 	}
 	out = append(out, '[')

@@ -3,6 +3,7 @@ package dialect_test
 import (
 	"encoding/json"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -120,8 +121,15 @@ func translateStream(t *testing.T, path, stream string) gjson.Result {
 	for line := range strings.Lines(stream) {
 		out = translator.Lines(out, []byte(line))
 	}
+	return events(t, out)
+}
+
+var heartbeats = regexp.MustCompile(`(?m)^:\n`)
+
+// events returns those of a translated stream as one array.
+func events(t *testing.T, out []byte) gjson.Result {
 	var events []string
-	for event := range strings.SplitSeq(strings.TrimSpace(strings.ReplaceAll(string(out), "\n:\n", "\n")), "\n\n") {
+	for event := range strings.SplitSeq(strings.TrimSpace(heartbeats.ReplaceAllString(string(out), "")), "\n\n") {
 		name, data, _ := strings.Cut(event, "\ndata: ")
 		require.True(t, json.Valid([]byte(data)), event)
 		require.Equal(t, "event: "+gjson.Get(data, "type").Str, name)

@@ -76,7 +76,7 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 		problem = fields.Problemf("", "must hold at least one message")
 	}
 	// A last message from the assistant is the start of the answer.
-	if to.lastRole() == "assistant" && len(to.turn("assistant").calls) == 0 {
+	if to.lastRole() == "assistant" && len(to.aside) == 0 && len(to.turn("assistant").calls) == 0 {
 		to.set("continue_final_message", "true")
 		to.set("add_generation_prompt", "false")
 	}
@@ -139,7 +139,11 @@ func readBlock(block chat.Fields, to *request) chat.Content {
 		to.load(block["tool_name"].Str)
 		return text("The tool " + chat.Escaped(block["tool_name"]) + " can now be called.")
 	case "tool_result":
-		to.result(chat.Escaped(block["tool_use_id"]), readBlocks(block["content"], to), block["is_error"].Bool())
+		status := block["status"].Str
+		if block["is_error"].Bool() {
+			status = "failed"
+		}
+		to.result(chat.Escaped(block["tool_use_id"]), readBlocks(block["content"], to), status)
 	}
 	return nil
 }

@@ -46,7 +46,8 @@ var (
 		}),
 	}
 	resultBlocks = fields.Variants{"tool_result": fields.Object(cacheable, fields.Members{
-		"tool_use_id": requiredString, "is_error": fields.Bool, "toolset_name": fields.Ignore("the call's id says which tool it was"),
+		"tool_use_id": requiredString, "is_error": fields.Bool, "status": fields.Word("running", "completed", "failed"),
+		"toolset_name": fields.Ignore("the call's id says which tool it was"),
 		"content": blocks(textBlocks, imageBlocks, documentBlocks, fields.Variants{
 			"tool_reference": fields.Object(cacheable, fields.Members{"tool_name": requiredString}),
 			"browser_state":  fields.Object(cacheable, fields.Members{"tabs": fields.AnyArray, "state_changes": fields.AnyArray}),
@@ -69,7 +70,10 @@ var (
 		}).Needed()}),
 		"tool_removal": fields.Object(cacheable, fields.Members{"tool": fields.OneOf("type", toolReferences).Needed()}),
 	}
-	serverBlocks = fields.OneOf("type",
+	// otherBlocks are rejected in any message whose role does not list them.
+	otherBlocks = fields.OneOf("type",
+		fields.Each(fields.Reject("has no place in a message with this role"), "image", "document", "search_result", "tool_result",
+			"tool_use", "thinking", "redacted_thinking", "fallback", "tool_addition", "tool_removal"),
 		fields.Each(hosted, "server_tool_use", "web_search_tool_result", "web_fetch_tool_result", "advisor_tool_result",
 			"code_execution_tool_result", "bash_code_execution_tool_result", "text_editor_code_execution_tool_result",
 			"tool_search_tool_result", "mcp_tool_use", "mcp_tool_result", "mcp_tool_listing"),
@@ -77,11 +81,11 @@ var (
 
 	messagesTurn = fields.OneOf("role", fields.Variants{
 		"user": fields.Object(fields.Members{
-			"content": blocks(serverBlocks, textBlocks, imageBlocks, documentBlocks, resultBlocks).Needed(),
+			"content": blocks(otherBlocks, textBlocks, imageBlocks, documentBlocks, resultBlocks).Needed(),
 		}),
-		"assistant": fields.Object(fields.Members{"content": blocks(serverBlocks, textBlocks, assistantBlocks).Needed()}),
+		"assistant": fields.Object(fields.Members{"content": blocks(otherBlocks, textBlocks, assistantBlocks).Needed()}),
 		"system": fields.Object(fields.Members{
-			"content":       blocks(serverBlocks, textBlocks, toolChangeBlocks),
+			"content":       blocks(otherBlocks, textBlocks, toolChangeBlocks),
 			"clear_at":      fields.Word("never", "next_user_message"),
 			"output_config": fields.Object(fields.Members{"effort": fields.String}),
 		}),
@@ -102,7 +106,8 @@ var (
 		"description": fields.String, "input_schema": fields.AnyObject,
 		"eager_input_streaming": fields.Ignore("it only says when a call's pieces are sent"),
 	})
-	hostedSearch = fields.Ignore("every deferred tool is offered at once, so there is nothing to search for")
+	hostedSearch = fields.Object(fields.Each(fields.Ignore("in place of a search, every deferred tool is offered at once"),
+		"name", "strict", "defer_loading", "input_examples", "allowed_callers", "cache_control"))
 
 	messagesTool = fields.OneOf("type",
 		fields.Each(hosted, "web_search", "web_fetch", "code_execution", "advisor", "mcp_toolset"),
@@ -110,6 +115,7 @@ var (
 			"": customTool, "custom": customTool,
 			"bash":        fields.Object(toolSettings),
 			"memory":      fields.Object(toolSettings),
+			"wait":        fields.Object(toolSettings, fields.Members{"max_wait_seconds": fields.Number}),
 			"text_editor": fields.Object(toolSettings, fields.Members{"max_characters": fields.Number}),
 			"computer": fields.Object(toolSettings, fields.Members{
 				"display_width_px": fields.Number, "display_height_px": fields.Number, "display_number": fields.Number, "enable_zoom": fields.Bool,
@@ -145,7 +151,9 @@ var (
 
 	// countRule is that of count_tokens, which has no cap.
 	countRule = fields.Object(chatOnly,
-		fields.Each(billing, "service_tier", "speed", "inference_geo", "diagnostics"),
+		fields.Each(stored, "container", "thread"),
+		fields.Each(fields.Ignore("it says only how long Anthropic's servers may take"), "server_timeout_minutes"),
+		fields.Each(billing, "service_tier", "speed", "inference_geo", "billing_policy", "diagnostics"),
 		fields.Each(fields.Ignore("it applies only when Anthropic's policy refuses a request"), "fallbacks", "fallback_credit_token"),
 		fields.Members{
 			"model": requiredString, "stream": fields.Bool, "max_tokens": fields.Number,
@@ -170,7 +178,7 @@ var (
 			"chat_template_kwargs": fields.AnyObject,
 			"cache_control":        cacheHint,
 			"stream_options":       fields.Ignore("a stream always has its usage"),
-			"container":            stored,
+			"resumption":           fields.Reject(chat.NeedsState, `{"type":"disabled"}`),
 			"mcp_servers":          fields.Reject(chat.NeedsHosting, "[]"),
 			"compaction":           noCompacts,
 		}).AndOthers()

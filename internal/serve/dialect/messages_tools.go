@@ -24,6 +24,9 @@ func addMessagesTool(from chat.Fields, to *request) *fields.Problem {
 		return addToolset("browser", browserToolset, from["configs"], to)
 	case "bash":
 		t = bashTool()
+	case "wait":
+		t = builtIn("", "Wait until a tool call that is still running has a result.", integerNamed("timeout_seconds", "The longest to wait"))
+		t.describe("The most seconds that one wait may last", from["max_wait_seconds"])
 	case "memory":
 		t = memoryTool()
 	case "text_editor":

@@ -193,6 +193,8 @@ func addCall(item object, call *block, done bool) {
 			action[key.Str] = json.RawMessage(value.Raw)
 		}
 		action["type"], item["action"] = "exec", action
+	case "shell":
+		item["environment"] = object{"type": "local"}
 	case "computer":
 		item["actions"], item["pending_safety_checks"] = json.RawMessage(gjson.GetBytes(call.text, "actions").Raw), []object{}
 	case "computer_use_preview":

@@ -211,6 +211,6 @@ func (d *responses) readResult(item chat.Fields, to *request) (problem *fields.P
 		result = readParts(output)
 	}
 	callID := cmp.Or(chat.Escaped(item["call_id"]), chat.Escaped(item["id"])) // a local shell's result has only the second
-	to.result(callID, result, item["status"].Str == "failed")
+	to.result(callID, result, item["status"].Str)
 	return problem
 }
