@@ -37,6 +37,7 @@ of the SHA-256 of the last user message. These fields of a request's body shape 
   sim_prepare_ms           a wait before any header, as for an image
   sim_error_status         answer with this error, at once or after sim_error_after_tokens
   sim_sampled              give each fresh run and each choice a random tag
+  sim_quirk                one_index or broken_arguments for calls; repetition or nan_stop to be cut off halfway
   sim_request_id           with --log, record the request under this number
 
 A body may have 64 MB and 128 choices, and a schema may be 32 deep and need 10,000 values.

@@ -70,6 +70,7 @@ type chatRequest struct {
 	ErrorAfterTokens  int    `json:"sim_error_after_tokens"`
 	ToolCalls         int    `json:"sim_tool_calls"`
 	Sampled           bool   `json:"sim_sampled"`
+	quirks
 }
 
 type tool struct {
@@ -139,7 +140,7 @@ func parseRequest(path string, body []byte) (*chatRequest, error) {
 	case r.ContinueFinalMessage && (r.AddGenerationPrompt == nil || *r.AddGenerationPrompt):
 		return nil, errors.New("continue_final_message needs add_generation_prompt to be false")
 	}
-	return r, nil
+	return r, r.checkQuirks()
 }
 
 func isErrorStatus(status int) bool { return status >= 400 && status <= 599 }

@@ -64,6 +64,7 @@ func (i *instance) serveChat(w http.ResponseWriter, r *http.Request) {
 		writeError(w, status, err)
 		return
 	}
+	w = request.applyQuirks(a, w)
 	j, status, err := i.start(a)
 	if err != nil {
 		writeError(w, status, err)
