@@ -30,7 +30,6 @@ func TestAMemoryOfFormat1GivesASoundPlanner(t *testing.T) {
 	left, _, err := inherit(read, settings)
 	require.NoError(t, err)
 	assert.Greater(t, len(left.History), 30)
-	assert.Greater(t, len(left.Planner.Power.Metered), 30)
 	assert.NotEqual(t, 1.0, left.Planner.Pools[0].BusyGain)
 
 	p := planner.New(settings)

@@ -1,19 +1,20 @@
 package metering
 
-import "math"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // commandRecord is how things stood when the command in force began, and how much of the fall since is in doubt.
 type commandRecord struct {
-	// Watched is false if it was found in force. Metered is whether the meter had trimmed the model by then.
-	InForce, Watched, Metered bool
-	// Idle is set once there has been a tick with no command.
-	Idle   bool
-	SinceS float64
-	Load   load
-	// TrimKW is the trim that its baseline includes.
-	TrimKW float64
-	// LeftOutKW is what its baseline leaves out, since the meter had stepped down from it.
-	LeftOutKW float64
+	// Idle is set by a tick with no command. Watched is false if the command was found in force.
+	Idle, InForce, Watched bool
+	Work                   load
+	// FloorKW is the floor that the cut is counted from: at first, the baseline's.
+	FloorKW float64
+	// CooledKW is the work that cooling had followed at the last tick.
+	CooledKW float64
 	// UnconfirmedKW is the fall that only the meter shows. BlindKW is one standard deviation of the fall that only the model does.
 	UnconfirmedKW, BlindKW float64
 	// RiseKW is a rise that the meter shows, and that may yet prove real.
@@ -23,50 +24,43 @@ type commandRecord struct {
 func (c *commandRecord) doubtKW() float64 { return c.UnconfirmedKW + c.BlindKW + c.RiseKW }
 
 func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
-	// A command can stand for days, while the site's other load drifts.
-	const driftS = 3600
 	c := &e.Command
-	switch {
-	case !commanded:
+	if !commanded {
 		*c = commandRecord{Idle: true}
 		if e.blind() {
-			e.Confirmed = e.Load // a baseline will share the model's error
+			e.Confirmed = e.Work // a baseline will share the model's error
 		}
 		return
-	case !c.InForce:
-		*c = commandRecord{InForce: true, Watched: c.Idle, Metered: e.Trimmed, Load: e.Load, TrimKW: e.TrimKW}
-		if len(e.trims) > 0 {
-			c.TrimKW = e.trims.meanKW(e.StepsKW)
-			c.LeftOutKW = e.trims.meanKW(math.Inf(1)) - c.TrimKW
-		}
-		e.Confirmed = e.Load
-		e.Response.begin(e.site, e.PowerKW()-e.SilentKW, e.Meter.Scatter*e.PowerKW())
-	case e.Incidents.StepForS == 0:
-		approach(&c.TrimKW, e.TrimKW, elapsedS, driftS)
 	}
-	c.SinceS += elapsedS
+	if !c.InForce {
+		floorKW := e.history.window(e.nowS, plan.DefaultBaselineS).mean(func(s *second) float64 { return s.FloorKW })
+		*c = commandRecord{InForce: true, Watched: c.Idle, Work: e.Work, FloorKW: floorKW, CooledKW: e.Work.CooledKW}
+		e.Confirmed, e.GuessingForS = e.Work, 0
+	}
+	e.creditFall(elapsedS)
 	c.UnconfirmedKW, c.BlindKW, c.RiseKW = e.unconfirmedKW(), 0, 0
-	if e.Meter.State == Suspect {
-		// As far as it undoes an unconfirmed fall, it is allowed for already.
+	if e.Meter.State == Suspect { // as far as it undoes an unconfirmed fall, it is allowed for already
 		c.RiseKW = max(e.Meter.Jump.RiseKW-c.UnconfirmedKW, 0)
 	}
-	if change := e.Load.minus(e.Confirmed); e.blind() && e.Response.kw(change) < 0 {
-		c.BlindKW = e.distrust() * e.Response.errorKW(change)
+	if change := e.Work.minus(e.Confirmed); e.blind() && e.workKW(change) < 0 {
+		c.BlindKW = e.distrust() * e.errorKW(change)
 	}
 }
 
-// distrust scales the doubt in the model. It is less if a meter has shown the model to be right about the site as a whole.
-func (e *Estimator) distrust() float64 {
-	const least, wrongShare = 0.15, 0.05
-	if !e.Trimmed {
-		return 1
+// creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a
+// cooling plant may be stronger or quicker than the config says. Neither leaves the floor far behind, as a step does.
+func (e *Estimator) creditFall(elapsedS float64) {
+	const driftS, mostCoolingTimes = 3600, 2
+	c := &e.Command
+	cooledKW := e.site.CoolingShare * max(c.CooledKW-e.Work.CooledKW, 0)
+	c.CooledKW = e.Work.CooledKW
+	if e.Incidents.StepForS > 0 {
+		return
 	}
-	return min(max(math.Abs(e.TrimKW)/(wrongShare*e.PowerKW()), least), 1)
-}
-
-// blind reports whether the model has gone unchecked for a while.
-func (e *Estimator) blind() bool {
-	return e.nowS-e.believedAtS > meterLostS && (e.Meter.State != OK || e.Meter.periodS() > 0)
+	if fallKW := c.FloorKW - e.FloorKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
+		c.FloorKW -= min(fallKW, mostCoolingTimes*cooledKW)
+	}
+	approach(&c.FloorKW, e.FloorKW, elapsedS, driftS)
 }
 
 // unconfirmedKW is how much further the meter has fallen since the command began than the accelerators explain,
@@ -75,9 +69,23 @@ func (e *Estimator) unconfirmedKW() float64 {
 	if !e.Command.InForce {
 		return 0
 	}
-	noiseKW := max(2*e.Meter.Scatter, leastBand/2) * e.PowerKW()
+	noiseKW := max(2*e.Meter.Scatter, noiseShare) * e.PowerKW()
 	if e.Incidents.StepForS > 0 {
 		noiseKW = 0 // the step may have been one of scale, which shows only as power falls
 	}
-	return max(e.Command.TrimKW-e.TrimKW-noiseKW, 0)
+	return max(e.Command.FloorKW-e.FloorKW-noiseKW, 0)
+}
+
+// distrust scales the doubt in the model. It is less if a meter has shown the config to be right about the site as a whole.
+func (e *Estimator) distrust() float64 {
+	const least, wrongShare = 0.15, 0.05
+	if !e.Metered {
+		return 1
+	}
+	return min(max(math.Abs(e.FloorKW-e.configuredFloorKW())/(wrongShare*e.PowerKW()), least), 1)
+}
+
+// blind reports whether the model has gone unchecked for a while.
+func (e *Estimator) blind() bool {
+	return e.nowS-e.believedAtS > meterLostS && (e.Meter.State != OK || e.Meter.periodS() > 0)
 }

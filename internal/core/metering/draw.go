@@ -29,17 +29,25 @@ func (d *Draw) Add(other Draw) {
 	d.ReturnedAfterS = max(d.ReturnedAfterS, other.ReturnedAfterS)
 }
 
-func (d *Draw) silent() leeway { return leeway{d.SilentLessW / 1000, d.SilentMoreW / 1000} }
+func (d *Draw) workKW() float64 { return (d.AcceleratorW - d.IdleW) / 1000 }
 
-// leeway is how much less or more the silent instances could draw than is assumed for them.
-type leeway struct{ lessKW, moreKW float64 }
+func (d *Draw) silent() leeway {
+	return leeway{LessKW: d.SilentLessW / 1000, MoreKW: d.SilentMoreW / 1000}
+}
 
-func (l leeway) clamp(kw float64) float64 { return min(max(kw, -l.lessKW), l.moreKW) }
+// leeway is how much less or more than a figure the truth could be.
+type leeway struct {
+	_              struct{} `cbor:",toarray"`
+	LessKW, MoreKW float64
+}
 
-// shareOf is how much of an earlier leeway is left, as machines report again.
-func (l leeway) shareOf(earlier leeway) float64 {
-	if spanKW, earlierKW := l.lessKW+l.moreKW, earlier.lessKW+earlier.moreKW; spanKW < earlierKW {
-		return spanKW / earlierKW
+func (l leeway) clamp(kw float64) float64  { return min(max(kw, -l.LessKW), l.MoreKW) }
+func (l leeway) beyond(kw float64) float64 { return kw - l.clamp(kw) }
+
+// shareOf is how much of another leeway this one covers, as machines fall silent or report again.
+func (l leeway) shareOf(other leeway) float64 {
+	if spanKW, otherKW := l.LessKW+l.MoreKW, other.LessKW+other.MoreKW; spanKW < otherKW {
+		return spanKW / otherKW
 	}
 	return 1
 }

@@ -1,94 +1,97 @@
-// Package metering knows what the site draws. It has three witnesses, and checks each against
-// the others: the model of the fleet, the accelerators' sensors and the facility meter.
+// Package metering knows what the site draws, sooner than the facility meter does. Its estimate is
+//
+//	work + cooling for that work + silent machines + floor
+//
+// Work is what the accelerators draw above idle, by the gates' reports, and cooling follows it with the config's lag.
+// The floor is all the rest: idle accelerators, hosts and other load. It starts from the config, and is the
+// one figure that the meter corrects (correct.go). A fall in the floor is never claimed as a cut (command.go).
 //
 // At each tick, call Calibrate for each pool and then Advance. Call Read for each meter sample.
 package metering
 
 import (
 	"math"
-	"sort"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// acceleratorLagS is how slowly power follows load, less the age of the reports that give the load.
-const acceleratorLagS = 0.15
+const (
+	// acceleratorLagS is how slowly power follows load, less the age of the reports that give the load.
+	acceleratorLagS = 0.15
+	// workError is one standard deviation of the model's error in a change of work: sensors are good to about 5%.
+	workError = 0.03
+)
 
-// moment is what was believed at one tick. A reading is compared with the moment at which it was taken.
-type moment struct {
-	atS, silentKW float64
-	load          load
-	silent        leeway
+// load is work in kW: as it is now, and as far as the cooling plant has followed it.
+type load struct {
+	NowKW    float64 `cbor:"1,keyasint"`
+	CooledKW float64 `cbor:"2,keyasint"`
 }
+
+func (l load) minus(other load) load { return load{l.NowKW - other.NowKW, l.CooledKW - other.CooledKW} }
 
 // learned is what outlasts a leader. It holds no times, only spans.
 type learned struct {
-	Load     load
-	Response response
-	// CoolingLagsForS is how much longer cooling is taken to lag behind a cut.
-	CoolingLagsForS float64
-	// TrimKW is what the meter shows beyond the model, and SilentKW the part put down to silent machines.
-	TrimKW, SilentKW float64
-	Trimmed          bool
-	// StepsKW is the sum of the meter's steps that were followed.
-	StepsKW float64
-	Meter   meterRecord
-	Command commandRecord
-	// Confirmed is the load when the meter last trimmed the model, or else when the command began.
+	Work load
+	// GuessingForS is how much longer cooling is taken as settled, for want of a past.
+	GuessingForS float64
+	FloorKW      float64
+	// SilentKW is what silent machines draw beyond what is assumed for them.
+	SilentKW float64
+	// Metered is set once the meter has set the floor.
+	Metered bool
+	// Confirmed is the work when the meter last corrected the floor, or else when the command began.
 	Confirmed load
+	Meter     meterRecord
+	Command   commandRecord
 	Incidents incidents
 }
 
-// Estimator knows facility power sooner than the meter does, from the gates'
-// reports, and as truly, because the meter trims it.
+// Estimator is one leader's knowledge of facility power.
 type Estimator struct {
 	learned
 	site model.Site
 
-	nowS, itKW float64
-	draw       Draw
-	moments    []moment // the last few seconds, or a slow meter's last period
-	estimated  trace    // a sample a second
-	trims      trace    // the trim in each second of a usual baseline
-	metered    trace    // believed readings only
+	nowS    float64
+	draw    Draw
+	history history
 
-	last     Sample   // the last reading
-	changed  Sample   // when the reading last changed, and the model's power then
-	waiting  *Sample  // a reading that came before there was a model to check it against
-	suspects []Sample // the readings of a jump
-	verdict  Verdict
-	// lastMissKW is what the last believed reading, at believedAtS, showed beyond the estimate.
-	lastMissKW, believedAtS float64
+	last    Sample  // the last reading
+	changed Sample  // when the reading last changed, and what work drew then
+	waiting *Sample // a reading that came before there was a model to check it against
+	verdict Verdict
+	// believedAtS is when the last believed reading came.
+	believedAtS float64
 }
 
 // New returns an estimator that has learned nothing yet.
 func New(site model.Site) *Estimator {
 	e := &Estimator{site: site, believedAtS: math.Inf(-1)}
-	e.Response, e.Meter = newResponse(site), meterRecord{State: Missing, Scatter: firstScatter}
+	e.Meter, e.GuessingForS = meterRecord{State: Missing, Scatter: firstScatter, RestS: meterLostS}, plan.DefaultBaselineS
 	return e
 }
 
 // Advance takes the fleet's draw. past is what it drew beyond that while no estimator was watching, or nil.
 func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, commanded bool) {
-	if e.moments == nil {
-		e.last.AtS = max(e.last.AtS, nowS-meterLostS/2) // a new leader gives the meter a moment to be heard
-	}
-	e.SilentKW = now.silent().clamp(e.SilentKW*now.silent().shareOf(e.draw.silent()) + now.StrandedW/1000)
-	if len(e.moments) > 0 && (now.Accelerators != e.draw.Accelerators || now.Unheard != e.draw.Unheard) {
-		e.changeFleet(now)
-	}
+	before := e.draw
 	e.nowS, e.draw = nowS, now
-	e.itKW = (now.AcceleratorW + float64(now.Accelerators)*e.site.HostWPerAccelerator) / 1000
-	e.followLoad(elapsedS, commanded)
-	e.remember(past)
+	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
+		e.last.AtS, e.Work.NowKW = max(e.last.AtS, nowS-meterLostS/2), now.workKW()
+	}
+	e.SilentKW = now.silent().clamp(e.SilentKW*now.silent().shareOf(before.silent()) + now.StrandedW/1000)
+	e.followWork(elapsedS)
+	if math.IsInf(e.believedAtS, -1) && !e.Command.Watched {
+		e.setFloor(e.configuredFloorKW())
+	}
+	e.record(past)
 	if waiting := e.waiting; waiting != nil {
 		e.waiting = nil
 		e.Read(waiting.AtS, waiting.KW)
 	}
 	if now.ReturnedAfterS > 0 && e.blind() {
-		e.backdate(e.Response.kw(load{}.plus(now.ReturnedW/1000)), now.ReturnedAfterS, e.estimated)
+		e.history.backdate(nowS, now.ReturnedAfterS, func(s *second, share float64) { s.SilentKW += share * now.ReturnedW / 1000 })
 	}
-	e.record(past)
 	e.followCommand(elapsedS, commanded)
 	e.Incidents.age(elapsedS, commanded)
 	if nowS-e.last.AtS > meterLostS {
@@ -96,61 +99,47 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	}
 }
 
-// followLoad lets cooling lag only around a cut, since nothing else moves load
-// that fast. At other times it is taken as settled, so that a wrong first guess cannot linger.
-func (e *Estimator) followLoad(elapsedS float64, commanded bool) {
-	e.CoolingLagsForS = max(e.CoolingLagsForS-elapsedS, 0)
-	if commanded {
-		e.CoolingLagsForS = settlingLags * e.site.CoolingLagS
+func (e *Estimator) followWork(elapsedS float64) {
+	approach(&e.Work.NowKW, e.draw.workKW(), elapsedS, acceleratorLagS)
+	if len(e.history) > 0 { // cooling went on while nobody led
+		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
-	if e.Load == (load{}) {
-		e.Load = load{}.plus(e.itKW)
+	approach(&e.Work.CooledKW, e.draw.workKW(), elapsedS, e.site.CoolingLagS)
+	if e.GuessingForS > 0 {
+		e.Work.CooledKW = e.Work.NowKW
 	}
-	if len(e.moments) == 0 {
-		e.Load[atOnce] = e.itKW
-	}
-	approach(&e.Load[atOnce], e.itKW, elapsedS, acceleratorLagS)
-	lagS := e.site.CoolingLagS
-	if e.CoolingLagsForS == 0 {
-		lagS = min(5, lagS)
-	}
-	e.Load.cool(e.itKW, elapsedS, lagS)
+	e.GuessingForS = max(e.GuessingForS-elapsedS, 0)
 }
 
-func (e *Estimator) remember(past trace) {
-	if len(past) > 0 {
-		e.moments = nil
-	}
-	now := moment{e.nowS, e.SilentKW, e.Load, e.draw.silent()}
-	for _, s := range past {
-		then := now
-		then.atS = s.AtS
-		then.load[atOnce] += s.KW
-		e.moments = append(e.moments, then)
-	}
-	e.moments = append(e.moments[e.momentAt(e.nowS-e.site.MeterDelayS-e.Meter.periodS()-5):], now)
+// configuredFloorKW is the floor if the config is right, and the meter measures nothing else.
+func (e *Estimator) configuredFloorKW() float64 {
+	return (1 + e.site.CoolingShare) * (e.draw.IdleW + float64(e.draw.Accelerators)*e.site.HostWPerAccelerator) / 1000
 }
 
-// changeFleet allows for gates that joined or left. Their machines drew power
-// before and go on drawing it, so it only passes between the trim and the model.
-func (e *Estimator) changeFleet(now Draw) {
-	if !e.Trimmed && !e.Command.Watched {
-		// The fleet is still gathering.
-		e.Load, e.Command, e.TrimKW, e.SilentKW, e.moments, e.trims = load{}, commandRecord{}, 0, 0, e.moments[:0], nil
+// setFloor replaces a guess at the floor, in the past too.
+func (e *Estimator) setFloor(kw float64) {
+	if kw == e.FloorKW {
 		return
 	}
-	itKW := (now.IdleW - e.draw.IdleW + float64(now.Accelerators-e.draw.Accelerators)*e.site.HostWPerAccelerator) / 1000
-	e.Load, e.Confirmed, e.Command.Load = e.Load.plus(itKW), e.Confirmed.plus(itKW), e.Command.Load.plus(itKW)
-	for i := range e.moments {
-		e.moments[i].load = e.moments[i].load.plus(itKW)
+	e.FloorKW = kw
+	for i := range e.history {
+		e.history[i].FloorKW = kw
 	}
-	siteKW := e.Response.kw(load{}.plus(itKW))
-	e.TrimKW, e.Command.TrimKW = e.TrimKW-siteKW, e.Command.TrimKW-siteKW
-	e.trims.raise(-siteKW, 0)
+	if !e.Command.Watched {
+		e.Command.FloorKW = kw
+	}
+}
+
+// workKW is what some work, or a change in it, adds to facility power.
+func (e *Estimator) workKW(l load) float64 { return l.NowKW + e.site.CoolingShare*l.CooledKW }
+
+// errorKW is one standard deviation of that. A plant that does not follow load at all is two away.
+func (e *Estimator) errorKW(change load) float64 {
+	return math.Hypot(workError*change.NowKW, e.site.CoolingShare/2*change.CooledKW)
 }
 
 // PowerKW is facility power now, to show.
-func (e *Estimator) PowerKW() float64 { return e.Response.kw(e.Load) + e.TrimKW + e.SilentKW }
+func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.FloorKW }
 
 // NowKW is facility power now, to steer and claim by: PowerKW, and any fall that is not confirmed.
 func (e *Estimator) NowKW() float64 { return e.PowerKW() + e.Command.doubtKW() }
@@ -158,11 +147,11 @@ func (e *Estimator) NowKW() float64 { return e.PowerKW() + e.Command.doubtKW() }
 // KWIf is where facility power would head at once, before cooling moves, were the accelerators
 // to draw changeKW more. KWIf(0) is where it is heading for the present load.
 func (e *Estimator) KWIf(changeKW float64) float64 {
-	return e.NowKW() + e.Response.Gains[atOnce]*(e.itKW-e.Load[atOnce]+changeKW)
+	return e.NowKW() + e.draw.workKW() - e.Work.NowKW + changeKW
 }
 
 // MarginKW is how much deeper than a cut to aim, for what no meter has confirmed.
-// With a slow meter, the baseline and the trim each rest on one reading, noise and all.
+// With a slow meter, the baseline and the floor each rest on one reading, noise and all.
 func (e *Estimator) MarginKW() float64 {
 	const noiseShare = 0.003
 	if e.Meter.periodS() > 0 {
@@ -173,35 +162,34 @@ func (e *Estimator) MarginKW() float64 {
 
 // Credit is the share of a forecast cut that can be offered. Part of one that no meter confirms goes on margins.
 func (e *Estimator) Credit() float64 {
-	const estimatedShare = 0.97
 	if e.blind() {
-		return estimatedShare
+		return 1 - workError
 	}
 	return 1
 }
 
 // Follows is the facility's change for each kW of the accelerators': at once, and after cooling settles.
-func (e *Estimator) Follows() (now, settled float64) {
-	return e.Response.Gains[atOnce], e.Response.kw(load{}.plus(1))
-}
+func (e *Estimator) Follows() (now, settled float64) { return 1, 1 + e.site.CoolingShare }
 
 // AddCooling adds the cooling plant's slow response to a curve of KWIf values. horizonsS starts at 0.
 func (e *Estimator) AddCooling(horizonsS, curveKW []float64) {
-	nowKW, before, ahead := curveKW[0], curveKW[0], e.Load
+	nowKW, beforeKW, cooledKW := curveKW[0], curveKW[0], e.Work.CooledKW
 	for at := 1; at < len(curveKW); at++ {
-		itKW := e.itKW + ((before+curveKW[at])/2-nowKW)/e.Response.Gains[atOnce]
-		ahead.cool(itKW, horizonsS[at]-horizonsS[at-1], e.site.CoolingLagS)
-		before = curveKW[at]
-		curveKW[at] += e.Response.kw(ahead.minus(e.Load))
+		workKW := e.draw.workKW() + (beforeKW+curveKW[at])/2 - nowKW
+		approach(&cooledKW, workKW, horizonsS[at]-horizonsS[at-1], e.site.CoolingLagS)
+		beforeKW = curveKW[at]
+		curveKW[at] += e.site.CoolingShare * (cooledKW - e.Work.CooledKW)
 	}
 }
 
-// momentAt is the position of the first moment from that time on, or else of the last, or else 0.
-func (e *Estimator) momentAt(atS float64) int {
-	return sort.Search(len(e.moments)-1, func(i int) bool { return e.moments[i].atS >= atS })
+// weight is how far an exponential average moves toward a value in elapsedS.
+func weight(elapsedS, memoryS float64) float64 {
+	if memoryS <= 0 {
+		return 1
+	}
+	return 1 - math.Exp(-elapsedS/memoryS)
 }
 
-// modelKW is the untrimmed model at a recent time.
-func (e *Estimator) modelKW(atS float64) float64 {
-	return e.Response.kw(e.moments[e.momentAt(atS)].load)
+func approach(average *float64, value, elapsedS, memoryS float64) {
+	*average += weight(elapsedS, memoryS) * (value - *average)
 }

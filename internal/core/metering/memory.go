@@ -4,33 +4,35 @@ import "slices"
 
 // Memory is what an estimator leaves to the next leader's. Treat it as opaque.
 type Memory struct {
-	Learned                   learned
-	Estimated, Trims, Metered trace
-	Last, Changed             Sample
+	// Known is nil in a memory from a release that reckoned otherwise.
+	Known *learned
+	// CoolingShare is the config's that its floors were worked out with.
+	CoolingShare  float64
+	History       history
+	Last, Changed Sample
 }
 
 // Memory returns a copy of what has been learned.
 func (e *Estimator) Memory() Memory {
-	return Memory{
-		Learned: e.learned, Last: e.last, Changed: e.changed,
-		Estimated: slices.Clone(e.estimated), Trims: slices.Clone(e.trims), Metered: slices.Clone(e.metered),
-	}
+	return Memory{Known: new(e.learned), CoolingShare: e.site.CoolingShare, History: slices.Clone(e.history), Last: e.last, Changed: e.changed}
 }
 
 // Restore takes over a memory. shiftS turns its times into this estimator's.
 func (e *Estimator) Restore(shiftS float64, memory Memory) {
-	shifted := func(samples trace) trace {
-		samples = slices.Clone(samples)
-		for i := range samples {
-			samples[i].AtS += shiftS
-		}
-		return samples
+	if memory.Known == nil {
+		return
 	}
-	e.learned, e.estimated, e.metered = memory.Learned, shifted(memory.Estimated), shifted(memory.Metered)
-	e.trims, e.last, e.changed = shifted(memory.Trims), memory.Last, memory.Changed
+	e.learned, e.history, e.last, e.changed = *memory.Known, slices.Clone(memory.History), memory.Last, memory.Changed
 	e.last.AtS, e.changed.AtS = e.last.AtS+shiftS, e.changed.AtS+shiftS
-	if len(e.metered) > 0 {
-		e.believedAtS = e.metered[len(e.metered)-1].AtS
+	// An edit of the config does not change what the site draws, only how much of it is put down to cooling.
+	editKW := (memory.CoolingShare - e.site.CoolingShare) * e.Work.CooledKW
+	e.FloorKW, e.Command.FloorKW = e.FloorKW+editKW, e.Command.FloorKW+editKW
+	for i := range e.history {
+		s := &e.history[i]
+		s.AtS, s.FloorKW = s.AtS+shiftS, s.FloorKW+editKW
+		if s.Metered {
+			e.believedAtS = s.AtS + e.site.MeterDelayS
+		}
 	}
 }
 

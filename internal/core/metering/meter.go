@@ -35,12 +35,8 @@ type Verdict struct {
 const (
 	// meterLostS is how long the meter may be silent, or stuck, before it is reported.
 	meterLostS = 5.0
-	// pollS is the mean time that a new reading waits to be polled.
-	pollS = 0.2
 	// A meter that refreshes less often than slowS is slow, and one slower than slowestS is stuck.
 	slowS, slowestS = 5.0, 300.0
-	// timingS is how wrong the meter's delay may be.
-	timingS = 1.5
 	// A reading agrees with the estimate if it is within bandScatters times the usual miss, or leastBand of it.
 	bandScatters, leastBand = 6, 0.01
 	// firstScatter is the usual miss until one is learned, over scatterReadings.
@@ -54,6 +50,8 @@ type meterRecord struct {
 	Scatter float64
 	// IntervalsS are the last two times between changes.
 	IntervalsS [2]float64
+	// RestS is a fading maximum of them.
+	RestS float64
 	// AsideKW is the last reading that was set aside.
 	AsideKW float64
 	Jump    jump
@@ -73,6 +71,10 @@ func (m *meterRecord) periodS() float64 {
 
 func (m *meterRecord) bandKW(kw float64) float64 { return max(bandScatters*m.Scatter, leastBand) * kw }
 
+func (m *meterRecord) noteMiss(share, weight float64) {
+	m.Scatter += weight * (share - m.Scatter) / scatterReadings
+}
+
 // IsSentinel reports whether a reading is a register's code for "no value", in any decimal unit.
 func IsSentinel(kw float64) bool {
 	return slices.ContainsFunc([]float64{
@@ -83,15 +85,13 @@ func IsSentinel(kw float64) bool {
 	})
 }
 
-// takenS is when the meter took a reading that arrived at readS.
-func (e *Estimator) takenS(readS float64) float64 { return readS - e.site.MeterDelayS - pollS }
-
 // Verdict is what was made of the last reading.
 func (e *Estimator) Verdict() Verdict { return e.verdict }
 
 // Read takes a reading of the facility meter, whatever its value.
 func (e *Estimator) Read(nowS, kw float64) {
-	if e.verdict = (Verdict{}); len(e.moments) == 0 || e.draw.Accelerators == 0 {
+	e.verdict = Verdict{}
+	if e.draw.Accelerators == 0 {
 		e.waiting = &Sample{AtS: nowS, KW: kw}
 		return
 	}
@@ -111,11 +111,13 @@ func (e *Estimator) Read(nowS, kw float64) {
 		state = e.judgeRepeat(nowS)
 	default:
 		spanS := min(nowS-e.changed.AtS, slowestS)
-		if previous.KW != 0 && kw != previous.KW {
+		if previous.KW != 0 {
 			e.Meter.IntervalsS = [2]float64{spanS, e.Meter.IntervalsS[0]}
+			e.Meter.RestS = max(spanS, e.Meter.RestS*(1-1.0/scatterReadings))
 		}
-		e.changed = Sample{AtS: nowS, KW: e.modelKW(e.takenS(nowS))}
-		state = e.judge(e.last, spanS, previous.KW != 0)
+		c := e.check(nowS, kw, spanS)
+		e.changed = Sample{AtS: nowS, KW: e.workKW(c.then.Work)}
+		state = e.judge(&c, previous.KW != 0)
 	}
 	if state == "" {
 		return
@@ -127,78 +129,39 @@ func (e *Estimator) Read(nowS, kw float64) {
 	e.Meter.State, e.verdict = state, Verdict{state, math.Round(e.unconfirmedKW()*1000) / 1000}
 }
 
-// judgeRepeat allows for a coarse meter on a quiet site, which repeats too, but seldom for long.
+// judgeRepeat allows for a coarse meter on a quiet site, which repeats too, but seldom for much longer than it has before.
 func (e *Estimator) judgeRepeat(nowS float64) State {
 	stuckS := nowS - e.changed.AtS - 1.25*e.Meter.periodS()
-	movedShare := math.Abs(e.modelKW(e.takenS(nowS))/e.changed.KW - 1)
-	stuck := stuckS > 4*meterLostS || stuckS > 2 && movedShare > 0.01
+	then, _ := e.history.at(e.takenS(nowS))
+	movedKW := math.Abs(e.workKW(then.Work) - e.changed.KW)
+	stuck := stuckS > meterLostS*min(max(e.Meter.RestS, 1), 4) || stuckS > 2 && movedKW > leastBand*e.PowerKW()
 	if e.Meter.State == OK && stuck || e.Meter.State == Suspect && stuckS > 2 || e.Meter.State == Missing {
 		return Frozen
 	}
 	return e.Meter.State
 }
 
-// judge believes a fresh reading, which stands for spanS, if the model bears it out.
-func (e *Estimator) judge(reading Sample, spanS float64, moving bool) State {
-	takenS := e.takenS(reading.AtS)
-	at := e.momentAt(takenS)
-	missKW, agrees := e.missKW(at, reading.KW), e.agrees(takenS, reading.KW)
-	switch {
-	case !agrees && IsSentinel(reading.KW):
-		return Invalid
-	case !e.Trimmed && !e.possible(at, reading.KW):
-		return Disagrees
-	case !e.Trimmed:
-		// The model starts from the first reading, but is held to the meter only once that is seen to move.
-		e.Trimmed = moving && takenS >= e.moments[0].atS
-		e.trim(at, missKW)
-		if e.trims = nil; !e.Command.Watched {
-			e.Command.TrimKW = e.TrimKW
-		}
-	case takenS < e.moments[0].atS && !agrees && !e.Meter.Jump.goesOn(missKW):
-		return "" // the fleet may have moved before this estimator began
-	case !agrees, e.Meter.Jump.goesOn(missKW):
-		return e.judgeOutlier(reading, at, spanS)
-	case moving && takenS >= e.moments[0].atS:
-		beforeKW := e.TrimKW
-		if e.learn(takenS, reading.KW, spanS); spanS >= slowS {
-			e.backdate(e.TrimKW-beforeKW, spanS, e.estimated, e.trims)
-		}
-	}
-	e.suspects, e.Meter.Jump = nil, jump{}
-	e.believe(reading)
-	return OK
-}
-
-func (e *Estimator) believe(reading Sample) {
-	reading.StepsKW, e.believedAtS = e.StepsKW, reading.AtS
-	e.metered = append(e.metered.since(reading.AtS-MaxBaselineS), reading)
-}
-
-// expectedKW is the range that the site may have drawn at about that time.
-func (e *Estimator) expectedKW(takenS float64) (lowKW, highKW float64) {
-	lowKW, highKW = math.Inf(1), math.Inf(-1)
-	for _, m := range e.moments[e.momentAt(takenS-e.Meter.periodS()-timingS) : e.momentAt(takenS+timingS)+1] {
-		modelKW := e.Response.kw(m.load) + e.TrimKW
-		lowKW, highKW = min(lowKW, modelKW-m.silent.lessKW), max(highKW, modelKW+m.silent.moreKW)
-	}
-	return lowKW, highKW
-}
-
-func (e *Estimator) agrees(takenS, kw float64) bool {
-	lowKW, highKW := e.expectedKW(takenS)
+// judge believes a fresh reading if the estimate bears it out. live says that the meter has been seen to move.
+func (e *Estimator) judge(c *check, live bool) State {
 	// The further the fleet has moved since the meter last confirmed it, the less the model knows.
 	const deviations = 3
-	bandKW := e.Meter.bandKW(lowKW) + deviations*e.Response.errorKW(e.moments[e.momentAt(takenS)].load.minus(e.Confirmed))
-	return lowKW-bandKW <= kw && kw <= highKW+bandKW
-}
-
-// possible reports whether a meter of this site could read kw at all. It must cover the accelerators, and may
-// cover much else, but not so much that a slipped decimal point would pass.
-func (e *Estimator) possible(at int, kw float64) bool {
-	const leastShare, mostTimes = 0.7, 7
-	then := e.moments[at]
-	hostKW := float64(e.draw.Accelerators) * e.site.HostWPerAccelerator / 1000
-	return kw >= leastShare*(then.load[atOnce]-hostKW-then.silent.lessKW) &&
-		kw <= mostTimes*(e.Response.kw(then.load)+then.silent.moreKW+e.site.OtherLoadKW)
+	bandKW := e.Meter.bandKW(c.KW-c.missKW) + deviations*e.errorKW(c.then.Work.minus(e.Confirmed))
+	agrees, goesOn := math.Abs(c.unexplainedKW()) <= bandKW, e.Meter.Jump.goesOn(c.missKW-c.then.SilentKW)
+	switch {
+	case !agrees && IsSentinel(c.KW):
+		return Invalid
+	case !e.Metered && !e.possible(c):
+		return Disagrees
+	case !e.Metered:
+		e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
+		e.Metered = live && c.watched && e.steady(c)
+		e.believe(c, 1)
+	case !c.watched && !agrees && !goesOn:
+		return "" // the fleet may have moved while nobody led
+	case !agrees, goesOn:
+		return e.judgeJump(c)
+	case live && c.watched:
+		e.correct(c)
+	}
+	return OK
 }

@@ -152,8 +152,7 @@ func TestCoolingUnlikeTheConfigs(t *testing.T) {
 		s := newSite(func(s *site) { s.coolingShare = share })
 		s.command()
 		s.run(480)
-		_, settled := s.Follows()
-		assert.InDelta(t, 1+share, settled, 0.07, "learned from the meter")
+		assert.Empty(t, s.warnings(), share)
 		assert.InDelta(t, cutKW, s.trueCutKW(), 30, share)
 
 		s = newSite(func(s *site) { s.coolingShare, s.meter = share, missing })
@@ -299,5 +298,55 @@ func TestWithNoMeterTheBaselineLearnsWhatSilentMachinesDid(t *testing.T) {
 	beforeKW, _ := s.BaselineKW(s.nowS, 30)
 	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 3100e3, ReturnedW: -300e3, ReturnedAfterS: 30}, nil, false)
 	afterKW, _ := s.BaselineKW(s.nowS, 30)
-	assert.InDelta(t, -1.2*300/2, afterKW-beforeKW, 20, "they drained at some time in their silence")
+	assert.InDelta(t, -300/2, afterKW-beforeKW, 20, "they drained at some time in their silence")
+}
+
+// succeed hands the estimator's memory to a new one, as a change of leader or of config does.
+func (s *site) succeed(config model.Site) {
+	memory := s.Memory()
+	s.Estimator = New(config)
+	s.Restore(0, memory)
+	s.Advance(float64(s.tick)*tickS, 0, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW}, nil, s.commanded)
+}
+
+func TestAnEditOfTheConfigDoesNotMoveACut(t *testing.T) {
+	for name, edit := range map[string]func(*model.Site){
+		"more for hosts": func(c *model.Site) { c.HostWPerAccelerator += 100 },
+		"less for hosts": func(c *model.Site) { c.HostWPerAccelerator -= 100 },
+		"cooling":        func(c *model.Site) { c.CoolingShare, c.CoolingLagS = 0.3, 90 },
+		"other load":     func(c *model.Site) { c.OtherLoadKW = 800 },
+	} {
+		for _, meter := range []func(float64) (float64, bool){healthy, missing} {
+			s, config := newSite(func(s *site) { s.meter = meter }), model.DefaultSite()
+			s.command()
+			s.run(20)
+			state := s.Status().Meter
+			edit(&config)
+			s.succeed(config)
+			for range 60 {
+				s.run(1)
+				require.Equal(t, state, s.Status().Meter, name)
+				require.InDelta(t, 1.04*cutKW, s.trueCutKW(), 0.09*cutKW, name)
+			}
+			assert.Less(t, s.overclaimKW, 0.05*cutKW, name)
+		}
+	}
+}
+
+func TestCoolingStillFollowsAJumpInTrafficWhenACommandComes(t *testing.T) {
+	for _, meter := range []func(float64) (float64, bool){healthy, missing} {
+		s := newSite(func(s *site) { s.acceleratorKW, s.meter = 1000, meter })
+		for range 50 {
+			s.acceleratorKW += 48
+			s.run(tickS)
+		}
+		s.run(20)
+		s.command()
+		s.run(4)
+		for range 90 {
+			s.run(1)
+			require.InDelta(t, s.trueCutKW(), s.baselineKW-s.PowerKW(), 0.04*cutKW)
+			require.Zero(t, s.Verdict().UnconfirmedKW)
+		}
+	}
 }

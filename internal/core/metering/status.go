@@ -3,6 +3,8 @@ package metering
 import (
 	"fmt"
 	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // incidentS is how long status tells of an incident: as long as a baseline could reach back to it.
@@ -40,10 +42,11 @@ func (e *Estimator) Status() Status {
 	c, m := &e.Command, &e.Meter
 	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: c.doubtKW()}
 	if c.InForce && e.blind() {
-		status.UncertaintyKW += e.draw.silent().lessKW + e.SilentKW // silent machines may have gone idle unseen
+		status.UncertaintyKW += e.draw.silent().LessKW + e.SilentKW // silent machines may have gone idle unseen
 	}
-	if c.InForce && e.Incidents.StepForS > 0 {
-		status.UncertaintyKW += c.LeftOutKW + max(e.TrimKW-c.TrimKW, 0) // a rise may be only the meter's
+	if c.InForce && e.Incidents.StepForS > incidentS-plan.DefaultBaselineS {
+		// A rise may be only the meter's, and a fall may have been left out of the baseline.
+		status.UncertaintyKW += max(math.Abs(e.Incidents.StepKW)-c.UnconfirmedKW, 0)
 	}
 	if c.InForce && (m.State == Suspect || m.State == Disagrees) {
 		status.UncertaintyKW += m.Jump.FallKW
@@ -56,7 +59,7 @@ func (e *Estimator) Status() Status {
 	case m.State == Disagrees:
 		warn("the facility meter reads %.6g kW where %.6g kW is expected"+estimates+
 			"; check meter.unit and meter.scale, or give site.other_load_kw if it measures more than this fleet", m.AsideKW, e.PowerKW())
-	case m.State != OK && (m.State != Missing || e.Trimmed || c.InForce):
+	case m.State != OK && (m.State != Missing || e.Metered || c.InForce):
 		warn("the facility meter %s"+estimates, m.State.trouble())
 	case e.Incidents.SetAsideForS > 0:
 		warn("a reading of the facility meter was set aside %.0f min ago as %s (%.6g kW)",

@@ -2,21 +2,15 @@ package planner
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// MemoryFormat1 is a Memory as format 1 stored it. Its traffic and lanes are left out: they were counted by pool,
-// and cannot be split into kinds of request, so they are learned again.
+// MemoryFormat1 is a Memory as format 1 stored it. Its traffic, lanes and power are left out: they were
+// reckoned otherwise, so they are learned again.
 type MemoryFormat1 struct {
-	AtS   float64
-	Pools [2]struct{ IdleGain, BusyGain, MeanW float64 }
-	Power struct {
-		CoolingLagsForS, TrimKW, SilentKW float64
-		Trimmed                           bool
-	}
-	Steering           steering
-	Estimated, Metered []metering.Sample
+	AtS      float64
+	Pools    [2]struct{ IdleGain, BusyGain, MeanW float64 }
+	Steering steering
 }
 
 // Upgrade lays it over the memory of a new planner, since a zero would not do for what it lacks.
@@ -29,8 +23,6 @@ func (old *MemoryFormat1) Upgrade(settings Settings) Memory {
 		}
 	}
 	memory := p.Memory()
-	memory.AtS, memory.Steering, memory.Power.Estimated, memory.Power.Metered = old.AtS, old.Steering, old.Estimated, old.Metered
-	power := &memory.Power.Learned
-	power.CoolingLagsForS, power.TrimKW, power.SilentKW, power.Trimmed = old.Power.CoolingLagsForS, old.Power.TrimKW, old.Power.SilentKW, old.Power.Trimmed
+	memory.AtS, memory.Steering = old.AtS, old.Steering
 	return memory
 }

@@ -1,0 +1,82 @@
+package metering
+
+import "math"
+
+const (
+	// pollS is the mean time that a new reading waits to be polled, and timingS how wrong the meter's delay may be.
+	pollS, timingS = 0.2, 1.5
+	// The floor follows a miss within noiseShare of the reading over calmS, and the rest of it over promptS.
+	noiseShare, calmS, promptS = 0.005, 6.0, 1.0
+)
+
+// check is a fresh reading beside the estimate for the time that it was taken.
+type check struct {
+	Sample
+	// spanS is the time since the reading before.
+	spanS   float64
+	then    second
+	watched bool
+	// missKW is what it shows beyond the estimate.
+	missKW float64
+	// An error in the meter's timing would explain a miss within timing. driftKW is how far work moved across it.
+	timing  leeway
+	driftKW float64
+}
+
+// takenS is when the meter took a reading that arrived at readS.
+func (e *Estimator) takenS(readS float64) float64 { return readS - e.site.MeterDelayS - pollS }
+
+// check allows that a slow meter may show any moment of its period, or the mean.
+func (e *Estimator) check(readS, kw, spanS float64) check {
+	c := check{Sample: Sample{AtS: e.takenS(readS), KW: kw}, spanS: spanS}
+	c.then, c.watched = e.history.at(c.AtS)
+	workKW := e.workKW(c.then.Work)
+	c.missKW = kw - workKW - e.FloorKW
+	fromS, toS := c.AtS-e.Meter.periodS()-timingS, c.AtS+timingS
+	first, _ := e.history.at(fromS)
+	last, _ := e.history.at(toS)
+	for _, s := range append(history{first, last}, e.history.since(fromS).before(toS)...) {
+		movedKW := e.workKW(s.Work) - workKW
+		c.timing = leeway{LessKW: max(c.timing.LessKW, -movedKW), MoreKW: max(c.timing.MoreKW, movedKW)}
+	}
+	c.driftKW = e.workKW(last.Work.minus(first.Work)) / 2
+	return c
+}
+
+// unexplainedKW is the part of the miss that neither silent machines nor timing could account for.
+func (c *check) unexplainedKW() float64 { return c.timing.beyond(c.then.Leeway.beyond(c.missKW)) }
+
+// steady reports whether work moved little enough for a reading to fix the floor.
+func (e *Estimator) steady(c *check) bool { return math.Abs(c.driftKW) < leastBand*c.KW }
+
+// correct takes a believed reading. As much of its miss as they can explain is put down to
+// the machines that were silent, for as long as they stay so. The rest moves the floor.
+func (e *Estimator) correct(c *check) {
+	noiseKW := noiseShare * c.KW
+	then, now := c.then.Leeway, e.draw.silent()
+	silentKW := then.clamp(c.missKW)
+	e.SilentKW = now.clamp(e.SilentKW + then.shareOf(now)*weight(c.spanS, promptS)*(now.shareOf(then)*silentKW-e.SilentKW))
+
+	// While work moves fast, a small miss says more of the meter's delay than of the floor.
+	steadiness := 1 / (1 + math.Pow(c.driftKW/noiseKW, 2))
+	largeKW := leeway{LessKW: noiseKW, MoreKW: noiseKW}.beyond(c.unexplainedKW())
+	smallKW := c.missKW - silentKW - largeKW
+	correctionKW := weight(c.spanS, promptS)*largeKW + steadiness*weight(c.spanS, calmS)*smallKW
+	e.FloorKW += correctionKW
+	e.history.backdate(e.nowS, c.spanS, func(s *second, share float64) { s.FloorKW += share * correctionKW })
+	if then.MoreKW < noiseKW {
+		e.Meter.noteMiss(math.Abs(smallKW+largeKW)/c.KW, steadiness)
+	}
+	e.believe(c, min(c.spanS, slowS))
+}
+
+// believe writes a reading into the seconds that it stands for.
+func (e *Estimator) believe(c *check, spanS float64) {
+	missKW := c.KW - e.workKW(c.then.Work) - e.FloorKW
+	silentKW := c.then.Leeway.clamp(missKW)
+	covered := e.history.since(c.AtS + 0.5 - spanS).before(c.AtS + 0.5)
+	for i := range covered {
+		covered[i].SilentKW, covered[i].FloorKW, covered[i].Metered = silentKW, e.FloorKW+missKW-silentKW, true
+	}
+	e.Confirmed, e.believedAtS, e.Meter.Jump = c.then.Work, e.last.AtS, jump{}
+}

@@ -1,0 +1,105 @@
+package metering
+
+import "sort"
+
+// MaxBaselineS is the longest window that a baseline can be taken over.
+const MaxBaselineS = 900.0
+
+// Sample is a power at a time.
+type Sample struct{ AtS, KW float64 }
+
+// second is the estimate at one time, as later readings have corrected it.
+type second struct {
+	_    struct{} `cbor:",toarray"`
+	AtS  float64
+	Work load
+	// SilentKW may be out by as much as Leeway.
+	SilentKW, FloorKW float64
+	Leeway            leeway
+	// Metered is set if the parts add up to a believed reading.
+	Metered bool
+}
+
+// history has an entry a second, and ends at the last tick.
+type history []second
+
+func (h history) since(fromS float64) history {
+	return h[sort.Search(len(h), func(i int) bool { return h[i].AtS >= fromS }):]
+}
+
+func (h history) before(toS float64) history { return h[:len(h)-len(h.since(toS))] }
+
+// at interpolates the work at a time. watched is false if that is before the history, or in a gap.
+func (h history) at(atS float64) (then second, watched bool) {
+	const gapS = 3
+	next := len(h.before(atS))
+	if next == 0 || next == len(h) {
+		return h[min(next, len(h)-1)], next > 0
+	}
+	from, then := h[next-1], h[next]
+	spanS := then.AtS - from.AtS
+	change, share := then.Work.minus(from.Work), (then.AtS-atS)/spanS
+	then.Work = then.Work.minus(load{share * change.NowKW, share * change.CooledKW})
+	then.Leeway = leeway{LessKW: max(from.Leeway.LessKW, then.Leeway.LessKW), MoreKW: max(from.Leeway.MoreKW, then.Leeway.MoreKW)}
+	return then, spanS < gapS
+}
+
+// backdate spreads a correction over the span in which the estimate went unchecked, so that a baseline does not keep the error.
+func (h history) backdate(nowS, spanS float64, correct func(s *second, share float64)) {
+	unchecked := h.since(nowS - spanS)
+	for i := range unchecked {
+		correct(&unchecked[i], 1-(nowS-unchecked[i].AtS)/spanS)
+	}
+}
+
+// window is the last windowS or, if nobody was watching for most of that, the last windowS that a controller was.
+func (h history) window(nowS, windowS float64) history {
+	if recent := h.since(nowS - windowS); float64(len(recent)) >= windowS/2 {
+		return recent
+	}
+	return h[max(len(h)-int(windowS), 0):]
+}
+
+func (h history) mean(of func(*second) float64) (mean float64) {
+	for i := range h {
+		mean += of(&h[i]) / float64(len(h))
+	}
+	return mean
+}
+
+// record ends the history at this tick, after any past that the gates have told of.
+func (e *Estimator) record(past []Sample) {
+	const apartS = 0.9
+	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent()}
+	h := e.history.since(e.nowS - MaxBaselineS)
+	if len(past) > 0 {
+		h = h.before(past[0].AtS - apartS/2)
+	}
+	for _, s := range past {
+		then := now
+		then.AtS, then.Work.NowKW = s.AtS, now.Work.NowKW+s.KW
+		h = append(h, then)
+	}
+	if last := len(h) - 1; last > 0 && h[last].AtS-h[last-1].AtS < apartS {
+		h = h[:last]
+	}
+	h = append(h, now)
+	e.history = h
+}
+
+// BaselineKW is mean facility power over the last windowS: by the meter, and by the estimate where
+// the meter gave no believed readings. It is measured if the meter covered half of that time, or is slow but working.
+func (e *Estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
+	window := e.history.window(nowS, windowS)
+	if len(window) == 0 {
+		return e.PowerKW(), false
+	}
+	meteredS := 0.0
+	for _, s := range window.since(nowS - windowS) {
+		if s.Metered {
+			meteredS++
+		}
+	}
+	kw = window.mean(func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW })
+	return kw, meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
+}
