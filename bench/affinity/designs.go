@@ -104,6 +104,9 @@ func (p *placer) role(nowS float64, c place.Candidate) plan.Role {
 	return p.held.Role(nowS, p.numbering, c.Slot)
 }
 
+// Follows keeps the shipped directory out of it.
+func (*placer) Follows(*fleet.Class, int, bool) (asks, tells bool) { return false, false }
+
 // Begin drops the design during a cut.
 func (p *placer) Begin(nowS float64, r place.Request) virtual.Search {
 	s := &search{placer: p, conversation: r.Conversation}

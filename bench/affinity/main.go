@@ -18,7 +18,7 @@ import (
 
 var (
 	mooncakePath  = flag.String("mooncake", "", "Mooncake's conversation_trace.jsonl; without it that workload is left out")
-	workloadNames = flag.String("workloads", "single,chats,hot,mooncake", "the workloads to run")
+	workloadNames = flag.String("workloads", "single,chats,hot,agents,mooncake", "the workloads to run")
 	designNames   = flag.String("designs", "none,none+spread,pure,long,lane,open,directory,ebbgate", "the designs to compare; +spread turns preparation off")
 	seed          = flag.Uint64("seed", 1, "seed of the traffic and the engines")
 	noCache       = flag.Bool("no-cache", false, "run engines whose profile claims a prefix cache that they lack")
@@ -81,6 +81,12 @@ func build(name string) (*workload, error) {
 		return chats(name, mix{large: 250, perS: 450, turns: 4, messageTokens: 200}, *seed)
 	case "hot":
 		return chats(name, mix{large: 250, perS: 400, turns: 4, messageTokens: 200, hotShare: 0.1}, *seed)
+	case "agents":
+		w, err := chats(name, mix{large: 100, perS: 250, turns: 1, messageTokens: 600}, *seed)
+		if err == nil {
+			w.withAgents(100, *seed)
+		}
+		return w, err
 	case "mooncake":
 		return mooncake(*mooncakePath, *seed)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -37,9 +38,10 @@ type request struct {
 // scenario writes the trace into dir, and returns a drill that replays it.
 func (w *workload) scenario(dir string) (*scenario.Scenario, error) {
 	var rows strings.Builder
-	rows.WriteString("at_s,class,prompt_tokens,output_tokens,session\n")
+	rows.WriteString("at_s,class,prompt_tokens,output_tokens,session,key,prompt_bytes\n")
 	for _, r := range w.requests {
-		fmt.Fprintf(&rows, "%.4f,%s,%d,%d,%s\n", r.AtS, r.Class, r.PromptTokens, r.OutputTokens, r.Session)
+		size := cmp.Or(r.PromptBytes, traffic.BytesPerToken*r.PromptTokens)
+		fmt.Fprintf(&rows, "%.4f,%s,%d,%d,%s,%s,%d\n", r.AtS, r.Class, r.PromptTokens, r.OutputTokens, r.Session, r.Key, size)
 	}
 	s := &scenario.Scenario{
 		Name: w.name, Fleet: w.fleet, DurationS: w.commandS + holdS, Trace: filepath.Join(dir, w.name+".csv"),
@@ -89,11 +91,34 @@ func chats(name string, m mix, seed uint64) (*workload, error) {
 	for a, more := arrivals.Next(); more; a, more = arrivals.Next() {
 		w.requests = append(w.requests, request{a, numbered(a.Session, (a.PromptTokens+a.OutputTokens)/w.blockTokens)})
 		if random.Float64() < m.hotShare/(1-m.hotShare) {
+			a.PromptBytes = 0
 			a.Session, a.PromptTokens = fmt.Sprint("hot", random.IntN(hotKeys)), hotBlocks*w.blockTokens+1+random.IntN(2*int(m.messageTokens))
 			w.requests = append(w.requests, request{a, numbered(a.Session, hotBlocks)})
 		}
 	}
 	return w, arrivals.Err()
+}
+
+// withAgents adds sessions of coding agents to a workload. Each turn adds a little to a long prompt, until that is
+// too long and the session starts afresh.
+func (w *workload) withAgents(count int, seed uint64) {
+	const leastTokens, mostTokens, thinkS, answerS = 20_000, 120_000, 8, 6
+	random := rand.New(rand.NewPCG(seed, 1))
+	for agent := range count {
+		tokens, round, bytesPerToken := leastTokens+random.IntN(mostTokens-leastTokens), 0, 2.5+2.5*random.Float64()
+		for atS := answerS * random.Float64(); atS < w.commandS+holdS; atS += answerS + thinkS*math.Exp(random.NormFloat64()) {
+			a := traffic.Arrival{
+				AtS: atS, PromptTokens: tokens, PromptBytes: int(bytesPerToken * float64(tokens)), OutputTokens: 50 + random.IntN(400),
+				Key: fmt.Sprint("agents-", agent%5), Session: fmt.Sprint("agent-", agent, "-", round),
+			}
+			w.requests = append(w.requests, request{a, numbered(a.Session, (a.PromptTokens+a.OutputTokens)/w.blockTokens)})
+			tokens += a.OutputTokens + random.IntN(4000)
+			if tokens > mostTokens {
+				tokens, round = leastTokens, round+1
+			}
+		}
+	}
+	slices.SortStableFunc(w.requests, func(a, b request) int { return cmp.Compare(a.AtS, b.AtS) })
 }
 
 func numbered(session string, count int) []uint64 {

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -36,8 +37,11 @@ type Offer struct {
 	Overflow    bool
 	Recovery    bool
 	PlanVersion plan.Version
-	// Solo is set for a request that is meant to run alone, and Home for one that is sent to its conversation's instance.
+	// Solo is set for a request that is meant to run alone, and Home for one that is wanted here only if its context is still cached.
 	Solo, Home bool
+	// Chain names the prompt's prefixes. Keep is set if it is a long context that is likely to return.
+	Chain prefix.Chain `cbor:",omitempty"`
+	Keep  bool         `cbor:",omitempty"`
 	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.
 	LastResort bool
 	// Overloaded is set when the router has just had to refuse a request, or a recovery has already searched in vain.
@@ -114,6 +118,7 @@ type foreignLoad struct {
 func New(profile model.Profile, pool fleet.Pool, classes fleet.Classes) *Account {
 	account := &Account{profile: profile, pool: pool, up: true, unforeseen: unforeseen{heldTokens: -1}}
 	account.SetClasses(classes)
+	account.prefixes.cache = prefix.NewCache(profile.KVTokens)
 	account.observer = newObserver(&account.profile)
 	return account
 }
@@ -131,6 +136,7 @@ func (a *Account) Runs(class fleet.ClassID) bool { return a.byClass[class] > 0 }
 func (a *Account) SetUp(up bool) {
 	if o := &a.observer; up && !a.up {
 		o.slowdown, o.busyS, o.modelS = min(o.slowdown, alarmFactor), 0, 0
+		a.prefixes.cache.Clear()
 	}
 	a.up = up
 }
@@ -163,6 +169,9 @@ func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.
 		return nil, a.yieldFor
 	}
 	candidate := a.newTicket(nowS, &offer, class)
+	if offer.Home && candidate.reuse.lost() {
+		return nil, fleet.RefusedClosed
+	}
 	if a.outOfTurn(nowS, &candidate, offer.LastResort) {
 		return nil, fleet.RefusedPrefill
 	}
@@ -221,7 +230,10 @@ func (a *Account) planAllows(offer *Offer, role plan.Role, version plan.Version)
 	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Solo && (len(a.tickets) == 0 || !offer.Solo), offer.Recovery:
 		return true
 	}
-	return offer.Overflow && !offer.PlanVersion.Lags(version, planSkew)
+	if role == plan.Keeper && offer.Keep {
+		return true
+	}
+	return (offer.Overflow || offer.Home) && !offer.PlanVersion.Lags(version, planSkew)
 }
 
 func (a *Account) expireHolds(nowS float64) {
@@ -280,9 +292,7 @@ func (a *Account) beginDecoding(nowS float64, t *Ticket) {
 	a.observer.prefilled(nowS, t)
 	a.observer.setStep(a.kvTokens - a.owed.tokens)
 	t.seen.steps = a.observer.clocks.steps
-	if !a.profile.NoPrefixCache {
-		a.prefixes.add(t, a.profile.KVTokens-a.kvTokens)
-	}
+	a.noteCached(t)
 }
 
 // Tokens records that count more tokens have arrived for a committed request.
@@ -296,6 +306,7 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 	a.observer.advance(nowS)
 	if t.stage == prefilling {
 		a.noteRead(nowS, t)
+		a.noteFirstToken(nowS, t)
 		a.beginDecoding(nowS, t)
 	}
 	if count > spanEnds[0] {
@@ -323,14 +334,13 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 	}
 	a.kvTokens += int(counted - t.promptTokens)
 	t.promptTokens, t.dueTokens, t.counted = counted, counted, true
+	if t.reuse != nil && t.reuse.context != nil {
+		t.reuse.context.Count(int(counted))
+	}
 	if t.estimatedTokens > 0 {
+		t.untold.Returned = uint32(t.returnedTokens)
 		t.untold.Estimated, t.untold.Counted, t.estimatedTokens = uint32(t.estimatedTokens), uint32(counted), 0
 	}
-}
-
-// Cached records how much of a prompt the engine took from its cache.
-func (a *Account) Cached(t *Ticket, cachedTokens int) {
-	t.untold.Warm, t.untold.Cached = uint32(t.warmTokens), uint32(narrow(cachedTokens))
 }
 
 // Finish frees the room of an answer that ended, or that its client stopped.
@@ -368,6 +378,7 @@ func (a *Account) Abandon(nowS float64, t *Ticket) {
 	}
 	a.add(t, -1)
 	a.memory.leave(t)
+	a.release(nowS, t)
 	t.stage = gone
 	at := slices.Index(a.tickets, t)
 	a.tickets = slices.Delete(a.tickets, at, at+1)
@@ -395,6 +406,7 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.observer.setStep(a.kvTokens - a.owed.tokens)
 	state.Up, state.Load, state.Foreign = a.up, a.Load(), a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
+	a.reportContexts(nowS, state)
 	a.observer.measure(nowS, a.tickets)
 	state.ModelW, state.MeasuredW = float32(a.observer.meanW(nowS, a.foreign.requests)), 0
 	state.Slowdown = float32(a.observer.slowdown)

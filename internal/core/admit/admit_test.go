@@ -38,14 +38,14 @@ func newRig(role plan.Role, longestTokens int) *rig {
 func learn(longestTokens int) estimate.Prediction {
 	var learner estimate.Learner
 	var table *estimate.Table
-	lineage := table.Predict("large", &estimate.Traits{}, 0, 0).Lineage
+	lineage := table.Predict("large", &estimate.Traits{}, 0).Lineage
 	for range 6 {
 		for at := range 200 {
 			learner.End(&estimate.Growth{Lineage: lineage, ToTokens: uint32((at + 1) * longestTokens / 200)})
 		}
 		table = learner.Table(1, []float32{500}, func(estimate.Known) {})
 	}
-	expect := table.Predict("large", &estimate.Traits{}, 0, 0)
+	expect := table.Predict("large", &estimate.Traits{}, 0)
 	expect.Profile.Least, expect.Profile.Most = 1, 1
 	return expect
 }

@@ -29,13 +29,17 @@ func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 }
 
 // allowsPrefill checks every deadline against the stall that the owed prompts and the candidate's will
-// cause, if any one of them misses the engine's cache. After the stall, steps outpace every target.
+// cause, if any one that is not sure of the engine's cache misses it. After the stall, steps outpace every target.
 // Against others' deadlines the candidate's work counts as padded.
 func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) bool {
 	a := p.account
-	missS, longestPrompt := candidate.missS, candidate.promptTokens
+	missS, longestPrompt := candidate.riskS, candidate.promptTokens
 	for t := range a.unread {
-		missS, longestPrompt = max(missS, t.missS), max(longestPrompt, t.promptTokens)
+		missS, longestPrompt = max(missS, t.riskS), max(longestPrompt, t.promptTokens)
+	}
+	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
+		doneS := a.observer.probablyDoneS()
+		p.owed = p.owed.minus(prefill{int(doneS / a.profile.PrefillS(1)), doneS})
 	}
 	p.owed.s += float64(missS)
 	stalled := p.owed.plus(candidate.owed)
@@ -51,18 +55,30 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	stalled = p.owed.plus(padded)
 	endS, allSteps, later := nowS+p.stallS(stalled), p.steps(stalled), padded
 	for _, t := range slices.Backward(a.tickets) {
-		steps := allSteps
+		steps, dueS := allSteps, t.nextDueS()
 		if t.stage != decoding {
+			// The stall has its prompt at its longest, and its deadline at its shortest. It cannot be both.
+			dueS += p.earnedS(t)
 			steps, later = min(p.steps(later), allSteps), later.plus(t.owed)
 		}
 		if t.stage == held && (candidate.recovery || nowS > t.offeredS+promptCommitS) {
 			steps = 0 // its commit may come after the candidate's
 		}
-		if endS > t.nextDueS()+steps*t.perTokenS {
+		if endS > dueS+steps*t.perTokenS {
 			return false
 		}
 	}
 	return true
+}
+
+// earnedS is the part of a waiting prompt's work that, if it is needed at all, moves its deadline by as much.
+func (p pace) earnedS(t *Ticket) float64 {
+	if t.recovery {
+		return 0
+	}
+	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
+	target := &p.account.classes[t.flow.Class()]
+	return min(p.slowdown*min(extra.s, t.owed.s), target.FirstTokenS(extra.tokens)-target.FirstS)
 }
 
 // meetsOwnDeadline tries both ends of what the prompt may be, since its deadline moves with its length.

@@ -1,34 +1,153 @@
 package admit
 
-// prefixes remembers the conversations and system prompts that the engine has lately
-// prefilled, with their lengths. Its cache holds them until other prompts have filled its free memory.
+import (
+	"cmp"
+
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// A prompt is owed only for what the engine's prefix cache will not supply. That cache is trusted in three steps:
+//
+//   - Not at all, until the engine or the request's kind has been seen to hit. A profile may claim a cache that is off.
+//   - As likely. Deadlines must then survive a miss of any one waiting prompt.
+//   - As sure, while the engine's own counts bear out the gate's picture of it.
+
+const (
+	// A kind or an engine whose prompts hit for sureShare of what was expected can be sure.
+	sureShare = 0.97
+	// An engine's record covers about its last recordPrompts prompts that were expected to hit.
+	recordPrompts = 16
+	// A prefix under leastWarmTokens says little, since engines cache whole blocks.
+	leastWarmTokens = 128
+	// A first token shows a hit if it comes in under half of what a miss would add, and that is over tellingS.
+	tellingS = 0.15
+)
+
+// prefixes is what an account knows of its engine's prefix cache.
 type prefixes struct {
-	recent, older map[uint32]int32
-	sinceTokens   int
+	cache prefix.Cache
+	// warmTokens were expected to be cached, and cachedTokens of them were, by the engine's counts. Both fade.
+	warmTokens, cachedTokens float64
+	// hitsSeen is set once a first token has come too soon for a miss. Many engines give no counts.
+	hitsSeen bool
 }
 
-// mostPrefixes bounds each of the two generations.
-const mostPrefixes = 1024
-
-func (p *prefixes) tokens(names [2]uint32) int {
-	for _, name := range names {
-		if name == 0 {
-			continue
-		}
-		if tokens := max(p.recent[name], p.older[name]); tokens > 0 {
-			return int(tokens)
-		}
-	}
-	return 0
+// reuse is a ticket's part in that cache. It is nil if the engine has none.
+type reuse struct {
+	prompt  prefix.Prompt
+	match   prefix.Match
+	context *prefix.Context
 }
 
-func (p *prefixes) add(t *Ticket, freeTokens int) {
-	if p.sinceTokens += t.owed.tokens; p.recent == nil || p.sinceTokens > freeTokens/2 || len(p.recent) >= mostPrefixes {
-		p.recent, p.older, p.sinceTokens = map[uint32]int32{}, p.recent, 0
+// share is how much of a warm prefix the engine has supplied lately.
+func (p *prefixes) share() float32 {
+	switch {
+	case p.warmTokens > 0:
+		return float32(p.cachedTokens / p.warmTokens)
+	case p.hitsSeen:
+		return 1
+	default:
+		return 0
 	}
-	for _, name := range t.prefixes {
-		if name != 0 {
-			p.recent[name] = int32(t.started.PromptTokens)
+}
+
+func (a *Account) lookUp(nowS float64, offer *Offer) *reuse {
+	if a.profile.NoPrefixCache {
+		return nil
+	}
+	return &reuse{
+		prompt: prefix.Prompt{Chain: offer.Chain, EstimatedTokens: int(narrow(offer.PromptTokens)), Kept: offer.Keep},
+		match:  a.prefixes.cache.Match(nowS, offer.Chain, a.kvTokens+int(a.foreign.kvTokens)),
+	}
+}
+
+// lost reports whether most of what the engine once had of the prompt has been pushed out.
+func (r *reuse) lost() bool { return r == nil || !r.match.Held }
+
+// promptTokens bounds the engine's count of a prompt. What it has counted in an earlier turn needs no guess.
+func (r *reuse) promptTokens(kind *estimate.Profile, estimated int) (least, likely, most int) {
+	if r == nil || !r.match.Counted {
+		return kind.PromptTokens(estimated)
+	}
+	least, likely, most = kind.PromptTokens(max(estimated-r.match.EstimatedTokens, 1))
+	return least + r.match.Tokens, likely + r.match.Tokens, most + r.match.Tokens
+}
+
+// supplied is how much of a prompt the cache is counted on for, and how much it is likely to give.
+func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (countedOn, likely int, sure bool) {
+	if r == nil {
+		return 0, 0, false
+	}
+	own := a.prefixes.share()
+	share := cmp.Or(kind.CachedShare, own)
+	countedOn = int(share * float32(min(r.match.WarmTokens, promptTokens)))
+	likely = countedOn
+	if r.match.Tokens+r.match.AnswerTokens < promptTokens {
+		likely += int(share * float32(r.match.AnswerTokens))
+	}
+	doubted := share < sureShare || a.prefixes.warmTokens > 0 && own < sureShare
+	told := kind.CachedShare > 0 || a.prefixes.warmTokens > 0
+	return countedOn, likely, r.match.Sure && told && !doubted && a.foreign.requests == 0
+}
+
+// noteCached enters a prompt that the engine has read.
+func (a *Account) noteCached(t *Ticket) {
+	r := t.reuse
+	if r == nil {
+		return
+	}
+	r.prompt.Tokens = int(t.started.PromptTokens)
+	r.context = a.prefixes.cache.Read(r.prompt, &r.match)
+	r.prompt.Chain = nil
+	if t.counted {
+		r.context.Count(int(t.promptTokens))
+	}
+}
+
+// noteFirstToken looks for a hit in the time that it took.
+func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
+	if t.reuse == nil {
+		return
+	}
+	missS := a.profile.PrefillS(float64(t.reuse.match.WarmTokens))
+	if missS > tellingS && nowS-t.offeredS < missS/2 {
+		a.prefixes.hitsSeen = true
+	}
+}
+
+// Cached records how much of a prompt the engine says that it took from its cache.
+func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
+	if t.reuse == nil || t.reuse.match.Tokens == 0 {
+		return
+	}
+	p, match := &a.prefixes, &t.reuse.match
+	cachedTokens = int(narrow(cachedTokens))
+	p.cache.Learn(nowS, match, cachedTokens)
+	if match.WarmTokens < leastWarmTokens {
+		return
+	}
+	const keep = 1 - 1.0/recordPrompts
+	p.warmTokens = keep*p.warmTokens + float64(match.WarmTokens)
+	p.cachedTokens = keep*p.cachedTokens + float64(min(cachedTokens, match.WarmTokens))
+	t.untold.Warm, t.untold.Cached = uint32(match.WarmTokens), uint32(cachedTokens)
+}
+
+func (a *Account) release(nowS float64, t *Ticket) {
+	if t.reuse != nil && t.reuse.context != nil {
+		a.prefixes.cache.Release(nowS, t.reuse.context, int(t.sequences)*t.generated())
+	}
+}
+
+// reportContexts tells of those that are likely to return.
+func (a *Account) reportContexts(nowS float64, state *report.Instance) {
+	keptTokens, hotTokens := a.prefixes.cache.Kept(nowS, prefix.KeepS(&a.profile))
+	for _, t := range a.tickets {
+		if t.reuse != nil && t.reuse.prompt.Kept {
+			keptTokens += float64(t.kvTokens())
+			hotTokens += float64(t.kvTokens())
 		}
 	}
+	state.KeptTokens, state.HotTokens = uint32(keptTokens), uint32(hotTokens)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/profiles"
@@ -108,30 +107,4 @@ func TestDensePromptsStallForWhatTheyReallyAre(t *testing.T) {
 	}
 	assert.True(t, fits(1))
 	assert.False(t, fits(1.5))
-}
-
-func TestCachedPromptsAreOwedOnlyForOneMiss(t *testing.T) {
-	queued := func(cachedShare float32) (count int) {
-		r := newRig(plan.Open, 500)
-		r.expect.Profile.CachedShare, r.expect.Prefixes = cachedShare, [2]uint32{0, 77}
-		offer := admit.Offer{PromptTokens: 6000}
-		r.start(offer, 400)
-		for ticket, _ := r.offer(offer); ticket != nil; ticket, _ = r.offer(offer) {
-			count++
-		}
-		return count
-	}
-	assert.Less(t, queued(0), 4)
-	assert.Greater(t, queued(0.95), 15)
-}
-
-func TestReportsSetTheEnginesCountsBesideTheEstimate(t *testing.T) {
-	r := newRig(plan.Open, 500)
-	r.expect.Prefixes = [2]uint32{5}
-	r.start(admit.Offer{PromptTokens: 1000}, 1)
-	r.start(admit.Offer{PromptTokens: 1200}, 1)
-	r.Counted(r.running[1], 1300)
-	r.Cached(r.running[1], 990)
-	r.Finish(r.nowS, r.running[1])
-	assert.Equal(t, estimate.PromptCount{Estimated: 1200, Counted: 1300, Warm: 1000, Cached: 990}, r.Report(r.nowS).Finished[0].Growth.Prompt)
 }

@@ -42,8 +42,9 @@ type Ticket struct {
 	overS float32
 
 	// owed is its prompt's work if the engine's cache serves it as expected, and missS what a miss would add.
-	owed  prefill
-	missS float32
+	// riskS is the part of that which deadlines must allow for.
+	owed         prefill
+	missS, riskS float32
 	// likelyS is that work at the prompt's likely length, not its greatest.
 	likelyS float32
 	// promptTokens is the most that its prompt may be, until the engine has counted it. Its deadline rests on dueTokens.
@@ -53,11 +54,11 @@ type Ticket struct {
 	outset    outset
 	kind      *kind
 	lineage   estimate.Lineage
-	prefixes  [2]uint32
-	// estimatedTokens is the router's figure until it is set beside the engine's, and warmTokens how much of the prompt the engine has lately seen.
-	estimatedTokens, warmTokens int32
-	untold                      estimate.PromptCount
-	started                     report.Started
+	reuse     *reuse
+	// estimatedTokens is the router's figure until it is set beside the engine's. returnedTokens is the prediction's.
+	estimatedTokens, returnedTokens int32
+	untold                          estimate.PromptCount
+	started                         report.Started
 	// serial counts admissions on the instance.
 	serial uint64
 	// By prefilledByS its prompt is presumed done, even if no token shows it.
@@ -89,13 +90,13 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		flow: report.FlowOf(class, expect.Profile.Tier), recovery: offer.Recovery, choosy: offer.Recovery && (!offer.LastResort || !offer.Overloaded),
 		sequences: max(narrow(offer.Choices), 1), resumedAt: narrow(offer.Generated), toldTokens: narrow(offer.Generated),
 		firstDueS: nowS + offer.FirstLeftS, perTokenS: target.PerTokenS(), offeredS: nowS,
-		kind: a.memory.kindOf(expect), lineage: expect.Lineage, prefixes: expect.Prefixes,
+		kind: a.memory.kindOf(expect), lineage: expect.Lineage, reuse: a.lookUp(nowS, offer), returnedTokens: narrow(int(expect.ReturnedTokens)),
 		doubtful: a.unforeseen.doubtful(nowS, offer), media: offer.Media,
 	}
 	if offer.MaxTokens > 0 {
 		t.maxTokens = t.resumedAt + narrow(offer.MaxTokens)
 	}
-	least, likely, most := expect.Profile.PromptTokens(estimated)
+	least, likely, most := t.reuse.promptTokens(&expect.Profile, estimated)
 	if !offer.Recovery {
 		t.estimatedTokens = int32(estimated)
 		t.firstDueS += target.FirstTokenS(least) - target.FirstTokenS(estimated)
@@ -105,16 +106,18 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 	}
 	t.promptTokens, t.dueTokens = narrow(most), narrow(least)
 	whole := int(t.promptTokens + t.resumedAt)
-	warm := min(a.prefixes.tokens(t.prefixes), likely)
-	cached := min(int(expect.Profile.CachedShare*float32(warm)), whole)
-	t.warmTokens, t.owed = int32(warm), prefillOf(&a.profile, cached, whole)
+	cached, likelyCached, sure := a.supplied(t.reuse, &expect.Profile, min(likely, whole))
+	t.owed = prefillOf(&a.profile, cached, whole)
 	t.missS = float32(a.profile.PrefillSpanS(0, float64(cached)))
-	t.likelyS = float32(a.profile.PrefillSpanS(float64(min(cached, likely)), float64(likely+int(t.resumedAt))))
-	t.started = report.Started{
-		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(cached), Overflow: offer.Overflow, Solo: offer.Solo, Home: offer.Home,
-		Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool,
+	if !sure {
+		t.riskS = t.missS
 	}
-	t.started.Returning = a.prefixes.tokens([2]uint32{t.prefixes[0]}) > 0
+	t.likelyS = float32(a.profile.PrefillSpanS(float64(likelyCached), float64(likely+int(t.resumedAt))))
+	t.started = report.Started{
+		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached), Overflow: offer.Overflow, Solo: offer.Solo, Home: offer.Home,
+		Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: offer.Keep,
+	}
+	t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
 	return t
 }
 

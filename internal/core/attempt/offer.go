@@ -52,9 +52,11 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
+		Found: r.lastSent,
 	}
 	offer := admit.Offer{
 		Class: r.Class.Name, PromptTokens: promptTokens, Choices: r.Choices, Generated: r.progress.Tokens, Recovery: r.standing >= committed,
+		Chain: r.Chain,
 	}
 	offer.Media = r.Traits.Media
 	if r.Batch {
@@ -81,6 +83,7 @@ func (r *Request) start(why goal) {
 		r.noRoom(fleet.RefusedBusy)
 	case r.standing < committed && r.congested():
 		r.noRoom(fleet.RefusedNetwork)
+	case r.locate():
 	default:
 		r.searchS = r.nowS
 		r.beginSearch(0)
@@ -148,6 +151,7 @@ func (r *Request) offerTo(candidate place.Candidate) {
 	offer.Index, offer.Overflow, offer.LastResort, offer.Overloaded = candidate.Index, candidate.Overflow, candidate.LastResort, candidate.Overloaded
 	offer.Overloaded = offer.Overloaded || offer.Recovery && r.pauseS > firstPauseS
 	offer.Solo, offer.Home, offer.Expect, offer.FirstLeftS, offer.PlanVersion = candidate.Solo, candidate.Home, candidate.Expect, r.firstLeftS(), rt.held.Version()
+	offer.Keep = candidate.Keep
 	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
 		offer.InheritShare = candidate.InheritShare
 	}
@@ -247,4 +251,5 @@ func (r *Request) commit() {
 	r.raise(committed)
 	r.State, r.Source, r.Gate, r.passOver = Streaming, *r.hold, r.hold.Gate, false
 	r.ranOn = &r.candidate.Member.Instances[r.candidate.Index]
+	r.enterPlace()
 }

@@ -3,6 +3,7 @@ package attempt
 import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -12,6 +13,7 @@ type State uint8
 // The states. The package's comment says what each asks for.
 const (
 	Entering State = iota
+	Locating
 	Offering
 	Polling
 	Attaching
@@ -60,6 +62,8 @@ type Spec struct {
 	PromptTokens, MaxTokens, Choices int
 	// Batch is set if PromptTokens is the sum of several prompts.
 	Batch bool
+	// Chain names the prompt's prefixes.
+	Chain prefix.Chain
 	// Traits, Conversation, Returning and NeverDowngrade are place.Request's.
 	Traits                    estimate.Traits
 	Conversation              uint64
@@ -124,6 +128,7 @@ type Request struct {
 	entered   bool
 	// refusal is why the last try found no room.
 	refusal fleet.Refusal
+	locating
 	placing
 	claiming
 	attaching

@@ -26,12 +26,12 @@ type answer struct {
 }
 
 func (s *site) predict(traits estimate.Traits) estimate.Profile {
-	return s.table.Predict("large", &traits, 1000, 0).Profile
+	return s.table.Predict("large", &traits, 1000).Profile
 }
 
 func (s *site) send(traits estimate.Traits, count, length int, prompt estimate.PromptCount) {
 	for range count {
-		s.running = append(s.running, answer{lineage: s.table.Predict("large", &traits, 1000, 0).Lineage, prompt: prompt, length: length})
+		s.running = append(s.running, answer{lineage: s.table.Predict("large", &traits, 1000).Lineage, prompt: prompt, length: length})
 	}
 }
 

@@ -52,6 +52,8 @@ type PromptCount struct {
 	Estimated, Counted uint32
 	// Warm is how much of it the engine had lately seen, and Cached how much it took from its cache. Both are 0 if it did not say.
 	Warm, Cached uint32
+	// Returned is the Prediction's ReturnedTokens. It comes with Counted.
+	Returned uint32
 }
 
 // Kind is the evidence on one kind of request.
@@ -73,7 +75,7 @@ type Kind struct {
 	Lives         lengths.LifeTable
 	// Fading sums over prompts, each weighted by its estimate: of one, of the engine's count over the estimate, and of that squared.
 	Prompts, Weight, Ratio, RatioSquared float32
-	Warm, Cached                         float32
+	Warm, Cached, Returned               float32
 }
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
@@ -134,6 +136,7 @@ func (k *Kind) count(g *Growth, ended bool) {
 	if prompt.Estimated > 0 && prompt.Counted > 0 {
 		weight, ratio := float32(prompt.Estimated), float32(prompt.Counted)/float32(prompt.Estimated)
 		k.Prompts, k.Weight, k.Ratio, k.RatioSquared = k.Prompts+1, k.Weight+weight, k.Ratio+weight*ratio, k.RatioSquared+weight*ratio*ratio
+		k.Returned += float32(min(prompt.Returned, prompt.Estimated))
 	}
 }
 
@@ -156,7 +159,7 @@ func (k *Kind) fade(keep float64) {
 	k.Lives.Fade(keep, mostAnswers)
 	k.Begun, k.Heard = float32(keep)*k.Begun, float32(keep)*k.Heard
 	share := min(float32(keep), mostPrompts/max(k.Prompts, 1))
-	for _, sum := range []*float32{&k.Prompts, &k.Weight, &k.Ratio, &k.RatioSquared, &k.Warm, &k.Cached} {
+	for _, sum := range []*float32{&k.Prompts, &k.Weight, &k.Ratio, &k.RatioSquared, &k.Warm, &k.Cached, &k.Returned} {
 		*sum *= share
 	}
 }
@@ -178,8 +181,9 @@ func (k *Kind) describeAnswers(p *Profile, survival *lengths.Survival, quickToke
 
 func (k *Kind) describePrompts(p *Profile) {
 	if k.Warm > 0 {
-		p.CachedShare = k.Cached / k.Warm
+		p.CachedShare = max(k.Cached/k.Warm, math.SmallestNonzeroFloat32)
 	}
+	p.Returned, p.Prompts = k.Returned/k.Weight, k.Prompts
 	p.Mean = k.Ratio / k.Weight
 	// A few prompts may agree by chance, so one of a stranger's spread is counted among them.
 	doubt := (stranger.Most - 1) / spreads * p.Mean

@@ -15,8 +15,10 @@ type Profile struct {
 	UsualTokens uint32
 	// The engine counts from Least to Most tokens for each that a router estimates from a prompt's size. 0 is unknown.
 	Least, Mean, Most float32
-	// CachedShare is how much of a prompt that an engine has lately seen comes from its cache.
+	// CachedShare is how much of a prompt that an engine has lately seen comes from its cache. 0 is unknown.
 	CachedShare float32
+	// Returned is the share of its last Prompts' tokens that had lately been sent to some instance.
+	Returned, Prompts float32
 }
 
 // Prediction is a request's Profile, with what a gate needs to report on it. The zero value trusts the router's estimate of the prompt.
@@ -24,8 +26,8 @@ type Prediction struct {
 	_       struct{} `cbor:",toarray"`
 	Profile Profile
 	Lineage Lineage
-	// Prefixes name the request's conversation and its system prompt, or are 0.
-	Prefixes [2]uint32
+	// ReturnedTokens of its prompt had lately been sent to some instance.
+	ReturnedTokens uint32
 }
 
 // Usual is UsualTokens, or a stranger's.
@@ -35,6 +37,16 @@ func (p *Profile) Usual() int { return int(cmp.Or(p.UsualTokens, StrangerTokens)
 func (p *Profile) PromptTokens(estimate int) (least, likely, most int) {
 	scaled := func(factor float32) int { return int(math.Round(float64(estimate) * float64(cmp.Or(factor, 1)))) }
 	return scaled(p.Least), scaled(p.Mean), scaled(p.Most)
+}
+
+// ReturnShare is how much of a prompt is likely to be sent again soon. Until its kind is known, one that holds earlier turns is taken to return.
+func (p *Profile) ReturnShare(returning bool) float32 {
+	const guessPrompts = 8
+	returned := p.Returned * p.Prompts
+	if returning {
+		returned += guessPrompts
+	}
+	return returned / (p.Prompts + guessPrompts)
 }
 
 // stranger allows for text from 2 to 6.7 bytes a token.
@@ -74,15 +86,16 @@ func (t *Table) find(kind uint32) (*Profile, bool) {
 	return &t.Entries[at].Profile, true
 }
 
-// Predict goes by the most specific of the request's kinds that is known. conversation is a hash that its turns share, or 0.
-func (t *Table) Predict(class string, traits *Traits, promptTokens int, conversation uint64) Prediction {
-	p := Prediction{Profile: stranger, Lineage: lineageOf(class, traits, promptTokens), Prefixes: [2]uint32{uint32(conversation), uint32(traits.SystemHash)}}
+// Predict goes by the most specific of the request's kinds that is known.
+func (t *Table) Predict(class string, traits *Traits, promptTokens int) Prediction {
+	p := Prediction{Profile: stranger, Lineage: lineageOf(class, traits, promptTokens)}
 	sized := false
 	for level, kind := range p.Lineage {
 		known, found := t.find(kind)
 		// How dense a text is says little about another sender's.
 		if sender := level < senderLevels || level == senderLevels && traits.SystemHash != 0; found && sender && !sized && known.Mean > 0 {
 			sized, p.Profile.Least, p.Profile.Mean, p.Profile.Most, p.Profile.CachedShare = true, known.Least, known.Mean, known.Most, known.CachedShare
+			p.Profile.Returned, p.Profile.Prompts = known.Returned, known.Prompts
 		}
 		if found && known.UsualTokens > 0 {
 			p.Profile.Tier, p.Profile.Curve, p.Profile.UsualTokens = known.Tier, known.Curve, known.UsualTokens

@@ -1,93 +1,161 @@
 package place
 
 import (
-	"math/bits"
-	"math/rand/v2"
+	"cmp"
+	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
 
-// A conversation's turns go to its home, where the engine may still have the
-// earlier ones cached. Its hash seeds an order of all slots, and its home is the
-// first of them that is open and not crowded. Routers agree on that without
-// sharing anything, and a conversation moves only when its own home closes.
+// A request first tries its home, the instance that was last sent the start of its prompt, if the prefill
+// that this saves is worth more than what going there costs. Both are in seconds of a busy instance.
 //
-// A home is in the request's own lane, but never a cohort. Those close within seconds, so they would be
-// gone by the next turn, and a closed instance must be left to drain.
+// A long context that is likely to return is kept: with no home, it goes to one of the plan's
+// keepers. Those stay open through a cut, and no other traffic pushes contexts out of them.
 
 const (
-	// leastHomeTokens is the shortest prompt that passes up a cohort for its home.
-	leastHomeTokens = 512
-	// A home is crowded above crowdedFactor times the open instances' mean load,
-	// plus crowdedSlack, which one long prompt must not fill. A hot key then spills
-	// down its order, onto few instances.
-	crowdedFactor = 1.5
-	crowdedSlack  = 128
-	// mostProbes finds a home all but surely while one slot in 500 is open.
-	mostProbes = 4096
-
-	// A first turn looks like any lone request. It is given a home only where
-	// returning conversations make up returningShare of recent prompt tokens.
-	returningShare = 0.2
-	recentRequests = 100
+	// A first turn looks like any lone request. A short one is told of only
+	// where later turns make up returningShare of the last recentRequests' tokens.
+	returningShare, recentRequests = 0.2, 100
+	// A request is taken to return if over this share of its kind's prompts had been sent before, and lately.
+	keptShare = 0.45
+	// prefillPrice is what a second of prefill costs. It draws nearly twice what decoding does over idle, and the client waits.
+	prefillPrice = 2
+	// A short context's home is crowded above crowdedFactor times the open instances' mean load,
+	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
+	crowdedFactor, crowdedSlack = 1.5, 128
+	bytesPerToken               = 4
+	// keeperWindow is how many of the plan's first keepers a new context draws from, since all routers have the same list.
+	keeperWindow = 3
 )
 
-// affinity is what a placer remembers in order to give conversations a home.
+// affinity is what a placer remembers of recent requests.
 type affinity struct {
 	recentTokens, returningTokens float64
 }
 
-// wantsHome notes a request, and reports whether its prompt is likely to be seen again.
-func (a *affinity) wantsHome(request *Request, first *pool) bool {
-	if request.Conversation == 0 || request.Recovery != nil || !first.caches {
-		return false
+// Follows notes a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
+func (p *Placer) Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
+	first := p.poolNamed(class.Pools[0])
+	if !first.caches {
+		return false, false
 	}
 	const keep = 1 - 1.0/recentRequests
-	a.recentTokens = keep*a.recentTokens + float64(request.PromptTokens)
-	if a.returningTokens *= keep; request.Returning {
-		a.returningTokens += float64(request.PromptTokens)
+	a := &p.affinity
+	a.recentTokens = keep*a.recentTokens + float64(promptTokens)
+	a.returningTokens *= keep
+	if returning {
+		a.returningTokens += float64(promptTokens)
 	}
-	return request.Returning || a.amongConversations()
+	asks = returning || first.long(promptTokens)
+	return asks, asks || a.returningTokens > returningShare*a.recentTokens
 }
 
-func (a *affinity) amongConversations() bool {
-	return a.returningTokens > returningShare*a.recentTokens
+func (p *pool) long(tokens int) bool {
+	return len(p.instances) > 0 && prefix.Long(&p.instances[0].spec.Profile, tokens)
 }
 
-// home returns the conversation's first home that has not been tried, or nil.
-func (s *Search) home(nowS float64, l *lanes, role plan.Role) *instance {
-	p := s.placer
-	if role == plan.Cohort && s.request.PromptTokens >= leastHomeTokens {
-		role = plan.Open
+// context is what a search knows of its prompt's earlier turns.
+type context struct {
+	// home is nil if there is none.
+	home *instance
+	// returns is set if it is likely to be sent again, and keep if it is long too.
+	returns, keep bool
+}
+
+// findContext looks up the request's home, and decides whether its context is worth keeping.
+func (s *Search) findContext() {
+	found := &s.request.Found
+	if gate := s.placer.gates[found.Place.Gate]; gate != nil && found.Place.Index >= 0 && found.Place.Index < len(gate.instances) {
+		s.context.home = gate.instances[found.Place.Index]
 	}
-	homes := l.byRole[role]
-	if !s.wantsHome || len(homes) == 0 || role == plan.Cohort {
+	home := s.context.home
+	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {
+		s.expect.ReturnedTokens = uint32(s.savedTokens())
+	}
+	s.context.returns = s.pool.caches && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
+	s.context.keep = s.context.returns && s.pool.long(s.request.PromptTokens)
+	// A kept conversation is not moved to a cheaper pool: its instance stays open anyway, and the other would read it all again.
+	if s.context.keep && home != nil && home.spec.Pool == s.first.name && s.request.Recovery == nil {
+		s.pool = s.first
+	}
+}
+
+// savedTokens is how much of the prompt its home would have: what it was sent, and the answer that it gave.
+func (s *Search) savedTokens() int {
+	r := &s.request
+	if !r.Returning {
+		return r.Found.Tokens
+	}
+	return min(r.Found.Tokens+cmp.Or(r.Traits.LastAnswerBytes/bytesPerToken, s.expect.Profile.Usual()), r.PromptTokens)
+}
+
+// home returns the request's home if that is worth going to, or else nil.
+func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
+	home := s.context.home
+	if home == nil || home.spec.Pool != s.pool.name || !s.usable(nowS, home) {
 		return nil
 	}
-	crowded := l.crowdedLoad(nowS, p, s.pool, role)
-	order := rand.NewPCG(s.request.Conversation, mix(s.request.Conversation))
-	// Drawing below a power of two keeps the order as it is when machines join.
-	slots := 1 << bits.Len(uint(len(p.bySlot)-1))
-	for range min(mostProbes, 16*slots/len(homes)) {
-		slot := int(order.Uint64() % uint64(slots))
-		if slot >= len(p.bySlot) || p.bySlot[slot] == nil {
-			continue
-		}
-		i := p.bySlot[slot]
-		if own := p.role(nowS, i); (own == role || own == plan.Solo && role == plan.Quick) && i.spec.Pool == s.pool.name && float64(p.load(nowS, i)) <= crowded && s.usable(nowS, i) {
-			return i
-		}
+	savedS := prefillPrice * home.spec.Profile.PrefillSpanS(0, float64(s.savedTokens()))
+	if savedS < s.homeCostS(nowS, l, lane) {
+		return nil
 	}
-	return nil
+	return home
 }
 
-func (l *lanes) crowdedLoad(nowS float64, p *Placer, pool *pool, role plan.Role) float64 {
-	if l.crowded[role] == 0 {
+// homeCostS is how much longer instances would be busy, in a cut, if the request went home and not to its lane.
+func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
+	p, home := s.placer, s.context.home
+	role, load := p.role(nowS, home), p.load(nowS, home)
+	stepS := home.spec.Profile.DecodeS(1)
+	switch {
+	case role == plan.Out || role == plan.Barred:
+		return math.Inf(1)
+	case role == plan.Keeper:
+		return 0
+	case !s.pool.long(s.request.Found.Tokens) && float64(load) > l.crowdedLoad(nowS, p, s.pool):
+		return math.Inf(1)
+	case role == plan.Open || role == plan.Heavy:
+		return 0
+	case s.context.keep && len(l.byRole[plan.Keeper]) > 0:
+		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
+	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
+		return stepS * float64(s.expect.Profile.Usual())
+	case role == plan.Closed, lane == plan.Quick:
+		return 0
+	default:
+		return stepS * (math.Exp2(float64(s.expect.Profile.Tier)) - 1)
+	}
+}
+
+// newHome draws a keeper where a kept context would push out little. It returns nil for any other request.
+func (s *Search) newHome(nowS float64, l *lanes) *instance {
+	p := s.placer
+	if !s.context.keep || len(l.byRole[plan.Keeper]) == 0 {
+		return nil
+	}
+	var order []*instance
+	for _, slot := range l.plan.Pools[s.pool.name].Keepers {
+		if int(slot) < len(p.bySlot) && p.bySlot[slot] != nil {
+			order = append(order, p.bySlot[slot])
+		}
+	}
+	chosen := s.fromWindow(nowS, order, keeperWindow)
+	if chosen == nil {
+		return s.betterOfTwo(nowS, l.byRole[plan.Keeper])
+	}
+	return chosen
+}
+
+func (l *lanes) crowdedLoad(nowS float64, p *Placer, pool *pool) float64 {
+	if l.crowded == 0 {
 		sum := 0
-		for _, at := range l.byRole[role] {
+		for _, at := range l.byRole[plan.Open] {
 			sum += int(p.load(nowS, pool.instances[at]))
 		}
-		l.crowded[role] = crowdedFactor*float64(sum)/float64(len(l.byRole[role])) + crowdedSlack
+		l.crowded = crowdedFactor*float64(sum)/float64(max(len(l.byRole[plan.Open]), 1)) + crowdedSlack
 	}
-	return l.crowded[role]
+	return l.crowded
 }

@@ -4,106 +4,104 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
-func turn(conversation uint64) Request {
-	return Request{Class: large, PromptTokens: 2000, Conversation: conversation + 1, Returning: true}
-}
+// homeSlot is the large instance of gate-3.
+const homeSlot = plan.Slot(6)
 
-// homes places one turn of each of 500 conversations.
-func homes(t *testing.T, placer *Placer) (slots []plan.Slot) {
-	for conversation := range uint64(500) {
-		search := placer.Begin(nowS, turn(conversation))
-		home, found := search.Next(nowS)
-		require.True(t, found)
-		search.Heard(nowS, home, fleet.Admitted, 0)
-		slots = append(slots, home.Slot)
-	}
-	return slots
-}
-
-func TestAConversationMovesOnlyWhenItsHomeChanges(t *testing.T) {
-	one, _ := site(1, 100, plan.Open)
-	before := homes(t, one)
-	other, _ := site(2, 100, plan.Open)
-	require.Equal(t, before, homes(t, other), "routers agree")
-
-	grown, _ := site(3, 110, plan.Open)
-	for n, slot := range homes(t, grown) {
-		assert.True(t, slot == before[n] || slot >= 200, "only a new machine takes a conversation away")
-	}
-	for _, role := range []plan.Role{plan.Out, plan.Barred, plan.Closed, plan.Cohort, plan.Solo} {
-		placer, current := site(4, 100, plan.Open)
-		for slot := range 100 {
-			current.Roles[slot] = role
-		}
-		for n, slot := range homes(t, placer) {
-			require.True(t, slot >= 100 && slot%2 == 0, "a home is open and in the pool")
-			require.True(t, slot == before[n] || before[n] < 100)
+// cachingSite is a site of Larkspur's instances, all open but for the home.
+func cachingSite(home plan.Role) (*Placer, *plan.Plan) {
+	placer, current := site(1, 50, plan.Open)
+	for _, member := range placer.roster.Members {
+		for at := range member.Instances {
+			member.Instances[at].Profile = profiles.Larkspur(member.Instances[at].Pool)
 		}
 	}
+	placer.SetRoster(placer.roster)
+	current.Roles[homeSlot] = home
+	return placer, current
 }
 
-func TestAHomeNeverWakesAnInstanceOrHoldsARefusedRequest(t *testing.T) {
-	placer, current := site(1, 50, plan.Closed)
-	for slot := range 20 {
-		current.Roles[slot] = plan.Open
-	}
-	offers, _ := exhaust(placer, turn(1), fleet.RefusedMemory)
-	seen := map[plan.Slot]bool{}
-	for at, offer := range offers {
-		assert.Equal(t, at >= 8, offer.Overflow, "two homes and six ordinary tries come first")
-		assert.True(t, offer.Overflow || offer.Slot < 20)
-		assert.False(t, seen[offer.Slot] && !offer.LastResort)
-		seen[offer.Slot] = true
-	}
-	assert.Greater(t, len(offers), 5)
+// turn is a request whose prompt was nearly all sent to the home.
+func turn(tokens int) Request {
+	found := prefix.Found{Place: prefix.Place{Gate: "gate-3"}, Tokens: tokens - 100, AgeS: 10}
+	return Request{Class: large, PromptTokens: tokens, Conversation: 1, Returning: true, Found: found}
 }
 
-func TestAHotKeySpillsOntoAFewInstances(t *testing.T) {
-	placer, _ := site(1, 100, plan.Open)
-	placed := map[plan.Slot]int{}
-	for range 4 * (crowdedSlack + 1) {
-		placed[first(t, placer, turn(1)).Slot]++
-	}
-	assert.Len(t, placed, 4)
-}
-
-func TestShortPromptsStayInCohorts(t *testing.T) {
-	placer, current := site(1, 50, plan.Closed)
-	current.Roles[0], current.Roles[2] = plan.Cohort, plan.Open
-	current.Pools[fleet.Large] = plan.PoolPlan{Splits: everyTier(plan.Split{CohortBelow: 4096, QuickFrom: never, HeavyFrom: never, SoloFrom: never})}
-	short := turn(1)
-	short.PromptTokens = leastHomeTokens - 1
-	assert.Equal(t, []plan.Slot{0, 2}, []plan.Slot{first(t, placer, short).Slot, first(t, placer, turn(1)).Slot})
-}
-
-func TestFirstTurnsGetAHomeOnlyAmongConversations(t *testing.T) {
-	placer, _ := site(1, 100, plan.Open)
-	opening := turn(7)
-	opening.Returning = false
-	distinctSlots := func() int {
-		slots := map[plan.Slot]bool{}
-		for range 8 {
-			slots[first(t, placer, opening).Slot] = true
+func TestATurnGoesHomeIfThePrefillSavedIsWorthIt(t *testing.T) {
+	for _, c := range []struct {
+		role        plan.Role
+		short, long bool
+	}{
+		{plan.Open, true, true}, {plan.Keeper, true, true}, {plan.Out, false, false}, {plan.Barred, false, false},
+		{plan.Closed, false, true},
+	} {
+		placer, _ := cachingSite(c.role)
+		for tokens, want := range map[int]bool{1000: c.short, 130_000: c.long} {
+			candidate := first(t, placer, turn(tokens))
+			assert.Equal(t, want, candidate.Home && candidate.Slot == homeSlot, "role %d, %d tokens", c.role, tokens)
 		}
-		return len(slots)
 	}
-	assert.Greater(t, distinctSlots(), 4)
-	homes(t, placer)
-	assert.Equal(t, 1, distinctSlots())
 }
 
-func TestEnginesWithoutACacheAreNoHomes(t *testing.T) {
-	placer, _ := site(1, 100, plan.Open)
+func TestAHomeThatIsUnknownOrInAnotherPoolIsPassedOver(t *testing.T) {
+	placer, _ := cachingSite(plan.Open)
+	for _, place := range []prefix.Place{{Gate: "gone"}, {Gate: "gate-3", Index: 1}, {Gate: "gate-3", Index: 2}, {Gate: "gate-3", Index: -1}} {
+		request := turn(1000)
+		request.Found.Place = place
+		assert.False(t, first(t, placer, request).Home, place)
+	}
+}
+
+func TestAPrefixThatManyShareSpillsFromACrowdedHome(t *testing.T) {
+	placer, _ := cachingSite(plan.Open)
+	home := 0
+	for range 400 {
+		if first(t, placer, turn(1000)).Home {
+			home++
+		}
+	}
+	assert.InDelta(t, crowdedSlack, home, 10)
+}
+
+func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
+	placer, current := cachingSite(plan.Quick)
+	keepers := []plan.Slot{20, 22, 24, 26, 28}
+	for _, slot := range keepers {
+		current.Roles[slot] = plan.Keeper
+	}
+	current.Pools[fleet.Large] = plan.PoolPlan{Keepers: keepers}
+	offers, _ := exhaust(placer, turn(60_000), fleet.RefusedPrefill)
+	assert.Contains(t, keepers[:keeperWindow], offers[0].Slot, "its home is about to close")
+	assert.True(t, offers[0].Keep && !offers[0].Home)
+	assert.Greater(t, len(offers), 10, "it is not refused for the keepers' sake")
+
+	lone := Request{Class: large, PromptTokens: 60_000}
+	for range 100 {
+		assert.NotContains(t, keepers, first(t, placer, lone).Slot)
+		assert.NotContains(t, keepers, first(t, placer, turn(1000)).Slot)
+	}
+}
+
+func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T) {
+	placer, _ := cachingSite(plan.Open)
+	follows := func(tokens int, returning bool) [2]bool {
+		asks, tells := placer.Follows(large, tokens, returning)
+		return [2]bool{asks, tells}
+	}
+	assert.Equal(t, [2]bool{false, false}, follows(500, false))
+	assert.Equal(t, [2]bool{true, true}, follows(2000, true))
+	assert.Equal(t, [2]bool{false, true}, follows(500, false))
+	assert.Equal(t, [2]bool{true, true}, follows(20_000, false))
+
 	for _, member := range placer.roster.Members {
 		member.Instances[0].Profile.NoPrefixCache = true
 	}
 	placer.SetRoster(placer.roster)
-	firstTurns := homes(t, placer)
-	assert.NotEqual(t, firstTurns, homes(t, placer))
+	assert.Equal(t, [2]bool{false, false}, follows(20_000, true))
 }

@@ -15,12 +15,12 @@ type lanes struct {
 	untilS float64
 
 	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick.
-	byRole [plan.Heavy + 1][]int32
+	byRole [plan.Keeper + 1][]int32
 	// splits is empty where the pool spreads over its Open instances.
 	splits   []plan.Split
 	overflow []*instance // built at first use, as is emptiest
 	emptiest []*instance
-	crowded  [plan.Heavy + 1]float64
+	crowded  float64
 }
 
 func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
@@ -54,7 +54,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		if role == plan.Solo {
 			l.byRole[plan.Quick] = append(l.byRole[plan.Quick], int32(at))
 		}
-		if role >= plan.Open && role <= plan.Heavy {
+		if role >= plan.Open && role <= plan.Keeper {
 			l.byRole[role] = append(l.byRole[role], int32(at))
 		}
 	}

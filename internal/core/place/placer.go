@@ -77,6 +77,7 @@ func (p *Placer) poolNamed(name fleet.Pool) *pool {
 
 type gate struct {
 	avoidUntilS float64
+	instances   []*instance
 }
 
 type instance struct {
@@ -115,6 +116,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 	onGate := map[*pool]int{}
 	for _, member := range p.members {
 		gates[member.Name] = cmp.Or(p.gates[member.Name], &gate{})
+		gates[member.Name].instances = p.bySlot[member.FirstSlot:][:len(member.Instances)]
 		clear(onGate)
 		for index := range member.Instances {
 			slot, spec := member.FirstSlot+plan.Slot(index), &member.Instances[index]

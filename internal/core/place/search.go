@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
 
 // Request is what placement knows about a request.
@@ -20,7 +21,9 @@ type Request struct {
 	// Conversation is a hash that is the same for every turn of a chat, or 0.
 	Conversation uint64
 	// Returning is set when the prompt holds earlier turns, or the client named the conversation.
-	Returning      bool
+	Returning bool
+	// Found says where the start of its prompt was last sent.
+	Found          prefix.Found
 	NeverDowngrade bool
 	// Patient is set if the request will search again, should it find no instance with slack for its prompt.
 	Patient bool
@@ -48,8 +51,8 @@ type Candidate struct {
 	Overflow bool
 	// Solo asks the gate to take the request only if the instance is still empty.
 	Solo bool
-	// Home is set when the instance is its conversation's.
-	Home bool
+	// Home asks the gate to take the request only if its context is still cached. Keep says that it is long, and likely to return.
+	Home, Keep bool
 	// LastResort says that the request may be refused altogether if this offer is.
 	LastResort bool
 	// Overloaded says that requests for its pool have just been refused altogether.
@@ -64,6 +67,7 @@ type source uint8
 
 const (
 	fromHome source = iota
+	fromNewHome
 	fromSolo
 	fromOwnLane
 	fromOtherLane
@@ -81,7 +85,8 @@ type attempt struct {
 // attempts is the order in which a pool is searched. Windows widen so that
 // routers that overflow together do not wake, or crowd, the same instance.
 var attempts = slices.Concat([]attempt{
-	{source: fromHome}, {source: fromHome},
+	{source: fromHome},
+	{source: fromNewHome}, {source: fromNewHome}, {source: fromNewHome}, {source: fromNewHome},
 	{source: fromSolo}, {source: fromSolo},
 }, slices.Repeat([]attempt{{source: fromOwnLane}}, 6), []attempt{
 	{source: fromOtherLane}, {source: fromOtherLane},
@@ -107,7 +112,7 @@ type Search struct {
 	// laneTokens is the prompt length, blurred within its bin so that a lane's
 	// bound splits equal prompts in the right proportion.
 	laneTokens int
-	wantsHome  bool
+	context    context
 
 	// pool is being searched. first is the class's first, and began the one that the search began in.
 	pool, first, began *pool
@@ -125,10 +130,9 @@ type Search struct {
 // Begin starts the search for a request.
 func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
-	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens, request.Conversation)
+	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
 	s.laneTokens = int(lengths.Within(lengths.Bin(uint32(likelyTokens)), p.random.Float64()))
-	s.wantsHome = p.affinity.wantsHome(&s.request, s.first)
 	s.pool = s.first
 	if request.Recovery != nil {
 		s.pool = p.poolNamed(request.Recovery.Pool)
@@ -138,6 +142,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 			s.pool = p.poolNamed(move.To)
 		}
 	}
+	s.findContext()
 	s.began = s.pool
 	return s
 }
@@ -170,6 +175,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		if chosen := s.draw(nowS, step); chosen != nil {
 			candidate := s.offer(nowS, chosen, step.source >= fromOverflow)
 			candidate.Solo, candidate.Home = step.source == fromSolo, step.source == fromHome
+			candidate.Keep = s.context.keep
 			candidate.LastResort = step.source >= fromEmptiest
 			candidate.Overloaded = nowS < s.pool.overloadedUntilS
 			return candidate, true
@@ -206,9 +212,10 @@ func (s *Search) draw(nowS float64, step attempt) *instance {
 	switch step.source {
 	case fromHome:
 		return s.home(nowS, l, role)
+	case fromNewHome:
+		return s.newHome(nowS, l)
 	case fromSolo:
-		// Among conversations the long prompts go home, which leaves the vacancies to whoever did not.
-		if len(l.byRole[plan.Solo]) == 0 || split.SoloFrom == math.MaxInt32 || s.laneTokens < int(split.SoloFrom) && !s.placer.affinity.amongConversations() {
+		if len(l.byRole[plan.Solo]) == 0 || split.SoloFrom == math.MaxInt32 || s.laneTokens < int(split.SoloFrom) {
 			return nil
 		}
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])

@@ -48,7 +48,7 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 		return Open
 	}
 	switch role := h.Plan.Roles[slot]; {
-	case !h.Unsteered(nowS) || role == Barred:
+	case !h.Unsteered(nowS) || role == Barred || role == Keeper:
 		return role
 	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot):
 		return Open

@@ -40,7 +40,7 @@ func (v Version) Lags(other Version, plans uint64) bool {
 	return v.Seq+v.Interim+plans < other.Seq+other.Interim
 }
 
-// Role says what new work an instance takes. It fits in three bits.
+// Role says what new work an instance takes.
 type Role uint8
 
 // The roles.
@@ -53,6 +53,7 @@ const (
 	Quick              // takes requests that end soon
 	Solo               // the same, and one that would linger if it is empty
 	Heavy              // takes the few requests that are most work
+	Keeper             // takes long contexts that are likely to return, and stays open in a cut
 )
 
 // Plan is the leader's decision for the next PeriodS. A published plan is never modified.
@@ -107,6 +108,8 @@ type PoolPlan struct {
 	Splits []Split
 	// Overflow lists the instances to try when a request's own are full, those that will be busy longest first.
 	Overflow []Slot
+	// Keepers lists some of the instances of that role, first those where a new context would push out the least.
+	Keepers []Slot `cbor:",omitempty"`
 }
 
 // NeedsNoSteering reports whether the pool has lanes that go on working once plans stop. Cohorts do not.

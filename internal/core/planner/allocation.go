@@ -142,7 +142,7 @@ func (p *Planner) forecastKW(drains []drain, a allocation) float64 {
 	watts := 0.0
 	for id, pool := range p.pools {
 		// Instances that were lost or gained since the drain was made keep their power.
-		watts += pool.forecastW(&drains[id], a.count[id], p.demand(pool.id, a.moves)) - pool.usableW + float64(len(pool.usable)-drains[id].count)*pool.MeanW
+		watts += pool.forecastW(&drains[id], a.count[id], p.demand(pool.id, a.moves)) - pool.usableW + pool.keepers.changeW() + float64(len(pool.usable)-drains[id].count)*pool.MeanW
 	}
 	if p.contact.cutOff {
 		watts -= 1000 * p.power.SilentKW // the drains start from the last reports, and so does usableW

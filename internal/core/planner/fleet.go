@@ -54,6 +54,7 @@ type instance struct {
 	load                                plan.Load
 	foreign                             int32
 	modelW, measuredW, reportedSlowdown float32
+	keptTokens, hotTokens               uint32
 	kvTokens                            uint32
 	answers                             []report.Answer
 	// changedAtS is when it last went from idle to busy, or back.
@@ -202,6 +203,7 @@ func (m *machine) keep(states []report.Instance) {
 		state, from := &states[index], len(m.answers)
 		m.answers = append(m.answers, state.Running...)
 		i.up, i.load, i.foreign, i.answers = state.Up, state.Load, int32(min(state.Foreign, math.MaxInt32)), m.answers[from:]
+		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
 		i.kvTokens, i.modelW, i.measuredW, i.reportedSlowdown = state.KVTokens, state.ModelW, state.MeasuredW, state.Slowdown
 	}
 }

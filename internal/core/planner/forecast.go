@@ -109,7 +109,7 @@ func (p *pool) packedVariance(d demand) float64 {
 	if len(p.usable) == 0 {
 		return 0
 	}
-	return p.burstW(d)*p.burstW(d) + p.stalled(d)*p.wakeW()*p.wakeW()
+	return p.keepers.variance + p.burstW(d)*p.burstW(d) + p.stalled(d)*p.wakeW()*p.wakeW()
 }
 
 // stalled is how many instances it takes to give a demand's long prompts their slack.

@@ -54,6 +54,7 @@ func (p *pool) layOut(elapsedS float64, awake int, s *shape) plan.PoolPlan {
 			p.homes++
 		}
 	}
+	result.Keepers = p.keepers.list()
 	result.Splits = p.split.bounds
 	for _, i := range p.usable[awake:] {
 		i.role, i.duty = plan.Closed, asleep

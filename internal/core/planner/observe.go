@@ -9,6 +9,16 @@ import (
 )
 
 func (p *pool) learn(i *instance, next *report.Instance) {
+	p.keepers.learn(next)
+	if i.role == plan.Keeper { // its work teaches of kinds, but is no part of the traffic that the other instances must carry
+		for at := range next.Grown {
+			p.traffic.learner.Grow(&next.Grown[at])
+		}
+		for at := range next.Finished {
+			p.traffic.learner.End(&next.Finished[at].Growth)
+		}
+		return
+	}
 	p.traffic.learn(i.answers, next, p.stallTokens())
 	for at := range next.Finished {
 		p.Lanes.finished(&next.Finished[at])
@@ -63,6 +73,9 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact) (readings meter
 	p.draw.StrandedW *= stayShare * busyAtRandom(float64(answers)/float64(max(len(p.instances), 1)))
 	for _, i := range unheard {
 		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.hardware.profile.IdleW))
+	}
+	if p.prepares {
+		p.takeKeepers(nowS, elapsedS)
 	}
 	p.slowdown = cmp.Or(slowdown.value(), p.slowdown, 1)
 	p.profile = p.typical.Slowed(p.slowdown)

@@ -80,6 +80,7 @@ func New(settings Settings) *Planner {
 	}
 	for id, name := range pools {
 		p.pools = append(p.pools, newPool(id, name, p.classes, &p.traffic))
+		p.pools[id].prepares = settings.Prepare
 		p.pools[id].home = settings.Classes.Home(name)
 	}
 	p.service.classes, p.drains = make([]classService, len(p.classes)), make([]drain, len(p.pools))

@@ -44,6 +44,7 @@ type pool struct {
 	home fleet.ClassID
 	// perTokenS and firstS are the strictest targets of the classes that it serves.
 	perTokenS, firstS float64
+	prepares          bool
 	traffic           *traffic
 	instances         []*instance
 	hardware          []*hardware
@@ -60,6 +61,7 @@ type pool struct {
 	homes   int
 	split   split
 	guesses guesses
+	keepers keepers
 	// Scratch space.
 	work  work
 	keys  []uint64

@@ -47,8 +47,9 @@ func (s *split) gather(p *pool, d demand) {
 	s.bounds = make([]plan.Split, estimate.TierCount)
 	var promptTokens [estimate.TierCount]float64
 	quickTokens := p.quickTokens()
-	s.spread = s.all.plus(load{prefillTokens: p.traffic.returningTokens(d)}, 1)
+	s.spread = s.all
 	for _, f := range p.traffic.Flows {
+		s.spread.prefillTokens -= d.share(f.ID) * f.MissedTokens / max(p.traffic.SpanS, 1e-9)
 		share, t := d.share(f.ID)/p.traffic.SpanS, &s.tiers[f.ID.Tier()]
 		if !(share*f.Requests > 0) {
 			continue

@@ -30,6 +30,8 @@ type flow struct {
 	Requests, PromptTokens, PrefillTokens, Positions, Stalls float64
 	// ReturningTokens are cached only because conversations come home.
 	ReturningTokens float64
+	// MissedTokens are prefilled only because conversations do not.
+	MissedTokens float64
 
 	// For DoubtedS more, DoubtedShare of its answers are taken to outlast the deadline.
 	DoubtedShare, DoubtedS float64
@@ -116,7 +118,8 @@ func (t *traffic) learn(before []report.Answer, state *report.Instance, stallTok
 		f.Prompts.Add(started.PromptTokens)
 		f.Requests, f.PromptTokens, f.PrefillTokens = f.Requests+1, f.PromptTokens+prompt, f.PrefillTokens+prefill
 		f.Positions, f.Stalls = f.Positions+prefill*(prompt-prefill/2), f.Stalls+max(prefill-stallTokens, 0)
-		if started.Returning {
+		f.MissedTokens += min(float64(started.MissedTokens), prefill)
+		if started.Home {
 			f.ReturningTokens += prompt - prefill
 		}
 		t.Bursts[started.Flow.Class()].tokens += prefill
@@ -187,8 +190,8 @@ func (b *bursts) follow(spanS, memoryS float64) {
 	b.tokens = 0
 }
 
-func (f *flow) sums() [6]*float64 {
-	return [...]*float64{&f.Requests, &f.PromptTokens, &f.PrefillTokens, &f.Positions, &f.Stalls, &f.ReturningTokens}
+func (f *flow) sums() [7]*float64 {
+	return [...]*float64{&f.Requests, &f.PromptTokens, &f.PrefillTokens, &f.Positions, &f.Stalls, &f.ReturningTokens, &f.MissedTokens}
 }
 
 // doubtS is how long it takes for a flow to learn the lengths of answers that turned out longer than their kind's.
@@ -239,7 +242,9 @@ func (d demand) times(factor float64) demand {
 	return d
 }
 
-func (d demand) share(f report.Flow) float64 { return d[int(f.Class())*estimate.TierCount+int(f.Tier())] }
+func (d demand) share(f report.Flow) float64 {
+	return d[int(f.Class())*estimate.TierCount+int(f.Tier())]
+}
 
 // load is what a demand brings while its answers have had the time to make withinTokens, which may be infinite.
 func (t *traffic) load(d demand, withinTokens float64) (total load) {

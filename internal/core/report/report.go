@@ -51,6 +51,10 @@ type Instance struct {
 	Grown []estimate.Growth `cbor:"10,keyasint,omitempty"`
 	// KVTokens is the KV memory in use.
 	KVTokens uint32 `cbor:"11,keyasint,omitempty"`
+	// KeptTokens sums the long contexts that were used here lately and are likely to return, whether or not they still fit.
+	// HotTokens sums those that do, each weighed by its chance of being used soon.
+	KeptTokens uint32 `cbor:"20,keyasint,omitempty"`
+	HotTokens  uint32 `cbor:"21,keyasint,omitempty"`
 }
 
 // Flow is a class and a tier: requests that are placed alike and drain alike.
@@ -89,10 +93,12 @@ type Started struct {
 	Flow Flow
 	// PromptTokens is the likely count, of which CachedTokens are likely to come from the engine's cache.
 	PromptTokens, CachedTokens uint32
+	// MissedTokens more were lately on another instance. A balancer that always sends turns back would not prefill them.
+	MissedTokens uint32
 	// Overflow is set when the request found no room in the open set.
 	Overflow bool
-	// Returning is set when what is cached is its own conversation, which plain spreading would have missed.
-	Returning bool
+	// Kept is set for a long context that is likely to return.
+	Kept bool
 	// Solo is set when it was sent to fill a vacancy, and Home when to its conversation's instance.
 	Solo, Home bool
 	// Flexible is set when its class lists several pools, and Moved when this is not the first.

@@ -87,7 +87,7 @@ func TestAnothersWorkIsNoSlowEngine(t *testing.T) {
 }
 
 func TestRoomIsKeptForARareDoubtfulPromptToBeLong(t *testing.T) {
-	stranger := (*estimate.Table)(nil).Predict("large", &estimate.Traits{}, 20, 0)
+	stranger := (*estimate.Table)(nil).Predict("large", &estimate.Traits{}, 20)
 	for name, doubtful := range map[string]admit.Offer{"an image": {Media: true}, "a new sender's": {Expect: stranger}} {
 		r := newRig(t, countsTokens)
 		kept := 0

@@ -19,14 +19,15 @@ type Part struct {
 	Settings     *virtual.Site
 	CommitmentKW float64
 	// Only a scenario gives the rest.
-	Engines   scenario.Engines
-	Overheads physics.Overheads
-	Seed      uint64
+	Engines    scenario.Engines
+	Overheads  physics.Overheads
+	Seed       uint64
+	ofScenario bool
 }
 
 // PartOfScenario is a scenario's whole site.
 func PartOfScenario(s *scenario.Scenario) Part {
-	return Part{Fleet: s.Fleet, CommitmentKW: s.CommitmentKW, Engines: s.Engines, Overheads: s.Facility, Seed: s.Seed}
+	return Part{Fleet: s.Fleet, CommitmentKW: s.CommitmentKW, Engines: s.Engines, Overheads: s.Facility, Seed: s.Seed, ofScenario: true}
 }
 
 // Completed gives a fleet the routers and machines that it leaves open.

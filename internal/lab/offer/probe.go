@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -69,13 +70,15 @@ func drill(ctx context.Context, site Part, trace string) (reach, error) {
 		Name: "offer", Fleet: site.Fleet, Engines: site.Engines, Facility: site.Overheads, CommitmentKW: site.CommitmentKW,
 		Seed: site.Seed, Trace: trace, DurationS: drillS, Events: []scenario.Event{{AtS: callAtS, Curtail: impossible}},
 	}
-	if own := site.Profiles; own != nil { // They say whether there is a prefix cache, which lowers bids.
+	if !site.ofScenario { // The profiles say whether there is a prefix cache.
+		own := site.profiles()
 		s.Engines.PrefixCache = !own[0].NoPrefixCache || !own[1].NoPrefixCache
 	}
 	if err := errors.Join(ctx.Err(), s.Complete()); err != nil {
 		return reach{}, err
 	}
-	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: site.Profiles, Site: site.Settings})
+	refused := new(refusals)
+	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: site.Profiles, Site: site.Settings, Sink: refused})
 	if err != nil {
 		return reach{}, err
 	}
@@ -88,8 +91,22 @@ func drill(ctx context.Context, site Part, trace string) (reach, error) {
 		// One drill can be lucky, so the bid is also no more than the controller itself would offer.
 		firmKW:     min(cut.SupportedKW, cut.AvailableKW),
 		leastKW:    cut.BaselineKW - cut.MeanKW,
-		overloaded: report.Requests.Refused+report.Requests.Late > 0,
+		overloaded: refused.count+report.Requests.Late > 0,
 	}, nil
+}
+
+// refusals counts those of the block itself. In the lead-in all answers are new at once and no cache
+// is warm, so a long prompt may find no room there that it would find on a site that is running.
+type refusals struct {
+	record.Tee
+	count int
+}
+
+// Request implements record.Sink.
+func (r *refusals) Request(request record.Request) {
+	if request.Outcome == record.Refused && request.SentS >= leadInS {
+		r.count++
+	}
 }
 
 func tracePath(dir string, part, index int) string {

@@ -22,9 +22,11 @@ type stickyPlacer struct {
 	last sessions
 }
 
+// Follows implements virtual.Placer. It needs no directory.
+func (*stickyPlacer) Follows(*fleet.Class, int, bool) (asks, tells bool) { return false, false }
+
 // BeginFor implements virtual.ArrivalPlacer.
 func (p *stickyPlacer) BeginFor(nowS float64, request place.Request, arrival traffic.Arrival) virtual.Search {
-	request.Returning = false
 	search := p.Begin(nowS, request)
 	if arrival.Session == "" || request.Recovery != nil {
 		return search

@@ -42,9 +42,7 @@ func (c *call) begin() {
 	if a.SystemPrompt != "" {
 		c.Traits.SystemHash = xxhash.Sum64String(a.SystemPrompt)
 	}
-	if a.Session != "" {
-		c.Conversation, c.Returning = xxhash.Sum64String(a.Session), true
-	}
+	c.describeText()
 	if r.world.run.PlannedFaults > 0 { // with no faults, a key would change nothing but the drill's speed
 		c.Key = r.key()
 	}
@@ -62,7 +60,10 @@ func (c *call) act() {
 		c.router.tell(c.hold.machine(), c.hold.revoke)
 		c.hold = nil
 	}
+	c.sendEntry()
 	switch c.State {
+	case attempt.Locating:
+		c.locate()
 	case attempt.Entering:
 		c.Entered(w.nowS, true)
 		c.act()

@@ -3,6 +3,7 @@ package virtual
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
@@ -165,6 +166,7 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		m := w.machines[n.Index]
 		m.startedS = w.nowS
 		m.forget()
+		m.contexts = prefix.Directory{}
 		for _, in := range m.instances {
 			in.crash()
 			in.boot()

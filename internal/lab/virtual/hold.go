@@ -193,7 +193,7 @@ func (l lastToken) read(atS float64) {
 		return
 	}
 	in.state.Heard(atS, &h.state, h.work.OutputTokens-max(int(l.told), 0))
-	h.account.Cached(h.state.Ticket, h.work.CachedTokens)
+	h.account.Cached(atS, h.state.Ticket, h.work.CachedTokens)
 	in.state.End(in.now(), &h.state, "")
 	w, r := in.world, h.request
 	if r.review(); w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.holds) == 1 { // so nothing refers to them any more

@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
@@ -24,6 +25,7 @@ type machine struct {
 	reporter          report.Reporter
 	instances         []*instance
 	packets           packets
+	contexts          prefix.Directory
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
 }

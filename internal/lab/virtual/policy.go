@@ -63,7 +63,7 @@ func (p informedPlacer) Begin(nowS float64, request place.Request) Search {
 type Account interface {
 	run.Account
 	Counted(ticket *admit.Ticket, promptTokens int)
-	Cached(ticket *admit.Ticket, cachedTokens int)
+	Cached(nowS float64, ticket *admit.Ticket, cachedTokens int)
 	ReportInto(nowS float64, state *report.Instance)
 }
 

@@ -68,6 +68,11 @@ func (r *Request) readCompletion(top Fields) (prompt, *Error) {
 	}
 	r.Batch = prompts > 1
 	read.extendable = prompts == 1 && onlyPrompt(top["prompt"]).Type == gjson.String && !top["echo"].Bool()
+	if text := onlyPrompt(top["prompt"]); prompts == 1 && text.Type == gjson.String {
+		chain := newChainer(top)
+		chain.text(text.Str)
+		read.chain = chain.chain
+	}
 	r.detailed = given(top["logprobs"]) // a number, and 0 asks for the chosen token's
 	return read, nil
 }

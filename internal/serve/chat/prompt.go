@@ -6,6 +6,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
 
 // Ebbgate has no tokenizer, so it estimates a prompt's length.
@@ -23,6 +25,7 @@ type prompt struct {
 	system          uint64
 	conversation    uint64
 	returning       bool
+	chain           prefix.Chain
 	// extendable is whether a partial answer can be put after the messages.
 	extendable bool
 	prefilled  bool
@@ -46,14 +49,18 @@ func readPrompt(top Fields) (prompt, *Error) {
 	}
 	// Later turns only append, so the messages up to the user's first name the conversation.
 	opening, opened := xxhash.New(), false
+	chain, toolBytes := newChainer(top), read.bytes
 	var last message
 	for index, value := range top["messages"].ForEach {
 		var problem string
-		if last, problem = readMessage(value); problem != "" {
+		if last, problem = readMessage(value, chain); problem != "" {
 			param := fmt.Sprintf("messages[%d]", index.Int())
 			return read, Invalid(param, "%s %s", param, problem)
 		}
 		read.add(last.size)
+		// Templates put tools before or after the first message. Counted after it, they never make a match too long.
+		chain.skip(toolBytes)
+		toolBytes = 0
 		if last.role == "assistant" {
 			read.lastAnswerBytes = last.bytes
 		}
@@ -68,7 +75,7 @@ func readPrompt(top Fields) (prompt, *Error) {
 	if last.role == "" {
 		return read, Invalid("messages", "messages must hold at least one message")
 	}
-	read.conversation = opening.Sum64()
+	read.conversation, read.chain = opening.Sum64(), chain.chain
 	if key := cmp.Or(top["session_id"].Str, top["prompt_cache_key"].Str); key != "" {
 		read.conversation, read.returning = xxhash.Sum64String(key), true
 	}
@@ -88,7 +95,7 @@ type message struct {
 }
 
 // readMessage walks every member, so that a repeated key cannot hide text from the estimate.
-func readMessage(value gjson.Result) (read message, problem string) {
+func readMessage(value gjson.Result, chain *chainer) (read message, problem string) {
 	if !value.IsObject() {
 		return read, "must be an object"
 	}
@@ -101,32 +108,39 @@ func readMessage(value gjson.Result) (read message, problem string) {
 				return read, "must have a string or an array of parts as its content"
 			}
 			read.content = member
-			read.add(contentSize(member))
+			read.add(contentSize(member, chain))
 		case "tool_calls", "function_call", "reasoning", "reasoning_content":
 			if filled(member) {
 				read.bytes += len(member.Raw)
+				chain.text(member.Raw)
 			}
 		}
 	}
 	if read.role == "" {
 		return read, "must have a role"
 	}
+	chain.mark(read.role)
 	return read, ""
 }
 
-func contentSize(content gjson.Result) size {
+func contentSize(content gjson.Result, chain *chainer) size {
 	total := size{bytes: len(content.Str)}
+	chain.text(content.Str)
 	if !content.IsArray() {
 		return total
 	}
 	for _, part := range content.ForEach {
 		total.bytes += len(part.Str)
+		chain.text(part.Str)
 		for key, member := range part.ForEach {
 			switch key.Str {
 			case "text", "refusal":
 				total.bytes += len(member.Str)
+				chain.text(member.Str)
 			case "image_url", "input_audio", "audio_url", "video_url", "image_embeds", "file":
 				total.mediaParts++
+				chain.mark(member.Raw)
+				chain.skip(MediaPartTokens * BytesPerToken)
 			}
 		}
 	}

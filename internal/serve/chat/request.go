@@ -10,6 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
+
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
 
 // The limits of a request.
@@ -59,6 +61,8 @@ type Request struct {
 	Conversation uint64
 	// Returning is whether the prompt holds earlier turns, or the client named the conversation.
 	Returning bool
+	// Chain has the hashes of the prompt's prefixes.
+	Chain prefix.Chain
 	// Received is the reasoning and then the content that a resuming client has, for ParseProgress.
 	Received string
 
@@ -109,6 +113,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		return nil, err
 	}
 	request.PromptTokens, request.Conversation, request.Returning = prompt.tokens(), prompt.conversation, prompt.returning
+	request.Chain = prompt.chain
 	request.Signals = readSignals(top, prompt)
 	request.hidesReasoning, request.detailed = top["include_reasoning"].Type == gjson.False, request.detailed || top.asksFor(detailFields)
 	request.MayPause = e == Embeddings || request.hidesReasoning || top["stream_reasoning"].Type == gjson.False ||

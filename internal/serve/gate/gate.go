@@ -23,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -78,6 +79,7 @@ type Gate struct {
 	memory    memory
 	directory *directory
 	startedS  float64
+	contexts  contexts
 	leases    leases
 	sweepers  sweepers
 	metrics   *metrics
@@ -207,6 +209,10 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		g.serveAttach(stream, message)
 	case *attempt.Claim:
 		_ = stream.Send(g.vote(message))
+	case *prefix.Query:
+		_ = stream.Send(g.contexts.find(g.Clock.NowS(), message)) // the router goes on without it
+	case *prefix.Entry:
+		g.contexts.add(g.Clock.NowS(), message)
 	case *gatelink.Lease:
 		g.leases.serve(stream, message)
 	case *gatelink.Ping:

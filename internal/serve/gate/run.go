@@ -230,7 +230,7 @@ func (r *run) finish(events int, err error) (doubted bool) {
 		r.in.update(func(now core.Now) {
 			r.in.account.Counted(r.state.Ticket, r.answer.PromptTokens()) // llama.cpp counts only at the end
 			if known {
-				r.in.account.Cached(r.state.Ticket, cachedTokens)
+				r.in.account.Cached(now.S, r.state.Ticket, cachedTokens)
 			}
 			r.in.state.End(now, &r.state, "")
 		})

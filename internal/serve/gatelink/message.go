@@ -7,6 +7,8 @@
 //	Claim  → Claimed
 //	Lease  → Leased
 //	Ping   → Ping
+//	Query  → Found
+//	Entry
 //
 // Either end may also send notes, which belong to no stream.
 package gatelink
@@ -17,6 +19,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -28,6 +31,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Offer](), reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
 	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
+	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 }
 
 type kind byte

@@ -54,7 +54,7 @@ func (c *call) describe() {
 		Media: c.request.MediaTokens > 0,
 	}
 	c.Batch = c.request.Batch
-	c.Conversation, c.Returning = c.request.Conversation, c.request.Returning
+	c.Conversation, c.Returning, c.Chain = c.request.Conversation, c.request.Returning, c.request.Chain
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
 	c.replyBytes = c.request.ReplyBytes()
@@ -82,6 +82,7 @@ func (c *call) serve() *chat.Error {
 			report = func(float64) { c.Cancel() }
 		}
 		c.rt.decide(report)
+		c.sendEntry()
 		if !c.Holding() {
 			closeStream(&c.hold)
 		}
@@ -107,6 +108,8 @@ func (c *call) act() func(nowS float64) {
 	case attempt.Entering:
 		entered := c.enter(c.Limit)
 		return func(nowS float64) { c.Entered(nowS, entered) }
+	case attempt.Locating:
+		return c.locate()
 	case attempt.Offering:
 		return c.offer()
 	case attempt.Polling:

@@ -1,0 +1,120 @@
+package admit_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+)
+
+// turn is a prompt of a session, each of whose turns begins with the last.
+func turn(session uint64, tokens int) admit.Offer {
+	chain := make(prefix.Chain, prefix.Blocks(tokens))
+	for at := range chain {
+		chain[at] = session<<32 + uint64(at)
+	}
+	return admit.Offer{PromptTokens: tokens, Chain: chain}
+}
+
+const untold = -1
+
+// answer runs a request whose first token takes firstS, and whose engine reports so many cached tokens.
+func (r *rig) answer(t *testing.T, offer admit.Offer, firstS float64, cachedTokens int) {
+	t.Helper()
+	ticket, refusal := r.offer(offer)
+	require.Equal(t, fleet.Admitted, refusal)
+	r.Commit(r.nowS, ticket)
+	r.nowS += firstS
+	r.Counted(ticket, offer.PromptTokens)
+	r.Tokens(r.nowS, ticket, 1)
+	if cachedTokens != untold {
+		r.Cached(r.nowS, ticket, cachedTokens)
+	}
+	r.Finish(r.nowS, ticket)
+}
+
+// fitsBesideANewAnswer reports whether a prompt is admitted next to an answer that can wait for only a second.
+func (r *rig) fitsBesideANewAnswer(offer admit.Offer) bool {
+	r.start(admit.Offer{PromptTokens: 10}, 1)
+	defer r.Abandon(r.nowS, r.running[len(r.running)-1])
+	return r.refusal(offer) == fleet.Admitted
+}
+
+func TestACachedContextIsOwedOnlyOnceTheEngineHasShownItsCache(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(1, 60_000), 4.5, 0)
+	assert.False(t, r.fitsBesideANewAnswer(turn(1, 61_000)), "the cache may be off")
+	r.answer(t, turn(1, 61_000), 0.1, 60_000)
+	assert.True(t, r.fitsBesideANewAnswer(turn(1, 62_000)))
+	assert.False(t, r.fitsBesideANewAnswer(turn(2, 62_000)), "the same length is not the same text")
+
+	r.answer(t, turn(1, 62_000), 4.5, 0)
+	assert.False(t, r.fitsBesideANewAnswer(turn(1, 63_000)), "the engine has just missed")
+}
+
+func TestAnEngineThatGivesNoCountsIsAllowedOneMiss(t *testing.T) {
+	queued := func(secondFirstS float64) (count int) {
+		r := newRig(plan.Open, 500)
+		r.answer(t, turn(1, 6000), 0.45, untold)
+		r.answer(t, turn(1, 6000), secondFirstS, untold)
+		assert.False(t, r.fitsBesideANewAnswer(turn(1, 20_000)))
+		for ticket, _ := r.offer(turn(1, 6000)); ticket != nil; ticket, _ = r.offer(turn(1, 6000)) {
+			count++
+		}
+		return count
+	}
+	assert.Less(t, queued(0.45), 5)
+	assert.Greater(t, queued(0.04), 15)
+}
+
+func TestAHomeTakesOnlyATurnThatItStillHolds(t *testing.T) {
+	r := newRig(plan.Keeper, 500)
+	kept := func(session uint64, home bool) admit.Offer {
+		offer := turn(session, 100_000)
+		offer.Keep, offer.Home = true, home
+		return offer
+	}
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(turn(1, 100)), "other traffic stays off a keeper")
+	for session := range uint64(6) {
+		r.answer(t, kept(session, false), 8, 0)
+	}
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(kept(0, true)))
+	assert.Equal(t, fleet.Admitted, r.refusal(kept(2, true)))
+	assert.InDelta(t, 600_000, r.Report(r.nowS).KeptTokens, 100)
+
+	r.SetUp(false)
+	r.SetUp(true)
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(kept(5, true)), "the engine may have restarted")
+}
+
+func TestATurnMayWaitAtItsHomeForAPromptThatIsNearlyRead(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(1, 30_000), 2.2, 0)
+	r.answer(t, turn(1, 31_000), 0.1, 30_000)
+	r.expect.Profile.Least, r.expect.Profile.Most = 0.6, 1.5
+	miss, _ := r.offer(turn(2, 80_000))
+	r.Commit(r.nowS, miss)
+	next := turn(1, 32_000)
+	next.Home = true
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(next))
+	r.nowS += 5.5
+	assert.Equal(t, fleet.Admitted, r.refusal(next))
+}
+
+func TestReportsSetTheEnginesCountsBesideTheEstimate(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(1, 1024), 0.1, 0)
+	r.expect.ReturnedTokens = 1024
+	r.start(turn(1, 1200), 1)
+	r.Counted(r.running[0], 1300)
+	r.Cached(r.nowS, r.running[0], 990)
+	r.Finish(r.nowS, r.running[0])
+	want := estimate.PromptCount{Estimated: 1200, Counted: 1300, Warm: 960, Cached: 990, Returned: 1024}
+	assert.Equal(t, want, r.Report(r.nowS).Finished[1].Growth.Prompt)
+}

@@ -1,0 +1,74 @@
+package attempt
+
+import (
+	"encoding/binary"
+
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// Every router hashes a conversation to the same gate, whose prefix.Directory says where its earlier turns were sent.
+// A router asks there before it places a turn, and leaves an entry once it has.
+
+// directoryChoices is how far down its ranking a conversation looks for a gate that is up.
+const directoryChoices = 2
+
+// locating is a request's dealings with its conversation's directory.
+type locating struct {
+	// directory is the zero Gate for a request that leaves no entry.
+	directory reach.Gate
+	lastSent  prefix.Found
+	entry     *prefix.Entry
+	// chosen is set once it is decided whether to use the directory.
+	chosen bool
+}
+
+// locate reports whether the request must ask its directory before it is placed. It asks at most once.
+func (r *Request) locate() bool {
+	if r.chosen || len(r.Chain) == 0 {
+		return false
+	}
+	r.chosen = true
+	rt := r.router
+	asks, tells := rt.Placer.Follows(r.Class, r.PromptTokens, r.Returning)
+	if !tells {
+		return false
+	}
+	for _, gate := range rt.Homes.Ranked(binary.BigEndian.AppendUint64(nil, r.Conversation), directoryChoices) {
+		if !rt.Reach.IsDown(gate) {
+			r.directory = gate
+			break
+		}
+	}
+	// An answer that is being recovered has no time to ask, and its context is on the engine that failed.
+	if !asks || r.directory == (reach.Gate{}) || r.Accepted() {
+		return false
+	}
+	waitS := rt.Reach.WaitS()
+	if r.Class.FirstTokenS(r.PromptTokens) < 2*r.Class.FirstS { // its length has earned it little time, and a miss costs little
+		waitS = rt.Reach.ShortestWaitS()
+	}
+	r.State, r.Gate, r.Wait = Locating, r.directory, reach.Wait{LeastS: waitS, MostS: waitS}
+	return true
+}
+
+// Located takes the directory's reply, or the zero Found if none came in time.
+func (r *Request) Located(nowS float64, found prefix.Found) {
+	r.nowS, r.lastSent = nowS, found
+	r.start(r.goal)
+}
+
+// enterPlace has the directory told of the instance that the request is committed to.
+func (r *Request) enterPlace() {
+	if r.directory != (reach.Gate{}) {
+		r.entry = prefix.EntryOf(r.Chain, prefix.Place{Gate: r.candidate.Member.Name, Index: r.candidate.Index})
+	}
+	r.lastSent = prefix.Found{}
+}
+
+// TakeEntry returns an entry for the shell to send to a gate, or nil. Like Advanced, it touches only its own request.
+func (r *Request) TakeEntry() (reach.Gate, *prefix.Entry) {
+	entry := r.entry
+	r.entry = nil
+	return r.directory, entry
+}

@@ -1,0 +1,178 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// Long contexts that are likely to return are kept on instances of their own, the keepers. No other traffic pushes them out
+// there, and no cut closes one, so a cut causes no prefill. The rest of the planner sees the keepers only as a steady draw.
+
+const (
+	// keeperFill is the share of a keeper's KV memory that holds contexts worth keeping. They do not pack evenly.
+	keeperFill = 0.85
+	// keeperWork is the most of a keeper's time that its prompts and its contexts' reading should take.
+	keeperWork = 0.35
+	// Other traffic is left at least restShare of the instances that its share of the pool's work would give it.
+	restShare = 0.9
+	// The count follows its need over keeperS, and falls only once it is spareShare too high: each keeper let go costs its contexts.
+	keeperS, spareShare = 20.0, 0.15
+	// A keeper is replaced only by an instance that has incumbentWorth more of its memory in recent use.
+	incumbentWorth = 0.35
+	// drawS is how long the keepers' power and the pool's work are averaged over.
+	drawS = 60.0
+	// listedKeepers are enough for a request that several refuse.
+	listedKeepers = 12
+	// Keepers are ranked by the share of their memory that is in recent use. A full load adds loadWorth to that,
+	// since a new context would wait and make others wait. Being at work takes off busyWorth, since nothing then wakes.
+	loadWorth, busyWorth = 0.5, 0.09
+)
+
+// keepers is a pool's choice of them.
+type keepers struct {
+	chosen []*instance
+	// need is how many the contexts call for.
+	need float64
+	// kept and rest are the recent requests with and without such a context.
+	kept, rest   contextWork
+	answerTokens ratio
+	// nowW is what the chosen draw together, and variance how that varies. meanW is what each has drawn over the last ageS.
+	nowW, meanW, variance float64
+	ageS                  float64
+}
+
+// contextWork has fading sums over started requests.
+type contextWork struct{ requests, promptTokens, prefillTokens float64 }
+
+func (w *contextWork) fade(keep float64) {
+	*w = contextWork{keep * w.requests, keep * w.promptTokens, keep * w.prefillTokens}
+}
+
+// workS is the time that they add to steps, if their answers have so many tokens.
+func (w *contextWork) workS(profile *model.Profile, answerTokens float64) float64 {
+	eachStepS := profile.DecodeS(w.requests) - profile.DecodeS(0) + profile.ReadKVS(w.promptTokens)
+	return profile.PrefillS(w.prefillTokens) + answerTokens*eachStepS
+}
+
+// learn takes the report of any of the pool's instances.
+func (k *keepers) learn(state *report.Instance) {
+	for _, started := range state.Started {
+		work := &k.rest
+		if started.Kept {
+			work = &k.kept
+		}
+		work.requests++
+		work.promptTokens += float64(started.PromptTokens)
+		work.prefillTokens += float64(started.PromptTokens - min(started.CachedTokens, started.PromptTokens))
+	}
+	for at := range state.Finished {
+		k.answerTokens.add(float64(state.Finished[at].Growth.ToTokens), 1)
+	}
+}
+
+// wanted is how many of so many usable instances should be keepers.
+func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
+	keptTokens := 0.0
+	for _, i := range usable {
+		keptTokens += float64(i.keptTokens)
+	}
+	if keptTokens == 0 {
+		return 0
+	}
+	keptS, restS := k.kept.workS(profile, k.answerTokens.value()), k.rest.workS(profile, k.answerTokens.value())
+	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork)
+	if restS > 0 {
+		count = min(count, math.Floor(float64(len(usable))*(1-restShare*restS/(restS+keptS))))
+	}
+	return count
+}
+
+// choose gives the role to the instances with the hottest contexts. So a new leader, or a machine that was silent for a moment, keeps them.
+func (k *keepers) choose(usable []*instance) {
+	present := 0
+	var order []*instance
+	for _, i := range usable {
+		if i.role == plan.Keeper {
+			present++
+		}
+		if i.role == plan.Keeper || i.hotTokens > 0 {
+			order = append(order, i)
+		}
+	}
+	count := min(max(present, int(math.Round(k.need))), int(math.Round(k.need*(1+spareShare))), len(usable)-1)
+	for _, i := range usable {
+		if len(order) < count && i.role != plan.Keeper && i.hotTokens == 0 && i.foreign == 0 {
+			order = append(order, i)
+		}
+	}
+	worth := func(i *instance) float64 { return i.hotShare() + incumbentWorth*boolShare(i.role == plan.Keeper) }
+	slices.SortStableFunc(order, func(a, b *instance) int { return cmp.Compare(worth(b), worth(a)) })
+	for rank, i := range order {
+		if rank < count {
+			i.role, i.duty = plan.Keeper, asleep
+		} else if i.role == plan.Keeper {
+			i.role = plan.Closed
+		}
+	}
+}
+
+func (i *instance) hotShare() float64 {
+	return float64(i.hotTokens) / float64(i.hardware.profile.KVTokens)
+}
+
+// takeKeepers chooses them, and removes them from the usable instances.
+func (p *pool) takeKeepers(nowS, elapsedS float64) {
+	k := &p.keepers
+	keep := fade(elapsedS, drawS)
+	k.kept.fade(keep)
+	k.rest.fade(keep)
+	k.answerTokens = ratio{keep * k.answerTokens.observed, keep * k.answerTokens.expected}
+	wanted := k.wanted(&p.typical, p.usable)
+	approach(&k.need, wanted, elapsedS, keeperS)
+	k.need = max(k.need, wanted/(1+spareShare))
+	k.choose(p.usable)
+
+	k.chosen, k.nowW = k.chosen[:0], 0
+	p.usable = slices.DeleteFunc(p.usable, func(i *instance) bool {
+		if i.role != plan.Keeper {
+			return false
+		}
+		k.chosen = append(k.chosen, i)
+		k.nowW += p.watts(nowS, i)
+		if i.running() > 0 {
+			p.busy--
+		}
+		return true
+	})
+	p.usableW -= k.nowW
+	if n := float64(len(k.chosen)); n > 0 {
+		k.ageS += elapsedS
+		approach(&k.meanW, k.nowW/n, elapsedS, min(k.ageS, drawS))
+		offW := k.changeW()
+		approach(&k.variance, offW*offW, elapsedS, min(k.ageS, drawS))
+	} else {
+		k.ageS, k.variance = 0, 0
+	}
+}
+
+// changeW is how much more the keepers will draw than they do now.
+func (k *keepers) changeW() float64 { return k.meanW*float64(len(k.chosen)) - k.nowW }
+
+// list ranks the keepers for a new context.
+func (k *keepers) list() []plan.Slot {
+	cost := func(i *instance) float64 {
+		share := i.hotShare() + loadWorth*float64(i.load)/float64(plan.FullLoad)
+		return share - busyWorth*boolShare(i.running() > 0)
+	}
+	slices.SortStableFunc(k.chosen, func(a, b *instance) int { return cmp.Compare(cost(a), cost(b)) })
+	var slots []plan.Slot
+	for _, i := range k.chosen[:min(len(k.chosen), listedKeepers)] {
+		slots = append(slots, i.slot)
+	}
+	return slots
+}

@@ -1,0 +1,241 @@
+package prefix
+
+import (
+	"container/list"
+	"math"
+	"slices"
+)
+
+const (
+	// Contexts are remembered up to rememberedShare of the engine's reach, so that a larger cache can show itself.
+	rememberedShare = 1.5
+	// mostContexts bounds a Cache at about 1 MB.
+	mostContexts = 2048
+	// sureShare of the reach is trusted. The rest covers what running answers add before a prompt's turn comes.
+	sureShare = 0.92
+	// roundingTokens is what an engine may lose of a prefix to its own blocks.
+	roundingTokens = 64
+	// A miss is a surprise if over surpriseShare of what was expected was not there, and that is over surpriseTokens.
+	surpriseShare, surpriseTokens = 0.25, 512
+	// doubtS is how long a surprise is held against the engine's cache.
+	doubtS = 120.0
+	// A count moves the reach learnShare of the way to what it shows.
+	learnShare = 0.5
+)
+
+// Cache follows one engine's prefix cache. Contexts that no request uses stay in whatever KV memory is free,
+// the least recently used go first, and each loses its end before its start.
+type Cache struct {
+	// reachTokens is how much the engine holds, running requests included. Its counts of cached tokens correct it.
+	reachTokens, kvTokens float64
+	byMark                map[uint64]*Context
+	idle                  list.List // of *Context, the least recently used first
+	idleTokens            int
+	doubtedUntilS         float64
+	// keptAtS is when a context that is likely to return was last released.
+	keptAtS float64
+}
+
+// Context is a prompt that the engine has read, with its answer.
+type Context struct {
+	marks  []uint64
+	blocks int
+	// The router put the prompt at estimatedTokens, and the engine at promptTokens. tokens has the answer too.
+	estimatedTokens, promptTokens, tokens int
+	// sharedTokens of its start are counted with a later context, which has used them since.
+	sharedTokens int
+	counted      bool
+	// kept is set if it is likely to return, and gone once it is forgotten.
+	kept, gone bool
+	usedS      float64
+	idle       *list.Element
+}
+
+func (x *Context) ownTokens() int { return max(x.tokens-x.sharedTokens, 0) }
+
+// Match is what a Cache knows of a prompt. Its zero value is a prompt that is new.
+type Match struct {
+	// The first EstimatedTokens of the prompt, by the router's estimate, have been here before. Tokens is the engine's
+	// figure for them, which is known if Counted.
+	EstimatedTokens, Tokens int
+	Counted                 bool
+	// WarmTokens of those should still be cached. AnswerTokens more are, if the last answer comes back as it was given.
+	WarmTokens, AnswerTokens int
+	// Held is set if most of them should be, and Sure if they are well within reach and the engine has not lately surprised.
+	Held, Sure bool
+
+	// continues is set if the prompt goes on from the end of the context that it matches, and does not branch off earlier.
+	from        *Context
+	continues   bool
+	depthTokens int
+}
+
+// NewCache returns the cache of an engine that has read nothing.
+func NewCache(kvTokens int) Cache {
+	return Cache{reachTokens: float64(kvTokens), kvTokens: float64(kvTokens), keptAtS: math.Inf(-1)}
+}
+
+// Match looks a prompt up. busyTokens is the KV memory that requests hold.
+func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
+	context, blocks := longest(chain, func(mark uint64) (*Context, bool) {
+		context, ok := c.byMark[mark]
+		return context, ok
+	})
+	if blocks == 0 {
+		return Match{}
+	}
+	m := Match{EstimatedTokens: Tokens(blocks), Counted: context.counted, from: context, continues: blocks >= context.blocks-1}
+	m.Tokens = context.promptTokens * min(m.EstimatedTokens, context.estimatedTokens) / context.estimatedTokens
+	if context.idle != nil {
+		m.depthTokens = busyTokens
+		for later := context.idle.Next(); later != nil; later = later.Next() {
+			m.depthTokens += contextAt(later).ownTokens()
+		}
+	}
+	m.depthTokens = max(m.depthTokens-context.sharedTokens, 0)
+	heldTokens := min(max(int(c.reachTokens)-m.depthTokens, 0), context.tokens)
+	m.WarmTokens = max(min(heldTokens, m.Tokens)-roundingTokens, 0)
+	if m.continues {
+		m.AnswerTokens = max(heldTokens-m.Tokens, 0)
+	}
+	m.Held = 2*heldTokens > m.Tokens
+	m.Sure = nowS >= c.doubtedUntilS && float64(m.depthTokens+m.Tokens) < sureShare*c.reachTokens
+	return m
+}
+
+func contextAt(element *list.Element) *Context {
+	context, _ := element.Value.(*Context)
+	return context
+}
+
+// Prompt describes a request to a Cache.
+type Prompt struct {
+	Chain Chain
+	// EstimatedTokens is the router's figure, and Tokens the best that the gate has.
+	EstimatedTokens, Tokens int
+	Kept                    bool
+}
+
+// Read records that the engine has read a prompt.
+func (c *Cache) Read(prompt Prompt, match *Match) *Context {
+	if match.from != nil && !match.from.gone {
+		c.share(match.from, match)
+	}
+	match.from = nil
+	context := &Context{
+		marks: slices.Collect(prompt.Chain.marks()), blocks: len(prompt.Chain), kept: prompt.Kept,
+		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens,
+	}
+	if c.byMark == nil {
+		c.byMark = map[uint64]*Context{}
+	}
+	for _, mark := range context.marks {
+		c.byMark[mark] = context
+	}
+	return context
+}
+
+// share leaves an earlier context with only what a later prompt has not used.
+func (c *Cache) share(earlier *Context, match *Match) {
+	before := earlier.ownTokens()
+	earlier.sharedTokens = max(earlier.sharedTokens, match.Tokens)
+	earlier.kept = earlier.kept && !match.continues
+	if earlier.idle != nil {
+		c.idleTokens += earlier.ownTokens() - before
+	}
+}
+
+// Count gives a running context the engine's count of its prompt.
+func (x *Context) Count(promptTokens int) {
+	x.promptTokens, x.tokens, x.counted = promptTokens, promptTokens, true
+}
+
+// Release records that a context's request has ended, with an answer of so many tokens.
+func (c *Cache) Release(nowS float64, context *Context, answerTokens int) {
+	if context.gone {
+		return
+	}
+	context.tokens, context.usedS = context.promptTokens+answerTokens, nowS
+	c.idleTokens += context.ownTokens()
+	if context.kept {
+		c.keptAtS = nowS
+	}
+	last := c.idle.Back()
+	if last != nil && len(context.marks) == 0 && len(contextAt(last).marks) == 0 {
+		contextAt(last).tokens += context.tokens // neither can be found again, so one stands for both
+	} else {
+		context.idle = c.idle.PushBack(context)
+	}
+	for {
+		oldest := contextAt(c.idle.Front())
+		if c.idle.Len() <= mostContexts && float64(c.idleTokens-oldest.ownTokens()) <= rememberedShare*max(c.reachTokens, c.kvTokens) {
+			return
+		}
+		c.forget(oldest)
+	}
+}
+
+func (c *Cache) forget(context *Context) {
+	for _, mark := range context.marks {
+		if c.byMark[mark] == context {
+			delete(c.byMark, mark)
+		}
+	}
+	if context.idle != nil {
+		c.idle.Remove(context.idle)
+		c.idleTokens -= context.ownTokens()
+	}
+	context.idle, context.gone = nil, true
+}
+
+// Clear forgets everything, as an engine does when it restarts.
+func (c *Cache) Clear() {
+	for _, context := range c.byMark {
+		c.forget(context)
+	}
+	c.idle, c.idleTokens = list.List{}, 0
+}
+
+// Learn corrects the cache by how much of a matched prompt the engine says that it had.
+func (c *Cache) Learn(nowS float64, match *Match, cachedTokens int) {
+	cachedTokens = min(cachedTokens, match.Tokens)
+	shownTokens := float64(match.depthTokens + cachedTokens)
+	missedTokens := float64(match.WarmTokens - cachedTokens)
+	switch {
+	case missedTokens > max(surpriseShare*float64(match.WarmTokens), surpriseTokens):
+		c.doubtedUntilS = nowS + doubtS
+		c.reachTokens += learnShare * min(shownTokens-c.reachTokens, 0)
+	case 2*cachedTokens > match.Tokens && shownTokens > c.reachTokens:
+		c.reachTokens += learnShare * (shownTokens - c.reachTokens)
+	case nowS >= c.doubtedUntilS && c.reachTokens < c.kvTokens:
+		// A turn is not sent to where it seems to be gone, so a reach that is too short would never be shown wrong.
+		c.reachTokens += learnShare * learnShare * (c.kvTokens - c.reachTokens)
+	}
+}
+
+// Kept sums the idle contexts that are likely to return: all that were used within keepS, whether or not
+// they are still cached, and the cached ones again, each weighed by its chance of being used soon.
+func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
+	// That chance halves at about a quarter of the time for which a context is worth keeping.
+	halfS := keepS / 4
+	if nowS > c.keptAtS+keepS {
+		return 0, 0
+	}
+	depthTokens := 0
+	for at := c.idle.Back(); at != nil; at = at.Prev() {
+		context := contextAt(at)
+		ageS := nowS - context.usedS
+		if ageS > keepS {
+			break
+		}
+		depthTokens += context.ownTokens()
+		if !context.kept {
+			continue
+		}
+		keptTokens += float64(context.ownTokens())
+		if float64(depthTokens) < c.reachTokens {
+			hotTokens += float64(context.ownTokens()) * halfS / (halfS + ageS)
+		}
+	}
+	return keptTokens, hotTokens
+}

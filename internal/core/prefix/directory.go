@@ -1,0 +1,78 @@
+package prefix
+
+import "slices"
+
+const (
+	// A generation of marks is forgotten once the next is generationS old or has generationMarks, which take about 7 MB.
+	generationS, generationMarks = 900.0, 100_000
+	// An Entry may hold mostMarks, which is all that a chain of MostBlocks has, and a gate's name of mostNameBytes.
+	mostMarks, mostNameBytes = 12, 256
+)
+
+// Place is an instance. Unlike a slot, it means the same under any leader.
+type Place struct {
+	Gate  string
+	Index int
+}
+
+// Entry tells a directory where a prompt has been sent. It gets no reply.
+type Entry struct {
+	Marks []uint64
+	Place Place
+}
+
+// EntryOf returns the entry for a prompt.
+func EntryOf(chain Chain, place Place) *Entry {
+	return &Entry{Marks: slices.Collect(chain.marks()), Place: place}
+}
+
+// Query asks a directory which instance was last sent the most of a prompt.
+type Query struct{ Chain Chain }
+
+// Found answers a Query. Tokens is 0 if nothing was.
+type Found struct {
+	Place Place
+	// Tokens is how much of the prompt was sent there, AgeS ago.
+	Tokens int
+	AgeS   float64
+}
+
+// Directory is one gate's share of the site's entries: those of the conversations that hash to it. Its zero value is empty.
+type Directory struct {
+	young, old map[uint64]*sending
+	bornS      float64
+}
+
+type sending struct {
+	place Place
+	atS   float64
+}
+
+// Add files an entry, over any earlier one for the same prefixes.
+func (d *Directory) Add(nowS float64, entry *Entry) {
+	if len(entry.Marks) > mostMarks || len(entry.Place.Gate) > mostNameBytes {
+		return
+	}
+	if d.young == nil || nowS-d.bornS > generationS || len(d.young) >= generationMarks {
+		d.young, d.old, d.bornS = map[uint64]*sending{}, d.young, nowS
+	}
+	sent := &sending{place: entry.Place, atS: nowS}
+	for _, mark := range entry.Marks {
+		d.young[mark] = sent
+	}
+}
+
+// Find answers a query.
+func (d *Directory) Find(nowS float64, query *Query) Found {
+	sent, blocks := longest(query.Chain, func(mark uint64) (*sending, bool) {
+		sent, ok := d.young[mark]
+		if !ok {
+			sent, ok = d.old[mark]
+		}
+		return sent, ok
+	})
+	if blocks == 0 {
+		return Found{}
+	}
+	return Found{Place: sent.place, Tokens: Tokens(blocks), AgeS: nowS - sent.atS}
+}

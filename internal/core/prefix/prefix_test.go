@@ -1,0 +1,145 @@
+package prefix
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// text returns the chain of a prompt of so many tokens, which starts with sharedTokens that all texts have.
+func text(name uint64, sharedTokens, tokens int) Chain {
+	chain := make(Chain, Blocks(tokens))
+	for at := range chain {
+		piece := name
+		if Tokens(at+1) <= sharedTokens {
+			piece = 0
+		}
+		chain[at] = rand.NewPCG(piece, uint64(at)).Uint64()
+	}
+	return chain
+}
+
+func TestBlocksAreFewAndLoseLittle(t *testing.T) {
+	for tokens := 0; tokens < 8_000_000; tokens += 1 + tokens/7 {
+		blocks := Blocks(tokens)
+		require.LessOrEqual(t, Tokens(blocks), tokens)
+		require.Less(t, tokens-Tokens(blocks), max(128, tokens/60))
+	}
+	assert.Less(t, Blocks(100_000), 240)
+	assert.LessOrEqual(t, len(EntryOf(text(1, 0, 1<<30), Place{}).Marks), mostMarks)
+}
+
+func TestADirectoryTellsBranchesOfOneOpeningApart(t *testing.T) {
+	var d Directory
+	for branch := range 50 {
+		d.Add(10, EntryOf(text(uint64(branch+1), 15_000, 20_000), Place{"gate", branch}))
+	}
+	for branch := range 50 {
+		found := d.Find(25, &Query{text(uint64(branch+1), 15_000, 24_000)})
+		assert.Equal(t, Found{Place{"gate", branch}, Tokens(Blocks(20_000)), 15}, found)
+	}
+	newcomer := d.Find(25, &Query{text(99, 15_000, 16_000)})
+	assert.Equal(t, 49, newcomer.Place.Index, "the opening is where it was last sent")
+	assert.InDelta(t, 12_500, newcomer.Tokens, 2500)
+	assert.Zero(t, d.Find(25, &Query{text(99, 0, 16_000)}))
+}
+
+func TestADirectoryIsBounded(t *testing.T) {
+	var d Directory
+	for name := range uint64(generationMarks) {
+		d.Add(1, EntryOf(text(name+1, 0, 130), Place{Gate: "gate"}))
+	}
+	assert.LessOrEqual(t, len(d.young)+len(d.old), 2*(generationMarks+mostMarks))
+	assert.Zero(t, d.Find(2, &Query{text(1, 0, 130)}))
+	assert.NotZero(t, d.Find(2, &Query{text(generationMarks, 0, 130)}))
+
+	huge := &Entry{Marks: text(1, 0, 100_000)}
+	d.Add(3, huge)
+	assert.Zero(t, d.Find(3, &Query{huge.Marks}))
+}
+
+// serve runs a request with no answer through a cache.
+func serve(c *Cache, nowS float64, chain Chain, tokens int) Match {
+	match := c.Match(nowS, chain, 0)
+	c.Release(nowS, c.Read(Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens, Kept: tokens > 20_000}, &match), 0)
+	return match
+}
+
+func TestOtherPromptsPushAContextOutFromItsEnd(t *testing.T) {
+	c := NewCache(100_000)
+	serve(&c, 0, text(1, 0, 40_000), 40_000)
+	next := text(1, 0, 42_000)
+	match := c.Match(1, next, 0)
+	assert.InDelta(t, 40_000, match.WarmTokens, 700)
+	assert.True(t, match.Held && match.Sure)
+	assert.InDelta(t, 30_000, c.Match(1, next, 70_000).WarmTokens, 100, "running requests take room too")
+
+	for range 7500 {
+		serve(&c, 2, nil, 10)
+	}
+	match = c.Match(3, next, 0)
+	assert.InDelta(t, 25_000, match.WarmTokens, 100)
+	assert.True(t, match.Held && !match.Sure)
+	serve(&c, 4, text(2, 0, 30_000), 30_000)
+	assert.False(t, c.Match(5, next, 0).Held)
+}
+
+func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
+	c := NewCache(100_000)
+	serve(&c, 0, text(1, 0, 30_000), 30_000)
+	for turn := range 20 {
+		serve(&c, 1, text(2, 0, 30_000+100*turn), 30_000+100*turn)
+	}
+	assert.True(t, c.Match(2, text(1, 0, 31_000), 0).Sure)
+	kept, hot := c.Kept(31, 120)
+	assert.InDelta(t, 62_000, kept, 500)
+	assert.InDelta(t, 31_000, hot, 500)
+	kept, _ = c.Kept(122, 120)
+	assert.Zero(t, kept)
+}
+
+func TestAPromptThatChangedEarlyMatchesOnlyUpToThere(t *testing.T) {
+	c := NewCache(100_000)
+	serve(&c, 0, text(1, 15_000, 60_000), 60_000)
+	match := c.Match(1, text(2, 15_000, 61_000), 0)
+	assert.LessOrEqual(t, match.WarmTokens, 15_000)
+	assert.Zero(t, match.AnswerTokens)
+}
+
+func TestCountsCorrectTheReachBothWays(t *testing.T) {
+	for _, trueTokens := range []int{50_000, 100_000, 140_000} {
+		c, random := NewCache(100_000), rand.New(rand.NewPCG(1, 0))
+		wrong := 0
+		for round := range uint64(200) {
+			nowS, depth := float64(round), 1000*random.IntN(160)
+			chain := text(round+1, 0, 5000)
+			serve(&c, nowS, chain, 5000)
+			serve(&c, nowS, nil, depth)
+			match := c.Match(nowS, chain, 0)
+			cached := min(max(trueTokens-depth, 0), match.Tokens)
+			c.Learn(nowS, &match, cached)
+			if round >= 100 && match.Held != (2*cached > match.Tokens) {
+				wrong++
+			}
+		}
+		assert.LessOrEqual(t, wrong, 5, "of 100, with room for %d tokens", trueTokens)
+	}
+}
+
+func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
+	c := NewCache(1 << 30)
+	for name := range uint64(3 * mostContexts) {
+		serve(&c, 0, text(name+1, 0, 300), 300)
+	}
+	assert.Equal(t, mostContexts, c.idle.Len())
+	assert.LessOrEqual(t, len(c.byMark), mostContexts*mostMarks)
+
+	chain := text(1, 0, 300)
+	running := c.Read(Prompt{Chain: chain, EstimatedTokens: 300, Tokens: 300}, &Match{})
+	c.Clear()
+	c.Release(1, running, 0)
+	assert.Zero(t, c.Match(2, chain, 0))
+	assert.Zero(t, c.idleTokens)
+}

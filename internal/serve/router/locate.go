@@ -1,0 +1,36 @@
+package router
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// locate asks the conversation's directory where the prompt was last sent. No reply is the same as nowhere.
+func (c *call) locate() func(nowS float64) {
+	var found prefix.Found
+	stream, err := c.rt.ask(c.ctx, c.Gate, c.Wait, &prefix.Query{Chain: c.Chain}, &found)
+	if err == nil {
+		stream.Close()
+	} else {
+		found = prefix.Found{}
+	}
+	return func(nowS float64) { c.Located(nowS, found) }
+}
+
+// sendEntry tells that directory where the prompt has gone, if an entry is due. The answer does not wait for it.
+func (c *call) sendEntry() {
+	gate, entry := c.TakeEntry()
+	if entry == nil {
+		return
+	}
+	rt := c.rt
+	go func() {
+		ctx, cancel := rt.Strain.WithTimeout(rt.life, reach.LongestWaitS)
+		defer cancel()
+		stream, err := rt.links.Open(ctx, gate)
+		if err == nil {
+			_ = stream.Send(entry) // a lost entry costs one prefill
+			stream.Close()
+		}
+	}()
+}
