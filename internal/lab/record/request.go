@@ -42,9 +42,6 @@ type Request struct {
 	Router  int   `json:"router"`
 	Retries []int `json:"retries,omitempty"`
 
-	// Unstarted lists the commits that never reached their gates. Only a virtual drill, which carries the messages, sees those.
-	Unstarted []Hold `json:"unstarted,omitempty"`
-
 	Outcome Outcome `json:"outcome"`
 	// Code is the HTTP status of a refusal or failure, and Error its cause.
 	Code  int    `json:"code,omitempty"`
@@ -66,13 +63,6 @@ type Request struct {
 	Restarts int `json:"restarts,omitempty"`
 	// heldAtRestart is set from a restart that cut into held output until the next token.
 	heldAtRestart bool
-}
-
-// Hold is a request's time at a gate that had admitted it.
-type Hold struct {
-	Instance
-	FromS float64 `json:"from_s"`
-	ToS   float64 `json:"to_s"`
 }
 
 // NewRequest returns the record of an arrival that has had no answer yet.

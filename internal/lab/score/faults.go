@@ -13,6 +13,8 @@ type FaultSpan struct {
 	Target string  `json:"target"`
 	AtS    float64 `json:"at_s"`
 	OverS  Seconds `json:"over_s"`
+
+	onEngines bool
 }
 
 // faultStampS allows for a fault being stamped just after it took effect.
@@ -44,6 +46,7 @@ func (f *faults) note(fault record.Fault) {
 		f.byID[fault.ID] = index
 		f.fired = append(f.fired, FaultSpan{Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never})
 	}
+	f.fired[index].onEngines = f.fired[index].onEngines || len(fault.Instances) > 0
 	for _, router := range fault.Routers {
 		f.routers[router] = append(f.routers[router], index)
 	}
@@ -104,13 +107,15 @@ func (f *faults) apart(r *record.Request, runs []engineRun) bool {
 		slices.ContainsFunc(runs, func(run engineRun) bool { return struck(f.instances[run.Instance], run.startS) })
 }
 
-// caught reports whether a gate failed while it held the request, which its engine therefore never logged.
-func (f *faults) caught(r *record.Request) bool {
-	return slices.ContainsFunc(r.Unstarted, func(hold record.Hold) bool {
-		return slices.ContainsFunc(f.instances[hold.Instance], func(index int) bool {
-			span := &f.fired[index]
-			return !span.slows() && hold.FromS <= span.AtS && span.AtS <= hold.ToS
-		})
+// placingS bounds the time that a router takes to place a request on a healthy site.
+const placingS = 0.1
+
+// caught reports whether a machine failed while the request was being placed. It may have been that machine's gate
+// that had admitted it, and no witness can tell, since an engine logs only what it starts.
+func (f *faults) caught(r *record.Request, runs []engineRun) bool {
+	return slices.ContainsFunc(f.fired, func(span FaultSpan) bool {
+		placing := r.SentS <= span.AtS && span.AtS <= r.SentS+placingS && (len(runs) == 0 || span.AtS <= runs[0].startS)
+		return placing && span.onEngines && !span.slows()
 	})
 }
 

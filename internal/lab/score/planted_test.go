@@ -28,11 +28,11 @@ func (s *story) slowVictimFrom(atS float64, kind string) {
 	s.victim().PaceS = 2
 }
 
-// holdVictimAt has a gate admit the victim from 30 to 31 s, and never get its commit.
+// holdVictimAt has another machine fail while the victim, sent at 30 s, waits half a second for an engine.
 func (s *story) holdVictimAt(faultS float64, kind string, firstS float64) {
 	s.faults = append(s.faults, record.Fault{AtS: faultS, Kind: kind, Instances: []record.Instance{large1}})
 	v := s.victim()
-	v.Unstarted, v.FirstS, v.PaceS = []record.Hold{{Instance: large1, FromS: 30, ToS: 31}}, firstS, firstS
+	s.engines[60].AtS, v.FirstS, v.PaceS = 30.5, firstS, firstS
 }
 
 // holdVictimsCall has its last tokens come together. The last is due after 3.65 s.
@@ -119,18 +119,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			s.killUnderVictim()
 			s.faults[0].Instances, s.faults[0].Routers = nil, []int{5}
 		}, rules{score.Moved, score.Doubled}},
-		"large on small, client":         {func(s *story) { s.victim().Pool = larkspur.Small }, rules{score.Misrouted}},
-		"large on small, engine":         {func(s *story) { s.engines[60].Pool = larkspur.Small }, rules{score.Misrouted}},
-		"flex changes pool":              {func(s *story) { s.requests[2].Foreign = 3 }, rules{score.Misrouted}},
-		"a token overdue":                {func(s *story) { s.victim().PaceS = 1.151 }, rules{score.Late}},
-		"small's own target":             {func(s *story) { s.requests[1].PaceS = 0.561 }, rules{score.Late}},
-		"a long gap":                     {func(s *story) { s.victim().MaxGapS = 1.01 }, rules{score.Late}},
-		"slow recovery":                  {func(s *story) { s.killUnderVictim(); s.victim().MaxGapS = 3.01 }, rules{score.Late}},
-		"held by a failing gate, slow":   {func(s *story) { s.holdVictimAt(30.01, "isolate", 3.01) }, rules{score.Late}},
-		"held by a gate that had failed": {func(s *story) { s.holdVictimAt(29.99, "isolate", 2) }, rules{score.Late}},
-		"left a gate before it failed":   {func(s *story) { s.holdVictimAt(31.01, "isolate", 2) }, rules{score.Late}},
-		"late after the fault":           {func(s *story) { s.killUnderVictim(); s.requests[42].MaxGapS = 1.5 }, rules{score.Late}},
-		"admitted long after a slowing":  {func(s *story) { s.slowVictimFrom(24.9, "slow") }, rules{score.Late}},
+		"large on small, client":          {func(s *story) { s.victim().Pool = larkspur.Small }, rules{score.Misrouted}},
+		"large on small, engine":          {func(s *story) { s.engines[60].Pool = larkspur.Small }, rules{score.Misrouted}},
+		"flex changes pool":               {func(s *story) { s.requests[2].Foreign = 3 }, rules{score.Misrouted}},
+		"a token overdue":                 {func(s *story) { s.victim().PaceS = 1.151 }, rules{score.Late}},
+		"small's own target":              {func(s *story) { s.requests[1].PaceS = 0.561 }, rules{score.Late}},
+		"a long gap":                      {func(s *story) { s.victim().MaxGapS = 1.01 }, rules{score.Late}},
+		"slow recovery":                   {func(s *story) { s.killUnderVictim(); s.victim().MaxGapS = 3.01 }, rules{score.Late}},
+		"held by a failing gate, slow":    {func(s *story) { s.holdVictimAt(30.01, "isolate", 3.01) }, rules{score.Late}},
+		"held by a gate that had failed":  {func(s *story) { s.holdVictimAt(29.99, "isolate", 2) }, rules{score.Late}},
+		"left a gate before it failed":    {func(s *story) { s.holdVictimAt(31.01, "isolate", 2) }, rules{score.Late}},
+		"slow to be placed, then a fault": {func(s *story) { s.holdVictimAt(30.11, "isolate", 2) }, rules{score.Late}},
+		"late after the fault":            {func(s *story) { s.killUnderVictim(); s.requests[42].MaxGapS = 1.5 }, rules{score.Late}},
+		"admitted long after a slowing":   {func(s *story) { s.slowVictimFrom(24.9, "slow") }, rules{score.Late}},
 		"sent long after a delay began": {func(s *story) {
 			s.slowVictimFrom(24.9, "delay")
 			s.faults[0].Instances, s.faults[0].Routers = nil, []int{0}

@@ -123,7 +123,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkOutcome(r, runs)
 	q.checkOnce(r, runs, touched)
 	q.checkPool(r, runs)
-	q.lateness.add(r, runs, q.checkLatency(r, touched && q.faults.apart(r, runs) || q.faults.caught(r)))
+	q.lateness.add(r, runs, q.checkLatency(r, touched && q.faults.apart(r, runs) || q.faults.caught(r, runs)))
 	q.tally.add(r)
 	q.cache.add(r, runs)
 }

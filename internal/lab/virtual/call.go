@@ -7,7 +7,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
-	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -43,9 +42,7 @@ func (c *call) begin() {
 		c.Traits.SystemHash = xxhash.Sum64String(a.SystemPrompt)
 	}
 	c.describeText()
-	if r.world.run.PlannedFaults > 0 { // with no faults, a key would change nothing but the drill's speed
-		c.Key = r.key()
-	}
+	c.Key = r.key()
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
 	}
@@ -70,7 +67,7 @@ func (c *call) act() {
 	case attempt.Offering:
 		c.offer()
 	case attempt.Polling:
-		c.poll(c.Poll)
+		c.poll()
 	case attempt.Attaching:
 		c.attach()
 	case attempt.Streaming:
@@ -117,7 +114,29 @@ func (c *call) offer() {
 	})
 }
 
-func (c *call) poll(p *attempt.Poll) {
+// poll needs only one appointment while nothing is broken, since every home then answers at the same moment.
+func (c *call) poll() {
+	w, p := c.client.world, c.Poll
+	if len(w.faults) > 0 || len(c.router.troubled) > 0 {
+		c.pollEach(p)
+		return
+	}
+	c.router.later(2*hopS, func() {
+		if len(w.faults) > 0 {
+			c.pollEach(p)
+			return
+		}
+		for rank, home := range p.Homes {
+			p.Hear(rank, c.client.voteAt(w.byName[home.Name], &p.Claim))
+		}
+		if c.State == attempt.Polling && c.Poll == p {
+			c.Polled(w.nowS)
+			c.act()
+		}
+	})
+}
+
+func (c *call) pollEach(p *attempt.Poll) {
 	closePoll := func() {
 		if c.State == attempt.Polling && c.Poll == p {
 			c.Polled(c.client.world.nowS)
@@ -220,7 +239,6 @@ func (c *call) fail(cause fleet.Cause, unstarted bool) {
 
 func (c *call) closeSource() {
 	if source := c.source; source != nil && c.unsent {
-		c.client.Unstarted = append(c.client.Unstarted, record.Hold{Instance: source.instance.Instance, FromS: source.heldS, ToS: c.client.world.nowS})
 		c.router.tell(source.machine(), source.revoke)
 	} else if source != nil {
 		c.router.tell(source.machine(), source.detach)

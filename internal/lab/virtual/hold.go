@@ -18,7 +18,6 @@ type hold struct {
 	request  *request
 	// account is that of the gate's process which gave the hold.
 	account Account
-	heldS   float64
 	work    engine.Request
 	// place is its tally's among the instance's, while the engine has it.
 	place int
@@ -43,7 +42,7 @@ func (in *instance) hold(r *request, offer *attempt.Offer) (*hold, attempt.Reply
 		return nil, reply
 	}
 	h := reuse(&in.world.spareHolds)
-	*h = hold{instance: in, request: r, account: in.account, heldS: now.S}
+	*h = hold{instance: in, request: r, account: in.account}
 	h.state.Owner = h
 	in.state.Hold(now, &h.state, ticket, &offer.Offer, offer.Key != attempt.Key{})
 	r.holds = append(r.holds, h)
@@ -151,12 +150,13 @@ func (h *hold) begin(atS float64) {
 // finish takes the engine's last token, which like any other may lie unread until a sweep.
 func (h *hold) finish(atS float64) {
 	w, last := h.instance.world, lastToken{h, h.leave(record.End).told}
-	if h.state.SweepsFor(h.work.OutputTokens-1, atS, atS, false) == 0 || h.shownTokens < h.work.OutputTokens {
+	readS := h.readS(h.work.OutputTokens-1, atS)
+	if readS == atS || h.shownTokens < h.work.OutputTokens {
 		last.read(atS)
 		return
 	}
 	if w.unswept = append(w.unswept, last); len(w.unswept) == 1 {
-		w.at(run.SweepS*(math.Floor(atS/run.SweepS)+1), w.sweep)
+		w.at(readS, w.sweep)
 	}
 }
 
@@ -223,7 +223,7 @@ func (h *hold) sent() int {
 	return min(h.work.Tokens(), h.shownTokens, max(h.work.OutputTokens-1, 0))
 }
 
-// relay gives the client the tokens that it lacks, pathS after the gate sends them.
+// relay gives the client the tokens that it lacks, pathS after the gate reads them.
 func (h *hold) relay(pathS float64) {
 	r, sent, lastS := h.request, h.sent(), 0.0
 	for burst := range h.work.Bursts() {
@@ -238,8 +238,19 @@ func (h *hold) relay(pathS float64) {
 			r.resumedS = max(r.resumedS, burst.FirstS+run.SweepS+pathS)
 		}
 		h.relayed += count
-		r.receive(burst.FirstS+float64(skip)*burst.EveryS+pathS, burst.EveryS, count)
+		firstS := burst.FirstS + float64(skip)*burst.EveryS
+		madeS := firstS + float64(count-1)*burst.EveryS
+		r.receive(firstS+pathS, burst.EveryS, count-1)
+		r.receive(h.readS(h.relayed-1, madeS)+pathS, 0, 1)
 	}
 	r.receive(lastS+pathS, 0, sent-h.relayed)
 	h.relayed = sent
+}
+
+// readS is when the gate reads token k: as it is made, or at the next sweep.
+func (h *hold) readS(k int, madeS float64) float64 {
+	if h.state.SweepsFor(k, madeS, madeS, false) == 0 {
+		return madeS
+	}
+	return run.SweepS * (math.Floor(madeS/run.SweepS) + 1)
 }

@@ -3,6 +3,7 @@ package virtual
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -40,17 +41,18 @@ type request struct {
 
 	// What gates keep of the request is kept with it: its runs by their IDs, and its key's pointer at each home.
 	holds    []*hold
-	pointers map[*machine]keptPointer
+	pointers []keptPointer
 }
 
 type keptPointer struct {
 	*attempt.Pointer
+	home     *machine
 	claimedS float64
 }
 
 func (w *world) send(a traffic.Arrival) {
 	r := reuse(&w.spareRequests)
-	*r = request{Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, holds: r.holds[:0]}
+	*r = request{Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, holds: r.holds[:0], pointers: r.pointers[:0]}
 	r.search = failover.Search{Routers: len(w.routers), NoticeS: failover.NoticeS, PatienceS: failover.PatienceS, Works: true}
 	if w.options.Blocks != nil {
 		r.ownBlocks, r.ownBlockTokens = w.options.Blocks(a)
@@ -189,16 +191,16 @@ func (r *request) progress() attempt.Progress {
 
 // claimAt is a home's part in a claim.
 func (r *request) claimAt(m *machine, claim *attempt.Claim) *attempt.Claimed {
-	nowS, kept := r.world.nowS, r.pointers[m]
+	at := slices.IndexFunc(r.pointers, func(kept keptPointer) bool { return kept.home == m })
+	if at < 0 {
+		at, r.pointers = len(r.pointers), append(r.pointers, keptPointer{home: m})
+	}
+	nowS, kept := r.world.nowS, &r.pointers[at]
 	if kept.claimedS < m.startedS {
 		kept.Pointer = nil
 	}
 	if claim.Wins(kept.Pointer) {
-		if r.pointers == nil {
-			r.pointers = map[*machine]keptPointer{}
-		}
-		kept = keptPointer{claim.Pointer, nowS}
-		r.pointers[m] = kept
+		kept.Pointer, kept.claimedS = claim.Pointer, nowS
 	}
 	return &attempt.Claimed{Pointer: kept.Pointer, Unsure: nowS-m.startedS < attempt.RememberS}
 }
