@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
 )
+
+// labGCPercent trades memory for time: by default, collecting garbage takes a tenth of a study's CPU.
+const labGCPercent = 300
 
 // labFlags are shared by the lab's commands.
 type labFlags struct {
@@ -32,6 +36,7 @@ func newLab() *cobra.Command {
 		fmt.Fprintf(&long, "\n  %-14s %s", r.Name, r.About)
 	}
 	cmd := &cobra.Command{Use: "lab", Short: "Run studies that take many virtual-time drills", Long: long.String(), GroupID: groupSimulate}
+	cmd.PersistentPreRun = func(*cobra.Command, []string) { debug.SetGCPercent(labGCPercent) }
 	cmd.PersistentFlags().Float64Var(&flags.scale, "scale", 1, "multiply the fleet, traffic and cuts")
 	cmd.PersistentFlags().Uint64Var(&flags.seed, "seed", 0, "the first seed (default: the scenario's)")
 	cmd.PersistentFlags().StringVar(&flags.policy, "policy", "", "the policy to run (default: Ebbgate's)")

@@ -3,6 +3,7 @@ package attempt
 import (
 	"cmp"
 	"hash/fnv"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/place"
@@ -34,15 +35,17 @@ func newHomes(roster *plan.Roster) (h Homes) {
 func (h Homes) Ranked(key []byte, count int) []reach.Gate {
 	keyHash := hash(key)
 	best, weights := make([]reach.Gate, 0, count+1), make([]uint64, 0, count+1)
+	worst := uint64(math.MaxUint64)
 	for i, gateHash := range h.hashes {
 		weight := scramble(gateHash ^ keyHash)
-		if len(weights) == count && weight > weights[count-1] {
+		if weight > worst {
 			continue
 		}
 		at, _ := slices.BinarySearch(weights, weight)
 		best, weights = slices.Insert(best, at, h.gates[i]), slices.Insert(weights, at, weight)
-		kept := min(len(best), count)
-		best, weights = best[:kept], weights[:kept]
+		if len(best) >= count {
+			best, weights, worst = best[:count], weights[:count], weights[count-1]
+		}
 	}
 	return best
 }

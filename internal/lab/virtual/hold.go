@@ -18,6 +18,7 @@ type hold struct {
 	request  *request
 	// account is that of the gate's process which gave the hold.
 	account Account
+	heldS   float64
 	work    engine.Request
 	// place is its tally's among the instance's, while the engine has it.
 	place int
@@ -42,7 +43,7 @@ func (in *instance) hold(r *request, offer *attempt.Offer) (*hold, attempt.Reply
 		return nil, reply
 	}
 	h := reuse(&in.world.spareHolds)
-	*h = hold{instance: in, request: r, account: in.account}
+	*h = hold{instance: in, request: r, account: in.account, heldS: now.S}
 	h.state.Owner = h
 	in.state.Hold(now, &h.state, ticket, &offer.Offer, offer.Key != attempt.Key{})
 	r.holds = append(r.holds, h)
