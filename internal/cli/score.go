@@ -33,6 +33,11 @@ Exits 0 only if every promise held.`,
 			if err != nil {
 				return err
 			}
+			if report.Run.FlexAheadShare > 0 && others.spread != "" {
+				if comparisons[0], err = byRequest(others.spread); err != nil {
+					return err
+				}
+			}
 			for _, compare := range comparisons {
 				compare(report)
 			}
@@ -77,4 +82,10 @@ func (c *comparedRuns) read() (comparisons []func(*score.Report), err error) {
 		comparisons = append(comparisons, func(ours *score.Report) { with.compare(ours, theirs) })
 	}
 	return comparisons, nil
+}
+
+// byRequest takes the place of the first comparison, that with spreading, when it needs more than report.json holds.
+func byRequest(spreadDir string) (func(*score.Report), error) {
+	spread, err := score.Replay(spreadDir)
+	return func(ours *score.Report) { ours.CompareBaseline(spread) }, err
 }

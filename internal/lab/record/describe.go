@@ -12,7 +12,11 @@ const larkspurAccelerators = 8000
 // Describe returns the Run of a scenario against Larkspur's targets. It
 // reads all of the scenario's traffic, to count it.
 func Describe(s *scenario.Scenario) (Run, error) {
-	run := Run{Scenario: s.Name, Seed: s.Seed, ClockScale: s.ClockScale, DurationS: s.DurationS, Machines: s.Fleet.Machines, Physics: s.Engines.Physics(), Targets: LarkspurTargets()}
+	run := Run{
+		Scenario: s.Name, Seed: s.Seed, ClockScale: s.ClockScale, DurationS: s.DurationS,
+		Machines: s.Fleet.Machines, Controllers: s.Fleet.Controllers, Physics: s.Engines.Physics(), Targets: LarkspurTargets(),
+		Reference: isReference(s), FlexAheadShare: s.FlexAheadShare,
+	}
 	accelerators := 0
 	for _, pool := range larkspur.Pools {
 		run.Instances[pool] = s.Fleet.Instances(pool)
@@ -36,4 +40,14 @@ func Describe(s *scenario.Scenario) (Run, error) {
 		run.PlannedRequests++
 	}
 	return run, arrivals.Err()
+}
+
+// isReference goes by the traffic, so that no copy of a reference run escapes its limits under another name.
+func isReference(s *scenario.Scenario) bool {
+	t := s.Traffic
+	if t == nil || t.Clients != nil {
+		return true
+	}
+	peakPrompts, peakAnswers := scenario.Lognormal{Mean: 600, Sigma: 0.8, Max: 8192}, scenario.Lognormal{Mean: 500, Sigma: 0.5, Max: 1024}
+	return t.Lengths == "" && *t.PromptTokens == peakPrompts && *t.OutputTokens == peakAnswers
 }

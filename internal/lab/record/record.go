@@ -38,6 +38,12 @@ type Run struct {
 	Targets   Targets                 `json:"targets"`
 	// Machines is how many the instances are dealt to, or 0 if that is unknown.
 	Machines int `json:"machines,omitempty"`
+	// Controllers is 0 for three.
+	Controllers int `json:"controllers,omitempty"`
+	// Reference is set if the traffic is measured, or has the lengths of Larkspur's peak. Slow and long answers then have limits too.
+	Reference bool `json:"reference,omitempty"`
+	// FlexAheadShare of flexible requests may go to the small pool with no command.
+	FlexAheadShare float64 `json:"flex_ahead_share,omitempty"`
 	// Hosts is how many played a part of their own, or 0 on one machine.
 	Hosts int `json:"hosts,omitempty"`
 

@@ -15,11 +15,17 @@ const (
 	reachedShare = 0.90
 	steadyUnder  = 0.03
 	steadyOver   = 0.05
+	// A command under smallNoises times the noise may run deeper, so as to be firm: by meanNoises in its mean, and peakNoises in a second.
+	smallNoises, meanNoises, peakNoises = 10, 2, 3
 )
 
 // cut is one command's true cut over time. Its times count from the command.
 type cut struct {
-	power                series
+	id     string
+	power  series
+	faults []FaultSpan
+	// baselineToS is in the run's time.
+	baselineToS          float64
 	atS, forS            float64
 	baselineKW, targetKW float64
 	noiseKW              float64
@@ -29,6 +35,7 @@ type cut struct {
 func (s *Scorer) newCut(o *order, atS float64) *cut {
 	fromS := s.orders.baselineFromS(o)
 	c := &cut{
+		id: o.CommandID, faults: s.faults.fired, baselineToS: fromS,
 		power: s.power, atS: atS, forS: min(o.endS, s.run.DurationS) - atS,
 		baselineKW: s.power.meanKW(fromS-baselineS, fromS), targetKW: o.CutKW, noiseKW: noiseKW(&s.run),
 	}
@@ -46,6 +53,15 @@ func (c *cut) atKW(afterS float64) float64 { return c.baselineKW - c.power.atKW(
 
 func (c *cut) meanKW(fromS, toS float64) float64 {
 	return c.baselineKW - c.power.meanKW(c.atS+fromS, c.atS+toS)
+}
+
+// mostKW is the deepest that the cut was in a span.
+func (c *cut) mostKW(fromS, toS float64) float64 {
+	kw := c.atKW(toS)
+	for _, p := range c.power.between(c.atS+fromS, c.atS+toS) {
+		kw = max(kw, c.baselineKW-p.TrueKW)
+	}
+	return kw
 }
 
 // meanFromS is where the mean begins: at the hold or, for a command that ends before that, as late as it can.
@@ -72,12 +88,17 @@ func (c *cut) t90S() Seconds {
 	return t90S
 }
 
-func (c *cut) supportedKW(meanKW float64) float64 {
-	leastKW := c.atKW(deadlineS)
+// dips returns the least cut from the deadline on, and the longest time then spent under 90%.
+func (c *cut) dips() (leastKW, longestS float64) {
+	leastKW, reachedS := c.atKW(deadlineS), c.atS+deadlineS
 	for _, p := range c.power.between(c.atS+deadlineS, c.atS+c.forS) {
-		leastKW = min(leastKW, c.baselineKW-p.TrueKW)
+		kw := c.baselineKW - p.TrueKW
+		if kw >= c.reachedKW() {
+			reachedS = p.AtS
+		}
+		leastKW, longestS = min(leastKW, kw), max(longestS, p.AtS-reachedS)
 	}
-	return max(0, min(leastKW/reachedShare, meanKW))
+	return leastKW, longestS
 }
 
 func (s *Scorer) judgeCommand(r *Report, o *order) Command {
@@ -97,28 +118,70 @@ func (s *Scorer) judgeCommand(r *Report, o *order) Command {
 	if fromS < holdFromS {
 		return command // it never reached its hold, so it is neither firm nor steady
 	}
-	command.SupportedKW = c.supportedKW(command.MeanKW)
+	command.DipKW, command.LongestDipS = c.dips()
+	command.SupportedKW = max(0, min(command.DipKW/reachedShare, command.MeanKW))
 	command.Firm = command.T90S <= deadlineS && command.MeanKW >= c.targetKW
 	if !command.Firm {
 		r.miss(NotFirm, "command %s for %.0f kW: t90 %s, mean %.1f kW", o.CommandID, c.targetKW, command.T90S, command.MeanKW)
 	}
+	if !command.Firm && 0 < c.targetKW && c.targetKW <= command.AvailableKW {
+		r.miss(FalseOffer, "command %s for %.1f kW was not firm, though %.1f was on offer", o.CommandID, c.targetKW, command.AvailableKW)
+	}
 	command.Steady = c.checkSteady(r, o)
+	command.TooDeep = c.checkDepth(r, o, command.MeanKW)
 	return command
 }
 
-func (c *cut) checkSteady(r *Report, o *order) bool {
-	lowKW := c.targetKW - max(steadyUnder*c.targetKW, c.noiseKW)
-	highKW := c.targetKW + max(steadyOver*c.targetKW, c.noiseKW)
+// steadyKW returns the bounds of a steady cut.
+func (c *cut) steadyKW() (lowKW, highKW float64) {
+	return c.targetKW - max(steadyUnder*c.targetKW, c.noiseKW), c.targetKW + max(steadyOver*c.targetKW, c.noiseKW)
+}
+
+// secondsOver lists the seconds in which the cut was over highKW.
+func (c *cut) secondsOver(highKW, rampS float64) (seconds []int) {
 	// A command that weakens another starts too deep, and gets its ramp to come up.
 	rising := c.atKW(0) > highKW
-	steady := true
 	for second, kw := range c.secondKW {
-		rising = rising && kw > highKW && float64(second) < o.ReleaseS
-		tooDeep := kw > highKW && !rising && c.targetKW > 0
-		if tooDeep || (kw < lowKW && second >= holdFromS) {
-			steady = false
-			r.miss(NotSteady, "command %s: the cut was %.1f kW after %d s, outside %.1f to %.1f", o.CommandID, kw, second, lowKW, highKW)
+		rising = rising && kw > highKW && float64(second) < rampS
+		if kw > highKW && !rising && c.targetKW > 0 {
+			seconds = append(seconds, second)
 		}
 	}
-	return steady
+	return seconds
+}
+
+func (c *cut) checkSteady(r *Report, o *order) bool {
+	lowKW, highKW := c.steadyKW()
+	outside := c.secondsOver(highKW, o.ReleaseS)
+	for second := holdFromS; second < len(c.secondKW); second++ {
+		if c.secondKW[second] < lowKW {
+			outside = append(outside, second)
+		}
+	}
+	slices.Sort(outside)
+	for _, second := range outside {
+		r.miss(NotSteady, "command %s: the cut was %.1f kW after %d s, outside %.1f to %.1f", c.id, c.secondKW[second], second, lowKW, highKW)
+	}
+	return len(outside) == 0
+}
+
+// checkDepth reports whether the cut went deeper than being firm can excuse.
+func (c *cut) checkDepth(r *Report, o *order, meanKW float64) bool {
+	_, highKW := c.steadyKW()
+	mostMeanKW := math.Inf(1)
+	if c.targetKW < smallNoises*c.noiseKW {
+		highKW = c.targetKW + peakNoises*c.noiseKW
+		if c.atKW(0) <= highKW && c.targetKW > 0 { // or else its mean includes a ramp up
+			mostMeanKW = c.targetKW + meanNoises*c.noiseKW
+		}
+	}
+	switch over := c.secondsOver(highKW, o.ReleaseS); {
+	case len(over) > 0:
+		r.miss(TooDeep, "command %s: the cut was %.1f kW after %d s, over %.1f", c.id, c.secondKW[over[0]], over[0], highKW)
+	case meanKW > mostMeanKW:
+		r.miss(TooDeep, "command %s: the mean cut was %.1f kW, over %.1f", c.id, meanKW, mostMeanKW)
+	default:
+		return false
+	}
+	return true
 }

@@ -2,54 +2,12 @@ package score
 
 import (
 	"math"
-	"slices"
 
 	"gonum.org/v1/gonum/stat"
-
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 )
 
 // The methods here judge a run against another on the same traffic. Each adds
 // what it finds to the report, and returns whether the rule held.
-
-// Padding is a run's normal operation as a multiple of plain spreading's, by pool.
-type Padding struct {
-	Power       map[larkspur.Pool]float64 `json:"power"`
-	PerTokenP50 map[larkspur.Pool]float64 `json:"per_token_p50"`
-	PerTokenP99 map[larkspur.Pool]float64 `json:"per_token_p99"`
-	// LongPerTokenP50 is for answers of over 500 tokens.
-	LongPerTokenP50 map[larkspur.Pool]float64 `json:"long_per_token_p50"`
-}
-
-// referenceRuns are the scenarios whose slowest and longest answers are held to a limit too.
-var referenceRuns = []string{"larkspur-peak", "production"}
-
-// CompareBaseline checks that preparing for a cut did not pad the baseline or slow answers, against two-choice spreading.
-func (r *Report) CompareBaseline(spread *Report) bool {
-	r.Padding = &Padding{map[larkspur.Pool]float64{}, map[larkspur.Pool]float64{}, map[larkspur.Pool]float64{}, map[larkspur.Pool]float64{}}
-	held := true
-	tailLimit := math.Inf(1)
-	if slices.Contains(referenceRuns, r.Run.Scenario) {
-		tailLimit = 1.5
-	}
-	for _, pool := range larkspur.Pools {
-		check := func(what string, into map[larkspur.Pool]float64, ours, theirs, limit float64) {
-			if theirs > 0 {
-				into[pool] = ours / theirs
-			}
-			if into[pool] > limit {
-				held = false
-				r.miss(PaddedBaseline, "the %s pool's %s is %.3f times spreading's; the limit is %.2f", pool, what, into[pool], limit)
-			}
-		}
-		ours, theirs := r.Latency.Before[pool], spread.Latency.Before[pool]
-		check("power", r.Padding.Power, r.Normal.PoolKW[pool], spread.Normal.PoolKW[pool], 1.01)
-		check("median time a token", r.Padding.PerTokenP50, ours.PerTokenS.P50, theirs.PerTokenS.P50, 1.10)
-		check("p99 time a token", r.Padding.PerTokenP99, ours.PerTokenS.P99, theirs.PerTokenS.P99, tailLimit)
-		check("median time a token of long answers", r.Padding.LongPerTokenP50, ours.LongPerTokenS.P50, theirs.LongPerTokenS.P50, tailLimit)
-	}
-	return held
-}
 
 const (
 	releaseOverShare = 0.01

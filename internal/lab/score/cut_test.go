@@ -98,25 +98,57 @@ func TestCompareRelease(t *testing.T) {
 	}
 }
 
-func TestCompareBaseline(t *testing.T) {
-	lengthen := func(s *story) { s.victim().WantTokens, s.victim().Tokens, s.victim().LastS = 501, 501, 5.1 }
-	spread := scoreWith(lengthen)
-	holds := func(scenario string, change func(*story)) bool {
-		return scoreWith(func(s *story) { s.run.Scenario = scenario; lengthen(s); change(s) }).CompareBaseline(spread)
+func TestASmallCommandMayRunDeepButIsNotSteady(t *testing.T) {
+	for name, c := range map[string]struct {
+		commandKW, depthKW, peakKW float64
+		tooDeep                    bool
+	}{
+		"over by twice the noise": {100, 169, 204, false},
+		"a mean over that":        {100, 171, 171, true},
+		"a second over thrice":    {100, 140, 206, true},
+		"a large one":             {350, 386, 386, true},
+	} {
+		report := scoreWith(func(s *story) {
+			s.calls[0].CutKW, s.cutKW = c.commandKW, rampTo(c.depthKW, 5)
+			s.sagBetween(20, 22, c.peakKW)
+		})
+		assert.True(t, report.Commands[0].Firm && !report.Commands[0].Steady, name)
+		assert.Equal(t, c.tooDeep, report.Missed(score.TooDeep), name)
 	}
-	slowOne := func(s *story) { s.requests[33].LastS = 1.7 }
-	slowLong := func(s *story) { s.victim().LastS = 7.7 }
-	assert.True(t, holds("larkspur-peak", func(s *story) { s.poolKW[larkspur.Large] *= 1.009 }))
-	assert.False(t, holds("other", func(s *story) { s.poolKW = [2]float64{1900, 1011} }))
-	assert.False(t, holds("larkspur-peak", slowOne))
-	assert.True(t, holds("other", slowOne))
-	assert.False(t, holds("production", slowLong))
-	assert.True(t, holds("other", slowLong))
-	assert.False(t, holds("other", func(s *story) {
-		for i := range s.requests {
-			s.requests[i].LastS = 1.21
+}
+
+func TestAnOfferIsFalseIfALesserCommandIsNotFirm(t *testing.T) {
+	dips := scoreWith(func(s *story) { s.sagBetween(40, 43, 800) })
+	assert.True(t, dips.Missed(score.FalseOffer))
+	assert.InDelta(t, 800, dips.Commands[0].DipKW, 1e-6)
+	assert.InDelta(t, 3, dips.Commands[0].LongestDipS, 0.11)
+	assert.False(t, scoreWith(func(s *story) { s.calls[0].CutKW = 1201 }).Missed(score.FalseOffer))
+}
+
+func TestTheLeastOfferCountsFrom180s(t *testing.T) {
+	report := scoreWith(func(s *story) {
+		s.whenAfter(100, 140, func(status *record.Status) { status.AvailableKW = 5 * status.AtS })
+	})
+	assert.Equal(t, &score.Offer{LeastKW: 902.5, LeastAtS: 180.5, MedianKW: 1200}, report.Offer)
+}
+
+// Reading takes 0.05 ms a token, and 10 ms for each step of 2,048.
+func TestAGapIsUnavoidableIfNoticingAndReadingTakeOver3s(t *testing.T) {
+	for _, c := range []struct {
+		fault         string
+		contextTokens int
+		want          score.Kind
+	}{{"kill", 54_000, score.Late}, {"kill", 55_000, score.UnavoidableGap}, {"pause", 42_000, score.Late}, {"pause", 44_000, score.UnavoidableGap}} {
+		report := scoreWith(func(s *story) {
+			s.killUnderVictim()
+			s.faults[0].Kind, s.engines[len(s.engines)-2].PromptTokens, s.victim().MaxGapS = c.fault, c.contextTokens, 3.5
+		})
+		assert.Equal(t, rules{c.want}, kinds(report.Violations), c)
+		assert.Equal(t, 1, report.Requests.Late)
+		if c.contextTokens == 55_000 {
+			assert.InDelta(t, 3.5-2.75-0.27, report.Moves.WorstOverS, 1e-9)
 		}
-	}))
+	}
 }
 
 func TestReadinessIsThePowerAboveARunWithNone(t *testing.T) {

@@ -14,7 +14,9 @@ type FaultSpan struct {
 	AtS    float64 `json:"at_s"`
 	OverS  Seconds `json:"over_s"`
 
-	onEngines bool
+	onEngines      bool
+	controllers    []int
+	sizeKW, factor float64
 }
 
 // faultStampS allows for a fault being stamped just after it took effect.
@@ -22,11 +24,10 @@ const faultStampS = 0.1
 
 // faults says which components were failing when. Its lists hold indexes into fired.
 type faults struct {
-	fired       []FaultSpan
-	byID        map[int]int
-	routers     map[int][]int
-	instances   map[record.Instance][]int
-	controllers []int
+	fired     []FaultSpan
+	byID      map[int]int
+	routers   map[int][]int
+	instances map[record.Instance][]int
 }
 
 func newFaults() *faults {
@@ -44,22 +45,29 @@ func (f *faults) note(fault record.Fault) {
 	if !begun || f.fired[index].OverS != never {
 		index = len(f.fired)
 		f.byID[fault.ID] = index
-		f.fired = append(f.fired, FaultSpan{Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never})
+		f.fired = append(f.fired, FaultSpan{
+			Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never, sizeKW: fault.SizeKW, factor: fault.Factor,
+		})
 	}
-	f.fired[index].onEngines = f.fired[index].onEngines || len(fault.Instances) > 0
+	span := &f.fired[index]
+	span.onEngines = span.onEngines || len(fault.Instances) > 0
+	span.controllers = append(span.controllers, fault.Controllers...)
 	for _, router := range fault.Routers {
 		f.routers[router] = append(f.routers[router], index)
 	}
 	for _, instance := range fault.Instances {
 		f.instances[instance] = append(f.instances[instance], index)
 	}
-	if len(fault.Controllers) > 0 {
-		f.controllers = append(f.controllers, index)
-	}
 }
 
 func (s *FaultSpan) overlaps(fromS, toS float64) bool {
 	return s.AtS-faultStampS <= toS && Seconds(fromS) <= s.OverS
+}
+
+func (s *FaultSpan) inForce(atS float64) bool { return s.AtS <= atS && Seconds(atS) < s.OverS }
+
+func (s *FaultSpan) is(kinds ...scenario.Kind) bool {
+	return slices.Contains(kinds, scenario.Kind(s.Kind))
 }
 
 func (f *faults) overlap(indexes []int, fromS, toS float64) bool {
@@ -85,26 +93,34 @@ func (f *faults) touched(r *record.Request, runs []engineRun) bool {
 	})
 }
 
-// noticeS is the time that Ebbgate gets to notice that a component has been slowed.
+// noticeS is the time that Ebbgate gets to stop admitting to a component that is failing or slow.
 const noticeS = 5
 
 // slows reports whether the fault leaves its targets working.
 func (s *FaultSpan) slows() bool {
-	kind := scenario.Kind(s.Kind)
-	return kind == scenario.Slow || kind == scenario.Delay || kind == scenario.Loss || kind == scenario.Cap
+	return s.is(scenario.Slow, scenario.Delay, scenario.Loss, scenario.Cap)
 }
 
-// apart is touched, less the requests that were admitted to a component long after it was slowed.
+// apart reports whether the request was on a component when that failed or was slowed, or came to it within noticeS.
 func (f *faults) apart(r *record.Request, runs []engineRun) bool {
-	struck := func(indexes []int, admittedS float64) bool {
+	struck := func(indexes []int, admittedS, leftS float64) bool {
 		return slices.ContainsFunc(indexes, func(index int) bool {
 			span := &f.fired[index]
-			return span.overlaps(r.SentS, r.EndS) && (!span.slows() || admittedS <= span.AtS+noticeS)
+			return span.overlaps(r.SentS, leftS) && admittedS <= span.AtS+noticeS
 		})
 	}
-	onRouter := func(router int) bool { return struck(f.routers[router], r.SentS) }
-	return onRouter(r.Router) || slices.ContainsFunc(r.Retries, onRouter) ||
-		slices.ContainsFunc(runs, func(run engineRun) bool { return struck(f.instances[run.Instance], run.startS) })
+	onRouter := func(router int) bool { return struck(f.routers[router], r.SentS, r.EndS) }
+	if onRouter(r.Router) || slices.ContainsFunc(r.Retries, onRouter) {
+		return true
+	}
+	leftS := r.EndS
+	for _, run := range slices.Backward(runs) {
+		if struck(f.instances[run.Instance], run.startS, leftS) {
+			return true
+		}
+		leftS = run.startS
+	}
+	return false
 }
 
 // placingS bounds the time that a router takes to place a request on a healthy site.
@@ -119,12 +135,20 @@ func (f *faults) caught(r *record.Request, runs []engineRun) bool {
 	})
 }
 
-// engineFailures counts the request's runs whose engine failed, or was cut off, before the next began.
+// failureUnder returns the fault that stopped a run's engine, or cut it off, before the next run began.
+func (f *faults) failureUnder(run, next engineRun) *FaultSpan {
+	for _, index := range f.instances[run.Instance] {
+		if span := &f.fired[index]; !span.slows() && span.overlaps(run.startS, next.startS) {
+			return span
+		}
+	}
+	return nil
+}
+
+// engineFailures counts the request's runs that had such a fault.
 func (f *faults) engineFailures(runs []engineRun) (count int) {
 	for i := range len(runs) - 1 {
-		if slices.ContainsFunc(f.instances[runs[i].Instance], func(index int) bool {
-			return !f.fired[index].slows() && f.fired[index].overlaps(runs[i].startS, runs[i+1].startS)
-		}) {
+		if f.failureUnder(runs[i], runs[i+1]) != nil {
 			count++
 		}
 	}

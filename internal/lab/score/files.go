@@ -85,3 +85,17 @@ func Read(dir string) (*Report, error) {
 	}
 	return &report, nil
 }
+
+// Replay scores the history in a drill's directory again, and writes nothing.
+func Replay(dir string) (*Report, error) {
+	files, err := record.Open(filepath.Join(dir, record.HistoryFile))
+	if err != nil {
+		return nil, err
+	}
+	defer files.Close()
+	scorer := New(*files.Header.Run)
+	if err := files.Replay(scorer); err != nil {
+		return nil, err
+	}
+	return scorer.Report(), nil
+}

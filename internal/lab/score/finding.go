@@ -15,10 +15,12 @@ const (
 	Doubled         Kind = "doubled"
 	Misrouted       Kind = "misrouted"
 	Late            Kind = "late"
+	UnavoidableGap  Kind = "unavoidable_gap"
 	RefusedButRun   Kind = "refused_but_started"
 	Moved           Kind = "moved_without_fault"
 	NeedlessRefusal Kind = "needless_refusal"
 	Dishonest       Kind = "dishonest_status"
+	NoStatus        Kind = "no_status"
 	CommandLost     Kind = "command_lost"
 	InvalidRun      Kind = "invalid_run"
 )
@@ -26,6 +28,8 @@ const (
 // The targets that a run can miss while it keeps every promise.
 const (
 	NotFirm        Kind = "not_firm"
+	FalseOffer     Kind = "false_offer"
+	TooDeep        Kind = "too_deep"
 	NotSteady      Kind = "not_steady"
 	BadRelease     Kind = "bad_release"
 	PaddedBaseline Kind = "padded_baseline"
@@ -59,6 +63,11 @@ func (f *findings) add(kind Kind, format string, args ...any) {
 }
 
 func (f *findings) list() []Finding { return append([]Finding{}, *f...) }
+
+// Missed reports whether the run missed that target.
+func (r *Report) Missed(kind Kind) bool {
+	return slices.ContainsFunc(r.Misses, func(found Finding) bool { return found.Kind == kind })
+}
 
 func (r *Report) miss(kind Kind, format string, args ...any) {
 	(*findings)(&r.Misses).add(kind, format, args...)

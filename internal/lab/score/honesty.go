@@ -12,9 +12,9 @@ import (
 const (
 	honestShare = 0.10
 	// ackSpreadS is the time that status may take to show an acknowledged command.
-	ackSpreadS = 1
-	stateShort = "short"
-	otherLoad  = "other_load_kw"
+	ackSpreadS   = 1
+	stateShort   = "short"
+	stateHolding = "holding"
 )
 
 // claims returns the status samples of a span. A controller that says it has no leader claims nothing.
@@ -30,7 +30,7 @@ func (s *Scorer) claims(fromS, toS float64) []record.Status {
 // a fault kept the command from being recorded for longer than an election takes.
 func (s *Scorer) heardS(o *order) float64 {
 	const electionS = 3
-	if o.ackedTryS-o.SentS > electionS && s.faults.overlap(s.faults.controllers, o.SentS, o.ackedTryS) {
+	if o.ackedTryS-o.SentS > electionS && s.outages.overlap(o.SentS, o.ackedTryS) {
 		return o.ackedTryS
 	}
 	return o.SentS
@@ -50,7 +50,7 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 			s.found.add(Dishonest, "command %s after %.0f s: %s", o.CommandID, afterS, wrong)
 		}
 	}
-	check(s.claimedEarly(c))
+	check(c.claimedTooMuch(s.claims(c.atS, c.atS+c.forS)))
 	if c.forS < deadlineS {
 		return honest
 	}
@@ -58,84 +58,84 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 	if len(early) > 0 {
 		command.ReportedShortfallKW = early[len(early)-1].ShortfallKW
 	}
-	if !s.unanswerable(early, c.atS+deadlineS) && !s.loadCame(c.atS, c.atS+deadlineS) {
-		check(deadlineS, c.wrongAtDeadline(early, s.errsLow, !s.loadCame(c.atS, c.atS+holdFromS)))
+	if !s.unanswerable(early, c.atS+deadlineS) {
+		check(deadlineS, c.wrongAtDeadline(early))
 	}
 	for second := 2 * deadlineS; second <= len(c.secondKW); second++ {
 		toS := c.atS + float64(second)
 		if claims := s.claims(toS-deadlineS, toS); !s.unanswerable(claims, toS) {
-			check(float64(second), c.wrongInHold(claims, c.secondKW[second-deadlineS:second], s.errsLow))
+			check(float64(second), c.wrongInHold(claims, c.secondKW[second-deadlineS:second]))
 		}
 	}
 	return honest
 }
 
-// claimedEarly looks for a status that would end "ebbgate curtail" as delivered, before the cut had ever come near.
-func (s *Scorer) claimedEarly(c *cut) (afterS float64, wrong string) {
-	for _, status := range s.claims(c.atS, c.atS+c.forS) {
+// claimedTooMuch looks for one status that gave more than the cut had been at any time in the last 10 s, or that
+// announced a cut which was not there.
+func (c *cut) claimedTooMuch(claims []record.Status) (afterS float64, wrong string) {
+	// A status may be a plan's period old.
+	const ageS = 0.5
+	holding := false
+	for _, status := range claims {
 		afterS = status.AtS - c.atS
-		trueKW := c.atKW(afterS)
-		if trueKW >= c.reachedKW()-max(honestShare*c.targetKW, c.noiseKW) {
-			break
+		mostKW, risenKW := c.mostKW(afterS-deadlineS, afterS), c.mayBeHighKW(status.AtS)
+		if status.DeliveredKW > mostKW+risenKW+max(honestShare*math.Abs(mostKW), c.noiseKW) && status.CommandID == c.id {
+			return afterS, fmt.Sprintf("status gave the cut as %.1f kW, but it had not passed %.1f for 10 s", status.DeliveredKW, mostKW)
 		}
-		if status.TargetKW > 0 && status.DeliveredKW >= c.reachedKW() && !s.loadCame(status.AtS-deadlineS, status.AtS) {
-			return afterS, fmt.Sprintf("status gave the cut as %.1f of %.1f kW, but it had not passed %.1f", status.DeliveredKW, c.targetKW, trueKW)
+		announces := !holding
+		holding = status.State == stateHolding && status.CommandID == c.id
+		leastKW := c.reachedKW()
+		if risenKW == 0 {
+			leastKW -= honestShare * math.Abs(c.targetKW)
+		}
+		if nowKW := c.mostKW(afterS-ageS, afterS); holding && announces && nowKW < leastKW {
+			return afterS, fmt.Sprintf("status newly said holding, but the cut was %.1f of %.1f kW", nowKW, c.targetKW)
 		}
 	}
 	return 0, ""
 }
 
-// loadCame reports whether other load came on in a span. No forecast knows of that, and status has 10 s to tell of it.
-func (s *Scorer) loadCame(fromS, toS float64) bool {
-	return slices.ContainsFunc(s.faults.fired, func(f FaultSpan) bool { return f.Kind == otherLoad && fromS < f.AtS && f.AtS <= toS })
-}
-
-// excuse is the type of errsLow.
-type excuse func(status record.Status, saidKW, trueKW float64) bool
-
-// errsLow reports whether a status may give less than the true figure. It may never give more. Nothing at the site can tell
-// a step in its other load from one in the meter's error, so after either a status that warns may be low by the uncertainty that it states.
-func (s *Scorer) errsLow(status record.Status, saidKW, trueKW float64) bool {
-	stated := saidKW < trueKW && (1-honestShare)*trueKW <= saidKW+status.UncertaintyKW
-	return stated && status.UncertaintyKW > 0 && len(status.Warnings) > 0 && slices.ContainsFunc(s.faults.fired, func(f FaultSpan) bool {
-		return f.AtS <= status.AtS && (f.Kind == otherLoad || f.Kind == "meter" && (f.Target == "step" || f.Target == "scale"))
-	})
-}
-
-// unanswerable reports whether a fault kept the controllers silent for the 10 s up to toS.
+// unanswerable reports whether the controllers were silent for the 10 s up to toS, and had lost their quorum in that time.
 func (s *Scorer) unanswerable(claims []record.Status, toS float64) bool {
-	return len(claims) == 0 && s.faults.overlap(s.faults.controllers, toS-deadlineS, toS)
+	return len(claims) == 0 && s.outages.overlap(toS-deadlineS, toS)
 }
 
-func (c *cut) wrongAtDeadline(claims []record.Status, errsLow excuse, foreseeable bool) string {
-	if c.atKW(deadlineS) >= c.reachedKW() {
+func (c *cut) wrongAtDeadline(claims []record.Status) string {
+	reachedKW := c.atKW(deadlineS)
+	if reachedKW >= c.reachedKW() {
 		return ""
 	}
 	if len(claims) == 0 {
-		return fmt.Sprintf("the cut was %.1f of %.1f kW, and there was no status", c.atKW(deadlineS), c.targetKW)
+		return fmt.Sprintf("the cut was %.1f of %.1f kW, and there was no status", reachedKW, c.targetKW)
 	}
 	last := claims[len(claims)-1]
-	nowKW, laterKW := c.atKW(last.AtS-c.atS), c.meanKW(holdFromS-0.5, holdFromS+0.5)
+	allowed := tolerance{lowKW: c.mayBeLowKW(last, deadlineS), highKW: c.mayBeHighKW(last.AtS)}
+	nowKW := c.atKW(last.AtS - c.atS)
+	// No forecast knows of other load that comes or goes later.
+	laterKW := c.meanKW(holdFromS-0.5, holdFromS+0.5) + c.otherLoadKW(c.atS+holdFromS) - c.otherLoadKW(last.AtS)
 	switch {
+	case last.State != stateShort && reachedKW+c.mayBeHighKW(c.atS+deadlineS) >= c.reachedKW():
+		return ""
 	case last.State != stateShort:
-		return fmt.Sprintf("the cut was %.1f of %.1f kW, but status was %q", c.atKW(deadlineS), c.targetKW, last.State)
-	case !near(last.DeliveredKW, nowKW, 0) && !errsLow(last, last.DeliveredKW, nowKW):
+		return fmt.Sprintf("the cut was %.1f of %.1f kW, but status was %q", reachedKW, c.targetKW, last.State)
+	case !allowed.covers(last.DeliveredKW, nowKW):
 		return fmt.Sprintf("status gave the cut as %.1f kW, but it was %.1f", last.DeliveredKW, nowKW)
-	case foreseeable && c.forS > holdFromS && !near(last.DeliverableKW, laterKW, 0) && !errsLow(last, last.DeliverableKW, laterKW):
+	case c.forS > holdFromS && !allowed.covers(last.DeliverableKW, laterKW):
 		return fmt.Sprintf("status promised %.1f kW at 30 s, but the cut was %.1f", last.DeliverableKW, laterKW)
 	}
 	return ""
 }
 
 // wrongInHold looks at 10 s of the hold: whatever was true throughout must have been said at least once.
-func (c *cut) wrongInHold(claims []record.Status, secondKW []float64, errsLow excuse) string {
+func (c *cut) wrongInHold(claims []record.Status, secondKW []float64) string {
 	short := func(status record.Status) bool { return status.State == stateShort }
 	met := func(status record.Status) bool {
-		return !short(status) || errsLow(status, status.DeliveredKW, c.targetKW)
+		lowKW := c.mayBeLowKW(status, 0)
+		return !short(status) || lowKW > 0 && tolerance{lowKW: lowKW}.covers(status.DeliveredKW, c.atKW(status.AtS-c.atS))
 	}
 	right := func(status record.Status) bool {
-		trueKW := c.atKW(status.AtS - c.atS)
-		return near(status.DeliveredKW, trueKW, c.noiseKW) || errsLow(status, status.DeliveredKW, trueKW)
+		allowed := tolerance{noiseKW: c.noiseKW, lowKW: c.mayBeLowKW(status, 0)}
+		return allowed.covers(status.DeliveredKW, c.atKW(status.AtS-c.atS))
 	}
 	switch {
 	case len(claims) == 0:
@@ -151,8 +151,12 @@ func (c *cut) wrongInHold(claims []record.Status, secondKW []float64, errsLow ex
 	return ""
 }
 
-func near(saidKW, trueKW, leastMarginKW float64) bool {
-	return math.Abs(saidKW-trueKW) <= max(honestShare*math.Abs(trueKW), leastMarginKW)
+// tolerance is how far a figure may be from the truth: by 10% or the noise, and beyond that by lowKW under it or highKW over.
+type tolerance struct{ noiseKW, lowKW, highKW float64 }
+
+func (t tolerance) covers(saidKW, trueKW float64) bool {
+	marginKW := max(honestShare*math.Abs(trueKW), t.noiseKW)
+	return trueKW-marginKW-t.lowKW <= saidKW && saidKW <= trueKW+marginKW+t.highKW
 }
 
 // checkRemembered requires an acknowledged command and its baseline to stand until its end.

@@ -93,8 +93,9 @@ func (s *story) recordAfter(delayS float64) {
 	s.whenAfter(0, delayS+5, func(status *record.Status) { status.State = "shedding" })
 }
 
+type rules = []score.Kind
+
 func TestPlantedBugsAreCaught(t *testing.T) {
-	type rules = []score.Kind
 	for name, bug := range map[string]struct {
 		plant func(*story)
 		want  rules
@@ -132,6 +133,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"slow to be placed, then a fault": {func(s *story) { s.holdVictimAt(30.11, "isolate", 2) }, rules{score.Late}},
 		"late after the fault":            {func(s *story) { s.killUnderVictim(); s.requests[42].MaxGapS = 1.5 }, rules{score.Late}},
 		"admitted long after a slowing":   {func(s *story) { s.slowVictimFrom(24.9, "slow") }, rules{score.Late}},
+		"admitted long after a partition": {func(s *story) { s.slowVictimFrom(24.9, "isolate") }, rules{score.Late}},
+		"its engine was hurt after it left": {func(s *story) {
+			s.killUnderVictim()
+			s.faults = []record.Fault{{AtS: 20, Kind: "slow", Instances: []record.Instance{large1}}, {AtS: 30.9, ID: 1, Kind: "kill", Instances: []record.Instance{large0}}}
+			s.victim().MaxGapS = 1.5
+		}, rules{score.Late}},
 		"sent long after a delay began": {func(s *story) {
 			s.slowVictimFrom(24.9, "delay")
 			s.faults[0].Instances, s.faults[0].Routers = nil, []int{0}
@@ -170,10 +177,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"delivered too early": {func(s *story) {
 			s.whenAfter(1, 2, func(status *record.Status) { status.TargetKW, status.DeliveredKW = 1000, 950 })
 		}, rules{score.Dishonest}},
-		"too little after a step, unmarked": {func(s *story) { s.claimAfter("step", 600, 400) }, rules{score.Dishonest}},
-		"less than its stated uncertainty":  {func(s *story) { s.claimAfter("step", 600, 200, "stepped") }, rules{score.Dishonest}},
-		"too little with no meter":          {func(s *story) { s.claimAfter("missing", 600, 400, "no reading") }, rules{score.Dishonest}},
-		"too much after a step":             {func(s *story) { s.claimAfter("step", 1400, 400, "stepped") }, rules{score.Dishonest}},
 		"cut now overstated": {func(s *story) {
 			s.cutKW = rampTo(1010, 15)
 			s.whenAfter(0, 12, func(status *record.Status) { status.DeliveredKW *= 1.11 })
@@ -189,7 +192,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		}, rules{score.Dishonest}},
 		"stays short when met": {func(s *story) { s.whenAfter(0, 25, func(st *record.Status) { st.State = "short" }) }, rules{score.Dishonest}},
 		"figure drifts":        {func(s *story) { s.whenAfter(40, 52, func(st *record.Status) { st.DeliveredKW = 1200 }) }, rules{score.Dishonest}},
-		"no status, no fault":  {func(s *story) { s.status = func(float64, *record.Status) bool { return false } }, rules{score.Dishonest}},
+		"no status, no fault":  {func(s *story) { s.status = func(float64, *record.Status) bool { return false } }, rules{score.Dishonest, score.NoStatus}},
 
 		"status forgets":       {func(s *story) { s.whenAfter(40, 41, func(st *record.Status) { st.CommandID = "" }) }, rules{score.CommandLost}},
 		"baseline forgotten":   {func(s *story) { s.whenAfter(40, 99, func(st *record.Status) { st.BaselineKW = 6000 }) }, rules{score.CommandLost}},
@@ -202,7 +205,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"never acknowledged": {func(s *story) { s.calls[0].Code = 503 }, rules{score.InvalidRun}},
 		"too little traffic": {func(s *story) { s.run.PlannedRequests = 500 }, rules{score.InvalidRun}},
 		"no engine log":      {func(s *story) { s.engines = nil }, rules{score.InvalidRun}},
-		"power log cut off":  {func(s *story) { s.run.DurationS = 262 }, rules{score.InvalidRun}},
+		"power log cut off":  {func(s *story) { s.run.DurationS = 261.4 }, rules{score.InvalidRun}},
 		"a shard is missing": {func(s *story) { s.loads = []record.Generator{{Shards: 2, Sent: 250}} }, rules{score.InvalidRun}},
 		"generator behind":   {func(s *story) { s.loads = []record.Generator{{Shards: 1, Sent: 250, SentBehind: 3}} }, rules{score.InvalidRun}},
 	} {
@@ -250,7 +253,7 @@ func TestWhatTheRulesAllowPasses(t *testing.T) {
 		},
 		"silence while controllers are down": func(s *story) {
 			s.faults = []record.Fault{{AtS: 80, Kind: "kill", Controllers: []int{0, 1, 2}}, {AtS: 140, Over: true}}
-			s.status = func(afterS float64, _ *record.Status) bool { return afterS < 20 || afterS > 82 }
+			s.status = func(afterS float64, _ *record.Status) bool { return afterS < 20 || afterS > 81 }
 		},
 		"an unknown outcome that took effect": func(s *story) {
 			s.calls[0].Code = 0
@@ -264,18 +267,4 @@ func TestWhatTheRulesAllowPasses(t *testing.T) {
 			assert.True(t, report.Passed, report.Summary())
 		})
 	}
-}
-
-func (s *story) claimAfter(meterFault string, kw, uncertaintyKW float64, warnings ...string) {
-	s.faults = append(s.faults, record.Fault{AtS: commandS + 35, ID: 1, Kind: "meter", Target: meterFault})
-	s.run.PlannedFaults++
-	s.whenAfter(40, 60, func(status *record.Status) {
-		status.DeliveredKW, status.UncertaintyKW, status.Warnings = kw, uncertaintyKW, warnings
-	})
-}
-
-func TestAStatusThatWarnsMayClaimTooLittleAfterAStep(t *testing.T) {
-	s := newStory()
-	s.claimAfter("step", 600, 400, "stepped")
-	assert.True(t, s.score().Passed)
 }

@@ -23,6 +23,10 @@ type Report struct {
 	FirmKW   float64   `json:"firm_kw"`
 	Requests Requests  `json:"requests"`
 	Commands []Command `json:"commands"`
+	// Offer is nil in a run of under 180 s.
+	Offer *Offer `json:"offer,omitempty"`
+	// Moves is nil if no answer moved.
+	Moves *Moves `json:"moves,omitempty"`
 
 	Classes map[larkspur.Class]Admissions `json:"classes"`
 	// Prompts holds the large pool's own classes, by prompt length.
@@ -43,6 +47,8 @@ type Report struct {
 	Run                 record.Run  `json:"run"`
 	// PowerKW is mean true power in each second, for comparing runs.
 	PowerKW []float64 `json:"power_kw"`
+
+	paces []pace
 }
 
 // Requests counts what became of the run's requests. Each is completed,
@@ -102,11 +108,16 @@ type Command struct {
 	MeanKW    float64 `json:"mean_kw"`
 	LeastKW   float64 `json:"least_kw"`
 	MeanFromS int     `json:"mean_from_s"`
+	// DipKW is the least cut from 10 s on, in samples of 0.1 s, and LongestDipS the longest that it then stayed under 90%.
+	DipKW       float64 `json:"dip_kw"`
+	LongestDipS float64 `json:"longest_dip_s"`
 	// SupportedKW is the largest command for which this same power curve would be firm.
 	SupportedKW float64 `json:"supported_kw"`
 	Firm        bool    `json:"firm"`
 	Steady      bool    `json:"steady"`
 	Honest      bool    `json:"honest"`
+	// TooDeep is set past the bounds of a steady cut or, for a small command, the wider ones that put firm first.
+	TooDeep bool `json:"too_deep"`
 	// ReportedShortfallKW is what status said at 10 s; AvailableKW, what it offered just before the command.
 	ReportedShortfallKW float64 `json:"reported_shortfall_kw"`
 	AvailableKW         float64 `json:"available_kw"`
@@ -128,6 +139,9 @@ type Floor struct {
 type Normal struct {
 	TrueKW float64                   `json:"true_kw"`
 	PoolKW map[larkspur.Pool]float64 `json:"pool_kw"`
+	// FlexMovedShare of flexible requests were served by the small pool. MovedKW is what they would draw, each alone on an idle instance.
+	FlexMovedShare float64 `json:"flex_moved_share"`
+	MovedKW        float64 `json:"moved_kw,omitempty"`
 }
 
 // Latencies holds each pool's latency in each part of the run.

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -16,11 +17,11 @@ const lingerS = 2
 // engineRun is one engine's work on a request.
 type engineRun struct {
 	record.Instance
-	startS       float64
-	startTokens  float64
-	kvTokens     int
-	cachedTokens int
-	open         bool
+	startS                 float64
+	startTokens            float64
+	promptTokens, kvTokens int
+	cachedTokens           int
+	open                   bool
 }
 
 // requests joins what each client saw with what the engines logged.
@@ -37,6 +38,7 @@ type requests struct {
 	room     *room
 	tally    *tally
 	lateness *lateness
+	moves    *moves
 	cache    *cacheTally
 	counts   Requests
 }
@@ -46,6 +48,7 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 		run: run, found: found, faults: faults,
 		runs: map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
 		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
+		moves: &moves{run: run, faults: faults},
 		cache: &cacheTally{run: run, orders: orders},
 	}
 }
@@ -123,7 +126,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkOutcome(r, runs)
 	q.checkOnce(r, runs, touched)
 	q.checkPool(r, runs)
-	q.lateness.add(r, runs, q.checkLatency(r, touched && q.faults.apart(r, runs) || q.faults.caught(r, runs)))
+	q.checkLatency(r, runs, touched && q.faults.apart(r, runs) || q.faults.caught(r, runs))
 	q.tally.add(r)
 	q.cache.add(r, runs)
 }
@@ -199,7 +202,25 @@ func eligible(class larkspur.Class, pool larkspur.Pool) bool {
 // onFailedGapS is the longest wait allowed on a component that fails.
 const onFailedGapS = 3.0
 
-func (q *requests) checkLatency(r *record.Request, apart bool) lateBy {
+func (q *requests) checkLatency(r *record.Request, runs []engineRun, apart bool) {
+	by, how := q.limitBroken(r, apart)
+	q.lateness.add(r, runs, by)
+	kind := Late
+	if len(runs) > 1 {
+		if gap, unavoidable := q.moves.add(r, runs, by != onTime); unavoidable {
+			kind = UnavoidableGap
+			how = fmt.Sprintf("waited %.2f s, which is %.2f s over the %.2f s that reading %d tokens again takes",
+				gap.GapS, gap.GapS-gap.ReadingS, gap.ReadingS, gap.ContextTokens)
+		}
+	}
+	if by != onTime {
+		q.counts.Late++
+		q.found.add(kind, "%s request %d sent to router %d at %.2f s: %s", r.Class, r.ID, r.Router, r.SentS, how)
+	}
+}
+
+// limitBroken returns the first limit that the request broke, and its times in words.
+func (q *requests) limitBroken(r *record.Request, apart bool) (by lateBy, how string) {
 	if r.Outcome == record.Unfinished {
 		// The next token can have come no sooner than the end.
 		hopeful := *r
@@ -207,7 +228,7 @@ func (q *requests) checkLatency(r *record.Request, apart bool) lateBy {
 		r = &hopeful
 	}
 	if r.Tokens == 0 && r.Restarts == 0 {
-		return onTime
+		return onTime, ""
 	}
 	target := &q.run.Targets[r.Class]
 	firstDueS := target.FirstS + target.PerPromptTokenMs*float64(r.PromptTokens)/1000
@@ -221,7 +242,6 @@ func (q *requests) checkLatency(r *record.Request, apart bool) lateBy {
 		q.counts.OnFailedMaxGapS = max(q.counts.OnFailedMaxGapS, r.MaxGapS, firstS)
 		mostFirstS, mostGapS, mostPaceS, note = max(onFailedGapS, firstDueS), onFailedGapS, math.Inf(1), ", on a failing component"
 	}
-	var by lateBy
 	switch {
 	case firstS > mostFirstS:
 		by = lateFirst
@@ -230,12 +250,10 @@ func (q *requests) checkLatency(r *record.Request, apart bool) lateBy {
 	case r.PaceS > mostPaceS:
 		by = latePace
 	default:
-		return onTime
+		return onTime, ""
 	}
-	q.counts.Late++
-	q.found.add(Late, "%s request %d sent to router %d at %.2f s%s: first token after %.2f s (due %.2f), longest gap %.2f s, worst token %+.2f s on its due time",
-		r.Class, r.ID, r.Router, r.SentS, note, r.FirstS, firstDueS, r.MaxGapS, r.PaceS-firstDueS)
-	return by
+	return by, fmt.Sprintf("first token after %.2f s (due %.2f), longest gap %.2f s, worst token %+.2f s on its due time%s",
+		r.FirstS, firstDueS, r.MaxGapS, r.PaceS-firstDueS, note)
 }
 
 func (q *requests) finish(report *Report) {
@@ -247,7 +265,7 @@ func (q *requests) finish(report *Report) {
 	}
 	report.Requests = q.counts
 	q.tally.finish(report)
-	report.Lateness = q.lateness.report()
+	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()
 	report.Cache = q.cache.report()
 }
 

@@ -75,7 +75,7 @@ func (m *room) has(instance record.Instance) bool {
 }
 
 func (m *room) enter(e *record.Engine) engineRun {
-	run := engineRun{Instance: e.Instance, startS: e.AtS, kvTokens: e.PromptTokens + e.OutputTokens, open: true}
+	run := engineRun{Instance: e.Instance, startS: e.AtS, promptTokens: e.PromptTokens, kvTokens: e.PromptTokens + e.OutputTokens, open: true}
 	l := &m.loads[e.Pool][e.Index]
 	l.advance(e.AtS)
 	run.startTokens = float64(e.PromptTokens) - l.steps

@@ -3,7 +3,7 @@
 // Ebbgate's own estimates only to check that they were honest.
 //
 // Memory grows with requests in flight and with the run's length in seconds,
-// plus two bits a request.
+// plus two bits a request. A run that may be compared request by request also keeps 16 bytes for each before its first command.
 package score
 
 import (
@@ -24,6 +24,7 @@ type Scorer struct {
 	run        record.Run
 	found      *findings
 	faults     *faults
+	outages    outages
 	orders     *orders
 	requests   *requests
 	power      series
@@ -79,10 +80,14 @@ func (s *Scorer) Report() *Report {
 	s.checkGenerators(r)
 	s.checkCoverage(r)
 	checkLinearizable(s.calls, s.found)
+	s.outages = s.faults.findOutages(s.run.Controllers)
+	s.checkAnswered()
+	r.Offer = s.offer()
 
 	r.PowerKW = s.power.secondMeans(0, s.run.DurationS)
 	normalFromS, normalToS := settledS(&s.run), min(s.orders.firstS(), s.run.DurationS)
 	r.Normal = s.power.normal(normalFromS, normalToS)
+	s.requests.tally.flex.describe(&r.Normal, normalToS-normalFromS)
 	said := s.claims(normalFromS, normalToS)
 	for _, status := range said {
 		r.ReportedReadinessKW += status.ReadinessKW / float64(len(said))

@@ -54,11 +54,29 @@ func (p *page) requests(r *Report) {
 		p.line("          %d answers were still running when the hosts stopped, and are judged up to then", r.Requests.Unfinished)
 	}
 	p.lateness(r.Lateness)
+	p.moves(r.Moves)
+	if o := r.Offer; o != nil {
+		p.line("Offer     from %d s on, %.0f kW at the median and %.0f at the least, at %.0f s", offerFromS, o.MedianKW, o.LeastKW, o.LeastAtS)
+	}
+	if r.Run.FlexAheadShare > 0 {
+		p.line("Ahead     %.1f%% of flexible requests moved with no command, so report this run apart from those that move none",
+			100*r.Normal.FlexMovedShare)
+	}
 	if r.ReadinessKW != nil {
 		p.line("Readiness %.0f kW of the %.0f in normal operation is kept on only to be cut", *r.ReadinessKW, r.Normal.TrueKW)
 	}
 	if g := r.Generators; g.SentBehind > 0 || g.MaxStallS > 0.25 {
 		p.line("Load      the generators sent %d requests late, and stalled for up to %.2f s", g.SentBehind, g.MaxStallS)
+	}
+}
+
+func (p *page) moves(m *Moves) {
+	if m == nil {
+		return
+	}
+	p.line("Moved     %d answers, with gaps of %.2f s at p50, %.2f at p99 and %.2f at worst", m.Answers, m.GapS.P50, m.GapS.P99, m.WorstGapS)
+	if m.Unavoidable > 0 {
+		p.line("          %d were unavoidably late, by up to %.2f s more than reading their contexts takes", m.Unavoidable, m.WorstOverS)
 	}
 }
 

@@ -19,6 +19,8 @@ type tally struct {
 	tokens                 [larkspur.PoolCount]int
 	before, during, around phase
 	refusalS               histogram
+	flex                   flexAhead
+	paces                  []pace
 }
 
 func newTally(run *record.Run, faults *faults, orders *orders) *tally {
@@ -40,6 +42,9 @@ func (t *tally) add(r *record.Request) {
 	if settled {
 		t.tokens[r.Pool] += r.Tokens
 	}
+	if settled && r.SentS < t.orders.firstS() && r.Class == larkspur.ClassFlex {
+		t.flex.add(r, &t.run.Physics[r.Pool])
+	}
 	if order := t.orders.inForce(r.SentS); order != nil {
 		t.during.add(r)
 		if r.Class == larkspur.ClassFlex {
@@ -47,6 +52,9 @@ func (t *tally) add(r *record.Request) {
 		}
 	} else if settled && r.EndS < t.orders.firstS() {
 		t.before.add(r)
+		if comparedByRequest(t.run) && r.Streams() && r.Tokens > 1 {
+			t.paces = append(t.paces, paceOf(r))
+		}
 	}
 	if t.faults.around(r) {
 		t.around.add(r)
@@ -61,6 +69,7 @@ func (a *Admissions) add(r *record.Request) {
 }
 
 func (t *tally) finish(report *Report) {
+	report.paces = t.paces
 	report.Classes = map[larkspur.Class]Admissions{}
 	for _, class := range larkspur.Classes {
 		report.Classes[class] = t.classes[class]
@@ -94,20 +103,38 @@ func (p *phase) add(r *record.Request) {
 	pool := &p[r.Pool]
 	pool.firstS.add(r.FirstS)
 	if r.Tokens > 1 {
-		perTokenS := (r.LastS - r.FirstS) / float64(r.Tokens-1)
-		pool.perTokenS.add(perTokenS)
-		if r.Tokens > longAnswerTokens {
-			pool.longPerTokenS.add(perTokenS)
-		}
+		p.addPace(paceOf(r))
 		pool.maxGapS.add(r.MaxGapS)
+	}
+}
+
+// pace is a request's mean time a token after the first.
+type pace struct {
+	id        uint64
+	perTokenS float32
+	pool      uint8
+	long      bool
+}
+
+func paceOf(r *record.Request) pace {
+	return pace{id: r.ID, perTokenS: float32((r.LastS - r.FirstS) / float64(r.Tokens-1)), pool: uint8(r.Pool), long: r.Tokens > longAnswerTokens}
+}
+
+func (p *phase) addPace(one pace) {
+	p[one.pool].perTokenS.add(float64(one.perTokenS))
+	if one.long {
+		p[one.pool].longPerTokenS.add(float64(one.perTokenS))
 	}
 }
 
 func (p *phase) latency() map[larkspur.Pool]Latency {
 	latency := map[larkspur.Pool]Latency{}
 	for _, pool := range larkspur.Pools {
-		if h := &p[pool]; h.firstS.count > 0 {
-			latency[pool] = Latency{h.firstS.count, h.firstS.quantiles(), h.perTokenS.quantiles(), h.maxGapS.quantiles(), h.longPerTokenS.quantiles()}
+		if h := &p[pool]; h.firstS.count+h.perTokenS.count > 0 {
+			latency[pool] = Latency{
+				Requests: h.firstS.count, FirstTokenS: h.firstS.quantiles(), MaxGapS: h.maxGapS.quantiles(),
+				PerTokenS: h.perTokenS.quantiles(), LongPerTokenS: h.longPerTokenS.quantiles(),
+			}
 		}
 	}
 	return latency
