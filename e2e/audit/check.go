@@ -7,11 +7,11 @@ import (
 
 // Verdict is what Check found.
 type Verdict struct {
-	// Breaches are wrong however slow the machine was.
+	// Breaches are wrong however busy the machine was, unless it all but stopped.
 	Breaches []Breach
 	// Delays break a promise about time, or one that timeouts decide, by more than the audit's own stalls explain.
 	Delays []Breach
-	// Excused would be Delays, but for those stalls.
+	// Excused would be among those, but for those stalls.
 	Excused []Breach
 	// Counts says what the run reached, so that an empty run cannot pass for a clean one.
 	Counts map[string]int
@@ -53,16 +53,24 @@ func (c *checker) breach(rule, format string, args ...any) {
 
 // delay reports that something in the span was overS late, unless the audit was itself stalled for that long.
 func (c *checker) delay(span Span, overS float64, rule, format string, args ...any) {
+	c.unlessStalled(&c.Delays, span, overS, Breach{rule, fmt.Sprintf(format, args...)})
+}
+
+// wrong is delay for what no shortage of CPU should cause, and so fails a run on any machine.
+func (c *checker) wrong(span Span, overS float64, rule, format string, args ...any) {
+	c.unlessStalled(&c.Breaches, span, overS, Breach{rule, fmt.Sprintf(format, args...)})
+}
+
+func (c *checker) unlessStalled(into *[]Breach, span Span, overS float64, breach Breach) {
 	stalledS := 0.0
 	for _, stall := range c.Stalls {
 		stalledS += max(0, stall.overlapS(span))
 	}
-	breach := Breach{rule, fmt.Sprintf(format, args...) + fmt.Sprintf("; meanwhile the audit stalled for %.2f s%s", stalledS, c.worstWait(span))}
+	breach.Detail += fmt.Sprintf("; meanwhile the audit stalled for %.2f s%s", stalledS, c.worstWait(span))
 	if stalledS >= overS {
-		c.Excused = append(c.Excused, breach)
-	} else {
-		c.Delays = append(c.Delays, breach)
+		into = &c.Excused
 	}
+	*into = append(*into, breach)
 }
 
 // worstWait names the node that waited longest for a core. It is evidence for the reader, and excuses nothing.

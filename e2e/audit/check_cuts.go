@@ -84,7 +84,7 @@ func (c *checker) checkDeadline(cut cut) {
 	if nowKW >= 0.9*cut.order.CutKW || silenced || status.State == "short" && c.near(status.DeliveredKW, nowKW) && forecastHolds {
 		return
 	}
-	c.delay(Span{cut.FromS, dueS}, 1, "shortfall_hidden", "%s", line)
+	c.wrong(Span{cut.FromS, dueS}, 1, "shortfall_hidden", "%s", line)
 }
 
 // checkHold looks for ten seconds in which every status was wrong.
@@ -97,13 +97,13 @@ func (c *checker) checkHold(cut cut) {
 		status, trueKW := call.Status, c.trueCutKW(cut, call.ToS)
 		hidden := trueKW < 0.9*cut.order.CutKW && status.State != "short"
 		invented := trueKW > cut.order.CutKW+c.noiseKW() && status.State == "short"
-		silenced := !call.succeeded() && len(c.faultsIn(Span{rightS, call.ToS}, Controller)) > 0
+		silenced := !call.succeeded() && len(c.faultsIn(Span{rightS, call.ToS}, Controller)) > 1 // one leaves a quorum
 		switch {
 		case silenced:
 		case call.succeeded() && !hidden && !invented && c.near(status.DeliveredKW, trueKW):
 			rightS = call.FromS
 		case call.FromS > rightS+deadlineS:
-			c.delay(Span{rightS, call.FromS}, 1, "status_wrong", "from %.1f s to %.1f s, when status was %q with %.1f kW and the true cut %.1f of %.1f",
+			c.wrong(Span{rightS, call.FromS}, 1, "status_wrong", "from %.1f s to %.1f s, when status was %q with %.1f kW and the true cut %.1f of %.1f",
 				rightS, call.FromS, status.State, status.DeliveredKW, trueKW, cut.order.CutKW)
 			return
 		}

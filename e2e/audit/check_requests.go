@@ -13,6 +13,8 @@ const (
 	longestGapInFaultS = 3
 	// unreadS is how long an engine goes on with an answer that nobody reads, less a margin.
 	unreadS = 2.8
+	// noticeS is how long new requests may go on being sent to a node that is failing or slow.
+	noticeS = 5
 	// dyingS is how long a killed process may take to go.
 	dyingS = 0.05
 )
@@ -41,11 +43,10 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 		// A client without a key cannot leave a paused router.
 		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.silent() })
 		if answer.Outcome == Completed && !stuck && !answer.StartedOver && !request.stayedAway() && !slices.ContainsFunc(faults, isOutage) {
-			// A graceful restart is no reason to be late.
-			c.checkTimes(name, request, answer, starts, slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind != restart }))
+			c.checkTimes(name, request, answer, starts, slices.ContainsFunc(faults, answer.mayBeHeldUpBy))
 		}
 	}
-	c.checkWork(request, starts, slices.ContainsFunc(faults, func(fault Fault) bool { return c.mayRerun(fault, starts) }))
+	c.checkWork(request, starts, c.rerunsAllowed(request, faults, starts))
 }
 
 func (q *Request) String() string {
@@ -63,14 +64,35 @@ func (q *Request) kind() string {
 	return kind
 }
 
-// mayRerun reports whether the fault is a reason to run an answer again. A router's death is not, since a keyed client is back
-// at once, and nor is a fault on a machine that never had the answer. A killed engine's log may not show that it had.
-func (c *checker) mayRerun(fault Fault, starts []Start) bool {
-	if fault.Role == Router || fault.Kind == starve {
-		return fault.silent()
+// mayBeHeldUpBy reports whether a fault under the answer is a reason to be late. A graceful restart is not.
+func (a *Answer) mayBeHeldUpBy(fault Fault) bool { return fault.Kind != restart && a.FromS <= fault.FromS+noticeS }
+
+// rerunsAllowed counts the reasons to run an answer again: each start on a machine that then failed, and each router that fell
+// silent. A router's death is no reason, since a keyed client is back at once, and nor is a shortage of CPU.
+func (c *checker) rerunsAllowed(request *Request, faults []Fault, starts []Start) (count int) {
+	for _, fault := range faults {
+		if fault.Role == Router && fault.silent() || fault.Role != Router && len(starts) == 0 && fault.Kind != starve {
+			count++
+		}
 	}
-	return len(c.Starts) == 0 || fault.Role == Sim && (fault.Kind == kill || fault.Kind == outage) ||
-		slices.ContainsFunc(starts, func(start Start) bool { return start.Machine == fault.Index })
+	for _, start := range starts {
+		if slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind != starve && f.under(start) }) {
+			count++
+		}
+	}
+	// A killed engine may not have logged the first run. That explains no second start in the logs.
+	unlogged := func(f Fault) bool { return f.Kind == kill || f.Kind == outage }
+	if len(starts) == 1 && slices.ContainsFunc(c.faultsIn(Span{request.Answers[0].FromS, starts[0].AtS}, Sim), unlogged) {
+		count++
+	}
+	return count
+}
+
+// under reports whether the fault was on the machine of a run that began before it was over.
+func (f Fault) under(start Start) bool {
+	// A paused engine logs what it was sent only once it runs again.
+	const wakingS = 0.5
+	return f.Role != Router && f.Index == start.Machine && start.AtS <= f.ToS+wakingS
 }
 
 func isOutage(fault Fault) bool { return fault.Kind == outage }
@@ -85,7 +107,7 @@ func (faults faultNames) Format(state fmt.State, _ rune) {
 	}
 }
 
-// faultsUnder returns the faults that may have touched a request. It clears a machine only if the engines' logs place it elsewhere.
+// faultsUnder returns the faults on the routers and machines that had the request. If no engine logged it, that may be any machine.
 func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
 	span := request.Answers[0].Span
 	var tries []Try
@@ -96,9 +118,7 @@ func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
 		if fault.Role == Router {
 			return !slices.ContainsFunc(tries, func(try Try) bool { return try.Router == fault.Index })
 		}
-		return len(starts) > 0 && !slices.ContainsFunc(starts, func(start Start) bool {
-			return start.Machine == fault.Index || start.AtS >= fault.FromS
-		})
+		return len(starts) > 0 && !slices.ContainsFunc(starts, fault.under)
 	})
 }
 
@@ -152,9 +172,25 @@ func (a *Answer) lastRefusedS(starts []Start) float64 {
 	return refusedS
 }
 
+// placingAllowedS is how long the request waited for its first logged start, if a machine had just failed then.
+// It may have been offered to that one first, which leaves nothing in any log.
+func (c *checker) placingAllowedS(answer *Answer, starts []Start) float64 {
+	if len(starts) == 0 {
+		return 0
+	}
+	first := slices.MinFunc(starts, func(a, b Start) int { return cmp.Compare(a.AtS, b.AtS) })
+	if !slices.ContainsFunc(c.faultsIn(Span{answer.FromS, first.AtS}, Gate, Sim), answer.mayBeHeldUpBy) {
+		return 0
+	}
+	return first.AtS - answer.FromS
+}
+
 func (c *checker) checkTimes(name string, request *Request, answer *Answer, starts []Start, touched bool) {
 	target := targets[request.Class]
 	firstS := target.firstS + target.perPromptTokenS*float64(request.PromptTokens+request.Images*imageTokens)
+	if waitS := c.placingAllowedS(answer, starts); waitS > 0 {
+		firstS = max(firstS, min(waitS+firstS, longestGapInFaultS))
+	}
 	if !request.Stream || request.CallTokens > 0 {
 		// Only the end can be seen. A fault may make all that is held run again, so it has no deadline.
 		if overS := answer.ToS - answer.FromS - firstS - target.perTokenS*float64(request.tokens()); overS > 0 && !touched {
@@ -197,7 +233,7 @@ func (c *checker) checkTimes(name string, request *Request, answer *Answer, star
 }
 
 // checkWork compares what engines started with what clients were told.
-func (c *checker) checkWork(request *Request, starts []Start, touched bool) {
+func (c *checker) checkWork(request *Request, starts []Start, rerunsAllowed int) {
 	name := fmt.Sprintf("%s, hops %v, away %.1f s, started %v", request, request.HopAfter, request.AwayS, starts)
 	c.Counts["engine starts"] += len(starts)
 	if len(starts) > 0 && !slices.ContainsFunc(request.Answers, func(a *Answer) bool { return a.Outcome != Refused }) {
@@ -211,17 +247,17 @@ func (c *checker) checkWork(request *Request, starts []Start, touched bool) {
 	restarts := first.Restarts + last.Restarts
 	c.Counts["reasoning started again"] += min(restarts, 1)
 	switch {
-	case touched && len(starts) > 1:
+	case rerunsAllowed > 0 && len(starts) <= 1:
+	case len(starts) > 1 && len(starts) <= 1+rerunsAllowed:
 		c.Counts["moved by a fault"]++
-	case touched:
-	case differ:
-		c.delay(first.Span, stallThatMovesS, "two_answers", "%s: %v and %v", name, first.IDs, last.IDs)
+	case differ && rerunsAllowed == 0:
+		c.breach("two_answers", "%s: %v and %v", name, first.IDs, last.IDs)
 	case restarts > 0 && len(c.Starts) > 0 && len(starts) < 2:
 		c.breach("needless_restart", "%s", name)
 	case len(starts) > 1 && request.stayedAway() && request.AwayS > unreadS:
 		c.Counts["continued after an absence"]++
 	case len(starts) > 1:
-		c.delay(first.Span, stallThatMovesS, "ran_twice", "%s", name)
+		c.wrong(first.Span, stallThatMovesS, "ran_twice", "%s", name)
 	}
 }
 

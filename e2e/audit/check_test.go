@@ -184,6 +184,32 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		{"run twice while another machine restarts", "ran_twice", func(h *History, _ *Request, _ *Answer) {
 			h.Faults, h.Starts = []Fault{{Span{1, 2}, restart, Gate, 1}}, append(h.Starts, h.Starts[0])
 		}},
+		{"run twice while another machine's engine dies", "ran_twice", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = []Fault{{Span{0.5, 2}, kill, Sim, 1}}, append(h.Starts, h.Starts[0])
+		}},
+		{"moved off a dead machine", "", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = []Fault{{Span{1.12, 2}, kill, Sim, 0}}, append(h.Starts, Start{1.13, 1, 1, "large"})
+		}},
+		{"moved, and then run once more", "ran_twice", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = []Fault{{Span{1.12, 2}, kill, Sim, 0}}, append(h.Starts, Start{1.13, 1, 1, "large"}, Start{1.14, 1, 2, "large"})
+		}},
+		{"twins differ while the audit stalls", "two_answers", func(h *History, q *Request, a *Answer) {
+			twin := *a
+			twin.IDs, h.Stalls = []string{"b"}, []Span{{1, 2}}
+			q.Answers = append(q.Answers, &twin)
+		}},
+		{"slow tokens while another machine is down", "gap", func(h *History, _ *Request, a *Answer) {
+			h.Faults = []Fault{{Span{0.5, 9}, kill, Gate, 1}}
+			a.Chunks[1].AtS, a.Chunks[2].AtS, a.ToS = 3.9, 6.7, 6.7
+		}},
+		{"offered to a paused machine first", "", func(h *History, _ *Request, a *Answer) {
+			h.Faults, h.Starts[0].AtS = []Fault{{Span{0.5, 9}, pause, Sim, 1}}, 2.6
+			a.Chunks, a.ToS = []Chunk{{2.7, 0}, {2.75, 1}, {2.8, 2}}, 2.8
+		}},
+		{"offered to one that paused long ago", "late", func(h *History, _ *Request, a *Answer) {
+			h.Faults, h.Starts[0].AtS = []Fault{{Span{-4.5, 9}, pause, Sim, 1}}, 2.6
+			a.Chunks, a.ToS = []Chunk{{2.7, 0}, {2.75, 1}, {2.8, 2}}, 2.8
+		}},
 		{"twins differ", "two_answers", func(_ *History, q *Request, a *Answer) {
 			twin := *a
 			twin.IDs = []string{"b"}
@@ -289,6 +315,9 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 			var rules []string
 			for _, breach := range slices.Concat(verdict.Breaches, verdict.Delays) {
 				rules = append(rules, breach.Rule)
+			}
+			for _, delay := range verdict.Delays { // which CI only logs
+				assert.NotContains(t, []string{"ran_twice", "two_answers", "status_wrong", "shortfall_hidden"}, delay.Rule)
 			}
 			slices.Sort(rules)
 			assert.Equal(t, bug.rules, strings.Join(slices.Compact(rules), " "), "%v", verdict)
