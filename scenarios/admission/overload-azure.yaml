@@ -4,5 +4,5 @@ duration_s: 90
 traffic:
   rate: 21000
   classes: {large: 0.95, small: 0.05, flex: 0}
-  lengths: ../data/azure-conversation.csv
+  lengths: ../data/azure-quantiles.csv
   router_skew: 0.6

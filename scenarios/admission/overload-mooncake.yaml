@@ -4,5 +4,5 @@ duration_s: 120
 traffic:
   rate: 2400
   classes: {large: 0.95, small: 0.05, flex: 0}
-  lengths: ../data/mooncake-conversation.csv
+  lengths: ../data/mooncake-quantiles.csv
   router_skew: 0.6

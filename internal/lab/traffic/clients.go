@@ -39,8 +39,6 @@ const (
 	textSpread         = 0.15
 )
 
-// quantileLevels are the levels at which the table gives lengths.
-var quantileLevels = []float64{0, .02, .05, .1, .2, .3, .4, .5, .6, .7, .8, .85, .9, .93, .95, .97, .98, .99, .995, .999, 1}
 
 // client is one row of the table.
 type client struct {
@@ -218,14 +216,8 @@ func (m *senders) request(c *client, atS float64) Arrival {
 	return a
 }
 
-// length interpolates the logarithm between quantiles.
 func (c *client) length(quantiles []float64, longest int) int {
-	level := c.random.Float64()
-	above, _ := slices.BinarySearch(quantileLevels, level)
-	above = max(above, 1)
-	along := (level - quantileLevels[above-1]) / (quantileLevels[above] - quantileLevels[above-1])
-	low, high := quantiles[above-1], quantiles[above]
-	return min(longest, int(math.Round(low*math.Pow(high/low, along))))
+	return min(longest, tokensAt(quantiles, c.random.Float64()))
 }
 
 func readClients(path string) ([]*client, error) {
@@ -263,14 +255,3 @@ func readClient(rows *table) *client {
 	return c
 }
 
-func readQuantiles(rows *table, column int) (quantiles []float64) {
-	good := true
-	for field := range strings.FieldsSeq(rows.text(column)) {
-		tokens, err := strconv.Atoi(field)
-		quantiles, good = append(quantiles, float64(tokens)), good && err == nil && tokens >= 1
-	}
-	if !good || len(quantiles) != len(quantileLevels) || !slices.IsSorted(quantiles) {
-		rows.fail(column, fmt.Sprintf("%d token counts, 1 or more, in rising order", len(quantileLevels)))
-	}
-	return quantiles
-}

@@ -45,7 +45,7 @@ type generator struct {
 type mix struct {
 	scenario.Mix
 	fromS float64
-	rows  []lengthRow
+	rows  lengths
 }
 
 func newGenerator(s *scenario.Scenario) (*generator, error) {
@@ -159,7 +159,7 @@ func classAt(c *scenario.Classes, draw float64) larkspur.Class {
 
 func (m *mix) lengths(random *rand.Rand, outputFactor float64) (prompt, output int) {
 	if m.rows != nil {
-		row := m.rows[random.IntN(len(m.rows))]
+		row := m.rows.draw(random)
 		prompt, output = row.Prompt, max(1, int(math.Round(float64(row.Output)*outputFactor)))
 	}
 	if m.PromptTokens != nil {

@@ -3,6 +3,7 @@ package traffic
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -10,8 +11,30 @@ import (
 // lengthRow is one recorded request.
 type lengthRow struct{ Prompt, Output int }
 
+// lengths is what a lengths file holds. All its rows are equally likely.
+type lengths interface {
+	draw(random *rand.Rand) lengthRow
+}
+
+type lengthRows []lengthRow
+
+func (rows lengthRows) draw(random *rand.Rand) lengthRow { return rows[random.IntN(len(rows))] }
+
+// lengthBands stand each for many requests, by the quantiles of their prompts and answers.
+type lengthBands []lengthBand
+
+type lengthBand struct{ prompts, outputs []float64 }
+
+func (bands lengthBands) draw(random *rand.Rand) lengthRow {
+	band := bands[random.IntN(len(bands))]
+	return lengthRow{tokensAt(band.prompts, random.Float64()), tokensAt(band.outputs, random.Float64())}
+}
+
+// lengthColumns are two pairs, of which a file has one.
+var lengthColumns = []string{"prompt_tokens", "output_tokens", "prompt_quantiles", "output_quantiles"}
+
 // readLengths reads a .jsonl file in Mooncake's format, or else a CSV file.
-func readLengths(path string) ([]lengthRow, error) {
+func readLengths(path string) (lengths, error) {
 	file, err := scenario.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("lengths: %w", err)
@@ -28,22 +51,37 @@ func readLengths(path string) ([]lengthRow, error) {
 	return rows, nil
 }
 
-func readLengthsCSV(raw io.Reader) ([]lengthRow, error) {
-	table, err := newTable(raw, []string{"prompt_tokens", "output_tokens"}, azureHeadings)
-	if err == nil {
-		err = table.require()
-	}
+func readLengthsCSV(raw io.Reader) (lengths, error) {
+	table, err := newTable(raw, lengthColumns, azureHeadings)
 	if err != nil {
 		return nil, err
 	}
-	var rows []lengthRow
+	if table.hasHeading(lengthColumns[2]) {
+		return readBands(table)
+	}
+	if err := table.require(0, 1); err != nil {
+		return nil, err
+	}
+	var rows lengthRows
 	for table.next() {
 		rows = append(rows, lengthRow{max(1, table.whole(0, 0, scenario.MaxTokens)), table.whole(1, 0, scenario.MaxTokens)})
 	}
 	return rows, table.err
 }
 
-func readLengthsJSON(raw io.Reader) (rows []lengthRow, err error) {
+func readBands(table *table) (lengths, error) {
+	if err := table.require(2, 3); err != nil {
+		return nil, err
+	}
+	var bands lengthBands
+	for table.next() {
+		bands = append(bands, lengthBand{readQuantiles(table, 2), readQuantiles(table, 3)})
+	}
+	return bands, table.err
+}
+
+func readLengthsJSON(raw io.Reader) (lengths, error) {
+	var rows lengthRows
 	file := newMooncakeFile(raw)
 	for r, ok := file.next(); ok; r, ok = file.next() {
 		rows = append(rows, lengthRow{r.Prompt, *r.Output})

@@ -138,6 +138,31 @@ func TestLengthsComeFromAzureAndMooncakeFiles(t *testing.T) {
 	}
 }
 
+func TestQuantilesKeepTheLinkBetweenPromptsAndAnswers(t *testing.T) {
+	var rows, table strings.Builder
+	for i := range 200 {
+		fmt.Fprintf(&rows, "%d,%d\n%d,%d\n", 100+i, 900+i, 5000+i, 10+i%5)
+	}
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(path, []byte(rows.String()), 0o600))
+	require.NoError(t, traffic.WriteQuantiles(&table, path, 2))
+
+	arrivals, long := drain(t, load(t, site+mix+"  lengths: q.csv\n", "q.csv", table.String())), 0
+	for _, a := range arrivals {
+		if a.PromptTokens < 5000 {
+			require.InDelta(t, 200, a.PromptTokens, 100)
+			require.InDelta(t, 1000, a.OutputTokens, 100)
+			continue
+		}
+		long++
+		require.InDelta(t, 12, a.OutputTokens, 2)
+	}
+	assert.InEpsilon(t, len(arrivals)/2, long, 0.1)
+
+	_, err := traffic.Open(load(t, site+mix+"  lengths: q.csv\n", "q.csv", "prompt_quantiles,output_quantiles\n3 2 1,1 2 3\n"))
+	assert.ErrorContains(t, err, "line 2: prompt_quantiles")
+}
+
 const header = "at_s,class,prompt_tokens,output_tokens,max_tokens,session,router\n"
 
 func loadTrace(t *testing.T, text string) *scenario.Scenario {
