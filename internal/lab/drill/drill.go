@@ -77,6 +77,9 @@ func (d *drill) sleepUntil(ctx context.Context, atS float64) bool {
 func Run(ctx context.Context, options Options) (*score.Report, error) {
 	s := options.Scenario
 	options.Placement = cmp.Or(options.Placement, config.Default().Placement)
+	if err := checkInjectable(s); err != nil {
+		return nil, err
+	}
 	run, err := record.Describe(s)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,16 @@ func newInjector(d *drill) *injector {
 	return in
 }
 
+// checkInjectable refuses the faults that a drill on one machine has no way to cause.
+func checkInjectable(s *scenario.Scenario) error {
+	for _, event := range s.Events {
+		if event.Kind() == scenario.SlowDisk {
+			return fmt.Errorf("the %s at %g s cannot be injected into real processes: use --virtual", event.Kind(), event.AtS)
+		}
+	}
+	return nil
+}
+
 // hostOf is nil for a node that runs elsewhere.
 func (in *injector) hostOf(node scenario.Node) *host { return in.hosts[machineOf(in.Fleet, node)] }
 

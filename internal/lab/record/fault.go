@@ -30,7 +30,7 @@ type Fault struct {
 }
 
 // DescribeFault returns the record of a scenario's event i, less its time, given the nodes that it strikes and the
-// controller that leads. A graceful stop and a wrong clock excuse no request.
+// controller that leads. A graceful stop excuses no request, and a wrong clock or a slow disk excuses nothing.
 func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader int) Fault {
 	event := &s.Events[i]
 	kind := event.Kind()
@@ -38,7 +38,7 @@ func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader i
 		ID: i + 1, Kind: string(kind), Target: strings.Join(event.Targets(), ", ") + event.Meter,
 		SizeKW: event.ByKW + event.OtherLoadKW, Factor: event.Factor,
 	}
-	if kind == scenario.Skew {
+	if kind == scenario.Skew || kind == scenario.SlowDisk {
 		return fault
 	}
 	var peers []scenario.Node

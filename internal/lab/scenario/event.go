@@ -28,6 +28,7 @@ const (
 	Cap           Kind = "cap"
 	Skew          Kind = "skew"
 	Slow          Kind = "slow"
+	SlowDisk      Kind = "slow_disk"
 	Meter         Kind = "meter"
 	OtherLoad     Kind = "other_load_kw"
 	ChangeTraffic Kind = "traffic"
@@ -84,6 +85,8 @@ type Event struct {
 	// Slow multiplies the step time of the targets' engines by Factor.
 	Slow   Targets `yaml:"slow,omitempty"`
 	Factor float64 `yaml:"factor,omitempty"`
+	// SlowDisk makes each durable write of the target controllers take DelayMs.
+	SlowDisk Targets `yaml:"slow_disk,omitempty"`
 	// Meter is a facility.MeterFault, of the size that Factor or ByKW gives.
 	Meter string  `yaml:"meter,omitempty"`
 	ByKW  float64 `yaml:"by_kw,omitempty"`
@@ -118,6 +121,7 @@ func (e *Event) actions() []action {
 	all := []action{
 		{Kill, e.Kill}, {Stop, e.Stop}, {Pause, e.Pause}, {Wipe, e.Wipe}, {Restore, e.Restore},
 		{Isolate, e.Isolate}, {Delay, e.Delay}, {Loss, e.Loss}, {Cap, e.Cap}, {Skew, e.Skew}, {Slow, e.Slow},
+		{SlowDisk, e.SlowDisk},
 	}
 	all = slices.DeleteFunc(all, func(a action) bool { return len(a.targets) == 0 })
 	add := func(kind Kind, present bool) {
@@ -162,7 +166,7 @@ func (e *Event) validate(s *Scenario) error {
 	switch {
 	case len(actions) == 0:
 		return errors.New("does nothing: give one of curtail, release, kill, stop, pause, wipe, restore, " +
-			"isolate, delay, loss, cap, skew, slow, meter, other_load_kw, traffic, surge, burst")
+			"isolate, delay, loss, cap, skew, slow, slow_disk, meter, other_load_kw, traffic, surge, burst")
 	case len(actions) > 1:
 		return fmt.Errorf("has both %s and %s: write one event for each", actions[0].kind, actions[1].kind)
 	}
@@ -185,7 +189,7 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		{"disk_from_s", e.DiskFromS != 0, kind == Restore},
 		{"from", e.From != nil, kind == Isolate || kind == Delay || kind == Loss},
 		{"one_way", e.OneWay != "", kind == Isolate},
-		{"delay_ms", e.DelayMs != 0, kind == Delay},
+		{"delay_ms", e.DelayMs != 0, kind == Delay || kind == SlowDisk},
 		{"percent", e.Percent != 0, kind == Loss},
 		{"packets_s", e.PacketsS != 0, kind == Cap},
 		{"by_s", e.ByS != 0, kind == Skew},
@@ -211,7 +215,7 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 		return within("disk_from_s", e.DiskFromS, 0, e.AtS)
 	case Isolate:
 		return oneOf("one_way", cmp.Or(e.OneWay, "in"), "in", "out")
-	case Delay:
+	case Delay, SlowDisk:
 		return within("delay_ms", e.DelayMs, 0.001, 60_000)
 	case Loss:
 		return within("percent", e.Percent, 0.001, 99)

@@ -14,7 +14,7 @@ import (
 // The seed first picks which kinds take part, so that schedules differ in character.
 func (s *Scenario) WithRandomFaults(seed uint64, count int, fromS, toS float64) (*Scenario, error) {
 	random := rand.New(rand.NewPCG(seed, 0xfa017))
-	kinds := []Kind{Kill, Kill, Stop, Pause, Wipe, Restore, Isolate, Isolate, Delay, Loss, Skew, Slow, Meter}
+	kinds := []Kind{Kill, Kill, Stop, Pause, Wipe, Restore, Isolate, Isolate, Isolate, Delay, Loss, Skew, Slow, Meter}
 	random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:2+random.IntN(len(kinds)-1)]
 
@@ -51,7 +51,7 @@ func (d faultDice) one(role Role) string {
 }
 
 func (d faultDice) nodes() Targets {
-	return Targets{pick(d.random, d.one(Router), "router/25%", d.one(Machine), "machine/5%",
+	return Targets{pick(d.random, d.one(Router), "router/25%", d.one(Machine), "machine/5%", d.one(rack),
 		"controller/leader", d.one(Controller), "controllers")}
 }
 
@@ -61,6 +61,25 @@ func (d faultDice) engines() Targets {
 		role = Machine
 	}
 	return Targets{d.one(role)}
+}
+
+// partition draws two sides. A whole role may lose the controllers, but only part of one loses the other end of the
+// request path: with no router in reach of any machine, nothing could be served.
+func (d faultDice) partition() (struck, from Targets) {
+	routers := pick(d.random, d.one(Router), "router/25%")
+	machines := pick(d.random, d.one(Machine), "machine/5%", d.one(rack))
+	controllers := pick(d.random, "controllers", "controllers", "controller/leader", d.one(Controller))
+	sides := pick(d.random, [][2]Targets{
+		{d.nodes(), {"all"}},
+		{pick(d.random, Targets{"router/10%", "machine/10%"}, Targets{routers, d.one(rack)}), {pick(d.random, "all", "controllers")}},
+		{{pick(d.random, "routers", routers)}, {controllers}},
+		{{pick(d.random, "machines", machines)}, {controllers}},
+		{{"routers", "machines"}, {controllers}},
+		{{routers}, {pick(d.random, "machines", machines)}},
+		{{machines}, {"routers"}},
+		{{pick(d.random, "controller/leader", "controller/follower")}, {pick(d.random, "controllers", d.one(Controller))}},
+	}...)
+	return sides[0], sides[1]
 }
 
 func (d faultDice) fault(kind Kind, atS float64) Event {
@@ -77,10 +96,8 @@ func (d faultDice) fault(kind Kind, atS float64) Event {
 	case Restore:
 		e.Restore, e.DiskFromS = Targets{pick(d.random, "controller/leader", "controller/follower")}, min(atS, d.between(0, atS))
 	case Isolate:
-		e.Isolate, e.OneWay = pick(d.random, d.nodes(), Targets{"router/10%", "machine/10%"}), pick(d.random, "", "", "in", "out")
-		if e.Isolate[0] != "controllers" {
-			e.From = Targets{pick(d.random, "controllers", "all")}
-		}
+		e.Isolate, e.From = d.partition()
+		e.OneWay = pick(d.random, "", "", "in", "out")
 	case Delay:
 		e.Delay, e.DelayMs = d.nodes(), d.between(5, 100)
 	case Loss:

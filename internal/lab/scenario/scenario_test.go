@@ -167,3 +167,29 @@ func TestRandomFaultsCoverEveryKindAndSurviveAFile(t *testing.T) {
 	assert.Len(t, kinds, 12)
 	assert.Empty(t, s.Events)
 }
+
+func TestSchedulesPartEveryPairOfRolesEachWay(t *testing.T) {
+	s := read(t, withEvents("at_s: 50, curtail: {cut_kw: 1, for_s: 60}"))
+	links, seen := map[[2]scenario.Role]bool{}, map[string]bool{}
+	for seed := range uint64(400) {
+		faulty, err := s.Schedule(seed + 1)
+		require.NoError(t, err)
+		for i, e := range faulty.Events {
+			seen[string(e.Kind())] = true
+			seen["a rack"] = seen["a rack"] || len(e.Kill) > 0 && strings.HasPrefix(e.Kill[0], "rack/")
+			seen["a leader's early end"] = seen["a leader's early end"] || len(e.Kill) > 0 && e.AtS < 10
+			nodes, peers := faulty.Nodes(i, 0), faulty.Peers(i, 0)
+			if e.Kind() != scenario.Isolate || e.OneWay == "" || len(peers) == 0 || peers[0].Role != peers[len(peers)-1].Role {
+				continue
+			}
+			if e.OneWay == "in" {
+				nodes, peers = peers, nodes
+			}
+			links[[2]scenario.Role{nodes[0].Role, peers[0].Role}] = true
+		}
+	}
+	assert.Len(t, links, 7, "six between roles, and one among the controllers")
+	for _, want := range []string{"a rack", "a leader's early end", "slow_disk", "traffic"} {
+		assert.True(t, seen[want], want)
+	}
+}

@@ -161,7 +161,7 @@ func (t Targets) validate(s *Scenario, kind Kind) error {
 func (k Kind) strikes(role Role) bool {
 	_, isInstance := role.Pool()
 	switch k {
-	case Wipe, Restore:
+	case Wipe, Restore, SlowDisk:
 		return role == Controller
 	case Cap:
 		return role == Router

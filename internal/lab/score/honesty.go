@@ -17,13 +17,16 @@ const (
 	stateHolding = "holding"
 )
 
-// claims returns the status samples of a span. A controller that says it has no leader claims nothing.
+// claimsNothing reports whether the status came from a controller that neither has a leader nor plans without one.
+func claimsNothing(status record.Status) bool { return status.Leader == "" && status.DeliveredKW == 0 }
+
+// claims returns the other status samples of a span.
 func (s *Scorer) claims(fromS, toS float64) []record.Status {
 	after := func(atS float64) int {
 		return sort.Search(len(s.statuses), func(i int) bool { return s.statuses[i].AtS > atS+roundingS })
 	}
 	span := slices.Clone(s.statuses[after(fromS):after(max(fromS, toS))])
-	return slices.DeleteFunc(span, func(status record.Status) bool { return status.Leader == "" && status.DeliveredKW == 0 })
+	return slices.DeleteFunc(span, claimsNothing)
 }
 
 // heardS is when the time to report a shortfall starts: at the first try, unless

@@ -72,7 +72,7 @@ func (o outages) longestWithQuorum(fromS, toS float64) (longestS float64) {
 	return max(longestS, toS-fromS)
 }
 
-// checkAnswered requires a status every answerS of the run, while there is a quorum.
+// checkAnswered requires a status every answerS of the run, while there is a quorum. In a command it must give the cut.
 func (s *Scorer) checkAnswered() {
 	lastS := 0.0
 	answered := func(atS float64) {
@@ -81,8 +81,10 @@ func (s *Scorer) checkAnswered() {
 		}
 		lastS = atS
 	}
-	for _, status := range s.claims(0, s.run.DurationS) {
-		answered(status.AtS)
+	for _, status := range s.statuses {
+		if status.AtS <= s.run.DurationS && (!claimsNothing(status) || s.orders.inForce(status.AtS) == nil) {
+			answered(status.AtS)
+		}
 	}
 	answered(s.run.DurationS)
 }

@@ -39,7 +39,6 @@ const (
 	textSpread         = 0.15
 )
 
-
 // client is one row of the table.
 type client struct {
 	workload         string
@@ -254,4 +253,3 @@ func readClient(rows *table) *client {
 	c.prompts, c.outputs = readQuantiles(rows, 4), readQuantiles(rows, 5)
 	return c
 }
-

@@ -34,6 +34,8 @@ type controller struct {
 	// votes is false from a start until the controller has caught up.
 	votes bool
 	skewS float64
+	// writeS is how long its disk takes for a write, since slowedS.
+	writeS, slowedS float64
 	// agenda is from its own copy of the log, and held the version of the newest plan that it has seen.
 	agenda command.Agenda
 	held   plan.Version
@@ -126,17 +128,22 @@ func (w *world) checkQuorum() {
 	w.catchUpControllers()
 	if c.leader != nil && w.hasQuorum(c.leader) {
 		c.leaseEndS, c.electionS = w.nowS+leaseS, 0
+		w.yieldWhenSlow(c.leader)
 		return
 	}
 	if w.nowS >= c.leaseEndS {
 		c.leader = nil
 	}
 	candidates := slices.DeleteFunc(slices.Clone(c.members), func(m *controller) bool { return !w.hasQuorum(m) })
+	if len(candidates) > 0 { // one that waits for a slow disk loses to one that does not
+		leastS := w.diskWaitS(slices.MinFunc(candidates, func(a, b *controller) int { return cmp.Compare(w.diskWaitS(a), w.diskWaitS(b)) }))
+		candidates = slices.DeleteFunc(candidates, func(m *controller) bool { return w.diskWaitS(m) > leastS })
+	}
 	switch {
 	case len(candidates) == 0:
 		c.electionS = 0
 	case c.electionS == 0:
-		c.electionS = w.nowS + quickElectionS + (slowElectionS-quickElectionS)*w.random.Float64()
+		c.electionS = w.nowS + quickElectionS + (slowElectionS-quickElectionS)*w.random.Float64() + w.diskWaitS(candidates[0])
 	case w.nowS >= c.electionS:
 		w.elect(candidates[w.random.IntN(len(candidates))])
 	}
@@ -267,7 +274,7 @@ func (w *world) replan(by *controller) {
 	by.account, by.held = &decision.Account, decision.Plan.Version
 	for _, member := range w.control.members {
 		if decision.Handover != nil && w.carries(&by.node, &member.node) {
-			member.left = &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates)}
+			w.keep(member, &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates)})
 		}
 	}
 	held := plan.Held{Plan: decision.Plan, MadeAtS: w.nowS}

@@ -143,6 +143,8 @@ func (w *world) changeNode(f *fault, n scenario.Node, step int) {
 		if n.Role == scenario.Controller {
 			w.control.members[n.Index].skewS += float64(step) * f.ByS
 		}
+	case f.kind == scenario.SlowDisk:
+		w.settleDisk(n)
 	case process == nil && f.kind == scenario.Pause:
 		w.enginesOf(n)[0].paused += step
 	case process == nil:
@@ -173,6 +175,17 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		}
 	default:
 		w.restartController(w.control.members[n.Index], diskToo)
+	}
+}
+
+// settleDisk makes a controller's disk as slow as the worst of the faults now in force.
+func (w *world) settleDisk(n scenario.Node) {
+	member := w.control.members[n.Index]
+	member.writeS, member.slowedS = 0, w.nowS
+	for _, f := range w.faults {
+		if f.kind == scenario.SlowDisk && slices.Contains(f.nodes, n) {
+			member.writeS = max(member.writeS, f.DelayMs/1000)
+		}
 	}
 }
 

@@ -99,7 +99,13 @@ func (w *world) enqueue(call record.Call) {
 func (w *world) call() {
 	call := w.operator.queue[0]
 	call.SentS = w.nowS
-	w.after(commitS, func() {
+	waitS := commitS
+	if leader := w.serving(); leader != nil && w.successor(leader) != nil {
+		waitS += slowWriteS + tickS
+	} else if leader != nil {
+		waitS += w.diskWaitS(leader)
+	}
+	w.after(waitS, func() {
 		call.Code, call.DoneS = w.serve(call), w.nowS
 		w.sink.Call(call)
 		if !call.Acknowledged() {

@@ -105,3 +105,21 @@ func TestAStepOfEveryClockMovesNoScheduledCut(t *testing.T) {
 	)
 	assert.True(t, report.Commands[0].Firm, report.Summary())
 }
+
+func TestALeaderWithASlowDiskHandsOverUnlessAllAreSlow(t *testing.T) {
+	t.Parallel()
+	for slow, want := range map[string]struct {
+		leader string
+		ackS   float64
+	}{"controller/leader": {"controller-1", 0.6}, "controllers": {"controller-0", 3.01}} {
+		s, seen := load(t, "conditions/random-faults", 0.02), &witness{}
+		s.DurationS, s.Events = 12, []scenario.Event{
+			{AtS: 5, SlowDisk: scenario.Targets{slow}, DelayMs: 1500},
+			{AtS: 5.01, Curtail: &scenario.Command{CutKW: 10, ForS: 5}},
+		}
+		report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+		require.NoError(t, err)
+		assert.InDelta(t, want.ackS, report.Commands[0].AckS-5.01, 0.3, slow)
+		assert.Equal(t, want.leader, seen.statuses[len(seen.statuses)-1].Leader)
+	}
+}
