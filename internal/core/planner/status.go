@@ -178,7 +178,7 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 		status.State, status.ShortfallKW = Short, nowDueKW-status.DeliveredKW
 	case misses(atRiskKW):
 		status.State, status.ShortfallKW = Short, nowDueKW-atRiskKW
-	case below(status.DeliveredKW, order.CutKW, deadlineShare+estimateError):
+	case status.DeliveredKW < min((deadlineShare+estimateError)*order.CutKW, order.CutKW):
 		status.State = Shedding
 	default:
 		status.State = Holding
