@@ -98,7 +98,8 @@ func referenceSection(ctx context.Context, b *bench) (string, error) {
 
 func offersSection(ctx context.Context, b *bench) (string, error) {
 	const commands = 200
-	all, err := b.loadAll(smallShare, production, peak, "larkspur-azure", "workloads/*", "conditions/prefill-slows", "conditions/lingering-power", "requests/tool-calls")
+	all, err := b.loadAll(smallShare, production, peak, "larkspur-azure", "workloads/*", "predictions/*",
+		"conditions/prefill-slows", "conditions/lingering-power", "requests/tool-calls")
 	if err != nil {
 		return "", err
 	}

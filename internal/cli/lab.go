@@ -130,7 +130,7 @@ func newLabOffersCommand(flags *labFlags) *cobra.Command {
 	var count int
 	cmd := &cobra.Command{
 		Use:   "offers SCENARIO.yaml|DIR...",
-		Short: "Call exactly what is on offer, at random times, and count how often it is firm",
+		Short: "Call all or part of what is on offer, at random times, and count how often it is firm",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			all, err := flags.loadAll(paths, 1)

@@ -76,8 +76,8 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 // claimedTooMuch looks for one status that gave more than the cut had been at any time in the last 10 s, or that
 // announced a cut which was not there.
 func (c *cut) claimedTooMuch(claims []record.Status) (afterS float64, wrong string) {
-	// A status may be a plan's period old.
-	const ageS = 0.5
+	// A status may be a plan's period old, and true power follows an engine's load with a lag.
+	const blurS = 0.5
 	holding := false
 	for _, status := range claims {
 		afterS = status.AtS - c.atS
@@ -91,7 +91,7 @@ func (c *cut) claimedTooMuch(claims []record.Status) (afterS float64, wrong stri
 		if risenKW == 0 {
 			leastKW -= honestShare * math.Abs(c.targetKW)
 		}
-		if nowKW := c.mostKW(afterS-ageS, afterS); holding && announces && nowKW < leastKW {
+		if nowKW := c.mostKW(afterS-blurS, afterS+blurS); holding && announces && nowKW < leastKW {
 			return afterS, fmt.Sprintf("status newly said holding, but the cut was %.1f of %.1f kW", nowKW, c.targetKW)
 		}
 	}

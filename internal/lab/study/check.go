@@ -21,30 +21,31 @@ const floorSpanS = 35
 // Check plays a scenario, and judges it against the same traffic under plain
 // spreading, with no command, with nothing admitted after the first command, and with nothing kept ready.
 func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*score.Report, error) {
-	first := firstCommand(s)
-	if first < 0 {
-		return l.Run(ctx, s, policy)
-	}
 	type drill struct {
 		scenario *scenario.Scenario
 		policy   string
 	}
-	commandS := s.Events[first].AtS
-	unready := until(s, commandS+1)
-	unready.CommitmentKW = math.SmallestNonzeroFloat64
-	reports, err := Each(ctx, []drill{
-		{s, policy},
-		{s.WithoutCommands(), policy},
-		{until(s, commandS+1), rival.Spread},
-		{until(s, commandS+floorSpanS), rival.Floor},
-		{unready, policy},
-	}, func(ctx context.Context, d drill) (*score.Report, error) { return l.Run(ctx, d.scenario, d.policy) })
+	drills := []drill{{s, policy}, {s, rival.Spread}}
+	first := firstCommand(s)
+	if first >= 0 {
+		commandS := s.Events[first].AtS
+		unready := until(s, commandS+1)
+		unready.CommitmentKW = math.SmallestNonzeroFloat64
+		drills[1].scenario = until(s, commandS+1)
+		drills = append(drills, drill{s.WithoutCommands(), policy}, drill{until(s, commandS+floorSpanS), rival.Floor}, drill{unready, policy})
+	}
+	drills[1].scenario = drills[1].scenario.Clone()
+	drills[1].scenario.FlexAheadShare = 0
+	reports, err := Each(ctx, drills, func(ctx context.Context, d drill) (*score.Report, error) { return l.Run(ctx, d.scenario, d.policy) })
 	if err != nil {
 		return nil, err
 	}
 	report := reports[0]
-	report.CompareRelease(reports[1])
-	report.CompareBaseline(reports[2])
+	report.CompareBaseline(reports[1])
+	if first < 0 {
+		return report, nil
+	}
+	report.CompareRelease(reports[2])
 	report.CompareFloor(reports[3])
 	report.CompareReadiness(reports[4])
 	return report, nil
@@ -65,9 +66,9 @@ func WriteChecks(out io.Writer, reports []*score.Report) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "scenario\tseed\tbroke\trefused\tlate\tcut kW\toffered\tt90\tfloor\tat 10 s\tpeak\tmean\tleast\tflex moved\trebound\treadiness said/true\tpower L/S\tp50 L/S\tp99 L/S")
 	for _, r := range reports {
-		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d", r.Run.Scenario, r.Run.Seed, brokenText(r), r.Requests.Refused, r.Requests.Late)
+		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d", nameText(r), r.Run.Seed, brokenText(r), r.Requests.Refused, r.Requests.Late)
 		if len(r.Commands) == 0 {
-			fmt.Fprintln(table, start+strings.Repeat("\t-", 14))
+			fmt.Fprintln(table, start+strings.Repeat("\t-", 11)+"\t"+paddingText(r.Padding))
 		}
 		for _, c := range r.Commands {
 			fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f%%\t%s\t%s\t%s\n", start, c.CutKW, c.AvailableKW, c.T90S, floorText(c),
@@ -90,6 +91,14 @@ func WriteFindings(out io.Writer, reports []*score.Report, misses bool) {
 			}
 		}
 	}
+}
+
+// nameText sets apart a run that moves flexible work with no command.
+func nameText(r *score.Report) string {
+	if r.Run.FlexAheadShare == 0 {
+		return r.Run.Scenario
+	}
+	return fmt.Sprintf("%s (%.0f%% of flex moved ahead)", r.Run.Scenario, 100*r.Normal.FlexMovedShare)
 }
 
 func brokenText(r *score.Report) string {

@@ -7,9 +7,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
 func load(t *testing.T) *scenario.Scenario {
@@ -75,4 +78,39 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 		recovered += report.Requests.Recovered
 	}
 	assert.Greater(t, recovered, 100)
+}
+
+// misquoter multiplies its offer, and takes no notice of a command under deafUnderKW.
+type misquoter struct {
+	virtual.Planner
+	factor, deafUnderKW float64
+}
+
+func (m misquoter) Step(nowS float64, order *plan.Order) planner.Decision {
+	if order != nil && order.CutKW < m.deafUnderKW {
+		order = nil
+	}
+	decision := m.Planner.Step(nowS, order)
+	decision.Status.AvailableKW *= m.factor
+	return decision
+}
+
+func TestTheStudyOfOffersCallsSmallOffersAndPartsOfOffers(t *testing.T) {
+	t.Parallel()
+	s, err := load(t).Scaled(0.25)
+	require.NoError(t, err)
+	for name, planted := range map[string]misquoter{"a tiny offer": {factor: 0.01, deafUnderKW: 1}, "no offer": {}} {
+		lab := study.New(2)
+		lab.Resolve = func(string) (virtual.Options, error) {
+			return virtual.Options{Policy: virtual.Policy{NewPlanner: func(settings planner.Settings) virtual.Planner {
+				return misquoter{planner.New(settings), planted.factor, planted.deafUnderKW}
+			}}}, nil
+		}
+		offers, err := lab.Offers(t.Context(), []*scenario.Scenario{s}, "", 2)
+		require.NoError(t, err)
+		assert.NotEmpty(t, offers[0].Why, name)
+		assert.NotEmpty(t, offers[1].Why, name)
+		assert.Equal(t, offers[0].OfferedKW, offers[0].AskedKW)
+		assert.True(t, offers[1].AskedKW < offers[1].OfferedKW || planted.factor == 0)
+	}
 }

@@ -96,6 +96,15 @@ func TestThreeTimesCapacity(t *testing.T) {
 	assert.Zero(t, report.Classes[larkspur.ClassSmall].Refused)
 	const allowedTokensPerS = 3800
 	assert.Greater(t, report.TokensPerS[larkspur.Large], 0.8*allowedTokensPerS*float64(s.Fleet.Large))
+}
+
+// A fiftieth of the fleet gets only 50 such prompts, which is too few to give a share.
+func TestLongPromptsGetTheirShareOfAnOverload(t *testing.T) {
+	t.Parallel()
+	s := load(t, "overload", 0.06)
+	s.DurationS = 55
+	report := play(t, s)
+	assert.True(t, report.Passed, report.Summary())
 	admitted := map[int]float64{}
 	for _, band := range report.Prompts {
 		admitted[band.UnderTokens] = band.AdmittedShare()
