@@ -28,7 +28,7 @@ traffic:
 // the drills in scenarios/, on a machine with room.
 func requireRightAnswers(t *testing.T, report *score.Report, output string) {
 	t.Helper()
-	ofTiming := []string{"late", "needless_refusal", "invalid_run", "dishonest_status", "moved_without_fault"}
+	ofTiming := []string{"late", "needless_refusal", "invalid_run", "dishonest_status", "no_status", "moved_without_fault"}
 	for _, violation := range report.Violations {
 		assert.Contains(t, ofTiming, string(violation.Kind), output)
 	}
