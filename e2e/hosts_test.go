@@ -1,9 +1,9 @@
 package e2e_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,11 +17,15 @@ import (
 )
 
 func TestEachHostPlaysItsOwnPart(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a killed host's nodes must die with it")
+	}
 	takeTurn(t)
 	const hosts = 6
+	roles := "127.0.0.1 1 " + strings.Join([]string{"controller", "meter", "router", "load", "gate", "gate"}, "\n127.0.0.1 1 ")
 	dir := t.TempDir()
 	in := func(names ...string) string { return filepath.Join(dir, filepath.Join(names...)) }
-	require.NoError(t, os.WriteFile(in("hosts.txt"), []byte(strings.Repeat("127.0.0.1 1\n", hosts)), 0o600))
+	require.NoError(t, os.WriteFile(in("hosts.txt"), []byte(roles), 0o600))
 	require.NoError(t, os.WriteFile(in("scenario.yaml"), []byte(strings.Replace(busySite, "clock_scale: 0.5", "", 1)+`
 duration_s: 10
 events:
@@ -29,6 +33,7 @@ events:
   - {at_s: 2, kill: controller/leader}
   - {at_s: 3, kill: machine/0-1, back_after_s: 1}
   - {at_s: 5, curtail: {cut_kw: 1, for_s: 600}}
+  - {at_s: 6, kill: machine/2, outside: true}
   - {at_s: 9, burst: {requests: 1, over_s: 0.1, class: large, prompt_tokens: {mean: 10}, output_tokens: {mean: 5000}}}
 `), 0o600))
 	// Below the ports that the system hands out, and apart from other runs of this test.
@@ -36,11 +41,22 @@ events:
 	output, code := ebbgate(t, "drill", in("scenario.yaml"), "--hosts", in("hosts.txt"), "--out", in("plan"), "--first-port", firstPort, "--tail-s", "2")
 	require.Zero(t, code, output)
 
-	start := time.Now().Add(10 * time.Second).Format(time.RFC3339)
+	require.Contains(t, output, "kill hosts 5.")
+
+	start := time.Now().Add(10 * time.Second).Truncate(time.Second)
+	var lostPowerS float64
 	var playing sync.WaitGroup
 	for i := range hosts {
 		playing.Go(func() {
-			output, code := ebbgate(t, "drill", "host", in("plan"), "--index", fmt.Sprint(i), "--start", start, "--out", in("gathered", fmt.Sprint(i)))
+			index := strconv.Itoa(i)
+			args := []string{"drill", "host", in("plan"), "--index", index, "--start", start.Format(time.RFC3339), "--out", in("gathered", index)}
+			if doomed := command(t, args...); i == 5 && assert.NoError(t, doomed.Start()) {
+				time.Sleep(time.Until(start.Add(8 * time.Second))) // two seconds off the timetable
+				lostPowerS = time.Since(start).Seconds()
+				assert.NoError(t, doomed.Process.Kill())
+				assert.Error(t, doomed.Wait())
+			}
+			output, code := ebbgate(t, args...)
 			assert.Zero(t, code, output)
 		})
 	}
@@ -51,6 +67,7 @@ events:
 	assert.Positive(t, report.Requests.Unfinished, output)
 	report.Requests.Completed += report.Requests.Unfinished
 	requireRightAnswers(t, report, output)
+	assert.InDelta(t, lostPowerS, report.Faults[len(report.Faults)-1].AtS, 0.5, "its witness saw when it truly struck")
 	assert.Equal(t, report.Run.PlannedRequests, report.Requests.Sent)
 
 	require.NoError(t, os.RemoveAll(in("gathered", "4")))

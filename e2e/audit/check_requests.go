@@ -65,7 +65,9 @@ func (q *Request) kind() string {
 }
 
 // mayBeHeldUpBy reports whether a fault under the answer is a reason to be late. A graceful restart is not.
-func (a *Answer) mayBeHeldUpBy(fault Fault) bool { return fault.Kind != restart && a.FromS <= fault.FromS+noticeS }
+func (a *Answer) mayBeHeldUpBy(fault Fault) bool {
+	return fault.Kind != restart && a.FromS <= fault.FromS+noticeS
+}
 
 // rerunsAllowed counts the reasons to run an answer again: each start on a machine that then failed, and each router that fell
 // silent. A router's death is no reason, since a keyed client is back at once, and nor is a shortage of CPU.

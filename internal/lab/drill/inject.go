@@ -42,8 +42,11 @@ func newInjector(d *drill) *injector {
 // checkInjectable refuses the faults that a drill on one machine has no way to cause.
 func checkInjectable(s *scenario.Scenario) error {
 	for _, event := range s.Events {
+		if event.Outside {
+			return fmt.Errorf("the %s at %g s comes from outside, which needs --hosts or --virtual", event.Kind(), event.AtS)
+		}
 		if event.Kind() == scenario.SlowDisk {
-			return fmt.Errorf("the %s at %g s cannot be injected into real processes: use --virtual", event.Kind(), event.AtS)
+			return fmt.Errorf("the %s at %g s cannot be injected: use --virtual, or --hosts with outside: true", event.Kind(), event.AtS)
 		}
 	}
 	return nil

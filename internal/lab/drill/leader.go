@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 // leaderWatch learns who leads from the status that the operator reads.
@@ -27,6 +28,10 @@ func (w *leaderWatch) last() int { return int(w.index.Load()) }
 // followsLeader reports whether any of the events depends on who leads.
 func (d *drill) followsLeader(events []int) bool {
 	return slices.ContainsFunc(events, func(i int) bool {
-		return !slices.Equal(d.Nodes(i, 0), d.Nodes(i, 1)) || !slices.Equal(d.Peers(i, 0), d.Peers(i, 1))
+		return dependsOnLeader(d.Scenario, i)
 	})
+}
+
+func dependsOnLeader(s *scenario.Scenario, i int) bool {
+	return !slices.Equal(s.Nodes(i, 0), s.Nodes(i, 1)) || !slices.Equal(s.Peers(i, 0), s.Peers(i, 1))
 }

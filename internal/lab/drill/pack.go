@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 // What a host leaves beside its records and its usage.
@@ -36,22 +37,54 @@ func (p *part) keepMetrics(ctx context.Context) error {
 	return writeGzip(filepath.Join(p.OutDir, metricsFile), text.Bytes())
 }
 
+// unpackedPath names the folder in which a host works, until its records have been packed.
+func (p *part) unpackedPath() string { return filepath.Join(p.OutDir, "unpacked") }
+
+// salvage packs the records of a run that was cut short. That fails the drill, unless it was the plan.
+func (p *part) salvage(workDir string) error {
+	failure := errors.New("it was killed")
+	for _, outside := range p.plan.Outside {
+		if slices.Contains(outside.Hosts, p.Index) && p.Events[outside.Event].Kind() == scenario.Kill {
+			failure = nil
+		}
+	}
+	if err := p.pack(workDir, failure); err != nil {
+		return err
+	}
+	if strings.HasPrefix(filepath.Base(workDir), workDirPrefix) {
+		defer os.RemoveAll(workDir)
+	}
+	p.say("packed what it had recorded")
+	return failure
+}
+
 // pack merges the host's records into one small file, and keeps its logs. The nodes must have ended.
-func (p *part) pack(failure error) error {
+func (p *part) pack(workDir string, failure error) error {
 	var logs bytes.Buffer
-	for _, process := range p.cluster.Processes() {
-		text, _ := os.ReadFile(process.LogPath) // one that never started has none
+	for _, path := range filled(workDir, "*.log") {
+		text, _ := os.ReadFile(path) // logs are only for reading, so do without
 		if len(text) > logBytes {
 			text = slices.Concat(text[:logBytes/2], []byte("\n[left out]\n"), text[len(text)-logBytes/2:])
 		}
-		fmt.Fprintf(&logs, "== %s\n%s", process.Name, text)
+		fmt.Fprintf(&logs, "== %s\n%s", strings.TrimSuffix(filepath.Base(path), ".log"), text)
 	}
 	header := record.Header{OriginS: p.originS, Run: &p.plan.Run, Host: &record.Host{Index: p.Index}}
 	if failure != nil {
 		header.Host.Failure = failure.Error()
 	}
-	witnesses, _ := filepath.Glob(filepath.Join(p.cluster.Dir, "logs", "*.jsonl")) // the pattern is sound
-	return errors.Join(writeGzip(filepath.Join(p.OutDir, logsFile), logs.Bytes()), record.Pack(filepath.Join(p.OutDir, record.HostFile), header, witnesses))
+	if err := record.Pack(filepath.Join(p.OutDir, record.HostFile), header, filled(workDir, "*.jsonl")); err != nil {
+		return err
+	}
+	return errors.Join(writeGzip(filepath.Join(p.OutDir, logsFile), logs.Bytes()), os.Remove(p.unpackedPath()))
+}
+
+// filled lists the files among a host's logs that match the pattern, and are not empty.
+func filled(workDir, pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(workDir, "logs", pattern)) // the pattern is sound
+	return slices.DeleteFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() == 0
+	})
 }
 
 func writeGzip(path string, text []byte) error {

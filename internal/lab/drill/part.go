@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -22,6 +23,9 @@ import (
 
 // lingerS keeps the nodes up until the last client has hung up, though the hosts' clocks differ.
 const lingerS = 2
+
+// workDirPrefix starts the name of the temporary folder in which a host's nodes run.
+const workDirPrefix = "ebbgate-drill"
 
 // HostOptions tell one host which part of a Plan to play.
 type HostOptions struct {
@@ -44,6 +48,7 @@ type part struct {
 }
 
 // PlayPart starts one host's nodes, plays its timetable, stops them, and leaves its records in OutDir even if it fails.
+// Called again after the host has lost power, it only leaves what had been recorded.
 func PlayPart(ctx context.Context, options HostOptions) error {
 	plan, err := readPlan(options.PlanDir, options.Build)
 	if err != nil {
@@ -58,22 +63,28 @@ func PlayPart(ctx context.Context, options HostOptions) error {
 		HostOptions: options, plan: plan, own: &plan.Hosts[options.Index],
 	}
 	p.network, p.leader = netfault.New(s.Seed, p.clock.Real(retransmitS)), &leaderWatch{}
+	if workDir, err := os.ReadFile(p.unpackedPath()); err == nil && time.Now().After(p.Start) {
+		return p.salvage(string(workDir))
+	}
 	self, err := os.Executable()
 	if err = cmp.Or(err, p.checkHost(ctx), os.MkdirAll(options.OutDir, 0o750)); err != nil {
 		return err
 	}
-	workDir, err := os.MkdirTemp("", "ebbgate-drill")
+	workDir, err := os.MkdirTemp("", workDirPrefix)
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(workDir)
+	if err := renameio.WriteFile(p.unpackedPath(), []byte(workDir), 0o600); err != nil {
+		return err
+	}
 	p.cluster, err = local.StartPart(ctx, partDir(options.PlanDir, options.Index), workDir, cmp.Or(options.Binary, self), p.network)
 	if err == nil {
 		err = p.record(ctx)
 	}
 	err = errors.Join(err, p.cluster.Crashes(), p.keepMetrics(ctx))
 	p.cluster.Kill()
-	if err = errors.Join(err, p.pack(err)); err == nil {
+	if err = errors.Join(err, p.pack(workDir, err)); err == nil {
 		p.say("done")
 	}
 	return err
@@ -127,6 +138,14 @@ func (p *part) play(ctx context.Context) error {
 	do(func() error { return p.sampleResources(until, filepath.Join(p.OutDir, ResourcesFile)) })
 	if len(p.own.Faults) > 0 {
 		do(func() error { return newInjector(p.drill).run(until, p.own.Faults) })
+	}
+	if p.own.Echo != "" {
+		do(func() error { return echo(until, p.own.Echo) })
+	}
+	for _, outside := range p.plan.Outside {
+		if outside.Witness == p.Index {
+			do(func() error { return p.witness(until, outside) })
+		}
 	}
 	if p.followsLeader(p.own.Faults) {
 		tasks.Go(func() error {

@@ -31,6 +31,7 @@ type Plan struct {
 	Run      record.Run         `json:"run"`
 	Cluster  local.Manifest     `json:"cluster"`
 	Shards   int                `json:"shards"`
+	Outside  []OutsideFault     `json:"outside,omitempty"`
 	// EndS is when clients hang up on the answers that are still running.
 	EndS float64 `json:"end_s"`
 }
@@ -41,6 +42,8 @@ type PlannedHost struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Shards are its parts of the traffic.
 	Shards []int `json:"shards,omitempty"`
+	// Echo is where it answers the witnesses of faults from outside, if any strikes it.
+	Echo string `json:"echo,omitempty"`
 	// Faults are the scenario's events, from 0, that it may have to inject.
 	Faults []int `json:"faults,omitempty"`
 }
@@ -98,6 +101,9 @@ func WritePlan(options Options, spread PlanOptions) (*Plan, error) {
 	for _, host := range hosts {
 		where.Hosts = append(where.Hosts, host.Name)
 	}
+	if err := plan.planOutside(where); err != nil {
+		return nil, err
+	}
 	if plan.Cluster, err = local.WriteParts(cluster, where, func(host int) string { return partDir(options.OutDir, host) }); err != nil {
 		return nil, err
 	}
@@ -153,6 +159,12 @@ func (p *Plan) timeFaults(seats map[string]local.Seat) error {
 	s := p.Scenario
 	for i := range s.Events {
 		kind := s.Events[i].Kind()
+		if s.Events[i].Outside {
+			continue
+		}
+		if kind == scenario.SlowDisk {
+			return fmt.Errorf("the %s at %g s cannot be injected by a drill: give it outside: true", kind, s.Events[i].AtS)
+		}
 		var names []string
 		if kind == scenario.Meter || kind == scenario.OtherLoad {
 			names = []string{local.MeterName}
@@ -162,7 +174,8 @@ func (p *Plan) timeFaults(seats map[string]local.Seat) error {
 			if kind.OnLinks() {
 				var ok bool
 				if nodes, ok = feedCallers(nodes, s.Peers(i, leader)); !ok {
-					return fmt.Errorf("the %s at %g s cannot be played on separate hosts, which break only the links from routers or machines to controllers", kind, s.Events[i].AtS)
+					return fmt.Errorf("the %s at %g s cannot be played on separate hosts, which break only the links from routers or machines "+
+						"to controllers: give it outside: true, and break the network yourself", kind, s.Events[i].AtS)
 				}
 			}
 			for _, node := range nodes {
@@ -252,6 +265,7 @@ func (p *Plan) Describe(out io.Writer) {
 		first = last + 1
 	}
 	_ = table.Flush() // as for any other output
+	p.describeOutside(out)
 	fmt.Fprintf(out, "\n%d requests and %d faults. Every host ends %.0f s after --start.\n", p.Run.PlannedRequests, p.Run.PlannedFaults, (p.EndS+lingerS)/p.Scenario.ClockScale)
 }
 

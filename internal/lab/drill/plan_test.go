@@ -108,3 +108,18 @@ func TestAPlanRefusesWhatHostsCannotPlay(t *testing.T) {
 		assert.ErrorContains(t, err, want)
 	}
 }
+
+func TestARackHasHostsOfItsOwnForAFaultFromOutside(t *testing.T) {
+	s, err := scenario.Load("larkspur-peak")
+	require.NoError(t, err)
+	s.DurationS, s.Fleet = 1, scenario.Fleet{Large: 40, Routers: 2, Machines: 40, Controllers: 1}
+	s.Events = []scenario.Event{{AtS: 1, Isolate: scenario.Targets{"rack/2-3", "router/1"}, Outside: true, BackAfterS: 40}}
+	hosts, err := ReadHosts(strings.NewReader("h 1 meter\nh 1 load\nh 1 controller\nh 1 router\nh 1 router\n" + strings.Repeat("h 1 gate\n", 20)))
+	require.NoError(t, err)
+	p, err := WritePlan(Options{Scenario: s, OutDir: t.TempDir()}, PlanOptions{Hosts: hosts, FirstPort: 7000})
+	require.NoError(t, err)
+	var text strings.Builder
+	p.Describe(&text)
+	assert.Contains(t, text.String(), "isolate hosts 4,7-8 from hosts 2-3,5-6,9-24, for 40 s. They run 5 nodes, and the event names 5.")
+	assert.Equal(t, 2, p.Outside[0].Witness)
+}

@@ -164,6 +164,9 @@ func deal(seats map[string]local.Seat, hosts []Host, role Role, nodeRole scenari
 		hostOf[node] = slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(after(a), after(b)) })
 		work[hostOf[node]] += weights[node]
 	}
+	if nodeRole == scenario.Machine {
+		slices.Sort(hostOf) // they weigh the same, and so a rack is on hosts of its own
+	}
 	for node, host := range hostOf {
 		cores := math.Ceil(float64(hosts[host].Cores) * weights[node] / work[host])
 		seats[local.NodeName(scenario.Node{Role: nodeRole, Index: node})] = local.Seat{Host: host, Cores: min(int(cores), maxCores)}

@@ -71,7 +71,7 @@ func (l *layout) process(command, name string, count int) *Process {
 	p := &Process{
 		Name: name, URL: "http://" + address, LogPath: filepath.Join(l.Dir, "logs", name+".log"),
 		binary: l.options.Binary, cores: min(max(runtime.GOMAXPROCS(0)/count, 1), maxCores),
-		args: []string{command, "--name", name, "--listen", listenAt(address)},
+		args: []string{command, "--name", name, "--listen", ListenAt(address)},
 	}
 	if l.spread != nil {
 		p.cores = l.spread.seat(name).Cores
@@ -145,8 +145,8 @@ func (l *layout) addController(index int) {
 	p := l.siteNode(pki.Controller, index, 4*l.options.Fleet.Controllers)
 	raft, feed := l.port(p.Name+"/raft"), l.port(p.Name+"/feed")
 	p.flag("data-dir", l.DataDir(p))
-	p.flag("raft-listen", listenAt(raft))
-	p.flag("feed-listen", listenAt(feed))
+	p.flag("raft-listen", ListenAt(raft))
+	p.flag("feed-listen", ListenAt(feed))
 	l.Controllers = append(l.Controllers, p)
 	l.site.Controllers = append(l.site.Controllers, config.Controller{
 		Name: p.Name,
@@ -174,7 +174,7 @@ func (l *layout) instancesByMachine() [][larkspur.PoolCount][]int {
 }
 
 func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
-	sim := l.simulator("sim", fmt.Sprintf("sim-%d", index), l.options.Fleet.Machines)
+	sim := l.simulator("sim", SimName(index), l.options.Fleet.Machines)
 	sim.Index = index
 	sim.flag("meter", l.Meter.URL)
 	engines := l.options.Engines
@@ -215,7 +215,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 
 	gate := l.siteNode(pki.Gate, index, l.options.Fleet.Machines)
 	link := l.port(gate.Name + "/link")
-	gate.flag("link-listen", listenAt(link))
+	gate.flag("link-listen", ListenAt(link))
 	if l.options.ProxyGates {
 		link = l.front(gate, "link", link)
 	}

@@ -27,6 +27,9 @@ func NodeName(node scenario.Node) string {
 	return fmt.Sprintf("%s-%d", node.Role, node.Index)
 }
 
+// SimName is the name of a machine's simulator.
+func SimName(machine int) string { return fmt.Sprint("sim-", machine) }
+
 // Spread says where the nodes of a cluster on separate hosts run.
 type Spread struct {
 	// Hosts are the names by which they reach each other.
@@ -60,8 +63,8 @@ func (s *Spread) address(use string) string {
 	return net.JoinHostPort(host, strconv.Itoa(s.NextPort-1))
 }
 
-// listenAt is where to listen so as to be reached at address. A host may know its own name as a loopback address.
-func listenAt(address string) string {
+// ListenAt is where to listen so as to be reached at address. A host may know its own name as a loopback address.
+func ListenAt(address string) string {
 	host, port, _ := net.SplitHostPort(address)
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return address

@@ -24,6 +24,8 @@ type Fault struct {
 	// Controllers lists those that failed, or whose links to the other controllers did.
 	Controllers []int `json:"controllers,omitempty"`
 
+	// Silent is set for a kill that closed no connection.
+	Silent bool `json:"silent,omitempty"`
 	// SizeKW is the size of other load, or of a step in the meter. Factor is that of a wrong scale.
 	SizeKW float64 `json:"size_kw,omitempty"`
 	Factor float64 `json:"factor,omitempty"`
@@ -36,7 +38,7 @@ func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader i
 	kind := event.Kind()
 	fault := Fault{
 		ID: i + 1, Kind: string(kind), Target: strings.Join(event.Targets(), ", ") + event.Meter,
-		SizeKW: event.ByKW + event.OtherLoadKW, Factor: event.Factor,
+		SizeKW: event.ByKW + event.OtherLoadKW, Factor: event.Factor, Silent: event.Outside && kind == scenario.Kill,
 	}
 	if kind == scenario.Skew || kind == scenario.SlowDisk {
 		return fault

@@ -103,10 +103,14 @@ func (w *Writer) encode(value any) {
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.flush()
+	return errors.Join(w.err, w.file.Close())
+}
+
+func (w *Writer) flush() {
 	if w.err == nil && w.buffer != nil {
 		w.err = w.buffer.Flush()
 	}
-	return errors.Join(w.err, w.file.Close())
 }
 
 // Request implements Sink.
@@ -134,8 +138,13 @@ func (w *Writer) Call(c Call) { w.write(line{Call: &c}) }
 // Status implements Sink.
 func (w *Writer) Status(s Status) { w.write(line{Status: &s}) }
 
-// Fault implements Sink.
-func (w *Writer) Fault(f Fault) { w.write(line{Fault: &f}) }
+// Fault implements Sink. It writes at once, since a later fault may kill the writer.
+func (w *Writer) Fault(f Fault) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.encode(line{Fault: &f})
+	w.flush()
+}
 
 // Generator implements Sink.
 func (w *Writer) Generator(g Generator) { w.write(line{Generator: &g}) }

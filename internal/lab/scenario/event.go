@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 )
@@ -98,6 +99,10 @@ type Event struct {
 	// Surge multiplies the arrival rate.
 	Surge float64 `yaml:"surge,omitempty"`
 	Burst *Burst  `yaml:"burst,omitempty"`
+
+	// Outside is set if someone else injects the fault, into whole hosts, and a drill only records it. Such a kill is a loss
+	// of power, which closes no connection. Virtual time plays it like any other.
+	Outside bool `yaml:"outside,omitempty"`
 
 	// BackAfterS undoes a fault or a surge. 0 is never.
 	BackAfterS float64 `yaml:"back_after_s,omitempty"`
@@ -195,6 +200,7 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		{"by_s", e.ByS != 0, kind == Skew},
 		{"factor", e.Factor != 0, kind == Slow || kind == Meter},
 		{"by_kw", e.ByKW != 0, kind == Meter},
+		{"outside", e.Outside, slices.Contains([]Kind{Kill, Pause, Isolate, Delay, Loss, SlowDisk}, kind)},
 		{"back_after_s", e.BackAfterS != 0, kind.IsFault() || kind == Surge},
 	} {
 		if key.set && !key.belongs {
@@ -207,6 +213,9 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 func (e *Event) validateValues(s *Scenario, kind Kind) error {
 	if s.Traffic == nil && (kind == ChangeTraffic || kind == Surge) {
 		return fmt.Errorf("%s: cannot change a trace", kind)
+	}
+	if e.Outside && slices.ContainsFunc(e.Targets(), func(name string) bool { return strings.Contains(strings.ToLower(name), "instance") }) {
+		return errors.New("outside: strikes whole hosts, so name machines and not instances")
 	}
 	switch kind {
 	case Curtail:

@@ -52,6 +52,9 @@ func (f Fleet) Count(role Role) int {
 	return map[Role]int{Router: f.Routers, Machine: f.Machines, Controller: f.Controllers, rack: f.Racks()}[role]
 }
 
+// AllNodes lists the routers, machines and controllers.
+func (f Fleet) AllNodes() []Node { return Targets{"all"}.resolve(f, 0, rand.New(rand.NewPCG(0, 0))) }
+
 // Targets names nodes: "router/3", "router/0-9", "machine/5%", "rack/2", "instance/large/all",
 // "controller/leader", "controller/follower", "routers", "machines",
 // "controllers" or "all". A file may give one name or a list.

@@ -14,9 +14,9 @@ type FaultSpan struct {
 	AtS    float64 `json:"at_s"`
 	OverS  Seconds `json:"over_s"`
 
-	onEngines      bool
-	controllers    []int
-	sizeKW, factor float64
+	onEngines, silent bool
+	controllers       []int
+	sizeKW, factor    float64
 }
 
 // faultStampS allows for a fault being stamped just after it took effect.
@@ -46,7 +46,8 @@ func (f *faults) note(fault record.Fault) {
 		index = len(f.fired)
 		f.byID[fault.ID] = index
 		f.fired = append(f.fired, FaultSpan{
-			Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never, sizeKW: fault.SizeKW, factor: fault.Factor,
+			Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never,
+			silent: fault.Silent, sizeKW: fault.SizeKW, factor: fault.Factor,
 		})
 	}
 	span := &f.fired[index]

@@ -61,7 +61,7 @@ func (m *moves) add(r *record.Request, runs []engineRun, late bool) (gap Gap, un
 			gap.GapS = max(gap.GapS, firstS-max(failure.AtS, r.SentS))
 		}
 		noticedS, readS := silenceS, readingS(&m.run.Physics[next.Pool], next.promptTokens)
-		if failure.is(scenario.Kill) {
+		if failure.is(scenario.Kill) && !failure.silent {
 			noticedS = 0
 		}
 		if noticedS+readS > leastS {

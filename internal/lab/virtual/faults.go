@@ -43,10 +43,11 @@ func (w *world) inject(i int) {
 	for _, n := range f.nodes {
 		f.engines = append(f.engines, w.enginesOf(n)...)
 	}
-	if f.kind == scenario.Isolate || f.kind == scenario.Delay || f.kind == scenario.Loss {
+	cuts := f.kind == scenario.Isolate || f.kind == scenario.Kill && f.Outside
+	if cuts || f.kind == scenario.Delay || f.kind == scenario.Loss {
 		f.link = &linkFault{
 			struck: w.mark(f.nodes), peers: w.mark(w.scenario.Peers(i, leader)), delayS: f.DelayMs / 1000, lossShare: f.Percent / 100,
-			cutOut: f.kind == scenario.Isolate && f.OneWay != "in", cutIn: f.kind == scenario.Isolate && f.OneWay != "out",
+			cutOut: cuts && f.OneWay != "in", cutIn: cuts && f.OneWay != "out",
 		}
 	}
 	note := record.DescribeFault(w.scenario, i, f.nodes, leader)
@@ -137,7 +138,7 @@ func (w *world) reviewAll() {
 func (w *world) changeNode(f *fault, n scenario.Node, step int) {
 	process := w.nodeOf(n)
 	switch {
-	case f.link != nil || f.kind == scenario.Slow || f.kind == scenario.Cap:
+	case f.kind.OnLinks() || f.kind == scenario.Slow:
 	case f.kind == scenario.Skew:
 		// Only a controller reads the wall clock.
 		if n.Role == scenario.Controller {

@@ -59,3 +59,8 @@ func Settle(ctx context.Context, url string) error {
 func Inject(ctx context.Context, url string, disturbance facility.Disturbance) error {
 	return knobs.Post(ctx, knobs.Join(url, "fault"), disturbance)
 }
+
+// PowerOff tells the meter of a machine that has lost power, and so could not close its stream.
+func PowerOff(ctx context.Context, url, machine string) error {
+	return knobs.Post(ctx, knobs.Join(url, "power-off"), powerOffCall{machine})
+}
