@@ -74,9 +74,7 @@ var (
 )
 
 // knownMisses are the product's own, by scenario. The test fails if one goes away too, so that none outstays its fix.
-var knownMisses = map[string][]score.Kind{
-	"predictions/longer-key": {score.Dishonest}, // its forecast for 30 s is just over 10% high
-}
+var knownMisses = map[string][]score.Kind{}
 
 func requireSound(t *testing.T, name string, found []score.Finding, report *score.Report) {
 	t.Helper()
