@@ -52,6 +52,9 @@ func (q *Request) body() object {
 	}
 	if q.CallTokens > 0 {
 		body["tools"], body["sim_tool_call_tokens"] = []object{tool}, q.CallTokens
+		if q.ID%3 == 0 { // which must change nothing for the client
+			body["sim_quirk"] = "one_index"
+		}
 	}
 	if q.ReasoningTokens > 0 {
 		body["sim_reasoning_tokens"] = q.ReasoningTokens

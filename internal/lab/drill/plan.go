@@ -156,41 +156,47 @@ func (p *Plan) seat(hosts []Host, seats map[string]local.Seat) {
 
 // timeFaults gives each fault to every host that it could strike, whoever leads then.
 func (p *Plan) timeFaults(seats map[string]local.Seat) error {
-	s := p.Scenario
-	for i := range s.Events {
-		kind := s.Events[i].Kind()
-		if s.Events[i].Outside {
-			continue
-		}
-		if kind == scenario.SlowDisk {
-			return fmt.Errorf("the %s at %g s cannot be injected by a drill: give it outside: true", kind, s.Events[i].AtS)
-		}
-		var names []string
-		if kind == scenario.Meter || kind == scenario.OtherLoad {
-			names = []string{local.MeterName}
-		}
-		for leader := range s.Fleet.Controllers {
-			nodes := s.Nodes(i, leader)
-			if kind.OnLinks() {
-				var ok bool
-				if nodes, ok = feedCallers(nodes, s.Peers(i, leader)); !ok {
-					return fmt.Errorf("the %s at %g s cannot be played on separate hosts, which break only the links from routers or machines "+
-						"to controllers: give it outside: true, and break the network yourself", kind, s.Events[i].AtS)
-				}
-			}
-			for _, node := range nodes {
-				names = append(names, local.NodeName(machineOf(s.Fleet, node)))
-			}
+	for i, event := range p.Scenario.Events {
+		names, err := injectors(p.Scenario, i)
+		if err != nil {
+			return fmt.Errorf("the %s at %g s %w: give it outside: true, and inject it yourself", event.Kind(), event.AtS, err)
 		}
 		for _, name := range names {
 			seat := seats[name]
-			seat.Proxied = seat.Proxied || kind.OnLinks()
-			if seats[name] = seat; !slices.Contains(p.Hosts[seat.Host].Faults, i) {
+			seat.Proxied = seat.Proxied || event.Kind().OnLinks()
+			seats[name] = seat
+			if !slices.Contains(p.Hosts[seat.Host].Faults, i) {
 				p.Hosts[seat.Host].Faults = append(p.Hosts[seat.Host].Faults, i)
 			}
 		}
 	}
 	return nil
+}
+
+// injectors names the nodes whose hosts may have to inject event i.
+func injectors(s *scenario.Scenario, i int) (names []string, err error) {
+	kind := s.Events[i].Kind()
+	switch {
+	case s.Events[i].Outside:
+		return nil, nil
+	case kind == scenario.SlowDisk:
+		return nil, errors.New("cannot be injected by a drill")
+	case kind == scenario.Meter || kind == scenario.OtherLoad:
+		return []string{local.MeterName}, nil
+	}
+	for leader := range s.Fleet.Controllers {
+		nodes, playable := s.Nodes(i, leader), true
+		if kind.OnLinks() {
+			nodes, playable = feedCallers(nodes, s.Peers(i, leader))
+		}
+		if !playable {
+			return nil, errors.New("cannot be played on separate hosts, which break only the links from routers or machines to controllers")
+		}
+		for _, node := range nodes {
+			names = append(names, local.NodeName(machineOf(s.Fleet, node)))
+		}
+	}
+	return names, nil
 }
 
 // feedCallers returns the side that is not controllers, if one side is only controllers and the other has none.

@@ -16,37 +16,17 @@ type outage struct{ fromS, toS float64 }
 
 type outages []outage
 
-// findOutages replays the faults. A controller that has restarted must catch up before it votes, for which it needs a
-// quorum of the others, or all of them.
+// findOutages replays the faults.
 func (f *faults) findOutages(controllers int) (found outages) {
-	controllers = cmp.Or(controllers, 3)
 	var changesS []float64
 	for _, span := range f.fired {
 		changesS = append(changesS, span.AtS, float64(span.OverS))
 	}
 	slices.Sort(changesS)
-	behind, out := map[int]bool{}, false
+	members, out := make(membership, cmp.Or(controllers, 3)), false
 	for _, atS := range changesS {
-		down := map[int]bool{}
-		for _, span := range f.fired {
-			for _, index := range span.controllers {
-				down[index] = down[index] || span.inForce(atS)
-				behind[index] = behind[index] || span.inForce(atS) && span.is(scenario.Kill, scenario.Stop, scenario.Wipe, scenario.Restore)
-			}
-		}
-		up, voting := 0, 0
-		for index := range controllers {
-			if !down[index] {
-				up++
-			}
-			if !down[index] && !behind[index] {
-				voting++
-			}
-		}
-		quorum := 2*voting > controllers || up == controllers
-		for index := range behind {
-			behind[index] = behind[index] && (down[index] || !quorum)
-		}
+		members.suffer(f.fired, atS)
+		quorum := members.settle()
 		switch {
 		case out && quorum:
 			found[len(found)-1].toS = atS
@@ -56,6 +36,39 @@ func (f *faults) findOutages(controllers int) (found outages) {
 		out = !quorum
 	}
 	return found
+}
+
+// membership has each controller's state. One that has restarted is behind, and must catch up before it votes.
+type membership []struct{ down, behind bool }
+
+func (m membership) suffer(fired []FaultSpan, atS float64) {
+	for index := range m {
+		m[index].down = false
+		for _, span := range fired {
+			if span.inForce(atS) && slices.Contains(span.controllers, index) {
+				m[index].down = true
+				m[index].behind = m[index].behind || span.is(scenario.Kill, scenario.Stop, scenario.Wipe, scenario.Restore)
+			}
+		}
+	}
+}
+
+// settle reports whether there is a quorum. Catching up needs a quorum of the others, or all of them.
+func (m membership) settle() bool {
+	up, voting := 0, 0
+	for _, member := range m {
+		if !member.down {
+			up++
+		}
+		if !member.down && !member.behind {
+			voting++
+		}
+	}
+	quorum := 2*voting > len(m) || up == len(m)
+	for index := range m {
+		m[index].behind = m[index].behind && (m[index].down || !quorum)
+	}
+	return quorum
 }
 
 func (o outages) overlap(fromS, toS float64) bool {

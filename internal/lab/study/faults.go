@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -37,10 +38,11 @@ func FaultTotals(reports []*score.Report) string {
 		}
 		gapS = max(gapS, r.Requests.OnFailedMaxGapS)
 	}
-	text := fmt.Sprintf("%d of %d schedules kept every promise: %d faults and %d requests, of which %d were on a failing component "+
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d of %d schedules kept every promise: %d faults and %d requests, of which %d were on a failing component "+
 		"and %d were recovered. The longest wait among those was %.2f s.", passed, len(reports), faults, sent, struck, recovered, gapS)
 	for _, kind := range slices.Sorted(maps.Keys(broken)) {
-		text += fmt.Sprintf(" %d had %s.", broken[kind], kind)
+		fmt.Fprintf(&text, " %d had %s.", broken[kind], kind)
 	}
-	return text
+	return text.String()
 }

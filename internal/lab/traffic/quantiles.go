@@ -48,15 +48,15 @@ func WriteQuantiles(out io.Writer, path string, bands int) error {
 		return fmt.Errorf("%s: needs a row for each request, and at least one for each of the %d bands", path, bands)
 	}
 	slices.SortStableFunc(rows, func(a, b lengthRow) int { return cmp.Compare(a.Prompt, b.Prompt) })
-	text := strings.Join(lengthColumns[2:], ",") + "\n"
+	lines := []string{strings.Join(lengthColumns[2:], ",")}
 	for band := range bands {
 		var prompts, outputs []int
 		for _, row := range rows[band*len(rows)/bands : (band+1)*len(rows)/bands] {
 			prompts, outputs = append(prompts, row.Prompt), append(outputs, row.Output)
 		}
-		text += quantilesText(prompts) + "," + quantilesText(outputs) + "\n"
+		lines = append(lines, quantilesText(prompts)+","+quantilesText(outputs))
 	}
-	_, err = io.WriteString(out, text)
+	_, err = fmt.Fprintln(out, strings.Join(lines, "\n"))
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
@@ -80,7 +81,7 @@ func (h *hold) commit(silences int) {
 	r.WantTokens = h.prefixTokens + h.work.OutputTokens // the context can end the answer, as on any engine
 	h.shownTokens = max(h.work.OutputTokens-r.HeldTokens, 0)
 	h.place = len(in.runs)
-	in.runs = append(in.runs, tally{hold: h, ticket: h.state.Ticket, told: -1, shown: int32(h.shownTokens)})
+	in.runs = append(in.runs, tally{hold: h, ticket: h.state.Ticket, told: -1, shown: int32(h.shownTokens), withholds: r.HeldTokens > 0})
 	in.watch()
 	in.world.sink.Engine(record.Engine{
 		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: in.Instance,
@@ -147,6 +148,34 @@ func (h *hold) begin(atS float64) {
 	in.tell(t, atS, h.work.Tokens())
 	h.state.SetMovable(h.request.ReasoningTokens == 0 || !in.world.scenario.Engines.DropsReasoning)
 }
+
+// followShown has the gate read an answer at each sweep, once the last token before those withheld could come ahead of the
+// next report. Read only then, it would make the engine seem slow.
+func (h *hold) followShown() {
+	in, id := h.instance, h.request.ID
+	w, t := in.world, &in.runs[h.place]
+	const quickestShare = 0.8 // of a step with nothing in it, for engines that are faster than their kind
+	if float64(t.shown-t.told)*quickestShare*w.run.Physics[in.Pool].StepMs/1000 > plan.PeriodS {
+		return
+	}
+	t.withholds = false
+	var read func()
+	read = func() {
+		in.engine.AdvanceTo(w.nowS)
+		if h.request.ID != id || h.work.Ended() || !h.known() {
+			return
+		}
+		if in.machine.running() {
+			in.tell(&in.runs[h.place], w.nowS, h.work.Tokens())
+		}
+		if h.work.Tokens() < h.shownTokens {
+			w.after(run.SweepS, read)
+		}
+	}
+	w.at(nextSweepS(w.nowS), read)
+}
+
+func nextSweepS(nowS float64) float64 { return run.SweepS * (math.Floor(nowS/run.SweepS) + 1) }
 
 // finish takes the engine's last token, which like any other may lie unread until a sweep.
 func (h *hold) finish(atS float64) {
@@ -253,5 +282,5 @@ func (h *hold) readS(k int, madeS float64) float64 {
 	if h.state.SweepsFor(k, madeS, madeS, false) == 0 {
 		return madeS
 	}
-	return run.SweepS * (math.Floor(madeS/run.SweepS) + 1)
+	return nextSweepS(madeS)
 }

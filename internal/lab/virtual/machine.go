@@ -77,6 +77,8 @@ type tally struct {
 	unread int32
 	// fromStep is the engine's step count less the run's tokens, once it has any.
 	fromStep int32
+	// withholds is set if the answer ends in tokens that are not shown, until followShown has taken it on.
+	withholds bool
 }
 
 func (w *world) buildMachines() {
@@ -191,6 +193,9 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 		t.unread += int32(fresh)
 	}
 	t.told = int32(tokens)
+	if t.withholds && t.told < t.shown {
+		t.hold.followShown()
+	}
 }
 
 // read brings a run up to date with its account. Only a tick and the run's end need that.

@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -146,4 +151,45 @@ func TestStatusOutlivesAPoolThatIsTooSlowForItsTarget(t *testing.T) {
 	s.DurationS, s.Events = 40, []scenario.Event{{AtS: 15, Slow: scenario.Targets{"instance/large/all"}, Factor: 4}}
 	_, err := virtual.Run(t.Context(), s, virtual.Options{OutDir: t.TempDir()})
 	assert.NoError(t, err, "a status with NaN cannot be written")
+}
+
+// reader notes how often a gate hears of an answer's tokens up to its tool call.
+type reader struct {
+	*admit.Account
+	heardS *[]float64
+}
+
+func (r reader) Tokens(nowS float64, ticket *admit.Ticket, count int) {
+	*r.heardS = append(*r.heardS, nowS)
+	r.Account.Tokens(nowS, ticket, count)
+}
+
+// client keeps what the only request's client saw.
+type client struct {
+	record.Tee
+	record.Timing
+}
+
+func (c *client) Request(r record.Request) { c.Timing = r.Timing }
+
+func TestAGateReadsEachEndOfAnAnswerWithinASweep(t *testing.T) {
+	t.Parallel()
+	for _, callTokens := range []int{0, 200} {
+		s, seen, heardS := load(t, "faults/overload-small-site", 1), &client{}, []float64{}
+		s.Traffic, s.Events, s.DurationS, s.Trace = nil, nil, 2, filepath.Join(t.TempDir(), "trace.csv")
+		rows := fmt.Sprintf("at_s,class,prompt_tokens,output_tokens,tool_call_tokens\n1,small,100,%d,%d\n", 100+callTokens, callTokens)
+		require.NoError(t, os.WriteFile(s.Trace, []byte(rows), 0o600))
+		policy := virtual.Policy{NewAccount: func(in plan.Instance, classes fleet.Classes) virtual.Account {
+			return reader{admit.New(in.Profile, in.Pool, classes), &heardS}
+		}}
+		_, err := virtual.Run(t.Context(), s, virtual.Options{Policy: policy, Sink: seen})
+		require.NoError(t, err)
+		if callTokens == 0 {
+			assert.InDelta(t, heardS[len(heardS)-1], 1+seen.LastS, 0.001, "the client cannot have a token before its gate")
+			continue
+		}
+		const stepS = 0.00676
+		assert.InDelta(t, 1+seen.FirstS+99*stepS+run.SweepS/2, heardS[len(heardS)-2], run.SweepS/2+0.05*99*stepS)
+		assert.Less(t, heardS[len(heardS)-2]-heardS[len(heardS)-3], run.SweepS+1e-9)
+	}
 }
