@@ -172,7 +172,7 @@ func TestALongPromptWaitsUntilOthersHaveSlack(t *testing.T) {
 func TestShortPromptsCannotStarveALongOne(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	for range 20 { // a busy second
-		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000})
+		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000, MaxTokens: 1000})
 		r.Commit(r.nowS, ticket)
 		r.nowS += 0.07
 		r.Tokens(r.nowS, ticket, 200)
@@ -221,7 +221,7 @@ func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
 
 func TestOldAnswersRaiseTheReserveWithoutAPlan(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	assert.Equal(t, fleet.RefusedMemory, r.fill(admit.Offer{PromptTokens: 600}, 4000))
+	assert.Equal(t, fleet.RefusedMemory, r.fill(admit.Offer{PromptTokens: 600, LastResort: true}, 4000))
 	assert.InDelta(t, 50, r.Len(), 5)
 
 	capped := newRig(plan.Open, 0)

@@ -216,6 +216,9 @@ func (a *Account) makeForecast(nowS float64) {
 // memoryFits tests the candidate against limitTokens, with extraTokens kept for a longer prompt.
 func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, limitTokens float64, lastResort bool) bool {
 	m := &a.memory
+	if !lastResort && !candidate.recovery && !a.unknownFits(candidate) {
+		return false
+	}
 	limitTokens -= a.foreign.kvTokens + float64(a.foreign.requests*estimate.StrangerTokens+extraTokens)
 	growth := (a.sequences + int(candidate.sequences)) * max(m.longestTokens, a.longestTokens(candidate))
 	if float64(a.kvTokens+candidate.kvTokens()+growth) <= limitTokens {

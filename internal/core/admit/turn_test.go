@@ -26,7 +26,7 @@ func asLastResort(offer admit.Offer) admit.Offer {
 func busyWithPrompts() *rig {
 	r := newRig(plan.Open, 0)
 	for range 20 {
-		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000})
+		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000, MaxTokens: 1000})
 		r.Commit(r.nowS, ticket)
 		r.nowS += 0.07
 		r.Tokens(r.nowS, ticket, 400)
