@@ -6,24 +6,27 @@ import "math"
 // is counted on the awake clock, so that a node which was itself held up does not blame its peers.
 const (
 	// LinkTickS is the period of Liveness.Tick.
-	LinkTickS = 0.2
-	// A router gives up on a gate after 1.0 to 1.2 s. That leaves more than
+	LinkTickS = 0.1
+	// A gate with nothing else to send pulses after gatePulseTicks, so a live one is never silent for quietTicks.
+	gatePulseTicks, routerPulseTicks, quietTicks = 2, 8, 4
+	// A router gives up on a gate after 1.0 to 1.1 s. That leaves more than
 	// half of fleet.RecoveryGapS to continue the answer elsewhere.
-	gateSilentTicks = 5
+	gateSilentTicks = 10
 	// SilenceS is the longest that this takes.
 	SilenceS = (gateSilentTicks + 1) * LinkTickS
-	// It gives up after 0.6 to 0.8 s while an answer on the link has already spent part of that gap, or will need most of it.
-	hurriedSilentTicks = 3
+	// It gives up after 0.6 to 0.7 s while an answer on the link has already spent part of that gap, or will need most of it.
+	hurriedSilentTicks = 6
+	// It gives up after 0.5 to 0.6 s when several gates have failed together. See Outage.
+	outageSilentTicks = 5
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
-	routerSilentTicks = 10
-	routerPulseTicks  = 4
+	routerSilentTicks = 20
 	// An end that is short of CPU doubles those times. More would break the recovery gap for a machine that stutters before it hangs.
 	strainedFactor = 2
 	// If both ends are, the shortage is likely to be everywhere, and moving answers would only add to it. The link is then given 15 s.
-	starvedSilentTicks = 75
+	starvedSilentTicks = 150
 	// A peer's word that it is short of CPU holds for 3 s of hearing it.
-	strainHoldsTicks = 15
+	strainHoldsTicks = 30
 )
 
 // Traffic is what one end of a link has seen since its last tick.
@@ -60,11 +63,15 @@ type Liveness struct {
 // PeerStrained reports whether the peer has lately said that it is short of CPU.
 func (l *Liveness) PeerStrained() bool { return l.strainTicks > 0 }
 
-// Tick advances the watch.
-func (l *Liveness) Tick(t Traffic) Duty {
+func (l *Liveness) quiet() bool { return math.Round(l.silentTicks) >= quietTicks }
+
+// Tick advances the watch. All of a node's links share one Outage.
+func (l *Liveness) Tick(t Traffic, outage *Outage) Duty {
+	wasQuiet := l.quiet()
 	if l.silentTicks += t.AwakeTicks; t.Heard || !t.Busy && !t.Asked {
 		l.silentTicks = 0
 	}
+	outage.note(t.Heard, wasQuiet, l.quiet())
 	if t.PeerStrained {
 		l.strainTicks = strainHoldsTicks
 	} else if l.silentTicks == 0 && l.PeerStrained() {
@@ -75,9 +82,11 @@ func (l *Liveness) Tick(t Traffic) Duty {
 	}
 	limitTicks, pulseTicks := gateSilentTicks, routerPulseTicks
 	if l.AtGate {
-		limitTicks, pulseTicks = routerSilentTicks, 1
+		limitTicks, pulseTicks = routerSilentTicks, gatePulseTicks
 	}
-	if t.Hurried {
+	if outage.found && !l.AtGate {
+		limitTicks = outageSilentTicks
+	} else if t.Hurried {
 		limitTicks = hurriedSilentTicks
 	}
 	if t.Strained && l.PeerStrained() {

@@ -93,18 +93,45 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 		traffic reach.Traffic
 		want    int
 	}{
-		"busy":             {false, reach.Traffic{AwakeTicks: 1, Busy: true}, 5},
-		"asked":            {false, reach.Traffic{AwakeTicks: 1, Asked: true}, 5},
-		"hurried":          {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true}, 3},
-		"at a gate":        {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 10},
-		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 10},
-		"peer strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 10},
-		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true, Strained: true, PeerStrained: true}, 75},
-		"idle, so never":   {false, reach.Traffic{AwakeTicks: 1}, 100},
-		"paused, so never": {false, reach.Traffic{Busy: true}, 100},
+		"busy":             {false, reach.Traffic{AwakeTicks: 1, Busy: true}, 10},
+		"asked":            {false, reach.Traffic{AwakeTicks: 1, Asked: true}, 10},
+		"hurried":          {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true}, 6},
+		"at a gate":        {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 20},
+		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 20},
+		"peer strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 20},
+		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true, Strained: true, PeerStrained: true}, 150},
+		"idle, so never":   {false, reach.Traffic{AwakeTicks: 1}, 200},
+		"paused, so never": {false, reach.Traffic{Busy: true}, 200},
 	} {
 		l, ticks := reach.Liveness{AtGate: c.atGate}, 1
-		for ticks < 100 && l.Tick(c.traffic) != reach.GiveUp {
+		for ticks < 200 && l.Tick(c.traffic, new(reach.Outage)) != reach.GiveUp {
+			ticks++
+		}
+		assert.Equal(t, c.want, ticks, name)
+	}
+}
+
+func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent   int
+		stallsOf int
+		want     int
+	}{"two": {2, 0, 10}, "a rack": {3, 0, 5}, "most": {19, 0, 5}, "all": {20, 0, 10}, "a rack, after a link has stalled": {3, 4, 10}} {
+		links := make([]reach.Liveness, 20)
+		var outage reach.Outage
+		tick := func(silent int) (gaveUp bool) {
+			for i := range links {
+				gaveUp = links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent}, &outage) == reach.GiveUp || gaveUp
+			}
+			outage.Tick()
+			return gaveUp
+		}
+		for range c.stallsOf {
+			tick(1)
+		}
+		tick(0)
+		ticks := 1
+		for !tick(c.silent) {
 			ticks++
 		}
 		assert.Equal(t, c.want, ticks, name)

@@ -99,6 +99,9 @@ func (r *router) await(gate reach.Gate, wait reach.Wait, over *bool, late func()
 }
 
 func (w *world) tickLinks() {
+	for _, r := range w.routers {
+		r.outage.Tick()
+	}
 	if len(w.faults) == 0 && len(w.links) == 0 {
 		return
 	}
@@ -107,6 +110,8 @@ func (w *world) tickLinks() {
 			if m := c.source.machine(); !w.connected(&c.router.node, &m.node) {
 				l := c.router.trouble(m, true)
 				l.calls = append(l.calls, c)
+			} else {
+				c.router.outage.Heard()
 			}
 		}
 	}
@@ -133,13 +138,13 @@ func (l *link) tick() bool {
 	hurried := slices.ContainsFunc(calls, (*call).hurried)
 	var cause fleet.Cause
 	atGate := reach.Traffic{AwakeTicks: 1, Busy: busy || len(l.unheard) > 0, Heard: heard || w.carries(&r.node, &m.node)}
-	if m.running() && l.atGate.Tick(atGate) == reach.GiveUp {
+	if m.running() && l.atGate.Tick(atGate, new(reach.Outage)) == reach.GiveUp {
 		if l.flush(); r.hears(m) {
 			cause = fleet.CauseLinkBroken
 		}
 	}
 	atRouter := reach.Traffic{AwakeTicks: 1, Busy: busy, Hurried: hurried, Asked: l.asked, Heard: heard || busy && r.hears(m)}
-	if r.running() && l.atRouter.Tick(atRouter) == reach.GiveUp {
+	if r.running() && l.atRouter.Tick(atRouter, &r.outage) == reach.GiveUp {
 		cause, l.lost, l.asked = fleet.CauseLinkSilent, true, false
 	}
 	for _, c := range calls {

@@ -18,6 +18,7 @@ type router struct {
 	placer Placer
 	// troubled has the links that have been found not to carry both ways.
 	troubled map[*machine]*link
+	outage   reach.Outage
 	// parked is what came due while it was paused.
 	parked []func()
 	// failed and distant are what clients think of it.

@@ -140,7 +140,7 @@ func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 	p.clock.Sleep(t.Context(), pastSilenceS)
 	stream.Close()
 
-	p.clock.Sleep(t.Context(), 4*reach.LinkTickS)
+	p.clock.Sleep(t.Context(), 8*reach.LinkTickS)
 	before := p.listener.bytes.Load()
 	p.clock.Sleep(t.Context(), pastSilenceS)
 	assert.Equal(t, before, p.listener.bytes.Load())
@@ -150,7 +150,7 @@ func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 }
 
 func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
-	for hurried, wantTicks := range map[bool]int{true: 3, false: 5} {
+	for hurried, wantTicks := range map[bool]int{true: 6, false: 10} {
 		near, far := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
 		l := newLink(near, nil, nil)
@@ -162,7 +162,7 @@ func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
 			}
 		}
 		ticks := 1
-		for l.tick(1, false, false) {
+		for l.tick(1, false, false, new(reach.Outage)) {
 			ticks++
 		}
 		assert.Equal(t, wantTicks, ticks)

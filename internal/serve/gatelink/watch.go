@@ -47,7 +47,7 @@ func (s *Stream) Loss() reach.LossReport {
 func (l *link) peerStrained() bool { return l.strained.Load() || l.heardStrain.Load() }
 
 // tick advances the link's liveness by awakeTicks, and reports whether it is still open.
-func (l *link) tick(awakeTicks float64, strained, pressed bool) bool {
+func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Outage) bool {
 	traffic := reach.Traffic{AwakeTicks: awakeTicks, Heard: l.heard.Swap(false), Strained: strained, PeerStrained: l.heardStrain.Load()}
 	l.mu.Lock()
 	if l.pressed.Swap(pressed) != pressed && l.handle == nil && !l.closed {
@@ -61,7 +61,7 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool) bool {
 		}
 	}
 	l.mu.Unlock()
-	duty := l.liveness.Tick(traffic)
+	duty := l.liveness.Tick(traffic, outage)
 	l.strained.Store(l.liveness.PeerStrained())
 	l.heardStrain.CompareAndSwap(traffic.PeerStrained, false)
 	switch {
@@ -111,6 +111,7 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 	lastS := own.AwakeS()
 	var pressedUntilS float64
 	var losses reach.Losses[*link]
+	var outage reach.Outage
 	clk.Every(ctx, reach.LinkTickS, func() {
 		awakeS := own.AwakeS()
 		awakeTicks := (awakeS - lastS) / reach.LinkTickS
@@ -120,7 +121,7 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for l := range s.open {
-			if !l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS) {
+			if !l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &outage) {
 				delete(s.open, l)
 			} else if l.liveness.AtGate {
 				losses.Note(l, l.countPackets())
@@ -128,6 +129,7 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 			}
 		}
 		losses.Tick(reach.LinkTickS)
+		outage.Tick()
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
