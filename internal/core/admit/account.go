@@ -48,7 +48,8 @@ type Offer struct {
 	// Long prompts then get turns, and recoveries get room kept for them.
 	Overloaded bool
 	// InheritShare is how much of one instance's work each of the pool's others must take over when its largest machine fails.
-	InheritShare float32
+	// InheritRank spreads the pool's instances evenly from 0 to 1.
+	InheritShare, InheritRank float32
 	// Expect is what requests of this kind have done before.
 	Expect estimate.Prediction
 }
@@ -74,7 +75,6 @@ type Account struct {
 	home       *fleet.Target
 	starved    starved
 	turn       turn
-	reading    reading
 	prefixes   prefixes
 	unforeseen unforeseen
 	// presumedAtS is when silent requests were last looked for, and flowingAtS when a token last came without a pause.
@@ -179,7 +179,7 @@ func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.
 		a.noteRefusal(nowS, &offer, &candidate, refusal)
 		return nil, refusal
 	}
-	if a.keepsForLoss(nowS, &candidate, float64(offer.InheritShare)) {
+	if a.keepsForLoss(nowS, &candidate) {
 		return nil, fleet.RefusedPrefill
 	}
 	a.turn.take(nowS, &candidate)
@@ -263,8 +263,6 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	a.queueLast(t)
 	a.move(t, prefilling)
 	a.observer.committed(nowS, t)
-	a.reading = a.reading.at(nowS)
-	a.reading.owedS += float64(t.likelyS)
 	a.noteOutset(nowS, t)
 	steps := pace{account: a}.steps(a.owed)
 	t.prefilledByS = nowS + prefillPatience*(a.observer.slowdown*a.owed.s+float64(t.missS)+(1+steps)*a.observer.slowedStepS()) + quietS

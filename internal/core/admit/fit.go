@@ -73,11 +73,17 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		pace.owed, stalling = pace.owed.plus(ahead), stalling.plus(own)
 	}
 	decodeS, perTokenS := a.profile.DecodeS(float64(sequences)), a.strictestPerTokenS(candidate)
-	pace.stepS = pace.slowdown * (decodeS + a.profile.ReadKVS(a.foreign.kvTokens+float64(a.kvTokens+candidate.kvTokens())))
-	// Steps slow down as memory fills, which may end its use before its size does.
-	kvLimit := min(share*float64(a.profile.KVTokens), (perTokenS/pace.slowdown-decodeS)/a.profile.ReadKVS(1))
+	readS := a.profile.ReadKVS(a.foreign.kvTokens + float64(a.kvTokens+candidate.kvTokens()))
+	pace.stepS = pace.slowdown * (decodeS + readS)
+	kvLimit := min(share*float64(a.profile.KVTokens), a.usableKVTokens(perTokenS/pace.slowdown-decodeS))
+	// New work must also fit the whole of each limit with a lost machine's answers added.
+	growth := growthInLoss(candidate, len(a.tickets)+1)
+	grownDecodeS := a.profile.DecodeS(growth * float64(sequences))
+	grownStepS := pace.slowdown * (grownDecodeS + growth*readS)
+	kvLimit = min(kvLimit, a.usableKVTokens(perTokenS/pace.slowdown-grownDecodeS)/growth)
 	switch {
-	case float64(sequences) > math.Ceil(share*float64(a.profile.MaxRunning)), pace.stepS > share*paceShare*perTokenS:
+	case float64(sequences) > math.Ceil(share*float64(a.profile.MaxRunning)), pace.stepS > share*paceShare*perTokenS,
+		math.Round(growth*float64(sequences)) > float64(a.profile.MaxRunning), grownStepS > paceShare*perTokenS:
 		return fleet.RefusedBatch
 	case !a.memoryFits(nowS, candidate, padded.tokens-candidate.owed.tokens, kvLimit, lastResort):
 		return fleet.RefusedMemory
@@ -86,6 +92,11 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		return fleet.RefusedPrefill
 	}
 	return fleet.Admitted
+}
+
+// usableKVTokens is the memory that a step can read in the time. Steps slow down as memory fills, which may end its use before its size does.
+func (a *Account) usableKVTokens(timeS float64) float64 {
+	return min(float64(a.profile.KVTokens), timeS/a.profile.ReadKVS(1))
 }
 
 // fitAlone tests an empty instance. Nobody can be delayed, and no instance would serve the request sooner unless this one is slow.

@@ -50,3 +50,28 @@ func TestAPauseIsNotTakenForASlowEngine(t *testing.T) {
 		}
 	}
 }
+
+func TestSurvivorsCanHoldAllOfALostMachinesAnswers(t *testing.T) {
+	for _, machines := range []int{3, 4, 8, 20, 100} {
+		for _, answerTokens := range []int{100, 3000, 20_000, 100_000} { // places limit the first, and memory the others
+			r := newRig(plan.Open, 0)
+			offer := admit.Offer{PromptTokens: 10, MaxTokens: answerTokens, LastResort: true, InheritShare: 1 / float32(machines-1)}
+			r.fill(offer, 50)
+			own := r.Len()
+			offer.Recovery = true
+			r.fill(offer, 50)
+			inherited := r.Len() - own
+			assert.GreaterOrEqual(t, inherited*(machines-1), own, "%d machines, %d tokens", machines, answerTokens)
+			assert.GreaterOrEqual(t, own, r.Len()/2, "%d machines, %d tokens: half of it is used", machines, answerTokens)
+		}
+	}
+}
+
+func TestAPoolOfTwoMachinesKeepsNoRoomForALoss(t *testing.T) {
+	held := func(share float32) int {
+		r := newRig(plan.Open, 0)
+		r.fill(admit.Offer{PromptTokens: 10, MaxTokens: 20_000, InheritShare: share}, 50)
+		return r.Len()
+	}
+	assert.Equal(t, held(0), held(1))
+}

@@ -45,6 +45,8 @@ type Ticket struct {
 	// riskS is the part of that which deadlines must allow for.
 	owed         prefill
 	missS, riskS float32
+	// These two are its offer's.
+	inheritShare, inheritRank float32
 	// likelyS is that work at the prompt's likely length, not its greatest.
 	likelyS float32
 	// promptTokens is the most that its prompt may be, until the engine has counted it. Its deadline rests on dueTokens.
@@ -92,6 +94,7 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		firstDueS: nowS + offer.FirstLeftS, perTokenS: target.PerTokenS(), offeredS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage, reuse: a.lookUp(nowS, offer), returnedTokens: narrow(int(expect.ReturnedTokens)),
 		doubtful: a.unforeseen.doubtful(nowS, offer), media: offer.Media,
+		inheritShare: offer.InheritShare, inheritRank: offer.InheritRank,
 	}
 	if offer.MaxTokens > 0 {
 		t.maxTokens = t.resumedAt + narrow(offer.MaxTokens)

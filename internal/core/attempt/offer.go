@@ -153,7 +153,7 @@ func (r *Request) offerTo(candidate place.Candidate) {
 	offer.Solo, offer.Home, offer.Expect, offer.FirstLeftS, offer.PlanVersion = candidate.Solo, candidate.Home, candidate.Expect, r.firstLeftS(), rt.held.Version()
 	offer.Keep = candidate.Keep
 	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
-		offer.InheritShare = candidate.InheritShare
+		offer.InheritShare, offer.InheritRank = candidate.InheritShare, candidate.InheritRank
 	}
 	r.Wait = reach.Wait{LeastS: max(r.leastWaitS, reach.PromptS), MostS: rt.Reach.WaitS()}
 	if r.timedOut && r.leastWaitS == 0 && !r.Accepted() { // gates fail together, so time is kept for a third and a fourth

@@ -87,6 +87,8 @@ type instance struct {
 	gate   *gate
 	// spec is that of any instance that serves the same requests. Sharing them keeps a search in the processor's cache.
 	spec *plan.Instance
+	// rank runs from 0 to 1. Any stretch of a pool's instances covers that evenly.
+	rank float32
 
 	heard    plan.Load
 	heardAtS float64
@@ -128,6 +130,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 			if !slices.Contains(p.pools, own) {
 				p.pools = append(p.pools, own)
 			}
+			p.bySlot[slot].rank = float32(math.Mod(float64(len(own.instances)+1)*math.Phi, 1))
 			own.instances, own.slots = append(own.instances, p.bySlot[slot]), append(own.slots, slot)
 			own.caches = own.caches || !spec.Profile.NoPrefixCache
 			onGate[own]++

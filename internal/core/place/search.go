@@ -57,9 +57,9 @@ type Candidate struct {
 	LastResort bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
-	// Expect and InheritShare go in the offer.
-	Expect       estimate.Prediction
-	InheritShare float32
+	// These go in the offer.
+	Expect                    estimate.Prediction
+	InheritShare, InheritRank float32
 }
 
 // A source is where one attempt draws its candidate from.
@@ -198,7 +198,10 @@ func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate 
 	s.tried = append(s.tried, chosen)
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
-	return Candidate{Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, InheritShare: s.pool.inheritShare()}
+	return Candidate{
+		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect,
+		InheritShare: s.pool.inheritShare(), InheritRank: chosen.rank,
+	}
 }
 
 func (s *Search) draw(nowS float64, step attempt) *instance {

@@ -136,8 +136,8 @@ func TestModelsListsTheClasses(t *testing.T) {
 }
 
 func TestTwoHundredRequestsForFortyPlacesStartForty(t *testing.T) {
-	// A limit of 10 keeps no place back for recoveries, so four machines have exactly 40.
-	s := newSite(t, layout{machines: 4, routers: 4, maxRunning: 10, clockScale: 0.02})
+	// Each of four machines keeps 4 of its 14 places for the loss of another.
+	s := newSite(t, layout{machines: 4, routers: 4, maxRunning: 14, clockScale: 0.02})
 	release := s.holdAll()
 	accepted, refused := split(t, s.sendAll(200, func(i int) ask {
 		return ask{router: i % 4, key: strings.Repeat(fmt.Sprint(i), i%2)}
