@@ -40,6 +40,8 @@ type shape struct {
 	streamed, keyed bool
 	// interval is vLLM's stream_interval: the tokens in each event.
 	interval int
+	// turns, if set, parts the prompt into so many messages of code, as in an agent's session.
+	turns int
 }
 
 var shapes = map[string]shape{
@@ -48,6 +50,7 @@ var shapes = map[string]shape{
 	"gathered": {promptBytes: 2400, streamed: true, interval: 3},
 	"whole":    {promptBytes: 2400},
 	"long":     {promptBytes: 100_000, streamed: true},
+	"agent":    {promptBytes: 400_000, streamed: true, turns: 200},
 }
 
 // samples have an entry for each first token, and for each answer that ended.
@@ -73,10 +76,13 @@ func newLoad(shape shape, r *relay) *load {
 	const sentence = `The \"grid\" asked for a megawatt, and the site gave it in seconds.\n`
 	transport := cmp.Or(r.transport, new(http.Transport))
 	transport.MaxIdleConnsPerHost, transport.DisableCompression = 4096, true
-	return &load{
-		shape: shape, relay: r, prompt: strings.Repeat(sentence, shape.promptBytes/len(sentence)),
-		client: &http.Client{Transport: transport},
+	prompt := strings.Repeat(sentence, shape.promptBytes/len(sentence))
+	if shape.turns > 0 {
+		const line = `\tif cut := site[\"kw\"]; cut > 0 {\n\t\treturn fmt.Errorf(\"%d kW short\", cut)\n\t}\n`
+		code := strings.Repeat(line, shape.promptBytes/shape.turns/len(line))
+		prompt = strings.Repeat(code+`"},{"role":"assistant","content":"`+code+`"},{"role":"user","content":"`, shape.turns/2) + "Go on."
 	}
+	return &load{shape: shape, relay: r, prompt: prompt, client: &http.Client{Transport: transport}}
 }
 
 // start does not wait an answer's length for the load to build up. It soon sends what would be left of the answers that began earlier.

@@ -18,6 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/power"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
@@ -67,7 +68,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	if err != nil {
 		return err
 	}
-	n.Clock = n.Clock.Frugal()
+	n.Clock = n.Clock.Frugal(run.SweepS)
 	machine, err := n.Config.Gate(n.Name, flags.machineType)
 	if err != nil {
 		return err

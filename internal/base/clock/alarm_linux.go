@@ -16,13 +16,13 @@ type timerFile struct {
 	rings uint64
 }
 
-func newAlarm(first, period time.Duration) (alarm, error) {
+func newAlarm(period time.Duration) (alarm, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
 	t := &timerFile{File: os.NewFile(uintptr(fd), "alarm")}
-	times := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(first)), Interval: unix.NsecToTimespec(int64(period))}
+	times := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(period)), Interval: unix.NsecToTimespec(int64(period))}
 	if err = unix.TimerfdSettime(fd, 0, &times, nil); err == nil {
 		t.raw, err = t.SyscallConn()
 	}

@@ -10,12 +10,12 @@ import (
 // pipeAlarm is a pipe that a timer writes to.
 type pipeAlarm struct{ *os.File }
 
-func newAlarm(first, period time.Duration) (alarm, error) {
+func newAlarm(period time.Duration) (alarm, error) {
 	out, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	due := time.Now().Add(first)
+	due := time.Now().Add(period)
 	go func() {
 		defer in.Close()
 		for err := error(nil); err == nil; due = due.Add(period) {

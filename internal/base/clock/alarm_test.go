@@ -2,6 +2,8 @@ package clock_test
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,4 +31,27 @@ func TestAnAlarmRingsOnceForAStallAndSaysHowLongItWas(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, lateS[1], stallS-periodS)
 	assert.Greater(t, atS[4]-atS[0], stallS+2*periodS, "missed rings are not made up for")
+}
+
+func TestAFrugalClockRingsOnWholeBeatsAndNeverLessOftenThanAsked(t *testing.T) {
+	const beatS = 0.048
+	clk := clock.New(1).Frugal(beatS)
+	for range 2 { // it stops in between
+		ctx, stop := context.WithCancel(t.Context())
+		var beats, ticks atomic.Int32
+		var running sync.WaitGroup
+		running.Go(func() { clk.Every(ctx, beatS, func() { beats.Add(1) }) })
+		running.Go(func() {
+			clk.Every(ctx, 0.1, func() {
+				if ticks.Add(1) == 4 {
+					stop()
+				}
+			})
+		})
+		beganS := clk.NowS()
+		running.Wait()
+		assert.EqualValues(t, 4, ticks.Load())
+		assert.LessOrEqual(t, beats.Load(), int32((clk.NowS()-beganS)/beatS)+1)
+		assert.Greater(t, clk.NowS()-beganS, 6*beatS)
+	}
 }

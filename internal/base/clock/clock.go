@@ -16,7 +16,7 @@ type Clock struct {
 	// skew, if set, says how wrong the wall clock is now; startSkew is how wrong it was at first.
 	skew      func() time.Duration
 	startSkew time.Duration
-	frugal    bool
+	metronome *metronome
 }
 
 // New returns a clock with the given site seconds per real second.
@@ -71,7 +71,7 @@ func (c Clock) Sleep(ctx context.Context, siteS float64) bool {
 
 // Every calls tick each periodS site seconds until ctx ends.
 func (c Clock) Every(ctx context.Context, periodS float64, tick func()) {
-	if c.frugal {
+	if c.metronome != nil {
 		if rings, err := c.Alarm(ctx, periodS); err == nil { // a process that is out of files must keep time too
 			for range rings {
 				tick()
