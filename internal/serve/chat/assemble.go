@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -11,19 +12,38 @@ import (
 var joinedFields = []string{"content", "text", "reasoning", "reasoning_content", "refusal", "arguments", "transcript", "data"}
 
 // gather adds a chunk to an answer that is not streamed.
-func (a *Answer) gather(data []byte, bytes int) {
+func (a *Answer) gather(data []byte, addedBytes int) {
 	a.whole.merge("", view(data))
-	a.keptBytes += bytes
+	a.keptBytes += addedBytes
 }
 
-// gatherChunk is gather for an engine's chunk, whose head is the same as the last one's.
+// gatherChunk is gather for an engine's chunk. One that fits the pattern of a chunk already gathered adds only its text.
 func (a *Answer) gatherChunk(c *chunk) {
-	if !a.whole.isObject || len(c.extra) > 0 {
-		a.gather(a.compose(c.choices, c.extra), c.size())
+	p := &c.pattern
+	if p.gathered != nil {
+		p.gathered.join(p.text)
+		a.keptBytes += c.size()
 		return
 	}
-	a.whole.member("choices").merge("choices", gjson.Parse(c.choices))
-	a.keptBytes += c.size()
+	a.gather(a.compose(c.choices, c.extra), c.size())
+	// Lists and calls grow even when they are the same each time.
+	lists := strings.Count(c.choices, "[") + bytes.Count(c.extra, []byte("["))
+	if len(p.event) > 0 && lists == 1 && !p.item.beyondText && a.kind == callFresh && (p.item.content != "" || !a.request.hidesReasoning) {
+		p.gathered = a.whole.textOf(&p.item)
+	}
+}
+
+// textOf finds the string to which a choice's part, with one text, has been added.
+func (n *node) textOf(part *item) *node {
+	choices := n.member("choices").items
+	choice := choices[slices.IndexFunc(choices, func(choice *node) bool { return choice.index == int64(part.index) })]
+	switch {
+	case part.bare:
+		return choice.member("text")
+	case part.content != "":
+		return choice.member("delta").member("content")
+	}
+	return choice.member("delta").member(part.reasoningNames()[0])
 }
 
 // assemble builds the body of a response that is not streamed.
@@ -81,11 +101,14 @@ func (n *node) merge(name string, delta gjson.Result) {
 			n.item(name, value).merge("", value)
 		}
 	case delta.Type == gjson.String && len(n.raw) > 0 && n.raw[0] == '"' && (delta.Str == "" || slices.Contains(joinedFields, name)):
-		n.raw = append(n.raw[:len(n.raw)-1], delta.Raw[1:]...)
+		n.join(delta.Raw)
 	default:
 		n.raw = append(n.raw[:0], delta.Raw...)
 	}
 }
+
+// join adds a JSON string to the one that the node holds.
+func (n *node) join(raw string) { n.raw = append(n.raw[:len(n.raw)-1], raw[1:]...) }
 
 func (n *node) find(name string) *node {
 	for _, member := range n.members {

@@ -34,6 +34,32 @@ func BenchmarkToken(b *testing.B) {
 	}
 }
 
+func BenchmarkTokenNotStreamed(b *testing.B) {
+	request, events := parse(b, body("")), tokenEvents()
+	var answer *chat.Answer
+	for k := 0; b.Loop(); k = (k + 1) % len(events) {
+		if k == 0 {
+			answer = start(b, request, chat.Progress{})
+		}
+		if _, err := answer.Feed(events[k]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkAgentPrompt is 400 KB of code in 200 messages.
+func BenchmarkAgentPrompt(b *testing.B) {
+	code := strings.Repeat(`\tif cut := site[\"kw\"]; cut > 0 {\n\t\treturn fmt.Errorf(\"%d kW short\", cut)\n\t}\n`, 23)
+	turn := `{"role":"user","content":"` + code + `"},{"role":"assistant","content":"` + code + `"},`
+	text := []byte(withMessages(strings.Repeat(turn, 100) + `{"role":"user","content":"Go on."}`))
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := chat.Parse(text); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 // BenchmarkTokenByDecoding is the design that lost: decode each event, edit it and encode it again.
 func BenchmarkTokenByDecoding(b *testing.B) {
 	events := tokenEvents()

@@ -15,6 +15,9 @@ type pattern struct {
 	// These are places in event. Without counts, theirs are both its end.
 	choicesFrom, choicesTo, countsFrom, countsTo int
 	timed                                        bool
+	// text is the JSON string of the last event that fitted. gathered, if set, is what it adds to in an answer that is not streamed.
+	text     string
+	gathered *node
 }
 
 // learn makes a pattern of the event that has just been parsed, if it suits.
@@ -62,7 +65,7 @@ func (c *chunk) match(data []byte) bool {
 	} else {
 		only.reasoning = text.Str
 	}
-	c.items = append(c.items[:0], only)
+	c.items, p.text = append(c.items[:0], only), text.Raw
 	c.choices = view(data[p.choicesFrom : p.choicesTo+len(text.Raw)-(only.textTo-only.textFrom)]).Raw
 	if c.usage, c.timings = view(counts), (gjson.Result{}); p.timed {
 		c.usage, c.timings = c.timings, c.usage
