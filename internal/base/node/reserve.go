@@ -18,24 +18,37 @@ const (
 
 // LimitGarbage keeps the collector's reserve small until ctx ends. Go's reserve is a share of the
 // whole heap. A router's is mostly prompts and buffers, which cost nothing to collect, so they earn none.
+// But long prompts make much garbage, so the reserve also holds a second of that.
 func LimitGarbage(ctx context.Context) { paceCollector(ctx, gcPercent) }
+
+// heap is what the collector's pace is chosen by.
+type heap struct {
+	liveBytes, pointerBytes, stackBytes uint64
+	allocatedBytesPerS                  float64
+}
 
 // AllowGarbage trades memory for fewer collections until ctx ends: a leader's
 // reports are all garbage, and a collection slows any plan that it overlaps.
 func AllowGarbage(ctx context.Context) {
-	paceCollector(ctx, func(liveBytes, _, _ uint64) int { return voterGCPercent(liveBytes) })
+	paceCollector(ctx, func(h heap) int { return voterGCPercent(h.liveBytes) })
 }
 
 // paceCollector keeps GOGC at what choose returns, unless the environment sets it.
-func paceCollector(ctx context.Context, choose func(liveBytes, pointerBytes, stackBytes uint64) int) {
+func paceCollector(ctx context.Context, choose func(heap) int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	current := 100
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	current, allocatedBytes := 100, uint64(0)
 	clock.New(1).Every(ctx, reservePeriodS, func() {
 		metrics.Read(samples)
-		percent := choose(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64())
+		percent := choose(heap{
+			liveBytes: samples[0].Value.Uint64(), pointerBytes: samples[1].Value.Uint64(), stackBytes: samples[2].Value.Uint64(),
+			allocatedBytesPerS: float64(samples[3].Value.Uint64()-allocatedBytes) / reservePeriodS,
+		})
+		allocatedBytes = samples[3].Value.Uint64()
 		// A change stops the world, so small ones are left out.
 		if 10*max(percent-current, current-percent) > current {
 			debug.SetGCPercent(percent)
@@ -52,7 +65,7 @@ func voterGCPercent(liveBytes uint64) int {
 	return int(100 * max(factor*(live-bufferBytes), leastRoomBytes) / live)
 }
 
-func gcPercent(liveBytes, pointerBytes, stackBytes uint64) int {
-	reserveBytes := max(reserveShare*float64(pointerBytes+stackBytes), leastReserveBytes)
-	return int(min(max(100*reserveBytes/float64(liveBytes+stackBytes+1), 5), 100))
+func gcPercent(h heap) int {
+	reserveBytes := max(reserveShare*float64(h.pointerBytes+h.stackBytes), h.allocatedBytesPerS, leastReserveBytes)
+	return int(min(max(100*reserveBytes/float64(h.liveBytes+h.stackBytes+1), 5), 100))
 }

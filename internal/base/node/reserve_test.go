@@ -9,12 +9,13 @@ import (
 func TestPromptsEarnNoReserve(t *testing.T) {
 	const mb = 1 << 20
 	reserveMB := func(liveMB uint64) float64 {
-		return float64(gcPercent(liveMB*mb, 30*mb, 10*mb)) / 100 * float64(liveMB+10)
+		return float64(gcPercent(heap{liveMB * mb, 30 * mb, 10 * mb, 0})) / 100 * float64(liveMB+10)
 	}
 	assert.InDelta(t, 28, reserveMB(60), 1)
 	assert.InDelta(t, 28, reserveMB(260), 3)
-	assert.Equal(t, 100, gcPercent(0, 0, 0), "a small heap is left to Go")
-	assert.Equal(t, 5, gcPercent(10_000*mb, mb, mb), "a huge one is not collected without pause")
+	assert.Equal(t, 100, gcPercent(heap{}), "a small heap is left to Go")
+	assert.Equal(t, 5, gcPercent(heap{10_000 * mb, mb, mb, 0}), "a huge one is not collected without pause")
+	assert.Equal(t, 49, gcPercent(heap{800 * mb, 30 * mb, 10 * mb, 400 * mb}), "nor more than once a second")
 }
 
 func TestOnlyALargeHeapIsMultiplied(t *testing.T) {
