@@ -22,6 +22,8 @@ const (
 	maxHeaderBytes = 64 << 10
 	// frameBytes is HTTP/2's least. Go's default would let any connection claim a buffer of 1 MiB.
 	frameBytes = 16 << 10
+	// maxStreams is the least that HTTP/2 advises for a connection. Go looks through all of them for each frame that it writes.
+	maxStreams = 100
 	stopGrace  = 3 * time.Second
 )
 
@@ -85,7 +87,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: writeTimeout},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: frameBytes, WriteByteTimeout: writeTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		ConnContext:       connContext,
 	}
