@@ -53,12 +53,8 @@ func (n *Node) About() report.About {
 // WatchConfig takes up each change to the config file, until ctx ends.
 func (n *Node) WatchConfig(ctx context.Context, role Reloader) {
 	file := newConfigFile(n.flags.ConfigPath, n.Config)
-	for ticks, settled := time.Tick(reloadPeriod), false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	settled := false
+	n.Clock.Every(ctx, n.Clock.Seconds(reloadPeriod), func() {
 		// A file that is still being written can be valid, so it must first rest for a period.
 		// One that was refused is tried again, since a profile that it names may follow it.
 		if file.reread() {
@@ -66,7 +62,7 @@ func (n *Node) WatchConfig(ctx context.Context, role Reloader) {
 		} else if !settled {
 			settled = n.reload(role, file)
 		}
-	}
+	})
 }
 
 func (n *Node) reload(role Reloader, file *configFile) (accepted bool) {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,7 +39,10 @@ func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
 		return nil
 	}
 	_ = raw.Control(func(fd uintptr) { // it fails only once the connection is closed
-		if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		read, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
+		_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(read)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
 			info = read
 		}
 	})
