@@ -33,17 +33,24 @@ func (a *Answer) gatherChunk(c *chunk) {
 	}
 }
 
-// textOf finds the string to which a choice's part, with one text, has been added.
+// textOf finds the string to which a choice's part, with one text, has been added. An odd chunk may have left none.
 func (n *node) textOf(part *item) *node {
 	choices := n.member("choices").items
-	choice := choices[slices.IndexFunc(choices, func(choice *node) bool { return choice.index == int64(part.index) })]
+	at := slices.IndexFunc(choices, func(choice *node) bool { return choice.index == int64(part.index) })
+	var text *node
 	switch {
+	case at < 0:
 	case part.bare:
-		return choice.member("text")
+		text = choices[at].find("text")
 	case part.content != "":
-		return choice.member("delta").member("content")
+		text = choices[at].member("delta").find("content")
+	default:
+		text = choices[at].member("delta").find(part.reasoningNames()[0])
 	}
-	return choice.member("delta").member(part.reasoningNames()[0])
+	if text == nil || !bytes.HasPrefix(text.raw, []byte(`"`)) {
+		return nil
+	}
+	return text
 }
 
 // assemble builds the body of a response that is not streamed.

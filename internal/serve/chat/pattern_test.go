@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -54,4 +55,32 @@ func TestAnEventReadsTheSameWhateverCameBeforeIt(t *testing.T) {
 		clear(data)
 	}
 	require.Greater(t, matched, 2000)
+}
+
+func TestAWholeAnswerIsTheSameWithAndWithoutPatterns(t *testing.T) {
+	shapes := []string{
+		`{"choices":[{"index":0,"delta":{"content":TEXT}}],"fingerprint":"f"}`,
+		`{"choices":[{"index":1,"delta":{"role":"assistant","reasoning":TEXT}}]}`,
+		`{"choices":[{"index":0,"delta":{"reasoning_content":TEXT},"experts":[1]}]}`,
+		`{"choices":[{"index":1,"delta":{"content":TEXT,"refusal":"no"}}]}`,
+		`{"choices":[{"index":0,"index":1,"delta":{"content":TEXT}}]}`,
+	}
+	texts := []string{`"a"`, `" word"`, `"\"[\\"`, `"\u00e9\n"`, `""`}
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, fields := range []string{"", `"include_reasoning":false,`} {
+		request, err := Parse([]byte(`{"model":"m","n":2,` + fields + `"messages":[{"role":"user","content":"hi"}]}`))
+		require.Nil(t, err)
+		quick, _ := NewAnswer(request, Settings{}, Progress{})
+		slow, _ := NewAnswer(request, Settings{}, Progress{})
+		slow.head = quick.head
+		for range 200 {
+			shape := shapes[random.IntN(len(shapes))]
+			for range 5 {
+				data := strings.Replace(shape, "TEXT", texts[random.IntN(len(texts))], 1)
+				slow.chunk = chunk{}
+				require.NoError(t, errors.Join(quick.take([]byte(data)), slow.take([]byte(data))))
+			}
+		}
+		require.Equal(t, string(slow.assemble()), string(quick.assemble()))
+	}
 }
