@@ -28,7 +28,8 @@ func (a *Answer) gatherChunk(c *chunk) {
 	a.gather(a.compose(c.choices, c.extra), c.size())
 	// Lists and calls grow even when they are the same each time.
 	lists := strings.Count(c.choices, "[") + bytes.Count(c.extra, []byte("["))
-	if len(p.event) > 0 && lists == 1 && !p.item.beyondText && a.kind == callFresh && (p.item.content != "" || !a.request.hidesReasoning) {
+	plain := lists == 1 && !p.item.beyondText && gjson.Get(c.choices, "0.index").Int() == int64(p.item.index)
+	if len(p.event) > 0 && plain && a.kind == callFresh && (p.item.content != "" || !a.request.hidesReasoning) {
 		p.gathered = a.whole.textOf(&p.item)
 	}
 }
