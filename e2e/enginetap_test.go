@@ -34,6 +34,9 @@ type engineTap struct {
 	thawed chan struct{}
 }
 
+// everyUser, once it has a script, stands for all users. It is for clients that choose their own user field.
+const everyUser = "*"
+
 // runScript is what happens to one run.
 type runScript struct {
 	// stop, if set, is called in place of event number after, which counts from 0.
@@ -98,6 +101,9 @@ func (tap *engineTap) begin(header http.Header, body []byte) (script runScript, 
 	tap.mu.Lock()
 	defer tap.mu.Unlock()
 	user := gjson.GetBytes(body, "user").Str
+	if _, all := tap.scripts[everyUser]; all {
+		user = everyUser
+	}
 	if earlier := len(tap.bodies[user]); earlier < len(tap.scripts[user]) {
 		script = tap.scripts[user][earlier]
 	}

@@ -23,13 +23,7 @@ func Recite(tokens int) string {
 }
 
 // Thought is what the thinking model thinks before it recites, a token a character.
-func Thought() string {
-	thought := make([]rune, thoughtTokens)
-	for i := range thought {
-		thought[i] = '倀' + rune(i)
-	}
-	return string(thought)
-}
+func Thought() string { return characters('倀', thoughtTokens) }
 
 const (
 	thoughtTokens        = 400
@@ -63,21 +57,48 @@ func Write(w io.Writer) error { return write(w, chatTemplate) }
 func WriteThinking(w io.Writer) error { return write(w, thinkingTemplate) }
 
 func write(w io.Writer, template string) error {
-	tokens := []string{"<unk>", "<|im_start|>", "<|im_end|>"}
-	types := []int32{unknown, control, control}
+	m := newModel()
+	m.say(tag, "<think>")
+	m.say(normal, strings.Split(Thought(), "")...)
+	m.say(tag, "</think>")
+	cycleStart := len(m.tokens)
+	m.say(normal, strings.Split(Cycle, "")...)
+	m.goTo(cycleStart)
+	return m.write(w, template, contextTokens, layers)
+}
+
+// endOfTurn is the token that ends an answer.
+const endOfTurn = 2
+
+// model is a vocabulary in which a token alone decides the next.
+type model struct {
+	tokens []string
+	types  []int32
+	// next has each token's successor, or 0 for none.
+	next []int
+}
+
+func newModel() *model {
+	m := &model{tokens: []string{"<unk>", "<|im_start|>", "<|im_end|>"}, types: []int32{unknown, control, control}}
 	for value := range 256 {
-		tokens, types = append(tokens, fmt.Sprintf("<0x%02X>", value)), append(types, oneByte)
+		m.tokens, m.types = append(m.tokens, fmt.Sprintf("<0x%02X>", value)), append(m.types, oneByte)
 	}
-	chainStart := len(tokens)
-	tokens, types = append(tokens, "<think>"), append(types, tag)
-	for _, character := range Thought() {
-		tokens, types = append(tokens, string(character)), append(types, normal)
+	m.next = make([]int, len(m.tokens))
+	return m
+}
+
+// say adds tokens, each of which leads to the one added after it.
+func (m *model) say(kind int32, tokens ...string) {
+	for _, token := range tokens {
+		m.tokens, m.types = append(m.tokens, strings.ReplaceAll(token, " ", "▁")), append(m.types, kind)
+		m.next = append(m.next, len(m.tokens))
 	}
-	tokens, types = append(tokens, "</think>"), append(types, tag)
-	cycleStart := len(tokens)
-	for _, character := range strings.ReplaceAll(Cycle, " ", "▁") {
-		tokens, types = append(tokens, string(character)), append(types, normal)
-	}
+}
+
+// goTo makes the last token lead to an earlier one.
+func (m *model) goTo(token int) { m.next[len(m.next)-1] = token }
+
+func (m *model) write(w io.Writer, template string, contextTokens, layers int) error {
 	return writeGGUF(w, []setting{
 		{"general.architecture", "llama"},
 		{"llama.context_length", uint32(contextTokens)},
@@ -87,18 +108,19 @@ func write(w io.Writer, template string) error {
 		{"llama.attention.head_count", uint32(heads)},
 		{"llama.attention.layer_norm_rms_epsilon", float32(1e-5)},
 		{"tokenizer.ggml.model", "llama"},
-		{"tokenizer.ggml.tokens", tokens},
-		{"tokenizer.ggml.token_type", types},
+		{"tokenizer.ggml.tokens", m.tokens},
+		{"tokenizer.ggml.token_type", m.types},
 		{"tokenizer.ggml.bos_token_id", uint32(1)},
-		{"tokenizer.ggml.eos_token_id", uint32(2)},
+		{"tokenizer.ggml.eos_token_id", uint32(endOfTurn)},
 		{"tokenizer.ggml.add_bos_token", false},
 		{"tokenizer.ggml.add_space_prefix", false},
 		{"tokenizer.chat_template", template},
-	}, weights(len(tokens), chainStart, cycleStart))
+	}, m.weights(layers))
 }
 
-// weights makes each token from chainStart on lead to the next, and the last to cycleStart.
-func weights(vocabulary, chainStart, cycleStart int) []tensor {
+// weights makes each token lead to its successor.
+func (m *model) weights(layers int) []tensor {
+	vocabulary := len(m.tokens)
 	dice := rand.New(rand.NewPCG(1, 2))
 	random := func(name string, rows int, spread float64) tensor {
 		values := make([]float32, rows*width)
@@ -110,9 +132,13 @@ func weights(vocabulary, chainStart, cycleStart int) []tensor {
 	ones := func(name string) tensor { return tensor{name, []uint64{width}, slices.Repeat([]float32{1}, width)} }
 
 	embedding, output := random("token_embd.weight", vocabulary, 1), random("output.weight", vocabulary, 0)
-	copy(output.values[(chainStart+1)*width:], embedding.values[chainStart*width:])
-	for i, value := range embedding.values[(vocabulary-1)*width:] {
-		output.values[cycleStart*width+i] += value
+	for token, next := range m.next {
+		if next == 0 {
+			continue
+		}
+		for i, value := range embedding.values[token*width:][:width] {
+			output.values[next*width+i] += value
+		}
 	}
 	tensors := []tensor{embedding, output, ones("output_norm.weight")}
 	for layer := range layers {
