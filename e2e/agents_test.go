@@ -84,6 +84,17 @@ func (a codingAgent) run(t *testing.T, program, url, key, note string) string {
 	return string(output)
 }
 
+// startAgentSite starts two llama.cpp servers whose model makes one call.
+func startAgentSite(t *testing.T, tool, arguments string) (*llamaSite, *engineTap) {
+	site, tap := &llamaSite{program: needProgram(t, "llama-server")}, newEngineTap()
+	site.write = func(w io.Writer) error { return tinymodel.WriteAgent(w, tool, arguments) }
+	site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), tap.install(t),
+		func(options *local.Options) {
+			options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
+		})
+	return site, tap
+}
+
 // An engine is killed in each of the loop's two answers. The agents are 750 MB, so they are installed only by hand:
 //
 //	npm ci --prefix e2e/agents && go test ./e2e -run CodingAgents
@@ -94,12 +105,7 @@ func TestCodingAgentsFinishALoopOnLlamaCpp(t *testing.T) {
 			if _, err := os.Stat(program); err != nil {
 				t.Skip("it is not installed")
 			}
-			site, tap := &llamaSite{program: needProgram(t, "llama-server")}, newEngineTap()
-			site.write = func(w io.Writer) error { return tinymodel.WriteAgent(w, agent.tool, agent.arguments) }
-			site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), tap.install(t),
-				func(options *local.Options) {
-					options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
-				})
+			site, tap := startAgentSite(t, agent.tool, agent.arguments)
 
 			const note, killAfter = "the heron stands on one leg", 40
 			kill := runScript{after: killAfter, stop: func(w http.ResponseWriter, r *http.Request) {

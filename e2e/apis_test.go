@@ -23,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/tinymodel"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
 // runSDK runs clients/sdks.mjs, and returns what it printed.
@@ -96,6 +97,25 @@ func TestEveryAPIOnLlamaCpp(t *testing.T) {
 		assert.Len(t, got.Choices[0].Logprobs.Content, 5)
 		_, err = streamWhole(t.Context(), &client.Chat.Completions, recitation(5), nil, options...)
 		assert.Contains(t, requireStatus(t, err, http.StatusBadRequest).Message, "logprobs")
+	})
+
+	t.Run("logprobs of tokens that it holds back as a stop string's start", func(t *testing.T) {
+		const tokens = 420
+		got, err := client.Chat.Completions.New(t.Context(), recitation(tokens),
+			option.WithJSONSet("logprobs", true), option.WithJSONSet("stop", "defgh!"))
+		require.NoError(t, err)
+		assert.Len(t, got.Choices[0].Logprobs.Content, tokens)
+	})
+	t.Run("the count of reasoning across a failover", func(t *testing.T) {
+		var usages []string
+		for _, runs := range [][]runScript{nil, {{stop: stopByReset, after: 410}}} {
+			tap.script("", runs...)
+			_, reply := askAPI(t, direct, site.APIKey, dialect.ResponsesPath, `"input":"hi","stream":true,"max_output_tokens":430`)
+			usages = append(usages, reply.Get("@reverse.0.response.usage.[input_tokens,output_tokens,output_tokens_details]").Raw)
+			assert.Len(t, tap.runs(""), len(runs)+1)
+		}
+		assert.EqualValues(t, len([]rune(tinymodel.Thought())), gjson.Get(usages[0], "2.reasoning_tokens").Int())
+		assert.Equal(t, usages[0], usages[1])
 	})
 
 	const tokens, inReasoning, inText = 460, 20, 420

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/lab/tinymodel"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
@@ -96,4 +98,53 @@ func TestEnginesQuirksReachNoClientUnnoticed(t *testing.T) {
 			assert.EqualValues(t, 4321, reply.Get("0.message.usage.input_tokens").Int())
 		})
 	}
+}
+
+func TestTranslationOnLlamaCpp(t *testing.T) {
+	site, _ := startAgentSite(t, "notes__find", `{"input": "heron"}`)
+	ask := func(t *testing.T, path, members string) (int, gjson.Result) {
+		return askAPI(t, site.Routers[0].URL, site.APIKey, path, members)
+	}
+	t.Run("a template that takes one system message", func(t *testing.T) {
+		status, reply := askAPI(t, "http://"+site.addresses[0], "", chat.Chat.Path(), laterInstructions[chat.Chat.Path()])
+		require.NotEqual(t, http.StatusOK, status, "the engine itself must show the fault: %s", reply)
+		for path, members := range laterInstructions {
+			_, short := ask(t, path, members)
+			_, long := ask(t, path, strings.Replace(members, "@@", "@@@@@", 1))
+			const tokens = "usage.[prompt_tokens,input_tokens,cache_read_input_tokens]"
+			sum := func(reply gjson.Result) (sum int64) {
+				for _, count := range reply.Get(tokens).Array() {
+					sum += count.Int()
+				}
+				return sum
+			}
+			assert.EqualValues(t, 3, sum(long)-sum(short), "the instruction is in the prompt: %s", long)
+		}
+	})
+	t.Run("a custom tool in a namespace", func(t *testing.T) {
+		const tools = `"tools":[{"type":"namespace","name":"notes","tools":[{"type":"custom","name":"find"}]}],`
+		_, reply := ask(t, dialect.ResponsesPath, tools+`"input":"hi"`)
+		call := reply.Get("output.1")
+		require.Equal(t, `["custom_tool_call","notes","find","heron"]`, call.Get("[type,namespace,name,input]").Raw, reply)
+		result := `{"type":"custom_tool_call_output","output":"none","call_id":` + call.Get("call_id").Raw + `}`
+		_, reply = ask(t, dialect.ResponsesPath, tools+`"input":[{"role":"user","content":"hi"},`+call.Raw+","+result+`]`)
+		assert.Equal(t, tinymodel.Report, strings.TrimSpace(reply.Get("output.0.content.0.text").Str))
+	})
+	t.Run("its grammars take every built-in tool", func(t *testing.T) {
+		for path, members := range map[string]string{
+			dialect.MessagesPath: `"max_tokens":1,` + sayHi + `,"tools":[{"type":"bash_20250124","name":"a"},{"type":"memory_20250818","name":"b"},
+				{"type":"text_editor_20250728","name":"c"},{"type":"computer_20251124","name":"d"},{"type":"wait_20261101","name":"e"},
+				{"type":"computer_toolset_20260801"},{"type":"browser_toolset_20260801"}]`,
+			dialect.ResponsesPath: `"max_output_tokens":1,"input":"hi",
+				"tools":[{"type":"local_shell"},{"type":"shell"},{"type":"apply_patch"},{"type":"computer"}]`,
+		} {
+			status, reply := ask(t, path, members)
+			assert.Equal(t, http.StatusOK, status, reply)
+		}
+	})
+	t.Run("a call that the cap cuts short", func(t *testing.T) {
+		tokens := len([]rune(tinymodel.Plan)) + 2 // up to the tool's name
+		_, reply := ask(t, dialect.MessagesPath, fmt.Sprintf(`"max_tokens":%d,%s,"tools":[{"name":"notes__find"}]`, tokens, sayHi))
+		assert.Equal(t, `["max_tokens",["text"]]`, reply.Get("[stop_reason,content.#.type]").Raw, reply)
+	})
 }

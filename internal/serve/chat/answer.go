@@ -173,7 +173,7 @@ func (a *Answer) take(data []byte) error {
 	if a.request.hidesReasoning && c.hideReasoning() {
 		return nil
 	}
-	a.numberToolCalls(c)
+	a.mendToolCalls(c)
 	if a.request.Stream {
 		a.send(c)
 	} else {

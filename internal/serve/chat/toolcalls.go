@@ -77,25 +77,37 @@ func (calls *toolCalls) number(piece toolCall) (index int, id string) {
 	return len(*calls) - 1, piece.sentID
 }
 
-// numberToolCalls rewrites a chunk where that is needed for each call to have an index and an id of its own.
-func (a *Answer) numberToolCalls(c *chunk) {
+// mendToolCalls rewrites a chunk where its engine has mislabelled a call, or the end of one.
+func (a *Answer) mendToolCalls(c *chunk) {
 	for _, item := range c.items {
-		if !item.beyondText {
-			continue
+		if item.beyondText {
+			a.numberToolCalls(c, item)
 		}
-		if a.toolCalls == nil {
-			a.toolCalls = make([]toolCalls, a.request.Choices)
+		// vLLM may give the reason tool_calls for any answer that has a call, even if the cap cut it short.
+		if item.finishes && a.toolCalls != nil && a.choices == 1 && a.Tokens() == a.request.MaxTokens && a.toolCalls[item.index].endsMidway() {
+			c.choices, _ = sjson.Set(c.choices, strconv.Itoa(item.place)+".finish_reason", "length") // the path is well formed
 		}
-		list := strconv.Itoa(item.place) + ".delta.tool_calls"
-		for place, piece := range gjson.Get(c.choices, list).Array() {
-			path := list + "." + strconv.Itoa(place)
-			index, id := a.toolCalls[item.index].number(readToolCall(piece))
-			if piece.Get("index").Raw != strconv.Itoa(index) {
-				c.choices, _ = sjson.Set(c.choices, path+".index", index) // the path is well formed
-			}
-			if piece.Get("id").Str != id {
-				c.choices, _ = sjson.Set(c.choices, path+".id", id)
-			}
+	}
+}
+
+func (calls toolCalls) endsMidway() bool {
+	return len(calls) > 0 && !gjson.ValidBytes(calls[len(calls)-1].arguments)
+}
+
+// numberToolCalls gives each call in a choice's part of a chunk an index and an id of its own.
+func (a *Answer) numberToolCalls(c *chunk, from item) {
+	if a.toolCalls == nil {
+		a.toolCalls = make([]toolCalls, a.request.Choices)
+	}
+	list := strconv.Itoa(from.place) + ".delta.tool_calls"
+	for place, piece := range gjson.Get(c.choices, list).Array() {
+		path := list + "." + strconv.Itoa(place)
+		index, id := a.toolCalls[from.index].number(readToolCall(piece))
+		if piece.Get("index").Raw != strconv.Itoa(index) {
+			c.choices, _ = sjson.Set(c.choices, path+".index", index) // the path is well formed
+		}
+		if piece.Get("id").Str != id {
+			c.choices, _ = sjson.Set(c.choices, path+".id", id)
 		}
 	}
 }

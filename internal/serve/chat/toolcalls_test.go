@@ -51,6 +51,17 @@ func TestCallsStayApartHoweverAnEngineLabelsThem(t *testing.T) {
 	}
 }
 
+func TestACallThatTheCapCutShortEndsInLength(t *testing.T) {
+	for arguments, want := range map[string]string{`{"x`: "length", `{}`: "tool_calls"} {
+		answer, c := start(t, parse(t, body(streamed+`,"max_tokens":4`)), chat.Progress{}), &client{t: t}
+		call := fmt.Sprintf(`"tool_calls":[{"index":0,"id":"a","function":{"name":"f","arguments":%q}}]`, arguments)
+		c.feed(answer, counted(delta(0, call, ""), 5, 4), delta(0, "", "tool_calls"))
+		c.take(answer.End())
+		whole, _ := c.read()
+		assert.Equal(t, want, whole.Choices[0].FinishReason)
+	}
+}
+
 func TestAStopThatNobodyAskedForIsAFailure(t *testing.T) {
 	for _, test := range []struct {
 		members, matched string

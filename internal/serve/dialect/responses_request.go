@@ -103,6 +103,8 @@ func (d *responses) readItem(item chat.Fields, to *request) *fields.Problem {
 			shown = readParts(item["summary"])
 		}
 		to.think(unseal(item["encrypted_content"], shown))
+	case kind == "agent_message":
+		to.say("user", labelled(kind, item, readParts(item["content"]), "author", "recipient"))
 	case kind == "configuration_update":
 		configure(item, to)
 	case kind == "additional_tools":
@@ -165,8 +167,8 @@ func readPart(part chat.Fields) chat.Content {
 		return media("image_url", members("url", part["image_url"].Raw, "detail", part["detail"].Raw))
 	case "input_file":
 		return media("file", members("file_data", part["file_data"].Raw, "filename", part["filename"].Raw, "detail", part["detail"].Raw))
-	case "refusal":
-		return text(chat.Escaped(part["refusal"]))
+	case "refusal", "encrypted_content":
+		return text(chat.Escaped(part[part["type"].Str]))
 	}
 	return text(chat.Escaped(part["text"]))
 }

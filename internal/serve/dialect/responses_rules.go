@@ -72,8 +72,10 @@ var (
 	textParts    = blocks(fields.Each(fields.Object(fields.Members{"text": requiredString}), "summary_text", "reasoning_text", "text"))
 
 	anyItem = fields.Members{
-		"id": fields.Ignore("it names a stored item"), "created_by": billing, "status": fields.Ignore("the item's content shows how far it got"),
+		"id": fields.Ignore("it names a stored item"), "created_by": billing, "agent": hostedAgent,
+		"status": fields.Ignore("the item's content shows how far it got"),
 	}
+	hostedAgent  = fields.Ignore("it tells apart agents that the server runs")
 	anyCall      = fields.Members{"call_id": requiredString, "caller": directCaller}
 	namedCall    = fields.Members{"name": requiredString, "namespace": fields.String, "async": waitsForResult}
 	namedResult  = fields.Each(fields.Ignore("the call's id says which tool it was"), "name", "namespace")
@@ -93,7 +95,8 @@ var (
 
 	responsesItem = fields.OneOf("type",
 		fields.Each(hosted, "file_search_call", "web_search_call", "image_generation_call", "code_interpreter_call",
-			"mcp_list_tools", "mcp_approval_request", "mcp_approval_response", "mcp_call", "program", "program_output"),
+			"mcp_list_tools", "mcp_approval_request", "mcp_approval_response", "mcp_call", "program", "program_output",
+			"multi_agent_call", "multi_agent_call_output"),
 		fields.Each(noCompacts, "compaction", "compaction_trigger"),
 		fields.Each(fields.Object(anyItem, anyCall, namedResult, fields.Members{"output": inputContent}),
 			"function_call_output", "custom_tool_call_output"),
@@ -103,7 +106,14 @@ var (
 				"role": fields.Word(messageItem["role"].Words...), "content": blocks(inputParts, outputParts),
 			}),
 			"message":        fields.Object(anyItem, messageItem),
-			"item_reference": fields.Object(fields.Members{"id": requiredString}),
+			"item_reference": fields.Object(fields.Members{"id": requiredString, "agent": hostedAgent}),
+			"agent_message": fields.Object(anyItem, fields.Members{
+				"author": requiredString, "recipient": requiredString,
+				// Codex puts there what the model wrote, which only OpenAI's servers would have encrypted.
+				"content": blocks(inputParts, fields.Variants{
+					"encrypted_content": fields.Object(fields.Members{"encrypted_content": requiredString}),
+				}).Needed(),
+			}),
 			"reasoning": fields.Object(anyItem, fields.Members{
 				"summary": textParts, "content": textParts, "encrypted_content": fields.String,
 			}),
@@ -177,5 +187,6 @@ var responsesRule = fields.Object(chatOnly,
 		"stream_options":         fields.Ignore("it only pads or times a stream's events"),
 		"background":             fields.Reject(chat.NeedsState, "false"),
 		"context_management":     fields.Reject(noCompacts.Why, "[]"),
+		"multi_agent":            fields.Reject("needs agents on the server, and Ebbgate runs none", `{"enabled":false}`),
 		"moderation":             chat.NoModeration,
 	}).AndOthers()

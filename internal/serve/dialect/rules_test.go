@@ -35,7 +35,8 @@ var settings = map[string]string{
 var (
 	// samples has values for the members to which the usual strings would mean nothing, by the end of their path.
 	samples = map[string][]string{
-		".signature": {`"ebbgate1:aG0="`}, ".encrypted_content": {`"ebbgate1:aG0="`}, ".include[]": {`"reasoning.encrypted_content"`},
+		".signature": {`"ebbgate1:aG0="`}, ".encrypted_content": {`"ebbgate1:aG0="`, `"f"`},
+		".include[]":          {`"reasoning.encrypted_content"`},
 		"{item_reference}.id": {`"rs_1"`},
 	}
 	definesATool = regexp.MustCompile(`^\.(tools|input|messages).*\{(custom|function)\}\.name$`)

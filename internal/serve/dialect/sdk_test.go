@@ -107,7 +107,7 @@ func (a *sdkAudit) walk(path string, sdk reflect.Type, rules []fields.Rule) {
 
 func (a *sdkAudit) walkVariant(path string, sdk reflect.Type, rules []fields.Rule) {
 	members, _ := sdkMembers(sdk)
-	tags := sdkTags[sdk.Name()]
+	tags := sdkTags[strings.TrimPrefix(sdk.Name(), "Beta")]
 	if fixed := members[rules[0].Tag].Tag.Get("default"); fixed != "" {
 		tags = strings.Split(fixed, ",")
 	}
@@ -160,6 +160,7 @@ func TestEveryFieldOfOpenAIsSDKHasAFate(t *testing.T) {
 		reflect.TypeFor[openai.ChatCompletionNewParams](): chat.Chat.Rule(),
 		reflect.TypeFor[openai.CompletionNewParams]():     chat.Completions.Rule(),
 		reflect.TypeFor[openai.EmbeddingNewParams]():      chat.Embeddings.Rule(),
+		reflect.TypeFor[openai.BetaResponseNewParams]():   dialect.For(dialect.ResponsesPath).Rule(),
 		reflect.TypeFor[responses.ResponseNewParams]():    dialect.For(dialect.ResponsesPath).Rule(),
 	} {
 		requireClassified(t, sdk.Name(), sdk, rule)

@@ -27,7 +27,7 @@ type toolName struct {
 
 // function is how the model knows the tool. Engines have only functions, in one flat list.
 func (n toolName) function() string {
-	if n.group == "" {
+	if n.group == "" || n.group == "functions" { // OpenAI's namespace for the tools that have no other
 		return n.name
 	}
 	return n.group + "__" + n.name
