@@ -102,11 +102,11 @@ func chats(name string, m mix, seed uint64) (*workload, error) {
 // withAgents adds sessions of coding agents to a workload. Each turn adds a little to a long prompt, until that is
 // too long and the session starts afresh.
 func (w *workload) withAgents(count int, seed uint64) {
-	const leastTokens, mostTokens, thinkS, answerS = 20_000, 120_000, 8, 6
+	const leastTokens, mostTokens, startS, thinkS, answerS = 20_000, 120_000, 45, 8, 6
 	random := rand.New(rand.NewPCG(seed, 1))
 	for agent := range count {
 		tokens, round, bytesPerToken := leastTokens+random.IntN(mostTokens-leastTokens), 0, 2.5+2.5*random.Float64()
-		for atS := answerS * random.Float64(); atS < w.commandS+holdS; atS += answerS + thinkS*math.Exp(random.NormFloat64()) {
+		for atS := startS * random.Float64(); atS < w.commandS+holdS; atS += answerS + thinkS*math.Exp(random.NormFloat64()) {
 			a := traffic.Arrival{
 				AtS: atS, PromptTokens: tokens, PromptBytes: int(bytesPerToken * float64(tokens)), OutputTokens: 50 + random.IntN(400),
 				Key: fmt.Sprint("agents-", agent%5), Session: fmt.Sprint("agent-", agent, "-", round),

@@ -57,10 +57,14 @@ func (a *Account) lookUp(nowS float64, offer *Offer) *reuse {
 	if a.profile.NoPrefixCache {
 		return nil
 	}
-	return &reuse{
+	r := &reuse{
 		prompt: prefix.Prompt{Chain: offer.Chain, EstimatedTokens: int(narrow(offer.PromptTokens)), Kept: offer.Keep},
 		match:  a.prefixes.cache.Match(nowS, offer.Chain, a.kvTokens+int(a.foreign.kvTokens)),
 	}
+	if offer.Home {
+		r.match.Returned()
+	}
+	return r
 }
 
 // lost reports whether most of what the engine once had of the prompt has been pushed out.
@@ -99,7 +103,7 @@ func (a *Account) noteCached(t *Ticket) {
 		return
 	}
 	r.prompt.Tokens = int(t.started.PromptTokens)
-	r.context = a.prefixes.cache.Read(r.prompt, &r.match)
+	r.context = a.prefixes.cache.Read(a.observer.atS, r.prompt, &r.match)
 	r.prompt.Chain = nil
 	if t.counted {
 		r.context.Count(int(t.promptTokens))

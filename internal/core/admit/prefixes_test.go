@@ -84,9 +84,10 @@ func TestAHomeTakesOnlyATurnThatItStillHolds(t *testing.T) {
 	for session := range uint64(6) {
 		r.answer(t, kept(session, false), 8, 0)
 	}
+	assert.InDelta(t, 600_000, r.Report(r.nowS).KeptTokens, 100, "more than fit")
 	assert.Equal(t, fleet.RefusedClosed, r.refusal(kept(0, true)))
 	assert.Equal(t, fleet.Admitted, r.refusal(kept(2, true)))
-	assert.InDelta(t, 600_000, r.Report(r.nowS).KeptTokens, 100)
+	assert.InDelta(t, 400_000, r.Report(r.nowS).KeptTokens, 100, "two have gone on elsewhere")
 
 	r.SetUp(false)
 	r.SetUp(true)

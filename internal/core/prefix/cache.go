@@ -38,8 +38,8 @@ type Cache struct {
 
 // Context is a prompt that the engine has read, with its answer.
 type Context struct {
-	marks  []uint64
-	blocks int
+	filed
+	marks []uint64
 	// The router put the prompt at estimatedTokens, and the engine at promptTokens. tokens has the answer too.
 	estimatedTokens, promptTokens, tokens int
 	// sharedTokens of its start are counted with a later context, which has used them since.
@@ -47,7 +47,6 @@ type Context struct {
 	counted      bool
 	// kept is set if it is likely to return, and gone once it is forgotten.
 	kept, gone bool
-	usedS      float64
 	idle       *list.Element
 }
 
@@ -70,6 +69,13 @@ type Match struct {
 	depthTokens int
 }
 
+// Returned records that the context which the prompt continues has had its next turn, here or elsewhere, and so is not expected again.
+func (m *Match) Returned() {
+	if m.from != nil && m.continues {
+		m.from.kept = false
+	}
+}
+
 // NewCache returns the cache of an engine that has read nothing.
 func NewCache(kvTokens int) Cache {
 	return Cache{reachTokens: float64(kvTokens), kvTokens: float64(kvTokens), keptAtS: math.Inf(-1)}
@@ -77,14 +83,14 @@ func NewCache(kvTokens int) Cache {
 
 // Match looks a prompt up. busyTokens is the KV memory that requests hold.
 func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
-	context, blocks := longest(chain, func(mark uint64) (*Context, bool) {
+	context, blocks := best(chain, func(mark uint64) (*Context, bool) {
 		context, ok := c.byMark[mark]
 		return context, ok
 	})
 	if blocks == 0 {
 		return Match{}
 	}
-	m := Match{EstimatedTokens: Tokens(blocks), Counted: context.counted, from: context, continues: blocks >= context.blocks-1}
+	m := Match{EstimatedTokens: Tokens(blocks), Counted: context.counted, from: context, continues: context.continuedBy(blocks)}
 	m.Tokens = context.promptTokens * min(m.EstimatedTokens, context.estimatedTokens) / context.estimatedTokens
 	if context.idle != nil {
 		m.depthTokens = busyTokens
@@ -117,13 +123,13 @@ type Prompt struct {
 }
 
 // Read records that the engine has read a prompt.
-func (c *Cache) Read(prompt Prompt, match *Match) *Context {
+func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 	if match.from != nil && !match.from.gone {
 		c.share(match.from, match)
 	}
 	match.from = nil
 	context := &Context{
-		marks: slices.Collect(prompt.Chain.marks()), blocks: len(prompt.Chain), kept: prompt.Kept,
+		filed: filed{len(prompt.Chain), nowS}, marks: slices.Collect(prompt.Chain.marks()), kept: prompt.Kept,
 		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens,
 	}
 	if c.byMark == nil {
@@ -139,7 +145,7 @@ func (c *Cache) Read(prompt Prompt, match *Match) *Context {
 func (c *Cache) share(earlier *Context, match *Match) {
 	before := earlier.ownTokens()
 	earlier.sharedTokens = max(earlier.sharedTokens, match.Tokens)
-	earlier.kept = earlier.kept && !match.continues
+	match.Returned()
 	if earlier.idle != nil {
 		c.idleTokens += earlier.ownTokens() - before
 	}
@@ -155,7 +161,7 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens int) {
 	if context.gone {
 		return
 	}
-	context.tokens, context.usedS = context.promptTokens+answerTokens, nowS
+	context.tokens, context.atS = context.promptTokens+answerTokens, nowS
 	c.idleTokens += context.ownTokens()
 	if context.kept {
 		c.keptAtS = nowS
@@ -224,7 +230,7 @@ func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
 	depthTokens := 0
 	for at := c.idle.Back(); at != nil; at = at.Prev() {
 		context := contextAt(at)
-		ageS := nowS - context.usedS
+		ageS := nowS - context.atS
 		if ageS > keepS {
 			break
 		}

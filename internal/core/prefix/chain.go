@@ -52,13 +52,36 @@ func (c Chain) marks() iter.Seq[uint64] {
 	}
 }
 
-// longest finds the longest prefix that is filed, and returns its blocks, or 0.
-func longest[V any](c Chain, filed func(mark uint64) (V, bool)) (value V, blocks int) {
+// filed is a prompt that is kept under its marks.
+type filed struct {
+	blocks int
+	// atS is when it was last used.
+	atS float64
+}
+
+func (f *filed) filing() *filed { return f }
+
+// continuedBy reports whether a prompt that shares so many blocks goes on from this one's end, and does not branch off earlier.
+func (f *filed) continuedBy(blocks int) bool { return blocks >= f.blocks-1 }
+
+// best finds the filed prompt that a chain has most to gain from, and returns the blocks that they share, or 0.
+// That is the longest match, unless the chain continues a later prompt of over half its length. So a
+// conversation that was wound back follows its own turns, and not the old branch that it is repeating.
+func best[V interface{ filing() *filed }](c Chain, byMark func(uint64) (V, bool)) (value V, blocks int) {
 	for at, mark := range slices.Backward(c[:min(len(c), MostBlocks)]) {
-		found, ok := filed(mark)
-		if ok {
+		if 2*Tokens(at+1) < Tokens(blocks) {
+			break
+		}
+		found, ok := byMark(mark)
+		if !ok {
+			continue
+		}
+		if found.filing().continuedBy(at+1) && (blocks == 0 || found.filing().atS > value.filing().atS) {
 			return found, at + 1
 		}
+		if blocks == 0 {
+			value, blocks = found, at+1
+		}
 	}
-	return value, 0
+	return value, blocks
 }

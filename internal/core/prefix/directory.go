@@ -17,13 +17,14 @@ type Place struct {
 
 // Entry tells a directory where a prompt has been sent. It gets no reply.
 type Entry struct {
-	Marks []uint64
-	Place Place
+	Marks  []uint64
+	Blocks int
+	Place  Place
 }
 
 // EntryOf returns the entry for a prompt.
 func EntryOf(chain Chain, place Place) *Entry {
-	return &Entry{Marks: slices.Collect(chain.marks()), Place: place}
+	return &Entry{Marks: slices.Collect(chain.marks()), Blocks: len(chain), Place: place}
 }
 
 // Query asks a directory which instance was last sent the most of a prompt.
@@ -44,8 +45,8 @@ type Directory struct {
 }
 
 type sending struct {
+	filed
 	place Place
-	atS   float64
 }
 
 // Add files an entry, over any earlier one for the same prefixes.
@@ -56,7 +57,7 @@ func (d *Directory) Add(nowS float64, entry *Entry) {
 	if d.young == nil || nowS-d.bornS > generationS || len(d.young) >= generationMarks {
 		d.young, d.old, d.bornS = map[uint64]*sending{}, d.young, nowS
 	}
-	sent := &sending{place: entry.Place, atS: nowS}
+	sent := &sending{filed{entry.Blocks, nowS}, entry.Place}
 	for _, mark := range entry.Marks {
 		d.young[mark] = sent
 	}
@@ -64,7 +65,7 @@ func (d *Directory) Add(nowS float64, entry *Entry) {
 
 // Find answers a query.
 func (d *Directory) Find(nowS float64, query *Query) Found {
-	sent, blocks := longest(query.Chain, func(mark uint64) (*sending, bool) {
+	sent, blocks := best(query.Chain, func(mark uint64) (*sending, bool) {
 		sent, ok := d.young[mark]
 		if !ok {
 			sent, ok = d.old[mark]

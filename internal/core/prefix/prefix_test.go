@@ -46,6 +46,15 @@ func TestADirectoryTellsBranchesOfOneOpeningApart(t *testing.T) {
 	assert.Zero(t, d.Find(25, &Query{text(99, 0, 16_000)}))
 }
 
+func TestAConversationThatWasWoundBackFollowsItsOwnTurns(t *testing.T) {
+	var d Directory
+	d.Add(0, EntryOf(text(1, 0, 60_000), Place{Gate: "old"}))
+	for tokens := 30_000; tokens < 58_000; tokens += 2000 {
+		d.Add(10, EntryOf(text(1, 0, tokens), Place{Gate: "new"}))
+		assert.Equal(t, "new", d.Find(20, &Query{text(1, 0, tokens+2000)}).Place.Gate, tokens)
+	}
+}
+
 func TestADirectoryIsBounded(t *testing.T) {
 	var d Directory
 	for name := range uint64(generationMarks) {
@@ -63,7 +72,7 @@ func TestADirectoryIsBounded(t *testing.T) {
 // serve runs a request with no answer through a cache.
 func serve(c *Cache, nowS float64, chain Chain, tokens int) Match {
 	match := c.Match(nowS, chain, 0)
-	c.Release(nowS, c.Read(Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens, Kept: tokens > 20_000}, &match), 0)
+	c.Release(nowS, c.Read(nowS, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens, Kept: tokens > 20_000}, &match), 0)
 	return match
 }
 
@@ -137,7 +146,7 @@ func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
 	assert.LessOrEqual(t, len(c.byMark), mostContexts*mostMarks)
 
 	chain := text(1, 0, 300)
-	running := c.Read(Prompt{Chain: chain, EstimatedTokens: 300, Tokens: 300}, &Match{})
+	running := c.Read(0, Prompt{Chain: chain, EstimatedTokens: 300, Tokens: 300}, &Match{})
 	c.Clear()
 	c.Release(1, running, 0)
 	assert.Zero(t, c.Match(2, chain, 0))
