@@ -15,12 +15,9 @@ const (
 	instructionCloses = "</system>"
 )
 
-// withPlainMessages returns a body whose messages every template shows to its model, and updates top to match. Most bodies need no change.
+// withPlainMessages returns a body whose messages every template shows to its model, and updates top to match.
 func withPlainMessages(body []byte, top Fields) []byte {
 	messages := top["messages"]
-	if !needsRewriting(messages) {
-		return body
-	}
 	w := messageWriter{out: make([]byte, 0, len(body)+256)}
 	w.out = append(w.out, body[:messages.Index+len("[")]...)
 	for _, message := range messages.ForEach {

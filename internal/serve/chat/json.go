@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"github.com/tidwall/gjson"
 )
@@ -51,7 +50,7 @@ func nestsPast(text []byte, limit int) bool {
 // view parses text without the copy that gjson.ParseBytes makes. The result,
 // and every string taken from it, is valid only while text is unchanged.
 func view(text []byte) gjson.Result {
-	return gjson.Parse(unsafe.String(unsafe.SliceData(text), len(text)))
+	return gjson.Parse(stringOf(text))
 }
 
 // given reports whether a field is present and not null.

@@ -42,7 +42,7 @@ func (s size) tokens() int {
 	return max(1, (s.bytes+BytesPerToken-1)/BytesPerToken+s.mediaParts*MediaPartTokens)
 }
 
-func readPrompt(top Fields) (prompt, *Error) {
+func readPrompt(top Fields, o *outline) (prompt, *Error) {
 	read := prompt{size: size{bytes: len(top["tools"].Raw) + len(top["functions"].Raw) + len(top["documents"].Raw)}}
 	if !top["messages"].IsArray() {
 		return read, Invalid("messages", "messages is required, and must be an array")
@@ -51,9 +51,9 @@ func readPrompt(top Fields) (prompt, *Error) {
 	opening, opened := xxhash.New(), false
 	chain, toolBytes := newChainer(top), read.bytes
 	var last message
-	for index, value := range top["messages"].ForEach {
+	for index, value := range o.member("messages").ForEach {
 		var problem string
-		if last, problem = readMessage(value, chain); problem != "" {
+		if last, problem = readMessage(o, value, chain); problem != "" {
 			param := fmt.Sprintf("messages[%d]", index.Int())
 			return read, Invalid(param, "%s %s", param, problem)
 		}
@@ -66,7 +66,7 @@ func readPrompt(top Fields) (prompt, *Error) {
 		}
 		read.returning = read.returning || opened && last.role == "assistant"
 		if !opened {
-			_, _ = opening.WriteString(last.content.String()) // a hash cannot fail
+			_, _ = opening.WriteString(o.expand(last.content).String()) // a hash cannot fail
 			if opened = last.role == "user"; last.role == "system" || last.role == "developer" {
 				read.system = opening.Sum64()
 			}
@@ -95,7 +95,7 @@ type message struct {
 }
 
 // readMessage walks every member, so that a repeated key cannot hide text from the estimate.
-func readMessage(value gjson.Result, chain *chainer) (read message, problem string) {
+func readMessage(o *outline, value gjson.Result, chain *chainer) (read message, problem string) {
 	if !value.IsObject() {
 		return read, "must be an object"
 	}
@@ -108,11 +108,11 @@ func readMessage(value gjson.Result, chain *chainer) (read message, problem stri
 				return read, "must have a string or an array of parts as its content"
 			}
 			read.content = member
-			read.add(contentSize(member, chain))
+			read.add(contentSize(o, member, chain))
 		case "tool_calls", "function_call", "reasoning", "reasoning_content":
 			if filled(member) {
-				read.bytes += len(member.Raw)
-				chain.text(member.Raw)
+				read.bytes += len(o.raw(member))
+				chain.text(o.raw(member))
 			}
 		}
 	}
@@ -123,23 +123,25 @@ func readMessage(value gjson.Result, chain *chainer) (read message, problem stri
 	return read, ""
 }
 
-func contentSize(content gjson.Result, chain *chainer) size {
-	total := size{bytes: len(content.Str)}
-	chain.text(content.Str)
+func contentSize(o *outline, content gjson.Result, chain *chainer) (total size) {
+	addText := func(value gjson.Result) {
+		text := o.text(value)
+		total.bytes += len(text)
+		chain.text(text)
+	}
+	addText(content)
 	if !content.IsArray() {
 		return total
 	}
 	for _, part := range content.ForEach {
-		total.bytes += len(part.Str)
-		chain.text(part.Str)
+		addText(part)
 		for key, member := range part.ForEach {
 			switch key.Str {
 			case "text", "refusal":
-				total.bytes += len(member.Str)
-				chain.text(member.Str)
+				addText(member)
 			case "image_url", "input_audio", "audio_url", "video_url", "image_embeds", "file":
 				total.mediaParts++
-				chain.mark(member.Raw)
+				chain.mark(o.raw(member))
 				chain.skip(MediaPartTokens * BytesPerToken)
 			}
 		}

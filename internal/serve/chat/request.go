@@ -82,15 +82,19 @@ func Parse(body []byte) (*Request, *Error) { return Chat.Parse(body) }
 // Parse checks a request body, which the caller must not change afterwards.
 func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	body = trimMark(body)
-	top, err := ParseFields(body)
+	o := newOutline(body)
+	defer o.release()
+	top, err := o.fields()
 	if err != nil {
 		return nil, err
 	}
-	if err := Check(e.Rule(), body); err != nil {
+	if err := Rejection(e.Rule().Check(o.root())); err != nil {
 		return nil, err
 	}
-	if e == Chat {
+	if e == Chat && needsRewriting(o.member("messages")) {
 		body = withPlainMessages(body, top)
+		o = newOutline(body)
+		defer o.release()
 	}
 	if len(body) > MaxBodyBytes {
 		return nil, tooLarge()
@@ -108,7 +112,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	if err := top.checkTypes(); err != nil {
 		return nil, err
 	}
-	prompt, err := request.readInput(top)
+	prompt, err := request.readInput(top, o)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +129,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	return request, nil
 }
 
-func (r *Request) readInput(top Fields) (prompt, *Error) {
+func (r *Request) readInput(top Fields, o *outline) (prompt, *Error) {
 	switch r.Endpoint {
 	case Completions:
 		return r.readCompletion(top)
@@ -135,7 +139,7 @@ func (r *Request) readInput(top Fields) (prompt, *Error) {
 		if err := r.readCounts(top); err != nil {
 			return prompt{}, err
 		}
-		return readPrompt(top)
+		return readPrompt(top, o)
 	}
 }
 
@@ -157,23 +161,30 @@ type Fields map[string]gjson.Result
 
 // ParseFields checks that a body is a JSON object within the limits. The result points into it.
 func ParseFields(body []byte) (Fields, *Error) {
-	body = trimMark(body)
+	o := newOutline(trimMark(body))
+	defer o.release()
+	return o.fields()
+}
+
+// fields is ParseFields for an outline. The result points into its full text.
+func (o *outline) fields() (Fields, *Error) {
+	body := o.full
 	if len(body) > MaxBodyBytes {
 		return nil, tooLarge()
 	}
 	if !utf8.Valid(body) {
 		return nil, Invalid("", "the request body is not valid UTF-8 JSON")
 	}
-	if err := checkJSON(body); err != nil {
-		return nil, Invalid("", "the request body cannot be read: %v", err)
+	if checkJSON(o.short) != nil {
+		return nil, Invalid("", "the request body cannot be read: %v", checkJSON(body))
 	}
-	root := view(body)
+	root := o.root()
 	if !root.IsObject() {
 		return nil, Invalid("", "the request body must be a JSON object")
 	}
 	top := Fields{}
 	for key, value := range root.ForEach {
-		name := key.Str
+		name := o.expand(key).Str
 		if top[name].Exists() {
 			return nil, Invalid("", "the field %.80q appears twice", name)
 		}
@@ -182,7 +193,7 @@ func ParseFields(body []byte) (Fields, *Error) {
 				return nil, Invalid(guarded, "the field %q must be spelled %q", name, guarded)
 			}
 		}
-		if top[name] = value; len(top) > MaxFields {
+		if top[name] = o.expand(value); len(top) > MaxFields {
 			return nil, Invalid("", "the request has more than %d fields", MaxFields)
 		}
 	}

@@ -49,7 +49,11 @@ var (
 func (e Endpoint) Rule() *fields.Rule { return &rules[e] }
 
 // Check holds a body that ParseFields has taken to an API's rule.
-func Check(rule *fields.Rule, body []byte) *Error { return Rejection(rule.Check(view(trimMark(body)))) }
+func Check(rule *fields.Rule, body []byte) *Error {
+	o := newOutline(trimMark(body))
+	defer o.release()
+	return Rejection(rule.Check(o.root()))
+}
 
 // Rejection returns the 400 for a problem, or nil for none.
 func Rejection(problem *fields.Problem) *Error {

@@ -38,7 +38,7 @@ const (
 	routerWindowBytes = 32 << 10
 	readBufferBytes   = 4 << 10
 	// A queue that has grown past this is not used again.
-	maxIdleQueueBytes = 256 << 10
+	maxIdleQueueBytes = 2 * gateWindowBytes
 )
 
 var errProtocol = errors.New("the peer broke the link's protocol")
@@ -223,6 +223,9 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 
 // readData drops what comes for a stream that this end has closed.
 func (l *link) readData(reader *bufio.Reader, s *Stream, count int) error {
+	if s != nil && count > readBufferBytes {
+		s.expect(count)
+	}
 	for count > 0 {
 		data, err := l.next(reader, min(count, readBufferBytes))
 		if err != nil {

@@ -1,0 +1,75 @@
+package chat
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+)
+
+func TestAnOutlineSaysWhatItsTextSays(t *testing.T) {
+	pieces := []string{"word ", "語", `\n`, `\"`, `\\`, `\/`, `\u00e9`, `\ud83d\ude42`, `\ud83d `, "{[", ":"}
+	random := rand.New(rand.NewPCG(1, 1))
+	var value func(depth int) string
+	quoted := func() string {
+		var text strings.Builder
+		for range []int{0, 3, 70, 200}[random.IntN(4)] {
+			text.WriteString(pieces[random.IntN(len(pieces))])
+		}
+		return `"` + text.String() + `"`
+	}
+	value = func(depth int) string {
+		switch random.IntN(5 - 2*min(depth/3, 1)) {
+		case 0:
+			return "12"
+		case 3:
+			return "[" + value(depth+1) + " , " + value(depth+1) + "]"
+		case 4:
+			return "{ " + quoted() + " :" + value(depth+1) + `,"b":` + value(depth+1) + "}"
+		}
+		return quoted()
+	}
+	var same func(o *outline, short, full gjson.Result)
+	same = func(o *outline, short, full gjson.Result) {
+		require.Equal(t, full, o.expand(short))
+		require.Equal(t, full.Str, o.text(short))
+		if full.Type == gjson.JSON {
+			compareMembers(t, short, full, func(short, full gjson.Result) { same(o, short, full) })
+		}
+	}
+	cuts, invalid := 0, 0
+	for range 3000 {
+		text := []byte(" [" + value(0) + "]")
+		if at := random.IntN(2 * len(text)); at > 1 && at < len(text) {
+			text = slices.Replace(text, at, at+random.IntN(2), []byte("\"\\\n:,u")[random.IntN(6)])
+		}
+		o := newOutline(text)
+		require.Equal(t, gjson.ValidBytes(text), gjson.ValidBytes(o.short), "%s", text)
+		if gjson.ValidBytes(text) {
+			compareMembers(t, o.root(), view(text), func(short, full gjson.Result) { same(o, short, full) })
+			cuts += len(o.cuts)
+		} else {
+			invalid++
+		}
+		o.release()
+	}
+	require.Greater(t, min(cuts, invalid), 300)
+}
+
+func compareMembers(t *testing.T, short, full gjson.Result, compare func(short, full gjson.Result)) {
+	list := func(parent gjson.Result) (keys []string, values []gjson.Result) {
+		for key, value := range parent.ForEach {
+			keys, values = append(keys, key.Raw), append(values, value)
+		}
+		return keys, values
+	}
+	shortKeys, shortValues := list(short)
+	fullKeys, fullValues := list(full)
+	require.Equal(t, fullKeys, shortKeys)
+	for at := range fullValues {
+		compare(shortValues[at], fullValues[at])
+	}
+}
