@@ -42,7 +42,7 @@ func TestTheConfigChangesWithoutARestart(t *testing.T) {
 	go func() { long <- chat("flex", 200) }()
 
 	site.Classes = config.Classes{"batch": {Pools: []fleet.Pool{fleet.Small}, PerTokenMs: new(200.0)}, "flex": {Name: "auto", PerTokenMs: new(80.0)}}
-	site.CommitmentKW = 1.5
+	site.TimeZone, site.Commitment.Spans = "Asia/Kolkata", map[string]float64{"0-12": 1.5, "12-24": 1.5}
 	require.NoError(t, site.Write(cluster.ConfigPath, "Changed."))
 	await("the leader has the commitment, and the class is served", func(s api.Status) bool {
 		return s.CommitmentKW == 1.5 && len(s.ConfigDiffers) == 0 && chat("batch", 5) == http.StatusOK

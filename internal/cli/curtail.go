@@ -49,6 +49,9 @@ Exit codes:
 		}
 		result := curtailResult{Command: recorded.Command, Result: "recorded"}
 		printFact(progress, "Recorded", "%s", describeCommand(result.Command))
+		if result.Warning != "" {
+			printFact(progress, "Warning", "%s", result.Warning)
+		}
 		printReplaced(cmd.Context(), client, progress, result.Command)
 		if !noWait && !result.Start.After(result.RecordedAt) {
 			err = result.follow(cmd.Context(), client, progress)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 )
 
@@ -70,7 +71,8 @@ func printStatus(w io.Writer, s api.Status) {
 	} else if s.Reason != "" {
 		printFact(w, "Note", "%s", s.Reason)
 	}
-	printFact(w, "Available", "%s firm, if called now", formatPower(s.AvailableKW))
+	printFact(w, "Available", "%s firm, if called now; %s with %d minutes' notice",
+		formatPower(s.AvailableKW), formatPower(s.AvailableWithNoticeKW), plan.NoticeS/60)
 	if s.CommitmentKW > 0 {
 		printFact(w, "Commitment", "%s", formatPower(s.CommitmentKW))
 	}

@@ -32,7 +32,7 @@ commands and credentials, and with its old size unless flags give another.`,
 				return err
 			}
 			options.Edit = func(site *config.Config) {
-				site.Placement, site.CommitmentKW = config.Placement(placement), commitmentKW
+				site.Placement, site.Commitment = config.Placement(placement), config.Commitment{KW: commitmentKW}
 			}
 			cluster, err := local.Start(cmd.Context(), options)
 			if err != nil {

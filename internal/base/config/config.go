@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -47,8 +46,9 @@ type Config struct {
 	Classes     Classes      `yaml:"classes,omitempty"`
 	Models      Models       `yaml:"models"`
 	Placement   Placement    `yaml:"placement"`
-	// CommitmentKW is the firm cut to keep on offer, and no more. 0 keeps as much as can be.
-	CommitmentKW float64 `yaml:"commitment_kw,omitempty"`
+	// TimeZone is the one whose hours the commitment and bids go by.
+	TimeZone   string     `yaml:"time_zone,omitempty"`
+	Commitment Commitment `yaml:"commitment_kw,omitempty"`
 	// FlexAheadShare is the largest share of flexible requests that may go to a later pool outside a command, as far as the commitment needs.
 	// At 0.2 it adds over 100 firm kW at Larkspur. It is off because their users lose the large model all day:
 	// turn it on when the offer falls short of a commitment. See journal/flexible-work.md.
@@ -160,7 +160,7 @@ func (c *Config) Validate() error {
 		found.check(originPattern.MatchString(origin), "allowed_origins", "has %q: write an origin like https://app.example.com, with no path, or *", origin)
 	}
 	found.check(c.FlexAheadShare >= 0 && c.FlexAheadShare <= 1, "flex_ahead_share", "is %g: give a share from 0 to 1, or leave it out", c.FlexAheadShare)
-	found.check(c.CommitmentKW >= 0 && !math.IsInf(c.CommitmentKW, 0), "commitment_kw", "is %g: give the kW to keep on offer, or leave it out", c.CommitmentKW)
+	c.validateCommitment(&found)
 	for name, factor := range map[string]float64{"median": c.LatencyAllowance.Median, "long": c.LatencyAllowance.Long, "tail": c.LatencyAllowance.Tail} {
 		found.check(factor >= 1 && factor <= 10, "latency_allowance."+name, "is %g: give a multiple of plain spreading's time a token, from 1 to 10", factor)
 	}

@@ -311,3 +311,43 @@ func TestALongRecordIsReadInPages(t *testing.T) {
 		assert.Zero(t, evidence.Next)
 	})
 }
+
+func TestAScheduledCutThatLooksOutOfReachIsRecordedWithAWarning(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		request := cut("big", 2*apitest.AvailableKW, 60)
+		request.StartAt = time.Now().Add(time.Hour)
+		result, err := s.Client(s.followers[0]).Curtail(t.Context(), request)
+		require.NoError(t, err)
+		assert.Contains(t, result.Command.Warning, "3000.0 kW looks out of reach")
+		assert.Empty(t, s.warnings(s.leader))
+
+		request.ID, request.Replaces, request.StartAt = "soon", "big", time.Now().Add(time.Minute)
+		_, err = s.Client(s.leader).Curtail(t.Context(), request)
+		require.NoError(t, err)
+		assert.Contains(t, s.warnings(s.leader), "soon is due soon, and the cut")
+	})
+}
+
+func TestASlipThatIsReleasedLeavesNoFiguresBehind(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		client, slip, meant := s.Client(s.leader), cut("slip", 5000, 7200), cut("meant", 5, 7200)
+		meant.Alongside = true
+		_, err := client.Curtail(t.Context(), slip)
+		require.NoError(t, err)
+		_, err = client.Release(t.Context(), "slip")
+		require.NoError(t, err)
+		_, err = client.Curtail(t.Context(), meant)
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		status, err := client.Status(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, []any{"meant", planner.Holding, 5.0}, []any{status.CommandID, status.State, status.TargetKW})
+		assert.InDelta(t, apitest.AvailableKW/2, status.DeliveredKW, 10, "halfway back from what was really cut")
+		evidence, err := client.Evidence(t.Context(), "meant")
+		require.NoError(t, err)
+		require.NotEmpty(t, evidence.Periods)
+		for _, period := range evidence.Periods {
+			assert.NotEqual(t, "meant", period.CommandID, "it was never short")
+		}
+	})
+}

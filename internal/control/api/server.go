@@ -141,11 +141,18 @@ func (s *Server) Submit(ctx context.Context, by string, request command.Request)
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return command.Result{}, ledger.ErrNotLeader
 	}
-	result, err := s.change(ctx, command.Entry{By: by, Submit: &request, Vetted: true, Baseline: s.baseline(ctx, request.WindowS())})
+	entry := command.Entry{By: by, Submit: &request, Vetted: true, Baseline: s.baseline(ctx, request.WindowS())}
+	entry.Warning = s.OutOfReach(request)
+	result, err := s.change(ctx, entry)
 	if c := result.Command; err == nil && !result.Repeat {
-		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End, "baseline_kw", c.Baseline.KW)
+		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End, "baseline_kw", c.Baseline.KW, "warning", c.Warning)
 	}
 	return result, err
+}
+
+// OutOfReach says why a valid request that is scheduled looks like too much, or is empty.
+func (s *Server) OutOfReach(request command.Request) string {
+	return s.cfg.Site.Account().OutOfReach(request, s.cfg.Clock.Seconds(request.StartAt.Sub(s.now())))
 }
 
 // Release ends or cancels a command on this controller, if it leads.

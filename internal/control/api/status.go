@@ -16,8 +16,12 @@ import (
 
 const statusPattern = "GET /v1/status"
 
-// underCommitmentS is how long the offer may stay under the commitment before status warns.
-const underCommitmentS = 60
+const (
+	// mostlyShare of the time under the commitment makes status warn.
+	mostlyShare = 0.5
+	// nearS is how long before a scheduled command present traffic says enough of it for status to warn.
+	nearS = 900
+)
 
 // Status is the body of GET /v1/status.
 type Status struct {
@@ -67,8 +71,9 @@ func (s *Server) describe(account loop.Account) Status {
 		status.Warnings = []string{"no controller leads: recorded commands go on, but none can be given, read or released"}
 	}
 	status.Warnings = append(status.Warnings, status.PowerWarnings...)
-	if account.UnderCommitmentS >= underCommitmentS {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the offer has stayed under the commitment of %.1f kW for over a minute, so a call for that much would not be firm", status.CommitmentKW))
+	if account.UnderCommitmentShare > mostlyShare && status.CommitmentKW > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"the offer has mostly been under the commitment of %.1f kW lately, so a call for that much may not be firm", status.CommitmentKW))
 	}
 	for _, name := range slices.Sorted(maps.Keys(account.QueuesS)) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the network of the router %s is congested, by up to %.0f ms: it refuses some new requests", name, 1000*account.QueuesS[name]))
@@ -93,6 +98,10 @@ func (s *Server) describe(account loop.Account) Status {
 	}
 	if next, found := agenda.Next(); found {
 		status.Next = &next
+		leftS := -next.SinceStartS(status.At)
+		if warning := account.OutOfReach(next.Request, leftS); warning != "" && leftS < nearS {
+			status.Warnings = append(status.Warnings, next.ID+" is due soon, and "+warning)
+		}
 	}
 	absent, spare := s.cfg.Ledger.Absent()
 	status.Health = healthOf(account, absent, spare, len(status.Warnings) > 0)

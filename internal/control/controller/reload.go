@@ -11,7 +11,7 @@ import (
 func settingsOf(c *config.Config) planner.Settings {
 	return planner.Settings{
 		Classes: c.ClassTable(), Site: c.Site, Prepare: c.Placement == config.Prepared,
-		Allowances: c.LatencyAllowance, CommitmentKW: c.CommitmentKW, FlexAheadShare: c.FlexAheadShare,
+		Allowances: c.LatencyAllowance, CommitmentKW: c.Commitment.KW, FlexAheadShare: c.FlexAheadShare,
 	}
 }
 
@@ -21,8 +21,10 @@ func (s *site) reloader() node.Reloader {
 		Apply: func(next *config.Config) error {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if settings := settingsOf(next); !reflect.DeepEqual(settings, s.settings) {
-				s.settings = settings
+			settings, week := settingsOf(next), next.Week()
+			if !reflect.DeepEqual(settings, s.settings) || !reflect.DeepEqual(week, s.week) {
+				s.settings, s.week = settings, week
+				s.loop.SetWeek(week)
 				s.loop.StartOver()
 			}
 			return nil

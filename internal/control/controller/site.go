@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -66,6 +67,7 @@ type site struct {
 	mu       sync.Mutex
 	loop     *loop.Loop
 	settings planner.Settings
+	week     *commitment.Week
 	// lead is nil while the loop follows.
 	lead                             *feed.Lead
 	following                        string
@@ -92,6 +94,8 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 		planSeconds: newPlanSeconds(), absorbSeconds: newAbsorbSeconds(),
 	}
 	s.loop = loop.New(func() loop.Planner { return planner.New(s.settings) })
+	s.week = n.Config.Week()
+	s.loop.SetWeek(s.week)
 	n.Metrics.MustRegister(s.planSeconds, s.absorbSeconds, collector(s.metrics))
 	return s
 }

@@ -46,6 +46,8 @@ type draft struct {
 	Request  *command.Request  `json:"request,omitempty"`
 	Problems map[string]string `json:"problems"`
 	Preview  *forecast         `json:"preview,omitempty"`
+	// Warning is the one that it would be recorded with.
+	Warning string `json:"warning,omitempty"`
 }
 
 func (c Config) draft(r *http.Request) (_ int, _ any, err error) {
@@ -61,6 +63,7 @@ func (c Config) draft(r *http.Request) (_ int, _ any, err error) {
 	}
 	if problems["cut"] == "" {
 		reply.Preview, err = c.forecast(*request.CutKW)
+		reply.Warning = c.Server.OutOfReach(request)
 	}
 	return http.StatusOK, reply, err
 }

@@ -216,10 +216,10 @@ func (r *Report) readPeriods(periods []command.Period) {
 	for _, p := range periods {
 		fromS, toS := r.Command.SinceStartS(time.UnixMilli(p.FromMS)), r.Command.SinceStartS(time.UnixMilli(p.ToMS))
 		switch middleS := (fromS + toS) / 2; {
-		case middleS < 0:
+		case middleS < r.Command.SinceStartS(r.Command.BaselineTo()):
 			before.Add(p.Users)
 			beforeS += toS - fromS
-		case middleS <= r.HeldS:
+		case middleS >= 0 && middleS <= r.HeldS:
 			during.Add(p.Users)
 			duringS += toS - fromS
 		}

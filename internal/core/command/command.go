@@ -32,9 +32,11 @@ type Command struct {
 	// ClockScale is site seconds per real second. All times here are real UTC.
 	ClockScale float64 `json:"clock_scale"`
 	Outcome    Outcome `json:"outcome"`
-	// Start is when it was due; StartedAt is when it took effect.
+	// Start is when it was due; StartedAt is when it took effect, which is earlier if it had notice.
 	Start     time.Time `json:"start"`
 	StartedAt time.Time `json:"started_at,omitzero"`
+	// Ahead is set while it sheds before its start, so as to be in place by then. Until then it replaces nothing.
+	Ahead bool `json:"ahead,omitempty"`
 	// End is when its release starts or started, or when it was replaced.
 	End      time.Time `json:"end"`
 	Baseline Frozen    `json:"baseline,omitzero"`
@@ -44,6 +46,8 @@ type Command struct {
 	FromKW float64 `json:"from_kw,omitempty"`
 	// EndCutKW is how much of its cut was really there when it ended, if that is known. Its release starts from there.
 	EndCutKW *float64 `json:"end_cut_kw,omitempty"`
+	// Warning says why it looked out of reach when it was scheduled.
+	Warning string `json:"warning,omitempty"`
 	// EndedBy is the credential that released it, or the command that replaced it.
 	EndedBy string `json:"ended_by,omitempty"`
 }
@@ -63,6 +67,19 @@ func Excess(cutKW, baselineKW float64) string {
 		return ""
 	}
 	return fmt.Sprintf("the cut of %.1f kW exceeds the site's whole draw of %.1f kW", cutKW, baselineKW)
+}
+
+// CutFromKW is the cut that the request asks of a site with that baseline.
+func (r Request) CutFromKW(baselineKW float64) float64 {
+	return baselineKW - Command{Request: r}.levelKW(baselineKW)
+}
+
+// BaselineTo is the end of a started command's baseline window.
+func (c Command) BaselineTo() time.Time {
+	if c.Started() && c.StartedAt.Before(c.Start) {
+		return c.StartedAt
+	}
+	return c.Start
 }
 
 // WindowS is the time over which the meter is averaged for a baseline.

@@ -80,7 +80,7 @@ func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
 		case c.Outcome == Scheduled:
 			consider(c.Start.Add(-instant), c.Start)
 		case c.Outcome == Active:
-			consider(now.Add(c.Real(unsteeredS)), c.End.Add(-instant), c.End)
+			consider(now.Add(c.Real(unsteeredS)), c.Start, c.End.Add(-instant), c.End)
 			for _, ageS := range turnsS {
 				consider(c.StartedAt.Add(c.Real(ageS)))
 			}

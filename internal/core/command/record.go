@@ -151,7 +151,7 @@ func beyond[Row any](rows, stored []Row, timeOf func(Row) int64) []Row {
 
 // Observed is the time that a started command's record covers.
 func (c Command) Observed() (from, to time.Time) {
-	return c.Start.Add(-c.Real(c.WindowS())), c.ReleasedAt()
+	return c.BaselineTo().Add(-c.Real(c.WindowS())), c.ReleasedAt()
 }
 
 // Wanted returns the rows of recent that the state lacks and some command's record should have.

@@ -44,6 +44,10 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 	if c.RampDownKWPerS > 0 {
 		order.StartS -= c.FromKW / c.RampDownKWPerS
 	}
+	order.DueS = order.StartS
+	if c.StartedAt.Before(c.Start) {
+		order.DueS = max(atS(c.Start), order.StartS)
+	}
 	if !c.Open() {
 		// A leader with a slow clock must not bring back a command that has ended.
 		order.EndS = min(order.EndS, nowS)
@@ -59,9 +63,11 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 	return false, 0
 }
 
-// Lapsed reports whether a command's end has come, so that the leader should record an entry that lets time pass.
+// Lapsed reports whether a command's end has come, or the start of one that began ahead, so that the leader should record an entry that lets time pass.
 func (s *State) Lapsed(now time.Time) bool {
-	return slices.ContainsFunc(s.Commands, func(c Command) bool { return c.Open() && !now.Before(c.End) })
+	return slices.ContainsFunc(s.Commands, func(c Command) bool {
+		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start))
+	})
 }
 
 // current prefers an active cut to a deeper one's release, which then only leads
@@ -101,7 +107,7 @@ func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 	var expected *Command
 	for i := range s.Commands {
 		c := &s.Commands[i]
-		covers := c != cancelled && c.Open() && !c.Alongside && (c.Started() || !c.Start.After(at)) && at.Before(c.End)
+		covers := c != cancelled && c.Open() && !c.Alongside && (!c.pending() || !c.Start.After(at)) && at.Before(c.End)
 		if covers && (expected == nil || !c.weakens(*expected, 0) || c.Replaces == expected.ID && at.After(now)) {
 			expected = c
 		}
@@ -113,6 +119,7 @@ func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 func (s *State) expire(now time.Time, powerKW float64) {
 	// A command that follows another back to back is started a moment late, and must still find its baseline.
 	const lingerS = 5
+	s.reachStarts(now)
 	for i := range s.Commands {
 		switch c := &s.Commands[i]; {
 		case now.Before(c.End):
@@ -154,19 +161,28 @@ func (s *State) start(c *Command, e Entry) {
 	if earlier := s.deepest(e.At, Command.ReleasedAt); earlier != nil {
 		c.FromKW = max(0, c.Baseline.KW-max(earlier.allowedKW(e.At), e.Baseline.PowerKW))
 	}
-	if named := s.find(c.Replaces); named != nil && named.Open() {
+	c.Ahead = e.At.Before(c.Start)
+	if !c.Ahead {
+		s.takeOver(c, e)
+	}
+	c.Outcome, c.StartedAt = Active, e.At
+	s.Running = append(s.Running, c.ID)
+}
+
+// takeOver ends the commands that one replaces as it starts, and their releases.
+func (s *State) takeOver(c *Command, e Entry) {
+	replaceable := func(other *Command) bool { return other != c && other.Open() && other.End.After(e.At) }
+	if named := s.find(c.Replaces); named != nil && replaceable(named) {
 		named.finish(Replaced, e, c.ID)
+	}
+	if c.Alongside {
+		return
 	}
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
 		other := s.find(id)
-		if c.Alongside {
-			return false
-		}
-		if other.Outcome == Active && !other.Alongside && !other.End.After(c.End) && !c.weakens(*other, 0) {
+		if replaceable(other) && !other.pending() && !other.Alongside && !other.End.After(c.End) && !c.weakens(*other, 0) {
 			other.finish(Replaced, e, c.ID)
 		}
-		return !other.Open() && other.RampUpKWPerS == 0
+		return other != c && !other.Open() && other.RampUpKWPerS == 0
 	})
-	c.Outcome, c.StartedAt = Active, e.At
-	s.Running = append(s.Running, c.ID)
 }

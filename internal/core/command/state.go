@@ -40,7 +40,8 @@ type State struct {
 type Entry struct {
 	At time.Time `json:"at"`
 	By string    `json:"by,omitempty"`
-	// ClockScale and Vetted go with Submit.
+	// ClockScale, Vetted and Warning go with Submit.
+	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`
 	Vetted     bool    `json:"vetted,omitempty"`
 	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
@@ -122,6 +123,7 @@ func (s *State) submit(e Entry) (Result, error) {
 		return known.Resubmit(request)
 	}
 	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
+	c.Warning = e.Warning
 	if !request.StartAt.IsZero() {
 		c.Start = request.StartAt
 	}
@@ -147,7 +149,7 @@ func (s *State) submit(e Entry) (Result, error) {
 // cancelledBy is the scheduled command that a new one names, and so cancels, or nil. One in force runs until the new one starts.
 func (s *State) cancelledBy(c Command, e Entry) *Command {
 	named := s.find(c.Replaces)
-	if named == nil || named.Outcome != Scheduled {
+	if named == nil || !named.pending() {
 		return nil
 	}
 	if postpones := named.Start.Before(c.Start) && c.Start.After(e.At); postpones && e.KeepsPostponed {
@@ -200,7 +202,7 @@ func (s *State) release(e Entry) (Result, error) {
 		return Result{Command: known, Repeat: err == nil}, err
 	}
 	c := s.find(known.ID)
-	if c.Started() {
+	if !c.pending() {
 		c.finish(Released, e, e.By)
 	} else {
 		c.finish(Cancelled, e, e.By)
@@ -208,8 +210,11 @@ func (s *State) release(e Entry) (Result, error) {
 	return Result{Command: *c}, nil
 }
 
+// pending reports whether the command is open, and its start has yet to be reached.
+func (c *Command) pending() bool { return c.Outcome == Scheduled || c.Open() && c.Ahead }
+
 func (c *Command) finish(outcome Outcome, e Entry, by string) {
-	c.Outcome, c.End, c.EndedBy = outcome, e.At, by
+	c.Outcome, c.End, c.EndedBy, c.Ahead = outcome, e.At, by, false
 	c.measureEnd(e.At, e.Baseline.PowerKW)
 }
 

@@ -77,8 +77,8 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 // Handover is what a planning controller leaves to its successor. It is stored, so its fields keep their names.
 type Handover struct {
 	// Readiness is timed from AtS.
-	Readiness        command.ReadinessLog
-	UnderCommitmentS float64
+	Readiness            command.ReadinessLog
+	UnderCommitmentShare float64
 	// AtS is when it was made, on its maker's clock.
 	AtS     float64
 	Planner planner.Memory
@@ -93,7 +93,7 @@ type Handover struct {
 // Begin starts to plan. held is the newest plan that this controller has seen.
 // left, if not nil, is the newest handover, made at leftAtS on this controller's clock.
 func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left *Handover, leftAtS float64) {
-	s := &spell{planner: l.newPlanner(), version: l.lead, sentAtS: nowS + firstPlanS, nextS: nowS, coveredAtS: nowS, gateAtS: l.gathering.sinceS, routers: map[string]float64{}, queuesS: map[string]float64{}}
+	s := &spell{planner: l.newPlanner(), version: l.lead, sentAtS: nowS + firstPlanS, nextS: nowS, steppedAtS: nowS, gateAtS: l.gathering.sinceS, routers: map[string]float64{}, queuesS: map[string]float64{}}
 	newest, unled := l.gathering.newest()
 	switch {
 	case l.state == Volunteering:
@@ -120,7 +120,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 	s.planner.Restore(leftAtS, left.Planner)
 	s.normalKW, s.gateAtS = left.NormalKW, leftAtS-left.ReportAgeS
-	s.readiness, s.coveredAtS = left.Readiness.Shifted(leftAtS), nowS-left.UnderCommitmentS
+	s.readiness, s.underShare = left.Readiness.Shifted(leftAtS), left.UnderCommitmentShare
 	for name, silentS := range left.Routers {
 		heardAtS := leftAtS - silentS
 		if silentS < deadS {

@@ -7,6 +7,7 @@
 package loop
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -44,6 +45,7 @@ const (
 type Planner interface {
 	SetRoster(plan.Roster)
 	SetCordoned(names []string)
+	SetCommitment(kw float64)
 	Gate(nowS float64, gate report.Gate)
 	Router(nowS float64, router report.Router)
 	Meter(nowS, kw float64)
@@ -67,6 +69,7 @@ type Standing struct {
 // Loop is one controller's loop, from the start of its process.
 type Loop struct {
 	newPlanner func() Planner
+	week       *commitment.Week
 	state      State
 	lead       plan.Version
 	caughtUp   bool

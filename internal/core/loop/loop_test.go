@@ -43,11 +43,11 @@ type site struct {
 	account   loop.Account
 }
 
-func newLoop() *loop.Loop {
-	return loop.New(func() loop.Planner {
-		return planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: model.DefaultSite()})
-	})
+func newPlanner() loop.Planner {
+	return planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: model.DefaultSite()})
 }
+
+func newLoop() *loop.Loop { return loop.New(newPlanner) }
 
 // newSite has had a leader for 5 s, and has a cut scheduled from 20 s to 30 s.
 func newSite(t *testing.T) *site {
@@ -196,10 +196,10 @@ func TestABaselinesReadinessSpansItsLeaders(t *testing.T) {
 func TestTimeUnderTheCommitmentCountsFromTheReleaseAndAcrossLeaders(t *testing.T) {
 	s := newSite(t)
 	s.run(readyLoop(0), leads(2), 20)
-	assert.Zero(t, s.account.UnderCommitmentS)
+	assert.Less(t, s.account.UnderCommitmentShare, 0.5)
 	s.run(readyLoop(0), leads(3), 100)
 	s.run(readyLoop(0), leads(4), 5)
-	assert.InDelta(t, s.nowS-30-plan.DefaultReleaseS, s.account.UnderCommitmentS, 2)
+	assert.InDelta(t, 0.75, s.account.UnderCommitmentShare, 0.05, "40 s after the release")
 }
 
 func TestWhoMayNotStandIn(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -39,11 +40,11 @@ type spell struct {
 	// gateAtS is when any gate was last heard.
 	gateAtS  float64
 	normalKW float64
-	// powerKW is the site's as of the last plan.
-	powerKW   float64
-	readiness command.ReadinessLog
-	// coveredAtS is when the offer last covered the commitment, or a command was in force.
-	coveredAtS float64
+	// status is that of the last plan, which was made at steppedAtS.
+	status     planner.Status
+	steppedAtS float64
+	readiness  command.ReadinessLog
+	underShare float64
 
 	// told are the starts that gates made by their schedule, and started all that the record lacks.
 	told    []plan.Start
@@ -82,8 +83,10 @@ type Account struct {
 	QueuesS map[string]float64
 	// ReportAgeS is the time since any gate reported.
 	ReportAgeS float64
-	// UnderCommitmentS is how long the offer has stayed under the commitment, with no command in force.
-	UnderCommitmentS float64
+	// UnderCommitmentShare is how much of the last half minute or so the offer was under the commitment, with no command in force.
+	UnderCommitmentShare float64
+	// Week is nil unless the commitment differs by the hour.
+	Week *commitment.Week
 	// Started are the starts that the record lacks. A leader puts them in its next entry.
 	Started []command.Start
 	// Leaderless is set on a stand-in, which last knew of a leader RecordAgeS ago.
@@ -140,13 +143,10 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.planner.SetCordoned(command.Selected(s.roster.Members, agenda.Cordons...))
 	s.advance(nowS, now, &agenda)
 	order := agenda.Order(now, nowS)
-	made := s.planner.Step(nowS, order)
-	s.powerKW = made.Status.PowerKW
+	made := s.step(nowS, now, order, l.week)
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
-	if made.Status.State != planner.Normal || made.Status.AvailableKW >= made.Status.CommitmentKW {
-		s.coveredAtS = nowS
-	}
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
+	decision.Account.Week = l.week
 	if s.standsIn {
 		s.version.Interim++
 		s.unfit = s.unfit || 2*(len(s.roster.Members)-len(decision.Account.DeadGates)) <= s.gates
@@ -196,8 +196,9 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 		return err != nil || !c.Waiting()
 	})
 	slices.SortStableFunc(started, func(a, b command.Start) int { return a.At.Compare(b.At) })
-	added := agenda.Advance(now, started, func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) })
-	s.told, s.started = nil, slices.Concat(started, added)
+	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
+	added := agenda.Advance(now, started, baseline)
+	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, baseline, s.leadS))
 }
 
 // Baseline is a planning loop's for a command that starts now.
@@ -207,7 +208,7 @@ func (l *Loop) Baseline(nowS, windowS float64) command.Baseline {
 
 func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	kw, measured := s.planner.BaselineKW(nowS, windowS)
-	return command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.powerKW}
+	return command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
 }
 
 func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Agenda, order *plan.Order) {
@@ -240,7 +241,7 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 
 func (s *spell) handover(nowS float64) *Handover {
 	left := &Handover{AtS: nowS, Planner: s.planner.Memory(), NormalKW: s.normalKW, ReportAgeS: nowS - s.gateAtS, Routers: make(map[string]float64, len(s.routers))}
-	left.Readiness, left.UnderCommitmentS = s.readiness.Shifted(-nowS), nowS-s.coveredAtS
+	left.Readiness, left.UnderCommitmentShare = s.readiness.Shifted(-nowS), s.underShare
 	for name, heardAtS := range s.routers {
 		if left.Routers[name] = nowS - heardAtS; nowS-heardAtS > forgetS {
 			delete(s.routers, name)
@@ -251,7 +252,7 @@ func (s *spell) handover(nowS float64) *Handover {
 
 func (s *spell) account(nowS float64, status planner.Status) Account {
 	account := Account{Status: status, Started: s.started, DeadGates: []string{}, DeadRouters: []string{}, Roster: s.roster, ReportAgeS: nowS - s.gateAtS}
-	account.UnderCommitmentS = nowS - s.coveredAtS
+	account.UnderCommitmentShare = s.underShare
 	if excess := command.Excess(status.TargetKW, status.BaselineKW); excess != "" && status.State == planner.Short {
 		account.Reason = excess + "; " + status.Reason
 	}

@@ -4,7 +4,8 @@ package plan
 // being released. Its times are on the planner's clock.
 type Order struct {
 	CommandID string
-	StartS    float64
+	// StartS is when shedding began, and DueS the command's own start, from which its deadline counts. That is later if it had notice.
+	StartS, DueS float64
 	// EndS is when the release starts, whether by schedule or by the operator.
 	EndS       float64
 	BaselineKW float64
@@ -22,6 +23,9 @@ type Order struct {
 	// It is steered to, but is no part of this command's figures.
 	RampKW float64
 }
+
+// NoticeS is the longest that shedding begins before a scheduled command's start, a limited ramp aside.
+const NoticeS = 300
 
 // The defaults for a command that does not set them.
 const (

@@ -23,7 +23,7 @@ const (
 )
 
 // horizonsS are the times ahead at which a curve is computed.
-var horizonsS = [...]float64{0, 2, 4, 6, 8, deadlineS, 15, 20, heldFromS, 60, heldForS}
+var horizonsS = [...]float64{0, 2, 4, 6, 8, deadlineS, 15, 20, heldFromS, 60, heldForS, 150, plan.NoticeS}
 
 // curve is facility power in kW at each of horizonsS.
 type curve [len(horizonsS)]float64
@@ -159,6 +159,8 @@ type Preview struct {
 	Firm bool `json:"firm"`
 	// ReachS is the forecast time to 90%, or nil if that is out of reach.
 	ReachS *float64 `json:"reach_s"`
+	// LeadS is the notice that it needs to be whole at its start, or nil if none is enough.
+	LeadS *float64 `json:"lead_s"`
 	// DeliverableKW is the cut forecast for 30 s after the command.
 	DeliverableKW float64 `json:"deliverable_kw"`
 	// FlexShare is the share of flexible work that holding it would move off its first pool.
@@ -171,6 +173,7 @@ func (p *Planner) Preview(cutKW float64) Preview {
 	preview := Preview{
 		CutKW:         cutKW,
 		BaselineKW:    o.baselineKW,
+		LeadS:         p.leadS(cutKW),
 		Firm:          cutKW <= o.availableKW,
 		DeliverableKW: min(max(o.baselineKW-o.deepest.at(heldFromS), 0), cutKW),
 		FlexShare:     p.neededMoves(o.baselineKW, o.baselineKW-cutKW).most(),

@@ -40,7 +40,9 @@ type Status struct {
 	Reason        string  `json:"reason"`
 	// AvailableKW is the firm cut on offer if called now.
 	AvailableKW float64 `json:"available_kw"`
-	FlexShare   float64 `json:"flex_share"`
+	// AvailableWithNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.
+	AvailableWithNoticeKW float64 `json:"available_with_notice_kw"`
+	FlexShare             float64 `json:"flex_share"`
 	// CommitmentKW is the site's setting, or 0. ReadinessKW is the power kept on only so that there is something to cut.
 	CommitmentKW float64 `json:"commitment_kw"`
 	ReadinessKW  float64 `json:"readiness_kw"`
@@ -102,7 +104,8 @@ func (p *Planner) status(nowS float64, order *plan.Order, moved moves) Status {
 	}
 	p.describeFleet(nowS, &status)
 	p.describeNodes(nowS, &status)
-	for _, inS := range horizonsS {
+	status.AvailableWithNoticeKW = p.withNoticeKW()
+	for _, inS := range horizonsS[:slices.Index(horizonsS[:], heldForS)+1] {
 		kw := p.outlook.deepest.at(inS + p.outlook.ageS)
 		if order != nil {
 			kw = max(kw, p.targetKW(nowS+inS, order))
@@ -132,7 +135,11 @@ func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Stat
 		status.State, status.DeliverableKW = Releasing, status.DeliveredKW
 		return
 	}
-	sinceS := nowS - order.StartS
+	if leftS := order.DueS - nowS; leftS > 0 && order.DueS > order.StartS {
+		status.State, status.DeliverableKW = Shedding, min(max(p.inPlaceKW(leftS+heldFromS), status.DeliveredKW), order.CutKW)
+		return
+	}
+	sinceS := nowS - max(order.StartS, order.DueS)
 	inS := max(heldFromS-sinceS, 2)
 	deepestKW := order.BaselineKW - p.outlook.deepest.at(inS+p.outlook.ageS)
 	if sinceS < heldFromS { // a promise errs low, by the doubt in which instances will have emptied

@@ -178,7 +178,11 @@ func (p *Planner) targetKW(atS float64, order *plan.Order) float64 {
 	s := &p.steering
 	if p.stepAtS < order.EndS {
 		cutKW := askedKW(atS, order)
-		return order.BaselineKW - cutKW - p.power.MarginKW() - p.marginKW(math.Abs(cutKW), atS-order.StartS, order.Margin)
+		heldKW := order.BaselineKW - cutKW - p.power.MarginKW() - p.marginKW(math.Abs(cutKW), atS-order.StartS, order.Margin)
+		if order.RampKW > 0 {
+			return min(heldKW, order.RampKW)
+		}
+		return heldKW
 	}
 	share := min((atS-order.EndS)/order.ReleaseS, 1)
 	if s.ReleaseFromKW == 0 {

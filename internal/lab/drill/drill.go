@@ -126,7 +126,7 @@ func clusterFor(options Options) local.Options {
 		Dir: filepath.Join(options.OutDir, NodesDir), Binary: options.Binary, Profile: options.Profile, Witness: true,
 		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines, Facility: s.Facility, StreamIntervalMs: options.StreamIntervalMs,
 		Edit: func(site *config.Config) {
-			site.Placement, site.CommitmentKW = options.Placement, options.Scenario.CommitmentKW
+			site.Placement, site.Commitment.KW = options.Placement, options.Scenario.CommitmentKW
 			site.FlexAheadShare = options.Scenario.FlexAheadShare
 			if allowed := options.Scenario.LatencyAllowance; allowed != nil {
 				site.LatencyAllowance = fleet.Allowances(*allowed)

@@ -37,7 +37,7 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 	for i := range site.Parts {
 		part := &site.Parts[i]
 		part.Fleet.Routers, part.Fleet.Machines = sizing.Fleet.Routers, gates*(part.Fleet.Large+part.Fleet.Small)/max(instances, 1)
-		part.Fleet, part.CommitmentKW = Completed(part.Fleet), c.CommitmentKW*part.swingW()/swingW
+		part.Fleet, part.CommitmentKW = Completed(part.Fleet), c.Commitment.KW*part.swingW()/swingW
 	}
 	return site, nil
 }

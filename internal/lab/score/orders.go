@@ -16,6 +16,8 @@ type order struct {
 	// Call is the first try, from which t90 counts. A scheduled command counts as sent and acknowledged at its start.
 	record.Call
 	acked bool
+	// beganS is SentS or, for a scheduled command that status showed before its start, when it first did. Its baseline ends there.
+	beganS float64
 	// ackedTryS and ackS are when the acknowledged try was sent and answered.
 	ackedTryS, ackS float64
 	// endS is the earliest time at which Ebbgate may end it.
@@ -34,7 +36,7 @@ func (o *orders) note(call record.Call) {
 	switch {
 	case call.Op == record.Curtail && index < 0:
 		call.ReleaseS = cmp.Or(call.ReleaseS, defaultReleaseS)
-		*o = append(*o, &order{Call: call, endS: call.SentS + call.ForS})
+		*o = append(*o, &order{Call: call, beganS: call.SentS, endS: call.SentS + call.ForS})
 		o.note(call)
 	case call.Op == record.Curtail && call.Acknowledged() && !(*o)[index].acked:
 		next := (*o)[index]
@@ -52,6 +54,18 @@ func (o *orders) note(call record.Call) {
 	}
 }
 
+// shown notes that status had a command. If it is ahead of its start, those before it are judged only up to here.
+func (o *orders) shown(status record.Status) {
+	index := slices.IndexFunc(*o, func(known *order) bool { return known.CommandID == status.CommandID })
+	if index < 0 || status.AtS >= (*o)[index].beganS {
+		return
+	}
+	(*o)[index].beganS = status.AtS
+	for _, earlier := range (*o)[:index] {
+		earlier.endS = min(earlier.endS, status.AtS)
+	}
+}
+
 func (o *orders) acknowledged() []*order {
 	return slices.DeleteFunc(slices.Clone(*o), func(known *order) bool { return !known.acked })
 }
@@ -60,7 +74,7 @@ func (o *orders) firstS() float64 {
 	if len(*o) == 0 {
 		return math.Inf(1)
 	}
-	return (*o)[0].SentS
+	return (*o)[0].beganS
 }
 
 func (o *orders) inForce(atS float64) *order {
@@ -78,8 +92,8 @@ func (o *orders) baselineFromS(of *order) float64 {
 	var fromS float64
 	settledS := math.Inf(-1)
 	for _, known := range o.acknowledged() {
-		if known.SentS >= settledS {
-			fromS = known.SentS
+		if known.beganS >= settledS {
+			fromS = known.beganS
 		}
 		if settledS = known.settledS; known == of {
 			break

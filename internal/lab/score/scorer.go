@@ -61,7 +61,10 @@ func (s *Scorer) Call(c record.Call) {
 }
 
 // Status implements record.Sink.
-func (s *Scorer) Status(status record.Status) { s.statuses = append(s.statuses, status) }
+func (s *Scorer) Status(status record.Status) {
+	s.statuses = append(s.statuses, status)
+	s.orders.shown(status)
+}
 
 // Fault implements record.Sink.
 func (s *Scorer) Fault(f record.Fault) { s.faults.note(f) }

@@ -3,6 +3,7 @@ package setup
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/profiles"
@@ -10,14 +11,20 @@ import (
 
 // checkCommitment warns only of a commitment that no traffic could meet, since the config says nothing of traffic.
 func checkCommitment(out io.Writer, site *config.Config) {
-	if site.CommitmentKW == 0 {
+	if site.Commitment.IsZero() {
 		fmt.Fprintln(out, "commitment: none, so as much is kept ready to cut as can be")
 		return
 	}
-	fmt.Fprintf(out, "commitment: %.10g kW\n", site.CommitmentKW)
+	mostKW := site.Commitment.KW
+	if week := site.Week(); week != nil {
+		mostKW = week.MostKW()
+		fmt.Fprintf(out, "commitment: up to %.10g kW, by the hour in %s; %.10g kW now\n", mostKW, week.Zone(), week.KW(time.Now()))
+	} else {
+		fmt.Fprintf(out, "commitment: %.10g kW\n", mostKW)
+	}
 	if engines, kw := swingKW(site); engines == 0 {
 		fmt.Fprintln(out, "note: no gate is listed, so the commitment is not checked against the fleet; `ebbgate offer` does that")
-	} else if kw < site.CommitmentKW {
+	} else if kw < mostKW {
 		fmt.Fprintf(out, "warning: the %d engines under gates could never offer that: from full power to idle they shed %.1f kW. Lower commitment_kw, unless more gates join by --machine-type\n", engines, kw)
 	}
 }

@@ -82,7 +82,7 @@ func (s Site) Create() (operatorToken string, err error) {
 func (s Site) config() *config.Config {
 	site := config.Default()
 	site.Format, site.Models, site.Meter.URL = config.Format, s.Models, s.MeterURL
-	site.Classes, site.CommitmentKW = s.Classes, s.CommitmentKW
+	site.Classes, site.Commitment.KW = s.Classes, s.CommitmentKW
 	for _, host := range s.ControllerHosts {
 		site.Controllers = append(site.Controllers, config.Controller{
 			Name: host, Raft: net.JoinHostPort(host, raftPort), Feed: net.JoinHostPort(host, feedPort),

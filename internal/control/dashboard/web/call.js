@@ -3,7 +3,7 @@
 import { curtail, getCommand, getDraft, problemOf } from "./api.js";
 import { confirm } from "./confirm.js";
 import { byId, control, fill, make, row } from "./dom.js";
-import { asked, fate, figure, kilowatts, named, percent, sentence, span, utc } from "./format.js";
+import { asked, fate, figure, kilowatts, named, pending, percent, sentence, span, utc } from "./format.js";
 
 const dialog = control("call-dialog", HTMLDialogElement);
 const form = control("call-form", HTMLFormElement);
@@ -102,8 +102,11 @@ export class CallForm {
     return staying.sort((a, b) => allowedKW(a) - allowedKW(b)).find((command) => allowedKW(command) <= levelKW);
   }
 
-  /** @param {Preview} preview */
-  #describe(preview) {
+  /**
+   * @param {Preview} preview
+   * @param {string} [warning] why a scheduled cut looks out of reach
+   */
+  #describe(preview, warning) {
     const { status } = this;
     const outage = this.#outage();
     if (outage || !status) return outage ?? [];
@@ -121,6 +124,14 @@ export class CallForm {
         ...ifNow,
       ];
     }
+    if (when.value === "later" && !preview.reason) {
+      const begins = preview.lead_s === null ? "no notice is enough" : `about ${figure(preview.lead_s)} s before its start`;
+      return [
+        warning ? make("p", "error", sentence(warning)) : make("p", "good", "With this notice, it looks within reach."),
+        row("Power begins to fall", begins),
+        make("p", "quiet", "This is the forecast for present traffic."),
+      ];
+    }
     const reach = preview.reach_s === null ? "not reached" : `about ${figure(preview.reach_s, 1)} s`;
     return [
       verdict(preview),
@@ -133,14 +144,14 @@ export class CallForm {
   }
 
   /** @param {Draft} draft */
-  #show({ problems, preview }) {
+  #show({ problems, preview, warning }) {
     for (const id of fields) {
       const problem = this.#judged.has(id) && problems[id];
       field(id).ariaInvalid = String(Boolean(problem));
       fill(byId(`${id}-problem`), problem ? sentence(problem) : "");
     }
     const hint = make("p", "quiet", `Enter a cut to see its forecast. ${kilowatts(this.status?.available_kw ?? 0)} is on offer.`);
-    fill(byId("preview"), ...(preview ? this.#describe(preview) : (this.#outage() ?? [hint])));
+    fill(byId("preview"), ...(preview ? this.#describe(preview, warning) : (this.#outage() ?? [hint])));
   }
 
   /** Returns nothing if the form has changed or closed meanwhile, or if there is no answer. */
@@ -164,7 +175,7 @@ export class CallForm {
     this.#judged = new Set(fields);
     const draft = await this.#read();
     if (!draft) return;
-    const { request, preview, problems } = draft;
+    const { request, preview, problems, warning } = draft;
     if (!request || !preview) return field(fields.find((id) => problems[id]) ?? "cut").focus();
     dialog.close();
     const what = `${asked(request)} for ${span(request.for_s)}`;
@@ -172,7 +183,7 @@ export class CallForm {
       title: `${request.start_at ? "Schedule" : "Start"} a ${what}?`,
       verb: request.start_at ? "Schedule the cut" : "Start the cut",
       subject: `The ${what} (${request.id})`,
-      body: [...this.#consequences(request), make("div", "preview", ...this.#describe(preview))],
+      body: [...this.#consequences(request), make("div", "preview", ...this.#describe(preview, warning))],
       act: () => send(request),
       goBack: () => dialog.showModal(),
     });
@@ -184,7 +195,7 @@ export class CallForm {
     const wait = inMinutes > 0 ? `about ${span(60 * inMinutes)}` : "under a minute";
     const lines = [make("p", "", start_at ? `It starts at ${utc(start_at)}, in ${wait}.` : "It starts at once.")];
     const ended = this.#open.find(({ id }) => id === replaces);
-    if (ended?.outcome === "scheduled") {
+    if (ended && pending(ended)) {
       lines.push(make("p", "warn", `It cancels the ${named(ended)}, which was due at ${utc(ended.start)} and will not run.`));
     } else if (replaces) {
       const until = start_at ? " That one stays in force until this one starts." : "";

@@ -3,7 +3,7 @@
 import { getReport, problemOf, release } from "./api.js";
 import { confirm, tell } from "./confirm.js";
 import { byId, fill, make } from "./dom.js";
-import { asked, countdown, fate, figure, named, span, upperFirst, utc } from "./format.js";
+import { asked, countdown, fate, figure, named, pending, sentence, span, upperFirst, utc } from "./format.js";
 import { secondsLeft } from "./panels.js";
 
 const pastPage = 10;
@@ -34,7 +34,10 @@ async function end(shown) {
     const rest = command.outcome === "replaced" ? ". That command has not been touched" : "";
     return { done: false, text: `nothing was released: ${what} ${fate(command)}${rest}` };
   }
-  return { done: true, text: `${what} ${!shown.started_at && command.started_at ? "had already started, and " : ""}${fate(command)}` };
+  return {
+    done: true,
+    text: `${what} ${pending(shown) && command.outcome === "released" ? "had already started, and " : ""}${fate(command)}`,
+  };
 }
 
 /** A row keeps its buttons, and so the focus, while its text changes. */
@@ -52,7 +55,8 @@ class Row {
   update(command, { at, command_id }, mayEnd) {
     const { id, outcome } = command;
     let [label, times] = [outcome, upperFirst(fate(command, at).replace(/^(was|is) /, ""))];
-    if (outcome === "active")
+    if (command.ahead) label = "starting";
+    else if (outcome === "active")
       [label, times] = [
         id === command_id ? "binds" : "in force",
         `${countdown(secondsLeft(command, at))} left, until ${utc(command.end, at)}`,
@@ -62,10 +66,11 @@ class Row {
       this.text,
       make("h3", "", `${upperFirst(asked(command))} for ${span(command.for_s)}`, make("span", `tag ${outcome}`, label)),
       make("p", "", times),
+      ...(command.warning && outcome === "scheduled" ? [make("p", "warn", sentence(command.warning))] : []),
       make("p", "quiet", `By ${command.by} · ${id}`),
       ...(command.note ? [make("p", "note", command.note)] : []),
     );
-    const verb = outcome === "scheduled" ? "Cancel" : "Release";
+    const verb = pending(command) ? "Cancel" : "Release";
     this.element.dataset.id = id;
     fill(this.end, `${verb}…`);
     [this.end.hidden, this.end.ariaLabel] = [!mayEnd, `${verb} ${id}`];
@@ -137,7 +142,7 @@ export class CommandList {
  * @param {string} now
  */
 function confirmEnd(command, active, now) {
-  const scheduled = command.outcome === "scheduled";
+  const scheduled = pending(command);
   const others = active.filter(({ id }) => id !== command.id);
   const after = others.length > 0 ? `This leaves in force the ${others.map(named).join(" and the ")}.` : "Power will ramp back up.";
   const effect = scheduled ? `is due at ${utc(command.start, now)}.` : `has ${countdown(secondsLeft(command, now))} left. ${after}`;

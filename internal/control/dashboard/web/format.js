@@ -72,10 +72,17 @@ export const named = (command) => `${asked(command)} by ${command.by} (${command
  * @param {Command} command
  * @param {string} [now]
  */
-export function fate({ outcome, start, end, ended_by }, now) {
+export function fate({ outcome, ahead, start, end, ended_by }, now) {
+  if (ahead) return `is due at ${utc(start, now)}, and power is falling so as to be there in time`;
   if (outcome === "scheduled") return `is due at ${utc(start, now)}`;
   if (outcome === "active") return `is in force until ${utc(end, now)}`;
   if (outcome === "missed") return `was due at ${utc(start, now)}, and never started`;
   if (outcome === "completed") return `ran to its end at ${utc(end, now)}`;
   return `was ${outcome} by ${ended_by} at ${utc(end, now)}`;
 }
+
+/**
+ * Whether a command's start has yet to come.
+ * @param {Command} command
+ */
+export const pending = ({ outcome, ahead }) => outcome === "scheduled" || Boolean(ahead);

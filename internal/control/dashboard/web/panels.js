@@ -47,7 +47,8 @@ function showTiles(status) {
   showFigure("power", fine(status.power_kw), "kW");
   fill(byId("power-note"), `${status.estimated ? "estimated, not measured; " : ""}baseline ${kilowatts(status.baseline_kw)}`);
   showFigure("offer", fine(status.available_kw), "kW");
-  fill(byId("offer-note"), state === "normal" ? "firm: 90% within 10 s, if called now" : "firm, from this baseline");
+  const withNotice = `${kilowatts(status.available_with_notice_kw)} with 5 min notice`;
+  fill(byId("offer-note"), state === "normal" ? `firm, if called now; ${withNotice}` : "firm, from this baseline");
   showFigure("readiness", fine(status.readiness_kw), "kW");
   const lackKW = status.commitment_kw - status.available_kw;
   const lack = state === "normal" && lackKW >= 0.05 ? [make("span", "warn", `; the offer is ${kilowatts(lackKW)} below it`)] : [];

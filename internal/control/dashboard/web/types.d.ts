@@ -10,6 +10,7 @@ interface Status {
   deliverable_kw: number;
   shortfall_kw: number;
   available_kw: number;
+  available_with_notice_kw: number;
   reason: string;
   flex_share: number;
   command_id: string;
@@ -90,6 +91,8 @@ interface Command extends CutRequest {
   started_at?: string;
   end: string;
   ended_by?: string;
+  ahead?: boolean;
+  warning?: string;
   baseline?: { kw: number };
 }
 
@@ -98,6 +101,7 @@ interface Draft {
   request?: CutRequest;
   problems: Record<string, string>;
   preview?: Preview;
+  warning?: string;
 }
 
 /** dashboard.forecast */
@@ -107,6 +111,7 @@ interface Preview {
   baseline_kw: number;
   firm: boolean;
   reach_s: number | null;
+  lead_s: number | null;
   deliverable_kw: number;
   flex_share: number;
 }

@@ -1,0 +1,43 @@
+package command
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// BeginAhead begins each scheduled command that could wait no longer and still be in place at its start, and returns those starts.
+// leadS is the time that power needs to fall to a level. The baseline is frozen first, so the early fall is no part of it.
+func (a *Agenda) BeginAhead(now time.Time, baseline func(windowS float64) Baseline, leadS func(levelKW float64) float64) (added []Start) {
+	for i := range a.Commands {
+		c := &a.Commands[i]
+		leftS := -c.SinceStartS(now)
+		if c.Outcome != Scheduled || leftS <= 0 || leftS > plan.NoticeS && c.RampDownKWPerS == 0 {
+			continue
+		}
+		start := Start{ID: c.ID, At: now, Baseline: baseline(c.WindowS())}
+		begun := *c
+		begun.Baseline = a.freeze(c, Entry{At: now, Baseline: start.Baseline})
+		levelKW := begun.Baseline.KW - begun.TargetKW()
+		neededS := leadS(levelKW)
+		if neededS > 0 && c.RampDownKWPerS > 0 {
+			neededS += max(start.Baseline.PowerKW-levelKW, 0) / c.RampDownKWPerS
+		}
+		if begun.Baseline.KW > 0 && leftS <= neededS {
+			a.begin(start)
+			added = append(added, start)
+		}
+	}
+	return added
+}
+
+// reachStarts lets each command that began ahead take over from others, once its start has come.
+func (s *State) reachStarts(now time.Time) {
+	for _, id := range slices.Clone(s.Running) {
+		if c := s.find(id); c.Ahead && c.Open() && !now.Before(c.Start) {
+			c.Ahead = false
+			s.takeOver(c, Entry{At: c.Start})
+		}
+	}
+}

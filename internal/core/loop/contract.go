@@ -1,0 +1,88 @@
+package loop
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+const (
+	// readyAhead is how long before its commitment rises a site prepares for that: instances wake in seconds, but the baseline is a mean.
+	readyAhead = 5 * time.Minute
+	// underMemoryS is the time over which the offer is compared with the commitment.
+	underMemoryS = 30.0
+	// slackS covers the time between forecasts, and steering's gentle arrival.
+	slackS = 3.0
+	// deepShare of all that notice could bring is what a command beyond reach begins in time for. The rest comes too slowly to be worth it.
+	deepShare = 0.9
+)
+
+// SetWeek gives the commitment by the hour. With nil, planners keep to the one that they were made with.
+func (l *Loop) SetWeek(week *commitment.Week) { l.week = week }
+
+// step makes the planner's part of a Step, under the commitment of the hour.
+func (s *spell) step(nowS float64, now time.Time, order *plan.Order, week *commitment.Week) planner.Decision {
+	if week != nil {
+		s.planner.SetCommitment(commitment.ReadyForKW(max(week.KW(now), week.KW(now.Add(readyAhead)))))
+	}
+	made := s.planner.Step(nowS, order)
+	status := &made.Status
+	if week != nil {
+		status.CommitmentKW = week.KW(now)
+	}
+	under := 0.0
+	if status.State == planner.Normal && status.AvailableKW < status.CommitmentKW {
+		under = 1
+	}
+	s.underShare += (under - s.underShare) * (1 - math.Exp(-(nowS-s.steppedAtS)/underMemoryS))
+	s.status, s.steppedAtS = *status, nowS
+	return made
+}
+
+// leadS is how long before its start the site must begin to shed, to be at a level by then.
+func (s *spell) leadS(levelKW float64) float64 {
+	cutKW := s.status.BaselineKW - levelKW
+	if cutKW <= 0 || s.status.State == "" {
+		return 0
+	}
+	leadS := s.planner.Preview(cutKW).LeadS
+	if leadS == nil {
+		leadS = s.planner.Preview(deepShare * s.status.AvailableWithNoticeKW).LeadS
+	}
+	if leadS == nil || *leadS == 0 {
+		return 0
+	}
+	return *leadS + slackS
+}
+
+// OutOfReach says why a command that is scheduled for leftS ahead looks like too much, or is empty.
+func (a Account) OutOfReach(r command.Request, leftS float64) string {
+	if leftS <= 0 || a.BaselineKW <= 0 {
+		return ""
+	}
+	cutKW := r.CutFromKW(a.BaselineKW)
+	reachKW := a.AvailableKW + (a.AvailableWithNoticeKW-a.AvailableKW)*min(leftS/plan.NoticeS, 1)
+	committedKW := a.CommitmentKW
+	if a.Week != nil {
+		committedKW = a.Week.KW(r.StartAt)
+	}
+	// Today's forecast is of a site that is ready for today's commitment.
+	switch {
+	case cutKW <= committedKW && committedKW > a.CommitmentKW:
+		return ""
+	case cutKW > committedKW && committedKW < a.CommitmentKW:
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the site will be ready only for that hour's commitment of %.1f kW", cutKW, committedKW)
+	case cutKW > reachKW && cutKW > committedKW && committedKW > 0:
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the commitment is %.1f kW, and present traffic would give %.1f kW with that notice",
+			cutKW, committedKW, reachKW)
+	case cutKW > reachKW:
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: present traffic would give %.1f kW with that notice", cutKW, reachKW)
+	default:
+		return ""
+	}
+}
