@@ -116,9 +116,9 @@ func (c *Command) measureEnd(at time.Time, powerKW float64) {
 	c.EndCutKW = new(min(max(cutKW, 0), c.TargetKW()))
 }
 
-// ReleasedAt is when the ramp back up is over. A replaced command has none, unless its rise is limited.
+// ReleasedAt is when the ramp back up is over. A replaced or cancelled command has none, unless its rise is limited.
 func (c Command) ReleasedAt() time.Time {
-	if c.Outcome == Replaced && c.RampUpKWPerS == 0 || !c.Started() {
+	if (c.Outcome == Replaced || c.Outcome == Cancelled) && c.RampUpKWPerS == 0 || !c.Started() {
 		return c.End
 	}
 	return c.End.Add(c.Real(c.ReleaseSpanS()))

@@ -62,9 +62,11 @@ func TestACommandThatBeganAheadIsStillOnlyScheduled(t *testing.T) {
 		s.lookAhead(900)
 		return s
 	}
-	assert.Equal(t, Cancelled, ahead().release(910, "a").Command.Outcome)
-
 	s := ahead()
+	assert.Equal(t, Cancelled, s.release(910, "a").Command.Outcome)
+	assert.Nil(t, s.order(911))
+
+	s = ahead()
 	s.submit(910, cut("later", 1000, 50, from(5000), replacing("a")))
 	assert.Nil(t, s.order(911), "a postponement ends it at once")
 
