@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"compress/flate"
 	"crypto/subtle"
-	"encoding/binary"
 	"fmt"
 
+	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 )
 
@@ -25,17 +25,7 @@ var tableCodings = [...]struct {
 	{"whole, fastest deflate", func(_, now []byte) []byte { return deflated(flate.BestSpeed, now) }},
 	{"XOR, Huffman", func(before, now []byte) []byte { return deflated(flate.HuffmanOnly, xor(before, now)) }},
 	{"XOR, fastest deflate", func(before, now []byte) []byte { return deflated(flate.BestSpeed, xor(before, now)) }},
-	{"gaps and differences, Huffman", func(before, now []byte) []byte {
-		var gaps, differences []byte
-		next := 0
-		for at := range now {
-			if now[at] != before[at] {
-				gaps, differences = binary.AppendUvarint(gaps, uint64(at-next)), append(differences, now[at]-before[at])
-				next = at + 1
-			}
-		}
-		return append(deflated(flate.HuffmanOnly, gaps), deflated(flate.HuffmanOnly, differences)...)
-	}},
+	{"gaps and differences, Huffman (shipped)", feed.Patch},
 }
 
 func xor(before, now []byte) []byte {

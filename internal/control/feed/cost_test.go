@@ -18,11 +18,12 @@ func BenchmarkNode(b *testing.B) {
 			gates = append(gates, declaration(b, fmt.Sprint("gate-", i), 5))
 		}
 		roster, signed := packRoster(plan.Roster{}.Join(gates...)), seal(leader, cutPlan(slots), digest{})
+		whole := signed.detail.patchFrom(nil)
 		b.Run(fmt.Sprint("plan/", slots), func(b *testing.B) {
 			for b.Loop() {
-				must(unseal(leader, signed.bytes))
+				must(must(unseal(leader, signed.bytes)).whole(must(patched(nil, whole))))
 			}
-			b.ReportMetric(float64(len(signed.bytes)), "wire-bytes")
+			b.ReportMetric(float64(len(signed.bytes)+len(whole)), "wire-bytes")
 		})
 		b.Run(fmt.Sprint("roster/", slots), func(b *testing.B) {
 			for b.Loop() {

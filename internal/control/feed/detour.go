@@ -20,8 +20,9 @@ const detourProblem = "no controller answers directly, so reports and plans go b
 
 // ask goes to a neighbour in each period that a node's own stream does not work.
 type ask struct {
-	Holds   plan.Version
-	Follows bool
+	// Holds is the version of its plan. If Whole is set, an excerpt is of no use to it, and does not count.
+	Holds          plan.Version
+	Whole, Follows bool
 	// Gate is a gate's name, and Declared the digest of its declaration, for a router to find its seat by.
 	Gate     string `cbor:",omitempty"`
 	Declared digest
@@ -42,6 +43,8 @@ type detours struct {
 	// followers are owed the next plan.
 	followers map[io.Writer]ask
 	unlisted  bool
+	// wantsWholeUntilS is how long a gate keeps whole plans for a router.
+	wantsWholeUntilS float64
 	// streamedAtS is when the node last had no use for a neighbour.
 	streamedAtS float64
 }
@@ -55,6 +58,7 @@ func (n *Node) Neighbours(list func() []io.Writer) {
 
 // takeFromHub tells the route of each plan that comes on the node's own stream.
 func (n *Node) takeFromHub(k kind, payload []byte, from *link) error {
+	n.receivedBytes.Add(uint64(frameHeaderBytes + len(payload)))
 	if version, ageS, err := peekPlan(payload); k == kindPlan && err == nil && ageS < QuietS {
 		n.detours.mu.Lock()
 		n.detours.route.Streamed(n.Clock.NowS(), version, n.View().Held.Version(), from.unheardS())
@@ -78,12 +82,15 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 	d := &n.detours
 	connected := n.uplink.current.Load().standing() != standingDead
 	d.mu.Lock()
-	asks, unlisted := d.route.Asks(nowS, connected, d.neighbours), d.unlisted
+	asks, unlisted, whole := d.route.Asks(nowS, connected, d.neighbours), d.unlisted, cover.Router || nowS < d.wantsWholeUntilS
 	d.mu.Unlock()
 	if len(asks) == 0 {
 		return
 	}
-	asked, enclosed := ask{Holds: n.View().Held.Version()}, letter{Report: *cover}
+	asked, enclosed := ask{Holds: n.View().Held.Version(), Whole: whole}, letter{Report: *cover}
+	if whole {
+		asked.Holds = n.View().wholeVersion()
+	}
 	if gate := n.declared.Load(); gate != nil {
 		asked.Gate, asked.Declared = gate.Name, sha256.Sum256(encode(gate.Gate))
 		if unlisted {
@@ -129,6 +136,7 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 	case kindAsk:
 		asked, err := decode[ask](payload)
 		if err == nil {
+			n.wantWholeFor(asked)
 			n.answer(from, asked)
 		}
 		return err
@@ -138,7 +146,7 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 			n.takeAnswer(from, answered)
 		}
 		return err
-	case kindSeat, kindPlan:
+	case kindSeat, kindDetail, kindExcerpt, kindPlan:
 		return n.take(k, payload, ahead)
 	default: // a frame from a later release
 	}
@@ -160,6 +168,17 @@ func (n *Node) passOn(payload []byte, from io.Writer) {
 	}
 }
 
+// wantWholeFor has a gate get whole plans while a router goes by it, or holds an older one.
+func (n *Node) wantWholeFor(asked ask) {
+	if n.declared.Load() == nil || !asked.Follows && asked.Holds.Compare(n.View().Held.Version()) >= 0 {
+		return
+	}
+	n.detours.mu.Lock()
+	n.detours.wantsWholeUntilS = n.Clock.NowS() + wantS
+	n.detours.mu.Unlock()
+	n.uplink.send(appendFrame(nil, kindWant))
+}
+
 func (n *Node) answer(to io.Writer, asked ask) {
 	d := &n.detours
 	d.mu.Lock()
@@ -170,13 +189,17 @@ func (n *Node) answer(to io.Writer, asked ask) {
 	}
 	d.mu.Unlock()
 	var note []byte
-	if member := view.roster.member(asked.Gate); member != nil && sha256.Sum256(encode(member.Gate)) == asked.Declared {
+	member := view.roster.member(asked.Gate)
+	answered.Unlisted = member == nil || sha256.Sum256(encode(member.Gate)) != asked.Declared
+	if !answered.Unlisted {
 		note = appendFrame(note, kindSeat, encode(view.roster.Seat(*member)))
-	} else {
-		answered.Unlisted = true
 	}
-	if view.Held.Version().Compare(asked.Holds) > 0 {
-		note = n.appendPlan(note, view)
+	switch {
+	case view.sealed == nil || view.wholeVersion().Compare(asked.Holds) <= 0:
+	case asked.Whole || answered.Unlisted || view.confirmedRoster() == nil:
+		note = n.appendWhole(note, view, nil)
+	default:
+		note = n.appendBrief(note, view, member)
 	}
 	tell(to, appendFrame(note, kindAnswer, encode(answered)))
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -108,16 +109,16 @@ func TestDeposedLeaderIsFenced(t *testing.T) {
 	s.lead(successor, 2)
 	s.eventually("each has its own leader's plan", func() bool { return seated(stranded) && seated(moved) })
 
-	require.NoError(t, moved.Accept(stranded.Export()))
+	require.NoError(t, pass(stranded.holder, moved.holder))
 	assert.Equal(t, uint64(2), moved.View().Held.Version().Term)
-	require.NoError(t, stranded.Accept(moved.Export()))
+	require.NoError(t, pass(moved.holder, stranded.holder))
 	held, seq := stranded.View().Held.Version(), old.View().Held.Version().Seq
 	s.eventually("the old leader plans on", func() bool { return old.View().Held.Version().Seq > seq+2 })
 	assert.Equal(t, held, stranded.View().Held.Version())
 	assert.Equal(t, uint64(2), held.Term)
 
 	deposed.stop()
-	require.NoError(t, old.Accept(moved.Export()))
+	require.NoError(t, pass(moved.holder, old.holder))
 	lead := old.Lead(false)
 	defer lead.Resign()
 	lead.Begin()
@@ -145,7 +146,7 @@ func TestRouterRestartsWithEveryControllerDown(t *testing.T) {
 
 	router, stop := s.router(options)
 	s.eventually("the roster is read back", func() bool { return router.View().Roster != nil })
-	require.NoError(t, router.Accept(gate.Export()))
+	require.NoError(t, pass(gate.holder, router.holder))
 	view := router.View()
 	assert.Equal(t, "a:7000", view.Roster.Members[0].Address)
 	assert.Equal(t, view.Roster.Numbering, view.Held.Plan.Numbering)
@@ -220,7 +221,9 @@ func TestPeerThatStopsReadingDelaysNobody(t *testing.T) {
 	// Far more than the sockets to the stuck peer can hold.
 	for seq := range uint64(40) {
 		version := plan.Version{Seq: seq + 1}
-		require.NoError(t, lead.Publish(s.clock.NowS(), &plan.Plan{Version: version, Numbering: numbering}, make(plan.Loads, 1<<20), nil))
+		loads := make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{byte(seq)}).Read(loads) // so that all of it has changed
+		require.NoError(t, lead.Publish(s.clock.NowS(), &plan.Plan{Version: version, Numbering: numbering}, convert[plan.Load](loads), nil))
 		s.eventually("the other router has the plan", func() bool { return router.View().Held.Version() == version })
 	}
 	s.eventually("the stuck peer is dropped", func() bool { return root.Stats().Streams[pki.Router] == 1 })

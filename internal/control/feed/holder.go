@@ -29,7 +29,7 @@ type Options struct {
 	// also keeps the leader's memory there. Losing it costs only time.
 	StateDir string
 	Log      *slog.Logger
-	// OnChange, if set, gets each new View, in order. It must be quick and must not call Accept.
+	// OnChange, if set, gets each new View, in order. It must be quick.
 	OnChange func(*View)
 	// About, if set, is told to the leader each second.
 	About func() report.About
@@ -39,6 +39,7 @@ type Options struct {
 
 // View is what a node holds at one moment. It is never modified.
 type View struct {
+	// Held may have only a gate's own slots.
 	Held plan.Held
 	// Seat is set on gates, once the roster lists them.
 	Seat plan.Seat
@@ -50,18 +51,22 @@ type View struct {
 	// Kinds is set on routers, which keep the last one for as long as no other comes.
 	Kinds *estimate.Table
 
-	sealed *sealed
-	roster *packedRoster
-	// loadBytes is Loads as it is sent.
-	loadBytes []byte
-	kinds     *packedKinds
+	// sealed is the newest whole plan, made at sealedAtS. Only on a gate can it be older than Held.
+	sealed    *sealed
+	sealedAtS float64
+	// slotCount is that of the whole of Held.
+	slotCount int
+	roster    *packedRoster
+	// loads is Loads as it is sent.
+	loads *table
+	kinds *packedKinds
 }
 
 type packedKinds struct{ bytes []byte }
 
 // confirmedRoster is the roster, unless the plan held names another or there is no plan.
 func (v *View) confirmedRoster() *packedRoster {
-	if v.sealed == nil || v.sealed.roster != v.roster.name() {
+	if v.sealed == nil || v.sealed.Roster != v.roster.name() {
 		return nil
 	}
 	return v.roster
@@ -69,20 +74,29 @@ func (v *View) confirmedRoster() *packedRoster {
 
 func (v *View) setRoster(roster *packedRoster) {
 	if v.roster != nil && v.roster.Numbering != roster.Numbering {
-		v.Loads, v.loadBytes = nil, nil
+		v.Loads, v.loads = nil, nil
 	}
 	v.roster, v.Roster = roster, roster.Roster
 }
 
-func (v *View) setPlan(p *sealed, madeAtS float64) {
-	v.sealed, v.Held = p, plan.Held{Plan: p.plan, MadeAtS: madeAtS}
+// wholeVersion is that of the newest plan which the node could give a router.
+func (v *View) wholeVersion() plan.Version {
+	if v.sealed == nil {
+		return plan.Version{}
+	}
+	return v.sealed.plan.Version
 }
 
-func (v *View) setLoads(loadBytes []byte, atS float64) {
-	v.loadBytes, v.LoadsAtS, v.Loads = loadBytes, atS, make(plan.Loads, len(loadBytes))
-	for slot, load := range loadBytes {
-		v.Loads[slot] = plan.Load(load)
+// setPlan takes a plan that is newer than any whole one held.
+func (v *View) setPlan(p *sealed, madeAtS float64) {
+	v.sealed, v.sealedAtS = p, madeAtS
+	if p.plan.Version.Compare(v.Held.Version()) >= 0 {
+		v.Held, v.slotCount = plan.Held{Plan: p.plan, MadeAtS: madeAtS}, p.SlotCount
 	}
+}
+
+func (v *View) setLoads(loads *table, atS float64) {
+	v.loads, v.LoadsAtS, v.Loads = loads, atS, convert[plan.Load](loads.bytes)
 }
 
 // preamble is what a stream has sent ahead of its next plan. It takes effect only
@@ -90,7 +104,10 @@ func (v *View) setLoads(loadBytes []byte, atS float64) {
 type preamble struct {
 	roster *packedRoster
 	seat   *plan.Seat
-	loads  []byte
+	// detail and loads stay after their plan, for the next patches to start from. freshLoads and excerpt do not.
+	detail, loads *table
+	freshLoads    bool
+	excerpt       *plan.Excerpt
 }
 
 // holder keeps the newest plan, whichever way it came.
@@ -136,19 +153,6 @@ func (h *holder) change(edit func(*View) bool) {
 	}
 }
 
-// Export returns the plan held, with its age, for any peer's Accept. It is nil when none is held.
-func (h *holder) Export() []byte {
-	view := h.View()
-	if view.sealed == nil {
-		return nil
-	}
-	return append(age(h.Clock.NowS()-view.Held.MadeAtS), view.sealed.bytes...)
-}
-
-// Accept takes a plan that a peer exported, if it is newer than the one held and
-// a controller signed it. An older one costs next to nothing and is no error.
-func (h *holder) Accept(exported []byte) error { return h.takePlan(exported, &preamble{}) }
-
 // take handles the frames that carry a plan and its preamble.
 func (h *holder) take(k kind, payload []byte, ahead *preamble) (err error) {
 	switch k {
@@ -157,7 +161,12 @@ func (h *holder) take(k kind, payload []byte, ahead *preamble) (err error) {
 	case kindRoster:
 		ahead.roster, err = h.Shared.unpackRoster(payload)
 	case kindLoads:
-		ahead.loads = payload
+		ahead.loads, err = patched(ahead.loads, payload)
+		ahead.freshLoads = true
+	case kindDetail:
+		ahead.detail, err = h.Shared.patched(ahead.detail, payload)
+	case kindExcerpt:
+		ahead.excerpt, err = decode[*plan.Excerpt](payload)
 	case kindKinds:
 		return h.takeKinds(payload)
 	case kindSeat:
@@ -182,36 +191,77 @@ func (h *holder) takeKinds(packed []byte) (err error) {
 	return err
 }
 
+// takePlan takes a plan if it is newer than the one held and a controller signed it. An older one costs next to nothing and is no error.
 func (h *holder) takePlan(aged []byte, ahead *preamble) error {
-	ageS, data, err := splitAged(aged)
+	version, ageS, err := peekPlan(aged)
 	if err != nil {
 		return err
 	}
-	madeAtS := h.Clock.NowS() - ageS
-	version, _, _, err := splitSealed(data)
-	if err != nil {
-		return err
+	madeAtS, excerpt := h.Clock.NowS()-ageS, ahead.excerpt
+	ahead.excerpt = nil
+	isNews := func(view *View) bool {
+		if excerpt != nil {
+			return h.Identity.Role == pki.Gate && version.Compare(view.Held.Version()) > 0
+		}
+		return version.Compare(view.wholeVersion()) > 0
 	}
-	var newer *sealed
-	if version.Compare(h.View().Held.Version()) > 0 {
-		if newer, err = h.Shared.unseal(h.trust, data); err != nil {
+	var install func(*View)
+	if isNews(h.View()) {
+		if install, err = h.open(aged[ageBytes:], madeAtS, ahead.detail, excerpt); err != nil {
 			return err
 		}
 	}
+	if h.Identity.Role == pki.Gate {
+		ahead.detail = nil // a gate's details come whole
+	}
 	h.change(func(view *View) bool {
-		isNewer := newer != nil && version.Compare(view.Held.Version()) > 0
-		if isNewer {
-			view.setPlan(newer, madeAtS)
+		taken := install != nil && isNews(view)
+		if taken {
+			install(view)
 		}
-		return view.sealed != nil && ahead.applyTo(view, version, madeAtS) || isNewer
+		return view.Held.Plan != nil && ahead.applyTo(view, version, madeAtS) || taken
 	})
 	return nil
+}
+
+// open checks and decodes a plan, and returns the change that it makes to a view.
+func (h *holder) open(data []byte, madeAtS float64, detail *table, excerpt *plan.Excerpt) (func(*View), error) {
+	signed, err := h.Shared.unseal(h.trust, data)
+	if err != nil {
+		return nil, err
+	}
+	if excerpt != nil {
+		brief, err := signed.brief(excerpt)
+		return func(view *View) {
+			view.Held, view.slotCount = plan.Held{Plan: brief, MadeAtS: madeAtS}, signed.SlotCount
+		}, err
+	}
+	whole, err := h.Shared.whole(signed, detail)
+	return func(view *View) { view.setPlan(whole, madeAtS) }, err
+}
+
+// appendWhole appends a view's whole plan, for a peer that holds the detail base, or none.
+func (h *holder) appendWhole(frames []byte, view *View, base *table) []byte {
+	return h.appendOutline(appendFrame(frames, kindDetail, view.sealed.detail.patchFrom(base)), view)
+}
+
+// appendBrief appends what concerns a gate, which is nothing but the outline if member is nil.
+func (h *holder) appendBrief(frames []byte, view *View, member *plan.Member) []byte {
+	var excerpt plan.Excerpt
+	if member != nil {
+		excerpt = view.sealed.plan.Excerpt(member.FirstSlot, len(member.Instances))
+	}
+	return h.appendOutline(appendFrame(frames, kindExcerpt, encode(excerpt)), view)
+}
+
+func (h *holder) appendOutline(frames []byte, view *View) []byte {
+	return appendFrame(frames, kindPlan, age(h.Clock.NowS()-view.sealedAtS), view.sealed.bytes)
 }
 
 // applyTo moves into view whatever fits its plan, and reports whether anything did.
 // version and madeAtS are those of the plan that the preamble came with.
 func (b *preamble) applyTo(view *View, version plan.Version, madeAtS float64) (changed bool) {
-	if b.roster != nil && b.roster.digest != view.roster.name() && (b.roster.digest == view.sealed.roster || view.roster == nil) {
+	if b.roster != nil && view.sealed != nil && b.roster.digest != view.roster.name() && (b.roster.digest == view.sealed.Roster || view.roster == nil) {
 		view.setRoster(b.roster)
 		changed = true
 	}
@@ -219,11 +269,11 @@ func (b *preamble) applyTo(view *View, version plan.Version, madeAtS float64) (c
 	if b.seat != nil && *b.seat != view.Seat && (newest || b.seat.Numbering == view.Held.Plan.Numbering) {
 		view.Seat, changed = *b.seat, true
 	}
-	if b.loads != nil && newest && view.confirmedRoster() != nil {
+	if b.freshLoads && newest && view.confirmedRoster() != nil {
 		view.setLoads(b.loads, madeAtS)
 		changed = true
 	}
-	b.loads = nil
+	b.freshLoads = false
 	return changed
 }
 

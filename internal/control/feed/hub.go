@@ -166,7 +166,7 @@ func (h *Hub) takeFromAbove(k kind, payload []byte, from *link) error {
 func (h *Hub) openUplink(greeting heartbeat) (frames []byte) {
 	if view := h.View(); view.confirmedRoster() != nil && view.Held.Version().Compare(greeting.Plan) > 0 {
 		frames = appendFrame(frames, kindRoster, view.roster.bytes)
-		frames = h.appendPlan(frames, view)
+		frames = h.appendWhole(frames, view, nil)
 	}
 	if left := h.handover.Load(); left != nil {
 		frames = h.appendHandover(frames, left)
@@ -174,10 +174,6 @@ func (h *Hub) openUplink(greeting heartbeat) (frames []byte) {
 	h.redeclare()
 	h.batcher.replay()
 	return frames
-}
-
-func (h *holder) appendPlan(frames []byte, view *View) []byte {
-	return appendFrame(frames, kindPlan, age(h.Clock.NowS()-view.Held.MadeAtS), view.sealed.bytes)
 }
 
 // redeclareS is how often a declaration goes up until the roster shows it.

@@ -149,10 +149,7 @@ func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *e
 	if kinds != nil && kinds != l.kinds {
 		l.kinds, packed = kinds, &packedKinds{pack(kinds)}
 	}
-	loadBytes := make([]byte, len(loads))
-	for slot, load := range loads {
-		loadBytes[slot] = byte(load)
-	}
+	loadTable := newTable(convert[byte](loads))
 	var err error
 	l.hub.change(func(view *View) bool {
 		if held := view.Held.Version(); held.Compare(p.Version) >= 0 {
@@ -161,7 +158,7 @@ func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *e
 		}
 		view.setPlan(signed, madeAtS)
 		view.setRoster(l.roster)
-		view.setLoads(loadBytes, madeAtS)
+		view.setLoads(loadTable, madeAtS)
 		view.kinds = packed
 		return true
 	})

@@ -35,6 +35,8 @@ type Node struct {
 	planned  signal
 	urgent   signal
 	detours  detours
+	// receivedBytes counts the frames that its hubs have sent.
+	receivedBytes atomic.Uint64
 }
 
 // NewGate returns a gate's node. instances is called each plan.PeriodS, and
@@ -89,6 +91,9 @@ func (n *Node) Declare(gate plan.Gate) {
 	n.uplink.send(n.declaration())
 }
 
+// ReceivedBytes counts what hubs have sent the node, but for their heartbeats.
+func (n *Node) ReceivedBytes() uint64 { return n.receivedBytes.Load() }
+
 // ReportNow sends a report without waiting for the period, as when a gate starts to drain.
 func (n *Node) ReportNow() { n.urgent.raise() }
 
@@ -111,7 +116,7 @@ func (n *Node) reportAll(ctx context.Context) {
 		select {
 		case <-n.planned:
 			n.tellFollowers()
-			timer.Reset(n.Clock.Real(reportDueS(lastS, n.View().Held, place) - n.Clock.NowS()))
+			timer.Reset(n.Clock.Real(reportDueS(lastS, n.View(), place) - n.Clock.NowS()))
 			continue
 		case <-timer.C:
 		case <-n.urgent:
@@ -144,11 +149,12 @@ func (n *Node) about(nowS float64) *report.About {
 
 // reportDueS times a node's next report. place, from 0 to 1, is the node's own
 // point in the spread. However plans arrive, reports stay about a period apart.
-func reportDueS(lastReportS float64, held plan.Held, place float64) float64 {
+func reportDueS(lastReportS float64, view *View, place float64) float64 {
+	held, slotCount := view.Held, view.slotCount
 	if held.Plan == nil {
 		return lastReportS + plan.PeriodS
 	}
-	spreadS := min(reportSpreadS+reportSpreadPerSlotS*float64(len(held.Plan.Roles)), plan.PeriodS/2)
+	spreadS := min(reportSpreadS+reportSpreadPerSlotS*float64(slotCount), plan.PeriodS/2)
 	dueS := held.MadeAtS + plan.PeriodS - reportLeadS - place*spreadS
 	return min(max(dueS, lastReportS+plan.PeriodS/2), lastReportS+1.5*plan.PeriodS)
 }

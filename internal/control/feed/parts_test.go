@@ -42,17 +42,16 @@ func TestPlanPassesFromPeerToPeerWithItsAge(t *testing.T) {
 	s := newSite(t)
 	p := cutPlan(5000)
 	signed := seal(trust{s.authority.Identity(pki.Controller, "leader")}, p, digest{1})
-	assert.Less(t, float64(len(signed.bytes)), 5000*5.5/8+1024, "even random roles take under five and a half bits a slot")
+	assert.Less(t, float64(len(wholeFrames(signed, signed.bytes))), 5000*5.5/8+1024, "even random roles take under five and a half bits a slot")
 
 	first, second := NewRouter(s.options(pki.Router, "first"), nil), NewRouter(s.options(pki.Router, "second"), nil)
-	assert.Nil(t, first.Export())
-	require.NoError(t, first.Accept(append(age(100), signed.bytes...)))
-	require.NoError(t, second.Accept(first.Export()))
+	require.NoError(t, takeFrames(first.holder, wholeFrames(signed, append(age(100), signed.bytes...))))
+	require.NoError(t, pass(first.holder, second.holder))
 	held := second.View().Held
 	assert.Equal(t, p, held.Plan)
 	assert.InDelta(t, 100, s.clock.NowS()-held.MadeAtS, 10)
 
-	require.NoError(t, second.Accept(append(age(0), signed.bytes...)))
+	require.NoError(t, takeFrames(second.holder, wholeFrames(signed, append(age(0), signed.bytes...))))
 	assert.Equal(t, held, second.View().Held, "a repeat does not make a plan young again")
 }
 
@@ -62,7 +61,8 @@ func TestOnlyThisSitesControllersMakePlans(t *testing.T) {
 		return append(age(0), seal(trust{identity}, cutPlan(8), digest{}).bytes...)
 	}
 	router := NewRouter(s.options(pki.Router, "router"), nil)
-	good := signedBy(s.authority.Identity(pki.Controller, "leader"))
+	signed := seal(trust{s.authority.Identity(pki.Controller, "leader")}, cutPlan(8), digest{})
+	good := append(age(0), signed.bytes...)
 	bad := [][]byte{
 		signedBy(s.authority.Identity(pki.Gate, "gate")),
 		signedBy(router.Identity),
@@ -76,10 +76,14 @@ func TestOnlyThisSitesControllersMakePlans(t *testing.T) {
 		bad = append(bad, flipped, good[:i])
 	}
 	for i, exported := range bad {
-		require.Error(t, router.Accept(exported), "case %d", i)
+		require.Error(t, takeFrames(router.holder, wholeFrames(signed, exported)), "case %d", i)
 	}
+	otherRoles := cutPlan(8)
+	otherRoles.Roles[3]++
+	assert.ErrorContains(t, takeFrames(router.holder, wholeFrames(seal(router.trust, otherRoles, digest{}), good)), "not those that were signed")
+	require.NoError(t, takeFrames(router.holder, appendFrame(appendFrame(nil, kindExcerpt, encode(plan.Excerpt{})), kindPlan, good)))
 	assert.Nil(t, router.View().Held.Plan)
-	require.NoError(t, router.Accept(good))
+	require.NoError(t, takeFrames(router.holder, wholeFrames(signed, good)))
 	assert.NotNil(t, router.View().Held.Plan)
 }
 
@@ -91,8 +95,10 @@ func TestStaleHubCannotUndoANewerRoster(t *testing.T) {
 		packed, ahead := packRoster(roster), &preamble{}
 		p := &plan.Plan{Version: plan.Version{Term: 1, Seq: seq}, Numbering: 5}
 		require.NoError(t, router.take(kindRoster, packed.bytes, ahead))
-		require.NoError(t, router.take(kindLoads, bytes.Repeat([]byte{byte(seq)}, roster.SlotCount), ahead))
-		require.NoError(t, router.take(kindPlan, append(age(0), seal(signer, p, packed.digest).bytes...), ahead))
+		require.NoError(t, router.take(kindLoads, Patch(nil, bytes.Repeat([]byte{byte(seq)}, roster.SlotCount)), ahead))
+		signed := seal(signer, p, packed.digest)
+		require.NoError(t, router.take(kindDetail, signed.detail.patchFrom(nil), ahead))
+		require.NoError(t, router.take(kindPlan, append(age(0), signed.bytes...), ahead))
 	}
 	deliver(2, older.Join(declaration(t, "b", 1)))
 	deliver(1, older)
@@ -177,7 +183,7 @@ func TestLeaderHearsEachReportOnceAndMendsIt(t *testing.T) {
 }
 
 func TestReportLeavesJustBeforeTheNextPlan(t *testing.T) {
-	held := plan.Held{Plan: cutPlan(5000), MadeAtS: 10}
+	held := &View{Held: plan.Held{Plan: cutPlan(5000), MadeAtS: 10}, slotCount: 5000}
 	assert.InDelta(t, 10.165, reportDueS(9.96, held, 0), 1e-9)
 	assert.InDelta(t, 10.135, reportDueS(9.96, held, 1), 1e-9)
 	assert.InDelta(t, 10.0, reportDueS(9.7, held, 0), 1e-9, "a run of urgent plans cannot starve reports")

@@ -28,6 +28,8 @@ type peer struct {
 	seating  atomic.Pointer[seating]
 	ahead    preamble
 	heardAtS atomic.Pointer[float64]
+	// wantedAtS is when a gate last asked for whole plans, or nil.
+	wantedAtS atomic.Pointer[float64]
 }
 
 // seating remembers what a roster says of a declaration, since comparing them is not free.
@@ -74,7 +76,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 	}()
 	writing.Go(func() {
 		defer cancel()
-		p.writeAll(ctx, greeted.Roster)
+		p.writeAll(ctx, greeted)
 	})
 	if p.Role == pki.Controller || p.Role == pki.Relay {
 		p.wake()
@@ -110,64 +112,6 @@ func (p *peer) greet(conn *tls.Conn) (hello, error) {
 func (p *peer) hear() { p.heardAtS.Store(new(p.hub.Clock.NowS())) }
 
 func (p *peer) wake() { p.stale.raise() }
-
-// sent is what a peer has been given.
-type sent struct {
-	plan     *sealed
-	roster   digest
-	seat     *plan.Seat
-	kinds    *packedKinds
-	handover *handover
-}
-
-// framePool keeps a thousand writers from each holding a plan-sized buffer.
-var framePool = sync.Pool{New: func() any { return new([]byte) }}
-
-// writeAll sends the difference between what the hub holds and what the peer was
-// given. Nothing is queued, so a slow peer costs no memory and delays only itself.
-func (p *peer) writeAll(ctx context.Context, roster digest) {
-	given := sent{roster: roster}
-	for p.stale.wait(ctx) {
-		frames, _ := framePool.Get().(*[]byte)
-		*frames = p.catchUp((*frames)[:0], &given)
-		p.hub.sentBytes.Add(uint64(len(*frames)))
-		err := p.write(*frames)
-		framePool.Put(frames)
-		if err != nil {
-			return
-		}
-	}
-}
-
-func (p *peer) catchUp(frames []byte, given *sent) []byte {
-	view := p.hub.View()
-	frames = appendFrame(frames, kindHeartbeat, p.hub.heartbeat(view, p.hub.Clock.NowS()-*p.heardAtS.Load()))
-	if left := p.hub.handover.Load(); p.Role == pki.Controller && left != given.handover {
-		frames, given.handover = p.hub.appendHandover(frames, left), left
-	}
-	roster, plain := view.confirmedRoster(), len(frames)
-	switch {
-	case roster == nil:
-	case p.Role == pki.Gate:
-		if now := p.seatIn(roster); now != nil && (given.seat == nil || *given.seat != now.seat) {
-			frames, given.seat = appendFrame(frames, kindSeat, encode(now.seat)), &now.seat
-		}
-	default:
-		if given.roster != roster.digest {
-			frames, given.roster = appendFrame(frames, kindRoster, roster.bytes), roster.digest
-		}
-		if given.kinds != view.kinds {
-			frames, given.kinds = appendFrame(frames, kindKinds, view.kinds.bytes), view.kinds
-		}
-		if given.plan != view.sealed && view.LoadsAtS == view.Held.MadeAtS {
-			frames = appendFrame(frames, kindLoads, view.loadBytes)
-		}
-	}
-	if given.plan != view.sealed || len(frames) > plain {
-		frames, given.plan = p.hub.appendPlan(frames, view), view.sealed
-	}
-	return frames
-}
 
 // seatIn is nil until the gate has declared itself.
 func (p *peer) seatIn(roster *packedRoster) *seating {
@@ -205,6 +149,9 @@ func (p *peer) takeFromNode(k kind, payload []byte) error {
 		}
 		p.declared.Store(&gates[0])
 		p.declareIfUnseated()
+		p.wake()
+	case kindWant:
+		p.wantedAtS.Store(new(p.hub.Clock.NowS()))
 		p.wake()
 	case kindLetter:
 		if err := p.hub.takeLetter(payload); err != nil { // its carrier has not read it, and keeps its stream

@@ -1,31 +1,40 @@
 package feed
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// sealed is a signed plan, with the bytes that carry it:
+// outline is the part of a plan that does not grow with the fleet, with the bytes that carry it:
 //
-//	proof length (2) | proof | epoch, term, sequence, interim (8 each) | packed planBody
+//	proof length (2) | proof | epoch, term, sequence, interim (8 each) | packed outlineBody
 //
 // The proof covers all that follows it. The version is in the clear, so that
 // turning down an old plan costs nothing.
-type sealed struct {
-	plan   *plan.Plan
-	roster digest
-	bytes  []byte
+type outline struct {
+	outlineBody
+	bytes []byte
 }
 
-// planBody packs a schedule's stages apart: they repeat themselves, and the per-slot lists do not.
-type planBody struct {
-	Plan   plan.Plan
-	Stages []byte
-	Roster digest
+type outlineBody struct {
+	Plan      *plan.Plan
+	SlotCount int
+	// The signature reaches the roster and the detail through their digests.
+	Roster, Detail digest
+}
+
+// sealed is a whole plan. Its detail is the roles, any schedule's groups, and then the pools.
+type sealed struct {
+	*outline
+	plan   *plan.Plan
+	detail *table
 }
 
 const versionBytes, ageBytes = 32, 8
@@ -33,15 +42,43 @@ const versionBytes, ageBytes = 32, 8
 var errShortPlan = errors.New("the plan is cut short")
 
 func seal(signer trust, p *plan.Plan, roster digest) *sealed {
-	body := planBody{Plan: *p, Roster: roster}
-	if body.Plan.Version = (plan.Version{}); p.Schedule != nil {
-		body.Plan.Schedule = new(*p.Schedule)
-		body.Plan.Schedule.Stages, body.Stages = nil, pack(p.Schedule.Stages)
-	}
-	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), packWith(&planDeflaters, body)...)
+	lists := p.Excerpt(0, len(p.Roles))
+	detail := slices.Concat(convert[byte](lists.Roles), lists.Groups, encode(p.Pools))
+	body := outlineBody{Plan: p.With(plan.Excerpt{}, nil), SlotCount: len(p.Roles), Roster: roster, Detail: sha256.Sum256(detail)}
+	body.Plan.Version = plan.Version{}
+	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), pack(body)...)
+	body.Plan.Version = p.Version
 	proof := signer.prove(signed)
-	data := binary.BigEndian.AppendUint16(nil, uint16(len(proof)))
-	return &sealed{plan: p, roster: roster, bytes: append(append(data, proof...), signed...)}
+	data := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(proof))), proof, signed)
+	return &sealed{outline: &outline{body, data}, plan: p, detail: newTable(detail)}
+}
+
+// whole joins an outline and its detail.
+func (o *outline) whole(detail *table) (*sealed, error) {
+	if detail == nil || sha256.Sum256(detail.bytes) != o.Detail {
+		return nil, errors.New("the plan's roles are not those that were signed")
+	}
+	lists, rest := plan.Excerpt{Roles: convert[plan.Role](detail.bytes[:o.SlotCount])}, detail.bytes[o.SlotCount:]
+	if o.Plan.Schedule != nil {
+		lists.Groups, rest = rest[:o.SlotCount], rest[o.SlotCount:]
+	}
+	pools, err := decode[map[fleet.Pool]plan.PoolPlan](rest)
+	return &sealed{outline: o, plan: o.Plan.With(lists, pools), detail: detail}, err
+}
+
+// brief joins an outline and a gate's excerpt. That is not signed, so it is checked against what is.
+func (o *outline) brief(excerpt *plan.Excerpt) (*plan.Plan, error) {
+	if schedule := o.Plan.Schedule; schedule != nil {
+		if len(excerpt.Groups) != len(excerpt.Roles) {
+			return nil, errShortPlan
+		}
+		for _, stage := range schedule.Stages {
+			if len(excerpt.Groups) > 0 && int(slices.Max(excerpt.Groups)) >= len(stage.Open) {
+				return nil, errors.New("the plan's excerpt names a group that its schedule lacks")
+			}
+		}
+	}
+	return o.Plan.With(*excerpt, nil), nil
 }
 
 // splitSealed reads a plan's version without checking its proof.
@@ -57,7 +94,7 @@ func splitSealed(data []byte) (version plan.Version, proof, signed []byte, err e
 	return version, data[2:proofEnd], data[proofEnd:], err
 }
 
-func unseal(verifier trust, data []byte) (*sealed, error) {
+func unseal(verifier trust, data []byte) (*outline, error) {
 	version, proof, signed, err := splitSealed(data)
 	if err != nil {
 		return nil, err
@@ -65,17 +102,12 @@ func unseal(verifier trust, data []byte) (*sealed, error) {
 	if err := verifier.check(signed, proof); err != nil {
 		return nil, fmt.Errorf("the plan is not signed by a controller of this site: %w", err)
 	}
-	body, err := unpack[planBody](signed[versionBytes:])
+	body, err := unpack[outlineBody](signed[versionBytes:])
 	if err != nil {
 		return nil, err
 	}
-	p := &body.Plan
-	if p.Version = version; p.Schedule != nil {
-		if p.Schedule.Stages, err = unpack[[]plan.Stage](body.Stages); err != nil {
-			return nil, err
-		}
-	}
-	return &sealed{plan: p, roster: body.Roster, bytes: data}, nil
+	body.Plan.Version = version
+	return &outline{body, data}, nil
 }
 
 // age goes ahead of a sealed plan. It changes at each hop, so it is not signed.

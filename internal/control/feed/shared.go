@@ -10,15 +10,31 @@ import (
 // plan and roster once between them. A benchmark needs that to fit ten thousand
 // gates on one machine. The zero value is ready, and nil shares nothing.
 type Shared struct {
-	plans   recent[*sealed]
-	rosters recent[*packedRoster]
+	outlines recent[*outline]
+	plans    recent[*sealed]
+	details  recent[*table]
+	rosters  recent[*packedRoster]
 }
 
-func (s *Shared) unseal(verifier trust, data []byte) (*sealed, error) {
+func (s *Shared) unseal(verifier trust, data []byte) (*outline, error) {
 	if s == nil {
-		return unseal(verifier, bytes.Clone(data))
+		return unseal(verifier, data)
 	}
-	return s.plans.decode(data, func(own []byte) (*sealed, error) { return unseal(verifier, own) })
+	return s.outlines.decode(data, func(own []byte) (*outline, error) { return unseal(verifier, own) })
+}
+
+func (s *Shared) whole(o *outline, detail *table) (*sealed, error) {
+	if s == nil {
+		return o.whole(detail)
+	}
+	return s.plans.decode(o.bytes, func([]byte) (*sealed, error) { return o.whole(detail) })
+}
+
+func (s *Shared) patched(base *table, patch []byte) (*table, error) {
+	if s == nil || base != nil {
+		return patched(base, patch)
+	}
+	return s.details.decode(patch, func(own []byte) (*table, error) { return patched(nil, own) })
 }
 
 func (s *Shared) unpackRoster(data []byte) (*packedRoster, error) {

@@ -1,8 +1,12 @@
 package feed
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -171,4 +175,29 @@ func streamsTo(node *Node, hub *testHub) bool {
 func seated(node *Node) bool {
 	view := node.View()
 	return view.Held.Plan != nil && view.Seat.Numbering == view.Held.Plan.Numbering
+}
+
+// pass gives one end of the feed another's whole plan.
+func pass(from, to *holder) error { return takeFrames(to, from.appendWhole(nil, from.View(), nil)) }
+
+func takeFrames(to *holder, frames []byte) error { return takeFramesAfter(to, frames, &preamble{}) }
+
+func takeFramesAfter(to *holder, frames []byte, ahead *preamble) error {
+	reader := bufio.NewReader(bytes.NewReader(frames))
+	for {
+		k, payload, err := readFrame(reader, len(frames))
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = to.take(k, payload, ahead)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func wholeFrames(p *sealed, agedOutline []byte) []byte {
+	return appendFrame(appendFrame(nil, kindDetail, p.detail.patchFrom(nil)), kindPlan, agedOutline)
 }

@@ -104,8 +104,13 @@ func (u *uplink) adopt(hunt *search, result dialled) bool {
 		l.close()
 		return false
 	}
-	l.ahead.roster = u.holder.View().roster
-	l.send(appendFrame(nil, kindHello, encode(hello{Format: protocol, Roster: l.ahead.roster.name()})))
+	view := u.holder.View()
+	greeting := hello{Format: protocol, Roster: view.roster.name()}
+	if view.sealed != nil {
+		greeting.Commands = view.sealed.plan.Digest
+	}
+	l.ahead.roster = view.roster
+	l.send(appendFrame(nil, kindHello, encode(greeting)))
 	u.current.Swap(l).close()
 	l.send(u.opened(l.last.Load().heartbeat))
 	u.moves.Add(1)

@@ -17,7 +17,7 @@ import (
 
 // The versions of the protocol, and of the roster and handover files. Adding a field
 // or a kind of frame changes neither: readers skip what they do not know.
-const protocol, format = 2, 2
+const protocol, format = 3, 2
 
 // Limits on what a peer may send.
 const (
@@ -34,9 +34,9 @@ const (
 	kindHeartbeat kind = iota + 1 // down: a heartbeat. The first one is the greeting
 	kindHello                     // up: a hello
 	kindRoster                    // a packed roster, ahead of the first plan that names it
-	kindPlan                      // an aged, sealed plan
+	kindPlan                      // an aged outline, behind its detail or a gate's excerpt
 	kindSeat                      // down to a gate: a plan.Seat
-	kindLoads                     // down to routers and hubs: a byte a slot, ahead of their plan
+	kindLoads                     // down to routers and hubs: a patch of the loads, ahead of their plan
 	kindHandover                  // to hubs: an aged handover
 	kindDeclare                   // up: []declared
 	kindReports                   // up: []envelope
@@ -44,6 +44,9 @@ const (
 	kindLetter                    // up, or to a neighbour: another node's signed letter
 	kindAsk                       // to a neighbour: an ask
 	kindAnswer                    // from a neighbour: an answer
+	kindDetail                    // a patch of the detail, ahead of its plan
+	kindExcerpt                   // down to a gate: a plan.Excerpt, in place of the detail
+	kindWant                      // up from a gate: it wants whole plans for a while
 )
 
 const frameHeaderBytes = 5
@@ -67,6 +70,8 @@ type heartbeat struct {
 type hello struct {
 	Format int
 	Roster digest
+	// Commands is the Digest of the newest whole plan that a gate holds.
+	Commands uint64
 }
 
 // envelope is one node's report. Hubs pass Body on without decoding it.
@@ -154,7 +159,7 @@ func readFirst[T any](from *bufio.Reader, want kind) (T, error) {
 	return decode[T](payload)
 }
 
-func checkFormat(theirs, ours int) error { //nolint:unparam // protocol and format are equal only by chance
+func checkFormat(theirs, ours int) error {
 	if theirs != ours {
 		return fmt.Errorf("its format is %d, but this release reads format %d", theirs, ours)
 	}
@@ -163,9 +168,9 @@ func checkFormat(theirs, ours int) error { //nolint:unparam // protocol and form
 
 var (
 	deflaters = newDeflaterPool(flate.DefaultCompression)
-	// A plan has few kinds of byte and few long repeats. Searching for repeats gains nothing, and takes 14 ms at 50,000 slots.
-	planDeflaters = newDeflaterPool(flate.HuffmanOnly)
-	inflaters     = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+	// A patch has few kinds of byte and few long repeats. Searching for repeats gains nothing, and takes 14 ms at 50,000 slots.
+	tableDeflaters = newDeflaterPool(flate.HuffmanOnly)
+	inflaters      = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 )
 
 // deflaterPool holds as many compressors as were ever busy at once. Each is
@@ -197,19 +202,27 @@ func (p *deflaterPool) put(deflater *flate.Writer) {
 }
 
 // pack encodes and compresses a value.
-func pack(value any) []byte { return packWith(&deflaters, value) }
+func pack(value any) []byte { return deflate(&deflaters, encode(value)) }
 
-func packWith(deflaters *deflaterPool, value any) []byte {
+func deflate(deflaters *deflaterPool, data []byte) []byte {
 	var packed bytes.Buffer
 	deflater := deflaters.get()
 	defer deflaters.put(deflater)
 	deflater.Reset(&packed)
-	must(deflater.Write(encode(value)))
+	must(deflater.Write(data))
 	must(0, deflater.Close())
 	return packed.Bytes()
 }
 
-func unpack[T any](packed []byte) (T, error) {
+func unpack[T any](packed []byte) (value T, err error) {
+	data, err := inflate(packed)
+	if err != nil {
+		return value, err
+	}
+	return decode[T](data)
+}
+
+func inflate(packed []byte) ([]byte, error) {
 	inflater, _ := inflaters.Get().(interface {
 		io.Reader
 		flate.Resetter
@@ -218,8 +231,7 @@ func unpack[T any](packed []byte) (T, error) {
 	must(0, inflater.Reset(bytes.NewReader(packed), nil))
 	data, err := io.ReadAll(io.LimitReader(inflater, maxInflatedBytes))
 	if err != nil {
-		var none T
-		return none, fmt.Errorf("inflate: %w", err)
+		return nil, fmt.Errorf("inflate: %w", err)
 	}
-	return decode[T](data)
+	return data, nil
 }

@@ -58,7 +58,7 @@ func (e *Estimator) correct(c *check) {
 	e.SilentKW = now.clamp(e.SilentKW + then.shareOf(now)*weight(c.spanS, promptS)*(now.shareOf(then)*silentKW-e.SilentKW))
 
 	// While work moves fast, a small miss says more of the meter's delay than of the floor.
-	steadiness := 1 / (1 + math.Pow(c.driftKW/noiseKW, 2))
+	steadiness := 1 / (1 + c.driftKW*c.driftKW/(noiseKW*noiseKW))
 	largeKW := leeway{LessKW: noiseKW, MoreKW: noiseKW}.beyond(c.unexplainedKW())
 	smallKW := c.missKW - silentKW - largeKW
 	correctionKW := weight(c.spanS, promptS)*largeKW + steadiness*weight(c.spanS, calmS)*smallKW

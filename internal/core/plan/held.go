@@ -44,13 +44,17 @@ func (h Held) Unsteered(nowS float64) bool {
 
 // Role is an instance's role now.
 func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
-	if h.Plan == nil || h.Plan.Numbering != numbering || int(slot) >= len(h.Plan.Roles) {
+	if h.Plan == nil || h.Plan.Numbering != numbering {
 		return Open
 	}
-	switch role := h.Plan.Roles[slot]; {
+	at := int(slot - h.Plan.FirstSlot)
+	if at < 0 || at >= len(h.Plan.Roles) {
+		return Open
+	}
+	switch role := h.Plan.Roles[at]; {
 	case !h.Unsteered(nowS) || role == Barred || role == Keeper:
 		return role
-	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot):
+	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[at]):
 		return Open
 	default:
 		return Closed

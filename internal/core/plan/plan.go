@@ -60,10 +60,11 @@ const (
 type Plan struct {
 	Version   Version
 	Numbering uint64
-	// Roles has one entry a slot.
-	Roles []Role
-	Pools map[fleet.Pool]PoolPlan
-	Moves Moves `cbor:",omitempty"`
+	// Roles has one entry a slot, from FirstSlot on. That is 0 but in a gate's excerpt.
+	FirstSlot Slot `cbor:"-"`
+	Roles     []Role
+	Pools     map[fleet.Pool]PoolPlan
+	Moves     Moves `cbor:",omitempty"`
 	// Cut is nil in normal operation.
 	Cut *Cut
 	// Digest names the commands and cordons that the plan was made from.

@@ -56,9 +56,8 @@ func (s *Schedule) at(atS float64) (from, to *Stage, share float64) {
 	return from, to, (atS - from.AtS) / (to.AtS - from.AtS)
 }
 
-func (s *Schedule) open(atS float64, slot Slot) bool {
+func (s *Schedule) open(atS float64, slot Slot, group uint8) bool {
 	from, to, share := s.at(atS)
-	group := s.Groups[slot]
 	return slot.Scattered() < between(from.Open[group], to.Open[group], share)
 }
 

@@ -1,0 +1,134 @@
+package feed
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// wire stands in for the link between a router and a gate.
+type wire struct{ from, to *Node }
+
+func (w wire) Write(note []byte) (int, error) {
+	go w.to.Hear(wire{w.to, w.from}, slices.Clone(note))
+	return len(note), nil
+}
+
+func linkTo(node *Node, others ...*Node) {
+	node.Neighbours(func() (wires []io.Writer) {
+		for _, other := range others {
+			wires = append(wires, wire{node, other})
+		}
+		return wires
+	})
+}
+
+// keepsUp waits until the leader has had more reports from a node, and the node more of its plans.
+func (s *site) keepsUp(leader *testLeader, node *Node) {
+	s.t.Helper()
+	name := node.Identity.Name
+	heard, seq := leader.heard(name), node.View().Held.Version().Seq
+	s.eventually(name+" keeps up", func() bool { return leader.heard(name) > heard+3 && node.View().Held.Version().Seq > seq+3 })
+}
+
+func TestAGateThatNeverReachesAControllerJoinsByWayOfARouter(t *testing.T) {
+	s := newSite(t)
+	root := s.hub("root")
+	leader := s.lead(root, 1)
+	router, _ := s.router(s.options(pki.Router, "router", s.hub("follower", root)))
+	options := s.options(pki.Gate, "a")
+	options.About = func() report.About { return report.About{Config: "same"} }
+	gate := NewGate(options, declaration(t, "a", 2), func(float64) []report.Instance { return []report.Instance{{Load: 7}, {Load: 9}} })
+	linkTo(gate, router)
+	s.start(gate.Run)
+
+	s.eventually("its load reaches the router", func() bool { return slices.Equal(router.View().Loads, plan.Loads{7, 9}) && seated(gate) })
+	s.keepsUp(leader, gate)
+	s.eventually("operators are told", func() bool {
+		nodes := root.batcher.lead.Load().Nodes()
+		return len(nodes) == 1 && slices.Contains(nodes[0].Problems, detourProblem)
+	})
+	gate.uplink.aim(root.address)
+	s.eventually("until its own stream works", func() bool { return len(root.batcher.lead.Load().Nodes()[0].Problems) == 0 })
+}
+
+func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
+	s := newSite(t)
+	root := s.hub("root")
+	var absent []plan.Gate
+	for i := range 100 * keeperGates {
+		absent = append(absent, plan.Gate{Name: fmt.Sprint("absent-", i)})
+	}
+	root.change(func(view *View) bool {
+		view.setRoster(packRoster(plan.Roster{Numbering: 1}.Join(absent...)))
+		return true
+	})
+	leader, near, far := s.lead(root, 1), s.gate("near", root), s.gate("far", root)
+	router, _ := s.router(s.options(pki.Router, "router", root))
+	linkTo(router, near, far)
+	linkTo(far, router)
+	s.eventually("the gates have excerpts", func() bool {
+		return seated(far) && seated(near) && near.View().Held.Plan.Pools == nil && len(near.View().Held.Plan.Roles) == 2 && len(router.View().Loads) == 4
+	})
+
+	router.uplink.aim()
+	far.uplink.aim()
+	for range 2 {
+		s.keepsUp(leader, router)
+		s.keepsUp(leader, far)
+	}
+	assert.Len(t, router.View().Held.Plan.Roles, 4)
+}
+
+func TestARouterCannotSpeakForAGate(t *testing.T) {
+	s := newSite(t)
+	hub := NewHub(s.options(pki.Controller, "root"))
+	gate, router := trust{s.authority.Identity(pki.Gate, "a")}, trust{s.authority.Identity(pki.Router, "router")}
+	own, other := &letter{Report: envelope{Name: "a", Seq: 1}}, declaration(t, "b", 1)
+	altered := must(decode[signedLetter](own.sign(gate)))
+	altered.Letter = encode(letter{Report: envelope{Name: "a", Seq: 2}})
+	for name, forged := range map[string][]byte{
+		"signed by the router": own.sign(router), "signed by another gate": own.sign(trust{s.authority.Identity(pki.Gate, "b")}),
+		"altered": encode(altered), "nameless": (&letter{}).sign(gate), "as a hub": (&letter{Report: envelope{Name: "a", Hub: true}}).sign(gate),
+	} {
+		require.Error(t, hub.takeLetter(forged), name)
+	}
+	assert.Empty(t, hub.batcher.latest)
+	require.NoError(t, hub.takeLetter(own.sign(gate)))
+	assert.Len(t, hub.batcher.latest, 1)
+	own.Declared = &other
+	assert.ErrorContains(t, hub.takeLetter(own.sign(gate)), "declared a gate that it is not")
+}
+
+func TestOnlyALeaderThatHearsTheSiteForgetsGates(t *testing.T) {
+	for _, hearsRouter := range []bool{false, true} {
+		s := &site{t: t, authority: pkitest.New(t), clock: clock.New(1)}
+		hub, longAgoS := NewHub(s.options(pki.Controller, "c")), s.clock.NowS()-2*ForgetS
+		lead := hub.Lead(false)
+		lead.Resign() // so that only the test revises
+		hub.change(func(view *View) bool {
+			view.setRoster(packRoster(plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))))
+			view.Held = plan.Held{Plan: &plan.Plan{}, MadeAtS: s.clock.NowS() + 60}
+			return true
+		})
+		lead.Begin()
+		lead.deafAtS = longAgoS
+		router := envelope{Name: "router", Router: true, Body: encode(report.Router{})}
+		lead.hear(longAgoS, []envelope{{Name: "a", Body: encode(report.Gate{})}, router})
+		if hearsRouter {
+			lead.hear(s.clock.NowS()+60, []envelope{router})
+		}
+		lead.revise()
+		assert.Equal(t, hearsRouter, len(lead.Roster().Members) == 0)
+	}
+}

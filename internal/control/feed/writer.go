@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// keeperGates is about how many gates get each plan whole, in turn. A router that restarts
+	// while every controller is down finds it on them, and a gate's bytes do not grow with the fleet.
+	keeperGates = 50
+	// wantS is how long a gate gets whole plans after it has asked for them on a router's behalf.
+	wantS = 1.0
+)
+
+// sent is what a peer has been given.
+type sent struct {
+	// plan is the last of which it has had anything, and whole the last of which it has had all.
+	plan, whole *sealed
+	loads       *table
+	roster      digest
+	seat        *plan.Seat
+	kinds       *packedKinds
+	handover    *handover
+	// For a gate: the Digest of its whole plan, and how near it is to its turn for another, from 0 to 1.
+	commands uint64
+	turn     float64
+}
+
+// framePool keeps a thousand writers from each holding a plan-sized buffer.
+var framePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeAll sends the difference between what the hub holds and what the peer was
+// given. Nothing is queued, so a slow peer costs no memory and delays only itself.
+func (p *peer) writeAll(ctx context.Context, greeted hello) {
+	given := sent{roster: greeted.Roster, commands: greeted.Commands, turn: rand.Float64()}
+	for p.stale.wait(ctx) {
+		frames, _ := framePool.Get().(*[]byte)
+		*frames = p.catchUp((*frames)[:0], &given)
+		p.hub.sentBytes.Add(uint64(len(*frames)))
+		err := p.write(*frames)
+		framePool.Put(frames)
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (p *peer) catchUp(frames []byte, given *sent) []byte {
+	view := p.hub.View()
+	frames = appendFrame(frames, kindHeartbeat, p.hub.heartbeat(view, p.hub.Clock.NowS()-*p.heardAtS.Load()))
+	if left := p.hub.handover.Load(); p.Role == pki.Controller && left != given.handover {
+		frames, given.handover = p.hub.appendHandover(frames, left), left
+	}
+	switch {
+	case view.sealed == nil:
+		return frames
+	case p.Role == pki.Gate:
+		return p.catchUpGate(frames, view, given)
+	}
+	plain := len(frames)
+	if roster := view.confirmedRoster(); roster != nil {
+		if given.roster != roster.digest {
+			frames, given.roster = appendFrame(frames, kindRoster, roster.bytes), roster.digest
+		}
+		if given.kinds != view.kinds {
+			frames, given.kinds = appendFrame(frames, kindKinds, view.kinds.bytes), view.kinds
+		}
+		if view.loads != nil && given.loads != view.loads && view.LoadsAtS == view.Held.MadeAtS {
+			frames, given.loads = appendFrame(frames, kindLoads, view.loads.patchFrom(given.loads)), view.loads
+		}
+	}
+	if given.whole == view.sealed && len(frames) == plain {
+		return frames
+	}
+	var base *table
+	if given.whole != nil {
+		base = given.whole.detail
+	}
+	given.whole = view.sealed
+	return p.hub.appendWhole(frames, view, base)
+}
+
+// catchUpGate sends a gate its own slots. It sends them all when the commands change, so that a router can learn of a cut from any gate.
+func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
+	roster, news := view.confirmedRoster(), given.plan != view.sealed
+	if now := p.seatIn(roster); roster != nil && now != nil && (given.seat == nil || *given.seat != now.seat) {
+		frames, given.seat, news = appendFrame(frames, kindSeat, encode(now.seat)), &now.seat, true
+	}
+	if news && roster != nil {
+		given.turn += keeperGates / float64(max(len(roster.Members), 1))
+	}
+	wantedAtS := p.wantedAtS.Load()
+	wanted := wantedAtS != nil && p.hub.Clock.NowS()-*wantedAtS < wantS && given.whole != view.sealed
+	given.plan = view.sealed
+	switch {
+	case wanted, news && (roster == nil || given.turn >= 1 || given.commands != view.sealed.plan.Digest):
+		given.whole, given.commands, given.turn = view.sealed, view.sealed.plan.Digest, math.Mod(given.turn, 1)
+		return p.hub.appendWhole(frames, view, nil)
+	case news:
+		return p.hub.appendBrief(frames, view, roster.member(p.Name))
+	}
+	return frames
+}
