@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -80,7 +81,31 @@ func newFleet(site *site, s *scenario.Scenario) (*fleetOf, error) {
 			return r.node
 		})
 	}
-	return f, issuing.Wait()
+	if err := issuing.Wait(); err != nil {
+		return nil, err
+	}
+	gates, routers := f.nodes[:len(f.gates)], f.nodes[len(f.gates):]
+	link(gates, routers)
+	link(routers, gates)
+	return f, nil
+}
+
+// wire carries notes between a router and a gate of one process.
+type wire struct{ from, to *feed.Node }
+
+func (w wire) Write(note []byte) (int, error) {
+	go w.to.Hear(wire{w.to, w.from}, note)
+	return len(note), nil
+}
+
+func link(nodes, others []*feed.Node) {
+	for _, node := range nodes {
+		var wires []io.Writer
+		for _, other := range others {
+			wires = append(wires, wire{node, other})
+		}
+		node.Neighbours(func() []io.Writer { return wires })
+	}
 }
 
 func (f *fleetOf) declare(size scenario.Fleet) {

@@ -6,6 +6,9 @@
 //
 // With --virtual it measures only the planner, by CPU time, on the reports of a virtual drill.
 //
+// On separate machines, write a site with --hosts and --dir, and copy that folder to each. Start the controllers
+// as it prints, and one copy of the fleet on each other machine, with --shard N --dir DIR --every 1s.
+//
 // It must run from the repository's root.
 package main
 
@@ -36,6 +39,8 @@ var (
 	crowd        = pflag.Int("crowd", 0, "also start this many handshakes with each voter at the same instant, as separate machines could")
 	measureFor   = pflag.Duration("for", time.Minute, "how long to measure; the cut is called half way")
 	inVirtual    = pflag.Bool("virtual", false, "time only the planner, on copies of a virtual drill's reports")
+	hosts        = pflag.StringSlice("hosts", nil, "only write a site into --dir, for three voters and any relays on these hosts")
+	every        = pflag.Duration("every", 0, "with --shard, how often to print the worst plan age and the most instances taken for silent")
 	keep         = pflag.String("dir", "", "where to keep the controllers' logs (default: a temporary directory)")
 )
 
@@ -62,6 +67,9 @@ func run(ctx context.Context) error {
 	}
 	if *shard >= 0 {
 		return runShard(ctx, reference)
+	}
+	if len(*hosts) > 0 {
+		return writeSite(*keep, *hosts)
 	}
 	dir := *keep
 	if dir == "" {
@@ -108,7 +116,7 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 		return err
 	}
 	fleet.resetWorst()
-	began, reportsBefore := time.Now(), fleet.total().Reports
+	began, start := time.Now(), fleet.total()
 	fleet.clock.Sleep(ctx, measureFor.Seconds()/2)
 	sent := time.Now()
 	if _, err := site.client.Curtail(ctx, command.Request{ID: "bench", CutKW: &cutKW, ForS: 3600}); err != nil {
@@ -134,11 +142,12 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 		return fmt.Errorf("the leader changed during the measurement; see the logs in %s with --dir", site.dir)
 	}
 	fmt.Printf("%.0f reports/s, %.0f requests/s, %d running answers; at the end: %s, %.0f of %.0f kW, %d nodes silent, %d on an old plan\n",
-		float64(fleet.total().Reports-reportsBefore)/elapsedS, status.Service.AcceptedPerS, fleet.total().Running,
+		float64(fleet.total().Reports-start.Reports)/elapsedS, status.Service.AcceptedPerS, fleet.total().Running,
 		status.State, status.DeliveredKW, cutKW, len(status.Silent), len(status.OldPlan))
 	fmt.Println("planning:", after[leader].planTimesSince(before[leader]))
-	fmt.Printf("command: acknowledged in %d ms, on every gate and router in %d ms; a plan is %d bytes\n",
-		acknowledged.Milliseconds(), delivered.Milliseconds(), fleet.total().PlanBytes)
+	fmt.Printf("command: acknowledged in %d ms, on every gate and router in %d ms\n", acknowledged.Milliseconds(), delivered.Milliseconds())
+	fmt.Printf("sent to a gate: %.0f bytes/s; to a router: %.0f\n",
+		(fleet.total().GateBytes-start.GateBytes)/elapsedS, (fleet.total().RouterBytes-start.RouterBytes)/elapsedS)
 	printWorst(fleet, "no fault")
 
 	if err := printCosts(site, before, after, elapsedS); err != nil {
@@ -176,10 +185,12 @@ func reconnectAll(ctx context.Context, site *site, fleet *shards) error {
 func faults(ctx context.Context, site *site, fleet *shards) error {
 	for _, f := range []struct {
 		name string
-		// after is the victim's place after the leader.
+		// after is the victim's place among the voters after the leader or, from voters on, among all.
 		after  int
 		strike func(*local.Process)
 	}{
+		{"relay paused", voters, (*local.Process).Pause},
+		{"relay killed", voters + 1, (*local.Process).Kill},
 		{"follower paused", 1, (*local.Process).Pause},
 		{"leader paused", 0, (*local.Process).Pause},
 		{"leader killed", 0, (*local.Process).Kill},
@@ -189,7 +200,13 @@ func faults(ctx context.Context, site *site, fleet *shards) error {
 			return err
 		}
 		leader := slices.IndexFunc(site.processes, func(p *local.Process) bool { return p.Name == status.Leader })
+		if f.after >= len(site.processes) {
+			continue
+		}
 		victim := site.processes[(leader+f.after)%voters]
+		if f.after >= voters {
+			victim = site.processes[f.after]
+		}
 		f.strike(victim)
 		watch(ctx, fleet, f.name)
 		victim.Resume()

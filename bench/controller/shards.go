@@ -28,15 +28,23 @@ const tallyS = 0.02
 
 // tally is the state of one copy of the fleet.
 type tally struct {
+	At time.Time
 	// Usable is how many instances the plans use, or 0 unless every node holds a fresh one.
-	Usable    int
-	HaveCut   bool
-	Reports   int64
-	Running   int
-	PlanBytes int
+	Usable  int
+	HaveCut bool
+	Reports int64
+	Running int
+	// GateBytes and RouterBytes are what the mean node of each role has been sent.
+	GateBytes, RouterBytes float64
 	// OldestS is the age of the oldest plan on any node that has one; Out counts the instances that its newest plan gives up on.
 	OldestS float64
 	Out     int
+}
+
+// after keeps the worst of an earlier tally.
+func (t tally) after(earlier tally) tally {
+	t.OldestS, t.Out = max(t.OldestS, earlier.OldestS), max(t.Out, earlier.Out)
+	return t
 }
 
 // runShard runs one copy of the fleet, and writes tallies until nobody reads them.
@@ -64,28 +72,40 @@ func runShard(ctx context.Context, s *scenario.Scenario) error {
 		go node.Run(ctx)
 	}
 	deal := sync.OnceFunc(func() { go f.deal(ctx, arrivals) })
+	var written, worst tally
 	for out := json.NewEncoder(os.Stdout); err == nil && f.clock.Sleep(ctx, tallyS); {
 		t := f.tally()
 		if t.Usable == *scale*(s.Fleet.Large+s.Fleet.Small) {
 			deal()
 		}
-		err = out.Encode(t)
+		worst = t.after(worst)
+		if worst.At.Sub(written.At) >= *every {
+			err = out.Encode(worst)
+			written, worst = worst, tally{}
+		}
 	}
 	return err
 }
 
 func (f *fleetOf) tally() tally {
-	t := tally{HaveCut: true, Reports: f.reports.Load(), Running: f.running(), PlanBytes: len(f.nodes[0].Export())}
+	t := tally{At: time.Now(), HaveCut: true, Reports: f.reports.Load(), Running: f.running()}
 	nowS, newest, slots := f.clock.NowS(), plan.Held{Plan: &plan.Plan{}}, math.MaxInt
-	for _, node := range f.nodes {
-		held := node.View().Held
+	for at, node := range f.nodes {
+		view := node.View()
+		held := view.Held
 		if held.Plan == nil {
 			slots, t.HaveCut = 0, false
 			continue
 		}
-		slots = min(slots, len(held.Plan.Roles))
 		t.HaveCut = t.HaveCut && held.Plan.Cut != nil
-		if t.OldestS = max(t.OldestS, nowS-held.MadeAtS); held.Version().Compare(newest.Version()) > 0 {
+		t.OldestS = max(t.OldestS, nowS-held.MadeAtS)
+		if at < len(f.gates) {
+			t.GateBytes += float64(node.ReceivedBytes()) / float64(len(f.gates))
+			continue
+		}
+		t.RouterBytes += float64(node.ReceivedBytes()) / float64(len(f.routers))
+		slots = min(slots, len(held.Plan.Roles))
+		if held.Version().Compare(newest.Version()) > 0 {
 			newest = held
 		}
 	}
@@ -138,8 +158,7 @@ func (s *shards) follow(i int, output io.Reader) {
 	var t tally
 	for in := json.NewDecoder(output); in.Decode(&t) == nil; {
 		s.mu.Lock()
-		t.OldestS, t.Out = max(t.OldestS, s.tallies[i].OldestS), max(t.Out, s.tallies[i].Out)
-		s.tallies[i] = t
+		s.tallies[i] = t.after(s.tallies[i])
 		s.mu.Unlock()
 	}
 }
@@ -166,11 +185,12 @@ func (s *shards) awaitWhole(ctx context.Context) error {
 func (s *shards) total() tally {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all := tally{Usable: math.MaxInt, HaveCut: true}
+	all, count := tally{Usable: math.MaxInt, HaveCut: true}, float64(len(s.tallies))
 	for _, t := range s.tallies {
 		all = tally{
 			Usable: min(all.Usable, t.Usable), HaveCut: all.HaveCut && t.HaveCut, Reports: all.Reports + t.Reports, Running: all.Running + t.Running,
-			PlanBytes: max(all.PlanBytes, t.PlanBytes), OldestS: max(all.OldestS, t.OldestS), Out: max(all.Out, t.Out),
+			GateBytes: all.GateBytes + t.GateBytes/count, RouterBytes: all.RouterBytes + t.RouterBytes/count,
+			OldestS: max(all.OldestS, t.OldestS), Out: max(all.Out, t.Out),
 		}
 	}
 	return all

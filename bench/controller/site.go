@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	dto "github.com/prometheus/client_model/go"
@@ -21,7 +22,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 )
 
-const voters = 3
+const voters, portsEach = 3, 4
 
 // site is the controllers and relays, a process each.
 type site struct {
@@ -38,15 +39,16 @@ func startSite(ctx context.Context, dir string) (s *site, err error) {
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "./cmd/ebbgate").CombinedOutput(); err != nil {
 		return s, fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	if s.authority, err = pki.CreateAuthority(filepath.Join(dir, s.config.Certificates)); err != nil {
+	addresses, err := freeAddresses(portsEach * (voters + *relays))
+	if err != nil {
 		return s, err
 	}
-	key, token := auth.NewKey("bench", auth.Command)
-	if err := auth.WriteFile(filepath.Join(dir, s.config.Credentials), key); err != nil {
+	token, commands, err := s.layOut(addresses)
+	if err != nil {
 		return s, err
 	}
-	if err := s.layOut(binary); err != nil {
-		return s, err
+	for _, c := range commands {
+		s.processes = append(s.processes, local.NewProcess(c.name, c.url, dir, *cores, binary, c.args...))
 	}
 	var urls []string
 	for _, controller := range s.config.Controllers {
@@ -67,35 +69,73 @@ func startSite(ctx context.Context, dir string) (s *site, err error) {
 	return s, nil
 }
 
-func (s *site) layOut(binary string) error {
+// writeSite lays out a site for separate machines, and says how to start it.
+func writeSite(dir string, hosts []string) error {
+	const firstPort = 7400
+	if len(hosts) < voters || dir == "" {
+		return fmt.Errorf("--hosts needs at least %d hosts, and --dir", voters)
+	}
 	var addresses []string
-	for range 4 * (voters + *relays) {
+	for _, host := range hosts {
+		for port := range portsEach {
+			addresses = append(addresses, net.JoinHostPort(host, fmt.Sprint(firstPort+port)))
+		}
+	}
+	token, commands, err := (&site{dir: dir, config: config.Default()}).layOut(addresses)
+	for i, c := range commands {
+		fmt.Printf("%s: ebbgate %s\n", hosts[i], strings.Join(c.args, " "))
+	}
+	fmt.Println("token:", token)
+	return err
+}
+
+func freeAddresses(count int) (addresses []string, err error) {
+	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer listener.Close()
 		addresses = append(addresses, listener.Addr().String())
 	}
+	return addresses, nil
+}
+
+// commandLine starts one controller or relay.
+type commandLine struct {
+	name, url string
+	args      []string
+}
+
+// layOut writes the config, certificates and an operator's token. Each controller takes portsEach of the addresses.
+func (s *site) layOut(addresses []string) (token string, commands []commandLine, err error) {
+	if s.authority, err = pki.CreateAuthority(filepath.Join(s.dir, s.config.Certificates)); err != nil {
+		return "", nil, err
+	}
+	key, token := auth.NewKey("bench", auth.Command)
+	if err := auth.WriteFile(filepath.Join(s.dir, s.config.Credentials), key); err != nil {
+		return "", nil, err
+	}
 	path := filepath.Join(s.dir, config.FileName)
-	for i := range voters + *relays {
-		web, feed, raft, profiler := addresses[4*i], addresses[4*i+1], addresses[4*i+2], addresses[4*i+3]
-		role, name := pki.Controller, fmt.Sprint("controller-", i)
-		if i < voters {
+	for own := range slices.Chunk(addresses, portsEach) {
+		web, feed, raft, profiler := own[0], own[1], own[2], own[3]
+		role, name := pki.Controller, fmt.Sprint("controller-", len(commands))
+		if len(commands) < voters {
 			s.config.Controllers = append(s.config.Controllers, config.Controller{Name: name, Raft: raft, Feed: feed, URL: "http://" + web})
 		} else {
-			role, name = pki.Relay, fmt.Sprint("relay-", i-voters)
+			role, name = pki.Relay, fmt.Sprint("relay-", len(commands)-voters)
 			s.config.Relays = append(s.config.Relays, config.Relay{Name: name, Feed: feed})
 		}
 		if _, err := s.identity(role, name); err != nil {
-			return err
+			return "", nil, err
 		}
-		s.processes = append(s.processes, local.NewProcess(name, "http://"+web, s.dir, *cores, binary, "controller",
-			"--config", path, "--name", name, "--listen", web, "--pprof", profiler, "--data-dir", filepath.Join(s.dir, name)))
+		commands = append(commands, commandLine{name, "http://" + web, []string{
+			"controller", "--config", path, "--name", name, "--listen", web, "--pprof", profiler, "--data-dir", filepath.Join(s.dir, name),
+		}})
 	}
 	s.config.Format, s.config.Placement = config.Format, config.Prepared
 	s.config.Models = config.Models{fleet.Large: {"larkspur-large"}, fleet.Small: {"larkspur-small"}}
-	return s.config.Write(path, "Written by bench/controller.")
+	return token, commands, s.config.Write(path, "Written by bench/controller.")
 }
 
 func (s *site) identity(role pki.Role, name string) (*pki.Identity, error) {
