@@ -33,7 +33,8 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 		return
 	}
 	if !c.InForce {
-		floorKW := e.history.window(e.nowS, plan.DefaultBaselineS).mean(func(s *second) float64 { return s.FloorKW })
+		window := e.history.window(e.nowS, plan.DefaultBaselineS)
+		floorKW := window.mean(e.nowS-plan.DefaultBaselineS, func(s *second) float64 { return s.FloorKW })
 		*c = commandRecord{InForce: true, Watched: c.Idle, Work: e.Work, FloorKW: floorKW, CooledKW: e.Work.CooledKW}
 		e.Confirmed, e.GuessingForS = e.Work, 0
 	}

@@ -60,11 +60,23 @@ func (h history) window(nowS, windowS float64) history {
 	return h[max(len(h)-int(windowS), 0):]
 }
 
-func (h history) mean(of func(*second) float64) (mean float64) {
+// mean is over time, from fromS to the last entry. A plain mean of the entries would run up to a second ahead, which
+// after a jump in traffic is a thirtieth of the jump.
+func (h history) mean(fromS float64, of func(*second) float64) float64 {
+	var sum, totalS float64
 	for i := range h {
-		mean += of(&h[i]) / float64(len(h))
+		before, sinceS := &h[i], fromS
+		if i > 0 {
+			before, sinceS = &h[i-1], h[i-1].AtS
+		}
+		const tickS, longestS = 0.01, 1.5 // a gap counts as one entry
+		spanS := min(max(h[i].AtS-sinceS, tickS), longestS)
+		sum, totalS = sum+spanS*(of(before)+of(&h[i]))/2, totalS+spanS
 	}
-	return mean
+	if totalS == 0 {
+		return 0
+	}
+	return sum / totalS
 }
 
 // record ends the history at this tick, after any past that the gates have told of.
@@ -100,6 +112,6 @@ func (e *Estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool
 			meteredS++
 		}
 	}
-	kw = window.mean(func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW })
+	kw = window.mean(nowS-windowS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW })
 	return kw, meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
 }

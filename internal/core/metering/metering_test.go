@@ -350,3 +350,13 @@ func TestCoolingStillFollowsAJumpInTrafficWhenACommandComes(t *testing.T) {
 		}
 	}
 }
+
+func TestABaselineAcrossAJumpInTrafficIsAMeanOverTime(t *testing.T) {
+	for ticks := range 5 {
+		s := newSite(func(s *site) { s.acceleratorKW = 1400 })
+		s.acceleratorKW = 3400
+		s.run(15.01 + float64(ticks)*tickS)
+		s.command()
+		assert.InDelta(t, s.trueBaselineKW, s.baselineKW, 20, "at tick %d of the second", ticks)
+	}
+}
