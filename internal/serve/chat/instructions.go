@@ -99,7 +99,9 @@ func (w *messageWriter) addUser(message gjson.Result) {
 		w.role, w.asItCame = "user", message.Raw
 	}
 	w.placeInstructions()
-	w.content = append(w.content, readContent(message.Get("content"))...)
+	if w.asItCame == "" {
+		w.content = append(w.content, readContent(message.Get("content"))...)
+	}
 }
 
 func (w *messageWriter) placeInstructions() {
@@ -108,6 +110,9 @@ func (w *messageWriter) placeInstructions() {
 	}
 	if w.role != "user" {
 		w.endTurn()
+	}
+	if w.asItCame != "" {
+		w.content = readContent(gjson.Get(w.asItCame, "content"))
 	}
 	w.content = append(w.content, Part{Text: instructionOpens})
 	w.content = append(w.content, w.instructions...)

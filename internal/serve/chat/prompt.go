@@ -2,7 +2,6 @@ package chat
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
@@ -43,20 +42,13 @@ func (s size) tokens() int {
 }
 
 func readPrompt(top Fields, o *outline) (prompt, *Error) {
-	read := prompt{size: size{bytes: len(top["tools"].Raw) + len(top["functions"].Raw) + len(top["documents"].Raw)}}
-	if !top["messages"].IsArray() {
-		return read, Invalid("messages", "messages is required, and must be an array")
-	}
+	read := prompt{size: size{bytes: len(top["tools"].Raw) + len(top["documents"].Raw)}}
 	// Later turns only append, so the messages up to the user's first name the conversation.
 	opening, opened := xxhash.New(), false
 	chain, toolBytes := newChainer(top), read.bytes
 	var last message
-	for index, value := range o.member("messages").ForEach {
-		var problem string
-		if last, problem = readMessage(o, value, chain); problem != "" {
-			param := fmt.Sprintf("messages[%d]", index.Int())
-			return read, Invalid(param, "%s %s", param, problem)
-		}
+	for _, value := range o.member("messages").ForEach {
+		last = readMessage(o, value, chain)
 		read.add(last.size)
 		// Templates put tools before or after the first message. Counted after it, they never make a match too long.
 		chain.skip(toolBytes)
@@ -94,33 +86,23 @@ type message struct {
 	size
 }
 
-// readMessage walks every member, so that a repeated key cannot hide text from the estimate.
-func readMessage(o *outline, value gjson.Result, chain *chainer) (read message, problem string) {
-	if !value.IsObject() {
-		return read, "must be an object"
-	}
+func readMessage(o *outline, value gjson.Result, chain *chainer) (read message) {
 	for key, member := range value.ForEach {
 		switch key.Str {
 		case "role":
 			read.role = member.Str
 		case "content":
-			if given(member) && member.Type != gjson.String && !member.IsArray() {
-				return read, "must have a string or an array of parts as its content"
-			}
 			read.content = member
 			read.add(contentSize(o, member, chain))
-		case "tool_calls", "function_call", "reasoning", "reasoning_content":
+		case "tool_calls", "reasoning", "reasoning_content":
 			if filled(member) {
 				read.bytes += len(o.raw(member))
 				chain.text(o.raw(member))
 			}
 		}
 	}
-	if read.role == "" {
-		return read, "must have a role"
-	}
 	chain.mark(read.role)
-	return read, ""
+	return read
 }
 
 func contentSize(o *outline, content gjson.Result, chain *chainer) (total size) {

@@ -3,7 +3,6 @@ package chat
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"github.com/tidwall/gjson"
 )
@@ -72,7 +71,7 @@ func readSignals(top Fields, read prompt) Signals {
 		Effort: top.effort(),
 		ThinkingTokens: cmp.Or(tokenCount(top["thinking_token_budget"]), tokenCount(top["thinking_budget_tokens"]),
 			tokenCount(top["custom_params"].Get("thinking_budget")), tokenCount(template.Get("thinking_budget"))),
-		Tools:       (filled(top["tools"]) || filled(top["functions"])) && top["tool_choice"].Str != "none",
+		Tools:       filled(top["tools"]) && top["tool_choice"].Str != "none",
 		Constrained: top.constrained(),
 		MinTokens:   tokenCount(top["min_tokens"]),
 		IgnoreEOS:   top["ignore_eos"].Bool(),
@@ -102,6 +101,6 @@ func (f Fields) constrained() bool {
 	if format := f["response_format"]; given(format) && format.Get("type").Str != "text" {
 		return true
 	}
-	return f.asksFor(constraintFields) || slices.ContainsFunc([]gjson.Result{f["tool_choice"], f["function_call"]},
-		func(choice gjson.Result) bool { return given(choice) && choice.Str != "auto" && choice.Str != "none" })
+	choice := f["tool_choice"]
+	return f.asksFor(constraintFields) || given(choice) && choice.Str != "auto" && choice.Str != "none"
 }

@@ -175,7 +175,7 @@ var (
 			"output_format":        outputFormat,
 			"context_management":   fields.Object(fields.Members{"edits": fields.List(contextEdit)}),
 			"metadata":             fields.Object(fields.Members{"user_id": fields.String}),
-			"chat_template_kwargs": fields.AnyObject,
+			"chat_template_kwargs": fields.Object().AndOthers(),
 			"cache_control":        cacheHint,
 			"stream_options":       fields.Ignore("a stream always has its usage"),
 			"resumption":           fields.Reject(chat.NeedsState, `{"type":"disabled"}`),

@@ -1,6 +1,7 @@
 package dialect_test
 
 import (
+	"encoding/json"
 	"maps"
 	"net/http"
 	"regexp"
@@ -89,7 +90,7 @@ func values(path string, rule fields.Rule) (found []string) {
 			}
 		}
 		return found
-	case rule.Members != nil:
+	case rule.Members != nil && !rule.Open:
 		return []string{least(path, rule, "", "")}
 	case rule.Kinds == fields.KindArray:
 		return []string{`[{"a":1}]`, `[{"a":2}]`}
@@ -151,6 +152,12 @@ func (a *ruleAudit) outcome(body string) (string, *chat.Error) {
 
 func (a *ruleAudit) try(at place, rule fields.Rule, tried []string) {
 	a.fates[rule.Fate]++
+	// Whatever else is put there gets a 400 or a sound request.
+	for _, odd := range []string{"null", `""`, `"\\"`, "-1", "[]", "[null]", "{}"} {
+		if translated, err := dialect.For(a.api).Request([]byte(at.request(odd))); err == nil {
+			require.True(a, json.Valid(translated), "%s is %s", at.path, odd)
+		}
+	}
 	outcomes := map[string]bool{}
 	for _, value := range tried {
 		outcome, err := a.outcome(at.request(value))
@@ -187,7 +194,7 @@ func (a *ruleAudit) visit(at place, rule fields.Rule) {
 			}
 			a.visitMembers(place{path, at.request}, variant, object)
 		}
-	case rule.Members != nil:
+	case rule.Members != nil && !rule.Open:
 		a.visitMembers(at, rule, least(at.path, rule, "", ""))
 	default:
 		a.try(at, rule, append(values(at.path, rule), ""))

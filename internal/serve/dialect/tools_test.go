@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -117,10 +118,9 @@ func TestToolsetsTakeWhatAnthropicsSDKDeclares(t *testing.T) {
 		for name := range members {
 			tool := `{"type":"` + group + `_toolset_20260801","configs":{"` + name + `":{"enabled":true}}}`
 			_, request := ask(t, dialect.MessagesPath, `"tools":[`+tool+`],"messages":[`+hello+`]`)
-			typeName := prefix
-			for word := range strings.SplitSeq(name, "_") {
-				typeName += strings.ToUpper(word[:1]) + word[1:]
-			}
+			typeName := prefix + regexp.MustCompile(`(^|_).`).ReplaceAllStringFunc(name, func(start string) string {
+				return strings.ToUpper(strings.TrimPrefix(start, "_"))
+			})
 			inputs, _ := sdkMembers(sdk.resolve(typeName + "Input"))
 			offered := request.Get(`tools.#(function.name=="` + group + "__" + name + `").function.parameters.properties`).Map()
 			assert.ElementsMatch(t, slices.Collect(maps.Keys(inputs)), slices.Collect(maps.Keys(offered)), typeName)

@@ -79,16 +79,14 @@ func (r *Rule) checkVariant(object gjson.Result) *Problem {
 	switch {
 	case tag.Type != gjson.String && tag.Type != gjson.Null, !known && tag.Str == "":
 		return Problemf(r.Tag, "is required, and must be a string")
-	case !known && r.Open:
-		return nil
-	case !known:
+	case !known && !r.Open:
 		return Problemf(r.Tag, "is %.40q, and must be %s", tag.Str, either(r.served()))
 	case variant.Fate == Rejected:
 		return Problemf(r.Tag, "is %.40q, which %s", tag.Str, variant.Why)
-	case variant.Members != nil:
-		return variant.checkMembers(object, r.Tag)
+	case variant.Members == nil:
+		variant.Open = true
 	}
-	return variant.Check(object)
+	return variant.checkMembers(object, r.Tag)
 }
 
 // checkMembers leaves out the object's tag, which has been checked.
