@@ -99,7 +99,7 @@ func run(w http.ResponseWriter, r *http.Request) (*chat.Request, [][]byte, *chat
 	if err != nil {
 		return nil, nil, err
 	}
-	answer, err := chat.NewAnswer(request, chat.Settings{Pool: "large", Model: "m", EventIDs: true}, from)
+	answer, err := chat.NewAnswer(request, chat.Settings{Pool: "large", Model: "m", EventIDs: true, Seam: chat.Seam{Text: true}}, from)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,7 +33,8 @@ type Settings struct {
 	Model    string // as the engine names it
 	Revision string
 	// Adapter, if set, is what the engine is asked for and the client is told, in place of Model.
-	Adapter string
+	Adapter       string
+	AdapterNaming AdapterNaming
 	// CreatedUnix is the time stamp of a new answer.
 	CreatedUnix int64
 	// EventIDs gives each event an id line, for a request with an idempotency key.
@@ -110,7 +111,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	}
 	id, object := origin.ID, "chat.completion.chunk"
 	if request.Endpoint == Completions {
-		id, object, a.settings.Seam = strings.TrimPrefix(id, "chat"), "text_completion", Seam{} // it has no template
+		id, object, a.settings.Seam = strings.TrimPrefix(id, "chat"), "text_completion", Seam{Text: true} // it has no template
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	a.beginFirstCall()

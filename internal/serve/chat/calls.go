@@ -2,6 +2,7 @@ package chat
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 )
 
@@ -12,7 +13,7 @@ const (
 	callFresh      callKind = iota // the whole answer, from its start
 	callReasoning                  // the first choice, from the end of its reasoning
 	callText                       // the first choice, from the end of its text
-	callRepeat                     // the first choice from its start, on an engine that continues nothing
+	callRepeat                     // the first choice from its start, on an engine that is not proved to continue it
 	callOthers                     // the other choices, once the first has been continued
 	callUnstreamed                 // the whole answer in one piece
 )
@@ -42,7 +43,7 @@ func (a *Answer) beginFirstCall() {
 		return
 	case thinking && a.settings.Seam.Reasoning && from.reasoning() != "" && a.request.Continuable && !a.request.prefilled:
 		a.begin(callReasoning, from.Tokens)
-	case from.TextBytes > 0 && !thinking && a.settings.Seam.NewTurn:
+	case from.TextBytes > 0 && !thinking && !a.settings.Seam.Text:
 		a.begin(callRepeat, 0)
 	case from.TextBytes > 0 && !thinking:
 		a.begin(callText, from.Tokens)
@@ -85,7 +86,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		a.cutShort(a.request.Choices)
 		return nil, cause
 	case a.tokensHere > 0:
-		return nil, Failed("the engine gave up the answer: %s", told.Message)
+		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
 	case a.kind == callReasoning:
 		a.begin(callFresh, 0)
 	case a.kind == callText:

@@ -47,7 +47,7 @@ func TestAnEngineThatWillNotContinue(t *testing.T) {
 	request, c := parse(t, body(streamed)), &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), role, thought("x"), text("ab"))
 	retried := func(c *client) *chat.Answer {
-		answer := startOn(t, chat.Seam{Reasoning: true}, request, c.progress())
+		answer := startOn(t, chat.Seam{Text: true, Reasoning: true}, request, c.progress())
 		again, err := answer.Next(rejection)
 		require.NoError(t, err)
 		require.NotContains(t, string(again), "continue_final_message")
@@ -68,10 +68,10 @@ func TestAnEngineThatWillNotContinue(t *testing.T) {
 func TestAnEngineThatStartsANewTurnRepeatsNoText(t *testing.T) {
 	request, c := parse(t, body(streamed)), &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), role, text("ab"))
-	_, err := startOn(t, chat.Seam{NewTurn: true}, request, c.progress()).Feed([]byte(text("ax")))
+	_, err := startOn(t, chat.Seam{}, request, c.progress()).Feed([]byte(text("ax")))
 	require.ErrorContains(t, err, "wrote another")
 
-	answer := startOn(t, chat.Seam{NewTurn: true}, request, c.progress())
+	answer := startOn(t, chat.Seam{}, request, c.progress())
 	assert.NotContains(t, string(answer.EngineBody()), "continue_final_message")
 	c.finish(answer, role, text("a"), text("bc"))
 	c.requireText("abc", 1, 2)

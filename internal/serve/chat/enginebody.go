@@ -15,15 +15,19 @@ func (a *Answer) EngineBody() []byte {
 	if a.unfinished == 0 {
 		return nil
 	}
+	weights := a.settings.AdapterNaming.Members(a.settings.Model, a.settings.Adapter)
 	if a.request.Endpoint == Embeddings {
-		body, _ := sjson.SetBytes(a.request.Body, "model", a.settings.served()) // the path is well formed
+		body := a.request.Body
+		for _, member := range weights {
+			body, _ = sjson.SetBytes(body, member.Name, member.Value) // the path is well formed
+		}
 		return body
 	}
 	root, continuing := view(a.request.Body), a.kind == callText || a.kind == callReasoning
 	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
 	body = appendMembers(body, root, func(name string) bool {
 		switch name {
-		case "model", "stream", "stream_options", "n", "n_cmpl":
+		case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl":
 			return false
 		case "include_reasoning": // hidden here, so that the engine's progress shows
 			return a.Unstreamed()
@@ -36,7 +40,9 @@ func (a *Answer) EngineBody() []byte {
 		}
 		return !slices.Contains(lengthFields, name)
 	})
-	body = appendMember(body, `"model"`, string(quote(a.settings.served())))
+	for _, member := range weights {
+		body = appendMember(body, string(quote(member.Name)), string(quote(member.Value)))
+	}
 	if !a.Unstreamed() {
 		body = appendStreaming(body, root.Get("stream_options"))
 	}
@@ -68,7 +74,7 @@ func (a *Answer) EngineBody() []byte {
 // wait for a closing tag that the template has dropped, and meanwhile it would see no tool call.
 func (a *Answer) endsThinking() bool {
 	thought := a.from.ReasoningBytes > 0 || a.request.hidesReasoning
-	return a.kind == callText && a.request.Tools && thought && !a.settings.Seam.Reasoning
+	return a.kind == callText && (a.settings.Seam.ThinkingOff || a.request.Tools && thought && !a.settings.Seam.Reasoning)
 }
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.

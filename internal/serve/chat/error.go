@@ -150,8 +150,9 @@ func (e *Error) Kind() string {
 // CodePastContext is OpenAI's code for a request that does not fit the model's context.
 const CodePastContext = "context_length_exceeded"
 
-// pastContext matches vLLM's, llama.cpp's and SGLang's words for that. None has a code for it.
-var pastContext = regexp.MustCompile(`maximum (context|model) length|context size|model's context length`)
+// pastContext matches vLLM's, llama.cpp's and SGLang's words for that, of a prompt or of a cap. None has a code for it.
+var pastContext = regexp.MustCompile(
+	`maximum (context|model) length|context size|model's context length|max_model_len|supports at most \d+ completion tokens`)
 
 // ParseError reads an engine's or a router's error body. Inside a stream, pass
 // status 0: engines put theirs in the code. An engine's message may quote the

@@ -17,13 +17,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
-var settings = chat.Settings{Pool: fleet.Small, Model: "org/model 8B", Revision: "r1", CreatedUnix: 1700000000, EventIDs: true}
+var settings = chat.Settings{
+	Pool: fleet.Small, Model: "org/model 8B", Revision: "r1", CreatedUnix: 1700000000, EventIDs: true,
+	Seam: chat.Seam{Text: true},
+}
 
 const streamed = `,"stream":true,"stream_options":{"include_usage":true}`
 
 func start(t testing.TB, request *chat.Request, from chat.Progress) *chat.Answer {
 	t.Helper()
-	return startOn(t, chat.Seam{}, request, from)
+	return startOn(t, chat.Seam{Text: true}, request, from)
 }
 
 func startOn(t testing.TB, seam chat.Seam, request *chat.Request, from chat.Progress) *chat.Answer {

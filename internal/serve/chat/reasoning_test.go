@@ -3,7 +3,6 @@ package chat_test
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +29,7 @@ func (c *client) finish(answer *chat.Answer, chunks ...string) {
 func TestReasoningStreamsAndSurvivesItsEngine(t *testing.T) {
 	request := parse(t, body(streamed+`,"max_tokens":9`))
 	script := []string{thought("x "), thought("y "), text("a "), text("b")}
-	for _, seam := range []chat.Seam{{}, {Text: true, Reasoning: true}} {
+	for _, seam := range []chat.Seam{{Text: true}, {Text: true, Reasoning: true}} {
 		for had := range len(script) + 1 {
 			c := &client{t: t}
 			c.feed(start(t, request, chat.Progress{}), append([]string{role}, script[:had]...)...)
@@ -81,45 +80,58 @@ func TestAClientMayComeBackWithoutItsReasoning(t *testing.T) {
 		back := c.upTo(had)
 		from, err := chat.ParseProgress(back.ids[had-1], content)
 		require.Nil(t, err)
-		back.finish(startOn(t, chat.Seam{Reasoning: true}, request, from), []string{thought("x"), text("a"), text("b")}[2*len(content):]...)
+		back.finish(startOn(t, chat.Seam{Text: true, Reasoning: true}, request, from), []string{thought("x"), text("a"), text("b")}[2*len(content):]...)
 		back.requireText("ab", 1, 3)
 		assert.Equal(t, 3-had, back.restarts())
 	}
 }
 
-func TestTheRestOfTheTextIsNeverReasoning(t *testing.T) {
-	many := func(chunk string) []string { return slices.Repeat([]string{chunk}, 40) }
+func TestThinkingIsNeverAnAnswer(t *testing.T) {
+	proved := chat.Seam{Text: true}
 	for name, test := range map[string]struct {
-		seam   chat.Seam
-		chunks []string
-		rest   string
-		live   bool // whether the text must have come before the end
+		seam          chat.Seam
+		chunks        []string
+		rest, failure string
 	}{
-		"mislabelled":                 {chat.Seam{Text: true}, []string{thought("c")}, "c", true},
-		"mislabelled, unprobed":       {chat.Seam{}, []string{thought("c"), thought("d")}, "cd", false},
-		"mislabelled, unprobed, long": {chat.Seam{}, many(thought("c")), strings.Repeat("c", 40), true},
-		"written inside a block":      {chat.Seam{Text: true}, []string{thought("c"), text("Another answer")}, "c", true},
-		"thinks, then goes on":        {chat.Seam{}, append(many(thought("Okay ")), text("a"), text("c")), "ac", true},
-		"thinks, then starts over":    {chat.Seam{}, append(many(thought("Okay ")), text("a"), text("bc")), "c", true},
+		"the rest of the text, mislabelled": {seam: proved, chunks: []string{thought("c"), thought("d")}, rest: "cd"},
+		"written inside a block":            {seam: proved, chunks: []string{thought("c"), text("Another answer")}, failure: "thought again"},
+		"a new turn with the same text":     {chunks: []string{thought("Hm "), text("a"), text("bc")}, rest: "c"},
+		"a new turn with other text":        {chunks: []string{thought("Hm "), text("a"), text("c")}, failure: "wrote another"},
+		"a new turn that only thinks":       {chunks: []string{thought("Hm "), stop}, failure: "wrote another"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			request, c := parse(t, body(streamed)), &client{t: t}
 			c.feed(start(t, request, chat.Progress{}), role, thought("Okay so"), text("ab"))
-			rest := startOn(t, test.seam, request, c.progress())
-			c.feed(rest, append([]string{role}, test.chunks...)...)
-			assert.Equal(t, test.live, c.progress().TextBytes > 2)
+			rest, last := startOn(t, test.seam, request, c.progress()), len(test.chunks)-1
+			c.feed(rest, append([]string{role}, test.chunks[:last]...)...)
+			out, err := rest.Feed([]byte(test.chunks[last]))
+			if test.failure != "" {
+				require.ErrorContains(t, err, test.failure)
+				return
+			}
+			c.take(out, err)
+			assert.Equal(t, "Okay soab"+test.rest, c.progress().Text, "the text comes as it is made")
 			c.finish(rest)
-			c.requireText("ab"+test.rest, 1, int64(2+len(test.chunks)))
 			assert.Equal(t, "Okay so", c.reasoning())
 		})
 	}
+}
+
+func TestTextThatIsWrittenAgainHasItsLogprobsOnce(t *testing.T) {
+	token := func(content string) string {
+		return fmt.Sprintf(`{"choices":[{"index":0,"delta":{"content":%q},"logprobs":{"content":[{"token":%[1]q}]}}]}`, content)
+	}
+	request, c := parse(t, body(streamed+`,"logprobs":true`)), &client{t: t}
+	c.feed(start(t, request, chat.Progress{}), role, token("a"), token("b"))
+	c.finish(startOn(t, chat.Seam{}, request, c.progress()), role, token("a"), token("b"), token("c"))
+	assert.Equal(t, `["a","b","c"]`, gjson.Get("["+strings.Join(c.events[:len(c.events)-1], ",")+"]", "#.choices.0.logprobs.content.0.token").Raw)
 }
 
 func TestReasoningStreamsBeforeConstrainedOutput(t *testing.T) {
 	request, c := parse(t, body(streamed+`,"response_format":{"type":"json_object"}`)), &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), role, thought("x"), text("{"))
 	require.Len(t, c.events, 2)
-	c.finish(startOn(t, chat.Seam{Reasoning: true}, request, c.progress()), role, thought("y"), text("{}"))
+	c.finish(startOn(t, chat.Seam{Text: true, Reasoning: true}, request, c.progress()), role, thought("y"), text("{}"))
 	c.requireText("{}", 1, 2)
 	assert.Equal(t, "y", c.reasoning())
 }
@@ -172,7 +184,7 @@ func TestALastMessageFromTheAssistantMeansWhatTheEngineTakesItFor(t *testing.T) 
 	c := &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), role, text(", no"))
 	for prefill, want := range map[bool]string{true: `["hi","Well, no"]`, false: `["hi","Well",", no"]`} {
-		assert.Equal(t, want, gjson.GetBytes(startOn(t, chat.Seam{Prefill: prefill}, request, c.progress()).EngineBody(), "messages.#.content").Raw)
+		assert.Equal(t, want, gjson.GetBytes(startOn(t, chat.Seam{Text: true, Prefill: prefill}, request, c.progress()).EngineBody(), "messages.#.content").Raw)
 	}
 }
 

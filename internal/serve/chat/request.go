@@ -211,7 +211,7 @@ func (f Fields) checkTypes() *Error {
 	case given(f[ReceivedField]) && f[ReceivedField].Type != gjson.String:
 		return Invalid(ReceivedField, "%s must be a string", ReceivedField)
 	}
-	return nil
+	return f.checkAdapter()
 }
 
 func (r *Request) readCounts(top Fields) *Error {

@@ -1,29 +1,25 @@
 package chat
 
 import (
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/tidwall/sjson"
 )
 
-// Seam is what a probe has shown of how an engine and its chat template continue a message. The zero value is nothing.
+// Seam is what a probe has proved of how an engine and its chat template continue a message. The zero value continues nothing.
 type Seam struct {
 	// Text and Reasoning say that the prompt ends in the unfinished text or reasoning, so the model goes on from there.
 	Text, Reasoning bool
+	// ThinkingOff says that text is continued only with the template's thinking switched off.
+	ThinkingOff bool
 	// Trims says that the model will not see the whitespace at the end of the text.
 	Trims bool
 	// Prefill says that a last message from the assistant is continued unasked.
 	Prefill bool
-	// NewTurn says that the engine ends the message and starts another, even when asked to continue it.
-	NewTurn bool
 }
-
-const (
-	// doubtChunks of output labelled as reasoning, with no sign that the model thinks anew, are taken for text.
-	doubtChunks = 24
-	// Output that repeats sameStartBytes of the text is the answer over again, and not its rest.
-	sameStartBytes = 16
-)
 
 // joint fits a call's output to the text that the client already has.
 type joint struct {
@@ -32,11 +28,10 @@ type joint struct {
 	// brokeLine is set once the model has written one of its line breaks again.
 	brokeLine bool
 
-	// doubtful is output labelled as reasoning that may be the rest of the text, in so many chunks.
-	doubtful []byte
-	doubts   int
-	// mislabels is set once that is decided, and labels once content has come as content.
+	// mislabels is set once the rest of the text has come labelled as reasoning, and labels once it has come as content.
 	mislabels, labels bool
+	// unchecked is mislabelled text that may hold a tool call.
+	unchecked []byte
 	// expected is what is left of the client's text while the model writes it again.
 	expected string
 }
@@ -52,53 +47,46 @@ func newJoint(text string, seam Seam) joint {
 
 // join leaves in a chunk only what the client lacks, with text as text.
 func (a *Answer) join(c *chunk) error {
-	if a.kind != callText && a.kind != callRepeat {
+	var content string
+	var err error
+	first := &c.items[0]
+	switch a.kind {
+	case callText:
+		content, err = a.relabel(c, first)
+		content = a.dropRepeatedSpace(a.dropEcho(content))
+	case callRepeat:
+		content, err = a.dropExpected(c, first)
+	default:
 		return nil
 	}
-	first := &c.items[0]
-	content := first.content
-	if a.kind == callText && !a.labels {
-		content = a.relabel(first)
-		c.dropReasoning(first)
-		if a.mislabels && a.namesATool(content) {
-			return Failed("the engine took the rest of the answer for reasoning, and may have missed a tool call in it")
-		}
-	} else if a.expected != "" {
-		c.dropReasoning(first)
-	}
-	content, err := a.dropExpected(content, first.finishes || first.beyondText)
-	if err != nil {
-		return err
-	}
-	if content = a.dropRepeatedSpace(a.dropEcho(content)); content != first.content {
+	if err == nil && content != first.content {
 		c.setContent(content)
 	}
-	return nil
+	return err
 }
 
 // relabel returns the text in a chunk. A parser that takes all output for reasoning until
 // a closing tag labels the rest of the text so, since the tag came in an earlier run.
-func (a *Answer) relabel(first *item) string {
-	if first.reasoning != "" {
-		a.doubtful, a.doubts = append(a.doubtful, first.reasoning...), a.doubts+1
+func (a *Answer) relabel(c *chunk, first *item) (string, error) {
+	a.labels = a.labels || !a.mislabels && first.reasoning == "" && first.produced()
+	if a.labels {
+		return first.content, nil
 	}
-	switch {
-	case a.mislabels: // Content now would be a second answer, after the model closed the block that it wrote the first in.
-	case first.content != "" || first.beyondText:
-		if a.labels = true; a.doubts > 0 && first.content != "" {
-			a.expected = a.from.content()
-		}
-		return first.content
-	case a.doubts == 0, a.request.Tools && !first.finishes: // a call would be in it as raw text, so it is checked whole
-		return ""
-	case a.settings.Seam.Text || first.finishes || a.doubts >= doubtChunks && !a.mayThinkAnew():
-		a.mislabels = true
-	default:
-		return ""
+	a.mislabels = a.mislabels || first.reasoning != ""
+	a.unchecked = append(a.unchecked, first.reasoning...)
+	c.dropReasoning(first)
+	if strings.TrimSpace(first.content) != "" || first.beyondText {
+		return "", Failed("the engine thought again instead of continuing the answer")
 	}
-	text := string(a.doubtful)
-	a.doubtful = a.doubtful[:0]
-	return text
+	if a.request.Tools && !first.finishes { // a call would be in it as raw text, so it is checked whole
+		return "", nil
+	}
+	text := string(a.unchecked)
+	a.unchecked = a.unchecked[:0]
+	if a.namesATool(text) {
+		return "", Failed("the engine took the rest of the answer for reasoning, and may have missed a tool call in it")
+	}
+	return text, nil
 }
 
 // namesATool is true of every tool call, whatever its model's syntax.
@@ -114,32 +102,23 @@ func (a *Answer) namesATool(text string) bool {
 	return false
 }
 
-// mayThinkAnew reports whether the doubtful output opens as the answer's reasoning did, or that cannot be told.
-func (a *Answer) mayThinkAnew() bool {
-	earlier := a.from.reasoning()
-	if earlier == "" {
-		return a.from.ReasoningBytes > 0 || a.request.hidesReasoning
+// dropExpected removes from a fresh run all that the client has: its reasoning, its text, and the details of those tokens.
+func (a *Answer) dropExpected(c *chunk, first *item) (string, error) {
+	if a.expected == "" {
+		return first.content, nil
 	}
-	word, _, _ := strings.Cut(strings.TrimSpace(earlier), " ")
-	return strings.HasPrefix(strings.TrimSpace(string(a.doubtful)), word[:min(len(word), sameStartBytes)])
-}
-
-// dropExpected removes the client's text from a model that has begun the answer again.
-func (a *Answer) dropExpected(content string, last bool) (string, error) {
-	if rest, passed := strings.CutPrefix(content, a.expected); passed {
+	c.dropReasoning(first)
+	if rest, passed := strings.CutPrefix(first.content, a.expected); passed && rest != "" {
 		a.expected = ""
 		return rest, nil
 	}
-	if rest, within := strings.CutPrefix(a.expected, content); within && !last {
-		a.expected = rest
-		return "", nil
-	}
-	dropped := strings.TrimSuffix(a.from.content(), a.expected)
-	if a.kind == callRepeat || len(dropped) >= sameStartBytes {
+	rest, within := strings.CutPrefix(a.expected, first.content)
+	if !within || rest != "" && (first.finishes || first.beyondText) {
 		return "", Failed("the engine cannot continue an answer, and wrote another")
 	}
-	a.expected = ""
-	return dropped + content, nil
+	a.expected = rest
+	c.dropDetails(first)
+	return "", nil
 }
 
 // dropEcho removes the text being continued from an engine that sends it again, as some
@@ -181,5 +160,15 @@ func (j *joint) dropRepeatedSpace(rest string) string {
 
 // Continuable reports whether another run could go on from the output so far, without thinking again.
 func (a *Answer) Continuable() bool {
-	return a.request.Continuable && !a.settings.Seam.NewTurn && (a.settings.Seam.Reasoning || len(a.reasoning) == 0)
+	return a.request.Continuable && a.settings.Seam.Text && (a.settings.Seam.Reasoning || len(a.reasoning) == 0)
+}
+
+func (c *chunk) dropDetails(from *item) {
+	if !from.detailed {
+		return
+	}
+	for _, member := range []string{"logprobs", "token_ids"} {
+		c.choices, _ = sjson.Delete(c.choices, strconv.Itoa(from.place)+"."+member) // the path is well formed
+	}
+	from.detailed = false
 }

@@ -28,9 +28,8 @@ type instance struct {
 	engine *upstream.Engine
 	// contextTokens is the profile's limit. spec has the engine's own, if that is lower.
 	contextTokens int
-	// seam is how the engine continues a message. Only probe uses seamKnown.
-	seam      atomic.Value
-	seamKnown bool
+	// proved is what the engine has been seen to do. Only probe writes it.
+	proved atomic.Pointer[proofs]
 
 	// mu is taken after a run's, never before. It also guards the state of each run.
 	mu      sync.Mutex
@@ -57,6 +56,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: settings.Revision, Profile: profile},
 		account: admit.New(profile, settings.Pool, g.Classes),
 	}
+	in.proved.Store(&proofs{})
 	in.state = core.NewInstance(in.account, g.Classes, profile.ContextTokens)
 	in.state.SetStopping(g.Observed != nil)
 	// A guess until the engine answers. If it is right, the roster need not change then.
@@ -128,6 +128,11 @@ func (in *instance) offer(offer *attempt.Offer, view *feed.View) (*run, attempt.
 		Load:  plan.FullLoad, Refusal: fleet.RefusedModel,
 	}
 	if in.state.Up() && !offer.Suits(&in.spec) {
+		return nil, reply
+	}
+	// An engine that cannot continue an answer would have to write the same text again, so others are tried first.
+	if in.state.Up() && offer.Generated > 0 && !offer.LastResort && !in.proved.Load().seam.Text {
+		reply.Load = in.account.Load()
 		return nil, reply
 	}
 	body, fits := in.gate.memory.reserve(offer)

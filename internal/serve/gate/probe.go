@@ -45,13 +45,9 @@ func (in *instance) probe(identify bool) {
 		err = in.engine.Health(ctx)
 	}
 	if err != nil {
-		in.seamKnown = false // It may come back with another template.
-	} else if identify && !in.seamKnown && in.gate.Observed == nil {
-		seam, err := in.engine.Seam(ctx, model.Name)
-		in.seam.Store(seam)
-		if in.seamKnown = err == nil; seam.NewTurn {
-			in.gate.Log.Warn("an engine ignores continue_final_message, so answers that move to it may fail", "engine", in.index)
-		}
+		in.doubtProofs()
+	} else if identify && in.gate.Observed == nil {
+		adapters = in.prove(ctx, model.Name, adapters)
 	}
 	if in.gate.life.Err() != nil {
 		return

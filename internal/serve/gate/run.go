@@ -92,10 +92,11 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	if err != nil {
 		return nil, from, err
 	}
-	seam, _ := r.in.seam.Load().(chat.Seam)
+	proved := r.in.proved.Load()
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
-		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe, Seam: seam,
+		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
+		Seam: proved.seam, AdapterNaming: proved.adapters,
 	}, from)
 	return answer, from, err
 }

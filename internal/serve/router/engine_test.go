@@ -64,10 +64,6 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
 	})
-	mux.HandleFunc("/tokenize", func(w http.ResponseWriter, r *http.Request) {
-		raw, _ := io.ReadAll(r.Body)
-		fmt.Fprintf(w, `{"tokens":[%d]}`, len(e.seen(gjson.ParseBytes(raw))))
-	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
 	mux.HandleFunc("/v1/completions", e.chat)
 	mux.HandleFunc("/v1/embeddings", e.embed)
@@ -92,6 +88,14 @@ func (e *engine) seen(body gjson.Result) string {
 		return strings.TrimSpace(text)
 	}
 	return text
+}
+
+// promptTokens counts the question as one, and each byte of a message that is continued as another.
+func (e *engine) promptTokens(body gjson.Result) int {
+	if !body.Get("continue_final_message").Bool() {
+		return 1
+	}
+	return 1 + len(e.seen(body))
 }
 
 func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
@@ -123,9 +127,10 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/event-stream")
-	if !body.Get("length").Exists() { // the gate's own test of a benched engine
+	if !body.Get("length").Exists() { // one of the gate's own requests
 		if e.site.currentScript()(run{Request: r, engine: e, body: body}, 0) == emit {
 			delta(`{"content":"pong"}`, `"length"`)
+			send(`{"choices":[],"usage":{"prompt_tokens":%d}}`, e.promptTokens(body))
 		}
 		return
 	}

@@ -88,7 +88,7 @@ func (e *Engine) Canary(ctx context.Context, model string) error {
 			return err
 		}
 		event := gjson.ParseBytes(data)
-		if event.Get("error").IsObject() || event.Get("object").Str == "error" {
+		if isError(event) {
 			return chat.ParseError(0, data)
 		}
 		if choice := event.Get("choices.0"); choice.Get("delta.content").Str+choice.Get("finish_reason").Str != "" {

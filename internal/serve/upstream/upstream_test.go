@@ -2,21 +2,18 @@ package upstream_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -130,73 +127,6 @@ func TestAFinishedRunKeepsItsConnection(t *testing.T) {
 		reused, seen[peer] = seen[peer], true
 	}
 	assert.True(t, reused)
-}
-
-func TestAnEngineThatIsBusyHasNotSaidHowItContinues(t *testing.T) {
-	for _, status := range []int{429, 500, 503} {
-		_, err := serve(t, reply(status, "later")).Seam(t.Context(), "m")
-		assert.Error(t, err, status)
-	}
-}
-
-func TestAnEngineThatCannotTokenizeMessagesShowsNothing(t *testing.T) {
-	for name, handler := range map[string]http.HandlerFunc{
-		"no such endpoint": reply(404, "not found"), "llama.cpp": reply(200, `{"tokens":[]}`), "a proxy's page": reply(200, "<html>"),
-	} {
-		seam, err := serve(t, handler).Seam(t.Context(), "m")
-		require.NoError(t, err, name)
-		assert.Zero(t, seam, name)
-	}
-}
-
-// Transformers continues a message by cutting the rendered prompt after its content.
-func TestSeamOfTemplatesOnVLLM(t *testing.T) {
-	for want, template := range map[chat.Seam]func(reasoning, content string) string{
-		{Text: true}: func(_, content string) string { return content },
-		{Text: true, Trims: true}: func(reasoning, content string) string {
-			return "<think>" + reasoning + "</think>" + strings.TrimSpace(content)
-		},
-		{Text: true, Reasoning: true}: func(reasoning, content string) string {
-			return strings.TrimSuffix(reasoning+"</think>"+content, "</think>")
-		},
-	} {
-		seam, err := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			last := gjson.GetBytes(body, "messages.1")
-			prompt := "<assistant>" + template(last.Get("reasoning").Str, last.Get("content").Str)
-			if !gjson.GetBytes(body, "continue_final_message").Bool() {
-				prompt += "<end><assistant>"
-			}
-			_ = json.NewEncoder(w).Encode(map[string][]rune{"tokens": []rune(prompt)})
-		}).Seam(t.Context(), "m")
-		require.NoError(t, err)
-		assert.Equal(t, want, seam)
-	}
-}
-
-func TestAnEngineThatStartsANewTurnIsFoundOut(t *testing.T) {
-	for _, test := range []struct{ renders, obeys, prefills bool }{{}, {obeys: true}, {prefills: true}, {renders: true}, {renders: true, obeys: true}} {
-		seam, err := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			tokens := []string{"<user>", "ping", "<end>", "<assistant>"}
-			if last := gjson.GetBytes(body, "messages.1.content"); last.Exists() {
-				tokens = append(tokens, last.Str)
-				if !test.prefills && (!test.obeys || !gjson.GetBytes(body, "continue_final_message").Bool()) {
-					tokens = append(tokens, "<end>", "<assistant>")
-				}
-			}
-			switch {
-			case r.URL.Path == "/v1/chat/completions":
-				_ = json.NewEncoder(w).Encode(map[string]any{"usage": map[string]int{"prompt_tokens": len(tokens)}})
-			case test.renders:
-				_ = json.NewEncoder(w).Encode(map[string]any{"tokens": tokens})
-			default:
-				http.NotFound(w, r)
-			}
-		}).Seam(t.Context(), "m")
-		require.NoError(t, err)
-		assert.Equal(t, !test.obeys && !test.prefills, seam.NewTurn, "%+v", test)
-	}
 }
 
 // fake answers the paths that it has, and records those asked for.

@@ -1,0 +1,86 @@
+package upstream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// fields are the members of a request that the gate makes up.
+type fields = map[string]any
+
+// ping is the question of all such requests.
+var ping = fields{"role": "user", "content": "ping"}
+
+// sample is what an engine made of one small request. The zero value is a rejection.
+type sample struct {
+	accepted bool
+	// promptTokens is 0 if the engine gave no count.
+	promptTokens int
+	// output is all that the model made, and thinks is set if the engine labelled any of it as reasoning.
+	output string
+	thinks bool
+}
+
+// sample sends a request down the path that serves clients. An error means that asking later may tell more.
+func (e *Engine) sample(ctx context.Context, endpoint chat.Endpoint, request fields) (sample, error) {
+	if endpoint == chat.Chat {
+		request["stream"], request["stream_options"], request["temperature"] = true, fields{"include_usage": true}, 0
+	}
+	body, _ := json.Marshal(request) // these types always can be
+	stream, err := e.Start(ctx, Call{Endpoint: endpoint, Body: body})
+	if err != nil {
+		return sample{}, unlessRejected(err)
+	}
+	defer stream.Close()
+	got := sample{accepted: true}
+	for {
+		data, err := stream.Next()
+		if errors.Is(err, io.EOF) {
+			return got, nil
+		}
+		if err != nil {
+			return sample{}, err
+		}
+		event := gjson.ParseBytes(data)
+		if isError(event) {
+			return sample{}, unlessRejected(chat.ParseError(0, data))
+		}
+		thought := event.Get("choices.0.delta.reasoning").Str + event.Get("choices.0.delta.reasoning_content").Str
+		got.output += thought + event.Get("choices.0.delta.content").Str + event.Get("data.0.embedding").Raw
+		got.thinks = got.thinks || thought != ""
+		got.promptTokens = max(got.promptTokens, int(event.Get("usage.prompt_tokens").Int()))
+	}
+}
+
+func isError(event gjson.Result) bool {
+	return event.Get("error").IsObject() || event.Get("object").Str == "error"
+}
+
+// post returns nothing, and no error, if the engine will never answer the request.
+func (e *Engine) post(ctx context.Context, path string, request fields) (gjson.Result, error) {
+	body, _ := json.Marshal(request) // these types always can be
+	reply, err := e.call(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, body)
+	return gjson.ParseBytes(reply), unlessRejected(err)
+}
+
+// unlessRejected returns nil for an error that the engine would give again.
+func unlessRejected(err error) error {
+	told, answered := errors.AsType[*chat.Error](err)
+	if !answered {
+		return err
+	}
+	switch status := told.Status; {
+	case status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
+		return err
+	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
+		return err
+	}
+	return nil
+}

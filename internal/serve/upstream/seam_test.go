@@ -1,0 +1,170 @@
+package upstream_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// renderer makes a request's prompt.
+type renderer func(request gjson.Result) string
+
+var token = regexp.MustCompile(`<[^>]*>|\w+|\s`)
+
+const opening = "<user>ping<end><assistant><text>"
+
+// transformers continues a message by cutting the rendered prompt after it. opens follows the opening of a new turn.
+func transformers(opens string, message func(reasoning, content string) string) renderer {
+	return func(request gjson.Result) string {
+		last := request.Get("messages.1")
+		if !last.Exists() {
+			return opening + opens
+		}
+		prompt := opening + message(last.Get("reasoning").Str, last.Get("content").Str)
+		if request.Get("continue_final_message").Bool() {
+			return prompt
+		}
+		if prompt += "<end>"; request.Get("add_generation_prompt").Type == gjson.False {
+			return prompt
+		}
+		return prompt + "<assistant><text>" + opens
+	}
+}
+
+// harmony ends every message and opens a new turn, whatever the request says.
+func harmony(request gjson.Result) string {
+	if last := request.Get("messages.1"); last.Exists() {
+		return opening + last.Get("content").Str + "<end><assistant><text>"
+	}
+	return opening
+}
+
+// appending is SGLang: the message's tokens follow the prompt for a new turn, which may open a thinking block.
+func appending(switchable bool) renderer {
+	return func(request gjson.Result) string {
+		opens := "<think>"
+		if switchable && request.Get("chat_template_kwargs.enable_thinking").Type == gjson.False {
+			opens = ""
+		}
+		if last := request.Get("messages.1"); last.Exists() && !request.Get("continue_final_message").Bool() {
+			return "<user>ping<end><user>" + last.Get("content").Str + "<end><assistant><text>" + opens
+		}
+		return opening + opens + request.Get("messages.1.content").Str
+	}
+}
+
+// rendering serves chat by one renderer and /tokenize by another, if there is one.
+func rendering(served, shown renderer) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		request := gjson.ParseBytes(body)
+		switch {
+		case r.URL.Path == "/v1/chat/completions":
+			prompt, label := served(request), "content"
+			if strings.Contains(prompt, "<think>") && !strings.Contains(prompt, "</think>") {
+				label = "reasoning"
+			}
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprintf(w, "data: {\"choices\":[{\"delta\":{%q:\"x\"}}]}\n\n", label)
+			fmt.Fprintf(w, "data: {\"choices\":[],\"usage\":{\"prompt_tokens\":%d}}\n\n", len(token.FindAllString(prompt, -1)))
+		case shown != nil:
+			_ = json.NewEncoder(w).Encode(map[string]any{"tokens": token.FindAllString(shown(request), -1)})
+		default:
+			http.NotFound(w, r)
+		}
+	}
+}
+
+func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
+	plain := transformers("", func(_, content string) string { return content })
+	closes := transformers("", func(reasoning, content string) string {
+		return "<think><nl>" + reasoning + "</think><nl>" + strings.TrimSpace(content)
+	})
+	thinks := transformers("<think>", func(reasoning, content string) string {
+		return strings.TrimSuffix("<think>"+reasoning+"</think>"+content, "</think>")
+	})
+	prefills := func(request gjson.Result) string { return opening + request.Get("messages.1.content").Str }
+	for name, test := range map[string]struct {
+		served, shown renderer
+		want          chat.Seam
+	}{
+		"a plain template":                       {plain, plain, chat.Seam{Text: true}},
+		"one that closes its thinking and trims": {closes, closes, chat.Seam{Text: true, Trims: true}},
+		"the same with no /tokenize":             {closes, nil, chat.Seam{Text: true, Trims: true}},
+		"one that leaves its thinking open":      {thinks, thinks, chat.Seam{Text: true, Reasoning: true}},
+		"that with no /tokenize":                 {thinks, nil, chat.Seam{Text: true}},
+		"an engine that continues unasked":       {prefills, nil, chat.Seam{Text: true, Prefill: true}},
+		"gpt-oss on vLLM":                        {harmony, plain, chat.Seam{}},
+		"a new turn, and no /tokenize":           {harmony, nil, chat.Seam{}},
+		"a new turn on both paths":               {harmony, harmony, chat.Seam{}},
+		"an engine that drops the message":       {func(gjson.Result) string { return opening }, plain, chat.Seam{}},
+		"an engine that counts nothing":          {func(gjson.Result) string { return "" }, plain, chat.Seam{}},
+		"text inside a thinking block":           {appending(false), appending(false), chat.Seam{}},
+		"a block that can be switched off":       {appending(true), nil, chat.Seam{Text: true, ThinkingOff: true}},
+	} {
+		seam, err := serve(t, rendering(test.served, test.shown)).Seam(t.Context(), "m")
+		require.NoError(t, err, name)
+		assert.Equal(t, test.want, seam, name)
+	}
+}
+
+func TestABusyEngineHasProvedNothingYet(t *testing.T) {
+	for status, later := range map[int]bool{429: true, 500: true, 503: true, 400: false, 404: false} {
+		engine := serve(t, reply(status, "no"))
+		seam, err := engine.Seam(t.Context(), "m")
+		assert.Zero(t, seam)
+		assert.Equal(t, later, err != nil, status)
+		naming, err := engine.AdapterNaming(t.Context(), "m", "sql")
+		assert.Equal(t, chat.AdapterUnproved, naming)
+		assert.Equal(t, later, err != nil, status)
+	}
+}
+
+func TestAnAdapterIsUsedOnlyByANameThatTheEngineHeeds(t *testing.T) {
+	const rejects, base = "", "base"
+	afterColon := func(request gjson.Result) string {
+		_, adapter, _ := strings.Cut(request.Get("model").Str, ":")
+		return adapter
+	}
+	loaded := func(adapter string) string { return map[string]string{"": base, "sql": "sql"}[adapter] }
+	answers := 0
+	for name, test := range map[string]struct {
+		path    string
+		weights func(request gjson.Result) string
+		want    chat.AdapterNaming
+	}{
+		"vLLM":               {"/v1/chat/completions", func(r gjson.Result) string { return loaded(r.Get("model").Str) }, chat.AdapterAsModel},
+		"vLLM's embeddings":  {"/v1/embeddings", func(r gjson.Result) string { return loaded(r.Get("model").Str) }, chat.AdapterAsModel},
+		"SGLang":             {"/v1/chat/completions", func(r gjson.Result) string { return loaded(afterColon(r)) }, chat.AdapterAfterModel},
+		"an older SGLang":    {"/v1/chat/completions", func(r gjson.Result) string { return loaded(r.Get("lora_path").Str) }, chat.AdapterAfterModel},
+		"no name is checked": {"/v1/chat/completions", func(r gjson.Result) string { return base + afterColon(r) }, chat.AdapterAfterModel},
+		"no name is heeded":  {"/v1/chat/completions", func(gjson.Result) string { return base }, chat.AdapterUnproved},
+		"no answer is the same": {"/v1/chat/completions", func(gjson.Result) string {
+			answers++
+			return fmt.Sprint(answers)
+		}, chat.AdapterUnproved},
+	} {
+		naming, err := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			weights := test.weights(gjson.ParseBytes(body))
+			if r.URL.Path != test.path || weights == rejects {
+				http.NotFound(w, r)
+				return
+			}
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, `{"choices":[{"delta":{"content":%q}}]}`, weights)
+		}).AdapterNaming(t.Context(), "m", "sql")
+		require.NoError(t, err, name)
+		assert.Equal(t, test.want, naming, name)
+	}
+}
