@@ -195,8 +195,8 @@ func (s *Stream) Close() {
 	if s.events != nil {
 		s.events.Release()
 	}
+	s.Mute(false) // Even a stream that ends early keeps its connection, if the whole reply has been read.
 	if s.done && s.body.reusable {
-		s.Mute(false)
 		s.body.finish()
 		return
 	}

@@ -218,3 +218,16 @@ func TestAnEmbeddingModelAnswersTheCanaryWithAVector(t *testing.T) {
 	engine, _ = fake(t, pages)
 	assert.NoError(t, engine.Canary(t.Context(), "m"))
 }
+
+func TestAStreamThatIsLeftAtAnErrorDoesNotDeafenItsConnection(t *testing.T) {
+	engine := serve(t, reply(200, `data: {"choices":[{"delta":{"content":"a"}}]}`+"\n\ndata: [DONE]\n\n"))
+	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte("{}")})
+	require.NoError(t, err)
+	_, err = stream.Next()
+	require.NoError(t, err)
+	stream.Mute(true)
+	stream.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	assert.NoError(t, engine.Canary(ctx, "m"))
+}
