@@ -2,6 +2,7 @@
 name: kill-machines
 fleet: {large: 1000, small: 4000, routers: 40, machines: 1000}
 duration_s: 120
+engines: {resets_connections: true}
 traffic:
   rate: 2500
   classes: {large: 0.25, small: 0.40, flex: 0.35}

@@ -88,15 +88,16 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 		runs    int
 		outcome attempt.Outcome
 	}{
-		"a 400":                     {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, false, 1, attempt.Rejected},
-		"too long for any":          {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, false, 1, attempt.Rejected},
-		"a 500":                     {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, false, 2, attempt.Rejected},
-		"a 500 in mid-answer":       {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, true, 2, attempt.Rejected},
-		"closed unread":             {attempt.Failure{Cause: fleet.CauseErrored}, false, 2, attempt.Rejected},
-		"closed after more tokens":  {attempt.Failure{Cause: fleet.CauseErrored}, true, 20, attempt.Cancelled},
-		"a 429":                     {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, false, 2, attempt.Overloaded},
-		"it crashes them":           {attempt.Failure{Cause: fleet.CauseEngineFailed}, false, 6, attempt.Failed},
-		"they were dead beforehand": {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, false, 12, attempt.Unavailable},
+		"a 400":                         {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, false, 1, attempt.Rejected},
+		"too long for any":              {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, false, 1, attempt.Rejected},
+		"a 500":                         {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, false, 2, attempt.Rejected},
+		"a 500 in mid-answer":           {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, true, 2, attempt.Rejected},
+		"closed unread":                 {attempt.Failure{Cause: fleet.CauseErrored}, false, 2, attempt.Rejected},
+		"closed after one more token":   {attempt.Failure{Cause: fleet.CauseErrored}, true, 6, attempt.Failed},
+		"it crashes them after a token": {attempt.Failure{Cause: fleet.CauseEngineFailed}, true, 6, attempt.Failed},
+		"a 429":                         {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, false, 2, attempt.Overloaded},
+		"it crashes them":               {attempt.Failure{Cause: fleet.CauseEngineFailed}, false, 6, attempt.Failed},
+		"they were dead beforehand":     {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, false, 12, attempt.Unavailable},
 	} {
 		for seed := range uint64(20) {
 			s := newSite(1+int(seed%3), seed)

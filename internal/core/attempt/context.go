@@ -68,10 +68,23 @@ func (r *Request) SlowToReread() bool {
 	return r.ranOn != nil && r.ranOn.Profile.PrefillSpanS(0, float64(r.PromptTokens+r.progress.Tokens)) > longShare*fleet.RecoveryGapS
 }
 
-// mayFitElsewhere notes that the last engine's context was too short, and reports whether another has a longer one.
-func (r *Request) mayFitElsewhere() bool {
+// offeredPromptTokens is the least that the prompt can be, by its estimate and by the contexts that it and its cap did not fit.
+func (r *Request) offeredPromptTokens() int {
+	return min(r.placedPromptTokens(), max(r.PromptTokens, r.tooShortTokens-max(r.MaxTokens, r.progress.Tokens)))
+}
+
+// mayFitElsewhere reports whether the last engine may have rejected the request for its context, and another has a longer one.
+// Engines have many ways to say so, and no code for it. So it is enough that the prompt and the cap could have been too long.
+func (r *Request) mayFitElsewhere(pastContext bool) bool {
+	const densestFactor = 4 // a token for each byte
 	if r.ranOn != nil {
-		r.tooShortTokens = max(r.tooShortTokens, r.ranOn.Profile.ContextTokens)
+		contextTokens := r.ranOn.Profile.ContextTokens
+		if !pastContext && densestFactor*r.PromptTokens+max(r.MaxTokens, r.progress.Tokens) < contextTokens {
+			return false
+		}
+		r.tooShortTokens = max(r.tooShortTokens, contextTokens)
+	} else if !pastContext {
+		return false
 	}
 	return r.tooShortTokens < r.longestContext()
 }

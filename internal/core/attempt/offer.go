@@ -55,8 +55,8 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 		Found: r.lastSent,
 	}
 	offer := admit.Offer{
-		Class: r.Class.Name, PromptTokens: promptTokens, Choices: r.Choices, Generated: r.progress.Tokens, Recovery: r.standing >= committed,
-		Chain: r.Chain,
+		Class: r.Class.Name, PromptTokens: r.offeredPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
+		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
 	offer.Media = r.Traits.Media
 	if r.Batch {

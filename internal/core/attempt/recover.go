@@ -23,6 +23,8 @@ const (
 	maxTurnDowns = 2
 	// maxFruitlessRuns stops a request that crashes engines or gates from going round the fleet.
 	maxFruitlessRuns = 6
+	// maxStubs does the same for one whose runs each give under stubTokens first.
+	maxStubs, stubTokens = 6, 4
 	// maxQuickBreaks, each within quickBreakS of the last, stop a request that itself breaks the link, which others share.
 	maxQuickBreaks, quickBreakS = 32, 0.1
 	// maxDeadEngines in a row are taken for a dead pool. Finding each of a large pool's would outlast the first heartbeat.
@@ -46,6 +48,8 @@ type recovery struct {
 	setbacks, fruitless int
 	// errors and overloads count the runs that working engines turned down, and drops those since the last token that they broke off without a word.
 	errors, overloads, drops int
+	// stubs counts the runs in a row whose engine failed after only a few tokens.
+	stubs int
 	// quickBreaks counts the times in a row that its link broke at once. The last was at brokeS.
 	quickBreaks int
 	brokeS      float64
@@ -87,6 +91,7 @@ func (h Hurry) At(nowS float64) bool { return h.always || nowS > h.fromS && nowS
 // Failed says that the stream has ended early, with so much of the answer sent. The shell also ends a stream that has had no token
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
 func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
+	r.countStubs(failure, progress.Tokens-r.progress.Tokens)
 	r.nowS, r.progress, r.hold, r.onTime = nowS, progress, nil, false
 	cause := failure.Cause
 	if cause == fleet.CauseErrored && failure.Explained {
@@ -95,9 +100,12 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.drops++
 	}
 	switch {
-	case cause == fleet.CauseRejected && (!failure.PastContext || !r.mayFitElsewhere()),
+	case cause == fleet.CauseRejected && !r.mayFitElsewhere(failure.PastContext),
 		cause == fleet.CauseErrored && (max(r.errors, r.drops) >= maxTurnDowns || progress.Stranded && failure.Explained):
 		r.end(Rejected, "")
+		return
+	case r.stubs >= maxStubs:
+		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row, each within a few tokens (the last: %s)", r.stubs, cause))
 		return
 	case failure.Unstarted:
 		r.Recoveries++
@@ -114,6 +122,16 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.brokeDown(cause)
 	default: // slow nodes and networks do these to any request
 		r.replace(cause)
+	}
+}
+
+// countStubs keeps a few tokens from passing for progress, or a request that breaks each engine just after its first would never end.
+func (r *Request) countStubs(failure Failure, tokens int) {
+	switch cause := failure.Cause; {
+	case tokens >= stubTokens:
+		r.stubs = 0
+	case tokens > 0 && (cause == fleet.CauseErrored || cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent):
+		r.stubs++
 	}
 }
 

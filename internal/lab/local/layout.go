@@ -181,6 +181,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 	sim.args = append(sim.args,
 		fmt.Sprint("--prefix-cache=", engines.PrefixCache),
 		fmt.Sprint("--drops-reasoning=", engines.DropsReasoning),
+		fmt.Sprint("--reset-connections=", engines.ResetsConnections),
 		fmt.Sprint("--padded-batches=", engines.PaddedBatches),
 		fmt.Sprint("--prefill-slows=", engines.PrefillSlows))
 	sim.flag("prefill-tokens-per-step", engines.PrefillTokensPerStep)

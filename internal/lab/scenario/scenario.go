@@ -128,6 +128,8 @@ type Engines struct {
 	PrefixCache bool `yaml:"prefix_cache,omitempty"`
 	// DropsReasoning gives engines a chat template that cannot continue reasoning.
 	DropsReasoning bool `yaml:"drops_reasoning,omitempty"`
+	// ResetsConnections has engines close some kept connections unread. Virtual time has no connections.
+	ResetsConnections bool `yaml:"resets_connections,omitempty"`
 }
 
 // Physics is how the engines truly behave, before the factors and each instance's own error.

@@ -94,6 +94,8 @@ type Burst struct {
 	OutputTokens Lognormal       `yaml:"output_tokens"`
 	MaxTokens    int             `yaml:"max_tokens,omitempty"`
 	Key          string          `yaml:"key,omitempty"`
+	// PromptBytes, unless 0, is the size of every prompt, however many tokens it proves to be.
+	PromptBytes int `yaml:"prompt_bytes,omitempty"`
 }
 
 // Mix says what requests are like.
@@ -212,6 +214,7 @@ func (b *Burst) validate() error {
 		return errors.New("class: is missing")
 	}
 	return cmp.Or(within("requests", b.Requests, 1, MaxRate*100), within("over_s", b.OverS, 0, MaxDurationS), within("max_tokens", b.MaxTokens, 0, MaxTokens),
+		within("prompt_bytes", b.PromptBytes, 0, MaxTokens),
 		prefixed("prompt_tokens.", b.PromptTokens.validate()), prefixed("output_tokens.", b.OutputTokens.validate()))
 }
 

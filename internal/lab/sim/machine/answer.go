@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -92,6 +91,9 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 		choices: tags(r, prompt, cmp.Or(string(given.Text), given.Reasoning)), finishReason: "stop", shortTokens: r.ShortChoiceTokens,
 		promptTokens: promptTokens + thought + said, prefixTokens: thought + said,
 	}
+	if strings.HasSuffix(string(given.Text), "\n") { // the template trims nothing
+		a.promptTokens++
+	}
 	context := min(i.physics.ContextTokens, i.physics.KVTokens)
 	limit := context - a.promptTokens
 	if r.MaxTokens != nil {
@@ -109,7 +111,7 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 		a.reasoning = part{letter: 'R', first: thought, tokens: max(min(reasoningTokens(r), context)-thought, 0)}
 	}
 	letter := poolLetters[i.id.Pool]
-	if slices.Contains(i.config.Adapters, r.Model) {
+	if r.adapter != "" {
 		letter = 'A'
 	}
 	if err := a.shape(r, part{letter: letter, first: said, tokens: max(length-said, 0)}); err != nil {

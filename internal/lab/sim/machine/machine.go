@@ -38,8 +38,7 @@ type Config struct {
 	PrefixCache bool
 	// Adapters are LoRA adapters that every engine has loaded. They change an answer's letter, and no physics.
 	Adapters []string
-	// DropsReasoning is a chat template that leaves out the reasoning of the message that it continues.
-	DropsReasoning bool
+	Habits
 	// StreamIntervalMs, like vLLM's stream interval, is the least time between an
 	// answer's chunks; its first and last tokens never wait. It saves a socket
 	// write for each token that it delays, and changes no physics.
@@ -96,7 +95,11 @@ func New(config Config) (*Machine, error) {
 func (m *Machine) add(i *instance) {
 	m.instances = append(m.instances, i)
 	path := InstanceURL("", i.id.Pool, i.id.Index)
-	m.HandleFunc("POST "+path+"/v1/chat/completions", i.serveChat)
+	serveChat := i.serveChat
+	if m.config.ResetsConnections {
+		serveChat = new(resetter).wrap(serveChat)
+	}
+	m.HandleFunc("POST "+path+"/v1/chat/completions", serveChat)
 	m.HandleFunc("POST "+path+"/v1/completions", i.serveChat)
 	m.HandleFunc("POST "+path+"/v1/embeddings", i.serveEmbeddings)
 	m.HandleFunc("POST "+path+"/tokenize", i.serveTokenize)

@@ -52,6 +52,10 @@ type chatRequest struct {
 	PromptLogprobs     int    `json:"prompt_logprobs"`
 	ReturnTokenStrings bool   `json:"return_token_strs"`
 
+	LoRAPath string `json:"lora_path"`
+	// adapter is the one that the engine applies, if any.
+	adapter string
+
 	Prompt         json.RawMessage `json:"prompt"`
 	Input          json.RawMessage `json:"input"`
 	EncodingFormat string          `json:"encoding_format"`

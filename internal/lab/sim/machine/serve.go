@@ -127,11 +127,8 @@ func (i *instance) read(w http.ResponseWriter, r *http.Request) (request *chatRe
 	if err != nil {
 		return nil, http.StatusBadRequest, err
 	}
-	if request.Model != "" && request.Model != i.physics.Name && !slices.Contains(i.config.Adapters, request.Model) {
-		return nil, http.StatusNotFound, fmt.Errorf("the model %q does not exist", request.Model)
-	}
-	if i.config.DropsReasoning {
-		request.dropReasoning()
+	if err := i.applyHabits(request, r.URL.Path); err != nil {
+		return nil, http.StatusNotFound, err
 	}
 	return request, http.StatusOK, nil
 }

@@ -8,24 +8,29 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// templateToken splits a rendered conversation: a mark is one token, and text has a token for every four characters.
-var templateToken = regexp.MustCompile(`<\|im_(?:start|end)\|>|</?think>|[^<]{1,4}|<`)
+// answerToken splits the part of an answer that is being continued: a token is a word, with the space and any marks around it.
+var answerToken = regexp.MustCompile(`(?:<think>\n)?\S+ ?(?:\n</think>\n\n)?`)
 
-// render applies the chat template, which is ChatML with thinking blocks.
-func render(r *chatRequest) string {
+// render applies the chat template, which is ChatML with thinking blocks. It gives as many tokens as the engine counts.
+func render(r *chatRequest) (tokens []string) {
 	var text strings.Builder
 	prompt, given := r.split()
 	for _, m := range prompt {
 		text.WriteString("<|im_start|>" + m.Role + "\n" + string(m.Text) + "<|im_end|>\n")
 	}
 	text.WriteString("<|im_start|>assistant\n")
-	if given.Reasoning != "" {
-		text.WriteString("<think>\n" + given.Reasoning)
-		if given.Text != "" {
-			text.WriteString("\n</think>\n\n")
-		}
+	conversation, count := []rune(text.String()), countTokens(prompt)
+	for n := range count {
+		tokens = append(tokens, string(conversation[n*len(conversation)/count:(n+1)*len(conversation)/count]))
 	}
-	return text.String() + string(given.Text)
+	begun := string(given.Text)
+	if given.Reasoning != "" && begun != "" {
+		begun = "\n</think>\n\n" + begun
+	}
+	if given.Reasoning != "" {
+		begun = "<think>\n" + given.Reasoning + begun
+	}
+	return append(tokens, answerToken.FindAllString(begun, -1)...)
 }
 
 // serveTokenize shows what the template makes of messages, as vLLM's /tokenize does.
@@ -42,7 +47,7 @@ func (i *instance) serveTokenize(w http.ResponseWriter, r *http.Request) {
 		Tokens  []uint64 `json:"tokens"`
 		Strings []string `json:"token_strs"`
 	}
-	pieces := templateToken.FindAllString(render(request), -1)
+	pieces := render(request)
 	for _, piece := range pieces {
 		reply.Tokens = append(reply.Tokens, xxhash.Sum64String(piece)%vocabulary)
 	}

@@ -1,0 +1,53 @@
+package attempt_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+func TestACapPastOneContextGoesToALongerWhateverTheEngineSays(t *testing.T) {
+	const longGate = "gate-1"
+	for maxTokens, want := range map[int]attempt.State{32_000: attempt.Offering, 100: attempt.Ended} {
+		rejections := 0
+		for seed := range uint64(20) {
+			s, roster := newSite(0, seed), plan.Roster{Numbering: 2}
+			for i, contextTokens := range []int{16_384, 131_072, 16_384} {
+				instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: model.Profile{ContextTokens: contextTokens}}
+				roster = roster.Join(plan.Gate{Name: fmt.Sprint("gate-", i), Instances: []plan.Instance{instance}})
+			}
+			s.SetRoster(roster)
+			r := s.begin(attempt.Spec{PromptTokens: 100, MaxTokens: maxTokens})
+			if r.Gate.Name == longGate {
+				continue
+			}
+			rejections++
+			s.reply(r, fleet.Admitted)
+			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, attempt.Progress{})
+			require.Equal(t, want, r.State)
+			if want == attempt.Offering {
+				assert.Equal(t, longGate, r.Gate.Name)
+				assert.Equal(t, 100, r.Offer.PromptTokens, "its prompt needs no more room than before")
+			}
+		}
+		assert.Positive(t, rejections)
+	}
+}
+
+func TestAnAnswerThatGrowsBetweenFailuresIsNeverGivenUp(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	for run := range 20 {
+		s.reply(r, fleet.Admitted)
+		r.Advanced(s.nowS)
+		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseErrored}, attempt.Progress{Model: &big, Tokens: 4 * (run + 1)})
+		require.Equal(t, attempt.Offering, r.State)
+	}
+}
