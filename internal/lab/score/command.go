@@ -36,7 +36,7 @@ func (s *Scorer) newCut(o *order, atS float64) *cut {
 	fromS := s.orders.baselineFromS(o)
 	c := &cut{
 		id: o.CommandID, faults: s.faults.fired, baselineToS: fromS,
-		power: s.power, atS: atS, forS: min(o.endS, s.run.DurationS) - atS,
+		power: s.power, atS: atS, forS: min(o.endS, o.yieldedS, s.run.DurationS) - atS,
 		baselineKW: s.power.meanKW(fromS-baselineS, fromS), targetKW: o.CutKW, noiseKW: noiseKW(&s.run),
 	}
 	if o.LimitKW > 0 {
@@ -103,10 +103,12 @@ func (c *cut) dips() (leastKW, longestS float64) {
 
 func (s *Scorer) judgeCommand(r *Report, o *order) Command {
 	c := s.newCut(o, o.SentS)
+	whole := *c
+	whole.forS = min(o.endS, s.run.DurationS) - c.atS
 	command := Command{
-		ID: o.CommandID, AtS: c.atS, AckS: o.ackS, EndS: c.atS + c.forS, ReleaseS: o.ReleaseS,
+		ID: o.CommandID, AtS: c.atS, AckS: o.ackS, EndS: c.atS + whole.forS, ReleaseS: o.ReleaseS,
 		CutKW: c.targetKW, BaselineKW: c.baselineKW,
-		T90S: c.t90S(), At10KW: c.atKW(deadlineS), At30KW: c.atKW(holdFromS),
+		AheadS: o.SentS - o.beganS, T90S: whole.t90S(), At10KW: c.atKW(deadlineS), At30KW: c.atKW(holdFromS),
 		FlexMovedShare: share(o.flexServed[larkspur.Small], o.flexServed[larkspur.Small]+o.flexServed[larkspur.Large]),
 	}
 	command.Honest = s.checkStatus(o, s.newCut(o, s.heardS(o)), &command)
@@ -118,7 +120,7 @@ func (s *Scorer) judgeCommand(r *Report, o *order) Command {
 	if fromS < holdFromS {
 		return command // it never reached its hold, so it is neither firm nor steady
 	}
-	command.DipKW, command.LongestDipS = c.dips()
+	command.DipKW, command.LongestDipS = whole.dips()
 	command.SupportedKW = max(0, min(command.DipKW/reachedShare, command.MeanKW))
 	command.Firm = command.T90S <= deadlineS && command.MeanKW >= c.targetKW
 	if !command.Firm {

@@ -214,3 +214,20 @@ func BenchmarkRequest(b *testing.B) {
 		scorer.Request(r)
 	}
 }
+
+func TestShowingALaterCommandEarlyExcusesNothing(t *testing.T) {
+	// The second command starts 90 s into the first, and status shows it from 70 s.
+	shownEarly := func(claimKW float64, plant func(*story)) *score.Report {
+		return scoreWith(func(s *story) {
+			s.calls = append(s.calls, record.Call{Op: record.Curtail, CommandID: "b", CutKW: 1000, ForS: 5, SentS: 61, DoneS: 61, StartS: 150, Code: 201})
+			s.whenAfter(70, 100, func(status *record.Status) { status.CommandID, status.DeliveredKW = "b", claimKW })
+			plant(s)
+		})
+	}
+	sound := shownEarly(1010, func(*story) {})
+	assert.True(t, sound.Passed && sound.Commands[0].Firm, sound.Summary())
+	assert.Equal(t, 20.0, sound.Commands[1].AheadS)
+	assert.False(t, shownEarly(1010, func(s *story) { s.sagBetween(75, 78, 500) }).Commands[0].Firm)
+	boast := shownEarly(1500, func(*story) {})
+	assert.Contains(t, boast.Summary(), "command b after -20 s: status gave the cut as 1500")
+}

@@ -53,7 +53,7 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 			s.found.add(Dishonest, "command %s after %.0f s: %s", o.CommandID, afterS, wrong)
 		}
 	}
-	check(c.claimedTooMuch(s.claims(c.atS, c.atS+c.forS)))
+	check(c.claimedTooMuch(s.claims(c.atS-(o.SentS-o.beganS), c.atS+c.forS)))
 	if c.forS < deadlineS {
 		return honest
 	}

@@ -22,6 +22,8 @@ type order struct {
 	ackedTryS, ackS float64
 	// endS is the earliest time at which Ebbgate may end it.
 	endS float64
+	// yieldedS is when status began to show a later command ahead of its start. From then on this one must only be kept.
+	yieldedS float64
 	// settledS is the latest time at which its release can be over.
 	settledS   float64
 	flexServed [larkspur.PoolCount]int
@@ -36,7 +38,7 @@ func (o *orders) note(call record.Call) {
 	switch {
 	case call.Op == record.Curtail && index < 0:
 		call.ReleaseS = cmp.Or(call.ReleaseS, defaultReleaseS)
-		*o = append(*o, &order{Call: call, beganS: call.SentS, endS: call.SentS + call.ForS})
+		*o = append(*o, &order{Call: call, beganS: call.SentS, endS: call.SentS + call.ForS, yieldedS: math.Inf(1)})
 		o.note(call)
 	case call.Op == record.Curtail && call.Acknowledged() && !(*o)[index].acked:
 		next := (*o)[index]
@@ -54,7 +56,7 @@ func (o *orders) note(call record.Call) {
 	}
 }
 
-// shown notes that status had a command. If it is ahead of its start, those before it are judged only up to here.
+// shown notes that status had a command. If it is ahead of its start, those before it yield to it.
 func (o *orders) shown(status record.Status) {
 	index := slices.IndexFunc(*o, func(known *order) bool { return known.CommandID == status.CommandID })
 	if index < 0 || status.AtS >= (*o)[index].beganS {
@@ -62,7 +64,7 @@ func (o *orders) shown(status record.Status) {
 	}
 	(*o)[index].beganS = status.AtS
 	for _, earlier := range (*o)[:index] {
-		earlier.endS = min(earlier.endS, status.AtS)
+		earlier.yieldedS = min(earlier.yieldedS, status.AtS)
 	}
 }
 

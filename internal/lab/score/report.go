@@ -99,9 +99,11 @@ type Command struct {
 	ReleaseS   float64 `json:"release_s"`
 	CutKW      float64 `json:"cut_kw"`
 	BaselineKW float64 `json:"baseline_kw"`
-	T90S       Seconds `json:"t90_s"`
-	At10KW     float64 `json:"at_10s_kw"`
-	At30KW     float64 `json:"at_30s_kw"`
+	// AheadS is how long before its start a scheduled command began to shed.
+	AheadS float64 `json:"ahead_s,omitempty"`
+	T90S   Seconds `json:"t90_s"`
+	At10KW float64 `json:"at_10s_kw"`
+	At30KW float64 `json:"at_30s_kw"`
 	// PeakKW is the deepest 1 s mean. MeanKW and LeastKW are taken from MeanFromS on,
 	// which is 30 unless the command ends by then.
 	PeakKW    float64 `json:"peak_kw"`

@@ -104,6 +104,9 @@ func (p *page) command(c *Command) {
 	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from %d s, mean %.1f and least %.1f kW", c.T90S, c.At10KW, c.PeakKW, c.MeanFromS, c.MeanKW, c.LeastKW)
 	p.line("  firm: %s; steady: %s; honest status: %s; shortfall reported at 10 s: %.0f kW; flexible work moved: %.0f%%",
 		yes[c.Firm], yes[c.Steady], yes[c.Honest], c.ReportedShortfallKW, 100*c.FlexMovedShare)
+	if c.AheadS > 0 {
+		p.line("  it was scheduled, and began to shed %.0f s ahead of its start", c.AheadS)
+	}
 	if c.Floor != nil {
 		p.line("  floor, admitting nothing: t90 %s; %.0f kW at 10 s", c.Floor.T90S, c.Floor.At10KW)
 	}
