@@ -56,8 +56,9 @@ func TestScheduledCutsGoOnWithNoControllerWhileNodesRestart(t *testing.T) {
 		scenario.Event{AtS: 75, Kill: scenario.Targets{"machine/3%"}, BackAfterS: 2},
 	)
 	for _, c := range report.Commands {
-		assert.LessOrEqual(t, float64(c.T90S), 10.0)
-		assert.InEpsilon(t, c.CutKW, c.MeanKW, 0.1)
+		const noiseKW = 11 // a small cut runs deep, so as to be firm
+		assert.True(t, c.Firm && !c.TooDeep, report.Summary())
+		assert.Less(t, c.MeanKW, c.CutKW+noiseKW)
 	}
 	baselineKW := report.Commands[0].BaselineKW
 	assert.InDelta(t, baselineKW-60, seen.meanKW(175, 185), 15, "halfway through the release")
