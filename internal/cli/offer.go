@@ -2,25 +2,24 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/units"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/offer"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -28,10 +27,10 @@ import (
 
 type offerFlags struct {
 	offer.Sizing
-	hold                     time.Duration
-	margin, zone, configPath string
-	asJSON                   bool
-	parallel                 int
+	holdS                         float64
+	margin, zone, day, configPath string
+	asJSON                        bool
+	parallel                      int
 }
 
 func newOffer() *cobra.Command {
@@ -39,8 +38,8 @@ func newOffer() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "offer REQUEST-LOG... --hold DURATION",
 		GroupID: groupOperate,
-		Short:   "Work out the firm cut that can be bid for each hour of a day's traffic",
-		Long: `Work out the firm cut that can be bid for each hour of a day's traffic: one that is
+		Short:   "Work out from past days the firm cut to bid for each hour of the next",
+		Long: `Work out from past days the firm cut to bid for each hour of the next: one that is
 90% delivered within 10 s of a call at any time in the hour, and holds for the whole
 of --hold against the baseline at the call, however the traffic moves meanwhile.
 
@@ -53,7 +52,7 @@ replayed on simulated engines; no cluster is needed.`,
 	}
 	flags := cmd.Flags()
 	node.RegisterConfigPath(flags, &f.configPath)
-	flags.DurationVar(&f.hold, "hold", 0, "how long a cut has to last, such as 2h")
+	flags.Var((*seconds)(&f.holdS), "hold", "how long a cut has to last, such as 2h")
 	flags.IntVar(&f.Fleet.Large, "large", 0, "large instances in the fleet (default: the config's)")
 	flags.IntVar(&f.Fleet.Small, "small", 0, "small instances in the fleet (default: the config's)")
 	flags.IntVar(&f.Fleet.Routers, "routers", 0, "routers in the fleet (default 40)")
@@ -61,9 +60,10 @@ replayed on simulated engines; no cluster is needed.`,
 	for _, pool := range larkspur.Pools {
 		flags.Var(&oneProfile{&f.Profiles[pool]}, pool.String()+"-profile", "the "+pool.String()+" engines' profile, from ebbgate calibrate (default: the config's, or Larkspur's)")
 	}
-	flags.StringVar(&f.zone, "zone", "Local", "the time zone of the hours, such as UTC or America/Chicago")
+	flags.StringVar(&f.zone, "zone", "", "the time zone of the hours, such as UTC or America/Chicago (default: the config's, or this host's)")
+	flags.StringVar(&f.day, "day", "", "the day to bid for, such as 2027-01-05 (default: the one after the traffic's last)")
 	flags.StringVar(&f.margin, "margin", "5%", "taken off every bid, for a day that differs from this one")
-	flags.IntVar(&f.parallel, "parallel", 0, "drills to run at once (default: as many as fit the cores and 300 MB)")
+	flags.IntVar(&f.parallel, "parallel", 0, "files to read, or drills to run, at once (default: one for each core, as memory allows)")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -87,63 +87,90 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil || !(share >= 0 && share < 1) {
 		return fmt.Errorf("--margin is %q, but must be a percentage from 0%% to under 100%%", f.margin)
 	}
-	if f.hold <= 0 {
+	if f.holdS <= 0 {
 		return errors.New("--hold must say how long a cut has to last, such as 2h")
 	}
-	zone, err := time.LoadLocation(f.zone)
+	site, drawn, err := f.open(cmd.Flags(), paths)
+	if err != nil {
+		return err
+	}
+	zone, err := time.LoadLocation(cmp.Or(f.zone, "Local"))
 	if err != nil {
 		return fmt.Errorf("--zone: %w", err)
 	}
-	site, source, err := f.open(cmd.Context(), cmd.Flags(), paths)
+	// A drill's garbage is as large as what it keeps.
+	fitting := max(int64(budget.MemoryBytes())/(2*site.DrillBytes()), 1)
+	options := offer.Options{HoldS: f.holdS, Margin: share, Progress: progressTo(cmd.ErrOrStderr())}
+	options.Parallel = cmp.Or(f.parallel, int(min(fitting, int64(runtime.GOMAXPROCS(0)))))
+	if f.day != "" {
+		if options.Day, err = time.ParseInLocation(time.DateOnly, f.day, zone); err != nil {
+			return fmt.Errorf("--day is %q, but must be a date such as 2027-01-05", f.day)
+		}
+	}
+	var source offer.Traffic
+	if drawn != nil {
+		source, err = offer.OfScenario(cmd.Context(), drawn, options)
+	} else {
+		source, err = offer.OfFiles(cmd.Context(), site, options, paths...)
+	}
 	if err != nil {
 		return err
 	}
 	defer source.Close()
 	if !source.Start.IsZero() {
 		source.Start = source.Start.In(zone)
+	} else if options.Day.IsZero() {
+		year, month, today := time.Now().In(zone).Date()
+		options.Day = time.Date(year, month, today+1, 0, 0, 0, 0, zone)
 	}
-	// The collector gets a third more than the drills keep, where it would take double.
-	const budgetBytes = 190e6
-	parallel := cmp.Or(f.parallel, int(min(max(budgetBytes/site.DrillBytes(), 1), int64(runtime.GOMAXPROCS(0)))))
-	limit := max(budgetBytes, int64(parallel)*site.DrillBytes()) * 4 / 3
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(min(limit, debug.SetMemoryLimit(-1))))
-	options := offer.Options{HoldS: f.hold.Seconds(), Margin: share, Parallel: parallel, Progress: func(done, total int) {
-		if done*10/total > (done-1)*10/total {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%d of %d drills done\n", done, total)
-		}
-	}}
-	hours, err := offer.Bids(cmd.Context(), source, site, options)
+	result, err := offer.Bids(cmd.Context(), source, site, options)
 	if err != nil {
 		return err
 	}
 	if f.asJSON {
-		return printJSON(cmd.OutOrStdout(), map[string]any{"hold_s": options.HoldS, "margin": share, "hours": hours})
+		return printJSON(cmd.OutOrStdout(), map[string]any{
+			"hold_s": options.HoldS, "margin": share, "notice_s": plan.NoticeS, "hours": result.Hours, "next_day": result.NextDay,
+		})
 	}
-	return printBids(cmd.OutOrStdout(), hours, site)
+	return printBids(cmd.OutOrStdout(), result, site)
 }
 
-func (f *offerFlags) open(ctx context.Context, flags *pflag.FlagSet, paths []string) (site offer.Site, source offer.Traffic, err error) {
+// progressTo writes a line every few seconds, and as the drills end.
+func progressTo(w io.Writer) func(step offer.Step, done, total int) {
+	const period = 3 * time.Second
+	toldAt := time.Now()
+	return func(step offer.Step, done, total int) {
+		if time.Since(toldAt) < period && (step != offer.Drilling || done < total) {
+			return
+		}
+		toldAt = time.Now()
+		if total == 0 {
+			fmt.Fprintf(w, "%d %s\n", done, step)
+		} else {
+			fmt.Fprintf(w, "%d of %d %s\n", done, total, step)
+		}
+	}
+}
+
+// open returns the site, and the scenario if one gives the traffic.
+func (f *offerFlags) open(flags *pflag.FlagSet, paths []string) (site offer.Site, drawn *scenario.Scenario, err error) {
 	isScenario := slices.Contains([]string{".yaml", ".yml"}, strings.ToLower(filepath.Ext(paths[0]))) || scenario.IsShipped(paths[0])
 	if !isScenario {
 		if site, err = f.site(flags.Changed("config")); err == nil {
 			err = site.Check()
 		}
-		if err == nil {
-			source, err = offer.OfFiles(ctx, site, paths...)
-		}
-		return site, source, err
+		return site, nil, err
 	}
 	if len(paths) > 1 || f.Fleet != (scenario.Fleet{}) || f.Machines != nil || flags.Changed("config") {
-		return site, source, errors.New("a scenario gives its own fleet and traffic: leave out other files, --config, --machines, --large, --small and --routers")
+		return site, nil, errors.New(
+			"a scenario gives its own fleet and traffic: leave out other files, --config, --machines, --large, --small and --routers")
 	}
-	s, err := scenario.Load(paths[0])
-	if err == nil {
-		site, err = f.withProfiles(offer.PartOfScenario(s))
+	if drawn, err = scenario.Load(paths[0]); err != nil {
+		return site, nil, err
 	}
-	if err == nil {
-		source, err = offer.OfScenario(s)
-	}
-	return site, source, err
+	site, err = f.withProfiles(offer.PartOfScenario(drawn))
+	site.CommitmentKW = drawn.CommitmentKW
+	return site, drawn, err
 }
 
 // site leaves alone a config that was not named, if the flags give the fleet.
@@ -157,6 +184,7 @@ func (f *offerFlags) site(configNamed bool) (offer.Site, error) {
 	} else if err != nil {
 		return offer.Site{}, err
 	}
+	f.zone = cmp.Or(f.zone, c.TimeZone)
 	return offer.SiteOfConfig(c, f.Sizing)
 }
 
@@ -170,55 +198,4 @@ func (f *offerFlags) withProfiles(part offer.Part) (offer.Site, error) {
 	own, err := loadProfiles(f.Profiles)
 	part.Profiles = &own
 	return part.Whole(), err
-}
-
-func printBids(out io.Writer, hours []offer.Hour, site offer.Site) error {
-	why := map[offer.Limit]string{
-		offer.Speed:    "how fast answers finish",
-		offer.Depth:    "the traffic during the hold",
-		offer.Idle:     "two minutes with no request",
-		offer.Overload: "requests are refused or late",
-	}
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "hour\trequests/s\tbaseline\tbid\t  limited by")
-	for _, hour := range hours {
-		label, notes := fmt.Sprintf("%02d:00", hour.Hour), ""
-		if !hour.Start.IsZero() {
-			label = hour.Start.Format("2006-01-02 15:04 MST")
-		}
-		if hour.CoveredS < time.Hour.Seconds() {
-			notes += fmt.Sprintf(" (from %.0f min of the hour)", hour.CoveredS/60)
-		}
-		if hour.KnownSendersKW != nil {
-			notes += "; " + formatPower(*hour.KnownSendersKW) + " with known senders"
-		}
-		if hour.Partial {
-			notes += " (the traffic ends before the hold does)"
-		}
-		fmt.Fprintf(table, "%s\t%.0f\t%s\t%s\t  %s%s\n", label, hour.RequestsPerS, formatPower(hour.BaselineKW), formatPower(hour.BidKW), why[hour.Limit], notes)
-	}
-	fmt.Fprintln(table)
-	if hours[0].KnownSendersKW != nil {
-		fmt.Fprintln(table, "Observing gates cannot see who sent a request, which a router would. The bid takes every sender for\nalike; the second figure takes each to keep to one length. Neither counts on any flexible work.")
-	}
-	if hours[0].Start.IsZero() {
-		fmt.Fprintln(table, "The traffic has no dates, so hours count from its start.")
-	}
-	settings, commitmentKW := "Larkspur's", 0.0
-	for _, part := range site.Parts {
-		if commitmentKW += part.CommitmentKW; part.Settings != nil {
-			settings = "the config's"
-		}
-	}
-	fmt.Fprintf(table, "The accelerators were simulated, with %s targets and facility:\n", settings)
-	for _, group := range site.Groups {
-		fmt.Fprintf(table, "  %d %s instances with the profile %q\n", group.Count, group.Pool, group.Profile.Name)
-	}
-	if len(site.Parts) > 1 {
-		fmt.Fprintf(table, "They were drilled in %d parts, and no work was moved between parts, so the site may be able to offer more.\n", len(site.Parts))
-	}
-	if commitmentKW > 0 {
-		fmt.Fprintf(table, "The site prepares only for its commitment of %s. Without commitment_kw, bids may be higher.\n", formatPower(commitmentKW))
-	}
-	return table.Flush()
 }

@@ -71,7 +71,7 @@ func newReport() *cobra.Command {
 
 // settlementFlags say what to settle on.
 type settlementFlags struct {
-	interval                          time.Duration
+	intervalS                         float64
 	align                             bool
 	meterFile, baseline, baselineFile string
 	file                              meterfile.Options
@@ -79,7 +79,7 @@ type settlementFlags struct {
 
 func (f *settlementFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.DurationVar(&f.interval, "interval", 0, "the settlement interval (default: the file's, or 10s, 1m or 15m, by the command's length)")
+	flags.Var((*seconds)(&f.intervalS), "interval", "the settlement interval (default: the file's, or 10s, 1m or 15m, by the command's length)")
 	flags.BoolVar(&f.align, "align", false, "align intervals to the clock, in --zone or UTC; a file's always are")
 	flags.StringVar(&f.meterFile, "meter-file", "", "the utility's interval data, as CSV, to settle on and to compare with the site's meter")
 	flags.StringVar(&f.baseline, "baseline", "", "a baseline in place of the command's, such as 6.8MW")
@@ -94,7 +94,7 @@ func (f *settlementFlags) add(cmd *cobra.Command) {
 }
 
 func (f *settlementFlags) input() (in settlement.Input, err error) {
-	in.IntervalS = f.interval.Seconds()
+	in.IntervalS = f.intervalS
 	if f.align {
 		if in.AlignIn, err = meterfile.ParseZone(cmp.Or(f.file.Zone, "UTC")); err != nil {
 			return in, err

@@ -3,7 +3,9 @@ package units
 
 import (
 	"fmt"
+	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,9 +13,24 @@ import (
 
 var (
 	powerPattern = regexp.MustCompile(`^([+-]?[0-9.,]+)\s*([a-z]*)$`)
-	// unitPattern takes in the spaces around a unit, but none between two digits.
-	unitPattern = regexp.MustCompile(`\s*[a-z][a-z\s]*`)
+	durationPart = regexp.MustCompile(`^([0-9.]+)[\s\p{Zs}]*(\pL+)[\s\p{Zs}]*(?:and\s+)?`)
 )
+
+type timeUnit struct {
+	length time.Duration
+	names  []string
+}
+
+var timeUnits = []timeUnit{
+	{time.Nanosecond, []string{"ns"}},
+	{time.Microsecond, []string{"us", "µs", "μs"}},
+	{time.Millisecond, []string{"ms"}},
+	{time.Second, []string{"s", "sec", "secs", "second", "seconds"}},
+	{time.Minute, []string{"m", "min", "mins", "minute", "minutes"}},
+	{time.Hour, []string{"h", "hr", "hrs", "hour", "hours"}},
+	{24 * time.Hour, []string{"d", "day", "days"}},
+	{7 * 24 * time.Hour, []string{"w", "week", "weeks"}},
+}
 
 // PowerKW reads a power that is not negative. It never guesses the unit.
 func PowerKW(text string) (float64, error) {
@@ -50,15 +67,10 @@ func RampKWPerS(text string) (float64, error) {
 	return kw / perS, nil
 }
 
-// DurationS reads a length of time that is not negative, such as 2h or 1 h 30 min. It never guesses the unit.
+// DurationS reads a length of time that is not negative, such as 2h, 1d or 1 hour 30 minutes. It never guesses the unit.
 func DurationS(text string) (float64, error) {
-	plain := unitPattern.ReplaceAllStringFunc(strings.TrimSpace(text), func(unit string) string {
-		if unit = strings.TrimSpace(unit); unit == "min" {
-			return "m"
-		}
-		return unit
-	})
-	length, err := time.ParseDuration(plain)
+	plain := strings.TrimSpace(text)
+	totalS, err := sumDuration(plain)
 	switch {
 	case strings.Contains(text, ":"):
 		return 0, fmt.Errorf("%q could mean hours or minutes: write it with units, as in 1h30m or 1m30s", text)
@@ -71,7 +83,29 @@ func DurationS(text string) (float64, error) {
 	case err != nil:
 		return 0, fmt.Errorf("%q is not a length of time, such as 2h, 30m or 90s", text)
 	}
-	return length.Seconds(), nil
+	return totalS, nil
+}
+
+func sumDuration(text string) (totalS float64, err error) {
+	if text == "0" {
+		return 0, nil
+	}
+	for rest := strings.TrimPrefix(text, "+"); ; {
+		part := durationPart.FindStringSubmatch(rest)
+		if part == nil {
+			return 0, strconv.ErrSyntax
+		}
+		unit := slices.IndexFunc(timeUnits, func(u timeUnit) bool { return slices.Contains(u.names, strings.ToLower(part[2])) })
+		count, err := strconv.ParseFloat(part[1], 64)
+		if unit < 0 || err != nil || part[2] == "M" { // A capital M could be months.
+			return 0, strconv.ErrSyntax
+		}
+		totalS += math.Round(count*float64(timeUnits[unit].length)) / float64(time.Second)
+		rest = rest[len(part[0]):]
+		if rest == "" {
+			return totalS, nil
+		}
+	}
 }
 
 // Share reads a percentage. A bare number could be either that or a fraction.

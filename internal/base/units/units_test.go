@@ -9,14 +9,17 @@ import (
 )
 
 func TestDurationIsReadExactlyOrNotAtAll(t *testing.T) {
-	for text, want := range map[string]float64{"2h": 7200, " 2 h ": 7200, "1h30m": 5400, "1 h 30 min": 5400, "1.5h": 5400, "90s": 90, "30ms": 0.03, "0": 0} {
+	for text, want := range map[string]float64{
+		"1d": 86400, "2 hours": 7200, "1 Day and 30mins": 88200, "1w": 604800,
+		"2h": 7200, " 2 h ": 7200, "1h30m": 5400, "1 h 30 min": 5400, "1.5h": 5400, "90s": 90, "30ms": 0.03, "0": 0,
+	} {
 		got, err := DurationS(text)
 		require.NoError(t, err, text)
 		assert.InDelta(t, want, got, 1e-12, text)
 	}
 	for text, cause := range map[string]string{
 		"1:30": "hours or minutes", "1,5h": "comma", "30": "write 30s, 30m or 30h", "-5m": "negative", "": "not a length",
-		"1 30m": "not a length", "30mins": "not a length", "30m s": "not a length", "1M": "not a length", "1h30": "not a length", "1e3s": "not a length",
+		"1 30m": "not a length", "1 month": "not a length", "30m s": "not a length", "1M": "not a length", "1h30": "not a length", "1e3s": "not a length",
 	} {
 		_, err := DurationS(text)
 		assert.ErrorContains(t, err, cause, text)

@@ -23,7 +23,7 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 	for i := range classes {
 		classes[i].Pools = slices.DeleteFunc(slices.Clone(classes[i].Pools), func(pool fleet.Pool) bool { return groups[pool] == nil })
 	}
-	site := Site{Classes: classes.Names(), routes: make([][]route, len(classes))}
+	site := Site{Classes: classes.Names(), routes: make([][]route, len(classes)), CommitmentKW: c.Commitment.KW, Week: c.Week()}
 	for _, pools := range pairPools(c.Models.Pools(), classes) {
 		site.Groups = slices.Concat(site.Groups, groups[pools[0]], groups[pools[1]])
 		for rank := range max(len(groups[pools[0]]), len(groups[pools[1]])) {
@@ -37,7 +37,10 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 	for i := range site.Parts {
 		part := &site.Parts[i]
 		part.Fleet.Routers, part.Fleet.Machines = sizing.Fleet.Routers, gates*(part.Fleet.Large+part.Fleet.Small)/max(instances, 1)
-		part.Fleet, part.CommitmentKW = Completed(part.Fleet), c.Commitment.KW*part.swingW()/swingW
+		part.Fleet, part.share = Completed(part.Fleet), part.swingW()/swingW
+		if !c.Commitment.IsZero() {
+			part.FlexAheadShare = c.FlexAheadShare
+		}
 	}
 	return site, nil
 }

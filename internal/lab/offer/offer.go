@@ -29,10 +29,11 @@ type Limit string
 
 // The limits.
 const (
-	Speed    Limit = "speed"    // more could be held, but not reached in 10 s
-	Depth    Limit = "depth"    // the traffic during the hold needs the rest of the power
-	Idle     Limit = "idle"     // a call could come when there are no requests, and so nothing to shed
-	Overload Limit = "overload" // the fleet refuses or delays requests, so no cut is firm
+	Speed     Limit = "speed"      // more could be held, but not reached in 10 s
+	Depth     Limit = "depth"      // the traffic during the hold needs the rest of the power
+	Idle      Limit = "idle"       // a call could come when there are no requests, and so nothing to shed
+	Committed Limit = "commitment" // the site keeps no more than that ready
+	Overload  Limit = "overload"   // the fleet refuses or delays requests, so no cut is firm
 )
 
 // Hour is the bid for one hour.
@@ -42,8 +43,20 @@ type Hour struct {
 	Start time.Time `json:"start,omitzero"`
 	// CoveredS is how much of the hour the traffic covers. The bid is for calls in that part.
 	CoveredS float64 `json:"covered_s"`
-	BidKW    float64 `json:"bid_kw"`
-	Limit    Limit   `json:"limit"`
+	// MostKW is the firm cut of a site that is as ready as it can be. BidKW is that, up to the commitment.
+	BidKW  float64 `json:"bid_kw"`
+	MostKW float64 `json:"most_kw"`
+	Limit  Limit   `json:"limit"`
+	// WithNoticeKW is MostKW for a call that comes plan.NoticeS ahead.
+	WithNoticeKW float64 `json:"with_notice_kw"`
+	// ReadinessKW is the power kept on only so that the bid can be cut.
+	ReadinessKW float64 `json:"readiness_kw"`
+	// CommitmentKW is nil if the site has none.
+	CommitmentKW    *float64 `json:"commitment_kw,omitempty"`
+	UnderCommitment bool     `json:"under_commitment"`
+	// From is the past hour that sets one of the next day's, and Days how many were compared.
+	From time.Time `json:"from,omitzero"`
+	Days int       `json:"days,omitempty"`
 	// KnownSendersKW is set for observed traffic: the bid if API keys tell long answers from short.
 	KnownSendersKW *float64 `json:"known_senders_kw,omitempty"`
 	// WorstAtS is the time of call that sets the bid, from the start of the traffic, and BaselineKW the baseline then.
@@ -54,20 +67,36 @@ type Hour struct {
 	Partial bool `json:"partial"`
 }
 
-// Options are the terms of the bid.
-type Options struct {
-	HoldS float64
-	// Margin is the share taken off every bid, for a day that differs from this one.
-	Margin float64
-	// Parallel is how many drills may run at once.
-	Parallel int
-	// Progress, if set, is called after each drill, one call at a time.
-	Progress func(done, total int)
+// Result is what past traffic would have allowed, and the bids that follow from it.
+type Result struct {
+	Hours []Hour
+	// NextDay leaves out the hours for which there is no traffic.
+	NextDay []Hour
 }
 
-// Day returns a bid for each hour of the traffic.
-func Day(ctx context.Context, source Traffic, site Site, options Options) ([]Hour, error) {
-	d, err := survey(ctx, source, site)
+// Bids works out each hour of the traffic, and from those each hour of the next day.
+func Bids(ctx context.Context, source Traffic, site Site, options Options) (Result, error) {
+	d, err := replay(ctx, source, site, options)
+	if err != nil {
+		return Result{}, err
+	}
+	hours := d.bids(options)
+	if source.observed() {
+		best, err := knownSenders(ctx, source, site, options)
+		if err != nil {
+			return Result{}, err
+		}
+		for i := range best {
+			hours[i].KnownSendersKW = &best[i].BidKW
+		}
+	}
+	result := Result{Hours: hours, NextDay: nextDay(hours, options.Day)}
+	return result, d.commit(ctx, source, site, result, options)
+}
+
+// replay finds what the site could do in each block, were it as ready as it can be.
+func replay(ctx context.Context, source Traffic, site Site, options Options) (*day, error) {
+	d, err := survey(ctx, source, site, options)
 	if err != nil {
 		return nil, err
 	}
@@ -79,14 +108,18 @@ func Day(ctx context.Context, source Traffic, site Site, options Options) ([]Hou
 			chosen = append(chosen, first+spell)
 		}
 	}
-	slices.Sort(chosen)
-	if err := d.probe(ctx, source, site, slices.Compact(chosen), options); err != nil {
+	chosen = slices.Compact(slices.Sorted(slices.Values(chosen)))
+	err = options.each(ctx, Drilling, len(chosen), func(ctx context.Context, i int) (err error) {
+		d.blocks[chosen[i]].reach, err = d.probe(ctx, source, site, chosen[i], 0)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	for first, end := range d.hours {
 		interpolate(d.blocks[first:end])
 	}
-	return d.bids(options), nil
+	return d, nil
 }
 
 // block is BlockS of traffic, and what the site can do under it.
@@ -105,13 +138,18 @@ type reach struct {
 	// firmKW is the largest cut that is firm while the traffic stays as it is.
 	firmKW float64
 	// leastKW is the lowest power at which the traffic can be served.
-	leastKW    float64
-	overloaded bool
+	leastKW     float64
+	readinessKW float64
+	overloaded  bool
 }
 
 // add counts another part of the site.
 func (r *reach) add(part reach) {
-	*r = reach{r.baselineKW + part.baselineKW, r.firmKW + part.firmKW, r.leastKW + part.leastKW, r.overloaded || part.overloaded}
+	r.baselineKW += part.baselineKW
+	r.firmKW += part.firmKW
+	r.leastKW += part.leastKW
+	r.readinessKW += part.readinessKW
+	r.overloaded = r.overloaded || part.overloaded
 }
 
 // extremes finds the quietest and the busiest of an hour's blocks.
@@ -136,10 +174,11 @@ func onLine(blocks []block) []block {
 		between := func(from, to float64) float64 { return from + share*(to-from) }
 		line[i].lingerS = between(low.lingerS, high.lingerS)
 		line[i].reach = reach{
-			baselineKW: between(low.baselineKW, high.baselineKW),
-			firmKW:     between(low.firmKW, high.firmKW),
-			leastKW:    between(low.leastKW, high.leastKW),
-			overloaded: low.overloaded || high.overloaded && share > 0,
+			baselineKW:  between(low.baselineKW, high.baselineKW),
+			firmKW:      between(low.firmKW, high.firmKW),
+			leastKW:     between(low.leastKW, high.leastKW),
+			readinessKW: between(low.readinessKW, high.readinessKW),
+			overloaded:  low.overloaded || high.overloaded && share > 0,
 		}
 	}
 	return line
@@ -177,18 +216,23 @@ func interpolate(blocks []block) {
 func (d *day) bids(options Options) (hours []Hour) {
 	for first, end := range d.hours {
 		hour, requests, partial := Hour{BidKW: math.Inf(1)}, 0, false
+		withNoticeKW, readinessKW := math.Inf(1), 0.0
 		for called := first; called < end; called++ {
 			call := d.callIn(called, options.HoldS)
 			if call.BidKW < hour.BidKW {
 				hour = call
 			}
 			requests, partial = requests+d.blocks[called].requests, partial || call.Partial
+			withNoticeKW = min(withNoticeKW, call.WithNoticeKW)
+			readinessKW += d.blocks[called].readinessKW / float64(end-first)
 		}
 		hour.Hour, hour.Partial, hour.CoveredS = len(hours), partial, float64(end-first)*BlockS
 		if !d.firstHour.IsZero() {
 			hour.Start = d.firstHour.Add(time.Duration(hour.Hour) * time.Hour)
 		}
-		hour.BidKW = math.Floor(max(hour.BidKW, 0)*(1-options.Margin)*10) / 10
+		safe := func(kw float64) float64 { return math.Floor(max(kw, 0)*(1-options.Margin)*10) / 10 }
+		hour.BidKW, hour.MostKW = safe(hour.BidKW), safe(hour.BidKW)
+		hour.WithNoticeKW, hour.ReadinessKW = safe(withNoticeKW), math.Round(10*readinessKW)/10
 		hour.RequestsPerS = float64(requests) / hour.CoveredS
 		hours = append(hours, hour)
 	}
@@ -199,8 +243,9 @@ func (d *day) bids(options Options) (hours []Hour) {
 func (d *day) callIn(called int, holdS float64) Hour {
 	start := d.blocks[called]
 	call := Hour{BidKW: start.firmKW, Limit: Speed, WorstAtS: max(d.atS(called), 0), BaselineKW: start.baselineKW}
+	call.WithNoticeKW = math.Inf(1)
 	if start.requests == 0 {
-		call.BidKW, call.Limit = -math.MaxFloat64, Idle
+		call.BidKW, call.WithNoticeKW, call.Limit = -math.MaxFloat64, 0, Idle
 	}
 	for i := called; i <= called+int(min(math.Ceil(holdS/BlockS), float64(len(d.blocks)))); i++ {
 		at := i
@@ -213,9 +258,11 @@ func (d *day) callIn(called int, holdS float64) Hour {
 		}
 		during := d.blocks[max(at, 0)]
 		if during.overloaded {
-			call.BidKW, call.Limit = math.Inf(-1), Overload
+			call.BidKW, call.WithNoticeKW, call.Limit = math.Inf(-1), 0, Overload
 		}
-		if heldKW := start.baselineKW - during.leastKW; heldKW < call.BidKW {
+		heldKW := start.baselineKW - during.leastKW
+		call.WithNoticeKW = min(call.WithNoticeKW, heldKW)
+		if heldKW < call.BidKW {
 			call.BidKW, call.Limit = heldKW, Depth
 		}
 	}

@@ -37,7 +37,10 @@ func TestOneBusyBlockLowersEveryHourWhoseHoldReachesIt(t *testing.T) {
 	assert.Equal(t, []float64{30, 30, 30, 10, 30}, bidsKW(bids(blocks, Options{HoldS: 600})))
 	hours := bids(blocks, Options{HoldS: 7200, Margin: 0.1})
 	assert.Equal(t, []float64{27, 9, 9, 9, 27}, bidsKW(hours))
-	assert.Equal(t, Hour{Hour: 1, BidKW: 9, Limit: Depth, WorstAtS: 3600 + 10*BlockS, BaselineKW: 100, RequestsPerS: 2, CoveredS: 3600}, hours[1])
+	assert.Equal(t, Hour{
+		Hour: 1, BidKW: 9, MostKW: 9, WithNoticeKW: 9, Limit: Depth, WorstAtS: 3600 + 10*BlockS, BaselineKW: 100, RequestsPerS: 2, CoveredS: 3600,
+	}, hours[1])
+	assert.Equal(t, 36.0, hours[0].WithNoticeKW)
 	assert.Equal(t, Speed, hours[0].Limit)
 	assert.True(t, hours[3].Partial)
 }
@@ -52,10 +55,10 @@ func TestHoldWrapsAroundAWholeDay(t *testing.T) {
 }
 
 func TestBlocksLieBetweenTheHoursExtremes(t *testing.T) {
-	blocks := []block{{workS: 15}, {workS: 30, reach: reach{200, 50, 120, false}}, {workS: 10, reach: reach{100, 30, 60, false}}}
+	blocks := []block{{workS: 15}, {workS: 30, reach: reach{200, 50, 120, 20, false}}, {workS: 10, reach: reach{100, 30, 60, 40, false}}}
 	interpolate(blocks)
-	assert.Equal(t, reach{125, 35, 75, false}, blocks[0].reach)
-	assert.Equal(t, reach{200, 50, 120, false}, blocks[1].reach)
+	assert.Equal(t, reach{125, 35, 75, 35, false}, blocks[0].reach)
+	assert.Equal(t, reach{200, 50, 120, 20, false}, blocks[1].reach)
 }
 
 // everySecond has a request in each second for a time, but for those skipped.
@@ -67,6 +70,19 @@ func everySecond(forS int, skip func(atS int) bool) iter.Seq2[traffic.Arrival, e
 			}
 		}
 	}
+}
+
+func kept(t *testing.T, start time.Time, arrivals iter.Seq2[traffic.Arrival, error]) Traffic {
+	store, err := traffic.Keep(t.Context(), arrivals, nil)
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	store.Start = start
+	return Traffic{Store: store}
+}
+
+func pastHours(t *testing.T, source Traffic, site Site, options Options) ([]Hour, error) {
+	result, err := Bids(t.Context(), source, site, options)
+	return result.Hours, err
 }
 
 func TestHoursAreThoseOfTheClock(t *testing.T) {
@@ -84,7 +100,8 @@ func TestHoursAreThoseOfTheClock(t *testing.T) {
 		{chicago, 7200, "00:00 CDT, 01:00 CDT, 01:00 CST", []float64{1800, 3600, 1680}},
 		{time.UTC, 130, "05:00 UTC", []float64{120}},
 	} {
-		d, err := survey(t.Context(), Traffic{Start: start.In(test.zone), Arrivals: everySecond(test.forS, func(int) bool { return false })}, Part{}.Whole())
+		source := kept(t, start.In(test.zone), everySecond(test.forS, func(int) bool { return false }))
+		d, err := survey(t.Context(), source, Part{}.Whole(), Options{})
 		require.NoError(t, err)
 		var labels []string
 		var coveredS []float64
@@ -98,11 +115,8 @@ func TestHoursAreThoseOfTheClock(t *testing.T) {
 }
 
 func TestAQuietSpellCostsOnlyItsOwnHour(t *testing.T) {
-	source := Traffic{
-		Start:    time.Date(2027, 1, 5, 19, 52, 0, 0, time.UTC),
-		Arrivals: everySecond(720, func(atS int) bool { return atS >= 120 && atS < 360 }),
-	}
-	hours, err := Day(t.Context(), source, Part{Fleet: Completed(scenario.Fleet{Large: 4, Small: 8, Routers: 1})}.Whole(), Options{HoldS: 120, Parallel: 2})
+	source := kept(t, time.Date(2027, 1, 5, 19, 52, 0, 0, time.UTC), everySecond(720, func(atS int) bool { return atS >= 120 && atS < 360 }))
+	hours, err := pastHours(t, source, Part{Fleet: Completed(scenario.Fleet{Large: 4, Small: 8, Routers: 1})}.Whole(), Options{HoldS: 120, Parallel: 2})
 	require.NoError(t, err)
 	require.Len(t, hours, 2)
 	assert.Equal(t, []any{0.0, Idle, 120.0}, []any{hours[0].BidKW, hours[0].Limit, hours[0].WorstAtS})
@@ -111,11 +125,12 @@ func TestAQuietSpellCostsOnlyItsOwnHour(t *testing.T) {
 }
 
 func scenarioDay(t *testing.T, s *scenario.Scenario, own *[larkspur.PoolCount]model.Profile, options Options) ([]Hour, error) {
-	source, err := OfScenario(s)
+	source, err := OfScenario(t.Context(), s, options)
 	require.NoError(t, err)
+	defer source.Close()
 	site := PartOfScenario(s)
 	site.Profiles = own
-	return Day(t.Context(), source, site.Whole(), options)
+	return pastHours(t, source, site.Whole(), options)
 }
 
 const rising = `
@@ -184,7 +199,7 @@ func TestTrafficTooShortToJudge(t *testing.T) {
 // The spell brings as much work as the rest, so it is neither the quietest block nor the busiest.
 func TestASpellOfLongAnswersLowersTheBid(t *testing.T) {
 	bidKW := func(spellTokens int) float64 {
-		source := Traffic{Arrivals: func(yield func(traffic.Arrival, error) bool) {
+		source := kept(t, time.Time{}, func(yield func(traffic.Arrival, error) bool) {
 			for block, tokensPerS := range []float64{2700, 3000, 3300} {
 				tokens := []int{150, spellTokens, 150}[block]
 				for atS := 0.0; atS < BlockS; atS += float64(tokens) / tokensPerS {
@@ -193,8 +208,8 @@ func TestASpellOfLongAnswersLowersTheBid(t *testing.T) {
 					}
 				}
 			}
-		}}
-		hours, err := Day(t.Context(), source, Part{Fleet: Completed(scenario.Fleet{Large: 16, Small: 16, Routers: 1})}.Whole(), Options{HoldS: 60, Parallel: 2})
+		})
+		hours, err := pastHours(t, source, Part{Fleet: Completed(scenario.Fleet{Large: 16, Small: 16, Routers: 1})}.Whole(), Options{HoldS: 60, Parallel: 2})
 		require.NoError(t, err)
 		return hours[0].BidKW
 	}

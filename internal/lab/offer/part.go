@@ -14,10 +14,11 @@ import (
 
 // Part is as much of a site as one drill can play: two pools, of one profile each. What it leaves out is Larkspur's.
 type Part struct {
-	Fleet        scenario.Fleet
-	Profiles     *[larkspur.PoolCount]model.Profile
-	Settings     *virtual.Site
-	CommitmentKW float64
+	Fleet    scenario.Fleet
+	Profiles *[larkspur.PoolCount]model.Profile
+	Settings *virtual.Site
+	// FlexAheadShare is the site's setting, if it has a commitment. share is the part's of that commitment.
+	FlexAheadShare, share float64
 	// Only a scenario gives the rest.
 	Engines    scenario.Engines
 	Overheads  physics.Overheads
@@ -27,7 +28,11 @@ type Part struct {
 
 // PartOfScenario is a scenario's whole site.
 func PartOfScenario(s *scenario.Scenario) Part {
-	return Part{Fleet: s.Fleet, CommitmentKW: s.CommitmentKW, Engines: s.Engines, Overheads: s.Facility, Seed: s.Seed, ofScenario: true}
+	part := Part{Fleet: s.Fleet, Engines: s.Engines, Overheads: s.Facility, Seed: s.Seed, ofScenario: true}
+	if s.CommitmentKW > 0 {
+		part.FlexAheadShare = s.FlexAheadShare
+	}
+	return part
 }
 
 // Completed gives a fleet the routers and machines that it leaves open.

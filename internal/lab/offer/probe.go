@@ -1,84 +1,99 @@
 package offer
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
-	"math"
 	"os"
-	"path/filepath"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// A drill plays the end of its block first, to fill the fleet, and then the whole block.
+// A drill plays what came before its block first, to fill the fleet, and then the whole block.
 const (
 	leadInS = 45.0
 	callAtS = 90.0
 	drillS  = leadInS + BlockS
 )
 
-// probe drills the chosen blocks, which are in order, and fills in their reach.
-func (d *day) probe(ctx context.Context, source Traffic, site Site, chosen []int, options Options) error {
-	dir, err := os.MkdirTemp("", "ebbgate-offer-")
+// overloadShare of requests refused or late is an overload. Fewer come from single requests, such as a prompt that no instance can take.
+const overloadShare = 0.005
+
+// probe drills a block in each part of the site, which is ready for commitmentKW or, given 0, for all that it can.
+func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, commitmentKW float64) (sum reach, err error) {
+	file, err := os.CreateTemp("", "ebbgate-offer-*.csv")
 	if err != nil {
-		return err
+		return sum, err
 	}
-	defer os.RemoveAll(dir)
-	for part := range site.Parts {
-		if err := d.writeTraces(ctx, site.deal(source), part, dir, chosen); err != nil {
-			return err
+	defer os.Remove(file.Name())
+	if err := file.Close(); err != nil {
+		return sum, err
+	}
+	for id, part := range site.Parts {
+		if err := d.writeTrace(source, site, id, index, file.Name()); err != nil {
+			return sum, err
 		}
+		found, err := drill(ctx, part, file.Name(), commitmentKW)
+		if err != nil {
+			return sum, fmt.Errorf("the traffic at %.0f s: %w", d.atS(index), err)
+		}
+		sum.add(found)
 	}
-	var mu sync.Mutex
-	done := 0
-	drills, ctx := errgroup.WithContext(ctx)
-	drills.SetLimit(max(options.Parallel, 1))
-	for _, index := range chosen {
-		drills.Go(func() error {
-			for id, part := range site.Parts {
-				found, err := drill(ctx, part, tracePath(dir, id, index))
-				if err != nil {
-					return fmt.Errorf("the traffic at %.0f s: %w", d.atS(index), err)
-				}
-				d.blocks[index].add(found)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if done++; options.Progress != nil {
-				options.Progress(done, len(chosen))
-			}
-			return nil
-		})
-	}
-	return drills.Wait()
+	return sum, nil
 }
 
-func drill(ctx context.Context, site Part, trace string) (reach, error) {
-	const moreThanAnInstanceKW = 20
-	impossible := &scenario.Command{CutKW: min(moreThanAnInstanceKW*float64(site.Fleet.Large+site.Fleet.Small), 1e7), ForS: drillS - callAtS}
-	s := &scenario.Scenario{
-		Name: "offer", Fleet: site.Fleet, Engines: site.Engines, Facility: site.Overheads, CommitmentKW: site.CommitmentKW,
-		Seed: site.Seed, Trace: trace, DurationS: drillS, Events: []scenario.Event{{AtS: callAtS, Curtail: impossible}},
+// witness keeps what a drill's report lacks.
+type witness struct {
+	record.Tee
+	// readinessKW is what status said just before the call, once it has had time to settle.
+	readinessKW float64
+	// refused counts those of the block itself. In the lead-in all answers are new at once and no cache
+	// is warm, so a long prompt may find no room there that it would find on a site that is running.
+	refused int
+}
+
+// Status implements record.Sink.
+func (w *witness) Status(status record.Status) {
+	if status.AtS < callAtS {
+		w.readinessKW = status.ReadinessKW
 	}
-	if !site.ofScenario { // The profiles say whether there is a prefix cache.
-		own := site.profiles()
+}
+
+// Request implements record.Sink.
+func (w *witness) Request(request record.Request) {
+	if request.Outcome == record.Refused && request.SentS >= leadInS {
+		w.refused++
+	}
+}
+
+func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (reach, error) {
+	const moreThanAnInstanceKW = 20
+	impossibleKW := min(moreThanAnInstanceKW*float64(part.Fleet.Large+part.Fleet.Small), 1e7)
+	s := &scenario.Scenario{
+		Name: "offer", Fleet: part.Fleet, Engines: part.Engines, Facility: part.Overheads, FlexAheadShare: part.FlexAheadShare,
+		Seed: part.Seed, Trace: trace, DurationS: drillS,
+		Events: []scenario.Event{{AtS: callAtS, Curtail: &scenario.Command{CutKW: impossibleKW, ForS: drillS - callAtS}}},
+	}
+	switch {
+	case commitmentKW > 0:
+		s.CommitmentKW = commitment.ReadyForKW(commitmentKW * part.share)
+	case part.FlexAheadShare > 0:
+		s.CommitmentKW = impossibleKW // Work moves ahead only for a commitment.
+	}
+	if !part.ofScenario { // The profiles say whether there is a prefix cache.
+		own := part.profiles()
 		s.Engines.PrefixCache = !own[0].NoPrefixCache || !own[1].NoPrefixCache
 	}
-	if err := errors.Join(ctx.Err(), s.Complete()); err != nil {
+	if err := s.Complete(); err != nil {
 		return reach{}, err
 	}
-	refused := new(refusals)
-	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: site.Profiles, Site: site.Settings, Sink: refused})
+	seen := &witness{}
+	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: part.Profiles, Site: part.Settings, Sink: seen})
 	if err != nil {
 		return reach{}, err
 	}
@@ -89,106 +104,39 @@ func drill(ctx context.Context, site Part, trace string) (reach, error) {
 	return reach{
 		baselineKW: cut.BaselineKW,
 		// One drill can be lucky, so the bid is also no more than the controller itself would offer.
-		firmKW:     min(cut.SupportedKW, cut.AvailableKW),
-		leastKW:    cut.BaselineKW - cut.MeanKW,
-		overloaded: refused.count+report.Requests.Late > 0,
+		firmKW:      min(cut.SupportedKW, cut.AvailableKW),
+		leastKW:     cut.BaselineKW - cut.MeanKW,
+		readinessKW: seen.readinessKW,
+		overloaded:  float64(seen.refused+report.Requests.Late) > overloadShare*float64(report.Requests.Sent),
 	}, nil
 }
 
-// refusals counts those of the block itself. In the lead-in all answers are new at once and no cache
-// is warm, so a long prompt may find no room there that it would find on a site that is running.
-type refusals struct {
-	record.Tee
-	count int
-}
-
-// Request implements record.Sink.
-func (r *refusals) Request(request record.Request) {
-	if request.Outcome == record.Refused && request.SentS >= leadInS {
-		r.count++
+// writeTrace holds no block in memory: at a large site one has millions of rows.
+func (d *day) writeTrace(source Traffic, site Site, part, index int, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
 	}
-}
-
-func tracePath(dir string, part, index int) string {
-	return filepath.Join(dir, fmt.Sprintf("%d-%d.csv", part, index))
-}
-
-// writeTraces holds no block in memory: at a large site one has millions of rows.
-func (d *day) writeTraces(ctx context.Context, arrivals iter.Seq2[dealt, error], part int, dir string, chosen []int) error {
-	var trace *blockTrace
-	defer func() { trace.discard() }()
-	// advance finishes the traces of the blocks before index, and opens its own if it is chosen.
-	advance := func(index int) (err error) {
-		for len(chosen) > 0 && chosen[0] <= index && err == nil {
-			switch {
-			case trace == nil:
-				trace, err = newBlockTrace(tracePath(dir, part, chosen[0]))
-			case chosen[0] < index:
-				err = errors.Join(trace.finish(), ctx.Err())
-				trace, chosen = nil, chosen[1:]
-			default:
-				return nil
+	rows := traffic.NewWriter(file)
+	// play writes a span of the traffic at a time of the drill.
+	play := func(fromS, forS, atS float64) error {
+		for a, err := range site.deal(source, fromS, fromS+forS) {
+			if err != nil {
+				return err
+			}
+			a.AtS = min(max(a.AtS-fromS, 0), forS) + atS
+			if a.part == part {
+				rows.Write(a.Arrival)
 			}
 		}
-		return err
+		return nil
 	}
-	for a, err := range arrivals {
-		index := d.blockAt(a.AtS)
-		if err == nil {
-			err = advance(index)
-		}
-		if err != nil {
-			return err
-		}
-		if trace != nil && a.part == part {
-			a.AtS -= d.atS(index)
-			trace.write(a.Arrival)
-		}
+	leadFromS := d.atS(index) - leadInS
+	if index == 0 { // Nothing came before it, so its own end stands in.
+		leadFromS += BlockS
 	}
-	return advance(math.MaxInt)
-}
-
-// blockTrace writes a drill's lead-in and its block side by side, and then joins them.
-type blockTrace struct {
-	files [2]*os.File
-	rows  [2]traffic.Writer
-}
-
-func newBlockTrace(path string) (t *blockTrace, err error) {
-	t = &blockTrace{}
-	for i, suffix := range []string{"", ".block"} {
-		if t.files[i], err = os.Create(path + suffix); err != nil {
-			_ = t.files[0].Close()
-			return nil, err
-		}
-		t.rows[i] = traffic.NewWriter(t.files[i])
-	}
-	return t, nil
-}
-
-func (t *blockTrace) write(a traffic.Arrival) {
-	for i, atS := range []float64{a.AtS + leadInS - BlockS, a.AtS + leadInS} {
-		if a.AtS = atS; atS >= 0 {
-			t.rows[i].Write(a)
-		}
-	}
-}
-
-func (t *blockTrace) finish() error {
-	defer t.discard()
+	err = cmp.Or(play(leadFromS, leadInS, 0), play(d.atS(index), BlockS, leadInS))
 	// A trace needs a row, even for a block with no request. This one comes too late to be sent.
-	t.rows[1].Write(traffic.Arrival{AtS: 2 * drillS, PromptTokens: 1, OutputTokens: 1})
-	if err := errors.Join(t.rows[0].Flush(), t.rows[1].Flush()); err != nil {
-		return err
-	}
-	block := bufio.NewReader(io.NewSectionReader(t.files[1], 0, math.MaxInt64))
-	_, skipped := block.ReadString('\n') // its header
-	_, copied := io.Copy(t.files[0], block)
-	return errors.Join(skipped, copied, t.files[0].Close())
-}
-
-func (t *blockTrace) discard() {
-	if t != nil {
-		_, _, _ = t.files[0].Close(), t.files[1].Close(), os.Remove(t.files[0].Name()+".block") // The folder is removed in the end.
-	}
+	rows.Write(traffic.Arrival{AtS: 2 * drillS, PromptTokens: 1, OutputTokens: 1})
+	return errors.Join(err, rows.Flush(), file.Close())
 }

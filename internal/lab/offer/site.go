@@ -3,10 +3,12 @@ package offer
 import (
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
@@ -20,6 +22,9 @@ type Site struct {
 	Groups []Group
 	// Classes are those that the traffic may name. An arrival's class is a position here.
 	Classes []string
+	// CommitmentKW holds at all times, unless Week is set. 0 is none.
+	CommitmentKW float64
+	Week         *commitment.Week
 	// routes has, for each class, where its requests go.
 	routes [][]route
 }
@@ -40,6 +45,7 @@ type route struct {
 
 // Whole is the site that has only this part.
 func (p Part) Whole() Site {
+	p.share = 1
 	site := Site{Parts: []Part{p}}
 	for _, pool := range larkspur.Pools {
 		if count := p.Fleet.Instances(pool); count > 0 {
@@ -58,11 +64,10 @@ type dealt struct {
 	part int
 }
 
-// deal gives each arrival to a part: the same one each time, and one for a whole conversation.
-func (s Site) deal(source Traffic) iter.Seq2[dealt, error] {
+// deal gives each arrival of a span to a part: the same one each time, and one for a whole conversation.
+func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 	return func(yield func(dealt, error) bool) {
-		random := rand.New(rand.NewPCG(0, 0))
-		for a, err := range source.Arrivals {
+		for a, err := range source.Between(fromS, toS) {
 			if err == nil && len(s.routes[a.Class]) == 0 {
 				err = fmt.Errorf("the traffic has requests of the class %s, but the fleet has no instance for them: see --machines", s.Classes[a.Class])
 			}
@@ -70,7 +75,10 @@ func (s Site) deal(source Traffic) iter.Seq2[dealt, error] {
 				yield(dealt{}, err)
 				return
 			}
-			routes, draw := s.routes[a.Class], random.Uint64()
+			if source.relabel != nil {
+				a = source.relabel(a)
+			}
+			routes, draw := s.routes[a.Class], rand.NewPCG(math.Float64bits(a.AtS), uint64(a.PromptTokens)<<32|uint64(a.OutputTokens)).Uint64()
 			if a.Session != "" {
 				draw = xxhash.Sum64String(a.Session)
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -18,52 +17,47 @@ import (
 // maxDays bounds the traffic. Each takes up to 72 drills.
 const maxDays = 92
 
-// Traffic is the requests to bid from.
+// Traffic is the requests to bid from. Its Start is in the zone whose hours are wanted. Call Close.
 type Traffic struct {
-	// Start is when time 0 was, in the zone whose hours are wanted. It is zero for traffic with no dates.
-	Start time.Time
-	// Arrivals are in order of time. They are read twice.
-	Arrivals iter.Seq2[traffic.Arrival, error]
-	Close    func()
+	*traffic.Store
+	// relabel, if set, changes each request as it is read.
+	relabel func(traffic.Arrival) traffic.Arrival
 }
 
 // OfScenario is a scenario's traffic, without its commands and faults.
-func OfScenario(s *scenario.Scenario) (Traffic, error) {
-	return ofStream(func() (*traffic.Stream, error) { return traffic.Open(s) })
-}
-
-func ofStream(open func() (*traffic.Stream, error)) (Traffic, error) {
-	stream, err := open()
+func OfScenario(ctx context.Context, s *scenario.Scenario, options Options) (Traffic, error) {
+	stream, err := traffic.Open(s)
 	if err != nil {
 		return Traffic{}, err
 	}
+	return ofStream(ctx, stream, options)
+}
+
+func ofStream(ctx context.Context, stream *traffic.Stream, options Options) (Traffic, error) {
 	defer stream.Close()
-	stream.Next() // A file's first row has its date.
-	return Traffic{Start: stream.Start(), Close: func() {}, Arrivals: func(yield func(traffic.Arrival, error) bool) {
-		stream, err := open()
-		if err == nil {
-			defer stream.Close()
-			for a, ok := stream.Next(); ok; a, ok = stream.Next() {
-				if !yield(a, nil) {
-					return
-				}
+	store, err := traffic.Keep(ctx, func(yield func(traffic.Arrival, error) bool) {
+		for a, ok := stream.Next(); ok; a, ok = stream.Next() {
+			if !yield(a, nil) {
+				return
 			}
-			err = stream.Err()
 		}
-		if err != nil {
+		if err := stream.Err(); err != nil {
 			yield(traffic.Arrival{}, err)
 		}
-	}}, stream.Err()
+	}, options.counter(Reading, 0))
+	if err == nil {
+		store.Start = stream.Start()
+	}
+	return Traffic{Store: store}, err
 }
 
 // OfFiles reads request logs, or one trace, for a site.
-func OfFiles(ctx context.Context, site Site, paths ...string) (Traffic, error) {
-	logs, err := traffic.ReadLogs(ctx, site.Classes, paths...)
+func OfFiles(ctx context.Context, site Site, options Options, paths ...string) (Traffic, error) {
+	reader := traffic.LogReader{Classes: site.Classes, Parallel: options.Parallel, Progress: options.counter(Reading, 0)}
+	logs, err := reader.Read(ctx, paths...)
 	switch {
-	case err == nil:
-		return Traffic{Start: logs.Start, Arrivals: logs.Arrivals(), Close: logs.Close}, nil
 	case !errors.Is(err, traffic.ErrNotALog):
-		return Traffic{}, err
+		return Traffic{Store: logs}, err
 	case len(paths) > 1:
 		return Traffic{}, fmt.Errorf("%w; only request logs can be given together", err)
 	}
@@ -71,9 +65,11 @@ func OfFiles(ctx context.Context, site Site, paths ...string) (Traffic, error) {
 	first := max(slices.IndexFunc(site.routes, func(routes []route) bool {
 		return len(routes) > 0 && site.Parts[routes[0].part].Fleet.Instances(routes[0].as.Home()) > 0
 	}), 0)
-	return ofStream(func() (*traffic.Stream, error) {
-		return traffic.OpenTrace(paths[0], site.Parts[0].Fleet.Routers, site.Classes, larkspur.Class(first))
-	})
+	stream, err := traffic.OpenTrace(paths[0], site.Parts[0].Fleet.Routers, site.Classes, larkspur.Class(first))
+	if err != nil {
+		return Traffic{}, err
+	}
+	return ofStream(ctx, stream, options)
 }
 
 // day is traffic cut into blocks.
@@ -102,47 +98,44 @@ func (d *day) hours(yield func(first, end int) bool) {
 const nearlyFull = 0.9
 
 // survey counts the work in blocks of the clock. Traffic too short to fill one of those has its own.
-func survey(ctx context.Context, source Traffic, site Site) (*day, error) {
+func survey(ctx context.Context, source Traffic, site Site, options Options) (*day, error) {
 	intoHour := func(at time.Time) time.Duration {
 		return time.Duration(at.Minute()*60+at.Second())*time.Second + time.Duration(at.Nanosecond())
 	}
-	startS := intoHour(source.Start).Seconds()
+	startS, endS := intoHour(source.Start).Seconds(), source.EndS()
+	if endS > maxDays*24*3600 {
+		return nil, fmt.Errorf("the traffic has a request %.0f days after its start, and may last at most %d", endS/(24*3600), maxDays)
+	}
 	for _, originS := range []float64{math.Ceil(startS/BlockS-(1-nearlyFull))*BlockS - startS, 0} {
 		d := &day{originS: originS}
 		if !source.Start.IsZero() {
 			origin := source.Start.Add(time.Duration(originS * float64(time.Second))).Round(time.Millisecond)
 			d.firstHour, d.lead = origin.Add(-intoHour(origin)), int(intoHour(origin).Seconds()/BlockS)
 		}
-		if err := d.count(ctx, source, site); err != nil || len(d.blocks) > 0 {
-			return d, err
+		d.blocks = make([]block, max(d.blockAt(endS+(1-nearlyFull)*BlockS), 0))
+		if len(d.blocks) > 0 {
+			return d, options.each(ctx, Surveying, len(d.blocks), func(_ context.Context, index int) error { return d.count(source, site, index) })
 		}
 	}
 	return nil, fmt.Errorf("the traffic lasts under %.0f s, which is too short to judge", BlockS)
 }
 
-func (d *day) count(ctx context.Context, source Traffic, site Site) error {
+func (d *day) count(source Traffic, site Site, index int) error {
 	var profileOf [][larkspur.PoolCount]model.Profile
 	for _, part := range site.Parts {
 		profileOf = append(profileOf, part.profiles())
 	}
-	endS := 0.0
-	for a, err := range site.deal(source) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
+	var sum block
+	for a, err := range site.deal(source, d.atS(index), d.atS(index+1)) {
+		if err != nil {
 			return err
 		}
-		if a.AtS > maxDays*24*3600 {
-			return fmt.Errorf("the traffic has a request %.0f days after its start, and may last at most %d", a.AtS/(24*3600), maxDays)
-		}
-		index, profile := d.blockAt(a.AtS), &profileOf[a.part][a.Class.Home()]
-		if endS = a.AtS; index < 0 {
-			continue
-		}
-		d.blocks = append(d.blocks, make([]block, max(index+1-len(d.blocks), 0))...)
+		profile := &profileOf[a.part][a.Class.Home()]
 		workMs := profile.PerPromptTokenMs*float64(a.PromptTokens) + profile.PerRequestMs*float64(a.AnswerTokens())
-		d.blocks[index].requests++
-		d.blocks[index].workS += float64(profile.Accelerators) * workMs / 1000
-		d.blocks[index].lingerS += float64(profile.Accelerators) * max(profile.DecodeS(1)*float64(a.AnswerTokens())-deadlineS, 0)
+		sum.requests++
+		sum.workS += float64(profile.Accelerators) * workMs / 1000
+		sum.lingerS += float64(profile.Accelerators) * max(profile.DecodeS(1)*float64(a.AnswerTokens())-deadlineS, 0)
 	}
-	d.blocks = d.blocks[:min(max(d.blockAt(endS+(1-nearlyFull)*BlockS), 0), len(d.blocks))]
+	d.blocks[index] = sum
 	return nil
 }

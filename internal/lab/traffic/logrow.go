@@ -2,15 +2,12 @@ package traffic
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/csv"
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 )
@@ -58,6 +55,7 @@ func readLogRow(t *table) (Arrival, bool) {
 		t.fail(logOutcome, "there: the row is cut short")
 	}
 	row := readArrival(t, 0)
+	row.AtS, row.Router = t.number(columnAt), AnyRouter
 	readTraits(t, &row, 0)
 	row.PromptTokens = max(cmp.Or(t.optional(logEnginePrompt, 0, scenario.MaxTokens), row.PromptTokens), 1)
 	if t.optional(logTools, 0, 1) == 1 {
@@ -67,41 +65,4 @@ func readLogRow(t *table) (Arrival, bool) {
 		row.Effort = "medium" // A trace needs a level.
 	}
 	return row, t.err == nil
-}
-
-// appendArrival encodes a row so that the bytes sort by time.
-func appendArrival(record []byte, a Arrival) []byte {
-	record = append(binary.BigEndian.AppendUint64(record, math.Float64bits(math.Abs(a.AtS))), byte(a.Class))
-	for _, count := range a.counts() {
-		record = binary.AppendUvarint(record, uint64(*count))
-	}
-	for _, text := range a.texts() {
-		record = append(binary.AppendUvarint(record, uint64(len(*text))), *text...)
-	}
-	return record
-}
-
-func parseArrival(record []byte) (a Arrival) {
-	a.AtS, a.Class, record = math.Float64frombits(binary.BigEndian.Uint64(record)), larkspur.Class(record[8]), record[9:]
-	number := func() int {
-		value, size := binary.Uvarint(record)
-		record = record[size:]
-		return int(value)
-	}
-	for _, count := range a.counts() {
-		*count = number()
-	}
-	for _, text := range a.texts() {
-		size := number()
-		*text, record = string(record[:size]), record[size:]
-	}
-	return a
-}
-
-func (a *Arrival) counts() [5]*int {
-	return [...]*int{&a.PromptTokens, &a.PromptBytes, &a.OutputTokens, &a.ToolCallTokens, &a.MaxTokens}
-}
-
-func (a *Arrival) texts() [4]*string {
-	return [...]*string{&a.Effort, &a.Session, &a.Key, &a.SystemPrompt}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
-// azureHeadings maps the headings of Azure's LLM inference traces to ours.
-var azureHeadings = map[string]string{"timestamp": "at_s", "contexttokens": "prompt_tokens", "generatedtokens": "output_tokens"}
+// azureHeadings maps other headings to ours: those of Azure's LLM inference traces, and the usual ones for a time.
+var azureHeadings = map[string]string{"timestamp": "at_s", "time": "at_s", "contexttokens": "prompt_tokens", "generatedtokens": "output_tokens"}
 
 // azureRows reads a table whose times are dates, and counts them from its first row, whose time it puts in first.
 func azureRows(table *table, first *time.Time) rowReader {

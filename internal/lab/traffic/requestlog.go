@@ -6,205 +6,184 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"golang.org/x/sync/errgroup"
 )
 
 // ErrNotALog is the error for a file that does not have a request log's header.
 var ErrNotALog = errors.New("it is not a request log")
 
-const (
-	sortRunBytes = 8 << 20
-	// repeatsWithinS is how long after a request one with the same Idempotency-Key is a repeat of it.
-	repeatsWithinS = 3600
-)
+// repeatsWithinS is how long after a request one with the same Idempotency-Key is a repeat of it.
+const repeatsWithinS = 3600
 
-// Logs is the traffic in routers' request logs. Their rows are in the order in
-// which requests ended, so they are sorted, on disk.
-type Logs struct {
-	// Start is when the first request arrived, or zero if its row does not say.
-	Start  time.Time
-	startS float64
-	// keyed has the requests that may be repeats, by key and time, until they are merged into byTime.
-	keyed, byTime spool
-	record        []byte
-	rows          int
-	// anyLength is that of a request which was served.
-	anyLength int
-	classes   []string
+// LogReader reads routers' request logs. Their rows are in the order in which requests ended, so they are sorted, on disk.
+type LogReader struct {
+	// Classes are those that rows may name, or nil for Larkspur's. An arrival's class is a position here.
+	Classes []string
+	// Parallel is how many files are read at once.
+	Parallel int
+	// Progress, if set, is given the count of each batch of rows, from any goroutine.
+	Progress func(rows int)
+
+	runBytes int
 }
 
-// ReadLogs reads each file once, to its end. An arrival's class is a position in classes, which are Larkspur's if nil. Call Close.
-func ReadLogs(ctx context.Context, classes []string, paths ...string) (*Logs, error) {
-	return readLogs(ctx, sortRunBytes, classes, paths)
+// ReadLogs reads logs one at a time.
+func ReadLogs(ctx context.Context, classes []string, paths ...string) (*Store, error) {
+	return LogReader{Classes: classes}.Read(ctx, paths...)
 }
 
-func readLogs(ctx context.Context, runBytes int, classes, paths []string) (_ *Logs, err error) {
-	l := &Logs{classes: classes, startS: math.Inf(1), keyed: spool{runBytes: runBytes}, byTime: spool{runBytes: runBytes}}
+// logFile is what one file adds to what is known of all.
+type logFile struct {
+	rows, anyLength int
+	firstS          float64
+	first           time.Time
+}
+
+// Read reads each file once, to its end. Time 0 is that of the first request. Call Close.
+func (r LogReader) Read(ctx context.Context, paths ...string) (_ *Store, err error) {
+	runBytes := cmp.Or(r.runBytes, sortRunBytes)
+	// keyed has the requests that may be repeats, by key and time, until they are merged into the store.
+	s, keyed := &Store{byTime: spool{runBytes: runBytes}}, &spool{runBytes: runBytes}
 	defer func() {
-		if l.keyed.close(); err != nil {
-			l.Close()
+		keyed.close()
+		if err != nil {
+			s.Close()
 		}
 	}()
-	var read []os.FileInfo
-	for _, path := range paths {
-		info, err := os.Stat(path)
-		if err == nil && slices.ContainsFunc(read, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
-			continue // Overlapping patterns must not double the traffic.
-		}
-		read = append(read, info)
-		if err := l.readFile(ctx, path); err != nil {
-			return nil, err
+	paths = distinctFiles(paths)
+	files := make([]logFile, len(paths))
+	err = r.each(ctx, len(paths), func(ctx context.Context, i int) (err error) {
+		files[i], err = r.readFile(ctx, paths[i], &s.byTime, keyed)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	all := logFile{firstS: math.Inf(1)}
+	for _, file := range files {
+		all.rows, s.anyLength = all.rows+file.rows, cmp.Or(s.anyLength, file.anyLength)
+		if file.firstS < all.firstS {
+			all.firstS, s.Start = file.firstS, file.first
 		}
 	}
-	if l.rows == 0 {
+	if all.rows == 0 {
 		return nil, fmt.Errorf("the traffic has %w", errNoRows)
 	}
-	if l.anyLength == 0 {
-		return nil, fmt.Errorf("none of the %d logged requests was served, so their lengths are unknown", l.rows)
+	if s.anyLength == 0 {
+		return nil, fmt.Errorf("none of the %d logged requests was served, so their lengths are unknown", all.rows)
 	}
-	return l, l.mergeRepeats(ctx)
+	s.zeroKey = keyAt(all.firstS)
+	const shardBits = 6
+	return s, r.each(ctx, 1<<shardBits, func(ctx context.Context, shard int) error {
+		first := uint64(shard) << (64 - shardBits)
+		return mergeRepeats(ctx, keyed, first, first+(math.MaxUint64>>shardBits), &s.byTime)
+	})
 }
 
-// Close frees the disk.
-func (l *Logs) Close() { l.byTime.close() }
-
-func (l *Logs) readFile(ctx context.Context, path string) error {
-	file, err := openFile(path)
-	if err != nil {
-		return err
+// each runs count tasks. Its error is that of the first in order which failed by itself.
+func (r LogReader) each(ctx context.Context, count int, task func(context.Context, int) error) error {
+	group, stopping := errgroup.WithContext(ctx)
+	group.SetLimit(max(r.Parallel, 1))
+	var mu sync.Mutex
+	var failure error
+	failed := count
+	for i := range count {
+		group.Go(func() error {
+			err := task(stopping, i)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil && !errors.Is(err, context.Canceled) && i < failed {
+				failure, failed = err, i
+			}
+			return err
+		})
 	}
-	defer file.Close()
-	table, err := newLogTable(file, l.classes)
-	for err == nil && table.next() {
-		if row, ok := readLogRow(table); ok {
-			err = cmp.Or(ctx.Err(), l.add(row, table))
+	err := group.Wait()
+	return cmp.Or(failure, err)
+}
+
+// distinctFiles keeps overlapping patterns from doubling the traffic.
+func distinctFiles(paths []string) (distinct []string) {
+	var seen []os.FileInfo
+	for _, path := range paths {
+		info, err := os.Stat(path) // Opening it says why not.
+		if err != nil || !slices.ContainsFunc(seen, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			seen, distinct = append(seen, info), append(distinct, path)
 		}
 	}
+	return distinct
+}
+
+func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *spool) (found logFile, err error) {
+	found.firstS = math.Inf(1)
+	file, err := openFile(path)
+	if err != nil {
+		return found, err
+	}
+	defer file.Close()
+	plain, repeatable := sorter{to: byTime}, sorter{to: keyed}
+	var record []byte
+	table, err := newLogTable(file, r.Classes)
+	for err == nil && table.next() {
+		row, ok := readLogRow(table)
+		if !ok {
+			continue
+		}
+		found.rows, found.anyLength = found.rows+1, cmp.Or(found.anyLength, row.OutputTokens)
+		if row.AtS < found.firstS {
+			found.firstS = row.AtS
+			found.first, _ = parseDate(table.text(logTime))
+		}
+		into := &plain
+		record = record[:0]
+		if key := table.text(logIdempotency); key != "" {
+			into, record = &repeatable, binary.BigEndian.AppendUint64(record, xxhash.Sum64String(key))
+		}
+		record = appendArrival(record, row)
+		err = cmp.Or(into.add(record), tell(ctx, r.Progress, found.rows))
+	}
 	if err == nil {
-		err = table.err
+		err = cmp.Or(table.err, plain.spill(), repeatable.spill())
 	}
 	if err != nil && !errors.Is(err, errNoRows) { // A router may have had no request.
-		return fmt.Errorf("%s: %w", path, err)
+		return found, fmt.Errorf("%s: %w", path, err)
 	}
-	return nil
-}
-
-func (l *Logs) add(row Arrival, table *table) error {
-	l.rows, l.anyLength = l.rows+1, cmp.Or(l.anyLength, row.OutputTokens)
-	if row.AtS < l.startS {
-		l.startS = row.AtS
-		l.Start, _ = parseDate(table.text(logTime))
-	}
-	key := table.text(logIdempotency)
-	if key == "" {
-		return l.addInTime(row)
-	}
-	l.record = appendArrival(binary.BigEndian.AppendUint64(l.record[:0], xxhash.Sum64String(key)), row)
-	return l.keyed.add(l.record)
-}
-
-func (l *Logs) addInTime(row Arrival) error {
-	l.record = appendArrival(l.record[:0], row)
-	return l.byTime.add(l.record)
+	return found, nil
 }
 
 // mergeRepeats makes one request of its repeats, however many routers logged them: the fullest, at the time of the first.
-func (l *Logs) mergeRepeats(ctx context.Context) error {
-	var first Arrival
-	var firstKey uint64
-	held := false
-	for record, err := range l.keyed.sorted() {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+// It takes the keys from firstKey to lastKey.
+func mergeRepeats(ctx context.Context, keyed *spool, firstKey, lastKey uint64, byTime *spool) error {
+	into := sorter{to: byTime}
+	// held is the record of the request in hand, with its key.
+	var held []byte
+	flush := func() error {
+		if len(held) == 0 {
+			return nil
+		}
+		return cmp.Or(into.add(held[8:]), ctx.Err())
+	}
+	for record, err := range keyed.between(firstKey, lastKey) {
+		if err != nil {
 			return err
 		}
-		key, row := binary.BigEndian.Uint64(record), parseArrival(record[8:])
-		if held && key == firstKey && row.AtS-first.AtS < repeatsWithinS {
-			if row.AtS = first.AtS; row.OutputTokens > first.OutputTokens {
-				first = row
+		if len(held) > 0 && keyOf(record) == keyOf(held) && keyOf(record[8:])-keyOf(held[8:]) < keyAt(repeatsWithinS) {
+			if parseArrival(record[8:]).OutputTokens > parseArrival(held[8:]).OutputTokens {
+				held = append(held[:16], record[16:]...)
 			}
 			continue
 		}
-		if held {
-			if err := l.addInTime(first); err != nil {
-				return err
-			}
+		if err := flush(); err != nil {
+			return err
 		}
-		first, firstKey, held = row, key, true
+		held = append(held[:0], record...)
 	}
-	if !held {
-		return nil
-	}
-	return l.addInTime(first)
-}
-
-// Arrivals yields the requests in order, from time 0, and with no router. It may be called again.
-func (l *Logs) Arrivals() iter.Seq2[Arrival, error] {
-	return func(yield func(Arrival, error) bool) {
-		served := lender{all: recent{lengths: []int{l.anyLength}}, byKind: map[requestKind]*recent{}}
-		for record, err := range l.byTime.sorted() {
-			if err != nil {
-				yield(Arrival{}, err)
-				return
-			}
-			row := parseArrival(record)
-			row.AtS, row.Router = math.Round(1000*(row.AtS-l.startS))/1000, AnyRouter
-			row.OutputTokens = served.lengthOf(row)
-			if row.ToolCallTokens = min(row.ToolCallTokens, row.OutputTokens); !yield(row, nil) {
-				return
-			}
-		}
-	}
-}
-
-// lender gives a request that never ran the length of a like one served just before: refused demand is still demand.
-type lender struct {
-	all    recent
-	byKind map[requestKind]*recent
-}
-
-type requestKind struct {
-	class       larkspur.Class
-	key, effort string
-}
-
-func (l *lender) lengthOf(row Arrival) int {
-	const mostKinds = 10_000
-	kind := requestKind{row.Class, row.Key, row.Effort}
-	like := l.byKind[kind]
-	if row.OutputTokens == 0 {
-		return cmp.Or(like, &l.all).lend()
-	}
-	if like == nil {
-		if like = new(recent); len(l.byKind) == mostKinds {
-			clear(l.byKind)
-		}
-		l.byKind[kind] = like
-	}
-	like.add(row.OutputTokens)
-	l.all.add(row.OutputTokens)
-	return row.OutputTokens
-}
-
-// recent lends its lengths in turn, starting from the newest.
-type recent struct {
-	lengths []int
-	lent    int
-}
-
-func (r *recent) add(length int) {
-	const kept = 64
-	r.lengths, r.lent = append(r.lengths[max(len(r.lengths)+1-kept, 0):], length), 0
-}
-
-func (r *recent) lend() int {
-	r.lent++
-	return r.lengths[len(r.lengths)-1-(r.lent-1)%len(r.lengths)]
+	return cmp.Or(flush(), into.spill())
 }

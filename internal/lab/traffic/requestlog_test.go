@@ -54,7 +54,7 @@ func gzipped(t *testing.T, text []byte) []byte {
 	return packed.Bytes()
 }
 
-func arrivalsOf(t *testing.T, logs *Logs) (all []Arrival) {
+func arrivalsOf(t *testing.T, logs *Store) (all []Arrival) {
 	for a, err := range logs.Arrivals() {
 		require.NoError(t, err)
 		all = append(all, a)
@@ -103,12 +103,12 @@ func TestShuffledLogsGiveEachRequestOnceAndInOrder(t *testing.T) {
 	random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 	paths := []string{saved(t, nil), saved(t, logged(t, "")), saved(t, gzipped(t, logged(t, "", rows[:2000]...))), saved(t, logged(t, "", rows[2000:]...))}
 
-	logs, err := readLogs(t.Context(), 1000, nil, append(paths, paths[3]))
+	logs, err := LogReader{Parallel: 3, runBytes: 1000}.Read(t.Context(), append(paths, paths[3])...)
 	require.NoError(t, err)
 	defer logs.Close()
 	assert.True(t, slices.Equal(want, arrivalsOf(t, logs)))
 	assert.True(t, slices.Equal(want, arrivalsOf(t, logs)), "a second time")
-	assert.Greater(t, len(logs.byTime.ends), 50, "runs on disk")
+	assert.Greater(t, len(logs.byTime.runs), 50, "runs on disk")
 }
 
 func TestADamagedLogIsNamed(t *testing.T) {

@@ -10,70 +10,122 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"sort"
+	"sync"
 )
 
-// spool sorts records of bytes on disk, in memory that does not grow with their number.
-type spool struct {
-	// runBytes of records are sorted in memory at a time.
-	runBytes int
-	arena    []byte
-	records  [][]byte
+// markEvery is how many records of a run lie between two that can be found without reading.
+const markEvery = 512
 
+// spool keeps records of bytes on disk in sorted runs, so that any range of them can be read in order, in little memory.
+// A record's key is its first 8 bytes. Several sorters may add at once, and then several readers may read.
+type spool struct {
+	// runBytes of records are sorted in memory at a time, by each sorter.
+	runBytes int
+
+	mu   sync.Mutex
 	file *os.File
-	// ends has where each sorted run ends in the file.
-	ends []int64
+	size int64
+	runs []sortedRun
 }
 
-func (s *spool) add(record []byte) error {
-	if len(s.arena)+len(record) > s.runBytes {
+type sortedRun struct {
+	marks   []mark
+	lastKey uint64
+	end     int64
+}
+
+type mark struct {
+	key    uint64
+	offset int64
+}
+
+func keyOf(record []byte) uint64 { return binary.BigEndian.Uint64(record) }
+
+// sorter is one goroutine's way to add to a spool. Call spill at the end.
+type sorter struct {
+	to      *spool
+	arena   []byte
+	records []placed
+}
+
+// placed has the key beside a record's place in the arena, so that sorting seldom leaves the cache.
+type placed struct {
+	key      uint64
+	from, to uint32
+}
+
+func (s *sorter) add(record []byte) error {
+	if len(s.arena)+len(record) > s.to.runBytes {
 		if err := s.spill(); err != nil {
 			return err
 		}
 	}
-	if s.arena == nil {
-		s.arena = make([]byte, 0, s.runBytes)
-	}
+	s.records = append(s.records, placed{keyOf(record), uint32(len(s.arena)), uint32(len(s.arena) + len(record))})
 	s.arena = append(s.arena, record...)
-	s.records = append(s.records, s.arena[len(s.arena)-len(record):])
 	return nil
 }
 
-func (s *spool) spill() (err error) {
+func (s *sorter) spill() error {
+	if len(s.records) == 0 {
+		return nil
+	}
+	slices.SortFunc(s.records, func(a, b placed) int {
+		switch {
+		case a.key < b.key:
+			return -1
+		case a.key > b.key:
+			return 1
+		default:
+			return bytes.Compare(s.arena[a.from:a.to], s.arena[b.from:b.to])
+		}
+	})
+	var run sortedRun
+	data := make([]byte, 0, len(s.arena)+len(s.records))
+	for i, record := range s.records {
+		if i%markEvery == 0 {
+			run.marks = append(run.marks, mark{record.key, int64(len(data))})
+		}
+		data = binary.AppendUvarint(data, uint64(record.to-record.from))
+		data, run.lastKey = append(data, s.arena[record.from:record.to]...), record.key
+	}
+	s.arena, s.records = s.arena[:0], s.records[:0]
+	return s.to.store(run, data)
+}
+
+func (s *spool) store(run sortedRun, data []byte) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.file == nil {
 		if s.file, err = os.CreateTemp("", "ebbgate-sort-"); err != nil {
 			return err
 		}
 		_ = os.Remove(s.file.Name()) // It lasts while it is open, so even a kill leaves nothing behind.
 	}
-	slices.SortFunc(s.records, bytes.Compare)
-	out := bufio.NewWriterSize(s.file, 1<<16)
-	for _, record := range s.records {
-		_, _ = out.Write(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(record)))) // Flush reports it.
-		_, _ = out.Write(record)
+	for i := range run.marks {
+		run.marks[i].offset += s.size
 	}
-	flushed := out.Flush()
-	end, err := s.file.Seek(0, io.SeekCurrent)
-	s.ends, s.arena, s.records = append(s.ends, end), s.arena[:0], s.records[:0]
-	return errors.Join(flushed, err)
+	s.size += int64(len(data))
+	run.end = s.size
+	s.runs = append(s.runs, run)
+	_, err = s.file.Write(data)
+	return err
 }
 
-// sorted yields each record, which lasts until the next. It may be called again, but add may not.
-func (s *spool) sorted() iter.Seq2[[]byte, error] {
+// keys returns the first and the last, of a spool that has any.
+func (s *spool) keys() (first, last uint64) {
+	first = s.runs[0].marks[0].key
+	for _, run := range s.runs {
+		first, last = min(first, run.marks[0].key), max(last, run.lastKey)
+	}
+	return first, last
+}
+
+// between yields the records with keys from first to last, both included, in order. Each lasts until the next.
+func (s *spool) between(first, last uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		var err error
-		if len(s.records) > 0 {
-			err = s.spill()
-		}
-		s.arena, s.records = nil, nil
-		var open runs
-		for i, start := 0, int64(0); i < len(s.ends) && err == nil; i, start = i+1, s.ends[i] {
-			r := &run{from: bufio.NewReaderSize(io.NewSectionReader(s.file, start, s.ends[i]-start), 1<<14)}
-			if start < s.ends[i] {
-				open, err = append(open, r), r.advance()
-			}
-		}
-		heap.Init(&open)
-		for err == nil && len(open) > 0 {
+		open, err := s.open(first, last)
+		for err == nil && len(open) > 0 && open[0].key <= last {
 			if !yield(open[0].record, nil) {
 				return
 			}
@@ -89,35 +141,61 @@ func (s *spool) sorted() iter.Seq2[[]byte, error] {
 	}
 }
 
+// open returns a cursor at first in each run that may have keys in the range.
+func (s *spool) open(first, last uint64) (open cursors, err error) {
+	for _, run := range s.runs {
+		if run.lastKey < first || run.marks[0].key > last {
+			continue
+		}
+		after := sort.Search(len(run.marks), func(i int) bool { return run.marks[i].key >= first })
+		offset := run.marks[max(after-1, 0)].offset
+		c := &cursor{from: bufio.NewReader(io.NewSectionReader(s.file, offset, run.end-offset))}
+		for err = c.advance(); err == nil && c.key < first; {
+			err = c.advance()
+		}
+		if err != nil {
+			return nil, err
+		}
+		open = append(open, c)
+	}
+	heap.Init(&open)
+	return open, nil
+}
+
 func (s *spool) close() {
 	if s.file != nil {
 		_ = s.file.Close() // Nothing in it is wanted any more.
 	}
 }
 
-type run struct {
+type cursor struct {
 	from   *bufio.Reader
 	record []byte
+	key    uint64
 }
 
-func (r *run) advance() error {
-	size, err := binary.ReadUvarint(r.from)
+func (c *cursor) advance() error {
+	size, err := binary.ReadUvarint(c.from)
 	if err != nil {
 		return err
 	}
-	r.record = slices.Grow(r.record[:0], int(size))[:size]
-	_, err = io.ReadFull(r.from, r.record)
+	c.record = slices.Grow(c.record[:0], int(size))[:size]
+	if _, err = io.ReadFull(c.from, c.record); err == nil {
+		c.key = keyOf(c.record)
+	}
 	return err
 }
 
-// runs is a heap, by their next records.
-type runs []*run
+// cursors is a heap, by their next records.
+type cursors []*cursor
 
-func (h runs) Len() int           { return len(h) }
-func (h runs) Less(i, j int) bool { return bytes.Compare(h[i].record, h[j].record) < 0 }
-func (h runs) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *runs) Push(r any)        { *h = append(*h, r.(*run)) }
-func (h *runs) Pop() any {
+func (h cursors) Len() int { return len(h) }
+func (h cursors) Less(i, j int) bool {
+	return h[i].key < h[j].key || h[i].key == h[j].key && bytes.Compare(h[i].record, h[j].record) < 0
+}
+func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *cursors) Push(c any)   { *h = append(*h, c.(*cursor)) }
+func (h *cursors) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
 	return last

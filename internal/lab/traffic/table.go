@@ -55,7 +55,8 @@ func newTable(raw io.Reader, names []string, aliases map[string]string) (*table,
 	}
 	for titles := 0; ; titles++ {
 		_, err := t.parse(t.row[0])
-		t.unread = err == nil
+		_, dated := parseDate(strings.TrimSpace(t.row[0]))
+		t.unread = err == nil || dated
 		t.findColumns(aliases)
 		if t.unread || slices.Max(t.position) >= 0 {
 			break
@@ -76,9 +77,10 @@ func (t *table) findColumns(aliases map[string]string) {
 	t.position = t.position[:0]
 	for i, name := range t.names {
 		if !t.unread {
-			i = slices.IndexFunc(t.row, func(heading string) bool {
-				return plainHeading(heading) == plainHeading(name) || aliases[plainHeading(heading)] == name
-			})
+			i = slices.IndexFunc(t.row, func(heading string) bool { return plainHeading(heading) == plainHeading(name) })
+		}
+		if i < 0 {
+			i = slices.IndexFunc(t.row, func(heading string) bool { return aliases[plainHeading(heading)] == name })
 		}
 		t.position = append(t.position, i)
 	}

@@ -120,7 +120,13 @@ func (t *trace) chooseLayout(file io.Reader) (classless bool, err error) {
 		return false, t.openLog()
 	}
 	table.classes = t.names
-	t.rows = tableRows(table, func() Arrival { return readRow(table, t.routers) })
+	clock := traceClock{start: &t.start}
+	t.rows = tableRows(table, func() Arrival {
+		atS := clock.read(table)
+		row := readRow(table, t.routers)
+		row.AtS = atS
+		return row
+	})
 	return false, table.require(columnAt, columnClass, columnPrompt, columnOutput)
 }
 
@@ -207,10 +213,9 @@ func (t *trace) complete(row Arrival) Arrival {
 // hashDraw is a number from 0 up to 1 that is always the same for a text.
 func hashDraw(text string) float64 { return math.Ldexp(float64(xxhash.Sum64String(text)>>11), -53) }
 
-// readArrival reads the columns that traces and request logs share.
+// readArrival reads the columns that traces and request logs share, but for the time.
 func readArrival(table *table, leastTokens int) Arrival {
 	row := Arrival{
-		AtS:          table.number(columnAt),
 		PromptTokens: table.whole(columnPrompt, leastTokens, scenario.MaxTokens),
 		OutputTokens: table.whole(columnOutput, leastTokens, scenario.MaxTokens),
 		Session:      table.text(columnSession),
