@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
@@ -146,4 +149,30 @@ func TestOperatorRepeatsUntilAcknowledged(t *testing.T) {
 	assert.Equal(t, "a", book.calls[4].Replaces)
 	assert.Equal(t, 5.0, book.calls[6].CutKW)
 	assert.Equal(t, 12.0, book.statuses[0].ShortfallKW)
+}
+
+// The router here runs each answer twice and splices the runs, which shows only if engines tag each run at random.
+func TestASpliceIsSeenInAScenarioWithNoFault(t *testing.T) {
+	router := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		var request struct {
+			Sampled  bool `json:"sim_sampled"`
+			Messages []struct{ Content string }
+		}
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&request))
+		sum := sha256.Sum256([]byte(request.Messages[0].Content))
+		tags := []string{fmt.Sprintf("%x", sum[:2]), fmt.Sprintf("%x", sum[:2])}
+		if request.Sampled {
+			tags = []string{"1111", "2222"}
+		}
+		fmt.Fprint(w, events("L0."+tags[0]+" ", "L1."+tags[1]+" ")+done)
+	})
+	trace := filepath.Join(t.TempDir(), "trace.csv")
+	require.NoError(t, os.WriteFile(trace, []byte("0,large,10,2\n"), 0o600))
+	book := &notebook{requests: map[uint64]record.Request{}}
+	g := Generator{Clock: clock.New(1), Routers: []string{router}, Direct: true, Sink: book}
+	g.OriginS = g.Clock.NowS()
+	s := &scenario.Scenario{Fleet: scenario.Fleet{Large: 1, Routers: 1, Machines: 1}, DurationS: 1, Trace: trace}
+	require.NoError(t, s.Complete())
+	require.NoError(t, g.Play(t.Context(), s))
+	assert.Equal(t, 1, book.requests[1].Garbled)
 }
