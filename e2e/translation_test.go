@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/tinymodel"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
@@ -98,6 +100,24 @@ func TestEnginesQuirksReachNoClientUnnoticed(t *testing.T) {
 			assert.EqualValues(t, 4321, reply.Get("0.message.usage.input_tokens").Int())
 		})
 	}
+}
+
+// Its engine is asked for it whole, and so is silent for far longer than a stream may be.
+// Beside it is a withheld call, which would explain all the tokens that the gate does not see.
+func TestALongAnswerWithLogprobsRunsOnce(t *testing.T) {
+	site := startTappedSite(t, func(options *local.Options) { options.Fleet.Small, options.ClockScale = 1, 2 })
+	const tokens = 2400
+	var neighbour sync.WaitGroup
+	defer neighbour.Wait()
+	neighbour.Go(func() {
+		members := `%s,"user":"b","tools":[{"function":{"name":"f"}}],"sim_output_tokens":%d,"sim_tool_call_tokens":%[2]d`
+		askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), fmt.Sprintf(members, sayHi, tokens))
+	})
+	members := fmt.Sprintf(`%s,"logprobs":true,"sim_output_tokens":%d`, sayHi, tokens)
+	status, reply := askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), members)
+	require.Equal(t, http.StatusOK, status, reply)
+	assert.EqualValues(t, tokens, reply.Get("choices.0.logprobs.content.#").Int())
+	assert.Len(t, site.tap.runs(""), 1)
 }
 
 func TestTranslationOnLlamaCpp(t *testing.T) {

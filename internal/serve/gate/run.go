@@ -67,7 +67,12 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 		r.end(fleet.CauseRejected)
 	} else {
 		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, Silences: commit.Silences}
-		r.step(func(now core.Now) { r.in.state.Commit(now, &r.state, work) })
+		r.step(func(now core.Now) {
+			r.in.state.Commit(now, &r.state, work)
+			if answer.Unstreamed() && commit.Endpoint != chat.Embeddings { // those are all prefill
+				r.state.Withhold()
+			}
+		})
 	}
 	if r.ended {
 		r.deliver(rd, nil)
