@@ -1,9 +1,11 @@
 package e2e_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
@@ -42,6 +45,15 @@ events:
 	require.Zero(t, code, output)
 
 	require.Contains(t, output, "kill hosts 5.")
+	paths, err := filepath.Glob(in("plan", "*", "*.yaml"))
+	require.NoError(t, err)
+	digests := map[string]int{}
+	for _, path := range paths {
+		if site, err := config.Load(path); err == nil {
+			digests[site.Digest]++
+		}
+	}
+	assert.Equal(t, []int{hosts}, slices.Collect(maps.Values(digests)), "every host has the same config")
 
 	start := time.Now().Add(10 * time.Second).Truncate(time.Second)
 	var lostPowerS float64

@@ -94,6 +94,11 @@ func TestAnObserveOnlyTrial(t *testing.T) {
 		status, err := operator.Status(t.Context())
 		return err == nil && strings.Contains(status.Reason, "only observe")
 	}, patience, poll)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, err := operator.Status(t.Context())
+		require.NoError(c, err)
+		assert.EqualValues(c, "healthy", status.Health.Condition, "%+v %v", status.Health, status.Warnings)
+	}, patience, poll)
 	code, _ := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody("flex", 5))
 	assert.Equal(t, http.StatusServiceUnavailable, code)
 

@@ -7,7 +7,7 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// EndMark, as a file's last line, says that the file is whole.
+// EndMark is a last line that says that a file is whole.
 const EndMark = "# end"
 
 // CutShort reports whether a YAML file looks like the first part of a write over an earlier version. Most such

@@ -39,19 +39,20 @@ type Health struct {
 	ReportAgeS float64 `json:"report_age_s"`
 }
 
-func healthOf(account loop.Account, deadControllers []string, spareControllers int, warned bool) Health {
+// healthOf expects no service of a trial, in which every gate only observes.
+func healthOf(account loop.Account, deadControllers []string, spareControllers int, warned, trial bool) Health {
 	h := Health{
 		Condition: Healthy, Outages: []string{}, ReportAgeS: account.ReportAgeS,
 		DeadControllers: append([]string{}, deadControllers...), SpareControllers: spareControllers,
 		DeadRouters: account.DeadRouters, LiveRouters: account.LiveRouters, SpareRouters: max(account.LiveRouters-1, 0),
 		DeadGates: account.DeadGates, LiveGates: max(len(account.Roster.Members)-len(account.DeadGates), 0),
 	}
-	if h.LiveRouters == 0 {
+	if h.LiveRouters == 0 && !trial {
 		h.Outages = append(h.Outages, "no router is reporting")
 	}
 	if h.LiveGates == 0 {
 		h.Outages = append(h.Outages, "no gate is reporting")
-	} else {
+	} else if !trial {
 		serving := gatesServing(account)
 		h.SpareGates = h.LiveGates - 1
 		for _, pool := range slices.Sorted(maps.Keys(serving)) {
@@ -60,7 +61,7 @@ func healthOf(account loop.Account, deadControllers []string, spareControllers i
 			}
 		}
 	}
-	enginesDown := slices.ContainsFunc(account.Pools, func(pool planner.PoolStatus) bool { return pool.Down > 0 })
+	enginesDown := !trial && slices.ContainsFunc(account.Pools, func(pool planner.PoolStatus) bool { return pool.Down > 0 })
 	if len(h.Outages) > 0 {
 		h.Condition = Outage
 	} else if warned || enginesDown || len(h.DeadControllers)+len(account.Silent)+len(account.OldPlan) > 0 {

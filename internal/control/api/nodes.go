@@ -40,6 +40,12 @@ func (s *Status) describeNodes(nodes []report.Node) {
 	}
 }
 
+// isTrial reports whether there are gates, and all of them only observe.
+func isTrial(nodes []report.Node) bool {
+	gates := slices.DeleteFunc(slices.Clone(nodes), func(node report.Node) bool { return !node.Gate })
+	return len(gates) > 0 && !slices.ContainsFunc(gates, func(gate report.Node) bool { return !gate.Observing })
+}
+
 // someOf sorts names, and lists the first few.
 func someOf(names []string) string {
 	const most = 8

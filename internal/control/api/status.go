@@ -71,7 +71,8 @@ func (s *Server) describe(account loop.Account) Status {
 		status.Warnings = []string{"no controller leads: recorded commands go on, but none can be given, read or released"}
 	}
 	status.Warnings = append(status.Warnings, status.PowerWarnings...)
-	if account.UnderCommitmentShare > mostlyShare && status.CommitmentKW > 0 {
+	nodes := s.cfg.Site.Nodes()
+	if account.UnderCommitmentShare > mostlyShare && status.CommitmentKW > 0 && !isTrial(nodes) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(
 			"the offer has mostly been under the commitment of %.1f kW lately, so a call for that much may not be firm", status.CommitmentKW))
 	}
@@ -83,7 +84,7 @@ func (s *Server) describe(account loop.Account) Status {
 			status.Warnings = append(status.Warnings, err.Error())
 		}
 	}
-	status.describeNodes(s.cfg.Site.Nodes())
+	status.describeNodes(nodes)
 	agenda := s.cfg.Ledger.Agenda()
 	_, _ = agenda.Apply(command.Entry{At: status.At, Started: account.Started}) // It only lets time pass.
 	// The command is the one that the figures are of, though another may have come to bind since they were made.
@@ -104,7 +105,7 @@ func (s *Server) describe(account loop.Account) Status {
 		}
 	}
 	absent, spare := s.cfg.Ledger.Absent()
-	status.Health = healthOf(account, absent, spare, len(status.Warnings) > 0)
+	status.Health = healthOf(account, absent, spare, len(status.Warnings) > 0, isTrial(nodes))
 	return status
 }
 

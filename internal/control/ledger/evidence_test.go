@@ -85,9 +85,9 @@ func TestEvidenceLeavesMemoryAndOutlivesEveryDisk(t *testing.T) {
 }
 
 // alone is a ledger's state without Raft, for tests that need many entries.
-func alone(t testing.TB, DiskFault func() error) (*Ledger, func(command.Entry)) {
+func alone(t testing.TB, diskFault func() error) (*Ledger, func(command.Entry)) {
 	cfg := (&cluster{root: t.TempDir()}).config("")
-	cfg.DiskFault = DiskFault
+	cfg.DiskFault = diskFault
 	l := &Ledger{cfg: cfg, machine: &machine{cfg: cfg}}
 	t.Cleanup(func() { l.machine.archive.close() })
 	return l, func(entry command.Entry) {

@@ -104,7 +104,6 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 		return err
 	}
 	own := part{}
-	gates := map[string]config.Gate{}
 	files := map[string]bool{filepath.Join(site.Certificates, "ca.crt"): true}
 	for _, p := range processes {
 		args := each(p.args, func(arg string) string { return strings.TrimPrefix(arg, c.Dir+string(filepath.Separator)) })
@@ -113,12 +112,12 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 			continue
 		}
 		files[filepath.Join(site.Certificates, p.Name+".pem")] = true
-		gate, isGate := site.Gates[p.Name]
-		if !isGate {
+		if _, isGate := site.Gates[p.Name]; !isGate {
 			files[site.Credentials] = true
-			continue
 		}
-		gates[p.Name] = gate
+	}
+	// Every host has the whole config, as at a real site, or status would warn that they differ.
+	for _, gate := range site.Gates {
 		for _, engine := range gate.Engines {
 			files[engine.Profile] = true
 		}
@@ -127,19 +126,15 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 	for name := range maps.Keys(files) {
 		err = cmp.Or(err, os.Link(filepath.Join(c.Dir, name), filepath.Join(dir, name)))
 	}
-	site.Gates = gates
-	for _, p := range own.Processes {
+	for i, p := range own.Processes {
 		if !c.spread.Seats[p.Name].Proxied {
 			continue
 		}
-		proxied := site
-		proxied.Controllers = slices.Clone(site.Controllers)
-		for i, controller := range site.Controllers {
-			proxied.Controllers[i].Feed = c.spread.address(p.Name + "/proxy")
-			own.Proxies = append(own.Proxies, proxy{From: p.Name, To: controller.Name, Listen: proxied.Controllers[i].Feed, Target: controller.Feed})
+		for _, controller := range site.Controllers {
+			listen := c.spread.address(p.Name + "/proxy")
+			own.Proxies = append(own.Proxies, proxy{From: p.Name, To: controller.Name, Listen: listen, Target: controller.Feed})
+			own.Processes[i].Args = append(own.Processes[i].Args, "--feeds", listen)
 		}
-		p.Args[slices.Index(p.Args, "--config")+1] = p.Name + ".yaml"
-		err = cmp.Or(err, proxied.Write(filepath.Join(dir, p.Name+".yaml"), heading))
 	}
 	return errors.Join(err, site.Write(filepath.Join(dir, config.FileName), heading), writeJSON(filepath.Join(dir, partFile), own))
 }

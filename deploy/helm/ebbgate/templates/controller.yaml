@@ -1,0 +1,17 @@
+{{- $node := dict "top" . "role" "controller" "port" 7400 "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
+{{- $args := list "controller" "--data-dir" "/data/controller" "--listen" ":7400" "--raft-listen" ":7401" "--feed-listen" ":7402" }}
+{{- include "ebbgate.statefulSet" (set $node "args" $args) }}
+---
+# It gives each controller its host name. They must find each other before any is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-controller
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "ebbgate.labels" $node | nindent 4 }}
+  ports:
+    - {name: api, port: 7400}
+    - {name: raft, port: 7401}
+    - {name: feed, port: 7402}

@@ -1,0 +1,13 @@
+# helm install ebbgate deploy/helm/ebbgate --values deploy/helm/example-values.yaml
+image: registry.example/ebbgate:0.4.0
+controller: {replicas: 3}
+router: {requestLog: true}
+machines:
+  large-pod:
+    replicas: 2
+    engine:
+      image: vllm/vllm-openai
+      args: [--model, meta-llama/Llama-3.1-70B-Instruct, --tensor-parallel-size, "4", --host, 127.0.0.1]
+      resources: {limits: {nvidia.com/gpu: 4}}
+      volumeMounts: [{name: shm, mountPath: /dev/shm}]
+    volumes: [{name: shm, emptyDir: {medium: Memory}}]

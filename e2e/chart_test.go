@@ -1,0 +1,78 @@
+package e2e_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+)
+
+// workload is the part of a StatefulSet or a Deployment that Ebbgate has a say in.
+type workload struct {
+	Metadata struct{ Name string }
+	Spec     struct {
+		Template struct {
+			Spec struct {
+				Containers []struct {
+					Args []string
+					Env  []struct{ Name, Value string }
+				}
+				Volumes []struct {
+					Projected struct {
+						Sources []struct {
+							Secret struct{ Items []struct{ Path string } }
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
+	helm := needProgram(t, "helm")
+	rendered, err := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate",
+		"--values", "../deploy/helm/example-values.yaml").Output()
+	require.NoError(t, err)
+	dir := t.TempDir()
+	succeeds := func(args ...string) {
+		output, code := ebbgate(t, args...)
+		require.Zero(t, code, output)
+	}
+	const controllers = "ebbgate-controller-0.ebbgate-controller,ebbgate-controller-1.ebbgate-controller,ebbgate-controller-2.ebbgate-controller"
+	succeeds("init", "--dir", dir, "--large-model", "m", "--controllers", controllers)
+	succeeds("certs", "router", "ebbgate-router-0", "ebbgate-router-1", "--config", filepath.Join(dir, "ebbgate.yaml"))
+
+	var roles []string
+	for documents := yaml.NewDecoder(bytes.NewReader(rendered)); ; {
+		var w workload
+		err := documents.Decode(&w)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		pod := w.Spec.Template.Spec
+		for _, container := range pod.Containers {
+			roles = append(roles, container.Args[0])
+			succeeds(append(container.Args, "--help")...) // It still refuses an unknown flag.
+			for _, variable := range container.Env {
+				if variable.Name == "EBBGATE_NAME" && variable.Value != "" {
+					assert.FileExists(t, filepath.Join(dir, "certs", strings.Replace(variable.Value, "$(POD)", w.Metadata.Name+"-0", 1)+".pem"))
+				}
+			}
+			for _, source := range pod.Volumes[0].Projected.Sources {
+				for _, item := range source.Secret.Items {
+					assert.FileExists(t, filepath.Join(dir, item.Path))
+				}
+			}
+		}
+	}
+	assert.ElementsMatch(t, []string{"controller", "router", "gate"}, roles)
+}
