@@ -114,26 +114,18 @@ func (c *call) offer() {
 	})
 }
 
-// poll needs only one appointment while nothing is broken, since every home then answers at the same moment.
+// poll takes no time while nothing is broken, which saves every request an appointment.
 func (c *call) poll() {
 	w, p := c.client.world, c.Poll
 	if len(w.faults) > 0 || len(c.router.troubled) > 0 {
 		c.pollEach(p)
 		return
 	}
-	c.router.later(2*hopS, func() {
-		if len(w.faults) > 0 {
-			c.pollEach(p)
-			return
-		}
-		for rank, home := range p.Homes {
-			p.Hear(rank, c.client.voteAt(w.byName[home.Name], &p.Claim))
-		}
-		if c.State == attempt.Polling && c.Poll == p {
-			c.Polled(w.nowS)
-			c.act()
-		}
-	})
+	for rank, home := range p.Homes {
+		p.Hear(rank, c.client.voteAt(w.byName[home.Name], &p.Claim))
+	}
+	c.Polled(w.nowS)
+	c.act()
 }
 
 func (c *call) pollEach(p *attempt.Poll) {

@@ -81,7 +81,7 @@ func (h *hold) commit(silences int) {
 	r.WantTokens = h.prefixTokens + h.work.OutputTokens // the context can end the answer, as on any engine
 	h.shownTokens = max(h.work.OutputTokens-r.HeldTokens, 0)
 	h.place = len(in.runs)
-	in.runs = append(in.runs, tally{hold: h, ticket: h.state.Ticket, told: -1, shown: int32(h.shownTokens), withholds: r.HeldTokens > 0})
+	in.runs = append(in.runs, tally{hold: h, ticket: h.state.Ticket, told: -1, shown: int32(h.shownTokens), followWithin: h.followWithin()})
 	in.watch()
 	in.world.sink.Engine(record.Engine{
 		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: in.Instance,
@@ -149,16 +149,19 @@ func (h *hold) begin(atS float64) {
 	h.state.SetMovable(h.request.ReasoningTokens == 0 || !in.world.scenario.Engines.DropsReasoning)
 }
 
-// followShown has the gate read an answer at each sweep, once the last token before those withheld could come ahead of the
-// next report. Read only then, it would make the engine seem slow.
-func (h *hold) followShown() {
-	in, id := h.instance, h.request.ID
-	w, t := in.world, &in.runs[h.place]
+// followWithin is the most tokens that could come between two reports, if the answer ends in some that are withheld.
+func (h *hold) followWithin() int32 {
 	const quickestShare = 0.8 // of a step with nothing in it, for engines that are faster than their kind
-	if float64(t.shown-t.told)*quickestShare*w.run.Physics[in.Pool].StepMs/1000 > plan.PeriodS {
-		return
+	if h.request.HeldTokens == 0 {
+		return 0
 	}
-	t.withholds = false
+	return int32(1000 * plan.PeriodS / (quickestShare * h.instance.world.run.Physics[h.instance.Pool].StepMs))
+}
+
+// followShown has the gate read an answer at each sweep, up to the last token before those withheld. Read only for the
+// next report, that token would make the engine seem slow.
+func (h *hold) followShown() {
+	in, w, id := h.instance, h.instance.world, h.request.ID
 	var read func()
 	read = func() {
 		in.engine.AdvanceTo(w.nowS)

@@ -77,8 +77,8 @@ type tally struct {
 	unread int32
 	// fromStep is the engine's step count less the run's tokens, once it has any.
 	fromStep int32
-	// withholds is set if the answer ends in tokens that are not shown, until followShown has taken it on.
-	withholds bool
+	// followWithin is how near to its withheld tokens the run is handed to followShown, or 0.
+	followWithin int32
 }
 
 func (w *world) buildMachines() {
@@ -193,7 +193,8 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 		t.unread += int32(fresh)
 	}
 	t.told = int32(tokens)
-	if t.withholds && t.told < t.shown {
+	if t.shown-t.told <= t.followWithin && t.told < t.shown {
+		t.followWithin = 0
 		t.hold.followShown()
 	}
 }
