@@ -45,7 +45,7 @@ events:
 	require.Zero(t, code, output)
 
 	require.Contains(t, output, "kill hosts 5.")
-	paths, err := filepath.Glob(in("plan", "*", "*.yaml"))
+	paths, err := filepath.Glob(in("plan", "hosts", "*", "*.yaml"))
 	require.NoError(t, err)
 	digests := map[string]int{}
 	for _, path := range paths {
