@@ -129,7 +129,7 @@ func TestEveryAPIOnLlamaCpp(t *testing.T) {
 		{"responses", direct, inReasoning, tinymodel.Thought(), thought},
 		{"completions", direct, inText, "", 0},
 		{"anthropic", proxied, inText, tinymodel.Thought(), thought},
-		{"vercel-openai", proxied, inText, "", thought},
+		{"vercel-openai", proxied, inText, tinymodel.Thought(), thought},
 		{"vercel-anthropic", direct, inReasoning, tinymodel.Thought(), thought},
 	} {
 		killed := make(chan int, 1)

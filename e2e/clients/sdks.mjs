@@ -106,7 +106,9 @@ async function anthropic() {
  */
 async function vercel(languageModel) {
   const { generateText, jsonSchema, stepCountIs, streamText } = await import("ai");
-  const request = { model: languageModel, prompt: "hi", maxOutputTokens: tokens };
+  // Its OpenAI provider shows only a summary of the reasoning, and asks for one only of models that it knows.
+  const providerOptions = { openai: { forceReasoning: true, reasoningSummary: "auto" } };
+  const request = { model: languageModel, prompt: "hi", maxOutputTokens: tokens, providerOptions };
   /** @param {{error: unknown}} event */
   const onError = ({ error }) => {
     throw error;

@@ -1,6 +1,10 @@
 package dialect_test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -117,4 +121,56 @@ func TestALaterTurnLeavesEarlierMessagesAsTheyWere(t *testing.T) {
 		list, earlier = list+turn+",", messages
 	}
 	assert.Equal(t, `["system","user","assistant","tool","tool","user","assistant","user"]`, gjson.Get(earlier, "#.role").Raw)
+}
+
+// pieces are what a client may put in a conversation. Each @ is a word of its own, and # is a call's id.
+var pieces = map[string][]string{
+	dialect.MessagesPath: {
+		`{"role":"user","content":"@"}`, `{"role":"system","content":"@"}`, `{"role":"assistant","content":"@"}`,
+		`{"role":"user","content":[{"type":"text","text":"@"},{"type":"image","source":{"type":"url","url":"@"}},{"type":"text","text":"@"}]}`,
+		`{"role":"user","content":[{"type":"search_result","source":"@","title":"@","content":[{"type":"text","text":"@"}]}]}`,
+		`{"role":"assistant","content":[{"type":"thinking","thinking":"@"},{"type":"text","text":"@"},{"type":"text","text":"@"}]}`,
+		`{"role":"assistant","content":[{"type":"tool_use","id":"#","name":"f","input":{"a":"@"}},{"type":"text","text":"@"}]},
+			{"role":"user","content":[{"type":"text","text":"@"},{"type":"tool_result","tool_use_id":"#","content":[{"type":"text","text":"@"},
+			{"type":"document","title":"@","source":{"type":"base64","media_type":"application/pdf","data":"@"}}]}]}`,
+	},
+	dialect.ResponsesPath: {
+		`{"role":"user","content":"@"}`, `{"role":"developer","content":"@"}`, `{"role":"system","content":"@"}`,
+		`{"role":"user","content":[{"type":"input_text","text":"@"},{"type":"input_image","image_url":"@"}]}`,
+		`{"role":"assistant","content":[{"type":"output_text","text":"@"},{"type":"refusal","refusal":"@"}]}`,
+		`{"type":"reasoning","summary":[{"type":"summary_text","text":"@"},{"type":"summary_text","text":"@"}]}`,
+		`{"type":"custom_tool_call","call_id":"#","name":"f","input":"@"},{"role":"developer","content":"@"},
+			{"type":"custom_tool_call_output","call_id":"#","output":[{"type":"input_image","image_url":"@"},{"type":"input_text","text":"@"}]}`,
+	},
+}
+
+func TestAnyConversationKeepsEveryWordInAFormThatTemplatesTake(t *testing.T) {
+	word := regexp.MustCompile(`(?:^|\\n|\W)(w\d+)\b`)
+	// After any system message, the user's turns alternate with the assistant's, and results follow their calls.
+	strict := regexp.MustCompile(`^s?u?(a(t*)u?)*$`)
+	for path, list := range map[string]string{dialect.MessagesPath: "messages", dialect.ResponsesPath: "input"} {
+		for seed := range uint64(300) {
+			dice, words := rand.New(rand.NewPCG(seed, 0)), []string{}
+			var items []string
+			for place := range 1 + dice.IntN(8) {
+				item := strings.ReplaceAll(pieces[path][dice.IntN(len(pieces[path]))], "#", fmt.Sprint("c", place))
+				for strings.Contains(item, "@") {
+					words = append(words, fmt.Sprint("w", len(words)))
+					item = strings.Replace(item, "@", words[len(words)-1], 1)
+				}
+				items = append(items, item)
+			}
+			_, request := ask(t, path, `"`+list+`":[`+strings.Join(items, ",")+`]`)
+			var found []string
+			for _, match := range word.FindAllStringSubmatch(request.Get("messages").Raw, -1) {
+				found = append(found, match[1])
+			}
+			require.ElementsMatch(t, words, found, "%s", request)
+			var roles []byte
+			for _, role := range request.Get("messages.#.role").Array() {
+				roles = append(roles, role.Str[0])
+			}
+			require.Regexp(t, strict, string(roles), "%s", request)
+		}
+	}
 }
