@@ -40,9 +40,10 @@ const (
 
 // laterInstructions has a request in each API with an instruction that is not its first message.
 var laterInstructions = map[string]string{
-	chat.Chat.Path():      `"max_tokens":1,"messages":[{"role":"user","content":"hi"},{"role":"developer","content":"@@"}]`,
-	dialect.MessagesPath:  `"max_tokens":1,"system":"a","messages":[{"role":"user","content":"hi"},{"role":"system","content":"@@"}]`,
-	dialect.ResponsesPath: `"max_output_tokens":1,"instructions":"a","input":[{"role":"developer","content":"@@"},{"role":"user","content":"hi"}]`,
+	chat.Chat.Path():     `"max_tokens":1,"messages":[{"role":"user","content":"hi"},{"role":"developer","content":"@@"}]`,
+	dialect.MessagesPath: `"max_tokens":1,"system":"a","messages":[{"role":"user","content":"hi"},{"role":"system","content":"@@"}]`,
+	dialect.ResponsesPath: `"max_output_tokens":1,"instructions":"a","input":[{"role":"developer","content":"@@"},
+		{"role":"user","content":"hi"}]`,
 }
 
 func TestEnginesQuirksReachNoClientUnnoticed(t *testing.T) {

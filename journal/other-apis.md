@@ -16,6 +16,8 @@ and an embedding is the unstreamed call that chat already needed. An embedding e
 Translated events have no ids. Resuming one at another router would mean rebuilding the translator's state from the client. Instead `resume` translates on the client's side
 and speaks chat to routers, which took about 80 lines.
 
+[A later entry](every-field.md) replaced the readers' own checks with a fate for every field.
+
 ## State
 
 The Vercel AI SDK assumes that responses are stored, and sends earlier output back as `item_reference`. Its source showed that function calls come back whole, but reasoning and text by id.

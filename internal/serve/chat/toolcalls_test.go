@@ -15,8 +15,10 @@ import (
 func TestCallsStayApartHoweverAnEngineLabelsThem(t *testing.T) {
 	// Each piece is its labels, its name and its arguments.
 	for habit, pieces := range map[string][][3]string{
-		"as it should":    {{`"index":0,"id":"a",`, "f", "{"}, {`"index":1,"id":"b",`, "g", "{ "}, {`"index":0,`, "", "}"}, {`"index":1,`, "", "}"}},
-		"one index":       {{`"index":0,"id":"a",`, "f", "{"}, {`"index":0,`, "", "}"}, {`"index":0,"id":"b",`, "g", "{ "}, {`"index":0,`, "", "}"}},
+		"as it should": {{`"index":0,"id":"a",`, "f", "{"}, {`"index":1,"id":"b",`, "g", "{ "}, {`"index":0,`, "", "}"},
+			{`"index":1,`, "", "}"}},
+		"one index": {{`"index":0,"id":"a",`, "f", "{"}, {`"index":0,`, "", "}"}, {`"index":0,"id":"b",`, "g", "{ "},
+			{`"index":0,`, "", "}"}},
 		"no index":        {{`"id":"a",`, "f", "{}"}, {`"id":"b",`, "g", "{ }"}},
 		"no labels":       {{"", "f", "{"}, {"", "", "}"}, {"", "g", ""}, {"", "", "{ }"}},
 		"one id":          {{`"index":0,"id":"a",`, "f", "{}"}, {`"index":0,"id":"a",`, "g", "{ }"}},
@@ -26,7 +28,8 @@ func TestCallsStayApartHoweverAnEngineLabelsThem(t *testing.T) {
 	} {
 		var chunks []string
 		for _, piece := range pieces {
-			chunks = append(chunks, delta(0, fmt.Sprintf(`"tool_calls":[{%s"function":{"name":%q,"arguments":%q}}]`, piece[0], piece[1], piece[2]), ""))
+			chunks = append(chunks, delta(0, fmt.Sprintf(`"tool_calls":[{%s"function":{"name":%q,"arguments":%q}}]`, piece[0], piece[1],
+				piece[2]), ""))
 		}
 		chunks = append(chunks, delta(0, "", "tool_calls"))
 		for _, form := range []string{streamed, ""} {

@@ -31,8 +31,9 @@ func ask(t *testing.T, path, members string) (*dialect.Translator, gjson.Result)
 
 const (
 	hello    = `{"role":"user","content":"hi"}`
-	twoCalls = `{"role":"assistant","content":[{"type":"tool_use","id":"a","name":"f","input":{}},{"type":"tool_use","id":"b","name":"f","input":{}}]}`
-	picture  = `{"type":"image","source":{"type":"url","url":"http://example.com/a.png"}}`
+	twoCalls = `{"role":"assistant","content":[{"type":"tool_use","id":"a","name":"f","input":{}},{"type":"tool_use","id":"b",
+		"name":"f","input":{}}]}`
+	picture = `{"type":"image","source":{"type":"url","url":"http://example.com/a.png"}}`
 )
 
 func TestWhatAConversationSaysReachesTheModel(t *testing.T) {
@@ -45,11 +46,13 @@ func TestWhatAConversationSaysReachesTheModel(t *testing.T) {
 		},
 		"an image in a result waits for the other results": {
 			dialect.MessagesPath, `"messages":[` + twoCalls + `,{"role":"user","content":[
-				{"type":"tool_result","tool_use_id":"a","content":[` + picture + `]},{"type":"tool_result","tool_use_id":"b"},{"type":"text","text":"so?"}]}]`,
+				{"type":"tool_result","tool_use_id":"a","content":[` + picture + `]},{"type":"tool_result","tool_use_id":"b"},
+					{"type":"text","text":"so?"}]}]`,
 			"[messages.#.role,messages.3.content.#.type]", `[["assistant","tool","tool","user"],["text","image_url","text"]]`,
 		},
 		"a second result of one call": {
-			dialect.MessagesPath, `"messages":[` + twoCalls + `,{"role":"user","content":[{"type":"tool_result","tool_use_id":"a","status":"running"}]},
+			dialect.MessagesPath, `"messages":[` + twoCalls + `,{"role":"user","content":[{"type":"tool_result","tool_use_id":"a",
+				"status":"running"}]},
 				{"role":"assistant","content":"Wait."},{"role":"user","content":[{"type":"tool_result","tool_use_id":"a","content":"7"}]}]`,
 			"[messages.3,continue_final_message]", `[{"role":"user","content":"A later result of tool call a:\n\n7"}]`,
 		},

@@ -28,13 +28,16 @@ const (
 	messagesRequest = `{"model":"m","system":[{"type":"text","text":"Be brief.","cache_control":{"type":"ephemeral"}}],"max_tokens":9,
 		"seed":18446744073709551615,"output_config":{"effort":"low","format":{"type":"json_schema","schema":{}}},
 		"tools":[{"name":"f","input_schema":{}}],"tool_choice":{"type":"tool","name":"f"},"messages":[
-		{"role":"user","content":[{"type":"text","text":"caf\u00e9"},{"type":"image","source":{"type":"base64","media_type":"image/png","data":"QQ=="}}]},
+		{"role":"user","content":[{"type":"text","text":"caf\u00e9"},{"type":"image","source":{"type":"base64",
+			"media_type":"image/png","data":"QQ=="}}]},
 		{"role":"assistant","content":[{"type":"thinking","thinking":"hm"},{"type":"text","text":"One moment."},
 			{"type":"tool_use","id":"c","name":"f","input":{"x":1}}]},
-		{"role":"user","content":[{"type":"tool_result","tool_use_id":"c","content":[{"type":"text","text":"2"}]},{"type":"text","text":"and?"}]}]}`
+		{"role":"user","content":[{"type":"tool_result","tool_use_id":"c","content":[{"type":"text","text":"2"}]},{"type":"text",
+			"text":"and?"}]}]}`
 	chatRequest = `{"model":"m","max_tokens":9,"seed":18446744073709551615,"reasoning_effort":"low",
 		"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":{}}},
-		"tools":[{"type":"function","function":{"name":"f","parameters":{}}}],"tool_choice":{"type":"function","function":{"name":"f"}},"messages":[
+		"tools":[{"type":"function","function":{"name":"f","parameters":{}}}],"tool_choice":{"type":"function",
+			"function":{"name":"f"}},"messages":[
 		{"role":"system","content":"Be brief."},
 		{"role":"user","content":[{"type":"text","text":"café"},{"type":"image_url","image_url":{"url":"data:image/png;base64,QQ=="}}]},
 		{"role":"assistant","content":"One moment.","reasoning_content":"hm",
@@ -58,7 +61,8 @@ func TestMessagesSettings(t *testing.T) {
 	require.Nil(t, err)
 	request, err := chat.Parse(got)
 	require.Nil(t, err)
-	assert.Equal(t, []any{chat.EffortOn, 5, true, true}, []any{request.Effort, request.ThinkingTokens, request.IncludeUsage, request.Continuable})
+	assert.Equal(t, []any{chat.EffortOn, 5, true, true}, []any{request.Effort, request.ThinkingTokens, request.IncludeUsage,
+		request.Continuable})
 	assert.Equal(t, `[["."],true]`, gjson.GetBytes(got, "[stop,continue_final_message]").Raw)
 }
 
@@ -101,15 +105,17 @@ func FuzzAnyRequestGivesValidJSON(f *testing.F) {
 }
 
 func chunk(delta, more string) string {
-	return `id: e1t` + "\n" + `data: {"id":"chatcmpl-7","object":"chat.completion.chunk","created":5,"model":"M","choices":[{"index":0,"delta":{` +
-		delta + `}` + more + "}\n\n"
+	return `id: e1t` + "\n" + `data: {"id":"chatcmpl-7","object":"chat.completion.chunk","created":5,"model":"M",` +
+		`"choices":[{"index":0,"delta":{` + delta + `}` + more + "}\n\n"
 }
 
 const open = `,"finish_reason":null}]`
 
 var chatStream = chunk(`"role":"assistant"`, open) + chunk(`"reasoning":"lost"`, open) + chat.Heartbeat +
-	chunk("", open+`,"ebbgate_restart":"reasoning"`) + chunk(`"reasoning_content":"hm"`, open) + chunk(`"content":"a\n"`, open) + chunk(`"content":"世"`, open) +
-	chunk(`"tool_calls":[{"index":0,"id":"c","function":{"name":"f","arguments":"{\"x\""}},{"index":1,"id":"d","function":{"name":"g"}}]`, open) +
+	chunk("", open+`,"ebbgate_restart":"reasoning"`) + chunk(`"reasoning_content":"hm"`, open) +
+	chunk(`"content":"a\n"`, open) + chunk(`"content":"世"`, open) +
+	chunk(`"tool_calls":[{"index":0,"id":"c","function":{"name":"f","arguments":"{\"x\""}},`+
+		`{"index":1,"id":"d","function":{"name":"g"}}]`, open) +
 	chunk(`"tool_calls":[{"index":0,"function":{"arguments":":1}"}}]`, `,"finish_reason":"tool_calls"}]`) +
 	`data: {"choices":[],"usage":{"prompt_tokens":10,"completion_tokens":4,"total_tokens":14,"prompt_tokens_details":{"cached_tokens":8}}}` +
 	"\n\ndata: [DONE]\n\n"

@@ -28,7 +28,8 @@ var (
 		"source": fields.OneOf("type", fields.Variants{
 			"base64": base64Data, "url": fields.Object(fields.Members{"url": requiredString}), "file": stored,
 		}).Needed(),
-		"transformations": fields.Reject("cannot be kept to: engines scale an image as their model needs", "{}", `{"oversized_image":"downsize"}`),
+		"transformations": fields.Reject("cannot be kept to: engines scale an image as their model needs", "{}",
+			`{"oversized_image":"downsize"}`),
 	})}
 	documentBlocks = fields.Variants{
 		"document": fields.Object(cacheable, noCitations, fields.Members{

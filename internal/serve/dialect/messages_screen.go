@@ -17,7 +17,8 @@ var (
 
 func computerTool(date string, zooms bool) tool {
 	actions := []string{
-		"screenshot", "cursor_position", "key", "type", "mouse_move", "left_click", "right_click", "middle_click", "double_click", "left_click_drag",
+		"screenshot", "cursor_position", "key", "type", "mouse_move", "left_click", "right_click", "middle_click", "double_click",
+		"left_click_drag",
 	}
 	parameters := []parameter{coordinate, stringNamed("text", "The text to type, or keys joined by +, such as ctrl+s")}
 	if date >= "20250124" {
@@ -69,7 +70,8 @@ var (
 )
 
 func point(name string) parameter {
-	return objectNamed(name, "A point", wordNamed("type", "Always coordinate", "coordinate").needed(), pointX.needed(), pointY.needed()).needed()
+	return objectNamed(name, "A point", wordNamed("type", "Always coordinate", "coordinate").needed(), pointX.needed(),
+		pointY.needed()).needed()
 }
 
 // optIn marks a member of a toolset that reaches beyond the page, and so is offered only if the client enables it.

@@ -9,10 +9,12 @@ import (
 var (
 	waitsForResult = fields.Ignore("a model ends its turn at every call, and the result may come in any later request")
 	namedTool      = fields.Members{
-		"name": requiredString, "description": fields.String, "defer_loading": fields.Bool, "allowed_callers": directCallers, "async": waitsForResult,
+		"name": requiredString, "description": fields.String, "defer_loading": fields.Bool, "allowed_callers": directCallers,
+		"async": waitsForResult,
 	}
 	namedTools = fields.Variants{
-		"function": fields.Object(namedTool, fields.Members{"parameters": fields.AnyObject, "strict": fields.Bool, "output_schema": fields.AnyObject}),
+		"function": fields.Object(namedTool, fields.Members{"parameters": fields.AnyObject, "strict": fields.Bool,
+			"output_schema": fields.AnyObject}),
 		"custom": fields.Object(namedTool, fields.Members{"format": fields.OneOf("type", fields.Variants{
 			"text": fields.Object(), "grammar": fields.Object(fields.Members{"syntax": requiredString, "definition": requiredString}),
 		})}),

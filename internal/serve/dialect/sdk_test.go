@@ -170,7 +170,8 @@ func TestEveryFieldOfOpenAIsSDKHasAFate(t *testing.T) {
 func TestEveryFieldOfAnthropicsSDKHasAFate(t *testing.T) {
 	for _, file := range []string{"messages/messages.d.ts", "beta/messages/messages.d.ts"} {
 		sdk := readDeclarations(t, file)
-		for name, path := range map[string]string{"MessageCreateParamsBase": dialect.MessagesPath, "MessageCountTokensParams": dialect.CountPath} {
+		for name, path := range map[string]string{"MessageCreateParamsBase": dialect.MessagesPath,
+			"MessageCountTokensParams": dialect.CountPath} {
 			requireClassified(t, file+" "+name, sdk.resolve(name), dialect.For(path).Rule())
 		}
 	}
@@ -195,5 +196,6 @@ func TestTheAuditFindsWhatARuleLacks(t *testing.T) {
 	}
 	var audit sdkAudit
 	audit.walk("", reflect.TypeFor[params](), []fields.Rule{*dialect.For(dialect.MessagesPath).Rule()})
-	require.ElementsMatch(t, []string{".volume", ".system[]{song}", ".system[]{text}.mood", ".system[]{text}.text as a number"}, audit.unclassified)
+	require.ElementsMatch(t, []string{".volume", ".system[]{song}", ".system[]{text}.mood", ".system[]{text}.text as a number"},
+		audit.unclassified)
 }

@@ -37,7 +37,8 @@ func whole(t *testing.T, translator *dialect.Translator, response string) gjson.
 	return gjson.ParseBytes(body)
 }
 
-// Each type of tool is offered as a function. Its call comes back as the SDK's own item, and goes to the model again as the call that it made.
+// Each type of tool is offered as a function. Its call comes back as the SDK's own item,
+// and goes to the model again as the call that it made.
 func TestEveryToolThatAResponsesClientRuns(t *testing.T) {
 	for _, test := range []struct {
 		tool, function, arguments string
@@ -59,9 +60,11 @@ func TestEveryToolThatAResponsesClientRuns(t *testing.T) {
 			`{"type":"apply_patch"}`, "apply_patch", `{"type":"delete_file","path":"a"}`,
 			responses.ResponseApplyPatchToolCall{}, `{"operation":{"type":"delete_file","path":"a"}}`,
 		},
-		{`{"type":"computer"}`, "computer", `{"actions":[{"type":"wait"}]}`, responses.ResponseComputerToolCall{}, `{"actions":[{"type":"wait"}]}`},
+		{`{"type":"computer"}`, "computer", `{"actions":[{"type":"wait"}]}`, responses.ResponseComputerToolCall{},
+			`{"actions":[{"type":"wait"}]}`},
 		{`{"type":"computer_use_preview"}`, "computer", `{"type":"wait"}`, responses.ResponseComputerToolCall{}, `{"action":{"type":"wait"}}`},
-		{`{"type":"tool_search","execution":"client"}`, "tool_search", `{"q":"a"}`, responses.ResponseToolSearchCall{}, `{"arguments":{"q":"a"}}`},
+		{`{"type":"tool_search","execution":"client"}`, "tool_search", `{"q":"a"}`, responses.ResponseToolSearchCall{},
+			`{"arguments":{"q":"a"}}`},
 	} {
 		tools := `"tools":[` + test.tool + `],`
 		translator, request := ask(t, dialect.ResponsesPath, tools+`"input":"hi"`)
@@ -144,7 +147,8 @@ func TestWhichToolsTheModelIsOffered(t *testing.T) {
 		{dialect.ResponsesPath, functions + `,{"type":"tool_search"}],"input":"hi"`, `["f","g"]`},
 		{dialect.ResponsesPath, functions + `],"input":[
 			{"type":"tool_search_output","call_id":"a","tools":[{"type":"function","name":"h","defer_loading":true}]}]`, `["f","h"]`},
-		{dialect.ResponsesPath, functions + `],"input":"hi","tool_choice":{"type":"allowed_tools","tools":[{"type":"function","name":"g"}]}`, `["g"]`},
+		{dialect.ResponsesPath, functions + `],"input":"hi","tool_choice":{"type":"allowed_tools","tools":[{"type":"function",
+			"name":"g"}]}`, `["g"]`},
 	} {
 		_, request := ask(t, test.path, test.members)
 		assert.Equal(t, test.want, request.Get("tools.#.function.name").Raw, test.members)
@@ -203,7 +207,8 @@ func TestToolsHaveLimits(t *testing.T) {
 		`{"name":"` + strings.Repeat("a", 513) + `"}`:                                "tools[0].name must have from 1 to 512 bytes",
 		`{"name":"browser__find"},{"type":"browser_toolset_20260801"}`:               "tools[1] would be offered to the model as",
 	} {
-		_, err := dialect.For(dialect.MessagesPath).Request([]byte(`{"model":"m","max_tokens":1,"messages":[` + hello + `],"tools":[` + members + `]}`))
+		_, err := dialect.For(dialect.MessagesPath).Request([]byte(`{"model":"m","max_tokens":1,"messages":[` + hello + `],
+			"tools":[` + members + `]}`))
 		require.NotNil(t, err)
 		assert.Contains(t, err.Message, want)
 	}
