@@ -1,7 +1,6 @@
 package offer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +13,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// A drill plays what came before its block first, to fill the fleet, and then the whole block.
+// A drill first plays the blocks before its own. The longest answers take minutes to build up, and the planner as long to learn them.
 const (
-	leadInS = 45.0
-	callAtS = 90.0
-	drillS  = leadInS + BlockS
+	leadInBlocks = 2
+	leadInS      = leadInBlocks * BlockS
+	callAtS      = leadInS + 45
+	drillS       = leadInS + BlockS
 )
 
 // overloadShare of requests refused or late is an overload. Fewer come from single requests, such as a prompt that no instance can take.
@@ -52,9 +52,9 @@ type witness struct {
 	record.Tee
 	// readinessKW is what status said just before the call, once it has had time to settle.
 	readinessKW float64
-	// refused counts those of the block itself. In the lead-in all answers are new at once and no cache
-	// is warm, so a long prompt may find no room there that it would find on a site that is running.
-	refused int
+	// sent and refused count the block's own requests. In the lead-in all answers are new at once and no
+	// cache is warm, so a long prompt may find no room there that it would find on a site that is running.
+	sent, refused int
 }
 
 // Status implements record.Sink.
@@ -66,7 +66,11 @@ func (w *witness) Status(status record.Status) {
 
 // Request implements record.Sink.
 func (w *witness) Request(request record.Request) {
-	if request.Outcome == record.Refused && request.SentS >= leadInS {
+	if request.SentS < leadInS {
+		return
+	}
+	w.sent++
+	if request.Outcome == record.Refused {
 		w.refused++
 	}
 }
@@ -107,7 +111,7 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 		firmKW:      min(cut.SupportedKW, cut.AvailableKW),
 		leastKW:     cut.BaselineKW - cut.MeanKW,
 		readinessKW: seen.readinessKW,
-		overloaded:  float64(seen.refused+report.Requests.Late) > overloadShare*float64(report.Requests.Sent),
+		overloaded:  float64(seen.refused+report.Requests.Late) > overloadShare*float64(seen.sent),
 	}, nil
 }
 
@@ -118,25 +122,25 @@ func (d *day) writeTrace(source Traffic, site Site, part, index int, path string
 		return err
 	}
 	rows := traffic.NewWriter(file)
-	// play writes a span of the traffic at a time of the drill.
-	play := func(fromS, forS, atS float64) error {
-		for a, err := range site.deal(source, fromS, fromS+forS) {
-			if err != nil {
-				return err
-			}
-			a.AtS = min(max(a.AtS-fromS, 0), forS) + atS
-			if a.part == part {
-				rows.Write(a.Arrival)
-			}
-		}
-		return nil
+	for played := 0; played <= leadInBlocks && err == nil; played++ {
+		// The first block stands in for those before it.
+		err = d.writeBlock(rows, source, site, part, max(index-leadInBlocks+played, 0), float64(played)*BlockS)
 	}
-	leadFromS := d.atS(index) - leadInS
-	if index == 0 { // Nothing came before it, so its own end stands in.
-		leadFromS += BlockS
-	}
-	err = cmp.Or(play(leadFromS, leadInS, 0), play(d.atS(index), BlockS, leadInS))
 	// A trace needs a row, even for a block with no request. This one comes too late to be sent.
 	rows.Write(traffic.Arrival{AtS: 2 * drillS, PromptTokens: 1, OutputTokens: 1})
 	return errors.Join(err, rows.Flush(), file.Close())
+}
+
+// writeBlock writes a part's share of a block, to begin at a time of the drill.
+func (d *day) writeBlock(rows traffic.Writer, source Traffic, site Site, part, index int, atS float64) error {
+	for a, err := range site.deal(source, d.atS(index), d.atS(index+1)) {
+		if err != nil {
+			return err
+		}
+		if a.part == part {
+			a.AtS = atS + min(max(a.AtS-d.atS(index), 0), BlockS)
+			rows.Write(a.Arrival)
+		}
+	}
+	return nil
 }
