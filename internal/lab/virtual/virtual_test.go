@@ -193,3 +193,14 @@ func TestAGateReadsEachEndOfAnAnswerWithinASweep(t *testing.T) {
 		assert.Less(t, heardS[len(heardS)-2]-heardS[len(heardS)-3], run.SweepS+1e-9)
 	}
 }
+
+func TestAFaultElsewhereLeavesNoGapInALongAnswer(t *testing.T) {
+	t.Parallel()
+	s, seen := load(t, "faults/overload-small-site", 1), &client{}
+	s.Traffic, s.DurationS, s.Trace = nil, 80, filepath.Join(t.TempDir(), "trace.csv")
+	s.Events = []scenario.Event{{AtS: 70, Skew: scenario.Targets{"controller/2"}, ByS: 1}}
+	require.NoError(t, os.WriteFile(s.Trace, []byte("1,small,100,20000\n"), 0o600))
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	assert.Less(t, seen.MaxGapS, 2*run.SweepS)
+}
