@@ -84,14 +84,25 @@ func (f *faults) onRouters(r *record.Request) bool {
 	return hit(r.Router) || slices.ContainsFunc(r.Retries, hit)
 }
 
-// touched reports whether the request was on a router or an engine that was failing or slow.
-func (f *faults) touched(r *record.Request, runs []engineRun) bool {
-	if len(f.fired) == 0 {
-		return false
+// explainsRuns reports whether there was a fault for each time that the request ran again: one on its routers, or one
+// on as many of its engines. They are counted, and not taken in order, since a paused engine logs its start late.
+func (f *faults) explainsRuns(r *record.Request, runs []engineRun) bool {
+	failing := 0
+	for _, run := range runs {
+		if f.onInstance(run.Instance, r.SentS, r.EndS) {
+			failing++
+		}
 	}
-	return f.onRouters(r) || slices.ContainsFunc(runs, func(run engineRun) bool {
-		return f.onInstance(run.Instance, r.SentS, r.EndS)
-	})
+	return failing >= len(runs)-1 || f.onRouters(r)
+}
+
+// onLastRouter reports whether the router that had the last word on a request was failing or slow then.
+func (f *faults) onLastRouter(r *record.Request) bool {
+	last := r.Router
+	if len(r.Retries) > 0 {
+		last = r.Retries[len(r.Retries)-1]
+	}
+	return f.overlap(f.routers[last], r.SentS, r.EndS)
 }
 
 // noticeS is the time that Ebbgate gets to stop admitting to a component that is failing or slow.
@@ -104,6 +115,9 @@ func (s *FaultSpan) slows() bool {
 
 // apart reports whether the request was on a component when that failed or was slowed, or came to it within noticeS.
 func (f *faults) apart(r *record.Request, runs []engineRun) bool {
+	if len(f.fired) == 0 {
+		return false
+	}
 	struck := func(indexes []int, admittedS, leftS float64) bool {
 		return slices.ContainsFunc(indexes, func(index int) bool {
 			span := &f.fired[index]

@@ -120,6 +120,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			s.killUnderVictim()
 			s.faults[0].Instances, s.faults[0].Routers = nil, []int{5}
 		}, rules{score.Moved, score.Doubled}},
+		"moved twice for one fault": {func(s *story) {
+			s.killUnderVictim()
+			s.work(s.victim().ID, large1, 30.8, 31.1)
+		}, rules{score.Moved, score.Doubled}},
+		"refused by a sound router after a dead one": {func(s *story) {
+			s.faults = []record.Fault{{AtS: 19, Kind: "kill", Routers: []int{7}}}
+			refused := &s.requests[s.refuse(larkspur.ClassLarge, 20)-1]
+			refused.Router, refused.Retries = 7, []int{1}
+		}, rules{score.NeedlessRefusal}},
 		"large on small, client":          {func(s *story) { s.victim().Pool = larkspur.Small }, rules{score.Misrouted}},
 		"large on small, engine":          {func(s *story) { s.engines[60].Pool = larkspur.Small }, rules{score.Misrouted}},
 		"flex changes pool":               {func(s *story) { s.requests[2].Foreign = 3 }, rules{score.Misrouted}},

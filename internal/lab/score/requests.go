@@ -89,7 +89,7 @@ func (q *requests) ended(r *record.Request) {
 
 // checkRefusal cannot wait with the rest, since it needs the engines' load at this moment.
 func (q *requests) checkRefusal(r *record.Request) {
-	if q.faults.onRouters(r) {
+	if q.faults.onLastRouter(r) {
 		return
 	}
 	if instance, ok := q.room.find(r); ok {
@@ -121,12 +121,11 @@ func (q *requests) judge(r *record.Request) {
 		q.room.leave(&runs[i], 0) // a killed engine logs no end
 	}
 
-	touched := q.faults.touched(r, runs)
 	q.counts.Sent++
 	q.checkOutcome(r, runs)
-	q.checkOnce(r, runs, touched)
+	q.checkOnce(r, runs)
 	q.checkPool(r, runs)
-	q.checkLatency(r, runs, touched && q.faults.apart(r, runs) || q.faults.caught(r, runs))
+	q.checkLatency(r, runs, q.faults.apart(r, runs) || q.faults.caught(r, runs))
 	q.tally.add(r)
 	q.cache.add(r, runs)
 }
@@ -162,8 +161,8 @@ func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
 	}
 }
 
-func (q *requests) checkOnce(r *record.Request, runs []engineRun, touched bool) {
-	ranTwice := len(runs) > 1 && !touched
+func (q *requests) checkOnce(r *record.Request, runs []engineRun) {
+	ranTwice := len(runs) > 1 && !q.faults.explainsRuns(r, runs)
 	if ranTwice {
 		q.found.add(Moved, "request %d started on %s instance %d at %.2f s and on %s instance %d at %.2f s", r.ID,
 			runs[0].Pool, runs[0].Index, runs[0].startS, runs[1].Pool, runs[1].Index, runs[1].startS)

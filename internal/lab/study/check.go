@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -20,6 +21,7 @@ const floorSpanS = 35
 
 // Check plays a scenario, and judges it against the same traffic under plain
 // spreading, with no command, with nothing admitted after the first command, and with nothing kept ready.
+// A cut that falls short is also played under rivals.
 func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*score.Report, error) {
 	type drill struct {
 		scenario *scenario.Scenario
@@ -48,7 +50,21 @@ func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*
 	report.CompareRelease(reports[2])
 	report.CompareFloor(reports[3])
 	report.CompareReadiness(reports[4])
-	return report, nil
+	return report, l.checkDepth(ctx, s, report)
+}
+
+// checkDepth compares a lasting shortfall with what the two strongest rivals hold.
+func (l *Lab) checkDepth(ctx context.Context, s *scenario.Scenario, report *score.Report) error {
+	if !slices.ContainsFunc(report.Commands, func(c score.Command) bool { return c.MeanKW < 0.9*c.CutKW }) {
+		return nil
+	}
+	rivals, err := Each(ctx, []string{rival.Spread, rival.ToldLengths}, func(ctx context.Context, policy string) (*score.Report, error) {
+		return l.Run(ctx, s, policy)
+	})
+	if err == nil {
+		report.CompareDepth(rivals...)
+	}
+	return err
 }
 
 // CheckAll is Check for several scenarios at once. If alone is set, each is only played and scored.

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
@@ -113,4 +114,13 @@ func TestTheStudyOfOffersCallsSmallOffersAndPartsOfOffers(t *testing.T) {
 		assert.Equal(t, offers[0].OfferedKW, offers[0].AskedKW)
 		assert.True(t, offers[1].AskedKW < offers[1].OfferedKW || planted.factor == 0)
 	}
+}
+
+func TestACheckSeesAShortfallThatIsShallowerThanARivals(t *testing.T) {
+	t.Parallel()
+	s, err := load(t).Scaled(0.5)
+	require.NoError(t, err)
+	report, err := study.New(2).Check(t.Context(), s, "share-only")
+	require.NoError(t, err)
+	assert.True(t, report.Missed(score.ShallowCut), report.Summary())
 }
