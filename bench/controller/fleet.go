@@ -34,6 +34,7 @@ type fleetOf struct {
 	routers []*router
 	nodes   []*feed.Node
 	reports atomic.Int64
+	joined  atomic.Bool
 }
 
 type gate struct {
@@ -85,8 +86,8 @@ func newFleet(site *site, s *scenario.Scenario) (*fleetOf, error) {
 		return nil, err
 	}
 	gates, routers := f.nodes[:len(f.gates)], f.nodes[len(f.gates):]
-	link(gates, routers)
-	link(routers, gates)
+	f.link(gates, routers)
+	f.link(routers, gates)
 	return f, nil
 }
 
@@ -98,13 +99,19 @@ func (w wire) Write(note []byte) (int, error) {
 	return len(note), nil
 }
 
-func link(nodes, others []*feed.Node) {
+// link takes effect once the fleet has joined, since routers dial only the gates of their roster.
+func (f *fleetOf) link(nodes, others []*feed.Node) {
 	for _, node := range nodes {
 		var wires []io.Writer
 		for _, other := range others {
 			wires = append(wires, wire{node, other})
 		}
-		node.Neighbours(func() []io.Writer { return wires })
+		node.Neighbours(func() []io.Writer {
+			if !f.joined.Load() {
+				return nil
+			}
+			return wires
+		})
 	}
 }
 

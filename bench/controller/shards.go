@@ -76,6 +76,7 @@ func runShard(ctx context.Context, s *scenario.Scenario) error {
 	for out := json.NewEncoder(os.Stdout); err == nil && f.clock.Sleep(ctx, tallyS); {
 		t := f.tally()
 		if t.Usable == *scale*(s.Fleet.Large+s.Fleet.Small) {
+			f.joined.Store(true)
 			deal()
 		}
 		worst = t.after(worst)

@@ -3,7 +3,6 @@ package feed
 import (
 	"bufio"
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"sync"
@@ -42,7 +41,9 @@ type detours struct {
 	neighbours func() []io.Writer
 	// followers are owed the next plan.
 	followers map[io.Writer]ask
-	unlisted  bool
+	// unlisted is set when the router that a gate goes by lacks its declaration, which it last sent at declaredAtS.
+	unlisted    bool
+	declaredAtS float64
 	// wantsWholeUntilS is how long a gate keeps whole plans for a router.
 	wantsWholeUntilS float64
 	// streamedAtS is when the node last had no use for a neighbour.
@@ -82,7 +83,11 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 	d := &n.detours
 	connected := n.uplink.current.Load().standing() != standingDead
 	d.mu.Lock()
-	asks, unlisted, whole := d.route.Asks(nowS, connected, d.neighbours), d.unlisted, cover.Router || nowS < d.wantsWholeUntilS
+	asks := d.route.Asks(nowS, connected, d.neighbours)
+	whole, unlisted := cover.Router || nowS < d.wantsWholeUntilS, d.unlisted && nowS >= d.declaredAtS+redeclareS
+	if unlisted {
+		d.unlisted, d.declaredAtS = false, nowS
+	}
 	d.mu.Unlock()
 	if len(asks) == 0 {
 		return
@@ -92,7 +97,7 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 		asked.Holds = n.View().wholeVersion()
 	}
 	if gate := n.declared.Load(); gate != nil {
-		asked.Gate, asked.Declared = gate.Name, sha256.Sum256(encode(gate.Gate))
+		asked.Gate, asked.Declared = gate.Name, gate.digest
 		if unlisted {
 			enclosed.Declared = &gate.Gate
 		}
@@ -190,13 +195,13 @@ func (n *Node) answer(to io.Writer, asked ask) {
 	d.mu.Unlock()
 	var note []byte
 	member := view.roster.member(asked.Gate)
-	answered.Unlisted = member == nil || sha256.Sum256(encode(member.Gate)) != asked.Declared
+	answered.Unlisted = member == nil || view.roster.declared(member) != asked.Declared
 	if !answered.Unlisted {
 		note = appendFrame(note, kindSeat, encode(view.roster.Seat(*member)))
 	}
 	switch {
 	case view.sealed == nil || view.wholeVersion().Compare(asked.Holds) <= 0:
-	case asked.Whole || answered.Unlisted || view.confirmedRoster() == nil:
+	case asked.Whole || view.confirmedRoster() == nil:
 		note = n.appendWhole(note, view, nil)
 	default:
 		note = n.appendBrief(note, view, member)
@@ -211,7 +216,7 @@ func (n *Node) takeAnswer(from io.Writer, answered answer) {
 	if d.route.Answered(nowS, from, max(answered.Hops, 0)) {
 		n.ReportNow()
 	}
-	if via, found := d.route.Via(nowS); !found || via == from {
+	if via, found := d.route.Via(nowS); found && via == from {
 		d.unlisted = answered.Unlisted
 	}
 }

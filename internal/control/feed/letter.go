@@ -52,7 +52,7 @@ func (h *Hub) takeLetter(payload []byte) error {
 	if err := h.reportFrom(author, []envelope{cover}); err != nil || opened.Declared == nil {
 		return err
 	}
-	gate := declared{*opened.Declared, cover.Boot}
+	gate := declared{Gate: *opened.Declared, Boot: cover.Boot}
 	if err := checkOwnDeclaration(author, []declared{gate}); err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (n *Node) Run(ctx context.Context) {
 // Declare replaces what a gate says about itself. Its name is always that of its certificate.
 func (n *Node) Declare(gate plan.Gate) {
 	gate.Name = n.Identity.Name
-	n.declared.Store(&declared{gate, n.boot})
+	n.declared.Store(&declared{Gate: gate, Boot: n.boot, digest: digestOf(&gate)})
 	n.uplink.send(n.declaration())
 }
 

@@ -130,7 +130,7 @@ func openMembers() *members {
 
 func booted(gates ...plan.Gate) (all []declared) {
 	for i, gate := range gates {
-		all = append(all, declared{gate, uint64(i)})
+		all = append(all, declared{Gate: gate, Boot: uint64(i)})
 	}
 	return all
 }

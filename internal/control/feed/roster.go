@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -23,6 +24,8 @@ type packedRoster struct {
 	digest digest
 	bytes  []byte
 	byName map[string]*plan.Member
+	// digests maps each member that has been asked about to the digest of its declaration.
+	digests sync.Map
 }
 
 // rosterBody states each kind of instance once, since a fleet has few.
@@ -155,6 +158,17 @@ func (r *packedRoster) member(name string) *plan.Member {
 		return nil
 	}
 	return r.byName[name]
+}
+
+func digestOf(gate *plan.Gate) digest { return sha256.Sum256(encode(gate)) }
+
+// declared is the digest of a member's declaration.
+func (r *packedRoster) declared(member *plan.Member) digest {
+	known, found := r.digests.Load(member)
+	if !found {
+		known, _ = r.digests.LoadOrStore(member, digestOf(&member.Gate))
+	}
+	return known.(digest)
 }
 
 // address is where the roster lists a gate, or empty.

@@ -92,6 +92,8 @@ type envelope struct {
 type declared struct {
 	plan.Gate
 	Boot uint64
+	// digest is set on the gate itself.
+	digest digest
 }
 
 var (

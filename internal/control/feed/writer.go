@@ -14,6 +14,8 @@ const (
 	// keeperGates is about how many gates get each plan whole, in turn. A router that restarts
 	// while every controller is down finds it on them, and a gate's bytes do not grow with the fleet.
 	keeperGates = 50
+	// When the commands change every gate has its turn within so many plans, so that any can tell a router of a cut.
+	urgentTurns = 5
 	// wantS is how long a gate gets whole plans after it has asked for them on a router's behalf.
 	wantS = 1.0
 )
@@ -86,20 +88,24 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 	return p.hub.appendWhole(frames, view, base)
 }
 
-// catchUpGate sends a gate its own slots. It sends them all when the commands change, so that a router can learn of a cut from any gate.
+// catchUpGate sends a gate its own slots. It sends them all if the gate has asked, or has its turn.
 func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
 	roster, news := view.confirmedRoster(), given.plan != view.sealed
 	if now := p.seatIn(roster); roster != nil && now != nil && (given.seat == nil || *given.seat != now.seat) {
 		frames, given.seat, news = appendFrame(frames, kindSeat, encode(now.seat)), &now.seat, true
 	}
 	if news && roster != nil {
-		given.turn += keeperGates / float64(max(len(roster.Members), 1))
+		turns := max(float64(len(roster.Members))/keeperGates, 1)
+		if given.commands != view.sealed.plan.Digest {
+			turns = min(turns, urgentTurns)
+		}
+		given.turn += 1 / turns
 	}
 	wantedAtS := p.wantedAtS.Load()
 	wanted := wantedAtS != nil && p.hub.Clock.NowS()-*wantedAtS < wantS && given.whole != view.sealed
 	given.plan = view.sealed
 	switch {
-	case wanted, news && (roster == nil || given.turn >= 1 || given.commands != view.sealed.plan.Digest):
+	case wanted, news && (roster == nil || given.turn >= 1):
 		given.whole, given.commands, given.turn = view.sealed, view.sealed.plan.Digest, math.Mod(given.turn, 1)
 		return p.hub.appendWhole(frames, view, nil)
 	case news:

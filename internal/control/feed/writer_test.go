@@ -94,8 +94,10 @@ func TestAGateGetsItsOwnSlotsInBytesThatDoNotGrowWithTheFleet(t *testing.T) {
 		assert.False(t, p.node.View().wholeVersion().Lags(p.plan.Version, uint64(gates/keeperGates)), "it has had its turn at a whole plan")
 		p.publish()
 		p.plan.Digest++
-		p.publish()
-		assert.Equal(t, p.plan, p.node.View().sealed.plan, "a new command reaches it whole")
+		for range urgentTurns + 1 {
+			p.publish()
+		}
+		assert.Equal(t, p.plan.Digest, p.node.View().sealed.plan.Digest, "a new command reaches it whole")
 	}
 	assert.Less(t, float64(bytes[2000]), 1.2*float64(bytes[200]))
 }

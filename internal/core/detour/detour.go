@@ -14,8 +14,8 @@ const (
 	// missedS is how long a plan, a report or an answer may take to follow the last one.
 	// It leaves a node three more reports before the planner takes it for silent.
 	missedS = 1.5 * plan.PeriodS
-	// askedAtOnce is how many neighbours a node with no way tries in each period.
-	askedAtOnce = 3
+	// A node with no way tries so many neighbours in each period for plan.StaleS, and then one.
+	askedAtFirst = 3
 )
 
 // Route is one node's way to the leader. Peer names a neighbour.
@@ -23,8 +23,8 @@ type Route[Peer comparable] struct {
 	// Turn is the place among the neighbours at which the search goes on. Nodes should start at different ones.
 	Turn int
 
-	fedUntilS float64
-	byStandIn bool
+	fedFromS, fedUntilS float64
+	byStandIn           bool
 
 	// via is followed until viaUntilS, and believed to have viaHops until a period before that.
 	via       Peer
@@ -45,12 +45,24 @@ type Ask[Peer any] struct {
 // unheardS is how long the other end had gone without a report, since a stream can fail in one direction.
 func (r *Route[Peer]) Streamed(nowS float64, got, held plan.Version, unheardS float64) {
 	if got.Compare(held) >= 0 && unheardS <= missedS {
+		if nowS >= r.fedUntilS {
+			r.fedFromS = nowS
+		}
 		r.fedUntilS, r.byStandIn, r.viaUntilS = nowS+missedS, got.Interim > 0, 0
 	}
 }
 
-// Hops is 0 while the node's own stream works.
+// Hops is what the node tells a neighbour that asks. A stream that has only just begun to work again does not count:
+// after an election the neighbour's is about to, and a whole fleet's detours would hold up the new leader.
 func (r *Route[Peer]) Hops(nowS float64) int {
+	if nowS < r.fedFromS+missedS {
+		return NoWay
+	}
+	return r.hops(nowS)
+}
+
+// hops is 0 while the node's own stream works.
+func (r *Route[Peer]) hops(nowS float64) int {
 	switch {
 	case nowS < r.fedUntilS:
 		return 0
@@ -66,7 +78,7 @@ func (r *Route[Peer]) Via(nowS float64) (peer Peer, found bool) { return r.via, 
 
 // Asks lists what goes out with a report. connected says whether any controller answers on the node's own stream.
 func (r *Route[Peer]) Asks(nowS float64, connected bool, neighbours func() []Peer) (asks []Ask[Peer]) {
-	hops := r.Hops(nowS)
+	hops := r.hops(nowS)
 	via, follows := r.Via(nowS)
 	if follows {
 		asks = append(asks, Ask[Peer]{To: via, Report: true, Follows: true})
@@ -75,12 +87,15 @@ func (r *Route[Peer]) Asks(nowS float64, connected bool, neighbours func() []Pee
 	if hops < NoWay && (hops > 0 || !r.byStandIn) {
 		return asks
 	}
-	all := neighbours()
-	for range min(askedAtOnce, len(all)) {
+	all, count := neighbours(), 1
+	if hops > 0 && nowS < max(r.fedUntilS, r.viaUntilS)+plan.StaleS {
+		count = askedAtFirst
+	}
+	for tried := range min(count, len(all)) {
 		r.Turn++
 		if next := all[r.Turn%len(all)]; !follows || next != via {
-			// In an election the whole fleet asks. Its hubs have its reports already, and need no copies.
-			asks = append(asks, Ask[Peer]{To: next, Report: !connected})
+			// A report is costly to check. One copy serves a leader that has yet to plan, and none is needed if a hub has it.
+			asks = append(asks, Ask[Peer]{To: next, Report: !connected && !follows && tried == 0})
 		}
 	}
 	return asks
@@ -89,7 +104,7 @@ func (r *Route[Peer]) Asks(nowS float64, connected bool, neighbours func() []Pee
 // Answered takes a neighbour's hops. It reports whether the node now goes by that neighbour, and should ask it again at once.
 func (r *Route[Peer]) Answered(nowS float64, peer Peer, hops int) (chosen bool) {
 	via, follows := r.Via(nowS)
-	chosen = hops+1 < r.Hops(nowS)
+	chosen = hops+1 < r.hops(nowS)
 	if chosen || follows && peer == via {
 		r.via, r.viaHops, r.viaUntilS = peer, hops, nowS+missedS+plan.PeriodS
 	}
