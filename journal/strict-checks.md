@@ -1,0 +1,75 @@
+# Checks that can fail
+
+## The problem
+
+Each excuse in the scorer and the audit had been added to explain one failed run, and together they hid whole kinds of fault. Planted breaches showed it:
+
+| Planted | Why it passed |
+|---|---|
+| Status gives 0 kW for a true 1,010, after any step of the meter | The tolerance was `uncertainty_kw`, which the product states itself |
+| A boast at 10 s, with 10 kW of other load coming on at 20 s | Any rise of load switched the check off |
+| No status for 11 s | Any fault on a controller excused silence |
+| 2.8 s a token on a healthy machine, and a second run, in the audit | A request that started after a fault began counted as touched by it, on any machine |
+| A real day's trace with a slow tail | The limits went by the scenario's name |
+| A command that is not firm, in CI | Only violations were asserted, and that is a miss |
+
+## What was chosen
+
+**An excuse has a size and an end, and both come from the fault's record.** A step allows its own kW, while it lasts. A quorum is lost only if the faults took one away, which the
+scorer replays, with the rule that a restarted controller must catch up first. A second run needs a fault of its own. The 5 s to notice a slow node now holds for partitions and pauses too, which had excused their whole length.
+
+A step's allowance is the difference between its size now and its mean over the baseline. That one rule covers a step in the baseline's window, and the end of an old step, which is a step too.
+
+**One status can be a lie.** The old rule asked for one right status in each 10 s, so nine wrong seconds in ten passed. Now no status may give more than the cut was at some time in the last 10 s.
+That replaced the rule about claiming 90% early, which it implies.
+
+**`holding` is a claim.** A new rule fails a status that newly says it under 80%. It failed seven shipped scenarios at once, such as `holding` at 0.4 of 3 kW: the planner allowed its margin for noise, which is more than a small command.
+With that fixed, one was left at 6.4 of 8.0 kW, where the model ran 0.3 s ahead of the accelerators' lag. So the rule looks half a second each way.
+
+**No word of the product's reaches the score.** A virtual router used to tell the scorer which gate held a request whose commit never arrived. No witness can know that, so the scorer now counts apart any request that was sent in the 0.1 s
+before a machine failed and had not started. In virtual time placing takes under a millisecond, so that is about two requests a fault at full size. It also works on real processes, which had no such rule.
+
+One word is left: a scheduled command's baseline ends when status first shows it, since the site sheds ahead. Status cannot end the judging of the command in force that way, and the lead time is reported.
+
+**Room is held to the engine.** The gate had copied the scorer's formula for a half-empty instance, so a mistake in both would never show. A test now drives a simulated engine to each limit, and compares the scorer's verdict with the engine's own counts.
+They agree under 42% and over 58%. Logging each first token would remove the formula, but adds half again to the engines' records, and was not tried. So a cached prompt still counts as owed in full, which is lenient.
+
+## What virtual time had left out
+
+| Left out | Effect of putting it in |
+|---|---|
+| Claims of idempotency keys, with no fault | See below |
+| The last token's wait for a sweep | The large pool's p99 time a token on the production mix is 62 ms, since answers of a few tokens wait up to 48 ms under any policy. Ratios of p99 are therefore nearer 1 than before |
+| The tokens before a withheld call were read up to 200 ms late | Gates had taken small engines for up to 1.6 times slow |
+| Steps lengthen within a burst | A straight line through a 20,000-token answer left a false gap of 1.9 s. One schedule in 100 on the production mix had failed by it |
+
+CPU seconds for `larkspur-peak` at 0.4, each pair side by side on a busy machine:
+
+| Claims | Without | With |
+|---|---|---|
+| One appointment for all three homes | 25.0 | 27.6 |
+| The same, with a tighter loop for ranking homes and `GOGC=300` | 25.4 | 28.6 |
+| Answered at once while nothing is broken, with both of those | 21.9 | 22.5 |
+
+The profile had blamed the ranking, at 7%. That was the wrong guess: the cost was coming back to a request whose memory had gone cold.
+
+## Quantiles in place of two traces
+
+Independent quantiles of prompts and answers would lose the link between them: Azure's long prompts have short answers. So each file has twenty bands of prompt length, with the quantiles of both in each.
+
+| Rows, then bands | Azure | Mooncake |
+|---|---|---|
+| Mean and p99 prompt | 1,155 and 4,142; 1,155 and 4,144 | 12,035 and 85,399; 12,044 and 85,501 |
+| Mean and p99 answer | 211 and 601; 209 and 602 | 343 and 1,115; 340 and 1,132 |
+| Their correlation | -0.11; -0.11 | 0.07; 0.08 |
+| Offer at a tenth of the size, kW, mean of five seeds | 156; 155 | 53; 56 |
+| t90, s | 6.9; 7.0 | 6.6; 6.9 |
+| Refused in overload at 0.03 of the size | 35,255; 35,031 | 3,140; 3,171 |
+
+Interpolating logarithms leaves answers 1% short. Up to fifty bands did not mend that.
+
+## Faults from outside
+
+A tool that partitions real machines is seconds off any timetable, and the scorer allows 0.1 s. Writing the times down afterwards keeps that error, and so does having the hosts note their timetable.
+So a host on the other side pings the struck ones every 20 ms. It uses UDP, because TCP's backoff would stretch a partition past its healing. This has run only on loopback, with a killed host.
+
