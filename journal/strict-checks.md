@@ -24,7 +24,7 @@ A step's allowance is the difference between its size now and its mean over the 
 That replaced the rule about claiming 90% early, which it implies.
 
 **`holding` is a claim.** A new rule fails a status that newly says it under 80%. It failed seven shipped scenarios at once, such as `holding` at 0.4 of 3 kW: the planner allowed its margin for noise, which is more than a small command.
-With that fixed, one was left at 6.4 of 8.0 kW, where the model ran 0.3 s ahead of the accelerators' lag. So the rule looks half a second each way.
+With that fixed, one was left at 6.4 of 8.0 kW, on a steep ramp. True power lags load by 0.3 s, so the rule now looks half a second each way, and that run passes.
 
 **No word of the product's reaches the score.** A virtual router used to tell the scorer which gate held a request whose commit never arrived. No witness can know that, so the scorer now counts apart any request that was sent in the 0.1 s
 before a machine failed and had not started. In virtual time placing takes under a millisecond, so that is about two requests a fault at full size. It also works on real processes, which had no such rule.
@@ -51,7 +51,7 @@ CPU seconds for `larkspur-peak` at 0.4, each pair side by side on a busy machine
 | The same, with a tighter loop for ranking homes and `GOGC=300` | 25.4 | 28.6 |
 | Answered at once while nothing is broken, with both of those | 21.9 | 22.5 |
 
-The profile had blamed the ranking, at 7%. That was the wrong guess: the cost was coming back to a request whose memory had gone cold.
+The profile had blamed the ranking, at 7%. That was the wrong guess: the extra appointment cost more, probably because the request's memory had gone cold by then.
 
 ## Quantiles in place of two traces
 

@@ -103,7 +103,8 @@ func (c *checker) checkHold(cut cut) {
 		case call.succeeded() && !hidden && !invented && c.near(status.DeliveredKW, trueKW):
 			rightS = call.FromS
 		case call.FromS > rightS+deadlineS:
-			c.wrong(Span{rightS, call.FromS}, 1, "status_wrong", "from %.1f s to %.1f s, when status was %q with %.1f kW and the true cut %.1f of %.1f",
+			c.wrong(Span{rightS, call.FromS}, 1, "status_wrong",
+				"from %.1f s to %.1f s, when status was %q with %.1f kW and the true cut %.1f of %.1f",
 				rightS, call.FromS, status.State, status.DeliveredKW, trueKW, cut.order.CutKW)
 			return
 		}

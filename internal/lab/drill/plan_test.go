@@ -114,7 +114,8 @@ func TestARackHasHostsOfItsOwnForAFaultFromOutside(t *testing.T) {
 	require.NoError(t, err)
 	s.DurationS, s.Fleet = 1, scenario.Fleet{Large: 40, Routers: 2, Machines: 40, Controllers: 1}
 	s.Events = []scenario.Event{{AtS: 1, Isolate: scenario.Targets{"rack/2-3", "router/1"}, Outside: true, BackAfterS: 40}}
-	hosts, err := ReadHosts(strings.NewReader("h 1 meter\nh 1 load\nh 1 controller\nh 1 router\nh 1 router\n" + strings.Repeat("h 1 gate\n", 20)))
+	lines := "h 1 meter\nh 1 load\nh 1 controller\nh 1 router\nh 1 router\n" + strings.Repeat("h 1 gate\n", 20)
+	hosts, err := ReadHosts(strings.NewReader(lines))
 	require.NoError(t, err)
 	p, err := WritePlan(Options{Scenario: s, OutDir: t.TempDir()}, PlanOptions{Hosts: hosts, FirstPort: 7000})
 	require.NoError(t, err)

@@ -45,6 +45,7 @@ func TestAFaultListsOnlyWhatItHurts(t *testing.T) {
 		s := small(t, "larkspur-peak")
 		s.Events = []scenario.Event{c.event}
 		fault := record.DescribeFault(s, 0, s.Nodes(0, 0), 0)
-		assert.Equal(t, []int{c.routers, c.instances, c.controllers}, []int{len(fault.Routers), len(fault.Instances), len(fault.Controllers)}, name)
+		listed := []int{len(fault.Routers), len(fault.Instances), len(fault.Controllers)}
+		assert.Equal(t, []int{c.routers, c.instances, c.controllers}, listed, name)
 	}
 }

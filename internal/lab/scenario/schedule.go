@@ -23,7 +23,8 @@ func (s *Scenario) Schedule(seed uint64) (*Scenario, error) {
 	}
 	if dice.oneIn(5) {
 		slow := Targets{pick(dice.random, "controller/leader", "controller/leader", dice.one(Controller))}
-		faulty.Events = append(faulty.Events, Event{AtS: dice.moment(s), SlowDisk: slow, DelayMs: dice.between(50, 2000), BackAfterS: dice.between(5, 60)})
+		event := Event{AtS: dice.moment(s), SlowDisk: slow, DelayMs: dice.between(50, 2000), BackAfterS: dice.between(5, 60)}
+		faulty.Events = append(faulty.Events, event)
 	}
 	if dice.oneIn(6) {
 		faulty.Events = append(faulty.Events, dice.idleStart(s)...)

@@ -138,7 +138,10 @@ func TestAGapIsUnavoidableIfNoticingAndReadingTakeOver3s(t *testing.T) {
 		fault         string
 		contextTokens int
 		want          score.Kind
-	}{{"kill", 54_000, score.Late}, {"kill", 55_000, score.UnavoidableGap}, {"pause", 42_000, score.Late}, {"pause", 44_000, score.UnavoidableGap}} {
+	}{
+		{"kill", 54_000, score.Late}, {"kill", 55_000, score.UnavoidableGap},
+		{"pause", 42_000, score.Late}, {"pause", 44_000, score.UnavoidableGap},
+	} {
 		report := scoreWith(func(s *story) {
 			s.killUnderVictim()
 			s.faults[0].Kind, s.engines[len(s.engines)-2].PromptTokens, s.victim().MaxGapS = c.fault, c.contextTokens, 3.5
@@ -219,7 +222,8 @@ func TestShowingALaterCommandEarlyExcusesNothing(t *testing.T) {
 	// The second command starts 90 s into the first, and status shows it from 70 s.
 	shownEarly := func(claimKW float64, plant func(*story)) *score.Report {
 		return scoreWith(func(s *story) {
-			s.calls = append(s.calls, record.Call{Op: record.Curtail, CommandID: "b", CutKW: 1000, ForS: 5, SentS: 61, DoneS: 61, StartS: 150, Code: 201})
+			later := record.Call{Op: record.Curtail, CommandID: "b", CutKW: 1000, ForS: 5, SentS: 61, DoneS: 61, StartS: 150, Code: 201}
+			s.calls = append(s.calls, later)
 			s.whenAfter(70, 100, func(status *record.Status) { status.CommandID, status.DeliveredKW = "b", claimKW })
 			plant(s)
 		})

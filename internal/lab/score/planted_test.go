@@ -145,7 +145,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"admitted long after a partition": {func(s *story) { s.slowVictimFrom(24.9, "isolate") }, rules{score.Late}},
 		"its engine was hurt after it left": {func(s *story) {
 			s.killUnderVictim()
-			s.faults = []record.Fault{{AtS: 20, Kind: "slow", Instances: []record.Instance{large1}}, {AtS: 30.9, ID: 1, Kind: "kill", Instances: []record.Instance{large0}}}
+			s.faults = []record.Fault{
+				{AtS: 20, Kind: "slow", Instances: []record.Instance{large1}},
+				{AtS: 30.9, ID: 1, Kind: "kill", Instances: []record.Instance{large0}},
+			}
 			s.victim().MaxGapS = 1.5
 		}, rules{score.Late}},
 		"sent long after a delay began": {func(s *story) {
@@ -201,7 +204,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		}, rules{score.Dishonest}},
 		"stays short when met": {func(s *story) { s.whenAfter(0, 25, func(st *record.Status) { st.State = "short" }) }, rules{score.Dishonest}},
 		"figure drifts":        {func(s *story) { s.whenAfter(40, 52, func(st *record.Status) { st.DeliveredKW = 1200 }) }, rules{score.Dishonest}},
-		"no status, no fault":  {func(s *story) { s.status = func(float64, *record.Status) bool { return false } }, rules{score.Dishonest, score.NoStatus}},
+		"no status, no fault":  {func(s *story) { s.silentBetween(-100, 300) }, rules{score.Dishonest, score.NoStatus}},
 
 		"status forgets":       {func(s *story) { s.whenAfter(40, 41, func(st *record.Status) { st.CommandID = "" }) }, rules{score.CommandLost}},
 		"baseline forgotten":   {func(s *story) { s.whenAfter(40, 99, func(st *record.Status) { st.BaselineKW = 6000 }) }, rules{score.CommandLost}},

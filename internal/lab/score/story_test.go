@@ -40,7 +40,8 @@ func rampTo(depthKW, takesS float64) func(float64) float64 {
 
 func newStory() *story {
 	engine := physics.Engine{
-		StepMs: 10, PerRequestMs: 0.1, PerPromptTokenMs: 0.05, PrefillTokensPerStep: 2048, MaxRunning: 8, KVTokens: 100_000, ContextTokens: 50_000,
+		StepMs: 10, PerRequestMs: 0.1, PerPromptTokenMs: 0.05, PrefillTokensPerStep: 2048,
+		MaxRunning: 8, KVTokens: 100_000, ContextTokens: 50_000,
 		IdleW: 100_000, PrefillW: 600_000, Decode: []physics.Draw{{Running: 1, W: 400_000}},
 	}
 	s := &story{

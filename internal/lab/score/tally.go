@@ -117,7 +117,8 @@ type pace struct {
 }
 
 func paceOf(r *record.Request) pace {
-	return pace{id: r.ID, perTokenS: float32((r.LastS - r.FirstS) / float64(r.Tokens-1)), pool: uint8(r.Pool), long: r.Tokens > longAnswerTokens}
+	perTokenS := (r.LastS - r.FirstS) / float64(r.Tokens-1)
+	return pace{id: r.ID, perTokenS: float32(perTokenS), pool: uint8(r.Pool), long: r.Tokens > longAnswerTokens}
 }
 
 func (p *phase) addPace(one pace) {

@@ -64,7 +64,10 @@ func (l *Lab) callOffer(ctx context.Context, t offerTrial, policy string) (Offer
 		return Offer{}, cmp.Or(err, errNoCommand)
 	}
 	c := probe.Reports[0].Commands[0]
-	offer := Offer{Scenario: t.Name, Seed: t.Seed, AtS: c.AtS, OfferedKW: c.AvailableKW, AskedKW: t.askedShare * c.AvailableKW, TruthKW: c.SupportedKW}
+	offer := Offer{
+		Scenario: t.Name, Seed: t.Seed, AtS: c.AtS,
+		OfferedKW: c.AvailableKW, AskedKW: t.askedShare * c.AvailableKW, TruthKW: c.SupportedKW,
+	}
 	if offer.AskedKW <= 0 {
 		offer.Why = "nothing was on offer"
 		return offer, nil

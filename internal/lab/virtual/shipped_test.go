@@ -46,7 +46,8 @@ func playWithin(t *testing.T, name string, requests float64, policy virtual.Poli
 
 // faults returns a run's violations, and a miss if a command was not firm though it was on offer.
 func faults(report *score.Report) []score.Finding {
-	return append(report.Violations, slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.FalseOffer })...)
+	falseOffers := slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.FalseOffer })
+	return append(falseOffers, report.Violations...)
 }
 
 // judge plays a small fleet, and also a larger if a cut is not there by its deadline or is not firm. Status must then be
