@@ -28,6 +28,8 @@ const (
 // gathering holds each gate's last report until planning begins.
 type gathering struct {
 	sinceS, grewAtS float64
+	// vacantS is how long nobody had led before that. Gates have been moving meanwhile.
+	vacantS float64
 	gates           map[string]heard[report.Gate]
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
@@ -68,7 +70,7 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 	count, waitedS := len(g.gates), nowS-g.sinceS
 	whole := expected > 0 && (count >= expected || waitedS >= gatherMostS && float64(count) >= gatherMostShare*float64(expected))
 	if l.state != Volunteering {
-		return l.state == Gathering && (whole || waitedS >= gatherAllS)
+		return l.state == Gathering && (whole || waitedS+g.vacantS >= gatherAllS)
 	}
 	_, unled := g.newest()
 	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && unled.Digest == agenda.Digest

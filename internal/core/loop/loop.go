@@ -98,7 +98,12 @@ func (l *Loop) CaughtUp() bool { return l.caughtUp }
 // Review reports whether the loop has started over. A plan made before that must not be sent.
 func (l *Loop) Review(nowS float64, s Standing) (restarted bool) {
 	leads := s.Lead != plan.Version{}
-	if l.caughtUp = l.caughtUp || s.Ready || leads; s.Led || leads {
+	vacantS := 0.0
+	if l.caughtUp {
+		vacantS = min(nowS-l.ledAtS, gatherAllS-StalledS)
+	}
+	l.caughtUp = l.caughtUp || s.Ready || leads
+	if s.Led || leads {
 		l.ledAtS = nowS
 	}
 	next := Following
@@ -111,7 +116,7 @@ func (l *Loop) Review(nowS float64, s Standing) (restarted bool) {
 	if same && (l.spell == nil || !l.spell.unfit && nowS-l.spell.sentAtS <= StalledS) {
 		return false
 	}
-	l.state, l.lead, l.gathering, l.spell = next, s.Lead, gathering{sinceS: nowS}, nil
+	l.state, l.lead, l.gathering, l.spell = next, s.Lead, gathering{sinceS: nowS, vacantS: vacantS}, nil
 	return true
 }
 

@@ -44,6 +44,12 @@ func (e *Estimator) judgeJump(c *check) State {
 	if possible {
 		j.FallKW = max(-missKW, 0)
 	}
+	if likely && missKW < 0 { // a command may come before the fall is confirmed, and must not get the credit for it
+		covered := e.history.since(c.AtS - 0.5)
+		for i := range covered {
+			covered[i].FloorKW = e.FloorKW + missKW
+		}
+	}
 	if likely && (j.MissKW > 0 || e.blind()) { // one reading may be a spike, unless the rise has had time to hide
 		j.RiseKW = max(missKW, 0)
 	}

@@ -360,3 +360,12 @@ func TestABaselineAcrossAJumpInTrafficIsAMeanOverTime(t *testing.T) {
 		assert.InDelta(t, s.trueBaselineKW, s.baselineKW, 20, "at tick %d of the second", ticks)
 	}
 }
+
+func TestABaselineLeavesOutAFallThatIsYetToBeConfirmed(t *testing.T) {
+	s := newSite(func(s *site) { s.otherKW = 1000 })
+	s.otherKW = 400
+	s.run(6)
+	require.Equal(t, Suspect, s.Status().Meter)
+	s.command()
+	assert.Less(t, s.baselineKW, s.trueBaselineKW+30, "the fall is worth 120 kW of it")
+}
