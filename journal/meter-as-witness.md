@@ -52,6 +52,8 @@ the controllers cut off can be a few kW high (2314, 2342). The others are foreca
 
 ## Cooling, and no meter
 
+The filter in this section was later [replaced by a bound](one-floor.md). The margin stays.
+
 Facility power is a weighted sum of IT power now, IT power through the configured lag, and the lead of a plant four times as quick. A Kalman filter learns the weights, only while a cut settles,
 since at other times the model's own noise is most of what moves. In a unit test it finds cooling shares of 0, 0.1 and 0.4 to within 0.07 in one cut, from a configured 0.2.
 

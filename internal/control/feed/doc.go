@@ -9,5 +9,7 @@
 //
 // Everything is state, not a log. Downward the newest plan wins and a slow peer
 // skips those it missed. A plan is signed and names its roster by digest, so it
-// may arrive by any route, in any order, any number of times.
+// may arrive by any route, in any order, any number of times. A gate gets only
+// its own slots, and others what has changed (writer.go). A node whose stream
+// is down goes by way of a neighbour (detour.go).
 package feed
