@@ -62,6 +62,7 @@ func (a *Answer) begin(kind callKind, tokensBefore int) {
 	switch kind {
 	case callFresh, callUnstreamed:
 		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0
+		a.unseen = a.from.content() // whitespace after the reasoning, if anything
 	case callOthers:
 		a.choices = a.request.Choices - 1
 	case callText:
@@ -69,6 +70,7 @@ func (a *Answer) begin(kind callKind, tokensBefore int) {
 	case callRepeat:
 		a.expected = a.from.content()
 	case callReasoning:
+		a.unseen = a.from.content()
 	}
 }
 

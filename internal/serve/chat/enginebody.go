@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +32,8 @@ func (a *Answer) EngineBody() []byte {
 			return false
 		case "include_reasoning": // hidden here, so that the engine's progress shows
 			return a.Unstreamed()
+		case "seed":
+			return !a.movesSeed(root)
 		case "chat_template_kwargs":
 			return !a.endsThinking()
 		case "prompt":
@@ -50,6 +53,9 @@ func (a *Answer) EngineBody() []byte {
 	if a.request.Choices > 1 || root.Get("n").Exists() {
 		body = appendMember(body, `"n"`, strconv.Itoa(a.choices/a.request.prompts))
 	}
+	if a.movesSeed(root) {
+		body = appendMember(body, `"seed"`, strconv.FormatInt(root.Get("seed").Int()+1, 10))
+	}
 	if a.endsThinking() { // templates differ in the switch's name
 		body = appendMember(body, `"chat_template_kwargs"`, `{"enable_thinking":false,"thinking":false`)
 		body = appendMembers(body, root.Get("chat_template_kwargs"), func(name string) bool { return name != "enable_thinking" && name != "thinking" })
@@ -68,6 +74,12 @@ func (a *Answer) EngineBody() []byte {
 		body = appendMember(body, `"min_tokens"`, strconv.Itoa(a.request.MinTokens-spent))
 	}
 	return append(body, '}')
+}
+
+// movesSeed reports whether the call needs the next seed. Engines add a choice's index to it, so the second would copy the first.
+func (a *Answer) movesSeed(root gjson.Result) bool {
+	seed := root.Get("seed")
+	return a.kind == callOthers && seed.Type == gjson.Number && seed.Int() >= 0 && seed.Int() < math.MaxInt64
 }
 
 // endsThinking reports whether the engine must be told that thinking is over. Its parser may otherwise

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
 	"unicode"
@@ -51,6 +52,11 @@ func (a *Answer) join(c *chunk) error {
 	var err error
 	first := &c.items[0]
 	switch a.kind {
+	case callFresh, callReasoning:
+		if a.unseen == "" || first.index > 0 {
+			return nil
+		}
+		content = a.dropRepeatedSpace(first.content)
 	case callText:
 		content, err = a.relabel(c, first)
 		content = a.dropRepeatedSpace(a.dropEcho(content))
@@ -156,6 +162,15 @@ func (j *joint) dropRepeatedSpace(rest string) string {
 		}
 	}
 	return rest
+}
+
+// wouldBeMadeAgain reports whether a chunk is whitespace that the next engine would not see, and so would write too: the template
+// trims it, or it only follows the reasoning. Until text follows, it must count toward neither that engine's cap nor the usage.
+func (a *Answer) wouldBeMadeAgain(first *item) bool {
+	if first.reasoning != "" || strings.TrimSpace(first.content) != "" {
+		return false
+	}
+	return a.settings.Seam.Trims || a.at.ReasoningBytes > 0 && len(bytes.TrimSpace(a.text)) == 0
 }
 
 // Continuable reports whether another run could go on from the output so far, without thinking again.

@@ -88,7 +88,10 @@ func (a *Answer) sendText(data []byte, first *item) {
 	}
 	start := len(a.text)
 	a.text, a.out.Text = append(a.text, first.content...), append(a.out.Text, first.content...)
-	a.at.Stage, a.at.Tokens, a.at.ReasoningTokens = StageText, a.firstChoiceTokens(), a.reasoningTokens()
+	a.at.Stage, a.at.ReasoningTokens = StageText, a.reasoningTokens()
+	if !a.wouldBeMadeAgain(first) {
+		a.at.Tokens = a.firstChoiceTokens()
+	}
 	a.at.TextBytes, a.at.Sum = len(a.text), checksum(a.at.Sum, a.text[start:])
 	a.keptBytes += len(first.reasoning) + len(first.content)
 	a.sendEvent(data)

@@ -24,8 +24,10 @@ type tally struct {
 	toldPrompt    int // the last value of PromptTokensField
 	enginePrompt  int // as this run's engine counts it, so with the text that it continues
 	// usageDetails and timings are the engine's last words on the run.
-	usageDetails, timings        string
-	closedTokens, finishedTokens int
+	usageDetails, timings string
+	closedTokens          int
+	// byChoice counts each choice's tokens, where one running count does not cover them all.
+	byChoice []int
 	// closing is what came beside the usage, such as vLLM's system_fingerprint, each member after a comma.
 	closing []byte
 }
@@ -66,12 +68,7 @@ func (a *Answer) count(c *chunk) int {
 			a.origin.PromptTokens, a.encodedOrigin = prompt, nil
 		}
 	}
-	produced, closes := 0, len(c.items) == 0
-	for _, item := range c.items {
-		if closes = closes || item.finishes; item.produced() {
-			produced++
-		}
-	}
+	closes := len(c.items) == 0 || slices.ContainsFunc(c.items, func(i item) bool { return i.finishes })
 	switch {
 	case counted && (a.choices == 1 || a.Unstreamed()):
 		a.tokensHere = completion
@@ -79,12 +76,8 @@ func (a *Answer) count(c *chunk) int {
 		// vLLM closes with one total for all choices, llama.cpp with one for each.
 		a.closedTokens += completion
 		a.tokensHere = max(a.tokensHere, a.closedTokens)
-	default: // running counts would be one choice's own
-		a.tokensHere += produced
-		if counted && closes && a.request.Endpoint == Completions { // llama.cpp's completions have no other total
-			a.finishedTokens += completion
-			a.tokensHere = max(a.tokensHere, a.finishedTokens)
-		}
+	default:
+		a.countChoices(c, completion, counted)
 	}
 	if first := c.first(); first != nil && counted {
 		a.firstHere = completion
@@ -100,6 +93,23 @@ func (a *Answer) count(c *chunk) int {
 	tokens := max(0, a.tokensHere-before)
 	a.countReasoning(c, tokens)
 	return tokens
+}
+
+// countChoices adds a chunk's tokens to its choices. A running count is one choice's own, and also has the tokens that made no chunk.
+func (a *Answer) countChoices(c *chunk, completion int, counted bool) {
+	if a.byChoice == nil {
+		a.byChoice = make([]int, a.choices)
+	}
+	for _, item := range c.items {
+		more := 0
+		if counted && len(c.items) == 1 {
+			more = max(completion-a.byChoice[item.index], 0)
+		} else if item.produced() {
+			more = 1
+		}
+		a.byChoice[item.index] += more
+		a.tokensHere += more
+	}
 }
 
 // countReasoning takes a chunk of so many tokens into the count of reasoning.

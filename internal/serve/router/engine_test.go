@@ -44,7 +44,9 @@ type engine struct {
 	site    *site
 	machine *machine
 
-	model         atomic.Value
+	model atomic.Value
+	// serves, if set, answers in place of the script.
+	serves        atomic.Pointer[reciter]
 	down, trims   atomic.Bool
 	contextTokens atomic.Int64
 	foreign       atomic.Int64
@@ -70,6 +72,10 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if e.down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		if model := e.serves.Load(); model != nil && r.Method == http.MethodPost {
+			model.ServeHTTP(w, r)
 			return
 		}
 		mux.ServeHTTP(w, r)

@@ -1,0 +1,238 @@
+package router_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+)
+
+type object = map[string]any
+
+// flavour is how an engine and its chat template behave, after their sources.
+type flavour struct {
+	reasoningField, stopField string
+	// timings are llama.cpp's running counts. joinsFinish puts the finish reason in the last token's chunk, as vLLM does.
+	timings, joinsFinish bool
+	// These say what the template makes of a message that it continues.
+	trims, keepsReasoning, newTurn bool
+	// mislabels takes all output for reasoning until a closing tag, unless thinking is switched off.
+	mislabels bool
+}
+
+var flavours = map[string]flavour{
+	"vLLM":            {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, trims: true, mislabels: true},
+	"gpt-oss on vLLM": {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, newTurn: true},
+	"SGLang":          {reasoningField: "reasoning_content", stopField: "matched_stop"},
+	"llama.cpp":       {reasoningField: "reasoning_content", timings: true, keepsReasoning: true},
+}
+
+// The model's tokens have what goes wrong in JSON, SSE and templates. It says stopWord only as a whole token.
+var vocabulary = []string{"The", " tide", " turns", ",", ".", " ", "\n", "\n\n", "  ", " é", "世", "😀", `"`, `\`, "data:", "<b>", " 1", stopWord}
+
+const stopWord, clientsOpening = "END", "Well"
+
+// piece is one token of an answer.
+type piece struct {
+	text     string
+	thought  bool
+	callFrom int // 1 for the first call, and 0 outside any
+}
+
+// reciter is a model that always gives one conversation the same answer, and an engine that can fail once in it.
+type reciter struct {
+	flavour
+	// failures maps a request's case to the failure that its next run meets.
+	failures sync.Map
+}
+
+// failure comes in place of an answer's event number at, modulo their count.
+type failure struct {
+	at  int
+	how step
+}
+
+var promptToken = regexp.MustCompile(`\w+|\W`)
+
+// read splits a request into its conversation and the answer so far, as the template shows them to the model.
+func (e *reciter) read(request gjson.Result) (conversation, thought, text string) {
+	if prompt := request.Get("prompt"); prompt.Exists() {
+		conversation, text, _ = strings.Cut(prompt.Str, "?")
+		return conversation, "", text
+	}
+	messages := request.Get("messages").Array()
+	if request.Get("continue_final_message").Bool() && !e.newTurn {
+		last := messages[len(messages)-1]
+		messages, text = messages[:len(messages)-1], last.Get("content").Str
+		if e.keepsReasoning {
+			thought = last.Get(e.reasoningField).Str
+		}
+	}
+	if e.trims {
+		text = strings.TrimRight(text, " \n")
+	}
+	for _, message := range messages {
+		conversation += message.Get("role").Str + ": " + message.Get("[content,tool_calls]").Raw
+	}
+	return conversation + request.Get("tools").Raw, thought, text
+}
+
+func (e *reciter) render(request gjson.Result) []string {
+	conversation, thought, text := e.read(request)
+	return promptToken.FindAllString(conversation+"."+thought+text, -1)
+}
+
+// answer is all that the model says to a conversation, in one choice.
+func answer(conversation string, request gjson.Result, choice int) (pieces []piece) {
+	dice := rand.New(rand.NewPCG(xxhash.Sum64String(conversation), request.Get("seed").Uint()+uint64(choice)))
+	say := func(count int, like piece) {
+		for range count {
+			like.text = vocabulary[dice.IntN(len(vocabulary))]
+			pieces = append(pieces, like)
+		}
+	}
+	if request.Get("thinks").Bool() {
+		say(1+dice.IntN(6), piece{thought: true})
+	}
+	say(dice.IntN(14), piece{})
+	for call := range min(dice.IntN(3), 2*len(request.Get("tools").Array())) {
+		for _, text := range []string{`{"n":`, fmt.Sprint(dice.IntN(100)), `}`} {
+			pieces = append(pieces, piece{text: text, callFrom: call + 1})
+		}
+	}
+	return pieces
+}
+
+// rest is what the model says after the part that its prompt ends in.
+func (e *reciter) rest(request gjson.Result, choice int) []piece {
+	conversation, thought, text := e.read(request)
+	pieces := answer(conversation, request, choice)
+	text = strings.TrimPrefix(text, clientsOpening)
+	if text == "" && thought == "" {
+		return pieces
+	}
+	given, mislabelled := text, false
+	if text == "" {
+		given = thought
+	} else {
+		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.thought })
+		mislabelled = e.mislabels && request.Get("thinks").Bool() && request.Get("chat_template_kwargs.enable_thinking").Type != gjson.False
+	}
+	for given != "" {
+		if len(pieces) == 0 || !strings.HasPrefix(given, pieces[0].text) {
+			return []piece{{text: "[the model was given text that it never said]"}}
+		}
+		given, pieces = given[len(pieces[0].text):], pieces[1:]
+	}
+	for i := range pieces {
+		pieces[i].thought = pieces[i].thought || mislabelled
+	}
+	return pieces
+}
+
+// choices returns the choice that each of a run's events carries, and the tokens made by then.
+func (e *reciter) choices(request gjson.Result, index int) (choices []object, made []int) {
+	pieces, end := e.rest(request, index), object{"finish_reason": "stop"}
+	if slices.ContainsFunc(pieces, func(p piece) bool { return p.callFrom > 0 && !p.thought }) {
+		end["finish_reason"] = "tool_calls"
+	}
+	stops := strings.Contains(request.Get("stop").Raw, stopWord)
+	last := len(pieces) // the token that ends it is counted, and has no text
+	if at := slices.IndexFunc(pieces, func(p piece) bool { return p.text == stopWord }); stops && at >= 0 {
+		last, end = at, object{"finish_reason": "stop", e.stopField: stopWord}
+		delete(end, "")
+	}
+	tokens := last + 1
+	if limit := int(request.Get("max_tokens").Int()); limit > 0 && tokens > limit {
+		last, tokens, end = limit, limit, object{"finish_reason": "length"}
+	}
+	add := func(delta object, tokens int) {
+		choice := object{"index": index, "delta": delta}
+		if request.Get("prompt").Exists() {
+			text, _ := delta["content"].(string)
+			choice = object{"index": index, "text": text}
+		}
+		choices, made = append(choices, choice), append(made, tokens)
+	}
+	add(object{"role": "assistant", "content": ""}, 0)
+	for k, p := range pieces[:last] {
+		switch call := (object{"index": p.callFrom - 1, "function": object{"arguments": p.text}}); {
+		case p.thought:
+			add(object{e.reasoningField: p.text}, k+1)
+		case p.callFrom == 0:
+			add(object{"content": p.text}, k+1)
+		case k == 0 || pieces[k-1].callFrom != p.callFrom:
+			call["id"], call["type"], call["function"] = fmt.Sprint("call_", p.callFrom), "function", object{"name": "look_up", "arguments": p.text}
+			fallthrough
+		default:
+			add(object{"tool_calls": []object{call}}, k+1)
+		}
+	}
+	if !e.joinsFinish || tokens > last {
+		add(object{}, tokens)
+	}
+	for name, value := range end {
+		choices[len(choices)-1][name] = value
+	}
+	return choices, made
+}
+
+func (e *reciter) events(request gjson.Result) (events []object) {
+	promptTokens, total := len(e.render(request)), 0
+	usage := func(tokens int) object {
+		return object{"prompt_tokens": promptTokens, "completion_tokens": tokens, "total_tokens": promptTokens + tokens}
+	}
+	for index := range max(int(request.Get("n").Int()), 1) {
+		choices, made := e.choices(request, index)
+		for k, choice := range choices {
+			event := object{"choices": []object{choice}, "usage": usage(made[k])}
+			if e.timings {
+				event = object{"choices": []object{choice}, "timings": object{"cache_n": 0, "prompt_n": promptTokens, "predicted_n": made[k]}}
+			}
+			events = append(events, event)
+		}
+		total += made[len(made)-1]
+	}
+	closing := usage(total)
+	if e.timings {
+		closing["prompt_tokens_details"] = object{"cached_tokens": 0}
+	}
+	return append(events, object{"choices": []object{}, "usage": closing})
+}
+
+func (e *reciter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	raw, _ := io.ReadAll(r.Body)
+	request := gjson.ParseBytes(raw)
+	if r.URL.Path == "/tokenize" {
+		_ = json.NewEncoder(w).Encode(object{"tokens": e.render(request)})
+		return
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	events, met := e.events(request), failure{}
+	if planned, found := e.failures.LoadAndDelete(request.Get("case").Int()); found {
+		met = planned.(failure)
+		events = events[:met.at%len(events)]
+	}
+	for _, event := range events {
+		data, _ := json.Marshal(event)
+		fmt.Fprintf(w, "data: %s\n\n", data)
+	}
+	w.(http.Flusher).Flush()
+	switch met.how {
+	case reset:
+		panic(http.ErrAbortHandler)
+	case errorEvent:
+		fmt.Fprint(w, `data: {"error":{"message":"the engine died","code":500}}`+"\n\ndata: [DONE]\n\n")
+	case emit:
+		fmt.Fprint(w, "data: [DONE]\n\n")
+	default:
+	}
+}
