@@ -18,7 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
-var failoverCases = flag.Int("failover-cases", 240, "random conversations for each kind of engine")
+var failoverCases = flag.Int("failover-cases", 300, "random conversations for each kind of engine")
 
 // outcome is what a client makes of a response. The first three have an entry for each choice.
 type outcome struct {
@@ -71,7 +71,8 @@ func chatRequest(d draw) object {
 	}
 	if d.calledBefore {
 		call := object{"id": "c", "type": "function", "function": object{"name": "look_up", "arguments": "{}"}}
-		messages = append(messages, object{"role": "assistant", "tool_calls": []object{call}}, object{"role": "tool", "tool_call_id": "c", "content": "7"})
+		messages = append(messages,
+			object{"role": "assistant", "tool_calls": []object{call}}, object{"role": "tool", "tool_call_id": "c", "content": "7"})
 	}
 	if d.stops {
 		request["stop"] = []string{stopWord}
@@ -151,7 +152,9 @@ func takeChat(o *outcome, data gjson.Result) {
 		o.Calls[index] += joined(choice.Get("[delta,message].#.tool_calls.#.function.[name,arguments]"))
 		o.Stop[index] += joined(choice.Get("[finish_reason,stop_reason,matched_stop]"))
 	}
-	o.Usage += data.Get("usage").Raw
+	if data.Get("usage").Exists() { // how much was cached is a fact about the last engine, and may differ
+		o.Usage += data.Get("usage.[prompt_tokens,completion_tokens,total_tokens,completion_tokens_details]").Raw
+	}
 }
 
 func takeMessages(o *outcome, data gjson.Result) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
@@ -170,7 +171,8 @@ func (e *reciter) choices(request gjson.Result, index int) (choices []object, ma
 		case p.callFrom == 0:
 			add(object{"content": p.text}, k+1)
 		case k == 0 || pieces[k-1].callFrom != p.callFrom:
-			call["id"], call["type"], call["function"] = fmt.Sprint("call_", p.callFrom), "function", object{"name": "look_up", "arguments": p.text}
+			call["id"], call["type"] = fmt.Sprint("call_", p.callFrom), "function"
+			call["function"] = object{"name": "look_up", "arguments": p.text}
 			fallthrough
 		default:
 			add(object{"tool_calls": []object{call}}, k+1)
@@ -179,9 +181,7 @@ func (e *reciter) choices(request gjson.Result, index int) (choices []object, ma
 	if !e.joinsFinish || tokens > last {
 		add(object{}, tokens)
 	}
-	for name, value := range end {
-		choices[len(choices)-1][name] = value
-	}
+	maps.Copy(choices[len(choices)-1], end)
 	return choices, made
 }
 
