@@ -41,8 +41,8 @@ func TestATurnGoesHomeIfThePrefillSavedIsWorthIt(t *testing.T) {
 		{plan.Open, true, true}, {plan.Keeper, true, true}, {plan.Out, false, false}, {plan.Barred, false, false},
 		{plan.Closed, false, true},
 	} {
-		placer, _ := cachingSite(c.role)
 		for tokens, want := range map[int]bool{1000: c.short, 130_000: c.long} {
+			placer, _ := cachingSite(c.role)
 			candidate := first(t, placer, turn(tokens))
 			assert.Equal(t, want, candidate.Home && candidate.Slot == homeSlot, "role %d, %d tokens", c.role, tokens)
 		}
