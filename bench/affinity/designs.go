@@ -24,13 +24,6 @@ var designs = map[string]design{
 	"long": hashed(1024, anyRole),
 	// open hashes over the instances that stay open.
 	"open": hashed(0, isOpen),
-	// lane hashes over the lane that the prompt's length would have picked anyway.
-	"lane": func(p *placer, nowS float64, r place.Request) []place.Candidate {
-		if p.held.Plan != nil && slices.ContainsFunc(p.held.Plan.Pools[r.Class.Pools[0]].Splits, func(s plan.Split) bool { return s.Role(r.PromptTokens) == plan.Cohort }) {
-			return hashed(0, func(role plan.Role) bool { return role == plan.Cohort })(p, nowS, r)
-		}
-		return hashed(0, isOpen)(p, nowS, r)
-	},
 	// directory knows, at no cost, where the last turn ran, and returns there if it takes work.
 	"directory": func(p *placer, nowS float64, r place.Request) []place.Candidate {
 		if last, known := p.directory[r.Conversation]; known && p.role(nowS, last) > plan.Closed {

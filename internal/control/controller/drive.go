@@ -97,7 +97,7 @@ func (s *site) follow() {
 }
 
 func (s *site) begin() {
-	left, leftAtS, err := inherit(s.lead.Inherit, s.settings)
+	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
 	if s.history = left.History.Shifted(leftAtS - left.AtS); err != nil {
 		if inherited, s.history = nil, nil; !errors.Is(err, feed.ErrNoHandover) {

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"errors"
+
 	"github.com/ebbgate/ebbgate/internal/control/dashboard"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -12,19 +14,15 @@ type handover struct {
 	History dashboard.History
 }
 
-// inherit reads the last handover, which may be from a file that 0.2.0 or earlier saved.
-func inherit(read func(memory any) (madeAtS float64, err error), settings planner.Settings) (left handover, leftAtS float64, err error) {
-	// Hubs pass it on unread, so it must tell its own format. Only format 1 has no classes.
-	var shape struct{ Planner struct{ Classes any } }
-	if _, err := read(&shape); err != nil || shape.Planner.Classes != nil {
-		leftAtS, err = read(&left)
-		return left, leftAtS, err
+// inherit reads the last handover. It is only a cache, so one that another release left is dropped.
+func inherit(read func(memory any) (madeAtS float64, err error)) (left handover, leftAtS float64, err error) {
+	var shape struct{ Planner struct{ Format int } }
+	if _, err := read(&shape); err != nil {
+		return left, 0, err
 	}
-	var old struct {
-		Planner planner.MemoryFormat1
-		AtS     float64
-		History dashboard.History
+	if shape.Planner.Format != planner.MemoryFormat {
+		return left, 0, errors.New("another release of Ebbgate left it")
 	}
-	leftAtS, err = read(&old)
-	return handover{loop.Handover{AtS: old.AtS, Planner: old.Planner.Upgrade(settings)}, old.History}, leftAtS, err
+	leftAtS, err = read(&left)
+	return left, leftAtS, err
 }

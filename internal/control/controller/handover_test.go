@@ -3,7 +3,6 @@ package controller
 import (
 	"bytes"
 	"compress/flate"
-	"encoding/json"
 	"os"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -19,33 +19,24 @@ import (
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
-// The file is from a controller that had watched a 54 kW site for a minute.
-func TestAMemoryOfFormat1GivesASoundPlanner(t *testing.T) {
+// The file is from a controller of 0.2.0.
+func TestAnotherReleasesMemoryIsDroppedAndTodaysIsKept(t *testing.T) {
 	file, err := os.ReadFile("testdata/memory-1.bin")
 	require.NoError(t, err)
 	var saved struct{ Memory []byte }
 	require.NoError(t, cbor.NewDecoder(flate.NewReader(bytes.NewReader(file))).Decode(&saved))
-	settings := planner.Settings{Classes: fleet.DefaultClasses(), Site: model.DefaultSite()}
 	read := func(memory any) (float64, error) { return 0, cbor.Unmarshal(saved.Memory, memory) }
-	left, _, err := inherit(read, settings)
-	require.NoError(t, err)
-	assert.Greater(t, len(left.History), 30)
-	assert.NotEqual(t, 1.0, left.Planner.Pools[0].BusyGain)
+	_, _, err = inherit(read)
+	require.ErrorContains(t, err, "another release")
 
-	p := planner.New(settings)
-	roster := plan.Roster{}.Join(plan.Gate{Name: "g", Instances: []plan.Instance{{Pool: fleet.Large, Profile: profiles.Larkspur(fleet.Large)}}})
-	p.SetRoster(roster)
-	p.Restore(0, left.Planner)
-	for nowS := plan.PeriodS; nowS < 3; nowS += plan.PeriodS {
-		p.Gate(nowS, report.Gate{Name: "g", Instances: []report.Instance{{Up: true, Slowdown: 1}}})
-		_, err := json.Marshal(p.Step(nowS, nil).Status)
-		require.NoError(t, err, "every figure must be a number")
-	}
-
-	left.Planner, left.NormalKW = p.Memory(), 7
-	saved.Memory, err = cbor.Marshal(left)
+	p := planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: model.DefaultSite()})
+	p.SetRoster(plan.Roster{}.Join(plan.Gate{Name: "g", Instances: []plan.Instance{{Pool: fleet.Large, Profile: profiles.Larkspur(fleet.Large)}}}))
+	p.Gate(1, report.Gate{Name: "g", Instances: []report.Instance{{Up: true, Slowdown: 1, Started: []report.Started{{PromptTokens: 9}}}}})
+	p.Step(1, nil)
+	saved.Memory, err = cbor.Marshal(handover{Handover: loop.Handover{Planner: p.Memory(), NormalKW: 7}})
 	require.NoError(t, err)
-	again, _, err := inherit(read, settings)
+	left, _, err := inherit(read)
 	require.NoError(t, err)
-	assert.InDelta(t, 7, again.NormalKW, 0, "today's format is not taken for the first")
+	assert.InDelta(t, 7, left.NormalKW, 0)
+	assert.Equal(t, p.Memory().Allocator, left.Planner.Allocator)
 }

@@ -33,8 +33,8 @@ func cutPlan(slots int) *plan.Plan {
 		p.Roles = append(p.Roles, plan.Role(random.IntN(int(plan.Heavy)+1)))
 		p.Schedule.Groups = append(p.Schedule.Groups, uint8(random.IntN(2)))
 	}
-	p.Pools[fleet.Large] = plan.PoolPlan{Splits: []plan.Split{{CohortBelow: 400, QuickFrom: 900}}, Overflow: []plan.Slot{4, 2}}
-	p.Pools[fleet.Small] = plan.PoolPlan{Splits: []plan.Split{}, Overflow: []plan.Slot{1}}
+	p.Pools[fleet.Large] = plan.PoolPlan{Lanes: &plan.Lanes{RoomS: 0.4, SoloBelow: 0.1}, Unaided: true, Overflow: []plan.Slot{4, 2}}
+	p.Pools[fleet.Small] = plan.PoolPlan{Overflow: []plan.Slot{1}}
 	return p
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -311,7 +312,7 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 		a.memory.forecast = nil // the answer is further on than it assumed
 	}
 	if t.tokens == 0 {
-		t.firstS = nowS
+		t.firstS, t.firstStep = nowS, a.observer.clocks.steps
 	}
 	if a.hear(nowS, t, count) {
 		a.observer.book(t, count)
@@ -350,6 +351,7 @@ func (a *Account) Finish(nowS float64, t *Ticket) {
 		if t.tokens > 0 {
 			finished.FirstTokenS = float32(a.firstTokenS(t))
 			finished.PerTokenS = float32((t.lastS - t.firstS) / float64(max(t.steps()-1, 1)))
+			finished.StepS = float32(numeric.Ratio(t.lastS-t.firstS, t.seen.steps-t.firstStep))
 		}
 		a.finished = append(a.finished, finished)
 	}

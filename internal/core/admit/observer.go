@@ -111,7 +111,8 @@ func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
 		return workS
 	}
 	const leastSteps = 1 // its own
-	return min(workS, max((nowS-t.offeredS)/o.slowdown-leastSteps*o.stepS, 0))
+	// Without the slack, no prompt could ever show that the engine is faster than was thought, and errors would only add up.
+	return min(workS, max(slowdownSlack*(nowS-t.offeredS)/o.slowdown-leastSteps*o.stepS, 0))
 }
 
 // probablyDoneS gives the engine credit for the prompt work that it should have done
@@ -147,7 +148,7 @@ func (o *observer) book(t *Ticket, tokens int) {
 // finished takes back what a request's last tokens took beyond the expected: they may have lain unread, with the engine done.
 func (o *observer) finished(t *Ticket) {
 	if o.sampledAtS < t.lastS {
-		o.busyS = max(o.busyS-float64(t.overS), 0)
+		o.busyS = max(o.busyS-max(float64(t.overS), 0), 0)
 	}
 }
 

@@ -36,6 +36,8 @@ type Ticket struct {
 	toldTokens           int32
 	firstDueS, perTokenS float64
 	firstS, lastS        float64
+	// firstStep is the observer's count of steps at its first token.
+	firstStep float64
 	// seen is the observer's clocks at its last token, or when unseenSteps last grew.
 	seen clocks
 	// overS is its share of the time by which its latest tokens were later than expected.
@@ -118,7 +120,7 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 	t.likelyS = float32(a.profile.PrefillSpanS(float64(likelyCached), float64(likely+int(t.resumedAt))))
 	t.started = report.Started{
 		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached), Overflow: offer.Overflow, Solo: offer.Solo, Home: offer.Home,
-		Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: offer.Keep,
+		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: offer.Keep,
 	}
 	t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
 	return t

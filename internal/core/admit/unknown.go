@@ -21,6 +21,11 @@ func (a *Account) unknownTokens(t *Ticket) float64 {
 	curve, age := &t.kind.profile.Curve, t.generated()
 	last := estimate.Point(curve.Seen) - 1
 	chance := estimate.Share(curve.Drop(last, true) - curve.Drop(min(estimate.PointOf(age), last), true))
+	// Answers that have been ending, at the longest lengths seen, are not all equally long.
+	const octave, equalPower = 4, 8
+	if last >= octave {
+		chance *= estimate.Share(equalPower * (curve.Drop(last, true) - curve.Drop(last-octave, true)))
+	}
 	lengthTokens := cmp.Or(int(t.maxTokens), int(unknownShare*float64(a.profile.ContextTokens)))
 	lengthTokens = min(lengthTokens, a.profile.ContextTokens-int(t.promptTokens))
 	return float64(chance) * float64(int(t.sequences)*max(lengthTokens-age, 0))

@@ -177,6 +177,7 @@ func (k *Kind) describeAnswers(p *Profile, survival *lengths.Survival, quickToke
 		k.Tier = Tier(rank)
 	}
 	p.Tier, p.Curve, p.UsualTokens = k.Tier, curveOf(survival), uint32(2*survival.MeanAgeTokens)+1
+	p.Means = MeansOf(survival, quickTokens)
 }
 
 func (k *Kind) describePrompts(p *Profile) {
@@ -231,7 +232,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 			known(Known{k.Class, k.Tier, was, float64(k.PerS), survival})
 		}
 		if k.Changed && profile.UsualTokens == 0 {
-			profile.Tier, profile.UsualTokens = StrangerTier, StrangerTokens
+			profile.Tier, profile.Means, profile.UsualTokens = StrangerTier, strangerMeans, StrangerTokens
 		}
 		if profile != (Profile{}) {
 			table.Entries = append(table.Entries, Entry{Kind: k.ID, Profile: profile})

@@ -11,6 +11,7 @@ type Profile struct {
 	_     struct{} `cbor:",toarray"`
 	Tier  Tier
 	Curve Curve
+	Means Means
 	// UsualTokens is the mean final length of the answers running at any moment. 0 is unknown.
 	UsualTokens uint32
 	// The engine counts from Least to Most tokens for each that a router estimates from a prompt's size. 0 is unknown.
@@ -50,7 +51,7 @@ func (p *Profile) ReturnShare(returning bool) float32 {
 }
 
 // stranger allows for text from 2 to 6.7 bytes a token.
-var stranger = Profile{Tier: StrangerTier, Least: 0.6, Mean: 1, Most: 2}
+var stranger = Profile{Tier: StrangerTier, Means: strangerMeans, Least: 0.6, Mean: 1, Most: 2}
 
 // SizeUnsure reports whether the sender's prompts are too few, or too varied, for Most to be a bound.
 func (p *Profile) SizeUnsure() bool {
@@ -99,6 +100,7 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 		}
 		if found && known.UsualTokens > 0 {
 			p.Profile.Tier, p.Profile.Curve, p.Profile.UsualTokens = known.Tier, known.Curve, known.UsualTokens
+			p.Profile.Means = known.Means
 			// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
 			clear(p.Lineage[level+1:])
 			break
@@ -107,6 +109,7 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 	if traits.MaxTokens > 0 && t != nil {
 		if id := slices.Index(t.Classes, class); id >= 0 && id < len(t.QuickTokens) {
 			p.Profile.Tier = min(p.Profile.Tier, tierOf(float64(traits.MaxTokens)-float64(t.QuickTokens[id])))
+			p.Profile.Means = p.Profile.Means.capped(float32(traits.MaxTokens), t.QuickTokens[id])
 		}
 	}
 	return p

@@ -117,16 +117,15 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return 0
 	case !s.pool.long(s.request.Found.Tokens) && float64(load) > l.crowdedLoad(nowS, p, s.pool):
 		return math.Inf(1)
-	case role == plan.Open || role == plan.Heavy:
-		return 0
-	case s.context.keep && len(l.byRole[plan.Keeper]) > 0:
+	case role != plan.Open && role != plan.Heavy && s.context.keep && len(l.byRole[plan.Keeper]) > 0:
 		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
 		return stepS * float64(s.expect.Profile.Usual())
-	case role == plan.Closed, lane == plan.Quick:
+	case l.terms == nil:
 		return 0
 	default:
-		return stepS * (math.Exp2(float64(s.expect.Profile.Tier)) - 1)
+		price := l.terms.Price(&s.job, s.blur)
+		return l.terms.On(&price, role) - l.terms.On(&price, lane)
 	}
 }
 

@@ -2,10 +2,8 @@ package place
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -16,8 +14,8 @@ type lanes struct {
 
 	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick.
 	byRole [plan.Keeper + 1][]int32
-	// splits is empty where the pool spreads over its Open instances.
-	splits   []plan.Split
+	// terms is nil where the pool spreads over its Open instances.
+	terms    *plan.Lanes
 	overflow []*instance // built at first use, as is emptiest
 	emptiest []*instance
 	crowded  float64
@@ -36,8 +34,8 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	// If plans stop, a scheduled cut still needs its anchors.
 	unsteered := p.held.Unsteered(nowS)
 	if l.plan != nil && l.plan.Numbering == p.roster.Numbering &&
-		(!unsteered || l.plan.Schedule != nil && p.held.CommandID(nowS) == "" && l.plan.Pools[pool.name].NeedsNoSteering()) {
-		l.splits = l.plan.Pools[pool.name].Splits
+		(!unsteered || l.plan.Schedule != nil && p.held.CommandID(nowS) == "" && l.plan.Pools[pool.name].Unaided) {
+		l.terms = l.plan.Pools[pool.name].Lanes
 	}
 	// This runs for every plan, so it stays out of the instances themselves.
 	var planned []plan.Role
@@ -49,7 +47,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		if int(slot) < len(planned) {
 			role = planned[slot]
 		} else {
-			role = p.unplannedRole(nowS, slot, len(l.splits) > 0)
+			role = p.unplannedRole(nowS, slot, l.terms != nil)
 		}
 		if role == plan.Solo {
 			l.byRole[plan.Quick] = append(l.byRole[plan.Quick], int32(at))
@@ -73,16 +71,28 @@ func (p *Placer) unplannedRole(nowS float64, slot plan.Slot, keepsLanes bool) pl
 	return role
 }
 
-// split is how the pool divides a tier's requests.
-func (l *lanes) split(tier estimate.Tier) plan.Split {
-	if int(tier) >= len(l.splits) {
-		return plan.Split{QuickFrom: math.MaxInt32, HeavyFrom: math.MaxInt32, SoloFrom: math.MaxInt32}
+// choose gives a request the two best lanes that have any instance, and says whether it first tries to be alone.
+func (l *lanes) choose(job *plan.Job, blur float64) (own, other plan.Role, solo bool) {
+	lane := plan.Open
+	if l.terms != nil {
+		price := l.terms.Price(job, blur)
+		lane, solo = l.terms.Lane(&price), l.terms.SoloPrice(&price) < float64(l.terms.SoloBelow)
 	}
-	return l.splits[tier]
+	for _, role := range slices.Backward(preferences[lane]) {
+		if len(l.byRole[role]) > 0 {
+			own, other = role, own
+		}
+	}
+	return own, other, solo
 }
 
-// neighbours has, for each lane, the next best for its requests.
-var neighbours = [...]plan.Role{plan.Open: plan.Heavy, plan.Heavy: plan.Open, plan.Cohort: plan.Open, plan.Quick: plan.Open}
+// preferences orders the lanes for each one's requests.
+var preferences = [...][]plan.Role{
+	plan.Open:   {plan.Open, plan.Heavy, plan.Quick},
+	plan.Heavy:  {plan.Heavy, plan.Open, plan.Quick},
+	plan.Cohort: {plan.Cohort, plan.Open, plan.Heavy, plan.Quick},
+	plan.Quick:  {plan.Quick, plan.Open, plan.Heavy},
+}
 
 func (p *Placer) role(nowS float64, i *instance) plan.Role {
 	return p.held.Role(nowS, p.roster.Numbering, i.slot)

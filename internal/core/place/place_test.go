@@ -2,14 +2,12 @@ package place
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -125,14 +123,22 @@ func TestClosedInstancesAreOnlyAskedToOverflow(t *testing.T) {
 	}
 }
 
-func TestPromptLengthPicksTheLane(t *testing.T) {
+func TestARequestTakesItsCheapestLane(t *testing.T) {
 	placer, current := site(1, 50, plan.Closed)
-	current.Roles[0], current.Roles[2], current.Roles[4] = plan.Cohort, plan.Open, plan.Solo
-	current.Pools[fleet.Large] = plan.PoolPlan{Splits: everyTier(plan.Split{CohortBelow: 512, SoloFrom: 2048, QuickFrom: never, HeavyFrom: never})}
+	current.Roles[0], current.Roles[2], current.Roles[4], current.Roles[6] = plan.Heavy, plan.Open, plan.Solo, plan.Quick
+	// A stranger's answer would linger 10 s, and is 0.1 s of work beside its prompt.
+	terms := &plan.Lanes{TokenS: 0.02, PerTokenS: 1e-4, PerPromptTokenS: 1e-3, RoomS: 0.5, HeavyFromS: 1, StallFromS: 100, SoloBelow: -1}
+	current.Pools[fleet.Large] = plan.PoolPlan{Lanes: terms}
 	slotFor := func(tokens int) plan.Slot { return first(t, placer, Request{Class: large, PromptTokens: tokens}).Slot }
 
-	assert.Equal(t, []plan.Slot{0, 2, 4}, []plan.Slot{slotFor(100), slotFor(1000), slotFor(3000)})
-	assert.Equal(t, plan.Slot(2), slotFor(3000), "a vacancy was offered twice")
+	assert.Equal(t, plan.Slot(2), slotFor(100), "packed")
+	assert.Equal(t, plan.Slot(0), slotFor(2000), "packed, with the others that are most work")
+	assert.Contains(t, []plan.Slot{4, 6}, slotFor(7000), "more work than its lingering is worth")
+
+	terms.SoloBelow = 0.3
+	assert.Equal(t, plan.Slot(2), slotFor(100), "alone, it would linger for half its time")
+	assert.Equal(t, plan.Slot(4), slotFor(3000), "alone")
+	assert.Equal(t, plan.Slot(0), slotFor(3000), "a vacancy was offered twice")
 }
 
 func TestRoutersOnTheSameStaleViewDoNotHerd(t *testing.T) {
@@ -202,10 +208,4 @@ func TestOffersSayWhenTheirPoolHasJustRefusedSomeone(t *testing.T) {
 	assert.False(t, first(t, placer, Request{Class: small}).Overloaded)
 	later, _ := placer.Begin(nowS+overloadedS, Request{Class: large}).Next(nowS + overloadedS)
 	assert.False(t, later.Overloaded)
-}
-
-const never = math.MaxInt32
-
-func everyTier(split plan.Split) []plan.Split {
-	return slices.Repeat([]plan.Split{split}, estimate.TierCount)
 }

@@ -1,12 +1,10 @@
 package place
 
 import (
-	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
@@ -109,10 +107,10 @@ type Search struct {
 	placer  *Placer
 	request Request
 	expect  estimate.Prediction
-	// laneTokens is the prompt length, blurred within its bin so that a lane's
-	// bound splits equal prompts in the right proportion.
-	laneTokens int
-	context    context
+	// job and blur choose its lane.
+	job     plan.Job
+	blur    float64
+	context context
 
 	// pool is being searched. first is the class's first, and began the one that the search began in.
 	pool, first, began *pool
@@ -132,7 +130,8 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
-	s.laneTokens = int(lengths.Within(lengths.Bin(uint32(likelyTokens)), p.random.Float64()))
+	s.job = plan.Job{PromptTokens: float32(likelyTokens), PrefillTokens: float32(likelyTokens), Answer: s.expect.Profile.Means}
+	s.blur = plan.Blur(p.random.Float64())
 	s.pool = s.first
 	if request.Recovery != nil {
 		s.pool = p.poolNamed(request.Recovery.Pool)
@@ -207,25 +206,21 @@ func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate 
 func (s *Search) draw(nowS float64, step attempt) *instance {
 	p := s.placer
 	l := p.lanesOf(nowS, s.pool)
-	split := l.split(s.expect.Profile.Tier)
-	role := split.Role(s.laneTokens)
-	if len(l.byRole[role]) == 0 {
-		role = neighbours[role]
-	}
+	role, other, solo := l.choose(&s.job, s.blur)
 	switch step.source {
 	case fromHome:
 		return s.home(nowS, l, role)
 	case fromNewHome:
 		return s.newHome(nowS, l)
 	case fromSolo:
-		if len(l.byRole[plan.Solo]) == 0 || split.SoloFrom == math.MaxInt32 || s.laneTokens < int(split.SoloFrom) {
+		if !solo || len(l.byRole[plan.Solo]) == 0 {
 			return nil
 		}
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])
 	case fromOwnLane:
 		return s.betterOfTwo(nowS, l.byRole[role])
 	case fromOtherLane:
-		return s.betterOfTwo(nowS, l.byRole[neighbours[role]])
+		return s.betterOfTwo(nowS, l.byRole[other])
 	case fromOverflow:
 		return s.fromWindow(nowS, p.overflowOf(nowS, s.pool), step.window)
 	case fromRoomy:

@@ -24,6 +24,9 @@ type Order struct {
 	RampKW float64
 }
 
+// DeadlineFromS is the time from which the order's deadline counts.
+func (o *Order) DeadlineFromS() float64 { return max(o.StartS, o.DueS) }
+
 // NoticeS is the longest that shedding begins before a scheduled command's start, a limited ramp aside.
 const NoticeS = 300
 

@@ -4,8 +4,6 @@ package plan
 
 import (
 	"cmp"
-	"math"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -105,40 +103,14 @@ func (m Move) toward(next Move, part float64) Move {
 
 // PoolPlan is the part of a plan that concerns one pool.
 type PoolPlan struct {
-	// Splits has one entry a tier. It is empty in a pool that spreads.
-	Splits []Split
+	// Lanes is nil in a pool that spreads.
+	Lanes *Lanes `cbor:",omitempty"`
+	// Unaided is set if the lanes go on working once plans stop. Cohorts do not.
+	Unaided bool `cbor:",omitempty"`
 	// Overflow lists the instances to try when a request's own are full, those that will be busy longest first.
 	Overflow []Slot
 	// Keepers lists some of the instances of that role, first those where a new context would push out the least.
 	Keepers []Slot `cbor:",omitempty"`
-}
-
-// NeedsNoSteering reports whether the pool has lanes that go on working once plans stop. Cohorts do not.
-func (p PoolPlan) NeedsNoSteering() bool {
-	return len(p.Splits) > 0 && !slices.ContainsFunc(p.Splits, func(s Split) bool { return s.CohortBelow > 0 })
-}
-
-// Split divides a tier's requests among the roles, by the tokens of their prompts.
-type Split struct {
-	_ struct{} `cbor:",toarray"`
-
-	QuickFrom, HeavyFrom, CohortBelow int32
-	// Prompts from SoloFrom try a vacant Solo instance first.
-	SoloFrom int32
-}
-
-// Role is the role whose instances take a prompt.
-func (s Split) Role(promptTokens int) Role {
-	switch tokens := int32(min(promptTokens, math.MaxInt32-1)); {
-	case tokens >= s.QuickFrom:
-		return Quick
-	case tokens < s.CohortBelow:
-		return Cohort
-	case tokens >= s.HeavyFrom:
-		return Heavy
-	default:
-		return Open
-	}
 }
 
 // Cut is the command in force. Its times count from the moment the plan was

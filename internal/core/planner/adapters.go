@@ -3,41 +3,36 @@ package planner
 import (
 	"math"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 )
 
-// sizeForAdapters bounds the instances that one adapter can need. Its share of the traffic is not known, so that is enough for all of it.
-func (p *pool) sizeForAdapters(d demand) {
-	if len(p.adapters) > 0 {
-		needed := p.traffic.settled(d).needs(&p.typical, packedPace*p.perTokenS).over(p.packed)
-		p.perAdapter = int(math.Ceil(min(p.Headroom*needed, float64(len(p.usable))))) + 1
-	}
-}
-
-// keepAdapters moves to the front of the ranked instances those that must stay open for an adapter
-// which others lack, after the shared ones. Its requests would wake them anyway.
-func (p *pool) keepAdapters() {
-	if p.kept = 0; len(p.adapters) == 0 {
+// pin moves to the front of the ranked instances those that must stay open for an adapter which others lack, after the shared ones.
+// Its requests would wake them anyway.
+func (p *pool) pin() {
+	if len(p.adapters) == 0 || len(p.Instances) == 0 {
 		return
 	}
+	// An adapter's share of the traffic is not known, so it gets enough instances for all of it.
+	perAdapter := int(math.Ceil(min(p.InstancesFor(p.Settled(nil), p.PackedS()), float64(len(p.Instances))))) + 1
 	holders, chosen := map[string]int{}, map[string]int{}
-	for _, i := range p.usable {
-		for _, name := range p.adapters[i.slot] {
+	for _, i := range p.Instances {
+		for _, name := range p.adapters[i.Slot] {
 			holders[name]++
 		}
 	}
-	var kept, rest []*instance
-	for _, i := range p.usable {
-		names := p.adapters[i.slot]
-		wanted := slices.ContainsFunc(names, func(name string) bool { return holders[name] < len(p.usable) && chosen[name] < p.perAdapter })
-		if !wanted && i.foreign == 0 {
+	wanted := func(name string) bool { return holders[name] < len(p.Instances) && chosen[name] < perAdapter }
+	var pinned, rest []*forecast.Instance
+	for _, i := range p.Instances {
+		if !slices.ContainsFunc(p.adapters[i.Slot], wanted) && i.Foreign == 0 {
 			rest = append(rest, i)
 			continue
 		}
-		kept = append(kept, i)
-		for _, name := range names {
+		pinned = append(pinned, i)
+		for _, name := range p.adapters[i.Slot] {
 			chosen[name]++
 		}
 	}
-	p.kept = len(kept)
-	copy(p.usable, append(kept, rest...))
+	p.Pinned = len(pinned)
+	copy(p.Instances, append(pinned, rest...))
 }

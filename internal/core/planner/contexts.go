@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -39,8 +40,8 @@ type keepers struct {
 	// need is how many the contexts call for.
 	need float64
 	// kept and rest are the recent requests with and without such a context.
-	kept, rest   contextWork
-	answerTokens ratio
+	kept, rest            contextWork
+	answers, answerTokens float64
 	// nowW is what the chosen draw together, and variance how that varies. meanW is what each has drawn over the last ageS.
 	nowW, meanW, variance float64
 	ageS                  float64
@@ -71,7 +72,7 @@ func (k *keepers) learn(state *report.Instance) {
 		work.prefillTokens += float64(started.PromptTokens - min(started.CachedTokens, started.PromptTokens))
 	}
 	for at := range state.Finished {
-		k.answerTokens.add(float64(state.Finished[at].Growth.ToTokens), 1)
+		k.answers, k.answerTokens = k.answers+1, k.answerTokens+float64(state.Finished[at].Growth.ToTokens)
 	}
 }
 
@@ -84,7 +85,8 @@ func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 	if keptTokens == 0 {
 		return 0
 	}
-	keptS, restS := k.kept.workS(profile, k.answerTokens.value()), k.rest.workS(profile, k.answerTokens.value())
+	meanTokens := numeric.Ratio(k.answerTokens, k.answers)
+	keptS, restS := k.kept.workS(profile, meanTokens), k.rest.workS(profile, meanTokens)
 	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork)
 	if restS > 0 {
 		count = min(count, math.Floor(float64(len(usable))*(1-restShare*restS/(restS+keptS))))
@@ -97,64 +99,60 @@ func (k *keepers) choose(usable []*instance) {
 	present := 0
 	var order []*instance
 	for _, i := range usable {
-		if i.role == plan.Keeper {
+		if i.Role == plan.Keeper {
 			present++
 		}
-		if i.role == plan.Keeper || i.hotTokens > 0 {
+		if i.Role == plan.Keeper || i.hotTokens > 0 {
 			order = append(order, i)
 		}
 	}
 	count := min(max(present, int(math.Round(k.need))), int(math.Round(k.need*(1+spareShare))), len(usable)-1)
 	for _, i := range usable {
-		if len(order) < count && i.role != plan.Keeper && i.hotTokens == 0 && i.foreign == 0 {
+		if len(order) < count && i.Role != plan.Keeper && i.hotTokens == 0 && i.Foreign == 0 {
 			order = append(order, i)
 		}
 	}
-	worth := func(i *instance) float64 { return i.hotShare() + incumbentWorth*boolShare(i.role == plan.Keeper) }
+	worth := func(i *instance) float64 { return i.hotShare() + incumbentWorth*boolShare(i.Role == plan.Keeper) }
 	slices.SortStableFunc(order, func(a, b *instance) int { return cmp.Compare(worth(b), worth(a)) })
 	for rank, i := range order {
 		if rank < count {
-			i.role, i.duty = plan.Keeper, asleep
-		} else if i.role == plan.Keeper {
-			i.role = plan.Closed
+			i.Role = plan.Keeper
+		} else if i.Role == plan.Keeper {
+			i.Role = plan.Closed
 		}
 	}
 }
 
 func (i *instance) hotShare() float64 {
-	return float64(i.hotTokens) / float64(i.hardware.profile.KVTokens)
+	return float64(i.hotTokens) / float64(i.Hardware.Profile.KVTokens)
 }
 
 // takeKeepers chooses them, and removes them from the usable instances.
 func (p *pool) takeKeepers(nowS, elapsedS float64) {
-	k := &p.keepers
-	keep := fade(elapsedS, drawS)
+	k := p.keepers
+	keep := numeric.Fade(elapsedS, drawS)
 	k.kept.fade(keep)
 	k.rest.fade(keep)
-	k.answerTokens = ratio{keep * k.answerTokens.observed, keep * k.answerTokens.expected}
-	wanted := k.wanted(&p.typical, p.usable)
-	approach(&k.need, wanted, elapsedS, keeperS)
+	k.answers, k.answerTokens = keep*k.answers, keep*k.answerTokens
+	wanted := k.wanted(&p.Typical, p.usable)
+	numeric.Approach(&k.need, wanted, elapsedS, keeperS)
 	k.need = max(k.need, wanted/(1+spareShare))
 	k.choose(p.usable)
 
 	k.chosen, k.nowW = k.chosen[:0], 0
 	p.usable = slices.DeleteFunc(p.usable, func(i *instance) bool {
-		if i.role != plan.Keeper {
+		if i.Role != plan.Keeper {
 			return false
 		}
 		k.chosen = append(k.chosen, i)
 		k.nowW += p.watts(nowS, i)
-		if i.running() > 0 {
-			p.busy--
-		}
 		return true
 	})
-	p.usableW -= k.nowW
 	if n := float64(len(k.chosen)); n > 0 {
 		k.ageS += elapsedS
-		approach(&k.meanW, k.nowW/n, elapsedS, min(k.ageS, drawS))
+		numeric.Approach(&k.meanW, k.nowW/n, elapsedS, min(k.ageS, drawS))
 		offW := k.changeW()
-		approach(&k.variance, offW*offW, elapsedS, min(k.ageS, drawS))
+		numeric.Approach(&k.variance, offW*offW, elapsedS, min(k.ageS, drawS))
 	} else {
 		k.ageS, k.variance = 0, 0
 	}
@@ -166,13 +164,20 @@ func (k *keepers) changeW() float64 { return k.meanW*float64(len(k.chosen)) - k.
 // list ranks the keepers for a new context.
 func (k *keepers) list() []plan.Slot {
 	cost := func(i *instance) float64 {
-		share := i.hotShare() + loadWorth*float64(i.load)/float64(plan.FullLoad)
-		return share - busyWorth*boolShare(i.running() > 0)
+		share := i.hotShare() + loadWorth*float64(i.Load)/float64(plan.FullLoad)
+		return share - busyWorth*boolShare(i.Running() > 0)
 	}
 	slices.SortStableFunc(k.chosen, func(a, b *instance) int { return cmp.Compare(cost(a), cost(b)) })
 	var slots []plan.Slot
 	for _, i := range k.chosen[:min(len(k.chosen), listedKeepers)] {
-		slots = append(slots, i.slot)
+		slots = append(slots, i.Slot)
 	}
 	return slots
+}
+
+func boolShare(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
 }

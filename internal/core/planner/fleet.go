@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -44,46 +45,32 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 	return m.instances[index].pool.home
 }
 
-// instance is two cache lines, and a report touches only the first. A large fleet's planning is bound by memory.
+// instance is two cache lines, and a report touches little but the first. A large fleet's planning is bound by memory.
 type instance struct {
-	slot plan.Slot
-	role plan.Role
-	duty duty
 	// From its last report:
 	up                                  bool
-	load                                plan.Load
-	foreign                             int32
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
-	kvTokens                            uint32
-	answers                             []report.Answer
-	// changedAtS is when it last went from idle to busy, or back.
-	changedAtS float64
-	pool       *pool
-
-	// slowdown is a long average of the reported one, or 0 until the instance has been busy.
-	slowdown float32
-	hardware *hardware
-	machine  *machine
+	forecast.Instance
+	pool    *pool
+	machine *machine
 }
-
-func (i *instance) running() int { return len(i.answers) + int(i.foreign) }
 
 // followSlowdown averages out the noise in small differences, and follows large ones at once.
 func (i *instance) followSlowdown(elapsedS float64) {
 	reported := cmp.Or(i.reportedSlowdown, 1)
-	if math.Abs(float64(reported-i.slowdown)) > 0.1*float64(reported) {
-		i.slowdown = reported
+	if math.Abs(float64(reported-i.Slowdown)) > 0.1*float64(reported) {
+		i.Slowdown = reported
 	}
-	i.slowdown += (reported - i.slowdown) * float32(min(elapsedS/5, 1))
+	i.Slowdown += (reported - i.Slowdown) * float32(min(elapsedS/5, 1))
 }
 
 // profileW is the profile's power for the instance's load right now.
 func (i *instance) profileW(nowS float64) float64 {
-	if i.running() == 0 {
-		return i.hardware.profile.EmptiedW(nowS - i.changedAtS)
+	if i.Running() == 0 {
+		return i.Hardware.Profile.EmptiedW(nowS - i.ChangedAtS)
 	}
-	return max(float64(i.modelW), i.hardware.profile.DecodeW(float64(i.running())))
+	return max(float64(i.modelW), i.Hardware.Profile.DecodeW(float64(i.Running())))
 }
 
 type routerState struct {
@@ -93,67 +80,83 @@ type routerState struct {
 }
 
 // SetRoster replaces the list of gates. What is known about the ones that stay is kept.
-func (p *Planner) SetRoster(roster plan.Roster) {
-	known := p.byName
-	if roster.Numbering != p.roster.Numbering {
+func (e *estimator) SetRoster(roster plan.Roster) {
+	known := e.byName
+	if roster.Numbering != e.roster.Numbering {
 		known = nil
 	}
-	p.roster, p.machines, p.byName = roster, nil, make(map[string]*machine, len(roster.Members))
-	for _, pool := range p.pools {
-		pool.instances, pool.hardware, pool.adapters = nil, nil, map[plan.Slot][]string{}
+	e.roster, e.machines, e.byName = roster, nil, make(map[string]*machine, len(roster.Members))
+	for _, pool := range e.pools {
+		pool.all, pool.hardware, pool.adapters = nil, nil, map[plan.Slot][]string{}
 	}
-	classes := p.settings.Classes.Names()
+	e.racks = map[string]uint16{}
+	classes := e.classes.Names()
 	for _, member := range roster.Members {
 		m := known[member.Name]
 		if m == nil || m.firstSlot != member.FirstSlot {
 			m = &machine{name: member.Name, firstSlot: member.FirstSlot}
 			for index := range member.Instances {
-				m.instances = append(m.instances, &instance{slot: member.FirstSlot + plan.Slot(index), pool: p.poolNamed(member.Instances[index].Pool), machine: m, changedAtS: math.Inf(-1)})
+				i := &instance{pool: e.poolNamed(member.Instances[index].Pool), machine: m}
+				i.Slot, i.ChangedAtS = member.FirstSlot+plan.Slot(index), math.Inf(-1)
+				m.instances = append(m.instances, i)
 			}
 		}
 		m.classIDs = nil
 		if !slices.Equal(member.Classes, classes) {
 			for _, name := range member.Classes {
-				m.classIDs = append(m.classIDs, p.settings.Classes.ID(name))
+				m.classIDs = append(m.classIDs, e.classes.ID(name))
 			}
 		}
+		rack := e.rackOf(member.Labels[rackLabel])
 		for index, i := range m.instances {
+			i.Rack = rack
 			i.pool.add(i, &member.Instances[index])
 		}
-		p.machines, p.byName[m.name] = append(p.machines, m), m
+		e.machines, e.byName[m.name] = append(e.machines, m), m
 	}
-	for _, pool := range p.pools {
+	for _, pool := range e.pools {
 		pool.adoptInstances()
 	}
-	p.markCordons()
+	e.markCordons()
 }
 
-func (p *Planner) poolNamed(name fleet.Pool) *pool {
-	return p.pools[slices.IndexFunc(p.pools, func(known *pool) bool { return known.name == name || known.name == unlisted })]
+// rackLabel is the label that says which machines fail together.
+const rackLabel = "rack"
+
+// rackOf numbers a rack from 1. Machines in none have 0.
+func (e *estimator) rackOf(name string) uint16 {
+	if name != "" && e.racks[name] == 0 && len(e.racks) < math.MaxUint16 {
+		e.racks[name] = uint16(len(e.racks) + 1)
+	}
+	return e.racks[name]
+}
+
+func (e *estimator) poolNamed(name fleet.Pool) *pool {
+	return e.pools[slices.IndexFunc(e.pools, func(known *pool) bool { return known.name == name || known.name == unlisted })]
 }
 
 // SetCordoned names the gates that must take no new work.
-func (p *Planner) SetCordoned(names []string) {
-	if !slices.Equal(names, p.cordoned) {
-		p.cordoned = slices.Clone(names)
-		p.markCordons()
+func (e *estimator) SetCordoned(names []string) {
+	if !slices.Equal(names, e.cordoned) {
+		e.cordoned = slices.Clone(names)
+		e.markCordons()
 	}
 }
 
-func (p *Planner) markCordons() {
-	for _, m := range p.machines {
+func (e *estimator) markCordons() {
+	for _, m := range e.machines {
 		m.cordoned = false
 	}
-	for _, name := range p.cordoned {
-		if m := p.byName[name]; m != nil {
+	for _, name := range e.cordoned {
+		if m := e.byName[name]; m != nil {
 			m.cordoned = true
 		}
 	}
 }
 
 // Gate takes a gate's report. One from a gate that is not in the roster is ignored.
-func (p *Planner) Gate(nowS float64, gate report.Gate) {
-	m := p.byName[gate.Name]
+func (e *estimator) Gate(nowS float64, gate report.Gate) {
+	m := e.byName[gate.Name]
 	if m == nil || len(gate.Instances) != len(m.instances) {
 		return
 	}
@@ -161,36 +164,33 @@ func (p *Planner) Gate(nowS float64, gate report.Gate) {
 		gate.Instances = report.Renumbered(gate.Instances, m.ownClass)
 	}
 	// After a gap, answers may have ended in reports that were lost.
-	unbroken := !m.silent(nowS)
+	unbroken, sinceS := !m.silent(nowS), nowS-m.heardAtS
 	if gate.PlanVersion != m.version {
 		m.versionAtS = nowS
 	}
-	if !m.heard && !p.recalled && len(gate.PastW) > 0 {
-		m.pastW = gate.PastW
-		if p.pastTellers++; p.pastTellers == 1 {
-			p.firstToldAtS = nowS
-		}
+	if !m.heard {
+		e.past.hear(nowS, m, gate.PastW)
 	}
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
-	p.contact.lastS = max(p.contact.lastS, nowS)
+	e.contact.lastS = max(e.contact.lastS, nowS)
 	// Asking all the instances first lets their fetches from memory overlap.
-	p.wasIdle = p.wasIdle[:0]
+	e.wasIdle = e.wasIdle[:0]
 	for _, i := range m.instances {
-		p.wasIdle = append(p.wasIdle, i.running() == 0)
+		e.wasIdle = append(e.wasIdle, i.Running() == 0)
 	}
 	for index, i := range m.instances {
 		state := &gate.Instances[index]
-		if p.wasIdle[index] && len(state.Running)+len(state.Started)+len(state.Finished)+state.Foreign == 0 {
+		if e.wasIdle[index] && len(state.Running)+len(state.Started)+len(state.Finished)+state.Foreign == 0 {
 			continue
 		}
 		if unbroken && state.Up {
-			i.pool.learn(i, state)
+			i.pool.learn(i, state, sinceS)
 		}
 		for at := range state.Finished {
-			p.service.finish(&state.Finished[at])
+			e.service.finish(&state.Finished[at])
 		}
-		if wasIdle, idle := p.wasIdle[index], len(state.Running)+state.Foreign == 0; wasIdle != idle || wasIdle && len(state.Finished) > 0 {
-			i.changedAtS = nowS
+		if wasIdle, idle := e.wasIdle[index], len(state.Running)+state.Foreign == 0; wasIdle != idle || wasIdle && len(state.Finished) > 0 {
+			i.ChangedAtS = nowS
 		}
 	}
 	m.keep(gate.Instances)
@@ -202,15 +202,15 @@ func (m *machine) keep(states []report.Instance) {
 	for index, i := range m.instances {
 		state, from := &states[index], len(m.answers)
 		m.answers = append(m.answers, state.Running...)
-		i.up, i.load, i.foreign, i.answers = state.Up, state.Load, int32(min(state.Foreign, math.MaxInt32)), m.answers[from:]
+		i.up, i.Load, i.Foreign, i.Answers = state.Up, state.Load, int32(min(state.Foreign, math.MaxInt32)), m.answers[from:]
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
-		i.kvTokens, i.modelW, i.measuredW, i.reportedSlowdown = state.KVTokens, state.ModelW, state.MeasuredW, state.Slowdown
+		i.KVTokens, i.modelW, i.measuredW, i.reportedSlowdown = state.KVTokens, state.ModelW, state.MeasuredW, state.Slowdown
 	}
 }
 
 // Router takes a router's report.
-func (p *Planner) Router(nowS float64, router report.Router) {
-	p.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion, silentGates: int(router.SilentGates)}
-	p.contact.lastS = max(p.contact.lastS, nowS)
-	p.service.route(router)
+func (e *estimator) Router(nowS float64, router report.Router) {
+	e.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion, silentGates: int(router.SilentGates)}
+	e.contact.lastS = max(e.contact.lastS, nowS)
+	e.service.route(router)
 }

@@ -3,43 +3,53 @@ package planner
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
+
+// MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
+const MemoryFormat = 3
 
 // Memory is what a planner has learned. A leader sends it to its followers,
 // so that a successor need not learn it again in the middle of a cut. Treat it as opaque.
 type Memory struct {
+	Format int
 	// AtS is when it was taken, on the clock of its samples.
 	AtS float64
 	// Classes are what the rest is numbered by.
-	Classes     fleet.Classes
-	Traffic     traffic
-	Kinds       []estimate.Kind
-	Pools       []learned
-	Saved       float64
-	ReadinessKW float64
-	// Least has each pool's fewest instances that keep the latency allowances.
-	Least     []int
+	Classes   fleet.Classes
+	Traffic   traffic
+	Kinds     []estimate.Kind
+	Pools     []poolMemory
 	Power     metering.Memory
-	Steering  steering
+	Errors    forecast.PastErrors
+	Allocator allocate.State
 	Numbering uint64
-	// Duties has one entry a slot.
-	Duties []duty
+	// Roles has one entry a slot.
+	Roles []plan.Role
+}
+
+type poolMemory struct {
+	Gains         metering.Gains
+	MeanW, Vacant float64
+	Own, Spread   paceCounts
 }
 
 // Memory returns a copy of what the planner has learned.
 func (p *Planner) Memory() Memory {
 	memory := Memory{
-		AtS: p.stepAtS, Classes: p.settings.Classes, Traffic: p.traffic.clone(), Kinds: p.traffic.learner.Evidence(), Saved: p.readiness.Saved,
-		ReadinessKW: p.readiness.kw, Least: slices.Clone(p.readiness.least.count), Power: p.power.Memory(), Steering: p.steering,
-		Numbering: p.roster.Numbering, Duties: make([]duty, p.roster.SlotCount),
+		Format: MemoryFormat, AtS: p.latest.NowS, Classes: p.classes, Traffic: p.traffic.clone(), Kinds: p.traffic.learner.Evidence(),
+		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
+		Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
 	for _, pool := range p.pools {
-		memory.Pools = append(memory.Pools, pool.learned)
-		for _, i := range pool.instances {
-			memory.Duties[i.slot] = i.duty
+		memory.Pools = append(memory.Pools, poolMemory{pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread})
+		for _, i := range pool.all {
+			memory.Roles[i.Slot] = i.Role
 		}
 	}
 	return memory
@@ -48,24 +58,30 @@ func (p *Planner) Memory() Memory {
 // Restore takes over another planner's memory, which arrived at receivedS on
 // this planner's clock. Call SetRoster first.
 func (p *Planner) Restore(receivedS float64, memory Memory) {
+	if memory.Format != MemoryFormat {
+		return
+	}
 	p.restoredAtS = &receivedS
 	p.power.Restore(receivedS-memory.AtS, memory.Power)
 	same := func(a, b fleet.Class) bool { return a.Name == b.Name && slices.Equal(a.Pools, b.Pools) }
-	if !slices.EqualFunc(memory.Classes, p.settings.Classes, same) || len(memory.Pools) != len(p.pools) || len(memory.Traffic.Bursts) != len(p.classes) {
+	if !slices.EqualFunc(memory.Classes, p.classes, same) || len(memory.Pools) != len(p.pools) ||
+		len(memory.Allocator.Lanes) != len(p.pools) || len(memory.Traffic.Bursts) != len(p.classes) {
 		return // it describes other pools or classes
 	}
-	p.traffic, p.steering, p.readiness.Saved = memory.Traffic.clone(), memory.Steering, memory.Saved
-	for _, f := range p.traffic.Flows {
-		f.refresh(p.traffic.SpanS) // silent machines' answers are forecast before traffic first advances
-	}
-	p.readiness.kw = memory.ReadinessKW
-	copy(p.readiness.least.count, memory.Least)
+	p.traffic, p.allocator.State, p.forecaster.Errors = memory.Traffic.clone(), memory.Allocator.Clone(), memory.Errors.Clone()
 	p.traffic.learner.Restore(memory.Kinds)
+	quickTokens := p.quickTokens()
+	for _, f := range p.traffic.Flows {
+		f.renew(p.traffic.SpanS)
+		f.seed(float64(quickTokens[f.ID.Class()]))
+	}
+	p.traffic.describe(&p.latest) // silent machines' answers are forecast before traffic first advances
 	for id, pool := range p.pools {
-		pool.learned = memory.Pools[id]
-		for _, i := range pool.instances {
-			if memory.Numbering == p.roster.Numbering && int(i.slot) < len(memory.Duties) {
-				i.duty = memory.Duties[i.slot]
+		was := &memory.Pools[id]
+		pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread = was.Gains, was.MeanW, was.Vacant, was.Own, was.Spread
+		for _, i := range pool.all {
+			if memory.Numbering == p.roster.Numbering && int(i.Slot) < len(memory.Roles) {
+				i.Role = memory.Roles[i.Slot]
 			}
 		}
 	}
@@ -75,10 +91,10 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 const oldMemoryS = 10
 
 // distrustOldMemory keeps only what changes slowly, such as lengths, gains and the baseline's samples.
-func (p *Planner) distrustOldMemory(nowS float64) {
-	if p.restoredAtS != nil && nowS-*p.restoredAtS > oldMemoryS {
-		p.traffic.forgetRates()
-		p.power.DistrustMemory()
+func (e *estimator) distrustOldMemory(nowS float64) {
+	if e.restoredAtS != nil && nowS-*e.restoredAtS > oldMemoryS {
+		e.traffic.forgetRates()
+		e.power.DistrustMemory()
 	}
-	p.restoredAtS = nil
+	e.restoredAtS = nil
 }

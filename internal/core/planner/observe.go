@@ -3,117 +3,138 @@ package planner
 import (
 	"cmp"
 
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-func (p *pool) learn(i *instance, next *report.Instance) {
-	p.keepers.learn(next)
-	if i.role == plan.Keeper { // its work teaches of kinds, but is no part of the traffic that the other instances must carry
-		for at := range next.Grown {
-			p.traffic.learner.Grow(&next.Grown[at])
-		}
-		for at := range next.Finished {
-			p.traffic.learner.End(&next.Finished[at].Growth)
-		}
+const (
+	// settledReadingS is how long a load must hold before a one-second power reading reflects it.
+	settledReadingS = 2.5
+	// vacantS is how long the count of vacant instances is averaged over.
+	vacantS = 2.0
+	// An island's share of the work may be too little to wake all of it, and only stayShare of its clients may stay.
+	stayShare = 0.5
+)
+
+// learn takes an instance's report, sinceS after its last.
+func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
+	p.traffic.learnKinds(next)
+	if p.keepers != nil {
+		p.keepers.learn(next)
+	}
+	if i.Role == plan.Keeper { // its work is no part of the traffic that the other instances must carry
 		return
 	}
-	p.traffic.learn(i.answers, next, p.stallTokens())
-	for at := range next.Finished {
-		p.Lanes.finished(&next.Finished[at])
+	// A report may come late, and so may the tokens in it.
+	p.traffic.learnFlows(i.Answers, next, (sinceS+silentS)/i.Hardware.Profile.DecodeS(0))
+	for at := range next.Started {
+		started := &next.Started[at]
+		p.traffic.learnStart(started, &p.Pool, i.Role)
+		if !started.Moved {
+			p.paces.started(&p.Pool, started)
+		}
 	}
-	for _, started := range next.Started {
-		p.countLane(i.duty, started)
-		p.started++
-		if started.Overflow {
-			p.overflowed++
+	for at := range next.Finished {
+		if f := p.traffic.flow(next.Finished[at].Flow); f != nil && f.described.FirstPool == p.ID {
+			p.finished(&next.Finished[at], p.usualSlowdown(&i.Instance)/float64(cmp.Or(next.Slowdown, 1)))
 		}
 	}
 }
 
 // observe works out from the latest reports which instances can be used, and what the pool draws.
-// It returns what their sensors read.
-func (p *pool) observe(nowS, elapsedS float64, contact *contact) (readings metering.Readings) {
-	p.observeTraffic(elapsedS)
-	p.usable, p.ranked, p.shared, p.busy, p.usableW, p.draw = p.usable[:0], false, 0, 0, 0, metering.Draw{}
-	var slowdown ratio
+// It returns what their sensors read. silent gives the power of an instance that does not report.
+func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*pool, *instance) float64) (readings metering.Readings) {
+	p.usable, p.draw = p.usable[:0], metering.Draw{}
+	p.IdleGain, p.BusyGain = p.gains.IdleGain, p.gains.BusyGain
 	var unheard []*instance
-	answers := 0
-	for _, i := range p.instances {
-		answers += len(i.answers)
-		p.draw.Accelerators += i.hardware.profile.Accelerators
-		p.draw.IdleW += i.hardware.profile.IdleW
+	var answers, vacant, busy, slowdowns float64
+	for _, i := range p.all {
+		answers += float64(len(i.Answers))
+		p.draw.Accelerators += i.Hardware.Profile.Accelerators
+		p.draw.IdleW += i.Hardware.Profile.IdleW
 		switch {
 		case !i.machine.heard:
 			unheard = append(unheard, i)
 		case i.machine.silent(nowS):
-			watts := p.silentW(nowS, i)
+			watts := silentW(p, i)
 			p.guesses.note(i, watts)
-			if p.assumeDrawing(i, watts); contact.cutOff && !i.machine.silent(contact.lastS) {
-				p.use(i, watts)
+			p.assumeDrawing(i, watts)
+			if contact.cutOff && !i.machine.silent(contact.lastS) {
+				p.use(i)
 			}
 		default:
-			p.classify(nowS, i, elapsedS)
-			if i.running() > 0 {
-				slowdown.add(float64(i.slowdown), 1)
+			watts := p.watts(nowS, i)
+			p.draw.AcceleratorW += watts
+			p.guesses.check(nowS, i, watts, &p.draw)
+			if i.Running() > 0 {
+				i.followSlowdown(elapsedS)
+				busy, slowdowns = busy+1, slowdowns+p.usualSlowdown(&i.Instance)
+			} else if i.Role == plan.Solo || i.Role == plan.Quick {
+				vacant++
 			}
-			if nowS-i.changedAtS > settledReadingS && i.up {
-				readings.Add(float64(i.measuredW), i.profileW(nowS), i.running() > 0)
+			if nowS-i.ChangedAtS > settledReadingS && i.up {
+				readings.Add(float64(i.measuredW), i.profileW(nowS), i.Running() > 0)
 			}
+			p.use(i)
 		}
 	}
-	// A machine that this leader has never heard from is taken to be like the rest, or like the pool was.
-	if heard := len(p.instances) - len(unheard); heard > len(unheard) || heard > 0 && p.MeanW == 0 {
-		p.MeanW = p.draw.AcceleratorW / float64(heard)
-	}
-	p.draw.Unheard = len(unheard)
-	// An island's share of the work may be too little to wake all of it, and its clients may or may not leave.
-	const stayShare = 0.5
-	p.draw.StrandedW *= stayShare * busyAtRandom(float64(answers)/float64(max(len(p.instances), 1)))
-	for _, i := range unheard {
-		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.hardware.profile.IdleW))
-	}
-	if p.prepares {
-		p.takeKeepers(nowS, elapsedS)
-	}
-	p.slowdown = cmp.Or(slowdown.value(), p.slowdown, 1)
-	p.profile = p.typical.Slowed(p.slowdown)
-	p.packed = p.roomAt(packedPace * p.perTokenS)
+	p.draw.StrandedW *= stayShare * numeric.Ratio(forecast.BusyAtRandom(answers, float64(len(p.all))), float64(len(p.all)))
+	p.assumeLikeTheRest(unheard)
+	numeric.Approach(&p.Vacant, vacant, elapsedS, vacantS)
+	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
+	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
 }
 
-// classify accounts for an instance that is reporting.
-func (p *pool) classify(nowS float64, i *instance, elapsedS float64) {
-	watts := p.watts(nowS, i)
-	p.draw.AcceleratorW += watts
-	p.guesses.check(nowS, i, watts, &p.draw)
-	if i.running() > 0 {
-		i.followSlowdown(elapsedS)
+// assumeLikeTheRest accounts for machines that this leader has never heard from. If they are most, it goes by what the pool was.
+func (p *pool) assumeLikeTheRest(unheard []*instance) {
+	if heard := len(p.all) - len(unheard); heard > len(unheard) || heard > 0 && p.MeanW == 0 {
+		p.MeanW = p.draw.AcceleratorW / float64(heard)
 	}
-	p.use(i, watts)
+	p.draw.Unheard = len(unheard)
+	for _, i := range unheard {
+		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.Hardware.Profile.IdleW))
+	}
 }
 
 // use counts an instance as usable, if it may take work.
-func (p *pool) use(i *instance, watts float64) {
+func (p *pool) use(i *instance) {
 	if i.machine.cordoned || !i.up || p.name == unlisted {
 		i.setAside()
 		return
 	}
 	p.usable = append(p.usable, i)
-	p.usableW += watts
-	if i.running() > 0 {
-		p.busy++
+}
+
+// list gives the estimate the instances that are steered.
+func (p *pool) list(nowS, elapsedS float64) {
+	if k := p.keepers; k != nil {
+		p.takeKeepers(nowS, elapsedS)
+		p.AsideW = forecast.Normal{Mean: k.changeW(), Variance: k.variance}
 	}
-	if i.foreign > 0 {
-		p.shared++
+	p.Instances, p.Pinned, p.Busy, p.NowW = p.Instances[:0], 0, 0, 0
+	for _, i := range p.usable {
+		p.Instances = append(p.Instances, &i.Instance)
+		p.NowW += p.watts(nowS, i)
+		if i.Running() > 0 {
+			p.Busy++
+		}
+		if i.Foreign > 0 {
+			p.Pinned++
+		}
 	}
+	p.shared = p.Pinned
+	p.rank()
+	p.pin()
 }
 
 // assumeDrawing accounts for an instance that is not reporting.
 func (p *pool) assumeDrawing(i *instance, watts float64) {
 	i.setAside()
-	profile := &i.hardware.profile
+	profile := &i.Hardware.Profile
 	p.draw.AcceleratorW += watts
 	p.draw.SilentLessW += watts - p.IdleGain*profile.IdleW
 	p.draw.SilentMoreW += max(p.BusyGain*profile.PrefillW-watts, 0)
@@ -123,16 +144,8 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 }
 
 func (i *instance) setAside() {
-	i.role, i.duty = plan.Out, asleep
+	i.Role = plan.Out
 	if i.machine.cordoned {
-		i.role = plan.Barred
-	}
-}
-
-func (p *pool) observeTraffic(elapsedS float64) {
-	if elapsedS > 0 {
-		approach(&p.StartedPerS, float64(p.started)/elapsedS, elapsedS, 2)
-		approach(&p.OverflowPerS, float64(p.overflowed)/elapsedS, elapsedS, 2)
-		p.started, p.overflowed = 0, 0
+		i.Role = plan.Barred
 	}
 }

@@ -122,19 +122,36 @@ func (s *site) serve() {
 		}
 		s.ages[m] = ages
 	}
-	for placed := 0; placed < s.perTick && s.held.Plan != nil; {
-		if s.next = (s.next + 1) % machines; s.held.Plan.Roles[s.next] == plan.Open {
-			s.ages[s.next] = append(s.ages[s.next], 0)
-			states[s.next].Started = append(states[s.next].Started, report.Started{PromptTokens: 10})
-			placed++
-		}
-	}
+	s.place(states)
 	for m, state := range states {
 		state.Up, state.Slowdown, state.Running, state.Foreign = true, 1, s.running(m), s.foreign[m]
 		state.ModelW = float32(s.watts(m))
 		gate := s.reporters[m].Report(s.nowS, s.held, []report.Instance{state})
 		if gate.Name = fmt.Sprint("gate-", m); !s.silent[m] && !s.leaderless && !s.unheard {
 			s.Gate(s.nowS, gate)
+		}
+	}
+}
+
+// place gives each vacant instance a request, and deals the rest to all that take work.
+func (s *site) place(states []report.Instance) {
+	if s.held.Plan == nil {
+		return
+	}
+	left, roles := s.perTick, s.held.Plan.Roles
+	start := func(m int) {
+		s.ages[m], left = append(s.ages[m], 0), left-1
+		answer := estimate.Means{Tokens: answerTokens, AgeTokens: answerTokens / 2}
+		states[m].Started = append(states[m].Started, report.Started{PromptTokens: 10, Answer: answer})
+	}
+	for m := range machines {
+		if left > 0 && roles[m] == plan.Solo && len(s.ages[m]) == 0 {
+			start(m)
+		}
+	}
+	for left > 0 {
+		if s.next = (s.next + 1) % machines; roles[s.next] >= plan.Open {
+			start(s.next)
 		}
 	}
 }
@@ -196,7 +213,7 @@ func TestARampLimitIsKept(t *testing.T) {
 	cutKW := s.command(60, 100)
 	s.order.RampDownKWPerS = 1
 	s.run(30)
-	assert.InDelta(t, 35, cutKW(), 4, "with the margin of a small cut")
+	assert.InDelta(t, 30, cutKW(), 4)
 	assert.Equal(t, planner.Shedding, s.last.Status.State)
 }
 
@@ -279,14 +296,14 @@ func TestInstancesThatAloneHaveAnAdapterAreNotOffered(t *testing.T) {
 	s.command(wholeKW, 60)
 	s.run(2)
 	assert.Equal(t, planner.Short, s.last.Status.State)
-	assert.Equal(t, slices.Repeat([]plan.Role{plan.Open}, 40), s.last.Plan.Roles[:40])
+	assert.GreaterOrEqual(t, slices.Min(s.last.Plan.Roles[:40]), plan.Open, "they all take work")
 }
 
 func TestTheFallbackSetHoldsTheCutFromTheFirstPlan(t *testing.T) {
 	s := newSite()
 	s.command(60, 100)
 	s.run(plan.PeriodS)
-	assert.InDelta(t, machines-65/busyKW, s.openIfPlansStop(), 4)
+	assert.InDelta(t, machines-61/busyKW, s.openIfPlansStop(), 4)
 }
 
 func (s *site) openIfPlansStop() (open int) {
@@ -309,13 +326,13 @@ func TestASuccessorCarriesOnFromMemory(t *testing.T) {
 	var memory planner.Memory
 	require.NoError(t, json.Unmarshal(encoded, &memory))
 	offeredKW := s.last.Status.AvailableKW
-	memory.ReadinessKW = 12 // this site keeps none
+	memory.Allocator.Readiness.KW = 12 // this site keeps none
 
 	s.Planner = newPlanner(s.roster)
 	s.Restore(s.nowS, memory)
 	s.run(plan.PeriodS)
 	assert.InEpsilon(t, offeredKW, s.last.Status.AvailableKW, 0.05)
-	assert.Equal(t, []float64{12, 12}, []float64{s.last.Status.ReadinessKW, s.Memory().ReadinessKW})
+	assert.Equal(t, []float64{12, 12}, []float64{s.last.Status.ReadinessKW, s.Memory().Allocator.Readiness.KW})
 	s.run(7)
 	assert.InDelta(t, 62, cutKW(), 3)
 }

@@ -7,28 +7,49 @@ import (
 )
 
 // Meter takes a reading of the facility meter.
-func (p *Planner) Meter(nowS, kw float64) { p.power.Read(nowS, kw) }
+func (e *estimator) Meter(nowS, kw float64) { e.power.Read(nowS, kw) }
 
 // MeterVerdict is what was made of the last reading.
-func (p *Planner) MeterVerdict() metering.Verdict { return p.power.Verdict() }
+func (e *estimator) MeterVerdict() metering.Verdict { return e.power.Verdict() }
 
 // BaselineKW is mean facility power over the last windowS, and whether the meter measured it.
-func (p *Planner) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
-	return p.power.BaselineKW(nowS, windowS)
+func (e *estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
+	return e.power.BaselineKW(nowS, windowS)
 }
 
 // recallS is how long the gates' pasts are of use once the first has come. They carry no times, and are taken to end now.
 const recallS = 10.0
 
-// recallPast is, for each second before this planner began, what the fleet drew beyond
-// what it does now. It is nil except once, when nearly every gate has told of a spell with no plans.
-func (p *Planner) recallPast(nowS float64) []metering.Sample {
-	if p.recalled || p.pastTellers == 0 || nowS > p.firstToldAtS+recallS || 10*p.pastTellers < 9*len(p.machines) {
+// past gathers what gates drew while no leader was listening.
+type past struct {
+	// tellers counts the gates whose first report told of it.
+	tellers      int
+	firstToldAtS float64
+	recalled     bool
+}
+
+func (p *past) hear(nowS float64, m *machine, pastW []float32) {
+	if p.recalled || len(pastW) == 0 {
+		return
+	}
+	if p.tellers == 0 {
+		p.firstToldAtS = nowS
+	}
+	m.pastW = pastW
+	p.tellers++
+}
+
+// recallPast returns the power history of a leaderless period, once 90% of gates have reported it. Otherwise nil.
+// It gives what the fleet drew in each second beyond what it does now.
+func (e *estimator) recallPast(nowS float64) []metering.Sample {
+	const enoughShare = 0.9
+	p := &e.past
+	if p.recalled || p.tellers == 0 || nowS > p.firstToldAtS+recallS || float64(p.tellers) < enoughShare*float64(len(e.machines)) {
 		return nil
 	}
 	p.recalled = true
 	var past []metering.Sample
-	for _, m := range p.machines {
+	for _, m := range e.machines {
 		nowW := 0.0
 		for _, i := range m.instances {
 			nowW += i.profileW(nowS)

@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -45,7 +46,7 @@ func (s *service) route(router report.Router) {
 }
 
 func (s *service) advance(elapsedS float64) {
-	keep := fade(elapsedS, serviceMemoryS)
+	keep := numeric.Fade(elapsedS, serviceMemoryS)
 	s.spanS = (s.spanS + elapsedS) * keep
 	s.accepted *= keep
 	for reason := range s.refused {
@@ -80,11 +81,11 @@ type Latency struct {
 }
 
 func (s *service) summary(specs fleet.Classes) Service {
-	spanS := max(s.spanS, 1e-9)
-	summary := Service{AcceptedPerS: s.accepted / spanS, RefusedPerS: map[string]float64{}}
+	perS := numeric.Ratio(1, s.spanS)
+	summary := Service{AcceptedPerS: s.accepted * perS, RefusedPerS: map[string]float64{}}
 	for reason, count := range s.refused {
 		if count > 0.05 {
-			summary.RefusedPerS[fleet.Refusal(reason).String()] = count / spanS
+			summary.RefusedPerS[fleet.Refusal(reason).String()] = count * perS
 		}
 	}
 	for id := range s.classes {
@@ -97,7 +98,7 @@ func (s *service) summary(specs fleet.Classes) Service {
 			PerTokenP99Ms:     class.perToken.Quantile(0.99) * perTokenUnitS * 1000,
 			FirstTokenTargetS: specs[id].FirstS,
 			PerTokenTargetMs:  specs[id].PerTokenMs,
-			LatePerS:          class.late / spanS,
+			LatePerS:          class.late * perS,
 		})
 	}
 	return summary

@@ -3,21 +3,23 @@ package planner
 import (
 	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // This file says what nodes may be doing while they are out of touch with the planner.
 
 // obeyed reports whether plans are reaching most gates. If not, what the fleet does says nothing about them.
-func (p *Planner) obeyed(nowS float64) bool {
+func (e *estimator) obeyed(nowS float64) bool {
 	current := 0
-	for _, m := range p.machines {
+	for _, m := range e.machines {
 		if nowS-m.versionAtS < silentS {
 			current++
 		}
 	}
-	return 2*current > len(p.machines)
+	return 2*current > len(e.machines)
 }
 
 // contact is when the planner last heard from any node. While it is cut off from all, it plans from the fleet
@@ -35,7 +37,7 @@ func (c *contact) waitedS(order *plan.Order) float64 {
 	if math.Abs(order.StartS-c.beganS) > retryS {
 		return 0
 	}
-	return min(c.leaderlessS, warnS)
+	return min(c.leaderlessS, forecast.DeadlineS/2)
 }
 
 // stranding says whether a silent machine may be on an island with routers, which would wake it unseen.
@@ -48,10 +50,10 @@ const (
 )
 
 // findIslands marks, for one step, the machines that have just fallen silent together with a router.
-func (p *Planner) findIslands(nowS float64) {
+func (e *estimator) findIslands(nowS float64) {
 	var fallen []*machine
 	quiet := 0
-	for _, m := range p.machines {
+	for _, m := range e.machines {
 		if !m.heard || nowS-m.heardAtS > silentS/2 {
 			quiet++
 		}
@@ -65,10 +67,10 @@ func (p *Planner) findIslands(nowS float64) {
 			m.stranding = judged
 		}
 	}
-	if len(fallen) == 0 || 2*quiet > len(p.machines) || p.routersReachAll(nowS) {
+	if len(fallen) == 0 || 2*quiet > len(e.machines) || e.routersReachAll(nowS) {
 		return // it is this controller that is cut off, from most of the fleet or from just these
 	}
-	for _, r := range p.routers {
+	for _, r := range e.routers {
 		if quietS := nowS - r.heardAtS; quietS > silentS/2 && quietS < 2*silentS {
 			for _, m := range fallen {
 				m.stranding = newlyStranded
@@ -79,9 +81,9 @@ func (p *Planner) findIslands(nowS float64) {
 }
 
 // routersReachAll reports whether most routers are heard, and every gate answers them or has refused their connection.
-func (p *Planner) routersReachAll(nowS float64) bool {
+func (e *estimator) routersReachAll(nowS float64) bool {
 	witnesses := 0
-	for _, r := range p.routers {
+	for _, r := range e.routers {
 		if nowS-r.heardAtS > silentS/2 {
 			continue
 		}
@@ -89,13 +91,13 @@ func (p *Planner) routersReachAll(nowS float64) bool {
 			return false
 		}
 	}
-	return 2*witnesses > len(p.routers)
+	return 2*witnesses > len(e.routers)
 }
 
 // followDrains counts the time in which silent machines are known not to be paused. They get no new work, so their answers run out.
-func (p *Planner) followDrains(nowS, elapsedS float64) {
-	reached := p.routersReachAll(nowS)
-	for _, m := range p.machines {
+func (e *estimator) followDrains(nowS, elapsedS float64) {
+	reached := e.routersReachAll(nowS)
+	for _, m := range e.machines {
 		if !m.silent(nowS) {
 			m.drainedForS = 0
 		} else if reached {
@@ -105,15 +107,13 @@ func (p *Planner) followDrains(nowS, elapsedS float64) {
 }
 
 // silentW is what a silent instance is taken to draw.
-func (p *pool) silentW(nowS float64, i *instance) float64 {
-	watts := p.watts(nowS, i)
-	if i.machine.drainedForS == 0 || len(i.answers) == 0 || i.foreign > 0 {
+func (e *estimator) silentW(p *pool, i *instance) float64 {
+	watts := p.watts(e.latest.NowS, i)
+	if i.machine.drainedForS == 0 || len(i.Answers) == 0 || i.Foreign > 0 {
 		return watts
 	}
-	var w work
-	p.gather(i, &w)
-	busy, _ := w.outlast(i.machine.drainedForS)
-	return busy*watts + (1-busy)*p.IdleGain*i.hardware.profile.IdleW
+	busy := e.latest.Outlasts(&p.Pool, &i.Instance, i.machine.drainedForS)
+	return numeric.Between(p.IdleGain*i.Hardware.Profile.IdleW, watts, busy)
 }
 
 // guesses has what each silent instance was last taken to draw.
@@ -125,26 +125,26 @@ func (g *guesses) note(i *instance, watts float64) {
 	if *g == nil {
 		*g = guesses{}
 	}
-	(*g)[i.slot] = guess{watts, i.machine.heardAtS}
+	(*g)[i.Slot] = guess{watts, i.machine.heardAtS}
 }
 
 // check sets an instance that has just reported again beside the guess.
 func (g *guesses) check(nowS float64, i *instance, watts float64, draw *metering.Draw) {
-	if guessed, ok := (*g)[i.slot]; ok {
+	if guessed, ok := (*g)[i.Slot]; ok {
 		draw.Add(metering.Draw{ReturnedW: watts - guessed.watts, ReturnedAfterS: nowS - guessed.heardAtS})
-		delete(*g, i.slot)
+		delete(*g, i.Slot)
 	}
 }
 
 // exposedKW is what the machines that have just lost touch could soon add: their idle instances
 // may be woken by routers that are cut off with them, and their answers may start again elsewhere.
-func (p *Planner) exposedKW(nowS float64) float64 {
+func (e *estimator) exposedKW(nowS float64) float64 {
 	const quietS, shownS = 2.5 * plan.PeriodS, plan.StaleS + 2
 	watts := 0.0
-	for _, m := range p.machines {
+	for _, m := range e.machines {
 		if planAgeS := nowS - m.versionAtS; m.heard && planAgeS < shownS && (planAgeS > plan.OverdueS || nowS-m.heardAtS > quietS) {
 			for _, i := range m.instances {
-				watts += i.pool.wakeW()
+				watts += i.pool.WakeW()
 			}
 		}
 	}

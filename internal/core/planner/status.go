@@ -1,12 +1,12 @@
 package planner
 
 import (
-	"fmt"
 	"maps"
-	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -42,7 +42,8 @@ type Status struct {
 	AvailableKW float64 `json:"available_kw"`
 	// AvailableWithNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.
 	AvailableWithNoticeKW float64 `json:"available_with_notice_kw"`
-	FlexShare             float64 `json:"flex_share"`
+	// FlexShare is the share of flexible requests that go to a pool other than their first, in a command or ahead of one.
+	FlexShare float64 `json:"flex_share"`
 	// CommitmentKW is the site's setting, or 0. ReadinessKW is the power kept on only so that there is something to cut.
 	CommitmentKW float64 `json:"commitment_kw"`
 	ReadinessKW  float64 `json:"readiness_kw"`
@@ -90,154 +91,49 @@ type PoolStatus struct {
 	Prepared bool `json:"prepared"`
 }
 
-func (p *Planner) status(nowS float64, order *plan.Order, moved moves) Status {
+func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	status := Status{
-		State:        Normal,
-		Status:       p.power.Status(),
-		PowerKW:      p.power.PowerKW(),
-		BaselineKW:   p.outlook.baselineKW,
-		AvailableKW:  p.outlook.availableKW,
-		FlexShare:    moved.most(),
-		CommitmentKW: p.settings.CommitmentKW,
-		ReadinessKW:  p.readiness.kw,
-		Service:      p.service.summary(p.settings.Classes),
+		State:                 Normal,
+		Status:                p.power.Status(),
+		PowerKW:               p.power.PowerKW(),
+		BaselineKW:            p.offer.baselineKW,
+		AvailableKW:           p.offer.availableKW,
+		AvailableWithNoticeKW: p.withNoticeKW(),
+		FlexShare:             choice.MovedShare,
+		CommitmentKW:          p.allocator.CommitmentKW,
+		ReadinessKW:           p.allocator.Readiness.KW,
+		Service:               p.service.summary(p.classes),
 	}
-	p.describeFleet(nowS, &status)
+	p.describeFleet(nowS, choice, &status)
 	p.describeNodes(nowS, &status)
-	status.AvailableWithNoticeKW = p.withNoticeKW()
-	for _, inS := range horizonsS[:slices.Index(horizonsS[:], heldForS)+1] {
-		kw := p.outlook.deepest.at(inS + p.outlook.ageS)
-		if order != nil {
-			kw = max(kw, p.targetKW(nowS+inS, order))
+	deepest := p.allocator.Deepest()
+	for _, inS := range forecast.HorizonsS[:forecast.At(forecast.HeldForS)+1] {
+		kw := deepest.At(inS + p.forecaster.AgeS).Mean
+		if p.order != nil {
+			kw = max(kw, p.allocator.TargetKW(nowS+inS, p.order))
 		}
 		status.Forecast = append(status.Forecast, ForecastPoint{InS: inS, KW: kw})
 	}
-	if order != nil {
-		p.describeDelivery(nowS, order, &status)
+	if p.order != nil {
+		p.describeDelivery(nowS, &status)
 	}
 	return status
 }
 
-const (
-	// From warnS, a cut that is forecast to miss its deadline is short. From lastWarnS one that has
-	// not reached 90% is short whatever the forecast, which leaves time for the report to arrive.
-	warnS, lastWarnS = deadlineS / 2, deadlineS - 0.7
-	// wholeShare of a cut counts as holding it.
-	wholeShare = 0.97
-	// estimateError is how far the estimate must clear 90% before it claims to have.
-	estimateError = 0.015
-)
-
-func (p *Planner) describeDelivery(nowS float64, order *plan.Order, status *Status) {
-	status.CommandID, status.TargetKW = order.CommandID, order.CutKW
-	status.DeliveredKW = order.BaselineKW - p.power.NowKW()
-	if nowS >= order.EndS {
-		status.State, status.DeliverableKW = Releasing, status.DeliveredKW
-		return
-	}
-	if leftS := order.DueS - nowS; leftS > 0 && order.DueS > order.StartS {
-		status.State, status.DeliverableKW = Shedding, min(max(p.inPlaceKW(leftS+heldFromS), status.DeliveredKW), order.CutKW)
-		return
-	}
-	sinceS := nowS - max(order.StartS, order.DueS)
-	inS := max(heldFromS-sinceS, 2)
-	deepestKW := order.BaselineKW - p.outlook.deepest.at(inS+p.outlook.ageS)
-	if sinceS < heldFromS { // a promise errs low, by the doubt in which instances will have emptied
-		deepestKW -= p.outlook.doubtKW
-	}
-	// Nodes that had the command when they were last heard follow its schedule.
-	obeyed := p.obeyed(nowS) || p.contact.cutOff && p.contact.lastS > order.StartS+plan.OverdueS && p.obeyed(p.contact.lastS)
-	if !obeyed {
-		deepestKW = 0
-	}
-	aimKW := order.BaselineKW - p.targetKW(nowS+inS, order)
-	status.DeliverableKW = min(max(deepestKW, status.DeliveredKW, 0), max(aimKW, order.CutKW))
-
-	noiseKW := p.noiseKW()
-	below := func(kw, ofKW, share float64) bool { return kw < ofKW-max((1-share)*math.Abs(ofKW), noiseKW) }
-	// Each step of a ramp has the same time to arrive as a whole cut has.
-	dueKW := func(atS float64) float64 { return askedKW(max(atS-deadlineS, order.StartS), order) }
-	nowDueKW, aheadDueKW := dueKW(nowS), dueKW(nowS+inS)
-	misses := func(kw float64) bool {
-		return kw < nowDueKW-(1-deadlineShare-estimateError)*math.Abs(nowDueKW) && below(kw, nowDueKW, 1)
-	}
-	askedForS := sinceS + p.contact.waitedS(order)
-	lastWarnKW := order.BaselineKW - p.outlook.deepest.at(lastWarnS-askedForS+p.outlook.ageS)
-	late := misses(status.DeliveredKW) && (askedForS >= lastWarnS || askedForS >= warnS && misses(lastWarnKW))
-	// Chance, or a fault just before the deadline, can act after the last status that arrives in time.
-	exposedKW, atRiskKW := 0.0, math.Inf(1)
-	if warnS <= askedForS && sinceS <= deadlineS {
-		if exposedKW = p.exposedKW(nowS); askedForS >= lastWarnS {
-			atRiskKW = status.DeliveredKW - exposedKW - noiseKW/2
-		} else if exposedKW > 0 {
-			atRiskKW = max(status.DeliveredKW, min(lastWarnKW, order.CutKW)) - exposedKW
-		}
-	}
-	// Noise excuses a dip, but not one that lasts, or that a new leader finds.
-	if sinceS < deadlineS || status.DeliveredKW >= (deadlineShare+2*estimateError)*nowDueKW {
-		p.reachedAtS = nowS
-	}
-	sagging := nowDueKW > 0 && (p.reachedAtS == 0 || nowS-p.reachedAtS > warnS)
-	switch {
-	case below(status.DeliverableKW, aheadDueKW, wholeShare):
-		status.State, status.ShortfallKW = Short, aheadDueKW-status.DeliverableKW
-	case late, sagging, sinceS >= heldFromS && below(status.DeliveredKW, nowDueKW, wholeShare):
-		status.State, status.ShortfallKW = Short, nowDueKW-status.DeliveredKW
-	case misses(atRiskKW):
-		status.State, status.ShortfallKW = Short, nowDueKW-atRiskKW
-	case status.DeliveredKW < min((deadlineShare+estimateError)*order.CutKW, order.CutKW):
-		status.State = Shedding
-	default:
-		status.State = Holding
-	}
-	if status.State != Short {
-		return
-	}
-	switch {
-	case !obeyed:
-		status.Reason = "plans are not reaching most gates"
-	case !slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.busy > 0 }):
-		status.Reason = "no instance is busy, so there is no power left to cut"
-	case below(order.BaselineKW-p.settledKW(p.fewestAt(settledS, p.outlook.moves)), nowDueKW, 1):
-		status.Reason = "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
-	case exposedKW > 0 && misses(atRiskKW):
-		status.Reason = fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)
-	default:
-		status.Reason = "running answers have not finished yet; the cut deepens as they do"
-	}
-	status.Reason += outOfHand(status.Pools)
-}
-
-// outOfHand names the instances whose power Ebbgate cannot lower.
-func outOfHand(pools []PoolStatus) string {
-	silent, shared := 0, 0
-	for _, pool := range pools {
-		silent, shared = silent+pool.Silent, shared+pool.Shared
-	}
-	text := ""
-	if silent > 0 {
-		text += fmt.Sprintf("; %d instances are silent and may still be drawing power", silent)
-	}
-	if shared > 0 {
-		text += fmt.Sprintf("; %d instances also take work from outside Ebbgate", shared)
-	}
-	return text
-}
-
-func (p *Planner) describeFleet(nowS float64, status *Status) {
+func (p *Planner) describeFleet(nowS float64, choice *allocate.Choice, status *Status) {
 	status.Activity = make([]Activity, p.roster.SlotCount)
 	for _, pool := range p.pools {
 		var counts [Cordoned + 1]int
-		for _, i := range pool.instances {
-			status.Activity[i.slot] = i.activity(nowS)
-			counts[status.Activity[i.slot]]++
+		for _, i := range pool.all {
+			status.Activity[i.Slot] = i.activity(nowS)
+			counts[status.Activity[i.Slot]]++
 		}
-		if pool.name == unlisted && len(pool.instances) == 0 {
+		if pool.name == unlisted && len(pool.all) == 0 {
 			continue
 		}
 		status.Pools = append(status.Pools, PoolStatus{
 			Pool: pool.name, Open: counts[Open], Draining: counts[Draining], Idle: counts[Idle], Silent: counts[Silent],
-			Down: counts[Down], Cordoned: counts[Cordoned], Shared: pool.shared, Prepared: pool.Lanes.Prepared,
+			Down: counts[Down], Cordoned: counts[Cordoned], Shared: pool.shared, Prepared: choice.Pools[pool.ID].Lanes != nil,
 		})
 	}
 }
@@ -246,13 +142,13 @@ func (i *instance) activity(nowS float64) Activity {
 	switch {
 	case i.machine.silent(nowS):
 		return Silent
-	case i.role == plan.Out:
+	case i.Role == plan.Out:
 		return Down
-	case i.role != plan.Closed && i.role != plan.Barred:
+	case i.Role != plan.Closed && i.Role != plan.Barred:
 		return Open
-	case i.running() > 0:
+	case i.Running() > 0:
 		return Draining
-	case i.role == plan.Barred:
+	case i.Role == plan.Barred:
 		return Cordoned
 	default:
 		return Idle

@@ -95,6 +95,8 @@ type Started struct {
 	PromptTokens, CachedTokens uint32
 	// MissedTokens more were lately on another instance. A balancer that always sends turns back would not prefill them.
 	MissedTokens uint32
+	// Answer is what its kind's answers are like.
+	Answer estimate.Means
 	// Overflow is set when the request found no room in the open set.
 	Overflow bool
 	// Kept is set for a long context that is likely to return.
@@ -112,7 +114,9 @@ type Finished struct {
 	// Growth ends at the answer's length.
 	Growth                 estimate.Growth
 	FirstTokenS, PerTokenS float32
-	Late                   bool
+	// StepS is the mean time of its engine's steps while it ran, by the profile. Unlike PerTokenS, no delay in reading it adds to that.
+	StepS float32
+	Late  bool
 }
 
 // Router is one router's state, and what it did since its last report.

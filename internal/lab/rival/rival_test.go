@@ -78,7 +78,7 @@ func TestMovingFlexibleWorkAloneSavesLittle(t *testing.T) {
 	spread, packed := play(t, "share-only", site).Commands[0], play(t, "share-packed", site).Commands[0]
 	assert.Greater(t, spread.FlexMovedShare, 0.9)
 	assert.Negative(t, spread.MeanKW, "waking small instances costs power")
-	assert.InDelta(t, 25, packed.MeanKW, 15)
+	assert.InDelta(t, 35, packed.MeanKW, 15)
 }
 
 func TestFixedCohortsBeatSpreadingButOverDeliver(t *testing.T) {

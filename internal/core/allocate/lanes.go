@@ -1,0 +1,84 @@
+package allocate
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// allowanceUse is how much of a latency allowance is spent. The rest covers error in the model of spreading.
+	allowanceUse = 0.95
+	// firstBend is where a pool starts from.
+	firstBend = 0.6
+	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
+	mostSlack = 0.04
+	// With that much slack, Bend crosses its range in bendS, and a trim moves by as much in trimS.
+	bendS, trimS = 150.0, 30.0
+	// The trims' bounds. The model of spreading is least sure of the tail, so the Heavy lane takes little more than it gives.
+	leastTrim, mostOpenTrim, mostHeavyTrim = 0.75, 1.25, 1.1
+	// mostCalmS is the longest that the latency loops wait for slowed answers to finish.
+	mostCalmS = 120.0
+	// Fill would change by 1 in fillS if every instance that is meant for one request stood empty.
+	fillS, leastFill, mostFill = 5.0, 0.5, 3.0
+)
+
+// Lanes is the state of a pool's four loops. Each moves one thing, at a bounded rate and within bounds.
+// What it measures moves only one way with it, and follows much sooner than the loop does, so it settles.
+type Lanes struct {
+	// Bend, from 0 to 1, is how few requests are made fast. It falls while the median is over its allowance.
+	// At 0 all lanes but the Heavy one run at about spreading's pace.
+	Bend float64
+	// OpenTrim and HeavyTrim scale the pace of those lanes. They fall while the long answers' median, or the 99th percentile, is over its allowance.
+	OpenTrim, HeavyTrim float64
+	// Fill scales the requests that try to be alone. It rises while more instances stand vacant than were meant to.
+	Fill float64
+	// CalmS is how long the pool has had lanes and no cut. Until its answers are all from that time, they teach nothing.
+	CalmS float64
+	// Least is the fewest instances that keep the allowances.
+	Least int
+
+	// loads has each lane's, on average lately.
+	loads byLane[forecast.Load]
+	// vacant is how many instances are meant to wait for a request.
+	vacant float64
+	// unaided is set if the lanes would go on working without plans.
+	unaided bool
+}
+
+// byLane has an entry for each role that a request can be priced into.
+type byLane[T any] [plan.Heavy + 1]T
+
+func newLanes() Lanes { return Lanes{Bend: firstBend, OpenTrim: 1, HeavyTrim: 1, Fill: 1} }
+
+// allowedPaces are spreading's, with what is spent of each allowance.
+func (a *Allocator) allowedPaces(p *forecast.Pool) forecast.Paces {
+	medianS := max(p.SpreadPaces.MedianS, p.Profile.DecodeS(1))
+	longS := max(p.SpreadPaces.LongS, p.Profile.DecodeS(1))
+	tailS := max(p.SpreadPaces.TailS, medianS, longS)
+	used := func(allowance float64) float64 { return numeric.Between(1, allowance, allowanceUse) }
+	return forecast.Paces{MedianS: medianS * used(a.Allowances.Median), LongS: longS * used(a.Allowances.Long), TailS: tailS * used(a.Allowances.Tail)}
+}
+
+// followPaces turns the three latency loops.
+func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS float64) {
+	l.CalmS += elapsedS
+	if l.CalmS < numeric.Clamp(p.AnswerS(), forecast.DeadlineS, mostCalmS) {
+		return
+	}
+	slack := func(allowedS, measuredS float64) float64 {
+		if measuredS == 0 {
+			return 0
+		}
+		return numeric.Clamp(allowedS/measuredS-1, -mostSlack, mostSlack)
+	}
+	l.Bend = numeric.Clamp(l.Bend+slack(allowed.MedianS, p.Paces.MedianS)/mostSlack*elapsedS/bendS, 0, 1)
+	l.OpenTrim = numeric.Clamp(l.OpenTrim+slack(allowed.LongS, p.Paces.LongS)*elapsedS/trimS, leastTrim, mostOpenTrim)
+	l.HeavyTrim = numeric.Clamp(l.HeavyTrim+slack(allowed.TailS, p.Paces.TailS)*elapsedS/trimS, leastTrim, mostHeavyTrim)
+}
+
+// followVacancies turns the Fill loop. loose counts the instances that are neither packed nor in a cohort.
+func (l *Lanes) followVacancies(p *forecast.Pool, loose, elapsedS float64) {
+	excess := numeric.Clamp((p.Vacant-l.vacant)/max(loose, 1), -1, 1)
+	l.Fill = numeric.Clamp(l.Fill+excess*elapsedS/fillS, leastFill, mostFill)
+}

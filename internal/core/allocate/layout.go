@@ -1,0 +1,207 @@
+package allocate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// overflowWindow is how many instances a plan lists for overflow, of those under overflowLoad. Routers find the rest by load.
+	overflowWindow, overflowLoad = 64, plan.FullLoad / 4 * 3
+	// speedWorth trades speed against the chance of being stuck anyway, in choosing an instance for a lane.
+	speedWorth = 7
+	// A packed instance gives way to one that is swapGain faster, if it would then empty within a hold's first seconds.
+	swapGain = 0.04
+	// Lanes gain nothing unless from leastStuck to mostStuck of the busy instances would be packed, or in a pool that is over mostFull.
+	leastStuck, mostStuck, mostFull = 0.02, 0.9, 0.7
+	// A lane does without the last leastLacking of an instance. Its requests can go to the next best lane.
+	leastLacking = 0.5
+)
+
+// layOut gives each of a pool's instances its role.
+func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) (result plan.PoolPlan) {
+	l, busy := &a.Lanes[p.ID], min(a.chosen.Busy[p.ID], len(p.Instances))
+	for _, i := range p.Instances {
+		roles[i.Slot] = plan.Closed
+	}
+	if busy == 0 {
+		return result
+	}
+	ease := 1.0
+	if commanded && busy < a.normal.Busy[p.ID] {
+		ease = numeric.Clamp(numeric.Ratio(float64(busy-a.fewest.Busy[p.ID]), float64(a.normal.Busy[p.ID]-a.fewest.Busy[p.ID])), 0, 1)
+	}
+	s := a.shape(p, busy, ease)
+	limited := ease < 1 || a.Readiness.Ease > 0
+	gains := a.Prepare && p.SpreadPaces.MedianS > 0 && s.gains()
+	switch {
+	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
+		open(p.Instances[:busy], roles)
+	case limited || gains && a.f.UnheardS == 0:
+		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
+		lay.divide(p.Instances[:s.awake])
+		result.Lanes = &s.terms
+	default:
+		open(p.Instances, roles)
+		l.CalmS, l.Fill = 0, 1
+	}
+	l.unaided = result.Lanes != nil && s.cohorts.filling == 0
+	result.Unaided = l.unaided
+	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
+	for _, i := range p.Instances {
+		if role := roles[i.Slot]; role != plan.Open && role != plan.Heavy && role != plan.Cohort && i.Load < overflowLoad {
+			result.Overflow = append(result.Overflow, i.Slot)
+		}
+		if len(result.Overflow) == overflowWindow {
+			break
+		}
+	}
+	return result
+}
+
+// gains reports whether lanes would do better than spreading. At each of its bounds the two do about the same.
+func (s *shape) gains() bool {
+	packed := s.wanted[plan.Open] + s.wanted[plan.Heavy]
+	return s.stuck() > max(leastStuck*s.busy, 1) && packed < mostStuck*s.busy && sum(s.fewest) < mostFull*s.busy
+}
+
+func open(instances []*forecast.Instance, roles []plan.Role) {
+	for _, i := range instances {
+		roles[i.Slot] = plan.Open
+	}
+}
+
+// layout divides a pool's awake instances among its lanes. An instance keeps its lane while that needs it, since it would take minutes to empty.
+type layout struct {
+	*forecast.Forecaster
+	pool  *forecast.Pool
+	shape *shape
+	roles []plan.Role
+	// rest have no lane yet, in ranked order, and racks counts the packed instances in each rack.
+	rest  []*forecast.Instance
+	racks map[uint16]int
+}
+
+func (l *layout) divide(awake []*forecast.Instance) {
+	var present [plan.Heavy + 1][]*forecast.Instance
+	l.rest, l.racks = make([]*forecast.Instance, 0, len(awake)), map[uint16]int{}
+	filling := l.shape.cohorts.filling
+	for _, i := range awake {
+		switch {
+		case i.Role == plan.Open || i.Role == plan.Heavy:
+			present[i.Role] = append(present[i.Role], i)
+		case i.Role == plan.Cohort && filling > 0 && float64(i.Running()) < l.cohortSize(i):
+			l.roles[i.Slot] = plan.Cohort
+			filling--
+		default:
+			l.rest = append(l.rest, i)
+		}
+	}
+	heavyRoom := l.keep(plan.Heavy, present[plan.Heavy])
+	openRoom := l.keep(plan.Open, present[plan.Open])
+	l.adopt(plan.Heavy, heavyRoom)
+	l.adopt(plan.Open, openRoom)
+	for ; filling > 0 && len(l.rest) > 1; filling-- {
+		// A cohort needs a nearly empty instance.
+		const nearlyEmpty = 8
+		crowding := func(i *forecast.Instance) float64 { return max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) }
+		l.roles[l.take(func(i *forecast.Instance) float64 { return crowding(i) + l.speed(i) }).Slot] = plan.Cohort
+	}
+	for _, i := range l.rest {
+		l.roles[i.Slot] = plan.Quick
+		if i.Running() == 0 {
+			l.roles[i.Slot] = plan.Solo
+		}
+	}
+}
+
+// speed is an instance's step time over that of its pool's typical one.
+func (l *layout) speed(i *forecast.Instance) float64 {
+	return l.pool.SlowdownOf(i) * i.Hardware.Profile.StepMs / l.pool.Profile.StepMs
+}
+
+// cohortSize is the batch at which an instance stops collecting. A faster one has room for more.
+func (l *layout) cohortSize(i *forecast.Instance) float64 {
+	const mostShare = 1.5
+	emptyS, medianS := l.pool.Profile.DecodeS(0), l.shape.paceS[plan.Quick]
+	share := min((medianS/l.speed(i)-emptyS)/(medianS-emptyS), mostShare)
+	return max(share*l.shape.cohorts.size-l.shape.cohorts.late, 1)
+}
+
+// count is how many typical instances one is worth in a lane.
+func (l *layout) count(i *forecast.Instance, lane plan.Role) float64 {
+	paceS := l.shape.paceS[lane]
+	own, typical := l.pool.RoomOf(i, paceS), l.pool.RoomAt(paceS)
+	const memorySlack = 1.3 // lanes run out of time a little before they run out of memory
+	return min(own.WorkS/typical.WorkS, memorySlack*own.KVTokens/typical.KVTokens)
+}
+
+// keep leaves a lane the instances that it still needs, and returns how many it lacks. Those that would empty soonest are let go.
+func (l *layout) keep(lane plan.Role, present []*forecast.Instance) (lacking float64) {
+	const spareShare = 0.02
+	lacking = l.shape.counts[lane]
+	slowest := l.swapped(present)
+	var released []*forecast.Instance
+	for _, i := range present {
+		if i == slowest || lacking < leastLacking/2-spareShare*l.shape.counts[lane] {
+			released = append(released, i)
+			continue
+		}
+		l.roles[i.Slot] = lane
+		l.racks[i.Rack]++
+		lacking -= l.count(i, lane)
+	}
+	l.rest = append(released, l.rest...)
+	return lacking
+}
+
+// swapped is the packed instance that should give way to a faster one, or nil.
+func (l *layout) swapped(present []*forecast.Instance) *forecast.Instance {
+	if len(present) == 0 || len(l.rest) == 0 {
+		return nil
+	}
+	bySpeed := func(a, b *forecast.Instance) int { return cmp.Compare(l.speed(a), l.speed(b)) }
+	slowest := slices.MaxFunc(present, bySpeed)
+	if l.speed(slowest)-l.speed(slices.MinFunc(l.rest, bySpeed)) < swapGain || l.Outlasts(l.pool, slowest, forecast.HeldFromS) > 0.5 {
+		return nil
+	}
+	return slowest
+}
+
+// adopt gives a lane the instances that it lacks. Fast ones hold more, and one that is stuck anyway costs nothing.
+// A rack that has over its share costs more, since its loss would move more long answers.
+func (l *layout) adopt(lane plan.Role, lacking float64) {
+	if lacking <= leastLacking {
+		return
+	}
+	costs := make(map[plan.Slot]float64, len(l.rest))
+	for _, i := range l.rest {
+		costs[i.Slot] = speedWorth*l.speed(i) - l.Outlasts(l.pool, i, forecast.DeadlineS) - l.Outlasts(l.pool, i, forecast.HeldForS)
+	}
+	for lacking > leastLacking && len(l.rest) > 0 {
+		meanRack := max(l.shape.stuck()/float64(max(len(l.racks), 1)), 1)
+		i := l.take(func(i *forecast.Instance) float64 {
+			return costs[i.Slot] + float64(l.racks[i.Rack])/meanRack
+		})
+		l.roles[i.Slot] = lane
+		l.racks[i.Rack]++
+		lacking -= l.count(i, lane)
+	}
+}
+
+// take removes the instance that costs least from the rest.
+func (l *layout) take(cost func(*forecast.Instance) float64) *forecast.Instance {
+	best, least := 0, cost(l.rest[0])
+	for at, i := range l.rest {
+		if c := cost(i); c < least {
+			best, least = at, c
+		}
+	}
+	chosen := l.rest[best]
+	l.rest = slices.Delete(l.rest, best, best+1)
+	return chosen
+}

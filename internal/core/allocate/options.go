@@ -1,0 +1,60 @@
+package allocate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+)
+
+// option is the deepest safe cut with a share of flexible requests moved.
+type option struct {
+	share float64
+	*forecast.Curve
+}
+
+// optionGrowth is how many times more each option moves than the one before. The first few requests are most of the work.
+const leastOption, optionGrowth = 0.04, 1.7
+
+func (a *Allocator) weighOptions() {
+	a.flexible = rankFlexible(a.f.Estimate)
+	a.options = append(a.options[:0], option{0, a.f.Deepest(nil)})
+	most := a.flexible.most()
+	for share := leastOption; a.options[len(a.options)-1].share < most; share *= optionGrowth {
+		a.options = append(a.options, option{min(share, most), a.f.Deepest(a.flexible.moves(share))})
+	}
+}
+
+// deepest is the option that draws least, at the deadline and in the hold.
+func (a *Allocator) deepest() option {
+	drawKW := func(o option) float64 {
+		return o.At(forecast.DeadlineS).Mean + o.At(forecast.HeldFromS).Mean + o.At(forecast.HeldForS).Mean
+	}
+	return slices.MinFunc(a.options, func(x, y option) int { return cmp.Compare(drawKW(x), drawKW(y)) })
+}
+
+// Deepest is how low power would go if the deepest safe cut had begun at the forecaster's last full update.
+func (a *Allocator) Deepest() *forecast.Curve { return a.deepest().Curve }
+
+// FirmKW is the largest cut from a baseline that would be firm, if it had to be in place by a deadline.
+func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
+	if !a.f.Learned {
+		return 0
+	}
+	return a.Deepest().FirmKW(baselineKW, deadlineS)
+}
+
+// NeededShare is the least share of flexible requests that must move for a cut to be firm and to leave room for steering.
+// deadlineS is 0 if it is too late for that to matter.
+func (a *Allocator) NeededShare(baselineKW, cutKW, targetKW, deadlineS float64) float64 {
+	deepest := a.deepest()
+	for _, o := range a.options {
+		held := o.At(forecast.HeldFromS)
+		held.Mean = max(held.Mean, o.At(forecast.HeldForS).Mean)
+		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS) >= cutKW
+		if o.share == deepest.share || inTime && held.Above(forecast.HoldDeviations) <= targetKW {
+			return o.share
+		}
+	}
+	return deepest.share
+}

@@ -1,0 +1,124 @@
+package allocate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+const (
+	// A pool keeps as many instances busy as spreading would, within nearShare.
+	nearShare = 0.1
+	// All of FlexAheadShare is taken to add aheadWorth of the commitment.
+	aheadWorth = 0.2
+	// The offer is kept wanderDeviations of the forecast above the commitment, so that its own wander leaves it there.
+	wanderDeviations = 1.5
+	// readyS is how slowly instances are woken and closed to follow the commitment.
+	readyS = 5.0
+	// Flexible work moves ahead over aheadS, and comes back over backS: the instances that it frees take minutes to empty.
+	aheadS, backS = 10.0, 60.0
+	// aheadUse is how much of FlexAheadShare is planned for, since the kinds that move come unevenly.
+	aheadUse = 0.95
+	// Work that has moved ahead may raise the site's power by aheadPowerShare.
+	aheadPowerShare = 0.005
+)
+
+// Readiness keeps instances busy so that there is something to cut.
+type Readiness struct {
+	// Ease is the loop that follows a commitment, from -1 to 1. Above 0 it is the share of the power kept on only for readiness that is
+	// saved. Below 0 it is the share of FlexAheadShare that moves. The offer falls as it rises, so it settles where the offer is just enough.
+	Ease float64
+	// KW is what the site draws beyond the fewest instances that keep the latency allowances.
+	KW float64
+}
+
+func (a *Allocator) aheadShare() float64 {
+	return min(max(-a.Readiness.Ease, 0)*aheadUse*a.FlexAheadShare, a.flexible.most())
+}
+
+// allowed is the fewest instances that keep the latency allowances.
+func (a *Allocator) allowed(moves forecast.Moves) forecast.Allocation {
+	least := a.f.Fewest(moves, 0)
+	for id, p := range a.f.Pools {
+		least.Busy[id] = max(least.Busy[id], min(a.Lanes[id].Least, len(p.Instances)))
+	}
+	return least
+}
+
+// ready is the allocation when no command is in force.
+func (a *Allocator) ready() forecast.Allocation {
+	moves := a.flexible.moves(a.aheadShare())
+	ready := a.each(moves, func(*forecast.Pool) int { return 0 })
+	for id, p := range a.f.Pools {
+		if len(p.Instances) == 0 {
+			continue
+		}
+		spread := p.Spread()
+		targetW := spread.W + a.guestW(p, moves)
+		// Packed work draws about what spread work does, so the count is near spreading's, whatever the next second brings.
+		near := spread.Busy + numeric.Ratio(targetW-spread.W, p.WakeW())
+		most := min(int(math.Ceil((1+nearShare)*near))+1, len(p.Instances))
+		ready.Busy[id] = numeric.Most(min(int((1-nearShare)*near)+1, most), most, func(busy int) bool {
+			ready.Busy[id] = busy
+			return a.f.PoolW(p, ready, forecast.Soon).Mean <= targetW
+		})
+	}
+	if a.Readiness.Ease > 0 {
+		a.save(ready)
+	}
+	return ready
+}
+
+// guestW is what a pool may draw for the work that has moved to it.
+func (a *Allocator) guestW(p *forecast.Pool, moves forecast.Moves) float64 {
+	ownW, _ := packedW(p, p.Present(nil))
+	allW, _ := packedW(p, p.Present(moves))
+	return numeric.Clamp(allW-ownW, 0, aheadPowerShare*1000*a.f.Site.KW/a.f.Site.SettledGain)
+}
+
+// save closes what the commitment does not need. The coarsest instances go first: more of them are stuck in a cut, so they offer less for their power.
+func (a *Allocator) save(ready forecast.Allocation) {
+	least := a.allowed(nil)
+	spare := func(p *forecast.Pool) int { return max(ready.Busy[p.ID]-least.Busy[p.ID], 0) }
+	savedW := 0.0
+	for _, p := range a.f.Pools {
+		savedW += a.Readiness.Ease * float64(spare(p)) * p.WakeW()
+	}
+	coarsestFirst := slices.SortedStableFunc(slices.Values(a.f.Pools), func(p, q *forecast.Pool) int { return cmp.Compare(q.WakeW(), p.WakeW()) })
+	for _, p := range coarsestFirst {
+		closed := min(int(math.Round(numeric.Ratio(savedW, p.WakeW()))), spare(p))
+		ready.Busy[p.ID] -= closed
+		savedW = max(savedW-float64(closed)*p.WakeW(), 0)
+	}
+}
+
+// followCommitment is called about once a second outside a command.
+func (a *Allocator) followCommitment() {
+	const periodS = 1.0
+	r, site := &a.Readiness, &a.f.Site
+	leastKW := a.f.Power(a.allowed(nil), forecast.Settled).Mean
+	numeric.Approach(&r.KW, site.SettledGain*max(site.KW-leastKW, 0), periodS, readyS)
+	if a.CommitmentKW == 0 || !a.f.Learned {
+		r.Ease = 0
+		return
+	}
+	// The baseline is a mean that lags, so the offer is taken as it will be once that has caught up.
+	offerKW := a.FirmKW(site.KW, forecast.DeadlineS)
+	marginKW := wanderDeviations * a.Deepest().At(forecast.DeadlineS).Deviation()
+	spareKW := offerKW - a.CommitmentKW - marginKW
+	if r.Ease > 0 || r.Ease == 0 && spareKW > 0 {
+		spanKW := max(r.KW/max(1-r.Ease, 1/readyS), a.CommitmentKW/readyS)
+		r.Ease = numeric.Clamp(r.Ease+spareKW/spanKW*periodS/readyS, 0, 1)
+		return
+	}
+	settleS := aheadS
+	if spareKW > 0 {
+		settleS = backS
+	}
+	if a.FlexAheadShare > 0 {
+		r.Ease = numeric.Clamp(r.Ease+spareKW/(aheadWorth*a.CommitmentKW)*periodS/settleS, -1, 0)
+	}
+}

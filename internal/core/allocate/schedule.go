@@ -1,0 +1,104 @@
+package allocate
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// settlingS is how long after a command the fleet is unlike its steady state.
+const settlingS = 15.0
+
+// fallback is what nodes keep open if plans stop now. Nobody would then make up for instances that are still draining,
+// so until the deadline it is less than the hold needs.
+func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
+	if a.fewest.Unsteered {
+		return a.fewest
+	}
+	aheadS := forecast.HeldFromS
+	leftS := order.StartS + forecast.DeadlineS - a.f.NowS
+	if leftS > forecast.DeadlineS-settlingS && a.f.NowS < order.EndS && order.RampDownKWPerS == 0 && (leftS > 0 || a.f.UnheardS == 0) {
+		aheadS = numeric.Clamp(leftS+a.f.UnheardS, plan.StaleS, forecast.DeadlineS)
+	}
+	least, targetKW := a.fewest, a.TargetKW(a.f.NowS, order)
+	least.Unsteered = true
+	return roomiest(least, a.everything(), func(tried forecast.Allocation) bool { return a.f.Power(tried, forecast.At(aheadS)).Mean <= targetKW })
+}
+
+// Schedule gives an allocation for each aim, for nodes to follow with nobody steering. The first aim is now.
+// kept are the instances that stay open longest. Call it after Step, with the same order.
+func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (kept forecast.Allocation, stages []forecast.Allocation) {
+	f, all := a.f, a.everything()
+	all.Unsteered = true
+	if order != nil {
+		kept = a.fallback(order)
+	} else {
+		kept = f.Fewest(a.flexible.moves(a.deepest().share), 0)
+		for id, p := range f.Pools {
+			kept.Busy[id] = min(max(kept.Busy[id], f.Stuck(p)), len(p.Instances))
+		}
+	}
+	stage, before := all, all
+	horizonsS, curveKW := []float64{0}, []float64{f.Site.KW}
+	for at, aim := range aims {
+		if at > 0 && aim.CommandID != aims[at-1].CommandID {
+			before = stage
+		}
+		aheadS := aim.AtS - aims[0].AtS
+		horizonsS, curveKW = append(horizonsS, aheadS), append(curveKW, f.Power(stage, forecast.Settled).Mean)
+		switch {
+		case aim.CommandID == "":
+			stage = all
+		case aim.CommandID == a.Steering.CommandID && aim.KW == aims[0].KW && aheadS <= settlingS:
+			stage = kept
+		default:
+			cooledKW := slices.Clone(curveKW)
+			f.Site.AddCooling(horizonsS, cooledKW)
+			stage = a.stageFor(aim, before, cooledKW[at+1]-curveKW[at+1])
+		}
+		stages = append(stages, stage)
+	}
+	return kept, stages
+}
+
+// stageFor is the roomiest allocation that meets an aim, when cooling has changed by coolingKW.
+func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW float64) forecast.Allocation {
+	targetKW := aim.KW - coolingKW - a.f.Site.UnconfirmedKW
+	within := func(tried forecast.Allocation) bool {
+		power := a.f.Power(tried, forecast.Settled)
+		for id, p := range a.f.Pools {
+			if aim.DrainS > 0 && tried.Busy[id] < before.Busy[id] {
+				power.Mean += a.drainingW(p, before, tried, aim.DrainS) / 1000
+			}
+		}
+		// Nobody trims, so it errs deep: by the noise, as far as a tenth of the cut at the usual margin allows.
+		const mostMargins = 5
+		return min(power.Above(forecast.MomentDeviations)+aim.MarginKW, max(power.Mean+mostMargins*aim.MarginKW, power.Above(1))) <= targetKW
+	}
+	const spareShare = 0.03 // of the instances beyond the fewest, which must be affordable too
+	var least forecast.Allocation
+	for _, o := range a.options {
+		least = a.f.Fewest(a.flexible.moves(o.share), forecast.Settled)
+		least.Unsteered, least.Growth = true, aim.Growth
+		if within(between(least, a.everything(), spareShare)) {
+			break
+		}
+	}
+	return roomiest(least, a.everything(), within)
+}
+
+// drainingW is what the instances that are closed between two allocations still draw drainS later. Nodes without plans keep
+// their lanes until a command starts, if those need no steering. Otherwise they spread their work evenly.
+func (a *Allocator) drainingW(p *forecast.Pool, before, after forecast.Allocation, drainS float64) float64 {
+	count := before.Busy[p.ID]
+	if a.Steering.CommandID == "" && count == len(p.Instances) && a.Lanes[p.ID].unaided {
+		return max(a.f.PoolW(p, after, forecast.At(drainS)).Mean-a.f.PoolW(p, after, forecast.Settled).Mean, 0)
+	}
+	load := p.Settled(before.Moves)
+	tokenS := min(load.TokenS(&p.Profile, float64(count)), p.PerTokenS)
+	lingering := (load.Tokens - p.Coming(before.Moves, drainS/tokenS).Tokens) * tokenS
+	closedShare := 1 - float64(after.Busy[p.ID])/float64(count)
+	return closedShare * forecast.BusyAtRandom(lingering, float64(count)) * p.WakeW()
+}

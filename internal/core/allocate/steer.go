@@ -1,0 +1,114 @@
+package allocate
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// warmS is how much traffic must have been seen before instances can be counted by it.
+	warmS = 1.5
+	// movedFallPerS is how fast flexible work comes back. It is slow, so that conversations seldom change model.
+	movedFallPerS = 0.02
+	// Moving more work cannot help a deadline that is under tooLateS away.
+	tooLateS = 2
+)
+
+// Steering follows a command. Closing an instance acts over seconds, but waking one acts at once. So each plan
+// keeps as many busy as will draw the target a short horizon ahead, which at first is as few as latency allows.
+type Steering struct {
+	CommandID string
+	// Arrived is set once power has come down to the target.
+	Arrived bool
+	// MovedShare is the share of flexible requests that move.
+	MovedShare float64
+	// NoiseKW is the standard deviation of power at the target.
+	NoiseKW float64
+	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
+	ReleaseFromKW, ReleasedShare float64
+}
+
+// Hurried reports whether an order's power has yet to come down. A long horizon holds power steadily, but would approach it too gently.
+func (s *Steering) Hurried(order *plan.Order) bool {
+	return order != nil && (order.CommandID != s.CommandID || !s.Arrived)
+}
+
+func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
+	f, s := a.f, &a.Steering
+	if order.CommandID != s.CommandID {
+		*s = Steering{CommandID: order.CommandID, MovedShare: max(s.MovedShare, a.aheadShare())}
+	}
+	if f.NowS >= order.EndS && s.ReleaseFromKW == 0 {
+		s.ReleaseFromKW, s.ReleasedShare = f.Site.NowKW, (f.NowS-order.EndS)/order.ReleaseS
+	}
+	targetKW := a.TargetKW(f.NowS, order)
+	s.Arrived = s.Arrived || f.Site.KW <= targetKW
+	if f.WatchedS < warmS && f.NowS-order.StartS > warmS { // a leader with no memory leaves a cut as it finds it
+		a.fewest = a.each(nil, func(p *forecast.Pool) int { return min(max(p.Busy, 1), len(p.Instances)) })
+		a.fewest.Unsteered = true
+		return a.fewest
+	}
+	a.moveFlexible(order, targetKW)
+	a.fewest = f.Fewest(a.flexible.moves(s.MovedShare), 0)
+	if f.UnheardS > 0 {
+		return a.fallback(order)
+	}
+	drawing := func(h forecast.Horizon, mostKW float64) forecast.Allocation {
+		return roomiest(a.fewest, a.normal, func(tried forecast.Allocation) bool { return f.Power(tried, h).Mean <= mostKW })
+	}
+	s.NoiseKW = f.NoiseKW(drawing(forecast.At(forecast.HeldFromS), targetKW))
+	return drawing(forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
+}
+
+// moveFlexible moves flexible work only as far as the cut and its deadline need, since that costs answer quality.
+func (a *Allocator) moveFlexible(order *plan.Order, targetKW float64) {
+	s := &a.Steering
+	deadlineS := order.DeadlineFromS() + forecast.DeadlineS - a.f.NowS + a.f.AgeS
+	if deadlineS < tooLateS || order.RampDownKWPerS > 0 {
+		deadlineS = 0
+	}
+	needed := a.NeededShare(order.BaselineKW, order.CutKW, targetKW, deadlineS)
+	if a.f.NowS >= order.EndS {
+		needed = min(needed, s.MovedShare)
+	}
+	s.MovedShare = min(max(needed, s.MovedShare-movedFallPerS*a.f.ElapsedS, a.aheadShare()), a.flexible.most())
+}
+
+// AskedKW is the cut that an order asks for at a moment, given its ramp limit.
+func AskedKW(atS float64, order *plan.Order) float64 {
+	if order.RampDownKWPerS > 0 {
+		return min(order.CutKW, order.RampDownKWPerS*(atS-order.StartS))
+	}
+	return order.CutKW
+}
+
+// TargetKW is the facility power to aim for at a moment. A release climbs in a straight line to normal operation.
+func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
+	s, site := &a.Steering, &a.f.Site
+	targetKW, limitKW := 0.0, order.RampKW
+	if a.f.NowS < order.EndS {
+		targetKW = order.BaselineKW - AskedKW(atS, order) - site.UnconfirmedKW - marginKW(math.Abs(order.CutKW), order.Margin, s.NoiseKW)
+	} else {
+		share := min((atS-order.EndS)/order.ReleaseS, 1)
+		normalKW := max(a.f.Power(a.normal, forecast.Settled).Mean, s.ReleaseFromKW)
+		targetKW = numeric.Between(s.ReleaseFromKW, normalKW, numeric.Ratio(share-s.ReleasedShare, 1-s.ReleasedShare))
+		if order.ReleaseToKW > 0 {
+			targetKW = min(targetKW, order.ReleaseToKW-s.NoiseKW)
+		}
+	}
+	if limitKW > 0 {
+		return min(targetKW, limitKW)
+	}
+	return targetKW
+}
+
+// marginKW is how much deeper than a cut to aim: enough for its mean to be whole, and for no dip to take it under the promised share.
+func marginKW(cutKW, share, noiseKW float64) float64 {
+	if share == 0 {
+		return 0
+	}
+	return max(share*cutKW, noiseKW, forecast.HoldDeviations*noiseKW-(1-forecast.DeadlineShare)*cutKW)
+}

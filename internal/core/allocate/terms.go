@@ -1,0 +1,190 @@
+package allocate
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// The planner prices a sample of recent requests by the routers' own rule. Each of the rule's bounds is a quantile of that sample.
+
+const (
+	// heavyPace is the most of the per-token target that packed instances use by choice, since long prompts need slack.
+	heavyPace = 0.8
+	// tailSpread is how much slower the slowest answers on packed instances are than their mean.
+	tailSpread = 1.2
+	// At full Bend, leastFastShare of requests are fast.
+	leastFastShare = 0.5
+	// Most of a lane's answers are under the median if it uses fastUse of what the median allows.
+	fastUse = 0.95
+	// Cohorts are sized for cohortUse of that, since their members do not all run together. Under wholeCohortBend they shrink.
+	cohortUse, wholeCohortBend = 1.35, 0.25
+	// heavyShare of the long answers may run slower than their median is allowed to, if that is wholeHeavyGain slower.
+	// A Heavy lane that is hardly slower would only gather the long prompts, and stall.
+	heavyShare, wholeHeavyGain = 0.3, 0.3
+	// vacancyS is how long an instance stands empty before a request fills it: a report, a plan and a short wait.
+	vacancyS = 0.35
+	// histogramUnit puts seconds and shares well inside a histogram's range.
+	histogramUnit = 1e-4
+)
+
+// priced is a sampled request, and what it stands for each second.
+type priced struct {
+	plan.Price
+	job  *forecast.Sampled
+	load forecast.Load
+	lane plan.Role
+}
+
+// sample is a pool's recent requests.
+type sample []priced
+
+// setTerms chooses the lanes' paces and prices, and gives each sampled request its lane.
+func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
+	l, allowed := &a.Lanes[p.ID], a.allowedPaces(p)
+	l.followPaces(p, allowed, a.f.ElapsedS)
+	// Only the median of long answers is bound, so where spreading has a slow tail anyway, a few may be slower than that.
+	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread, heavyPace*p.PerTokenS), allowed.MedianS)
+	openS := numeric.Clamp(l.OpenTrim*allowed.LongS, allowed.MedianS, heavyS)
+	s.paceS[plan.Heavy], s.paceS[plan.Open], s.paceS[plan.Quick] = heavyS, openS, allowed.MedianS
+	busyShare := s.busy / float64(len(p.Instances))
+	s.terms = plan.Lanes{
+		TokenS: float32(p.Profile.DecodeS(2)), PerTokenS: float32(p.Profile.PerRequestMs / 1000),
+		PerKVTokenS: float32(p.Profile.ReadKVS(1)), PerPromptTokenS: float32(p.Profile.PrefillS(1)),
+		RoomS:      float32(p.Slowdown * p.RoomAt(numeric.Between(p.PackedS(), openS, s.ease)).WorkS),
+		CohortS:    float32(cohortUse * min(l.Bend/wholeCohortBend, 1) * (allowed.MedianS - p.Profile.DecodeS(0))),
+		HeavyFromS: math.MaxFloat32,
+		// On a packed instance some answer is always too young to wait for a long prompt. Heavy ones get the fewest new answers.
+		StallFromS: float32(min(2*p.StallS()/(1-s.ease), math.MaxFloat32)),
+		// Vacant time costs little while there are instances to spare.
+		VacancyS: float32(vacancyS * busyShare * busyShare),
+	}
+	a.sample.price(p, a.chosen.Moves, &s.terms)
+	a.sample.hasten(p, s, s.ease*numeric.Between(1, leastFastShare, l.Bend))
+	a.sample.choose(&s.terms)
+	if share := heavyShare * min((heavyS/openS-1)/wholeHeavyGain, 1); share > 0 {
+		works := a.sample.histogram(func(r *priced) (value, weight float64) {
+			if r.lane != plan.Open {
+				return 0, 0
+			}
+			return r.WorkS, r.load.Requests * float64(r.job.Answer.PastShare)
+		})
+		s.terms.HeavyFromS = float32(works.Quantile(1-share) * histogramUnit)
+		a.sample.choose(&s.terms)
+	}
+}
+
+// price takes each flow's sample, and scales it to the flow's measured load, which no bias in predicted lengths can move.
+func (s *sample) price(p *forecast.Pool, moves forecast.Moves, terms *plan.Lanes) {
+	*s = (*s)[:0]
+	for _, f := range p.Flows {
+		share, from := p.Share(f, moves), len(*s)
+		if share*f.Arriving.Requests == 0 {
+			continue
+		}
+		var sum forecast.Load
+		for at := range f.Sample {
+			job := &f.Sample[at]
+			r := priced{Price: terms.Price(&job.Job, plan.Blur(plan.Slot(at).Scattered())), job: job, load: p.LoadOf(job)}
+			sum.Add(&r.load, 1)
+			*s = append(*s, r)
+		}
+		scale := f.Arriving.Times(share).Over(sum)
+		for at := from; at < len(*s); at++ {
+			(*s)[at].load.Scale(&scale)
+		}
+	}
+}
+
+// histogram counts a value of each request, in histogramUnit. Those under 0 count as 0.
+func (s sample) histogram(of func(*priced) (value, weight float64)) *lengths.Histogram {
+	var values lengths.Histogram
+	for at := range s {
+		value, weight := of(&s[at])
+		values.Counts[lengths.Bin(uint32(numeric.Clamp(value/histogramUnit, 0, math.MaxUint32)))] += weight
+	}
+	return &values
+}
+
+// hasten makes a share of requests faster than the allowed median, in the cheaper of two ways. Some leave the packed lanes,
+// as long as that costs less for each than slowing the whole Open lane would. For the rest, that lane's pace moves toward the median.
+func (s sample) hasten(p *forecast.Pool, sh *shape, fastShare float64) {
+	var packed, packedS float64
+	extras := s.histogram(func(r *priced) (value, weight float64) {
+		if r.FastS > r.PackedS {
+			packed, packedS = packed+r.load.Requests, packedS+r.load.Requests*r.PackedS
+		}
+		return r.FastS - r.PackedS, r.load.Requests
+	})
+	slowPerS := (1 - fastShare) * extras.Total()
+	if slowPerS >= packed {
+		return
+	}
+	openS := sh.paceS[plan.Open]
+	fastS := numeric.Between(p.Profile.DecodeS(0), sh.paceS[plan.Quick], fastUse)
+	slowingS := packedS / packed * (p.RoomAt(openS).WorkS/p.RoomAt(fastS).WorkS - 1)
+	worthS := min(extras.Quantile(fastShare)*histogramUnit, slowingS)
+	sh.terms.FastWorthS = float32(worthS)
+	if leftPerS := extras.Above(worthS / histogramUnit); leftPerS > slowPerS {
+		sh.paceS[plan.Open] = numeric.Between(fastS, openS, slowPerS/leftPerS)
+	}
+}
+
+// choose gives each request its lane. One that returned to its cached context counts where that was.
+func (s sample) choose(terms *plan.Lanes) {
+	for at := range s {
+		switch r := &s[at]; r.job.Home {
+		case plan.Out:
+			r.lane = terms.Lane(&r.Price)
+		case plan.Open, plan.Heavy, plan.Cohort:
+			r.lane = r.job.Home
+		default:
+			r.lane = plan.Quick
+		}
+	}
+}
+
+// loads sums each lane's, but for the share of each request that is served alone.
+func (s sample) loads(alone func(*priced) float64) (loads byLane[forecast.Load], alonePerS float64) {
+	for at := range s {
+		r := &s[at]
+		share := alone(r)
+		loads[r.lane].Add(&r.load, 1-share)
+		alonePerS += share * r.load.Requests
+	}
+	return loads, alonePerS
+}
+
+// chooseSolos sets the bound under which requests try to be alone, so that they keep so many instances busy.
+// fill times as many try. It returns each one's chance of being alone.
+func (s sample) chooseSolos(p *forecast.Pool, sh *shape, loads *byLane[forecast.Load], instances, fill float64) func(*priced) float64 {
+	// Being alone takes an instance for the request's whole time, and gives back its part of its lane.
+	var givenBack byLane[float64]
+	for _, lane := range []plan.Role{plan.Open, plan.Heavy, plan.Cohort} {
+		givenBack[lane] = numeric.Ratio(sh.counts[lane], loads[lane].WorkS(&p.Profile))
+	}
+	prices := s.histogram(func(r *priced) (value, weight float64) {
+		if r.job.Home != plan.Out {
+			return 0, 0
+		}
+		return sh.terms.SoloPrice(&r.Price), r.load.Requests * max(r.BusyS-givenBack[r.lane]*r.WorkS, 0)
+	})
+	if instances <= 0 {
+		sh.terms.SoloBelow = -math.MaxFloat32
+		return func(*priced) float64 { return 0 }
+	}
+	// Those that cost nothing all try, however many they are.
+	trying := numeric.Clamp(fill*instances, prices.Counts[0], prices.Total())
+	below := max(prices.Quantile(numeric.Ratio(trying, prices.Total())), 1) * histogramUnit
+	sh.terms.SoloBelow = float32(below)
+	found := min(numeric.Ratio(instances, trying), 1)
+	return func(r *priced) float64 {
+		if r.job.Home != plan.Out || sh.terms.SoloPrice(&r.Price) >= below {
+			return 0
+		}
+		return found
+	}
+}

@@ -1,0 +1,88 @@
+package forecast
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+const (
+	// A cut is firm if it holds with so many standard deviations to spare: at one moment, and at the worst moment of a hold.
+	MomentDeviations, HoldDeviations = 2.5, 4.0
+	// modelError is the standard deviation of a forecast fall, as a share of it. The profiles, the lengths and the meter's scale are each a little wrong.
+	modelError = 0.012
+	// lastingNoise is the share of the noise's variance that a hold does not average out, since traffic also drifts.
+	lastingNoise = 0.25
+)
+
+// Curve is facility power in kW at each horizon before Settled, if the deepest safe cut began now.
+type Curve struct {
+	// Noise is what chance adds from second to second. Power's variance is that of its mean over several.
+	Power [Settled]Normal
+	Noise [Settled]float64
+	// Credit and UnconfirmedKW are the Site's.
+	credit, unconfirmedKW float64
+}
+
+// Deepest forecasts the deepest safe cut with some moves.
+func (f *Forecaster) Deepest(moves Moves) *Curve {
+	c := &Curve{credit: f.Site.Credit, unconfirmedKW: f.Site.UnconfirmedKW}
+	var meansKW [Settled]float64
+	meansKW[0] = f.Site.KW
+	var fewest Allocation
+	noiseKW := 0.0
+	for h := Horizon(1); h < Settled; h++ {
+		if h == 1 || h > At(2*DeadlineS) {
+			fewest = f.Fewest(moves, h)
+			noiseKW = f.NoiseKW(fewest)
+		}
+		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
+		meansKW[h] = c.Power[h].Mean
+		c.Power[h].Variance = max(c.Power[h].Variance-c.Noise[h], 0)
+		c.Power[h] = c.Power[h].Plus(around(modelError * (f.Site.KW - meansKW[h])))
+	}
+	f.Site.AddCooling(HorizonsS[:Settled], meansKW[:])
+	for h, kw := range meansKW {
+		c.Power[h].Mean = kw
+	}
+	return c
+}
+
+// At is power at any time ahead, noise included.
+func (c *Curve) At(aheadS float64) Normal {
+	to := min(max(At(aheadS), 1), Settled-1)
+	share := numeric.Clamp((aheadS-HorizonsS[to-1])/(HorizonsS[to]-HorizonsS[to-1]), 0, 1)
+	return Normal{
+		Mean:     numeric.Between(c.Power[to-1].Mean, c.Power[to].Mean, share),
+		Variance: numeric.Between(c.Power[to-1].Variance+c.Noise[to-1], c.Power[to].Variance+c.Noise[to], share),
+	}
+}
+
+// held is mean power over the shortest hold. Its errors last, so their standard deviations add.
+func (c *Curve) held() (held Normal) {
+	first, last := At(HeldFromS), At(HeldForS)
+	deviation := 0.0
+	for h := first; h <= last; h++ {
+		share := 1 / float64(last-first+1)
+		held.Mean += share * c.Power[h].Mean
+		deviation += share * math.Sqrt(c.Power[h].Variance+lastingNoise*c.Noise[h])
+	}
+	return held.Plus(around(deviation))
+}
+
+// FirmKW is the largest cut from a baseline that would surely be at its share by a deadline, stay there, and be held whole.
+func (c *Curve) FirmKW(baselineKW, deadlineS float64) float64 {
+	highestKW := c.At(deadlineS).Above(MomentDeviations)
+	for h := At(DeadlineS) + 1; h <= At(HeldForS); h++ {
+		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), HoldDeviations*math.Sqrt(c.Noise[h]))
+		highestKW = max(highestKW, c.Power[h].Mean+marginKW)
+	}
+	return c.confirmed(min((baselineKW-highestKW)/DeadlineShare, baselineKW-c.held().Above(MomentDeviations)))
+}
+
+// WholeKW is the largest cut from a baseline that would surely be all there at a time ahead.
+func (c *Curve) WholeKW(baselineKW, aheadS float64) float64 {
+	return c.confirmed(baselineKW - c.At(aheadS).Above(MomentDeviations))
+}
+
+func (c *Curve) confirmed(cutKW float64) float64 { return max(c.credit*cutKW-c.unconfirmedKW, 0) }

@@ -1,0 +1,120 @@
+package forecast
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+const (
+	// lagS is how slowly accelerators' power follows their load.
+	lagS = 0.3
+	// biasS and noiseS are how long errors are remembered.
+	biasS, noiseS = 4.0, 60.0
+	// An error counts toward the bias as at most mostDeviations, so that one surprise does not become a belief.
+	mostDeviations = 3
+	// A pool's bias is at most mostBiasShare of what waking all of it would add.
+	mostBiasShare = 0.05
+	// Measured noise has from leastFactor to mostFactor times the variance of the model's.
+	leastFactor, mostFactor = 0.5, 9
+)
+
+// PastErrors compares what each pool was forecast to draw Soon with what it then drew. It is the only place where the forecast learns.
+type PastErrors struct {
+	// BiasW has one entry a pool. It is a loop: it moves toward each error, which it then takes away, so it settles where errors average 0.
+	BiasW []float64
+	// Measured is the mean fourth power of the site's recent errors upward, and Modelled what that would be if they were
+	// normal, with the model's variance. A cut is lost to rare bursts, which a mean square would make too little of.
+	Measured, Modelled float64
+
+	pools []awaited
+}
+
+// awaited has one pool's forecasts that are not yet due.
+type awaited struct {
+	// drawnW is the pool's power, with the accelerators' lag. count is how many instances it is of.
+	drawnW  float64
+	count   int
+	pending []expectation
+	// steered is set if the last plan steered it.
+	steered bool
+}
+
+type expectation struct {
+	dueS  float64
+	watts Normal
+}
+
+// Clone copies what has been learned, for a successor.
+func (past *PastErrors) Clone() PastErrors {
+	return PastErrors{BiasW: slices.Clone(past.BiasW), Measured: past.Measured, Modelled: past.Modelled}
+}
+
+// Expect records that a pool is being steered to an allocation, so that its forecast can be checked.
+func (f *Forecaster) Expect(p *Pool, a Allocation) {
+	watts := Normal{f.PoolW(p, a, Soon).Mean, p.noiseVariance(a.Busy[p.ID], a.Moves)}
+	own := &f.Errors.pools[p.ID]
+	own.pending = append(own.pending, expectation{f.NowS + f.SoonS, watts})
+	own.steered = true
+}
+
+func (past *PastErrors) check(e *Estimate) {
+	if len(past.BiasW) != len(e.Pools) {
+		past.BiasW = make([]float64, len(e.Pools))
+	}
+	if past.pools == nil {
+		past.pools = make([]awaited, len(e.Pools))
+	}
+	var site Normal
+	for id, p := range e.Pools {
+		errorW, checked := past.pools[id].due(e, p)
+		if !checked {
+			if len(past.pools[id].pending) == 0 { // the pool is not being steered
+				numeric.Approach(&past.BiasW[id], 0, e.ElapsedS, biasS)
+			}
+			continue
+		}
+		site = site.Plus(errorW)
+		limitW := mostDeviations * max(errorW.Times(math.Sqrt(past.factor())).Deviation(), p.WakeW())
+		mostW := max(mostBiasShare*float64(len(p.Instances)), 1) * p.WakeW()
+		past.BiasW[id] = numeric.Clamp(past.BiasW[id]+numeric.Clamp(errorW.Mean, -limitW, limitW)*e.ElapsedS/biasS, -mostW, mostW)
+	}
+	if site.Variance == 0 {
+		return
+	}
+	const normalMoment = 1.5 // half of a normal distribution's fourth moment
+	upwardW := numeric.Clamp(site.Mean, 0, 2*mostDeviations*math.Sqrt(past.factor()*site.Variance))
+	numeric.Approach(&past.Measured, math.Pow(upwardW, 4), e.ElapsedS, noiseS)
+	numeric.Approach(&past.Modelled, normalMoment*site.Variance*site.Variance, e.ElapsedS, noiseS)
+}
+
+// due returns the error of the forecast that has just come due, with the variance that the model gave it.
+func (w *awaited) due(e *Estimate, p *Pool) (errorW Normal, found bool) {
+	// What the fleet does says nothing about the forecast if it did not get the plans, or is no longer the same fleet.
+	if !w.steered || !e.Obeyed || e.UnheardS > 0 || len(p.Instances) != w.count {
+		*w = awaited{drawnW: p.NowW, count: len(p.Instances)}
+		return errorW, false
+	}
+	w.steered = false
+	numeric.Approach(&w.drawnW, p.NowW, e.ElapsedS, lagS)
+	for len(w.pending) > 0 && w.pending[0].dueS <= e.NowS {
+		errorW, found = Normal{w.drawnW - w.pending[0].watts.Mean, w.pending[0].watts.Variance}, true
+		w.pending = w.pending[1:]
+	}
+	return errorW, found
+}
+
+// biasW corrects a pool's forecast. One that draws less than expected now may not under a deeper cut, so only steering counts on that.
+func (past *PastErrors) biasW(p *Pool, h Horizon) float64 {
+	if h == Soon {
+		return past.BiasW[p.ID]
+	}
+	return max(past.BiasW[p.ID], 0)
+}
+
+// factor scales the model's noise to what has been measured.
+func (past *PastErrors) factor() float64 {
+	return numeric.Clamp(math.Sqrt(cmp.Or(numeric.Ratio(past.Measured, past.Modelled), 1)), leastFactor, mostFactor)
+}

@@ -1,0 +1,168 @@
+package forecast
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// Estimate is what the leader knows of the site at one moment. Those who are given it only read it.
+type Estimate struct {
+	// ElapsedS is the time since the last estimate, or 0 if no node has been heard in it.
+	NowS, ElapsedS float64
+	// Renewed is set when the answers' lengths have been worked out again, about once a second.
+	Renewed bool
+	// WatchedS is how much traffic the rates rest on, and Learned whether enough answers have ended to offer anything.
+	WatchedS float64
+	Learned  bool
+	// Obeyed is set while plans reach most gates.
+	Obeyed bool
+	// UnheardS, unless 0, is how long it is since any node's report arrived. The fleet is then given as it last was.
+	UnheardS float64
+
+	Site  Site
+	Pools []*Pool
+	// Classes lists each class's pools, in order of preference.
+	Classes [][]int
+	// Flows has an entry for each report.Flow, which is nil if it has never been seen.
+	Flows []*Flow
+}
+
+// Site is the facility's power, and how it follows the accelerators'.
+type Site struct {
+	// KW is where it is heading for the present load, before cooling moves. NowKW is where it is.
+	KW, NowKW float64
+	// Gain is its change for each kW of the accelerators' at once, and SettledGain after cooling has followed.
+	Gain, SettledGain float64
+	// UnconfirmedKW is how much deeper than a cut to aim while no meter confirms it, and Credit the share of a cut that then counts.
+	UnconfirmedKW, Credit float64
+	// AddCooling adds the cooling plant's slow response to a curve of power. horizonsS starts at 0.
+	AddCooling func(horizonsS, curveKW []float64)
+}
+
+// Pool is one pool's instances, and the traffic that may come to them.
+type Pool struct {
+	ID int
+	// Instances are those that may take work, the one that will be busy longest first. Any number from the front is the best set to keep awake.
+	Instances []*Instance
+	// Pinned counts those at the front that would be busy even if they were closed, and Busy all that have work.
+	Pinned, Busy int
+	// Vacant is how many instances are open and wait for a request, on average lately.
+	Vacant float64
+	// NowW is what Instances draw, and MeanW what one does.
+	NowW, MeanW float64
+	// AsideW is the change to expect in the power of the pool's other instances, which are not steered.
+	AsideW Normal
+
+	// Typical is the most common profile, and Profile the same at the observed speed: Slowdown times as slow.
+	Typical, Profile   model.Profile
+	Slowdown           float64
+	IdleGain, BusyGain float64
+	// PerTokenS and FirstS are the strictest targets of the classes that it serves.
+	PerTokenS, FirstS float64
+
+	// Flows are those whose class lists this pool.
+	Flows []*Flow
+	// Paces are those of its recent answers, and SpreadPaces what plain spreading would have given the same answers.
+	Paces, SpreadPaces Paces
+}
+
+// Paces are times a token: the median, the median of answers that outlast a cut's deadline, and the 99th percentile. 0 is unknown.
+type Paces struct{ MedianS, LongS, TailS float64 }
+
+// Instance is one engine, as its gate last reported it.
+type Instance struct {
+	Slot plan.Slot
+	// Role is the one that the last plan gave it.
+	Role plan.Role
+	Load plan.Load
+	// Rack numbers its rack among the site's.
+	Rack uint16
+	// Foreign counts the requests that reached it around its gate.
+	Foreign  int32
+	KVTokens uint32
+	Answers  []report.Answer
+	// ChangedAtS is when it last went from idle to busy, or back.
+	ChangedAtS float64
+	// Slowdown is its step time over its profile's, or 0 until it has been busy.
+	Slowdown float32
+	Hardware *Hardware
+}
+
+// Running counts its requests.
+func (i *Instance) Running() int { return len(i.Answers) + int(i.Foreign) }
+
+// Hardware is what instances with one profile share.
+type Hardware struct {
+	Profile model.Profile
+	// AloneW is its power with one request.
+	AloneW float64
+	// WorkRatio is its time for the pool's work over the typical profile's.
+	WorkRatio float64
+}
+
+// Flow is the traffic of one class and tier.
+type Flow struct {
+	ID report.Flow
+	// FirstPool is where its class goes unless it is moved.
+	FirstPool int
+	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
+	Arriving Load
+	// PromptTokens counts whole prompts each second. HomeTokens of them are cached only because conversations
+	// return to their instances, and MissedTokens are prefilled only because some do not.
+	PromptTokens, HomeTokens, MissedTokens float64
+	// PrefillVariance is its share of the variance of one second's prefill tokens.
+	PrefillVariance float64
+	// Running is the distribution of the answers that it has, and Coming of those to come. They differ once a kind has changed its tier.
+	Running, Coming *lengths.Survival
+	// LengthenedShare of its running answers are of a kind that has just turned longer, and are taken to outlast the deadline.
+	LengthenedShare float64
+	// Sample has some of its recent requests.
+	Sample []Sampled
+}
+
+// Sampled is a recent request.
+type Sampled struct {
+	plan.Job
+	// Weight is how many requests it stands for, relative to the others of its flow.
+	Weight float32
+	// Home is the role of the instance that it returned to for its cached context, or Out if it went by its lane.
+	Home plan.Role
+}
+
+// Moves has, for each class, the flexible requests that go to a pool other than its first. A nil one moves none.
+type Moves []Move
+
+// Move is that pool, and the share of each tier that goes there.
+type Move struct {
+	To     int
+	ByTier [estimate.TierCount]float32
+}
+
+// Share is how much of a flow the pool gets.
+func (p *Pool) Share(f *Flow, moves Moves) float64 {
+	moved, to := 0.0, f.FirstPool
+	if class := int(f.ID.Class()); class < len(moves) {
+		moved, to = float64(moves[class].ByTier[f.ID.Tier()]), moves[class].To
+	}
+	switch p.ID {
+	case f.FirstPool:
+		return 1 - moved
+	case to:
+		return moved
+	default:
+		return 0
+	}
+}
+
+// Allocation is how many instances of each pool are kept busy, and where flexible work goes.
+type Allocation struct {
+	Busy  []int
+	Moves Moves
+	// Unsteered is set for nodes that have no plans. They place at random, so some of those instances are empty at any moment.
+	Unsteered bool
+	// Growth is the share by which traffic has grown.
+	Growth float64
+}

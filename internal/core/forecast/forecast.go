@@ -1,0 +1,201 @@
+// Package forecast turns an Estimate of the site into its power at any horizon under any Allocation, as a mean and a variance.
+// The offer, the steering margin, a shortfall and a commitment's margin are all quantiles of that.
+//
+// The variance has three sources: which instances will have emptied, the unevenness of arrivals, and the forecast's own past errors.
+package forecast
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// DeadlineS and DeadlineShare are the promise: this share of a cut, this soon, or a shortfall is reported.
+	DeadlineS, DeadlineShare = 10.0, 0.9
+	// HeldFromS is when a cut must be whole, and HeldForS the shortest hold that the offer covers.
+	HeldFromS, HeldForS = 30.0, 90.0
+	// actS is the time from a plan to its effect on power: its journey and the accelerators' own lag.
+	actS = 0.4
+	// Steering looks far enough ahead for a plan to act, and for soonShare of running answers to end.
+	leastSoonS, soonShare = 2 * actS, 0.17
+	// burstDeviations is how many standard deviations of a second's prompts the fewest instances have room for.
+	burstDeviations = 2
+)
+
+// Horizon is one of the times ahead for which the drain is worked out.
+type Horizon int
+
+// HorizonsS are those times, from the first Horizon. By the last, all present work has ended.
+var HorizonsS = [...]float64{0, 2, 4, 6, 8, DeadlineS, 15, 20, HeldFromS, 60, HeldForS, 150, plan.NoticeS, 1e6}
+
+// Two horizons have names.
+const (
+	Settled = Horizon(len(HorizonsS) - 1)
+	// Soon is the one that steering goes by. Only it is worked out for every plan.
+	Soon = Settled + 1
+)
+
+// At is the first horizon that is at least so far ahead.
+func At(aheadS float64) Horizon {
+	at, _ := slices.BinarySearch(HorizonsS[:Settled], aheadS)
+	return Horizon(at)
+}
+
+// Forecaster forecasts from its latest Estimate.
+type Forecaster struct {
+	*Estimate
+	Errors PastErrors
+	// SoonS is how far ahead Soon is.
+	SoonS float64
+	// AgeS is how old the drains of the other horizons are. Fresh is set if the last Update made them.
+	AgeS  float64
+	Fresh bool
+
+	drains [][Soon + 1]drain
+	work   work
+}
+
+// Update takes a new estimate. With anew set, every horizon is worked out again. With hurried set, Soon is as near as it can be.
+func (f *Forecaster) Update(e *Estimate, anew, hurried bool) {
+	f.Estimate, f.AgeS = e, f.AgeS+e.ElapsedS
+	f.Errors.check(e)
+	if f.drains == nil {
+		f.drains, anew = make([][Soon + 1]drain, len(e.Pools)), true
+	}
+	from := Soon
+	if f.Fresh = anew; anew {
+		from, f.AgeS = 0, 0
+	}
+	f.SoonS = leastSoonS
+	if !hurried {
+		f.SoonS = max(leastSoonS, soonShare*f.shortestAnswerS())
+	}
+	for id, p := range e.Pools {
+		for at, horizonS := range HorizonsS {
+			f.drains[id][at].horizonS = horizonS - actS
+		}
+		f.drains[id][Soon].horizonS = f.SoonS
+		f.drain(p, f.drains[id][from:])
+	}
+}
+
+func (f *Forecaster) shortestAnswerS() (shortestS float64) {
+	for _, p := range f.Pools {
+		if answerS := p.AnswerS(); p.Busy > 0 && answerS > 0 && (shortestS == 0 || answerS < shortestS) {
+			shortestS = answerS
+		}
+	}
+	return shortestS
+}
+
+// Power is the facility's in kW at a horizon, before cooling moves, if an allocation holds from now on.
+func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
+	var changeW Normal
+	for id, p := range f.Pools {
+		// Instances that were lost or gained since the drain was made keep their power.
+		keptW := float64(len(p.Instances)-f.drains[id][h].count) * p.MeanW
+		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(p.AsideW)
+		changeW.Mean += keptW - p.NowW
+	}
+	kw := changeW.Times(f.Site.Gain / 1000)
+	kw.Mean += f.Site.KW
+	return kw
+}
+
+// PoolW is what one pool's instances draw.
+func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
+	busy := a.Busy[p.ID]
+	dr, past := &f.drains[p.ID][h], &f.Errors
+	all, awake := dr.of(dr.count), dr.of(busy)
+	watts := Normal{Mean: all.watts + past.biasW(p, h)}
+	if h != Soon { // that one's is part of the noise, as past errors measure it
+		watts.Variance = max(all.variance-awake.variance, 0)
+	}
+	if min(busy, dr.count) == 0 {
+		return watts
+	}
+	watts.Mean += p.arrivalsW(&awake, float64(min(busy, dr.count)), a, max(dr.horizonS, 0))
+	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
+	return watts
+}
+
+// arrivalsW is what new requests add, by a horizon, to the power of so many instances with that much left of their present work.
+func (p *Pool) arrivalsW(old *remains, count float64, a Allocation, horizonS float64) float64 {
+	typical := old.room.WorkS / p.RoomAt(p.PackedS()).WorkS
+	tokenS := min(p.Settled(a.Moves).TokenS(&p.Profile, typical), p.PerTokenS)
+	load, rehomed := p.Coming(a.Moves, horizonS/tokenS).Times(1+a.Growth), p.rehomed(a.Moves, typical)
+	load.Add(&rehomed, 1)
+	oldPace := 1 + old.addedS/typical/p.Profile.DecodeS(0)
+	running := load.Running(&p.Profile, min(oldPace*load.TokenS(&p.Profile, typical), p.PerTokenS))
+
+	// Empty instances get first call on requests, but some are always waiting for one.
+	empty, all := count-old.busy, float64(len(p.Instances))
+	woken := numeric.Clamp(min(count, all-p.Vacant)-old.busy, 0, running)
+	watts := 0.0
+	if a.Unsteered {
+		woken = empty * BusyAtRandom(running, count) / count
+		watts = min(p.stalled(load), all-count) * p.WakeW()
+	}
+	watts += numeric.Ratio(woken, empty) * (old.wakeW - old.lingerW)
+	busy := old.busy + woken
+	return watts + p.WorkW(load, busy, old.answers+running) - p.WorkW(Load{}, busy, old.answers+woken)
+}
+
+// stalled is how many instances it takes to give a load's long prompts their slack.
+func (p *Pool) stalled(load Load) float64 {
+	return min(load.StallS(&p.Profile)/p.RoomAt(p.PackedS()).WorkS, float64(len(p.Instances)))
+}
+
+// noiseVariance is how far chance alone moves the pool's power from one second to the next, with so many instances kept busy.
+// Prompts come unevenly, each long one may wake an instance, and the instances that are not packed empty and fill.
+func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
+	load := p.Present(moves)
+	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.Profile.PrefillW-p.Profile.DecodeW(1), 0)
+	running := load.Running(&p.Profile, p.Profile.DecodeS(1))
+	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
+	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act
+	return burstW*burstW + (p.stalled(load)+turning)*p.WakeW()*p.WakeW()
+}
+
+// NoiseKW is the standard deviation of the facility's power while an allocation is steered to.
+func (f *Forecaster) NoiseKW(a Allocation) float64 { return f.Power(a, Soon).Deviation() }
+
+// Fewest packs work as tightly as latency targets allow, for the work that there will be at a horizon.
+func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {
+	// Work on the awake instances takes a while to give way, so they need room further ahead than the deadline.
+	h = max(h, At(2*DeadlineS))
+	a := Allocation{Busy: make([]int, len(f.Pools)), Moves: moves}
+	for id, p := range f.Pools {
+		if len(p.Instances) > 0 {
+			a.Busy[id] = p.fewest(&f.drains[id][h], moves)
+		}
+	}
+	return a
+}
+
+func (p *Pool) fewest(dr *drain, moves Moves) int {
+	tokenS := p.PackedS()
+	load := p.Coming(moves, dr.horizonS/tokenS)
+	needed := load.Needs(&p.Typical, tokenS)
+	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
+	// Gates keep memory for as long as answers will run, so that much is needed from the start.
+	kept := Room{KVTokens: p.Settled(moves).Needs(&p.Typical, tokenS).KVTokens}
+	rehomed := p.rehomed(moves, 0).PrefillS(&p.Typical)
+	tooFew := numeric.Most(0, len(p.Instances), func(n int) bool {
+		old := dr.of(n)
+		left := Room{old.addedS / p.Slowdown / tokenS, old.kvTokens, old.answers}
+		left.WorkS += rehomed * numeric.Ratio(float64(max(p.Busy-n, 0)), float64(p.Busy))
+		return needed.Plus(left).Over(old.room) > 1 || kept.Over(old.room) > 1
+	})
+	return max(min(tooFew+1, len(p.Instances)), p.Pinned)
+}
+
+// Stuck counts a pool's first instances that will hardly empty by a cut's deadline, so that closing them gains no speed.
+func (f *Forecaster) Stuck(p *Pool) int {
+	const surely = 0.99
+	dr := &f.drains[p.ID][At(DeadlineS)]
+	return numeric.Most(0, dr.count, func(n int) bool { return dr.of(n).busy > surely*float64(n) })
+}

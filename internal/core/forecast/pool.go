@@ -1,0 +1,171 @@
+package forecast
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+const (
+	// packedPace is the share of the per-token target that the fewest instances run at.
+	packedPace = 0.88
+	// stallShare of a first token's time is the longest stall that an answer which has just begun can wait for.
+	stallShare = 0.5
+)
+
+// PackedS is the time a token when work is packed as tightly as latency targets allow.
+func (p *Pool) PackedS() float64 { return packedPace * p.PerTokenS }
+
+// StallS is the longest prefill that an answer which has just begun can wait for.
+func (p *Pool) StallS() float64 { return stallShare * p.FirstS }
+
+// QuickTokens is the longest answer that a lightly loaded instance ends by a cut's deadline.
+func (p *Pool) QuickTokens() float64 { return numeric.Ratio(DeadlineS-actS, p.Profile.DecodeS(2)) }
+
+// RoomAt is a typical instance's room at a time a token.
+func (p *Pool) RoomAt(tokenS float64) Room { return roomOf(&p.Typical, p.Slowdown, 1, tokenS) }
+
+// RoomOf is one instance's.
+func (p *Pool) RoomOf(i *Instance, tokenS float64) Room {
+	return roomOf(&i.Hardware.Profile, p.SlowdownOf(i), i.Hardware.WorkRatio, tokenS)
+}
+
+// SlowdownOf is an instance's step time over its profile's, or its pool's until it has been busy.
+func (p *Pool) SlowdownOf(i *Instance) float64 { return cmp.Or(float64(i.Slowdown), p.Slowdown) }
+
+// InstancesFor is how many typical instances carry a load at a time a token.
+func (p *Pool) InstancesFor(l Load, tokenS float64) float64 {
+	return l.Needs(&p.Typical, tokenS).Over(p.RoomAt(tokenS))
+}
+
+// WakeW is what a typical instance's first request costs.
+func (p *Pool) WakeW() float64 {
+	if len(p.Instances) == 0 {
+		return 0
+	}
+	return p.BusyGain*p.Profile.DecodeW(1) - p.IdleGain*p.Profile.IdleW
+}
+
+// WorkW is what a load draws on so many busy instances, beyond what each would with one request.
+func (p *Pool) WorkW(l Load, busy, running float64) float64 {
+	decodeW := p.Profile.DecodeW(numeric.Ratio(running, busy))
+	prefillW := min(l.PrefillS(&p.Profile), busy) * (p.Profile.PrefillW - decodeW)
+	return p.BusyGain * (busy*(decodeW-p.Profile.DecodeW(1)) + prefillW)
+}
+
+// LoadOf is the load of so many requests a second as a sampled one stands for.
+func (p *Pool) LoadOf(job *Sampled) Load {
+	prompt, prefill, tokens := float64(job.PromptTokens), float64(job.PrefillTokens), float64(job.Answer.Tokens)
+	return Load{
+		Requests: 1, PrefillTokens: prefill, Positions: prefill * (prompt - prefill/2),
+		StallTokens: max(prefill-p.StallS()/p.Typical.PrefillS(1), 0),
+		Tokens:      tokens, KVReads: tokens * (prompt + float64(job.Answer.AgeTokens)),
+	}.Times(float64(job.Weight))
+}
+
+// Present is the load of the answers that are running now, on the pool that the moves would give them.
+func (p *Pool) Present(moves Moves) (total Load) {
+	for _, f := range p.Flows {
+		total.Add(&f.Arriving, p.Share(f, moves))
+	}
+	return total
+}
+
+// Coming is the load that new requests bring while their answers have had the time to make withinTokens.
+func (p *Pool) Coming(moves Moves, withinTokens float64) (total Load) {
+	for _, f := range p.Flows {
+		if share := p.Share(f, moves); share > 0 {
+			load := f.Load(withinTokens)
+			total.Add(&load, share)
+		}
+	}
+	return total
+}
+
+// Settled is the load that they bring in the end.
+func (p *Pool) Settled(moves Moves) Load { return p.Coming(moves, math.Inf(1)) }
+
+// Load is what the flow's new requests bring while their answers have had the time to make withinTokens.
+func (f *Flow) Load(withinTokens float64) Load {
+	load := f.Arriving
+	load.Tokens = load.Requests * min(f.Coming.Lived(withinTokens), f.Coming.MeanTokens)
+	load.KVReads = load.Tokens * (numeric.Ratio(f.PromptTokens, load.Requests) + min(f.Coming.MeanAgeTokens, withinTokens/2))
+	return load
+}
+
+// AnswerS is how long the pool's running answers last, on lightly loaded instances.
+func (p *Pool) AnswerS() float64 {
+	var tokens, ages float64
+	for _, f := range p.Flows {
+		made := p.Share(f, nil) * f.Arriving.Requests * f.Coming.MeanTokens
+		tokens, ages = tokens+made, ages+made*f.Coming.MeanAgeTokens
+	}
+	return 2 * numeric.Ratio(ages, tokens) * p.Profile.DecodeS(1)
+}
+
+// prefillVariance is that of the prefill tokens that the pool gets in one second.
+func (p *Pool) prefillVariance(moves Moves) (variance float64) {
+	for _, f := range p.Flows {
+		variance += p.Share(f, moves) * f.PrefillVariance
+	}
+	return variance
+}
+
+// rehomed is the prefill that conversations add when only so many instances stay awake, and their other homes close.
+func (p *Pool) rehomed(moves Moves, awake float64) (load Load) {
+	for _, f := range p.Flows {
+		load.PrefillTokens += p.Share(f, moves) * f.HomeTokens
+	}
+	return load.Times(numeric.Ratio(max(float64(p.Busy)-awake, 0), float64(p.Busy)))
+}
+
+// Spreading is a pool's own traffic as two-choice spreading over all of its instances would serve it.
+type Spreading struct {
+	// Busy counts the instances with any request, and W is the power of all.
+	Busy, W float64
+	// StepS is a step's time with no prefill in it, and PromptsPerS how often a busy instance gets a new prompt.
+	StepS, PromptsPerS float64
+}
+
+// staleS is the usual age of the loads that routers choose by.
+const staleS = 0.3
+
+// Spread works that out from the tokens that are being made, so no prediction of lengths can bias it.
+func (p *Pool) Spread() Spreading {
+	count := float64(len(p.Instances))
+	load := p.Present(nil)
+	for _, f := range p.Flows { // other routers send every turn back
+		load.PrefillTokens -= p.Share(f, nil) * f.MissedTokens
+	}
+	if count == 0 || load.Tokens <= 0 {
+		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
+	}
+	// Two choices avoid only the answers that are old enough for routers to have heard of.
+	heardShare := 1 - numeric.Ratio(p.Coming(nil, staleS/p.Profile.DecodeS(1)).Tokens, p.Settled(nil).Tokens)
+	var s Spreading
+	tokenS, running := p.Profile.DecodeS(1), 0.0
+	for range 3 { // the pace and the number running depend on each other, but weakly
+		running = load.Running(&p.Profile, tokenS)
+		s.Busy = count * busyShare(running/count, heardShare)
+		batch := max(running/s.Busy, 1)
+		s.StepS = p.Profile.DecodeS(batch) + p.Profile.ReadKVS(batch*load.KVReads/load.Tokens)
+		met := numeric.Between(1, s.Busy/count, heardShare) / count
+		s.PromptsPerS = met * load.Requests
+		tokenS = min(s.StepS/max(1-met*load.PrefillS(&p.Profile), 0), p.PerTokenS)
+	}
+	s.W = count*p.IdleGain*p.Profile.IdleW + s.Busy*p.WakeW() + p.WorkW(load, s.Busy, running)
+	return s
+}
+
+// busyShare is the share of instances with any request, at a mean number running. With heardShare 0 placement is random.
+// The square term is what two choices add: with all answers heard of, it is within 0.02 of the mean-field solution.
+func busyShare(running, heardShare float64) float64 {
+	const twoChoiceGain = 0.4
+	return -math.Expm1(-running - twoChoiceGain*heardShare*running*running)
+}
+
+// BusyAtRandom is how many of so many instances have work, if routers place at random. Those without plans do, since they know no loads.
+func BusyAtRandom(running, instances float64) float64 {
+	return instances * busyShare(numeric.Ratio(running, instances), 0)
+}

@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// lastWordS is the last moment from which a status still reaches the operator by the deadline.
+	lastWordS = forecast.DeadlineS - 0.7
+	// wholeShare of a cut counts as holding it.
+	wholeShare = 0.97
+	// estimateError is how far the estimate must clear the promised share before it claims to have.
+	estimateError = 0.015
+	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
+	nearS = 2.0
+)
+
+// describeDelivery says how the command in force stands. It is short if either of the promise's two
+// moments is forecast to miss: the deadline, or the start of the hold. Once one has passed, the present takes its place.
+func (p *Planner) describeDelivery(nowS float64, status *Status) {
+	order := p.order
+	status.CommandID, status.TargetKW = order.CommandID, order.CutKW
+	status.DeliveredKW = order.BaselineKW - p.power.NowKW()
+	if nowS >= order.EndS {
+		status.State, status.DeliverableKW = Releasing, status.DeliveredKW
+		return
+	}
+	if leftS := order.DueS - nowS; leftS > 0 && order.DueS > order.StartS {
+		status.State = Shedding
+		status.DeliverableKW = min(max(p.inPlaceKW(leftS+forecast.HeldFromS), status.DeliveredKW), order.CutKW)
+		return
+	}
+	// Each step of a ramp has the same time to arrive as a whole cut has.
+	dueKW := func(aheadS float64) float64 {
+		return allocate.AskedKW(max(nowS+aheadS-forecast.DeadlineS, order.StartS), order)
+	}
+	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.Steering.NoiseKW
+
+	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
+	aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order)
+	status.DeliverableKW = min(p.cutAhead(toHoldS).Mean, max(aimKW, order.CutKW))
+	heldKW := status.DeliverableKW
+	if sinceS >= forecast.HeldFromS {
+		heldKW = min(heldKW, status.DeliveredKW)
+	}
+	wholeKW := dueKW(toHoldS) - max((1-wholeShare)*math.Abs(dueKW(toHoldS)), noiseKW)
+
+	reachedKW, exposedKW := p.reachedKW(nowS, status.DeliveredKW)
+	switch {
+	case heldKW < wholeKW:
+		status.State, status.ShortfallKW = Short, dueKW(toHoldS)-heldKW
+	case reachedKW-exposedKW < promisedKW(dueKW(0)):
+		status.State, status.ShortfallKW = Short, dueKW(0)-reachedKW+exposedKW
+	case status.DeliveredKW < promisedKW(order.CutKW):
+		status.State = Shedding
+	default:
+		status.State = Holding
+	}
+	if status.State == Short {
+		status.Reason = p.whyShort(dueKW(0), exposedKW) + outOfHand(status.Pools)
+	}
+}
+
+// promisedKW is the least that counts as a cut's promised share. A ceiling above the baseline asks only to be kept.
+func promisedKW(cutKW float64) float64 {
+	return min((forecast.DeadlineShare+estimateError)*cutKW, cutKW)
+}
+
+// cutAhead is the deepest cut that there can be at a time ahead.
+func (p *Planner) cutAhead(aheadS float64) forecast.Normal {
+	if !p.followed() {
+		return forecast.Normal{Mean: p.order.BaselineKW - p.power.NowKW()}
+	}
+	cut := p.allocator.Deepest().At(aheadS + p.forecaster.AgeS).Times(-1)
+	cut.Mean += p.order.BaselineKW
+	return cut
+}
+
+// followed reports whether nodes act on the command. Those that had it when they were last heard follow its schedule.
+func (p *Planner) followed() bool {
+	return p.latest.Obeyed || p.contact.cutOff && p.contact.lastS > p.order.StartS+plan.OverdueS && p.obeyed(p.contact.lastS)
+}
+
+// reachedKW is the cut to judge the deadline by, and exposedKW what a fault that has just begun may yet take from it.
+func (p *Planner) reachedKW(nowS, deliveredKW float64) (reachedKW, exposedKW float64) {
+	sinceS := nowS - p.order.DeadlineFromS()
+	askedS := sinceS + p.contact.waitedS(p.order)
+	if forecast.DeadlineS/2 <= askedS && sinceS <= forecast.DeadlineS {
+		exposedKW = p.exposedKW(nowS)
+	}
+	switch {
+	case sinceS > forecast.DeadlineS:
+		return deliveredKW, 0
+	case askedS >= lastWordS: // chance can still act after the last word
+		return deliveredKW - min(p.allocator.Steering.NoiseKW, math.Abs(p.order.CutKW)), exposedKW
+	default:
+		return max(min(p.cutAhead(forecast.DeadlineS-askedS).Above(1), p.order.CutKW), deliveredKW), exposedKW
+	}
+}
+
+func (p *Planner) whyShort(dueKW, exposedKW float64) string {
+	switch {
+	case !p.followed():
+		return "plans are not reaching most gates"
+	case !slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.Busy > 0 }):
+		return "no instance is busy, so there is no power left to cut"
+	case p.cutAhead(forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:
+		return "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
+	case exposedKW > 0:
+		return fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)
+	default:
+		return "running answers have not finished yet; the cut deepens as they do"
+	}
+}
+
+// outOfHand names the instances whose power Ebbgate cannot lower.
+func outOfHand(pools []PoolStatus) string {
+	silent, shared := 0, 0
+	for _, pool := range pools {
+		silent, shared = silent+pool.Silent, shared+pool.Shared
+	}
+	text := ""
+	if silent > 0 {
+		text += fmt.Sprintf("; %d instances are silent and may still be drawing power", silent)
+	}
+	if shared > 0 {
+		text += fmt.Sprintf("; %d instances also take work from outside Ebbgate", shared)
+	}
+	return text
+}

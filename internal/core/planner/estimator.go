@@ -1,0 +1,134 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// estimator turns reports and meter readings into a forecast.Estimate. It decides nothing.
+type estimator struct {
+	classes  fleet.Classes
+	roster   plan.Roster
+	machines []*machine
+	byName   map[string]*machine
+	racks    map[string]uint16
+	cordoned []string
+	routers  map[string]*routerState
+	pools    []*pool
+
+	contact contact
+	past    past
+	traffic traffic
+	power   *metering.Estimator
+	service service
+	latest  forecast.Estimate
+
+	stepped bool
+	// restoredAtS is the time of a Memory that no estimate has used yet.
+	restoredAtS *float64
+	wasIdle     []bool // scratch space for Gate
+}
+
+func (e *estimator) init(classes fleet.Classes, site model.Site) {
+	*e = estimator{classes: classes, routers: map[string]*routerState{}, power: metering.New(site)}
+	names := append(classes.Pools(), unlisted)
+	for id, name := range names {
+		p := newPool(id, name, classes, &e.traffic)
+		e.pools, e.latest.Pools = append(e.pools, p), append(e.latest.Pools, &p.Pool)
+	}
+	for _, class := range classes {
+		var pools []int
+		for _, name := range class.Pools {
+			pools = append(pools, slices.Index(names, name))
+		}
+		e.latest.Classes = append(e.latest.Classes, pools)
+	}
+	e.service.classes, e.traffic.Bursts = make([]classService, len(classes)), make([]bursts, len(classes))
+}
+
+// estimate returns the site as it is now. The result is valid until the next report.
+func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
+	elapsedS := plan.PeriodS
+	if e.stepped {
+		elapsedS = min(max(nowS-e.latest.NowS, 0), silentS)
+	} else if e.restoredAtS != nil {
+		e.contact.beganS, e.contact.leaderlessS = nowS, nowS-*e.restoredAtS
+	}
+	e.stepped, e.latest.NowS = true, nowS
+	e.contact.cutOff = len(e.routers) > 0 && nowS-e.contact.lastS > silentS/2
+	e.distrustOldMemory(nowS)
+	e.service.advance(elapsedS)
+	e.observePower(nowS, elapsedS, commanded)
+
+	l := &e.latest
+	l.ElapsedS, l.UnheardS, l.Obeyed = elapsedS, 0, e.obeyed(nowS)
+	if e.contact.cutOff {
+		l.ElapsedS, l.UnheardS = 0, nowS-e.contact.lastS
+	}
+	l.Renewed = e.traffic.advance(l.ElapsedS, e.quickTokens)
+	l.WatchedS, l.Learned = e.traffic.SpanS, e.traffic.Ended >= learnedAnswers
+	e.traffic.describe(l)
+	if l.Renewed {
+		e.traffic.kinds.Classes = e.classes.Names()
+	}
+	for _, p := range e.pools {
+		p.list(nowS, l.ElapsedS)
+		if l.Renewed && len(p.Instances) > 0 {
+			p.compareHardware()
+			p.paces.renew(&p.Pool)
+		}
+	}
+	l.Site = e.site()
+	return l
+}
+
+func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
+	e.findIslands(nowS)
+	e.followDrains(nowS, elapsedS)
+	var total metering.Draw
+	for _, p := range e.pools {
+		readings := p.observe(nowS, elapsedS, &e.contact, e.silentW)
+		e.power.Calibrate(&p.gains, readings, len(p.all), elapsedS)
+		total.Add(p.draw)
+	}
+	e.power.Advance(nowS, elapsedS, total, e.recallPast(nowS), commanded)
+}
+
+func (e *estimator) site() forecast.Site {
+	site := forecast.Site{
+		KW: e.power.KWIf(0), NowKW: e.power.NowKW(), UnconfirmedKW: e.power.MarginKW(), Credit: e.power.Credit(), AddCooling: e.power.AddCooling,
+	}
+	site.Gain, site.SettledGain = e.power.Follows()
+	if e.contact.cutOff { // forecasts then start from the last reports
+		site.KW = e.power.KWIf(-e.power.SilentKW)
+	}
+	return site
+}
+
+// quickTokens has, for each class, the longest answer that ends by a cut's deadline.
+func (e *estimator) quickTokens() []float32 {
+	tokens := make([]float32, len(e.classes))
+	for class, pools := range e.latest.Classes {
+		tokens[class] = float32(e.pools[pools[0]].QuickTokens())
+	}
+	return tokens
+}
+
+// gave records the roles of the plan that was made from the latest estimate. Instances that it had set aside keep theirs.
+func (e *estimator) gave(roles []plan.Role) plan.Loads {
+	loads := make(plan.Loads, len(roles))
+	for _, p := range e.pools {
+		for _, i := range p.Instances {
+			i.Role = roles[i.Slot]
+		}
+		for _, i := range p.all {
+			roles[i.Slot], loads[i.Slot] = i.Role, i.Load
+		}
+	}
+	return loads
+}

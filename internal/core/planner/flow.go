@@ -1,0 +1,152 @@
+package planner
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+const (
+	// A flow's lengths are remembered for livesS, or for livesAnswers at each length.
+	livesS, livesAnswers = 300.0, 4000
+	// Its rate counts as 0 once it has faded to forgottenRequests.
+	forgottenRequests = 1e-6
+	// Its sample has up to sampleSize requests from about the last sampleS.
+	sampleSize, sampleS = 64, 8.0
+	// relearnS is how long it takes to learn the lengths of answers that turned out longer than their kind's.
+	relearnS = 3 * forecast.DeadlineS
+)
+
+// flow is the traffic of one class and tier.
+type flow struct {
+	ID    report.Flow
+	Lives lengths.LifeTable
+	rates
+
+	census lengths.Census
+	kinds  lengths.Mixture
+	// backlogs has, for each bin of an answer's age, the square of its expected tokens to go.
+	backlogs [lengths.BinCount]float32
+	// The next request to be sampled replaces the one at oldest. skipped have passed since the last.
+	oldest, skipped int
+	described       forecast.Flow
+}
+
+// rates are a flow's fading sums.
+type rates struct {
+	// Arrived has its requests and their prompts.
+	Arrived                                forecast.Load
+	PromptTokens, HomeTokens, MissedTokens float64
+	// MadeTokens are those that its answers have made, and MadeAges the sum of their places in their answers.
+	MadeTokens, MadeAges float64
+	// For LengthenedS more, LengthenedShare of its answers are taken to outlast the deadline.
+	LengthenedShare, LengthenedS float64
+}
+
+// count adds an answer's tokens so far to those made, or with a weight of -1 takes them away.
+func (f *flow) count(tokens uint32, weight float64) {
+	f.MadeTokens += weight * float64(tokens)
+	f.MadeAges += weight * float64(tokens) * float64(tokens) / 2
+}
+
+func (f *flow) fade(keep, keepMade float64) {
+	if f.Arrived.Requests < forgottenRequests {
+		keep = 0
+	}
+	f.Arrived = f.Arrived.Times(keep)
+	f.PromptTokens *= keep
+	f.HomeTokens *= keep
+	f.MissedTokens *= keep
+	f.MadeTokens *= keepMade
+	f.MadeAges *= keepMade
+}
+
+// sample keeps as many requests as fill the sample in sampleS.
+func (f *flow) sample(job forecast.Sampled) {
+	kept := &f.described.Sample
+	f.skipped++
+	job.Weight = float32(f.skipped)
+	switch {
+	case len(*kept) < sampleSize:
+		*kept = append(*kept, job)
+	case float64(f.skipped) >= f.described.Arriving.Requests*sampleS/sampleSize:
+		(*kept)[f.oldest], f.oldest = job, (f.oldest+1)%sampleSize
+	default:
+		return
+	}
+	f.skipped = 0
+}
+
+// lengthen is told that a kind with so many of the flow's recent requests has turned longer. Its answers are still running here.
+func (f *flow) lengthen(requests float64) {
+	const overRepresented = 3 // among running answers, since they do not end
+	share := min(overRepresented*numeric.Ratio(requests, f.Arrived.Requests), 1)
+	f.LengthenedShare, f.LengthenedS = max(f.LengthenedShare, share), relearnS
+	f.Lives.Fade(1/(1+overRepresented*overRepresented*share), livesAnswers)
+}
+
+// takeFrom moves the recent requests of a kind that has changed its tier, so that forecasts need not wait for rates to follow.
+func (f *flow) takeFrom(other *flow, requests float64) {
+	share := min(numeric.Ratio(requests, other.Arrived.Requests), 1)
+	f.Arrived.Add(&other.Arrived, share)
+	f.PromptTokens += share * other.PromptTokens
+	f.HomeTokens += share * other.HomeTokens
+	f.MissedTokens += share * other.MissedTokens
+	other.fade(1-share, 1)
+}
+
+// age takes in what the census has counted over elapsedS.
+func (f *flow) age(elapsedS float64) {
+	f.LengthenedS = max(f.LengthenedS-elapsedS, 0)
+	if f.LengthenedS == 0 {
+		f.LengthenedShare = 0
+	}
+	f.Lives.Fade(numeric.Fade(elapsedS, livesS), livesAnswers)
+	f.Lives.Take(&f.census)
+	// An old request still speaks for a flow that has had no newer ones.
+	const leastWeight = 1e-6
+	keep := float32(numeric.Fade(elapsedS, sampleS))
+	for at := range f.described.Sample {
+		f.described.Sample[at].Weight = max(keep*f.described.Sample[at].Weight, leastWeight)
+	}
+}
+
+// renew works out the flow's lengths. Its kinds speak for its running answers only until it has evidence of its own, and for new ones if they are most of them.
+func (f *flow) renew(spanS float64) {
+	d := &f.described
+	d.Coming = f.kinds.Survival()
+	d.Running = f.Lives.Survival(d.Coming)
+	if d.Coming == nil || 2*f.kinds.Weight*spanS < f.Arrived.Requests {
+		d.Coming = d.Running
+	}
+	for bin := range f.backlogs {
+		tokens := lengths.Edge(bin)
+		toGo := numeric.Ratio(d.Running.Past(tokens), d.Running.Beyond(tokens))
+		f.backlogs[bin] = float32(1 + toGo*toGo)
+	}
+}
+
+func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
+	d, perS := &f.described, numeric.Ratio(1, spanS)
+	d.ID, d.LengthenedShare = f.ID, f.LengthenedShare
+	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
+	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
+	promptTokens := numeric.Ratio(f.PromptTokens, f.Arrived.Requests)
+	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)
+	d.Arriving.KVReads = d.Arriving.Tokens*promptTokens + numeric.Ratio(max(f.MadeAges, 0), madeSpanS)
+	return d
+}
+
+// seed gives a flow that was taken over from another leader a request like its mean one, until real ones come.
+func (f *flow) seed(quickTokens float64) {
+	d := &f.described
+	job := plan.Job{
+		PromptTokens:  float32(numeric.Ratio(f.PromptTokens, f.Arrived.Requests)),
+		PrefillTokens: float32(numeric.Ratio(f.Arrived.PrefillTokens, f.Arrived.Requests)),
+		Answer:        estimate.MeansOf(d.Coming, quickTokens),
+	}
+	d.Sample = append(d.Sample, forecast.Sampled{Job: job, Weight: 1})
+}

@@ -1,0 +1,84 @@
+package planner
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// offer is what could be cut if a command came now.
+type offer struct {
+	madeAtS                 float64
+	baselineKW, availableKW float64
+}
+
+func (p *Planner) renewOffer(nowS float64) {
+	// A fall in the offer shows at once, but a rise has to last riseS.
+	const riseS = 3
+	o := &p.offer
+	if p.order != nil {
+		o.baselineKW = p.order.BaselineKW
+	} else {
+		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
+	}
+	firmKW := p.allocator.FirmKW(o.baselineKW, forecast.DeadlineS)
+	if o.madeAtS == 0 || firmKW < wholeShare*o.availableKW {
+		o.availableKW = firmKW
+	}
+	numeric.Approach(&o.availableKW, firmKW, nowS-o.madeAtS, riseS)
+	o.madeAtS = nowS
+}
+
+// inPlaceKW is the largest cut that would be whole some time after shedding began now.
+func (p *Planner) inPlaceKW(afterS float64) float64 {
+	if !p.latest.Learned {
+		return 0
+	}
+	return p.allocator.Deepest().WholeKW(p.offer.baselineKW, afterS)
+}
+
+// withNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.
+func (p *Planner) withNoticeKW() float64 { return max(p.inPlaceKW(plan.NoticeS), p.offer.availableKW) }
+
+// leadS is how long before its start a cut must begin so as to be whole then, or nil if no notice is enough.
+func (p *Planner) leadS(cutKW float64) *float64 {
+	if cutKW > p.withNoticeKW() {
+		return nil
+	}
+	cutKW = min(cutKW, p.inPlaceKW(plan.NoticeS))
+	return new(float64(1 + numeric.Most(-1, plan.NoticeS, func(afterS int) bool { return p.inPlaceKW(float64(afterS)) < cutKW })))
+}
+
+// Preview is what a cut would do if it were called now.
+type Preview struct {
+	CutKW      float64 `json:"cut_kw"`
+	BaselineKW float64 `json:"baseline_kw"`
+	// Firm is whether the cut is within the offer.
+	Firm bool `json:"firm"`
+	// ReachS is the forecast time to 90%, or nil if that is out of reach.
+	ReachS *float64 `json:"reach_s"`
+	// LeadS is the notice that it needs to be whole at its start, or nil if none is enough.
+	LeadS *float64 `json:"lead_s"`
+	// DeliverableKW is the cut forecast for 30 s after the command.
+	DeliverableKW float64 `json:"deliverable_kw"`
+	// FlexShare is the share of flexible work that holding it would move off its first pool.
+	FlexShare float64 `json:"flex_share"`
+}
+
+// Preview forecasts a cut without changing anything.
+func (p *Planner) Preview(cutKW float64) Preview {
+	preview := Preview{CutKW: cutKW, BaselineKW: p.offer.baselineKW, Firm: cutKW <= p.offer.availableKW}
+	if !p.stepped {
+		return preview
+	}
+	cutAtKW := func(aheadS float64) float64 { return preview.BaselineKW - p.allocator.Deepest().At(aheadS).Mean }
+	preview.DeliverableKW = min(max(cutAtKW(forecast.HeldFromS), 0), cutKW)
+	preview.FlexShare = p.allocator.NeededShare(preview.BaselineKW, cutKW, preview.BaselineKW-cutKW, forecast.DeadlineS)
+	preview.LeadS = p.leadS(cutKW)
+	const tenths = forecast.HeldForS * 10
+	tenth := numeric.Most(0, tenths, func(tenth int) bool { return cutAtKW(float64(tenth)/10) < forecast.DeadlineShare*cutKW })
+	if tenth < tenths {
+		preview.ReachS = new(float64(tenth+1) / 10)
+	}
+	return preview
+}
