@@ -259,6 +259,11 @@ func TestWhatTheRulesAllowPasses(t *testing.T) {
 			s.sagBetween(40, 60, 800)
 			s.whenAfter(40, 49, func(status *record.Status) { status.State, status.DeliveredKW = "holding", 1010 })
 		},
+		"refusal after a slow router took its time": func(s *story) {
+			s.faults = []record.Fault{{AtS: 19, Kind: "cap", Routers: []int{7}}}
+			refused := &s.requests[s.refuse(larkspur.ClassLarge, 20)-1]
+			refused.Router, refused.Retries, refused.EndS = 7, []int{1}, 20.6
+		},
 		"refusal by a dead pool": func(s *story) {
 			s.faults = []record.Fault{{AtS: 252, Kind: "kill", Instances: []record.Instance{large0, large1}}}
 			s.refuse(larkspur.ClassLarge, 255)

@@ -89,7 +89,9 @@ func (q *requests) ended(r *record.Request) {
 
 // checkRefusal cannot wait with the rest, since it needs the engines' load at this moment.
 func (q *requests) checkRefusal(r *record.Request) {
-	if q.faults.onLastRouter(r) {
+	// A failing router may have used up the time for its first token, and then it would be late anywhere.
+	delayed := r.EndS-r.SentS > q.run.Targets[r.Class].FirstTokenS(r.PromptTokens)/2
+	if q.faults.onLastRouter(r) || delayed && q.faults.onRouters(r) {
 		return
 	}
 	if instance, ok := q.room.find(r); ok {
