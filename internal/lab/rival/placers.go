@@ -110,7 +110,8 @@ func (p *counting) SetRoster(roster plan.Roster) {
 	for _, member := range roster.Members {
 		for i := range member.Instances {
 			pool, slot := larkspur.PoolNamed(member.Instances[i].Pool), member.FirstSlot+plan.Slot(i)
-			p.bySlot[slot] = place.Candidate{Slot: slot, Member: &member, Index: i}
+			// It predicts no lengths and makes no second round, so a gate must not send it on to an emptier instance.
+			p.bySlot[slot] = place.Candidate{Slot: slot, Member: &member, Index: i, LastResort: true}
 			if seen[pool]%p.stride == p.first {
 				p.pools[pool] = append(p.pools[pool], slot)
 			}
