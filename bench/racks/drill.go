@@ -63,11 +63,11 @@ func newScenario(s *settings, f fault, seed uint64) (*scenario.Scenario, error) 
 	for strike, atS := range strikesS {
 		rack := 3*int(seed%20) + 10*strike
 		event := scenario.Event{AtS: atS, BackAfterS: faultS}
-		struck := scenario.Targets{span("machine", drill.Fleet.Machines, rack, f.machines)}
+		machines := span("machine", drill.Fleet.Machines, rack, f.machines)
 		if f.routers > 0 {
-			event.Isolate = append(struck, span("router", drill.Fleet.Routers, rack, f.routers))
+			event.Isolate = scenario.Targets{machines, span("router", drill.Fleet.Routers, rack, f.routers)}
 		} else {
-			event.Kill = struck
+			event.Kill = scenario.Targets{machines}
 		}
 		drill.Events = append(drill.Events, event)
 	}

@@ -22,6 +22,8 @@ type Offer struct {
 	// Class is the name of its class.
 	Class        string
 	PromptTokens int
+	// CountedTokens, if set, is the length that an earlier engine found the prompt to have.
+	CountedTokens int `cbor:",omitempty"`
 	// BatchTokens, if set, is the length of several prompts together. It may be past the context, which bounds each alone.
 	BatchTokens int
 	// Media is set if the prompt has images, sound or video.
@@ -45,6 +47,8 @@ type Offer struct {
 	Keep  bool         `cbor:",omitempty"`
 	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.
 	LastResort bool
+	// Packed is set for a recovery in a cut. It may queue behind other prompts for as long as its deadline allows, to save waking an instance.
+	Packed bool `cbor:",omitempty"`
 	// Overloaded is set when the router has just had to refuse a request, or a recovery has already searched in vain.
 	// Long prompts then get turns, and recoveries get room kept for them.
 	Overloaded bool

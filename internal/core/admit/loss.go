@@ -24,6 +24,14 @@ const (
 	stoppedS = 0.5
 )
 
+// leastWaitS is about how long a recovery would wait for its next token on this instance if it were empty.
+// A context that is too long to be read within the gap is due then, so that it is not put behind other prompts.
+func (a *Account) leastWaitS(t *Ticket) float64 {
+	const spareS = 0.1 // for the few answers that a lightly loaded instance has
+	aloneS := a.profile.DecodeS(1) + a.profile.ReadKVS(float64(t.kvTokens()))
+	return pace{account: a, slowdown: slowdownSlack, stepS: slowdownSlack * aloneS, deliveryS: deliveryS}.stallS(t.owed) + spareS
+}
+
 // growthInLoss is how many times its load the instance would carry after inheriting its share, in whole answers.
 func growthInLoss(candidate *Ticket, answers int) float64 {
 	share := float64(candidate.inheritShare)
@@ -42,7 +50,8 @@ func growthInLoss(candidate *Ticket, answers int) float64 {
 // keepsForLoss reports whether a new request would take the time that is kept for reading a lost machine's answers again.
 func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	share := float64(candidate.inheritShare)
-	if candidate.recovery || share <= 0 {
+	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
+	if candidate.recovery || returns || share <= 0 {
 		return false
 	}
 	tokens := min(share*float64(a.kvTokens+candidate.kvTokens()), mostTokens)

@@ -91,7 +91,8 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 	target, expect := &a.classes[class], &offer.Expect
 	estimated := int(narrow(max(offer.PromptTokens, offer.BatchTokens)))
 	t := Ticket{
-		flow: report.FlowOf(class, expect.Profile.Tier), recovery: offer.Recovery, choosy: offer.Recovery && (!offer.LastResort || !offer.Overloaded),
+		flow: report.FlowOf(class, expect.Profile.Tier), recovery: offer.Recovery,
+		choosy:    offer.Recovery && !offer.Packed && (!offer.LastResort || !offer.Overloaded),
 		sequences: max(narrow(offer.Choices), 1), resumedAt: narrow(offer.Generated), toldTokens: narrow(offer.Generated),
 		firstDueS: nowS + offer.FirstLeftS, perTokenS: target.PerTokenS(), offeredS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage, reuse: a.lookUp(nowS, offer), returnedTokens: narrow(int(expect.ReturnedTokens)),
@@ -102,6 +103,9 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		t.maxTokens = t.resumedAt + narrow(offer.MaxTokens)
 	}
 	least, likely, most := t.reuse.promptTokens(&expect.Profile, estimated)
+	if counted := int(narrow(offer.CountedTokens)); counted > 0 {
+		least, likely, most, t.doubtful = counted, counted, counted, false
+	}
 	if !offer.Recovery {
 		t.estimatedTokens = int32(estimated)
 		t.firstDueS += target.FirstTokenS(least) - target.FirstTokenS(estimated)
@@ -118,6 +122,9 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		t.riskS = t.missS
 	}
 	t.likelyS = float32(a.profile.PrefillSpanS(float64(likelyCached), float64(likely+int(t.resumedAt))))
+	if offer.Recovery && offer.LastResort {
+		t.firstDueS = max(t.firstDueS, nowS+a.leastWaitS(&t))
+	}
 	t.started = report.Started{
 		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached), Overflow: offer.Overflow, Solo: offer.Solo, Home: offer.Home,
 		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: offer.Keep,

@@ -59,6 +59,7 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
 	offer.Media = r.Traits.Media
+	offer.CountedTokens = r.progress.PromptTokens
 	if r.Batch {
 		offer.BatchTokens = r.PromptTokens
 	}
@@ -66,7 +67,7 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 		offer.MaxTokens = max(r.MaxTokens-r.progress.Tokens, 1)
 	}
 	if model := r.progress.Model; model != nil {
-		request.Recovery = &place.Recovery{Pool: model.Pool, Model: model.Name, Revision: model.Revision}
+		request.Recovery = &place.Recovery{Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens}
 	}
 	return request, offer
 }
@@ -142,6 +143,10 @@ func (r *Request) patient() bool {
 
 // betterElsewhere reports whether a search should give way to the client's trying another router, while there is time for that.
 func (r *Request) betterElsewhere() bool {
+	// An isolated router's clients may be cut off from it too, and have gone to another. One that is still here shows it by a repeat.
+	if r.router.isolated() && r.Keyed() && r.Recoveries > 0 {
+		return true
+	}
 	return r.router.isolated() && (r.Keyed() || !r.Accepted()) && r.nowS-r.searchS > reach.PromptS && r.nowS-r.progressS > fleet.RecoveryGapS/2
 }
 
@@ -151,7 +156,7 @@ func (r *Request) offerTo(candidate place.Candidate) {
 	offer.Index, offer.Overflow, offer.LastResort, offer.Overloaded = candidate.Index, candidate.Overflow, candidate.LastResort, candidate.Overloaded
 	offer.Overloaded = offer.Overloaded || offer.Recovery && r.pauseS > firstPauseS
 	offer.Solo, offer.Home, offer.Expect, offer.FirstLeftS, offer.PlanVersion = candidate.Solo, candidate.Home, candidate.Expect, r.firstLeftS(), rt.held.Version()
-	offer.Keep = candidate.Keep
+	offer.Keep, offer.Packed = candidate.Keep, r.packs()
 	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
 		offer.InheritShare, offer.InheritRank = candidate.InheritShare, candidate.InheritRank
 	}
@@ -159,6 +164,9 @@ func (r *Request) offerTo(candidate place.Candidate) {
 	if r.timedOut && r.leastWaitS == 0 && !r.Accepted() { // gates fail together, so time is kept for a third and a fourth
 		waitS := min(r.Wait.MostS, max(offer.FirstLeftS/waitsLeft, rt.Reach.ShortestWaitS()))
 		r.Wait = reach.Wait{LeastS: min(r.Wait.LeastS, waitS), MostS: waitS}
+	}
+	if offer.Packed && !candidate.LastResort { // it asks many gates, and some may have failed with its own
+		r.Wait = reach.Wait{LeastS: rt.Reach.ShortestWaitS(), MostS: rt.Reach.ShortestWaitS()}
 	}
 	if r.standing >= committed && rt.Reach.Slow(r.Gate) { // it gets through in the end, even if every gate is slow
 		r.Wait.LeastS = max(r.Wait.LeastS, min(r.nowS-r.progressS, reach.SlowWaitS))
@@ -175,8 +183,12 @@ func (r *Request) firstLeftS() float64 {
 	if leftS := dueS - r.nowS - transitS - r.router.Senses.DelayS(); r.onTime && leftS > 0 {
 		return leftS
 	}
+	gapLeftS := fleet.RecoveryGapS - r.waitedS()
+	if gapLeftS > 0 && r.pauseS <= firstPauseS && r.progress.Model != nil { // an empty instance takes it even if that is too little
+		return gapLeftS
+	}
 	// An answer that can no longer make the gap must still be finished.
-	return max(fleet.RecoveryGapS-r.waitedS(), firstS)
+	return max(gapLeftS, firstS)
 }
 
 // waitedS is how long the client will have gone without a token, if one is made now.

@@ -181,7 +181,7 @@ func (r *Request) replace(cause fleet.Cause) {
 	default: // so that one broken engine does not use up every run while its gate probes it, and lost holds do not spin
 		afterS = backOffS(r.setbacks)
 	}
-	r.restart(afterS)
+	r.restart(max(afterS, r.yieldS()))
 }
 
 // backOffS is 0 after the first try, and then doubles.

@@ -91,6 +91,8 @@ type Progress struct {
 	// Model is set once the client has any event, which binds the answer to it.
 	Model  *Model
 	Tokens int
+	// PromptTokens is an engine's count of the prompt, or 0 if this router has had none.
+	PromptTokens int
 	// Stranded is set if no new run could carry on from here.
 	Stranded bool
 }

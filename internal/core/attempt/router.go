@@ -30,6 +30,7 @@ type Placer interface {
 	SetKinds(*estimate.Table)
 	Avoid(nowS float64, gateName string)
 	Trust(gateName string)
+	Packs(nowS float64, pool fleet.Pool) bool
 	Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)
 	Begin(nowS float64, request place.Request) Search
 }

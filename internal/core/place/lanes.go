@@ -1,7 +1,6 @@
 package place
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -96,44 +95,4 @@ var preferences = [...][]plan.Role{
 
 func (p *Placer) role(nowS float64, i *instance) plan.Role {
 	return p.held.Role(nowS, p.roster.Numbering, i.slot)
-}
-
-// overflowOf lists instances in the plan's order of overflow.
-func (p *Placer) overflowOf(nowS float64, pool *pool) []*instance {
-	l := p.lanesOf(nowS, pool)
-	if l.overflow != nil || l.plan == nil || l.plan.Numbering != p.roster.Numbering {
-		return l.overflow
-	}
-	for _, slot := range l.plan.Pools[pool.name].Overflow {
-		if int(slot) < len(p.bySlot) && p.bySlot[slot] != nil {
-			l.overflow = append(l.overflow, p.bySlot[slot])
-		}
-	}
-	return l.overflow
-}
-
-// emptiestOf lists every instance that may take work, the emptiest first and the doubtful last.
-func (p *Placer) emptiestOf(nowS float64, pool *pool) []*instance {
-	l := p.lanesOf(nowS, pool)
-	if l.emptiest != nil {
-		return l.emptiest
-	}
-	type ranked struct {
-		*instance
-		rank int
-	}
-	all := make([]ranked, 0, len(pool.instances))
-	for _, i := range pool.instances {
-		if role := p.role(nowS, i); role == plan.Out {
-			all = append(all, ranked{i, int(plan.FullLoad) + 1})
-		} else if role != plan.Barred {
-			all = append(all, ranked{i, int(p.load(nowS, i))})
-		}
-	}
-	slices.SortFunc(all, func(a, b ranked) int { return cmp.Or(a.rank-b.rank, int(a.slot-b.slot)) })
-	l.emptiest = make([]*instance, len(all))
-	for at, i := range all {
-		l.emptiest[at] = i.instance
-	}
-	return l.emptiest
 }

@@ -78,6 +78,7 @@ func (p *Placer) poolNamed(name fleet.Pool) *pool {
 type gate struct {
 	avoidUntilS float64
 	instances   []*instance
+	rack        *rack
 }
 
 type instance struct {
@@ -92,6 +93,7 @@ type instance struct {
 
 	heard    plan.Load
 	heardAtS float64
+	refused  refused
 }
 
 func servesAlike(a, b *plan.Instance) bool {
@@ -138,6 +140,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 		}
 	}
 	p.gates = gates
+	p.assignRacks()
 }
 
 // subset ranks gates by a hash of their slot, so that a join or leave changes few of them.
@@ -174,6 +177,9 @@ func (p *Placer) Avoid(nowS float64, gateName string) {
 }
 
 func (p *Placer) avoid(nowS float64, failed *gate) {
+	if nowS >= failed.avoidUntilS { // news, and not the same failure found again
+		failed.rack.fail(nowS, failed)
+	}
 	failed.avoidUntilS, p.avoidsUntilS = nowS+avoidS, max(p.avoidsUntilS, nowS+avoidS)
 }
 

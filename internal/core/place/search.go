@@ -37,6 +37,16 @@ type Recovery struct {
 	Pool     fleet.Pool
 	Model    string
 	Revision string
+	// Tokens is its length so far.
+	Tokens int
+}
+
+// contextTokens is what an engine would have to read.
+func (r *Request) contextTokens() int {
+	if r.Recovery == nil {
+		return r.PromptTokens
+	}
+	return r.PromptTokens + r.Recovery.Tokens
 }
 
 // Candidate is an instance to offer the request to.
@@ -70,27 +80,17 @@ const (
 	fromOwnLane
 	fromOtherLane
 	fromOverflow
-	fromEmptiest
-	fromRoomy
+	fromLastResort
 )
 
-// attempt is one step of a search. window is how far down an ordered source it draws.
-type attempt struct {
-	source source
-	window int
-}
-
-// attempts is the order in which a pool is searched. Windows widen so that
-// routers that overflow together do not wake, or crowd, the same instance.
-var attempts = slices.Concat([]attempt{
-	{source: fromHome},
-	{source: fromNewHome}, {source: fromNewHome}, {source: fromNewHome}, {source: fromNewHome},
-	{source: fromSolo}, {source: fromSolo},
-}, slices.Repeat([]attempt{{source: fromOwnLane}}, 6), []attempt{
-	{source: fromOtherLane}, {source: fromOtherLane},
-	{fromOverflow, 4}, {fromOverflow, 16}, {fromOverflow, 64},
-	{fromEmptiest, 16}, {fromEmptiest, 64}, {fromEmptiest, 256}, {fromEmptiest, 1},
-}, slices.Repeat([]attempt{{fromRoomy, 8}}, 32))
+// sources is the order in which a pool is searched. The last two are drawn from until they have no more.
+var sources = slices.Concat(
+	[]source{fromHome},
+	slices.Repeat([]source{fromNewHome}, 4),
+	[]source{fromSolo, fromSolo},
+	slices.Repeat([]source{fromOwnLane}, 6),
+	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort},
+)
 
 // guestLoad is the most that flexible work may fill a pool to when it overflows
 // there, so that it never crowds out the class that has nowhere else to go.
@@ -123,6 +123,9 @@ type Search struct {
 	busy []*gate
 	// The first retryable of tried may be asked again: a gate is less cautious with a last resort.
 	retryable int
+	// band is how far down the order of overflow it has got.
+	band int
+	last lastResorts
 }
 
 // Begin starts the search for a request.
@@ -143,6 +146,9 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	}
 	s.findContext()
 	s.began = s.pool
+	if request.Recovery != nil && p.Packs(nowS, s.pool.name) {
+		s.next = slices.Index(sources, fromOverflow)
+	}
 	return s
 }
 
@@ -163,27 +169,24 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	if len(s.busy) >= maxBusyGates {
 		return Candidate{}, false
 	}
-	for s.next < len(attempts) {
-		step := attempts[s.next]
-		s.next++
-		if step.source < fromEmptiest {
-			s.retryable = 0
-		} else if attempts[s.next-2].source < fromEmptiest {
-			s.retryable = len(s.tried)
+	for s.next < len(sources) {
+		from := sources[s.next]
+		chosen := s.draw(nowS, from)
+		if chosen == nil || from < fromOverflow {
+			s.next++
 		}
-		if chosen := s.draw(nowS, step); chosen != nil {
-			candidate := s.offer(nowS, chosen, step.source >= fromOverflow)
-			candidate.Solo, candidate.Home = step.source == fromSolo, step.source == fromHome
-			candidate.Keep = s.context.keep
-			candidate.LastResort = step.source >= fromEmptiest
-			candidate.Overloaded = nowS < s.pool.overloadedUntilS
+		if chosen != nil {
+			candidate := s.offer(nowS, chosen, from >= fromOverflow)
+			candidate.Solo, candidate.Home, candidate.LastResort = from == fromSolo, from == fromHome, from == fromLastResort
+			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
 			return candidate, true
 		}
 	}
 	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
 		other := pools[s.guestIn]
 		if s.guestIn++; other != s.began.name {
-			s.pool, s.next = s.placer.poolNamed(other), 0
+			s.pool, s.next, s.retryable = s.placer.poolNamed(other), 0, 0
+			s.band, s.last = 0, lastResorts{}
 			return s.Next(nowS)
 		}
 	}
@@ -203,11 +206,11 @@ func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate 
 	}
 }
 
-func (s *Search) draw(nowS float64, step attempt) *instance {
+func (s *Search) draw(nowS float64, from source) *instance {
 	p := s.placer
 	l := p.lanesOf(nowS, s.pool)
 	role, other, solo := l.choose(&s.job, s.blur)
-	switch step.source {
+	switch from {
 	case fromHome:
 		return s.home(nowS, l, role)
 	case fromNewHome:
@@ -222,11 +225,9 @@ func (s *Search) draw(nowS float64, step attempt) *instance {
 	case fromOtherLane:
 		return s.betterOfTwo(nowS, l.byRole[other])
 	case fromOverflow:
-		return s.fromWindow(nowS, p.overflowOf(nowS, s.pool), step.window)
-	case fromRoomy:
-		return s.roomy(nowS, step.window)
+		return s.overflow(nowS)
 	default:
-		return s.lastResort(nowS, step.window)
+		return s.lastResort(nowS)
 	}
 }
 
@@ -282,57 +283,12 @@ func (s *Search) fromWindow(nowS float64, order []*instance, window int) *instan
 	return chosen
 }
 
-// lastResort draws among the emptiest instances. Rather than refuse without
-// having asked anyone, it tries a gate that failed a moment ago.
-func (s *Search) lastResort(nowS float64, window int) *instance {
-	order := s.placer.emptiestOf(nowS, s.pool)
-	if chosen := s.fromWindow(nowS, order, window); chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
-		return chosen
-	}
-	if at := slices.IndexFunc(order, s.serves); at >= 0 {
-		return order[at]
-	}
-	if s.request.Recovery == nil && slices.ContainsFunc(order, s.hasModel) {
-		s.refusal = fleet.RefusedContext
-	}
-	return nil
-}
-
-// roomy keeps a search going while instances may be half empty. Load does not show
-// whether one has the slack for a long prompt, so finding one can take many tries.
-func (s *Search) roomy(nowS float64, window int) *instance {
-	var chosen *instance
-	seen := 0
-	order := s.placer.emptiestOf(nowS, s.pool)
-	for _, i := range order[:min(roomyWithin, len(order))] {
-		if s.placer.load(nowS, i) <= roomyLoad && s.placer.role(nowS, i) != plan.Out && s.usable(nowS, i) {
-			if seen++; s.placer.random.IntN(seen) == 0 {
-				chosen = i
-			}
-			// Loads that nobody has heard of are all 0, and the first of those are the likeliest to be full.
-			if seen >= window && s.placer.load(nowS, i) > 0 {
-				break
-			}
-		}
-	}
-	if chosen == nil {
-		s.next = len(attempts)
-	}
-	return chosen
-}
-
-const (
-	// roomyLoad is well over half, since a load is up to a plan old and prompts pass quickly.
-	roomyLoad = plan.FullLoad / 5 * 4
-	// roomyWithin bounds the instances that are looked over.
-	roomyWithin = 256
-)
-
 func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad {
 		return false
 	}
-	if s.request.Suspect != "" && i.member.Name == s.request.Suspect && attempts[s.next-1].source < fromEmptiest {
+	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect || nowS < s.placer.avoidsUntilS && i.gate.rack.suspect(nowS)
+	if suspect && sources[s.next] != fromLastResort {
 		return false
 	}
 	return (nowS >= s.placer.avoidsUntilS || nowS >= i.gate.avoidUntilS) && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
@@ -356,6 +312,9 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	at := slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })
 	offered := s.tried[at]
 	offered.heard, offered.heardAtS = load, nowS
+	if candidate.LastResort && refusal.Overload() {
+		offered.refused = refused{s.request.contextTokens(), nowS + refusedS}
+	}
 	switch {
 	case refusal == fleet.RefusedDown:
 		s.placer.avoid(nowS, offered.gate)

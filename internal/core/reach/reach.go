@@ -100,6 +100,7 @@ type Reach struct {
 	// The fading means of round trips, and of whether each was longer than distantS, and than PromptS.
 	roundTripS, distantShare, lateShare float64
 	path                                Path[Gate]
+	survey                              survey
 	// late has the gates whose last reply took longer than PromptS.
 	late map[Gate]bool
 	// What gates say of their links to this router, and of themselves.
@@ -129,7 +130,7 @@ func (r *Reach) Position() Position {
 	switch {
 	case r.silent > 1 && r.quietTicks >= cutOffTicks:
 		return CutOff
-	case r.silent > 1 && r.silent > len(r.gates)-len(r.down):
+	case r.silent > 1 && (r.silent > len(r.gates)-len(r.down) || r.survey.islandTicks > 0):
 		return Island
 	}
 	return Mainland
@@ -247,6 +248,7 @@ func (r *Reach) Fail(gate Gate, found Symptom) bool {
 func (r *Reach) Ponged(gate Gate, roundTripS float64) bool {
 	r.Answered(gate, roundTripS)
 	_, down := r.down[gate]
+	r.survey.answered[r.survey.at]++
 	if down = down && roundTripS <= r.PatienceS(gate, 0); down {
 		delete(r.down, gate)
 	}
@@ -258,6 +260,7 @@ func (r *Reach) Tick() (pings []Gate) {
 	r.ticks++
 	r.quietTicks++
 	r.path.Tick()
+	r.survey.tick()
 	r.lossyLinks.Tick(TickS)
 	r.lossyGates.Tick(TickS)
 	count := pingsPerLoss * r.newlyDown
@@ -280,6 +283,7 @@ func (r *Reach) Tick() (pings []Gate) {
 			pings = append(pings, gate)
 		} else if !down && count > 0 {
 			pings, count = append(pings, gate), count-1
+			r.survey.sent[r.survey.at]++
 		}
 	}
 	return pings

@@ -3,6 +3,8 @@ package reach_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -135,5 +137,26 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 			ticks++
 		}
 		assert.Equal(t, c.want, ticks, name)
+	}
+}
+
+func TestTheFirstPingsShowAnIslandBeforeMostGatesHaveTimedOut(t *testing.T) {
+	for reachable, want := range map[int]reach.Position{50: reach.Island, 800: reach.Mainland} {
+		r, gates := newReach(1000, senses{})
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(gates), func(a, b int) { gates[a], gates[b] = gates[b], gates[a] })
+		answers := func(gate reach.Gate) bool { return slices.Contains(gates[:reachable], gate) }
+		r.SetGates(slices.SortedFunc(slices.Values(gates), func(a, b reach.Gate) int { return strings.Compare(a.Name, b.Name) }))
+		for _, gate := range gates[997:] {
+			r.Fail(gate, reach.NoReply)
+		}
+		for range 2 {
+			for _, gate := range r.Tick() {
+				if answers(gate) {
+					r.Ponged(gate, 0.001)
+				}
+			}
+		}
+		assert.Equal(t, want, r.Position(), "%d reachable", reachable)
+		assert.Equal(t, 3, r.Down())
 	}
 }

@@ -224,9 +224,18 @@ func (c *call) fail(cause fleet.Cause, unstarted bool) {
 	if r.Tokens == r.WantTokens {
 		c.Finished()
 	} else {
-		c.Failed(r.world.nowS, attempt.Failure{Cause: cause, Unstarted: unstarted, PastContext: cause == fleet.CauseRejected}, r.progress())
+		c.Failed(r.world.nowS, attempt.Failure{Cause: cause, Unstarted: unstarted, PastContext: cause == fleet.CauseRejected}, c.progress())
 	}
 	c.act()
+}
+
+// progress has the engine's count of the prompt once this router has relayed a token.
+func (c *call) progress() attempt.Progress {
+	progress := c.client.progress()
+	if c.FirstS > 0 {
+		progress.PromptTokens = c.client.PromptTokens
+	}
+	return progress
 }
 
 func (c *call) closeSource() {

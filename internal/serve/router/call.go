@@ -134,7 +134,7 @@ func (c *call) progress() attempt.Progress {
 	if c.stranded = err; err == nil {
 		c.stranded = from.CheckContinuable()
 	}
-	progress := attempt.Progress{Tokens: from.Tokens, Stranded: c.stranded != nil}
+	progress := attempt.Progress{Tokens: from.Tokens, PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil}
 	if from.Started() {
 		progress.Model = &attempt.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}

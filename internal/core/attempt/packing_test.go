@@ -1,0 +1,78 @@
+package attempt_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// breakOff fails an answer 0.5 s after its 3,000th token, on a site of Larkspur's engines.
+func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
+	s, roster := newSite(0, 1), plan.Roster{Numbering: 1}
+	for i := range 5 {
+		instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: profiles.Larkspur(fleet.Large)}
+		roster = roster.Join(plan.Gate{Name: fmt.Sprint("gate-", i), Instances: []plan.Instance{instance}})
+	}
+	s.SetRoster(roster)
+	r := s.begin(attempt.Spec{PromptTokens: promptTokens})
+	s.reply(r, fleet.Admitted)
+	r.Advanced(s.nowS)
+	if inCut {
+		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}}, MadeAtS: s.nowS})
+	}
+	s.nowS += 0.5
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 3000, PromptTokens: promptTokens + 7})
+	return s, r
+}
+
+func TestInACutShortContextsYieldToLongOnes(t *testing.T) {
+	waitS := func(inCut bool, promptTokens int) float64 {
+		if _, r := breakOff(inCut, promptTokens); r.State == attempt.Pausing {
+			return r.Wait.LeastS
+		}
+		return 0
+	}
+	assert.Greater(t, waitS(true, 100), waitS(true, 15_000))
+	assert.Positive(t, waitS(true, 15_000))
+	assert.Less(t, waitS(true, 100), 0.75)
+	assert.Zero(t, waitS(true, 30_000))
+	assert.Zero(t, waitS(false, 100))
+}
+
+func TestAMovedAnswerIsDueWithinTheGapUntilASearchHasFailed(t *testing.T) {
+	s, r := breakOff(true, 30_000)
+	assert.InDelta(t, 2.5, r.Offer.FirstLeftS, 0.05)
+	assert.True(t, r.Offer.Packed)
+	assert.Equal(t, 30_007, r.Offer.CountedTokens)
+	for r.State == attempt.Offering {
+		s.reply(r, fleet.RefusedPrefill)
+	}
+	r.Woke(s.nowS + r.Wait.LeastS)
+	assert.Greater(t, r.Offer.FirstLeftS, 5.0)
+}
+
+func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
+	k := newKeeper(5)
+	k.kept = nil
+	r := k.serve(attempt.Spec{Key: attempt.Key{2}})
+	for i := range 5 {
+		if gate := (reach.Gate{Name: fmt.Sprint("gate-", i)}); gate == r.Gate || k.Reach.Down() < 3 {
+			k.Avoid(k.nowS, gate, reach.NoReply)
+		}
+	}
+	k.Reach.Tick()
+	require.Equal(t, reach.Island, k.Reach.Position())
+	r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
+	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
+
+	repeat := k.serve(attempt.Spec{Key: attempt.Key{2}, Repeated: true})
+	assert.Equal(t, attempt.Streaming, repeat.State)
+}

@@ -1,0 +1,110 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Before a request is refused, every instance that may be half empty is asked. Load does not show whether one has the slack
+// for a prompt, so that can take many offers. A router remembers refusals briefly, so that its requests do not all repeat them.
+const (
+	// emptiestWindow is how many instances an offer is drawn from, so that routers do not crowd the same one.
+	emptiestWindow = 16
+	// roomyLoad is well over half, since a load is up to a plan old and prompts pass quickly.
+	roomyLoad = plan.FullLoad / 5 * 4
+	// An instance that has refused a prompt is taken to refuse any as long for refusedS.
+	refusedS = 0.1
+	// lastResortS bounds the time that a refusal takes.
+	lastResortS = 0.25
+)
+
+// The first offers are drawn from so many of the emptiest, however full they seem. Answers that began together may have just ended.
+var blindWindows = [...]int{emptiestWindow, emptiestWindow / 4, 1, 1}
+
+// lastResorts counts a search's offers of that kind in one pool, since fromS.
+type lastResorts struct {
+	offers int
+	fromS  float64
+}
+
+// refused is an instance's latest refusal of a last resort.
+type refused struct {
+	tokens int
+	untilS float64
+}
+
+// lastResort draws among the emptiest instances, and returns nil once no other is worth asking.
+func (s *Search) lastResort(nowS float64) *instance {
+	order := s.placer.emptiestOf(nowS, s.pool)
+	if s.last.offers == 0 {
+		s.last.fromS, s.retryable = nowS, len(s.tried)
+	}
+	s.last.offers++
+	if s.last.offers > len(blindWindows) {
+		return s.roomy(nowS, order)
+	}
+	chosen := s.fromWindow(nowS, order, blindWindows[s.last.offers-1])
+	if chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
+		return chosen
+	}
+	// Rather than refuse without having asked anyone, it tries a gate that failed a moment ago.
+	if at := slices.IndexFunc(order, s.serves); at >= 0 {
+		return order[at]
+	}
+	if s.request.Recovery == nil && slices.ContainsFunc(order, s.hasModel) {
+		s.refusal = fleet.RefusedContext
+	}
+	return nil
+}
+
+func (s *Search) roomy(nowS float64, order []*instance) (chosen *instance) {
+	if nowS > s.last.fromS+lastResortS {
+		return nil
+	}
+	seen := 0
+	for _, i := range order {
+		hasRefused := nowS < i.refused.untilS && s.request.contextTokens() >= i.refused.tokens
+		if hasRefused || s.placer.load(nowS, i) > roomyLoad || s.placer.role(nowS, i) == plan.Out || !s.usable(nowS, i) {
+			continue
+		}
+		seen++
+		if s.placer.random.IntN(seen) == 0 {
+			chosen = i
+		}
+		if seen == emptiestWindow {
+			break
+		}
+	}
+	return chosen
+}
+
+// emptiestOf lists every instance that may take work, the emptiest first and the doubtful last. Each router breaks ties its own way.
+func (p *Placer) emptiestOf(nowS float64, pool *pool) []*instance {
+	l := p.lanesOf(nowS, pool)
+	if l.emptiest != nil {
+		return l.emptiest
+	}
+	type ranked struct {
+		*instance
+		rank int
+	}
+	all := make([]ranked, 0, len(pool.instances))
+	for _, i := range pool.instances {
+		if role := p.role(nowS, i); role == plan.Out {
+			all = append(all, ranked{i, int(plan.FullLoad) + 1})
+		} else if role != plan.Barred {
+			all = append(all, ranked{i, int(p.load(nowS, i))})
+		}
+	}
+	slices.SortFunc(all, func(a, b ranked) int {
+		return cmp.Or(a.rank-b.rank, cmp.Compare(mix(p.salt^uint64(a.slot)), mix(p.salt^uint64(b.slot))))
+	})
+	l.emptiest = make([]*instance, len(all))
+	for at, i := range all {
+		l.emptiest[at] = i.instance
+	}
+	return l.emptiest
+}

@@ -1,0 +1,112 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Work that its lane cannot take, and answers that have lost their machine, must not each wake an instance. All routers put a pool's
+// instances in the same order, by what more work on them costs. A request goes down that order, and asks one instance at random
+// from each band of it. So the cheapest fill first, and routers spread over a band instead of all asking the same instance.
+
+// bands sizes those bands: the first is firstShare of the order, and each is wider by growth times what lies before it.
+type bands struct{ firstShare, growth float64 }
+
+var (
+	// A new request has little time, and crosses a pool of a thousand in 15 offers.
+	newBands = bands{0.0025, 0.4}
+	// Recoveries come by the hundred, and have seconds. They take up to 50 offers, and leave fewer instances part full.
+	recoveryBands = bands{0.005, 0.05}
+)
+
+// cost ranks an instance by how much longer more work would keep it busy.
+type cost uint8
+
+const (
+	// listedBusy is for those that the plan expects to be busy longest, though they take no lingering work.
+	listedBusy cost = iota
+	staysOpen
+	busy
+	empty
+)
+
+// Packs reports whether the pool is in a cut, or prepared for one. Recoveries then queue on busy instances, up to their deadlines.
+func (p *Placer) Packs(nowS float64, pool fleet.Pool) bool {
+	return p.held.CommandID(nowS) != "" || p.lanesOf(nowS, p.poolNamed(pool)).terms != nil
+}
+
+// overflowOf lists the instances to overflow onto, the cheapest first.
+func (p *Placer) overflowOf(nowS float64, pool *pool) []*instance {
+	l := p.lanesOf(nowS, pool)
+	if l.overflow != nil || l.plan == nil || l.plan.Numbering != p.roster.Numbering {
+		return l.overflow
+	}
+	for _, slot := range l.plan.Pools[pool.name].Overflow {
+		if int(slot) < len(p.bySlot) && p.bySlot[slot] != nil {
+			l.overflow = append(l.overflow, p.bySlot[slot])
+		}
+	}
+	if p.Packs(nowS, pool.name) {
+		l.overflow = p.byCost(nowS, pool, l.overflow)
+	}
+	return l.overflow
+}
+
+// byCost orders the whole pool. It goes by the controllers' loads, and not by this router's own, so that all routers agree.
+func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) []*instance {
+	type priced struct {
+		*instance
+		cost cost
+		// within orders instances of one cost.
+		within float32
+	}
+	places := make(map[*instance]int, len(listed))
+	for at, i := range listed {
+		places[i] = at
+	}
+	all := make([]priced, 0, len(pool.instances))
+	for _, i := range pool.instances {
+		var load plan.Load
+		if int(i.slot) < len(p.loads) {
+			load = p.loads[i.slot]
+		}
+		at, isListed := places[i]
+		switch role := p.role(nowS, i); {
+		case role == plan.Out || role == plan.Barred:
+		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
+			all = append(all, priced{i, staysOpen, i.rank})
+		case load > 0 && isListed:
+			all = append(all, priced{i, listedBusy, float32(at)})
+		case load > 0:
+			all = append(all, priced{i, busy, i.rank - float32(load)})
+		default: // by rank, which unlike the plan's list is the same in the next plan
+			all = append(all, priced{i, empty, i.rank})
+		}
+	}
+	slices.SortFunc(all, func(a, b priced) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.within, b.within)) })
+	order := make([]*instance, len(all))
+	for at, i := range all {
+		order[at] = i.instance
+	}
+	return order
+}
+
+// overflow draws from the next band that has a usable instance, and returns nil after the last.
+func (s *Search) overflow(nowS float64) *instance {
+	order, size := s.placer.overflowOf(nowS, s.pool), newBands
+	if s.request.Recovery != nil {
+		size = recoveryBands
+	}
+	for s.band < len(order) {
+		from := s.band
+		width := max(int(size.firstShare*float64(len(order))), 1) + int(size.growth*float64(from))
+		s.band = min(from+width, len(order))
+		if chosen := s.fromWindow(nowS, order[from:s.band], width); chosen != nil {
+			return chosen
+		}
+	}
+	return nil
+}

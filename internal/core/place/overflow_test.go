@@ -1,0 +1,120 @@
+package place
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const rackMachines = 50
+
+// inACut returns a router of a site with 1,000 machines in racks. Every tenth is open, and the rest are closed and empty.
+func inACut(seed uint64) *Placer {
+	var gates []plan.Gate
+	current := &plan.Plan{Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}}
+	loads := make(plan.Loads, 1000)
+	for m := range loads {
+		gates = append(gates, plan.Gate{
+			Name: fmt.Sprint("gate-", m), Labels: map[string]string{"rack": fmt.Sprint(m / rackMachines)},
+			Instances: []plan.Instance{{Pool: fleet.Large, Model: "big", Profile: model.Profile{ContextTokens: 10_000}}},
+		})
+		current.Roles = append(current.Roles, plan.Closed)
+		if m%10 == 0 {
+			current.Roles[m], loads[m] = plan.Open, 100
+		}
+	}
+	placer := New(seed)
+	placer.SetRoster(plan.Roster{}.Join(gates...))
+	placer.SetPlan(plan.Held{Plan: current, MadeAtS: nowS})
+	placer.SetLoads(nowS, loads)
+	return placer
+}
+
+var moved = Request{Class: large, Recovery: &Recovery{Pool: fleet.Large, Model: "big"}}
+
+func TestFortyRoutersFillBusyInstancesAndWakeFewOthers(t *testing.T) {
+	const routers, answers, places = 40, 1200, 8 // so 100 busy instances are not enough, and 50 more would be
+	var placers []*Placer
+	for seed := range uint64(routers) {
+		placers = append(placers, inACut(seed))
+	}
+	taken, asked := map[plan.Slot]int{}, map[plan.Slot]int{}
+	for answer := range answers {
+		search := placers[answer%routers].Begin(nowS, moved)
+		for {
+			candidate, found := search.Next(nowS)
+			require.True(t, found)
+			asked[candidate.Slot]++
+			if taken[candidate.Slot] < places {
+				taken[candidate.Slot]++
+				break
+			}
+			search.Heard(nowS, candidate, fleet.RefusedPrefill, 100)
+		}
+	}
+	for slot := plan.Slot(0); slot < 1000; slot += 10 {
+		assert.Equal(t, places, taken[slot], "busy instance %d", slot)
+	}
+	assert.Less(t, len(taken), 100+65)
+	for slot, count := range asked {
+		assert.Less(t, count, answers/3, "instance %d", slot)
+	}
+}
+
+func TestARackIsALastResortOnceTwoOfItsGatesHaveFailed(t *testing.T) {
+	asksRack := func(placer *Placer) (early, last bool) {
+		offers, _ := exhaust(placer, moved, fleet.RefusedPrefill)
+		for _, offer := range offers {
+			if offer.Slot < rackMachines {
+				early, last = early || !offer.LastResort, last || offer.LastResort
+			}
+		}
+		return early, last
+	}
+	earlyWithOne := 0
+	for seed := range uint64(10) {
+		placer := inACut(seed)
+		placer.Avoid(nowS, "gate-1")
+		placer.Avoid(nowS, "gate-1")
+		placer.Avoid(nowS, "gate-999")
+		if early, _ := asksRack(placer); early {
+			earlyWithOne++
+		}
+		placer = inACut(seed)
+		placer.Avoid(nowS, "gate-1")
+		placer.Avoid(nowS, "gate-2")
+		early, last := asksRack(placer)
+		assert.False(t, early)
+		assert.True(t, last)
+	}
+	assert.Greater(t, earlyWithOne, 5)
+}
+
+func TestNoRequestIsRefusedWhileAnInstanceThatMayBeHalfEmptyIsUnasked(t *testing.T) {
+	placer := inACut(1)
+	lastResorts := func(tokens int) int {
+		offers, _ := exhaust(placer, Request{Class: large, PromptTokens: tokens}, fleet.RefusedPrefill)
+		return len(slices.DeleteFunc(offers, func(offer Candidate) bool { return !offer.LastResort }))
+	}
+	assert.Equal(t, 1000, lastResorts(2000))
+	assert.Equal(t, len(blindWindows), lastResorts(3000), "they have all just refused a shorter prompt")
+	assert.Equal(t, 1000, lastResorts(1000))
+
+	search, offers := placer.Begin(nowS, Request{Class: large}), 0
+	for atS := float64(nowS); ; atS += 0.01 { // a slow network
+		candidate, found := search.Next(atS)
+		if !found {
+			break
+		}
+		search.Heard(atS, candidate, fleet.RefusedPrefill, 0)
+		offers++
+	}
+	assert.Less(t, offers, 60)
+}

@@ -1,0 +1,53 @@
+package place
+
+import "github.com/ebbgate/ebbgate/internal/core/plan"
+
+// Machines fail together. Once two of a rack's gates have failed, the rest are asked only as a last
+// resort: each offer to a silent one would cost a timeout, until the plan counts them as down too.
+const (
+	rackLabel = "rack"
+	// suspectS outlasts the controllers' wait for a silent gate.
+	suspectS = 1.5
+	// A rack with over mostRackShare of the gates is never passed over, since too few would be left.
+	mostRackShare = 1.0 / 3
+)
+
+type rack struct {
+	// failed is the latest of its gates to fail, at failedS.
+	failed        *gate
+	failedS       float64
+	suspectUntilS float64
+}
+
+// assignRacks groups the gates by their label.
+func (p *Placer) assignRacks() {
+	byName := map[string][]*plan.Member{}
+	for _, member := range p.members {
+		p.gates[member.Name].rack = nil
+		if name := member.Labels[rackLabel]; name != "" {
+			byName[name] = append(byName[name], member)
+		}
+	}
+	for _, members := range byName {
+		if float64(len(members)) > mostRackShare*float64(len(p.members)) {
+			continue
+		}
+		shared := &rack{}
+		for _, member := range members {
+			p.gates[member.Name].rack = shared
+		}
+	}
+}
+
+// fail notes that one of the rack's gates has failed. The rack may be nil.
+func (r *rack) fail(nowS float64, failed *gate) {
+	if r == nil {
+		return
+	}
+	if r.failed != nil && r.failed != failed && nowS < r.failedS+suspectS {
+		r.suspectUntilS = nowS + suspectS
+	}
+	r.failed, r.failedS = failed, nowS
+}
+
+func (r *rack) suspect(nowS float64) bool { return r != nil && nowS < r.suspectUntilS }
