@@ -138,7 +138,8 @@ func (s *slowRecoveries) Engine(e record.Engine) {
 }
 
 func (s *slowRecoveries) Request(r record.Request) {
-	if s.starts[r.ID] > 1 && max(r.MaxGapS, r.FirstS) > 3 {
+	firstDueS := max(fleet.DefaultClasses()[r.Class].FirstTokenS(r.PromptTokens), 3) // a long prompt has longer in any case
+	if s.starts[r.ID] > 1 && (r.MaxGapS > 3 || r.Streams() && r.FirstS > firstDueS) {
 		s.count++
 	}
 }
