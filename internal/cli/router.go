@@ -86,6 +86,6 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	rt.Follow(controllers)
 	rt.Register(n.Mux)
 	n.Ready(rt.Ready)
-	n.Advise = rt.Advise
+	n.Advise, n.Streams = rt.Advise, true
 	return serveUntilDrained(ctx, n, rt.Run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
 }

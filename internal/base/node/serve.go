@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/h2"
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
@@ -22,8 +23,6 @@ const (
 	maxHeaderBytes = 64 << 10
 	// frameBytes is HTTP/2's least. Go's default would let any connection claim a buffer of 1 MiB.
 	frameBytes = 16 << 10
-	// maxStreams is the least that HTTP/2 advises for a connection. Go looks through all of them for each frame that it writes.
-	maxStreams = 100
 	stopGrace  = 3 * time.Second
 )
 
@@ -52,6 +51,9 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 		listener = tls.NewListener(listener, n.PublicTLS)
 	}
 	server := n.newServer(n.Mux)
+	if n.Streams {
+		h2.Configure(server, writeTimeout)
+	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	n.Log.Info("serving", "address", listener.Addr().String(), "tls", n.PublicTLS != nil)
@@ -87,7 +89,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: frameBytes, WriteByteTimeout: writeTimeout},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: writeTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		ConnContext:       connContext,
 	}

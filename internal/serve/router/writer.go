@@ -23,7 +23,7 @@ type writer struct {
 	request    *http.Request
 	extendedAt time.Time
 	failed     bool
-	// spooler is the socket of an HTTP/1 stream. HTTP/2 has waits of its own above the socket.
+	// spooler is what lets a stream be written to without waiting, if anything does.
 	spooler socket.Spooler
 }
 
@@ -34,11 +34,20 @@ func newWriter(w http.ResponseWriter, r *http.Request) writer {
 // beginStream must be followed by endStream.
 func (w *writer) beginStream() {
 	w.resetOnClose(true)
-	spooler, ok := socket.Beneath(node.Conn(w.request.Context())).(socket.Spooler)
-	if ok && w.request.ProtoMajor == 1 {
-		w.spooler = spooler
-		spooler.Spool(true)
+	w.spooler = spoolerOf(w.w, w.request)
+	if w.spooler != nil {
+		w.spooler.Spool(true)
 	}
+}
+
+// spoolerOf finds the socket of HTTP/1, or the stream of HTTP/2.
+func spoolerOf(w http.ResponseWriter, r *http.Request) socket.Spooler {
+	var beneath any = socket.Beneath(node.Conn(r.Context()))
+	if wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter }); ok && r.ProtoMajor > 1 {
+		beneath = wrapper.Unwrap()
+	}
+	spooler, _ := beneath.(socket.Spooler)
+	return spooler
 }
 
 func (w *writer) endStream() {

@@ -215,7 +215,7 @@ type notYet struct{ error }
 func (notYet) Timeout() bool   { return true }
 func (notYet) Temporary() bool { return true }
 
-var errNotYet net.Error = &notYet{sse.ErrNotYet}
+var errNotYet error = &notYet{sse.ErrNotYet}
 
 func (w *wire) beginPoll() { w.polling, w.drained, w.polledBytes = true, false, 0 }
 

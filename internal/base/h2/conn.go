@@ -1,0 +1,236 @@
+package h2
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket"
+)
+
+const (
+	firstWindowBytes = 65_535
+	// gather is the least time between two writes that hold only the middle of responses.
+	gather = time.Millisecond
+)
+
+// conn is one connection. It has a goroutine that reads, one that writes, and one for each handler.
+type conn struct {
+	settings
+	ctx    context.Context //nolint:containedctx // the requests' own derive from it
+	socket net.Conn
+	// wake and hurry tell the writer that the queue has something, and that this should not wait for more.
+	wake, hurry chan struct{}
+
+	// mu guards the rest, and all streams.
+	mu sync.Mutex
+	// frames writes to queue, and so never fails. encoder writes to block.
+	frames       *http2.Framer
+	encoder      *hpack.Encoder
+	queue, block bytes.Buffer
+	// taken is signalled when the writer has emptied the queue.
+	taken sync.Cond
+
+	streams map[uint32]*stream
+	// blocked have data for which the queue or a window had no room.
+	blocked []*stream
+	lastID  uint32
+	// handlers counts those of streams that have been reset too.
+	handlers int
+	// sendWindow is the connection's, and streamWindow what a new stream starts with.
+	sendWindow, streamWindow int
+	receive                  window
+	leaving, ended           bool
+}
+
+func newConn(ctx context.Context, socket net.Conn, s settings) *conn {
+	c := &conn{
+		settings: s, ctx: ctx, socket: socket, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+		streams: map[uint32]*stream{}, sendWindow: firstWindowBytes, streamWindow: firstWindowBytes,
+	}
+	c.frames, c.encoder, c.taken.L = http2.NewFramer(&c.queue, nil), hpack.NewEncoder(&c.block), &c.mu
+	_ = c.frames.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(s.server.MaxHeaderBytes)})
+	_ = c.frames.WriteWindowUpdate(0, receiveWindowBytes-firstWindowBytes)
+	c.flush(true)
+	return c
+}
+
+// flush has the queue written soon, or at once if it is urgent.
+func (c *conn) flush(urgent bool) {
+	raise(c.wake)
+	if urgent {
+		raise(c.hurry)
+	}
+}
+
+func raise(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// writeAll returns when the connection has ended and its queue has been written, or a write has failed.
+func (c *conn) writeAll() {
+	var writing bytes.Buffer
+	var extendedAt time.Time
+	pause := time.NewTimer(0)
+	defer pause.Stop()
+	for last := false; !last; {
+		<-c.wake
+		select {
+		case <-pause.C:
+		case <-c.hurry:
+		}
+		pause.Reset(gather)
+		last = c.take(&writing)
+		if time.Since(extendedAt) > time.Second {
+			extendedAt = time.Now()
+			_ = c.socket.SetWriteDeadline(extendedAt.Add(c.writeTimeout)) // the write reports a closed connection
+		}
+		if _, err := writing.WriteTo(c.socket); err != nil {
+			socket.HangUp(c.socket)
+			c.end(err)
+			return
+		}
+		if writing.Cap() > frameBytes {
+			writing = bytes.Buffer{}
+		}
+	}
+}
+
+// take swaps the queue with an empty buffer, and reports whether nothing can follow it.
+func (c *conn) take(empty *bytes.Buffer) (last bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue, *empty = *empty, c.queue
+	c.unblock()
+	c.taken.Broadcast()
+	return c.ended
+}
+
+// unblock gives each stream that waits for room a turn. One that used it goes to the back.
+func (c *conn) unblock() {
+	waiting := c.blocked
+	c.blocked = nil
+	var served []*stream
+	for _, s := range waiting {
+		sent := c.sendData(s, s.spooled)
+		s.spooled = s.spooled[sent:]
+		switch {
+		case len(s.spooled) == 0:
+			s.spooled = nil
+			s.changed.Broadcast()
+		case sent > 0:
+			served = append(served, s)
+		default:
+			c.blocked = append(c.blocked, s)
+		}
+		if sent > 0 {
+			c.flush(true)
+		}
+	}
+	c.blocked = append(c.blocked, served...)
+}
+
+// sendData queues as much as there is room for, and returns how much that was.
+func (c *conn) sendData(s *stream, data []byte) (sent int) {
+	for c.queue.Len() < queueBytes {
+		size := min(len(data)-sent, frameBytes, c.sendWindow, s.sendWindow)
+		if size <= 0 {
+			break
+		}
+		_ = c.frames.WriteData(s.id, false, data[sent:sent+size])
+		c.sendWindow -= size
+		s.sendWindow -= size
+		sent += size
+	}
+	return sent
+}
+
+func (c *conn) sendHeaders(id uint32, fields []hpack.HeaderField, endsStream bool) {
+	for _, field := range fields {
+		_ = c.encoder.WriteField(field) // it writes to a buffer
+	}
+	first := c.block.Next(frameBytes)
+	_ = c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: first, EndStream: endsStream, EndHeaders: c.block.Len() == 0})
+	for c.block.Len() > 0 {
+		next := c.block.Next(frameBytes)
+		_ = c.frames.WriteContinuation(id, c.block.Len() == 0, next)
+	}
+}
+
+// reset ends a stream, which need not be open.
+func (c *conn) reset(id uint32, code http2.ErrCode) {
+	_ = c.frames.WriteRSTStream(id, code)
+	c.flush(true)
+	if s := c.streams[id]; s != nil {
+		s.close(http2.StreamError{StreamID: id, Code: code})
+	}
+}
+
+// goAway lets the open streams finish, and takes no others.
+func (c *conn) goAway(code http2.ErrCode) {
+	if c.leaving && code == http2.ErrCodeNo {
+		return
+	}
+	c.leaving = true
+	_ = c.frames.WriteGoAway(c.lastID, code, nil)
+	c.flush(true)
+	c.limitIdle()
+}
+
+// limitIdle ends the reading of a connection that stays without streams. Deadlines fail only once it is closed.
+func (c *conn) limitIdle() {
+	switch {
+	case len(c.streams) > 0:
+	case c.leaving:
+		_ = c.socket.SetReadDeadline(time.Now().Add(farewell))
+	default:
+		_ = c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
+	}
+}
+
+// end fails every stream, and tells the client why if the fault was its own.
+func (c *conn) end(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	code, _ := errors.AsType[http2.ConnectionError](cause) // no error, for any other cause
+	if errors.Is(cause, http2.ErrFrameTooLarge) {
+		code = http2.ConnectionError(http2.ErrCodeFrameSize)
+	}
+	c.goAway(http2.ErrCode(code))
+	for _, s := range c.streams {
+		s.close(net.ErrClosed)
+	}
+	c.ended = true
+	c.flush(true)
+	c.taken.Broadcast()
+}
+
+// window is what a peer has sent of a stream's body, or of all of them, and has not been given back.
+type window struct{ usedBytes, freedBytes int }
+
+func (w *window) use(bytes int) (fits bool) {
+	w.usedBytes += bytes
+	return w.usedBytes <= receiveWindowBytes
+}
+
+// free gives bytes back to the stream with that id, or with 0 to the connection, a good part of the window at a time.
+func (c *conn) free(w *window, id uint32, bytes int) {
+	w.freedBytes += bytes
+	if w.freedBytes >= receiveWindowBytes/8 {
+		_ = c.frames.WriteWindowUpdate(id, uint32(w.freedBytes))
+		c.flush(true)
+		w.usedBytes, w.freedBytes = w.usedBytes-w.freedBytes, 0
+	}
+}

@@ -1,0 +1,64 @@
+// Package h2 serves HTTP/2 to handlers that write many small pieces. In net/http each piece passes through three
+// goroutines and takes a write of its own. Here it is put on its connection's queue, and all that is queued leaves together.
+//
+// Frames and headers are read and checked by golang.org/x/net. There is no server push, no priority and no response trailer.
+package h2
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	maxStreams = 250
+	// frameBytes is the protocol's least, and what every peer takes.
+	frameBytes = 16 << 10
+	// receiveWindowBytes bounds the bodies that wait for their handlers, on one connection.
+	receiveWindowBytes = 1 << 20
+	// Streams add nothing to a queue of queueBytes. At twice that, nothing is read that could add replies.
+	queueBytes = 128 << 10
+	// farewell is how long a client has to close a connection that it was told to leave.
+	farewell = time.Second
+)
+
+// Configure makes server speak HTTP/2 through this package, with its own limits on headers and idle connections, which must be set.
+// A connection that takes nothing for writeTimeout is closed.
+func Configure(server *http.Server, writeTimeout time.Duration) {
+	stopping, stop := context.WithCancel(context.Background())
+	server.RegisterOnShutdown(stop)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		"h2": func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
+			ctx := context.Background()
+			if based, ok := handler.(interface{ BaseContext() context.Context }); ok { // how net/http passes on its ConnContext
+				ctx = based.BaseContext()
+			}
+			serve(ctx, stopping, secured, settings{server, handler, writeTimeout})
+		},
+	}
+}
+
+type settings struct {
+	server       *http.Server
+	handler      http.Handler
+	writeTimeout time.Duration
+}
+
+// serve returns when the connection is of no more use. The caller closes it.
+func serve(ctx, stopping context.Context, socket net.Conn, s settings) {
+	c := newConn(ctx, socket, s)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.writeAll()
+	}()
+	defer context.AfterFunc(stopping, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.goAway(0)
+	})()
+	c.end(c.readAll())
+	<-written
+}
