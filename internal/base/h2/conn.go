@@ -161,8 +161,9 @@ func (c *conn) sendHeaders(id uint32, fields []hpack.HeaderField, endsStream boo
 	for _, field := range fields {
 		_ = c.encoder.WriteField(field) // it writes to a buffer
 	}
-	first := c.block.Next(frameBytes)
-	_ = c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: first, EndStream: endsStream, EndHeaders: c.block.Len() == 0})
+	first := http2.HeadersFrameParam{StreamID: id, BlockFragment: c.block.Next(frameBytes), EndStream: endsStream}
+	first.EndHeaders = c.block.Len() == 0
+	_ = c.frames.WriteHeaders(first)
 	for c.block.Len() > 0 {
 		next := c.block.Next(frameBytes)
 		_ = c.frames.WriteContinuation(id, c.block.Len() == 0, next)

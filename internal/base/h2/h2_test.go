@@ -75,7 +75,7 @@ func TestManyStreamsEchoWholeThroughSmallWindows(t *testing.T) {
 			assert.NoError(t, err)
 			assert.Equal(t, 2, response.ProtoMajor)
 			assert.Equal(t, sha256.Sum256(sent), sha256.Sum256(got))
-			assert.True(t, request.Header.Get("Long") == response.Header.Get("Long"))
+			assert.Equal(t, request.Header.Get("Long"), response.Header.Get("Long"))
 		})
 	}
 	all.Wait()

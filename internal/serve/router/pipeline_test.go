@@ -32,14 +32,14 @@ type api struct {
 
 var (
 	// Responses repeats its instructions in three events, so the smallest event of chat becomes a large one.
-	longInstructions = strings.Repeat("be brief ", 30_000)
-	question         = []map[string]string{{"role": "user", "content": "hi"}}
+	instructed = map[string]any{"input": "hi", "instructions": strings.Repeat("be brief ", 30_000)}
+	question   = []map[string]string{{"role": "user", "content": "hi"}}
 
 	apis = []api{
 		{"/v1/chat/completions", map[string]any{"messages": question}, "choices.0.delta.content", "choices.0.message.content", "[DONE]"},
 		{"/v1/completions", map[string]any{"prompt": "hi", "max_tokens": 9999}, "choices.0.text", "choices.0.text", "[DONE]"},
 		{"/v1/messages", map[string]any{"messages": question, "max_tokens": 9999}, "delta.text", "content.0.text", "message_stop"},
-		{"/v1/responses", map[string]any{"input": "hi", "instructions": longInstructions}, "delta", "output.0.content.0.text", "response.completed"},
+		{"/v1/responses", instructed, "delta", "output.0.content.0.text", "response.completed"},
 	}
 )
 

@@ -83,25 +83,30 @@ func (r *Reader) Next() (Event, error) {
 			r.event.ID = r.event.ID[:0]
 			continue
 		}
-		name, value, _ := bytes.Cut(line, []byte(":"))
-		value = bytes.TrimPrefix(value, []byte(" "))
-		switch string(name) {
-		case "data":
-			if r.hasData {
-				r.event.Data = append(r.event.Data, '\n')
-			}
-			r.event.Data, r.hasData = append(r.event.Data, value...), true
-			if len(r.event.Data) > MaxEventBytes {
-				return Event{}, ErrTooLarge
-			}
-		case "":
-			if r.Comments && !r.hasData && len(r.event.ID) == 0 {
-				return Event{Comment: true}, nil
-			}
-		case "id":
-			r.event.ID = append(r.event.ID[:0], value...)
+		comment := r.takeField(line)
+		if len(r.event.Data) > MaxEventBytes {
+			return Event{}, ErrTooLarge
+		}
+		if comment && r.Comments && !r.hasData && len(r.event.ID) == 0 {
+			return Event{Comment: true}, nil
 		}
 	}
+}
+
+// takeField adds a line to the event being read.
+func (r *Reader) takeField(line []byte) (comment bool) {
+	name, value, _ := bytes.Cut(line, []byte(":"))
+	value = bytes.TrimPrefix(value, []byte(" "))
+	switch string(name) {
+	case "data":
+		if r.hasData {
+			r.event.Data = append(r.event.Data, '\n')
+		}
+		r.event.Data, r.hasData = append(r.event.Data, value...), true
+	case "id":
+		r.event.ID = append(r.event.ID[:0], value...)
+	}
+	return len(name) == 0
 }
 
 // plainEvent takes, with no copy, an event that is whole in the buffer and is only a line of data, as nearly all are.

@@ -117,7 +117,8 @@ func (t *transport) takeIdle() *conn {
 		t.idle[0].close()
 		t.idle = slices.Delete(t.idle, 0, 1)
 	}
-	for last := len(t.idle) - 1; last >= 0; last-- {
+	for len(t.idle) > 0 {
+		last := len(t.idle) - 1
 		c := t.idle[last]
 		t.idle = slices.Delete(t.idle, last, last+1)
 		if c.quiet() {
@@ -184,7 +185,7 @@ func (c *conn) readHeader(request *http.Request) (response *http.Response, heard
 	defer reader.Reset(nil)
 	reader.Reset(limited)
 	for err == nil && (response == nil || response.StatusCode < http.StatusOK) {
-		response, err = http.ReadResponse(reader, request) //nolint:bodyclose // the caller replaces the body
+		response, err = http.ReadResponse(reader, request)
 	}
 	ahead, _ := reader.Peek(reader.Buffered()) // they are there
 	c.ahead = bytes.Clone(ahead)
@@ -209,13 +210,13 @@ type wire struct {
 	polledBytes      int
 }
 
-// notYet is temporary, so that TLS will read on after it.
-type notYet struct{ error }
+// notYetError is temporary, so that TLS will read on after it.
+type notYetError struct{ error }
 
-func (notYet) Timeout() bool   { return true }
-func (notYet) Temporary() bool { return true }
+func (notYetError) Timeout() bool   { return true }
+func (notYetError) Temporary() bool { return true }
 
-var errNotYet error = &notYet{sse.ErrNotYet}
+var errNotYet error = &notYetError{sse.ErrNotYet}
 
 func (w *wire) beginPoll() { w.polling, w.drained, w.polledBytes = true, false, 0 }
 
