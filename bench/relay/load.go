@@ -26,8 +26,8 @@ import (
 const (
 	// tokenEnd is found nowhere else in a response.
 	tokenEnd = '~'
-	// settle is how long a load takes to become steady.
-	settle = 3 * time.Second
+	// quickSettle is how long a load takes to become steady, if it may begin with a burst.
+	quickSettle = 3 * time.Second
 	// largeShare is Larkspur's large and flexible work together.
 	largeShare = 0.6
 	// poolHeader saves HAProxy and nginx from reading the body to choose a pool.
@@ -42,6 +42,8 @@ type shape struct {
 	interval int
 	// turns, if set, parts the prompt into so many messages of code, as in an agent's session.
 	turns int
+	// gradual leaves out the opening burst, of over four times the rate, and so waits for the longest answer to end.
+	gradual bool
 }
 
 var shapes = map[string]shape{
@@ -50,7 +52,15 @@ var shapes = map[string]shape{
 	"gathered": {promptBytes: 2400, streamed: true, interval: 3},
 	"whole":    {promptBytes: 2400},
 	"long":     {promptBytes: 100_000, streamed: true},
-	"agent":    {promptBytes: 400_000, streamed: true, turns: 200},
+	"agent":    {promptBytes: 400_000, streamed: true, turns: 200, gradual: true},
+	"burst":    {promptBytes: 400_000, streamed: true, turns: 200},
+}
+
+func (s shape) settle() time.Duration {
+	if s.gradual {
+		return answerTokens * steps[larkspur.Large]
+	}
+	return quickSettle
 }
 
 // samples have an entry for each first token, and for each answer that ended.
@@ -90,6 +100,7 @@ func (l *load) start(ctx context.Context, rate float64) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	began, random := time.Now(), rand.New(rand.NewPCG(1, 1))
+	settle := l.settle()
 	earliest := settle - answerTokens*steps[larkspur.Large]
 	running.Go(func() {
 		for at, number := earliest, 0; ctx.Err() == nil; number++ {
@@ -102,7 +113,7 @@ func (l *load) start(ctx context.Context, rate float64) (stop func()) {
 				due = time.Duration(float64(settle) * 2 / 3 * (1 - float64(at)/float64(earliest)))
 			}
 			tokens := answerTokens - int((due-at)/steps[pool])
-			if at+answerTokens*steps[pool] < settle {
+			if !l.gradual && at+answerTokens*steps[pool] < settle {
 				continue
 			}
 			time.Sleep(time.Until(began.Add(at)))

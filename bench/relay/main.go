@@ -36,7 +36,8 @@ type settings struct {
 func main() {
 	var s settings
 	pflag.StringSliceVar(&s.runs, "run", defaultRuns,
-		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, gathered, whole, long or agent; "+strings.Join(relayNames, ", ")+"; tls (the default), h2 or plain")
+		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, gathered, whole, long, agent or burst; "+
+			strings.Join(relayNames, ", ")+"; tls (the default), h2 or plain")
 	pflag.IntVar(&s.rounds, "rounds", 3, "times to make each run, in turn")
 	pflag.IntVar(&s.gateThreads, "gate-threads", runtime.NumCPU(), "the most threads of each gate")
 	pflag.Float64Var(&s.rate, "rate", 275, "requests a second; the default is Larkspur's busiest router")
@@ -129,7 +130,7 @@ func (s settings) measure(ctx context.Context, r *relay, l *load, label string) 
 		return result{}, err
 	}
 	defer l.start(ctx, s.rate)()
-	time.Sleep(settle + time.Second)
+	time.Sleep(l.settle() + time.Second)
 
 	packetsBefore := packetsOf(r.pids)
 	before, _ := usageOf(r.pids) // a process that has died shows below

@@ -26,14 +26,19 @@ func (a *Answer) EngineBody() []byte {
 	}
 	root, continuing := view(a.request.Body), a.kind == callText || a.kind == callReasoning
 	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
-	body = appendMembers(body, root, func(name string) bool {
+	// Each lookup in root would walk through the whole prompt again.
+	top, keys := Fields{}, []gjson.Result{}
+	for key, value := range root.ForEach {
+		top[key.Str], keys = value, append(keys, key)
+	}
+	passes := func(name string) bool {
 		switch name {
 		case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl":
 			return false
 		case "include_reasoning": // hidden here, so that the engine's progress shows
 			return a.Unstreamed()
 		case "seed":
-			return !a.movesSeed(root)
+			return !a.movesSeed(top)
 		case "chat_template_kwargs":
 			return !a.endsThinking()
 		case "prompt":
@@ -42,19 +47,24 @@ func (a *Answer) EngineBody() []byte {
 			return !continuing
 		}
 		return !slices.Contains(lengthFields, name)
-	})
+	}
+	for _, key := range keys {
+		if passes(key.Str) {
+			body = appendMember(body, key.Raw, top[key.Str].Raw)
+		}
+	}
 	for _, member := range weights {
 		body = appendMember(body, string(quote(member.Name)), string(quote(member.Value)))
 	}
 	if !a.Unstreamed() {
-		body = appendStreaming(body, root.Get("stream_options"))
+		body = appendStreaming(body, top["stream_options"])
 	}
 	// One spelling that every engine reads, so that what was admitted is what runs.
-	if a.request.Choices > 1 || root.Get("n").Exists() {
+	if a.request.Choices > 1 || top["n"].Exists() {
 		body = appendMember(body, `"n"`, strconv.Itoa(a.choices/a.request.prompts))
 	}
-	if a.movesSeed(root) {
-		body = appendMember(body, `"seed"`, strconv.FormatInt(root.Get("seed").Int()+1, 10))
+	if a.movesSeed(top) {
+		body = appendMember(body, `"seed"`, strconv.FormatInt(top["seed"].Int()+1, 10))
 	}
 	if a.endsThinking() { // templates differ in the switch's name
 		body = appendMember(body, `"chat_template_kwargs"`, `{"enable_thinking":false,"thinking":false`)
@@ -77,8 +87,8 @@ func (a *Answer) EngineBody() []byte {
 }
 
 // movesSeed reports whether the call needs the next seed. Engines add a choice's index to it, so the second would copy the first.
-func (a *Answer) movesSeed(root gjson.Result) bool {
-	seed := root.Get("seed")
+func (a *Answer) movesSeed(top Fields) bool {
+	seed := top["seed"]
 	return a.kind == callOthers && seed.Type == gjson.Number && seed.Int() >= 0 && seed.Int() < math.MaxInt64
 }
 
