@@ -98,8 +98,8 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return fmt.Errorf("--zone: %w", err)
 	}
-	// A drill's garbage is as large as what it keeps.
-	fitting := max(int64(budget.MemoryBytes())/(2*site.DrillBytes()), 1)
+	// Half of the memory is left to whatever else runs on a workstation.
+	fitting := max(int64(budget.MemoryBytes())/2/site.DrillBytes(), 1)
 	options := offer.Options{HoldS: f.holdS, Margin: share, Progress: progressTo(cmd.ErrOrStderr())}
 	options.Parallel = cmp.Or(f.parallel, int(min(fitting, int64(runtime.GOMAXPROCS(0)))))
 	if f.day != "" {

@@ -92,10 +92,10 @@ func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 	}
 }
 
-// DrillBytes is roughly what the largest drill keeps in memory: 184 MB was measured at Larkspur's peak.
+// DrillBytes is roughly the memory that the largest drill takes, garbage included: 1.3 GB was measured on a real day at Larkspur's size.
 func (s Site) DrillBytes() (most int64) {
 	for _, part := range s.Parts {
-		most = max(most, 12e6+35e3*int64(part.Fleet.Large+part.Fleet.Small))
+		most = max(most, 25e6+250e3*int64(part.Fleet.Large+part.Fleet.Small))
 	}
 	return most
 }
