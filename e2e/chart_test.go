@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os/exec"
 	"path/filepath"
@@ -46,8 +47,11 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 		output, code := ebbgate(t, args...)
 		require.Zero(t, code, output)
 	}
-	const controllers = "ebbgate-controller-0.ebbgate-controller,ebbgate-controller-1.ebbgate-controller,ebbgate-controller-2.ebbgate-controller"
-	succeeds("init", "--dir", dir, "--large-model", "m", "--controllers", controllers)
+	var controllers []string
+	for i := range 3 {
+		controllers = append(controllers, fmt.Sprintf("ebbgate-controller-%d.ebbgate-controller", i))
+	}
+	succeeds("init", "--dir", dir, "--large-model", "m", "--controllers", strings.Join(controllers, ","))
 	succeeds("certs", "router", "ebbgate-router-0", "ebbgate-router-1", "--config", filepath.Join(dir, "ebbgate.yaml"))
 
 	var roles []string
@@ -64,7 +68,8 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 			succeeds(append(container.Args, "--help")...) // It still refuses an unknown flag.
 			for _, variable := range container.Env {
 				if variable.Name == "EBBGATE_NAME" && variable.Value != "" {
-					assert.FileExists(t, filepath.Join(dir, "certs", strings.Replace(variable.Value, "$(POD)", w.Metadata.Name+"-0", 1)+".pem"))
+					name := strings.Replace(variable.Value, "$(POD)", w.Metadata.Name+"-0", 1)
+					assert.FileExists(t, filepath.Join(dir, "certs", name+".pem"))
 				}
 			}
 			for _, source := range pod.Volumes[0].Projected.Sources {

@@ -265,7 +265,8 @@ func (b tab) ignoresDoubleTaps(cluster *local.Cluster) {
 func (b tab) greys(titles ...string) {
 	b.t.Helper()
 	require.EventuallyWithT(b.t, func(c *assert.CollectT) {
-		seen := b.MustEval(`() => [...document.querySelectorAll(".stale")].map((card) => card.querySelector("h2").firstChild.data.trim()).join()`)
+		seen := b.MustEval(`() => [...document.querySelectorAll(".stale")]
+			.map((card) => card.querySelector("h2").firstChild.data.trim()).join()`)
 		assert.Equal(c, strings.Join(titles, ","), seen.Str())
 	}, patience, poll)
 }

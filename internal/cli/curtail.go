@@ -69,7 +69,7 @@ Exit codes:
 	flags.String("ramp-up", "", "the fastest that power may come back, if slower than --release")
 	flags.String("release", "", "the length of the ramp back up (default 1m)")
 	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
-	flags.StringVar(&request.Replaces, "replaces", "", "the id of a command that this one may weaken or shorten; a scheduled one is cancelled")
+	flags.StringVar(&request.Replaces, "replaces", "", "a command that this one may weaken or shorten; a scheduled one is cancelled")
 	flags.BoolVar(&request.Alongside, "alongside", false, "leave other commands in force; the deepest binds")
 	flags.StringVar(&request.Note, "note", "", "text for the record")
 	flags.BoolVar(&noWait, "no-wait", false, "stop once the command is recorded")

@@ -60,7 +60,7 @@ replayed on simulated engines; no cluster is needed.`,
 	for _, pool := range larkspur.Pools {
 		flags.Var(&oneProfile{&f.Profiles[pool]}, pool.String()+"-profile", "the "+pool.String()+" engines' profile, from ebbgate calibrate (default: the config's, or Larkspur's)")
 	}
-	flags.StringVar(&f.zone, "zone", "", "the time zone of the hours, such as UTC or America/Chicago (default: the config's, or this host's)")
+	flags.StringVar(&f.zone, "zone", "", "the zone of the hours, such as America/Chicago (default: the config's, or this host's)")
 	flags.StringVar(&f.day, "day", "", "the day to bid for, such as 2027-01-05 (default: the one after the traffic's last)")
 	flags.StringVar(&f.margin, "margin", "5%", "taken off every bid, for a day that differs from this one")
 	flags.IntVar(&f.parallel, "parallel", 0, "files to read, or drills to run, at once (default: one for each core, as memory allows)")

@@ -79,7 +79,8 @@ type settlementFlags struct {
 
 func (f *settlementFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.Var((*seconds)(&f.intervalS), "interval", "the settlement interval (default: the file's, or 10s, 1m or 15m, by the command's length)")
+	flags.Var((*seconds)(&f.intervalS), "interval",
+		"the settlement interval (default: the file's, or 10s, 1m or 15m, by the command's length)")
 	flags.BoolVar(&f.align, "align", false, "align intervals to the clock, in --zone or UTC; a file's always are")
 	flags.StringVar(&f.meterFile, "meter-file", "", "the utility's interval data, as CSV, to settle on and to compare with the site's meter")
 	flags.StringVar(&f.baseline, "baseline", "", "a baseline in place of the command's, such as 6.8MW")

@@ -77,6 +77,13 @@ func printStatus(w io.Writer, s api.Status) {
 		printFact(w, "Commitment", "%s", formatPower(s.CommitmentKW))
 	}
 	printFact(w, "Readiness", "%s is kept on only so that there is something to cut", formatPower(s.ReadinessKW))
+	if s.FlexShare > 0 {
+		why := "for the cut"
+		if s.State == planner.Normal {
+			why = "ahead of a cut, as flex_ahead_share allows"
+		}
+		printFact(w, "Flexible work", "%.0f%% is moved off its first pool, %s", 100*s.FlexShare, why)
+	}
 	if s.Next != nil {
 		printFact(w, "Next", "%s", describeCommand(*s.Next))
 	}

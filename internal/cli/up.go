@@ -15,7 +15,7 @@ import (
 
 func newUp() *cobra.Command {
 	var placement string
-	var commitmentKW float64
+	var commitmentKW, flexAheadShare float64
 	options := local.Options{Seed: 1, Fleet: scenario.Fleet{Controllers: 3}}
 	cmd := &cobra.Command{
 		Use:     "up --dir DIR",
@@ -33,6 +33,7 @@ commands and credentials, and with its old size unless flags give another.`,
 			}
 			options.Edit = func(site *config.Config) {
 				site.Placement, site.Commitment = config.Placement(placement), config.Commitment{KW: commitmentKW}
+				site.FlexAheadShare = flexAheadShare
 			}
 			cluster, err := local.Start(cmd.Context(), options)
 			if err != nil {
@@ -53,6 +54,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home")
 	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
 	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: as much as can be)")
+	flags.Float64Var(&flexAheadShare, "flex-ahead-share", 0, "the most of the flexible requests, from 0 to 1, to move for the commitment")
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
 	flags.BoolVar(&options.Profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

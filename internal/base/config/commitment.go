@@ -28,7 +28,7 @@ func (c *Commitment) UnmarshalYAML(node *yaml.Node) error {
 	case yaml.MappingNode:
 		return node.Decode(&c.Spans)
 	case yaml.SequenceNode:
-		return fmt.Errorf("line %d: commitment_kw is a list: give a number, or spans such as {default: 300, mon-fri 14-20: 1200}", node.Line)
+		return fmt.Errorf("line %d: commitment_kw is a list: give a number, or spans such as {mon-fri 14-20: 1200}", node.Line)
 	default:
 		return node.Decode(&c.KW)
 	}
@@ -69,7 +69,7 @@ func (c *Config) validateCommitment(found *problems) {
 	if c.Commitment.Spans == nil {
 		return
 	}
-	found.check(c.TimeZone != "", "time_zone", "is needed, since commitment_kw goes by the hour: give a name such as America/Chicago or UTC")
+	found.check(c.TimeZone != "", "time_zone", "is needed, since commitment_kw goes by the hour: give a name such as America/Chicago")
 	_, err := commitment.NewWeek(c.Commitment.Spans, time.UTC)
 	if len(c.Commitment.Spans) == 0 {
 		err = errors.New("has no spans: give some, or leave it out")

@@ -19,7 +19,8 @@ func TestDurationIsReadExactlyOrNotAtAll(t *testing.T) {
 	}
 	for text, cause := range map[string]string{
 		"1:30": "hours or minutes", "1,5h": "comma", "30": "write 30s, 30m or 30h", "-5m": "negative", "": "not a length",
-		"1 30m": "not a length", "1 month": "not a length", "30m s": "not a length", "1M": "not a length", "1h30": "not a length", "1e3s": "not a length",
+		"1 30m": "not a length", "1 month": "not a length", "30m s": "not a length",
+		"1M": "not a length", "1h30": "not a length", "1e3s": "not a length",
 	} {
 		_, err := DurationS(text)
 		assert.ErrorContains(t, err, cause, text)

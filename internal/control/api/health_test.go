@@ -43,5 +43,6 @@ func TestHealth(t *testing.T) {
 		assert.Equal(t, c.spareGates, got.SpareGates, name)
 		assert.ElementsMatch(t, c.outages, got.Outages, name)
 	}
-	assert.Equal(t, Outage, healthOf(loop.Account{Roster: &plan.Roster{}, LiveRouters: 1}, nil, 1, false, false).Condition, "dead gates are forgotten in time")
+	assert.Equal(t, Outage, healthOf(loop.Account{Roster: &plan.Roster{}, LiveRouters: 1}, nil, 1, false, false).Condition,
+		"dead gates are forgotten in time")
 }

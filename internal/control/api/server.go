@@ -145,7 +145,8 @@ func (s *Server) Submit(ctx context.Context, by string, request command.Request)
 	entry.Warning = s.OutOfReach(request)
 	result, err := s.change(ctx, entry)
 	if c := result.Command; err == nil && !result.Repeat {
-		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End, "baseline_kw", c.Baseline.KW, "warning", c.Warning)
+		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End,
+			"baseline_kw", c.Baseline.KW, "warning", c.Warning)
 	}
 	return result, err
 }

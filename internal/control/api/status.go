@@ -74,7 +74,8 @@ func (s *Server) describe(account loop.Account) Status {
 	nodes := s.cfg.Site.Nodes()
 	if account.UnderCommitmentShare > mostlyShare && status.CommitmentKW > 0 && !isTrial(nodes) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(
-			"the offer has mostly been under the commitment of %.1f kW lately, so a call for that much may not be firm", status.CommitmentKW))
+			"the offer has mostly been under the commitment of %.1f kW lately, so a call for that much may not be firm",
+			status.CommitmentKW))
 	}
 	for _, name := range slices.Sorted(maps.Keys(account.QueuesS)) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the network of the router %s is congested, by up to %.0f ms: it refuses some new requests", name, 1000*account.QueuesS[name]))

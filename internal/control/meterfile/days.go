@@ -14,7 +14,7 @@ import (
 var (
 	hourWord = words(`hour|hr|he`)
 	// hourNumber may be marked as the repeat of an hour.
-	hourNumber = regexp.MustCompile(`(?i)^(?:HE ?)?(\d{1,2})(?:00|(:00))?( ?[*X]| DST)?$`)
+	hourNumber = regexp.MustCompile(`(?i)^(?:HE ?)?(\d{1,2})(?:00|(:00)|[.,]0)?( ?[*X]| DST)?$`)
 	// slotLabel heads one interval of a day: a number or a time of day, perhaps with a word before it and a unit after.
 	slotLabel = regexp.MustCompile(`(?i)^(?:(?:HE|H|Hr|Hour|Hour Ending|Hour Beginning|Interval|Period|Int|[km]wh?)[ _]?)?` +
 		`(\d{1,3})(?::(\d\d)(?::00)? ?([ap]m)?)?(?: ?(?:-|–|to) ?[\d: ]+(?:[ap]m)?)?(?: ?\(?[km]?wh?\)?)?$`)
@@ -47,7 +47,8 @@ func (t *table) startHours() error {
 		case found[2] != "":
 			return nil // It is a time of day after all.
 		default:
-			return fmt.Errorf("line %d: %q under %q is not one of a day's 24 hours: check --stamps, and give an hour that comes twice the same number twice",
+			return fmt.Errorf("line %d: %q under %q is not one of a day's 24 hours: "+
+				"check --stamps, and give an hour that comes twice the same number twice",
 				r.line, r.cell(t.stamp), t.headings[t.stamp])
 		}
 	}
@@ -101,14 +102,15 @@ func (t *table) unfoldDays(reader *csv.Reader) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.stamp = t.columns(dateWord)[0]
+	t.date, t.stamp = -1, t.columns(dateWord)[0]
 	if err := t.readRows(reader); err != nil {
 		return nil, err
 	}
 	unit := append(t.columns(unitWord), -1)[0]
 	// Only a zone is kept of the date's heading, and only a unit of a slot's.
 	value := strings.TrimSpace("each interval's reading " + unitIn(t.headings[slots[0]]))
-	long := &table{headings: []string{"date", t.headings[t.stamp], value, "unit"}, delimiter: t.delimiter, stamp: 1, end: -1, value: 2, unit: 3}
+	headings := []string{"date", t.headings[t.stamp], value, "unit"}
+	long := &table{headings: headings, delimiter: t.delimiter, stamp: 1, end: -1, value: 2, unit: 3}
 	for _, r := range t.rows {
 		for i, column := range slots {
 			long.rows = append(long.rows, row{r.line, []string{r.cell(t.stamp), clockText(starts[i]), r.cell(column), r.cell(unit)}})

@@ -101,11 +101,13 @@ func TestNumberedHoursAndRowsOfADay(t *testing.T) {
 		"HE":                   "Operating Day,HE,kWh\n" + eachHour("\n", numbered("1/15/2027,HE%02d,%d", 0)),
 		"hundreds":             "Date,HourEnding,kW,Repeated Hour Flag\n" + eachHour("\n", numbered("2027-01-15,%02d00,%d,N", 0)),
 		"hour ending, a clock": "Date,Hour Ending,kW\n" + eachHour("\n", numbered("2027-01-15,%d:00,%d", 0)),
+		"with a total":         "Date,Hour Ending,kW\n" + eachHour("\n", numbered("2027-01-15,%d.0,%d", 0)) + "\nTotal,300,2700",
 		"hour beginning":       "Date,Hour Beginning,kW\n" + eachHour("\n", numbered("2027-01-15,%d,%d", -1)),
-		"a day, HE":            "Account,Date,UOM," + label("HE%d", 0) + ",Total\n7,2027-01-15,kWh," + kw + ",9999\n7,2027-01-15,kVArh," + label("%d", 0) + ",1",
-		"a day, numbers":       "Meter 7\nDate," + label("%d (kW)", 0) + "\n1/15/2027," + kw + "\nTotal," + kw,
-		"a day, starts":        "Date,Unit," + label("%02d:00", -1) + "\n2027-01-15,kW," + kw,
-		"a day, ends":          "Date,Unit," + halves + "\n2027-01-15,kW," + kw,
+		"a day, HE": "Account,Date,UOM," + label("HE%d", 0) + ",Total\n7,2027-01-15,kWh," + kw +
+			",9999\n7,2027-01-15,kVArh," + label("%d", 0) + ",1",
+		"a day, numbers": "Meter 7\nDate," + label("%d (kW)", 0) + "\n1/15/2027," + kw + "\nTotal," + kw,
+		"a day, starts":  "Date,Unit," + label("%02d:00", -1) + "\n2027-01-15,kW," + kw,
+		"a day, ends":    "Date,Unit," + halves + "\n2027-01-15,kW," + kw,
 	} {
 		s, err := Read(strings.NewReader(text), Options{Zone: "America/Chicago"})
 		require.NoError(t, err, name)
@@ -125,7 +127,9 @@ func TestNumberedHoursAndRowsOfADay(t *testing.T) {
 }
 
 func TestNumberedHoursWhenTheClocksChange(t *testing.T) {
-	for _, rows := range []string{"11-01,1,1\n2026-11-01,2,2\n2026-11-01,2*,3\n2026-11-01,3,4", "03-08,1,1\n2026-03-08,2,2\n2026-03-08,4,3\n2026-03-08,5,4"} {
+	for _, rows := range []string{
+		"11-01,1,1\n2026-11-01,2,2\n2026-11-01,2*,3\n2026-11-01,3,4", "03-08,1,1\n2026-03-08,2,2\n2026-03-08,4,3\n2026-03-08,5,4",
+	} {
 		s, err := Read(strings.NewReader("Date,Hour Ending,kW\n2026-"+rows), Options{Zone: "America/Chicago"})
 		require.NoError(t, err)
 		from, to := s.Span()

@@ -41,14 +41,15 @@ func words(list string) *regexp.Regexp {
 }
 
 var (
-	camelHump  = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
-	startWord  = words(`start|starting|begin|beginning|from`)
-	endWord    = words(`end|ending|to|until|he`)
-	dateWord   = words(`date|day`)
-	timeWord   = words(`time|timestamp|datetime|interval|period|hour|hr|he|utc`)
-	valueWord  = words(`usage|consumption|import|demand|energy|power|load|value|reading|baseline|[km]?wh?`)
-	unitWord   = words(`units?|uom`)
-	otherWord  = words(`export|exported|generation|reactive|apparent|kvarh?|kvah?|factor|cost|price|rate|type|status|quality|flag|zone|length|duration|revision|repeated`)
+	camelHump = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
+	startWord = words(`start|starting|begin|beginning|from`)
+	endWord   = words(`end|ending|to|until|he`)
+	dateWord  = words(`date|day`)
+	timeWord  = words(`time|timestamp|datetime|interval|period|hour|hr|he|utc`)
+	valueWord = words(`usage|consumption|import|demand|energy|power|load|value|reading|baseline|[km]?wh?`)
+	unitWord  = words(`units?|uom`)
+	otherWord = words(`export|exported|generation|reactive|apparent|kvarh?|kvah?|factor|` +
+		`cost|price|rate|type|status|quality|flag|zone|length|duration|revision|repeated`)
 	anyDigit   = regexp.MustCompile(`\d`)
 	clockLabel = regexp.MustCompile(`^\d{1,2}:\d\d`)
 )
@@ -113,6 +114,7 @@ func (t *table) readRows(reader *csv.Reader) error {
 		case err != nil:
 			return err
 		case !anyDigit.MatchString(r.cell(t.stamp)), strings.HasPrefix(r.cells[0], "#"), strings.Join(r.cells[1:], "") == "" && !dated.MatchString(r.cells[0]):
+		case r.cell(t.date) != "" && !anyDigit.MatchString(r.cell(t.date)):
 		case len(r.cells) > len(t.headings) && strings.Join(r.cells[len(t.headings):], "") != "":
 			return fmt.Errorf("line %d has more cells than there are headings: put quotes around any number that has a %q in it", r.line, t.delimiter)
 		default:

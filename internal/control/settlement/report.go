@@ -274,8 +274,9 @@ func (r *Report) cautions() []string {
 	add(r.Simulated, "This is a drill: the accelerators and the meter are simulated.")
 	add(r.Disputed, "The given baseline of %.1f kW is far from the %.1f kW that the site drew, so no delivery is claimed. "+
 		"Report again with the right --baseline.", givenKW, siteKW)
-	add(!r.Disputed && r.Own != nil && r.Own.Far, "The given baseline of %.1f kW is far from the %.1f kW that the site drew before the command. "+
-		"Counted from that, every cut here would change by %+.1f kW.", givenKW, siteKW, siteKW-givenKW)
+	add(!r.Disputed && r.Own != nil && r.Own.Far,
+		"The given baseline of %.1f kW is far from the %.1f kW that the site drew before the command. "+
+			"Counted from that, every cut here would change by %+.1f kW.", givenKW, siteKW, siteKW-givenKW)
 	add(!r.Disputed && disputed > 0, "In %d intervals the utility's reading is far from what the site drew, and no delivery is claimed. "+
 		"Check the file's unit, and that it is this site's.", disputed)
 	add(!r.Final, "The command or its release is not over, so these figures will change.")

@@ -85,8 +85,10 @@ func (r *Report) Summary() []Fact {
 		facts = append(facts, Fact{"Notice", fmt.Sprintf("shedding began %.0f s before the start, once the baseline was frozen", aheadS)})
 	}
 	if own := r.Own; own != nil {
-		facts = append(facts, Fact{"Own baseline", fmt.Sprintf("%.1f kW would give a mean cut of %s, %s delivered, and %d of %d intervals met",
-			own.BaselineKW, figure(own.MeanCutKW, 1, 1, " kW"), figure(own.DeliveredKWh, 1, 2, " kWh"), own.MetIntervals, len(r.Intervals))})
+		facts = append(facts, Fact{"Own baseline", fmt.Sprintf(
+			"%.1f kW would give a mean cut of %s, %s delivered, and %d of %d intervals met",
+			own.BaselineKW, figure(own.MeanCutKW, 1, 1, " kW"), figure(own.DeliveredKWh, 1, 2, " kWh"),
+			own.MetIntervals, len(r.Intervals))})
 	}
 	if r.Utility {
 		compared := r.count(func(row Interval) bool { return row.DifferenceKW != nil })

@@ -8,12 +8,14 @@ import (
 )
 
 // BeginAhead begins each scheduled command that could wait no longer and still be in place at its start, and returns those starts.
-// leadS is the time that power needs to fall to a level. The baseline is frozen first, so the early fall is no part of it.
-func (a *Agenda) BeginAhead(now time.Time, baseline func(windowS float64) Baseline, leadS func(levelKW float64) float64) (added []Start) {
+// leadS is the time that power needs to fall from powerKW to a level. The baseline is frozen first, so the early fall is no part of it.
+func (a *Agenda) BeginAhead(
+	now time.Time, powerKW float64, baseline func(windowS float64) Baseline, leadS func(levelKW float64) float64,
+) (added []Start) {
 	for i := range a.Commands {
 		c := &a.Commands[i]
 		leftS := -c.SinceStartS(now)
-		if c.Outcome != Scheduled || leftS <= 0 || leftS > plan.NoticeS && c.RampDownKWPerS == 0 {
+		if c.Outcome != Scheduled || leftS <= 0 || leftS > plan.NoticeS+c.rampDownS(c.CutFromKW(powerKW)) {
 			continue
 		}
 		start := Start{ID: c.ID, At: now, Baseline: baseline(c.WindowS())}
@@ -21,8 +23,8 @@ func (a *Agenda) BeginAhead(now time.Time, baseline func(windowS float64) Baseli
 		begun.Baseline = a.freeze(c, Entry{At: now, Baseline: start.Baseline})
 		levelKW := begun.Baseline.KW - begun.TargetKW()
 		neededS := leadS(levelKW)
-		if neededS > 0 && c.RampDownKWPerS > 0 {
-			neededS += max(start.Baseline.PowerKW-levelKW, 0) / c.RampDownKWPerS
+		if neededS > 0 {
+			neededS += c.rampDownS(powerKW - levelKW)
 		}
 		if begun.Baseline.KW > 0 && leftS <= neededS {
 			a.begin(start)
@@ -30,6 +32,14 @@ func (a *Agenda) BeginAhead(now time.Time, baseline func(windowS float64) Baseli
 		}
 	}
 	return added
+}
+
+// rampDownS is the least time in which the command lets power fall by so much.
+func (c *Command) rampDownS(byKW float64) float64 {
+	if c.RampDownKWPerS == 0 {
+		return 0
+	}
+	return max(byKW, 0) / c.RampDownKWPerS
 }
 
 // reachStarts lets each command that began ahead take over from others, once its start has come.

@@ -11,7 +11,7 @@ import (
 func (s *site) lookAhead(nowS float64) {
 	s.order(nowS)
 	agenda := s.Agenda()
-	started := agenda.BeginAhead(at(nowS), func(float64) Baseline { return s.baseline() },
+	started := agenda.BeginAhead(at(nowS), s.powerKW, func(float64) Baseline { return s.baseline() },
 		func(levelKW float64) float64 { return max(s.powerKW-levelKW, 0) / 10 })
 	_, err := s.Apply(Entry{At: at(nowS), Started: started})
 	require.NoError(s.t, err)

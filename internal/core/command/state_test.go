@@ -79,7 +79,9 @@ func TestLifeOfACommand(t *testing.T) {
 	assert.Nil(t, s.order(0))
 	s.submit(10, cut("a", 1200, 100))
 	s.meterKW = 5800
-	want := &plan.Order{CommandID: "a", StartS: 10, DueS: 10, EndS: 110, BaselineKW: 7000, CutKW: 1200, Margin: plan.DefaultMargin, ReleaseS: 60}
+	want := &plan.Order{
+		CommandID: "a", StartS: 10, DueS: 10, EndS: 110, BaselineKW: 7000, CutKW: 1200, Margin: plan.DefaultMargin, ReleaseS: 60,
+	}
 	assert.Equal(t, want, s.order(50))
 	assert.Equal(t, want, s.order(169))
 	assert.Equal(t, Completed, s.outcome("a"))

@@ -12,7 +12,8 @@ import (
 func TestHoursFollowTheZonesClocks(t *testing.T) {
 	chicago, err := time.LoadLocation("America/Chicago")
 	require.NoError(t, err)
-	week, err := NewWeek(map[string]float64{Otherwise: 300, "Mon-Fri 14:00–20:00": 1200, "saturday, sun 22-6": 0, "fri-mon 10-11": 50}, chicago)
+	spans := map[string]float64{Otherwise: 300, "Mon-Fri 14:00–20:00": 1200, "saturday, sun 22-6": 0, "fri-mon 10-11": 50}
+	week, err := NewWeek(spans, chicago)
 	require.NoError(t, err)
 	for at, wantKW := range map[string]float64{
 		"2027-01-05T19:59:59Z": 300, "2027-01-05T20:00:00Z": 1200, "2027-01-06T01:59:59Z": 1200, "2027-01-06T02:00:00Z": 300,

@@ -76,10 +76,11 @@ func (a Account) OutOfReach(r command.Request, leftS float64) string {
 	case cutKW <= committedKW && committedKW > a.CommitmentKW:
 		return ""
 	case cutKW > committedKW && committedKW < a.CommitmentKW:
-		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the site will be ready only for that hour's commitment of %.1f kW", cutKW, committedKW)
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the site will be ready only for that hour's commitment of %.1f kW",
+			cutKW, committedKW)
 	case cutKW > reachKW && cutKW > committedKW && committedKW > 0:
-		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the commitment is %.1f kW, and present traffic would give %.1f kW with that notice",
-			cutKW, committedKW, reachKW)
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the commitment is %.1f kW, "+
+			"and present traffic would give %.1f kW with that notice", cutKW, committedKW, reachKW)
 	case cutKW > reachKW:
 		return fmt.Sprintf("the cut of %.1f kW looks out of reach: present traffic would give %.1f kW with that notice", cutKW, reachKW)
 	default:

@@ -51,7 +51,8 @@ func TestTheCommitmentOfTheHourIsPreparedForAndWatched(t *testing.T) {
 func TestWhatLooksOutOfReach(t *testing.T) {
 	week, err := commitment.NewWeek(map[string]float64{commitment.Otherwise: 100, "14-20": 1200, "2-4": 10}, time.UTC)
 	require.NoError(t, err)
-	account := loop.Account{Week: week, Status: planner.Status{BaselineKW: 7000, CommitmentKW: 100, AvailableKW: 110, AvailableWithNoticeKW: 300}}
+	account := loop.Account{Week: week}
+	account.Status = planner.Status{BaselineKW: 7000, CommitmentKW: 100, AvailableKW: 110, AvailableWithNoticeKW: 300}
 	for _, c := range []struct {
 		hour         int
 		cutKW, leftS float64

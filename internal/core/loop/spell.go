@@ -198,7 +198,7 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	slices.SortStableFunc(started, func(a, b command.Start) int { return a.At.Compare(b.At) })
 	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
 	added := agenda.Advance(now, started, baseline)
-	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, baseline, s.leadS))
+	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
 }
 
 // Baseline is a planning loop's for a command that starts now.

@@ -38,7 +38,8 @@ func TestOneBusyBlockLowersEveryHourWhoseHoldReachesIt(t *testing.T) {
 	hours := bids(blocks, Options{HoldS: 7200, Margin: 0.1})
 	assert.Equal(t, []float64{27, 9, 9, 9, 27}, bidsKW(hours))
 	assert.Equal(t, Hour{
-		Hour: 1, BidKW: 9, MostKW: 9, WithNoticeKW: 9, Limit: Depth, WorstAtS: 3600 + 10*BlockS, BaselineKW: 100, RequestsPerS: 2, CoveredS: 3600,
+		Hour: 1, BidKW: 9, MostKW: 9, WithNoticeKW: 9, Limit: Depth, WorstAtS: 3600 + 10*BlockS,
+		BaselineKW: 100, RequestsPerS: 2, CoveredS: 3600,
 	}, hours[1])
 	assert.Equal(t, 36.0, hours[0].WithNoticeKW)
 	assert.Equal(t, Speed, hours[0].Limit)
@@ -115,8 +116,10 @@ func TestHoursAreThoseOfTheClock(t *testing.T) {
 }
 
 func TestAQuietSpellCostsOnlyItsOwnHour(t *testing.T) {
-	source := kept(t, time.Date(2027, 1, 5, 19, 52, 0, 0, time.UTC), everySecond(720, func(atS int) bool { return atS >= 120 && atS < 360 }))
-	hours, err := pastHours(t, source, Part{Fleet: Completed(scenario.Fleet{Large: 4, Small: 8, Routers: 1})}.Whole(), Options{HoldS: 120, Parallel: 2})
+	source := kept(t, time.Date(2027, 1, 5, 19, 52, 0, 0, time.UTC),
+		everySecond(720, func(atS int) bool { return atS >= 120 && atS < 360 }))
+	site := Part{Fleet: Completed(scenario.Fleet{Large: 4, Small: 8, Routers: 1})}.Whole()
+	hours, err := pastHours(t, source, site, Options{HoldS: 120, Parallel: 2})
 	require.NoError(t, err)
 	require.Len(t, hours, 2)
 	assert.Equal(t, []any{0.0, Idle, 120.0}, []any{hours[0].BidKW, hours[0].Limit, hours[0].WorstAtS})
@@ -209,7 +212,8 @@ func TestASpellOfLongAnswersLowersTheBid(t *testing.T) {
 				}
 			}
 		})
-		hours, err := pastHours(t, source, Part{Fleet: Completed(scenario.Fleet{Large: 16, Small: 16, Routers: 1})}.Whole(), Options{HoldS: 60, Parallel: 2})
+		site := Part{Fleet: Completed(scenario.Fleet{Large: 16, Small: 16, Routers: 1})}.Whole()
+		hours, err := pastHours(t, source, site, Options{HoldS: 60, Parallel: 2})
 		require.NoError(t, err)
 		return hours[0].BidKW
 	}

@@ -78,7 +78,8 @@ func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 			if source.relabel != nil {
 				a = source.relabel(a)
 			}
-			routes, draw := s.routes[a.Class], rand.NewPCG(math.Float64bits(a.AtS), uint64(a.PromptTokens)<<32|uint64(a.OutputTokens)).Uint64()
+			routes := s.routes[a.Class]
+			draw := rand.NewPCG(math.Float64bits(a.AtS), uint64(a.PromptTokens)<<32|uint64(a.OutputTokens)).Uint64()
 			if a.Session != "" {
 				draw = xxhash.Sum64String(a.Session)
 			}

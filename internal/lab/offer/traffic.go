@@ -114,7 +114,9 @@ func survey(ctx context.Context, source Traffic, site Site, options Options) (*d
 		}
 		d.blocks = make([]block, max(d.blockAt(endS+(1-nearlyFull)*BlockS), 0))
 		if len(d.blocks) > 0 {
-			return d, options.each(ctx, Surveying, len(d.blocks), func(_ context.Context, index int) error { return d.count(source, site, index) })
+			return d, options.each(ctx, Surveying, len(d.blocks), func(_ context.Context, index int) error {
+				return d.count(source, site, index)
+			})
 		}
 	}
 	return nil, fmt.Errorf("the traffic lasts under %.0f s, which is too short to judge", BlockS)

@@ -15,7 +15,9 @@ import (
 )
 
 // azureHeadings maps other headings to ours: those of Azure's LLM inference traces, and the usual ones for a time.
-var azureHeadings = map[string]string{"timestamp": "at_s", "time": "at_s", "contexttokens": "prompt_tokens", "generatedtokens": "output_tokens"}
+var azureHeadings = map[string]string{
+	"timestamp": "at_s", "time": "at_s", "contexttokens": "prompt_tokens", "generatedtokens": "output_tokens",
+}
 
 // azureRows reads a table whose times are dates, and counts them from its first row, whose time it puts in first.
 func azureRows(table *table, first *time.Time) rowReader {

@@ -37,7 +37,8 @@ func TestAnySpanOfAStoreIsThatOfTheWhole(t *testing.T) {
 	for range 20 {
 		fromS := float64(dice.IntN(100))
 		toS := fromS + float64(1+dice.IntN(30))
-		require.Equal(t, slices.DeleteFunc(slices.Clone(all), func(a Arrival) bool { return a.AtS < fromS || a.AtS >= toS }), between(fromS, toS))
+		want := slices.DeleteFunc(slices.Clone(all), func(a Arrival) bool { return a.AtS < fromS || a.AtS >= toS })
+		require.Equal(t, want, between(fromS, toS))
 	}
 }
 

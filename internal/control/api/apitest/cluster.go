@@ -247,7 +247,9 @@ func (site) Roster() plan.Roster {
 }
 
 func statusUnder(order *plan.Order, nowS float64) planner.Status {
-	s := planner.Status{State: planner.Normal, PowerKW: BaselineKW, BaselineKW: BaselineKW, AvailableKW: AvailableKW, AvailableWithNoticeKW: AvailableKW}
+	s := planner.Status{
+		State: planner.Normal, PowerKW: BaselineKW, BaselineKW: BaselineKW, AvailableKW: AvailableKW, AvailableWithNoticeKW: AvailableKW,
+	}
 	if order == nil {
 		return s
 	}

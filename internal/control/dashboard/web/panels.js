@@ -68,6 +68,8 @@ function showTiles(status) {
   showFigure("left", inForce && command ? countdown(secondsLeft(command, status.at)) : "–");
   fill(byId("left-note"), command ? `${inForce ? "ends" : "ended"} at ${utc(command.end, status.at)}` : "no cut in force");
   showFigure("flex", figure(100 * status.flex_share), "%");
+  const ahead = state === "normal" && status.flex_share > 0;
+  fill(byId("flex-note"), ahead ? "ahead of a cut, for the commitment" : "off its first choice of pool");
   setWidth(byId("flex-bar").firstElementChild, status.flex_share);
 }
 
