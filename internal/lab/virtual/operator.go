@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -100,13 +101,16 @@ func (w *world) call() {
 	call := w.operator.queue[0]
 	call.SentS = w.nowS
 	waitS := commitS
-	if leader := w.serving(); leader != nil && w.successor(leader) != nil {
+	var early *command.Baseline
+	switch leader := w.serving(); {
+	case leader == nil:
+	case w.successor(leader) != nil:
 		waitS += slowWriteS + tickS
-	} else if leader != nil {
-		waitS += w.diskWaitS(leader)
+	case w.diskWaitS(leader) > 0: // it fixes the baseline before it writes
+		waitS, early = waitS+w.diskWaitS(leader), new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS))
 	}
 	w.after(waitS, func() {
-		call.Code, call.DoneS = w.serve(call), w.nowS
+		call.Code, call.DoneS = w.serve(call, early), w.nowS
 		w.sink.Call(call)
 		if !call.Acknowledged() {
 			w.after(callRetryS, w.call)
@@ -116,7 +120,7 @@ func (w *world) call() {
 	})
 }
 
-func (w *world) serve(call record.Call) int {
+func (w *world) serve(call record.Call, early *command.Baseline) int {
 	leader := w.serving()
 	if leader == nil {
 		return http.StatusServiceUnavailable
@@ -131,7 +135,7 @@ func (w *world) serve(call record.Call) int {
 			request.StartAt = origin.Add(seconds(call.StartS))
 		}
 		entry, code = command.Entry{Submit: request, ClockScale: 1, Vetted: true}, http.StatusCreated
-		entry.Baseline = leader.loop.Baseline(w.nowS, plan.DefaultBaselineS)
+		entry.Baseline = *cmp.Or(early, new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS)))
 	}
 	if err := w.commit(entry); err != nil {
 		w.err = fmt.Errorf("%s %s at %.1f s: %w", call.Op, call.CommandID, w.nowS, err)
