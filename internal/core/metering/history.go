@@ -1,6 +1,10 @@
 package metering
 
-import "sort"
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
 
 // MaxBaselineS is the longest window that a baseline can be taken over.
 const MaxBaselineS = 900.0
@@ -79,18 +83,31 @@ func (h history) mean(fromS float64, of func(*second) float64) float64 {
 	return sum / totalS
 }
 
+// apartS is the least time between two entries.
+const apartS = 0.9
+
+// recall takes the gates' account of the seconds that no meter reading confirms. It comes from profiles alone, and so is the rougher.
+func (h history) recall(past []Sample, now second) history {
+	older := h.before(past[0].AtS - apartS/2)
+	recalled := slices.DeleteFunc(slices.Clone(h[len(older):]), func(s second) bool { return !s.Metered })
+	metered := slices.Clone(recalled)
+	for _, s := range past {
+		if len(metered.since(s.AtS-apartS).before(s.AtS+apartS)) == 0 {
+			then := now
+			then.AtS, then.Work.NowKW = s.AtS, now.Work.NowKW+s.KW
+			recalled = append(recalled, then)
+		}
+	}
+	slices.SortFunc(recalled, func(a, b second) int { return cmp.Compare(a.AtS, b.AtS) })
+	return append(older, recalled...)
+}
+
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
-	const apartS = 0.9
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent()}
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {
-		h = h.before(past[0].AtS - apartS/2)
-	}
-	for _, s := range past {
-		then := now
-		then.AtS, then.Work.NowKW = s.AtS, now.Work.NowKW+s.KW
-		h = append(h, then)
+		h = h.recall(past, now)
 	}
 	if last := len(h) - 1; last > 0 && h[last].AtS-h[last-1].AtS < apartS {
 		h = h[:last]

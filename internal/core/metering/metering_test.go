@@ -369,3 +369,14 @@ func TestABaselineLeavesOutAFallThatIsYetToBeConfirmed(t *testing.T) {
 	s.command()
 	assert.Less(t, s.baselineKW, s.trueBaselineKW+30, "the fall is worth 120 kW of it")
 }
+
+func TestTheGatesAccountDoesNotReplaceWhatWasMetered(t *testing.T) {
+	s := newSite(nil)
+	var past []Sample
+	for ageS := 40.0; ageS > 0; ageS-- {
+		past = append(past, Sample{AtS: s.nowS + 6 - ageS, KW: 300})
+	}
+	s.Advance(s.nowS+6, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW}, past, false)
+	kw, _ := s.BaselineKW(s.nowS, 30)
+	assert.InDelta(t, s.trueKW()+300*8/30, kw, 25, "only the gap and the meter's delay are theirs")
+}
