@@ -48,6 +48,8 @@ half of them gzipped, on a busy machine:
 One full-size drill keeps 184 MB, and Go's collector doubles that. So the default is no longer a drill for each core, but as many as fit,
 under a soft limit a third above them. That costs CPU: 248 s against 109 s at full size, though the planner also changed between the two.
 
+That was the wrong trade: an hour of Larkspur took 102 s on one core of 32. The budget is now half of the machine's memory, as [below](#a-bid-for-tomorrow).
+
 ## Hours of the clock
 
 Blocks start on even minutes, so that none belongs to two hours; a first or last block under nine tenths full is dropped. Blocks counted
@@ -84,3 +86,41 @@ traffic during the hold, and checks that three times the bid is not firm.
 
 We expected the hold to limit the bids on the morning's rise. It limited none: on the example day traffic swings from 109 to 251 requests a second, and the bid only from 131 to 154 kW, always
 limited by speed. Most of what a cut saves is the cost of keeping instances awake, which a quiet hour pays as well as a busy one.
+
+## A bid for tomorrow
+
+An operator needs tomorrow's hours, not yesterday's. Each gets the least of that hour on the last five like days. We did not try a forecast of traffic:
+we have one real day, so nothing could have checked it.
+
+Drills now run with no commitment, and the bid is capped at it afterwards. Drilled with it, every hour would have been marked as under the commitment,
+since the planner keeps only a little more than that ready and the margin takes 5% off. One more drill then measures the readiness that the commitment needs.
+
+One refused request in a drill used to make the bid 0, so a single prompt that no instance could take voided an hour. It now takes 0.5% of requests.
+
+### The lead-in was too short
+
+We made bids from the real day at a tenth of Larkspur, with a hold of 10 minutes. Each was called on another seed, at a random moment of its hour, for 150 s.
+The firm cut is what an impossible command gave at that moment. All of it ran on simulated accelerators.
+
+| Planner | Lead-in | Bids that were firm | Bids over the firm cut |
+|---|---|---|---|
+| 0.3.0's, with its small fixes | 45 s | 20 of 24 | 70% |
+| With one forecast | 240 s | 22 of 24 | 84% |
+
+We first blamed the margins. But with only the lead-in changed, the bids for hours 6 to 8 rose from 36, 56 and 52 kW to 100, 96 and 90.
+After 45 s the planner had not learned the day's long answers, which take minutes to end. The longer drills cost about twice the CPU.
+Both bids that still failed were under the firm cut of their moment and were met on average, but dipped under 90% in the hold.
+
+### On every core
+
+The reader sorted all rows and then walked them twice, on one core. Its sorted runs now have a sparse index, so any span of time or of idempotency keys can be read by itself.
+Files, repeats, blocks and drills all run in parallel. A single file is still read by one core.
+
+A whole real day at Larkspur's size is 177 million rows; we wrote them as 40 gzipped logs, half with idempotency keys. On four cores of a busy machine:
+
+| Step | CPU seconds | Peak memory |
+|---|---|---|
+| Reading, merging repeats and surveying | 762 | 190 MB; it was 151 MB after a fifth of the rows |
+| Each of 70 drills, from the first few | about 140 | 1.3 GB each |
+
+That is about 8 minutes on 32 cores, with three rounds of drills. It is an estimate: we stopped after five drills, and those ran the earlier planner.
