@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"text/tabwriter"
@@ -43,6 +44,7 @@ func newKeysAdd(path *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar((*string)(&key.Role), "role", string(auth.Chat), "chat, view or command; ebbgate join-token makes a join token")
 	cmd.Flags().IntVar(&key.MaxConcurrent, "max-concurrent", 0, "the most requests in progress at once (default: no cap)")
+	cmd.Flags().StringVar((*string)(&key.Priority), "priority", "", "high, normal or low: an overload refuses the lowest first (default: normal)")
 	cmd.Flags().BoolVar(&key.NeverDowngrade, "never-downgrade", false, "keep this key's flexible requests in their class's first pool")
 	cmd.Flags().BoolVar(&key.StreamUnsafe, "stream-unsafe", false, "stream tool calls and reasoning, which then cannot survive an engine's failure")
 	return cmd
@@ -59,13 +61,14 @@ func newKeysList(path *string) *cobra.Command {
 				return err
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tROLE\tMAX CONCURRENT\tNEVER DOWNGRADE\tSTREAM UNSAFE")
+			fmt.Fprintln(table, "NAME\tROLE\tMAX CONCURRENT\tNEVER DOWNGRADE\tSTREAM UNSAFE\tPRIORITY")
 			for _, key := range keys {
 				limit := "none"
 				if key.MaxConcurrent > 0 {
 					limit = fmt.Sprint(key.MaxConcurrent)
 				}
-				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%t\n", key.Name, key.Role, limit, key.NeverDowngrade, key.StreamUnsafe)
+				priority := cmp.Or(key.Priority, auth.Normal)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%t\t%s\n", key.Name, key.Role, limit, key.NeverDowngrade, key.StreamUnsafe, priority)
 			}
 			return table.Flush()
 		},

@@ -39,10 +39,12 @@ type Key struct {
 	// NeverDowngrade keeps the key's flexible requests in their class's first pool.
 	NeverDowngrade bool `yaml:"never_downgrade,omitempty"`
 	// StreamUnsafe streams output that cannot be continued, at the risk of an error in mid-answer.
-	StreamUnsafe bool `yaml:"stream_unsafe,omitempty"`
+	StreamUnsafe bool     `yaml:"stream_unsafe,omitempty"`
+	Priority     Priority `yaml:"priority,omitempty"`
 
 	// running is shared by every version of the key, so that a reload does not reset it.
-	running *atomic.Int64
+	running  *atomic.Int64
+	standing Standing
 }
 
 // NewKey makes a key and its secret, which is not kept anywhere.
@@ -82,6 +84,7 @@ var (
 // normalize checks the key, and forgives case where it has no meaning.
 func (k *Key) normalize() error {
 	k.Role, k.SHA256 = Role(strings.ToLower(string(k.Role))), strings.ToLower(k.SHA256)
+	k.Priority = Priority(strings.ToLower(string(k.Priority)))
 	switch {
 	case !namePattern.MatchString(k.Name):
 		return errors.New("name must be 1 to 64 letters, digits or ._@-, and start with a letter or digit")
@@ -93,8 +96,10 @@ func (k *Key) normalize() error {
 		return errors.New("sha256 is the hash of an empty secret")
 	case k.MaxConcurrent < 0:
 		return errors.New("max_concurrent must not be negative")
-	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe):
-		return errors.New("max_concurrent, never_downgrade and stream_unsafe apply only to the chat role")
+	case k.Priority.level() < 0:
+		return fmt.Errorf("unknown priority %.40q: use high, normal or low", k.Priority)
+	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe || k.Priority != ""):
+		return errors.New("max_concurrent, priority, never_downgrade and stream_unsafe apply only to the chat role")
 	}
 	return nil
 }

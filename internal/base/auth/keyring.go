@@ -53,6 +53,7 @@ func New(keys ...Key) (*Keyring, error) {
 
 func (k *Keyring) install(keys []Key) {
 	byHash, running := map[string]*Key{}, map[string]*atomic.Int64{}
+	rank(keys)
 	for _, key := range keys {
 		if key.running = k.running[key.Name]; key.running == nil {
 			key.running = new(atomic.Int64)

@@ -27,7 +27,8 @@ type Offer struct {
 	// BatchTokens, if set, is the length of several prompts together. It may be past the context, which bounds each alone.
 	BatchTokens int
 	// Media is set if the prompt has images, sound or video.
-	Media bool
+	Media  bool
+	Tenant Tenant `cbor:",omitzero"`
 	// MaxTokens bounds what is still to be generated. 0 is no bound.
 	MaxTokens int
 	// Choices is the request's n. 0 means 1.
@@ -82,6 +83,7 @@ type Account struct {
 	turn       turn
 	prefixes   prefixes
 	unforeseen unforeseen
+	sharing    sharing
 	// presumedAtS is when silent requests were last looked for, and flowingAtS when a token last came without a pause.
 	presumedAtS, flowingAtS float64
 	slab                    slab
@@ -187,6 +189,9 @@ func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.
 	if a.keepsForLoss(nowS, &candidate) {
 		return nil, fleet.RefusedPrefill
 	}
+	if refusal := a.standsAside(nowS, &offer, &candidate); refusal != fleet.Admitted {
+		return nil, refusal
+	}
 	a.turn.take(nowS, &candidate)
 	a.unforeseen.admit(nowS, &candidate)
 	ticket := a.slab.keep(&candidate)
@@ -199,7 +204,7 @@ func (a *Account) noteRefusal(nowS float64, offer *Offer, refused *Ticket, refus
 	if offer.Recovery && offer.LastResort && offer.Overloaded && refusal.Overload() {
 		a.yieldUntilS, a.yieldFor = nowS+yieldS, refusal
 	}
-	if refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory {
+	if offer.Tenant.Rank == 0 && (refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory) {
 		a.starved.note(nowS, refused.owed.tokens)
 		if offer.LastResort && offer.Overloaded {
 			a.offerTurn(nowS, refused)

@@ -63,6 +63,7 @@ type Ticket struct {
 	estimatedTokens, returnedTokens int32
 	untold                          estimate.PromptCount
 	started                         report.Started
+	tenant                          Tenant
 	// serial counts admissions on the instance.
 	serial uint64
 	// By prefilledByS its prompt is presumed done, even if no token shows it.
@@ -96,7 +97,7 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		sequences: max(narrow(offer.Choices), 1), resumedAt: narrow(offer.Generated), toldTokens: narrow(offer.Generated),
 		firstDueS: nowS + offer.FirstLeftS, perTokenS: target.PerTokenS(), offeredS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage, reuse: a.lookUp(nowS, offer), returnedTokens: narrow(int(expect.ReturnedTokens)),
-		doubtful: a.unforeseen.doubtful(nowS, offer), media: offer.Media,
+		doubtful: a.unforeseen.doubtful(nowS, offer), media: offer.Media, tenant: offer.Tenant,
 		inheritShare: offer.InheritShare, inheritRank: offer.InheritRank,
 	}
 	if offer.MaxTokens > 0 {

@@ -49,10 +49,12 @@ type Reply struct {
 	Refusal fleet.Refusal
 	// Draining says that the refusal holds for all of the gate's instances.
 	Draining bool `cbor:",omitempty"`
-	Load     plan.Load
-	Run      RunID
-	Model    Model
-	Loss     reach.LossReport
+	// Awaited says that the next room to come free is being kept for the request's key.
+	Awaited bool `cbor:",omitempty"`
+	Load    plan.Load
+	Run     RunID
+	Model   Model
+	Loss    reach.LossReport
 }
 
 // Pointer says where the answer to a key runs.

@@ -18,6 +18,8 @@ const (
 	maxDoubtfulOffers = 2
 	// A prompt waits for slack in pauses of slackPauseS, for up to slackShare of the time that its length earns it.
 	slackPauseS, slackShare = 0.15, 0.35
+	// A request for which a gate keeps its next room asks again each awaitedPauseS, for awaitedShare of its first token's time.
+	awaitedPauseS, awaitedShare = 0.08, 0.4
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
 	transitS = 0.02
 	// After a gate has timed out, a new request gives the next one in waitsLeft of its time.
@@ -40,8 +42,10 @@ type placing struct {
 	// leastWaitS is set in a second search, after gates timed out in the first.
 	leastWaitS float64
 	timedOut   bool
-	doubtful   int
-	lossy      lossyGates
+	// roomKept is set once a gate of this search has said that it keeps its next room for the request.
+	roomKept bool
+	doubtful int
+	lossy    lossyGates
 	// redialed is the last gate to be asked again because its link broke.
 	redialed reach.Gate
 }
@@ -58,8 +62,8 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 		Class: r.Class.Name, PromptTokens: r.offeredPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
-	offer.Media = r.Traits.Media
 	offer.CountedTokens = r.progress.PromptTokens
+	offer.Media, offer.Tenant = r.Traits.Media, r.Tenant
 	if r.Batch {
 		offer.BatchTokens = r.PromptTokens
 	}
@@ -98,6 +102,7 @@ func (r *Request) beginSearch(leastWaitS float64) {
 		placer = r.router.Placer
 	}
 	r.search, r.leastWaitS, r.timedOut, r.doubtful = placer.Begin(r.nowS, request), leastWaitS, false, 0
+	r.roomKept = false
 	r.Offer = Offer{Offer: offer, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
 	r.offerNext()
 }
@@ -123,13 +128,21 @@ func (r *Request) offerNext() {
 			return
 		}
 	}
-	if r.lossy.settle() {
+	r.searched()
+}
+
+// searched goes on from a search that has found no room.
+func (r *Request) searched() {
+	switch refusal := r.search.Refusal(); {
+	case r.lossy.settle():
 		r.beginSearch(r.leastWaitS)
-	} else if refusal := r.search.Refusal(); refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0 {
-		r.beginSearch(rt.patientWaitS())
-	} else if refusal == fleet.RefusedPrefill && r.patient() && !r.candidate.Overloaded {
+	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
+		r.beginSearch(r.router.patientWaitS())
+	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
+		r.sleep(awaitedPauseS)
+	case refusal == fleet.RefusedPrefill && r.patient() && !r.candidate.Overloaded:
 		r.sleep(slackPauseS)
-	} else {
+	default:
 		r.noRoom(refusal)
 	}
 }
@@ -206,6 +219,7 @@ func (r *Request) waitedS() float64 {
 func (r *Request) Replied(nowS float64, reply *Reply) {
 	r.nowS = nowS
 	r.router.Reach.Answered(r.Gate, nowS-r.offeredS)
+	r.roomKept = r.roomKept || reply.Awaited
 	heard := reply.Refusal
 	if reply.Draining {
 		heard = fleet.RefusedDown

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -68,6 +69,7 @@ type Spec struct {
 	Traits                    estimate.Traits
 	Conversation              uint64
 	Returning, NeverDowngrade bool
+	Tenant                    admit.Tenant
 	// Cap is the API key's cap of concurrent requests, or 0.
 	Cap int
 	// Key is zero for a request with no idempotency key. Digest identifies its body.

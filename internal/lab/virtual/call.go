@@ -41,6 +41,9 @@ func (c *call) begin() {
 	if a.SystemPrompt != "" {
 		c.Traits.SystemHash = xxhash.Sum64String(a.SystemPrompt)
 	}
+	if a.Key != "" { // so the site has several
+		c.Tenant.ID, c.Tenant.Rank = uint32(xxhash.Sum64String(a.Key))|1, r.world.options.Ranks[a.Key]
+	}
 	c.describeText()
 	c.Key = r.key()
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {

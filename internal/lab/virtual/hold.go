@@ -41,6 +41,7 @@ func (in *instance) hold(r *request, offer *attempt.Offer) (*hold, attempt.Reply
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
 	if ticket == nil {
+		reply.Awaited = in.account.Awaits(now.S, &offer.Offer, refusal)
 		return nil, reply
 	}
 	h := reuse(&in.world.spareHolds)

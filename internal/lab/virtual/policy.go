@@ -62,6 +62,7 @@ func (p informedPlacer) Begin(nowS float64, request place.Request) Search {
 // Account is the part of admit.Account that a drill uses.
 type Account interface {
 	run.Account
+	Awaits(nowS float64, offer *admit.Offer, refusal fleet.Refusal) bool
 	Counted(ticket *admit.Ticket, promptTokens int)
 	Cached(nowS float64, ticket *admit.Ticket, cachedTokens int)
 	ReportInto(nowS float64, state *report.Instance)

@@ -45,6 +45,8 @@ type Options struct {
 	Sink record.Sink
 	// Blocks, if set, names the pieces of each request for the engines' prefix caches, in place of its session.
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
+	// Ranks, if set, says how many priorities stand above each API key's.
+	Ranks map[string]uint8
 	// Prefilled, if set, is called at each engine run's first token.
 	Prefilled func(atS float64, pool larkspur.Pool, promptTokens, cachedTokens int)
 }

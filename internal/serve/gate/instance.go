@@ -145,6 +145,7 @@ func (in *instance) offer(offer *attempt.Offer, view *feed.View) (*run, attempt.
 	ticket, reply.Refusal, reply.Load = in.state.Offer(now, &offer.Offer, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
 	if ticket == nil {
 		body.Set(0)
+		reply.Awaited = in.account.Awaits(now.S, &offer.Offer, reply.Refusal)
 		return nil, reply
 	}
 	reply.Run = attempt.RunID(rand.Uint64())

@@ -54,6 +54,7 @@ func (c *call) describe() {
 		Media: c.request.MediaTokens > 0,
 	}
 	c.Batch = c.request.Batch
+	c.Tenant.ID, c.Tenant.Rank = c.apiKey.Standing().Among, c.apiKey.Standing().Rank
 	c.Conversation, c.Returning, c.Chain = c.request.Conversation, c.request.Returning, c.request.Chain
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)

@@ -1,0 +1,118 @@
+package admit
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// Accepted requests are never slowed or stopped, so one key can come before another only in getting the next room to come free.
+// A full instance that turns away a key which comes before others there keeps that room from them briefly, while its router asks again.
+
+const (
+	// keptS is how long the room is kept. It outlasts the router's pause.
+	keptS = 0.25
+	// Of two keys with one priority, one comes first if it holds leadShare of the instance's work less.
+	leadShare = 0.1
+	// holdingsS is how long the keys' holdings are relied on.
+	holdingsS = 0.1
+)
+
+// Tenant is an API key, as far as an overload cares. The zero value is the only key of the highest priority.
+type Tenant struct {
+	_ struct{} `cbor:",toarray"`
+	// ID tells the keys of one priority apart. It is 0 if the site has no other key of that priority.
+	ID uint32
+	// Rank counts the priorities above its own that some key has.
+	Rank uint8
+}
+
+// standing is a key's rank, and the share of an instance's work that is its own.
+type standing struct {
+	rank  uint8
+	share float64
+}
+
+func (s standing) before(other standing) bool {
+	return s.rank < other.rank || s.rank == other.rank && s.share+leadShare < other.share
+}
+
+// sharing decides between keys on one instance.
+type sharing struct {
+	// several is set once a request has shown that the site has several keys.
+	several bool
+	// shares are as of atS, when last was the standing that came after all others.
+	shares map[Tenant]float64
+	last   standing
+	atS    float64
+	// Until keptUntilS, no request is taken that keptFor comes before.
+	keptFor    standing
+	keptUntilS float64
+	keptBy     fleet.Refusal
+}
+
+// standingOf weighs each request by its place in the batch and by its memory.
+func (a *Account) standingOf(nowS float64, tenant Tenant) standing {
+	s := &a.sharing
+	if nowS >= s.atS+holdingsS {
+		if s.shares == nil {
+			s.shares = map[Tenant]float64{}
+		}
+		clear(s.shares)
+		s.last, s.atS = standing{}, nowS
+		kvWeight := float64(a.profile.MaxRunning) / float64(a.profile.KVTokens)
+		total := float64(a.sequences) + kvWeight*float64(a.kvTokens)
+		for _, t := range a.tickets {
+			s.shares[t.tenant] += (float64(t.sequences) + kvWeight*float64(t.kvTokens())) / total
+			held := standing{t.tenant.Rank, s.shares[t.tenant]}
+			if held.rank > s.last.rank || held.rank == s.last.rank && held.share > s.last.share {
+				s.last = held
+			}
+		}
+	}
+	return standing{tenant.Rank, s.shares[tenant]}
+}
+
+// Awaits is told of a request that was refused, and reports whether room will now be kept for it, so that it is worth offering again.
+func (a *Account) Awaits(nowS float64, offer *Offer, refusal fleet.Refusal) bool {
+	if !offer.LastResort || offer.Recovery || !refusal.Overload() || refusal == fleet.RefusedBusy || !a.sharing.several {
+		return false
+	}
+	s, own := &a.sharing, a.standingOf(nowS, offer.Tenant)
+	if !own.before(s.last) {
+		return false
+	}
+	if nowS >= s.keptUntilS || !s.keptFor.before(own) {
+		s.keptFor, s.keptUntilS, s.keptBy = own, nowS+keptS, refusal
+	}
+	return true
+}
+
+// standsAside returns a refusal if a request that fits would take room that is kept for another key.
+func (a *Account) standsAside(nowS float64, offer *Offer, candidate *Ticket) fleet.Refusal {
+	s := &a.sharing
+	if offer.Tenant == (Tenant{}) {
+		return fleet.Admitted
+	}
+	s.several = true
+	kept := nowS < s.keptUntilS
+	if offer.Recovery || !kept && !offer.Overloaded {
+		return fleet.Admitted
+	}
+	// Nobody is turned away from a half-empty instance. Load would not do, since it counts what answers may grow to.
+	held := max(float64(a.sequences)/float64(a.profile.MaxRunning), float64(a.kvTokens)/float64(a.profile.KVTokens))
+	if max(held, a.promptLoad()) < roomyShare {
+		return fleet.Admitted
+	}
+	own := a.standingOf(nowS, offer.Tenant)
+	if kept && s.keptFor.before(own) {
+		return s.keptBy
+	}
+	// An instance with few places may free none in time, so in an overload its last stays free for a key that would come first.
+	if offer.Overloaded && (standing{}).before(own) {
+		padded := *candidate
+		padded.sequences++
+		if a.fit(nowS, &padded, offer.LastResort) == fleet.RefusedBatch {
+			return fleet.RefusedBatch
+		}
+	}
+	return fleet.Admitted
+}

@@ -1,0 +1,94 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// tenant is an API key that sends large requests steadily.
+type tenant struct {
+	key  string
+	rank uint8
+	perS int
+}
+
+// The overload has settled from settledS, and ends at sharedS.
+const settledS, sharedS = 35, 60
+
+// admissions counts each tenant's requests, which it tells apart by their prompts' length.
+type admissions struct {
+	record.Tee
+	promptTokens   int
+	sent, admitted [8]float64
+}
+
+func (a *admissions) Request(r record.Request) {
+	at := r.PromptTokens - a.promptTokens
+	if r.Class != larkspur.ClassLarge || r.SentS < settledS {
+		return
+	}
+	a.sent[at]++
+	if r.Outcome == record.Completed {
+		a.admitted[at]++
+	}
+}
+
+func (a *admissions) share(at int) float64 { return a.admitted[at] / a.sent[at] }
+
+// share plays the tenants on so many large instances.
+func share(t *testing.T, instances, promptTokens int, outputTokens float64, tenants ...tenant) *admissions {
+	s := load(t, "overload", float64(instances)/1000)
+	s.DurationS, s.Traffic.Rate, s.Traffic.Classes = sharedS, 1, &scenario.Classes{Small: 1}
+	counts, ranks := &admissions{promptTokens: promptTokens}, map[string]uint8{}
+	for at, tenant := range tenants {
+		ranks[tenant.key] = tenant.rank
+		s.Events = append(s.Events, scenario.Event{AtS: 0.01 * float64(at), Burst: &scenario.Burst{
+			Requests: tenant.perS * (sharedS - 1), OverS: sharedS - 1, Class: new(larkspur.ClassLarge), Key: tenant.key,
+			PromptTokens: scenario.Lognormal{Mean: float64(promptTokens + at)},
+			OutputTokens: scenario.Lognormal{Mean: outputTokens, Sigma: 0.5, Max: 1024},
+		}})
+	}
+	report, err := virtual.Run(t.Context(), s, virtual.Options{Ranks: ranks, Sink: counts})
+	require.NoError(t, err)
+	assert.True(t, report.Passed, report.Summary())
+	t.Logf("admitted %v of %v", counts.admitted[:len(tenants)], counts.sent[:len(tenants)])
+	return counts
+}
+
+func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		instances, promptTokens int
+		outputTokens            float64
+		// capacity is about how many requests the pool serves each second.
+		capacity int
+	}{
+		"limited by its steps":   {6, 600, 400, 50},
+		"limited by its prompts": {6, 4000, 30, 20},
+		"limited by its memory":  {30, 12000, 900, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play := func(tenants ...tenant) *admissions {
+				return share(t, c.instances, c.promptTokens, c.outputTokens, tenants...)
+			}
+			tenth, whole := max(c.capacity/10, 1), c.capacity
+			alone := play(tenant{perS: 3 * whole}).admitted[0]
+
+			ranked := play(tenant{"chat", 0, whole / 2}, tenant{"batch", 1, 3 * whole})
+			assert.Greater(t, ranked.share(0), 0.97)
+			assert.Greater(t, ranked.admitted[0]+ranked.admitted[1], 0.9*alone)
+
+			equal := play(tenant{"light", 0, tenth}, tenant{"heavy", 0, whole}, tenant{"heavier", 0, 3 * whole})
+			assert.Greater(t, equal.share(0), 0.9)
+			assert.InEpsilon(t, equal.admitted[1], equal.admitted[2], 0.25)
+			assert.Greater(t, equal.admitted[0]+equal.admitted[1]+equal.admitted[2], 0.9*alone)
+		})
+	}
+}
