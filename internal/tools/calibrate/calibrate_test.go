@@ -1,6 +1,8 @@
 package calibrate
 
 import (
+	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -46,7 +48,7 @@ func TestFitRecoversTheProfileAndReportsHeldOutError(t *testing.T) {
 	limits, samples := exactSweep()
 	surprise := exact(100, 50_000, 300)
 	surprise.StepMs, surprise.HeldOut = surprise.StepMs*1.25, true
-	result, err := fit(limits, append(samples, surprise))
+	result, err := fit(limits, append(samples, surprise), nil)
 	require.NoError(t, err)
 	assert.Equal(t, large, result.Profile)
 	assert.InDelta(t, 0.2, result.WorstStepError, 1e-9)
@@ -66,7 +68,7 @@ func TestFitRecoversTheProfileAndReportsHeldOutError(t *testing.T) {
 func TestFitLevelsADipInPower(t *testing.T) {
 	limits, samples := exactSweep()
 	samples[4].W = 1750
-	result, err := fit(limits, samples)
+	result, err := fit(limits, samples, nil)
 	require.NoError(t, err)
 	assert.Equal(t, model.PowerPoint{Running: 16, W: 1760}, result.Profile.Decode[4])
 }
@@ -76,7 +78,7 @@ func TestFitRefusesTheWrongAccelerators(t *testing.T) {
 	for n := range samples {
 		samples[n].W = 490
 	}
-	_, err := fit(limits, samples)
+	_, err := fit(limits, samples, nil)
 	assert.ErrorContains(t, err, "--gpus")
 }
 
@@ -115,11 +117,34 @@ func TestSweepOfASimulatedEngine(t *testing.T) {
 	assert.InEpsilonSlice(t, []float64{400, 10}, []float64{got.LingerW, got.LingerS}, 0.15)
 }
 
+func TestAnEngineWithNoExporterIsMeasuredForSpeed(t *testing.T) {
+	t.Parallel()
+	options, _ := simulated(t)
+	options.PowerURL, options.GPUs = "", nil
+	result, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	got := result.Profile
+	assert.InEpsilon(t, large.DecodeS(3), got.DecodeS(3), 0.15)
+	assert.Equal(t, []float64{got.IdleW, got.IdleW}, []float64{got.DecodeW(6), got.PrefillW}, "no cut can come of power that nobody knows")
+	require.NoError(t, json.NewEncoder(io.Discard).Encode(result))
+	var shown strings.Builder
+	require.NoError(t, result.Print(&shown))
+	assert.Contains(t, shown.String(), "offers no cut")
+	assert.NotContains(t, shown.String(), "WATTS")
+
+	limits, samples := exactSweep()
+	result, err = fit(limits, samples, &StatedPower{IdleW: 50, BusyW: 200})
+	require.NoError(t, err)
+	assert.Equal(t, []float64{50, 200, 200}, []float64{result.Profile.IdleW, result.Profile.DecodeW(6), result.Profile.PrefillW})
+}
+
 func TestSweepNamesWhatIsWrong(t *testing.T) {
 	t.Parallel()
 	for want, spoil := range map[string]func(o *Options, url string){
 		"--power-url":            func(o *Options, _ string) { o.PowerURL = "" },
 		"--gpus":                 func(o *Options, _ string) { o.GPUs = []int{1, 1} },
+		"with no --power-url":    func(o *Options, _ string) { o.Stated = StatedPower{IdleW: 50, BusyW: 200} },
+		"give both":              func(o *Options, _ string) { o.PowerURL, o.Stated.IdleW = "", 50 },
 		"--max-running":          func(o *Options, _ string) { o.MaxRunning = 1 },
 		"--context-tokens":       func(o *Options, _ string) { o.ContextTokens = 100 },
 		"no fresh power reading": func(o *Options, _ string) { o.GPUs = []int{9} },

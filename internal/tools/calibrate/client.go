@@ -19,7 +19,6 @@ import (
 const (
 	// replyTimeout is how long, in real time, the engine may leave a request without a word.
 	replyTimeout = 2 * time.Minute
-	mostTries    = 3
 )
 
 // words are a token each in common vocabularies. Drawn at random, they defeat a prefix cache.
@@ -86,10 +85,6 @@ func (c *client) send(ctx context.Context, body []byte, got func(tokens int)) (c
 	failed := func(err error) (int, error) { return 0, fmt.Errorf("the engine: %w", cmp.Or(context.Cause(ctx), err)) }
 
 	stream, err := c.engine.Start(ctx, upstream.Call{Body: body})
-	// llama.cpp may close a kept connection just as the next request is written to it.
-	for try := 1; err != nil && try < mostTries && ctx.Err() == nil; try++ {
-		stream, err = c.engine.Start(ctx, upstream.Call{Body: body})
-	}
 	if err != nil {
 		return failed(err)
 	}

@@ -1,6 +1,7 @@
 package calibrate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -43,7 +44,7 @@ func (s *Sample) terms() [termCount]float64 {
 }
 
 // fit completes a profile that has its limits and its idle power.
-func fit(profile model.Profile, samples []Sample) (*Result, error) {
+func fit(profile model.Profile, samples []Sample, stated *StatedPower) (*Result, error) {
 	fitted := slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool { return s.HeldOut })
 	costsMs, err := fitSteps(fitted, []int{perStep, perRequest, perPromptToken, perKVToken, perPosition})
 	if err != nil {
@@ -56,26 +57,35 @@ func fit(profile model.Profile, samples []Sample) (*Result, error) {
 	if costsMs[perPosition] > 0 {
 		profile.PrefillDoublesAtTokens = rounded(profile.PerPromptTokenMs / costsMs[perPosition])
 	}
-	var prefilling []Sample
+	prefilling := slices.DeleteFunc(slices.Clone(fitted), func(s Sample) bool { return s.PromptTokens == 0 })
+	if stated != nil {
+		profile.IdleW, profile.PrefillW = cmp.Or(stated.IdleW, nominalW), cmp.Or(stated.BusyW, nominalW)
+		profile.Decode = []model.PowerPoint{{Running: 1, W: profile.PrefillW}}
+	} else if err := fitPower(&profile, fitted, prefilling); err != nil {
+		return nil, err
+	}
+	profile.PrefillTokensPerStep = fitBudget(&profile, prefilling[len(prefilling)-1])
+	if err := profile.Validate(); err != nil {
+		return nil, fmt.Errorf("the measurements give no usable profile: %w", err)
+	}
+	return newResult(profile, samples, stated), nil
+}
+
+func fitPower(profile *model.Profile, fitted, prefilling []Sample) error {
 	floorW := profile.IdleW
 	for _, s := range fitted {
-		if s.PromptTokens > 0 {
-			prefilling = append(prefilling, s)
-		} else if n := len(profile.Decode); n == 0 || s.Running > profile.Decode[n-1].Running {
+		if n := len(profile.Decode); s.PromptTokens == 0 && (n == 0 || s.Running > profile.Decode[n-1].Running) {
 			// Packing relies on power never falling as a batch grows; a dip is noise.
 			floorW = max(floorW, math.Round(s.W))
 			profile.Decode = append(profile.Decode, model.PowerPoint{Running: s.Running, W: floorW})
 		}
 	}
 	if floorW < leastRise*profile.IdleW {
-		return nil, fmt.Errorf("power went only from %.0f to %.0f W under load, so --gpus or --power-url names other accelerators than the engine's", profile.IdleW, floorW)
+		return fmt.Errorf("power went only from %.0f to %.0f W under load, so --gpus or --power-url names other accelerators than the engine's",
+			profile.IdleW, floorW)
 	}
-	profile.PrefillW = fitPrefillW(&profile, prefilling)
-	profile.PrefillTokensPerStep = fitBudget(&profile, prefilling[len(prefilling)-1])
-	if err := profile.Validate(); err != nil {
-		return nil, fmt.Errorf("the measurements give no usable profile: %w", err)
-	}
-	return newResult(profile, samples), nil
+	profile.PrefillW = fitPrefillW(profile, prefilling)
+	return nil
 }
 
 // fitSteps minimises relative error, so that long prefill steps do not drown the short ones.

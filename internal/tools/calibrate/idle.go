@@ -58,6 +58,9 @@ func (s *sweep) awaitAtMost(ctx context.Context, ours int, patienceS float64) er
 // empty lets an answer end by itself, and watches power fall.
 func (s *sweep) empty(ctx context.Context, profile *model.Profile) error {
 	s.begin("emptying")
+	if s.StatedPower != nil {
+		return nil
+	}
 	endS, err := s.ask(ctx, Request{PromptTokens: shortPrompt, OutputTokens: min(int(1000*2*settleS/s.samples[0].StepMs)+1, s.answerTokens)})
 	if err != nil {
 		return err

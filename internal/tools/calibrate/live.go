@@ -19,9 +19,11 @@ import (
 // Options say which live engine to measure. The settings' Name and ContextTokens are the engine's own if left out.
 type Options struct {
 	Settings
-	Engine   *upstream.Engine
+	Engine *upstream.Engine
+	// Without a PowerURL, power is Stated.
 	PowerURL string
 	GPUs     []int
+	Stated   StatedPower
 	Clock    clock.Clock
 	Log      *slog.Logger
 }
@@ -38,7 +40,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("the engine: %w", err)
 	}
 	settings := options.Settings
-	settings.Name, settings.Accelerators = cmp.Or(settings.Name, models[0].Name), len(options.GPUs)
+	settings.Name, settings.Accelerators = cmp.Or(settings.Name, models[0].Name), max(len(options.GPUs), 1)
+	if options.PowerURL == "" {
+		settings.StatedPower = &options.Stated
+	}
 	if settings.ContextTokens = cmp.Or(settings.ContextTokens, models[0].ContextTokens); settings.ContextTokens < leastContextTokens {
 		return nil, fmt.Errorf("the engine's context is unknown or under %d tokens: pass --context-tokens", leastContextTokens)
 	}
@@ -51,15 +56,22 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	defer b.workers.Wait()
 	b.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
-	b.workers.Go(func() { b.power.Run(b.ctx) })
+	if options.PowerURL != "" {
+		b.workers.Go(func() { b.power.Run(b.ctx) })
+	}
 	return Sweep(ctx, b, settings)
 }
 
 func (o *Options) validate() error {
+	stated, listed := o.Stated != StatedPower{}, slices.Compact(slices.Sorted(slices.Values(o.GPUs)))
 	switch {
-	case o.PowerURL == "":
+	case o.PowerURL == "" && len(o.GPUs) > 0 && !stated:
 		return errors.New("--power-url: give the URL of the machine's DCGM exporter, such as http://127.0.0.1:9400/metrics")
-	case len(o.GPUs) == 0 || len(slices.Compact(slices.Sorted(slices.Values(o.GPUs)))) != len(o.GPUs) || slices.Min(o.GPUs) < 0:
+	case o.PowerURL != "" && stated:
+		return errors.New("--idle-w and --busy-w are for an engine with no --power-url")
+	case stated && !(o.Stated.IdleW > 0 && o.Stated.BusyW > o.Stated.IdleW && o.Stated.BusyW < mostW):
+		return fmt.Errorf("--idle-w and --busy-w: give both, with idle above 0, and busy above idle and under %d", mostW)
+	case o.PowerURL != "" && len(o.GPUs) == 0, len(listed) != len(o.GPUs), len(listed) > 0 && listed[0] < 0:
 		return errors.New("--gpus: list the index of each of the engine's accelerators once, such as 0,1,2,3")
 	case o.MaxRunning < 2 || o.MaxRunning > mostRunning:
 		return fmt.Errorf("--max-running: must be from 2 to %d", mostRunning)
@@ -138,6 +150,9 @@ func (b *liveBench) Wait(ctx context.Context, forS float64) error {
 }
 
 func (b *liveBench) Watts() (float64, error) {
+	if b.PowerURL == "" {
+		return 0, nil
+	}
 	if w := b.power.Watts(b.NowS(), b.GPUs); w > 0 && !b.power.TooSlow(b.NowS()) {
 		return float64(w), nil
 	}

@@ -20,6 +20,8 @@ type Result struct {
 	// The worst errors, as shares of what was measured.
 	WorstStepError  float64 `json:"worst_step_error"`
 	WorstPowerError float64 `json:"worst_power_error"`
+	// PowerMeasured is false if the profile's power was stated, or is unknown.
+	PowerMeasured bool `json:"power_measured"`
 }
 
 // Row sets a sample beside what the profile predicts for it.
@@ -31,32 +33,36 @@ type Row struct {
 
 func (r Row) errors() (step, power float64) { return r.FittedStepMs/r.StepMs - 1, r.FittedW/r.W - 1 }
 
-func newResult(profile model.Profile, samples []Sample) *Result {
-	result := &Result{Profile: profile}
+func newResult(profile model.Profile, samples []Sample, stated *StatedPower) *Result {
+	result := &Result{Profile: profile, PowerMeasured: stated == nil}
 	for _, s := range samples {
 		decodeS, prefillS := s.predict(&profile)
 		row := Row{Sample: s, FittedStepMs: 1000 * (decodeS + prefillS), FittedW: profile.BusyW(s.Running, prefillS/(decodeS+prefillS))}
 		step, power := row.errors()
 		result.Rows = append(result.Rows, row)
 		result.WorstStepError = max(result.WorstStepError, math.Abs(step))
-		result.WorstPowerError = max(result.WorstPowerError, math.Abs(power))
+		if result.PowerMeasured {
+			result.WorstPowerError = max(result.WorstPowerError, math.Abs(power))
+		}
 	}
 	return result
 }
 
 func (r *Result) verdict() string {
-	return fmt.Sprintf("Worst error: %.1f%% in step time, %.1f%% in power.", 100*r.WorstStepError, 100*r.WorstPowerError)
+	speed := fmt.Sprintf("Worst error: %.1f%% in step time", 100*r.WorstStepError)
+	switch {
+	case r.PowerMeasured:
+		return fmt.Sprintf("%s, %.1f%% in power.", speed, 100*r.WorstPowerError)
+	case r.Profile.PrefillW > r.Profile.IdleW:
+		return speed + ". Power was stated, not measured."
+	}
+	return speed + ". Power is unknown, so this engine offers no cut: pass --power-url, or --idle-w and --busy-w."
 }
 
 // Print shows the fit and its error.
 func (r *Result) Print(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "LOAD\tSTEP MS\tFITTED\tERROR\tWATTS\tFITTED\tERROR\t")
-	for _, row := range r.Rows {
-		step, power := row.errors()
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%+.1f%%\t%.0f\t%.0f\t%+.1f%%\t%s\n", row.Load, row.StepMs, row.FittedStepMs, 100*step,
-			row.W, row.FittedW, 100*power, map[bool]string{true: "not used in the fit"}[row.HeldOut])
-	}
+	r.printLoads(table)
 	p := &r.Profile
 	fmt.Fprintf(table, "\nA step takes %.4g ms + %.3g ms a request + %.3g ms for 100,000 tokens in KV memory + %.3g ms a prompt token, with up to %d prompt tokens.\n",
 		p.StepMs, p.PerRequestMs, p.Per100kKVTokensMs, p.PerPromptTokenMs, p.PrefillTokensPerStep)
@@ -66,12 +72,31 @@ func (r *Result) Print(w io.Writer) error {
 	if p.LingerS > 0 {
 		fmt.Fprintf(table, "Once empty, it draws %.0f W over idle for %g s.\n", p.LingerW, p.LingerS)
 	}
-	fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. There is room for %d requests and %d tokens. Prefixes are %scached.\n%s\n",
-		p.IdleW, p.PrefillW, p.MaxRunning, p.KVTokens, map[bool]string{true: "not "}[p.NoPrefixCache], r.verdict())
+	if r.PowerMeasured {
+		fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. ", p.IdleW, p.PrefillW)
+	}
+	fmt.Fprintf(table, "There is room for %d requests and %d tokens. Prefixes are %scached.\n%s\n",
+		p.MaxRunning, p.KVTokens, map[bool]string{true: "not "}[p.NoPrefixCache], r.verdict())
 	if max(r.WorstStepError, r.WorstPowerError) > poorFit {
 		fmt.Fprintln(table, "This is a poor fit. Check that nothing else uses the machine, or lower --max-running.")
 	}
 	return table.Flush()
+}
+
+func (r *Result) printLoads(table io.Writer) {
+	fmt.Fprint(table, "LOAD\tSTEP MS\tFITTED\tERROR\t")
+	if r.PowerMeasured {
+		fmt.Fprint(table, "WATTS\tFITTED\tERROR\t")
+	}
+	fmt.Fprintln(table)
+	for _, row := range r.Rows {
+		step, power := row.errors()
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%+.1f%%\t", row.Load, row.StepMs, row.FittedStepMs, 100*step)
+		if r.PowerMeasured {
+			fmt.Fprintf(table, "%.0f\t%.0f\t%+.1f%%\t", row.W, row.FittedW, 100*power)
+		}
+		fmt.Fprintln(table, map[bool]string{true: "not used in the fit"}[row.HeldOut])
+	}
 }
 
 // Save writes the profile, whole or not at all.

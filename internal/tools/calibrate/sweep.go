@@ -1,5 +1,5 @@
 // Package calibrate measures an engine from outside and fits its profile. It
-// sends only ordinary chat requests, and reads power from the machine's DCGM exporter.
+// sends only ordinary chat requests, and reads power from the machine's DCGM exporter, if it has one.
 //
 // Batches of doubling size only decode, and then a few long requests fill KV memory.
 // Next one request decodes while prompts are prefilled beside it, so that its tokens count
@@ -20,6 +20,7 @@ const (
 	// DefaultMaxRunning is the usual Settings.MaxRunning.
 	DefaultMaxRunning = 512
 	mostRunning       = 4096
+	mostW             = 1_000_000
 
 	shortPrompt   = 64
 	longestPrompt = 49_152
@@ -41,9 +42,17 @@ type Settings struct {
 	KVTokens int
 	// MaxRunning is the largest batch to try.
 	MaxRunning int
+	// StatedPower, if set, is for an engine whose power cannot be read. Only its speed is measured.
+	StatedPower *StatedPower
 	// Progress, if set, is told of each stage as it begins.
 	Progress func(done, total int, stage string)
 }
+
+// StatedPower is what the operator says that an engine draws. The zero value says that nobody knows.
+type StatedPower struct{ IdleW, BusyW float64 }
+
+// nominalW stands for unknown power. Since it is the same idle and busy, no cut is ever offered from it.
+const nominalW = 1
 
 // sweep is one calibration in progress.
 type sweep struct {
@@ -66,7 +75,7 @@ func Sweep(ctx context.Context, bench Bench, settings Settings) (*Result, error)
 			return nil, err
 		}
 	}
-	return fit(profile, s.samples)
+	return fit(profile, s.samples, s.StatedPower)
 }
 
 func (s *sweep) begin(stage string) {
