@@ -49,7 +49,7 @@ type sharing struct {
 	keptBy     fleet.Refusal
 }
 
-// standingOf weighs each request by its place in the batch and by its memory.
+// standingOf weighs each request by its place in the batch and by its memory. A key's first is free, since one request crowds nobody out.
 func (a *Account) standingOf(nowS float64, tenant Tenant) standing {
 	s := &a.sharing
 	if nowS >= s.atS+holdingsS {
@@ -61,8 +61,12 @@ func (a *Account) standingOf(nowS float64, tenant Tenant) standing {
 		kvWeight := float64(a.profile.MaxRunning) / float64(a.profile.KVTokens)
 		total := float64(a.sequences) + kvWeight*float64(a.kvTokens)
 		for _, t := range a.tickets {
-			s.shares[t.tenant] += (float64(t.sequences) + kvWeight*float64(t.kvTokens())) / total
-			held := standing{t.tenant.Rank, s.shares[t.tenant]}
+			share, further := s.shares[t.tenant]
+			if further {
+				share += (float64(t.sequences) + kvWeight*float64(t.kvTokens())) / total
+			}
+			s.shares[t.tenant] = share
+			held := standing{t.tenant.Rank, share}
 			if held.rank > s.last.rank || held.rank == s.last.rank && held.share > s.last.share {
 				s.last = held
 			}
