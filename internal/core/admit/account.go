@@ -160,6 +160,7 @@ func (a *Account) Len() int { return len(a.tickets) }
 // position among its gate's instances.
 func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
 	a.expireHolds(nowS)
+	a.sharing.meet(nowS, offer.Tenant)
 	a.memory.blind = current.Stale(nowS) && current.CommandID(nowS) != ""
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
 	class := a.classes.ID(offer.Class)

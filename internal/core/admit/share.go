@@ -14,6 +14,8 @@ const (
 	leadShare = 0.1
 	// holdingsS is how long the keys' holdings are relied on.
 	holdingsS = 0.1
+	// An instance of up to fewPlaces keeps its last in an overload, and for mixedS after a request of another key's.
+	fewPlaces, mixedS = 32, 600.0
 )
 
 // Tenant is an API key, as far as an overload cares. The zero value is the only key of the highest priority.
@@ -39,6 +41,9 @@ func (s standing) before(other standing) bool {
 type sharing struct {
 	// several is set once a request has shown that the site has several keys.
 	several bool
+	// latest sent the last request, at latestS.
+	latest               Tenant
+	latestS, mixedUntilS float64
 	// shares are as of atS, when last was the standing that came after all others.
 	shares map[Tenant]float64
 	last   standing
@@ -52,7 +57,7 @@ type sharing struct {
 // standingOf weighs each request by its place in the batch and by its memory. A key's first is free, since one request crowds nobody out.
 func (a *Account) standingOf(nowS float64, tenant Tenant) standing {
 	s := &a.sharing
-	if nowS >= s.atS+holdingsS {
+	if nowS >= s.atS+holdingsS || len(a.tickets) <= fewPlaces { // among few, each request matters
 		if s.shares == nil {
 			s.shares = map[Tenant]float64{}
 		}
@@ -90,15 +95,21 @@ func (a *Account) Awaits(nowS float64, offer *Offer, refusal fleet.Refusal) bool
 	return true
 }
 
+// meet notes whose request has come.
+func (s *sharing) meet(nowS float64, tenant Tenant) {
+	if tenant != s.latest && s.latestS > 0 {
+		s.mixedUntilS = s.latestS + mixedS
+	}
+	s.latest, s.latestS, s.several = tenant, nowS, s.several || tenant != Tenant{}
+}
+
 // standsAside returns a refusal if a request that fits would take room that is kept for another key.
 func (a *Account) standsAside(nowS float64, offer *Offer, candidate *Ticket) fleet.Refusal {
 	s := &a.sharing
-	if offer.Tenant == (Tenant{}) {
-		return fleet.Admitted
-	}
-	s.several = true
 	kept := nowS < s.keptUntilS
-	if offer.Recovery || !kept && !offer.Overloaded {
+	// An instance with few places may free none in time, so its last stays free for a key that would come first.
+	keepsLast := a.profile.MaxRunning <= fewPlaces && (offer.Overloaded || nowS < s.mixedUntilS)
+	if offer.Tenant == (Tenant{}) || offer.Recovery || !kept && !keepsLast {
 		return fleet.Admitted
 	}
 	// Nobody is turned away from a half-empty instance. Load would not do, since it counts what answers may grow to.
@@ -110,13 +121,10 @@ func (a *Account) standsAside(nowS float64, offer *Offer, candidate *Ticket) fle
 	if kept && s.keptFor.before(own) {
 		return s.keptBy
 	}
-	// An instance with few places may free none in time, so in an overload its last stays free for a key that would come first.
-	if offer.Overloaded && (standing{}).before(own) {
-		padded := *candidate
-		padded.sequences++
-		if a.fit(nowS, &padded, offer.LastResort) == fleet.RefusedBatch {
-			return fleet.RefusedBatch
-		}
+	padded := *candidate
+	padded.sequences++
+	if keepsLast && (standing{}).before(own) && a.fit(nowS, &padded, offer.LastResort) == fleet.RefusedBatch {
+		return fleet.RefusedBatch
 	}
 	return fleet.Admitted
 }

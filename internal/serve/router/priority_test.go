@@ -25,7 +25,7 @@ func TestInAnOverloadTheLastPlaceIsNotForALowPriority(t *testing.T) {
 	})
 	batch := ask{tenant: 1, extra: map[string]any{"batch": true}}
 	for range places {
-		require.Equal(t, http.StatusOK, s.send(batch).StatusCode, "while there is room, priority changes nothing")
+		require.Equal(t, http.StatusOK, s.send(batch).StatusCode, "no other key has come")
 	}
 	require.Equal(t, http.StatusTooManyRequests, s.send(batch).StatusCode)
 
