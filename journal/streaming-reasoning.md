@@ -29,6 +29,8 @@ a router, so a request that crashes engines in mid-thought would have gone round
 
 ## Text labelled as reasoning
 
+The probe and the guess below were later [replaced](proof-on-the-serving-path.md).
+
 It is either the rest of the text, or a model that thinks anew. Holding it until `stop` or content tells them apart, but stalls the stream. So:
 
 - If the probe showed that the prompt ends in the text, it is text at once.

@@ -1,0 +1,62 @@
+# Unforeseen work
+
+## The problem
+
+A gate called an engine slow when a request got less far than the work that the gate knew of could explain, and hung when nothing moved. But it knows a prompt's length only by its size.
+Three runs with no fault showed what follows. All figures are from simulated accelerators.
+
+| Run | 0.3.0 | Now |
+|---|---|---|
+| A new tenant's prompts, all the size of 1,050 tokens and up to 16,000, at a tenth of Larkspur, three seeds | 124 late, 45 run twice | 0 and 0, and the same on twelve seeds |
+| A batch of embeddings of 30 times the context, with small requests arriving | The engine was called hung, and the batch ran again | It runs once; the small ones are refused meanwhile |
+| The production mix at full size with 20 machines killed, seed 22 | 2 run twice, 95 s after the fault | 0 |
+
+## The verdict
+
+The question is now: how much work *could* the engine have done that the gate does not know of?
+
+- A prompt that has been counted adds what its count needed beyond its estimate. An image adds all its time, since no count covers its encoding.
+- A prompt that has not been counted could have taken all the time since it came.
+- The KV gauge bounds that: the engine cannot have read more than the memory that it has taken, plus the step in progress.
+
+| Option for the uncounted prompt | |
+|---|---|
+| Assume at most four times the estimate, a token for each byte | Wrong for images, which the gate cannot size |
+| The engine's prompt counter | vLLM adds a prompt only at its first token, so it says nothing during the one that matters. It does show a batch of embeddings moving, and is now read for that |
+| Count the steps that other streams show | SGLang gives no tokens while it reads a prompt, so a long one would look like a slow engine |
+| The KV gauge as it stands | Exact on an idle engine, useless on a busy one. A request on a busy engine at a fifth of its speed waited 3.02 s, against a limit of 3 |
+| **The gauge plus what has been freed, since the request came** | Chosen. Shared prefixes make the gauge lower than the gate's own sum, so only its rise is used |
+
+A request that lagged while it waited may also leave at its first token, when the count clears up the doubt. Without that, one in `slow-engines` was 0.07 s late.
+That scenario now has 1 late request over six seeds at a tenth of the size, as before.
+
+The estimate of the engine's speed is left to rise during a long prompt, which keeps new work away, and is put back when the count comes.
+
+## Admission
+
+The verdict alone does not stop lateness: whoever is admitted just before or behind the long prompt waits for it. Over six seeds of the first run:
+
+| | Late | Run twice |
+|---|---|---|
+| The new verdict only | 83 | 0 |
+| Room kept for doubtful prompts only | 2 | 10 |
+| Both | 0 | 0 |
+
+Room for 16,384 more tokens is over a second on a large instance. Keeping it for every stranger would leave an instance one prompt at a time on a site with a key for each user.
+So an instance keeps it for about three prompts in 30 s, and never as a last resort, so nobody is refused for it. COST
+
+Counting the prompt first, at `/tokenize`, would be exact. We did not build it: it prepares each image twice, in the process that serves the streams, and llama.cpp cannot do it.
+
+## Wrong guesses
+
+- *A sender is known after three prompts.* The first three to be counted are the short ones. With doubt only until then, 22 requests were late over six seeds. Doubt now lasts
+  while the learned bound is over a third above the mean.
+- *Seed 22 was a long prompt too.* Its two requests had 22 tokens, and were moved just as they ended. In virtual time an answer that had finished stopped being read until the next sweep, so
+  it seemed to have one token. A real gate would have read the rest. That was the simulator's fault, and is mended there.
+- *The bound was too loose on a busy engine.* We tightened it twice before we saw that the verdict was being vetoed. The gate's own canary was counted as somebody else's request.
+- An overdue prompt used to be presumed done, which opened the instance to more just as it was most behind. It now keeps the instance shut to all but last resorts, until a later prompt
+  overtakes it or the gauge shows that it is not being read.
+
+## What is left
+
+An engine with no metrics still looks hung during a prompt of over about twice its estimate. Nothing tells that from a frozen one, and waiting would cost every real failure its 3 s.
