@@ -16,10 +16,12 @@ Both were built. These are the shares of a high-priority key's requests that wer
 | Its memory | 21% | 29% | 100% |
 
 **A standing margin** had a lower key fit with 2% more requests and a prompt added for each step down. It needs no waiting, but a gate's limits are not one number: they have exceptions for
-a half-empty instance, and a reserve for a lost machine, and the margin leaked through each. It also refused 578 requests needlessly in one run. It is a few lines, so it is described here and not kept.
+a half-empty instance, and a reserve for a lost machine, and the margin leaked through each. It was worse on every load, so it is not kept.
 
 **Keeping the next room** was chosen. A gate that refuses a last resort, and holds work of a key that comes after, keeps such keys out for 0.25 s and tells the router, which asks again.
 It works whatever the limit is, and costs nothing until somebody is refused. The pool served 97 to 100% as many requests as with one key.
+
+Our first guess for "half empty" was the gate's load. That counts what unknown answers may grow to, and so 31 requests were refused needlessly in one run. It now goes by what is held.
 
 Shedding at the router was not built. It cannot know whether an instance is half empty, and each of forty routers sees another mix of keys.
 
