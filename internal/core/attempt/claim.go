@@ -53,6 +53,9 @@ func (r *Request) claim() {
 }
 
 func (r *Request) poll(p *Poll) {
+	if r.Holding() && !r.Accepted() && !r.Repeated && !r.askedAgain && r.timedOut { // gates fail together, and its first token is still due
+		p.hurry(max(r.firstLeftS()/waitsLeft, r.router.Reach.ShortestWaitS()))
+	}
 	r.State, r.Poll = Polling, p
 	if len(p.Homes) == 0 || r.claims == 0 && r.router.Reach.Position() == reach.CutOff {
 		r.Polled(r.nowS)

@@ -71,7 +71,9 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 		offer.MaxTokens = max(r.MaxTokens-r.progress.Tokens, 1)
 	}
 	if model := r.progress.Model; model != nil {
-		request.Recovery = &place.Recovery{Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens}
+		request.Recovery = &place.Recovery{
+			Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens, Pressed: r.pressed(),
+		}
 	}
 	return request, offer
 }

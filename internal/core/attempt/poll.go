@@ -33,6 +33,13 @@ func (p *Poll) ask(gate reach.Gate, waitS float64) {
 	p.Homes, p.Waits, p.votes = append(p.Homes, gate), append(p.Waits, reach.Wait{MostS: waitS}), append(p.votes, nil)
 }
 
+// hurry shortens every wait to at most waitS.
+func (p *Poll) hurry(waitS float64) {
+	for rank := range p.Waits {
+		p.Waits[rank].MostS = min(p.Waits[rank].MostS, waitS)
+	}
+}
+
 func (rt *Router) newPoll(claim Claim, waitS float64, hearAll bool) *Poll {
 	p := &Poll{Claim: claim, Homes: rt.Homes.Ranked(claim.Key[:], HomeCount), hearAll: hearAll}
 	p.Waits, p.votes = make([]reach.Wait, len(p.Homes)), make([]*Claimed, len(p.Homes))

@@ -15,7 +15,7 @@ type lanes struct {
 	byRole [plan.Keeper + 1][]int32
 	// terms is nil where the pool spreads over its Open instances.
 	terms    *plan.Lanes
-	overflow []*instance // built at first use, as is emptiest
+	overflow [][]*instance // built at first use, as is emptiest
 	emptiest []*instance
 	crowded  float64
 }

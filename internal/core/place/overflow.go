@@ -12,14 +12,15 @@ import (
 // instances in the same order, by what more work on them costs. A request goes down that order, and asks one instance at random
 // from each band of it. So the cheapest fill first, and routers spread over a band instead of all asking the same instance.
 
-// bands sizes those bands: the first is firstShare of the order, and each is wider by growth times what lies before it.
-type bands struct{ firstShare, growth float64 }
+// bands sizes those bands: the first of each cost is firstShare of the pool, and each is wider by growth times those before it.
+// After hurryS a search skips to the empty instances, and after twice that to its last resorts.
+type bands struct{ firstShare, growth, hurryS float64 }
 
 var (
-	// A new request has little time, and crosses a pool of a thousand in 15 offers.
-	newBands = bands{0.0025, 0.4}
-	// Recoveries come by the hundred, and have seconds. They take up to 50 offers, and leave fewer instances part full.
-	recoveryBands = bands{0.005, 0.05}
+	// A new request has little time. It passes 400 busy instances of a thousand in about 25 offers.
+	newBands = bands{0.0025, 0.15, 0.06}
+	// Recoveries come by the hundred, and have seconds. They take about 35, and leave fewer instances part full.
+	recoveryBands = bands{0.005, 0.05, 0.25}
 )
 
 // cost ranks an instance by how much longer more work would keep it busy.
@@ -33,30 +34,38 @@ const (
 	empty
 )
 
+// position is how far down the order a search has got.
+type position struct {
+	cost   cost
+	passed int
+}
+
 // Packs reports whether the pool is in a cut, or prepared for one. Recoveries then queue on busy instances, up to their deadlines.
 func (p *Placer) Packs(nowS float64, pool fleet.Pool) bool {
 	return p.held.CommandID(nowS) != "" || p.lanesOf(nowS, p.poolNamed(pool)).terms != nil
 }
 
-// overflowOf lists the instances to overflow onto, the cheapest first.
-func (p *Placer) overflowOf(nowS float64, pool *pool) []*instance {
+// overflowOf lists the instances to overflow onto, by their cost.
+func (p *Placer) overflowOf(nowS float64, pool *pool) [][]*instance {
 	l := p.lanesOf(nowS, pool)
 	if l.overflow != nil || l.plan == nil || l.plan.Numbering != p.roster.Numbering {
 		return l.overflow
 	}
+	var listed []*instance
 	for _, slot := range l.plan.Pools[pool.name].Overflow {
 		if int(slot) < len(p.bySlot) && p.bySlot[slot] != nil {
-			l.overflow = append(l.overflow, p.bySlot[slot])
+			listed = append(listed, p.bySlot[slot])
 		}
 	}
+	l.overflow = [][]*instance{listed}
 	if p.Packs(nowS, pool.name) {
-		l.overflow = p.byCost(nowS, pool, l.overflow)
+		l.overflow = p.byCost(nowS, pool, listed)
 	}
 	return l.overflow
 }
 
 // byCost orders the whole pool. It goes by the controllers' loads, and not by this router's own, so that all routers agree.
-func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) []*instance {
+func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*instance {
 	type priced struct {
 		*instance
 		cost cost
@@ -87,9 +96,9 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) []*instanc
 		}
 	}
 	slices.SortFunc(all, func(a, b priced) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.within, b.within)) })
-	order := make([]*instance, len(all))
-	for at, i := range all {
-		order[at] = i.instance
+	order := make([][]*instance, empty+1)
+	for _, i := range all {
+		order[i.cost] = append(order[i.cost], i.instance)
 	}
 	return order
 }
@@ -100,11 +109,25 @@ func (s *Search) overflow(nowS float64) *instance {
 	if s.request.Recovery != nil {
 		size = recoveryBands
 	}
-	for s.band < len(order) {
-		from := s.band
-		width := max(int(size.firstShare*float64(len(order))), 1) + int(size.growth*float64(from))
-		s.band = min(from+width, len(order))
-		if chosen := s.fromWindow(nowS, order[from:s.band], width); chosen != nil {
+	switch tookS := nowS - s.beganS; {
+	case tookS > 2*size.hurryS:
+		return nil
+	case tookS > size.hurryS && s.overflowed.cost < empty:
+		s.overflowed = position{cost: empty}
+	}
+	first := max(int(size.firstShare*float64(len(s.pool.instances))), 1)
+	for at := &s.overflowed; int(at.cost) < len(order); {
+		rest := order[at.cost][min(at.passed, len(order[at.cost])):]
+		if len(rest) == 0 {
+			*at = position{cost: at.cost + 1}
+			continue
+		}
+		width := first + int(size.growth*float64(at.passed))
+		if len(rest) < width+first { // a few left over would each be asked by too many
+			width = len(rest)
+		}
+		at.passed += width
+		if chosen := s.fromWindow(nowS, rest[:width], width); chosen != nil {
 			return chosen
 		}
 	}

@@ -39,6 +39,8 @@ type Recovery struct {
 	Revision string
 	// Tokens is its length so far.
 	Tokens int
+	// Pressed is set if reading its context would take all the time that is left, even on an empty instance.
+	Pressed bool
 }
 
 // contextTokens is what an engine would have to read.
@@ -122,10 +124,10 @@ type Search struct {
 	// busy are the gates that were short of CPU, which holds for all their instances.
 	busy []*gate
 	// The first retryable of tried may be asked again: a gate is less cautious with a last resort.
-	retryable int
-	// band is how far down the order of overflow it has got.
-	band int
-	last lastResorts
+	retryable  int
+	beganS     float64
+	overflowed position
+	last       lastResorts
 }
 
 // Begin starts the search for a request.
@@ -145,9 +147,12 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 		}
 	}
 	s.findContext()
-	s.began = s.pool
+	s.began, s.beganS = s.pool, nowS
 	if request.Recovery != nil && p.Packs(nowS, s.pool.name) {
 		s.next = slices.Index(sources, fromOverflow)
+	}
+	if request.Recovery != nil && request.Recovery.Pressed {
+		s.next = slices.Index(sources, fromLastResort)
 	}
 	return s
 }
@@ -186,7 +191,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		other := pools[s.guestIn]
 		if s.guestIn++; other != s.began.name {
 			s.pool, s.next, s.retryable = s.placer.poolNamed(other), 0, 0
-			s.band, s.last = 0, lastResorts{}
+			s.overflowed, s.last = position{}, lastResorts{}
 			return s.Next(nowS)
 		}
 	}
