@@ -28,6 +28,8 @@ var blindWindows = [...]int{emptiestWindow, emptiestWindow / 4, 1, 1}
 type lastResorts struct {
 	offers int
 	fromS  float64
+	// suspectsToo is set once the gates that have probably failed may be asked.
+	suspectsToo bool
 }
 
 // refused is an instance's latest refusal of a last resort.
@@ -44,9 +46,15 @@ func (s *Search) lastResort(nowS float64) *instance {
 	}
 	s.last.offers++
 	if s.last.offers > len(blindWindows) {
+		s.last.suspectsToo = true
 		return s.roomy(nowS, order)
 	}
-	chosen := s.fromWindow(nowS, order, blindWindows[s.last.offers-1])
+	window := blindWindows[s.last.offers-1]
+	chosen := s.fromWindow(nowS, order, window)
+	if chosen == nil {
+		s.last.suspectsToo = true
+		chosen = s.fromWindow(nowS, order, window)
+	}
 	if chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
 		return chosen
 	}

@@ -293,7 +293,7 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect || nowS < s.placer.avoidsUntilS && i.gate.rack.suspect(nowS)
-	if suspect && sources[s.next] != fromLastResort {
+	if suspect && !s.last.suspectsToo {
 		return false
 	}
 	return (nowS >= s.placer.avoidsUntilS || nowS >= i.gate.avoidUntilS) && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
