@@ -51,7 +51,11 @@ func span(role string, count, rack int, share float64) string {
 
 // newScenario strikes other racks with each seed.
 func newScenario(s *settings, f fault, seed uint64) (*scenario.Scenario, error) {
-	drill, err := scenario.Load(s.traffic)
+	path, err := filepath.Abs(s.traffic) // another program reads the scenario's tables from elsewhere
+	if err != nil {
+		return nil, err
+	}
+	drill, err := scenario.Load(path)
 	if err != nil {
 		return nil, err
 	}
