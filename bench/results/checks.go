@@ -96,19 +96,6 @@ func referenceSection(ctx context.Context, b *bench) (string, error) {
 	return t.String(), nil
 }
 
-func offersSection(ctx context.Context, b *bench) (string, error) {
-	const commands = 200
-	all, err := b.loadAll(smallShare, production, peak, "larkspur-azure", "workloads/*", "predictions/*",
-		"conditions/prefill-slows", "conditions/lingering-power", "requests/tool-calls")
-	if err != nil {
-		return "", err
-	}
-	offers, err := b.Offers(ctx, all, "", commands)
-	var text strings.Builder
-	study.WriteOffers(&text, offers)
-	return "```\n" + text.String() + "```\n", err
-}
-
 func checksSection(patterns ...string) section {
 	return func(ctx context.Context, b *bench) (string, error) {
 		all, err := b.loadAll(1, patterns...)

@@ -4,12 +4,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"maps"
 	"os"
 	"regexp"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -34,12 +36,20 @@ var sections = map[string]section{
 	"conditions": checksSection("conditions/engines-*", "conditions/meter-*", "conditions/p*", "conditions/overheads-*", "conditions/lingering-*",
 		"requests/tool-calls", "requests/*-prompts", "requests/prefill-*"),
 	"predictions": checksSection("predictions/*"),
-	"offers":      offersSection,
 	"commands":    checksSection("commands/[^t]*", "impossible-cut", "larkspur-tenfold"),
 	"hold":        holdSection,
 	"admission":   admissionSection,
 	"faults":      faultsSection,
+	"day":         daySection,
+	"contract":    contractSection,
+	"offers":      offersSection,
+	"holds":       holdsSection,
+	"bias":        biasSection,
+	"upsets":      upsetsSection,
 }
+
+// splitSections can be split over machines with --shard.
+var splitSections = []string{"day", "contract", "offers", "holds", "bias", "upsets"}
 
 // bench is what the sections share.
 type bench struct {
@@ -47,30 +57,70 @@ type bench struct {
 	// scale shrinks every run, for a quick look.
 	scale float64
 	dir   string
+
+	// The rest is for splitSections.
+	seed               uint64
+	dayTable           string
+	commands           int
+	holdS              float64
+	shard              shard
+	keepDir, replayDir string
 }
 
 func main() {
+	b := &bench{}
 	only := pflag.StringSlice("only", slices.Sorted(maps.Keys(sections)), "the sections to regenerate")
 	parallel := pflag.Int("parallel", runtime.GOMAXPROCS(0), "drills to run at once")
-	scale := pflag.Float64("scale", 1, "shrink every run, for a quick look")
-	dir := pflag.String("dir", "docs", "the folder that holds results.md")
+	pflag.Float64Var(&b.scale, "scale", 1, "shrink every run, for a quick look")
+	pflag.StringVar(&b.dir, "dir", "docs", "the folder that holds results.md")
+	split := strings.Join(splitSections, ", ")
+	pflag.Uint64Var(&b.seed, "seed", 101, "the first seed of "+split)
+	pflag.StringVar(&b.dayTable, "day", "", "a table of a service's clients through a day; sections that need one are skipped without it")
+	pflag.IntVar(&b.commands, "commands", 500, "how many commands the offers section gives")
+	pflag.Float64Var(&b.holdS, "hold-s", 7200, "how long the holds section holds each command")
+	pflag.Var(&b.shard, "shard", "play only this part of "+split+", into --keep; a run with no --shard then merges the parts")
+	pflag.StringVar(&b.keepDir, "keep", "", "a folder of trials' results: those found are not played again, so empty it when the code changes")
+	pflag.StringVar(&b.replayDir, "replays", "out/not-firm", "the folder for a scenario of each command that was not firm")
 	pflag.Parse()
-	if err := regenerate(&bench{study.New(*parallel), *scale, *dir}, *only); err != nil {
+	// A drill makes much garbage and keeps little.
+	debug.SetGCPercent(300)
+	b.Lab = study.New(*parallel)
+	if err := regenerate(b, *only); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func regenerate(b *bench, names []string) error {
+func (b *bench) validate(names []string) error {
 	for _, name := range names {
 		if sections[name] == nil {
 			return fmt.Errorf("--only: there is no section %q", name)
 		}
+		if b.shard.count > 0 && !slices.Contains(splitSections, name) {
+			return fmt.Errorf("--shard: the section %q cannot be split: name others with --only", name)
+		}
+	}
+	switch {
+	case b.shard.count > 0 && b.keepDir == "":
+		return errors.New("--shard: needs --keep, for its results")
+	case b.commands < 1 || b.holdS < 1 || b.seed < 1:
+		return errors.New("--commands, --hold-s, --seed: must be 1 or more")
+	}
+	return nil
+}
+
+func regenerate(b *bench, names []string) error {
+	if err := b.validate(names); err != nil {
+		return err
 	}
 	var page sync.Mutex
 	group, ctx := errgroup.WithContext(context.Background())
 	for _, name := range names {
 		group.Go(func() error {
 			text, err := sections[name](ctx, b)
+			if errors.Is(err, errNoDay) || errors.Is(err, errShardDone) {
+				log.Printf("%s is left as it is: %v", name, err)
+				return nil
+			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}

@@ -3,87 +3,142 @@ package study
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
+	"math"
 	"slices"
-	"text/tabwriter"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// WatchedFromS is when a run's offer starts to count.
-const WatchedFromS = 180
+// watchedFromS is when a run's offer starts to count.
+const watchedFromS = 180
 
-// Hour is one hour of a day, watched until its scenario's command. Its kW are for a fleet of Larkspur's size.
-type Hour struct {
-	Hour float64
-	// OffersKW has each offer that status made, from WatchedFromS until the command.
-	OffersKW []float64
-	// Report is for an impossible command, and Spread the same under plain spreading.
-	Report, Spread *score.Report
-}
-
-// TruthKW is the most that would have been firm at the command.
-func TruthKW(r *score.Report) float64 { return r.Commands[0].SupportedKW / r.Run.FleetScale }
-
-// Day plays a scenario whose clients come from a day table, from the start of each of the hours.
-func (l *Lab) Day(ctx context.Context, s *scenario.Scenario, policy string, hours []float64) ([]Hour, error) {
-	first := firstCommand(s)
-	if first < 0 || s.Traffic == nil || s.Traffic.Clients == nil {
-		return nil, errors.New("a day needs a scenario with clients and a curtail event")
+// Hours returns a scenario for the start of each hour of a day table. Each has the fleet and the class mix of s,
+// and an impossible command at commandS.
+func Hours(s *scenario.Scenario, table string, commandS float64) ([]*scenario.Scenario, error) {
+	if s.Traffic == nil || s.Traffic.Clients == nil {
+		return nil, errors.New("a day needs a scenario with clients")
 	}
-	return Each(ctx, hours, func(ctx context.Context, hour float64) (Hour, error) {
-		run := s.Clone()
-		run.Traffic.Clients.Hour = &hour
-		run.Events[first].Curtail.CutKW = run.Fleet.ImpossibleKW()
-		watched, err := l.Watch(ctx, run, policy)
-		watched.Hour = hour
-		return watched, err
-	})
+	hours := make([]*scenario.Scenario, 24)
+	for hour := range hours {
+		run := commanded(s, commandS, s.Fleet.ImpossibleKW(), offerHeldS)
+		run.Name, run.Traffic.Clients.Table, run.Traffic.Clients.Hour = "day", table, new(float64(hour))
+		hours[hour] = run
+	}
+	return hours, nil
 }
 
-// Watch plays a scenario under a policy and under plain spreading, and records the policy's offers.
-func (l *Lab) Watch(ctx context.Context, s *scenario.Scenario, policy string) (Hour, error) {
-	offers := &offerLog{untilS: s.Events[firstCommand(s)].AtS}
-	reports, err := Each(ctx, []bool{true, false}, func(ctx context.Context, own bool) (*score.Report, error) {
-		if !own {
-			plain := s.Clone()
-			plain.CommitmentKW, plain.FlexAheadShare = 0, 0
-			return l.Run(ctx, plain, rival.Spread)
-		}
-		options, err := l.Resolve(policy)
+// Watched is a run, watched until its first command. The kW outside its Report are for a fleet of Larkspur's size.
+type Watched struct {
+	Report *score.Report
+	// OffersKW has each offer that status made from 180 s on, or in the last 30 s if the command comes sooner than that allows.
+	OffersKW []float64
+	// MovedRequests and MovedTokens are the shares of flexible work that the small pool served in that time.
+	MovedRequests, MovedTokens float64
+	// TruthKW is the most that would have been firm at the command, and SpreadKW the same under plain spreading. Only Compare sets them.
+	TruthKW, SpreadKW float64
+}
+
+// Watch plays a scenario and records its offers.
+func (l *Lab) Watch(ctx context.Context, s *scenario.Scenario, options virtual.Options) (Watched, error) {
+	first := firstCommand(s)
+	if first < 0 {
+		return Watched{}, errNoCommand
+	}
+	commandS := s.Events[first].AtS
+	w := &watcher{fromS: min(watchedFromS, commandS-30), untilS: commandS}
+	options.Sink = w
+	report, err := l.play(ctx, s, options)
+	if err != nil {
+		return Watched{}, err
+	}
+	if len(report.Commands) == 0 {
+		return Watched{}, errNoCommand
+	}
+	for i := range w.offersKW {
+		w.offersKW[i] /= report.Run.FleetScale
+	}
+	return Watched{
+		Report: report, OffersKW: w.offersKW,
+		MovedRequests: w.moved.requests / max(w.flexible.requests, 1), MovedTokens: w.moved.tokens / max(w.flexible.tokens, 1),
+	}, nil
+}
+
+// Compare watches Ebbgate, and judges it against the same traffic under plain spreading, with nothing kept ready,
+// and with an impossible command.
+func (l *Lab) Compare(ctx context.Context, s *scenario.Scenario) (Watched, error) {
+	first := firstCommand(s)
+	if first < 0 {
+		return Watched{}, errNoCommand
+	}
+	event := s.Events[first]
+	deepest := commanded(s, event.AtS, s.Fleet.ImpossibleKW(), event.Curtail.ForS)
+	plain, unready := deepest.Clone(), until(s, event.AtS+1)
+	plain.CommitmentKW, plain.FlexAheadShare = 0, 0
+	unready.CommitmentKW = math.SmallestNonzeroFloat64
+	type drill struct {
+		scenario *scenario.Scenario
+		policy   string
+	}
+	drills := []drill{{s, ""}, {plain, rival.Spread}, {unready, ""}}
+	truthAt := 0
+	if event.Curtail.CutKW < s.Fleet.ImpossibleKW() {
+		truthAt, drills = len(drills), append(drills, drill{deepest, ""})
+	}
+	runs, err := Each(ctx, drills, func(ctx context.Context, d drill) (Watched, error) {
+		options, err := l.Resolve(d.policy)
 		if err != nil {
-			return nil, err
+			return Watched{}, err
 		}
-		options.Sink = offers
-		return l.play(ctx, s, options)
+		return l.Watch(ctx, d.scenario, options)
 	})
 	if err != nil {
-		return Hour{}, err
+		return Watched{}, err
 	}
-	hour := Hour{Report: reports[0], Spread: reports[1]}
-	hour.Report.CompareBaseline(hour.Spread)
-	for _, kw := range offers.kw {
-		hour.OffersKW = append(hour.OffersKW, kw/hour.Report.Run.FleetScale)
-	}
-	return hour, nil
+	own := runs[0]
+	own.Report.CompareBaseline(runs[1].Report)
+	own.Report.CompareReadiness(runs[2].Report)
+	own.TruthKW, own.SpreadKW = SupportedKW(runs[truthAt].Report), SupportedKW(runs[1].Report)
+	return own, nil
 }
 
-// offerLog is a record.Sink that keeps only what status offered.
-type offerLog struct {
+// SupportedKW is the most for which a run's first cut would have been firm, for a fleet of Larkspur's size.
+func SupportedKW(r *score.Report) float64 { return r.Commands[0].SupportedKW / r.Run.FleetScale }
+
+// watcher is a record.Sink for a span of normal operation.
+type watcher struct {
 	record.Tee
-	untilS float64
-	kw     []float64
+	fromS, untilS   float64
+	offersKW        []float64
+	flexible, moved work
+}
+
+type work struct{ requests, tokens float64 }
+
+func (w *work) add(r *record.Request) {
+	w.requests++
+	w.tokens += float64(r.Tokens)
 }
 
 // Status implements record.Sink.
-func (o *offerLog) Status(status record.Status) {
-	if WatchedFromS <= status.AtS && status.AtS < o.untilS {
-		o.kw = append(o.kw, status.AvailableKW)
+func (w *watcher) Status(status record.Status) {
+	if w.fromS <= status.AtS && status.AtS < w.untilS {
+		w.offersKW = append(w.offersKW, status.AvailableKW)
+	}
+}
+
+// Request implements record.Sink.
+func (w *watcher) Request(r record.Request) {
+	if r.Class != larkspur.ClassFlex || r.Tokens == 0 || r.SentS < w.fromS || r.SentS >= w.untilS {
+		return
+	}
+	w.flexible.add(&r)
+	if r.Pool != r.Class.Home() {
+		w.moved.add(&r)
 	}
 }
 
@@ -93,27 +148,4 @@ func Quantile(offersKW []float64, share float64) float64 {
 		return 0
 	}
 	return slices.Sorted(slices.Values(offersKW))[int(share*float64(len(offersKW)-1))]
-}
-
-// WriteDay prints a row for each hour, and then the whole day's offer against a goal.
-func WriteDay(out io.Writer, hours []Hour, goalKW float64) {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "hour\tleast\tmedian\tlast\ttruth\tspreading\tpower L/S\tp50 L/S\tp99 L/S\tlong p50 L/S\tlate\trefused\tbroke")
-	var all []float64
-	padded := 0
-	for _, h := range hours {
-		r := h.Report
-		all = append(all, h.OffersKW...)
-		if slices.ContainsFunc(r.Misses, func(f score.Finding) bool { return f.Kind == score.PaddedBaseline }) {
-			padded++
-		}
-		long := r.Padding.LongPerTokenP50
-		fmt.Fprintf(table, "%g\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%.3f/%.3f\t%d\t%d\t%s\n", h.Hour, Quantile(h.OffersKW, 0), Quantile(h.OffersKW, 0.5),
-			r.Commands[0].AvailableKW/r.Run.FleetScale, TruthKW(r), TruthKW(h.Spread), paddingText(r.Padding),
-			long[larkspur.Large], long[larkspur.Small], r.Requests.Late, r.Requests.Refused, brokenText(r))
-	}
-	_ = table.Flush()
-	met := slices.DeleteFunc(slices.Clone(all), func(kw float64) bool { return kw < goalKW })
-	fmt.Fprintf(out, "The offer is %.0f kW at the least and %.0f at the median, and at least %.0f for %.0f%% of the time. %d hours pass a limit against spreading.\n",
-		Quantile(all, 0), Quantile(all, 0.5), goalKW, 100*float64(len(met))/float64(max(len(all), 1)), padded)
 }

@@ -96,13 +96,14 @@ func (l *Lab) try(ctx context.Context, s *scenario.Scenario, policy string, seed
 	reports, err := l.CheckAll(ctx, Seeds(s, seeds), policy, true)
 	trial := Trial{CutKW: cutKW, Reports: reports}
 	for i := 0; err == nil && i < len(reports) && trial.Why == ""; i++ {
-		trial.Why = whyNotFirm(reports[i])
+		trial.Why = WhyNotFirm(reports[i])
 	}
 	return trial, err
 }
 
-// whyNotFirm does not hold a rival to the truth of its status, which most have no way to know.
-func whyNotFirm(r *score.Report) string {
+// WhyNotFirm says what kept a run's first command from being firm, or is empty.
+// It does not hold a rival to the truth of its status, which most have no way to know.
+func WhyNotFirm(r *score.Report) string {
 	counts := func(f score.Finding) bool { return f.Kind != score.Dishonest || r.Run.Policy == virtual.ShippedPolicy }
 	if at := slices.IndexFunc(r.Violations, counts); at >= 0 {
 		return string(r.Violations[at].Kind)

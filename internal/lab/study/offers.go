@@ -16,9 +16,31 @@ const (
 	offerHeldS = 90
 	// A command for part of the offer asks for at least leastAskedShare of it.
 	leastAskedShare = 0.05
+	nothingOffered  = "nothing was on offer"
 )
 
-// Offer is one command for all or part of what was on offer.
+// Call is a command for a share of whatever is on offer at a moment of a scenario, in place of the scenario's own commands.
+type Call struct {
+	Scenario *scenario.Scenario
+	AtS      float64
+	Share    float64
+}
+
+// Asking returns the scenario of a call that asks for cutKW.
+func (c Call) Asking(cutKW float64) *scenario.Scenario {
+	return commanded(c.Scenario, c.AtS, cutKW, offerHeldS)
+}
+
+// commanded returns a copy whose last event, and only command, is the one given. It ends with that command.
+func commanded(s *scenario.Scenario, atS, cutKW, forS float64) *scenario.Scenario {
+	s = s.Clone()
+	s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Curtail != nil || e.AtS >= atS })
+	s.Events = append(s.Events, scenario.Event{AtS: atS, Curtail: &scenario.Command{CutKW: cutKW, ForS: forS}})
+	s.DurationS = atS + forS
+	return s
+}
+
+// Offer is how a Call went.
 type Offer struct {
 	Scenario string
 	Seed     uint64
@@ -29,55 +51,60 @@ type Offer struct {
 	Why string
 }
 
-// Offers calls what is on offer count times, at random moments of the scenarios in turn, each on its own seed.
-// Every other round of them asks for only a random part of the offer.
-// A run replays exactly, so a first one that asks for the impossible gives both the offer and the truth.
-func (l *Lab) Offers(ctx context.Context, scenarios []*scenario.Scenario, policy string, count int) ([]Offer, error) {
-	trials := make([]offerTrial, count)
-	for i := range trials {
-		s := scenarios[i%len(scenarios)].Clone()
+// RandomCalls makes count calls at random moments of the scenarios in turn, each round of them on its own seed.
+// Every other round asks for only a random part of the offer. An hour of a day starts at a random moment of that hour.
+func RandomCalls(scenarios []*scenario.Scenario, count int) ([]Call, error) {
+	calls := make([]Call, count)
+	for i := range calls {
+		s, round := scenarios[i%len(scenarios)].Clone(), i/len(scenarios)
 		first := firstCommand(s)
 		if first < 0 {
 			return nil, fmt.Errorf("%s: %w", s.Name, errNoCommand)
 		}
-		s.Seed += uint64(i / len(scenarios))
+		s.Seed += uint64(round)
 		random := rand.New(rand.NewPCG(s.Seed, uint64(i)))
-		atS := s.Events[first].AtS * (0.5 + random.Float64()/2)
-		s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Curtail != nil || e.AtS >= atS })
-		s.Events, s.DurationS = append(s.Events, scenario.Event{AtS: atS, Curtail: &scenario.Command{ForS: offerHeldS}}), atS+offerHeldS
-		trials[i] = offerTrial{s, 1}
-		if i/len(scenarios)%2 == 1 {
-			trials[i].askedShare = leastAskedShare + (1-leastAskedShare)*random.Float64()
+		calls[i] = Call{Scenario: s, AtS: s.Events[first].AtS * (0.5 + random.Float64()/2), Share: 1}
+		if round%2 == 1 {
+			calls[i].Share = leastAskedShare + (1-leastAskedShare)*random.Float64()
+		}
+		if s.Traffic != nil && s.Traffic.Clients != nil && s.Traffic.Clients.Hour != nil {
+			s.Traffic.Clients.Hour = new(float64(int(*s.Traffic.Clients.Hour)) + random.Float64())
 		}
 	}
-	return Each(ctx, trials, func(ctx context.Context, trial offerTrial) (Offer, error) { return l.callOffer(ctx, trial, policy) })
+	return calls, nil
 }
 
-type offerTrial struct {
-	*scenario.Scenario
-	askedShare float64
+// Offers plays count RandomCalls.
+func (l *Lab) Offers(ctx context.Context, scenarios []*scenario.Scenario, policy string, count int) ([]Offer, error) {
+	calls, err := RandomCalls(scenarios, count)
+	if err != nil {
+		return nil, err
+	}
+	return Each(ctx, calls, func(ctx context.Context, call Call) (Offer, error) { return l.Call(ctx, call, policy) })
 }
 
-func (l *Lab) callOffer(ctx context.Context, t offerTrial, policy string) (Offer, error) {
-	probe, err := l.try(ctx, t.Scenario, policy, 1, t.Fleet.ImpossibleKW())
-	if err != nil || len(probe.Reports[0].Commands) == 0 {
+// Call plays a call. A run replays exactly, so a first one that asks for the impossible gives both the offer and the truth.
+func (l *Lab) Call(ctx context.Context, call Call, policy string) (Offer, error) {
+	s := call.Scenario
+	probe, err := l.Run(ctx, call.Asking(s.Fleet.ImpossibleKW()), policy)
+	if err != nil || len(probe.Commands) == 0 {
 		return Offer{}, cmp.Or(err, errNoCommand)
 	}
-	c := probe.Reports[0].Commands[0]
-	offer := Offer{
-		Scenario: t.Name, Seed: t.Seed, AtS: c.AtS,
-		OfferedKW: c.AvailableKW, AskedKW: t.askedShare * c.AvailableKW, TruthKW: c.SupportedKW,
-	}
+	c := probe.Commands[0]
+	offer := Offer{Scenario: s.Name, Seed: s.Seed, AtS: c.AtS, OfferedKW: c.AvailableKW, AskedKW: call.Share * c.AvailableKW, TruthKW: c.SupportedKW}
 	if offer.AskedKW <= 0 {
-		offer.Why = "nothing was on offer"
+		offer.Why = nothingOffered
 		return offer, nil
 	}
-	trial, err := l.try(ctx, t.Scenario, policy, 1, offer.AskedKW)
-	offer.Why = trial.Why
-	return offer, err
+	report, err := l.Run(ctx, call.Asking(offer.AskedKW), policy)
+	if err != nil {
+		return Offer{}, err
+	}
+	offer.Why = WhyNotFirm(report)
+	return offer, nil
 }
 
-// WriteOffers prints the commands that were not firm, and then each scenario's totals and the whole.
+// WriteOffers prints the commands that were not firm, and then the totals: of each scenario, of calls for all and for part of the offer, and of all.
 func WriteOffers(out io.Writer, offers []Offer) {
 	var names []string
 	for _, o := range offers {
@@ -89,17 +116,26 @@ func WriteOffers(out io.Writer, offers []Offer) {
 			names = append(names, o.Scenario)
 		}
 	}
-	for _, name := range append(names, "") {
+	write := func(name string, counts func(Offer) bool) {
 		var count, firm, offeredKW, truthKW float64
 		for _, o := range offers {
-			if name == "" || o.Scenario == name {
-				count, offeredKW, truthKW = count+1, offeredKW+o.OfferedKW, truthKW+o.TruthKW
-				if o.Why == "" {
-					firm++
-				}
+			if !counts(o) {
+				continue
+			}
+			count, offeredKW, truthKW = count+1, offeredKW+o.OfferedKW, truthKW+o.TruthKW
+			if o.Why == "" {
+				firm++
 			}
 		}
-		fmt.Fprintf(out, "%-18s %3.0f of %3.0f firm; the offer averaged %.0f kW, %.0f%% of the truth\n",
-			cmp.Or(name, "all"), firm, count, offeredKW/count, 100*offeredKW/truthKW)
+		if count > 0 {
+			fmt.Fprintf(out, "%-18s %3.0f of %3.0f firm; the offer averaged %.0f kW, %.0f%% of the truth\n",
+				name, firm, count, offeredKW/count, 100*offeredKW/truthKW)
+		}
 	}
+	for _, name := range names {
+		write(name, func(o Offer) bool { return o.Scenario == name })
+	}
+	write("the whole offer", func(o Offer) bool { return o.AskedKW == o.OfferedKW })
+	write("part of the offer", func(o Offer) bool { return o.AskedKW < o.OfferedKW })
+	write("all", func(Offer) bool { return true })
 }
