@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
@@ -105,12 +106,7 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	openRoom := l.keep(plan.Open, present[plan.Open])
 	l.adopt(plan.Heavy, heavyRoom)
 	l.adopt(plan.Open, openRoom)
-	for ; filling > 0 && len(l.rest) > 1; filling-- {
-		// A cohort needs a nearly empty instance.
-		const nearlyEmpty = 8
-		crowding := func(i *forecast.Instance) float64 { return max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) }
-		l.roles[l.take(func(i *forecast.Instance) float64 { return crowding(i) + l.speed(i) }).Slot] = plan.Cohort
-	}
+	l.startCohorts(min(filling, len(l.rest)-1))
 	for _, i := range l.rest {
 		l.roles[i.Slot] = plan.Quick
 		if i.Running() == 0 {
@@ -178,30 +174,78 @@ func (l *layout) adopt(lane plan.Role, lacking float64) {
 	if lacking <= leastLacking {
 		return
 	}
-	costs := make(map[plan.Slot]float64, len(l.rest))
-	for _, i := range l.rest {
-		costs[i.Slot] = speedWorth*l.speed(i) - l.Outlasts(l.pool, i, forecast.DeadlineS) - l.Outlasts(l.pool, i, forecast.HeldForS)
+	// Within a rack the order never changes, so each choice is among the racks' cheapest.
+	var racks [][]candidate
+	position := map[uint16]int{}
+	for _, next := range l.byCost(func(i *forecast.Instance) float64 {
+		return speedWorth*l.speed(i) - l.Outlasts(l.pool, i, forecast.DeadlineS) - l.Outlasts(l.pool, i, forecast.HeldForS)
+	}) {
+		if _, known := position[next.Rack]; !known {
+			position[next.Rack], racks = len(racks), append(racks, nil)
+		}
+		racks[position[next.Rack]] = append(racks[position[next.Rack]], next)
 	}
-	for lacking > leastLacking && len(l.rest) > 0 {
+	for lacking > leastLacking && len(racks) > 0 {
 		meanRack := max(l.shape.stuck()/float64(max(len(l.racks), 1)), 1)
-		i := l.take(func(i *forecast.Instance) float64 {
-			return costs[i.Slot] + float64(l.racks[i.Rack])/meanRack
-		})
-		l.roles[i.Slot] = lane
-		l.racks[i.Rack]++
-		lacking -= l.count(i, lane)
+		best, least := 0, candidate{cost: math.Inf(1)}
+		for at, rack := range racks {
+			first := rack[0]
+			first.cost += float64(l.racks[first.Rack]) / meanRack
+			if at == 0 || first.compare(least) < 0 {
+				best, least = at, first
+			}
+		}
+		racks[best] = racks[best][1:]
+		if len(racks[best]) == 0 {
+			racks = slices.Delete(racks, best, best+1)
+		}
+		l.roles[least.Slot] = lane
+		l.racks[least.Rack]++
+		lacking -= l.count(least.Instance, lane)
 	}
+	l.dropPlaced()
 }
 
-// take removes the instance that costs least from the rest.
-func (l *layout) take(cost func(*forecast.Instance) float64) *forecast.Instance {
-	best, least := 0, cost(l.rest[0])
-	for at, i := range l.rest {
-		if c := cost(i); c < least {
-			best, least = at, c
-		}
+// startCohorts has so many nearly empty instances begin to collect.
+func (l *layout) startCohorts(count int) {
+	const nearlyEmpty = 8
+	if count <= 0 {
+		return
 	}
-	chosen := l.rest[best]
-	l.rest = slices.Delete(l.rest, best, best+1)
-	return chosen
+	cost := func(i *forecast.Instance) float64 {
+		return max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) + l.speed(i)
+	}
+	for _, i := range l.byCost(cost)[:count] {
+		l.roles[i.Slot] = plan.Cohort
+	}
+	l.dropPlaced()
+}
+
+// candidate is one of the rest, with its position among them, which breaks ties.
+type candidate struct {
+	*forecast.Instance
+	cost float64
+	at   int
+}
+
+func (p candidate) compare(other candidate) int {
+	if p.cost != other.cost {
+		return cmp.Compare(p.cost, other.cost)
+	}
+	return p.at - other.at
+}
+
+// byCost lists the rest, the cheapest first.
+func (l *layout) byCost(cost func(*forecast.Instance) float64) []candidate {
+	list := make([]candidate, len(l.rest))
+	for at, i := range l.rest {
+		list[at] = candidate{i, cost(i), at}
+	}
+	slices.SortFunc(list, candidate.compare)
+	return list
+}
+
+// dropPlaced takes the instances that have been given a lane out of the rest.
+func (l *layout) dropPlaced() {
+	l.rest = slices.DeleteFunc(l.rest, func(i *forecast.Instance) bool { return l.roles[i.Slot] != plan.Closed })
 }

@@ -41,8 +41,8 @@ type pool struct {
 	shared int
 	draw   metering.Draw
 	// Scratch space.
-	keys  []uint64
-	spare []*forecast.Instance
+	keys, sorting []uint64
+	spare         []*forecast.Instance
 }
 
 func newPool(id int, name fleet.Pool, classes fleet.Classes, traffic *traffic) *pool {

@@ -21,11 +21,34 @@ func (p *pool) rank() {
 			p.Instances[empty] = i
 		}
 	}
-	slices.Sort(keys)
+	slices.Reverse(keys)
+	p.sorting = sortByHighHalf(keys, p.sorting)
 	for at, key := range keys {
 		p.Instances[at] = busy[^uint32(key)]
 	}
 	p.keys, p.spare = keys, busy
+}
+
+// sortByHighHalf is a stable radix sort, several times quicker than comparing on a large pool. It returns its scratch space.
+func sortByHighHalf(keys, scratch []uint64) []uint64 {
+	scratch = slices.Grow(scratch[:0], len(keys))[:len(keys)]
+	from, to := keys, scratch
+	for shift := 32; shift < 64; shift += 8 { // an even number of passes ends in keys
+		var next [256]int
+		for _, key := range from {
+			next[uint8(key>>shift)]++
+		}
+		sum := 0
+		for digit, count := range next {
+			next[digit], sum = sum, sum+count
+		}
+		for _, key := range from {
+			to[next[uint8(key>>shift)]] = key
+			next[uint8(key>>shift)]++
+		}
+		from, to = to, from
+	}
+	return scratch
 }
 
 // backlog sums the squares of the answers' expected tokens to go, which the longest of them dominate.
