@@ -95,7 +95,7 @@ func newFleet(site *site, s *scenario.Scenario) (*fleetOf, error) {
 type wire struct{ from, to *feed.Node }
 
 func (w wire) Write(note []byte) (int, error) {
-	go w.to.Hear(wire{w.to, w.from}, note)
+	w.to.Hear(wire{w.to, w.from}, note)
 	return len(note), nil
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -13,6 +14,9 @@ import (
 
 // noticeableS is how long a detour lasts before operators are told of it. It outlasts a move to another hub.
 const noticeableS = 2.0
+
+// So many notes may wait: a period's from every router at a gate, and from every gate at a router.
+const gateNotes, routerNotes = 64, 1024
 
 // detourProblem is what status says of a node on a detour.
 const detourProblem = "no controller answers directly, so reports and plans go by way of other nodes"
@@ -116,8 +120,32 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 // tell ignores a note that is dropped, since the next period brings another.
 func tell(to io.Writer, note []byte) { _, _ = to.Write(note) }
 
-// Hear takes a neighbour's note.
+// heardNote waits for the node's attention.
+type heardNote struct {
+	from io.Writer
+	note []byte
+}
+
+// Hear takes a neighbour's note, and never waits. A node that is short of time drops some, since it is then that most come.
 func (n *Node) Hear(from io.Writer, note []byte) {
+	select {
+	case n.notes <- heardNote{from, note}:
+	default:
+	}
+}
+
+func (n *Node) readNotes(ctx context.Context) {
+	for {
+		select {
+		case next := <-n.notes:
+			n.readNote(next.from, next.note)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) readNote(from io.Writer, note []byte) {
 	frames, ahead := bufio.NewReaderSize(bytes.NewReader(note), frameHeaderBytes), &preamble{}
 	for {
 		k, payload, err := readFrame(frames, len(note))

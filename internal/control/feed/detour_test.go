@@ -20,7 +20,7 @@ import (
 type wire struct{ from, to *Node }
 
 func (w wire) Write(note []byte) (int, error) {
-	go w.to.Hear(wire{w.to, w.from}, slices.Clone(note))
+	w.to.Hear(wire{w.to, w.from}, slices.Clone(note))
 	return len(note), nil
 }
 

@@ -16,6 +16,8 @@ const (
 	reviseS = 0.5
 	// maxInbox bounds the reports that wait for a planner that has fallen behind.
 	maxInbox = 200_000
+	// decodedTogether reports are about a millisecond of work.
+	decodedTogether = 64
 )
 
 // Lead is a hub's time as the root of the feed. One goroutine drives it: Collect until
@@ -165,23 +167,34 @@ func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *e
 	return err
 }
 
-// hear decodes on the caller's goroutine, so that the work spreads over the hubs' streams.
+// hear decodes a batch on several cores, and keeps its order. A large fleet's reports come on two streams, and a new leader's all at once.
 func (l *Lead) hear(nowS float64, envelopes []envelope) {
-	var reports Reports
 	roster := l.hub.View().roster
+	heard := make([]envelope, 0, len(envelopes))
 	for _, cover := range envelopes {
-		if !l.names.hear(nowS, &cover, roster) && !cover.Router || cover.Hub {
-			continue
-		}
-		if err := reports.add(nowS, cover); err != nil {
-			l.hub.Log.Warn("ignoring a report", "from", cover.Name, "error", err)
+		if (l.names.hear(nowS, &cover, roster) || cover.Router) && !cover.Hub {
+			heard = append(heard, cover)
 		}
 	}
+	parts := make([]Reports, (len(heard)+decodedTogether-1)/decodedTogether)
+	var decoding sync.WaitGroup
+	for at := range parts {
+		decoding.Go(func() {
+			for _, cover := range heard[at*decodedTogether : min((at+1)*decodedTogether, len(heard))] {
+				if err := parts[at].add(nowS, cover); err != nil {
+					l.hub.Log.Warn("ignoring a report", "from", cover.Name, "error", err)
+				}
+			}
+		})
+	}
+	decoding.Wait()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.inbox.Gates)+len(l.inbox.Routers) < maxInbox {
-		l.inbox.Gates = append(l.inbox.Gates, reports.Gates...)
-		l.inbox.Routers = append(l.inbox.Routers, reports.Routers...)
+	for _, part := range parts {
+		if len(l.inbox.Gates)+len(l.inbox.Routers) < maxInbox {
+			l.inbox.Gates = append(l.inbox.Gates, part.Gates...)
+			l.inbox.Routers = append(l.inbox.Routers, part.Routers...)
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ type Node struct {
 	planned  signal
 	urgent   signal
 	detours  detours
+	notes    chan heardNote
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -44,6 +45,7 @@ type Node struct {
 func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []report.Instance) *Node {
 	options.StateDir = ""
 	n := newNode(options)
+	n.notes = make(chan heardNote, gateNotes)
 	n.Declare(gate)
 	var reporter report.Reporter
 	n.body = func(nowS float64) any { return reporter.Report(nowS, n.View().Held, instances(nowS)) }
@@ -54,6 +56,7 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 // not fill in Name or PlanVersion.
 func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
+	n.notes = make(chan heardNote, routerNotes)
 	n.body = func(nowS float64) any {
 		body := tally(nowS)
 		body.Name, body.PlanVersion = "", n.View().Held.Version()
@@ -80,6 +83,7 @@ func (n *Node) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { n.uplink.run(ctx) })
 	running.Go(func() { n.saveRosters(ctx) })
+	running.Go(func() { n.readNotes(ctx) })
 	n.reportAll(ctx)
 	running.Wait()
 }

@@ -18,7 +18,7 @@ const (
 
 var errNoteDropped = errors.New("the note is too long, or its link is backed up")
 
-// NoteHandler takes a note, on a goroutine of its own. Each Write to from sends one back.
+// NoteHandler takes a note, and must not wait. Each Write to from sends one back.
 type NoteHandler func(from io.Writer, note []byte)
 
 // noteWriter is equal to any other for the same link.
@@ -40,7 +40,7 @@ func (l *link) readNote(reader *bufio.Reader, count int) error {
 	note := make([]byte, count)
 	_, err := io.ReadFull(reader, note)
 	if err == nil && l.noted != nil {
-		go l.noted(noteWriter{l}, note)
+		l.noted(noteWriter{l}, note)
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 
 func TestAGateSendsANoteUnaskedAndIsAnswered(t *testing.T) {
 	near, far := net.Pipe()
-	answers := make(chan []byte)
+	answers := make(chan []byte, 1)
 	router := newLink(near, nil, func(from io.Writer, note []byte) { _, _ = from.Write(append(note, '!')) })
 	gate := newLink(far, func(*Stream) {}, func(_ io.Writer, note []byte) { answers <- note })
 	var all links
