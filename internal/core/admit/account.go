@@ -341,13 +341,16 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 	if !t.recovery {
 		t.firstDueS += target.FirstTokenS(int(counted)) - target.FirstTokenS(int(t.dueTokens))
 	}
+	if t.stage == prefilling {
+		a.recount(t, counted)
+	}
 	a.kvTokens += int(counted - t.promptTokens)
 	t.promptTokens, t.dueTokens, t.counted = counted, counted, true
 	if t.reuse != nil && t.reuse.context != nil {
 		t.reuse.context.Count(int(counted))
 	}
 	if t.estimatedTokens > 0 {
-		t.untold.Returned = uint32(t.returnedTokens)
+		t.untold.Returned, t.untold.Repeat = uint32(t.returnedTokens), t.reuse.repeats()
 		t.untold.Estimated, t.untold.Counted, t.estimatedTokens = uint32(t.estimatedTokens), uint32(counted), 0
 	}
 }

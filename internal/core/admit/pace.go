@@ -17,7 +17,13 @@ func (p pace) steps(work prefill) float64 {
 
 // stallS is the time until the client has the token that follows a prefill.
 func (p pace) stallS(work prefill) float64 {
-	return p.slowdown*work.s + (1+p.steps(work))*p.stepS + p.deliveryS
+	stallS := p.slowdown*work.s + (1+p.steps(work))*p.stepS
+	// A few long prompts measure an engine's speed to only a tenth, which over a long stall is more than any margin.
+	// So it counts as faster than its profile for no longer than one measurement.
+	if stallS > sampleS && p.slowdown < slowdownSlack {
+		stallS += (stallS - sampleS) * (slowdownSlack/p.slowdown - 1)
+	}
+	return stallS + p.deliveryS
 }
 
 // longestStepS is the time of the fullest step that the work can make. A prompt's last tokens are its slowest.

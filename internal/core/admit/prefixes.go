@@ -70,6 +70,11 @@ func (a *Account) lookUp(nowS float64, offer *Offer) *reuse {
 // lost reports whether most of what the engine once had of the prompt has been pushed out.
 func (r *reuse) lost() bool { return r == nil || !r.match.Held }
 
+// repeats reports whether the engine has counted most of the prompt before.
+func (r *reuse) repeats() bool {
+	return r != nil && r.match.Counted && 2*r.match.EstimatedTokens > r.prompt.EstimatedTokens
+}
+
 // promptTokens bounds the engine's count of a prompt. What it has counted in an earlier turn needs no guess.
 func (r *reuse) promptTokens(kind *estimate.Profile, estimated int) (least, likely, most int) {
 	if r == nil || !r.match.Counted {
@@ -94,6 +99,17 @@ func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (
 	doubted := share < sureShare || a.prefixes.warmTokens > 0 && own < sureShare
 	told := kind.CachedShare > 0 || a.prefixes.warmTokens > 0
 	return countedOn, likely, r.match.Sure && told && !doubted && a.foreign.requests == 0
+}
+
+// recount corrects a waiting prompt's likely work by the engine's count. Credited at a guess that was
+// too long, a prompt that also had to queue would make the engine seem faster than it is.
+func (a *Account) recount(t *Ticket, counted int32) {
+	cached := min(int32(t.started.CachedTokens), counted)
+	likelyS := min(a.profile.PrefillSpanS(float64(cached), float64(counted+t.resumedAt)), float64(t.likelyS))
+	a.add(t, -1)
+	a.observer.owedS += likelyS - float64(t.likelyS)
+	t.likelyS = float32(likelyS)
+	a.add(t, 1)
 }
 
 // noteCached enters a prompt that the engine has read.
@@ -140,7 +156,7 @@ func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
 
 func (a *Account) release(nowS float64, t *Ticket) {
 	if t.reuse != nil && t.reuse.context != nil {
-		a.prefixes.cache.Release(nowS, t.reuse.context, int(t.sequences)*t.generated())
+		a.prefixes.cache.Release(nowS, t.reuse.context, int(t.sequences)*t.generated(), a.kvTokens+t.kvTokens())
 	}
 }
 

@@ -116,6 +116,6 @@ func TestReportsSetTheEnginesCountsBesideTheEstimate(t *testing.T) {
 	r.Counted(r.running[0], 1300)
 	r.Cached(r.nowS, r.running[0], 990)
 	r.Finish(r.nowS, r.running[0])
-	want := estimate.PromptCount{Estimated: 1200, Counted: 1300, Warm: 960, Cached: 990, Returned: 1024}
+	want := estimate.PromptCount{Estimated: 1200, Counted: 1300, Warm: 960, Cached: 990, Returned: 1024, Repeat: true}
 	assert.Equal(t, want, r.Report(r.nowS).Finished[1].Growth.Prompt)
 }

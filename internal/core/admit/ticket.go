@@ -136,7 +136,12 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 
 func (t *Ticket) doubtedS() float64 { return t.owed.s - float64(t.likelyS) }
 func (t *Ticket) generated() int    { return int(t.resumedAt) + t.steps() }
-func (t *Ticket) nextDueS() float64 { return t.firstDueS + float64(t.steps())*t.perTokenS }
+
+// nextDueS is when its next token is due. Steps that were only presumed count for less, since the engine's speed is not known exactly.
+func (t *Ticket) nextDueS() float64 {
+	const doubtedShare = 0.15
+	return t.firstDueS + (float64(t.steps())-doubtedShare*float64(t.unseenSteps))*t.perTokenS
+}
 
 // steps is how many the engine has given the request, seen or not.
 func (t *Ticket) steps() int {

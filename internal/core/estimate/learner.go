@@ -54,6 +54,8 @@ type PromptCount struct {
 	Warm, Cached uint32
 	// Returned is the Prediction's ReturnedTokens. It comes with Counted.
 	Returned uint32
+	// Repeat is set if most of it was counted in an earlier turn. It then says nothing new of how dense its kind's text is.
+	Repeat bool
 }
 
 // Kind is the evidence on one kind of request.
@@ -75,7 +77,9 @@ type Kind struct {
 	Lives         lengths.LifeTable
 	// Fading sums over prompts, each weighted by its estimate: of one, of the engine's count over the estimate, and of that squared.
 	Prompts, Weight, Ratio, RatioSquared float32
-	Warm, Cached, Returned               float32
+	// Sent counts all prompts, of which Returned of SentTokens had been sent before.
+	Sent, SentTokens, Returned float32
+	Warm, Cached               float32
 }
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
@@ -133,10 +137,13 @@ func (k *Kind) count(g *Growth, ended bool) {
 		k.Heard++
 	}
 	k.Warm, k.Cached = k.Warm+float32(prompt.Warm), k.Cached+float32(min(prompt.Cached, prompt.Warm))
-	if prompt.Estimated > 0 && prompt.Counted > 0 {
+	if prompt.Estimated > 0 {
+		k.Sent, k.SentTokens = k.Sent+1, k.SentTokens+float32(prompt.Estimated)
+		k.Returned += float32(min(prompt.Returned, prompt.Estimated))
+	}
+	if prompt.Estimated > 0 && prompt.Counted > 0 && !prompt.Repeat {
 		weight, ratio := float32(prompt.Estimated), float32(prompt.Counted)/float32(prompt.Estimated)
 		k.Prompts, k.Weight, k.Ratio, k.RatioSquared = k.Prompts+1, k.Weight+weight, k.Ratio+weight*ratio, k.RatioSquared+weight*ratio*ratio
-		k.Returned += float32(min(prompt.Returned, prompt.Estimated))
 	}
 }
 
@@ -159,7 +166,11 @@ func (k *Kind) fade(keep float64) {
 	k.Lives.Fade(keep, mostAnswers)
 	k.Begun, k.Heard = float32(keep)*k.Begun, float32(keep)*k.Heard
 	share := min(float32(keep), mostPrompts/max(k.Prompts, 1))
-	for _, sum := range []*float32{&k.Prompts, &k.Weight, &k.Ratio, &k.RatioSquared, &k.Warm, &k.Cached, &k.Returned} {
+	for _, sum := range []*float32{&k.Prompts, &k.Weight, &k.Ratio, &k.RatioSquared} {
+		*sum *= share
+	}
+	share = min(float32(keep), mostPrompts/max(k.Sent, 1))
+	for _, sum := range []*float32{&k.Sent, &k.SentTokens, &k.Returned, &k.Warm, &k.Cached} {
 		*sum *= share
 	}
 }
@@ -184,7 +195,7 @@ func (k *Kind) describePrompts(p *Profile) {
 	if k.Warm > 0 {
 		p.CachedShare = max(k.Cached/k.Warm, math.SmallestNonzeroFloat32)
 	}
-	p.Returned, p.Prompts = k.Returned/k.Weight, k.Prompts
+	p.Returned, p.Prompts = k.Returned/k.SentTokens, k.Sent
 	p.Mean = k.Ratio / k.Weight
 	// A few prompts may agree by chance, so one of a stranger's spread is counted among them.
 	doubt := (stranger.Most - 1) / spreads * p.Mean
@@ -223,7 +234,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 			k.PerS, k.started = k.PerS+(k.started/float32(elapsedS)-k.PerS)*min(float32(elapsedS)/min(k.AgeS+1, knownS), 1), 0
 		}
 		var profile Profile
-		if at < MostKinds && k.Prompts >= knownPrompts {
+		if at < MostKinds && k.Sent >= knownPrompts && k.Weight > 0 {
 			k.describePrompts(&profile)
 		}
 		if at < MostKinds && k.knowsAnswers() {

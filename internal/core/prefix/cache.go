@@ -44,7 +44,9 @@ type Context struct {
 	estimatedTokens, promptTokens, tokens int
 	// sharedTokens of its start are counted with a later context, which has used them since.
 	sharedTokens int
-	counted      bool
+	// deepestTokens is the most that is known to have been ahead of it in memory.
+	deepestTokens int
+	counted       bool
 	// kept is set if it is likely to return, and gone once it is forgotten.
 	kept, gone bool
 	idle       *list.Element
@@ -98,7 +100,7 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
 			m.depthTokens += contextAt(later).ownTokens()
 		}
 	}
-	m.depthTokens = max(m.depthTokens-context.sharedTokens, 0)
+	m.depthTokens = max(max(m.depthTokens, context.deepestTokens)-context.sharedTokens, 0)
 	heldTokens := min(max(int(c.reachTokens)-m.depthTokens, 0), context.tokens)
 	m.WarmTokens = max(min(heldTokens, m.Tokens)-roundingTokens, 0)
 	if m.continues {
@@ -156,10 +158,18 @@ func (x *Context) Count(promptTokens int) {
 	x.promptTokens, x.tokens, x.counted = promptTokens, promptTokens, true
 }
 
-// Release records that a context's request has ended, with an answer of so many tokens.
-func (c *Cache) Release(nowS float64, context *Context, answerTokens int) {
+// Release records that a context's request has ended, with an answer of so many tokens. busyTokens still counts it.
+func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens int) {
 	if context.gone {
 		return
+	}
+	// Two turns that ran at once may each have held their common start. What that pushed out does not come back.
+	if float64(context.sharedTokens) > (1-sureShare)/4*c.reachTokens {
+		for at := c.idle.Back(); at != nil; at = at.Prev() {
+			older := contextAt(at)
+			older.deepestTokens = max(older.deepestTokens, busyTokens)
+			busyTokens += older.ownTokens()
+		}
 	}
 	context.tokens, context.atS = context.promptTokens+answerTokens, nowS
 	c.idleTokens += context.ownTokens()

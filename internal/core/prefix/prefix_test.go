@@ -72,7 +72,7 @@ func TestADirectoryIsBounded(t *testing.T) {
 // serve runs a request with no answer through a cache.
 func serve(c *Cache, nowS float64, chain Chain, tokens int) Match {
 	match := c.Match(nowS, chain, 0)
-	c.Release(nowS, c.Read(nowS, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens, Kept: tokens > 20_000}, &match), 0)
+	c.Release(nowS, c.Read(nowS, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens, Kept: tokens > 20_000}, &match), 0, tokens)
 	return match
 }
 
@@ -107,6 +107,17 @@ func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
 	assert.InDelta(t, 31_000, hot, 500)
 	kept, _ = c.Kept(122, 120)
 	assert.Zero(t, kept)
+}
+
+func TestTurnsThatRanAtOncePushedOutWhatBothHeld(t *testing.T) {
+	c := NewCache(100_000)
+	serve(&c, 0, text(1, 0, 40_000), 40_000)
+	turn := Prompt{Chain: text(2, 0, 45_000), EstimatedTokens: 45_000, Tokens: 45_000}
+	first := c.Read(1, turn, &Match{})
+	second := c.Read(2, turn, new(c.Match(2, turn.Chain, 45_000)))
+	c.Release(3, first, 0, 90_000)
+	c.Release(4, second, 0, 45_000)
+	assert.InDelta(t, 10_000, c.Match(5, text(1, 0, 41_000), 0).WarmTokens, 100)
 }
 
 func TestAPromptThatChangedEarlyMatchesOnlyUpToThere(t *testing.T) {
@@ -148,7 +159,7 @@ func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
 	chain := text(1, 0, 300)
 	running := c.Read(0, Prompt{Chain: chain, EstimatedTokens: 300, Tokens: 300}, &Match{})
 	c.Clear()
-	c.Release(1, running, 0)
+	c.Release(1, running, 0, 300)
 	assert.Zero(t, c.Match(2, chain, 0))
 	assert.Zero(t, c.idleTokens)
 }
