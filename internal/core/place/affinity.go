@@ -34,6 +34,7 @@ const (
 // affinity is what a placer remembers of recent requests.
 type affinity struct {
 	recentTokens, returningTokens float64
+	others                        others
 }
 
 // Follows notes a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
@@ -68,15 +69,13 @@ type context struct {
 // findContext looks up the request's home, and decides whether its context is worth keeping.
 func (s *Search) findContext() {
 	found := &s.request.Found
-	if gate := s.placer.gates[found.Place.Gate]; gate != nil && found.Place.Index >= 0 && found.Place.Index < len(gate.instances) {
-		s.context.home = gate.instances[found.Place.Index]
-	}
-	home := s.context.home
+	s.context.returns = s.pool.caches && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
+	s.context.keep = s.context.returns && s.pool.long(s.request.PromptTokens)
+	home := s.placer.instanceAt(found.Place, s.context.keep)
+	s.context.home = home
 	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {
 		s.expect.ReturnedTokens = uint32(s.savedTokens())
 	}
-	s.context.returns = s.pool.caches && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
-	s.context.keep = s.context.returns && s.pool.long(s.request.PromptTokens)
 	// A kept conversation is not moved to a cheaper pool: its instance stays open anyway, and the other would read it all again.
 	if s.context.keep && home != nil && home.spec.Pool == s.first.name && s.request.Recovery == nil {
 		s.pool = s.first

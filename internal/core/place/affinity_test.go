@@ -105,3 +105,23 @@ func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T)
 	placer.SetRoster(placer.roster)
 	assert.Equal(t, [2]bool{false, false}, follows(20_000, true))
 }
+
+func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
+	placer, _ := site(1, 3*MaxGates, plan.Open)
+	for _, member := range placer.roster.Members {
+		member.Instances[0].Profile = profiles.Larkspur(fleet.Large)
+	}
+	placer.SetRoster(placer.roster)
+	homes := map[int]int{}
+	for _, member := range placer.roster.Members[:300] {
+		for _, tokens := range []int{1000, 60_000} {
+			request := turn(tokens)
+			request.Found.Place.Gate = member.Name
+			if candidate := first(t, placer, request); candidate.Home && candidate.Slot == member.FirstSlot {
+				homes[tokens]++
+			}
+		}
+	}
+	assert.Equal(t, 300, homes[60_000])
+	assert.InDelta(t, 100, homes[1000], 30)
+}

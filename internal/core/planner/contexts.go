@@ -26,7 +26,7 @@ const (
 	// A keeper is replaced only by an instance that has incumbentWorth more of its memory in recent use.
 	incumbentWorth = 0.35
 	// drawS is how long the keepers' power and the pool's work are averaged over.
-	drawS = 60.0
+	drawS = 30.0
 	// listedKeepers are enough for a request that several refuse.
 	listedKeepers = 12
 	// Keepers are ranked by the share of their memory that is in recent use. A full load adds loadWorth to that,
@@ -40,24 +40,22 @@ type keepers struct {
 	// need is how many the contexts call for.
 	need float64
 	// kept and rest are the recent requests with and without such a context.
-	kept, rest            contextWork
-	answers, answerTokens float64
+	kept, rest contextWork
 	// nowW is what the chosen draw together, and variance how that varies. meanW is what each has drawn over the last ageS.
 	nowW, meanW, variance float64
 	ageS                  float64
 }
 
-// contextWork has fading sums over started requests.
-type contextWork struct{ requests, promptTokens, prefillTokens float64 }
+// contextWork has fading sums over started requests. kvReads counts each prompt once for each token of its answer.
+type contextWork struct{ answerTokens, kvReads, prefillTokens float64 }
 
 func (w *contextWork) fade(keep float64) {
-	*w = contextWork{keep * w.requests, keep * w.promptTokens, keep * w.prefillTokens}
+	*w = contextWork{keep * w.answerTokens, keep * w.kvReads, keep * w.prefillTokens}
 }
 
-// workS is the time that they add to steps, if their answers have so many tokens.
-func (w *contextWork) workS(profile *model.Profile, answerTokens float64) float64 {
-	eachStepS := profile.DecodeS(w.requests) - profile.DecodeS(0) + profile.ReadKVS(w.promptTokens)
-	return profile.PrefillS(w.prefillTokens) + answerTokens*eachStepS
+// workS is the time that they add to steps.
+func (w *contextWork) workS(profile *model.Profile) float64 {
+	return profile.PrefillS(w.prefillTokens) + profile.ReadKVS(w.kvReads) + profile.DecodeS(w.answerTokens) - profile.DecodeS(0)
 }
 
 // learn takes the report of any of the pool's instances.
@@ -67,12 +65,9 @@ func (k *keepers) learn(state *report.Instance) {
 		if started.Kept {
 			work = &k.kept
 		}
-		work.requests++
-		work.promptTokens += float64(started.PromptTokens)
+		work.answerTokens += float64(started.Answer.Tokens)
+		work.kvReads += float64(started.Answer.Tokens) * float64(started.PromptTokens)
 		work.prefillTokens += float64(started.PromptTokens - min(started.CachedTokens, started.PromptTokens))
-	}
-	for at := range state.Finished {
-		k.answers, k.answerTokens = k.answers+1, k.answerTokens+float64(state.Finished[at].Growth.ToTokens)
 	}
 }
 
@@ -85,8 +80,7 @@ func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 	if keptTokens == 0 {
 		return 0
 	}
-	meanTokens := numeric.Ratio(k.answerTokens, k.answers)
-	keptS, restS := k.kept.workS(profile, meanTokens), k.rest.workS(profile, meanTokens)
+	keptS, restS := k.kept.workS(profile), k.rest.workS(profile)
 	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork)
 	if restS > 0 {
 		count = min(count, math.Floor(float64(len(usable))*(1-restShare*restS/(restS+keptS))))
@@ -133,29 +127,41 @@ func (p *pool) takeKeepers(nowS, elapsedS float64) {
 	keep := numeric.Fade(elapsedS, drawS)
 	k.kept.fade(keep)
 	k.rest.fade(keep)
-	k.answers, k.answerTokens = keep*k.answers, keep*k.answerTokens
 	wanted := k.wanted(&p.Typical, p.usable)
 	numeric.Approach(&k.need, wanted, elapsedS, keeperS)
 	k.need = max(k.need, wanted/(1+spareShare))
 	k.choose(p.usable)
 
-	k.chosen, k.nowW = k.chosen[:0], 0
+	k.chosen = k.chosen[:0]
+	var sumW, squares float64
 	p.usable = slices.DeleteFunc(p.usable, func(i *instance) bool {
 		if i.Role != plan.Keeper {
 			return false
 		}
-		k.chosen = append(k.chosen, i)
-		k.nowW += p.watts(nowS, i)
+		watts := p.watts(nowS, i)
+		k.chosen, sumW, squares = append(k.chosen, i), sumW+watts, squares+watts*watts
 		return true
 	})
-	if n := float64(len(k.chosen)); n > 0 {
-		k.ageS += elapsedS
-		numeric.Approach(&k.meanW, k.nowW/n, elapsedS, min(k.ageS, drawS))
-		offW := k.changeW()
-		numeric.Approach(&k.variance, offW*offW, elapsedS, min(k.ageS, drawS))
-	} else {
+	k.follow(elapsedS, sumW, squares)
+}
+
+// follow averages the keepers' draw. They are alike and independent, so how they differ
+// from each other says how their sum varies, and a surge that they share is not taken for noise.
+func (k *keepers) follow(elapsedS, sumW, squares float64) {
+	k.nowW = sumW
+	n := float64(len(k.chosen))
+	if n == 0 {
 		k.ageS, k.variance = 0, 0
+		return
 	}
+	k.ageS += elapsedS
+	memoryS := min(k.ageS/2, drawS)
+	numeric.Approach(&k.meanW, sumW/n, elapsedS, memoryS)
+	variance := k.changeW() * k.changeW()
+	if n > 1 {
+		variance = (squares - sumW*sumW/n) * n / (n - 1)
+	}
+	numeric.Approach(&k.variance, variance, elapsedS, memoryS)
 }
 
 // changeW is how much more the keepers will draw than they do now.

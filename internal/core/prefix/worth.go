@@ -6,7 +6,7 @@ const (
 	// longS is the prefill from which a context is long: an answer that has just begun cannot wait for much more.
 	longS = 0.5
 	// waitWorth is what a prefill costs, with its client's wait, as a multiple of its engine's time alone.
-	waitWorth = 4
+	waitWorth = 5.5
 )
 
 // Long reports whether a context is long enough to be worth keeping apart from other traffic.
