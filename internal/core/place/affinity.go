@@ -22,7 +22,7 @@ const (
 	// A request is taken to return if over this share of its kind's prompts had been sent before, and lately.
 	keptShare = 0.45
 	// prefillPrice is what a second of prefill costs. It draws nearly twice what decoding does over idle, and the client waits.
-	prefillPrice = 2
+	prefillPrice = 3
 	// A short context's home is crowded above crowdedFactor times the open instances' mean load,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
