@@ -91,8 +91,8 @@ func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (
 	}
 	own := a.prefixes.share()
 	share := cmp.Or(kind.CachedShare, own)
-	countedOn = int(share * float32(min(r.match.WarmTokens, promptTokens)))
-	likely = countedOn
+	countedOn = int(share * float32(min(r.match.SafeTokens, promptTokens)))
+	likely = int(share * float32(min(r.match.WarmTokens, promptTokens)))
 	if r.match.Tokens+r.match.AnswerTokens < promptTokens {
 		likely += int(share * float32(r.match.AnswerTokens))
 	}

@@ -11,8 +11,8 @@ const (
 	rememberedShare = 1.5
 	// mostContexts bounds a Cache at about 1 MB.
 	mostContexts = 2048
-	// sureShare of the reach is trusted. The rest covers what running answers add before a prompt's turn comes.
-	sureShare = 0.92
+	// safeShare of the reach, and of KV memory, is counted on. The rest covers what running answers add before a prompt's turn comes.
+	safeShare = 0.92
 	// roundingTokens is what an engine may lose of a prefix to its own blocks.
 	roundingTokens = 64
 	// A miss is a surprise if over surpriseShare of what was expected was not there, and that is over surpriseTokens.
@@ -62,7 +62,9 @@ type Match struct {
 	Counted                 bool
 	// WarmTokens of those should still be cached. AnswerTokens more are, if the last answer comes back as it was given.
 	WarmTokens, AnswerTokens int
-	// Held is set if most of them should be, and Sure if they are well within reach and the engine has not lately surprised.
+	// SafeTokens of the warm ones are well within reach. Contexts at its edge tend to be missed together.
+	SafeTokens int
+	// Held is set if most of Tokens should be cached, and Sure if the engine has not lately surprised.
 	Held, Sure bool
 
 	// continues is set if the prompt goes on from the end of the context that it matches, and does not branch off earlier.
@@ -107,7 +109,9 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
 		m.AnswerTokens = max(heldTokens-m.Tokens, 0)
 	}
 	m.Held = 2*heldTokens > m.Tokens
-	m.Sure = nowS >= c.doubtedUntilS && float64(m.depthTokens+m.Tokens) < sureShare*c.reachTokens
+	safeTokens := int(safeShare*min(c.reachTokens, c.kvTokens)) - m.depthTokens
+	m.SafeTokens = max(min(safeTokens, m.WarmTokens), 0)
+	m.Sure = nowS >= c.doubtedUntilS
 	return m
 }
 
@@ -164,7 +168,7 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens
 		return
 	}
 	// Two turns that ran at once may each have held their common start. What that pushed out does not come back.
-	if float64(context.sharedTokens) > (1-sureShare)/4*c.reachTokens {
+	if float64(context.sharedTokens) > (1-safeShare)/4*c.reachTokens {
 		for at := c.idle.Back(); at != nil; at = at.Prev() {
 			older := contextAt(at)
 			older.deepestTokens = max(older.deepestTokens, busyTokens)

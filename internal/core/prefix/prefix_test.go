@@ -90,7 +90,8 @@ func TestOtherPromptsPushAContextOutFromItsEnd(t *testing.T) {
 	}
 	match = c.Match(3, next, 0)
 	assert.InDelta(t, 25_000, match.WarmTokens, 100)
-	assert.True(t, match.Held && !match.Sure)
+	assert.InDelta(t, 17_000, match.SafeTokens, 100)
+	assert.True(t, match.Held)
 	serve(&c, 4, text(2, 0, 30_000), 30_000)
 	assert.False(t, c.Match(5, next, 0).Held)
 }
@@ -101,7 +102,7 @@ func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
 	for turn := range 20 {
 		serve(&c, 1, text(2, 0, 30_000+100*turn), 30_000+100*turn)
 	}
-	assert.True(t, c.Match(2, text(1, 0, 31_000), 0).Sure)
+	assert.InDelta(t, 30_000, c.Match(2, text(1, 0, 31_000), 0).SafeTokens, 500)
 	kept, hot := c.Kept(31, 120)
 	assert.InDelta(t, 62_000, kept, 500)
 	assert.InDelta(t, 31_000, hot, 500)
