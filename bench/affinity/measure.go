@@ -72,6 +72,9 @@ func measure(ctx context.Context, w *workload, s *scenario.Scenario, design stri
 }
 
 func policyFor(name string) (policy virtual.Policy, err error) {
+	if name == "sticky" {
+		return rival.Named(rival.Spread)
+	}
 	base, spread := strings.CutSuffix(name, "+spread")
 	if d := designs[base]; d != nil {
 		policy = d.policy(name)

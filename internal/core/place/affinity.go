@@ -10,7 +10,7 @@ import (
 )
 
 // A request first tries its home, the instance that was last sent the start of its prompt, if the prefill
-// that this saves is worth more than what going there costs. Both are in seconds of a busy instance.
+// that this saves is worth more than what going there costs.
 //
 // A long context that is likely to return is kept: with no home, it goes to one of the plan's
 // keepers. Those stay open through a cut, and no other traffic pushes contexts out of them.
@@ -21,8 +21,6 @@ const (
 	returningShare, recentRequests = 0.2, 100
 	// A request is taken to return if over this share of its kind's prompts had been sent before, and lately.
 	keptShare = 0.45
-	// prefillPrice is what a second of prefill costs. It draws nearly twice what decoding does over idle, and the client waits.
-	prefillPrice = 3
 	// A short context's home is crowded above crowdedFactor times the open instances' mean load,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
@@ -62,15 +60,14 @@ func (p *pool) long(tokens int) bool {
 type context struct {
 	// home is nil if there is none.
 	home *instance
-	// returns is set if it is likely to be sent again, and keep if it is long too.
-	returns, keep bool
+	// keep is set if it is long, and likely to be sent again.
+	keep bool
 }
 
 // findContext looks up the request's home, and decides whether its context is worth keeping.
 func (s *Search) findContext() {
 	found := &s.request.Found
-	s.context.returns = s.pool.caches && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
-	s.context.keep = s.context.returns && s.pool.long(s.request.PromptTokens)
+	s.context.keep = s.pool.long(s.request.PromptTokens) && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
 	home := s.placer.instanceAt(found.Place, s.context.keep)
 	s.context.home = home
 	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {
@@ -97,8 +94,10 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 	if home == nil || home.spec.Pool != s.pool.name || !s.usable(nowS, home) {
 		return nil
 	}
-	savedS := prefillPrice * home.spec.Profile.PrefillSpanS(0, float64(s.savedTokens()))
-	if savedS < s.homeCostS(nowS, l, lane) {
+	// A second of prefill draws more than one of decoding.
+	profile := &home.spec.Profile
+	savedJ := (profile.PrefillW - profile.IdleW) * profile.PrefillSpanS(0, float64(s.savedTokens()))
+	if savedJ < max(profile.DecodeW(1)-profile.IdleW, 1)*s.homeCostS(nowS, l, lane) {
 		return nil
 	}
 	return home
@@ -116,16 +115,20 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return 0
 	case !s.pool.long(s.request.Found.Tokens) && float64(load) > l.crowdedLoad(nowS, p, s.pool):
 		return math.Inf(1)
-	case role != plan.Open && role != plan.Heavy && s.context.keep && len(l.byRole[plan.Keeper]) > 0:
+	case role == plan.Open || role == plan.Heavy: // it stays open, so the prefill is saved in a cut too
+		return 0
+	case s.context.keep && len(l.byRole[plan.Keeper]) > 0:
 		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
 		return stepS * float64(s.expect.Profile.Usual())
 	case l.terms == nil:
 		return 0
-	default:
-		price := l.terms.Price(&s.job, s.blur)
-		return l.terms.On(&price, role) - l.terms.On(&price, lane)
 	}
+	price := l.terms.Price(&s.job, s.blur)
+	if role == plan.Solo && l.terms.SoloPrice(&price) < float64(l.terms.SoloBelow) { // it would fill some vacancy anyway
+		return 0
+	}
+	return l.terms.On(&price, role) - l.terms.On(&price, lane)
 }
 
 // newHome draws a keeper where a kept context would push out little. It returns nil for any other request.
