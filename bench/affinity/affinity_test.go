@@ -10,21 +10,21 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// A small site, so the bounds are looser than the goal that the full run is held to.
+// Both rivals keep as many turns on their instances as can be, and the sticky one is what a baseline is held to.
 func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, 1)
 	require.NoError(t, err)
 	s, err := w.scenario(t.TempDir())
 	require.NoError(t, err)
 	rows := map[string]*row{}
-	for _, design := range []string{"none", "pure", virtual.ShippedPolicy} {
+	for _, design := range []string{"sticky", "pure", virtual.ShippedPolicy} {
 		rows[design], err = measure(t.Context(), w, s, design)
 		require.NoError(t, err)
 	}
 	shipped := rows[virtual.ShippedPolicy]
-	assert.Greater(t, shipped.normal.share(), 0.85*rows["pure"].normal.share())
-	assert.Less(t, rows["none"].normal.share(), 0.3*rows["pure"].normal.share())
-	assert.Greater(t, shipped.report.Commands[0].SupportedKW, 0.8*rows["none"].report.Commands[0].SupportedKW)
+	assert.Greater(t, rows["pure"].normal.share(), 0.85)
+	assert.Greater(t, shipped.normal.share(), 0.9*rows["pure"].normal.share())
+	assert.Greater(t, shipped.report.Commands[0].SupportedKW, 1.1*rows["sticky"].report.Commands[0].SupportedKW)
 	assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
 }
 

@@ -19,7 +19,7 @@ import (
 var (
 	mooncakePath  = flag.String("mooncake", "", "Mooncake's conversation_trace.jsonl; without it that workload is left out")
 	workloadNames = flag.String("workloads", "single,chats,hot,agents,mooncake", "the workloads to run")
-	designNames   = flag.String("designs", "none,none+spread,pure,long,lane,open,directory,ebbgate", "the designs to compare; +spread turns preparation off")
+	designNames   = flag.String("designs", "none,sticky,pure,long,open,directory,ebbgate", "the designs to compare; +spread turns preparation off")
 	seed          = flag.Uint64("seed", 1, "seed of the traffic and the engines")
 	noCache       = flag.Bool("no-cache", false, "run engines whose profile claims a prefix cache that they lack")
 	searchFirm    = flag.Bool("firm", false, "also search for firm kW, which takes about six times as long")

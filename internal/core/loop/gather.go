@@ -30,7 +30,7 @@ type gathering struct {
 	sinceS, grewAtS float64
 	// vacantS is how long nobody had led before that. Gates have been moving meanwhile.
 	vacantS float64
-	gates           map[string]heard[report.Gate]
+	gates   map[string]heard[report.Gate]
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
 }

@@ -85,7 +85,7 @@ func (s *Search) savedTokens() int {
 	if !r.Returning {
 		return r.Found.Tokens
 	}
-	return min(r.Found.Tokens+cmp.Or(r.Traits.LastAnswerBytes/bytesPerToken, s.expect.Profile.Usual()), r.PromptTokens)
+	return min(r.Found.Tokens+cmp.Or(r.Traits.LastAnswerBytes/bytesPerToken, int(s.job.Answer.Tokens)), r.PromptTokens)
 }
 
 // home returns the request's home if that is worth going to, or else nil.
@@ -107,7 +107,6 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 	p, home := s.placer, s.context.home
 	role, load := p.role(nowS, home), p.load(nowS, home)
-	stepS := home.spec.Profile.DecodeS(1)
 	switch {
 	case role == plan.Out || role == plan.Barred:
 		return math.Inf(1)
@@ -120,7 +119,7 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 	case s.context.keep && len(l.byRole[plan.Keeper]) > 0:
 		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
-		return stepS * float64(s.expect.Profile.Usual())
+		return home.spec.Profile.DecodeS(1) * float64(s.job.Answer.Tokens)
 	case l.terms == nil:
 		return 0
 	}

@@ -43,7 +43,9 @@ func TestATurnGoesHomeIfThePrefillSavedIsWorthIt(t *testing.T) {
 	} {
 		for tokens, want := range map[int]bool{1000: c.short, 130_000: c.long} {
 			placer, _ := cachingSite(c.role)
-			candidate := first(t, placer, turn(tokens))
+			search := placer.Begin(nowS, turn(tokens))
+			search.job.Answer.Tokens = 300
+			candidate, _ := search.Next(nowS)
 			assert.Equal(t, want, candidate.Home && candidate.Slot == homeSlot, "role %d, %d tokens", c.role, tokens)
 		}
 	}
