@@ -61,7 +61,7 @@ func (r *Request) Located(nowS float64, found prefix.Found) {
 // enterPlace has the directory told of the instance that the request is committed to.
 func (r *Request) enterPlace() {
 	if r.directory != (reach.Gate{}) {
-		r.entry = prefix.EntryOf(r.Chain, prefix.Place{Gate: r.candidate.Member.Name, Index: r.candidate.Index})
+		r.entry = prefix.EntryOf(r.Conversation, r.Chain, prefix.Place{Gate: r.candidate.Member.Name, Index: r.candidate.Index})
 	}
 	r.lastSent = prefix.Found{}
 }

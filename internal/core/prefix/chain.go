@@ -65,22 +65,27 @@ func (f *filed) filing() *filed { return f }
 func (f *filed) continuedBy(blocks int) bool { return blocks >= f.blocks-1 }
 
 // best finds the filed prompt that a chain has most to gain from, and returns the blocks that they share, or 0.
-// That is the longest match, unless the chain continues a later prompt of over half its length. So a
-// conversation that was wound back follows its own turns, and not the old branch that it is repeating.
+// That is the longest match, unless the chain continues a later prompt that is not much shorter. So a
+// conversation that was wound back follows its own turns, and not the old ones that it is repeating.
 func best[V interface{ filing() *filed }](c Chain, byMark func(uint64) (V, bool)) (value V, blocks int) {
+	const shareOfContinued, shareOfBranch = 0.9, 0.5
+	leastTokens := 0.0
 	for at, mark := range slices.Backward(c[:min(len(c), MostBlocks)]) {
-		if 2*Tokens(at+1) < Tokens(blocks) {
+		if float64(Tokens(at+1)) < leastTokens {
 			break
 		}
 		found, ok := byMark(mark)
 		if !ok {
 			continue
 		}
-		if found.filing().continuedBy(at+1) && (blocks == 0 || found.filing().atS > value.filing().atS) {
-			return found, at + 1
+		continued := found.filing().continuedBy(at + 1)
+		if blocks > 0 && (!continued || found.filing().atS <= value.filing().atS) {
+			continue
 		}
-		if blocks == 0 {
-			value, blocks = found, at+1
+		value, blocks = found, at+1
+		leastTokens = shareOfBranch * float64(Tokens(blocks))
+		if continued {
+			leastTokens = shareOfContinued * float64(Tokens(blocks))
 		}
 	}
 	return value, blocks

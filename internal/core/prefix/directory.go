@@ -17,18 +17,22 @@ type Place struct {
 
 // Entry tells a directory where a prompt has been sent. It gets no reply.
 type Entry struct {
-	Marks  []uint64
-	Blocks int
-	Place  Place
+	Conversation uint64
+	Marks        []uint64
+	Blocks       int
+	Place        Place
 }
 
 // EntryOf returns the entry for a prompt.
-func EntryOf(chain Chain, place Place) *Entry {
-	return &Entry{Marks: slices.Collect(chain.marks()), Blocks: len(chain), Place: place}
+func EntryOf(conversation uint64, chain Chain, place Place) *Entry {
+	return &Entry{Conversation: conversation, Marks: slices.Collect(chain.marks()), Blocks: len(chain), Place: place}
 }
 
 // Query asks a directory which instance was last sent the most of a prompt.
-type Query struct{ Chain Chain }
+type Query struct {
+	Conversation uint64
+	Chain        Chain
+}
 
 // Found answers a Query. Tokens is 0 if nothing was.
 type Found struct {
@@ -39,6 +43,7 @@ type Found struct {
 }
 
 // Directory is one gate's share of the site's entries: those of the conversations that hash to it. Its zero value is empty.
+// A prompt matches only within its conversation, or each new session would follow the last that had the same system prompt.
 type Directory struct {
 	young, old map[uint64]*sending
 	bornS      float64
@@ -59,16 +64,16 @@ func (d *Directory) Add(nowS float64, entry *Entry) {
 	}
 	sent := &sending{filed{entry.Blocks, nowS}, entry.Place}
 	for _, mark := range entry.Marks {
-		d.young[mark] = sent
+		d.young[mark^entry.Conversation] = sent
 	}
 }
 
 // Find answers a query.
 func (d *Directory) Find(nowS float64, query *Query) Found {
 	sent, blocks := best(query.Chain, func(mark uint64) (*sending, bool) {
-		sent, ok := d.young[mark]
+		sent, ok := d.young[mark^query.Conversation]
 		if !ok {
-			sent, ok = d.old[mark]
+			sent, ok = d.old[mark^query.Conversation]
 		}
 		return sent, ok
 	})

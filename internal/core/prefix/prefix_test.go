@@ -28,45 +28,47 @@ func TestBlocksAreFewAndLoseLittle(t *testing.T) {
 		require.Less(t, tokens-Tokens(blocks), max(128, tokens/60))
 	}
 	assert.Less(t, Blocks(100_000), 240)
-	assert.LessOrEqual(t, len(EntryOf(text(1, 0, 1<<30), Place{}).Marks), mostMarks)
+	assert.LessOrEqual(t, len(EntryOf(7, text(1, 0, 1<<30), Place{}).Marks), mostMarks)
 }
 
 func TestADirectoryTellsBranchesOfOneOpeningApart(t *testing.T) {
 	var d Directory
 	for branch := range 50 {
-		d.Add(10, EntryOf(text(uint64(branch+1), 15_000, 20_000), Place{"gate", branch}))
+		d.Add(10, EntryOf(7, text(uint64(branch+1), 15_000, 20_000), Place{"gate", branch}))
 	}
 	for branch := range 50 {
-		found := d.Find(25, &Query{text(uint64(branch+1), 15_000, 24_000)})
+		found := d.Find(25, &Query{7, text(uint64(branch+1), 15_000, 24_000)})
 		assert.Equal(t, Found{Place{"gate", branch}, Tokens(Blocks(20_000)), 15}, found)
 	}
-	newcomer := d.Find(25, &Query{text(99, 15_000, 16_000)})
+	newcomer := d.Find(25, &Query{7, text(99, 15_000, 16_000)})
 	assert.Equal(t, 49, newcomer.Place.Index, "the opening is where it was last sent")
 	assert.InDelta(t, 12_500, newcomer.Tokens, 2500)
-	assert.Zero(t, d.Find(25, &Query{text(99, 0, 16_000)}))
+	assert.Zero(t, d.Find(25, &Query{8, text(99, 15_000, 16_000)}), "but not for another conversation")
 }
 
 func TestAConversationThatWasWoundBackFollowsItsOwnTurns(t *testing.T) {
 	var d Directory
-	d.Add(0, EntryOf(text(1, 0, 60_000), Place{Gate: "old"}))
+	for tokens := 44_000; tokens <= 60_000; tokens += 2000 {
+		d.Add(0, EntryOf(7, text(1, 0, tokens), Place{Gate: "old"}))
+	}
 	for tokens := 30_000; tokens < 58_000; tokens += 2000 {
-		d.Add(10, EntryOf(text(1, 0, tokens), Place{Gate: "new"}))
-		assert.Equal(t, "new", d.Find(20, &Query{text(1, 0, tokens+2000)}).Place.Gate, tokens)
+		d.Add(float64(tokens)/1000, EntryOf(7, text(1, 0, tokens), Place{Gate: "new"}))
+		assert.Equal(t, "new", d.Find(60, &Query{7, text(1, 0, tokens+2000)}).Place.Gate, tokens)
 	}
 }
 
 func TestADirectoryIsBounded(t *testing.T) {
 	var d Directory
 	for name := range uint64(generationMarks) {
-		d.Add(1, EntryOf(text(name+1, 0, 130), Place{Gate: "gate"}))
+		d.Add(1, EntryOf(7, text(name+1, 0, 130), Place{Gate: "gate"}))
 	}
 	assert.LessOrEqual(t, len(d.young)+len(d.old), 2*(generationMarks+mostMarks))
-	assert.Zero(t, d.Find(2, &Query{text(1, 0, 130)}))
-	assert.NotZero(t, d.Find(2, &Query{text(generationMarks, 0, 130)}))
+	assert.Zero(t, d.Find(2, &Query{7, text(1, 0, 130)}))
+	assert.NotZero(t, d.Find(2, &Query{7, text(generationMarks, 0, 130)}))
 
-	huge := &Entry{Marks: text(1, 0, 100_000)}
+	huge := &Entry{Conversation: 7, Marks: text(1, 0, 100_000)}
 	d.Add(3, huge)
-	assert.Zero(t, d.Find(3, &Query{huge.Marks}))
+	assert.Zero(t, d.Find(3, &Query{7, huge.Marks}))
 }
 
 // serve runs a request with no answer through a cache.

@@ -48,7 +48,7 @@ func (r *request) chain() prefix.Chain {
 func (c *call) locate() {
 	w := c.client.world
 	var found prefix.Found
-	query := &prefix.Query{Chain: c.Chain}
+	query := &prefix.Query{Conversation: c.Conversation, Chain: c.Chain}
 	c.router.ask(c.Gate, c.Wait, func(m *machine) { found = m.contexts.Find(w.nowS, query) }, func(ok bool, _ reach.Symptom) {
 		if c.State != attempt.Locating {
 			return

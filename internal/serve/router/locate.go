@@ -8,7 +8,7 @@ import (
 // locate asks the conversation's directory where the prompt was last sent. No reply is the same as nowhere.
 func (c *call) locate() func(nowS float64) {
 	var found prefix.Found
-	stream, err := c.rt.ask(c.ctx, c.Gate, c.Wait, &prefix.Query{Chain: c.Chain}, &found)
+	stream, err := c.rt.ask(c.ctx, c.Gate, c.Wait, &prefix.Query{Conversation: c.Conversation, Chain: c.Chain}, &found)
 	if err == nil {
 		stream.Close()
 	} else {
