@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -69,6 +70,7 @@ type placer struct {
 	numbering uint64
 	pools     [larkspur.PoolCount][]place.Candidate
 	held      plan.Held
+	kinds     *estimate.Table
 }
 
 func (d design) policy(name string) virtual.Policy {
@@ -93,6 +95,11 @@ func (p *placer) SetPlan(held plan.Held) {
 	p.held = held
 }
 
+func (p *placer) SetKinds(kinds *estimate.Table) {
+	p.Placer.SetKinds(kinds)
+	p.kinds = kinds
+}
+
 func (p *placer) role(nowS float64, c place.Candidate) plan.Role {
 	return p.held.Role(nowS, p.numbering, c.Slot)
 }
@@ -105,6 +112,9 @@ func (p *placer) Begin(nowS float64, r place.Request) virtual.Search {
 	s := &search{placer: p, conversation: r.Conversation}
 	if p.held.Plan == nil || p.held.Plan.Cut == nil {
 		s.first = p.design(p, nowS, r)
+	}
+	for at := range s.first {
+		s.first[at].Expect = p.kinds.Predict(r.Class.Name, &r.Traits, r.PromptTokens)
 	}
 	r.Conversation = 0
 	s.Search = p.Placer.Begin(nowS, r)

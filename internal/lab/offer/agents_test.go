@@ -44,5 +44,5 @@ func TestAFewAgentsCostABidLittle(t *testing.T) {
 	}
 	alone := bidKW(0)
 	assert.Positive(t, alone)
-	assert.Greater(t, bidKW(8), alone/2)
+	assert.Greater(t, bidKW(8), 0.7*alone)
 }
