@@ -19,7 +19,7 @@ import (
 func offersSection(ctx context.Context, b *bench) (string, error) {
 	// In the day, a command comes from half to all of latestS after its run's start.
 	const latestS = 600
-	all, err := b.loadAll(smallShare, production, peak, "larkspur-azure", "workloads/*", "predictions/*",
+	all, err := b.loadAll(smallShare, production, peak, "larkspur-azure", "workloads/*", "predictions/*", "day/*",
 		"conditions/prefill-slows", "conditions/lingering-power", "requests/tool-calls")
 	if err != nil {
 		return "", err
@@ -117,6 +117,7 @@ var upsets = []upset{
 	{"Traffic starts on an idle site", production, 60, idleUntil},
 	{"Traffic starts on an idle site", peak, 60, idleUntil},
 	{"The busiest chat tenant's answers turn ten times longer", "predictions/longer-key", 300, lengthenAt},
+	{"The biggest reasoning tenant's answers turn three times longer", "day/longer-reasoning", 300, lengthenAt},
 	{"Every tenant changes its key", production, 300, func(s *scenario.Scenario, atS float64) { s.Traffic.Clients.NewKeysAtS = atS }},
 }
 

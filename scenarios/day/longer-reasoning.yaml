@@ -1,0 +1,14 @@
+# Dawn: the biggest reasoning tenant's answers turn three times longer, while the offer is being watched.
+fleet: {large: 1000, small: 4000, routers: 40, machines: 1000}
+duration_s: 360
+traffic:
+  rate: 1500
+  classes: {large: 0.25, small: 0.40, flex: 0.35}
+  router_skew: 0.6
+  clients:
+    table: ../data/synthetic-clients.csv
+    reasoning_share: 0.25
+    tool_call_share: 0.2
+    lengthen: {at_s: 200, client: reasoning-1, factor: 3}
+events:
+  - {at_s: 300, curtail: {cut_kw: 700, for_s: 60}}
