@@ -49,6 +49,12 @@ It costs nothing that we can measure. On the production mix at a fifth of the si
 
 Counting the prompt first, at `/tokenize`, would be exact. We did not build it: it prepares each image twice, in the process that serves the streams, and llama.cpp cannot do it.
 
+## Less patience where the gauges speak
+
+A request that had met silence used to get twice the time on its next engine, in case it was the cause, and at least all that was left of its 3 s. When a quarter of 20 large engines hung at once,
+some answers moved to a second, idle hung one, and 14 of 80 runs had a gap of over 3 s. Plain text cannot still a KV gauge, so on an engine that has one the doubling now starts a silence later,
+and the wait is the prompt's own target. None of the 80 runs then failed.
+
 ## Wrong guesses
 
 - *A sender is known after three prompts.* The first three to be counted are the short ones. With doubt only until then, 22 requests were late over six seeds. Doubt now lasts

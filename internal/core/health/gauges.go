@@ -39,6 +39,9 @@ func (c *counters) AddOwn(sequences int) {
 // Unless the engine counts them, it grows only while every stream is silent, and by too little.
 func (c *counters) Unseen() (tokens int, counted bool) { return c.unseen, c.last.Counted }
 
+// ShowsPrompts reports whether the engine's gauges move while it reads a prompt.
+func (c *counters) ShowsPrompts() bool { return c.last.HasKV && !c.last.Lagging }
+
 // Queues reports whether requests are waiting inside the engine, as evicted ones do.
 func (c *counters) Queues() bool { return c.last.Waiting > 0 }
 

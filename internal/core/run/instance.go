@@ -119,8 +119,11 @@ func (in *Instance) Hold(now Now, r *Run, ticket *admit.Ticket, offer *admit.Off
 	*r = Run{
 		Ticket: ticket, Owner: r.Owner, keyed: keyed, sequences: int32(max(offer.Choices, 1)), sinceS: now.AwakeS,
 		firstDueS: now.S + offer.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,
-		firstS:  max(target.FirstTokenS(offer.PromptTokens+offer.Generated), offer.FirstLeftS),
+		firstS:  target.FirstTokenS(offer.PromptTokens + offer.Generated),
 		lengthS: float64(cmp.Or(offer.MaxTokens, in.contextTokens)) * target.PerTokenS(),
+	}
+	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait
+		r.firstS = max(r.firstS, offer.FirstLeftS)
 	}
 	in.runs = append(in.runs, r)
 	in.unproven++
@@ -136,6 +139,10 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	r.state, r.work, r.sinceS, r.asleepS = Prefilling, work, now.AwakeS, now.asleepS()
 	if work.Media {
 		r.firstS += mediaS
+	}
+	// Plain text cannot still an engine's gauges, so its first silence is put down to the engine. The next may have hung with it.
+	if in.engine.ShowsPrompts() && !work.Media && !work.MayPause {
+		r.work.Silences = max(work.Silences-1, 0)
 	}
 	in.engine.AddOwn(int(r.sequences))
 	return true

@@ -116,3 +116,11 @@ func TestABatchIsAdmittedByItsWholeLength(t *testing.T) {
 	assert.True(t, refusal.Overload())
 	assert.Equal(t, run.Prefilling, batch.State(), batch.Cause())
 }
+
+func TestAMovedAnswerLeavesASecondHungEngineAsSoonAsTheFirst(t *testing.T) {
+	for silences, wantS := range map[int]float64{1: 1.4, 2: 2.8} {
+		r := newRig(t, countsTokens)
+		r.frozen = true
+		assert.InDelta(t, wantS, r.endsWithin(4, r.start(run.Work{Silences: silences}, nothing), fleet.CauseEngineSilent), 0.2)
+	}
+}
