@@ -57,3 +57,9 @@ Counts this small are noisy, so the finding is that nothing was lost. Both colum
 - A test of a meter stuck for 20 s had passed by accident. The filter learned from the stuck reading, the model's level moved by 1%, and that was taken for the fleet moving. A meter is now frozen once it rests five times longer than it has lately, between 5 and 20 s.
 - The first reading fixed the floor even when the work around it was moving, and the old code had mended that by starting over. The floor is now set afresh until a reading comes in a steady moment.
 - Other load that went off 6 s before a command was still `suspect`, so the baseline kept it, and status said `holding` at 83%. A likely fall now enters the baseline at once.
+- Other load that came on while machines were silent was put down to them, and vanished from the estimate when they reported again. What their reports do not bear out now goes to the floor.
+
+## What is left
+
+- Two falls of other load within 5 s restart the wait for confirmation, so status can be low for over 10 s. Letting the second confirm the first moved that failure, on the one seed that showed it, and did not end it. It was taken out.
+- If a meter steps up and then dies, the step is kept, and status stays low by it.

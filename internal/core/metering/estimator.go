@@ -79,7 +79,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
 		e.last.AtS, e.Work.NowKW = max(e.last.AtS, nowS-meterLostS/2), now.workKW()
 	}
-	e.SilentKW = now.silent().clamp(e.SilentKW*now.silent().shareOf(before.silent()) + now.StrandedW/1000)
+	e.followSilence(&before)
 	e.followWork(elapsedS)
 	if math.IsInf(e.believedAtS, -1) && !e.Command.Watched {
 		e.setFloor(e.configuredFloorKW())
@@ -97,6 +97,16 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	if nowS-e.last.AtS > meterLostS {
 		e.Meter.State = Missing
 	}
+}
+
+// followSilence drops the part of machines that report again. A rise that was put down to them, and that they do not bear out, was other load.
+func (e *Estimator) followSilence(before *Draw) {
+	now := &e.draw
+	keptKW := e.SilentKW * now.silent().shareOf(before.silent())
+	if now.ReturnedAfterS > 0 && e.Meter.State == OK {
+		e.FloorKW += max(e.SilentKW-keptKW-max(now.ReturnedW/1000, 0), 0)
+	}
+	e.SilentKW = now.silent().clamp(keptKW + now.StrandedW/1000)
 }
 
 func (e *Estimator) followWork(elapsedS float64) {

@@ -21,7 +21,7 @@ type site struct {
 	random                                  *rand.Rand
 	tick                                    int
 	acceleratorKW, coolingKW                float64
-	otherKW, coolingShare                   float64
+	otherKW, coolingShare, silentMoreW      float64
 	pastKW                                  []float64
 	meter                                   func(kw float64) (float64, bool)
 	commanded                               bool
@@ -64,7 +64,7 @@ func (s *site) run(forS float64) {
 				s.Read(nowS, kw)
 			}
 		}
-		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW}, nil, s.commanded)
+		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
 		if s.commanded {
 			s.overclaimKW = max(s.overclaimKW, s.baselineKW-s.NowKW()-s.trueCutKW())
 		}
@@ -379,4 +379,13 @@ func TestTheGatesAccountDoesNotReplaceWhatWasMetered(t *testing.T) {
 	s.Advance(s.nowS+6, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW}, past, false)
 	kw, _ := s.BaselineKW(s.nowS, 30)
 	assert.InDelta(t, s.trueKW()+300*8/30, kw, 25, "only the gap and the meter's delay are theirs")
+}
+
+func TestARiseOutlastsTheSilentMachinesThatItWasPutDownTo(t *testing.T) {
+	s := newSite(func(s *site) { s.silentMoreW = 400e3 })
+	s.otherKW = 300
+	s.run(8)
+	require.InDelta(t, 300, s.SilentKW, 40)
+	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
+	assert.InDelta(t, s.trueKW(), s.PowerKW(), 40)
 }
