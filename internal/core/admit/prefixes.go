@@ -80,7 +80,12 @@ func (r *reuse) promptTokens(kind *estimate.Profile, estimated int) (least, like
 	if r == nil || !r.match.Counted {
 		return kind.PromptTokens(estimated)
 	}
-	least, likely, most = kind.PromptTokens(max(estimated-r.match.EstimatedTokens, 1))
+	added := max(estimated-r.match.EstimatedTokens, 1)
+	least, likely, most = kind.PromptTokens(added)
+	if r.repeats() { // the rest is likely to be as dense as that was, even if its kind's text seldom is
+		likely = added * r.match.Tokens / r.match.EstimatedTokens
+		least, most = min(least, likely), max(most, likely)
+	}
 	return least + r.match.Tokens, likely + r.match.Tokens, most + r.match.Tokens
 }
 

@@ -119,3 +119,16 @@ func TestReportsSetTheEnginesCountsBesideTheEstimate(t *testing.T) {
 	want := estimate.PromptCount{Estimated: 1200, Counted: 1300, Warm: 960, Cached: 990, Returned: 1024, Repeat: true}
 	assert.Equal(t, want, r.Report(r.nowS).Finished[1].Growth.Prompt)
 }
+
+func TestATurnsNewTextMayBeAsDenseAsItsEarlierText(t *testing.T) {
+	fits := func(countedTokens int) bool {
+		r := newRig(plan.Open, 500)
+		r.expect.Profile.CachedShare = 1
+		r.start(turn(1, 40_000), 1)
+		r.Counted(r.running[0], countedTokens)
+		r.Finish(r.nowS, r.running[0])
+		return r.fitsBesideANewAnswer(turn(1, 50_000))
+	}
+	assert.True(t, fits(40_000))
+	assert.False(t, fits(80_000))
+}
