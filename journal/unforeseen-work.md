@@ -67,4 +67,4 @@ and the wait is the prompt's own target. None of the 80 runs then failed.
 
 ## What is left
 
-An engine with no metrics still looks hung during a prompt of over about twice its estimate. Nothing tells that from a frozen one, and waiting would cost every real failure its 3 s.
+Nothing tells a frozen engine with no metrics from one that is reading. It gets time for the densest text, a token for each byte, and 10 s for an image. Longer work still looks like a hang.

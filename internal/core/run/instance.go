@@ -23,6 +23,8 @@ const (
 	hiccupS = 0.1
 	// A prompt may take heldMargin times the reading of what its engine's memory shows, however short it was thought to be.
 	heldMargin = 1.25
+	// Text has at most four times its estimate in tokens, and a target gives a token about twice the time to read it.
+	denseFactor = 2
 )
 
 // Account is the part of admit.Account that runs use.
@@ -122,8 +124,8 @@ func (in *Instance) Hold(now Now, r *Run, ticket *admit.Ticket, offer *admit.Off
 		firstS:  target.FirstTokenS(offer.PromptTokens + offer.Generated),
 		lengthS: float64(cmp.Or(offer.MaxTokens, in.contextTokens)) * target.PerTokenS(),
 	}
-	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait
-		r.firstS = max(r.firstS, offer.FirstLeftS)
+	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
+		r.firstS = max(target.FirstTokenS(denseFactor*offer.PromptTokens+offer.Generated), offer.FirstLeftS)
 	}
 	in.runs = append(in.runs, r)
 	in.unproven++

@@ -156,7 +156,7 @@ func TestAnImageThatStopsItsEngineStaysWhileOthersLeave(t *testing.T) {
 }
 
 func TestPatienceGrowsWithThePromptWithEarlierSilencesAndWithStrain(t *testing.T) {
-	r := newRig(t, noMetrics)
+	r := newRig(t, countsTokens)
 	long, _ := r.offer(admit.Offer{PromptTokens: 100_000})
 	require.True(t, r.Commit(r.now, &long.Run, plain))
 	r.frozen = true

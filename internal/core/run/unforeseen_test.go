@@ -75,6 +75,15 @@ func TestAnAnswerStaysWhileAnUnforeseenPromptSlowsItsSteps(t *testing.T) {
 	}
 }
 
+func TestTheDensestTextIsNoHungEngineThatShowsNothing(t *testing.T) {
+	const estimate, readS = 20_000, 4 * 20_000 * 0.00007
+	r := newRig(t, noMetrics)
+	dense, _ := r.offer(admit.Offer{PromptTokens: estimate})
+	require.True(t, r.Commit(r.now, &dense.Run, plain))
+	r.frozen = true
+	assert.Greater(t, r.endsWithin(8, dense, fleet.CauseEngineSilent), readS)
+}
+
 func TestAnothersWorkIsNoSlowEngine(t *testing.T) {
 	r := provenRig(t, countsTokens)
 	r.jobs = append(r.jobs, &job{doing: withholding}, &job{doing: withholding})

@@ -68,7 +68,9 @@ func (a *Answer) EngineBody() []byte {
 	}
 	if a.endsThinking() { // templates differ in the switch's name
 		body = appendMember(body, `"chat_template_kwargs"`, `{"enable_thinking":false,"thinking":false`)
-		body = appendMembers(body, root.Get("chat_template_kwargs"), func(name string) bool { return name != "enable_thinking" && name != "thinking" })
+		body = appendMembers(body, root.Get("chat_template_kwargs"), func(name string) bool {
+			return name != "enable_thinking" && name != "thinking"
+		})
 		body = append(body, '}')
 	}
 	spent := 0

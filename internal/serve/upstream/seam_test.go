@@ -131,7 +131,7 @@ func TestABusyEngineHasProvedNothingYet(t *testing.T) {
 }
 
 func TestAnAdapterIsUsedOnlyByANameThatTheEngineHeeds(t *testing.T) {
-	const rejects, base = "", "base"
+	const rejects, base, chatPath = "", "base", "/v1/chat/completions"
 	afterColon := func(request gjson.Result) string {
 		_, adapter, _ := strings.Cut(request.Get("model").Str, ":")
 		return adapter
@@ -143,13 +143,13 @@ func TestAnAdapterIsUsedOnlyByANameThatTheEngineHeeds(t *testing.T) {
 		weights func(request gjson.Result) string
 		want    chat.AdapterNaming
 	}{
-		"vLLM":               {"/v1/chat/completions", func(r gjson.Result) string { return loaded(r.Get("model").Str) }, chat.AdapterAsModel},
+		"vLLM":               {chatPath, func(r gjson.Result) string { return loaded(r.Get("model").Str) }, chat.AdapterAsModel},
 		"vLLM's embeddings":  {"/v1/embeddings", func(r gjson.Result) string { return loaded(r.Get("model").Str) }, chat.AdapterAsModel},
-		"SGLang":             {"/v1/chat/completions", func(r gjson.Result) string { return loaded(afterColon(r)) }, chat.AdapterAfterModel},
-		"an older SGLang":    {"/v1/chat/completions", func(r gjson.Result) string { return loaded(r.Get("lora_path").Str) }, chat.AdapterAfterModel},
-		"no name is checked": {"/v1/chat/completions", func(r gjson.Result) string { return base + afterColon(r) }, chat.AdapterAfterModel},
-		"no name is heeded":  {"/v1/chat/completions", func(gjson.Result) string { return base }, chat.AdapterUnproved},
-		"no answer is the same": {"/v1/chat/completions", func(gjson.Result) string {
+		"SGLang":             {chatPath, func(r gjson.Result) string { return loaded(afterColon(r)) }, chat.AdapterAfterModel},
+		"older SGLang":       {chatPath, func(r gjson.Result) string { return loaded(r.Get("lora_path").Str) }, chat.AdapterAfterModel},
+		"no name is checked": {chatPath, func(r gjson.Result) string { return base + afterColon(r) }, chat.AdapterAfterModel},
+		"no name is heeded":  {chatPath, func(gjson.Result) string { return base }, chat.AdapterUnproved},
+		"no answer is the same": {chatPath, func(gjson.Result) string {
 			answers++
 			return fmt.Sprint(answers)
 		}, chat.AdapterUnproved},
