@@ -43,15 +43,16 @@ func (r *Request) slowPath() bool { return r.queue().Advises() || r.router.Reach
 // maxLossyGates are passed over by one request, as each costs a round trip.
 const maxLossyGates = 3
 
-// lossyGates counts the gates whose room a request has passed over, because they lose packets.
+// lossyGates counts the gates whose room a request has passed over, because they lose packets or are slow to reach.
 type lossyGates struct {
 	passed  int
 	settled bool
 }
 
-// passesOver reports whether to drop a reply's hold for one at another gate. A commit or a token that is lost twice is late.
+// passesOver reports whether to drop a reply's hold for one at another gate. A commit or a token that is lost twice
+// is late, and so is one on a path that is much slower than admission allowed for.
 func (r *Request) passesOver(reply *Reply) bool {
-	worse := r.router.Reach.Told(r.Gate, reply.Loss)
+	worse := r.router.Reach.Told(r.Gate, reply.Loss) || r.router.Reach.Lags(r.nowS-r.offeredS)
 	if !worse || reply.Refusal != fleet.Admitted || r.Accepted() || r.lossy.settled || r.lossy.passed == maxLossyGates {
 		return false
 	}

@@ -129,3 +129,14 @@ func TestALongContextHurriesItsLink(t *testing.T) {
 		assert.Equal(t, want, r.SlowToReread())
 	}
 }
+
+func TestANewRequestPassesOverAGateThatIsFarSlowerToReachThanTheRest(t *testing.T) {
+	for tookS, want := range map[float64]attempt.State{0.05: attempt.Streaming, 0.14: attempt.Offering} {
+		s := newSite(20, 1)
+		s.hear(10, 0.001)
+		r := s.begin(attempt.Spec{PromptTokens: 100})
+		s.nowS += tookS
+		s.reply(r, fleet.Admitted)
+		assert.Equal(t, want, r.State, "after %v s", tookS)
+	}
+}

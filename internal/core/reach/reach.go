@@ -162,6 +162,11 @@ func (r *Reach) RoundTripS() float64 { return r.path.RoundTripS() }
 // Far reports whether that is too long for admission's usual margin.
 func (r *Reach) Far() bool { return r.RoundTripS() > distantS*r.stretch }
 
+// Lags reports whether one gate's round trip is so much longer than the others' that it takes up admission's margin.
+func (r *Reach) Lags(roundTripS float64) bool {
+	return roundTripS > r.RoundTripS()+roundTrips*distantS*r.stretch
+}
+
 // Queue is the part of the round trip that this router's own load causes.
 func (r *Reach) Queue() Queue { return Queue(r.path.QueueS() / r.stretch) }
 
