@@ -1,5 +1,7 @@
 # Counting the gates
 
+The first sections are of 0.3.0. [The second round](#the-second-round) is today's design.
+
 ## The problem
 
 [The router was cheap, and the gates were not](relay.md#what-we-got-wrong). With clients on TLS, a token cost 10 µs at the router and 57 at the gates: 15 thousand per CPU-second,
@@ -32,7 +34,7 @@ Rows with a range are three alternating runs, and the others single runs. µs a 
 | Sweep all sockets on one timer, with one write for each link; compare each event with the last | 57 | 18 | Kept. Comparing took an event from about 2.4 µs to 0.9 |
 | The kernel's timers on one grid instead of Go's; no scheduler calls on the feed | 18.7 | 14.3 | Kept. Go's monitor thread had been 24% of a gate, and was then 6% |
 | One thread until the gate uses a fifth of a core | 21.0 | 14.3 | Kept. These are 16 threads against 1. The benchmark had given gates one, which flattered them |
-| A goroutine for each stream, instead of a coroutine | 15.8 (15.2 to 16.0) | 16.5 (15.5 to 19.3) | Not taken, though the ranges overlap: [bench/relay/goroutines.patch](../bench/relay/goroutines.patch) |
+| A goroutine for each stream, instead of a coroutine | 15.8 (15.2 to 16.0) | 16.5 (15.5 to 19.3) | Not taken, though the ranges overlap: `bench/relay/goroutines.patch` at 3f80723 |
 | Three tokens an event, by vLLM's `stream_interval` (`--run gathered/ebbgate`) | 21.1 (20.3 to 23.0) | 18.7 (18.5 to 19.9) | Not taken. A count cannot change in mid-answer, so it would hold tokens when steps slow down. It doubles nginx's speed |
 | Three sweeps' wait under pressure | 19.2 (19.1 to 19.7) | 15.8 (15.2 to 16.2) | Kept. The router's packets a token fell from 0.66 to 0.28, and at two streams a link from 0.90 to 0.36 |
 
@@ -89,3 +91,80 @@ At 1,000 gates the busiest router has two streams on each link. The second row h
 
 A gate takes about 0.01 of a core with two streams, and 0.03 with twenty. It runs on one thread until it uses a fifth of a core. Unless the environment
 sets `GOGC`, a router lets garbage grow to 70% of the memory that holds pointers, or 8 MB.
+
+## The second round
+
+0.3.0 relayed 1.18 times the better peer on HTTP/1.1 and 0.73 on HTTP/2, and refused agents' prompts. The targets were 1.3 and 1, with a goal of 2; an unstreamed answer five times cheaper; and 400 KB prompts at full rate.
+**The unstreamed answer is only 1.5 times cheaper, and the goal of 2 is not reached.** The rest hold: see [the manual](../docs/performance.md#relay-cost). Figures here are from an idle 32-core virtual machine, unless they say otherwise.
+
+### The roofline again
+
+A token now takes 19 µs, against 26 at a peer. These shares are from `perf` on a busy machine, scaled to that total. The profile is flat, and most samples are the first touch of an object.
+
+| Work | Gates | Router | Could it go? |
+|---|---|---|---|
+| A read from the engine, a write on the link and a write to the client, for each 3.4 tokens | 2.7 | 2.5 | Only by holding tokens for over 50 ms |
+| Reading the event, the account, TLS and HTTP's framing | 2.4 | 2.9 | In part |
+| Waking up | 1.6 | 1.1 | In part |
+| A request's own work: offer, parse, the engine's call | 1.5 | 1.3 | No |
+| Plans, reports, probes, stacks and garbage | 2.6 | 0.6 | In part |
+
+The rows that cannot go are 8 µs, and twice the peer's speed is 13. So the goal needs the other 11 µs cut by more than half, and no one item in them is over 1.5.
+
+### Each technique by itself
+
+Each was switched off alone by [bench/relay/tricks.patch](../bench/relay/tricks.patch), with one change at the router and one at the gates in a run. These are µs a token, as medians of three runs with ranges.
+
+| Technique | Where | With | Without | |
+|---|---|---|---|---|
+| One thread while a gate is quiet | Gates | 11.1 (10.8 to 11.1) | 15.9 (15.5 to 16.3) | Kept |
+| Socket calls that bypass the scheduler | Gates | 11.1 | 14.0 (13.2 to 14.4) | Kept |
+| | Router | 8.8 (8.8 to 9.2) | 10.3 (9.6 to 10.4) | |
+| Comparing an event with the last | Gates | 11.1 | 13.7 (12.4 to 13.9) | Kept |
+| All periodic work on the sweep's beat, instead of Go's timers | Gates | 11.1 | 13.6 (12.8 to 14.1) | Kept |
+| The link's reader writes to the client, through a spool | Router | 8.8 | 10.6 (10.5 to 10.8) | Kept. Without it the first token's p99 was 8 to 21 ms, against 5.6 |
+| A small reserve of garbage | Router | 8.8 | 9.1 (8.4 to 9.2) | Kept for memory alone: 69 KB a stream, against 94 |
+| Our own HTTP/2 server, against net/http's | Router | 7.4 (7.1 to 7.6) | 16.7 (16.1 to 17.1) | Kept |
+| A millisecond between its writes | Router | 7.4 | 8.0 (7.9 to 8.6) | Kept. Packets a token are 0.22, against 0.31 |
+| Reading vLLM's counts with no JSON parser | Gates | 10.9 (10.5 to 11.2) | 11.5 (11.1 to 12.2) | Taken out: the ranges overlap |
+| Growing a goroutine's stack once, at its start | Gates | 11.0 (10.6 to 11.5) | 11.1 | Not taken, though the profile gave copying stacks 3 to 5% |
+| Writing HTTP/1.1 chunks past net/http's buffers | Router | 8.2 (7.9 to 8.3) | 8.8 | Not taken: another run of the unchanged router gave 8.2 |
+
+**The coroutines are gone.** They existed because net/http's bodies cannot be read without waiting. A transport of our own, which still has net/http write the request and read the header, gives a body that can stop at any byte.
+A sweep is then a loop over one shared buffer. With the beat, that took the gates from 14.8 to 12.4 in single runs; we did not separate the two. The run's own goroutine stays on the muted socket, so a flood or a closed
+connection wakes it at once, and the rule for floods went too.
+
+Its first version sent any request again that a kept connection left unanswered. A test showed that a request which crashes engines then ran twice on each. TCP tells the two apart: a socket closed with data unread is reset.
+
+### HTTP/2
+
+| Option | Router, µs a token | |
+|---|---|---|
+| net/http | 17.1 | Each piece passes three goroutines, a search of all 250 streams, and a write of its own. With the gates that is 0.8 of the peer |
+| The same with 100 streams on a connection | 15.8, one run | The search was only a tenth of it |
+| The same on two threads, or one | 8.3; 6.3 | Only because the router was short of CPU, so gates held tokens for 144 ms. On one it refused requests |
+| x/net's server with another write scheduler | | Not built: that hook is deprecated, and ends with Go 1.27 |
+| Slipping frames in beneath net/http | | Not built: both would have to agree on every window |
+| **A server of our own, on x/net's frames and headers** | 7.4 | Chosen |
+
+That is 900 lines at the public edge, which we would rather not own, and nothing else reached the target. Only routers use it. It passes all 145 tests of h2spec, of which net/http passed 141.
+It bounds streams, handlers that outlive a reset, unread bodies and its own queue. A stream is a spooler, as a socket is, so the router has one path for both protocols.
+
+### Long prompts
+
+0.3.0 refused 219 requests in one run of `agent`, and 1,318 in another. Checking a request walked its JSON about ten times, and decoded every string twice: 6.8 ms and 1.6 MB of garbage on a busy machine,
+at the router and again at the gate. And the router's reserve of garbage did not grow with the garbage, so collecting took a third of its time.
+
+Now one pass decodes the long strings and cuts them out, and the checks walk what is left: 1.1 ms and 0.13 MB. Sending the parsed request to the gate would save its second pass, but a field that someone forgot
+to add to that message would be lost silently. The reserve now holds a second of garbage. Translation still walks the whole text, at 15 ms a megabyte against chat's 2, since it rewrites strings.
+
+The other loads begin with a burst of over four times their rate, to fill the router quickly. `agent` does not, since that is not Larkspur's rate; `burst` is the same load with it. Its three runs refused 235, 0 and 0.
+In a sitting whose host kept the CPUs waiting for 150 to 600 s a round, against 1 to 4, `agent` refused 1, 0 and 77, and `burst` 1,341, 0 and 3. Plain streams had first tokens of 11 to 31 ms at p99 there, and 45 to 56 thousand tokens per CPU-second.
+
+### The unstreamed answer
+
+It went from 15.3 µs a token to 9.8, where the target was 3.1. We guessed that the cost was reading tokens nobody was waiting for. So such an answer is read every fifth sweep, the most that admission does not take for silence;
+the engine is asked to hang up after it, which tells of its end at once; and a chunk like the last adds only its text. Reading is now a fifth of the gates' cost.
+
+But **100 gates with no traffic take 3.5 µs** of each such token, at 4.8 ms a second each: waking for the beat, checking five plans a second, reporting and probing. That alone is over the target. The router takes 2 more,
+and a request's own work at its gate about 2.5. So neither asking vLLM for a `stream_interval` nor not streaming at all could reach even 8, and both would cost admission its view of the answer. We built neither.
