@@ -145,6 +145,24 @@ func TestPromptsAreSizedForEachKeyByTheEnginesCounts(t *testing.T) {
 	assert.Equal(t, []int{1200, 4000}, []int{least, most}, "another key's text says nothing of this one's")
 }
 
+func TestLaterTurnsAreKnownToReturnThoughFirstTurnsAndLoneRequestsAreNew(t *testing.T) {
+	var s site
+	first, later := estimate.Traits{Key: "agents"}, estimate.Traits{Key: "agents", LastAnswerBytes: 900}
+	named := estimate.Traits{Key: "named", LastAnswerBytes: 900}
+	s.run(20, func() {
+		s.send(first, 5, 20, estimate.PromptCount{Estimated: 1000, Counted: 1500})
+		s.send(named, 5, 20, estimate.PromptCount{Estimated: 1000, Counted: 1000})
+		s.send(later, 20, 20, estimate.PromptCount{Estimated: 1000, Counted: 900, Returned: 950, Repeat: true})
+	})
+	profile := s.predict(later)
+	assert.InDelta(t, 0.95, profile.ReturnShare(true), 0.02)
+	assert.InDelta(t, 1.5, profile.Mean, 0.01, "text that was counted before says nothing of new text")
+	profile = s.predict(named)
+	assert.Less(t, profile.ReturnShare(true), float32(0.1))
+	profile = s.predict(estimate.Traits{Key: "new"})
+	assert.Equal(t, []float32{0, 1}, []float32{profile.ReturnShare(false), profile.ReturnShare(true)})
+}
+
 func TestTheTableIsBoundedAndKeepsTheBusyKeys(t *testing.T) {
 	var s site
 	busy, keys := estimate.Traits{Key: "busy"}, 0

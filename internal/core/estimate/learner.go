@@ -191,11 +191,14 @@ func (k *Kind) describeAnswers(p *Profile, survival *lengths.Survival, quickToke
 	p.Means = MeansOf(survival, quickTokens)
 }
 
-func (k *Kind) describePrompts(p *Profile) {
+func (k *Kind) describeReuse(p *Profile) {
 	if k.Warm > 0 {
 		p.CachedShare = max(k.Cached/k.Warm, math.SmallestNonzeroFloat32)
 	}
 	p.Returned, p.Prompts = k.Returned/k.SentTokens, k.Sent
+}
+
+func (k *Kind) describePrompts(p *Profile) {
 	p.Mean = k.Ratio / k.Weight
 	// A few prompts may agree by chance, so one of a stranger's spread is counted among them.
 	doubt := (stranger.Most - 1) / spreads * p.Mean
@@ -234,7 +237,10 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 			k.PerS, k.started = k.PerS+(k.started/float32(elapsedS)-k.PerS)*min(float32(elapsedS)/min(k.AgeS+1, knownS), 1), 0
 		}
 		var profile Profile
-		if at < MostKinds && k.Sent >= knownPrompts && k.Weight > 0 {
+		if at < MostKinds && k.Sent >= knownPrompts {
+			k.describeReuse(&profile)
+		}
+		if at < MostKinds && k.Prompts >= knownPrompts {
 			k.describePrompts(&profile)
 		}
 		if at < MostKinds && k.knowsAnswers() {

@@ -94,15 +94,20 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 	for level, kind := range p.Lineage {
 		known, found := t.find(kind)
 		// How dense a text is says little about another sender's.
-		if sender := level < senderLevels || level == senderLevels && traits.SystemHash != 0; found && sender && !sized && known.Mean > 0 {
-			sized, p.Profile.Least, p.Profile.Mean, p.Profile.Most, p.Profile.CachedShare = true, known.Least, known.Mean, known.Most, known.CachedShare
-			p.Profile.Returned, p.Profile.Prompts = known.Returned, known.Prompts
+		sender := found && (level < senderLevels || level == senderLevels && traits.SystemHash != 0)
+		if sender && !sized && known.Mean > 0 {
+			sized, p.Profile.Least, p.Profile.Mean, p.Profile.Most = true, known.Least, known.Mean, known.Most
 		}
-		if found && known.UsualTokens > 0 {
+		if sender && p.Profile.Prompts == 0 {
+			p.Profile.CachedShare, p.Profile.Returned, p.Profile.Prompts = known.CachedShare, known.Returned, known.Prompts
+		}
+		if found && known.UsualTokens > 0 && p.Profile.UsualTokens == 0 {
 			p.Profile.Tier, p.Profile.Curve, p.Profile.UsualTokens = known.Tier, known.Curve, known.UsualTokens
 			p.Profile.Means = known.Means
 			// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
 			clear(p.Lineage[level+1:])
+		}
+		if p.Profile.UsualTokens > 0 && sized {
 			break
 		}
 	}
