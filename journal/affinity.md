@@ -1,5 +1,7 @@
 # Affinity against lanes
 
+This is the design of 0.2.0 and 0.3.0. [Keeping long contexts through a cut](kept-contexts.md) replaced it.
+
 ## The problem
 
 A prefix cache wants a conversation to return to its instance. [Lanes](lanes.md) want most instances to be left alone until they are empty. Without affinity, growing chats found 1% of their
@@ -20,7 +22,7 @@ The workloads are in `bench/affinity`, with the designs that lost. Mooncake is t
 | A free, perfect directory of where the last turn ran, used if that instance takes work | 82.3%, 311 | 69.8%, 348 | 27.1%, 100 |
 | **Hash over the anchors, except short prompts**, as it stood in that run | 80.1%, 346 | 81.0%, 325 | 22.5%, 107 |
 
-The last one shipped, after the changes below; its figures now are in [docs/affinity.md](../docs/affinity.md). It works because reuse is counted in tokens, and lanes are filled by requests: first turns are a quarter
+The last one shipped, after the changes below. In 0.3.0 it reused 78 to 79% on the chats, for 318 to 340 firm kW. It works because reuse is counted in tokens, and lanes are filled by requests: first turns are a quarter
 of the requests and hold few of the reusable tokens, and they are enough to keep the other instances busy with work that ends soon. The directory was its only rival, and would cost a round trip and shared state.
 
 ## What had to change around it

@@ -85,7 +85,8 @@ func (p *placer) SetRoster(roster plan.Roster) {
 	p.numbering, p.pools = roster.Numbering, [larkspur.PoolCount][]place.Candidate{}
 	for _, member := range p.Members() {
 		for index, spec := range member.Instances {
-			p.pools[larkspur.PoolNamed(spec.Pool)] = append(p.pools[larkspur.PoolNamed(spec.Pool)], place.Candidate{Slot: member.FirstSlot + plan.Slot(index), Member: member, Index: index})
+			pool := larkspur.PoolNamed(spec.Pool)
+			p.pools[pool] = append(p.pools[pool], place.Candidate{Slot: member.FirstSlot + plan.Slot(index), Member: member, Index: index})
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 var (
 	mooncakePath  = flag.String("mooncake", "", "Mooncake's conversation_trace.jsonl; without it that workload is left out")
 	workloadNames = flag.String("workloads", "single,chats,hot,agents,mooncake", "the workloads to run")
-	designNames   = flag.String("designs", "none,sticky,pure,long,open,directory,ebbgate", "the designs to compare; +spread turns preparation off")
+	designNames   = flag.String("designs", "none,sticky,pure,long,open,directory,ebbgate", "the designs; +spread turns preparation off")
 	seed          = flag.Uint64("seed", 1, "seed of the traffic and the engines")
 	noCache       = flag.Bool("no-cache", false, "run engines whose profile claims a prefix cache that they lack")
 	searchFirm    = flag.Bool("firm", false, "also search for firm kW, which takes about six times as long")
@@ -39,7 +39,8 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	fmt.Println("| Workload | Design | Reuse | Large pool's | Reuse in the cut | Baseline kW | Supported kW | Firm kW | Token ms, p50/p99 | Refused | Late |")
+	fmt.Println("| Workload | Design | Reuse | Large pool's | Reuse in the cut | Baseline kW |" +
+		" Supported kW | Firm kW | Token ms, p50/p99 | Refused | Late |")
 	for name := range strings.SplitSeq(*workloadNames, ",") {
 		if name == "mooncake" && *mooncakePath == "" {
 			continue

@@ -33,8 +33,9 @@ type row struct {
 
 func (r *row) String() string {
 	command, token := r.report.Commands[0], r.report.Latency.Before[larkspur.Large].PerTokenS
-	return fmt.Sprintf("| %s | %s | %s | %s | %s | %.0f | %.0f | %s | %.1f/%.1f | %d | %d |", r.workload, r.design, r.normal, r.large, r.inCut,
-		command.BaselineKW, command.SupportedKW, r.firmKW, 1000*token.P50, 1000*token.P99, r.report.Requests.Refused, r.report.Requests.Late)
+	return fmt.Sprintf("| %s | %s | %s | %s | %s | %.0f | %.0f | %s | %.1f/%.1f | %d | %d |",
+		r.workload, r.design, r.normal, r.large, r.inCut, command.BaselineKW, command.SupportedKW, r.firmKW,
+		1000*token.P50, 1000*token.P99, r.report.Requests.Refused, r.report.Requests.Late)
 }
 
 func measure(ctx context.Context, w *workload, s *scenario.Scenario, design string) (*row, error) {
@@ -49,7 +50,7 @@ func measure(ctx context.Context, w *workload, s *scenario.Scenario, design stri
 	r := &row{workload: w.name, design: design, firmKW: "-"}
 	deepest := s.Clone()
 	deepest.Events[0].Curtail.CutKW = w.fleet.ImpossibleKW()
-	r.report, err = virtual.Run(ctx, deepest, virtual.Options{Policy: policy, Blocks: blocks, Prefilled: func(atS float64, pool larkspur.Pool, prompt, cached int) {
+	prefilled := func(atS float64, pool larkspur.Pool, prompt, cached int) {
 		if atS > w.commandS {
 			r.inCut.add(prompt, cached)
 		} else if atS > w.commandS/2 {
@@ -57,7 +58,8 @@ func measure(ctx context.Context, w *workload, s *scenario.Scenario, design stri
 				r.large.add(prompt, cached)
 			}
 		}
-	}})
+	}
+	r.report, err = virtual.Run(ctx, deepest, virtual.Options{Policy: policy, Blocks: blocks, Prefilled: prefilled})
 	if err != nil || !*searchFirm {
 		return r, err
 	}

@@ -67,7 +67,8 @@ type mix struct {
 // chats makes conversations whose turns are 30 s apart.
 func chats(name string, m mix, seed uint64) (*workload, error) {
 	const hotKeys, hotBlocks = 3, 32
-	w := &workload{name: name, fleet: scenario.Fleet{Large: m.large, Small: 4 * m.large, Routers: 40, Machines: m.large}, commandS: 300, blockTokens: 64}
+	fleet := scenario.Fleet{Large: m.large, Small: 4 * m.large, Routers: 40, Machines: m.large}
+	w := &workload{name: name, fleet: fleet, commandS: 300, blockTokens: 64}
 	if m.turns == 1 {
 		w.commandS = 90
 	}
@@ -92,7 +93,8 @@ func chats(name string, m mix, seed uint64) (*workload, error) {
 		w.requests = append(w.requests, request{a, numbered(a.Session, (a.PromptTokens+a.OutputTokens)/w.blockTokens)})
 		if random.Float64() < m.hotShare/(1-m.hotShare) {
 			a.PromptBytes = 0
-			a.Session, a.PromptTokens = fmt.Sprint("hot", random.IntN(hotKeys)), hotBlocks*w.blockTokens+1+random.IntN(2*int(m.messageTokens))
+			a.Session = fmt.Sprint("hot", random.IntN(hotKeys))
+			a.PromptTokens = hotBlocks*w.blockTokens + 1 + random.IntN(2*int(m.messageTokens))
 			w.requests = append(w.requests, request{a, numbered(a.Session, hotBlocks)})
 		}
 	}
@@ -154,7 +156,8 @@ func mooncake(path string, seed uint64) (*workload, error) {
 		}
 		for stretch := range uint64(stretches) {
 			// The trace's arrivals are bunched on ticks.
-			r := request{Arrival: traffic.Arrival{AtS: row.Ms/1000 - float64(stretch*apartS) + tickS*random.Float64(), PromptTokens: row.Prompt, OutputTokens: max(row.Output, 1)}}
+			atS := row.Ms/1000 - float64(stretch*apartS) + tickS*random.Float64()
+			r := request{Arrival: traffic.Arrival{AtS: atS, PromptTokens: row.Prompt, OutputTokens: max(row.Output, 1)}}
 			for _, block := range row.Blocks {
 				r.blocks = append(r.blocks, stretch<<32|block)
 			}

@@ -16,7 +16,7 @@ import (
 // keepers. Those stay open through a cut, and no other traffic pushes contexts out of them.
 
 const (
-	// A first turn looks like any lone request. A short one is told of only
+	// A first turn looks like any lone request. A directory is told of a short one only
 	// where later turns make up returningShare of the last recentRequests' tokens.
 	returningShare, recentRequests = 0.2, 100
 	// A request is taken to return if over this share of its kind's prompts had been sent before, and lately.
@@ -24,7 +24,8 @@ const (
 	// A short context's home is crowded above crowdedFactor times the open instances' mean load,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
-	bytesPerToken               = 4
+	// bytesPerToken is the routers' guess at the size of a token.
+	bytesPerToken = 4
 	// keeperWindow is how many of the plan's first keepers a new context draws from, since all routers have the same list.
 	keeperWindow = 3
 )
@@ -35,7 +36,7 @@ type affinity struct {
 	others                        others
 }
 
-// Follows notes a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
+// Follows counts a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
 func (p *Placer) Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
 	first := p.poolNamed(class.Pools[0])
 	if !first.caches {

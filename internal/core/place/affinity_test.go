@@ -53,7 +53,8 @@ func TestATurnGoesHomeIfThePrefillSavedIsWorthIt(t *testing.T) {
 
 func TestAHomeThatIsUnknownOrInAnotherPoolIsPassedOver(t *testing.T) {
 	placer, _ := cachingSite(plan.Open)
-	for _, place := range []prefix.Place{{Gate: "gone"}, {Gate: "gate-3", Index: 1}, {Gate: "gate-3", Index: 2}, {Gate: "gate-3", Index: -1}} {
+	places := []prefix.Place{{Gate: "gone"}, {Gate: "gate-3", Index: 1}, {Gate: "gate-3", Index: 2}, {Gate: "gate-3", Index: -1}}
+	for _, place := range places {
 		request := turn(1000)
 		request.Found.Place = place
 		assert.False(t, first(t, placer, request).Home, place)

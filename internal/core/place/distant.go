@@ -41,7 +41,8 @@ func (o *others) gate(roster *plan.Roster, name string) *gate {
 	made := new(gate)
 	for index := range member.Instances {
 		made.instances = append(made.instances, &instance{
-			slot: member.FirstSlot + plan.Slot(index), member: member, index: index, gate: made, spec: &member.Instances[index], heardAtS: -forgetS,
+			slot: member.FirstSlot + plan.Slot(index), member: member, index: index, gate: made,
+			spec: &member.Instances[index], heardAtS: -forgetS,
 		})
 	}
 	o.gates[name] = made

@@ -20,7 +20,8 @@ func TestAFewAgentsCostABidLittle(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 0))
 		var arrivals []traffic.Arrival
 		for atS := 0.0; atS < BlockS; atS += random.ExpFloat64() / 30 {
-			arrivals = append(arrivals, traffic.Arrival{AtS: atS, PromptTokens: 600, PromptBytes: 2400, OutputTokens: 100 + random.IntN(600)})
+			chat := traffic.Arrival{AtS: atS, PromptTokens: 600, PromptBytes: 2400, OutputTokens: 100 + random.IntN(600)}
+			arrivals = append(arrivals, chat)
 		}
 		for agent := range agents {
 			for atS := 5.0 * float64(agent); atS < BlockS; atS += 6 {

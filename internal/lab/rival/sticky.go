@@ -59,7 +59,9 @@ func (s *stickySearch) Next(nowS float64) (place.Candidate, bool) {
 		return candidate, true
 	}
 	s.spread = &candidate
-	return place.Candidate{Slot: own.Slot, Member: own.Member, Index: own.Index, Expect: candidate.Expect, InheritShare: candidate.InheritShare}, true
+	back := place.Candidate{Slot: own.Slot, Member: own.Member, Index: own.Index}
+	back.Expect, back.InheritShare = candidate.Expect, candidate.InheritShare
+	return back, true
 }
 
 func (s *stickySearch) Heard(nowS float64, candidate place.Candidate, refusal fleet.Refusal, load plan.Load) {
