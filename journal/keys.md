@@ -35,6 +35,39 @@ and drops it. If there is no room, the key is looked up before the refusal.
 - **A hurried attach.** A client that sends `Last-Event-ID` without its text can be served only by the original run. A test on a busy
   machine saw such a repeat fail although that run was there, so those lookups now wait 2 s too.
 
+## A slow gate is not a dead one
+
+In 0.3.0 a gate that was paused for 0.8 s gave a quarter of 40 repeats a second answer. We had reasoned that a second run only wastes work, because
+the checksum in an event id protects its client. That holds for a client with text. One with none just gets another answer, and the first may be in someone's hands.
+
+| When the run's gate does not reply | Why |
+|---|---|
+| Run again after 0.4 s | 0.3.0. It was sized for the 3 s gap, which most repeats do not have |
+| Always wait until the answer would have expired, 2 minutes | One answer for certain, but a client whose router and machine both lost power would wait that long |
+| Refuse with a retry | SDKs try twice more within seconds, and then fail a request that would have been served |
+| **Go by what the client says** | One that sends `Last-Event-ID` or `Ebbgate-Repeat` is the answer's reader and lacks the rest. It moves when any stream would, after 1.1 s. Any other waits for 30 s of silence |
+
+The waiting repeat asks the homes again four times a second, because the first reader may have moved the answer. The 30 s count from when the router first
+found the gate down, so a machine that has been off for a minute delays nobody. Only the last was built.
+
+## When every home has forgotten
+
+A run outlives its homes if all three restart, and claims were renewed only once a minute. Gates now index their runs by key, and a router that has no sure home asks them.
+
+Asking all gates for each such request does not scale. Every home is unsure for 3 minutes after a site starts, so at Larkspur that is up to 2.5 million
+messages a second. Asking only gates older than the homes still leaves about a quarter of them during a quick rolling restart. Both figures are arithmetic.
+So each reply lists all of that gate's keys, at four bytes each. A list made after the homes started covers every claim that they missed, and
+the router asks that gate again only about a key on it. In `TestOneCensusServesEveryLaterKey` the first request asks 50 gates, and the next none.
+
+The census ignores holds. If it did not, two copies of a new request would each find the other's, and both give way.
+What is left: a gate that is silent during the census, when all three homes have forgotten too, cannot be told from one that has nothing.
+
+## A broken connection
+
+Six resets of a link failed an answer whose gate and engine were fine, since each counted as an instance that the request might have crashed.
+The router now asks the gate on a new connection, and counts only one that is then found dead. An offer whose link breaks is made once more for the same reason.
+A request that itself broke links would never stop, so 32 breaks within 0.1 s of each other still end it.
+
 ## The same trick for a key's cap
 
 A cap counted at each router is 40 times too loose at Larkspur. A place is now an open stream to the gate that the key's name hashes to, so

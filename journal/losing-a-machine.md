@@ -36,6 +36,43 @@ At a fiftieth, the five shipped overloads keep 98 to 101% of their output.
 - **Some sites cannot buy the promise.** With Larkspur's lengths a full instance holds 11 s of prompts. On four machines it would have to stay under half
   its limits, where a refusal is needless. Such a site keeps no room, and keeps its throughput.
 
+## Places and memory
+
+That reserve was for reading, and kept nowhere to put the answers. Four machines full of 20,000-token answers with short prompts lost one, and 18 of 84 answers
+still waited after 90 s. New work must now fit the whole of each limit with the instance's share of a machine added, in whole answers.
+The same site accepts 64, and the longest gap is 0.3 s.
+
+These pools are at three times their capacity, and lose a machine twice. Each row is four seeds, with the scorer of 0.3.0.
+
+| Pool | Worst gap, before | After | Output |
+|---|---|---|---|
+| 4 machines, answers of 5,000 tokens | 56 s | 17 s | 84% |
+| 8 machines, the same | 26 s | 8.7 s | 94% |
+| 4 machines, Larkspur's lengths | 11 s | 11 s | 100% |
+| 8 machines, Larkspur's lengths | 5.3 s | 4.3 s | 97% |
+| 20 machines, Larkspur's lengths | 2.2 s | 2.0 s | 100% |
+
+What remains is reading: a full instance of old answers holds 330,000 tokens, which is 7.7 s for each of three survivors. From 17 machines the reserve is within the 6% that
+was always kept, unless answers are so large that one is more than that.
+
+Rounding up on every instance was a mistake that a test caught. An engine with two places kept one free, in a pool of eight. Where there is less than
+one answer for each survivor, only some now keep a place: twice as many as are needed, spread evenly over the pool.
+
+## The gate's own measure of room
+
+The reserve for reading gives way on an instance that is half empty, and the gate judged that by a copy of the scorer's formula. So the check on needless refusals could not catch an error in it.
+It now uses its observer's load, with the threshold that admission already has for prompts. Each row is 24 seeds of `overload-small-site`.
+
+| An instance is roomy | Late | Needless refusals | Refused in a run |
+|---|---|---|---|
+| By the scorer's formula, under 55% | 2 | 0 | 578 |
+| By its reported load, under 60% | 14 | 3 | 635 |
+| The same, under 70% | 128 | 0 | 644 |
+| By its prompt load now, under 60% | 1 | 39 | 575 |
+| **The same, under 70%** | 2 | 0 | 602 |
+
+The reported load looks 0.3 s ahead, and so lets bursts through. Independence costs this site 4% more refusals.
+
 ## Two of four machines
 
 The audit also kills two gates at once, and that still breaks the 3 s. In one run on real processes the two held about 6 s of prompts, which is 3 s for each survivor

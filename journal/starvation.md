@@ -81,6 +81,14 @@ The waits over 3 s in virtual time were each two failures in a row: up to 1.6 s 
 Seed 62 of the random faults went from 3.04 s to 1.79 s on real processes. In 400 virtual schedules the longest wait is 2.86 s. Three failures in a row still pass the limit: seed 3863 had 4.01 s, until [later](one-implementation.md#what-the-shipped-logic-got-wrong).
 The virtual model also changed: it had charged an attach the 1.2 s of a link, where routers wait 0.6 s. That alone cleared three of seven failing seeds.
 
+## A gate that stutters and then freezes
+
+The 15 s of patience made a 15 s gap on an empty site, since a machine often stutters before it hangs, and so has said that it is strained.
+One strained end now doubles the usual silence, and the gap is 2.2 to 2.4 s. The 15 s remain where both ends are strained: the shortage is then probably everywhere.
+We considered a limit that follows the longest silence that a link has survived. It would have had to lie between 1.6 and 2.2 s, which leaves it nothing to adapt to.
+
+The starved runs above were not repeated on quiet cores. On a machine too busy for a valid run, neither this nor 0.3.0 failed or lost a request with starved gates.
+
 ## A dead pool
 
 A standing connection to each engine would not have closed the second in which a gate does not know that it is dead: an engine whose core has died keeps its HTTP server. So the request finds out.
