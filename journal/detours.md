@@ -35,6 +35,9 @@ It replaced the passing of plans with offers and pings, which went.
 | Real processes, 48 instances: the cut before and after gates lose the controllers | 101%, 10% | 101%, 104% |
 | The production mix at full size in virtual time, 60 s of that in a 1,000 kW cut | 5,700 refused | None refused, and a least cut of 995 kW |
 
+On real processes at ten times real speed, four gates were cut off for 62 minutes, in which one restarted and the leader was killed. All 3,892 requests completed in each of two runs.
+Both ran on machines that stalled: 1 and 14 requests were late, and 1 and 10 were moved and so run twice. We did not trace those, or run the same hour with no partition.
+
 In nine kinds of partition in virtual time, among them one way, with a dead leader and with no quorum, no plan gave up on any instance.
 
 ## The first version fed an overload
@@ -48,7 +51,14 @@ After an election every gate also took a detour, since its router had the new pl
 - A declaration goes only to the chosen neighbour, twice a second.
 - A stream that has worked for under 0.3 s is not offered to others.
 
-These were made together. [feed.md](feed.md#a-gate-gets-its-own-slots) has the figures after them.
+These were made together, and the join then took 10 to 14 s. Two more faults of the same kind followed, both in a process that ran 1,040 nodes and was short of CPU.
+
+- **Each note had a goroutine,** and one such process grew to 15 GB. Notes now wait in a short queue, and the rest are dropped.
+- **A starved node took its own lateness for a lost stream.** Held to two cores and paused three times, a process recovered in 3 s with no detours, and not in 25 s with them.
+  Sending and decoding fewer whole plans did not mend that. What did was the rule that the search for a hub already had: a node that is behind with its reading, or with its own timer, asks nobody.
+  It then recovered in both runs, after about 1 s and 12 s, on a busy machine.
+
+[feed.md](feed.md#a-gate-gets-its-own-slots) has the figures at ten times.
 
 ## What is left
 

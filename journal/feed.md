@@ -53,8 +53,7 @@ Arrays would also have stopped a release from adding a field.
 | Fastest level | 12,975 | 0.5 ms |
 | Huffman coding only (chosen) | 9,550 | 0.8 ms |
 
-The default level was the first choice, and would have taken over a quarter of the leader's 50 ms. We did not try sending differences between plans: a plan must be whole for a
-router to take it from any gate.
+The default level was the first choice, and would have taken over a quarter of the leader's 50 ms. Sending differences [came later](#a-gate-gets-its-own-slots).
 
 ## Two changes for ten times Larkspur
 
@@ -102,3 +101,51 @@ For the first three rows the crowd connected beforehand and sent only their hell
 gave two elections in eight crowds, and a trace showed goroutines waiting up to 190 ms. We did not lower the rate, because a failed follower's 500 gates have only half a second to move.
 At ten times, a mass reconnect took 2.3 to 2.5 s with the earlier rate and 4.1 and 5.0 s with the chosen one, and a third run was stopped at 140 s. The host was short of processors
 during those three, and badly so in the last, so we cannot say how much was the change. TLS session resumption is untried.
+
+## A gate gets its own slots
+
+Every gate got the whole plan, so that it could pass it to a router. At ten times Larkspur that was 21 KB a plan in a cut, and each hub sent 80 to 90 MB/s.
+
+The leader now signs an outline, which has the digest of the per-slot lists. A gate gets the outline and its own few roles. Those are not signed: a Merkle path for each gate would grow with the fleet, and a hub could already misstate a gate's seat.
+A router that is cut off [goes by way of one gate](detours.md), which asks its hub for whole plans meanwhile. That leaves a router that restarts with every controller down. For it, about 50 gates get each plan whole, in turn, which is a constant share of a gate's bytes.
+Sending every gate the whole plan at once when a command came made the command take 0.4 to 0.7 s to arrive, so that is spread over five plans.
+
+Routers and hubs get differences. These are from `go run ./bench/controller --virtual --scale 1`, a mean over the reference run:
+
+| 5,000 slots, bytes a plan | Roles | Loads |
+|---|---|---|
+| As before | 783 | 5,000 |
+| Whole, Huffman | 783 | 1,859 |
+| XOR with the last, Huffman | 652 | 1,029 |
+| XOR, fastest deflate | 123 | 1,286 |
+| **Gaps and differences, each by Huffman** | 78 | 775 |
+
+Huffman coding spends a bit on every unchanged slot, which the gaps avoid. All took about 0.1 ms. Virtual time still gives gates whole plans, and a unit test shows that an excerpt gives the same roles.
+
+A gate is then sent 5.4 KB/s at Larkspur's size and 6.0 to 6.5 at ten times, in a half minute with a command. A router is sent 11 and 36 KB/s, and a hub sends 8 MB/s. A hub's CPU hardly fell, from 0.69 to 0.66 cores: it goes on a write for each stream.
+
+### On separate machines
+
+There were three voters with eight cores, eight relays with four, and ten machines with four that each ran a copy of the fleet. Traffic went through tunnels, and up to 30% of some machines' CPU was taken by their hosts.
+With no fault, one machine's plans were at times 1 s old or more, and up to 660 instances were taken for silent for a second or two.
+
+| Fault | Oldest plan on any node | Instances taken for silent, of 50,000 |
+|---|---|---|
+| A relay paused, three times | 0.77, 0.70 and 1.03 s | 0, 0 and 55 |
+| A relay killed, twice | Under 0.7 s | 0 and 40 |
+| The leader paused or killed, ten times | 1.07 to 2.11 s; the median is 1.25 | 0 in eight, and 5 in two |
+
+The 1.03 s, the 55 and the 40 came while one machine of the ten was stalling by itself; on the other nine no plan passed 0.64 s in those faults.
+
+**The goal of 1 s is missed for the leader.** Its last plan is up to 0.25 s old when it dies. The election took 0.32 to 0.89 s, hearing the fleet and starting a planner 0.22 to 0.57 s, and the first plan and its delivery about 0.2 s.
+
+- Decoding a batch of reports on several cores, and giving the planner its roster while it waits, took the middle step's median from 0.37 to 0.30 s, which is within the noise. The first stays, since a leader's two streams were each a third busy with decoding. The second went.
+- A new leader could sign the old plan again at once. That would meet the figure and tell nodes nothing, so it was not built.
+- A follower that ran a planner on all the reports would save the middle step, for twice the leader's work. The election alone would still sometimes pass 1 s.
+
+Nodes change nothing until a plan is 2 s old, unless a scheduled command is due.
+
+### The rebuilt planner
+
+Choosing a lane's instances scanned every instance for each one chosen, and single plans took 325 to 640 ms. Sorting once gave the same plans, by a checksum over 602 of them, with none over 91 ms on the same busy machine.
+What is left is spread out. Of a plan's CPU time, ranking takes 22%, mostly in waiting for each instance's answers to come from memory; laying out 26%; the drain's forecast 20%; and adding up power 15%.

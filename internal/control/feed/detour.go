@@ -18,6 +18,9 @@ const noticeableS = 2.0
 // So many notes may wait: a period's from every router at a gate, and from every gate at a router.
 const gateNotes, routerNotes = 64, 1024
 
+// stalePlans is the lag of a plan that is stale.
+const stalePlans = plan.StaleS / plan.PeriodS
+
 // detourProblem is what status says of a node on a detour.
 const detourProblem = "no controller answers directly, so reports and plans go by way of other nodes"
 
@@ -85,7 +88,8 @@ func (d *detours) detoured(nowS float64) bool {
 // askAround sends the notes that go with one report.
 func (n *Node) askAround(nowS float64, cover *envelope) {
 	d := &n.detours
-	connected := n.uplink.current.Load().standing() != standingDead
+	stream := n.uplink.current.Load()
+	connected := stream.standing() != standingDead
 	d.mu.Lock()
 	asks := d.route.Asks(nowS, connected, d.neighbours)
 	whole, unlisted := cover.Router || nowS < d.wantsWholeUntilS, d.unlisted && nowS >= d.declaredAtS+redeclareS
@@ -93,7 +97,8 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 		d.unlisted, d.declaredAtS = false, nowS
 	}
 	d.mu.Unlock()
-	if len(asks) == 0 {
+	// A node that is behind with its reading must not blame its stream, and take on more.
+	if len(asks) == 0 || stream.open() && unread(stream.conn) || len(n.notes) > cap(n.notes)/2 {
 		return
 	}
 	asked, enclosed := ask{Holds: n.View().Held.Version(), Whole: whole}, letter{Report: *cover}
@@ -170,7 +175,7 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 		asked, err := decode[ask](payload)
 		if err == nil {
 			n.wantWholeFor(asked)
-			n.answer(from, asked)
+			n.answer(from, asked, asked.Follows)
 		}
 		return err
 	case kindAnswer:
@@ -201,9 +206,9 @@ func (n *Node) passOn(payload []byte, from io.Writer) {
 	}
 }
 
-// wantWholeFor has a gate get whole plans while a router goes by it, or holds an older one.
+// wantWholeFor has a gate get whole plans while a router goes by it, or holds a stale one.
 func (n *Node) wantWholeFor(asked ask) {
-	if n.declared.Load() == nil || !asked.Follows && asked.Holds.Compare(n.View().Held.Version()) >= 0 {
+	if n.declared.Load() == nil || !asked.Follows && !asked.Holds.Lags(n.View().Held.Version(), stalePlans) {
 		return
 	}
 	n.detours.mu.Lock()
@@ -212,7 +217,7 @@ func (n *Node) wantWholeFor(asked ask) {
 	n.uplink.send(appendFrame(nil, kindWant))
 }
 
-func (n *Node) answer(to io.Writer, asked ask) {
+func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 	d := &n.detours
 	d.mu.Lock()
 	view := n.View()
@@ -229,6 +234,8 @@ func (n *Node) answer(to io.Writer, asked ask) {
 	}
 	switch {
 	case view.sealed == nil || view.wholeVersion().Compare(asked.Holds) <= 0:
+	case asked.Whole && !follows && !asked.Holds.Lags(view.wholeVersion(), stalePlans) && answered.Hops < detour.NoWay:
+		// It is about to choose a neighbour, and need not have a whole plan from each that it asks.
 	case asked.Whole || view.confirmedRoster() == nil:
 		note = n.appendWhole(note, view, nil)
 	default:
@@ -262,6 +269,6 @@ func (n *Node) tellFollowers() {
 	d.mu.Unlock()
 	for to, asked := range followers {
 		asked.Follows = false
-		n.answer(to, asked)
+		n.answer(to, asked, true)
 	}
 }

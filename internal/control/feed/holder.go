@@ -106,8 +106,18 @@ type preamble struct {
 	seat   *plan.Seat
 	// detail and loads stay after their plan, for the next patches to start from. freshLoads and excerpt do not.
 	detail, loads *table
-	freshLoads    bool
-	excerpt       *plan.Excerpt
+	// patch has yet to be applied to detail. It waits, since its plan may be no news.
+	patch      []byte
+	freshLoads bool
+	excerpt    *plan.Excerpt
+}
+
+func (b *preamble) applyPatch(shared *Shared) (err error) {
+	if b.patch != nil {
+		b.detail, err = shared.patched(b.detail, b.patch)
+		b.patch = nil
+	}
+	return err
 }
 
 // holder keeps the newest plan, whichever way it came.
@@ -164,7 +174,8 @@ func (h *holder) take(k kind, payload []byte, ahead *preamble) (err error) {
 		ahead.loads, err = patched(ahead.loads, payload)
 		ahead.freshLoads = true
 	case kindDetail:
-		ahead.detail, err = h.Shared.patched(ahead.detail, payload)
+		err = ahead.applyPatch(h.Shared)
+		ahead.patch = payload
 	case kindExcerpt:
 		ahead.excerpt, err = decode[*plan.Excerpt](payload)
 	case kindKinds:
@@ -207,12 +218,12 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 	}
 	var install func(*View)
 	if isNews(h.View()) {
-		if install, err = h.open(aged[ageBytes:], madeAtS, ahead.detail, excerpt); err != nil {
+		if install, err = h.open(aged[ageBytes:], madeAtS, ahead, excerpt); err != nil {
 			return err
 		}
 	}
 	if h.Identity.Role == pki.Gate {
-		ahead.detail = nil // a gate's details come whole
+		ahead.detail, ahead.patch = nil, nil // a gate's details come whole
 	}
 	h.change(func(view *View) bool {
 		taken := install != nil && isNews(view)
@@ -225,7 +236,7 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 }
 
 // open checks and decodes a plan, and returns the change that it makes to a view.
-func (h *holder) open(data []byte, madeAtS float64, detail *table, excerpt *plan.Excerpt) (func(*View), error) {
+func (h *holder) open(data []byte, madeAtS float64, ahead *preamble, excerpt *plan.Excerpt) (func(*View), error) {
 	signed, err := h.Shared.unseal(h.trust, data)
 	if err != nil {
 		return nil, err
@@ -236,7 +247,10 @@ func (h *holder) open(data []byte, madeAtS float64, detail *table, excerpt *plan
 			view.Held, view.slotCount = plan.Held{Plan: brief, MadeAtS: madeAtS}, signed.SlotCount
 		}, err
 	}
-	whole, err := h.Shared.whole(signed, detail)
+	if err := ahead.applyPatch(h.Shared); err != nil {
+		return nil, err
+	}
+	whole, err := h.Shared.whole(signed, ahead.detail)
 	return func(view *View) { view.setPlan(whole, madeAtS) }, err
 }
 

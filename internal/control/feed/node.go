@@ -22,6 +22,8 @@ const (
 	reportSpreadS        = 0.02
 	reportSpreadPerSlotS = 2e-6
 	aboutS               = 1.0
+	// A node whose reports are lateReportS apart is short of CPU. A detour would make that worse.
+	lateReportS = 1.75 * plan.PeriodS
 )
 
 // Node is a gate's or a router's end of the feed. It is safe for concurrent use.
@@ -128,6 +130,7 @@ func (n *Node) reportAll(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		onTime := n.Clock.NowS()-lastS < lateReportS
 		lastS = n.Clock.NowS()
 		timer.Reset(n.Clock.Real(plan.PeriodS))
 		if cover.Seq++; !cover.Router {
@@ -139,7 +142,9 @@ func (n *Node) reportAll(ctx context.Context) {
 		}
 		cover.Body = encode(n.body(lastS))
 		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
-		n.askAround(lastS, &cover)
+		if onTime {
+			n.askAround(lastS, &cover)
+		}
 	}
 }
 
