@@ -57,6 +57,7 @@ Which requests are kept is learned for each kind, from what directories find. Le
 - **Short requests on idle keepers**, to keep the baseline up. It gained 26 to 72 kW of offer and lost 2 to 4 points of hits, because a young answer makes its instance refuse a turn with much new text. Fewer keepers make the same trade with no code.
 - **Long answers on keepers**, to spare anchors. Worked out and not built: one anchor's work pushes out about one keeper's memory in three minutes.
 - **Starting new contexts on idle keepers first, or weighing load four times as much.** Both were within the noise. The p99 of first tokens is one miss of 115,000 tokens, about 9.1 s, under every policy.
+- **Starting them on the fastest keepers.** It took 0.1 to 0.2 s off that p99, and up to 5 points off the hits. So p99 stays level with the sticky rival's: from 0.3 s under it to 0.3 s over, by seed.
 
 The keepers' noise was first measured over time. A cold start then passed for noise, and 100 agents on a tenth of Larkspur left 45 kW on offer of 129 that were firm. Measured across the keepers, it left 107.
 
