@@ -73,3 +73,21 @@ Interpolating logarithms leaves answers 1% short. Up to fifty bands did not mend
 A tool that partitions real machines is seconds off any timetable, and the scorer allows 0.1 s. Writing the times down afterwards keeps that error, and so does having the hosts note their timetable.
 So a host on the other side pings the struck ones every 20 ms. It uses UDP, because TCP's backoff would stretch a partition past its healing. This has run only on loopback, with a killed host.
 
+## A thousand schedules
+
+`ebbgate lab faults conditions/random-faults --scale 0.1 --seeds 1000 --seed 100001`, at `69b9a95`, on simulated accelerators: 5,035 faults and 31 million requests. **59 schedules failed.**
+None lost, failed, doubled, misrouted or needlessly refused a request. They are grouped by their schedules and findings. Each cause was traced on one or more seeds of its kind, and not on every seed.
+
+| Schedules | What broke | Cause |
+|---|---|---|
+| 40 | After an idle start, status at 10 s was over 10% out | In 36 the error was under 14 kW: the true cut is small, so that 10% of it can be less than the meter's own error, and the forecast rests on traffic that is seconds old. The other four also had a step, other load, a partition or a delayed rack. One was also silent for 2.8 s, under a new leader whose plans reached no node |
+| 5 | Status newly said `holding`, or gave too much, just after other load rose | The meter is 2 s late, and a rise is left out until it has been confirmed |
+| 3 | Status stayed low for over 10 s after a step or a load had ended | The fall is taken for unconfirmed |
+| 5 | Status at 10 s was wrong while all nodes were cut off from the controllers | It cannot know when the partition will heal, and has only the meter |
+| 4 | One small request was 0.01 to 0.35 s late at its first token | Links to some gates had 60 to 75 ms of delay. A delayed rack makes one request late on every seed |
+| 2 | A gap of 3.0 or 3.3 s on a failing component | Loss of over 4% on the request's router, in one case just after its machine was paused |
+
+Earlier batches found three faults that were mended. A baseline was a plain mean of entries, which ran up to a second ahead: 21 of 250 schedules failed then, and 11 of those 21 on a later build with a mean over time.
+The gates' account of a leaderless spell replaced metered seconds, and left a baseline 14 kW high. And the cut promised for 30 s could not be negative.
+
+Forgetting the traffic's rates when they jump threefold seemed the cure for idle starts. Of 35 such schedules, 13 failed without it and 15 with it, since the forecasts then erred low. It was dropped.
