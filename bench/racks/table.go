@@ -39,8 +39,8 @@ func writeTables(out io.Writer, s *settings, results [][]result) {
 	for at, runs := range results {
 		writeCutRow(out, s.faults[at], runs)
 	}
-	fmt.Fprintln(out, "\n| Fault | Moved | Gap, p50 | p99 | Worst | Worst avoidable | Unavoidable | Their worst over reading | Other late | "+
-		"Lost, failed or doubled | Needless refusals |")
+	fmt.Fprintln(out, "\n| Fault | Moved | Gap, p50 | p99 | Worst | Worst avoidable | Unavoidable | Their worst over reading | "+
+		"Other late | Lost, failed or doubled | Needless refusals |")
 	fmt.Fprintln(out, "|---|---|---|---|---|---|---|---|---|---|---|")
 	for at, runs := range results {
 		writeAnswersRow(out, s.faults[at], runs)
@@ -62,7 +62,8 @@ func writeCutRow(out io.Writer, name string, runs []result) {
 			least, backS := runs[i].dip(strikeS)
 			leasts, backsS = append(leasts, 100*least), append(backsS, backS)
 		}
-		fmt.Fprintf(out, " %.0f to %.0f%% | %.1f to %.1f s |", slices.Min(leasts), slices.Max(leasts), slices.Min(backsS), slices.Max(backsS))
+		fmt.Fprintf(out, " %.0f to %.0f%% |", slices.Min(leasts), slices.Max(leasts))
+		fmt.Fprintf(out, " %.1f to %.1f s |", slices.Min(backsS), slices.Max(backsS))
 	}
 	moved := 0.0
 	for _, r := range runs {
@@ -86,8 +87,9 @@ func writeAnswersRow(out io.Writer, name string, runs []result) {
 			all.WorstOverS = max(all.WorstOverS, m.WorstOverS)
 		}
 	}
-	fmt.Fprintf(out, "| %s | %d | %.2f s | %.2f s | %.2f s | %.2f s | %d | %.2f s | %d | %d | %d |\n", name, all.Answers, all.GapS.P50, all.GapS.P99,
-		all.WorstGapS, all.WorstAvoidableS, all.Unavoidable, all.WorstOverS, late-all.Unavoidable, broken, needless)
+	fmt.Fprintf(out, "| %s | %d | %.2f s | %.2f s | %.2f s |", name, all.Answers, all.GapS.P50, all.GapS.P99, all.WorstGapS)
+	fmt.Fprintf(out, " %.2f s | %d | %.2f s |", all.WorstAvoidableS, all.Unavoidable, all.WorstOverS)
+	fmt.Fprintf(out, " %d | %d | %d |\n", late-all.Unavoidable, broken, needless)
 }
 
 func writeDetail(out io.Writer, name string, r *result) {

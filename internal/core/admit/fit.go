@@ -87,14 +87,19 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		return fleet.RefusedBatch
 	case !a.memoryFits(nowS, candidate, padded.tokens-candidate.owed.tokens, kvLimit, lastResort):
 		return fleet.RefusedMemory
-	case !pace.allowsPrefill(nowS, candidate, stalling),
-		candidate.choosy && pace.slowdown*a.owed.s > max(recoveryQueueS, min(candidate.firstDueS-nowS, fleet.RecoveryGapS-candidate.owed.s)-recoveryReserveS):
+	case !pace.allowsPrefill(nowS, candidate, stalling), candidate.choosy && pace.slowdown*a.owed.s > candidate.choosyQueueS(nowS):
 		return fleet.RefusedPrefill
 	}
 	return fleet.Admitted
 }
 
-// usableKVTokens is the memory that a step can read in the time. Steps slow down as memory fills, which may end its use before its size does.
+// choosyQueueS is the most prompt work that a recovery waits behind while it has a choice.
+func (t *Ticket) choosyQueueS(nowS float64) float64 {
+	return max(recoveryQueueS, min(t.firstDueS-nowS, fleet.RecoveryGapS-t.owed.s)-recoveryReserveS)
+}
+
+// usableKVTokens is the memory that a step can read in the time.
+// Steps slow down as memory fills, which may end its use before its size does.
 func (a *Account) usableKVTokens(timeS float64) float64 {
 	return min(float64(a.profile.KVTokens), timeS/a.profile.ReadKVS(1))
 }

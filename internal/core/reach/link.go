@@ -47,7 +47,8 @@ type Duty uint8
 // The duties.
 const (
 	Rest Duty = iota
-	// Pulse tells the peer that this end is alive, and whether it is strained. An idle link has none: a site has routers times gates of them.
+	// Pulse tells the peer that this end is alive, and whether it is strained.
+	// An idle link has none: a site has routers times gates of them.
 	Pulse
 	GiveUp
 )

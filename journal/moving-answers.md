@@ -1,0 +1,69 @@
+# Moving a rack's answers without losing the cut
+
+## The problem
+
+When a tenth of the machines died in a 1,000 kW cut, 0.3.0's cut fell to 38%. Their contexts take 350 to 450 instance-seconds to read again, all within 3 s.
+Each recovery tried eight open instances, refused to queue behind more than 0.3 s of prompts, and then woke one of the emptiest at random. The moved answers are the longest, so those instances stayed awake.
+All figures are from simulated accelerators. [Losing a rack](../docs/racks.md) has the result at full size.
+
+## One order, in bands
+
+Packing needs all routers to agree on which instance to fill next, and a herd is what they get when they do. The gate has the last word, so a herd costs only offers.
+
+| Search | Why |
+|---|---|
+| First fit, down one shared order | Packs best, but every recovery of the site asks the first gate at the same instant |
+| Windows that grow from the start of the order | The last tries scatter over the widest window |
+| A fixed window, skipping instances that this router saw refuse | A router with one recovery learns too slowly to pass 200 full instances |
+| **One offer to each band of the order** | No state. Busy instances are asked often enough to fill, and the ragged edge is one band wide |
+
+Only the last was built. The order is: instances that the plan expects to be busy longest, those that stay open, other busy ones, and the empty in a fixed scattered order.
+
+## Each change by itself
+
+These are at a fifth of the size, on two seeds, with the planner of 0.3.0. The noise is large: which racks hold the long answers moves the least cut by 20 points.
+The first row already has the faster notice and the banded overflow for new requests, which had no switch.
+
+| Change | Two racks killed: t90 at the command | Least cut in the hold | A rack cut off: t90 | Least cut | Late, but for unavoidable |
+|---|---|---|---|---|---|
+| None | 7.5 to 18.8 s | 72 to 94% | 7.7 to 15.6 s | 86 to 87% | 1 |
+| A recovery may queue behind any prompts | 7.2 s | 71 to 94% | 7.4 to 7.9 s | 86 to 87% | 0 |
+| Its deadline is the gap, and no later | 8.3 to 16.0 s | 54 to 86% | 7.9 to 15.0 s | 80 to 87% | 1 |
+| An isolated router hands answers back | No change | No change | 7.1 to 10.4 s | 91 to 93% | 0 |
+| Recoveries start on the shared order | 14.2 to 21.7 s | 67 to 92% | 7.9 to 17.8 s | 87 to 88% | 0 |
+| All, with the three below | 8.0 s | 63 to 91% | 7.1 to 7.6 s | 91 to 92% | 0 |
+| All but yielding to long answers | 9.0 to 13.9 s | 77 to 92% | 7.1 to 7.7 s | 87 to 95% | 0 |
+| All but passing over a suspect rack | 7.6 to 8.1 s | 60 to 89% | 7.1 to 7.7 s | 92 to 93% | 2 |
+| All but using the engine's count of the prompt | 8.0 to 8.4 s | 59 to 91% | 7.1 to 7.7 s | 91% | 1 |
+
+Queueing and handing back are the clear gains. The cap on the deadline costs power, and is there for the 3 s. The order does nothing until a recovery may queue.
+At three tenths of the size, where the dip is deeper, the four changes together took two killed racks from 47 to 50% to 68 to 75%, and the time under 90% from 9 s to 2.7 s.
+Yielding gained 7 points with four racks cut off, at two fifths of the size on one seed, and is the least certain.
+
+## Wrong guesses
+
+- **Recoveries were not the main cause once they were packed.** With the anchors all reading, new requests overflowed, and reached the empty instances through a band 60 wide.
+  They woke 67 to 98 of 400, against 1 to 10 for recoveries. Bands that start narrow again at each cost left 40 to 58, and slower growth 12 to 27.
+- **A fault at the command comes before its plan.** Packing only in a cut left those recoveries scattered, so a prepared pool packs too. The price is a longer median gap outside cuts.
+- **Faster notice made islands worse at first.** A router gave up its links at 0.55 s, knew that it was isolated only just after, and in between moved answers onto its own rack.
+  Its first pings are a random sample of the fleet, and now settle that before most have timed out.
+- **Sending flexible overflow to the small pool** instead of waking a large instance gained one point at full size, and was dropped.
+
+## Noticing sooner
+
+A shorter limit for every link would move answers whenever one gate pauses. So one silent gate still gets a second. Three that fall silent together get half of that,
+unless all have, which points at the router's own network, or a link has lately come back from a silence. A rack whose delay jumps by over 0.5 s is still taken for dead.
+
+## Refusing needlessly in a burst
+
+A burst of 1,000 prompts in a cut had 57 needless refusals in three runs. The search gave up after 36 last resorts, chosen by loads that the burst had made stale. It now asks every
+instance that may be half empty, for up to 0.25 s, and there are none. A router remembers a refusal for 0.1 s, so that an overload does not repeat the whole search for each request.
+Four of the five overloads keep 95% of their bound or more, and the one of long answers its 87%. But short prompts find room more easily: on Azure's lengths, long ones are
+admitted 0.64 times as often, against 0.94 before. That scenario's data changed at the same time, and we did not separate the two.
+
+## What is left
+
+Two killed racks still take the cut to 60 to 71%. The 370 busy instances can spare about 0.8 s each before their young answers are late, so 180 to 230 others wake, for recoveries and for the new
+requests that those displace. Placement is near that limit. What would help is less long work on the large pool.
+
+An isolated router still moves answers that have no idempotency key, since their clients could not go elsewhere. It does not check that those clients are still there.
