@@ -32,8 +32,8 @@ It replaced the passing of plans with offers and pings, which went.
 
 | | 0.3.0 | With detours |
 |---|---|---|
-| Real processes, 48 instances: the cut before and after gates lose the controllers | 101%, 10% | 101%, 104% |
-| The production mix at full size in virtual time, 60 s of that in a 1,000 kW cut | 5,700 refused | None refused, and a least cut of 995 kW |
+| Real processes, 48 instances: the cut before and after gates lose the controllers | 101%, 10% | 103%, 107% |
+| The production mix at full size in virtual time, 60 s of that in a 1,000 kW cut | 5,700 refused | None refused, and a least cut of 999 kW |
 
 On real processes at ten times real speed, four gates were cut off for 62 minutes, in which one restarted and the leader was killed. All 3,892 requests completed in each of two runs.
 Both ran on machines that stalled: 1 and 14 requests were late, and 1 and 10 were moved and so run twice. We did not trace those, or run the same hour with no partition.

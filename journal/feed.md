@@ -108,7 +108,7 @@ Every gate got the whole plan, so that it could pass it to a router. At ten time
 
 The leader now signs an outline, which has the digest of the per-slot lists. A gate gets the outline and its own few roles. Those are not signed: a Merkle path for each gate would grow with the fleet, and a hub could already misstate a gate's seat.
 A router that is cut off [goes by way of one gate](detours.md), which asks its hub for whole plans meanwhile. That leaves a router that restarts with every controller down. For it, about 50 gates get each plan whole, in turn, which is a constant share of a gate's bytes.
-Sending every gate the whole plan at once when a command came made the command take 0.4 to 0.7 s to arrive, so that is spread over five plans.
+Sending every gate the whole plan at once when a command came made the command take 0.4 to 0.7 s to arrive, so that is spread over five plans. It now takes 0.34 to 0.37 s on a quiet machine, against 0.12 to 0.34 s in 0.3.0. We did not trace the rest.
 
 Routers and hubs get differences. These are from `go run ./bench/controller --virtual --scale 1`, a mean over the reference run:
 
@@ -122,7 +122,7 @@ Routers and hubs get differences. These are from `go run ./bench/controller --vi
 
 Huffman coding spends a bit on every unchanged slot, which the gaps avoid. All took about 0.1 ms. Virtual time still gives gates whole plans, and a unit test shows that an excerpt gives the same roles.
 
-A gate is then sent 5.4 KB/s at Larkspur's size and 6.0 to 6.5 at ten times, in a half minute with a command. A router is sent 11 and 36 KB/s, and a hub sends 8 MB/s. A hub's CPU hardly fell, from 0.69 to 0.66 cores: it goes on a write for each stream.
+A gate is then sent 5.4 KB/s at Larkspur's size and 5.9 to 6.5 at ten times, in a half minute with a command. A router is sent 11 and 38 KB/s, and a hub sends 8 MB/s. A hub's CPU hardly fell, from 0.69 to 0.66 cores: it goes on a write for each stream.
 
 ### On separate machines
 

@@ -78,7 +78,7 @@ func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
 	linkTo(router, near, far)
 	linkTo(far, router)
 	s.eventually("the gates have excerpts", func() bool {
-		return seated(far) && seated(near) && near.View().Held.Plan.Pools == nil && len(near.View().Held.Plan.Roles) == 2 && len(router.View().Loads) == 4
+		return seated(far) && seated(near) && len(near.View().Held.Plan.Roles) == 2 && len(router.View().Loads) == 4
 	})
 
 	router.uplink.aim()

@@ -275,7 +275,8 @@ func (h *holder) appendOutline(frames []byte, view *View) []byte {
 // applyTo moves into view whatever fits its plan, and reports whether anything did.
 // version and madeAtS are those of the plan that the preamble came with.
 func (b *preamble) applyTo(view *View, version plan.Version, madeAtS float64) (changed bool) {
-	if b.roster != nil && view.sealed != nil && b.roster.digest != view.roster.name() && (b.roster.digest == view.sealed.Roster || view.roster == nil) {
+	unheld := b.roster != nil && b.roster.digest != view.roster.name()
+	if unheld && view.sealed != nil && (b.roster.digest == view.sealed.Roster || view.roster == nil) {
 		view.setRoster(b.roster)
 		changed = true
 	}

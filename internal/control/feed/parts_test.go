@@ -42,7 +42,8 @@ func TestPlanPassesFromPeerToPeerWithItsAge(t *testing.T) {
 	s := newSite(t)
 	p := cutPlan(5000)
 	signed := seal(trust{s.authority.Identity(pki.Controller, "leader")}, p, digest{1})
-	assert.Less(t, float64(len(wholeFrames(signed, signed.bytes))), 5000*5.5/8+1024, "even random roles take under five and a half bits a slot")
+	sent := wholeFrames(signed, signed.bytes)
+	assert.Less(t, float64(len(sent)), 5000*5.5/8+1024, "even random roles take under five and a half bits a slot")
 
 	first, second := NewRouter(s.options(pki.Router, "first"), nil), NewRouter(s.options(pki.Router, "second"), nil)
 	require.NoError(t, takeFrames(first.holder, wholeFrames(signed, append(age(100), signed.bytes...))))
@@ -80,7 +81,8 @@ func TestOnlyThisSitesControllersMakePlans(t *testing.T) {
 	}
 	otherRoles := cutPlan(8)
 	otherRoles.Roles[3]++
-	assert.ErrorContains(t, takeFrames(router.holder, wholeFrames(seal(router.trust, otherRoles, digest{}), good)), "not those that were signed")
+	swapped := wholeFrames(seal(router.trust, otherRoles, digest{}), good)
+	assert.ErrorContains(t, takeFrames(router.holder, swapped), "not those that were signed")
 	require.NoError(t, takeFrames(router.holder, appendFrame(appendFrame(nil, kindExcerpt, encode(plan.Excerpt{})), kindPlan, good)))
 	assert.Nil(t, router.View().Held.Plan)
 	require.NoError(t, takeFrames(router.holder, wholeFrames(signed, good)))

@@ -99,7 +99,8 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	}
 }
 
-// followSilence drops the part of machines that report again. A rise that was put down to them, and that they do not bear out, was other load.
+// followSilence drops the part of machines that report again.
+// A rise that was put down to them, and that they do not bear out, was other load.
 func (e *Estimator) followSilence(before *Draw) {
 	now := &e.draw
 	keptKW := e.SilentKW * now.silent().shareOf(before.silent())
