@@ -222,6 +222,9 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 	r.nowS = nowS
 	r.router.Reach.Answered(r.Gate, nowS-r.offeredS)
 	r.roomKept = r.roomKept || reply.Awaited
+	if r.router.Reach.Lags(nowS - r.offeredS) {
+		r.router.Placer.Suspect(nowS, r.Gate.Name)
+	}
 	heard := reply.Refusal
 	if reply.Draining {
 		heard = fleet.RefusedDown

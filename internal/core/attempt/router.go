@@ -29,6 +29,7 @@ type Placer interface {
 	SetLoads(nowS float64, loads plan.Loads)
 	SetKinds(*estimate.Table)
 	Avoid(nowS float64, gateName string)
+	Suspect(nowS float64, gateName string)
 	Trust(gateName string)
 	Packs(nowS float64, pool fleet.Pool) bool
 	Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)

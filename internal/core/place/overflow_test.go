@@ -118,3 +118,12 @@ func TestNoRequestIsRefusedWhileAnInstanceThatMayBeHalfEmptyIsUnasked(t *testing
 	}
 	assert.Less(t, offers, 60)
 }
+
+func TestAGateThatIsSlowToReachIsALastResort(t *testing.T) {
+	placer, _ := site(1, 3, plan.Open)
+	placer.Suspect(nowS, "gate-0")
+	offers, _ := exhaust(placer, Request{Class: large}, fleet.RefusedBatch)
+	at := slices.IndexFunc(offers, func(offer Candidate) bool { return offer.Member.Name == "gate-0" })
+	require.GreaterOrEqual(t, at, 2)
+	assert.True(t, offers[at].LastResort)
+}

@@ -76,9 +76,9 @@ func (p *Placer) poolNamed(name fleet.Pool) *pool {
 }
 
 type gate struct {
-	avoidUntilS float64
-	instances   []*instance
-	rack        *rack
+	avoidUntilS, suspectUntilS float64
+	instances                  []*instance
+	rack                       *rack
 }
 
 type instance struct {
@@ -181,6 +181,14 @@ func (p *Placer) avoid(nowS float64, failed *gate) {
 		failed.rack.fail(nowS, failed)
 	}
 	failed.avoidUntilS, p.avoidsUntilS = nowS+avoidS, max(p.avoidsUntilS, nowS+avoidS)
+}
+
+// Suspect leaves a gate that is slow to reach for a last resort, for a few seconds.
+func (p *Placer) Suspect(nowS float64, gateName string) {
+	if slow := p.gates[gateName]; slow != nil {
+		slow.suspectUntilS, p.avoidsUntilS = nowS+avoidS, max(p.avoidsUntilS, nowS+avoidS)
+		slow.rack.fail(nowS, slow)
+	}
 }
 
 // Trust ends the avoidance of a gate that answers again.

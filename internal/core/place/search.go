@@ -292,7 +292,8 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad {
 		return false
 	}
-	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect || nowS < s.placer.avoidsUntilS && i.gate.rack.suspect(nowS)
+	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||
+		nowS < s.placer.avoidsUntilS && (nowS < i.gate.suspectUntilS || i.gate.rack.suspect(nowS))
 	if suspect && !s.last.suspectsToo {
 		return false
 	}
