@@ -73,6 +73,9 @@ It now uses its observer's load, with the threshold that admission already has f
 
 The reported load looks 0.3 s ahead, and so lets bursts through. Independence costs this site 4% more refusals.
 
+The site is still at its edge. With recoveries as they now are, 40 seeds had 3 late answers, of up to 3.18 s, and 3 needless refusals. Keeping 0.2 or 0.35 s more for reading
+gave 5 to 7 late and 6 to 10 needless, with 11 to 17% less output, since a roomy instance waives the reserve. The two that we traced were among the longest contexts, and found room last.
+
 ## Two of four machines
 
 The audit also kills two gates at once, and that still breaks the 3 s. In one run on real processes the two held about 6 s of prompts, which is 3 s for each survivor
