@@ -58,6 +58,8 @@ Counts this small are noisy, so the finding is that nothing was lost. Both colum
 - The first reading fixed the floor even when the work around it was moving, and the old code had mended that by starting over. The floor is now set afresh until a reading comes in a steady moment.
 - Other load that went off 6 s before a command was still `suspect`, so the baseline kept it, and status said `holding` at 83%. A likely fall now enters the baseline at once.
 - Other load that came on while machines were silent was put down to them, and vanished from the estimate when they reported again. What their reports do not bear out now goes to the floor.
+- A leader with no memory that heard no gate took them all for idle, and put the first reading down to nobody. In an upgrade it said `holding` at 9.1 kW for a true 3 to 4.
+  That reading now goes to the silent machines at once, and until it comes they are taken as busy. On real processes the first status was then within 0.6 kW.
 
 ## What is left
 

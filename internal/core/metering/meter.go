@@ -154,6 +154,7 @@ func (e *Estimator) judge(c *check, live bool) State {
 		return Disagrees
 	case !e.Metered:
 		e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
+		e.SilentKW = e.draw.silent().clamp(c.then.Leeway.clamp(c.missKW)) // it is all that is known of gates yet to be heard
 		e.Metered = live && c.watched && e.steady(c)
 		e.believe(c, 1)
 	case !c.watched && !agrees && !goesOn:

@@ -389,3 +389,15 @@ func TestARiseOutlastsTheSilentMachinesThatItWasPutDownTo(t *testing.T) {
 	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
 	assert.InDelta(t, s.trueKW(), s.PowerKW(), 40)
 }
+
+func TestALeaderThatHearsNoGateGoesByItsFirstReading(t *testing.T) {
+	e := New(model.DefaultSite())
+	takenForIdle := Draw{Accelerators: 8000, Unheard: 5000, AcceleratorW: 1000e3, IdleW: 1000e3, SilentMoreW: 4500e3}
+	e.Read(0, 6000)
+	for tick := range 30 {
+		nowS := float64(tick) * tickS
+		e.Advance(nowS, tickS, takenForIdle, nil, true)
+		require.InDelta(t, 6000, e.PowerKW(), 20, "after %.1f s", nowS)
+		e.Read(nowS, 6000+float64(tick/5))
+	}
+}

@@ -96,7 +96,9 @@ func (p *pool) assumeLikeTheRest(unheard []*instance) {
 	}
 	p.draw.Unheard = len(unheard)
 	for _, i := range unheard {
-		p.assumeDrawing(i, max(p.MeanW, p.IdleGain*i.Hardware.Profile.IdleW))
+		// With nothing to go by it is taken as busy, since idle would pass for a cut.
+		watts := cmp.Or(p.MeanW, p.BusyGain*i.Hardware.Profile.DecodeW(1))
+		p.assumeDrawing(i, max(watts, p.IdleGain*i.Hardware.Profile.IdleW))
 	}
 }
 
