@@ -15,6 +15,8 @@ const (
 	mostSlack = 0.04
 	// With that much slack, Bend crosses its range in bendS, and a trim moves by as much in trimS.
 	bendS, trimS = 150.0, 30.0
+	// A long answer shows its pace only when it ends, so the Open lane's trim takes at least trimAnswers of their times.
+	trimAnswers = 3
 	// The trims' bounds. The model of spreading is least sure of the tail, so the Heavy lane takes little more than it gives.
 	leastTrim, mostOpenTrim, mostHeavyTrim = 0.75, 1.25, 1.1
 	// mostCalmS is the longest that the latency loops wait for slowed answers to finish.
@@ -73,7 +75,8 @@ func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS f
 		return numeric.Clamp(allowedS/measuredS-1, -mostSlack, mostSlack)
 	}
 	l.Bend = numeric.Clamp(l.Bend+slack(allowed.MedianS, p.Paces.MedianS)/mostSlack*elapsedS/bendS, 0, 1)
-	l.OpenTrim = numeric.Clamp(l.OpenTrim+slack(allowed.LongS, p.Paces.LongS)*elapsedS/trimS, leastTrim, mostOpenTrim)
+	longS := max(trimS, trimAnswers*p.AnswerS())
+	l.OpenTrim = numeric.Clamp(l.OpenTrim+slack(allowed.LongS, p.Paces.LongS)*elapsedS/longS, leastTrim, mostOpenTrim)
 	l.HeavyTrim = numeric.Clamp(l.HeavyTrim+slack(allowed.TailS, p.Paces.TailS)*elapsedS/trimS, leastTrim, mostHeavyTrim)
 }
 

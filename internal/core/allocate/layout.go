@@ -17,8 +17,8 @@ const (
 	speedWorth = 7
 	// A packed instance gives way to one that is swapGain faster, if it would then empty within a hold's first seconds.
 	swapGain = 0.04
-	// Lanes gain nothing unless from leastStuck to mostStuck of the busy instances would be packed, or in a pool that is over mostFull.
-	leastStuck, mostStuck, mostFull = 0.02, 0.9, 0.7
+	// Lanes gain nothing if there are under leastLasting long answers for each busy instance, or in a pool that is over mostFull.
+	leastLasting, mostFull = 0.02, 0.7
 	// A lane does without the last leastLacking of an instance. Its requests can go to the next best lane.
 	leastLacking = 0.5
 )
@@ -66,8 +66,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 
 // gains reports whether lanes would do better than spreading. At each of its bounds the two do about the same.
 func (s *shape) gains() bool {
-	packed := s.wanted[plan.Open] + s.wanted[plan.Heavy]
-	return s.stuck() > max(leastStuck*s.busy, 1) && packed < mostStuck*s.busy && sum(s.fewest) < mostFull*s.busy
+	return s.lasting > max(leastLasting*s.busy, 1) && sum(s.fewest) < mostFull*s.busy
 }
 
 func open(instances []*forecast.Instance, roles []plan.Role) {

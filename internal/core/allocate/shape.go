@@ -26,6 +26,8 @@ type shape struct {
 	// fewest how many would just meet the latency targets, and counts how many it gets.
 	paceS, wanted, fewest, counts byLane[float64]
 	cohorts                       cohorts
+	// lasting counts the answers in the lanes that outlast a cut's deadline.
+	lasting float64
 	// awake counts the instances that are busy or vacant.
 	awake int
 }
@@ -90,6 +92,12 @@ func (s *shape) size(p *forecast.Pool, loads *byLane[forecast.Load]) {
 		s.wanted[plan.Open] += p.InstancesFor(loads[plan.Cohort], s.paceS[plan.Open])
 		s.fewest[plan.Open], s.fewest[plan.Cohort] = s.fewest[plan.Open]+s.fewest[plan.Cohort], 0
 	}
+	// However little room long answers take, they need one instance to gather on.
+	packed := loads[plan.Open]
+	packed.Add(&loads[plan.Heavy], 1)
+	packed.Add(&loads[plan.Cohort], 1)
+	s.lasting = packed.Running(&p.Profile, p.Profile.DecodeS(1))
+	s.wanted[plan.Open] = max(s.wanted[plan.Open], min(s.lasting/2, 1)-s.wanted[plan.Cohort])
 
 	fewest, available := sum(s.fewest), s.busy
 	if s.ease < 1 {

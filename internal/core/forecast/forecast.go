@@ -17,8 +17,8 @@ const (
 	DeadlineS, DeadlineShare = 10.0, 0.9
 	// HeldFromS is when a cut must be whole, and HeldForS the shortest hold that the offer covers.
 	HeldFromS, HeldForS = 30.0, 90.0
-	// actS is the time from a plan to its effect on power: its journey and the accelerators' own lag.
-	actS = 0.4
+	// actS is the time from a plan to its first effect on power, and drainLagS how far a drain then trails the moment of the command.
+	actS, drainLagS = 0.4, 0.6
 	// Steering looks far enough ahead for a plan to act, and for soonShare of running answers to end.
 	leastSoonS, soonShare = 2 * actS, 0.17
 	// burstDeviations is how many standard deviations of a second's prompts the fewest instances have room for.
@@ -75,7 +75,7 @@ func (f *Forecaster) Update(e *Estimate, anew, hurried bool) {
 	}
 	for id, p := range e.Pools {
 		for at, horizonS := range HorizonsS {
-			f.drains[id][at].horizonS = horizonS - actS
+			f.drains[id][at].horizonS = horizonS - drainLagS
 		}
 		f.drains[id][Soon].horizonS = f.SoonS
 		f.drain(p, f.drains[id][from:])

@@ -40,16 +40,15 @@ type rates struct {
 	// Arrived has its requests and their prompts.
 	Arrived                                forecast.Load
 	PromptTokens, HomeTokens, MissedTokens float64
-	// MadeTokens are those that its answers have made, and MadeAges the sum of their places in their answers.
-	MadeTokens, MadeAges float64
+	// MadeTokens are those that its answers have made. Reports have listed Listed of its answers, which held HeldTokens of KV memory.
+	MadeTokens, Listed, HeldTokens float64
 	// For LengthenedS more, LengthenedShare of its answers are taken to outlast the deadline.
 	LengthenedShare, LengthenedS float64
 }
 
-// count adds an answer's tokens so far to those made, or with a weight of -1 takes them away.
-func (f *flow) count(tokens uint32, weight float64) {
-	f.MadeTokens += weight * float64(tokens)
-	f.MadeAges += weight * float64(tokens) * float64(tokens) / 2
+// likelyKV is what an answer would hold if its prompt were like those that now arrive.
+func (f *flow) likelyKV(answer report.Answer) float64 {
+	return numeric.Ratio(f.PromptTokens, f.Arrived.Requests) + float64(answer.Tokens())
 }
 
 func (f *flow) fade(keep, keepMade float64) {
@@ -61,7 +60,8 @@ func (f *flow) fade(keep, keepMade float64) {
 	f.HomeTokens *= keep
 	f.MissedTokens *= keep
 	f.MadeTokens *= keepMade
-	f.MadeAges *= keepMade
+	f.Listed *= keepMade
+	f.HeldTokens *= keepMade
 }
 
 // sample keeps as many requests as fill the sample in sampleS.
@@ -134,9 +134,8 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d.ID, d.LengthenedShare = f.ID, f.LengthenedShare
 	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
 	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
-	promptTokens := numeric.Ratio(f.PromptTokens, f.Arrived.Requests)
 	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)
-	d.Arriving.KVReads = d.Arriving.Tokens*promptTokens + numeric.Ratio(max(f.MadeAges, 0), madeSpanS)
+	d.Arriving.KVReads = d.Arriving.Tokens * numeric.Ratio(f.HeldTokens, f.Listed)
 	return d
 }
 

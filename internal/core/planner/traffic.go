@@ -89,12 +89,15 @@ func (t *traffic) learnKinds(state *report.Instance) {
 
 // learnFlows takes an instance's report, and the answers of its last. In between it can have made at most mostSteps.
 func (t *traffic) learnFlows(before []report.Answer, state *report.Instance, mostSteps float64) {
-	made := 0.0
+	made, likelyKV := 0.0, 0.0
 	for _, answer := range before {
 		made -= float64(answer.Tokens())
 	}
 	for _, answer := range state.Running {
 		made += float64(answer.Tokens())
+		if f := t.flow(answer.Flow()); f != nil {
+			likelyKV += f.likelyKV(answer)
+		}
 	}
 	for at := range state.Finished {
 		made += float64(state.Finished[at].Growth.ToTokens)
@@ -107,20 +110,23 @@ func (t *traffic) learnFlows(before []report.Answer, state *report.Instance, mos
 	for _, answer := range before {
 		if f := t.flow(answer.Flow()); f != nil {
 			f.census.Was(answer.Tokens())
-			f.count(answer.Tokens(), -weight)
+			f.MadeTokens -= weight * float64(answer.Tokens())
 		}
 	}
 	for _, answer := range state.Running {
 		if f := t.flow(answer.Flow()); f != nil {
 			f.census.Is(answer.Tokens())
-			f.count(answer.Tokens(), weight)
+			f.MadeTokens += weight * float64(answer.Tokens())
+			// Running answers may be unlike those that now arrive, so the instance's own count sets the total.
+			f.HeldTokens += float64(state.KVTokens) * numeric.Ratio(f.likelyKV(answer), likelyKV)
+			f.Listed++
 		}
 	}
 	for at := range state.Finished {
 		finished := &state.Finished[at]
 		if f := t.flow(finished.Flow); f != nil {
 			f.census.End(finished.Growth.ToTokens)
-			f.count(finished.Growth.ToTokens, weight)
+			f.MadeTokens += weight * float64(finished.Growth.ToTokens)
 		}
 	}
 }
