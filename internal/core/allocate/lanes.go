@@ -9,8 +9,8 @@ import (
 const (
 	// allowanceUse is how much of a latency allowance is spent. The rest covers error in the model of spreading.
 	allowanceUse = 0.95
-	// firstBend is where a pool starts from.
-	firstBend = 0.6
+	// firstBend is where a pool starts from: on the safe side, since the first answers take a while to tell.
+	firstBend = 0.4
 	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
 	mostSlack = 0.04
 	// With that much slack, Bend crosses its range in bendS, and a trim moves by as much in trimS.

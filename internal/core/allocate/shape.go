@@ -137,7 +137,7 @@ func cohortsFor(p *forecast.Pool, load forecast.Load, slowerS float64) (c cohort
 		return c
 	}
 	room := p.RoomAt(p.PackedS())
-	c.size = numeric.Clamp(slowerS*load.Tokens/load.WorkS(&p.Profile), 1, min(room.Running, room.KVTokens*load.Tokens/load.KVReads))
+	c.size = numeric.Clamp(slowerS*load.Tokens/(load.WorkS(&p.Profile)+plan.CohortPrefillWeight*load.PrefillS(&p.Profile)), 1, min(room.Running, room.KVTokens*load.Tokens/load.KVReads))
 	windowS := max(plan.CohortWindowS, c.size*load.PrefillS(&p.Profile)/load.Requests/prefillShare)
 	perS := load.Requests / c.size
 	if perS*forecast.DeadlineS < 1 { // one would take so long to fill that its members would not end together

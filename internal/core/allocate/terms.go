@@ -18,10 +18,10 @@ const (
 	tailSpread = 1.2
 	// At full Bend, leastFastShare of requests are fast.
 	leastFastShare = 0.5
-	// Most of a lane's answers are under the median if it uses fastUse of what the median allows.
-	fastUse = 0.95
+	// A packed lane that must be fast uses all that the median allows at full Bend, and leastFastUse of it at none.
+	leastFastUse = 0.6
 	// Cohorts are sized for cohortUse of that, since their members do not all run together. Under wholeCohortBend they shrink.
-	cohortUse, wholeCohortBend = 1.35, 0.25
+	cohortUse, wholeCohortBend = 1.8, 0.25
 	// heavyShare of the long answers may run slower than their median is allowed to, if that is wholeHeavyGain slower.
 	// A Heavy lane that is hardly slower would only gather the long prompts, and stall.
 	heavyShare, wholeHeavyGain = 0.3, 0.3
@@ -63,7 +63,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		VacancyS: float32(vacancyS * busyShare * busyShare),
 	}
 	a.sample.price(p, a.chosen.Moves, &s.terms)
-	a.sample.hasten(p, s, s.ease*numeric.Between(1, leastFastShare, l.Bend))
+	a.sample.hasten(p, s, l.Bend)
 	a.sample.choose(&s.terms)
 	if share := heavyShare * min((heavyS/openS-1)/wholeHeavyGain, 1); share > 0 {
 		works := a.sample.histogram(func(r *priced) (value, weight float64) {
@@ -111,20 +111,25 @@ func (s sample) histogram(of func(*priced) (value, weight float64)) *lengths.His
 
 // hasten makes a share of requests faster than the allowed median, in the cheaper of two ways. Some leave the packed lanes,
 // as long as that costs less for each than slowing the whole Open lane would. For the rest, that lane's pace moves toward the median.
-func (s sample) hasten(p *forecast.Pool, sh *shape, fastShare float64) {
+func (s sample) hasten(p *forecast.Pool, sh *shape, bend float64) {
+	fastShare := sh.ease * numeric.Between(1, leastFastShare, bend)
 	var packed, packedS float64
 	extras := s.histogram(func(r *priced) (value, weight float64) {
-		if r.FastS > r.PackedS {
+		extraS := r.FastS - r.PackedS
+		if r.job.Home == plan.Open || r.job.Home == plan.Heavy { // no price keeps it from its cached context
+			extraS = math.Inf(1)
+		}
+		if extraS > 0 {
 			packed, packedS = packed+r.load.Requests, packedS+r.load.Requests*r.PackedS
 		}
-		return r.FastS - r.PackedS, r.load.Requests
+		return extraS, r.load.Requests
 	})
 	slowPerS := (1 - fastShare) * extras.Total()
 	if slowPerS >= packed {
 		return
 	}
 	openS := sh.paceS[plan.Open]
-	fastS := numeric.Between(p.Profile.DecodeS(0), sh.paceS[plan.Quick], fastUse)
+	fastS := numeric.Between(p.Profile.DecodeS(0), sh.paceS[plan.Quick], numeric.Between(leastFastUse, 1, bend))
 	slowingS := packedS / packed * (p.RoomAt(openS).WorkS/p.RoomAt(fastS).WorkS - 1)
 	worthS := min(extras.Quantile(fastShare)*histogramUnit, slowingS)
 	sh.terms.FastWorthS = float32(worthS)

@@ -55,6 +55,8 @@ type Price struct {
 const (
 	// CohortWindowS is the least time over which a cohort is collected. Any shorter, and one plan's delay changes its size too much.
 	CohortWindowS = 1.5
+	// A cohort's prompts count CohortPrefillWeight times more, since its shortest answer waits for them all.
+	CohortPrefillWeight = 2
 	// A cohort keeps no instance busy for its own sake, so it must cost under cohortShare of the Quick lane to be worth it.
 	cohortShare = 0.5
 )
@@ -69,7 +71,7 @@ func (l *Lanes) Price(job *Job, blur float64) (p Price) {
 	p.quickS = blur * float64(answer.PastTokens) * tokenS
 	p.Fast, p.FastS, p.PackedS = Quick, p.quickS, p.WorkS/float64(l.RoomS)
 
-	size := float64(l.CohortS) * tokens / p.WorkS
+	size := float64(l.CohortS) * tokens / (p.WorkS + CohortPrefillWeight*p.PrefillS)
 	if lingering := size * float64(answer.PastShare); lingering > 1 {
 		// The last of n answers with exponential tails ends about ln(1+n) mean tails past the deadline.
 		lastS := p.quickS / float64(answer.PastShare) * math.Log1p(lingering)
