@@ -10,7 +10,7 @@ const (
 	// allowanceUse is how much of a latency allowance is spent. The rest covers error in the model of spreading.
 	allowanceUse = 0.95
 	// firstBend is where a pool starts from: on the safe side, since the first answers take a while to tell.
-	firstBend = 0.4
+	firstBend = 0.5
 	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
 	mostSlack = 0.04
 	// With that much slack, Bend crosses its range in bendS, and a trim moves by as much in trimS.

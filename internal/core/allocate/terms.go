@@ -20,8 +20,9 @@ const (
 	leastFastShare = 0.5
 	// A packed lane that must be fast uses all that the median allows at full Bend, and leastFastUse of it at none.
 	leastFastUse = 0.6
-	// Cohorts are sized for cohortUse of that, since their members do not all run together. Under wholeCohortBend they shrink.
-	cohortUse, wholeCohortBend = 1.8, 0.25
+	// Cohorts are sized for cohortUse of that, since their members do not all run together. They shrink
+	// under wholeCohortBend, and when the tail is trimmed.
+	cohortUse, wholeCohortBend = 1.9, 0.25
 	// heavyShare of the long answers may run slower than their median is allowed to, if that is wholeHeavyGain slower.
 	// A Heavy lane that is hardly slower would only gather the long prompts, and stall.
 	heavyShare, wholeHeavyGain = 0.3, 0.3
@@ -55,7 +56,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		TokenS: float32(p.Profile.DecodeS(2)), PerTokenS: float32(p.Profile.PerRequestMs / 1000),
 		PerKVTokenS: float32(p.Profile.ReadKVS(1)), PerPromptTokenS: float32(p.Profile.PrefillS(1)),
 		RoomS:      float32(p.Slowdown * p.RoomAt(numeric.Between(p.PackedS(), openS, s.ease)).WorkS),
-		CohortS:    float32(cohortUse * min(l.Bend/wholeCohortBend, 1) * (allowed.MedianS - p.Profile.DecodeS(0))),
+		CohortS:    float32(cohortUse * min(l.Bend/wholeCohortBend, (l.HeavyTrim-leastTrim)/(1-leastTrim), 1) * (allowed.MedianS - p.Profile.DecodeS(0))),
 		HeavyFromS: math.MaxFloat32,
 		// On a packed instance some answer is always too young to wait for a long prompt. Heavy ones get the fewest new answers.
 		StallFromS: float32(min(2*p.StallS()/(1-s.ease), math.MaxFloat32)),
@@ -134,7 +135,8 @@ func (s sample) hasten(p *forecast.Pool, sh *shape, bend float64) {
 	worthS := min(extras.Quantile(fastShare)*histogramUnit, slowingS)
 	sh.terms.FastWorthS = float32(worthS)
 	if leftPerS := extras.Above(worthS / histogramUnit); leftPerS > slowPerS {
-		sh.paceS[plan.Open] = numeric.Between(fastS, openS, slowPerS/leftPerS)
+		// A lane has one pace, so with twice too many in it, it must be wholly fast.
+		sh.paceS[plan.Open] = numeric.Between(fastS, openS, max(2*slowPerS/leftPerS-1, 0))
 	}
 }
 

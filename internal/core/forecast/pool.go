@@ -159,10 +159,9 @@ func (p *Pool) Spread() Spreading {
 }
 
 // busyShare is the share of instances with any request, at a mean number running. With heardShare 0 placement is random.
-// The square term is what two choices add: with all answers heard of, it is within 0.02 of the mean-field solution.
+// The square term is what two choices add: with all answers heard of, it is within 0.01 of the mean-field solution.
 func busyShare(running, heardShare float64) float64 {
-	const twoChoiceGain = 0.4
-	return -math.Expm1(-running - twoChoiceGain*heardShare*running*running)
+	return -math.Expm1(-running - heardShare*running*running/(2+1.5*running))
 }
 
 // BusyAtRandom is how many of so many instances have work, if routers place at random. Those without plans do, since they know no loads.
