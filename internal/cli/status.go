@@ -73,6 +73,7 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	printFact(w, "Available", "%s firm, if called now; %s with %d minutes' notice",
 		formatPower(s.AvailableKW), formatPower(s.AvailableWithNoticeKW), plan.NoticeS/60)
+	printFact(w, "Rack loss", "%s would be firm even if the largest rack failed", formatPower(s.AvailableAfterRackLossKW))
 	if s.CommitmentKW > 0 {
 		printFact(w, "Commitment", "%s", formatPower(s.CommitmentKW))
 	}

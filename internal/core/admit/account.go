@@ -46,6 +46,8 @@ type Offer struct {
 	// Chain names the prompt's prefixes. Keep is set if it is a long context that is likely to return.
 	Chain prefix.Chain `cbor:",omitempty"`
 	Keep  bool         `cbor:",omitempty"`
+	// NeverDowngrade is set if its key keeps it in its class's first pool.
+	NeverDowngrade bool `cbor:",omitempty"`
 	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.
 	LastResort bool
 	// Packed is set for a recovery in a cut. It may queue behind other prompts for as long as its deadline allows, to save waking an instance.

@@ -129,6 +129,7 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 	t.started = report.Started{
 		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached), Overflow: offer.Overflow, Solo: offer.Solo, Home: offer.Home,
 		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: offer.Keep,
+		NeverDowngrade: offer.NeverDowngrade,
 	}
 	t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
 	return t

@@ -20,8 +20,8 @@ type flexible struct {
 type movable struct {
 	flow *forecast.Flow
 	to   int
-	// savedJ is for each request. instances is how many of the other pool's the flow would fill, and fits the share of it that can go.
-	savedJ, instances, fits float64
+	// perS of its requests may move, and each saves savedJ. They would fill so many of the other pool's instances, and fits is the share that can go.
+	perS, savedJ, instances, fits float64
 }
 
 // guestShare is the most of a pool that may be filled by taking in flexible work, so that its own class keeps room for a burst.
@@ -65,11 +65,11 @@ func bestMove(e *forecast.Estimate, flows []*forecast.Flow, pools []int) (best [
 		var moved []movable
 		totalW := 0.0
 		for _, f := range flows {
-			load := f.Load(math.Inf(1))
+			load := f.Load(math.Inf(1)).Times(1 - f.FixedShare)
 			fromW, _ := packedW(e.Pools[pools[0]], load)
 			toW, instances := packedW(e.Pools[to], load)
 			if fromW > toW {
-				moved = append(moved, movable{flow: f, to: to, savedJ: (fromW - toW) / load.Requests, instances: instances})
+				moved = append(moved, movable{flow: f, to: to, perS: load.Requests, savedJ: (fromW - toW) / load.Requests, instances: instances})
 				totalW += fromW - toW
 			}
 		}
@@ -94,9 +94,9 @@ func (r *flexible) moves(share float64) forecast.Moves {
 	moves, leftPerS := make(forecast.Moves, r.classes), share*r.perS
 	for _, m := range r.ranked {
 		move := &moves[m.flow.ID.Class()]
-		moved := numeric.Clamp(numeric.Ratio(leftPerS, m.flow.Arriving.Requests), 0, m.fits)
+		moved := numeric.Clamp(numeric.Ratio(leftPerS, m.perS), 0, m.fits)
 		move.To, move.ByTier[m.flow.ID.Tier()] = m.to, float32(moved)
-		leftPerS -= moved * m.flow.Arriving.Requests
+		leftPerS -= moved * m.perS
 	}
 	return moves
 }
@@ -104,7 +104,7 @@ func (r *flexible) moves(share float64) forecast.Moves {
 // most is the greatest share that moves can move.
 func (r *flexible) most() (share float64) {
 	for _, m := range r.ranked {
-		share += m.fits * numeric.Ratio(m.flow.Arriving.Requests, r.perS)
+		share += m.fits * numeric.Ratio(m.perS, r.perS)
 	}
 	return share
 }

@@ -41,7 +41,14 @@ func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 	if !a.f.Learned {
 		return 0
 	}
-	return a.Deepest().FirmKW(baselineKW, deadlineS)
+	return a.Deepest().FirmKW(baselineKW, deadlineS, 0)
+}
+
+// AfterRackLossKW is the largest cut from a baseline that would be firm even if the worst rack were lost in it.
+func (a *Allocator) AfterRackLossKW(baselineKW float64) float64 {
+	deepest := a.deepest()
+	surgeKW := a.f.RackLossKW(a.f.Fewest(a.flexible.moves(deepest.share), 0))
+	return deepest.FirmKW(baselineKW, forecast.DeadlineS, surgeKW)
 }
 
 // NeededShare is the least share of flexible requests that must move for a cut to be firm and to leave room for steering.
@@ -51,7 +58,7 @@ func (a *Allocator) NeededShare(baselineKW, cutKW, targetKW, deadlineS float64) 
 	for _, o := range a.options {
 		held := o.At(forecast.HeldFromS)
 		held.Mean = max(held.Mean, o.At(forecast.HeldForS).Mean)
-		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS) >= cutKW
+		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
 		if o.share == deepest.share || inTime && held.Above(forecast.HoldDeviations) <= targetKW {
 			return o.share
 		}

@@ -171,7 +171,7 @@ func (r *Request) offerTo(candidate place.Candidate) {
 	offer.Index, offer.Overflow, offer.LastResort, offer.Overloaded = candidate.Index, candidate.Overflow, candidate.LastResort, candidate.Overloaded
 	offer.Overloaded = offer.Overloaded || offer.Recovery && r.pauseS > firstPauseS
 	offer.Solo, offer.Home, offer.Expect, offer.FirstLeftS, offer.PlanVersion = candidate.Solo, candidate.Home, candidate.Expect, r.firstLeftS(), rt.held.Version()
-	offer.Keep, offer.Packed = candidate.Keep, r.packs()
+	offer.Keep, offer.Packed, offer.NeverDowngrade = candidate.Keep, r.packs(), r.NeverDowngrade
 	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
 		offer.InheritShare, offer.InheritRank = candidate.InheritShare, candidate.InheritRank
 	}

@@ -71,13 +71,14 @@ func (c *Curve) held() (held Normal) {
 }
 
 // FirmKW is the largest cut from a baseline that would surely be at its share by a deadline, stay there, and be held whole.
-func (c *Curve) FirmKW(baselineKW, deadlineS float64) float64 {
+// surgeKW may be added for a few seconds at any time.
+func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
 	highestKW := c.At(deadlineS).Above(MomentDeviations)
 	for h := At(DeadlineS) + 1; h <= At(HeldForS); h++ {
 		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), HoldDeviations*math.Sqrt(c.Noise[h]))
 		highestKW = max(highestKW, c.Power[h].Mean+marginKW)
 	}
-	return c.confirmed(min((baselineKW-highestKW)/DeadlineShare, baselineKW-c.held().Above(MomentDeviations)))
+	return c.confirmed(min((baselineKW-highestKW-surgeKW)/DeadlineShare, baselineKW-c.held().Above(MomentDeviations)))
 }
 
 // WholeKW is the largest cut from a baseline that would surely be all there at a time ahead.

@@ -78,7 +78,7 @@ type Instance struct {
 	// Role is the one that the last plan gave it.
 	Role plan.Role
 	Load plan.Load
-	// Rack numbers its rack among the site's.
+	// Rack numbers its rack from 1, or is 0 if it has none.
 	Rack uint16
 	// Foreign counts the requests that reached it around its gate.
 	Foreign  int32
@@ -106,8 +106,9 @@ type Hardware struct {
 // Flow is the traffic of one class and tier.
 type Flow struct {
 	ID report.Flow
-	// FirstPool is where its class goes unless it is moved.
-	FirstPool int
+	// FirstPool is where its class goes unless it is moved. FixedShare of it never is.
+	FirstPool  int
+	FixedShare float64
 	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
 	Arriving Load
 	// PromptTokens counts whole prompts each second. HomeTokens of them are cached only because conversations
@@ -135,7 +136,7 @@ type Sampled struct {
 // Moves has, for each class, the flexible requests that go to a pool other than its first. A nil one moves none.
 type Moves []Move
 
-// Move is that pool, and the share of each tier that goes there.
+// Move is that pool, and the share of each tier that goes there, of the requests that may.
 type Move struct {
 	To     int
 	ByTier [estimate.TierCount]float32
@@ -145,7 +146,7 @@ type Move struct {
 func (p *Pool) Share(f *Flow, moves Moves) float64 {
 	moved, to := 0.0, f.FirstPool
 	if class := int(f.ID.Class()); class < len(moves) {
-		moved, to = float64(moves[class].ByTier[f.ID.Tier()]), moves[class].To
+		moved, to = float64(moves[class].ByTier[f.ID.Tier()])*(1-f.FixedShare), moves[class].To
 	}
 	switch p.ID {
 	case f.FirstPool:

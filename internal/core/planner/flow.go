@@ -40,6 +40,8 @@ type rates struct {
 	// Arrived has its requests and their prompts.
 	Arrived                                forecast.Load
 	PromptTokens, HomeTokens, MissedTokens float64
+	// Fixed of those requests may not leave their first pool.
+	Fixed float64
 	// MadeTokens are those that its answers have made. Reports have listed Listed of its answers, which held HeldTokens of KV memory.
 	MadeTokens, Listed, HeldTokens float64
 	// For LengthenedS more, LengthenedShare of its answers are taken to outlast the deadline.
@@ -56,6 +58,7 @@ func (f *flow) fade(keep, keepMade float64) {
 		keep = 0
 	}
 	f.Arrived = f.Arrived.Times(keep)
+	f.Fixed *= keep
 	f.PromptTokens *= keep
 	f.HomeTokens *= keep
 	f.MissedTokens *= keep
@@ -92,6 +95,7 @@ func (f *flow) lengthen(requests float64) {
 func (f *flow) takeFrom(other *flow, requests float64) {
 	share := min(numeric.Ratio(requests, other.Arrived.Requests), 1)
 	f.Arrived.Add(&other.Arrived, share)
+	f.Fixed += share * other.Fixed
 	f.PromptTokens += share * other.PromptTokens
 	f.HomeTokens += share * other.HomeTokens
 	f.MissedTokens += share * other.MissedTokens
@@ -131,7 +135,7 @@ func (f *flow) renew(spanS float64) {
 
 func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d, perS := &f.described, numeric.Ratio(1, spanS)
-	d.ID, d.LengthenedShare = f.ID, f.LengthenedShare
+	d.ID, d.LengthenedShare, d.FixedShare = f.ID, f.LengthenedShare, numeric.Ratio(f.Fixed, f.Arrived.Requests)
 	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
 	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
 	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)

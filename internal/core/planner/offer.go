@@ -10,6 +10,7 @@ import (
 type offer struct {
 	madeAtS                 float64
 	baselineKW, availableKW float64
+	afterRackLossKW         float64
 }
 
 func (p *Planner) renewOffer(nowS float64) {
@@ -27,6 +28,7 @@ func (p *Planner) renewOffer(nowS float64) {
 	}
 	numeric.Approach(&o.availableKW, firmKW, nowS-o.madeAtS, riseS)
 	o.madeAtS = nowS
+	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
 }
 
 // inPlaceKW is the largest cut that would be whole some time after shedding began now.

@@ -117,7 +117,7 @@ func (p *Planner) named(moves forecast.Moves) (named plan.Moves) {
 		var movedPerS, perS float64
 		for _, f := range p.pools[move.To].Flows {
 			if int(f.ID.Class()) == class {
-				movedPerS += float64(move.ByTier[f.ID.Tier()]) * f.Arriving.Requests
+				movedPerS += p.pools[move.To].Share(f, moves) * f.Arriving.Requests
 				perS += f.Arriving.Requests
 			}
 		}

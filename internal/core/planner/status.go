@@ -42,6 +42,8 @@ type Status struct {
 	AvailableKW float64 `json:"available_kw"`
 	// AvailableWithNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.
 	AvailableWithNoticeKW float64 `json:"available_with_notice_kw"`
+	// AvailableAfterRackLossKW is the cut that would be firm even if the rack with most of its work were lost.
+	AvailableAfterRackLossKW float64 `json:"available_after_rack_loss_kw"`
 	// FlexShare is the share of flexible requests that go to a pool other than their first, in a command or ahead of one.
 	FlexShare float64 `json:"flex_share"`
 	// CommitmentKW is the site's setting, or 0. ReadinessKW is the power kept on only so that there is something to cut.
@@ -93,16 +95,17 @@ type PoolStatus struct {
 
 func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	status := Status{
-		State:                 Normal,
-		Status:                p.power.Status(),
-		PowerKW:               p.power.PowerKW(),
-		BaselineKW:            p.offer.baselineKW,
-		AvailableKW:           p.offer.availableKW,
-		AvailableWithNoticeKW: p.withNoticeKW(),
-		FlexShare:             choice.MovedShare,
-		CommitmentKW:          p.allocator.CommitmentKW,
-		ReadinessKW:           p.allocator.Readiness.KW,
-		Service:               p.service.summary(p.classes),
+		State:                    Normal,
+		Status:                   p.power.Status(),
+		PowerKW:                  p.power.PowerKW(),
+		BaselineKW:               p.offer.baselineKW,
+		AvailableKW:              p.offer.availableKW,
+		AvailableWithNoticeKW:    p.withNoticeKW(),
+		AvailableAfterRackLossKW: p.offer.afterRackLossKW,
+		FlexShare:                choice.MovedShare,
+		CommitmentKW:             p.allocator.CommitmentKW,
+		ReadinessKW:              p.allocator.Readiness.KW,
+		Service:                  p.service.summary(p.classes),
 	}
 	p.describeFleet(nowS, choice, &status)
 	p.describeNodes(nowS, &status)

@@ -145,6 +145,9 @@ func (t *traffic) learnStart(started *report.Started, p *forecast.Pool, role pla
 		job.Home = role
 		f.HomeTokens += float64(cached)
 	}
+	if started.NeverDowngrade {
+		f.Fixed++
+	}
 	load := p.LoadOf(&job)
 	f.Arrived.Add(&load, 1)
 	f.PromptTokens += float64(started.PromptTokens)

@@ -105,6 +105,8 @@ type Started struct {
 	Solo, Home bool
 	// Flexible is set when its class lists several pools, and Moved when this is not the first.
 	Flexible, Moved bool
+	// NeverDowngrade is set if its key keeps it in the first.
+	NeverDowngrade bool
 }
 
 // Finished is an answer that ran to its end, or that its client stopped.
