@@ -22,6 +22,9 @@ type Settings struct {
 	CommitmentKW float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
 	FlexAheadShare float64
+	// OneRanking leaves only the Quick and Open lanes. It gains a simpler plan, and is off because the offer is lower
+	// (journal/planner-redesign.md). Only the rival of that name turns it on, to check that the other lanes still pay.
+	OneRanking bool
 }
 
 // State is all that an allocator remembers, and what a successor takes over.

@@ -63,6 +63,9 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		// Vacant time costs little while there are instances to spare.
 		VacancyS: float32(vacancyS * busyShare * busyShare),
 	}
+	if a.OneRanking {
+		s.terms.CohortS, s.terms.StallFromS, heavyS = 0, math.MaxFloat32, openS
+	}
 	a.sample.price(p, a.chosen.Moves, &s.terms)
 	a.sample.hasten(p, s, l.Bend)
 	a.sample.choose(&s.terms)

@@ -32,6 +32,8 @@ type Settings struct {
 	CommitmentKW float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
 	FlexAheadShare float64
+	// OneRanking is allocate.Settings'.
+	OneRanking bool
 }
 
 // Planner makes the leading controller's plans.
@@ -55,7 +57,7 @@ func New(settings Settings) *Planner {
 	}
 	p.allocator = allocate.New(allocate.Settings{
 		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, fleet.DefaultAllowances()),
-		CommitmentKW: settings.CommitmentKW, FlexAheadShare: settings.FlexAheadShare,
+		CommitmentKW: settings.CommitmentKW, FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
 	}, &p.forecaster, len(p.pools))
 	return p
 }

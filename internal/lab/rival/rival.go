@@ -39,6 +39,7 @@ func All() []Rival {
 		{virtual.Policy{Name: "slices", NewPlanner: steered(newAllOpen), NewPlacer: newSlicePlacer, NoGossip: true}, "each router owns a slice of the instances, and packs it during a command"},
 		{virtual.Policy{Name: ToldLengths, NewPlacer: newToldPlacer}, "Ebbgate, told how long each answer will be"},
 		{virtual.Policy{Name: "one-kind", NewPlacer: newOneKindPlacer}, "Ebbgate with all of a class's requests taken for alike, so that only their prompts' lengths choose a lane"},
+		{virtual.Policy{Name: "one-ranking", NewPlanner: newOneRankingPlanner}, "Ebbgate with one packed lane and no cohorts"},
 		{virtual.Policy{Name: "fixed-count", NewAccount: newFixedCount}, "Ebbgate with a gate that admits by a count of 96 requests"},
 	}
 }
@@ -57,5 +58,10 @@ func Named(name string) (virtual.Policy, error) {
 
 func newSpreadPlanner(settings planner.Settings) virtual.Planner {
 	settings.Prepare = false
+	return planner.New(settings)
+}
+
+func newOneRankingPlanner(settings planner.Settings) virtual.Planner {
+	settings.OneRanking = true
 	return planner.New(settings)
 }

@@ -1,0 +1,133 @@
+package allocate_test
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// site plans for an estimate that never changes.
+type site struct {
+	*allocate.Allocator
+	e     *forecast.Estimate
+	f     forecast.Forecaster
+	roles []plan.Role
+}
+
+func newSite(e *forecast.Estimate, settings allocate.Settings) *site {
+	s := &site{e: e, roles: make([]plan.Role, forecasttest.Slots(e))}
+	settings.Prepare, settings.Allowances = true, fleet.DefaultAllowances()
+	s.Allocator = allocate.New(settings, &s.f, len(e.Pools))
+	return s
+}
+
+func (s *site) run(seconds int, order *plan.Order) (choice allocate.Choice) {
+	for range seconds {
+		s.e.NowS, s.e.ElapsedS = s.e.NowS+1, 1
+		s.f.Update(s.e, true, s.Steering.Hurried(order))
+		choice = s.Step(order, s.roles)
+	}
+	return choice
+}
+
+func (s *site) count(role plan.Role) (count int) {
+	for _, r := range s.roles {
+		if r == role {
+			count++
+		}
+	}
+	return count
+}
+
+// mixed has a fifth of its flexible requests long, and every large instance busy.
+func mixed() (e *forecast.Estimate, short, long *forecast.Flow) {
+	e = forecasttest.Site(100, 400)
+	short = forecasttest.AddFlow(e, forecasttest.Flex, 0, 80, 200, 200)
+	long = forecasttest.AddFlow(e, forecasttest.Flex, 9, 20, 2000, 3000)
+	forecasttest.Start(e, short, 100, 50)
+	return e, short, long
+}
+
+func movedShare(e *forecast.Estimate, f *forecast.Flow, choice allocate.Choice) float64 {
+	return e.Pools[forecasttest.Small].Share(f, choice.Moves)
+}
+
+func TestFlexibleWorkMovesAheadOnlyIfAllowedAndNeededAndHeaviestFirst(t *testing.T) {
+	e, short, long := mixed()
+	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1000}).run(60, nil).MovedShare)
+	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1, FlexAheadShare: 0.1}).run(60, nil).MovedShare)
+
+	choice := newSite(e, allocate.Settings{CommitmentKW: 1000, FlexAheadShare: 0.1}).run(60, nil)
+	assert.InDelta(t, 0.095, choice.MovedShare, 0.005)
+	assert.InDelta(t, 0.475, movedShare(e, long, choice), 0.025)
+	assert.Zero(t, movedShare(e, short, choice))
+}
+
+func TestRequestsThatMayNotMoveLowerTheOffer(t *testing.T) {
+	offerKW := func(fixedShare float64) float64 {
+		e, short, long := mixed()
+		short.FixedShare, long.FixedShare = fixedShare, fixedShare
+		s := newSite(e, allocate.Settings{})
+		s.run(1, nil)
+		return s.FirmKW(e.Site.KW, forecast.DeadlineS)
+	}
+	assert.Less(t, offerKW(1), offerKW(0.5))
+	assert.Less(t, offerKW(0.5), offerKW(0))
+}
+
+func TestLongAnswersGatherHoweverLittleRoomTheyTake(t *testing.T) {
+	e := forecasttest.Site(8, 0)
+	forecasttest.AddFlow(e, forecasttest.Fixed, 9, 0.2, 200, 3000)
+	forecasttest.Start(e, forecasttest.AddFlow(e, forecasttest.Fixed, 0, 8, 200, 100), 8, 50)
+	s := newSite(e, allocate.Settings{})
+	require.NotNil(t, s.run(10, nil).Pools[forecasttest.Large].Lanes)
+	assert.Equal(t, 1, s.count(plan.Open))
+}
+
+func TestSlowAnswersBendTheLanesByDegreesAndWithinBounds(t *testing.T) {
+	e, _, _ := mixed()
+	p := e.Pools[forecasttest.Large]
+	p.Paces = forecast.Paces{MedianS: 1, LongS: 1, TailS: 1}
+	s := newSite(e, allocate.Settings{})
+	lanes := &s.Lanes[forecasttest.Large]
+	for range 600 {
+		before := *lanes
+		s.run(1, nil)
+		require.InDelta(t, before.Bend, lanes.Bend, 0.01)
+	}
+	assert.Zero(t, lanes.Bend)
+	assert.Less(t, lanes.OpenTrim, 0.9)
+	assert.InDelta(t, 0.75, lanes.HeavyTrim, 1e-9)
+}
+
+func TestAnySiteGetsAPlanOfFiniteNumbersThatKeepsSomeInstanceOpen(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		upTo := func(most float64) float64 { return math.Pow(most, random.Float64()) }
+		e := forecasttest.Site(int(upTo(60)), int(upTo(60))-1)
+		for tier := range estimate.Tier(random.IntN(4)) {
+			flow := forecasttest.AddFlow(e, fleet.ClassID(random.IntN(2)), tier, upTo(1e8)*1e-5-1e-5, uint32(upTo(1e5)), uint32(upTo(3e4)))
+			large := e.Pools[forecasttest.Large]
+			forecasttest.Start(e, flow, random.IntN(len(large.Instances)-large.Busy+1), int(upTo(1000)))
+		}
+		s := newSite(e, allocate.Settings{CommitmentKW: upTo(100) - 1, FlexAheadShare: random.Float64()})
+		cut := &plan.Order{CommandID: "a", StartS: 3, EndS: 6, ReleaseS: 30, BaselineKW: e.Site.KW, CutKW: upTo(200), Margin: plan.DefaultMargin}
+		for _, order := range []*plan.Order{nil, cut, cut} {
+			choice := s.run(3, order)
+			_, err := json.Marshal([]any{choice, s.State, s.FirmKW(e.Site.KW, forecast.DeadlineS), s.AfterRackLossKW(e.Site.KW)})
+			require.NoError(t, err, "seed %d", seed)
+			require.Less(t, s.count(plan.Closed), len(s.roles), "seed %d", seed)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package forecast_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
+)
+
+func forecaster(e *forecast.Estimate) *forecast.Forecaster {
+	f := &forecast.Forecaster{}
+	f.Update(e, true, false)
+	return f
+}
+
+// draining has no arrivals. A quarter of its instances have about 17 s to go, and half about 4 s.
+func draining(instances int) *forecast.Estimate {
+	e := forecasttest.Site(instances, 0)
+	flow := forecasttest.AddFlow(e, forecasttest.Fixed, 0, 0, 100, 1024)
+	forecasttest.Start(e, flow, instances/4, 10)
+	forecasttest.Start(e, flow, instances/2, 800)
+	return e
+}
+
+func TestAnInstanceSavesPowerWhenItsAnswerEnds(t *testing.T) {
+	for _, instances := range []int{40, 20_000} { // the second is forecast from a sample
+		e := draining(instances)
+		f, closed := forecaster(e), forecast.Allocation{Busy: []int{0, 0}}
+		allKW := float64(instances) * e.Pools[forecasttest.Large].WakeW() / 1000
+		for aheadS, share := range map[float64]float64{2: 0, 10: 0.5, 30: 0.75} {
+			assert.InDelta(t, share*allKW, e.Site.KW-f.Power(closed, forecast.At(aheadS)).Mean, 0.01*allKW, "%d instances, %v s", instances, aheadS)
+		}
+	}
+}
+
+func TestPowerRisesWithEachInstanceKeptBusy(t *testing.T) {
+	e := forecasttest.Site(100, 0)
+	forecasttest.AddFlow(e, forecasttest.Fixed, 0, 50, 100, 300)
+	f, lastKW := forecaster(e), 0.0
+	for busy := 10; busy <= 100; busy += 10 {
+		kw := f.Power(forecast.Allocation{Busy: []int{busy, 0}}, forecast.Settled).Mean
+		assert.Greater(t, kw, lastKW)
+		lastKW = kw
+	}
+}
+
+func TestAFirmCutIsUnderTheMeanAndFallsWithUnevenPrompts(t *testing.T) {
+	e := draining(200)
+	flow := forecasttest.AddFlow(e, forecasttest.Fixed, 1, 20, 1000, 100)
+	curve := forecaster(e).Deepest(nil)
+	steadyKW := curve.FirmKW(e.Site.KW, forecast.DeadlineS, 0)
+	reachedKW := e.Site.KW - curve.At(forecast.DeadlineS).Mean
+	assert.Less(t, forecast.DeadlineShare*steadyKW, reachedKW)
+	assert.Greater(t, steadyKW, 0.9*reachedKW)
+
+	flow.PrefillVariance = 1e10
+	assert.Less(t, forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.95*steadyKW)
+}
+
+func TestSpreadingKeepsAsManyBusyAsTwoChoicesDo(t *testing.T) {
+	// From the mean-field equations of two choices among servers with no queue.
+	for running, busyShare := range map[float64]float64{0.3: 0.288, 0.85: 0.66, 2: 0.939} {
+		e := forecasttest.Site(1000, 0)
+		p := e.Pools[forecasttest.Large]
+		forecasttest.AddFlow(e, forecasttest.Fixed, 0, 1000*running/(4096*p.Profile.DecodeS(1)), 1, 4096)
+		assert.InDelta(t, 1000*busyShare, p.Spread().Busy, 20)
+	}
+}
+
+func TestARackCostsItsShareOfTheContextsThatAreHeld(t *testing.T) {
+	e := forecasttest.Site(100, 0)
+	forecasttest.AddFlow(e, forecasttest.Fixed, 0, 10, 4000, 2000)
+	f := forecaster(e)
+	onOneKW := f.RackLossKW(forecast.Allocation{Busy: []int{forecasttest.RackSize, 0}})
+	onFour := forecast.Allocation{Busy: []int{4 * forecasttest.RackSize, 0}}
+	assert.Positive(t, onOneKW)
+	assert.InEpsilon(t, onOneKW/4, f.RackLossKW(onFour), 1e-9)
+
+	for _, i := range e.Pools[forecasttest.Large].Instances {
+		i.Rack = 0
+	}
+	assert.InEpsilon(t, onOneKW/4/forecasttest.RackSize, f.RackLossKW(onFour), 1e-9, "an instance in no rack fails alone")
+}
