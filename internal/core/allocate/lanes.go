@@ -9,8 +9,8 @@ import (
 const (
 	// allowanceUse is how much of a latency allowance is spent. The rest covers error in the model of spreading.
 	allowanceUse = 0.95
-	// firstBend is where a pool starts from: on the safe side, since the first answers take a while to tell.
-	firstBend = 0.5
+	// A pool starts from firstBend and firstOpenTrim: on the safe side, since the first answers take a while to tell.
+	firstBend, firstOpenTrim = 0.6, 0.94
 	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
 	mostSlack = 0.04
 	// With that much slack, Bend crosses its range in bendS, and a trim moves by as much in trimS.
@@ -51,7 +51,7 @@ type Lanes struct {
 // byLane has an entry for each role that a request can be priced into.
 type byLane[T any] [plan.Heavy + 1]T
 
-func newLanes() Lanes { return Lanes{Bend: firstBend, OpenTrim: 1, HeavyTrim: 1, Fill: 1} }
+func newLanes() Lanes { return Lanes{Bend: firstBend, OpenTrim: firstOpenTrim, HeavyTrim: 1, Fill: 1} }
 
 // allowedPaces are spreading's, with what is spent of each allowance.
 func (a *Allocator) allowedPaces(p *forecast.Pool) forecast.Paces {

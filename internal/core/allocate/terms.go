@@ -22,7 +22,7 @@ const (
 	leastFastUse = 0.6
 	// Cohorts are sized for cohortUse of that, since their members do not all run together. They shrink
 	// under wholeCohortBend, and when the tail is trimmed.
-	cohortUse, wholeCohortBend = 1.9, 0.25
+	cohortUse, wholeCohortBend = 2.0, 0.25
 	// heavyShare of the long answers may run slower than their median is allowed to, if that is wholeHeavyGain slower.
 	// A Heavy lane that is hardly slower would only gather the long prompts, and stall.
 	heavyShare, wholeHeavyGain = 0.3, 0.3
@@ -60,8 +60,8 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		HeavyFromS: math.MaxFloat32,
 		// On a packed instance some answer is always too young to wait for a long prompt. Heavy ones get the fewest new answers.
 		StallFromS: float32(min(2*p.StallS()/(1-s.ease), math.MaxFloat32)),
-		// Vacant time costs little while there are instances to spare.
-		VacancyS: float32(vacancyS * busyShare * busyShare),
+		// Vacant time costs little while there are instances to spare. When there are none, it is power that no cut can shed.
+		VacancyS: float32(2 * vacancyS * busyShare * busyShare),
 	}
 	if a.OneRanking {
 		s.terms.CohortS, s.terms.StallFromS, heavyS = 0, math.MaxFloat32, openS

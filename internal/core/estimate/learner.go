@@ -21,7 +21,8 @@ const (
 	// A band of lengths is a quarter of an octave.
 	bandShift = 1
 	// A kind has changed if, over about changeS, under changeShare of the expected answers end, and that is changeSpreads beyond chance.
-	changeS, changeShare, changeSpreads = 3.0, 0.5, 4
+	// They must also be under pilingShare of those that begin.
+	changeS, changeShare, changeSpreads, pilingShare = 3.0, 0.5, 4, 0.7
 	// A kind forgets over memoryS, or sooner where it has seen over mostAnswers or mostPrompts.
 	memoryS, mostAnswers, mostPrompts = 300.0, 1000, 200
 	// tierSlack is how far past its bounds a kind keeps its tier, so that noise does not move it to and fro.
@@ -153,7 +154,9 @@ func (k *Kind) takeRecent(elapsedS float64) (changed bool) {
 	ended, expected := k.Lives.ExpectedEnds(&k.recent)
 	keep := float32(math.Exp(-elapsedS / changeS))
 	k.Ended, k.Expected = keep*k.Ended+float32(ended), keep*k.Expected+float32(expected)
-	if changed = k.knowsAnswers() && k.Ended < changeShare*k.Expected && k.Expected-k.Ended > changeSpreads*float32(math.Sqrt(float64(k.Expected))); changed {
+	// Answers that still end as fast as they come are not piling up, however much longer they are than a few tokens.
+	piling := k.Ended < min(changeShare*k.Expected, pilingShare*k.PerS*changeS)
+	if changed = k.knowsAnswers() && piling && k.Expected-k.Ended > changeSpreads*float32(math.Sqrt(float64(k.Expected))); changed {
 		k.Lives, k.Changed = lengths.LifeTable{Shift: bandShift}, true
 		k.AgeS, k.Begun, k.Heard, k.Ended, k.Expected = 0, 0, 0, 0, 0
 	}
