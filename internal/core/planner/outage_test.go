@@ -167,7 +167,7 @@ func TestANewLeaderDoesNotTakeAShortfallForNoise(t *testing.T) {
 	cutKW := s.command(12, 100)
 	s.run(40)
 	s.outage(func() { s.run(1) })
-	s.order.CutKW = cutKW() / 0.87
+	s.beforeStep = func() { s.order.CutKW = cutKW() / 0.87 }
 	s.run(plan.PeriodS)
 	assert.Equal(t, planner.Short, s.last.Status.State)
 }

@@ -44,6 +44,8 @@ type site struct {
 	foreign  map[int]int
 	meter    func(trueKW float64) (kw float64, ok bool)
 	recentKW []float64
+	// beforeStep, if set, is called when the fleet has done a period's work and the planner has yet to see it.
+	beforeStep func()
 	// With leaderless set, no planner hears or plans. With deaf set, gates get no plans, and with unheard their reports are lost.
 	leaderless, deaf, unheard bool
 	held                      plan.Held
@@ -99,6 +101,9 @@ func (s *site) run(forS float64) {
 		}
 		if s.router != nil && !s.unheard {
 			s.Router(s.nowS, *s.router)
+		}
+		if s.beforeStep != nil {
+			s.beforeStep()
 		}
 		s.last = s.Step(s.nowS, s.order)
 		if s.last.Plan.Version.Seq = uint64(len(s.recentKW)); !s.deaf {
