@@ -46,22 +46,31 @@ func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 
 // AfterRackLossKW is the largest cut from a baseline that would be firm even if the worst rack were lost in it.
 func (a *Allocator) AfterRackLossKW(baselineKW float64) float64 {
-	deepest := a.deepest()
-	surgeKW := a.f.RackLossKW(a.f.Fewest(a.flexible.moves(deepest.share), 0))
-	return deepest.FirmKW(baselineKW, forecast.DeadlineS, surgeKW)
+	deepest := a.Deepest()
+	return deepest.FirmKW(baselineKW, forecast.DeadlineS, deepest.RackLossKW)
 }
 
-// NeededShare is the least share of flexible requests that must move for a cut to be firm and to leave room for steering.
-// deadlineS is 0 if it is too late for that to matter.
+// NeededShare is the least share of flexible requests that must move for a cut to be firm, to leave room for steering,
+// and to outlast a rack's loss. deadlineS is 0 if it is too late for that to matter.
 func (a *Allocator) NeededShare(baselineKW, cutKW, targetKW, deadlineS float64) float64 {
+	// Moving the last, lightest requests would change many answers for under worthShare of the cut.
+	const worthShare = 0.03
 	deepest := a.deepest()
+	afterLossKW := func(o option) float64 { return o.held().Mean + o.RackLossKW }
+	mostAfterLossKW := max(baselineKW-forecast.DeadlineShare*cutKW, afterLossKW(deepest)+worthShare*cutKW)
 	for _, o := range a.options {
-		held := o.At(forecast.HeldFromS)
-		held.Mean = max(held.Mean, o.At(forecast.HeldForS).Mean)
 		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
-		if o.share == deepest.share || inTime && held.Above(forecast.HoldDeviations) <= targetKW {
+		holds := o.held().Above(forecast.HoldDeviations) <= targetKW && afterLossKW(o) <= mostAfterLossKW
+		if o.share == deepest.share || inTime && holds {
 			return o.share
 		}
 	}
 	return deepest.share
+}
+
+// held is power at the worse end of the shortest hold.
+func (o option) held() forecast.Normal {
+	held := o.At(forecast.HeldFromS)
+	held.Mean = max(held.Mean, o.At(forecast.HeldForS).Mean)
+	return held
 }

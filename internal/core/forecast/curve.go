@@ -20,6 +20,8 @@ type Curve struct {
 	// Noise is what chance adds from second to second. Power's variance is that of its mean over several.
 	Power [Settled]Normal
 	Noise [Settled]float64
+	// RackLossKW is what losing a rack would add for a few seconds.
+	RackLossKW float64
 	// Credit and UnconfirmedKW are the Site's.
 	credit, unconfirmedKW float64
 }
@@ -35,6 +37,9 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 		if h == 1 || h > At(2*DeadlineS) {
 			fewest = f.Fewest(moves, h)
 			noiseKW = f.NoiseKW(fewest)
+		}
+		if h == At(HeldFromS) {
+			c.RackLossKW = f.RackLossKW(fewest)
 		}
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
