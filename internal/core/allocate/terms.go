@@ -15,14 +15,14 @@ const (
 	// heavyPace is the most of the per-token target that packed instances use by choice, since long prompts need slack.
 	heavyPace = 0.8
 	// tailSpread is how much slower the slowest answers on packed instances are than their mean.
-	tailSpread = 1.2
+	tailSpread = 1.35
 	// At full Bend, leastFastShare of requests are fast.
 	leastFastShare = 0.5
 	// A packed lane that must be fast uses all that the median allows at full Bend, and leastFastUse of it at none.
 	leastFastUse = 0.6
 	// Cohorts are sized for cohortUse of that, since their members do not all run together. They shrink
 	// under wholeCohortBend, and when the tail is trimmed.
-	cohortUse, wholeCohortBend = 2.0, 0.25
+	cohortUse, wholeCohortBend = 1.9, 0.25
 	// heavyShare of the long answers may run slower than their median is allowed to, if that is wholeHeavyGain slower.
 	// A Heavy lane that is hardly slower would only gather the long prompts, and stall.
 	heavyShare, wholeHeavyGain = 0.3, 0.3
@@ -135,7 +135,10 @@ func (s sample) hasten(p *forecast.Pool, sh *shape, bend float64) {
 	openS := sh.paceS[plan.Open]
 	fastS := numeric.Between(p.Profile.DecodeS(0), sh.paceS[plan.Quick], numeric.Between(leastFastUse, 1, bend))
 	slowingS := packedS / packed * (p.RoomAt(openS).WorkS/p.RoomAt(fastS).WorkS - 1)
-	worthS := min(extras.Quantile(fastShare)*histogramUnit, slowingS)
+	// Both costs are for each packed request. The dearer leaving is beside slowing, the less of it is paid for.
+	leavingS := extras.MeanBetween(1-packed/extras.Total(), fastShare) * histogramUnit * (packed - slowPerS) / packed
+	worthS := extras.Quantile(fastShare) * histogramUnit
+	worthS = min(worthS, numeric.Between(worthS, slowingS, numeric.Clamp(numeric.Ratio(leavingS, slowingS), 0, 1)))
 	sh.terms.FastWorthS = float32(worthS)
 	if leftPerS := extras.Above(worthS / histogramUnit); leftPerS > slowPerS {
 		// A lane has one pace, so with twice too many in it, it must be wholly fast.
