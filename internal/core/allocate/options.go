@@ -53,17 +53,15 @@ func (a *Allocator) AfterRackLossKW(baselineKW float64) float64 {
 // NeededShare is the least share of flexible requests that must move for a cut to be firm, to leave room for steering,
 // and to bear the loss of racks. deadlineS is 0 if it is too late for that to matter.
 func (a *Allocator) NeededShare(baselineKW, cutKW, targetKW, deadlineS float64) float64 {
-	// Moving the last, lightest requests would change many answers for under worthShare of the cut.
-	const worthShare = 0.03
 	// Racks share power and switches, so keptShare of the cut should outlast the loss of lostRacks.
-	const lostRacks, keptShare = 2, 0.85
+	// The heaviest worthShare of requests hold nearly all the contexts, so no more move for that.
+	const lostRacks, keptShare, worthShare = 2, 0.85, 0.3
 	deepest := a.deepest()
-	afterLossKW := func(o option) float64 { return o.held().Mean + lostRacks*o.RackLossKW }
-	mostAfterLossKW := max(baselineKW-keptShare*cutKW, afterLossKW(deepest)+worthShare*cutKW)
 	for _, o := range a.options {
 		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
-		holds := o.held().Above(forecast.HoldDeviations) <= targetKW && afterLossKW(o) <= mostAfterLossKW
-		if o.share == deepest.share || inTime && holds {
+		holds := o.held().Above(forecast.HoldDeviations) <= targetKW
+		bears := o.share >= worthShare || o.held().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
+		if o.share == deepest.share || inTime && holds && bears {
 			return o.share
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	wholeShare = 0.97
 	// estimateError is how far the estimate must clear the promised share before it claims to have.
 	estimateError = 0.015
+	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
+	confirmS = 0.7
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -51,13 +53,16 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	}
 	wholeKW := dueKW(toHoldS) - max((1-wholeShare)*math.Abs(dueKW(toHoldS)), noiseKW)
 
+	if status.DeliveredKW < promisedKW(order.CutKW) {
+		p.lackedAtS = nowS
+	}
 	reachedKW, exposedKW := p.reachedKW(nowS, status.DeliveredKW)
 	switch {
 	case heldKW < wholeKW:
 		status.State, status.ShortfallKW = Short, dueKW(toHoldS)-heldKW
 	case reachedKW-exposedKW < promisedKW(dueKW(0)):
 		status.State, status.ShortfallKW = Short, dueKW(0)-reachedKW+exposedKW
-	case status.DeliveredKW < promisedKW(order.CutKW):
+	case status.DeliveredKW < promisedKW(order.CutKW) || sinceS < forecast.DeadlineS && nowS-p.lackedAtS < confirmS:
 		status.State = Shedding
 	default:
 		status.State = Holding

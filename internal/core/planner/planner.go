@@ -44,6 +44,8 @@ type Planner struct {
 	// order is the last Step's.
 	order *plan.Order
 	offer offer
+	// lackedAtS is when a cut was last under its promised share.
+	lackedAtS float64
 }
 
 // New returns a planner that has learned nothing yet.
