@@ -20,6 +20,8 @@ const (
 	leastFastShare = 0.5
 	// A packed lane that must be fast uses all that the median allows at full Bend, and leastFastUse of it at none.
 	leastFastUse = 0.6
+	// Once making requests leave it costs dearestLeaving times what that does, none pays more than that to leave.
+	dearestLeaving = 1.7
 	// Cohorts are sized for cohortUse of that, since their members do not all run together. They shrink
 	// under wholeCohortBend, and when the tail is trimmed.
 	cohortUse, wholeCohortBend = 1.9, 0.25
@@ -114,7 +116,7 @@ func (s sample) histogram(of func(*priced) (value, weight float64)) *lengths.His
 }
 
 // hasten makes a share of requests faster than the allowed median, in the cheaper of two ways. Some leave the packed lanes,
-// as long as that costs less for each than slowing the whole Open lane would. For the rest, that lane's pace moves toward the median.
+// as far as that costs less than speeding up the whole Open lane would. For the rest, that lane's pace moves toward the median.
 func (s sample) hasten(p *forecast.Pool, sh *shape, bend float64) {
 	fastShare := sh.ease * numeric.Between(1, leastFastShare, bend)
 	var packed, packedS float64
@@ -134,11 +136,11 @@ func (s sample) hasten(p *forecast.Pool, sh *shape, bend float64) {
 	}
 	openS := sh.paceS[plan.Open]
 	fastS := numeric.Between(p.Profile.DecodeS(0), sh.paceS[plan.Quick], numeric.Between(leastFastUse, 1, bend))
-	slowingS := packedS / packed * (p.RoomAt(openS).WorkS/p.RoomAt(fastS).WorkS - 1)
-	// Both costs are for each packed request. The dearer leaving is beside slowing, the less of it is paid for.
+	speedingS := packedS / packed * (p.RoomAt(openS).WorkS/p.RoomAt(fastS).WorkS - 1)
+	// Both costs are for each packed request. The dearer leaving is beside speeding up, the less of it is paid for.
 	leavingS := extras.MeanBetween(1-packed/extras.Total(), fastShare) * histogramUnit * (packed - slowPerS) / packed
 	worthS := extras.Quantile(fastShare) * histogramUnit
-	worthS = min(worthS, numeric.Between(worthS, slowingS, numeric.Clamp(numeric.Ratio(leavingS, slowingS), 0, 1)))
+	worthS = min(worthS, numeric.Between(worthS, speedingS, numeric.Clamp(numeric.Ratio(leavingS, dearestLeaving*speedingS), 0, 1)))
 	sh.terms.FastWorthS = float32(worthS)
 	if leftPerS := extras.Above(worthS / histogramUnit); leftPerS > slowPerS {
 		// A lane has one pace, so with twice too many in it, it must be wholly fast.

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -65,14 +64,6 @@ func TestPreparingPaysOnHeavyTailsAndConversations(t *testing.T) {
 		s := commanded(t, name, 90, 900)
 		ours, spread := play(t, s), spreading(t, s)
 		assert.Greater(t, ours.Commands[0].SupportedKW, 1.2*spread.Commands[0].SupportedKW, name)
-		held := ours.CompareBaseline(spread)
-		if name != "workloads/chats" {
-			assert.True(t, held, ours.Summary())
-			continue
-		}
-		// A known miss, against a spreading that keeps sessions on their instances. The limit is 1.10.
-		require.False(t, held, "the miss is gone, so drop this case")
-		assert.Equal(t, 1, ours.Misses[len(ours.Misses)-1].Count, ours.Summary())
-		assert.InDelta(t, 1.115, ours.Padding.PerTokenP50[larkspur.Large], 0.015)
+		assert.True(t, ours.CompareBaseline(spread), ours.Summary())
 	}
 }

@@ -75,10 +75,7 @@ var (
 )
 
 // knownMisses are the product's own, by scenario. The test fails if one goes away too, so that none outstays its fix.
-var knownMisses = map[string][]score.Kind{
-	// At a tenth of the size, a cut of two thirds of the offer dips under 90% once, 90 s in.
-	"workloads/bursty-keys": {score.FalseOffer, score.NotFirm},
-}
+var knownMisses = map[string][]score.Kind{}
 
 func requireSound(t *testing.T, name string, found []score.Finding, report *score.Report) {
 	t.Helper()
