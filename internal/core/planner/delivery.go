@@ -19,6 +19,8 @@ const (
 	estimateError = 0.015
 	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
 	confirmS = 0.7
+	// The cut that can be delivered is given cautionDeviations under its mean, since too high a figure costs an operator more than too low a one.
+	cautionDeviations = 0.5
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -46,7 +48,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
 	aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order)
-	status.DeliverableKW = min(p.cutAhead(toHoldS).Mean, max(aimKW, order.CutKW))
+	status.DeliverableKW = min(p.cutAhead(toHoldS).Above(-cautionDeviations), max(aimKW, order.CutKW))
 	heldKW := status.DeliverableKW
 	if sinceS >= forecast.HeldFromS {
 		heldKW = min(heldKW, status.DeliveredKW)
@@ -62,7 +64,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 		status.State, status.ShortfallKW = Short, dueKW(toHoldS)-heldKW
 	case reachedKW-exposedKW < promisedKW(dueKW(0)):
 		status.State, status.ShortfallKW = Short, dueKW(0)-reachedKW+exposedKW
-	case status.DeliveredKW < promisedKW(order.CutKW) || sinceS < forecast.DeadlineS && nowS-p.lackedAtS < confirmS:
+	case status.DeliveredKW < promisedKW(order.CutKW) || sinceS < forecast.DeadlineS && nowS-max(p.lackedAtS, order.StartS) < confirmS:
 		status.State = Shedding
 	default:
 		status.State = Holding
