@@ -61,9 +61,15 @@ func TestACommitmentIsFirmOnLessPower(t *testing.T) {
 func TestPreparingPaysOnHeavyTailsAndConversations(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"workloads/heavy-tail", "workloads/chats"} {
-		s := commanded(t, name, 90, 900)
-		ours, spread := play(t, s), spreading(t, s)
-		assert.Greater(t, ours.Commands[0].SupportedKW, 1.2*spread.Commands[0].SupportedKW, name)
-		assert.True(t, ours.CompareBaseline(spread), ours.Summary())
+		// At this size one seed's firm cut varies by 5%, under either policy.
+		var oursKW, spreadKW float64
+		for seed := range uint64(3) {
+			s := commanded(t, name, 90, 900)
+			s.Seed += seed
+			ours, spread := play(t, s), spreading(t, s)
+			assert.True(t, ours.CompareBaseline(spread), ours.Summary())
+			oursKW, spreadKW = oursKW+ours.Commands[0].SupportedKW, spreadKW+spread.Commands[0].SupportedKW
+		}
+		assert.Greater(t, oursKW, 1.2*spreadKW, name)
 	}
 }
