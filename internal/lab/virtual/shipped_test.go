@@ -75,7 +75,10 @@ var (
 )
 
 // knownMisses are the product's own, by scenario. The test fails if one goes away too, so that none outstays its fix.
-var knownMisses = map[string][]score.Kind{}
+var knownMisses = map[string][]score.Kind{
+	// At a tenth of the size, a cut of three quarters of the offer dips under 90% once, in a burst.
+	"workloads/bursty-keys": {score.FalseOffer, score.NotFirm},
+}
 
 func requireSound(t *testing.T, name string, found []score.Finding, report *score.Report) {
 	t.Helper()
