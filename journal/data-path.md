@@ -97,6 +97,9 @@ sets `GOGC`, a router lets garbage grow to 70% of the memory that holds pointers
 0.3.0 relayed 1.18 times the better peer on HTTP/1.1 and 0.73 on HTTP/2, and refused agents' prompts. The targets were 1.3 and 1, with a goal of 2; an unstreamed answer five times cheaper; and 400 KB prompts at full rate.
 **The unstreamed answer is only 1.5 times cheaper, and the goal of 2 is not reached.** The rest hold: see [the manual](../docs/performance.md#relay-cost). Figures here are from an idle 32-core virtual machine, unless they say otherwise.
 
+The manual's table is from 0b9aa70, before chunks were written past net/http. The only full comparison after that, at ecde44e, met a contended host: 35 (31 to 40) thousand tokens per CPU-second,
+against 35 (35 to 36) for nginx and 30 (29 to 38) for 0.3.0. Both versions of Ebbgate slowed by a third there, and the peers by less than a tenth. We suppose that a hundred processes which mostly sleep pay more for a busy host than four that never do.
+
 ### The roofline again
 
 A token now takes 19 µs, against 26 at a peer. These shares are from `perf` on a busy machine, scaled to that total. The profile is flat, and most samples are the first touch of an object.
