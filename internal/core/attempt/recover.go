@@ -174,6 +174,7 @@ func (r *Request) replace(cause fleet.Cause) {
 	case fleet.CauseEngineSilent:
 		r.Silences++
 		r.silentGate = r.Source.Gate.Name
+		r.router.Placer.Suspect(r.nowS, r.silentGate) // a rack's engines can hang together, and idle ones do not show it
 	case fleet.CauseLinkBroken:
 		r.router.Avoid(r.nowS, r.Source.Gate, reach.LinkBroken)
 	case fleet.CauseLinkSilent:

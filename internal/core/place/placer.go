@@ -183,7 +183,7 @@ func (p *Placer) avoid(nowS float64, failed *gate) {
 	failed.avoidUntilS, p.avoidsUntilS = nowS+avoidS, max(p.avoidsUntilS, nowS+avoidS)
 }
 
-// Suspect leaves a gate that is slow to reach for a last resort, for a few seconds.
+// Suspect leaves a gate that is slow to reach, or has a hung engine, for a last resort, for a few seconds.
 func (p *Placer) Suspect(nowS float64, gateName string) {
 	if slow := p.gates[gateName]; slow != nil {
 		slow.suspectUntilS, p.avoidsUntilS = nowS+avoidS, max(p.avoidsUntilS, nowS+avoidS)
