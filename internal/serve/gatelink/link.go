@@ -74,6 +74,8 @@ type link struct {
 	// wrote is set until the next tick. asked is set from a stream's opening until the peer is
 	// heard, so that its silence is noticed even if the stream is closed.
 	wrote, asked bool
+	// owes is set at the other end, from that opening until it sends anything.
+	owes bool
 }
 
 func newLink(conn net.Conn, handle func(*Stream), noted NoteHandler) *link {
@@ -143,6 +145,7 @@ func (l *link) push() {
 var queues = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *link) enqueue(op byte, id uint32, count int, data []byte) {
+	l.owes = false
 	if l.queued == nil {
 		l.queued = queues.Get().(*[]byte)
 	}
@@ -197,6 +200,7 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 	l.mu.Lock()
 	s := l.streams[id]
 	if op == opOpen && s == nil && l.handle != nil && !l.closed {
+		l.owes = true
 		go l.serve(l.newStream(id))
 	} else if op == opClose {
 		delete(l.streams, id)

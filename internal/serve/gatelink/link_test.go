@@ -205,3 +205,25 @@ func FuzzLinkSurvivesAnyBytes(f *testing.F) {
 		assert.True(t, l.isClosed())
 	})
 }
+
+func TestAStreamThatGetsNoReplyDoesNotMakeItsGateSeemSilent(t *testing.T) {
+	near, far := net.Pipe()
+	served := make(chan struct{})
+	router := newLink(near, nil, nil)
+	gate := newLink(far, func(s *Stream) {
+		s.Wait()
+		close(served)
+	}, nil)
+	go router.read()
+	go gate.read()
+	defer router.close()
+	stream, err := router.open()
+	require.NoError(t, err)
+	stream.Close()
+	<-served
+	gate.tick(1, false, false, new(reach.Outage))
+	require.Eventually(t, router.heard.Load, 10*time.Second, time.Millisecond)
+	for range 50 {
+		require.True(t, router.tick(1, false, false, new(reach.Outage)))
+	}
+}

@@ -54,6 +54,7 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Ou
 		l.enqueue(opPressure, 0, countOf(pressed), nil) // it leaves with the next frame
 	}
 	l.asked = l.asked && !traffic.Heard
+	owes := l.owes // a stream that needed no reply, or was closed before it, must not leave its router waiting
 	traffic.Busy, traffic.Asked, traffic.Wrote, l.wrote = len(l.streams) > 0, l.asked, l.wrote, false
 	if !traffic.Heard {
 		for _, s := range l.streams {
@@ -68,7 +69,7 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Ou
 	case duty == reach.GiveUp && !l.isClosed():
 		l.silenced.Store(true)
 		l.close()
-	case duty == reach.Pulse:
+	case duty == reach.Pulse, owes:
 		l.send(opPulse, 0, countOf(strained), nil)
 	}
 	return !l.isClosed()
