@@ -171,6 +171,8 @@ In a sitting whose host kept the CPUs waiting for 150 to 600 s a round, against 
 
 It went from 15.3 µs a token to 9.8, where the target was 3.1. We guessed that the cost was reading tokens nobody was waiting for. So such an answer is read every fifth sweep, the most that admission does not take for silence;
 the engine is asked to hang up after it, which tells of its end at once; and a chunk like the last adds only its text. Reading is now a fifth of the gates' cost.
+The longer wait first brought back an old fault: on a loaded host 8 of about 1,500 small answers ran twice, each stopped after about 240 ms. The test of a run's pace allowed for one sweep, and took the rest for a slow engine.
+A run that is left unread now gives no such evidence, and one that a read shows to be slow is read at every sweep.
 
 But **100 gates with no traffic take 3.5 µs** of each such token, at 4.8 ms a second each: waking for the beat, checking five plans a second, reporting and probing. That alone is over the target. The router takes 2 more,
 and a request's own work at its gate about 2.5. So neither asking vLLM for a `stream_interval` nor not streaming at all could reach even 8, and both would cost admission its view of the answer. We built neither.

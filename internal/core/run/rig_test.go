@@ -1,6 +1,7 @@
 package run_test
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -89,7 +90,7 @@ func newRig(t *testing.T, m meter) *rig {
 func (r *rig) offer(offer admit.Offer) (*job, fleet.Refusal) {
 	offer.PromptTokens = max(offer.PromptTokens, 20)
 	offer.Class = "large"
-	offer.FirstLeftS = fleet.DefaultClasses().Named(offer.Class).FirstTokenS(offer.PromptTokens)
+	offer.FirstLeftS = cmp.Or(offer.FirstLeftS, fleet.DefaultClasses().Named(offer.Class).FirstTokenS(offer.PromptTokens))
 	ticket, refusal, _ := r.Offer(r.now, &offer, false, plan.Held{}, plan.Seat{}, 0)
 	if ticket == nil {
 		return nil, refusal

@@ -112,6 +112,8 @@ type Run struct {
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64
+	// leftUnread is set while the gate lets its tokens lie for so long that their absence shows nothing.
+	leftUnread bool
 	// lagged is set if its first token was slow to come.
 	lagged bool
 	// asleepS is the gate's, when it was committed.
@@ -152,8 +154,11 @@ func (r *Run) behind(nowS float64) bool {
 	if r.state == Prefilling {
 		return !r.work.Media
 	}
-	slowTokens := nowS-r.begunS > float64(r.tokens)*r.perTokenS+SweepS+marginS
-	return r.state == Decoding && r.movable && (slowTokens || r.lagged && nowS-r.begunS < 2*TickS)
+	return r.state == Decoding && r.movable && !r.leftUnread && (r.slowTokens(nowS) || r.lagged && nowS-r.begunS < 2*TickS)
+}
+
+func (r *Run) slowTokens(nowS float64) bool {
+	return nowS-r.begunS > float64(r.tokens)*r.perTokenS+SweepS+marginS
 }
 
 // tokenDueS is when token k, from 0, must be with the client.

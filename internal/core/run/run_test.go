@@ -393,3 +393,27 @@ func TestAFrozenEngineWithManyAnswersIsFoundSooner(t *testing.T) {
 	r.frozen = true
 	assert.Greater(t, r.endsWithin(1.3, j, fleet.CauseEngineSilent), 1.0)
 }
+
+func TestTokensThatTheGateLeavesUnreadAreNotItsEnginesSlowness(t *testing.T) {
+	for _, slowed := range []bool{false, true} {
+		r := newRig(t, countsTokens)
+		first := r.start(plain, streaming)
+		r.pass(3)
+		r.End(r.now, &first.Run, "")
+		j, _ := r.offer(admit.Offer{FirstLeftS: 0.35})
+		require.True(t, r.Commit(r.now, &j.Run, plain))
+		j.SetMovable(true)
+		r.Heard(r.now.S, &j.Run, 1)
+		for endS := r.now.S + 2; r.now.S < endS && j.State() == run.Decoding; {
+			unreadS := float64(max(j.WholeSweeps(r.now.S), 1))*run.SweepS + 0.04 // on a loaded host
+			r.now.S, r.now.AwakeS = r.now.S+unreadS, r.now.AwakeS+unreadS
+			r.tick() // just before the read
+			tokens := int(unreadS / stepS)
+			if slowed {
+				tokens /= 8
+			}
+			r.Heard(r.now.S, &j.Run, tokens)
+		}
+		assert.Equal(t, slowed, j.Cause() == fleet.CauseEngineSlow, j.Cause())
+	}
+}
