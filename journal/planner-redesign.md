@@ -1,0 +1,58 @@
+# The planner as estimate, forecast and allocate
+
+Figures are from virtual time on simulated accelerators. Unless a row says otherwise, they are at a fifth of Larkspur with power multiplied by five.
+One run's firm kW varies by about 40 kW at that size, so only means over several tell anything.
+
+## The problem
+
+A 48 ms bias in one measurement cost 0.3.0 most of its offer ([three-small-changes](three-small-changes.md)). The bias was easy to mend. What let it grow was not:
+sixteen loops and latches, several of which moved the same thing, and a switch that gave up on lanes altogether. Agents and racks each needed a price and a forecast too, and would have added more.
+
+## The design
+
+- **One price.** A cut loses an instance's power for as long as that instance is stuck past the deadline. So each way of serving a request is priced in those seconds, and a request takes the cheapest.
+  Routers use the rule on real requests. The planner uses the same code on a sample, and sizes each lane by the result. A cached context and a recovery are priced in the same unit.
+- **One forecast,** with a variance. The offer, the steering margin, `short` and the commitment's margin are its quantiles ([forecast-variance](forecast-variance.md)).
+- **Six loops,** each with one number and a bound. Everything else is worked out afresh for each plan.
+- **Measured load sets the scale.** Predicted lengths only say which request goes where. The sample is scaled to the tokens that are really being made, so a wrong prediction moves a boundary but not a total.
+
+## Designs compared
+
+DESIGNS
+
+## What went wrong on the way
+
+| What we saw | Cause | What changed |
+|---|---|---|
+| Hour 3 offered 425 kW | The number of busy instances was solved for on a horizon of a second, where it hardly changes power. It swung to 1 | It stays within 10% of spreading's |
+| Production's truth was 1,117 | Cohorts were used wherever their own price was lowest, but mixed kinds do not end together | They serve only to keep the median fast: 1,228 |
+| Plain chat's median was 1.17 times spreading's, and swung | Cohort size followed Bend, whose effect on the median changes sign | They shrink only when Bend is under 0.25 |
+| Hours 14 and 16 offered 440 to 500 kW | To make half of requests fast, the price rose until minutes-long answers went to the Quick lane | The price is capped by the cost of speeding up the whole packed lane |
+| That cap cost chats 170 kW | It compared the dearest request with an average | It compares totals. Chats' truth went from 1,255 to 1,422 |
+| Lowering Bend raised the median | A lane that was half sped up was still slower than the median allows | At low Bend it is wholly fast, and nearer to spreading |
+| Hour 6 offered 320 kW for minutes | A flow's KV reads were its running tokens times its *arriving* prompts. After a tenant changed tier that was five times too much. The Heavy lane grew to 93 of 200 instances, and a guard then fell back to spreading | KV reads come from what instances hold. That alone gave 998, and the guard was removed |
+| Hour 12 swung by 100 kW every 12 minutes | The long answers' trim moved in 30 s, and they take over a minute to show it | It takes three answers' time: 30 to 60 kW on the least offer of hours 6 and 12 |
+| Hour 18 offered 708 kW for a truth of 1,387 | A kind of 4 tokens became a little longer, and was taken to have turned long | A kind must also be piling up |
+| Eight instances cut 1 kW with known senders, and 5 without | Lanes were off if they would pack under one instance, though that one held every long answer | They are off only if there are almost no long answers |
+| The small pool drew 1.024 of spreading on long answers | Our formula for two choices was 3% high at 0.85 requests an instance | A new one is within 0.004 of the mean-field equations |
+| p99 was up to 1.73 times spreading's on chats and bursts | We allowed 1.2 between a packed lane's mean and its tail | 1.35. A faster tail loop did as well, for 50 kW more |
+
+## Tried, for nothing
+
+- Closing an instance as soon as a stray long answer lands on it: a mean truth of 1,390 against 1,412.
+- A Heavy lane for 40% of long answers instead of 30%, and rooms priced 30% lower or 40% higher: no change.
+- Counting answers as long from 8.6 or 7.5 s instead of 9.6: 1,359 and 1,347 against 1,374.
+- A seventh loop, for headroom in a cut. The lanes' interpolation toward their fewest instances made it needless.
+
+## Wrong guesses
+
+- We thought that long prompts made the cohorts' tail on chats, and weighted them. That helped, but most of the tail was the packed lane's.
+- We thought that the small pool's bad p99 was all ours. Part was the drill's: virtual clients did not wait for the gate's sweep as real ones do.
+- We expected the new planner to be smaller. It has 4,955 lines against 3,882, and 174 numbers against 187, counting every literal but 0, 1, 2 and 1,000.
+  It now also holds keepers, notice, racks, flexible work by kind and a model of spreading for each pool. The loops did go from sixteen to six.
+
+## Still weak
+
+- The large pool draws 0.96 to 0.99 of spreading's power where 1.01 is allowed, because an emptied instance waits about 0.35 s for a request. That is up to 90 kW.
+- Bend takes 150 s to cross its range, so a site that has just started leaves some of its allowance unspent.
+- Where all answers last minutes, lanes gain little over spreading, and the offer wanders by half of itself.
