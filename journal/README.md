@@ -16,7 +16,13 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [lanes](lanes.md): arranging work before a command.
 - [likely-long](likely-long.md): a first try at steering long requests.
 - [lifetime-placement](lifetime-placement.md): placing each request by how long its kind runs.
+- [three-small-changes](three-small-changes.md): how 48 ms cost most of the offer, and what the quick cures gave.
+- [planner-redesign](planner-redesign.md): one price, one forecast and six loops.
+- [forecast-variance](forecast-variance.md): margins as quantiles, and how they were chosen.
+- [flexible-work](flexible-work.md): which requests change model, ahead of a cut and for a rack's sake.
 - [affinity](affinity.md): prefix caches against lanes.
+- [kept-contexts](kept-contexts.md): where cache knowledge lives, and instances for agents' contexts.
+- [one-floor](one-floor.md): one corrector for the power model.
 - [steering](steering.md): holding a cut by forecast.
 - [meter-as-witness](meter-as-witness.md): when to doubt the meter.
 - [calibration](calibration.md): measuring an engine from outside.
@@ -26,11 +32,17 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 - [admission](admission.md): why the gate decides, and how.
 - [losing-a-machine](losing-a-machine.md): the room that a small site keeps for a failure.
+- [moving-answers](moving-answers.md): moving a rack's answers without losing the cut.
+- [unknown-lengths](unknown-lengths.md): why a key that turns long is spread.
+- [key-priorities](key-priorities.md): who gets a full pool's next room.
+- [response-pipeline](response-pipeline.md): one path from an engine's events to the client.
 - [transport](transport.md): the link between a router and a gate.
 - [relay](relay.md): what a token costs in CPU and memory.
-- [data-path](data-path.md): the same with the gates counted, and why they read in sweeps.
+- [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
 - [keys](keys.md): running a request once for each idempotency key.
 - [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.
+- [proof-on-the-serving-path](proof-on-the-serving-path.md): finding out that an engine continues answers and applies adapters.
+- [unforeseen-work](unforeseen-work.md): a slow engine, or only a longer prompt than it looked.
 - [streaming-reasoning](streaming-reasoning.md): streaming output that may start again.
 - [evidence-about-engines](evidence-about-engines.md): telling a bad request from a bad engine.
 - [client-failover](client-failover.md): leaving a silent router.
@@ -41,14 +53,18 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [memory-budgets](memory-budgets.md): sharing a node's memory among API keys.
 - [pools](pools.md): any number of pools and classes.
 - [other-apis](other-apis.md): serving other APIs as chat.
+- [every-field](every-field.md): a stated fate for each field, and what coding agents need.
 
 ## Commands and controllers
 
 - [raft-for-commands](raft-for-commands.md): what goes through Raft, and what does not.
+- [what-a-command-means](what-a-command-means.md): postponing, releasing and notice.
+- [slow-disk](slow-disk.md): a leader whose disk hangs.
 - [rejoin-guard](rejoin-guard.md): why a controller does not trust its own disk.
 - [checksums](checksums.md): finding and mending damage in the ledger.
 - [clock-steps](clock-steps.md): surviving a step of the wall clocks.
 - [feed](feed.md): how plans and load reports travel.
+- [detours](detours.md): reaching the leader through another node.
 - [blind-spells](blind-spells.md): honest status after the controllers were away.
 - [without-a-leader](without-a-leader.md): delivering commands with no quorum.
 - [honest-status](honest-status.md): keeping status true under faults.
@@ -56,6 +72,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## Running a site
 
 - [enrolment](enrolment.md): gates that join, leave and reload their config.
+- [config-in-mid-write](config-in-mid-write.md): telling a stalled write from an edit.
 - [on-call-page](on-call-page.md): the dashboard.
 - [grid-events](grid-events.md): following OpenADR events.
 - [bidding](bidding.md): a day's bids from short drills.
@@ -71,6 +88,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [drill-speed](drill-speed.md): what a drill, a plan and CI cost, and what made them cheaper.
 - [one-implementation](one-implementation.md): the same router code in both kinds of drill.
 - [scoring](scoring.md): a scorer that stands outside.
+- [strict-checks](strict-checks.md): excuses with a size and an end.
+- [promise-check](promise-check.md): an independent record of what clients sent and got.
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.

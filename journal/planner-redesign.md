@@ -18,7 +18,22 @@ sixteen loops and latches, several of which moved the same thing, and a switch t
 
 ## Designs compared
 
-DESIGNS
+These are one seed that no tuning had seen, each watched for 420 s. A cell is the least offer, the median offer and the truth.
+
+| Traffic | 0.3.0's planner, mended | One ranking: only the Quick and Open lanes | All lanes (shipped) |
+|---|---|---|---|
+| Hour 6 | 1,288 / 1,420 / 1,456 | 1,205 / 1,343 / 1,429 | 1,315 / 1,447 / 1,455 |
+| Hour 12 | 942 / 1,059 / 1,122 | 1,001 / 1,140 / 1,284 | 1,131 / 1,188 / 1,303 |
+| Hour 14 | 1,098 / 1,180 / 1,216 | 1,059 / 1,184 / 1,241 | 1,158 / 1,291 / 1,406 |
+| Hour 20 | 1,246 / 1,302 / 1,346 | 1,372 / 1,429 / 1,474 | 1,402 / 1,463 / 1,501 |
+| Production mix | 945 / 1,070 / 1,182 | 849 / 997 / 1,093 | 948 / 1,097 / 1,176 |
+| Plain chat | 1,610 / 1,626 / 1,714 | 1,240 / 1,293 / 1,398 | 1,450 / 1,531 / 1,719 |
+| Mean truth | 1,339 | 1,319 | 1,426 |
+| Runs over a latency allowance | 4 | 0 | 0 |
+
+One ranking is the simpler rule, and matches the mended planner without breaking an allowance. But cohorts are worth 320 kW on plain chat, and the two extra lanes 20 to 165 on the rest, so we kept them.
+It stays as the rival `one-ranking`. On plain chat the new offer is about 95 kW lower than the old for the same truth: one margin now serves all traffic, and there it is wider than needed.
+The mended planner ran in an earlier drill, whose clients did not wait for the gate's sweep. That changes the ratios of latency, but not power.
 
 ## What went wrong on the way
 

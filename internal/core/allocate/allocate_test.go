@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 // site plans for an estimate that never changes.
@@ -52,7 +53,7 @@ func (s *site) count(role plan.Role) (count int) {
 
 // mixed has a fifth of its flexible requests long, and every large instance busy.
 func mixed() (e *forecast.Estimate, short, long *forecast.Flow) {
-	e = forecasttest.Site(100, 400)
+	e = forecasttest.Site(profiles.Larkspur, 100, 400)
 	short = forecasttest.AddFlow(e, forecasttest.Flex, 0, 80, 200, 200)
 	long = forecasttest.AddFlow(e, forecasttest.Flex, 9, 20, 2000, 3000)
 	forecasttest.Start(e, short, 100, 50)
@@ -87,7 +88,7 @@ func TestRequestsThatMayNotMoveLowerTheOffer(t *testing.T) {
 }
 
 func TestLongAnswersGatherHoweverLittleRoomTheyTake(t *testing.T) {
-	e := forecasttest.Site(8, 0)
+	e := forecasttest.Site(profiles.Larkspur, 8, 0)
 	forecasttest.AddFlow(e, forecasttest.Fixed, 9, 0.2, 200, 3000)
 	forecasttest.Start(e, forecasttest.AddFlow(e, forecasttest.Fixed, 0, 8, 200, 100), 8, 50)
 	s := newSite(e, allocate.Settings{})
@@ -115,7 +116,7 @@ func TestAnySiteGetsAPlanOfFiniteNumbersThatKeepsSomeInstanceOpen(t *testing.T) 
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		upTo := func(most float64) float64 { return math.Pow(most, random.Float64()) }
-		e := forecasttest.Site(int(upTo(60)), int(upTo(60))-1)
+		e := forecasttest.Site(profiles.Larkspur, int(upTo(60)), int(upTo(60))-1)
 		for tier := range estimate.Tier(random.IntN(4)) {
 			flow := forecasttest.AddFlow(e, fleet.ClassID(random.IntN(2)), tier, upTo(1e8)*1e-5-1e-5, uint32(upTo(1e5)), uint32(upTo(3e4)))
 			large := e.Pools[forecasttest.Large]

@@ -88,7 +88,7 @@ func AskedKW(atS float64, order *plan.Order) float64 {
 // TargetKW is the facility power to aim for at a moment. A release climbs in a straight line to normal operation.
 func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 	s, site := &a.Steering, &a.f.Site
-	targetKW, limitKW := 0.0, order.RampKW
+	var targetKW float64
 	if a.f.NowS < order.EndS {
 		targetKW = order.BaselineKW - AskedKW(atS, order) - site.UnconfirmedKW - marginKW(math.Abs(order.CutKW), order.Margin, s.NoiseKW)
 	} else {
@@ -99,8 +99,8 @@ func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 			targetKW = min(targetKW, order.ReleaseToKW-s.NoiseKW)
 		}
 	}
-	if limitKW > 0 {
-		return min(targetKW, limitKW)
+	if order.RampKW > 0 {
+		return min(targetKW, order.RampKW)
 	}
 	return targetKW
 }

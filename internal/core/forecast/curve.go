@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// A cut is firm if it holds with so many standard deviations to spare: at one moment, and at the worst moment of a hold.
-	MomentDeviations, HoldDeviations = 2.5, 4.3
+	// MomentDeviations is how many standard deviations a firm cut has to spare at any one moment.
+	MomentDeviations = 2.5
+	// HoldDeviations is the same for the worst moment of a hold.
+	HoldDeviations = 4.3
 	// modelError is the standard deviation of a forecast fall, as a share of it. The profiles, the lengths and the meter's scale are each a little wrong.
 	modelError = 0.015
 	// lastingNoise is the share of the noise's variance that a hold does not average out, since traffic also drifts.

@@ -13,10 +13,14 @@ import (
 )
 
 const (
-	// DeadlineS and DeadlineShare are the promise: this share of a cut, this soon, or a shortfall is reported.
-	DeadlineS, DeadlineShare = 10.0, 0.9
-	// HeldFromS is when a cut must be whole, and HeldForS the shortest hold that the offer covers.
-	HeldFromS, HeldForS = 30.0, 90.0
+	// DeadlineS is when a cut must be at DeadlineShare, or a shortfall reported.
+	DeadlineS = 10.0
+	// DeadlineShare of a cut is promised from then on.
+	DeadlineShare = 0.9
+	// HeldFromS is when a cut must be whole.
+	HeldFromS = 30.0
+	// HeldForS is the shortest hold that the offer covers.
+	HeldForS = 90.0
 	// actS is the time from a plan to its first effect on power, and drainLagS how far a drain then trails the moment of the command.
 	actS, drainLagS = 0.4, 0.6
 	// Steering looks far enough ahead for a plan to act, and for soonShare of running answers to end.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 func forecaster(e *forecast.Estimate) *forecast.Forecaster {
@@ -17,7 +18,7 @@ func forecaster(e *forecast.Estimate) *forecast.Forecaster {
 
 // draining has no arrivals. A quarter of its instances have about 17 s to go, and half about 4 s.
 func draining(instances int) *forecast.Estimate {
-	e := forecasttest.Site(instances, 0)
+	e := forecasttest.Site(profiles.Larkspur, instances, 0)
 	flow := forecasttest.AddFlow(e, forecasttest.Fixed, 0, 0, 100, 1024)
 	forecasttest.Start(e, flow, instances/4, 10)
 	forecasttest.Start(e, flow, instances/2, 800)
@@ -36,7 +37,7 @@ func TestAnInstanceSavesPowerWhenItsAnswerEnds(t *testing.T) {
 }
 
 func TestPowerRisesWithEachInstanceKeptBusy(t *testing.T) {
-	e := forecasttest.Site(100, 0)
+	e := forecasttest.Site(profiles.Larkspur, 100, 0)
 	forecasttest.AddFlow(e, forecasttest.Fixed, 0, 50, 100, 300)
 	f, lastKW := forecaster(e), 0.0
 	for busy := 10; busy <= 100; busy += 10 {
@@ -62,7 +63,7 @@ func TestAFirmCutIsUnderTheMeanAndFallsWithUnevenPrompts(t *testing.T) {
 func TestSpreadingKeepsAsManyBusyAsTwoChoicesDo(t *testing.T) {
 	// From the mean-field equations of two choices among servers with no queue.
 	for running, busyShare := range map[float64]float64{0.3: 0.288, 0.85: 0.66, 2: 0.939} {
-		e := forecasttest.Site(1000, 0)
+		e := forecasttest.Site(profiles.Larkspur, 1000, 0)
 		p := e.Pools[forecasttest.Large]
 		forecasttest.AddFlow(e, forecasttest.Fixed, 0, 1000*running/(4096*p.Profile.DecodeS(1)), 1, 4096)
 		assert.InDelta(t, 1000*busyShare, p.Spread().Busy, 20)
@@ -70,7 +71,7 @@ func TestSpreadingKeepsAsManyBusyAsTwoChoicesDo(t *testing.T) {
 }
 
 func TestARackCostsItsShareOfTheContextsThatAreHeld(t *testing.T) {
-	e := forecasttest.Site(100, 0)
+	e := forecasttest.Site(profiles.Larkspur, 100, 0)
 	forecasttest.AddFlow(e, forecasttest.Fixed, 0, 10, 4000, 2000)
 	f := forecaster(e)
 	onOneKW := f.RackLossKW(forecast.Allocation{Busy: []int{forecasttest.RackSize, 0}})

@@ -55,7 +55,7 @@ type Price struct {
 const (
 	// CohortWindowS is the least time over which a cohort is collected. Any shorter, and one plan's delay changes its size too much.
 	CohortWindowS = 1.5
-	// A cohort's prompts count CohortPrefillWeight times more, since its shortest answer waits for them all.
+	// CohortPrefillWeight is how many times more a cohort's prompts count, since its shortest answer waits for them all.
 	CohortPrefillWeight = 2
 	// A cohort keeps no instance busy for its own sake, so it must cost under cohortShare of the Quick lane to be worth it.
 	cohortShare = 0.5

@@ -9,27 +9,28 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/profiles"
 )
 
 // The pools and the classes.
 const (
-	Large, Small = 0, 1
-	Fixed, Flex  = 0, 1
+	Large = 0
+	Small = 1
+	Fixed = 0
+	Flex  = 1
 )
 
 // RackSize instances in a row share a rack.
 const RackSize = 10
 
-// Site is an idle estimate of Larkspur's two pools, with a class for the large one and a flexible class.
-func Site(large, small int) *forecast.Estimate {
+// Site is an idle estimate of two pools, with a class for the large one and a flexible class.
+func Site(profileOf func(fleet.Pool) model.Profile, large, small int) *forecast.Estimate {
 	e := &forecast.Estimate{
 		ElapsedS: plan.PeriodS, Renewed: true, WatchedS: 60, Learned: true, Obeyed: true,
 		Site:    forecast.Site{Gain: 1, SettledGain: 1, Credit: 1, AddCooling: func(_, _ []float64) {}},
 		Classes: [][]int{Fixed: {Large}, Flex: {Large, Small}},
 	}
-	addPool(e, profiles.Larkspur(fleet.Large), large)
-	addPool(e, profiles.Larkspur(fleet.Small), small)
+	addPool(e, profileOf(fleet.Large), large)
+	addPool(e, profileOf(fleet.Small), small)
 	return e
 }
 
