@@ -149,6 +149,8 @@ func (p *peer) listen() {
 			}
 		case *http2.RSTStreamFrame:
 			p.got = append(p.got, f.ErrCode.String())
+		case *http2.PingFrame:
+			p.got = append(p.got, "ping")
 		case *http2.GoAwayFrame:
 			p.got = append(p.got, "leave:"+f.ErrCode.String())
 		}
@@ -188,7 +190,7 @@ func TestWhatEachKindOfRequestGets(t *testing.T) {
 	for want, send := range map[string]func(p *peer){
 		"200 end":          func(p *peer) { p.ask(1, true) },
 		"100":              func(p *peer) { p.ask(1, false, "expect", "100-continue") },
-		"408 end NO_ERROR": func(p *peer) { p.ask(1, false); time.Sleep(time.Minute) },
+		"408 end NO_ERROR": func(p *peer) { p.ask(1, false); time.Sleep(time.Minute + linger) },
 		"PROTOCOL_ERROR PROTOCOL_ERROR PROTOCOL_ERROR PROTOCOL_ERROR": func(p *peer) {
 			p.ask(1, true, "transfer-encoding", "chunked")
 			p.ask(3, true, "content-length", "-1")
@@ -208,6 +210,35 @@ func TestWhatEachKindOfRequestGets(t *testing.T) {
 			assert.Equal(t, want, p.heard())
 		})
 	}
+}
+
+func TestAnEarlyAnswerIsNotResetWhileItsBodyArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := connect(t, false, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", http.StatusUnauthorized) })
+		p.ask(1, false, "content-length", "9000000")
+		assert.Equal(t, "401 end", p.heard())
+		for range 2 * receiveWindowBytes / frameBytes {
+			_ = p.WriteData(1, false, make([]byte, frameBytes))
+		}
+		_ = p.WriteData(1, true, nil)
+		time.Sleep(linger)
+		assert.Equal(t, "ping", p.heard(), "the client gave up its body")
+
+		p.ask(3, false)
+		time.Sleep(linger)
+		assert.Equal(t, "401 end NO_ERROR", p.heard(), "the body never ended")
+	})
+}
+
+func TestTrailersThatCrossAResetLeaveTheConnectionOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := connect(t, false, readThenAnswer)
+		p.ask(1, false, "content-length", "-1")
+		_ = p.encoder.WriteField(hpack.HeaderField{Name: "checksum", Value: "1"})
+		_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: p.block.Next(frameBytes), EndStream: true, EndHeaders: true})
+		p.ask(3, true)
+		assert.Equal(t, "PROTOCOL_ERROR 200 end", p.heard())
+	})
 }
 
 func TestAResponseThatIsNotWholeNeverEndsAsOne(t *testing.T) {

@@ -175,6 +175,8 @@ func (c *conn) takeHeaders(f *http2.MetaHeadersFrame) error {
 	switch {
 	case id%2 == 0:
 		return errProtocol
+	case id <= c.lastID && f.StreamEnded() && len(f.PseudoFields()) == 0: // Trailers may cross their stream's reset.
+		return nil
 	case id <= c.lastID:
 		return http2.ConnectionError(http2.ErrCodeStreamClosed)
 	case f.HasPriority() && f.Priority.StreamDep == id:

@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"net/http"
@@ -155,9 +156,22 @@ func (s *stream) finish(whole bool) {
 	default:
 		s.start(nil, true)
 	}
+	c.flush(true)
 	if !s.bodyEnded {
-		c.reset(s.id, http2.ErrCodeNo)
+		s.discardBody()
 	}
 	s.close(errFinished)
-	c.flush(true)
+}
+
+// discardBody lets the client end a body that nobody will read. A prompt reset is allowed, but curl then drops the response.
+func (s *stream) discardBody() {
+	s.cancel()
+	s.discarding = true
+	s.took(s.unread.Len())
+	s.unread = bytes.Buffer{}
+	deadline := time.Now().Add(linger)
+	_ = s.await(&deadline, func() bool { return false }) // the body's end closes the stream
+	if s.closed == nil {
+		s.conn.reset(s.id, http2.ErrCodeNo)
+	}
 }

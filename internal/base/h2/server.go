@@ -22,6 +22,8 @@ const (
 	queueBytes = 128 << 10
 	// farewell is how long a client has to close a connection that it was told to leave.
 	farewell = time.Second
+	// linger is how long a client may go on with a request's body after the response has ended.
+	linger = 5 * time.Second
 )
 
 // Configure makes server speak HTTP/2 through this package, with its own limits on headers and idle connections, which must be set.

@@ -38,6 +38,8 @@ type stream struct {
 	// expects is set while the client waits to be told to send the body.
 	bodyEnded, expects bool
 	readDeadline       time.Time
+	// discarding is set if the response has ended before the body.
+	discarding bool
 }
 
 // open starts the handler of a new stream.
@@ -151,8 +153,11 @@ func (s *stream) update(change func()) {
 func (s *stream) takeData(f *http2.DataFrame) error {
 	data := f.Data()
 	fits := s.receive.use(int(f.Length))
+	if s.discarding {
+		data = nil
+	}
 	s.unread.Write(data)
-	s.took(int(f.Length) - len(data)) // its padding
+	s.took(int(f.Length) - len(data)) // what is not kept, such as padding
 	switch {
 	case !fits:
 		return streamError(s.id, http2.ErrCodeFlowControl)
@@ -177,7 +182,11 @@ func (s *stream) takeTrailers(f *http2.MetaHeadersFrame) error {
 
 func (s *stream) arrived(last bool) error {
 	s.bodyEnded = last
-	if last && s.owedBytes > 0 {
+	if last && s.discarding { // A client that has its answer may cut the body short.
+		s.close(errFinished)
+		_ = s.conn.frames.WritePing(false, [8]byte{}) // curl 7.88 sees that the stream has closed only at its next read.
+		s.conn.flush(true)
+	} else if last && s.owedBytes > 0 {
 		return streamError(s.id, http2.ErrCodeProtocol)
 	}
 	s.changed.Broadcast()
