@@ -47,6 +47,8 @@ type conn struct {
 	sendWindow, streamWindow int
 	receive                  window
 	leaving, ended           bool
+	// leaveBy is set once the connection is leaving and has no streams.
+	leaveBy time.Time
 }
 
 func newConn(ctx context.Context, socket net.Conn, s settings) *conn {
@@ -195,7 +197,10 @@ func (c *conn) limitIdle() {
 	switch {
 	case len(c.streams) > 0:
 	case c.leaving:
-		_ = c.socket.SetReadDeadline(time.Now().Add(farewell))
+		if c.leaveBy.IsZero() {
+			c.leaveBy = time.Now().Add(c.writeTimeout)
+		}
+		_ = c.socket.SetReadDeadline(time.Now().Add(min(farewell, time.Until(c.leaveBy))))
 	default:
 		_ = c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
 	}

@@ -241,6 +241,19 @@ func TestTrailersThatCrossAResetLeaveTheConnectionOpen(t *testing.T) {
 	})
 }
 
+func TestALeavingConnectionWaitsForAClientThatStillReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := connect(t, false, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Connection", "close") })
+		p.ask(1, true)
+		assert.Equal(t, "200 leave:NO_ERROR", p.heard())
+		began := time.Now()
+		for time.Since(began) < 2*writeTimeout && p.WriteWindowUpdate(0, 1) == nil {
+			time.Sleep(farewell / 2)
+		}
+		assert.InDelta(t, writeTimeout.Seconds(), time.Since(began).Seconds(), 1)
+	})
+}
+
 func TestAResponseThatIsNotWholeNeverEndsAsOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := connect(t, false, func(w http.ResponseWriter, r *http.Request) {

@@ -53,7 +53,8 @@ func (c *conn) takeFrame(frame http2.Frame, err error, first bool) error {
 	if c.ended {
 		return net.ErrClosed
 	}
-	if first {
+	// A client that still sends may still be reading. Its next frame after a close would make TCP drop what is unsent.
+	if first || c.leaving {
 		c.limitIdle()
 	}
 	if err == nil {

@@ -20,7 +20,7 @@ const (
 	receiveWindowBytes = 1 << 20
 	// Streams add nothing to a queue of queueBytes. At twice that, nothing is read that could add replies.
 	queueBytes = 128 << 10
-	// farewell is how long a client has to close a connection that it was told to leave.
+	// farewell is how long a client that was told to leave may stay silent before its connection is closed.
 	farewell = time.Second
 	// linger is how long a client may go on with a request's body after the response has ended.
 	linger = 5 * time.Second
