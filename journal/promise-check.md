@@ -1,0 +1,67 @@
+# A check of the promises, from outside
+
+The scorer and `e2e/audit` grew up with the product, and may share its blind spots. So before 0.4.0 a third client and checker were written from the user docs alone. They are not kept in the repository.
+All results come from simulated accelerators.
+
+## What was listed
+
+1. An accepted request gets one whole answer on every API. A refusal starts no work, and says when to retry. Requests with one `Idempotency-Key` share an answer.
+2. A request stays in its class's pools, and with the model that began it. A `never_downgrade` key stays in the first pool.
+3. Tokens are on time, and a failure costs at most 3 s.
+4. An acknowledged command survives and runs once. Status is right to 10%, and says `short` if the cut is not there at 10 s.
+5. A rolling restart costs nothing. Stored data opens whole, and 0.3.0's commands work or have an upgrade step.
+6. Bad input gets a quick error that names its cause.
+
+## How it was recorded
+
+Every node was a process on one host's loopback, with three controllers and three routers. The client used chat, completions, Responses and Messages, three quarters of it streamed.
+It sent reasoning, tool calls, capped answers, pairs of sampled requests with one key, and agents' sessions of eight turns with prompts of 10,000 tokens and more.
+It went straight to routers, with and without keys, and through `connect`.
+
+For each request it kept the settings, every try, the text, calls and usage, and each token's time. The checker compared those with the tokens that the simulator must make, with the engines' logs, and with true power.
+Each controller's status was read twice a second. Eight breaches were planted in a record, and the checker found them all.
+
+| Run | Site | What happened |
+|---|---|---|
+| Faults | 72 instances, 12 machines, 4 racks; 28 requests a second | Three cuts, one out of reach. Engines, gates, racks, routers, the leader and all controllers were killed or paused. A disk was wiped, nodes were restarted, and a burst came |
+| Racks | The same, with a commitment and `flex_ahead_share: 0.6` | A rack's machines, gates alone and engines alone were paused. A scheduled cut ran through the death of all controllers, and another was postponed |
+| Overload | 8 instances of 24 places, at 70 requests a second | Bad input; then one machine was killed and one paused while the site was full |
+| Upgrade | 24 instances, from 0.3.0 | Every node was upgraded under load, and during a cut, which the changelog advises against |
+
+## What broke
+
+The first pass was at 7c260cb, much of it on a host with twice as much work as cores.
+
+| Breach | Evidence | After the fix |
+|---|---|---|
+| Routers closed healthy links as silent | 26 in 130 s with one cut and no fault, all idle for over 1 s. 0.3.0 closed none | None |
+| A new leader that heard no gate overstated the cut | `holding` at 9.1 kW for 4 s, when the truth was 3.2 to 4.1 | Better, but see below |
+| Unstreamed answers ran twice with no fault | 8, all on the small model. Most were stopped after about 240 ms, which is how often such an answer is read | None, but the host was quiet, and a quiet host had shown none before |
+| Answers moved from one hung engine to another in the same rack | Gaps of 4.7 and 7.4 s | At most 2.5 s, in two runs |
+
+While the host was starved, about 1% of answers were late, and a paused rack gave gaps of up to 4.5 s. The docs exclude nodes that are short of CPU. No answer was lost or wrong even then.
+
+## The last pass
+
+All four runs were repeated at 1b3f08f, on a quiet host.
+
+| | Result |
+|---|---|
+| Requests | Of 33,307, 30,726 were whole and right, and 2,551 were refused before any work, all but one in the overload. 30 had no key, and ended in an error with their router |
+| Pairs with one key | All 1,463 that were both served got one answer |
+| Time | None was late outside a fault. The longest gap in one was 2.5 s, leaving out 48 direct clients that waited for a paused router |
+| `never_downgrade` | None of its flexible requests ran on the small model: 0 of 947 under `flex_ahead_share`. Other keys make up its part, so about 68% of theirs moved, and 52% of all |
+| Cuts on 72 instances | Three within the offer reached 90% in 5.9 to 7.9 s, one of them with no controller. The one out of reach was `short` by 5 s. No status overstated them by a tenth of the command |
+| 0.3.0's data | 707 commands, a cordon, and the records and reports that were compared read the same. Its config, keys, certificates, request logs, drill history and local cluster opened |
+| 0.3.0's commands | Those that were run work. Only `load --sampled` has left the help, as the changelog says |
+
+Two things remain:
+
+- **A flexible answer that is not streamed can change models after a failure.** One ran for 6.6 s on the large model, lost its machine, and ran again on the small one. Two did so in the last pass.
+  The client had seen nothing, and `model` was right. But the guarantee said that an answer stays with the model that began it.
+- **Status can be high for a few seconds as the first upgraded gate joins.** It gave 5.6 kW for a true 3.0, with health at `outage`.
+
+## What was not checked
+
+Partitions, packet loss, loss of power, full or slow disks, clock steps, TLS to clients and HTTP/2, embeddings, adapters, key caps and priorities, ceilings, OpenADR, the dashboard, and real engines.
+The 0.3.0 ledger had no snapshot yet. Refusals were not tested for being needless, and the figure for a rack's loss was seen in status but not tested at its limit.
