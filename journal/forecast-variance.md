@@ -38,3 +38,19 @@ At 4.5 a cut of 60 kW on 100 instances was planned 9% too deep, which an existin
 
 - `holding` was said from one plan's estimate. In a fleet of 20 large instances that can be an instance ahead of the truth, so a cut must now have been there for 0.7 s.
 - The cut that can be delivered at 30 s is half a standard deviation under the mean. At a tenth of Larkspur the mean was unbiased on four seeds, but a fifth, smaller drill was 11% high, and high is the worse error.
+- The estimate of power runs about 0.2 s ahead of the truth. In the steepest fall that overstated the cut in 5 of 500 commands, so for its first 5 s status gives the lesser of this plan's estimate and the last.
+
+### After an idle start, still wrong
+
+A tenth of Larkspur jumps from 2 to 250 requests a second, and is asked for 8 kW 15 s later. Status is out by over 10% on 10 of 12 seeds.
+The same lead makes the baseline 1.6 kW high, and at 10 s the true cut is passing through zero, where 10% is under 1 kW. In three seeds the cut promised for 30 s was 4 kW high, since its margin for noise then shrank.
+
+The model's lag is the root of the lead, so we tried other values:
+
+| Lag | That case, seeds wrong | Random schedules that fail, of 400 |
+|---|---|---|
+| 0.15 s (kept) | 10 of 12, nearly all high | 19 |
+| 0.3 s | 8 of 12, both ways | 21 |
+| 0.45 s | 3 of 3, all low | 24 |
+
+0.3 s centres the error, but one second's prompts leave 1 to 3 kW of it, and no more runs pass. It is the right value all the same, and should go in with fakes in the unit tests that lag too.

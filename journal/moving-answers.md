@@ -63,7 +63,7 @@ admitted 0.64 times as often, against 0.94 before. That scenario's data changed 
 
 ## What is left
 
-Two killed racks still take the cut to 60 to 71%. The 370 busy instances can spare about 0.8 s each before their young answers are late, so 180 to 230 others wake, for recoveries and for the new
-requests that those displace. Placement is near that limit. What would help is less long work on the large pool.
+With only placement, two killed racks take the cut to 60 to 71%. The 370 busy instances can spare about 0.8 s each before their young answers are late, so 180 to 230 others wake, for recoveries and for the new
+requests that those displace. Placement is near that limit. What helps is [less long work on the large pool](flexible-work.md#for-a-racks-sake).
 
 An isolated router still moves answers that have no idempotency key, since their clients could not go elsewhere. It does not check that those clients are still there.

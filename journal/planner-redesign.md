@@ -71,3 +71,5 @@ The mended planner ran in an earlier drill, whose clients did not wait for the g
 - The large pool draws 0.96 to 0.99 of spreading's power where 1.01 is allowed, because an emptied instance waits about 0.35 s for a request. That is up to 90 kW.
 - Bend takes 150 s to cross its range, so a site that has just started leaves some of its allowance unspent.
 - Where all answers last minutes, lanes gain little over spreading, and the offer wanders by half of itself.
+- A virtual drill takes 1.18 times 0.3.0's CPU: 7.9 to 8.4 s against 6.6 to 7.0, in three alternate runs of `larkspur-peak` at a fifth. Planning is about a fifth of it.
+- Times that are 50 ms too long still cost the day's least offer 20%. The planner takes them for real lateness, and a loop that ignored them would ignore that too.
