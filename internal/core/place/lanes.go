@@ -30,7 +30,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	for role := range l.byRole {
 		l.byRole[role] = l.byRole[role][:0]
 	}
-	// If plans stop, a scheduled cut still needs its anchors.
+	// If plans stop, a scheduled cut still needs its packed instances.
 	unsteered := p.held.Unsteered(nowS)
 	if l.plan != nil && l.plan.Numbering == p.roster.Numbering &&
 		(!unsteered || l.plan.Schedule != nil && p.held.CommandID(nowS) == "" && l.plan.Pools[pool.name].Unaided) {
