@@ -17,13 +17,15 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	s, err := w.scenario(t.TempDir())
 	require.NoError(t, err)
 	rows := map[string]*row{}
-	for _, design := range []string{"sticky", "pure", virtual.ShippedPolicy} {
+	for _, design := range []string{"none", "sticky", "pure", virtual.ShippedPolicy} {
 		rows[design], err = measure(t.Context(), w, s, design)
 		require.NoError(t, err)
 	}
 	shipped := rows[virtual.ShippedPolicy]
 	assert.Greater(t, rows["pure"].normal.share(), 0.85)
 	assert.Greater(t, shipped.normal.share(), 0.9*rows["pure"].normal.share())
+	assert.Less(t, rows["none"].normal.share(), 0.3*rows["pure"].normal.share())
+	assert.Greater(t, shipped.report.Commands[0].SupportedKW, 0.8*rows["none"].report.Commands[0].SupportedKW)
 	assert.Greater(t, shipped.report.Commands[0].SupportedKW, 1.1*rows["sticky"].report.Commands[0].SupportedKW)
 	assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
 }

@@ -18,7 +18,7 @@ const (
 	// A packed instance gives way to one that is swapGain faster, if it would then empty within a hold's first seconds.
 	swapGain = 0.04
 	// Lanes gain nothing if there are under leastLasting long answers for each busy instance, or in a pool that is over mostFull.
-	leastLasting, mostFull = 0.02, 0.7
+	leastLasting, mostFull = 0.02, 0.9
 	// A lane does without the last leastLacking of an instance. Its requests can go to the next best lane.
 	leastLacking = 0.5
 )
@@ -38,7 +38,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	}
 	s := a.shape(p, busy, ease)
 	limited := ease < 1 || a.Readiness.Ease > 0
-	gains := a.Prepare && p.SpreadPaces.MedianS > 0 && s.gains()
+	gains := a.Prepare && p.SpreadPaces.MedianS > 0 && s.gains(len(p.Instances))
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)
@@ -65,8 +65,8 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 }
 
 // gains reports whether lanes would do better than spreading. At each of its bounds the two do about the same.
-func (s *shape) gains() bool {
-	return s.lasting > max(leastLasting*s.busy, 1) && sum(s.fewest) < mostFull*s.busy
+func (s *shape) gains(instances int) bool {
+	return s.lasting > max(leastLasting*s.busy, 1) && sum(s.fewest) < mostFull*float64(instances)
 }
 
 func open(instances []*forecast.Instance, roles []plan.Role) {

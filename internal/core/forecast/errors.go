@@ -15,8 +15,9 @@ const (
 	biasS, noiseS = 4.0, 60.0
 	// An error counts toward the bias as at most mostDeviations, so that one surprise does not become a belief.
 	mostDeviations = 3
-	// A pool's bias is at most mostBiasShare of what waking all of it would add.
-	mostBiasShare = 0.05
+	// A pool's bias is at most mostBiasShare of what waking all of it would add. Downward it is at most mostSpareShare,
+	// since that is mostly instances that stand empty, which may all fill within a second.
+	mostBiasShare, mostSpareShare = 0.05, 0.025
 	// Measured noise has from leastFactor to mostFactor times the variance of the model's.
 	leastFactor, mostFactor = 0.5, 9
 )
@@ -79,7 +80,8 @@ func (past *PastErrors) check(e *Estimate) {
 		site = site.Plus(errorW)
 		limitW := mostDeviations * max(errorW.Times(math.Sqrt(past.factor())).Deviation(), p.WakeW())
 		mostW := max(mostBiasShare*float64(len(p.Instances)), 1) * p.WakeW()
-		past.BiasW[id] = numeric.Clamp(past.BiasW[id]+numeric.Clamp(errorW.Mean, -limitW, limitW)*e.ElapsedS/biasS, -mostW, mostW)
+		leastW := -max(mostSpareShare*float64(len(p.Instances)), 1) * p.WakeW()
+		past.BiasW[id] = numeric.Clamp(past.BiasW[id]+numeric.Clamp(errorW.Mean, -limitW, limitW)*e.ElapsedS/biasS, leastW, mostW)
 	}
 	if site.Variance == 0 {
 		return

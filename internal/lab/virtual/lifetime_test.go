@@ -68,6 +68,7 @@ func TestPreparingPaysOnHeavyTailsAndConversations(t *testing.T) {
 			s.Seed += seed
 			ours, spread := play(t, s), spreading(t, s)
 			assert.True(t, ours.CompareBaseline(spread), ours.Summary())
+			assert.Greater(t, ours.Commands[0].SupportedKW, 1.1*spread.Commands[0].SupportedKW, name)
 			oursKW, spreadKW = oursKW+ours.Commands[0].SupportedKW, spreadKW+spread.Commands[0].SupportedKW
 		}
 		assert.Greater(t, oursKW, 1.2*spreadKW, name)
