@@ -32,7 +32,8 @@ With 2.5 standard deviations at the deadline and 4 in the hold, 292 of 300 comma
 Three of the eight met a tenant's tenfold change that came after the offer, or 4 s before it. Two met a burst of one key.
 
 Four small drills then dipped under 90% once, one of them by 4.6 standard deviations. The hold's quantile is now 4.3.
-At 4.5 a cut of 60 kW on 100 instances was planned 9% too deep, which an existing test forbids. `bursty-keys` at a tenth of its size still dips: a minute of errors does not contain its largest bursts.
+At 4.5 a cut of 60 kW on 100 instances was planned 9% too deep, which an existing test forbids. Small fleets still dip now and then, because a minute of errors does not contain their largest bursts.
+Which drill shows it changes with any edit: it has been `bursty-keys` at a tenth of its size, and is now `three-hours` at a fiftieth.
 
 ## Status
 

@@ -76,8 +76,8 @@ var (
 
 // knownMisses are the product's own, by scenario. The test fails if one goes away too, so that none outstays its fix.
 var knownMisses = map[string][]score.Kind{
-	// At a tenth of the size, a cut of three quarters of the offer dips under 90% once, in a burst.
-	"workloads/bursty-keys": {score.FalseOffer, score.NotFirm},
+	// At a fiftieth of the size, where a tenth of the cut is under two instances, it last dips under 90% an hour in.
+	"commands/three-hours": {score.FalseOffer, score.NotFirm},
 }
 
 func requireSound(t *testing.T, name string, found []score.Finding, report *score.Report) {
