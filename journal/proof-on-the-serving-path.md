@@ -48,3 +48,8 @@ The count of cached tokens is left out of the comparison, since it describes whi
 That is still counted twice.
 
 The test of an engine's 400 in mid-answer found one more. Its stream went back to the pool still muted, so the canary on that connection never woke, and a healthy engine was called hung.
+
+## A proof that is cut short
+
+One broken connection among a proof's dozen requests left the engine unproved until the next asking, 5 s later. An answer that moved to it in that time restarted its reasoning, which failed 4 of 20 runs of a test on llama.cpp.
+The proof now starts again at once, up to five times.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -116,6 +117,19 @@ func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
 		require.NoError(t, err, name)
 		assert.Equal(t, test.want, seam, name)
 	}
+}
+
+func TestABrokenConnectionDoesNotEndAProof(t *testing.T) {
+	var asked atomic.Int32
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) <= 2 {
+			_, _ = io.Copy(io.Discard, r.Body)
+			panic(http.ErrAbortHandler)
+		}
+		reply(http.StatusBadRequest, "no")(w, r)
+	})
+	_, err := engine.Seam(t.Context(), "m")
+	assert.NoError(t, err)
 }
 
 func TestABusyEngineHasProvedNothingYet(t *testing.T) {
