@@ -35,6 +35,8 @@ Four small drills then dipped under 90% once, one of them by 4.6 standard deviat
 At 4.5 a cut of 60 kW on 100 instances was planned 9% too deep, which an existing test forbids. Small fleets still dip now and then, because a minute of errors does not contain their largest bursts.
 Which drill shows it changes with any edit: it has been `bursty-keys` at a tenth of its size, and is now `three-hours` at a fiftieth.
 
+Three sets of 500 commands on new seeds then gave 486, 496 and 495 firm. In the first, five were firm but had a wrong status, which is mended below.
+
 ## Status
 
 - `holding` was said from one plan's estimate. In a fleet of 20 large instances that can be an instance ahead of the truth, so a cut must now have been there for 0.7 s.

@@ -58,7 +58,7 @@ All four runs were repeated at 1b3f08f, on a quiet host.
 Two things remain:
 
 - **A flexible answer that is not streamed can change models after a failure.** One ran for 6.6 s on the large model, lost its machine, and ran again on the small one. Two did so in the last pass.
-  The client had seen nothing, and `model` was right. But the guarantee said that an answer stays with the model that began it.
+  The client had seen nothing, and `model` was right. But the guarantee said that an answer stays with the model that began it. It now says so from when a client has any of it.
 - **Status can be high for a few seconds as the first upgraded gate joins.** It gave 5.6 kW for a true 3.0, with health at `outage`.
 
 ## What was not checked
