@@ -61,6 +61,16 @@ Two things remain:
   The client had seen nothing, and `model` was right. But the guarantee said that an answer stays with the model that began it. It now says so from when a client has any of it.
 - **Status can be high for a few seconds as the first upgraded gate joins.** It gave 5.6 kW for a true 3.0, with health at `outage`.
 
+## After the last fix
+
+The main run was repeated at c465929, beside the test suite, so the host was busy. Of 15,314 requests, 15,297 were whole and right, and 17 had no key and ended in an error with their router. No status overstated a cut.
+
+But 3 of 669 pairs with one key got **two different answers**:
+
+- In two, the first's gate had just been killed, and the second came while the first was being moved. The docs allow that, though the first client then went on too.
+- In the third, no gate that held an answer had failed. The first began 0.07 s before a paused rack woke, and the second 0.35 s after. We take it that the key's three gates were that rack's, so they never heard of the first, and then agreed that the key was new.
+  A gate that has been paused should doubt its memory as one that has just started does. That is not done yet.
+
 ## What was not checked
 
 Partitions, packet loss, loss of power, full or slow disks, clock steps, TLS to clients and HTTP/2, embeddings, adapters, key caps and priorities, ceilings, OpenADR, the dashboard, and real engines.

@@ -11,7 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/study"
-	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
 // job is a scenario under a policy.
@@ -54,33 +53,6 @@ func (b *bench) firmOf(ctx context.Context, jobs []job, seeds int) ([]study.Firm
 		}
 		return floor, nil
 	})
-}
-
-func firmSection(ctx context.Context, b *bench) (string, error) {
-	all, err := b.loadAll(1, production, peak, "commitment")
-	if err != nil {
-		return "", err
-	}
-	var jobs []job
-	for i, policies := range [][]string{{rival.Spread, rival.ToldLengths, rival.Floor}, {rival.Spread, rival.Floor}, {}} {
-		jobs = append(jobs, job{all[i], virtual.ShippedPolicy})
-		for _, policy := range policies {
-			jobs = append(jobs, job{shortHold(all[i]), policy})
-		}
-	}
-	found, err := b.firmOf(ctx, jobs, seeds)
-	if err != nil {
-		return "", err
-	}
-	t := newTable("Scenario\tPolicy\tFirm kW\tMost on offer")
-	for i, f := range found {
-		offered := ""
-		if jobs[i].policy == virtual.ShippedPolicy {
-			offered = fmt.Sprintf("%.0f", f.AvailableKW)
-		}
-		t.row("%s\t`%s`\t%.0f\t%s", jobs[i].scenario.Name, jobs[i].policy, f.KW, offered)
-	}
-	return t.String(), nil
 }
 
 // outcomes plays each job, and searches for its firm cut on one seed.

@@ -29,7 +29,6 @@ type section func(context.Context, *bench) (string, error)
 
 var sections = map[string]section{
 	"reference": referenceSection,
-	"firm":      firmSection,
 	"rivals":    rivalsSection,
 	"sweeps":    sweepsSection,
 	"workloads": workloadsSection,
