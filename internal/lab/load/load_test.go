@@ -151,6 +151,15 @@ func TestOperatorRepeatsUntilAcknowledged(t *testing.T) {
 	assert.Equal(t, 12.0, book.statuses[0].ShortfallKW)
 }
 
+func TestOperatorAsksForAShareOfTheLastOffer(t *testing.T) {
+	controller := serve(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"leader":"c1","available_kw":80}`) })
+	book := &notebook{}
+	o := Operator{Clock: clock.New(0.2), Controllers: []string{controller}, Sink: book}
+	o.sample(t.Context())
+	require.NoError(t, o.obey(t.Context(), 0, &scenario.Event{Curtail: &scenario.Command{OfferShare: 0.5, ForS: 9}}))
+	assert.Equal(t, 40.0, book.calls[0].CutKW)
+}
+
 // The router here runs each answer twice and splices the runs, which shows only if engines tag each run at random.
 func TestASpliceIsSeenInAScenarioWithNoFault(t *testing.T) {
 	router := serve(t, func(w http.ResponseWriter, r *http.Request) {

@@ -41,6 +41,7 @@ type Operator struct {
 	preferred    int
 	acknowledged []string
 	last         record.Call
+	offerKW      float64
 }
 
 // body is a command, as it is sent and as it is read back.
@@ -93,6 +94,13 @@ func (o *Operator) Last() string {
 	return o.last.CommandID
 }
 
+// lastOfferKW is what the last status had on offer.
+func (o *Operator) lastOfferKW() float64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.offerKW
+}
+
 func commandPath(id string) string { return commandsPath + "/" + url.PathEscape(id) }
 
 func (o *Operator) repeat(ctx context.Context, call record.Call, method, path string, payload []byte) error {
@@ -137,6 +145,9 @@ func (o *Operator) sample(ctx context.Context) {
 		code, reply := o.send(ctx, controller, http.MethodGet, "/v1/status", nil)
 		if code == http.StatusOK && json.Unmarshal(reply, &status) == nil {
 			status.AtS = o.nowS()
+			o.mu.Lock()
+			o.offerKW = status.AvailableKW
+			o.mu.Unlock()
 			if o.Sink.Status(status); status.Leader != "" {
 				return
 			}

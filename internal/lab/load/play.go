@@ -47,7 +47,7 @@ func (o *Operator) Play(ctx context.Context, s *scenario.Scenario) error {
 func (o *Operator) obey(ctx context.Context, index int, event *scenario.Event) error {
 	if command := event.Curtail; command != nil {
 		id := fmt.Sprintf("drill-%.0f-%d", o.OriginS, index)
-		call := record.Call{CommandID: id, CutKW: command.CutKW, LimitKW: command.LimitKW, ForS: command.ForS}
+		call := record.Call{CommandID: id, CutKW: command.AskedKW(o.lastOfferKW()), LimitKW: command.LimitKW, ForS: command.ForS}
 		if command.StartInS > 0 {
 			call.StartS = event.AtS + command.StartInS
 		}

@@ -112,10 +112,15 @@ type Event struct {
 type Command struct {
 	CutKW   float64 `yaml:"cut_kw,omitempty"`
 	LimitKW float64 `yaml:"limit_kw,omitempty"`
-	ForS    float64 `yaml:"for_s"`
+	// OfferShare asks for that share of what status last offered, which a run on real processes cannot know beforehand.
+	OfferShare float64 `yaml:"offer_share,omitempty"`
+	ForS       float64 `yaml:"for_s"`
 	// StartInS schedules the command for so long after it is sent.
 	StartInS float64 `yaml:"start_in_s,omitempty"`
 }
+
+// AskedKW is the cut to send while offerKW is on offer. It is 0 for a ceiling.
+func (c *Command) AskedKW(offerKW float64) float64 { return cmp.Or(c.CutKW, c.OfferShare*offerKW) }
 
 type action struct {
 	kind    Kind
@@ -251,11 +256,12 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 }
 
 func (c *Command) validate() error {
-	if (c.CutKW == 0) == (c.LimitKW == 0) {
-		return errors.New("cut_kw, limit_kw: give one, above 0")
+	given := slices.DeleteFunc([]float64{c.OfferShare, c.CutKW, c.LimitKW}, func(size float64) bool { return size == 0 })
+	if len(given) != 1 {
+		return errors.New("offer_share, cut_kw, limit_kw: give one, above 0")
 	}
 	return cmp.Or(within("cut_kw", c.CutKW, 0, maxKW), within("limit_kw", c.LimitKW, 0, maxKW), within("for_s", c.ForS, 1, MaxDurationS),
-		within("start_in_s", c.StartInS, 0, MaxDurationS))
+		within("offer_share", c.OfferShare, 0, 1), within("start_in_s", c.StartInS, 0, MaxDurationS))
 }
 
 func oneOf(name, value string, allowed ...string) error {

@@ -24,6 +24,7 @@ type operator struct {
 	queue    []record.Call
 	commands int
 	last     record.Call
+	offerKW  float64
 }
 
 func (w *world) startOperator() { w.every(0.04, record.StatusPeriodS, w.readStatus) }
@@ -73,7 +74,8 @@ func (w *world) commit(entry command.Entry) error {
 func (w *world) curtail(c *scenario.Command) {
 	o := &w.operator
 	o.commands++
-	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), CutKW: c.CutKW, LimitKW: c.LimitKW, ForS: c.ForS}
+	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), LimitKW: c.LimitKW, ForS: c.ForS}
+	call.CutKW = c.AskedKW(o.offerKW)
 	if c.StartInS > 0 {
 		call.StartS = w.nowS + c.StartInS
 	}
@@ -156,6 +158,7 @@ func (w *world) readStatus() {
 		return
 	}
 	s := from.account
+	w.operator.offerKW = s.AvailableKW
 	w.sink.Status(record.Status{
 		AtS: w.nowS, Leader: leader, State: string(s.State), CommandID: s.CommandID, Reason: s.Reason,
 		PowerKW: s.PowerKW, BaselineKW: s.BaselineKW, TargetKW: s.TargetKW, DeliveredKW: s.DeliveredKW,
