@@ -2,7 +2,6 @@ package allocate
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
@@ -174,33 +173,35 @@ func (l *layout) adopt(lane plan.Role, lacking float64) {
 		return
 	}
 	// Within a rack the order never changes, so each choice is among the racks' cheapest.
-	var racks [][]candidate
-	position := map[uint16]int{}
-	for _, next := range l.byCost(func(i *forecast.Instance) float64 {
-		return speedWorth*l.speed(i) - l.Outlasts(l.pool, i, forecast.DeadlineS) - l.Outlasts(l.pool, i, forecast.HeldForS)
-	}) {
-		if _, known := position[next.Rack]; !known {
-			position[next.Rack], racks = len(racks), append(racks, nil)
+	var racks []queue
+	for at, i := range l.rest {
+		for int(i.Rack) >= len(racks) {
+			racks = append(racks, nil)
 		}
-		racks[position[next.Rack]] = append(racks[position[next.Rack]], next)
+		atDeadline, afterHold := l.Stays(l.pool, i)
+		racks[i.Rack] = append(racks[i.Rack], candidate{speedWorth*l.speed(i) - atDeadline - afterHold, at})
+	}
+	racks = slices.DeleteFunc(racks, func(rack queue) bool { return len(rack) == 0 })
+	for _, rack := range racks {
+		rack.order()
 	}
 	for lacking > leastLacking && len(racks) > 0 {
 		meanRack := max(l.shape.stuck()/float64(max(len(l.racks), 1)), 1)
-		best, least := 0, candidate{cost: math.Inf(1)}
+		best, least := 0, candidate{}
 		for at, rack := range racks {
 			first := rack[0]
-			first.cost += float64(l.racks[first.Rack]) / meanRack
-			if at == 0 || first.compare(least) < 0 {
+			first.cost += float64(l.racks[l.rest[first.at].Rack]) / meanRack
+			if at == 0 || first.before(least) {
 				best, least = at, first
 			}
 		}
-		racks[best] = racks[best][1:]
+		i := l.rest[racks[best].pop().at]
 		if len(racks[best]) == 0 {
 			racks = slices.Delete(racks, best, best+1)
 		}
-		l.roles[least.Slot] = lane
-		l.racks[least.Rack]++
-		lacking -= l.count(least.Instance, lane)
+		l.roles[i.Slot] = lane
+		l.racks[i.Rack]++
+		lacking -= l.count(i, lane)
 	}
 	l.dropPlaced()
 }
@@ -211,37 +212,15 @@ func (l *layout) startCohorts(count int) {
 	if count <= 0 {
 		return
 	}
-	cost := func(i *forecast.Instance) float64 {
-		return max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) + l.speed(i)
+	candidates := make(queue, len(l.rest))
+	for at, i := range l.rest {
+		candidates[at] = candidate{max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) + l.speed(i), at}
 	}
-	for _, i := range l.byCost(cost)[:count] {
-		l.roles[i.Slot] = plan.Cohort
+	candidates.order()
+	for range count {
+		l.roles[l.rest[candidates.pop().at].Slot] = plan.Cohort
 	}
 	l.dropPlaced()
-}
-
-// candidate is one of the rest, with its position among them, which breaks ties.
-type candidate struct {
-	*forecast.Instance
-	cost float64
-	at   int
-}
-
-func (p candidate) compare(other candidate) int {
-	if p.cost != other.cost {
-		return cmp.Compare(p.cost, other.cost)
-	}
-	return p.at - other.at
-}
-
-// byCost lists the rest, the cheapest first.
-func (l *layout) byCost(cost func(*forecast.Instance) float64) []candidate {
-	list := make([]candidate, len(l.rest))
-	for at, i := range l.rest {
-		list[at] = candidate{i, cost(i), at}
-	}
-	slices.SortFunc(list, candidate.compare)
-	return list
 }
 
 // dropPlaced takes the instances that have been given a lane out of the rest.

@@ -156,6 +156,14 @@ func (e *Estimate) Outlasts(p *Pool, i *Instance, horizonS float64) float64 {
 	return busy
 }
 
+// Stays is that chance at a cut's deadline, and at the end of its shortest hold.
+func (f *Forecaster) Stays(p *Pool, i *Instance) (atDeadline, afterHold float64) {
+	f.gather(p, i, &f.work)
+	atDeadline, _ = f.work.outlast(DeadlineS)
+	afterHold, _ = f.work.outlast(HeldForS)
+	return atDeadline, afterHold
+}
+
 func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64) (r remains) {
 	profile := &i.Hardware.Profile
 	idleW := p.IdleGain * profile.IdleW

@@ -8,14 +8,17 @@ const rereadS = 2
 // RackLossKW is the power that losing the worst rack would add for a few seconds, while an allocation is held.
 // An instance in no rack fails alone. Its answers' contexts must be read again on instances that were idle.
 func (f *Forecaster) RackLossKW(a Allocation) (worstKW float64) {
-	racksKW := map[uint16]float64{}
+	var racksKW []float64
 	for id, p := range f.Pools {
 		busy := p.Instances[:min(a.Busy[id], len(p.Instances))]
 		held := p.Settled(a.Moves).Needs(&p.Typical, p.PackedS())
 		readS := held.Running * p.Profile.PrefillSpanS(0, numeric.Ratio(held.KVTokens, held.Running))
 		readingKW := f.Site.Gain * (p.BusyGain*p.Profile.PrefillW - p.IdleGain*p.Profile.IdleW) / 1000
+		kw := readS / float64(len(busy)) / rereadS * readingKW
 		for _, i := range busy {
-			kw := readS / float64(len(busy)) / rereadS * readingKW
+			for int(i.Rack) >= len(racksKW) {
+				racksKW = append(racksKW, 0)
+			}
 			if i.Rack != 0 {
 				racksKW[i.Rack] += kw
 			}

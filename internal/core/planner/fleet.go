@@ -18,7 +18,7 @@ type machine struct {
 	name      string
 	firstSlot plan.Slot
 	instances []*instance
-	// answers holds its instances' lists, side by side.
+	// answers holds the lists that are too long for its instances, side by side.
 	answers  []report.Answer
 	cordoned bool
 	heard    bool
@@ -45,15 +45,28 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 	return m.instances[index].pool.home
 }
 
-// instance is two cache lines, and a report touches little but the first. A large fleet's planning is bound by memory.
+// instance is two cache lines. A large fleet's planning is bound by memory.
 type instance struct {
 	// From its last report:
 	up                                  bool
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
 	forecast.Instance
+	// few holds its Answers if they fit, as most do, so that reading them waits for no other memory.
+	few     [6]report.Answer
 	pool    *pool
 	machine *machine
+}
+
+// setAnswers copies them into the instance or, if there are too many, to the end of more, which it returns.
+func (i *instance) setAnswers(answers, more []report.Answer) []report.Answer {
+	if len(answers) <= len(i.few) {
+		i.Answers = i.few[:copy(i.few[:], answers)]
+		return more
+	}
+	more = append(more, answers...)
+	i.Answers = more[len(more)-len(answers):]
+	return more
 }
 
 // followSlowdown averages out the noise in small differences, and follows large ones at once.
@@ -200,9 +213,9 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 func (m *machine) keep(states []report.Instance) {
 	m.answers = m.answers[:0]
 	for index, i := range m.instances {
-		state, from := &states[index], len(m.answers)
-		m.answers = append(m.answers, state.Running...)
-		i.up, i.Load, i.Foreign, i.Answers = state.Up, state.Load, int32(min(state.Foreign, math.MaxInt32)), m.answers[from:]
+		state := &states[index]
+		m.answers = i.setAnswers(state.Running, m.answers)
+		i.up, i.Load, i.Foreign = state.Up, state.Load, int32(min(state.Foreign, math.MaxInt32))
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
 		i.KVTokens, i.modelW, i.measuredW, i.reportedSlowdown = state.KVTokens, state.ModelW, state.MeasuredW, state.Slowdown
 	}

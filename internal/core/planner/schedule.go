@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -35,15 +33,12 @@ func (p *Planner) wakeOrder(kept forecast.Allocation, groups []uint8) [][]float6
 		for _, i := range pool.all {
 			groups[i.Slot] = uint8(2*id + 1)
 		}
-		for rank, i := range pool.Instances {
-			if rank < kept.Busy[id] {
-				groups[i.Slot]--
-			}
+		for _, i := range pool.Instances[:min(kept.Busy[id], len(pool.Instances))] {
+			groups[i.Slot]--
+		}
+		for _, i := range pool.usable { // these are in scattered order already
 			places[groups[i.Slot]] = append(places[groups[i.Slot]], i.Slot.Scattered())
 		}
-	}
-	for _, group := range places {
-		slices.Sort(group)
 	}
 	return places
 }
