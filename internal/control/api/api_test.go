@@ -328,6 +328,22 @@ func TestAScheduledCutThatLooksOutOfReachIsRecordedWithAWarning(t *testing.T) {
 	})
 }
 
+func TestShortNoticeIsJudgedByTheForecast(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		warning := func(id string, cutKW float64, notice time.Duration) string {
+			request := cut(id, cutKW, 60)
+			request.StartAt, request.Alongside = time.Now().Add(notice), true
+			result, err := s.Client(s.leader).Curtail(t.Context(), request)
+			require.NoError(t, err)
+			return result.Command.Warning
+		}
+		assert.Empty(t, warning("in-time", apitest.WithNoticeKW, time.Minute))
+		assert.Empty(t, s.warnings(s.leader))
+		assert.Empty(t, warning("firm", apitest.AvailableKW, 20*time.Second))
+		assert.Contains(t, warning("hurried", apitest.WithNoticeKW, 20*time.Second), "it needs 40 s of notice, and has 20")
+	})
+}
+
 func TestASlipThatIsReleasedLeavesNoFiguresBehind(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		client, slip, meant := s.Client(s.leader), cut("slip", 5000, 7200), cut("meant", 5, 7200)

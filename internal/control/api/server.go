@@ -3,6 +3,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -25,6 +27,8 @@ type Site interface {
 	Replan()
 	// Account has no State unless this controller leads or stands in.
 	Account() loop.Account
+	// Preview forecasts a cut. It reports false if this controller no longer plans.
+	Preview(cutKW float64) (planner.Preview, bool)
 	// CaughtUp reports whether this controller has had all that a leader had, since it started.
 	CaughtUp() bool
 	Roster() plan.Roster
@@ -153,7 +157,21 @@ func (s *Server) Submit(ctx context.Context, by string, request command.Request)
 
 // OutOfReach says why a valid request that is scheduled looks like too much, or is empty.
 func (s *Server) OutOfReach(request command.Request) string {
-	return s.cfg.Site.Account().OutOfReach(request, s.cfg.Clock.Seconds(request.StartAt.Sub(s.now())))
+	leftS := s.cfg.Clock.Seconds(request.StartAt.Sub(s.now()))
+	if leftS <= 0 {
+		return ""
+	}
+	account := s.cfg.Site.Account()
+	warning := account.OutOfReach(request)
+	if warning != "" || leftS >= plan.NoticeS {
+		return warning
+	}
+	preview, _ := s.cfg.Site.Preview(request.CutFromKW(account.BaselineKW))
+	if preview.Firm || preview.LeadS == nil || *preview.LeadS <= leftS {
+		return ""
+	}
+	return fmt.Sprintf("the cut of %.1f kW looks out of reach at its start: it needs %.0f s of notice, and has %.0f",
+		preview.CutKW, *preview.LeadS, leftS)
 }
 
 // Release ends or cancels a command on this controller, if it leads.

@@ -101,7 +101,8 @@ func (s *Server) describe(account loop.Account) Status {
 	if next, found := agenda.Next(); found {
 		status.Next = &next
 		leftS := -next.SinceStartS(status.At)
-		if warning := account.OutOfReach(next.Request, leftS); warning != "" && leftS < nearS {
+		warning := account.OutOfReach(next.Request)
+		if warning != "" && leftS > 0 && leftS < nearS {
 			status.Warnings = append(status.Warnings, next.ID+" is due soon, and "+warning)
 		}
 	}

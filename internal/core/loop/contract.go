@@ -60,13 +60,13 @@ func (s *spell) leadS(levelKW float64) float64 {
 	return *leadS + slackS
 }
 
-// OutOfReach says why a command that is scheduled for leftS ahead looks like too much, or is empty.
-func (a Account) OutOfReach(r command.Request, leftS float64) string {
-	if leftS <= 0 || a.BaselineKW <= 0 {
+// OutOfReach says why a scheduled command looks like too much even with full notice, or is empty.
+func (a Account) OutOfReach(r command.Request) string {
+	if a.BaselineKW <= 0 {
 		return ""
 	}
 	cutKW := r.CutFromKW(a.BaselineKW)
-	reachKW := a.AvailableKW + (a.AvailableWithNoticeKW-a.AvailableKW)*min(leftS/plan.NoticeS, 1)
+	reachKW := a.AvailableWithNoticeKW
 	committedKW := a.CommitmentKW
 	if a.Week != nil {
 		committedKW = a.Week.KW(r.StartAt)
@@ -80,9 +80,9 @@ func (a Account) OutOfReach(r command.Request, leftS float64) string {
 			cutKW, committedKW)
 	case cutKW > reachKW && cutKW > committedKW && committedKW > 0:
 		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the commitment is %.1f kW, "+
-			"and present traffic would give %.1f kW with that notice", cutKW, committedKW, reachKW)
+			"and present traffic would give %.1f kW with notice", cutKW, committedKW, reachKW)
 	case cutKW > reachKW:
-		return fmt.Sprintf("the cut of %.1f kW looks out of reach: present traffic would give %.1f kW with that notice", cutKW, reachKW)
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: present traffic would give %.1f kW with notice", cutKW, reachKW)
 	default:
 		return ""
 	}

@@ -54,21 +54,19 @@ func TestWhatLooksOutOfReach(t *testing.T) {
 	account := loop.Account{Week: week}
 	account.Status = planner.Status{BaselineKW: 7000, CommitmentKW: 100, AvailableKW: 110, AvailableWithNoticeKW: 300}
 	for _, c := range []struct {
-		hour         int
-		cutKW, leftS float64
-		want         string
+		hour  int
+		cutKW float64
+		want  string
 	}{
-		{10, 250, 3600, "^$"},
-		{10, 250, 10, "would give 116.3 kW"},
-		{10, 900, 3600, "the commitment is 100.0 kW"},
-		{15, 1200, 3600, "^$"},
-		{15, 1500, 3600, "the commitment is 1200.0 kW"},
-		{3, 100, 3600, "only for that hour's commitment of 10.0 kW"},
-		{10, 900, 0, "^$"},
+		{10, 250, "^$"},
+		{10, 900, "the commitment is 100.0 kW, and present traffic would give 300.0 kW"},
+		{15, 1200, "^$"},
+		{15, 1500, "the commitment is 1200.0 kW"},
+		{3, 100, "only for that hour's commitment of 10.0 kW"},
 	} {
 		startAt := time.Date(2027, 1, 5, c.hour, 0, 0, 0, time.UTC)
 		for _, r := range []command.Request{{StartAt: startAt, CutKW: &c.cutKW}, {StartAt: startAt, LimitKW: new(7000 - c.cutKW)}} {
-			assert.Regexp(t, c.want, account.OutOfReach(r, c.leftS), "%+v", c)
+			assert.Regexp(t, c.want, account.OutOfReach(r), "%+v", c)
 		}
 	}
 }

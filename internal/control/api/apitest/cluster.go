@@ -34,6 +34,9 @@ import (
 const (
 	BaselineKW  = 7000.0
 	AvailableKW = 1500.0
+	// WithNoticeKW takes LeadS to reach.
+	WithNoticeKW = 1800.0
+	LeadS        = 40.0
 )
 
 // Cluster is three controllers on a network in memory.
@@ -233,6 +236,14 @@ func (s site) Account() loop.Account {
 	return loop.Account{Status: status, Roster: &roster, LiveRouters: 2, Started: started, Leaderless: s.StandsIn.Load()}
 }
 
+func (site) Preview(cutKW float64) (planner.Preview, bool) {
+	preview := planner.Preview{CutKW: cutKW, BaselineKW: BaselineKW, Firm: cutKW <= AvailableKW}
+	if cutKW <= WithNoticeKW {
+		preview.LeadS = new(LeadS)
+	}
+	return preview, true
+}
+
 func (s site) CaughtUp() bool { return !s.Behind.Load() }
 
 func (site) Nodes() []report.Node { return nil }
@@ -248,7 +259,7 @@ func (site) Roster() plan.Roster {
 
 func statusUnder(order *plan.Order, nowS float64) planner.Status {
 	s := planner.Status{
-		State: planner.Normal, PowerKW: BaselineKW, BaselineKW: BaselineKW, AvailableKW: AvailableKW, AvailableWithNoticeKW: AvailableKW,
+		State: planner.Normal, PowerKW: BaselineKW, BaselineKW: BaselineKW, AvailableKW: AvailableKW, AvailableWithNoticeKW: WithNoticeKW,
 	}
 	if order == nil {
 		return s
