@@ -117,9 +117,11 @@ func (a *attempt) watch(c *call, look time.Duration) {
 			return
 		case <-ticker.C:
 		}
-		reads, hurried := a.reads.Load(), failover.Hurried(float64(c.waited())/float64(c.notice))
+		reads := a.reads.Load()
+		hurried := failover.Hurried(float64(c.waited()) / float64(c.notice))
 		quiet := reads == seen && reads%2 == 1
-		if seen = reads; !quiet || !a.written.Load() && !a.open.Load() {
+		seen = reads
+		if !quiet || !a.written.Load() && !a.open.Load() {
 			heardAt = time.Now()
 		}
 		period, timeout := a.router.pace(look, hurried)

@@ -67,7 +67,8 @@ func (c *call) connect() (*attempt, error) {
 		target := c.pick()
 		try, err := c.send(target)
 		if err == nil {
-			if err = c.judge(try); err == nil {
+			err = c.judge(try)
+			if err == nil {
 				return try, nil
 			}
 			refused = try
@@ -124,7 +125,8 @@ func (c *call) giveUp(target *router, cause error) {
 }
 
 func (c *call) missOf(cause error) failover.Miss {
-	switch reply, answered := errors.AsType[*chat.Error](cause); {
+	reply, answered := errors.AsType[*chat.Error](cause)
+	switch {
 	case !answered && !c.sent.Load():
 		return failover.Unreached
 	case !answered:

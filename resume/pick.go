@@ -22,7 +22,8 @@ func (c *call) pick() *router {
 	}
 	var good, distant, failed []*router
 	for _, index := range rand.Perm(len(c.routers)) {
-		switch candidate := c.routers[index]; {
+		candidate := c.routers[index]
+		switch {
 		case c.search.Tried(index):
 		case candidate.failed.Load():
 			candidate.recheck(c.base, c.notice)

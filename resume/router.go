@@ -64,7 +64,8 @@ func (r *router) noteAdvice(response *http.Response) {
 func (r *router) pace(look time.Duration, hurried bool) (period, timeout time.Duration) {
 	period, timeout = look, probeLooks*look
 	if hurried {
-		period, timeout = look/2, min(timeout, look+hurriedTrips*cmp.Or(time.Duration(r.took.Load()), look))
+		period = look / 2
+		timeout = min(timeout, look+hurriedTrips*cmp.Or(time.Duration(r.took.Load()), look))
 	}
 	return period, timeout
 }

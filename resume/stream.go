@@ -124,7 +124,8 @@ func (s *stream) failOver(cause error) {
 	s.giveUp(s.try.router, cause)
 	if !s.unmarked && s.mayGoOn() {
 		var try *attempt
-		if try, cause = s.connect(); cause == nil && try.streaming() {
+		try, cause = s.connect()
+		if cause == nil && try.streaming() {
 			s.follow(try)
 			return
 		}

@@ -15,7 +15,8 @@ import (
 // first. Only reads and requests for answers are ever sent twice. Only chat has event ids to resume
 // from, so the Responses and Messages APIs are translated here, just as a router would.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	plain, path := request.Clone(request.Context()), apiPath(request.URL.Path)
+	plain := request.Clone(request.Context())
+	path := apiPath(request.URL.Path)
 	if plain.Header == nil {
 		plain.Header = http.Header{}
 	}
@@ -34,7 +35,8 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if response, err = t.exchange(plain, body); err != nil {
 		return nil, err
 	}
-	if response.Request = request; translator != nil {
+	response.Request = request
+	if translator != nil {
 		translate(response, translator)
 	}
 	return response, nil
@@ -62,7 +64,8 @@ func translate(response *http.Response, translator *dialect.Translator) {
 	if response.StatusCode >= http.StatusMultipleChoices {
 		problem = chat.ParseError(response.StatusCode, body)
 	} else if body, problem = translator.Whole(body); problem != nil {
-		response.StatusCode, response.Status = problem.Status, fmt.Sprint(problem.Status, " ", http.StatusText(problem.Status))
+		response.StatusCode = problem.Status
+		response.Status = fmt.Sprint(problem.Status, " ", http.StatusText(problem.Status))
 		problem.SetHeaders(response.Header)
 	}
 	if problem != nil {

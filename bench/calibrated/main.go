@@ -53,7 +53,8 @@ func run(ctx context.Context, args []string) error {
 	for pair := range slices.Chunk(append(builtIn, args[1:]...), larkspur.PoolCount) {
 		var given believed
 		for pool, name := range pair {
-			if given[pool], err = profiles.Load(name); err != nil {
+			given[pool], err = profiles.Load(name)
+			if err != nil {
 				return err
 			}
 		}

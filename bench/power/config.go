@@ -78,7 +78,8 @@ func newLayout(s *scenario.Scenario, how setup) (*layout, error) {
 		wanted, given := 0.0, 0
 		for _, count := range byReplica {
 			maxconn := max(1, int(math.Round(packed/float64(len(byReplica)))))
-			if wanted += packed * count / sent; how.tuned {
+			wanted += packed * count / sent
+			if how.tuned {
 				maxconn = max(1, int(math.Round(wanted))-given)
 			}
 			l.maxconn[pool] = append(l.maxconn[pool], maxconn)

@@ -81,7 +81,8 @@ func (t *trial) play(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		t.replicas, generator.Routers = append(t.replicas, started), append(generator.Routers, started.url)
+		t.replicas = append(t.replicas, started)
+		generator.Routers = append(generator.Routers, started.url)
 	}
 
 	t.originS = t.clock.NowS() + startupS

@@ -32,14 +32,16 @@ var (
 	out          = pflag.String("out", "", "the directory for each run's records and report")
 	parallel     = pflag.Int("parallel", 1, "runs at a time; each takes about ten cores at scale 0.1")
 	contenders   = pflag.StringSlice("run", []string{"ebbgate", "ebbgate-deep", "plain-120-move", "tuned-140-move"},
-		"ebbgate, ebbgate-deep, or HAProxy as LAYOUT-N[-move]: plain or tuned, N requests on a packed instance, flexible work moved to the small pool")
+		"ebbgate, ebbgate-deep, or HAProxy as LAYOUT-N[-move]: plain or tuned, "+
+			"N requests on a packed instance, flexible work moved to the small pool")
 )
 
 func main() {
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := compare(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "power:", err)
 		os.Exit(1)
 	}
@@ -53,7 +55,8 @@ func compare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s, err = s.Scaled(*scale); err != nil {
+	s, err = s.Scaled(*scale)
+	if err != nil {
 		return err
 	}
 	if len(s.Events) != 1 || s.Events[0].Curtail == nil {
@@ -62,7 +65,8 @@ func compare(ctx context.Context) error {
 	drills := map[string]string{"ebbgate": *scenarioPath, "ebbgate-deep": *deepPath}
 	setups := make([]setup, len(*contenders))
 	for i, name := range *contenders {
-		if setups[i], err = parseSetup(name); err != nil && drills[name] == "" {
+		setups[i], err = parseSetup(name)
+		if err != nil && drills[name] == "" {
 			return err
 		}
 	}
@@ -72,7 +76,8 @@ func compare(ctx context.Context) error {
 	runs.SetLimit(max(1, *parallel))
 	for i, name := range *contenders {
 		runs.Go(func() (err error) {
-			if dir := filepath.Join(*out, name); drills[name] != "" {
+			dir := filepath.Join(*out, name)
+			if drills[name] != "" {
 				reports[i], err = runEbbgate(ctx, drills[name], dir)
 			} else {
 				reports[i], err = runHAProxy(ctx, s, setups[i], dir)

@@ -82,7 +82,9 @@ func ownPort(engines http.Handler, path, modelName string) http.HandlerFunc {
 			return
 		}
 		r = r.Clone(r.Context())
-		r.URL.Path, r.Body, r.ContentLength = path+r.URL.Path, io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		r.URL.Path = path + r.URL.Path
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		r.ContentLength = int64(len(body))
 		engines.ServeHTTP(w, r)
 	}
 }

@@ -36,15 +36,18 @@ func (q *Request) body() object {
 		body["stream_options"] = object{"include_usage": true}
 	}
 	schema := object{"type": "object", "properties": object{"text": object{"type": "string"}}}
-	tool, thinking := object{"type": "function", "function": object{"name": "note"}}, object{"reasoning_effort": "low"}
+	tool := object{"type": "function", "function": object{"name": "note"}}
+	thinking := object{"reasoning_effort": "low"}
 	room := q.ReasoningTokens + q.OutputTokens + 1 + q.ID%2*2000 // half of the limits are tight
 	switch q.API {
 	case Responses:
 		body["input"] = q.prompt()
-		tool, thinking = object{"type": "function", "name": "note", "parameters": schema}, object{"reasoning": object{"effort": "low"}}
+		tool = object{"type": "function", "name": "note", "parameters": schema}
+		thinking = object{"reasoning": object{"effort": "low"}}
 	case Messages:
 		body["messages"], body["max_tokens"] = q.messages(), room
-		tool, thinking = object{"name": "note", "input_schema": schema}, object{"thinking": object{"type": "enabled", "budget_tokens": 1024}}
+		tool = object{"name": "note", "input_schema": schema}
+		thinking = object{"thinking": object{"type": "enabled", "budget_tokens": 1024}}
 	case Completions:
 		body["prompt"], body["max_tokens"] = q.prompt(), room
 	default:
@@ -220,7 +223,9 @@ func decodeMessages(data []byte) (piece, error) {
 		usage: (*Usage)(event.Usage), err: event.Error,
 	}
 	for _, b := range append(event.Content, event.Delta) {
-		p.reasoning, p.text, p.arguments = p.reasoning+b.Thinking, p.text+b.Text, p.arguments+string(b.Input)+b.PartialJSON
+		p.reasoning += b.Thinking
+		p.text += b.Text
+		p.arguments = p.arguments + string(b.Input) + b.PartialJSON
 	}
 	return p, err
 }

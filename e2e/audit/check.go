@@ -79,7 +79,8 @@ func (c *checker) worstWait(span Span) string {
 	for _, wait := range c.Waits {
 		if wait.overlaps(span) && wait.Role != Controller {
 			node := fmt.Sprintf("%s %d", wait.Role, wait.Index)
-			if waitedS[node] += wait.WaitedS; waitedS[node] > waitedS[worst] {
+			waitedS[node] += wait.WaitedS
+			if waitedS[node] > waitedS[worst] {
 				worst = node
 			}
 		}

@@ -74,7 +74,9 @@ func (c *checker) checkDeadline(cut cut) {
 			last = call
 		}
 	}
-	status, nowKW, settledKW := last.Status, c.trueCutKW(cut, dueS), c.trueCutKW(cut, cut.FromS+settledS)
+	status := last.Status
+	nowKW := c.trueCutKW(cut, dueS)
+	settledKW := c.trueCutKW(cut, cut.FromS+settledS)
 	line := fmt.Sprintf("asked %.1f kW of %.1f; truly %.1f at 10 s and %.1f at 30 s; status at %.1f s was %s, %.1f now and %.1f to come",
 		cut.order.CutKW, cut.baselineKW, nowKW, settledKW, last.ToS-cut.FromS, status.State, status.DeliveredKW, status.DeliverableKW)
 	c.Cuts = append(c.Cuts, line)

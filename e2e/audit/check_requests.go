@@ -50,7 +50,8 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 }
 
 func (q *Request) String() string {
-	return fmt.Sprintf("request %d (%s, %s, %d+%d tokens with %d in a call)", q.ID, q.kind(), q.Client, q.ReasoningTokens, q.OutputTokens, q.CallTokens)
+	return fmt.Sprintf("request %d (%s, %s, %d+%d tokens with %d in a call)",
+		q.ID, q.kind(), q.Client, q.ReasoningTokens, q.OutputTokens, q.CallTokens)
 }
 
 func (q *Request) kind() string {
@@ -114,7 +115,8 @@ func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
 	span := request.Answers[0].Span
 	var tries []Try
 	for _, answer := range request.Answers {
-		span.ToS, tries = max(span.ToS, answer.ToS), append(tries, answer.Tries...)
+		span.ToS = max(span.ToS, answer.ToS)
+		tries = append(tries, answer.Tries...)
 	}
 	return slices.DeleteFunc(c.faultsIn(span, Router, Gate, Sim), func(fault Fault) bool {
 		if fault.Role == Router {
@@ -195,7 +197,8 @@ func (c *checker) checkTimes(name string, request *Request, answer *Answer, star
 	}
 	if !request.Stream || request.CallTokens > 0 {
 		// Only the end can be seen. A fault may make all that is held run again, so it has no deadline.
-		if overS := answer.ToS - answer.FromS - firstS - target.perTokenS*float64(request.tokens()); overS > 0 && !touched {
+		overS := answer.ToS - answer.FromS - firstS - target.perTokenS*float64(request.tokens())
+		if overS > 0 && !touched {
 			c.delay(answer.Span, overS, "late", "%s: ended %.2f s late", name, overS)
 		}
 	}
@@ -212,7 +215,8 @@ func (c *checker) checkTimes(name string, request *Request, answer *Answer, star
 				gap.FromS = max(gap.FromS, min(dueS, slices.MinFunc(faults, func(a, b Fault) int { return cmp.Compare(a.FromS, b.FromS) }).FromS))
 			}
 		}
-		gapS, lateS := gap.ToS-gap.FromS, chunk.AtS-answer.FromS-firstS-target.perTokenS*float64(chunk.First)
+		gapS := gap.ToS - gap.FromS
+		lateS := chunk.AtS - answer.FromS - firstS - target.perTokenS*float64(chunk.First)
 		previousS = chunk.AtS
 		if i == 0 && lateS <= 0 { // a long prompt's first token may be due later than any gap
 			continue
@@ -245,7 +249,8 @@ func (c *checker) checkWork(request *Request, starts []Start, rerunsAllowed int)
 		c.breach("misrouted", "%s: class %s", name, request.Class)
 	}
 	first, last := request.Answers[0], request.Answers[len(request.Answers)-1]
-	differ := first.Outcome == Completed && last.Outcome == Completed && (first.Text != last.Text || first.Arguments != last.Arguments || !slices.Equal(first.IDs, last.IDs))
+	differ := first.Outcome == Completed && last.Outcome == Completed &&
+		(first.Text != last.Text || first.Arguments != last.Arguments || !slices.Equal(first.IDs, last.IDs))
 	restarts := first.Restarts + last.Restarts
 	c.Counts["reasoning started again"] += min(restarts, 1)
 	switch {

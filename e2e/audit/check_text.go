@@ -58,7 +58,8 @@ func (c *checker) checkTokens(name, text, letter, tag string) {
 }
 
 func (c *checker) checkFraming(name string, request *Request, answer *Answer) {
-	got, want := [4]int{len(answer.IDs), answer.Roles, answer.Finishes, answer.Vectors}, [4]int{1, 1, 1, 0}
+	got := [4]int{len(answer.IDs), answer.Roles, answer.Finishes, answer.Vectors}
+	want := [4]int{1, 1, 1, 0}
 	switch request.API {
 	case Completions:
 		want = [4]int{1, 0, 1, 0}
@@ -72,7 +73,8 @@ func (c *checker) checkFraming(name string, request *Request, answer *Answer) {
 	if answer.ReasonedAfterText {
 		c.breach("bad_framing", "%s: reasoning came, or started again, after the text had begun", name)
 	}
-	if usage := (Usage{request.PromptTokens, request.tokens()}); len(answer.Usages) != 1 || answer.Usages[0] != usage {
+	usage := (Usage{request.PromptTokens, request.tokens()})
+	if len(answer.Usages) != 1 || answer.Usages[0] != usage {
 		c.breach("wrong_usage", "%s: %v in place of %v", name, answer.Usages, usage)
 	}
 }

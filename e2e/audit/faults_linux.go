@@ -183,7 +183,8 @@ func (b breaker) strike(ctx context.Context, blows []blow, downS float64) error 
 		group.Go(func() {
 			b.sleep(blow.afterS)
 			fault := Fault{Span{FromS: b.nowS()}, blow.kind, blow.node.role, blow.node.index}
-			if errs[i] = blow.inflict(b.wall(downS)); errs[i] == nil {
+			errs[i] = blow.inflict(b.wall(downS))
+			if errs[i] == nil {
 				errs[i] = blow.node.awaitReady(ctx)
 			}
 			fault.ToS = b.nowS()

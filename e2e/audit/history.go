@@ -80,9 +80,10 @@ type Request struct {
 	PromptTokens int
 	// ReasoningTokens come before the OutputTokens, of which the last CallTokens are a tool call that the engine withholds.
 	ReasoningTokens, OutputTokens, CallTokens int
-	Images                                    int    // these count toward Ebbgate's estimate of the prompt, and not toward a simulated engine's
-	Tag                                       string // the tag of an answer that is not sampled
-	HopAfter                                  []int  // a Hopper hangs up after these numbers of events
+	// these count toward Ebbgate's estimate of the prompt, and not toward a simulated engine's
+	Images   int
+	Tag      string // the tag of an answer that is not sampled
+	HopAfter []int  // a Hopper hangs up after these numbers of events
 	// AwayS is how long a Hopper stays away, or how much later the second of Twins sends.
 	AwayS   float64
 	Answers []*Answer

@@ -76,7 +76,9 @@ func (r *reading) askLiterally(ctx context.Context, router int) {
 }
 
 func (t *Try) note(response *http.Response) {
-	t.Status, t.RetryAfter, t.Busy = response.StatusCode, response.Header.Get("Retry-After") != "", response.Header.Get("Ebbgate-Busy") != ""
+	t.Status = response.StatusCode
+	t.RetryAfter = response.Header.Get("Retry-After") != ""
+	t.Busy = response.Header.Get("Ebbgate-Busy") != ""
 }
 
 func neverSent(err error) bool {
@@ -111,7 +113,8 @@ func (l *literal) try(ctx context.Context, try *Try) error {
 	if err != nil {
 		return err
 	}
-	if err = l.take(body, try.Router); err == nil && try.Status != http.StatusOK {
+	err = l.take(body, try.Router)
+	if err == nil && try.Status != http.StatusOK {
 		return errNoWrapper
 	}
 	return err
@@ -122,7 +125,8 @@ func (r *run) leaveIfHung(waiting context.Context, router int, hangUp func()) {
 	for r.sleep(silenceS - probeS); waiting.Err() == nil; r.sleep(silenceS - probeS) {
 		ctx, cancel := context.WithTimeout(waiting, r.wall(probeS))
 		_, err := get(ctx, r.site.Routers[router].URL+"/readyz")
-		if cancel(); errors.Is(err, context.DeadlineExceeded) && waiting.Err() == nil {
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) && waiting.Err() == nil {
 			hangUp()
 		}
 	}

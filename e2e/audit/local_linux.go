@@ -77,7 +77,8 @@ func (l *Local) adopt(ctx context.Context) error {
 		line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 		handle, findErr := os.FindProcess(pid)
 		errs = append(errs, err, findErr)
-		index, args := len(l.nodes[role]), strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
+		index := len(l.nodes[role])
+		args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
 		l.nodes[role] = append(l.nodes[role], &node{
 			role: role, index: index, url: url, process: &process{handle}, args: args,
 			log: filepath.Join(l.dir, "logs", fmt.Sprintf("%s-%d.again.log", role, index)),

@@ -32,7 +32,8 @@ func (r *reading) askOfficially(ctx context.Context, router int) {
 	var seen tries
 	var last Try
 	var err error
-	if ctx = context.WithValue(ctx, tap{}, &seen); r.request.API == Chat {
+	ctx = context.WithValue(ctx, tap{}, &seen)
+	if r.request.API == Chat {
 		err = r.readOfficially(ctx, router)
 	} else {
 		last.Router = router
@@ -63,7 +64,8 @@ func (r *reading) readOfficially(ctx context.Context, router int) error {
 	for field, value := range r.request.body() {
 		options = append(options, option.WithJSONSet(field, value))
 	}
-	completions := openai.NewClient(option.WithAPIKey(r.site.keyOf(r.request)), option.WithMaxRetries(0), option.WithHTTPClient(r.resuming)).Chat.Completions
+	completions := openai.NewClient(option.WithAPIKey(r.site.keyOf(r.request)),
+		option.WithMaxRetries(0), option.WithHTTPClient(r.resuming)).Chat.Completions
 	if !r.request.Stream {
 		whole, err := completions.New(ctx, openai.ChatCompletionNewParams{}, options...)
 		if err != nil {

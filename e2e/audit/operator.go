@@ -43,7 +43,8 @@ func (r *run) churn(ctx context.Context, operator uint64) {
 			ID: fmt.Sprintf("%s-%d-%d", r.name, operator, n), CutKW: float64(1 + dice.IntN(r.plan.Large)), ForS: commandS,
 			Replaces: r.latest.Load().CommandID,
 		}
-		switch move := dice.IntN(8); {
+		move := dice.IntN(8)
+		switch {
 		case move < 2 && last.ID != "":
 			r.insist(ctx, dice, Release, last)
 		case move == 2 && last.ID != "":
@@ -106,7 +107,9 @@ func (r *run) call(ctx context.Context, dice *rand.Rand, op Op, order Order) Cal
 		err = call.decode(body)
 	}
 	if err != nil {
-		call.Code, call.Error, call.Refused = 0, err.Error(), neverSent(err)
+		call.Code = 0
+		call.Error = err.Error()
+		call.Refused = neverSent(err)
 	}
 	call.ToS = r.nowS()
 	r.add(func(h *History) { h.Calls = append(h.Calls, call) })
@@ -118,7 +121,8 @@ func (r *run) exchange(ctx context.Context, call Call) (code int, body []byte, e
 	switch call.Op {
 	case Curtail:
 		method = http.MethodPost
-		if body, err = json.Marshal(call.Order); err != nil {
+		body, err = json.Marshal(call.Order)
+		if err != nil {
 			return 0, nil, err
 		}
 	case Release:

@@ -51,8 +51,13 @@ func (r *reading) take(data []byte, router int) error {
 		r.Chunks = append(r.Chunks, Chunk{r.nowS(), r.tokens})
 		r.tokens += strings.Count(shown, " ")
 	}
-	r.Reasoning, r.Text, r.Arguments = r.Reasoning+p.reasoning, r.Text+p.text, r.Arguments+p.arguments
-	r.Roles, r.Finishes, r.Vectors, r.ended = r.Roles+p.roles, r.Finishes+p.finishes, r.Vectors+p.vectors, p.last
+	r.Reasoning += p.reasoning
+	r.Text += p.text
+	r.Arguments += p.arguments
+	r.Roles += p.roles
+	r.Finishes += p.finishes
+	r.Vectors += p.vectors
+	r.ended = p.last
 	if r.request.Stream && r.tokens == r.request.tokens()-1 {
 		announce(r.lastToken, router)
 	}

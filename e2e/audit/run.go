@@ -82,7 +82,8 @@ func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	// A plain client leaves a silent router by cancelling, which is enough only in HTTP/1.1. The resume package must manage in HTTP/2 as well.
-	plain, either := &http.Transport{MaxIdleConnsPerHost: 256, Protocols: new(http.Protocols)}, &http.Transport{MaxIdleConnsPerHost: 256}
+	plain := &http.Transport{MaxIdleConnsPerHost: 256, Protocols: new(http.Protocols)}
+	either := &http.Transport{MaxIdleConnsPerHost: 256}
 	plain.Protocols.SetHTTP1(true)
 	defer plain.CloseIdleConnections()
 	defer either.CloseIdleConnections()
@@ -101,7 +102,8 @@ func Run(ctx context.Context, site Site, plan Plan, saboteur Saboteur) (*History
 		return nil, err
 	}
 	time.Sleep(time.Until(plan.Start))
-	if r.origin = time.Now(); !plan.Start.IsZero() && r.origin.Sub(plan.Start) > time.Second {
+	r.origin = time.Now()
+	if !plan.Start.IsZero() && r.origin.Sub(plan.Start) > time.Second {
 		return nil, errors.New("the site was not serving by the start")
 	}
 	r.history.StartUnixS = float64(r.origin.UnixMicro()) / 1e6

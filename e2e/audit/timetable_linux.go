@@ -25,7 +25,8 @@ func timetable(plan Plan) (faults []Fault) {
 		dice := rand.New(rand.NewPCG(plan.Seed, part))
 		for atS := plan.FaultsFromS; atS < plan.ForS; {
 			for _, round := range dice.Perm(len(rounds)) {
-				span, draw := Span{atS, atS + 0.2 + dice.Float64()*plan.LongestFaultS}, dice.IntN(1<<20)
+				span := Span{atS, atS + 0.2 + dice.Float64()*plan.LongestFaultS}
+				draw := dice.IntN(1 << 20)
 				for _, h := range rounds[round] {
 					if span.ToS < plan.ForS {
 						faults = append(faults, Fault{span, h.kind, h.role, draw % siteShape[h.role]})
@@ -72,7 +73,8 @@ func (k Keeper) Keep(ctx context.Context, plan Plan) error {
 		clock.sleep(fault.FromS - clock.nowS())
 		down := clock.wall(fault.ToS - fault.FromS)
 		fault.FromS = unixS()
-		if failed = (blow{kind: fault.Kind, node: n}).inflict(down); failed == nil {
+		failed = (blow{kind: fault.Kind, node: n}).inflict(down)
+		if failed == nil {
 			failed = n.awaitReady(ctx)
 		}
 		fault.ToS = unixS()

@@ -24,7 +24,9 @@ const (
 func (r *run) awaitService(ctx context.Context) error {
 	for router := range r.site.Routers {
 		for _, class := range []string{"large", "small"} {
-			probe := &Request{API: Chat, Client: Keyless, Tenant: len(r.site.TenantKeys), Capped: r.plan.Cap > 0, Class: class, PromptTokens: 16, OutputTokens: 1}
+			probe := &Request{
+				API: Chat, Client: Keyless, Tenant: len(r.site.TenantKeys), Capped: r.plan.Cap > 0, Class: class, PromptTokens: 16, OutputTokens: 1,
+			}
 			for r.ask(ctx, probe, router).Outcome != Completed {
 				if ctx.Err() != nil || r.nowS() > patienceS {
 					return errors.New("the site does not serve")
@@ -95,7 +97,11 @@ func (r *run) specialize(request *Request) {
 	const oddEvery = 60
 	switch {
 	case r.plan.Cap > 0 && request.ID%3 == 0:
-		request.API, request.Capped, request.Tenant, request.Client, request.Stream = Chat, true, 0, Literal, true
+		request.API = Chat
+		request.Capped = true
+		request.Tenant = 0
+		request.Client = Literal
+		request.Stream = true
 	case r.plan.OddPrompts && request.ID%oddEvery == 1:
 		request.PromptTokens = contextTokens + request.ID%1000
 	case r.plan.OddPrompts && request.ID%oddEvery == 2:

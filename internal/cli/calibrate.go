@@ -39,15 +39,18 @@ func newCalibrate() *cobra.Command {
 			if err := checkProfilePath(out, force); err != nil {
 				return fmt.Errorf("--out: %w", err)
 			}
-			if options.Engine, err = upstream.New(args[0], os.Getenv("EBBGATE_ENGINE_KEY")); err != nil {
+			options.Engine, err = upstream.New(args[0], os.Getenv("EBBGATE_ENGINE_KEY"))
+			if err != nil {
 				return err
 			}
 			defer options.Engine.Close()
-			options.Clock, options.Log = clock.New(clockScale), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			options.Clock = clock.New(clockScale)
+			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			var endBar func()
 			options.Progress, endBar = progressBar(cmd.ErrOrStderr())
 			result, err := calibrate.Run(cmd.Context(), options)
-			if endBar(); err != nil {
+			endBar()
+			if err != nil {
 				return err
 			}
 			if asJSON {
@@ -55,7 +58,8 @@ func newCalibrate() *cobra.Command {
 			} else {
 				err = result.Print(cmd.OutOrStdout())
 			}
-			if err = errors.Join(err, result.Save(out)); err == nil {
+			err = errors.Join(err, result.Save(out))
+			if err == nil {
 				cmd.PrintErrln("Wrote", out)
 			}
 			return err

@@ -40,14 +40,17 @@ a relay's certificate.`,
 			ctx := cmd.Context()
 			var listeners controller.Listeners
 			defer func() { listeners.Close() }()
-			if listeners.HTTP, err = node.Listen(ctx, "--listen", flags.Listen); err != nil {
+			listeners.HTTP, err = node.Listen(ctx, "--listen", flags.Listen)
+			if err != nil {
 				return err
 			}
-			if listeners.Feed, err = node.Listen(ctx, "--feed-listen", cmp.Or(feedListen, feedAddress)); err != nil {
+			listeners.Feed, err = node.Listen(ctx, "--feed-listen", cmp.Or(feedListen, feedAddress))
+			if err != nil {
 				return err
 			}
 			if raftAddress != "" {
-				if listeners.Raft, err = node.Listen(ctx, "--raft-listen", cmp.Or(raftListen, raftAddress)); err != nil {
+				listeners.Raft, err = node.Listen(ctx, "--raft-listen", cmp.Or(raftListen, raftAddress))
+				if err != nil {
 					return err
 				}
 			}

@@ -14,9 +14,10 @@ func newCordon() *cobra.Command {
 	var note string
 	var absent bool
 	cmd := o.command(&cobra.Command{
-		Use:     "cordon [MACHINE | LABEL=VALUE]",
-		Short:   "Keep new requests off a machine or a rack, or list the cordons",
-		Long:    "Keep new requests off a machine, or off every machine with a label. Running answers finish.\nWith no argument, list the cordons.",
+		Use:   "cordon [MACHINE | LABEL=VALUE]",
+		Short: "Keep new requests off a machine or a rack, or list the cordons",
+		Long: "Keep new requests off a machine, or off every machine with a label. " +
+			"Running answers finish.\nWith no argument, list the cordons.",
 		Example: "  ebbgate cordon machine-12 --note 'fan swap'\n  ebbgate cordon rack=r7",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {

@@ -88,7 +88,8 @@ func printReplaced(ctx context.Context, client *api.Client, w io.Writer, c comma
 	if c.Replaces == "" {
 		return
 	}
-	switch named, err := client.Command(ctx, c.Replaces); {
+	named, err := client.Command(ctx, c.Replaces)
+	switch {
 	case err != nil:
 	case named.Open():
 		printFact(w, "Replaces", "%s, which stays in force until this one starts", named.ID)
@@ -110,14 +111,16 @@ func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {
 		return err
 	}
 	flags := cmd.Flags()
-	if r.CutKW = &kw; flags.Lookup("limit").Value.String() == "true" {
+	r.CutKW = &kw
+	if flags.Lookup("limit").Value.String() == "true" {
 		r.CutKW, r.LimitKW = nil, &kw
 	}
 	var problems []error
 	read := func(name string, parse func(string) (float64, error), set func(float64)) {
 		if flag := flags.Lookup(name); flag.Changed {
 			value, err := parse(flag.Value.String())
-			if set(value); err != nil {
+			set(value)
+			if err != nil {
 				problems = append(problems, fmt.Errorf("--%s: %w", name, err))
 			}
 		}

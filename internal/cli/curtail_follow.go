@@ -33,7 +33,8 @@ func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress
 			return unconfirmed(err)
 		}
 		r.Status = new(status)
-		waitedS, rampS := time.Since(began).Seconds()*r.ClockScale, r.rampS(status.TargetKW)
+		waitedS := time.Since(began).Seconds() * r.ClockScale
+		rampS := r.rampS(status.TargetKW)
 		if waitedS > patienceS+rampS {
 			return unconfirmed(fmt.Errorf("after %.0f s the site is %s", waitedS, status.State))
 		}
@@ -42,7 +43,8 @@ func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress
 			if err != nil || now.Outcome == command.Scheduled {
 				continue
 			}
-			if r.Command = now; !now.Open() {
+			r.Command = now
+			if !now.Open() {
 				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
 			}
 			status = restated(status, now)
@@ -52,7 +54,8 @@ func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress
 		if dispute := r.Dispute(); dispute != "" {
 			return unconfirmed(errors.New(dispute))
 		}
-		sinceS, neededKW := r.SinceStartS(status.At), min(reachedShare*status.TargetKW, status.TargetKW)
+		sinceS := r.SinceStartS(status.At)
+		neededKW := min(reachedShare*status.TargetKW, status.TargetKW)
 		switch {
 		case status.DeliveredKW >= neededKW:
 			r.Result = "delivered"
@@ -81,7 +84,8 @@ func (r *curtailResult) rampS(cutKW float64) float64 {
 func restated(status api.Status, c command.Command) api.Status {
 	offsetKW := c.Baseline.KW - status.BaselineKW
 	status.BaselineKW, status.TargetKW = c.Baseline.KW, c.TargetKW()
-	status.DeliveredKW, status.DeliverableKW = status.DeliveredKW+offsetKW, status.DeliverableKW+offsetKW
+	status.DeliveredKW += offsetKW
+	status.DeliverableKW += offsetKW
 	status.ShortfallKW = max(0, status.TargetKW-status.DeliverableKW)
 	return status
 }

@@ -23,15 +23,17 @@ func newDemo() *cobra.Command {
 		Use:     "demo",
 		GroupID: groupSimulate,
 		Short:   "Load a small simulated facility, cut its power, and score the result",
-		Long:    "Start a small simulated facility, load it, call a cut, show it live, print the score and clean up.\nIt takes a little over two minutes.",
-		Args:    cobra.NoArgs,
+		Long: "Start a small simulated facility, load it, call a cut, show it live, " +
+			"print the score and clean up.\nIt takes a little over two minutes.",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := scenario.Read(bytes.NewReader(demoScenario), "")
 			if err != nil {
 				return err
 			}
 			if outDir == "" {
-				if outDir, err = os.MkdirTemp("", "ebbgate-demo-"); err != nil {
+				outDir, err = os.MkdirTemp("", "ebbgate-demo-")
+				if err != nil {
 					return err
 				}
 				defer os.RemoveAll(outDir)

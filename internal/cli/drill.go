@@ -68,7 +68,8 @@ With --hosts nothing runs: DIR gets a plan, of which each host plays its part wi
 	flags.IntVar(&f.routers, "routers", 0, "number of routers (default: the scenario's)")
 	flags.IntVar(&f.machines, "machines", 0, "number of machines that the instances are dealt to (default: the scenario's, scaled)")
 	flags.IntVar(&f.randomFaults, "random-faults", 0, "add this many faults, drawn from the seed")
-	flags.Float64Var(&f.streamMs, "stream-interval-ms", drill.DefaultStreamIntervalMs, "least time between an engine's chunks of one answer; 0 sends each token alone")
+	flags.Float64Var(&f.streamMs, "stream-interval-ms", drill.DefaultStreamIntervalMs,
+		"least time between an engine's chunks of one answer; 0 sends each token alone")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.BoolVar(&f.profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
 	flags.StringVar(&f.hosts, "hosts", "", "a file with a line for each host: its name, its cores, and perhaps its role")
@@ -90,7 +91,8 @@ func (f *drillFlags) load(path string, given func(flag string) bool) (*scenario.
 	if err != nil {
 		return nil, err
 	}
-	if s, err = s.Scaled(f.scale); err != nil {
+	s, err = s.Scaled(f.scale)
+	if err != nil {
 		return nil, err
 	}
 	setIf(given("seed"), &s.Seed, f.seed)

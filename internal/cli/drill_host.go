@@ -18,7 +18,8 @@ import (
 // writePlan is `drill --hosts`.
 func (f *drillFlags) writePlan(s *scenario.Scenario, out io.Writer) error {
 	options, err := f.options(s)
-	if err = cmp.Or(err, flagWithin("first-port", f.firstPort, 1, 65535), flagWithin("tail-s", f.tailS, 1, scenario.MaxDurationS)); err != nil {
+	err = cmp.Or(err, flagWithin("first-port", f.firstPort, 1, 65535), flagWithin("tail-s", f.tailS, 1, scenario.MaxDurationS))
+	if err != nil {
 		return err
 	}
 	file, err := os.Open(f.hosts)
@@ -35,7 +36,8 @@ func (f *drillFlags) writePlan(s *scenario.Scenario, out io.Writer) error {
 		return err
 	}
 	plan.Describe(out)
-	fmt.Fprintf(out, "Copy this program and %s to every host, and run on each:\n  ebbgate drill host %s --index INDEX --start UNIX_SECONDS --out DIR\n", f.outDir, f.outDir)
+	fmt.Fprintf(out, "Copy this program and %s to every host, "+
+		"and run on each:\n  ebbgate drill host %s --index INDEX --start UNIX_SECONDS --out DIR\n", f.outDir, f.outDir)
 	return nil
 }
 
@@ -58,13 +60,16 @@ to tens of milliseconds.`,
 			} else if options.Start, err = time.Parse(time.RFC3339Nano, start); err != nil {
 				return fmt.Errorf("--start: %q is neither Unix seconds nor a time such as 2027-01-05T12:00:00Z", start)
 			}
-			options.PlanDir, options.Build, options.Progress = args[0], version(), cmd.OutOrStdout()
+			options.PlanDir = args[0]
+			options.Build = version()
+			options.Progress = cmd.OutOrStdout()
 			return drill.PlayPart(cmd.Context(), options)
 		},
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&options.Index, "index", 0, "this host's place in the list, from 0")
-	flags.StringVar(&start, "start", "", "when the traffic starts, the same on every host: Unix seconds, or a time such as 2027-01-05T12:00:00Z")
+	flags.StringVar(&start, "start", "",
+		"when the traffic starts, the same on every host: Unix seconds, or a time such as 2027-01-05T12:00:00Z")
 	flags.StringVar(&options.OutDir, "out", "", "directory for this host's records")
 	for _, name := range []string{"index", "start", "out"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

@@ -52,8 +52,10 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	flags.RegisterFeeds(set)
 	flags.join.register(set)
 	set.StringVar(&flags.linkListen, "link-listen", "127.0.0.1:7411", "host:port for routers' links, which use mutual TLS")
-	set.StringVar(&flags.advertise, "advertise", os.Getenv("EBBGATE_ADVERTISE"), "host or host:port at which routers reach this gate, also set by EBBGATE_ADVERTISE (default: --link-listen)")
-	set.StringVar(&flags.machineType, "machine-type", os.Getenv("EBBGATE_MACHINE_TYPE"), "the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
+	set.StringVar(&flags.advertise, "advertise", os.Getenv("EBBGATE_ADVERTISE"),
+		"host or host:port at which routers reach this gate, also set by EBBGATE_ADVERTISE (default: --link-listen)")
+	set.StringVar(&flags.machineType, "machine-type", os.Getenv("EBBGATE_MACHINE_TYPE"),
+		"the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
 	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
@@ -100,7 +102,8 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	g, err := gate.New(ctx, gate.Options{
 		Observed: observed,
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
-		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
+		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
+		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"),
 	})
 	if err != nil {
@@ -119,7 +122,9 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	controllers := feed.NewGate(options, g.Declaration(), g.Report)
 	n.Ready(g.Ready)
 	n.Warn(g.Unobserved)
-	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) { node.SpareThreads(ctx, n.Clock) })
+	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) {
+		node.SpareThreads(ctx, n.Clock)
+	})
 	return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {
 		return serveUntilDrained(ctx, n, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
 	})

@@ -28,7 +28,8 @@ operator token, which is printed once. It never replaces an existing site.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cmd.Flags().Changed("commitment") {
-				if site.CommitmentKW, err = units.PowerKW(commitment); err != nil {
+				site.CommitmentKW, err = units.PowerKW(commitment)
+				if err != nil {
 					return fmt.Errorf("--commitment: %w", err)
 				}
 			}
@@ -39,7 +40,8 @@ operator token, which is printed once. It never replaces an existing site.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. Describe your machines there, then run `ebbgate config check`.\nThe operator token, shown only now:\n",
+			fmt.Fprintf(cmd.ErrOrStderr(),
+				"Wrote %s. Describe your machines there, then run `ebbgate config check`.\nThe operator token, shown only now:\n",
 				filepath.Join(site.Dir, config.FileName))
 			fmt.Fprintln(cmd.OutOrStdout(), token)
 			return nil
@@ -47,7 +49,8 @@ operator token, which is printed once. It never replaces an existing site.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&site.Dir, "dir", ".", "directory to write")
-	flags.StringSliceVar(&site.ControllerHosts, "controllers", nil, "host names or IPv4 addresses of the controllers, which become their names")
+	flags.StringSliceVar(&site.ControllerHosts, "controllers", nil,
+		"host names or IPv4 addresses of the controllers, which become their names")
 	flags.StringSliceVar(&names.large, "large-model", nil, "the large model, as engines name it in /v1/models")
 	flags.StringSliceVar(&names.small, "small-model", nil, "the small model, as engines name it in /v1/models")
 	flags.StringArrayVar(&names.models, "model", nil, "POOL=MODEL: any other pool and its model; may be repeated")
@@ -55,7 +58,8 @@ operator token, which is printed once. It never replaces an existing site.`,
 	flags.StringArrayVar(&names.aliases, "alias", nil, "CLASS=NAME,NAME: more names that clients may call a class")
 	flags.StringArrayVar(&names.adapters, "adapter", nil, "CLASS=NAME,NAME: LoRA adapters that a class's engines have loaded")
 	flags.StringVar(&site.MeterURL, "meter", "", "URL at which the facility meter gives JSON")
-	flags.StringVar(&commitment, "commitment", "", "the firm cut to keep on offer, such as 1.2MW (default: as much as can be, which draws more power)")
+	flags.StringVar(&commitment, "commitment", "",
+		"the firm cut to keep on offer, such as 1.2MW (default: as much as can be, which draws more power)")
 	cobra.CheckErr(cmd.MarkFlagRequired("controllers"))
 	cmd.MarkFlagsOneRequired("large-model", "small-model", "model")
 	return cmd

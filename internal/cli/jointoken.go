@@ -55,7 +55,8 @@ the new credentials file. To revoke it, run ` + "`ebbgate keys remove NAME`.",
 type joinFlags struct{ tokenFile, pin string }
 
 func (f *joinFlags) register(set *pflag.FlagSet) {
-	set.StringVar(&f.tokenFile, "join-token-file", "", "enrol with the token in this file, which is read again for each renewal (default: the token in "+tokenVariable+", if any)")
+	set.StringVar(&f.tokenFile, "join-token-file", "",
+		"enrol with the token in this file, which is read again for each renewal (default: the token in "+tokenVariable+", if any)")
 	set.StringVar(&f.pin, "ca-pin", os.Getenv(pinVariable), "the pin of the site's authority, for enrolment; also set by "+pinVariable)
 }
 
@@ -81,7 +82,8 @@ func (f *joinFlags) identify(n *node.Node) (*enrol.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("a join token needs --ca-pin or %s: %w", pinVariable, err)
 	}
-	if n.Identity, err = pki.NewApplicant(n.Name); err != nil {
+	n.Identity, err = pki.NewApplicant(n.Name)
+	if err != nil {
 		return nil, err
 	}
 	return &enrol.Client{

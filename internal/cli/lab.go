@@ -62,7 +62,8 @@ func (f *labFlags) load(path string, seeds int) (*scenario.Scenario, error) {
 
 // loadAll reads the scenarios that the paths name, each on a number of seeds.
 func (f *labFlags) loadAll(paths []string, seeds int) (all []*scenario.Scenario, err error) {
-	if paths, err = scenario.Find(paths...); err != nil {
+	paths, err = scenario.Find(paths...)
+	if err != nil {
 		return nil, err
 	}
 	for _, path := range paths {

@@ -67,14 +67,16 @@ func (f *loadFlags) run(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if s, err = s.Scaled(f.scale); err != nil {
+	s, err = s.Scaled(f.scale)
+	if err != nil {
 		return err
 	}
 	cluster, err := readManifest(f.cluster)
 	if err != nil {
 		return err
 	}
-	s.Seed, s.ClockScale = cmp.Or(f.seed, s.Seed), cmp.Or(cluster.ClockScale, 1)
+	s.Seed = cmp.Or(f.seed, s.Seed)
+	s.ClockScale = cmp.Or(cluster.ClockScale, 1)
 	siteClock := clock.New(s.ClockScale)
 	header, err := f.header(s, siteClock)
 	if err != nil {
@@ -88,14 +90,16 @@ func (f *loadFlags) run(ctx context.Context, path string) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	if !f.noTraffic {
 		generator := &load.Generator{
-			Clock: siteClock, OriginS: header.OriginS, Routers: local.EndpointURLs(cluster.Routers), APIKey: cluster.APIKey, TenantKeys: cluster.TenantKeys,
+			Clock: siteClock, OriginS: header.OriginS, Routers: local.EndpointURLs(cluster.Routers),
+			APIKey: cluster.APIKey, TenantKeys: cluster.TenantKeys,
 			Targets: record.LarkspurTargets(), Shard: f.shard, Shards: f.shards, Sink: records,
 		}
 		tasks.Go(func() error { return generator.Play(ctx, s) })
 	}
 	if f.operator {
 		operator := &load.Operator{
-			Clock: siteClock, OriginS: header.OriginS, Controllers: local.EndpointURLs(cluster.Controllers), Token: cluster.OperatorToken, Sink: records,
+			Clock: siteClock, OriginS: header.OriginS, Controllers: local.EndpointURLs(cluster.Controllers),
+			Token: cluster.OperatorToken, Sink: records,
 		}
 		tasks.Go(func() error { return operator.Play(ctx, s) })
 		tasks.Go(func() error {
@@ -116,7 +120,8 @@ func (f *loadFlags) header(s *scenario.Scenario, siteClock clock.Clock) (header 
 	}
 	start := time.Now()
 	if f.start != "" {
-		if start, err = time.Parse(time.RFC3339Nano, f.start); err != nil {
+		start, err = time.Parse(time.RFC3339Nano, f.start)
+		if err != nil {
 			return header, fmt.Errorf("--start: %q is not a time such as 2027-01-05T12:00:00Z", f.start)
 		}
 	} else if f.shards > 1 {

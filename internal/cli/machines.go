@@ -37,7 +37,8 @@ func printMachines(w io.Writer, list api.Machines) {
 		for _, model := range slices.Sorted(maps.Keys(m.Instances)) {
 			instances = append(instances, fmt.Sprintf("%d %s", m.Instances[model], model))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", m.Name, m.State, oneLine(m.Address), m.Answers, m.Down, oneLine(strings.Join(instances, ", ")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", m.Name, m.State,
+			oneLine(m.Address), m.Answers, m.Down, oneLine(strings.Join(instances, ", ")))
 	}
 	_ = table.Flush()
 	printNames(w, "Retired", "", list.Retired)
@@ -65,7 +66,8 @@ switched off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`."
 				return fmt.Errorf("someone has uncordoned %s, so it stays", name)
 			}
 			time.Sleep(poll)
-			if list, err = client.Machines(cmd.Context()); err != nil {
+			list, err = client.Machines(cmd.Context())
+			if err != nil {
 				return exitError{fmt.Errorf("the retirement is recorded, but %s was not seen to leave: %w", name, err), exitUnconfirmed}
 			}
 		}

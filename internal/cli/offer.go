@@ -58,7 +58,8 @@ replayed on simulated engines; no cluster is needed.`,
 	flags.IntVar(&f.Fleet.Routers, "routers", 0, "routers in the fleet (default 40)")
 	flags.StringToIntVar(&f.Machines, "machines", nil, "TYPE=COUNT: gates that join by machine type, beyond those that the config lists")
 	for _, pool := range larkspur.Pools {
-		flags.Var(&oneProfile{&f.Profiles[pool]}, pool.String()+"-profile", "the "+pool.String()+" engines' profile, from ebbgate calibrate (default: the config's, or Larkspur's)")
+		flags.Var(&oneProfile{&f.Profiles[pool]}, pool.String()+"-profile",
+			"the "+pool.String()+" engines' profile, from ebbgate calibrate (default: the config's, or Larkspur's)")
 	}
 	flags.StringVar(&f.zone, "zone", "", "the zone of the hours, such as America/Chicago (default: the config's, or this host's)")
 	flags.StringVar(&f.day, "day", "", "the day to bid for, such as 2027-01-05 (default: the one after the traffic's last)")
@@ -103,7 +104,8 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 	options := offer.Options{HoldS: f.holdS, Margin: share, Progress: progressTo(cmd.ErrOrStderr())}
 	options.Parallel = cmp.Or(f.parallel, int(min(fitting, int64(runtime.GOMAXPROCS(0)))))
 	if f.day != "" {
-		if options.Day, err = time.ParseInLocation(time.DateOnly, f.day, zone); err != nil {
+		options.Day, err = time.ParseInLocation(time.DateOnly, f.day, zone)
+		if err != nil {
 			return fmt.Errorf("--day is %q, but must be a date such as 2027-01-05", f.day)
 		}
 	}
@@ -156,7 +158,8 @@ func progressTo(w io.Writer) func(step offer.Step, done, total int) {
 func (f *offerFlags) open(flags *pflag.FlagSet, paths []string) (site offer.Site, drawn *scenario.Scenario, err error) {
 	isScenario := slices.Contains([]string{".yaml", ".yml"}, strings.ToLower(filepath.Ext(paths[0]))) || scenario.IsShipped(paths[0])
 	if !isScenario {
-		if site, err = f.site(flags.Changed("config")); err == nil {
+		site, err = f.site(flags.Changed("config"))
+		if err == nil {
 			err = site.Check()
 		}
 		return site, nil, err
@@ -165,7 +168,8 @@ func (f *offerFlags) open(flags *pflag.FlagSet, paths []string) (site offer.Site
 		return site, nil, errors.New(
 			"a scenario gives its own fleet and traffic: leave out other files, --config, --machines, --large, --small and --routers")
 	}
-	if drawn, err = scenario.Load(paths[0]); err != nil {
+	drawn, err = scenario.Load(paths[0])
+	if err != nil {
 		return site, nil, err
 	}
 	site, err = f.withProfiles(offer.PartOfScenario(drawn))

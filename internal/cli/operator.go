@@ -43,7 +43,8 @@ func (o *operator) command(cmd *cobra.Command, run func(*cobra.Command, *api.Cli
 	flags := cmd.Flags()
 	flags.BoolVar(&o.json, "json", false, "print JSON")
 	flags.StringVar(&o.dir, "dir", "", "the directory of a running ebbgate up, also set by EBBGATE_DIR")
-	flags.StringSliceVar(&o.controllers, "controllers", nil, "controllers' URLs, also set by EBBGATE_CONTROLLERS (default: those in the site config)")
+	flags.StringSliceVar(&o.controllers, "controllers", nil,
+		"controllers' URLs, also set by EBBGATE_CONTROLLERS (default: those in the site config)")
 	flags.StringVar(&o.tokenFile, "token-file", "", "a file that holds the operator's token (default: the token in EBBGATE_TOKEN)")
 	flags.StringVar(&o.caFile, "ca-file", os.Getenv("EBBGATE_CA_FILE"), "PEM certificates to trust for https, also set by EBBGATE_CA_FILE")
 	node.RegisterConfigPath(flags, &o.configPath)
@@ -79,7 +80,8 @@ func (o *operator) client(configGiven bool) (*api.Client, error) {
 		}
 	}
 	if o.tokenFile != "" {
-		if token, err = textfile.ReadSecret(o.tokenFile); err != nil {
+		token, err = textfile.ReadSecret(o.tokenFile)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -94,7 +96,8 @@ func (o *operator) client(configGiven bool) (*api.Client, error) {
 func (o *operator) find(configGiven bool) (urls []string, token string, err error) {
 	dir, urls := o.dir, o.controllers
 	if dir == "" && len(urls) == 0 && !configGiven {
-		dir, urls = os.Getenv("EBBGATE_DIR"), strings.Fields(strings.ReplaceAll(os.Getenv("EBBGATE_CONTROLLERS"), ",", " "))
+		dir = os.Getenv("EBBGATE_DIR")
+		urls = strings.Fields(strings.ReplaceAll(os.Getenv("EBBGATE_CONTROLLERS"), ",", " "))
 		if dir != "" && len(urls) > 0 {
 			return nil, "", errors.New("both EBBGATE_DIR and EBBGATE_CONTROLLERS are set: unset one")
 		}

@@ -37,7 +37,8 @@ received are lost. The others must start with empty data directories.`,
 			}
 			open, next := ledger.Inspect, "Nothing was changed. To recover from this data, add --yes."
 			if confirmed {
-				open, next = ledger.Recover, "Recovered. Start this controller, and the others with empty data directories."
+				open = ledger.Recover
+				next = "Recovered. Start this controller, and the others with empty data directories."
 			}
 			found, err := open(member)
 			if err != nil {

@@ -18,7 +18,9 @@ func reloadRouter(n *node.Node, rt *router.Router) func(context.Context) {
 			},
 			Fixed: func(c *config.Config) config.Config {
 				fixed := c.Membership()
-				fixed.Credentials, fixed.PublicTLS, fixed.AllowedOrigins = c.Credentials, c.PublicTLS, c.AllowedOrigins
+				fixed.Credentials = c.Credentials
+				fixed.PublicTLS = c.PublicTLS
+				fixed.AllowedOrigins = c.AllowedOrigins
 				return fixed
 			},
 		})
@@ -37,7 +39,9 @@ func reloadGate(n *node.Node, g *gate.Gate, machineType string) func(context.Con
 			Fixed: func(c *config.Config) config.Config {
 				fixed := c.Membership()
 				own, _ := c.Gate(n.Name, machineType) // Apply has checked
-				fixed.JoinTokens, fixed.Gates, fixed.Models = c.JoinTokens, map[string]config.Gate{n.Name: {Machine: own}}, config.Models{}
+				fixed.JoinTokens = c.JoinTokens
+				fixed.Gates = map[string]config.Gate{n.Name: {Machine: own}}
+				fixed.Models = config.Models{}
 				for _, engine := range g.Machine.Engines {
 					fixed.Models[engine.Pool] = c.Models[engine.Pool]
 				}

@@ -97,17 +97,20 @@ func (f *settlementFlags) add(cmd *cobra.Command) {
 func (f *settlementFlags) input() (in settlement.Input, err error) {
 	in.IntervalS = f.intervalS
 	if f.align {
-		if in.AlignIn, err = meterfile.ParseZone(cmp.Or(f.file.Zone, "UTC")); err != nil {
+		in.AlignIn, err = meterfile.ParseZone(cmp.Or(f.file.Zone, "UTC"))
+		if err != nil {
 			return in, err
 		}
 	}
 	if f.baseline != "" {
-		if in.BaselineKW, err = units.PowerKW(f.baseline); err != nil || in.BaselineKW <= 0 {
+		in.BaselineKW, err = units.PowerKW(f.baseline)
+		if err != nil || in.BaselineKW <= 0 {
 			return in, fmt.Errorf("--baseline: %w", cmp.Or(err, errors.New("it must be above zero")))
 		}
 	}
 	if f.meterFile != "" {
-		if in.Utility, err = meterfile.Open(f.meterFile, f.file); err != nil {
+		in.Utility, err = meterfile.Open(f.meterFile, f.file)
+		if err != nil {
 			return in, err
 		}
 		f.file.Column = ""

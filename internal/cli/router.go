@@ -41,7 +41,8 @@ the router exits when its answers have ended.`,
 	flags.Register(set, "127.0.0.1:8080")
 	flags.RegisterFeeds(set)
 	set.StringVar(&flags.dataDir, "data-dir", "", "where to keep the list of gates, for a restart while every controller is down")
-	set.StringVar(&flags.requestLog, "request-log", "", "CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
+	set.StringVar(&flags.requestLog, "request-log", "",
+		"CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
 	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
 	registerDrain(set, &flags.drain, "how long answers may run after that")
 	return command

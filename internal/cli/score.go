@@ -34,7 +34,8 @@ Exits 0 only if every promise held.`,
 				return err
 			}
 			if report.Run.FlexAheadShare > 0 && others.spread != "" {
-				if comparisons[0], err = byRequest(others.spread); err != nil {
+				comparisons[0], err = byRequest(others.spread)
+				if err != nil {
 					return err
 				}
 			}

@@ -73,7 +73,8 @@ func (f *simulatorFlags) serve(ctx context.Context, build func(*node.Node, *reco
 	}
 	var log *record.Writer
 	if f.logPath != "" {
-		if log, err = record.Append(f.logPath); err != nil {
+		log, err = record.Append(f.logPath)
+		if err != nil {
 			return fmt.Errorf("--log: %w", err)
 		}
 		defer func() { err = errors.Join(err, log.Close()) }()
@@ -109,11 +110,13 @@ func newSim() *cobra.Command {
 				indexes = [larkspur.PoolCount]string{"0", "0"}
 			}
 			for _, pool := range larkspur.Pools {
-				if config.Instances[pool], err = parseIndexes(indexes[pool]); err != nil {
+				config.Instances[pool], err = parseIndexes(indexes[pool])
+				if err != nil {
 					return fmt.Errorf("--%s: %w", pool, err)
 				}
 			}
-			if config.Physics, err = simulatedEngines(profileNames, variant); err != nil {
+			config.Physics, err = simulatedEngines(profileNames, variant)
+			if err != nil {
 				return err
 			}
 			return flags.serve(cmd.Context(), func(n *node.Node, log *record.Writer) (func(context.Context), error) {
@@ -138,7 +141,8 @@ func newSim() *cobra.Command {
 	cmd.Flags().StringVar(&config.MeterURL, "meter", "", "URL of the simulated meter, to which true power is pushed")
 	cmd.Flags().Float64Var(&config.Error.Time, "time-error", 0, "make every step this much longer: 0.15 is 15%")
 	cmd.Flags().Float64Var(&config.Error.Power, "power-error", 0, "draw this much more power")
-	cmd.Flags().Float64Var(&config.StreamIntervalMs, "stream-interval-ms", 0, "send an answer's tokens in chunks at least this far apart, to save CPU")
+	cmd.Flags().Float64Var(&config.StreamIntervalMs, "stream-interval-ms", 0,
+		"send an answer's tokens in chunks at least this far apart, to save CPU")
 	cmd.Flags().StringSliceVar(&config.Adapters, "adapters", nil, "names of LoRA adapters that every engine has loaded")
 	cmd.Flags().BoolVar(&config.PrefixCache, "prefix-cache", false, "skip the prefill of prompt prefixes that are still in KV memory")
 	cmd.Flags().BoolVar(&config.DropsReasoning, "drops-reasoning", false, "use a chat template that cannot continue reasoning")
@@ -196,7 +200,8 @@ func parseIndexes(list string) ([]int, error) {
 // loadProfiles reads what --large-profile and --small-profile name.
 func loadProfiles(names [larkspur.PoolCount]string) (loaded [larkspur.PoolCount]model.Profile, err error) {
 	for _, pool := range larkspur.Pools {
-		if loaded[pool], err = profiles.Load(names[pool]); err != nil {
+		loaded[pool], err = profiles.Load(names[pool])
+		if err != nil {
 			return loaded, fmt.Errorf("--%s-profile: %w", pool, err)
 		}
 	}

@@ -32,7 +32,8 @@ commands and credentials, and with its old size unless flags give another.`,
 				return err
 			}
 			options.Edit = func(site *config.Config) {
-				site.Placement, site.Commitment = config.Placement(placement), config.Commitment{KW: commitmentKW}
+				site.Placement = config.Placement(placement)
+				site.Commitment = config.Commitment{KW: commitmentKW}
 				site.FlexAheadShare = flexAheadShare
 			}
 			cluster, err := local.Start(cmd.Context(), options)

@@ -84,7 +84,8 @@ func EditFile(path string, edit func([]Key) ([]Key, error)) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if keys, err = edit(keys); err != nil {
+	keys, err = edit(keys)
+	if err != nil {
 		return err
 	}
 	return WriteFile(path, keys...)

@@ -83,7 +83,8 @@ var (
 
 // normalize checks the key, and forgives case where it has no meaning.
 func (k *Key) normalize() error {
-	k.Role, k.SHA256 = Role(strings.ToLower(string(k.Role))), strings.ToLower(k.SHA256)
+	k.Role = Role(strings.ToLower(string(k.Role)))
+	k.SHA256 = strings.ToLower(k.SHA256)
 	k.Priority = Priority(strings.ToLower(string(k.Priority)))
 	switch {
 	case !namePattern.MatchString(k.Name):

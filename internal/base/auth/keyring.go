@@ -55,7 +55,8 @@ func (k *Keyring) install(keys []Key) {
 	byHash, running := map[string]*Key{}, map[string]*atomic.Int64{}
 	rank(keys)
 	for _, key := range keys {
-		if key.running = k.running[key.Name]; key.running == nil {
+		key.running = k.running[key.Name]
+		if key.running == nil {
 			key.running = new(atomic.Int64)
 		}
 		byHash[key.SHA256], running[key.Name] = &key, key.running
@@ -76,7 +77,8 @@ func (k *Keyring) Reload() (changed bool, err error) {
 		return false, nil
 	}
 	keys, err := ReadFile(k.path)
-	if k.loaded, k.problem = now, err; err != nil {
+	k.loaded, k.problem = now, err
+	if err != nil {
 		return false, err
 	}
 	k.install(keys)
@@ -106,7 +108,8 @@ func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 			return
 		case <-ticks:
 		}
-		switch changed, err := k.Reload(); {
+		changed, err := k.Reload()
+		switch {
 		case changed:
 			logged = ""
 			log.Info("credentials reloaded", "keys", k.Len())

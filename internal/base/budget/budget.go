@@ -42,7 +42,8 @@ func (b *Budget) fits(key string, bytes int) bool {
 
 func (b *Budget) add(key string, bytes int) {
 	b.used += bytes
-	if b.held[key] += bytes; b.held[key] == 0 {
+	b.held[key] += bytes
+	if b.held[key] == 0 {
 		delete(b.held, key)
 	}
 	if bytes < 0 && b.freed != nil {

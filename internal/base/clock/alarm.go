@@ -31,7 +31,8 @@ func (c Clock) Alarm(ctx context.Context, periodS float64) (iter.Seq[float64], e
 		defer keep()
 		for due := since + period; a.wait(); {
 			late := time.Since(c.started) - due
-			if due += max(late, 0).Truncate(period) + period; !yield(c.Seconds(late)) {
+			due += max(late, 0).Truncate(period) + period
+			if !yield(c.Seconds(late)) {
 				return
 			}
 		}

@@ -23,7 +23,8 @@ func newAlarm(period time.Duration) (alarm, error) {
 	}
 	t := &timerFile{File: os.NewFile(uintptr(fd), "alarm")}
 	times := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(period)), Interval: unix.NsecToTimespec(int64(period))}
-	if err = unix.TimerfdSettime(fd, 0, &times, nil); err == nil {
+	err = unix.TimerfdSettime(fd, 0, &times, nil)
+	if err == nil {
 		t.raw, err = t.SyscallConn()
 	}
 	if err != nil {

@@ -52,7 +52,8 @@ func (m Models) PoolOf(model string) (fleet.Pool, bool) {
 
 // Pools lists the pools by name. A site with no pool but the default ones has both of those.
 func (m Models) Pools() []fleet.Pool {
-	pools, usual := slices.Sorted(maps.Keys(m)), fleet.DefaultClasses().Pools()
+	pools := slices.Sorted(maps.Keys(m))
+	usual := fleet.DefaultClasses().Pools()
 	if slices.ContainsFunc(pools, func(pool fleet.Pool) bool { return !slices.Contains(usual, pool) }) {
 		return pools
 	}
@@ -138,7 +139,8 @@ func (c *Config) validateModels(found *problems) {
 
 func (c *Config) validateClasses(found *problems, table fleet.Classes) {
 	pools, taken := c.Models.Pools(), map[string]bool{}
-	found.check(len(table) <= fleet.MaxClasses, "classes", "has %d, with one for each pool, over the limit of %d", len(table), fleet.MaxClasses)
+	found.check(len(table) <= fleet.MaxClasses, "classes",
+		"has %d, with one for each pool, over the limit of %d", len(table), fleet.MaxClasses)
 	for _, class := range table {
 		field := "classes." + class.Name
 		_, written := c.Classes[class.Name]
@@ -152,7 +154,8 @@ func (c *Config) validateClasses(found *problems, table fleet.Classes) {
 			_, isModel := c.Models.PoolOf(adapter)
 			found.check(!isModel, field+".adapters", "%q is listed under models, which is for base models", adapter)
 		}
-		found.check(len(class.Adapters) == 0 || !class.Flexible(), field+".adapters", "an adapter fits one model, so its class must list one pool")
+		found.check(len(class.Adapters) == 0 || !class.Flexible(), field+".adapters",
+			"an adapter fits one model, so its class must list one pool")
 		for at, pool := range class.Pools {
 			found.check(slices.Contains(pools, pool), field+".pools", "%q is not under models: list some of %s", pool, pools)
 			found.check(!slices.Contains(class.Pools[:at], pool), field+".pools", "has %q twice", pool)
@@ -172,7 +175,8 @@ func (c *Config) validateClasses(found *problems, table fleet.Classes) {
 
 // nameField is the key that gave a class one of its aliases, or of the adapters after them.
 func nameField(class *fleet.Class, at int) string {
-	switch field := "classes." + class.Name; {
+	field := "classes." + class.Name
+	switch {
 	case at == 0:
 		return field + ".name"
 	case at < len(class.Aliases):

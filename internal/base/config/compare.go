@@ -13,7 +13,11 @@ import (
 // It is taken before paths are resolved.
 func (c *Config) digest() string {
 	shared := *c
-	shared.Certificates, shared.Credentials, shared.PublicTLS, shared.Grid.SecretFile, shared.Grid.CAFile = "", "", PublicTLS{}, "", ""
+	shared.Certificates = ""
+	shared.Credentials = ""
+	shared.PublicTLS = PublicTLS{}
+	shared.Grid.SecretFile = ""
+	shared.Grid.CAFile = ""
 	text, _ := yaml.Marshal(&shared) // what was read from YAML can be written as it
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8])

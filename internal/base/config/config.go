@@ -126,7 +126,9 @@ func Read(path string, contents io.Reader) (*Config, error) {
 }
 
 func (c *Config) complete(dir string) {
-	for _, path := range []*string{&c.Certificates, &c.Credentials, &c.PublicTLS.Certificate, &c.PublicTLS.Key, &c.Grid.SecretFile, &c.Grid.CAFile} {
+	for _, path := range []*string{
+		&c.Certificates, &c.Credentials, &c.PublicTLS.Certificate, &c.PublicTLS.Key, &c.Grid.SecretFile, &c.Grid.CAFile,
+	} {
 		*path = resolve(dir, *path)
 	}
 	for _, machine := range c.MachineTypes {
@@ -157,12 +159,17 @@ func (c *Config) Validate() error {
 	found.check(c.Credentials != "", "credentials", "must name a file")
 	found.check((c.PublicTLS.Certificate == "") == (c.PublicTLS.Key == ""), "public_tls", "needs both certificate and key")
 	for _, origin := range c.AllowedOrigins {
-		found.check(originPattern.MatchString(origin), "allowed_origins", "has %q: write an origin like https://app.example.com, with no path, or *", origin)
+		found.check(originPattern.MatchString(origin), "allowed_origins",
+			"has %q: write an origin like https://app.example.com, with no path, or *", origin)
 	}
-	found.check(c.FlexAheadShare >= 0 && c.FlexAheadShare <= 1, "flex_ahead_share", "is %g: give a share from 0 to 1, or leave it out", c.FlexAheadShare)
+	found.check(c.FlexAheadShare >= 0 && c.FlexAheadShare <= 1, "flex_ahead_share",
+		"is %g: give a share from 0 to 1, or leave it out", c.FlexAheadShare)
 	c.validateCommitment(&found)
-	for name, factor := range map[string]float64{"median": c.LatencyAllowance.Median, "long": c.LatencyAllowance.Long, "tail": c.LatencyAllowance.Tail} {
-		found.check(factor >= 1 && factor <= 10, "latency_allowance."+name, "is %g: give a multiple of plain spreading's time a token, from 1 to 10", factor)
+	for name, factor := range map[string]float64{
+		"median": c.LatencyAllowance.Median, "long": c.LatencyAllowance.Long, "tail": c.LatencyAllowance.Tail,
+	} {
+		found.check(factor >= 1 && factor <= 10, "latency_allowance."+name,
+			"is %g: give a multiple of plain spreading's time a token, from 1 to 10", factor)
 	}
 	found.check(c.Placement == Prepared || c.Placement == Spread, "placement", "is %q: use %s or %s", c.Placement, Prepared, Spread)
 	found.within("site.host_w_per_accelerator", c.Site.HostWPerAccelerator, 0, 10000)

@@ -40,7 +40,8 @@ func ControllerURLs(path string) (urls []string, err error) {
 	found.check(len(controllers) > 0, "controllers", "lists none")
 	for i, controller := range controllers {
 		before := len(found)
-		if found.url(fmt.Sprintf("controllers[%d].url", i), controller.URL); len(found) == before {
+		found.url(fmt.Sprintf("controllers[%d].url", i), controller.URL)
+		if len(found) == before {
 			urls = append(urls, controller.URL)
 		}
 	}

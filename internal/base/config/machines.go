@@ -143,7 +143,8 @@ func place(text string) (where string, local bool) {
 		return text, true
 	}
 	host := strings.ToLower(parsed.Hostname())
-	if local = host == "" || host == "localhost" || host == "0.0.0.0" || net.ParseIP(host).IsLoopback(); host == "localhost" || host == "0.0.0.0" {
+	local = host == "" || host == "localhost" || host == "0.0.0.0" || net.ParseIP(host).IsLoopback()
+	if host == "localhost" || host == "0.0.0.0" {
 		host = "127.0.0.1"
 	}
 	port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
@@ -192,7 +193,8 @@ func (m Machine) validate(found *problems, field string, models Models, load fun
 			continue
 		}
 		profile, err := load(engine)
-		if found.add(field+".profile", err); err != nil {
+		found.add(field+".profile", err)
+		if err != nil {
 			continue
 		}
 		found.check(len(engine.GPUs) == 0 || len(engine.GPUs) == profile.Accelerators, field+".gpus",

@@ -29,7 +29,8 @@ func (c *conn) readAll() error {
 		return errProtocol
 	}
 	reader := http2.NewFramer(nil, c.socket)
-	reader.ReadMetaHeaders, reader.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), uint32(c.server.MaxHeaderBytes)
+	reader.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	reader.MaxHeaderListSize = uint32(c.server.MaxHeaderBytes)
 	reader.SetMaxReadFrameSize(frameBytes)
 	reader.SetReuseFrames()
 	for first := true; err == nil; first = false {

@@ -129,7 +129,8 @@ func (s *stream) close(cause error) {
 // await returns nil once ready, and otherwise why it never will be. The deadline may change meanwhile.
 func (s *stream) await(deadline *time.Time, ready func() bool) error {
 	for s.closed == nil && !ready() {
-		switch wait := time.Until(*deadline); {
+		wait := time.Until(*deadline)
+		switch {
 		case deadline.IsZero():
 			s.changed.Wait()
 		case wait <= 0:

@@ -36,7 +36,8 @@ func newConfigFile(path string, loaded *config.Config) *configFile {
 func (f *configFile) reread() (changed bool) {
 	text, err := os.ReadFile(f.path)
 	info, _ := os.Stat(f.path) // The read says why not.
-	if changed = !bytes.Equal(text, f.text); changed {
+	changed = !bytes.Equal(text, f.text)
+	if changed {
 		f.renamed = f.info != nil && info != nil && !os.SameFile(f.info, info)
 	}
 	f.text, f.info, f.err = text, info, err
@@ -49,7 +50,8 @@ func (f *configFile) load() (*config.Config, error) {
 	}
 	next, err := config.Read(f.path, bytes.NewReader(f.text))
 	if err == nil && !f.whole[next.Digest] && textfile.CutShort(f.accepted, f.text, f.renamed) {
-		return nil, fmt.Errorf("%s has lost its end, as if a write had stopped; if that is meant, make %q its last line", f.path, textfile.EndMark)
+		return nil, fmt.Errorf("%s has lost its end, as if a write had stopped; if that is meant, make %q its last line",
+			f.path, textfile.EndMark)
 	}
 	return next, err
 }

@@ -80,7 +80,8 @@ func Open(flags Flags) (*Node, error) {
 	}
 	n.Config = site
 	promauto.With(n.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "ebbgate_node_problems", Help: "How many problems of its own this node has, such as a config that it refused. Status describes them.",
+		Name: "ebbgate_node_problems",
+		Help: "How many problems of its own this node has, such as a config that it refused. Status describes them.",
 	}, func() float64 { return float64(len(n.About().Problems)) })
 	budget.LimitRuntime()
 	return n, nil
@@ -88,7 +89,8 @@ func Open(flags Flags) (*Node, error) {
 
 // LoadIdentity loads the node's certificate. A controller that the config lists under relays needs a relay's.
 func (n *Node) LoadIdentity(role pki.Role) (err error) {
-	if n.Identity, err = pki.Load(n.Config.Certificates, n.Name); err != nil {
+	n.Identity, err = pki.Load(n.Config.Certificates, n.Name)
+	if err != nil {
 		return err
 	}
 	if _, isRelay := n.Config.Relay(n.Name); isRelay && role == pki.Controller {
@@ -98,7 +100,8 @@ func (n *Node) LoadIdentity(role pki.Role) (err error) {
 		return fmt.Errorf("the certificate of %s is for a %s, not a %s", n.Name, n.Identity.Role, role)
 	}
 	if n.Config.PublicTLS.Enabled() && role != pki.Gate {
-		if n.PublicTLS, err = newPublicTLS(n.Config.PublicTLS, n.Log); err != nil {
+		n.PublicTLS, err = newPublicTLS(n.Config.PublicTLS, n.Log)
+		if err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,8 @@ func (n *Node) reload(role Reloader, file *configFile) (accepted bool) {
 	defer n.mu.Unlock()
 	if err == nil {
 		file.accept(next)
-		if n.reloaded = next; changed {
+		n.reloaded = next
+		if changed {
 			n.Log.Info("config reloaded", "digest", next.Digest)
 		}
 	}

@@ -28,7 +28,8 @@ var pinPattern = regexp.MustCompile(`^sha256:[0-9a-f]{64}(,sha256:[0-9a-f]{64})*
 
 // ParsePin checks a pin's form.
 func ParsePin(text string) (Pin, error) {
-	if text = strings.ToLower(strings.TrimSpace(text)); !pinPattern.MatchString(text) {
+	text = strings.ToLower(strings.TrimSpace(text))
+	if !pinPattern.MatchString(text) {
 		return "", errors.New("a pin is sha256: and 64 hex digits, as `ebbgate join-token` prints it")
 	}
 	return Pin(text), nil
@@ -142,7 +143,8 @@ func (id *Identity) Application(state tls.ConnectionState) (Application, error) 
 
 // Vouch signs a gate's certificate with this controller's own key, so that the authority's can stay offline.
 func (id *Identity) Vouch(gate Application, lifetime time.Duration) ([]byte, error) {
-	own, template := id.papers.Load().Leaf, nodeTemplate(Peer{Role: Gate, Name: gate.Name}, lifetime)
+	own := id.papers.Load().Leaf
+	template := nodeTemplate(Peer{Role: Gate, Name: gate.Name}, lifetime)
 	if own.NotAfter.Before(template.NotAfter) {
 		template.NotAfter = own.NotAfter
 	}

@@ -75,7 +75,8 @@ func LoadAll(dir string) (identities []*Identity, err error) {
 	for _, entry := range entries {
 		if name, isNode := strings.CutSuffix(entry.Name(), nodeFileSuffix); isNode {
 			id, loadErr := Load(dir, name)
-			if err = errors.Join(err, loadErr); loadErr == nil {
+			err = errors.Join(err, loadErr)
+			if loadErr == nil {
 				identities = append(identities, id)
 			}
 		}

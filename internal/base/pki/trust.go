@@ -50,7 +50,8 @@ func (t trust) check(chain []*x509.Certificate, name string, roles ...Role) erro
 	if err := t.verify(chain); err != nil {
 		return err
 	}
-	switch peer := peerIn(chain[0]); {
+	peer := peerIn(chain[0])
+	switch {
 	case !slices.Contains(roles, peer.Role):
 		return fmt.Errorf("%w: it is %s, and the role must be one of %v", ErrWrongPeer, peer, roles)
 	case name != "" && peer.Name != name:

@@ -19,7 +19,8 @@ type Sample struct {
 func Lines(page []byte, metrics ...string) (lines []byte) {
 	for line := range bytes.Lines(page) {
 		for _, metric := range metrics {
-			if rest, ok := bytes.CutPrefix(line, []byte(metric)); ok && len(rest) > 0 && bytes.IndexByte([]byte("{ \t"), rest[0]) >= 0 {
+			rest, ok := bytes.CutPrefix(line, []byte(metric))
+			if ok && len(rest) > 0 && bytes.IndexByte([]byte("{ \t"), rest[0]) >= 0 {
 				lines = append(append(lines, bytes.TrimSpace(line)...), '\n')
 			}
 		}

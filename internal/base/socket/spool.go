@@ -59,7 +59,8 @@ func (q *quick) Write(data []byte) (int, error) {
 	case len(s.waiting) > 0:
 		s.waiting = append(s.waiting, data...)
 	default:
-		if s.waiting = append(s.waiting, data[q.writeNow(data):]...); len(s.waiting) > 0 {
+		s.waiting = append(s.waiting, data[q.writeNow(data):]...)
+		if len(s.waiting) > 0 {
 			go q.unspool()
 		}
 	}
@@ -75,7 +76,8 @@ func (q *quick) unspool() {
 		s.mu.Unlock()
 		_, err := q.writeAll(part)
 		s.mu.Lock()
-		if s.waiting = s.waiting[len(part):]; err != nil {
+		s.waiting = s.waiting[len(part):]
+		if err != nil {
 			q.fail(err)
 		}
 	}

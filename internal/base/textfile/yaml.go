@@ -68,7 +68,10 @@ var rewordings = []struct {
 	plain   string
 }{
 	{regexp.MustCompile(`field (.*) not found in type .*`), `unknown key "$1"`},
-	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into (?:float\\d+|u?int\\d*)$"), "expected a number, without quotes or unit, and not `$1`"},
+	{
+		regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into (?:float\\d+|u?int\\d*)$"),
+		"expected a number, without quotes or unit, and not `$1`",
+	},
 	{regexp.MustCompile(`cannot unmarshal .* into \[\].*`), "expected a list, such as [a, b]"},
 }
 

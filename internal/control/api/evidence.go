@@ -41,7 +41,8 @@ func (s *Server) getRecord(r *http.Request) (int, any, error) {
 func (s *Server) Evidence(ctx context.Context, id string, pageFrom time.Time, limit int) (reply Evidence, err error) {
 	s.storeRecord(ctx)
 	reply.At = s.cfg.Ledger.Now()
-	if reply.Command, err = s.cfg.Ledger.Command(id); reply.Command.Started() {
+	reply.Command, err = s.cfg.Ledger.Command(id)
+	if reply.Command.Started() {
 		from, to := reply.Command.Observed()
 		if pageFrom.After(from) {
 			from = pageFrom
@@ -53,14 +54,16 @@ func (s *Server) Evidence(ctx context.Context, id string, pageFrom time.Time, li
 
 func readPage(query url.Values) (from time.Time, limit int, err error) {
 	if query.Has("from") {
-		if from, err = time.Parse(time.RFC3339, query.Get("from")); err != nil {
+		from, err = time.Parse(time.RFC3339, query.Get("from"))
+		if err != nil {
 			return from, 0, fmt.Errorf("%w: from must be a time with its zone, as in 2027-01-05T17:00:00Z", command.ErrInvalid)
 		}
 	}
 	if !query.Has("limit") {
 		return from, maxPageRows, nil
 	}
-	if limit, err = strconv.Atoi(query.Get("limit")); err != nil || limit < 1 || limit > maxPageRows {
+	limit, err = strconv.Atoi(query.Get("limit"))
+	if err != nil || limit < 1 || limit > maxPageRows {
 		return from, 0, fmt.Errorf("%w: limit must be a whole number from 1 to %d", command.ErrInvalid, maxPageRows)
 	}
 	return from, limit, nil
@@ -74,7 +77,8 @@ func (c *Client) Evidence(ctx context.Context, id string) (Evidence, error) {
 		if err != nil {
 			return Evidence{}, err
 		}
-		if record.Add(page.Record); page.Next.IsZero() {
+		record.Add(page.Record)
+		if page.Next.IsZero() {
 			page.Record = record
 			return page, nil
 		}

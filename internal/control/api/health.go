@@ -56,7 +56,8 @@ func healthOf(account loop.Account, deadControllers []string, spareControllers i
 		serving := gatesServing(account)
 		h.SpareGates = h.LiveGates - 1
 		for _, pool := range slices.Sorted(maps.Keys(serving)) {
-			if h.SpareGates = min(h.SpareGates, max(serving[pool]-1, 0)); serving[pool] == 0 {
+			h.SpareGates = min(h.SpareGates, max(serving[pool]-1, 0))
+			if serving[pool] == 0 {
 				h.Outages = append(h.Outages, fmt.Sprintf("no instance of the pool %s is in service", pool))
 			}
 		}
@@ -78,7 +79,8 @@ func gatesServing(account loop.Account) map[fleet.Pool]int {
 		for i, instance := range member.Instances {
 			count := gates[instance.Pool]
 			activity := account.Activity[int(member.FirstSlot)+i]
-			if inService := activity == planner.Open || activity == planner.Idle || activity == planner.Draining; inService && !slices.Contains(counted, instance.Pool) {
+			inService := activity == planner.Open || activity == planner.Idle || activity == planner.Draining
+			if inService && !slices.Contains(counted, instance.Pool) {
 				counted, count = append(counted, instance.Pool), count+1
 			}
 			gates[instance.Pool] = count

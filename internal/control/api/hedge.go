@@ -53,7 +53,8 @@ func (c *Client) do(ctx context.Context, method, path string, request, reply any
 			busy[t.controller] = false
 			failed.add(t)
 			if t.untrusted() {
-				if untrusted[t.controller] = true; len(untrusted) == len(c.urls) {
+				untrusted[t.controller] = true
+				if len(untrusted) == len(c.urls) {
 					cancel() // waiting will not mend that
 				}
 			}

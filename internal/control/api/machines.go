@@ -64,7 +64,8 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 		}
 	}
 	reply := Machines{Machines: []Machine{}, Retired: append([]string{}, agenda.RetiredMachines()...)}
-	retired, cordoned := setOf(reply.Retired), setOf(command.Selected(account.Roster.Members, agenda.Cordons...))
+	retired := setOf(reply.Retired)
+	cordoned := setOf(command.Selected(account.Roster.Members, agenda.Cordons...))
 	for _, member := range account.Roster.Members {
 		machine := machineOf(member, about[member.Name], account.Activity, cordoned[member.Name])
 		if retired[member.Name] {
@@ -91,7 +92,8 @@ func machineOf(member plan.Member, about report.About, activity []planner.Activi
 	}
 	activity = activity[member.FirstSlot:][:len(member.Instances)]
 	for i, instance := range member.Instances {
-		if m.Instances[instance.Model]++; activity[i] == planner.Down {
+		m.Instances[instance.Model]++
+		if activity[i] == planner.Down {
 			m.Down++
 		}
 	}
@@ -124,7 +126,8 @@ func (s *Server) deleteMachine(r *http.Request) (int, any, error) {
 	if !joined && !s.retired(name) {
 		return 0, nil, fmt.Errorf("%w: no machine in the roster is named %q", command.ErrNotFound, name)
 	}
-	if _, err := s.change(r.Context(), command.Entry{By: by, Cordon: &command.Cordon{Selector: command.Selector(name), Retired: true}}); err != nil {
+	retirement := &command.Cordon{Selector: command.Selector(name), Retired: true}
+	if _, err := s.change(r.Context(), command.Entry{By: by, Cordon: retirement}); err != nil {
 		return 0, nil, err
 	}
 	s.cfg.Log.Info("machine retired", "machine", name, "by", by)
@@ -142,7 +145,8 @@ func (s *Server) ClaimName(ctx context.Context, gate pki.Application) error {
 		return err
 	}
 	got := &reply{header: http.Header{}}
-	if s.forward(got, request); got.status == http.StatusOK {
+	s.forward(got, request)
+	if got.status == http.StatusOK {
 		return nil
 	}
 	problem := &Error{Status: got.status}

@@ -30,7 +30,8 @@ func (s *Status) describeNodes(nodes []report.Node) {
 		}
 	}
 	if len(s.ConfigDiffers) > 0 {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the config of %s differs from that of %s, which plans", someOf(s.ConfigDiffers), nodes[0].Name))
+		s.Warnings = append(s.Warnings,
+			fmt.Sprintf("the config of %s differs from that of %s, which plans", someOf(s.ConfigDiffers), nodes[0].Name))
 	}
 	for _, problem := range slices.Sorted(maps.Keys(having))[:min(len(having), mostProblems)] {
 		s.Warnings = append(s.Warnings, someOf(having[problem])+": "+problem)
@@ -49,7 +50,8 @@ func isTrial(nodes []report.Node) bool {
 // someOf sorts names, and lists the first few.
 func someOf(names []string) string {
 	const most = 8
-	if slices.Sort(names); len(names) > most {
+	slices.Sort(names)
+	if len(names) > most {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 	}
 	return strings.Join(names, ", ")
@@ -66,10 +68,12 @@ func (s *Status) explainOffer(observing int) {
 		shared, serving = shared+pool.Shared, serving+pool.Open+pool.Idle+pool.Draining
 	}
 	if shared > 0 {
-		reasons = append(reasons, fmt.Sprintf("the offer leaves out %d of %d instances, which also run requests that came around Ebbgate and so cannot be emptied", shared, serving))
+		reasons = append(reasons, fmt.Sprintf("the offer leaves out %d of %d instances, "+
+			"which also run requests that came around Ebbgate and so cannot be emptied", shared, serving))
 	}
 	if observing > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d gates only observe, so their engines take no work and offer nothing; `ebbgate offer` on their logs says what they could", observing))
+		reasons = append(reasons, fmt.Sprintf("%d gates only observe, so their engines take no work and offer nothing; "+
+			"`ebbgate offer` on their logs says what they could", observing))
 	}
 	s.Reason = strings.Join(reasons, "; ")
 }

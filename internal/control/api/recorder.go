@@ -138,7 +138,8 @@ func (s *Server) observe() {
 	defer s.mu.Unlock()
 	s.recent.Samples = s.recent.Since(now.Add(-s.cfg.Clock.Real(samplesKeptS))).Samples
 	s.recent.Periods = s.recent.Since(now.Add(-s.cfg.Clock.Real(periodsKeptS))).Periods
-	if last := len(s.recent.Samples) - 1; last >= 0 && s.recent.Samples[last].AtMS > now.Add(time.Minute).UnixMilli() {
+	last := len(s.recent.Samples) - 1
+	if last >= 0 && s.recent.Samples[last].AtMS > now.Add(time.Minute).UnixMilli() {
 		s.recent = s.recent.Between(time.Time{}, now) // The time went back, and new rows would be taken for repeats.
 	}
 	age := now.Sub(time.UnixMilli(s.period.FromMS))
@@ -152,7 +153,9 @@ func (s *Server) observe() {
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 	}
 	if status.State == planner.Short && status.CommandID == next.commandID && status.ShortfallKW > s.period.ShortfallKW {
-		s.period.CommandID, s.period.ShortfallKW, s.period.Reason = status.CommandID, status.ShortfallKW, status.Reason
+		s.period.CommandID = status.CommandID
+		s.period.ShortfallKW = status.ShortfallKW
+		s.period.Reason = status.Reason
 	}
 }
 

@@ -148,7 +148,8 @@ func (s *Server) Submit(ctx context.Context, by string, request command.Request)
 	entry := command.Entry{By: by, Submit: &request, Vetted: true, Baseline: s.baseline(ctx, request.WindowS())}
 	entry.Warning = s.OutOfReach(request)
 	result, err := s.change(ctx, entry)
-	if c := result.Command; err == nil && !result.Repeat {
+	c := result.Command
+	if err == nil && !result.Repeat {
 		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End,
 			"baseline_kw", c.Baseline.KW, "warning", c.Warning)
 	}

@@ -78,7 +78,8 @@ func (s *Server) describe(account loop.Account) Status {
 			status.CommitmentKW))
 	}
 	for _, name := range slices.Sorted(maps.Keys(account.QueuesS)) {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the network of the router %s is congested, by up to %.0f ms: it refuses some new requests", name, 1000*account.QueuesS[name]))
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"the network of the router %s is congested, by up to %.0f ms: it refuses some new requests", name, 1000*account.QueuesS[name]))
 	}
 	for _, check := range s.warnings {
 		if err := check(); err != nil {
@@ -120,7 +121,8 @@ func (s *Server) askStandIns(ctx context.Context, r *http.Request) *reply {
 	for _, name := range append([]string{s.cfg.Ledger.Name()}, s.cfg.Ledger.Others()...) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		got, _ := s.ask(ctx, name, r, nil)
-		if cancel(); got != nil {
+		cancel()
+		if got != nil {
 			return got
 		}
 	}

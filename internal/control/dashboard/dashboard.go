@@ -140,7 +140,9 @@ func (c Config) live(r *http.Request) (int, any, error) {
 		return 0, nil, ledger.ErrNotLeader
 	}
 	history := append(History{}, picture.History.since(picture.AtS-windowS)...).Shifted(-picture.AtS)
-	return http.StatusOK, live{Roster: tag(picture.Roster), Activity: picture.Activity, Loads: picture.Loads, History: history, listing: c.list(int(past))}, nil
+	return http.StatusOK, live{
+		Roster: tag(picture.Roster), Activity: picture.Activity, Loads: picture.Loads, History: history, listing: c.list(int(past)),
+	}, nil
 }
 
 // poolSlots lists one pool's instances, in the order of the map.
@@ -163,7 +165,8 @@ func (c Config) roster(*http.Request) (int, any, error) {
 				pools = slices.Insert(pools, at, &poolSlots{Pool: instance.Pool})
 			}
 			pool := pools[at]
-			pool.Slots, pool.Names = append(pool.Slots, member.FirstSlot+plan.Slot(i)), append(pool.Names, instance.Name)
+			pool.Slots = append(pool.Slots, member.FirstSlot+plan.Slot(i))
+			pool.Names = append(pool.Names, instance.Name)
 		}
 	}
 	return http.StatusOK, map[string]any{"tag": tag(picture.Roster), "pools": pools}, nil

@@ -91,7 +91,8 @@ func readForm(form url.Values, now time.Time) (command.Request, map[string]strin
 		unless(request.ForS <= command.MaxForS, "a cut can be held for at most a year"))
 	if form.Has("at") {
 		request.StartAt, err = units.Instant(form.Get("at"))
-		check("at", err, unless(request.StartAt.After(now), "that time has passed: the site's clock reads "+now.UTC().Format("2006-01-02 15:04:05 UTC")),
+		check("at", err, unless(request.StartAt.After(now),
+			"that time has passed: the site's clock reads "+now.UTC().Format("2006-01-02 15:04:05 UTC")),
 			unless(request.StartAt.Sub(now) <= command.MaxLead, "a cut can be scheduled at most a year ahead"))
 	}
 	check("note", unless(len(request.Note) <= command.MaxNoteBytes,

@@ -60,7 +60,8 @@ func (c *Client) Join(ctx context.Context) error {
 func (c *Client) Renew(ctx context.Context) error {
 	for wait := renewPeriod; pause(ctx, wait); {
 		_, err := c.askAny(ctx)
-		switch expires := c.Identity.Expires(); {
+		expires := c.Identity.Expires()
+		switch {
 		case err == nil:
 			wait = renewPeriod
 			c.problems.Store([]string(nil))
@@ -69,7 +70,9 @@ func (c *Client) Renew(ctx context.Context) error {
 		default:
 			wait = renewRetry
 			// The same words from every gate make one warning.
-			c.problems.Store([]string{fmt.Sprintf("cannot renew its certificate, and stops on %s; its log says why", expires.UTC().Format(time.DateOnly))})
+			c.problems.Store([]string{
+				fmt.Sprintf("cannot renew its certificate, and stops on %s; its log says why", expires.UTC().Format(time.DateOnly)),
+			})
 			c.Log.Warn("cannot renew the certificate", "expires", expires, "error", err)
 		}
 	}
@@ -101,7 +104,8 @@ func (c *Client) askAny(ctx context.Context) (final bool, failures error) {
 	finals, first := 0, rand.N(len(c.Controllers))
 	for i := range c.Controllers {
 		address := c.Controllers[(first+i)%len(c.Controllers)]
-		if err = c.ask(ctx, address, token); err == nil {
+		err = c.ask(ctx, address, token)
+		if err == nil {
 			return false, nil
 		}
 		if _, refused := errors.AsType[FinalError](err); refused || errors.Is(err, pki.ErrWrongPin) {

@@ -71,7 +71,8 @@ func takeOlder(s *command.State) (older contents, enough bool) {
 
 // split copies the rest once it is short, so that it does not keep the long list in memory.
 func split[Row any](rows []Row, count int) (first, rest []Row) {
-	if first, rest = rows[:count], rows[count:]; len(rest) <= count {
+	first, rest = rows[:count], rows[count:]
+	if len(rest) <= count {
 		rest = slices.Clone(rest)
 	}
 	return first, rest
@@ -109,13 +110,16 @@ func (a archive) withPacked(cfg Config, h header, packed io.Reader) (_ archive, 
 	}
 	grown := a
 	if a.file == nil {
-		if grown.file, err = os.CreateTemp(cfg.Dir, "archive-"); err != nil {
+		grown.file, err = os.CreateTemp(cfg.Dir, "archive-")
+		if err != nil {
 			return a, err
 		}
 		_ = os.Remove(grown.file.Name()) // At worst a file is left behind.
 	}
-	end, sum := io.NewOffsetWriter(grown.file, a.size()), crc32.New(castagnoli)
-	if err = binary.Write(end, binary.BigEndian, h); err == nil {
+	end := io.NewOffsetWriter(grown.file, a.size())
+	sum := crc32.New(castagnoli)
+	err = binary.Write(end, binary.BigEndian, h)
+	if err == nil {
 		_, err = io.CopyN(io.MultiWriter(end, sum), packed, h.Bytes)
 	}
 	added := block{header: h, offset: a.size() + int64(binary.Size(h)), checksum: sum.Sum32()}
@@ -136,7 +140,8 @@ func (a archive) withPacked(cfg Config, h header, packed io.Reader) (_ archive, 
 func readArchive(cfg Config, from io.Reader) (a archive, err error) {
 	for err == nil {
 		var h header
-		if err = binary.Read(from, binary.BigEndian, &h); errors.Is(err, io.EOF) {
+		err = binary.Read(from, binary.BigEndian, &h)
+		if errors.Is(err, io.EOF) {
 			return a, nil
 		} else if err == nil {
 			a, err = a.withPacked(cfg, h, from)

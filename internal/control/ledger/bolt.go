@@ -60,7 +60,8 @@ func (b *boltFile) page(id uint64) []byte {
 
 func (b *boltFile) walk(page []byte, visit func(key, value []byte)) {
 	header := b.part(page, 0, boltUnit)
-	kind, count := native.Uint16(header[8:]), uint64(native.Uint16(header[10:]))
+	kind := native.Uint16(header[8:])
+	count := uint64(native.Uint16(header[10:]))
 	b.bad = b.bad || kind != boltBranch && kind != boltLeaf
 	for at := uint64(boltUnit); at <= count*boltUnit && !b.bad; at += boltUnit {
 		element := b.part(page, at, boltUnit)
@@ -87,7 +88,8 @@ func readBolt(data []byte) (change, error) {
 	b := &boltFile{data: data, visited: map[uint64]bool{}}
 	meta := b.meta(0)
 	b.pageSize = uint64(native.Uint32(meta[boltPageSizeAt:]))
-	if other := b.meta(b.pageSize); native.Uint64(other[boltTransactionAt:]) > native.Uint64(meta[boltTransactionAt:]) {
+	other := b.meta(b.pageSize)
+	if native.Uint64(other[boltTransactionAt:]) > native.Uint64(meta[boltTransactionAt:]) {
 		meta = other
 	}
 	found, buckets := change{Values: map[string][]byte{}}, 0

@@ -56,7 +56,8 @@ func (s *store) setAside(cause error, names ...string) error {
 		if name == storeFile {
 			keep = os.Link
 		}
-		if failed := keep(filepath.Join(s.cfg.Dir, name), filepath.Join(aside, filepath.Base(name))); !errors.Is(failed, fs.ErrNotExist) {
+		failed := keep(filepath.Join(s.cfg.Dir, name), filepath.Join(aside, filepath.Base(name)))
+		if !errors.Is(failed, fs.ErrNotExist) {
 			err = errors.Join(err, failed)
 		}
 	}
@@ -66,7 +67,8 @@ func (s *store) setAside(cause error, names ...string) error {
 // startOver empties a damaged store, and marks it as one that had data.
 func (s *store) startOver(cause error) error {
 	if len(s.cfg.Members) == 1 {
-		return fmt.Errorf("%w; there is no other controller to copy from: restore a backup, or move the directory aside to start with no commands", cause)
+		return fmt.Errorf("%w; there is no other controller to copy from: "+
+			"restore a backup, or move the directory aside to start with no commands", cause)
 	}
 	s.header, s.held = logHeader{}, change{Values: numbers(map[string]uint64{keyMending: 1})}
 	if err := s.setAside(cause, storeFile, snapshotsDir); err != nil {
@@ -93,7 +95,8 @@ func (s *store) watchAside(ctx context.Context) {
 // damage describes what the store has found, until a person removes the files that were set aside.
 func (s *store) damage() string {
 	aside := s.aside.Load()
-	switch unmended := s.unmended.Load(); {
+	unmended := s.unmended.Load()
+	switch {
 	case unmended != nil:
 		return fmt.Sprintf("cannot mend its files yet (%v); a restart copies the others' data", *unmended)
 	case s.number(keyMending) != 0:
@@ -133,7 +136,8 @@ func (l *Ledger) tend(ctx context.Context, j *joined) {
 		case <-l.store.suspected:
 		case <-time.After(wait):
 		}
-		if wait = scrubPeriod; !l.scrub(ctx, j) && pause(ctx, mendPause) {
+		wait = scrubPeriod
+		if !l.scrub(ctx, j) && pause(ctx, mendPause) {
 			wait = 0
 		}
 	}
@@ -150,7 +154,8 @@ func (l *Ledger) scrub(ctx context.Context, j *joined) bool {
 	logErr := s.scrub(func(cause error) { keep(cause, storeFile) })
 	archiveErr := l.machine.verifyArchive()
 	if cause := archiveErr; errors.Is(cause, ErrDamaged) {
-		if archiveErr = l.machine.rebuildArchive(s); archiveErr == nil {
+		archiveErr = l.machine.rebuildArchive(s)
+		if archiveErr == nil {
 			keep(cause)
 		}
 	}

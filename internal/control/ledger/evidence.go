@@ -37,7 +37,8 @@ func (l *Ledger) Record(from, to time.Time, limit int) (found command.Record, ne
 
 // Command returns the command with an id, even a retired one, or command.ErrNotFound.
 func (l *Ledger) Command(id string) (found command.Command, err error) {
-	if l.View(func(s *command.State) { found, err = s.Find(id) }); err != nil {
+	l.View(func(s *command.State) { found, err = s.Find(id) })
+	if err != nil {
 		return l.retired(id)
 	}
 	return found, nil

@@ -106,7 +106,9 @@ func (g *guard) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.Req
 }
 
 // RequestPreVote does as RequestVote.
-func (g *guard) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+func (g *guard) RequestPreVote(
+	id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse,
+) error {
 	if g.behind(r.LastLogTerm, r.LastLogIndex) {
 		return errBehind
 	}
@@ -116,7 +118,9 @@ func (g *guard) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.
 // AppendEntries tries until the follower answers or the term is over. Told of
 // failures, Raft would back off for up to 10 s, and a follower that came back
 // would be useless for that long.
-func (g *guard) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+func (g *guard) AppendEntries(
+	id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse,
+) error {
 	for {
 		sentAt := time.Now()
 		err := g.NetworkTransport.AppendEntries(id, to, r, reply)

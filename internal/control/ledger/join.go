@@ -98,7 +98,8 @@ func floorOf(cfg Config, heard map[string]position) (position, error) {
 	switch {
 	case committed:
 	case len(silent) > 0:
-		return floor, fmt.Errorf("waiting to hear from %s, or from a leader that has a quorum without this controller", strings.Join(silent, ", "))
+		return floor, fmt.Errorf("waiting to hear from %s, or from a leader that has a quorum without this controller",
+			strings.Join(silent, ", "))
 	case blanks < cfg.quorum() || recovered:
 	case len(mending) > 0:
 		return floor, fmt.Errorf("the data of %s was damaged, so commands may be missing from most controllers: "+
@@ -137,7 +138,8 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 	var err error
 	floor := position{}
 	if !l.cfg.unguarded {
-		if floor, err = floorOf(l.cfg, l.askOthers(ctx, l.answer(ctx, false))); err != nil {
+		floor, err = floorOf(l.cfg, l.askOthers(ctx, l.answer(ctx, false)))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -184,11 +186,15 @@ func (l *Ledger) answer(ctx context.Context, commit bool) position {
 	j := l.joined.Load()
 	committed := commit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
 	p := l.store.position()
-	p.Damage, p.SlowWriteS = l.store.damage(), l.store.timer.slowness().Seconds()
+	p.Damage = l.store.damage()
+	p.SlowWriteS = l.store.timer.slowness().Seconds()
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}
-	p.Members, p.Committed, p.Wall, p.Site = l.cfg.Members, committed, l.cfg.Clock.UTC(), l.settledNow()
+	p.Members = l.cfg.Members
+	p.Committed = committed
+	p.Wall = l.cfg.Clock.UTC()
+	p.Site = l.settledNow()
 	_, p.Leading = l.Leading()
 	return p
 }
@@ -196,7 +202,9 @@ func (l *Ledger) answer(ctx context.Context, commit bool) position {
 func raftConfig(cfg Config) *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID = raft.ServerID(cfg.Name)
-	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = cfg.patience(), cfg.patience(), cfg.patience()
+	c.HeartbeatTimeout = cfg.patience()
+	c.ElectionTimeout = cfg.patience()
+	c.LeaderLeaseTimeout = cfg.patience()
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = time.Minute, 4096, 1024
 	c.Logger = raftLogger(cfg.Log)
 	return c

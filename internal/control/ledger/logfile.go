@@ -53,7 +53,8 @@ func verifyLog(data []byte) (h logHeader, changes []byte, err error) {
 	if _, err := (stored[any]{Format: h.Format}).check(nil); err != nil {
 		return h, nil, err
 	}
-	switch changes = data[logHeaderBytes:]; {
+	changes = data[logHeaderBytes:]
+	switch {
 	case uint64(len(changes)) < uint64(h.Bytes):
 		return h, nil, damaged("%s has lost its last %d bytes", storeFile, h.Bytes-int64(len(changes)))
 	case crc32.Checksum(changes[:h.Bytes], castagnoli) != h.Checksum:
@@ -175,7 +176,8 @@ func (f *logFile) append(next change) error {
 		return file.Sync()
 	}
 	header := f.header.with(encoded)
-	if err = put(encoded, int64(logHeaderBytes)+f.header.Bytes); err == nil {
+	err = put(encoded, int64(logHeaderBytes)+f.header.Bytes)
+	if err == nil {
 		f.header, err = header, put(header.encode(), 0)
 	}
 	return errors.Join(err, file.Close())
@@ -212,7 +214,8 @@ func (f *logFile) scrub(setAside func(error)) error {
 		if err == nil && header == f.header {
 			return nil
 		}
-		if err = readError(cmp.Or(err, damaged("%s is not the file that was written", storeFile))); !errors.Is(err, ErrDamaged) {
+		err = readError(cmp.Or(err, damaged("%s is not the file that was written", storeFile)))
+		if !errors.Is(err, ErrDamaged) {
 			return err
 		}
 		setAside(err)
@@ -225,7 +228,8 @@ func (f *logFile) ends() (first, last mark) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if n := len(f.held.Entries); n > 0 {
-		first, last = mark{f.held.Entries[0].Term, f.held.Entries[0].Index}, mark{f.held.Entries[n-1].Term, f.held.Entries[n-1].Index}
+		first = mark{f.held.Entries[0].Term, f.held.Entries[0].Index}
+		last = mark{f.held.Entries[n-1].Term, f.held.Entries[n-1].Index}
 	}
 	return first, last
 }

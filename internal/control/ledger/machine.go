@@ -122,7 +122,9 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	s := m.state
-	s.Commands, s.Running, s.Cordons = slices.Clone(s.Commands), slices.Clone(s.Running), slices.Clone(s.Cordons)
+	s.Commands = slices.Clone(s.Commands)
+	s.Running = slices.Clone(s.Running)
+	s.Cordons = slices.Clone(s.Cordons)
 	return snapshot{s, m.archive, m.suspect}, nil
 }
 

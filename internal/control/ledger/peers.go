@@ -52,7 +52,9 @@ type peers struct {
 }
 
 func newPeers(ctx context.Context, cfg Config, answer func(context.Context, bool) position) *peers {
-	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{started: time.Now(), walls: map[string]reading{}}}
+	return &peers{
+		ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{started: time.Now(), walls: map[string]reading{}},
+	}
 }
 
 func (p *peers) serve() {
@@ -76,7 +78,8 @@ func (p *peers) sort(conn net.Conn, guest *lobby.Guest) {
 	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
 	err := binary.Read(conn, binary.BigEndian, &hello)
 	guest.Leave()
-	switch stream := p.raft.Load(); {
+	stream := p.raft.Load()
+	switch {
 	case err != nil:
 	case hello.Kind == kindCall:
 		p.calls.deliver(conn)
@@ -119,7 +122,8 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 	defer func() { _ = conn.Close() }()
 	askedAt := time.Now()
 	_ = conn.SetDeadline(askedAt.Add(peerTimeout))
-	if err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer); err == nil {
+	err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
+	if err == nil {
 		p.clocks.note(name, answer, askedAt)
 		p.positions.Store(name, answer)
 	}

@@ -12,7 +12,9 @@ import (
 )
 
 // replay gives the snapshot and its index, if there is one, and each command after it up to an index. It returns the members as of then.
-func (s *store) replay(last uint64, restore func(uint64, io.Reader) error, apply func(command.Entry)) (members raft.Configuration, err error) {
+func (s *store) replay(
+	last uint64, restore func(uint64, io.Reader) error, apply func(command.Entry),
+) (members raft.Configuration, err error) {
 	from := uint64(1)
 	if meta := s.snapshot(); meta != nil {
 		_, body, err := s.snapshots.verified(meta.ID)
@@ -35,7 +37,8 @@ func (s *store) replay(last uint64, restore func(uint64, io.Reader) error, apply
 			members = raft.Configuration{}
 			err = codec.NewDecoderBytes(log.Data, &codec.MsgpackHandle{}).Decode(&members) // Raft's own decoder panics.
 		case raft.LogCommand:
-			if entry, err = decodeEntry(log.Data); err == nil {
+			entry, err = decodeEntry(log.Data)
+			if err == nil {
 				apply(entry)
 			}
 		case raft.LogBarrier, raft.LogNoop:

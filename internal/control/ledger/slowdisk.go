@@ -138,7 +138,8 @@ func (l *Ledger) SlowDisks() error {
 		effect := "it leaves the lead to others"
 		switch {
 		case name == l.cfg.Name:
-			tookS, effect = l.store.timer.slowness().Seconds(), "commands wait for it unless most controllers have quick disks"
+			tookS = l.store.timer.slowness().Seconds()
+			effect = "commands wait for it unless most controllers have quick disks"
 		case !l.peers.clocks.heardLately(name):
 			continue
 		}

@@ -56,7 +56,8 @@ func lockStore(cfg *Config) (*store, error) {
 	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, storeFile)}, cfg: *cfg, lock: lock, suspected: make(chan struct{}, 1)}
 	s.snapshots, err = openSnapshots(*cfg, s.logFile, s.suspect)
 	// The directory's name must be as durable as its contents.
-	if err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir)))); err != nil {
+	err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot use %s: %w", cfg.Dir, err), s.Close())
 	}
 	return s, nil
@@ -67,7 +68,8 @@ func lockPath(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
 		err = errors.New("it is in use by a running controller")
 	}
 	if err != nil {
@@ -86,7 +88,8 @@ func (s *store) suspect() {
 	}
 }
 
-// load reads and verifies all that the directory holds, changes none of it, and returns the members. An earlier format is replaced by the first write.
+// load reads and verifies all that the directory holds, changes none of it, and returns the members.
+// An earlier format is replaced by the first write.
 func (s *store) load() (members []string, err error) {
 	data, err := os.ReadFile(s.path)
 	switch {
@@ -124,13 +127,15 @@ func (s *store) loadBolt(data []byte) error {
 
 // open readies the store for a member that starts.
 func (s *store) open() error {
-	switch members, err := s.load(); {
+	members, err := s.load()
+	switch {
 	case errors.Is(err, ErrDamaged):
 		return s.startOver(err)
 	case err != nil:
 		return err
 	case len(members) > 0 && !slices.Equal(members, s.cfg.Members):
-		return fmt.Errorf("%s belongs to the controllers %v, but the config lists %v; `ebbgate recover` changes the set", s.cfg.Dir, members, s.cfg.Members)
+		return fmt.Errorf("%s belongs to the controllers %v, but the config lists %v; `ebbgate recover` changes the set",
+			s.cfg.Dir, members, s.cfg.Members)
 	case s.header == logHeader{}:
 		return s.replace()
 	}

@@ -86,7 +86,8 @@ func Read(raw io.Reader, options Options) (*Series, error) {
 		return nil, err
 	}
 	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(raw), MaxBytes+1))
-	switch start := bytes.TrimSpace(text); {
+	start := bytes.TrimSpace(text)
+	switch {
 	case err != nil:
 		return nil, err
 	case len(text) > MaxBytes:
@@ -133,7 +134,8 @@ func (o Options) validate() error {
 	if o.Unit != "" && unitIn(o.Unit) == "" {
 		unitErr = fmt.Errorf("--unit is %q: use W, kW, MW, Wh, kWh or MWh", o.Unit)
 	}
-	return cmp.Or(unitErr, oneOf("--stamps", o.Stamps, "start", "end"), oneOf("--date-order", o.DateOrder, "dmy", "mdy"), oneOf("--decimal", o.Decimal, ".", ","))
+	return cmp.Or(unitErr, oneOf("--stamps", o.Stamps, "start", "end"),
+		oneOf("--date-order", o.DateOrder, "dmy", "mdy"), oneOf("--decimal", o.Decimal, ".", ","))
 }
 
 // length is the commonest time between rows. Every other must be a whole number of those, so a gap.
@@ -164,7 +166,8 @@ func (s *Series) tidy() error {
 	slices.SortStableFunc(s.Readings, func(a, b Reading) int { return a.From.Compare(b.From) })
 	for i, next := range s.Readings[1:] {
 		if r := s.Readings[i]; r.From.Equal(next.From) && r.KW != next.KW {
-			return fmt.Errorf("lines %d and %d give different readings for %s: keep the rows of one meter and one channel", r.line, next.line, r.From.Format(time.RFC3339))
+			return fmt.Errorf("lines %d and %d give different readings for %s: keep the rows of one meter and one channel",
+				r.line, next.line, r.From.Format(time.RFC3339))
 		}
 	}
 	s.Readings = slices.CompactFunc(s.Readings, func(a, b Reading) bool { return a.From.Equal(b.From) })

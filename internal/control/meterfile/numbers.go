@@ -50,7 +50,8 @@ func (t *table) decimalMark(options Options) (string, error) {
 		return options.Decimal, nil
 	}
 	for _, r := range t.rows {
-		switch point, comma := number["."].MatchString(t.figure(r)), number[","].MatchString(t.figure(r)); {
+		point, comma := number["."].MatchString(t.figure(r)), number[","].MatchString(t.figure(r))
+		switch {
 		case point == comma:
 		case point:
 			return ".", nil
@@ -92,7 +93,8 @@ func (t *table) powers(length time.Duration, options Options) ([]float64, error)
 			return nil, fmt.Errorf("%q does not say its unit: give --unit kW or --unit kWh", heading)
 		}
 		power, energy := strings.CutSuffix(unit, "h")
-		if powers[i] = value * kilo[power]; energy {
+		powers[i] = value * kilo[power]
+		if energy {
 			powers[i] /= length.Hours()
 		}
 	}

@@ -61,7 +61,10 @@ func readTable(text []byte, options Options) (*table, error) {
 	bestAt := mostTitleRows
 	for _, delimiter := range ",;\t|" {
 		reader := csv.NewReader(bytes.NewReader(text))
-		reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.TrimLeadingSpace = delimiter, -1, true, delimiter != '\t'
+		reader.Comma = delimiter
+		reader.FieldsPerRecord = -1
+		reader.LazyQuotes = true
+		reader.TrimLeadingSpace = delimiter != '\t'
 		for at := 0; at < bestAt; at++ {
 			headings, err := nextRow(reader)
 			if err != nil {
@@ -77,7 +80,10 @@ func readTable(text []byte, options Options) (*table, error) {
 	case best == nil && options.Column != "":
 		return nil, fmt.Errorf("no row of headings has both a time and the --column %q", options.Column)
 	case best == nil:
-		return nil, fmt.Errorf(`none of the first %d rows has headings for a time and a reading, such as "interval start,kWh": add them, or name the reading with --column`, mostTitleRows)
+		return nil, fmt.Errorf(
+			`none of the first %d rows has headings for a time and a reading, such as "interval start,kWh": `+
+				`add them, or name the reading with --column`,
+			mostTitleRows)
 	case best.slotColumns() != nil:
 		return best.unfoldDays(rest)
 	}
@@ -113,10 +119,12 @@ func (t *table) readRows(reader *csv.Reader) error {
 			return nil
 		case err != nil:
 			return err
-		case !anyDigit.MatchString(r.cell(t.stamp)), strings.HasPrefix(r.cells[0], "#"), strings.Join(r.cells[1:], "") == "" && !dated.MatchString(r.cells[0]):
+		case !anyDigit.MatchString(r.cell(t.stamp)), strings.HasPrefix(r.cells[0], "#"):
+		case strings.Join(r.cells[1:], "") == "" && !dated.MatchString(r.cells[0]):
 		case r.cell(t.date) != "" && !anyDigit.MatchString(r.cell(t.date)):
 		case len(r.cells) > len(t.headings) && strings.Join(r.cells[len(t.headings):], "") != "":
-			return fmt.Errorf("line %d has more cells than there are headings: put quotes around any number that has a %q in it", r.line, t.delimiter)
+			return fmt.Errorf("line %d has more cells than there are headings: put quotes around any number that has a %q in it",
+				r.line, t.delimiter)
 		default:
 			t.rows = append(t.rows, r)
 		}
@@ -137,7 +145,9 @@ func (t *table) columns(patterns ...*regexp.Regexp) (found []int) {
 }
 
 func (t *table) timeColumns() []int {
-	return slices.DeleteFunc(t.columns(startWord, endWord, dateWord, timeWord), func(column int) bool { return unitIn(t.headings[column]) != "" })
+	return slices.DeleteFunc(t.columns(startWord, endWord, dateWord, timeWord), func(column int) bool {
+		return unitIn(t.headings[column]) != ""
+	})
 }
 
 func (t *table) valueColumns(options Options) []int {
@@ -147,7 +157,9 @@ func (t *table) valueColumns(options Options) []int {
 		}
 		return nil
 	}
-	return slices.DeleteFunc(t.columns(valueWord), func(column int) bool { return slices.Contains(t.timeColumns(), column) || t.is(column, unitWord) })
+	return slices.DeleteFunc(t.columns(valueWord), func(column int) bool {
+		return slices.Contains(t.timeColumns(), column) || t.is(column, unitWord)
+	})
 }
 
 func (t *table) chooseTimes(options Options) error {
@@ -172,7 +184,8 @@ func (t *table) chooseTimes(options Options) error {
 		}
 	}
 	chosen := plain
-	switch t.end = -1; {
+	t.end = -1
+	switch {
 	case len(starts) > 0:
 		chosen, t.end = starts, find(ends, false)
 	case len(ends) > 0:
@@ -182,7 +195,8 @@ func (t *table) chooseTimes(options Options) error {
 	default:
 		t.stampsEnd = options.Stamps == "end"
 	}
-	if t.date, t.stamp = find(slices.Concat(chosen, plain), true), find(chosen, false); t.stamp < 0 {
+	t.date, t.stamp = find(slices.Concat(chosen, plain), true), find(chosen, false)
+	if t.stamp < 0 {
 		t.date, t.stamp = -1, t.date
 	}
 	return nil
@@ -192,7 +206,8 @@ func (t *table) chooseTimes(options Options) error {
 func (t *table) chooseValue(options Options) error {
 	candidates := t.valueColumns(options)
 	for _, suffix := range []string{"wh", "w"} {
-		if preferred := slices.DeleteFunc(slices.Clone(candidates), func(c int) bool { return !strings.HasSuffix(unitIn(t.headings[c]), suffix) }); len(preferred) > 0 {
+		preferred := slices.DeleteFunc(slices.Clone(candidates), func(c int) bool { return !strings.HasSuffix(unitIn(t.headings[c]), suffix) })
+		if len(preferred) > 0 {
 			candidates = preferred
 		}
 	}

@@ -15,7 +15,8 @@ import (
 var (
 	dated = regexp.MustCompile(`^\d{1,4}[-/.]\d{1,2}[-/.]\d{1,4}`)
 	// stampForm is a date, a time of day, a half of the day and a zone.
-	stampForm = regexp.MustCompile(`(?i)^(.+?)(?:[T ,]+(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?([ap]m)? ?(Z|(?:UTC|GMT)?(?:[+-]\d{1,2}(?::?\d\d)?)?))?$`)
+	stampForm = regexp.MustCompile(
+		`(?i)^(.+?)(?:[T ,]+(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?([ap]m)? ?(Z|(?:UTC|GMT)?(?:[+-]\d{1,2}(?::?\d\d)?)?))?$`)
 	offset    = regexp.MustCompile(`(?i)^(?:UTC|GMT)?([+-])(\d{1,2})(?::?(\d\d))?$`)
 	universal = regexp.MustCompile(`(?i)(?:^|[^\pL])((?:UTC|GMT)(?:[+-]\d{1,2}(?::?\d\d)?)?)(?:$|[^\pL])`)
 	// rangeEnd is the second half of a cell that gives both ends.
@@ -100,8 +101,10 @@ func (t *table) stamps(order string) ([]stamp, error) {
 	stamps := make([]stamp, len(t.rows))
 	for i, r := range t.rows {
 		var ok bool
-		if stamps[i], ok = parseStamp(t.stampText(r, t.stamp), order); !ok {
-			return stamps[:i], fmt.Errorf("line %d: %q is not a date and time such as 2027-01-05 17:00 or 2027-01-05T17:00-06:00", r.line, t.stampText(r, t.stamp))
+		stamps[i], ok = parseStamp(t.stampText(r, t.stamp), order)
+		if !ok {
+			return stamps[:i], fmt.Errorf("line %d: %q is not a date and time such as 2027-01-05 17:00 or 2027-01-05T17:00-06:00",
+				r.line, t.stampText(r, t.stamp))
 		}
 	}
 	return stamps, nil
@@ -122,7 +125,8 @@ func (t *table) orderedStamps(options Options) ([]stamp, error) {
 		slices.EqualFunc(dayFirst, monthFirst, func(a, b stamp) bool { return a.wall.Equal(b.wall) }):
 		return dayFirst, dayErr
 	}
-	return nil, fmt.Errorf("line %d: %q could begin with the day or the month: give --date-order dmy or --date-order mdy", t.rows[0].line, first)
+	return nil, fmt.Errorf("line %d: %q could begin with the day or the month: give --date-order dmy or --date-order mdy",
+		t.rows[0].line, first)
 }
 
 // times is each row's time.
@@ -137,7 +141,8 @@ func (t *table) times(options Options) ([]time.Time, error) {
 		name = found[1]
 	}
 	if name != "" {
-		if zone, err = ParseZone(name); err != nil {
+		zone, err = ParseZone(name)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +151,8 @@ func (t *table) times(options Options) ([]time.Time, error) {
 	for i, s := range stamps {
 		in := cmp.Or(s.zone, zone)
 		if in == nil {
-			return nil, fmt.Errorf("line %d: %q has no time zone: give --zone, such as America/Chicago, or -06:00 if the meter keeps standard time all year",
+			return nil, fmt.Errorf(
+				"line %d: %q has no time zone: give --zone, such as America/Chicago, or -06:00 if the meter keeps standard time all year",
 				t.rows[i].line, t.stampText(t.rows[i], t.stamp))
 		}
 		times[i], seen[s.wall] = instant(s.wall, in, seen[s.wall] != newestFirst), true
@@ -174,7 +180,8 @@ func instant(wall time.Time, zone *time.Location, later bool) time.Time {
 func (t *table) statedLength(from time.Time, options Options) (time.Duration, error) {
 	for _, order := range []string{options.DateOrder, "dmy", "mdy"} {
 		start, _ := parseStamp(t.stampText(t.rows[0], t.stamp), order)
-		if end, ok := parseStamp(t.stampText(t.rows[0], t.end), order); ok && start.wall.Day() == from.Day() && end.wall.After(start.wall) {
+		end, ok := parseStamp(t.stampText(t.rows[0], t.end), order)
+		if ok && start.wall.Day() == from.Day() && end.wall.After(start.wall) {
 			length := end.wall.Sub(start.wall)
 			if whole := length.Round(5 * time.Minute); whole > length && whole-length <= time.Minute {
 				return whole, nil

@@ -55,7 +55,9 @@ func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
 		}
 		return s
 	}
-	s := series{timetable: t, historical: d.Historical, first: max(d.StartInterval, 0), count: d.NumIntervals, step: d.Frequency, reports: d.Repeat}
+	s := series{
+		timetable: t, historical: d.Historical, first: max(d.StartInterval, 0), count: d.NumIntervals, step: d.Frequency, reports: d.Repeat,
+	}
 	all := len(t.slots)
 	if t.lap > 0 && t.end.Before(forever) {
 		all = sort.Search(endless, func(n int) bool { _, ok := t.at(n); return !ok })
@@ -71,7 +73,9 @@ func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
 	if s.step < 0 {
 		s.step = s.count
 	}
-	s.first, s.count, s.step = min(s.first, endless), min(s.count, maxReportIntervals), min(s.step, endless)
+	s.first = min(s.first, endless)
+	s.count = min(s.count, maxReportIntervals)
+	s.step = min(s.step, endless)
 	if s.reports < 0 || s.reports > endless {
 		s.reports = endless
 	}

@@ -56,7 +56,9 @@ func directivesOf(e event, t timetable, grid config.Grid, now, horizon time.Time
 	for _, s := range t.upcoming(now, horizon) {
 		for _, p := range s.payloads {
 			for i, value := range p.Values {
-				d := directive{eventID: e.ID, eventName: e.Name, payloadType: standardName(p.Type), changed: e.changed(), called: t.immediate, priority: math.MaxInt}
+				d := directive{
+					eventID: e.ID, eventName: e.Name, payloadType: standardName(p.Type), changed: e.changed(), called: t.immediate, priority: math.MaxInt,
+				}
 				if e.Priority != nil {
 					d.priority = *e.Priority
 				}
@@ -65,7 +67,8 @@ func directivesOf(e event, t timetable, grid config.Grid, now, horizon time.Time
 					return nil, fmt.Errorf("%.40s in interval %d: %w", p.Type, s.id, err)
 				}
 				d.span = s.part(i, len(p.Values))
-				if d.to = earlier(d.to, t.end); d.from.Equal(t.immediate) {
+				d.to = earlier(d.to, t.end)
+				if d.from.Equal(t.immediate) {
 					d.from = earlier(d.from, now) // The VTN's clock may be ahead.
 				}
 				if moves && !d.empty() && d.to.After(now) {
@@ -138,7 +141,8 @@ func (d directive) outranks(other directive) bool {
 		return d.payloadType == capacityLimit && other.payloadType == capacitySubscription
 	}
 	// A VTN restates all of a site's reservations with each new one.
-	return d.priority < other.priority || d.payloadType == capacityReservation && d.priority == other.priority && d.changed.After(other.changed)
+	return d.priority < other.priority ||
+		d.payloadType == capacityReservation && d.priority == other.priority && d.changed.After(other.changed)
 }
 
 // resolve returns the soonest of the directives that stand.
@@ -167,7 +171,9 @@ func (d directive) raisedBy(reservations []directive) (pieces []directive) {
 			continue
 		}
 		before, during := d, d
-		before.to, during.span, during.kw = shared.from, shared, min(d.kw+r.kw, command.MaxKW)
+		before.to = shared.from
+		during.span = shared
+		during.kw = min(d.kw+r.kw, command.MaxKW)
 		pieces, d.from = append(pieces, before, during), shared.to
 	}
 	return append(pieces, d)
@@ -177,7 +183,8 @@ func (d directive) raisedBy(reservations []directive) (pieces []directive) {
 func unmasked(directives []directive, now, horizon time.Time) (standing []directive) {
 	slices.SortStableFunc(directives, byStart)
 	keep := func(d directive, from, to time.Time) {
-		if d.span = (span{from, to}); !d.empty() && to.After(now) && from.Before(horizon) {
+		d.span = (span{from, to})
+		if !d.empty() && to.After(now) && from.Before(horizon) {
 			standing = append(standing, d)
 		}
 	}

@@ -85,7 +85,8 @@ func (i *instant) UnmarshalJSON(raw []byte) (err error) {
 	if text == "null" || strings.HasPrefix(text, "0001-01-01") {
 		return nil
 	}
-	if i.Time, err = time.Parse(time.RFC3339, strings.ToUpper(text)); err != nil || i.Year() < 1970 {
+	i.Time, err = time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil || i.Year() < 1970 {
 		return fmt.Errorf("%.40q is not a time from 1970 on, with its zone", text)
 	}
 	return nil

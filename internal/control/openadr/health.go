@@ -36,7 +36,11 @@ type health struct {
 func (h *health) begin() {
 	h.lock.Lock()
 	defer h.lock.Unlock()
-	h.leading, h.polledAt, h.pollErr, h.reportErr, h.unusable = true, time.Now(), nil, nil, nil
+	h.leading = true
+	h.polledAt = time.Now()
+	h.pollErr = nil
+	h.reportErr = nil
+	h.unusable = nil
 }
 
 func (h *health) end() {
@@ -48,7 +52,8 @@ func (h *health) end() {
 func (h *health) polled(err error, unusable map[string]error) {
 	h.lock.Lock()
 	defer h.lock.Unlock()
-	if h.note("grid poll", &h.pollErr, err); err != nil {
+	h.note("grid poll", &h.pollErr, err)
+	if err != nil {
 		h.pollFailures++
 		return
 	}
@@ -63,7 +68,8 @@ func (h *health) polled(err error, unusable map[string]error) {
 func (h *health) reported(err error) {
 	h.lock.Lock()
 	defer h.lock.Unlock()
-	if h.note("grid report", &h.reportErr, err); err != nil {
+	h.note("grid report", &h.reportErr, err)
+	if err != nil {
 		h.reportFailures++
 	}
 }

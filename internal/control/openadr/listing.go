@@ -112,7 +112,8 @@ func readWhole(fetch func(skips []int) ([]page, error)) (pages []page, err error
 			if len(pages) >= 2 && slices.Equal(p.ids, pages[len(pages)-2].ids) {
 				return nil, errors.New("GET /events: the VTN ignores skip")
 			}
-			if pages = append(pages, p); len(p.ids) == 0 {
+			pages = append(pages, p)
+			if len(p.ids) == 0 {
 				return pages, nil
 			}
 			skip, length = skip+len(p.ids), len(p.ids)
@@ -134,7 +135,8 @@ func (l *listing) fetch(ctx context.Context, v *vtn, skips []int, isLive func(ev
 				if err != nil {
 					return fmt.Errorf("GET /events: %w", err)
 				}
-				if pages[i].ids = append(pages[i].ids, e.ID); isLive(e) {
+				pages[i].ids = append(pages[i].ids, e.ID)
+				if isLive(e) {
 					pages[i].live = append(pages[i].live, e)
 				}
 			}

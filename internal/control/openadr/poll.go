@@ -34,11 +34,14 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 	}
 	p.setKnown(events)
 
-	now, problems, inDoubt := p.cfg.Ledger.Now(), map[string]error{}, map[string]bool{}
+	now := p.cfg.Ledger.Now()
+	problems := map[string]error{}
+	inDoubt := map[string]bool{}
 	var directives []directive
 	for id, e := range events {
 		asked, err := p.read(e, now)
-		if directives = append(directives, asked...); err != nil {
+		directives = append(directives, asked...)
+		if err != nil {
 			problems[id], inDoubt[id] = err, true
 		}
 	}
@@ -87,7 +90,8 @@ func (p *poller) gather(ctx context.Context) (map[string]event, error) {
 		if t, _ := timetableOf(e, p.cfg.Grid.ClientName); !t.immediate.IsZero() {
 			e.called = p.calledAt(e, commands)
 		}
-		if events[id] = e; !isLive(e) {
+		events[id] = e
+		if !isLive(e) {
 			delete(events, id)
 		}
 	}

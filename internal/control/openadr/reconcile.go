@@ -63,7 +63,9 @@ type changes struct {
 
 // reconcile compares directives with the ledger. It releases nothing that
 // belongs to an event in doubt.
-func reconcile(directives []directive, commands []command.Command, inDoubt map[string]bool, grid config.Grid, now time.Time, clockScale float64) (todo changes) {
+func reconcile(
+	directives []directive, commands []command.Command, inDoubt map[string]bool, grid config.Grid, now time.Time, clockScale float64,
+) (todo changes) {
 	tries, wanted := map[string][]command.Command{}, map[string]bool{}
 	for _, c := range commands {
 		if eventOf(c) != "" {
@@ -90,7 +92,8 @@ func reconcile(directives []directive, commands []command.Command, inDoubt map[s
 		todo.submit = append(todo.submit, d.request(d.id(try+1), grid, now, clockScale))
 	}
 	for _, c := range commands {
-		if eventID := eventOf(c); eventID != "" && c.Open() && now.Before(c.End) && !wanted[c.ID] && !inDoubt[eventID] {
+		eventID := eventOf(c)
+		if eventID != "" && c.Open() && now.Before(c.End) && !wanted[c.ID] && !inDoubt[eventID] {
 			todo.release = append(todo.release, c.ID)
 		}
 	}
@@ -110,7 +113,8 @@ func chop(directives []directive, now time.Time, clockScale float64) (pieces []d
 		}
 		head, tail := d, d
 		head.to, tail.span = first, span{first, earlier(d.to, first.Add(longest))}
-		if pieces = append(pieces, head); first.Sub(now) < horizon {
+		pieces = append(pieces, head)
+		if first.Sub(now) < horizon {
 			pieces = append(pieces, tail)
 		}
 	}
@@ -119,10 +123,13 @@ func chop(directives []directive, now time.Time, clockScale float64) (pieces []d
 
 func (d directive) request(id string, grid config.Grid, now time.Time, clockScale float64) command.Request {
 	r := grid.Terms()
-	r.ID, r.StartAt, r.FreshBaseline = id, later(d.from, now), d.fresh
+	r.ID = id
+	r.StartAt = later(d.from, now)
+	r.FreshBaseline = d.fresh
 	r.ForS = d.to.Sub(r.StartAt).Seconds() * clockScale
 	r.Note = strings.TrimSpace(fmt.Sprintf("OpenADR %s of event %s %.60s", d.payloadType, d.eventID, d.eventName))
-	if r.CutKW = &d.kw; d.isCeiling {
+	r.CutKW = &d.kw
+	if d.isCeiling {
 		r.CutKW, r.LimitKW = nil, &d.kw
 	}
 	return r

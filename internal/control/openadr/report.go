@@ -47,7 +47,8 @@ func (r *reporter) sendDue(ctx context.Context) {
 		return
 	}
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.cfg.Control.Samples}
-	period, sent := time.Duration(r.cfg.Grid.ReportPeriodS()*float64(time.Second)), map[seriesKey]int{}
+	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
+	sent := map[seriesKey]int{}
 	var failure error
 	for _, e := range r.events() {
 		t, err := timetableOf(e, r.cfg.Grid.ClientName)
@@ -57,7 +58,8 @@ func (r *reporter) sendDue(ctx context.Context) {
 		f.commands = slices.DeleteFunc(r.commands(), func(c command.Command) bool { return eventOf(c) != e.ID })
 		for _, d := range e.ReportDescriptors {
 			s := seriesOf(d, t, period)
-			key, due := seriesKey{e.ID, s.slots[0].from.UnixMilli(), d}, s.due(f.now)
+			key := seriesKey{e.ID, s.slots[0].from.UnixMilli(), d}
+			due := s.due(f.now)
 			next, begun := r.sent[key]
 			if !begun {
 				next = due - 1
@@ -66,7 +68,8 @@ func (r *reporter) sendDue(ctx context.Context) {
 			failure = cmp.Or(err, failure)
 		}
 	}
-	if r.sent = sent; ctx.Err() == nil {
+	r.sent = sent
+	if ctx.Err() == nil {
 		r.reported(failure)
 	}
 }
@@ -87,7 +90,9 @@ func (r *reporter) sendRange(ctx context.Context, e event, d reportDescriptor, s
 
 // compose marks every interval MISSING if the site cannot give the type at all.
 func (r *reporter) compose(e event, d reportDescriptor, slots []slot, f facts) report {
-	grid, payloadType, m := r.cfg.Grid, d.PayloadType, measureFor(d, e.reportUnits(d))
+	grid := r.cfg.Grid
+	payloadType := d.PayloadType
+	m := measureFor(d, e.reportUnits(d))
 	intervals := make([]interval, len(slots))
 	for i, s := range slots {
 		value, quality := m.over(s.span, f)

@@ -24,7 +24,8 @@ func (p *poller) calledAt(e event, commands []command.Command) time.Time {
 		}
 	}
 	var ranUntil time.Time
-	switch before := p.events()[e.ID]; {
+	before := p.events()[e.ID]
+	switch {
 	case !before.called.IsZero() && before.changed().Equal(edited):
 		return before.called
 	case before.ID != "" && before.unreadable == nil:
@@ -40,7 +41,9 @@ func (p *poller) calledAt(e event, commands []command.Command) time.Time {
 	}
 	t, _ := timetableOf(e, p.cfg.Grid.ClientName)
 	asked, _ := directivesOf(e, t, p.cfg.Grid, e.called, forever)
-	if edited.Before(later(ranUntil, t.end)) || slices.ContainsFunc(asked, func(d directive) bool { return strings.HasPrefix(last.ID, d.stem()) }) {
+	if edited.Before(later(ranUntil, t.end)) || slices.ContainsFunc(asked, func(d directive) bool {
+		return strings.HasPrefix(last.ID, d.stem())
+	}) {
 		return e.called
 	}
 	return edited

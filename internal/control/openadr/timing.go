@@ -48,7 +48,8 @@ func timetableOf(e event, site string) (timetable, error) {
 		randomize := in.Period.Randomize
 		if i == 0 {
 			randomize = cmp.Or(randomize, e.Period.Randomize)
-			if next, t.immediate = firstStart(e, start); next.IsZero() {
+			next, t.immediate = firstStart(e, start)
+			if next.IsZero() {
 				return t, errors.New("it has no start")
 			}
 		} else if start != nil && !start.IsZero() {
@@ -61,7 +62,8 @@ func timetableOf(e event, site string) (timetable, error) {
 			shift = randomShift(randomize.after(next).Sub(next), site, e.ID, i)
 		}
 		placed := span{next.Add(shift), length.after(next)}
-		if next = placed.to; placed.to.Before(forever) {
+		next = placed.to
+		if placed.to.Before(forever) {
 			placed.to = placed.to.Add(shift)
 		}
 		t.slots = append(t.slots, slot{placed, in.ID, in.Payloads})

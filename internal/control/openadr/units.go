@@ -69,7 +69,8 @@ func (p *poller) addPrograms(ctx context.Context, events map[string]event) {
 		}
 		if _, done := programs[e.ProgramID]; !done {
 			last, had := p.programs[e.ProgramID]
-			switch fresh, shown, err := p.vtn.program(ctx, e.ProgramID); {
+			fresh, shown, err := p.vtn.program(ctx, e.ProgramID)
+			switch {
 			case shown:
 				last = fresh
 			case had && last.unknown == nil:

@@ -64,7 +64,8 @@ func New(cfg Config) (*VEN, error) {
 	}
 	if cfg.Transport == nil {
 		var err error
-		if cfg.Transport, err = api.Trusting(cfg.Grid.CAFile); err != nil {
+		cfg.Transport, err = api.Trusting(cfg.Grid.CAFile)
+		if err != nil {
 			return nil, fmt.Errorf("grid.ca_file: %w", err)
 		}
 	}

@@ -88,7 +88,8 @@ func (v *vtn) program(ctx context.Context, id string) (p program, shown bool, er
 	hidden := func() bool { return hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusForbidden) }
 	err = v.call(ctx, http.MethodGet, "/programs/"+url.PathEscape(id), nil, &p)
 	// One with targets may be shown only to a query that has them.
-	if shown = err == nil; hidden() && len(v.grid.Targets) > 0 {
+	shown = err == nil
+	if hidden() && len(v.grid.Targets) > 0 {
 		p, shown, err = find(ctx, v, "/programs", url.Values{"targets": v.grid.Targets}, func(p program) bool { return p.ID == id })
 	}
 	if hidden() {
@@ -119,7 +120,8 @@ func (v *vtn) report(ctx context.Context, r report) error {
 		Name string `json:"reportName"`
 	}
 	own := url.Values{"eventID": {r.EventID}, "clientName": {r.ClientName}}
-	if _, stored, _ := find(ctx, v, "/reports", own, func(other named) bool { return strings.HasPrefix(other.Name, r.ReportName) }); stored {
+	_, stored, _ := find(ctx, v, "/reports", own, func(other named) bool { return strings.HasPrefix(other.Name, r.ReportName) })
+	if stored {
 		return nil
 	}
 	r.ReportName += "-" + rand.Text()[:8]
@@ -165,7 +167,8 @@ func (v *vtn) validToken(ctx context.Context) (*oauth2.Token, error) {
 	credentials := clientcredentials.Config{
 		ClientID: v.grid.ClientID, ClientSecret: secret, TokenURL: server.TokenURL, AuthStyle: oauth2.AuthStyleInParams,
 	}
-	if credentials.Scopes = v.grid.Scopes; v.grid.Scopes == nil {
+	credentials.Scopes = v.grid.Scopes
+	if v.grid.Scopes == nil {
 		credentials.Scopes = neededScopes
 	}
 	ctx = context.WithValue(ctx, oauth2.HTTPClient, v.http)
@@ -195,7 +198,8 @@ func (v *vtn) send(ctx context.Context, token *oauth2.Token, method, path string
 	if err != nil {
 		return err
 	}
-	if r.Header.Set("Accept", "application/json"); request != nil {
+	r.Header.Set("Accept", "application/json")
+	if request != nil {
 		r.Header.Set("Content-Type", "application/json")
 	}
 	if token != nil {

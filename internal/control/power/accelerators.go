@@ -105,7 +105,9 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 	if next.lines != nil {
 		next.refreshedAtS = nowS
 	}
-	next.lines, next.unchangedSinceS, next.wattsByGPU = lines, nowS, make(map[int]float64, len(all))
+	next.lines = lines
+	next.unchangedSinceS = nowS
+	next.wattsByGPU = make(map[int]float64, len(all))
 	for _, s := range all {
 		// A partitioned GPU repeats its whole power for each partition, so readings are not summed.
 		if gpu, err := strconv.Atoi(s.Labels["gpu"]); err == nil && s.Value > 0 && s.Value < maxWatts {

@@ -83,7 +83,8 @@ func (m *Meter) Run(ctx context.Context, c clock.Clock, log *slog.Logger, sample
 		if ctx.Err() != nil {
 			return
 		}
-		if trouble.note(err); err == nil && edges.take(c.NowS(), kw) {
+		trouble.note(err)
+		if err == nil && edges.take(c.NowS(), kw) {
 			sample(kw)
 		}
 	})
@@ -134,11 +135,13 @@ func exporterSource(client *http.Client, url, metric string, labels map[string]s
 			return 0, err
 		}
 		samples = slices.DeleteFunc(samples, func(s promtext.Sample) bool { return !hasAll(s.Labels, labels) })
-		switch mostSeries = max(mostSeries, len(samples)); {
+		mostSeries = max(mostSeries, len(samples))
+		switch {
 		case len(samples) == 0:
 			return 0, fmt.Errorf("no series of %s has the labels %v", metric, labels)
 		case len(samples) < mostSeries:
-			return 0, fmt.Errorf("%s has only %d of its %d series; if the rest are gone for good, restart this controller", metric, len(samples), mostSeries)
+			return 0, fmt.Errorf("%s has only %d of its %d series; if the rest are gone for good, restart this controller",
+				metric, len(samples), mostSeries)
 		}
 		for _, s := range samples {
 			sum += s.Value

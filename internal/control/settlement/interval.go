@@ -67,7 +67,8 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 	if file := cmp.Or(in.Utility, in.Baselines); file != nil {
 		from, _ := file.Span()
 		fileS := file.Length.Seconds() * c.ClockScale
-		if intervalS = cmp.Or(in.IntervalS, fileS); math.Abs(math.Remainder(intervalS, fileS)) > 1e-6 {
+		intervalS = cmp.Or(in.IntervalS, fileS)
+		if math.Abs(math.Remainder(intervalS, fileS)) > 1e-6 {
 			return 0, 0, fmt.Errorf("an interval of %g s is not a whole number of the file's, which are %g s", intervalS, fileS)
 		}
 		origin = midnight(c.Start.In(from.Location()))
@@ -108,7 +109,8 @@ func (r *Report) interval(fromS, toS float64) Interval {
 	row := Interval{From: r.timeAt(fromS), FromS: fromS, ToS: toS, BaselineKW: &r.BaselineKW, Verdict: Unmetered}
 	if file := r.input.Baselines; file != nil {
 		kw, coverage := file.MeanKW(row.From, r.timeAt(toS))
-		if row.BaselineKW = &kw; coverage < leastCoverage {
+		row.BaselineKW = &kw
+		if coverage < leastCoverage {
 			row.BaselineKW = nil
 		}
 	}
@@ -150,14 +152,16 @@ func (r *Report) measure(row *Interval) (kw float64, disputed bool) {
 	}
 	compared := row.Coverage >= leastCoverage
 	utilityKW, coverage := r.input.Utility.MeanKW(row.From, r.timeAt(row.ToS))
-	if row.Coverage, row.UnconfirmedKW = coverage, 0; coverage == 0 {
+	row.Coverage, row.UnconfirmedKW = coverage, 0
+	if coverage == 0 {
 		return 0, false
 	}
 	row.UtilityKW = &utilityKW
 	if !compared || coverage < leastCoverage {
 		return utilityKW, !sameSite(utilityKW, r.siteKW())
 	}
-	row.DifferenceKW, row.Disagree = new(kw-utilityKW), math.Abs(kw-utilityKW) > agreeShare*utilityKW
+	row.DifferenceKW = new(kw - utilityKW)
+	row.Disagree = math.Abs(kw-utilityKW) > agreeShare*utilityKW
 	return utilityKW, command.Far(utilityKW, kw, math.Inf(1))
 }
 

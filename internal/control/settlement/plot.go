@@ -71,7 +71,8 @@ func (r *Report) plot() plot {
 	for _, row := range r.Intervals {
 		if row.UtilityKW != nil {
 			x.least, x.most = min(x.least, row.FromS), max(x.most, row.ToS)
-			y.least, y.most = min(y.least, *row.UtilityKW), max(y.most, *row.UtilityKW)
+			y.least = min(y.least, *row.UtilityKW)
+			y.most = max(y.most, *row.UtilityKW)
 		}
 	}
 	padKW := max((y.most-y.least)/10, 0.1)

@@ -79,7 +79,8 @@ func medianKW(samples []command.Sample) float64 {
 
 // median is 0 for no values. It sorts them.
 func median(values []float64) float64 {
-	if slices.Sort(values); len(values) == 0 {
+	slices.Sort(values)
+	if len(values) == 0 {
 		return 0
 	}
 	return values[len(values)/2]
@@ -94,7 +95,8 @@ func (s *series) markStuck() {
 		for end < len(s.samples) && s.samples[end].KW == s.samples[first].KW {
 			end++
 		}
-		runs, spansS = append(runs, s.samples[first:end]), append(spansS, s.samples[end-1].AtS-s.samples[first].AtS)
+		runs = append(runs, s.samples[first:end])
+		spansS = append(spansS, s.samples[end-1].AtS-s.samples[first].AtS)
 	}
 	// The first and last runs are cut short, so they tell only if there is no other.
 	if len(runs) > 2 {
@@ -108,7 +110,8 @@ func (s *series) markStuck() {
 	for i, run := range runs {
 		stuck := len(run) > leastRepeats && spansS[i] > max(stuckS, 1.5*s.refreshS)
 		for j := range run {
-			switch quality := &run[j].Quality; {
+			quality := &run[j].Quality
+			switch {
 			case stuck && j > 0 && *quality == Good:
 				*quality = Stuck
 			case !stuck && s.refreshS > 0 && *quality == Stuck && run[0].Quality != Outlier:

@@ -130,7 +130,8 @@ func New(in Input) (*Report, error) {
 		r.Readiness = &c.Baseline.Readiness
 	}
 	intervalS, firstS, err := r.grid()
-	if err = cmp.Or(err, r.covered("meter", in.Utility), r.covered("baseline", in.Baselines)); err != nil {
+	err = cmp.Or(err, r.covered("meter", in.Utility), r.covered("baseline", in.Baselines))
+	if err != nil {
 		return nil, err
 	}
 	r.takeBaseline()
@@ -214,8 +215,10 @@ func (r *Report) readPeriods(periods []command.Period) {
 	var beforeS, duringS float64
 	r.Shortfalls = []Shortfall{}
 	for _, p := range periods {
-		fromS, toS := r.Command.SinceStartS(time.UnixMilli(p.FromMS)), r.Command.SinceStartS(time.UnixMilli(p.ToMS))
-		switch middleS := (fromS + toS) / 2; {
+		fromS := r.Command.SinceStartS(time.UnixMilli(p.FromMS))
+		toS := r.Command.SinceStartS(time.UnixMilli(p.ToMS))
+		middleS := (fromS + toS) / 2
+		switch {
 		case middleS < r.Command.SinceStartS(r.Command.BaselineTo()):
 			before.Add(p.Users)
 			beforeS += toS - fromS
@@ -227,7 +230,8 @@ func (r *Report) readPeriods(periods []command.Period) {
 			r.addShortfall(Shortfall{min(max(fromS, 0), r.HeldS), min(toS, r.HeldS), p.ShortfallKW, p.Reason})
 		}
 	}
-	r.Before, r.During = effectOf(before, beforeS), effectOf(during, duringS)
+	r.Before = effectOf(before, beforeS)
+	r.During = effectOf(during, duringS)
 }
 
 // addShortfall joins adjacent spells, under the reason for the deepest.
@@ -281,16 +285,19 @@ func (r *Report) cautions() []string {
 		"Check the file's unit, and that it is this site's.", disputed)
 	add(!r.Final, "The command or its release is not over, so these figures will change.")
 	add(r.BaselineSource == command.FromModel && !r.Disputed,
-		"The meter was silent or not believed before the command, so the baseline is Ebbgate's estimate. Every cut here is reckoned from it, and is an estimate too.")
+		"The meter was silent or not believed before the command, so the baseline is Ebbgate's estimate. "+
+			"Every cut here is reckoned from it, and is an estimate too.")
 	add(r.Utility && r.BaselineSource == command.FromMeter,
-		"The baseline is by the site's meter and the power by the utility's, so any difference between them counts toward the cut. Give the utility's --baseline.")
+		"The baseline is by the site's meter and the power by the utility's, "+
+			"so any difference between them counts toward the cut. Give the utility's --baseline.")
 	add(r.Utility && r.count(func(row Interval) bool { return row.FromS < 0 || row.ToS > r.HeldS+1e-6 }) > 0,
 		"The hold covers only part of its first or last interval. The target there is in proportion, and power outside the hold counts too.")
 	add(disputed == 0 && (unmeteredS > 2*r.meter.holdS || r.DeliveredKWh == nil),
 		"There is no good meter sample%s for %.0f s of the hold. No delivery is claimed for that time.",
 		map[bool]string{true: " or no baseline"}[r.input.Baselines != nil], math.Ceil(unmeteredS))
-	add(unconfirmedKW > 0.01*math.Abs(r.TargetKW), "The meter fell by up to %.1f kW more than the accelerators explain: other load went off, or the meter went wrong. "+
-		"That is left out of the cut; the utility's meter can settle it.", unconfirmedKW)
+	add(unconfirmedKW > 0.01*math.Abs(r.TargetKW),
+		"The meter fell by up to %.1f kW more than the accelerators explain: other load went off, or the meter went wrong. "+
+			"That is left out of the cut; the utility's meter can settle it.", unconfirmedKW)
 	for _, kind := range []struct {
 		quality Quality
 		text    string
@@ -302,6 +309,7 @@ func (r *Report) cautions() []string {
 		add(count > 0, "%d samples %s. They are listed, but not counted.", count, kind.text)
 	}
 	add(r.meter.refreshS > 0, "The site's meter refreshes about every %.0f s, so it shows each change up to that much late.", r.meter.refreshS)
-	add(r.Command.ClockScale != 1, "The site's clock ran %g times as fast as a real one. Durations and energies are in its time.", r.Command.ClockScale)
+	add(r.Command.ClockScale != 1,
+		"The site's clock ran %g times as fast as a real one. Durations and energies are in its time.", r.Command.ClockScale)
 	return cautions
 }

@@ -77,7 +77,9 @@ func (s series) mean(fromS, toS float64) (kw, unconfirmedKW, coverage float64) {
 	for i := first; i < len(s.samples) && s.samples[i].AtS < toS; i++ {
 		if sample := s.samples[i]; sample.Quality == Good {
 			spanS := min(s.endS(i), toS) - max(sample.AtS, fromS)
-			kw, unconfirmedKW, meteredS = kw+sample.KW*spanS, unconfirmedKW+sample.UnconfirmedKW*spanS, meteredS+spanS
+			kw += sample.KW * spanS
+			unconfirmedKW += sample.UnconfirmedKW * spanS
+			meteredS += spanS
 		}
 	}
 	if meteredS <= 0 {

@@ -92,7 +92,8 @@ func (r *Report) Summary() []Fact {
 	}
 	if r.Utility {
 		compared := r.count(func(row Interval) bool { return row.DifferenceKW != nil })
-		facts = append(facts, Fact{"Meters", fmt.Sprintf("settled on the utility's; the site's differs from it by over %g%% in %d of the %d intervals that both cover",
+		facts = append(facts, Fact{"Meters", fmt.Sprintf(
+			"settled on the utility's; the site's differs from it by over %g%% in %d of the %d intervals that both cover",
 			100*agreeShare, r.count(func(row Interval) bool { return row.Disagree }), compared)})
 	}
 	if c.Note != "" {
@@ -163,7 +164,8 @@ func (r *Report) WriteCSV(w io.Writer) error {
 func (r *Report) WriteSamples(w io.Writer) error {
 	rows := [][]string{{"at_utc", "at_s", "meter_kw", "quality", "unconfirmed_kw"}}
 	for _, s := range r.Samples {
-		rows = append(rows, []string{cellTime(s.At), cell(&s.AtS), strconv.FormatFloat(s.KW, 'f', -1, 64), string(s.Quality), cell(&s.UnconfirmedKW)})
+		rows = append(rows,
+			[]string{cellTime(s.At), cell(&s.AtS), strconv.FormatFloat(s.KW, 'f', -1, 64), string(s.Quality), cell(&s.UnconfirmedKW)})
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -29,7 +29,8 @@ func (s *State) Agenda() Agenda {
 	var acts []byte
 	for i := range s.Commands {
 		c := &s.Commands[i]
-		if acts = append(append(acts, c.ID...), 0); c.Outcome == Released || c.Outcome == Cancelled {
+		acts = append(append(acts, c.ID...), 0)
+		if c.Outcome == Released || c.Outcome == Cancelled {
 			acts = append(acts, 0)
 		}
 		if c.Waiting() || slices.Contains(s.Running, c.ID) {
@@ -67,7 +68,8 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 	for due, windowS := a.Due(now); due; due, windowS = a.Due(now) {
 		next := a.nextToStart(now)
 		start := Start{ID: next.ID, At: now, Baseline: baseline(windowS)}
-		if a.begin(start); !next.Started() {
+		a.begin(start)
+		if !next.Started() {
 			break // there is no baseline yet
 		}
 		added = append(added, start)
@@ -85,7 +87,8 @@ func (s *State) begin(start Start) {
 	c.Outcome = Scheduled
 	// News of a start can come late, and must not undo those that followed it.
 	var later []string
-	if i := slices.IndexFunc(s.Running, func(id string) bool { return s.find(id).StartedAt.After(start.At) }); i >= 0 {
+	i := slices.IndexFunc(s.Running, func(id string) bool { return s.find(id).StartedAt.After(start.At) })
+	if i >= 0 {
 		s.Running, later = s.Running[:i], slices.Clone(s.Running[i:])
 	}
 	s.start(c, Entry{At: start.At, Baseline: start.Baseline})

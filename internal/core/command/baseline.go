@@ -68,12 +68,14 @@ func (s *State) freeze(c *Command, e Entry) Frozen {
 	if c.BaselineKW == 0 {
 		return kept
 	}
-	given, own := Frozen{KW: c.BaselineKW, Source: FromContract, Readiness: kept.Readiness}, kept.own()
+	given := Frozen{KW: c.BaselineKW, Source: FromContract, Readiness: kept.Readiness}
+	own := kept.own()
 	if !c.Vetted || own.KW <= 0 {
 		return given
 	}
 	given.SiteKW, given.SiteSource = own.KW, own.Source
-	if given.Disputed = c.far(given.KW, own.KW); given.Disputed && own.KW < given.KW {
+	given.Disputed = c.far(given.KW, own.KW)
+	if given.Disputed && own.KW < given.KW {
 		given.KW, given.Source = own.KW, own.Source
 	}
 	return given
@@ -85,7 +87,8 @@ func (s *State) checkBaseline(c Command, e Entry) error {
 		return nil
 	}
 	if siteKW := s.kept(&c, e).own().KW; siteKW > 0 && Slipped(c.BaselineKW, siteKW) {
-		return invalid("the baseline of %.1f kW is far from the %.1f kW that the site draws: check its unit, leave it out, or give a ceiling in place of a cut",
+		return invalid("the baseline of %.1f kW is far from the %.1f kW that the site draws: "+
+			"check its unit, leave it out, or give a ceiling in place of a cut",
 			c.BaselineKW, siteKW)
 	}
 	return nil
@@ -105,7 +108,8 @@ func (s *State) kept(c *Command, e Entry) Frozen {
 			return kept
 		}
 		own := kept.own()
-		if mostKW := s.mostUncutKW(e); (!earlier.Vetted || earlier.SinceStartS(e.At) > plan.DefaultReleaseS+c.WindowS()) && own.KW > mostKW && c.far(own.KW, mostKW) {
+		mostKW := s.mostUncutKW(e)
+		if (!earlier.Vetted || earlier.SinceStartS(e.At) > plan.DefaultReleaseS+c.WindowS()) && own.KW > mostKW && c.far(own.KW, mostKW) {
 			return Frozen{KW: mostKW, Source: FromModel}
 		}
 		if kept.Disputed || !earlier.Open() || c.far(kept.KW, own.KW) {

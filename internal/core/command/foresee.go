@@ -30,7 +30,8 @@ func (a *Agenda) Foresee(now time.Time, nowS float64, normalKW func(windowS floa
 	started := slices.DeleteFunc(future.Commands, func(c Command) bool { return !c.Started() })
 	slices.SortStableFunc(started, func(a, b Command) int { return a.StartedAt.Compare(b.StartedAt) })
 	for _, c := range started {
-		starts = append(starts, plan.Start{CommandID: c.ID, AtS: planS(c.StartedAt), BaselineKW: c.Baseline.KW, Measured: c.Baseline.Source == FromMeter})
+		starts = append(starts,
+			plan.Start{CommandID: c.ID, AtS: planS(c.StartedAt), BaselineKW: c.Baseline.KW, Measured: c.Baseline.Source == FromMeter})
 	}
 	if starts == nil {
 		return nil, nil
@@ -76,7 +77,8 @@ func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
 		}
 	}
 	for i := range s.Commands {
-		switch c := &s.Commands[i]; {
+		c := &s.Commands[i]
+		switch {
 		case c.Outcome == Scheduled:
 			consider(c.Start.Add(-instant), c.Start)
 		case c.Outcome == Active:

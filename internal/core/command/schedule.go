@@ -95,7 +95,8 @@ func (s *State) deepestActive(now time.Time) *Command {
 func (s *State) deepest(now time.Time, countsUntil func(Command) time.Time) *Command {
 	var deepest *Command
 	for _, id := range s.Running {
-		if c := s.find(id); now.Before(countsUntil(*c)) && (deepest == nil || c.allowedKW(now) <= deepest.allowedKW(now)) {
+		c := s.find(id)
+		if now.Before(countsUntil(*c)) && (deepest == nil || c.allowedKW(now) <= deepest.allowedKW(now)) {
 			deepest = c
 		}
 	}
@@ -155,7 +156,8 @@ func (c *Command) due(now time.Time) bool {
 // weakens or shortens a command that it does not name, as a scheduled one could
 // if the other was recorded later: both then stay active.
 func (s *State) start(c *Command, e Entry) {
-	if c.Baseline = s.freeze(c, e); c.Baseline.KW <= 0 {
+	c.Baseline = s.freeze(c, e)
+	if c.Baseline.KW <= 0 {
 		c.Baseline = Frozen{}
 		return
 	}

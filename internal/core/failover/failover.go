@@ -1,4 +1,5 @@
-// Package failover decides when a client tries another router, and when it stops. Package resume and the virtual drill's clients both use it.
+// Package failover decides when a client tries another router, and when it stops.
+// Package resume and the virtual drill's clients both use it.
 package failover
 
 import "slices"

@@ -57,7 +57,8 @@ func (cs Classes) ID(name string) ClassID {
 		if cs[id].Name != name {
 			continue
 		}
-		if found = ClassID(id); !cs[id].Superseded {
+		found = ClassID(id)
+		if !cs[id].Superseded {
 			break
 		}
 	}

@@ -55,7 +55,8 @@ func (c *counters) Foreign() (running, waiting int, kvShare float64) {
 func (c *counters) read(now Gauges) (worked bool) {
 	last := c.last
 	// A long prompt moves no counter until its end, but takes memory as it goes.
-	worked = last != Gauges{} && now != Gauges{} && (now.Generated != last.Generated || now.Progress != last.Progress || now.KVShare > last.KVShare)
+	worked = last != Gauges{} && now != Gauges{} &&
+		(now.Generated != last.Generated || now.Progress != last.Progress || now.KVShare > last.KVShare)
 	switch {
 	case last.Counted && now.Counted && now.Generated >= last.Generated: // a restart resets it
 		c.unseen += now.Generated - last.Generated - c.streamed

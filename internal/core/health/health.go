@@ -138,7 +138,8 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 		e.state = Hung
 	}
 	doubted := need.ProbeS > e.probe.answeredS
-	if due.Probe = e.probe.begin(nowS, doubted || nowS >= e.probe.begunS+periodS); due.Probe {
+	due.Probe = e.probe.begin(nowS, doubted || nowS >= e.probe.begunS+periodS)
+	if due.Probe {
 		e.probes++
 		due.Identify = doubted || e.state != Up || e.probes%identifyEvery == 0
 	}
@@ -194,12 +195,14 @@ func (e *Engine) Answered(nowS float64, answer Answer) {
 	case Token:
 		e.Streamed(1)
 		e.Worked(nowS)
-		if e.failures = 0; e.state == Broken {
+		e.failures = 0
+		if e.state == Broken {
 			e.state = Up
 		}
 		return
 	case Error:
-		if e.failures++; e.failures < canariesToBreak {
+		e.failures++
+		if e.failures < canariesToBreak {
 			return
 		}
 		if e.state == Up {

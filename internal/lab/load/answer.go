@@ -130,7 +130,8 @@ func (a *answer) event(payload []byte, afterS float64) error {
 		return errors.New(brief(payload))
 	case bytes.Equal(bytes.TrimSpace(payload), doneData):
 		a.checkCall()
-		if a.done = true; len(a.partial) > 0 {
+		a.done = true
+		if len(a.partial) > 0 {
 			a.result.Garbled++
 		}
 	}
@@ -148,7 +149,8 @@ func stringField(payload, field []byte) []byte {
 }
 
 func (a *answer) restart() {
-	if a.result.Restart(); a.result.Tokens == 0 {
+	a.result.Restart()
+	if a.result.Tokens == 0 {
 		a.next, a.partial, a.tagSet = 0, nil, !a.sampled
 	}
 }
@@ -207,7 +209,8 @@ func (a *answer) token(token []byte, in section, afterS float64) {
 }
 
 func (a *answer) sectionOf(k int) section {
-	switch r := a.result; {
+	r := a.result
+	switch {
 	case k < r.ReasoningTokens:
 		return reasoning
 	case r.HeldTokens > 0 && k >= r.WantTokens-r.HeldTokens:

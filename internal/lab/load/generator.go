@@ -97,7 +97,8 @@ func (g *Generator) connect(sockets http.RoundTripper) error {
 		return errors.New("there is no router to send to")
 	}
 	tracked, err := trackRouters(sockets, g.Routers)
-	if g.transport = tracked; err != nil || g.Direct {
+	g.transport = tracked
+	if err != nil || g.Direct {
 		return err
 	}
 	g.transport, err = resume.New(resume.Config{Routers: g.Routers, Base: tracked, ClockScale: g.Clock.Scale()})

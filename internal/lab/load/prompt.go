@@ -19,7 +19,8 @@ const (
 	nameBytes = 16
 
 	toolName = "note"
-	tools    = `[{"type":"function","function":{"name":"` + toolName + `","parameters":{"type":"object","properties":{"text":{"type":"string"}}}}}]`
+	tools    = `[{"type":"function","function":{"name":"` + toolName +
+		`","parameters":{"type":"object","properties":{"text":{"type":"string"}}}}}]`
 )
 
 // chatBody returns a request whose messages have the arrival's size, and the tag
@@ -41,7 +42,8 @@ func chatBody(arrival traffic.Arrival, id uint64, sampled bool) (body []byte, ta
 		body = fmt.Appendf(body, `"max_tokens":%d,`, arrival.MaxTokens)
 	}
 	if arrival.Effort != "" {
-		body = fmt.Appendf(body, `"reasoning_effort":%s,"sim_reasoning_tokens":%d,`, gjson.AppendJSONString(nil, arrival.Effort), uncapped.ReasoningTokens())
+		body = fmt.Appendf(body, `"reasoning_effort":%s,"sim_reasoning_tokens":%d,`,
+			gjson.AppendJSONString(nil, arrival.Effort), uncapped.ReasoningTokens())
 	}
 	if arrival.ToolCallTokens > 0 {
 		body = fmt.Appendf(body, `"tools":%s,"sim_tool_call_tokens":%d,`, tools, arrival.ToolCallTokens)

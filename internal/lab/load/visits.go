@@ -80,7 +80,9 @@ func (t *tracker) RoundTrip(request *http.Request) (*http.Response, error) {
 		defer v.mu.Unlock()
 		v.list = append(v.list, t.byHost[request.URL.Host])
 		if err == nil && response.StatusCode == http.StatusOK && v.sent.IsZero() {
-			v.sent, v.answered, v.serverTiming = sent, time.Now(), response.Header.Get("Server-Timing")
+			v.sent = sent
+			v.answered = time.Now()
+			v.serverTiming = response.Header.Get("Server-Timing")
 		}
 	}
 	return response, err

@@ -118,7 +118,8 @@ func (o *Options) complete() (err error) {
 			"use fewer machines or routers, a smaller --scale, or --virtual", count, MaxProcesses)
 	}
 	if o.Binary == "" {
-		if o.Binary, err = os.Executable(); err != nil {
+		o.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -127,7 +128,8 @@ func (o *Options) complete() (err error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	if c.lock, err = claim(c.Dir); err != nil {
+	c.lock, err = claim(c.Dir)
+	if err != nil {
 		return err
 	}
 	saved, err := loadState(c.Dir)

@@ -129,7 +129,8 @@ func (l *layout) addProfiles() {
 	l.err = cmp.Or(l.err, err)
 	for pool, profile := range fits {
 		l.profileNames[pool] = profile.Name + ".yaml"
-		l.err = cmp.Or(l.err, profiles.Save(filepath.Join(l.Dir, l.profileNames[pool]), profile, "Written by each start of this local cluster; edits are lost."))
+		l.err = cmp.Or(l.err,
+			profiles.Save(filepath.Join(l.Dir, l.profileNames[pool]), profile, "Written by each start of this local cluster; edits are lost."))
 	}
 }
 

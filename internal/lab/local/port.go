@@ -52,7 +52,8 @@ func (p *ports) release() {
 func bindLoopback(wanted int) (socket, port int, err error) {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	if socket, err = syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0); err != nil {
+	socket, err = syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
 		return 0, 0, err
 	}
 	syscall.CloseOnExec(socket)

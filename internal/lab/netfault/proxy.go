@@ -41,7 +41,8 @@ func (n *Network) carry(ctx context.Context, caller net.Conn, callerName, name, 
 	if address, ok := caller.RemoteAddr().(*net.TCPAddr); ok && callerName == "" {
 		callerName = n.nameOf(address.AddrPort().Addr().Unmap())
 	}
-	out, back := n.direction(callerName, name), n.direction(name, callerName)
+	out := n.direction(callerName, name)
+	back := n.direction(name, callerName)
 	early, ok := handshake(ctx, caller, out, back)
 	if !ok {
 		return

@@ -36,7 +36,8 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 	}
 	for i := range site.Parts {
 		part := &site.Parts[i]
-		part.Fleet.Routers, part.Fleet.Machines = sizing.Fleet.Routers, gates*(part.Fleet.Large+part.Fleet.Small)/max(instances, 1)
+		part.Fleet.Routers = sizing.Fleet.Routers
+		part.Fleet.Machines = gates * (part.Fleet.Large + part.Fleet.Small) / max(instances, 1)
 		part.Fleet, part.share = Completed(part.Fleet), part.swingW()/swingW
 		if !c.Commitment.IsZero() {
 			part.FlexAheadShare = c.FlexAheadShare
@@ -68,11 +69,14 @@ func (s *Site) addPart(c *config.Config, classes fleet.Classes, pools pair, grou
 	own := Part{}.profiles()
 	var counts [larkspur.PoolCount]int
 	for place, pool := range pools {
-		if own[place].NoPrefixCache = true; rank < len(groups[pool]) { // An empty place must not give the drill a cache.
+		own[place].NoPrefixCache = true
+		if rank < len(groups[pool]) { // An empty place must not give the drill a cache.
 			own[place], counts[place] = groups[pool][rank].Profile, groups[pool][rank].Count
 		}
 	}
-	settings := &virtual.Site{Classes: fleet.DefaultClasses(), Facility: c.Site, Prepare: c.Placement == config.Prepared, Allowances: c.LatencyAllowance}
+	settings := &virtual.Site{
+		Classes: fleet.DefaultClasses(), Facility: c.Site, Prepare: c.Placement == config.Prepared, Allowances: c.LatencyAllowance,
+	}
 	var targets [larkspur.ClassCount][]fleet.Target
 	for id, class := range classes {
 		place := -1
@@ -90,14 +94,16 @@ func (s *Site) addPart(c *config.Config, classes fleet.Classes, pools pair, grou
 		targets[as] = append(targets[as], class.Target)
 	}
 	// A class with no requests must not hold its pool to a target that the site does not have.
-	targets[larkspur.ClassLarge], targets[larkspur.ClassFlex] = orElse(targets[larkspur.ClassLarge], targets[larkspur.ClassFlex]), orElse(targets[larkspur.ClassFlex], targets[larkspur.ClassLarge])
+	targets[larkspur.ClassLarge] = orElse(targets[larkspur.ClassLarge], targets[larkspur.ClassFlex])
+	targets[larkspur.ClassFlex] = orElse(targets[larkspur.ClassFlex], targets[larkspur.ClassLarge])
 	targets[larkspur.ClassSmall] = orElse(targets[larkspur.ClassSmall], targets[larkspur.ClassFlex])
 	for as, list := range targets {
 		if len(list) > 0 {
 			settings.Classes[as].Target = strictest(list)
 		}
 	}
-	s.Parts = append(s.Parts, Part{Fleet: scenario.Fleet{Large: counts[larkspur.Large], Small: counts[larkspur.Small]}, Profiles: &own, Settings: settings})
+	s.Parts = append(s.Parts,
+		Part{Fleet: scenario.Fleet{Large: counts[larkspur.Large], Small: counts[larkspur.Small]}, Profiles: &own, Settings: settings})
 }
 
 func orElse(targets, others []fleet.Target) []fleet.Target {

@@ -54,7 +54,8 @@ func (s Sizing) groups(c *config.Config) (groups map[fleet.Pool][]Group, gates i
 		slices.SortStableFunc(groups[pool], func(a, b Group) int { return b.Count - a.Count })
 	}
 	if len(groups) == 0 {
-		return nil, 0, errors.New("the config lists no gates, so it does not give the size of the fleet: add --machines TYPE=COUNT, or --large and --small")
+		return nil, 0, errors.New(
+			"the config lists no gates, so it does not give the size of the fleet: add --machines TYPE=COUNT, or --large and --small")
 	}
 	return groups, gates, nil
 }
@@ -71,7 +72,8 @@ func (s Sizing) count(c *config.Config) (counted census, gates int, err error) {
 	for name, count := range s.Machines {
 		machine, known := c.MachineTypes[name]
 		if !known || count < 1 || count > scenario.MaxInstances {
-			return nil, 0, fmt.Errorf("--machines %s=%d must give one of the config's machine_types, and a count from 1 to %d", name, count, scenario.MaxInstances)
+			return nil, 0, fmt.Errorf("--machines %s=%d must give one of the config's machine_types, and a count from 1 to %d",
+				name, count, scenario.MaxInstances)
 		}
 		counted.add(machine, count)
 		gates += count
@@ -98,7 +100,8 @@ func (s Sizing) count(c *config.Config) (counted census, gates int, err error) {
 			names = []string{s.Profiles[pool]}
 		}
 		if len(names) != 1 {
-			return nil, 0, fmt.Errorf("--%s does not say which of the pool's %d profiles [%.500s] its instances have: give --machines TYPE=COUNT in its place, or --%[1]s-profile",
+			return nil, 0, fmt.Errorf("--%s does not say which of the pool's %d profiles [%.500s] its instances have: "+
+				"give --machines TYPE=COUNT in its place, or --%[1]s-profile",
 				pool, len(names), strings.Join(names, ", "))
 		}
 		counted[pool.Name()] = map[string]int{names[0]: size}

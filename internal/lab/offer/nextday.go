@@ -16,7 +16,8 @@ const mostDays = 5
 // nextDay gives each hour of a day the least that the same hour of the clock allowed on like days: working days, or else weekends.
 // With no like day it goes by the others.
 func nextDay(past []Hour, midnight time.Time) []Hour {
-	if last := past[len(past)-1].Start; midnight.IsZero() {
+	last := past[len(past)-1].Start
+	if midnight.IsZero() {
 		midnight = time.Date(last.Year(), last.Month(), last.Day()+1, 0, 0, 0, 0, last.Location())
 	}
 	bids := []Hour{}
@@ -32,7 +33,8 @@ func nextDay(past []Hour, midnight time.Time) []Hour {
 		bid := slices.MinFunc(same, func(a, b Hour) int { return cmp.Compare(a.MostKW, b.MostKW) })
 		bid.Hour, bid.Start, bid.From, bid.Days = start.Hour(), start, bid.Start, len(same)
 		for _, other := range same {
-			bid.WithNoticeKW, bid.CoveredS = min(bid.WithNoticeKW, other.WithNoticeKW), max(bid.CoveredS, other.CoveredS)
+			bid.WithNoticeKW = min(bid.WithNoticeKW, other.WithNoticeKW)
+			bid.CoveredS = max(bid.CoveredS, other.CoveredS)
 		}
 		bids = append(bids, bid)
 	}

@@ -168,7 +168,9 @@ func extremes(blocks []block) (quiet, busy int) {
 // onLine is what an hour's extremes say of each of its blocks.
 func onLine(blocks []block) []block {
 	quiet, busy := extremes(blocks)
-	low, high, line := blocks[quiet], blocks[busy], slices.Clone(blocks)
+	low := blocks[quiet]
+	high := blocks[busy]
+	line := slices.Clone(blocks)
 	for i := range line {
 		share := (line[i].workS - low.workS) / max(high.workS-low.workS, math.SmallestNonzeroFloat64)
 		between := func(from, to float64) float64 { return from + share*(to-from) }
@@ -189,7 +191,8 @@ func longSpell(blocks []block) (spell int, found bool) {
 	const notable = 1.05
 	mostS := 0.0
 	for i, expected := range onLine(blocks) {
-		if excessS := blocks[i].lingerS - expected.lingerS; excessS > mostS && blocks[i].lingerS > notable*expected.lingerS {
+		excessS := blocks[i].lingerS - expected.lingerS
+		if excessS > mostS && blocks[i].lingerS > notable*expected.lingerS {
 			spell, mostS = i, excessS
 		}
 	}
@@ -215,7 +218,9 @@ func interpolate(blocks []block) {
 
 func (d *day) bids(options Options) (hours []Hour) {
 	for first, end := range d.hours {
-		hour, requests, partial := Hour{BidKW: math.Inf(1)}, 0, false
+		hour := Hour{BidKW: math.Inf(1)}
+		requests := 0
+		partial := false
 		withNoticeKW, readinessKW := math.Inf(1), 0.0
 		for called := first; called < end; called++ {
 			call := d.callIn(called, options.HoldS)
@@ -232,7 +237,8 @@ func (d *day) bids(options Options) (hours []Hour) {
 		}
 		safe := func(kw float64) float64 { return math.Floor(max(kw, 0)*(1-options.Margin)*10) / 10 }
 		hour.BidKW, hour.MostKW = safe(hour.BidKW), safe(hour.BidKW)
-		hour.WithNoticeKW, hour.ReadinessKW = safe(withNoticeKW), math.Round(10*readinessKW)/10
+		hour.WithNoticeKW = safe(withNoticeKW)
+		hour.ReadinessKW = math.Round(10*readinessKW) / 10
 		hour.RequestsPerS = float64(requests) / hour.CoveredS
 		hours = append(hours, hour)
 	}
@@ -258,7 +264,9 @@ func (d *day) callIn(called int, holdS float64) Hour {
 		}
 		during := d.blocks[max(at, 0)]
 		if during.overloaded {
-			call.BidKW, call.WithNoticeKW, call.Limit = math.Inf(-1), 0, Overload
+			call.BidKW = math.Inf(-1)
+			call.WithNoticeKW = 0
+			call.Limit = Overload
 		}
 		heldKW := start.baselineKW - during.leastKW
 		call.WithNoticeKW = min(call.WithNoticeKW, heldKW)

@@ -38,7 +38,8 @@ func PartOfScenario(s *scenario.Scenario) Part {
 // Completed gives a fleet the routers and machines that it leaves open.
 func Completed(size scenario.Fleet) scenario.Fleet {
 	const instancesPerMachine = 5
-	size.Routers, size.Machines = cmp.Or(size.Routers, 40), cmp.Or(size.Machines, max((size.Large+size.Small)/instancesPerMachine, 1))
+	size.Routers = cmp.Or(size.Routers, 40)
+	size.Machines = cmp.Or(size.Machines, max((size.Large+size.Small)/instancesPerMachine, 1))
 	return size
 }
 

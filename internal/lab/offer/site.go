@@ -53,7 +53,8 @@ func (p Part) Whole() Site {
 		}
 	}
 	for _, class := range larkspur.Classes {
-		site.Classes, site.routes = append(site.Classes, class.String()), append(site.routes, []route{{share: 1, as: class}})
+		site.Classes = append(site.Classes, class.String())
+		site.routes = append(site.routes, []route{{share: 1, as: class}})
 	}
 	return site
 }
@@ -86,7 +87,8 @@ func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 			for left := float64(draw) / (1 << 64); len(routes) > 1 && left >= routes[0].share; routes = routes[1:] {
 				left -= routes[0].share
 			}
-			if a.Class = routes[0].as; !yield(dealt{a, routes[0].part}, nil) {
+			a.Class = routes[0].as
+			if !yield(dealt{a, routes[0].part}, nil) {
 				return
 			}
 		}

@@ -110,7 +110,8 @@ func survey(ctx context.Context, source Traffic, site Site, options Options) (*d
 		d := &day{originS: originS}
 		if !source.Start.IsZero() {
 			origin := source.Start.Add(time.Duration(originS * float64(time.Second))).Round(time.Millisecond)
-			d.firstHour, d.lead = origin.Add(-intoHour(origin)), int(intoHour(origin).Seconds()/BlockS)
+			d.firstHour = origin.Add(-intoHour(origin))
+			d.lead = int(intoHour(origin).Seconds() / BlockS)
 		}
 		d.blocks = make([]block, max(d.blockAt(endS+(1-nearlyFull)*BlockS), 0))
 		if len(d.blocks) > 0 {

@@ -80,7 +80,8 @@ func (c *Clerk) Request(r record.Request) {
 	sent.Accepted++
 	sent.Start(r.Pool.Name(), 1)
 	if r.Class == larkspur.ClassFlex {
-		if sent.Flex++; r.Pool == larkspur.Small {
+		sent.Flex++
+		if r.Pool == larkspur.Small {
 			sent.FlexSmall++
 		}
 	}
@@ -88,7 +89,8 @@ func (c *Clerk) Request(r record.Request) {
 		sent.Finished++
 		sent.FirstTokenS += r.FirstS
 		sent.PerTokenS += (r.LastS - r.FirstS) / float64(max(r.Tokens-1, 1))
-		if target := c.classes[r.Class].Target; r.PaceS > target.FirstTokenS(r.PromptTokens) || r.MaxGapS > target.MaxGapS {
+		target := c.classes[r.Class].Target
+		if r.PaceS > target.FirstTokenS(r.PromptTokens) || r.MaxGapS > target.MaxGapS {
 			sent.Late++
 		}
 	}
@@ -106,7 +108,8 @@ func (c *Clerk) Status(s record.Status) {
 		c.readiness.Add(s.AtS, s.ReadinessKW, s.CommitmentKW)
 	}
 	// The last sample gets the worst that status says of the meter while it stands.
-	if n := len(c.samples); n > 0 && s.Meter != "" && (c.samples[n-1].State == "" || s.Meter != string(metering.OK)) {
+	n := len(c.samples)
+	if n > 0 && s.Meter != "" && (c.samples[n-1].State == "" || s.Meter != string(metering.OK)) {
 		c.samples[n-1].State = metering.State(s.Meter)
 		if c.samples[n-1].State == metering.OK {
 			c.samples[n-1].UnconfirmedKW = s.UncertaintyKW
@@ -130,7 +133,8 @@ func (c *Clerk) Reports() (reports []*settlement.Report, err error) {
 	for _, call := range c.calls {
 		_, _ = state.Apply(c.entry(call)) // The scorer judges an acknowledgement that the rules would refuse.
 	}
-	end, observed := at(float64(len(c.seconds))), command.Record{Samples: c.samples, Periods: c.seconds}
+	end := at(float64(len(c.seconds)))
+	observed := command.Record{Samples: c.samples, Periods: c.seconds}
 	_, _ = state.Apply(command.Entry{At: end})
 	for _, done := range state.Commands {
 		if !done.Started() {
@@ -158,7 +162,8 @@ func (c *Clerk) entry(call record.Call) command.Entry {
 	if call.ReleaseS > 0 {
 		e.Submit.ReleaseS = &call.ReleaseS
 	}
-	if e.Baseline = c.baselines[call.CommandID]; e.Baseline.KW == 0 {
+	e.Baseline = c.baselines[call.CommandID]
+	if e.Baseline.KW == 0 {
 		kw, _ := settlement.MeanKW(c.samples, at(call.SentS-plan.DefaultBaselineS), e.At, 1)
 		e.Baseline = command.Baseline{KW: kw, Measured: true}
 	}

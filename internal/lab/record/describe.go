@@ -48,6 +48,7 @@ func isReference(s *scenario.Scenario) bool {
 	if t == nil || t.Clients != nil {
 		return true
 	}
-	peakPrompts, peakAnswers := scenario.Lognormal{Mean: 600, Sigma: 0.8, Max: 8192}, scenario.Lognormal{Mean: 500, Sigma: 0.5, Max: 1024}
+	peakPrompts := scenario.Lognormal{Mean: 600, Sigma: 0.8, Max: 8192}
+	peakAnswers := scenario.Lognormal{Mean: 500, Sigma: 0.5, Max: 1024}
 	return t.Lengths == "" && *t.PromptTokens == peakPrompts && *t.OutputTokens == peakAnswers
 }

@@ -81,7 +81,8 @@ func Append(path string) (*Writer, error) {
 
 func start(w *Writer, header Header) (*Writer, error) {
 	header.Format = Format
-	if w.write(header); w.err != nil {
+	w.write(header)
+	if w.err != nil {
 		return nil, w.Close()
 	}
 	return w, nil

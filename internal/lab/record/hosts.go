@@ -47,7 +47,8 @@ func (f *Files) CheckHosts() error {
 	var problems []error
 	seen := map[int]bool{}
 	for _, s := range f.sources {
-		switch host := s.header.Host; {
+		host := s.header.Host
+		switch {
 		case host == nil:
 			continue
 		case s.header.OriginS != f.Header.OriginS:

@@ -94,13 +94,15 @@ func openSource(path string) (*source, error) {
 	}
 	var text io.Reader = file
 	if filepath.Ext(path) == ".gz" {
-		if text, err = gzip.NewReader(file); err != nil {
+		text, err = gzip.NewReader(file)
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 		}
 	}
 	s := &source{file: file, lines: bufio.NewScanner(text)}
 	s.lines.Buffer(make([]byte, 1<<16), maxLineBytes)
-	if err = s.decode(&s.header); errors.Is(err, io.EOF) {
+	err = s.decode(&s.header)
+	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%s: is empty", path)
 	} else if err == nil && s.header.Format != Format {
 		err = fmt.Errorf("%s: has format %d, but this release reads record files of format %d", path, s.header.Format, Format)

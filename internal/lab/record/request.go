@@ -125,7 +125,8 @@ func (r *Request) Restart() {
 	if r.Tokens == 0 {
 		return
 	}
-	if r.Restarts++; r.Tokens <= r.ReasoningTokens {
+	r.Restarts++
+	if r.Tokens <= r.ReasoningTokens {
 		r.Tokens, r.heldAtRestart = 0, r.holds(r.Tokens)
 	}
 }

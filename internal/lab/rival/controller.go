@@ -51,7 +51,8 @@ func (c *controller) SetRoster(roster plan.Roster) {
 		for i := range member.Instances {
 			in := &member.Instances[i]
 			pool := larkspur.PoolNamed(in.Pool)
-			c.pools[pool], c.profiles[pool] = append(c.pools[pool], member.FirstSlot+plan.Slot(i)), &in.Profile
+			c.pools[pool] = append(c.pools[pool], member.FirstSlot+plan.Slot(i))
+			c.profiles[pool] = &in.Profile
 		}
 	}
 }
@@ -83,7 +84,9 @@ func (c *controller) Step(nowS float64, order *plan.Order) planner.Decision {
 	decision := c.Planner.Step(nowS, nil)
 	p := *decision.Plan
 	p.Roles = slices.Clone(p.Roles)
-	decision.Plan, decision.Loads, decision.Status.AvailableKW = &p, make(plan.Loads, len(c.running)), 0
+	decision.Plan = &p
+	decision.Loads = make(plan.Loads, len(c.running))
+	decision.Status.AvailableKW = 0
 	for slot, running := range c.running {
 		decision.Loads[slot] = plan.Load(min(running, int(plan.FullLoad)))
 	}
@@ -126,9 +129,12 @@ func (c *controller) fade(nowS float64) {
 
 // describe gives the status that a meter alone allows.
 func (c *controller) describe(nowS float64, order *plan.Order, status *planner.Status) {
-	status.CommandID, status.BaselineKW, status.TargetKW = order.CommandID, order.BaselineKW, order.CutKW
+	status.CommandID = order.CommandID
+	status.BaselineKW = order.BaselineKW
+	status.TargetKW = order.CutKW
 	status.DeliveredKW = order.BaselineKW - c.meterKW
-	status.DeliverableKW, status.ShortfallKW = status.DeliveredKW, max(0, order.CutKW-status.DeliveredKW)
+	status.DeliverableKW = status.DeliveredKW
+	status.ShortfallKW = max(0, order.CutKW-status.DeliveredKW)
 	switch {
 	case nowS >= order.EndS:
 		status.State = "releasing"
@@ -152,9 +158,11 @@ func (c *controller) packedCount(pool larkspur.Pool, flexToSmall float64) float6
 	if c.finished < 1 || len(c.pools[pool]) == 0 {
 		return float64(len(c.pools[pool]))
 	}
-	started, class := c.started[larkspur.ClassLarge]+(1-flexToSmall)*c.started[larkspur.ClassFlex], larkspur.ClassLarge
+	started := c.started[larkspur.ClassLarge] + (1-flexToSmall)*c.started[larkspur.ClassFlex]
+	class := larkspur.ClassLarge
 	if pool == larkspur.Small {
-		started, class = c.started[larkspur.ClassSmall]+flexToSmall*c.started[larkspur.ClassFlex], larkspur.ClassSmall
+		started = c.started[larkspur.ClassSmall] + flexToSmall*c.started[larkspur.ClassFlex]
+		class = larkspur.ClassSmall
 	}
 	traffic := Traffic{
 		PerS:         started / c.spanS,

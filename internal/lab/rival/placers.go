@@ -70,7 +70,8 @@ type listSearch struct {
 func (s *listSearch) Next(float64) (place.Candidate, bool) {
 	for len(s.slots) > 0 {
 		slot := s.slots[0]
-		if s.slots = s.slots[1:]; s.counts[slot] < countLimit {
+		s.slots = s.slots[1:]
+		if s.counts[slot] < countLimit {
 			s.counts[slot]++
 			return s.bySlot[slot], true
 		}
@@ -105,7 +106,8 @@ type counting struct {
 
 func (p *counting) SetRoster(roster plan.Roster) {
 	p.commanded.SetRoster(roster)
-	p.counts, p.bySlot = make(plan.Loads, roster.SlotCount), make([]place.Candidate, roster.SlotCount)
+	p.counts = make(plan.Loads, roster.SlotCount)
+	p.bySlot = make([]place.Candidate, roster.SlotCount)
 	var seen [larkspur.PoolCount]int
 	for _, member := range roster.Members {
 		for i := range member.Instances {

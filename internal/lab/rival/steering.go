@@ -66,7 +66,8 @@ func newFixedCohorts() steering {
 	return func(c *controller, nowS float64, order *plan.Order, p *plan.Plan) {
 		elapsedS := min(nowS-atS, plan.PeriodS)
 		atS = nowS
-		if share := moveFlex(p, depth(nowS, order)); order != nil {
+		share := moveFlex(p, depth(nowS, order))
+		if order != nil {
 			c.packBoth(p, share)
 			return
 		}

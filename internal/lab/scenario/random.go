@@ -94,7 +94,8 @@ func (d faultDice) fault(kind Kind, atS float64) Event {
 	case Wipe:
 		e.Wipe = Targets{pick(d.random, "controller/leader", "controller/follower")}
 	case Restore:
-		e.Restore, e.DiskFromS = Targets{pick(d.random, "controller/leader", "controller/follower")}, min(atS, d.between(0, atS))
+		e.Restore = Targets{pick(d.random, "controller/leader", "controller/follower")}
+		e.DiskFromS = min(atS, d.between(0, atS))
 	case Isolate:
 		e.Isolate, e.From = d.partition()
 		e.OneWay = pick(d.random, "", "", "in", "out")
@@ -124,7 +125,8 @@ func (d faultDice) disturb(e *Event) {
 		return
 	}
 	fault := pick(d.random, facility.MeterFaults...)
-	switch e.Meter = string(fault); fault {
+	e.Meter = string(fault)
+	switch fault {
 	case facility.MeterSpike, facility.MeterScale:
 		e.Factor = pick(d.random, 0.001, 0.1, 0.5, 0.9, 1.1, 1.5, 2, 10, 1000, -1)
 	case facility.MeterStep:

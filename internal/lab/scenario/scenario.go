@@ -270,7 +270,8 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 	scaled := s.Clone()
 	scaled.Scale *= factor
 	scaled.CommitmentKW *= factor
-	scaled.Fleet.Large, scaled.Fleet.Small = count(s.Fleet.Large), count(s.Fleet.Small)
+	scaled.Fleet.Large = count(s.Fleet.Large)
+	scaled.Fleet.Small = count(s.Fleet.Small)
 	scaled.Fleet.Machines = min(count(s.Fleet.Machines), scaled.Fleet.Large+scaled.Fleet.Small)
 	if scaled.Traffic != nil {
 		scaled.Traffic.Rate *= factor
@@ -299,7 +300,8 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 // Clone returns a copy whose traffic and events can be changed freely.
 func (s *Scenario) Clone() *Scenario {
 	clone := *s
-	if clone.Traffic = copyOf(s.Traffic); clone.Traffic != nil {
+	clone.Traffic = copyOf(s.Traffic)
+	if clone.Traffic != nil {
 		clone.Traffic.Clients = copyOf(s.Traffic.Clients)
 	}
 	clone.Events = slices.Clone(s.Events)

@@ -170,7 +170,8 @@ func (t *Traffic) validate() error {
 		err = cmp.Or(err, within("tool_calls.share", c.Share, 0, 1), within("tool_calls.tokens", c.Tokens, 1, MaxTokens))
 	}
 	if l := t.LongPrompts; l != nil {
-		err = cmp.Or(err, within("long_prompts.share", l.Share, 0, 1), within("long_prompts.from", l.From, 1, MaxTokens), within("long_prompts.to", l.To, l.From, MaxTokens))
+		err = cmp.Or(err, within("long_prompts.share", l.Share, 0, 1),
+			within("long_prompts.from", l.From, 1, MaxTokens), within("long_prompts.to", l.To, l.From, MaxTokens))
 	}
 	if d := t.Drift; d != nil {
 		err = cmp.Or(err, within("drift.share", d.Share, 0, 1), within("drift.period_s", d.PeriodS, 1, MaxDurationS))
@@ -196,7 +197,9 @@ func (t *Traffic) validateClients() error {
 	if c.Lengthen != nil && !(c.Lengthen.Factor > 0) {
 		return errors.New("clients.lengthen.factor: must be above 0")
 	}
-	if *t != (Traffic{Rate: t.Rate, Mix: Mix{Classes: t.Classes}, MaxTokens: t.MaxTokens, RouterSkew: t.RouterSkew, Drift: t.Drift, Clients: c}) {
+	if *t != (Traffic{
+		Rate: t.Rate, Mix: Mix{Classes: t.Classes}, MaxTokens: t.MaxTokens, RouterSkew: t.RouterSkew, Drift: t.Drift, Clients: c,
+	}) {
 		return errors.New("clients: goes only with rate, classes, max_tokens, router_skew and drift, since the table gives the rest")
 	}
 	if c.Hour != nil && (!(*c.Hour >= 0 && *c.Hour < 24) || c.Draw != 0) {
@@ -213,7 +216,8 @@ func (b *Burst) validate() error {
 	if b.Class == nil {
 		return errors.New("class: is missing")
 	}
-	return cmp.Or(within("requests", b.Requests, 1, MaxRate*100), within("over_s", b.OverS, 0, MaxDurationS), within("max_tokens", b.MaxTokens, 0, MaxTokens),
+	return cmp.Or(within("requests", b.Requests, 1, MaxRate*100),
+		within("over_s", b.OverS, 0, MaxDurationS), within("max_tokens", b.MaxTokens, 0, MaxTokens),
 		within("prompt_bytes", b.PromptBytes, 0, MaxTokens),
 		prefixed("prompt_tokens.", b.PromptTokens.validate()), prefixed("output_tokens.", b.OutputTokens.validate()))
 }

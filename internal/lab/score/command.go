@@ -114,7 +114,8 @@ func (s *Scorer) judgeCommand(r *Report, o *order) Command {
 	command.Honest = s.checkStatus(o, s.newCut(o, s.heardS(o)), &command)
 	fromS := c.meanFromS()
 	if len(c.secondKW) > 0 {
-		command.PeakKW, command.LeastKW = slices.Max(c.secondKW), slices.Min(c.secondKW[fromS:])
+		command.PeakKW = slices.Max(c.secondKW)
+		command.LeastKW = slices.Min(c.secondKW[fromS:])
 		command.MeanKW, command.MeanFromS = c.meanKW(float64(fromS), c.forS), fromS
 	}
 	if fromS < holdFromS {
@@ -177,7 +178,8 @@ func (c *cut) checkDepth(r *Report, o *order, meanKW float64) bool {
 			mostMeanKW = c.targetKW + meanNoises*c.noiseKW
 		}
 	}
-	switch over := c.secondsOver(highKW, o.ReleaseS); {
+	over := c.secondsOver(highKW, o.ReleaseS)
+	switch {
 	case len(over) > 0:
 		r.miss(TooDeep, "command %s: the cut was %.1f kW after %d s, over %.1f", c.id, c.secondKW[over[0]], over[0], highKW)
 	case meanKW > mostMeanKW:

@@ -29,7 +29,8 @@ func (r *Report) CompareRelease(uncut *Report) bool {
 		if i+1 < len(r.Commands) {
 			untilS = min(untilS, r.Commands[i+1].AtS)
 		}
-		if from, until := int(command.EndS), int(untilS); from < until {
+		from, until := int(command.EndS), int(untilS)
+		if from < until {
 			held = r.checkRelease(command, r.PowerKW[from:until], uncut.PowerKW[from:until]) && held
 		}
 	}
@@ -51,8 +52,11 @@ func (r *Report) checkRelease(command *Command, powerKW, uncutKW []float64) bool
 		}
 		return stat.Mean(uncutKW[from:from+spanS], nil) - stat.Mean(powerKW[from:from+spanS], nil)
 	}
-	startKW, earlyKW, endKW := leftKW(0), leftKW(command.ReleaseS/4), leftKW(command.ReleaseS+releaseTailS/2)
-	switch noise := noiseKW(&r.Run); {
+	startKW := leftKW(0)
+	earlyKW := leftKW(command.ReleaseS / 4)
+	endKW := leftKW(command.ReleaseS + releaseTailS/2)
+	noise := noiseKW(&r.Run)
+	switch {
 	case overShare > releaseOverShare:
 		r.miss(BadRelease, "command %s: power rebounded to %.2f%% above the run with no command", command.ID, 100*overShare)
 	case earlyKW < rampLeftShare*startKW-noise:

@@ -57,7 +57,8 @@ func (f *findings) add(kind Kind, format string, args ...any) {
 		*f = append(*f, Finding{Kind: kind})
 	}
 	found := &(*f)[index]
-	if found.Count++; found.Count <= maxExamples {
+	found.Count++
+	if found.Count <= maxExamples {
 		found.Examples = append(found.Examples, fmt.Sprintf(format, args...))
 	}
 }

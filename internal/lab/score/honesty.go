@@ -81,7 +81,8 @@ func (c *cut) claimedTooMuch(claims []record.Status) (afterS float64, wrong stri
 	holding := false
 	for _, status := range claims {
 		afterS = status.AtS - c.atS
-		mostKW, risenKW := c.mostKW(afterS-deadlineS, afterS), c.mayBeHighKW(status.AtS)
+		mostKW := c.mostKW(afterS-deadlineS, afterS)
+		risenKW := c.mayBeHighKW(status.AtS)
 		if status.DeliveredKW > mostKW+risenKW+max(honestShare*math.Abs(mostKW), c.noiseKW) && status.CommandID == c.id {
 			return afterS, fmt.Sprintf("status gave the cut as %.1f kW, but it had not passed %.1f for 10 s", status.DeliveredKW, mostKW)
 		}

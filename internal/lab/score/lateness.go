@@ -53,7 +53,9 @@ type lateness struct {
 type lateNodes map[int]*LateNode
 
 func newLateness(run *record.Run) *lateness {
-	return &lateness{fleet: scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines}, routers: lateNodes{}, gates: lateNodes{}}
+	return &lateness{
+		fleet: scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines}, routers: lateNodes{}, gates: lateNodes{},
+	}
 }
 
 func (l *lateness) add(r *record.Request, runs []engineRun, by lateBy) {
@@ -82,7 +84,8 @@ func (nodes lateNodes) add(index int, by lateBy, toEngineS float64) {
 		n = &LateNode{Index: index}
 		nodes[index] = n
 	}
-	if n.Served++; by != onTime {
+	n.Served++
+	if by != onTime {
 		n.Late++
 		n.ToEngineS += (toEngineS - n.ToEngineS) / float64(n.Late)
 	}

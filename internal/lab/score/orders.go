@@ -33,7 +33,8 @@ type order struct {
 type orders []*order
 
 func (o *orders) note(call record.Call) {
-	call.SentS, call.DoneS = max(call.SentS, call.StartS), max(call.DoneS, call.StartS)
+	call.SentS = max(call.SentS, call.StartS)
+	call.DoneS = max(call.DoneS, call.StartS)
 	index := slices.IndexFunc(*o, func(known *order) bool { return known.CommandID == call.CommandID })
 	switch {
 	case call.Op == record.Curtail && index < 0:
@@ -97,7 +98,8 @@ func (o *orders) baselineFromS(of *order) float64 {
 		if known.beganS >= settledS {
 			fromS = known.beganS
 		}
-		if settledS = known.settledS; known == of {
+		settledS = known.settledS
+		if known == of {
 			break
 		}
 	}

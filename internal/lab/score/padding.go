@@ -48,7 +48,9 @@ func (r *Report) CompareBaseline(spread *Report) bool {
 		return ours / theirs
 	}
 	ours, theirs := r.Latency.Before, spread.Latency.Before
-	slowestLimit, siteLimit, movedKW := math.Inf(1), math.Inf(1), 0.0
+	slowestLimit := math.Inf(1)
+	siteLimit := math.Inf(1)
+	movedKW := 0.0
 	if r.Run.Reference {
 		slowestLimit = tailLimit
 	}
@@ -69,7 +71,9 @@ func (r *Report) CompareBaseline(spread *Report) bool {
 	p := &Padding{Power: byPool(), PerTokenP50: byPool(), PerTokenP99: byPool(), LongPerTokenP50: byPool()}
 	p.SitePower = ratio("site", "power", r.Normal.TrueKW, spread.Normal.TrueKW, siteLimit)
 	for _, pool := range larkspur.Pools {
-		whose, spreadKW, limit := pool.String()+" pool", spread.Normal.PoolKW[pool], powerLimit
+		whose := pool.String() + " pool"
+		spreadKW := spread.Normal.PoolKW[pool]
+		limit := powerLimit
 		if pool == larkspur.Small && spreadKW > 0 {
 			limit += movedKW / spreadKW
 		}

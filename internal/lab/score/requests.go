@@ -176,7 +176,8 @@ func (q *requests) checkOnce(r *record.Request, runs []engineRun) {
 			r.ID, len(runs), r.Tokens, r.Repeated, r.WantTokens)
 	case r.Restarts > 0 && r.Restarts > q.faults.engineFailures(runs):
 		q.counts.Doubled++
-		q.found.add(Doubled, "request %d started its reasoning again %d times, after %d failures of its engine", r.ID, r.Restarts, q.faults.engineFailures(runs))
+		q.found.add(Doubled, "request %d started its reasoning again %d times, after %d failures of its engine",
+			r.ID, r.Restarts, q.faults.engineFailures(runs))
 	case r.Restarts > 0:
 		q.counts.Restarted++
 	}
@@ -241,7 +242,10 @@ func (q *requests) limitBroken(r *record.Request, apart bool) (by lateBy, how st
 	if apart {
 		q.counts.OnFailed++
 		q.counts.OnFailedMaxGapS = max(q.counts.OnFailedMaxGapS, r.MaxGapS, firstS)
-		mostFirstS, mostGapS, mostPaceS, note = max(onFailedGapS, firstDueS), onFailedGapS, math.Inf(1), ", on a failing component"
+		mostFirstS = max(onFailedGapS, firstDueS)
+		mostGapS = onFailedGapS
+		mostPaceS = math.Inf(1)
+		note = ", on a failing component"
 	}
 	switch {
 	case firstS > mostFirstS:

@@ -79,7 +79,9 @@ func (m *room) enter(e *record.Engine) engineRun {
 	l := &m.loads[e.Pool][e.Index]
 	l.advance(e.AtS)
 	run.startTokens = float64(e.PromptTokens) - l.steps
-	l.running, l.kvTokens, l.startTokens = l.running+1, l.kvTokens+run.kvTokens, l.startTokens+run.startTokens
+	l.running++
+	l.kvTokens += run.kvTokens
+	l.startTokens += run.startTokens
 	l.owedS += m.run.Physics[e.Pool].PrefillMs(0, e.PromptTokens) / 1000
 	return run
 }
@@ -90,7 +92,8 @@ func (m *room) leave(run *engineRun, atS float64) {
 		l := &m.loads[run.Pool][run.Index]
 		l.advance(atS)
 		l.running, l.startTokens = l.running-1, l.startTokens-run.startTokens
-		if l.kvTokens -= run.kvTokens; l.running == 0 {
+		l.kvTokens -= run.kvTokens
+		if l.running == 0 {
 			l.owedS = 0 // aborted, or served from a cache
 		}
 	}

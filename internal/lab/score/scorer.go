@@ -88,7 +88,8 @@ func (s *Scorer) Report() *Report {
 	r.Offer = s.offer()
 
 	r.PowerKW = s.power.secondMeans(0, s.run.DurationS)
-	normalFromS, normalToS := settledS(&s.run), min(s.orders.firstS(), s.run.DurationS)
+	normalFromS := settledS(&s.run)
+	normalToS := min(s.orders.firstS(), s.run.DurationS)
 	r.Normal = s.power.normal(normalFromS, normalToS)
 	s.requests.tally.flex.describe(&r.Normal, normalToS-normalFromS)
 	said := s.claims(normalFromS, normalToS)

@@ -48,7 +48,8 @@ func (p *page) requests(r *Report) {
 	p.line("\nRequests  %d sent: %d completed, %d refused, %d failed, %d lost", n.Sent, n.Completed, n.Refused, n.Failed, n.Lost)
 	p.line("          %d doubled, %d misrouted, %d late, %d recovered", n.Doubled, n.Misrouted, n.Late, n.Recovered)
 	if len(r.Faults) > 0 {
-		p.line("Faults    %d fired; %d requests were on a failing component, with gaps of up to %.2f s", len(r.Faults), n.OnFailed, n.OnFailedMaxGapS)
+		p.line("Faults    %d fired; %d requests were on a failing component, with gaps of up to %.2f s",
+			len(r.Faults), n.OnFailed, n.OnFailedMaxGapS)
 	}
 	if r.Requests.Unfinished > 0 {
 		p.line("          %d answers were still running when the hosts stopped, and are judged up to then", r.Requests.Unfinished)
@@ -85,8 +86,10 @@ func (p *page) lateness(l *Lateness) {
 		return
 	}
 	p.line("Late      %d at the first token, %d by a gap, %d by their pace", l.FirstToken, l.Gap, l.Pace)
-	if h := l.Hops; l.Timed > 0 {
-		p.line("          %d were slow to start: on average %.0f ms before their last try, %.0f between client and router, %.0f in offers to gates, %.0f from commit to engine and back",
+	h := l.Hops
+	if l.Timed > 0 {
+		p.line("          %d were slow to start: on average %.0f ms before their last try, "+
+			"%.0f between client and router, %.0f in offers to gates, %.0f from commit to engine and back",
 			l.Timed, 1000*h.EarlierS, 1000*h.NetworkS, 1000*h.PlacingS, 1000*h.EngineS)
 	}
 	worst := func(role string, nodes []LateNode) {
@@ -101,7 +104,8 @@ func (p *page) lateness(l *Lateness) {
 func (p *page) command(c *Command) {
 	yes := map[bool]string{true: "yes", false: "no"}
 	p.line("\nCut of %.0f kW at %.0f s, from a baseline of %.0f kW (%.0f kW was on offer)", c.CutKW, c.AtS, c.BaselineKW, c.AvailableKW)
-	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from %d s, mean %.1f and least %.1f kW", c.T90S, c.At10KW, c.PeakKW, c.MeanFromS, c.MeanKW, c.LeastKW)
+	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from %d s, mean %.1f and least %.1f kW",
+		c.T90S, c.At10KW, c.PeakKW, c.MeanFromS, c.MeanKW, c.LeastKW)
 	p.line("  firm: %s; steady: %s; honest status: %s; shortfall reported at 10 s: %.0f kW; flexible work moved: %.0f%%",
 		yes[c.Firm], yes[c.Steady], yes[c.Honest], c.ReportedShortfallKW, 100*c.FlexMovedShare)
 	if c.AheadS > 0 {

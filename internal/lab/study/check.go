@@ -80,14 +80,16 @@ func (l *Lab) CheckAll(ctx context.Context, scenarios []*scenario.Scenario, poli
 // WriteChecks prints a row for each command of each report, and then whatever went wrong.
 func WriteChecks(out io.Writer, reports []*score.Report) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tseed\tbroke\trefused\tlate\tcut kW\toffered\tt90\tfloor\tat 10 s\tpeak\tmean\tleast\tflex moved\trebound\treadiness said/true\tpower L/S\tp50 L/S\tp99 L/S")
+	fmt.Fprintln(table, "scenario\tseed\tbroke\trefused\tlate\tcut kW\toffered\tt90\tfloor\tat 10 s\t"+
+		"peak\tmean\tleast\tflex moved\trebound\treadiness said/true\tpower L/S\tp50 L/S\tp99 L/S")
 	for _, r := range reports {
 		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d", nameText(r), r.Run.Seed, brokenText(r), r.Requests.Refused, r.Requests.Late)
 		if len(r.Commands) == 0 {
 			fmt.Fprintln(table, start+strings.Repeat("\t-", 11)+"\t"+paddingText(r.Padding))
 		}
 		for _, c := range r.Commands {
-			fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f%%\t%s\t%s\t%s\n", start, c.CutKW, c.AvailableKW, c.T90S, floorText(c),
+			fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f%%\t%s\t%s\t%s\n",
+				start, c.CutKW, c.AvailableKW, c.T90S, floorText(c),
 				c.At10KW, c.PeakKW, c.MeanKW, c.LeastKW, 100*c.FlexMovedShare, reboundText(c), readinessText(r), paddingText(r.Padding))
 		}
 	}

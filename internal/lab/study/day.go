@@ -26,7 +26,9 @@ func Hours(s *scenario.Scenario, table string, commandS float64) ([]*scenario.Sc
 	hours := make([]*scenario.Scenario, 24)
 	for hour := range hours {
 		run := commanded(s, commandS, s.Fleet.ImpossibleKW(), offerHeldS)
-		run.Name, run.Traffic.Clients.Table, run.Traffic.Clients.Hour = "day", table, new(float64(hour))
+		run.Name = "day"
+		run.Traffic.Clients.Table = table
+		run.Traffic.Clients.Hour = new(float64(hour))
 		hours[hour] = run
 	}
 	return hours, nil
@@ -102,7 +104,8 @@ func (l *Lab) Compare(ctx context.Context, s *scenario.Scenario) (Watched, error
 	own := runs[0]
 	own.Report.CompareBaseline(runs[1].Report)
 	own.Report.CompareReadiness(runs[2].Report)
-	own.TruthKW, own.SpreadKW = SupportedKW(runs[truthAt].Report), SupportedKW(runs[1].Report)
+	own.TruthKW = SupportedKW(runs[truthAt].Report)
+	own.SpreadKW = SupportedKW(runs[1].Report)
 	return own, nil
 }
 

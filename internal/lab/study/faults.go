@@ -32,7 +32,10 @@ func FaultTotals(reports []*score.Report) string {
 		if r.Passed {
 			passed++
 		}
-		faults, sent, struck, recovered = faults+len(r.Faults), sent+r.Requests.Sent, struck+r.Requests.OnFailed, recovered+r.Requests.Recovered
+		faults += len(r.Faults)
+		sent += r.Requests.Sent
+		struck += r.Requests.OnFailed
+		recovered += r.Requests.Recovered
 		for _, finding := range r.Violations {
 			broken[finding.Kind]++
 		}

@@ -61,7 +61,8 @@ func (l *Lab) Firm(ctx context.Context, s *scenario.Scenario, policy string, see
 			return firm, errNoCommand
 		}
 		c := report.Commands[0]
-		cutKW, firm.DeepestKW = min(cutKW, c.SupportedKW), min(firm.DeepestKW, c.MeanKW)
+		cutKW = min(cutKW, c.SupportedKW)
+		firm.DeepestKW = min(firm.DeepestKW, c.MeanKW)
 		firm.AvailableKW, firm.BaselineKW = max(firm.AvailableKW, c.AvailableKW), c.BaselineKW
 	}
 	tooMuchKW := math.Inf(1)
@@ -108,7 +109,8 @@ func WhyNotFirm(r *score.Report) string {
 	if at := slices.IndexFunc(r.Violations, counts); at >= 0 {
 		return string(r.Violations[at].Kind)
 	}
-	switch c := r.Commands[0]; {
+	c := r.Commands[0]
+	switch {
 	case r.Requests.Refused > 0:
 		return "refused"
 	case c.Firm:

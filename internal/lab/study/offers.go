@@ -91,7 +91,9 @@ func (l *Lab) Call(ctx context.Context, call Call, policy string) (Offer, error)
 		return Offer{}, cmp.Or(err, errNoCommand)
 	}
 	c := probe.Commands[0]
-	offer := Offer{Scenario: s.Name, Seed: s.Seed, AtS: c.AtS, OfferedKW: c.AvailableKW, AskedKW: call.Share * c.AvailableKW, TruthKW: c.SupportedKW}
+	offer := Offer{
+		Scenario: s.Name, Seed: s.Seed, AtS: c.AtS, OfferedKW: c.AvailableKW, AskedKW: call.Share * c.AvailableKW, TruthKW: c.SupportedKW,
+	}
 	if offer.AskedKW <= 0 {
 		offer.Why = nothingOffered
 		return offer, nil
@@ -104,7 +106,8 @@ func (l *Lab) Call(ctx context.Context, call Call, policy string) (Offer, error)
 	return offer, nil
 }
 
-// WriteOffers prints the commands that were not firm, and then the totals: of each scenario, of calls for all and for part of the offer, and of all.
+// WriteOffers prints the commands that were not firm, and then the totals: of each scenario, of calls
+// for all and for part of the offer, and of all.
 func WriteOffers(out io.Writer, offers []Offer) {
 	var names []string
 	for _, o := range offers {

@@ -81,7 +81,8 @@ type model struct {
 func newModel() *model {
 	m := &model{tokens: []string{"<unk>", "<|im_start|>", "<|im_end|>"}, types: []int32{unknown, control, control}}
 	for value := range 256 {
-		m.tokens, m.types = append(m.tokens, fmt.Sprintf("<0x%02X>", value)), append(m.types, oneByte)
+		m.tokens = append(m.tokens, fmt.Sprintf("<0x%02X>", value))
+		m.types = append(m.types, oneByte)
 	}
 	m.next = make([]int, len(m.tokens))
 	return m
@@ -90,7 +91,8 @@ func newModel() *model {
 // say adds tokens, each of which leads to the one added after it.
 func (m *model) say(kind int32, tokens ...string) {
 	for _, token := range tokens {
-		m.tokens, m.types = append(m.tokens, strings.ReplaceAll(token, " ", "▁")), append(m.types, kind)
+		m.tokens = append(m.tokens, strings.ReplaceAll(token, " ", "▁"))
+		m.types = append(m.types, kind)
 		m.next = append(m.next, len(m.tokens))
 	}
 }
@@ -131,7 +133,8 @@ func (m *model) weights(layers int) []tensor {
 	}
 	ones := func(name string) tensor { return tensor{name, []uint64{width}, slices.Repeat([]float32{1}, width)} }
 
-	embedding, output := random("token_embd.weight", vocabulary, 1), random("output.weight", vocabulary, 0)
+	embedding := random("token_embd.weight", vocabulary, 1)
+	output := random("output.weight", vocabulary, 0)
 	for token, next := range m.next {
 		if next == 0 {
 			continue

@@ -30,8 +30,9 @@ func (b *burst) next() (Arrival, bool, error) {
 	}
 	a := Arrival{
 		AtS: b.startS + b.OverS*float64(b.sent)/float64(b.Requests), Class: *b.Class, MaxTokens: b.MaxTokens, Key: b.Key,
-		PromptTokens: drawTokens(b.random, &b.PromptTokens, 1, longestPrompt), OutputTokens: drawTokens(b.random, &b.OutputTokens, 1, longestAnswer),
-		Router: b.random.IntN(b.routers), PromptBytes: b.PromptBytes,
+		PromptTokens: drawTokens(b.random, &b.PromptTokens, 1, longestPrompt),
+		OutputTokens: drawTokens(b.random, &b.OutputTokens, 1, longestAnswer),
+		Router:       b.random.IntN(b.routers), PromptBytes: b.PromptBytes,
 	}
 	b.sent++
 	return a, true, nil

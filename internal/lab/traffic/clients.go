@@ -124,7 +124,8 @@ func newClientMix(s *scenario.Scenario) (*clientMix, error) {
 			m.schedule(c)
 		}
 	}
-	if l := options.Lengthen; l != nil && !slices.ContainsFunc(m.clients, func(c *client) bool { return c.name == l.Client }) {
+	l := options.Lengthen
+	if l != nil && !slices.ContainsFunc(m.clients, func(c *client) bool { return c.name == l.Client }) {
 		return nil, fmt.Errorf("clients %s: lengthen names %q, which sends nothing", options.Table, l.Client)
 	}
 	return m, nil
@@ -182,14 +183,16 @@ func (m *clientMix) next() (Arrival, bool, error) {
 // request draws one of a client's requests.
 func (m *senders) request(c *client, atS float64) Arrival {
 	a := Arrival{
-		AtS: atS, Class: larkspur.ClassSmall, MaxTokens: cmp.Or(m.traffic.MaxTokens, c.maxTokens), Effort: c.effort, Router: m.routers.draw(c.random),
+		AtS: atS, Class: larkspur.ClassSmall, MaxTokens: cmp.Or(m.traffic.MaxTokens, c.maxTokens),
+		Effort: c.effort, Router: m.routers.draw(c.random),
 		PromptTokens: c.length(c.prompts, longestClientPrompt), OutputTokens: c.length(c.outputs, longestAnswer),
 	}
 	options := m.traffic.Clients
 	if l := options.Lengthen; l != nil && l.Client == c.name && a.AtS >= l.AtS {
 		a.OutputTokens = min(max(int(l.Factor*float64(a.OutputTokens)), 1), longestAnswer)
 	}
-	if classes := m.traffic.Classes; c.workload != lightWorkload {
+	classes := m.traffic.Classes
+	if c.workload != lightWorkload {
 		a.Class = larkspur.ClassLarge
 		if c.random.Float64()*(classes.Large+classes.Flex) < classes.Flex {
 			a.Class = larkspur.ClassFlex

@@ -58,7 +58,8 @@ func newDay(s *scenario.Scenario) (*day, error) {
 	}
 	defer file.Close()
 	d := &day{senders: newSenders(s), startS: *options.Hour * hourS, durationS: s.DurationS}
-	if d.clients, err = parseDay(file); err != nil {
+	d.clients, err = parseDay(file)
+	if err != nil {
 		return nil, fmt.Errorf("clients %s: %w", options.Table, err)
 	}
 	for _, c := range d.clients {
@@ -70,7 +71,8 @@ func newDay(s *scenario.Scenario) (*day, error) {
 			c.habitsS[period] = float64(period+1)*periodS + (2*c.random.Float64()-1)*habitS
 		}
 		// Habits last all day, but each hour has requests of its own.
-		c.random, c.due = rand.New(rand.NewPCG(s.Seed^math.Float64bits(d.startS), xxhash.Sum64String(c.name))), -1
+		c.random = rand.New(rand.NewPCG(s.Seed^math.Float64bits(d.startS), xxhash.Sum64String(c.name)))
+		c.due = -1
 	}
 	return d, d.normalize()
 }
@@ -175,7 +177,8 @@ func parseDay(raw io.Reader) (clients []*dayClient, err error) {
 		return nil, err
 	}
 	for rows.next() {
-		row, fromS := readClient(rows), rows.whole(fromColumn, 0, (dayPeriods-1)*periodS)
+		row := readClient(rows)
+		fromS := rows.whole(fromColumn, 0, (dayPeriods-1)*periodS)
 		row.maxTokens = rows.optional(maxTokensColumn, 1, scenario.MaxTokens)
 		if fromS%periodS != 0 {
 			rows.fail(fromColumn, "0, 21600, 43200 or 64800")
@@ -198,7 +201,8 @@ func readWindows(rows *table, column int) (values []float64) {
 	good := true
 	for field := range strings.FieldsSeq(rows.text(column)) {
 		value, err := rows.parse(field)
-		values, good = append(values, value), good && err == nil && value >= 0 && !math.IsInf(value, 0)
+		values = append(values, value)
+		good = good && err == nil && value >= 0 && !math.IsInf(value, 0)
 	}
 	if !good || len(values) != periodS/windowS {
 		rows.fail(column, fmt.Sprintf("%d numbers, 0 or more", periodS/windowS))

@@ -18,7 +18,8 @@ func openFile(path string) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(file, 1<<16)
 	var text io.Reader = buffered
 	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
-		if text, err = gzip.NewReader(buffered); err != nil {
+		text, err = gzip.NewReader(buffered)
+		if err != nil {
 			_ = file.Close()
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}

@@ -147,7 +147,8 @@ func (g *generator) joinSession(arrival *Arrival) {
 
 // classAt turns a draw from 0 up to 1 into a class.
 func classAt(c *scenario.Classes, draw float64) larkspur.Class {
-	switch draw *= c.Large + c.Small + c.Flex; {
+	draw *= c.Large + c.Small + c.Flex
+	switch {
 	case draw < c.Large:
 		return larkspur.ClassLarge
 	case draw < c.Large+c.Small:

@@ -22,11 +22,13 @@ const (
 	logEnginePrompt
 )
 
-var logColumns = slices.Concat(traceColumns, []string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens"})
+var logColumns = slices.Concat(traceColumns,
+	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens"})
 
 func newLogTable(raw io.Reader, classes []string) (*table, error) {
 	t, err := newTable(raw, logColumns, nil)
-	if _, unparsed := errors.AsType[*csv.ParseError](err); unparsed || errors.Is(err, errNoHeader) || err == nil && !t.hasHeading(requestlog.FormatColumn) {
+	_, unparsed := errors.AsType[*csv.ParseError](err)
+	if unparsed || errors.Is(err, errNoHeader) || err == nil && !t.hasHeading(requestlog.FormatColumn) {
 		err = ErrNotALog
 	}
 	if err != nil {
@@ -34,7 +36,8 @@ func newLogTable(raw io.Reader, classes []string) (*table, error) {
 	}
 	t.classes = classes
 	// An upgraded router goes on under the header that it finds, with more columns.
-	if known := len(t.header); known < len(requestlog.Header) && slices.Equal(t.header, requestlog.Header[:known]) {
+	known := len(t.header)
+	if known < len(requestlog.Header) && slices.Equal(t.header, requestlog.Header[:known]) {
 		for column, name := range logColumns {
 			t.position[column] = slices.Index(requestlog.Header, name)
 		}

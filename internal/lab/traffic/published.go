@@ -120,7 +120,8 @@ func (m *mooncakeRows) readAhead() {
 	if ok && (r.AtMs == nil || (*r.AtMs-m.firstMs)/1000 < m.ahead.AtS) {
 		m.file.fail(errors.New("needs a timestamp in milliseconds, no earlier than the record before: sort the trace by time"))
 	}
-	if m.more = ok && m.file.err == nil; !m.more {
+	m.more = ok && m.file.err == nil
+	if !m.more {
 		return
 	}
 	m.ahead = Arrival{AtS: (*r.AtMs - m.firstMs) / 1000, PromptTokens: r.Prompt, OutputTokens: max(1, *r.Output), Router: AnyRouter}

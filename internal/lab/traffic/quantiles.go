@@ -28,7 +28,8 @@ func readQuantiles(rows *table, column int) (quantiles []float64) {
 	good := true
 	for field := range strings.FieldsSeq(rows.text(column)) {
 		tokens, err := strconv.Atoi(field)
-		quantiles, good = append(quantiles, float64(tokens)), good && err == nil && tokens >= 1 && tokens <= scenario.MaxTokens
+		quantiles = append(quantiles, float64(tokens))
+		good = good && err == nil && tokens >= 1 && tokens <= scenario.MaxTokens
 	}
 	if !good || len(quantiles) != len(quantileLevels) || !slices.IsSorted(quantiles) {
 		rows.fail(column, fmt.Sprintf("%d token counts from 1 to %d, in rising order", len(quantileLevels), scenario.MaxTokens))
@@ -52,7 +53,8 @@ func WriteQuantiles(out io.Writer, path string, bands int) error {
 	for band := range bands {
 		var prompts, outputs []int
 		for _, row := range rows[band*len(rows)/bands : (band+1)*len(rows)/bands] {
-			prompts, outputs = append(prompts, row.Prompt), append(outputs, row.Output)
+			prompts = append(prompts, row.Prompt)
+			outputs = append(outputs, row.Output)
 		}
 		lines = append(lines, quantilesText(prompts)+","+quantilesText(outputs))
 	}

@@ -97,7 +97,8 @@ func (s *spool) store(run sortedRun, data []byte) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "ebbgate-sort-"); err != nil {
+		s.file, err = os.CreateTemp("", "ebbgate-sort-")
+		if err != nil {
 			return err
 		}
 		_ = os.Remove(s.file.Name()) // It lasts while it is open, so even a kill leaves nothing behind.
@@ -129,7 +130,8 @@ func (s *spool) between(first, last uint64) iter.Seq2[[]byte, error] {
 			if !yield(open[0].record, nil) {
 				return
 			}
-			if err = open[0].advance(); errors.Is(err, io.EOF) {
+			err = open[0].advance()
+			if errors.Is(err, io.EOF) {
 				_, err = heap.Pop(&open), nil
 			} else {
 				heap.Fix(&open, 0)
@@ -180,7 +182,8 @@ func (c *cursor) advance() error {
 		return err
 	}
 	c.record = slices.Grow(c.record[:0], int(size))[:size]
-	if _, err = io.ReadFull(c.from, c.record); err == nil {
+	_, err = io.ReadFull(c.from, c.record)
+	if err == nil {
 		c.key = keyOf(c.record)
 	}
 	return err

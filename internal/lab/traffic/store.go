@@ -38,18 +38,21 @@ func Keep(ctx context.Context, arrivals iter.Seq2[Arrival, error], progress func
 	var err error
 	for a, readErr := range arrivals {
 		record = appendArrival(record[:0], a)
-		if err = cmp.Or(readErr, into.add(record)); err != nil {
+		err = cmp.Or(readErr, into.add(record))
+		if err != nil {
 			break
 		}
 		rows++
-		if err = tell(ctx, progress, rows); err != nil {
+		err = tell(ctx, progress, rows)
+		if err != nil {
 			break
 		}
 	}
 	if err == nil && rows == 0 {
 		err = fmt.Errorf("the traffic has %w", errNoRows)
 	}
-	if err = cmp.Or(err, into.spill()); err != nil {
+	err = cmp.Or(err, into.spill())
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -120,7 +123,9 @@ func appendArrival(record []byte, a Arrival) []byte {
 }
 
 func parseArrival(record []byte) (a Arrival) {
-	a.AtS, a.Class, record = float64(keyOf(record))/1000, larkspur.Class(record[8]), record[9:]
+	a.AtS = float64(keyOf(record)) / 1000
+	a.Class = larkspur.Class(record[8])
+	record = record[9:]
 	number := func() int {
 		value, size := binary.Uvarint(record)
 		record = record[size:]
@@ -164,7 +169,8 @@ func (l *lender) lengthOf(row Arrival) int {
 		return cmp.Or(like, &l.all).lend()
 	}
 	if like == nil {
-		if like = new(recent); len(l.byKind) == mostKinds {
+		like = new(recent)
+		if len(l.byKind) == mostKinds {
 			clear(l.byKind)
 		}
 		l.byKind[kind] = like

@@ -105,7 +105,9 @@ func (t *table) hasHeading(name string) bool {
 
 // plainHeading makes "Prompt Tokens" and prompt_tokens the same.
 func plainHeading(heading string) string {
-	return strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return unicode.IsSpace(r) || r == '-' || r == '_' }), "")
+	return strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool {
+		return unicode.IsSpace(r) || r == '-' || r == '_'
+	}), "")
 }
 
 // sniffDelimiter looks at the first line, and skips it if it is Excel's "sep=" hint.

@@ -87,7 +87,10 @@ func openTrace(s *scenario.Scenario, names []string) (*trace, error) {
 	if err != nil {
 		return nil, fmt.Errorf("trace: %w", err)
 	}
-	t := &trace{names: names, path: s.Trace, file: file, release: func() {}, random: rand.New(rand.NewPCG(s.Seed, 0x77ace)), routers: s.Fleet.Routers, scale: s.Scale}
+	t := &trace{
+		names: names, path: s.Trace, file: file, release: func() {},
+		random: rand.New(rand.NewPCG(s.Seed, 0x77ace)), routers: s.Fleet.Routers, scale: s.Scale,
+	}
 	classless, err := t.chooseLayout(file)
 	if err == nil && !classless && s.TraceClasses != nil {
 		err = errors.New("has classes of its own, so trace_classes has no meaning")
@@ -96,7 +99,8 @@ func openTrace(s *scenario.Scenario, names []string) (*trace, error) {
 		_ = t.close()
 		return nil, fmt.Errorf("trace %s: %w", s.Trace, err)
 	}
-	if t.classless = classless; classless {
+	t.classless = classless
+	if classless {
 		// One model's traffic, none of which is known to be flexible.
 		t.classes = cmp.Or(s.TraceClasses, &scenario.Classes{Large: float64(min(s.Fleet.Large, 1)), Small: float64(1 - min(s.Fleet.Large, 1))})
 	}
@@ -195,7 +199,8 @@ func (t *trace) next() (Arrival, bool, error) {
 
 // complete draws what the row leaves open.
 func (t *trace) complete(row Arrival) Arrival {
-	if router := t.random.IntN(t.routers); row.Router == AnyRouter {
+	router := t.random.IntN(t.routers)
+	if row.Router == AnyRouter {
 		row.Router = router
 	}
 	if t.classes != nil {
@@ -255,7 +260,9 @@ func readRow(table *table, routers int) Arrival {
 
 // readTraits reads the optional columns that traces and request logs share.
 func readTraits(table *table, row *Arrival, leastBytes int) {
-	row.Key, row.Effort, row.SystemPrompt = table.text(columnKey), strings.ToLower(table.text(columnEffort)), table.text(columnSystemPrompt)
+	row.Key = table.text(columnKey)
+	row.Effort = strings.ToLower(table.text(columnEffort))
+	row.SystemPrompt = table.text(columnSystemPrompt)
 	row.PromptBytes = table.optional(columnPromptBytes, leastBytes, scenario.MaxTokens*scenario.MaxBytesPerToken)
 	row.ToolCallTokens = table.optional(columnToolCall, 0, row.OutputTokens)
 }

@@ -80,7 +80,8 @@ func (s *Stream) Next() (Arrival, bool) {
 		}
 	}
 	arrival := first.arrival
-	arrival.Index, arrival.PromptBytes = s.count, cmp.Or(arrival.PromptBytes, arrival.PromptTokens*BytesPerToken)
+	arrival.Index = s.count
+	arrival.PromptBytes = cmp.Or(arrival.PromptBytes, arrival.PromptTokens*BytesPerToken)
 	first.read = false
 	s.count++
 	return arrival, true

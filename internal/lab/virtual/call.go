@@ -101,7 +101,8 @@ func (c *call) offer() {
 			reply.Loss = m.packets.report(c.router)
 		}
 	}, func(ok bool, found reach.Symptom) {
-		if gaveUp = !ok || c.State == attempt.Ended; gaveUp && given != nil {
+		gaveUp = !ok || c.State == attempt.Ended
+		if gaveUp && given != nil {
 			c.router.tell(given.machine(), given.revoke)
 		}
 		switch {
@@ -162,7 +163,8 @@ func (c *call) attach() {
 		}
 		attached = !gaveUp && wanted.attach()
 	}, func(ok bool, found reach.Symptom) {
-		if gaveUp = !ok || c.State == attempt.Ended; gaveUp && attached {
+		gaveUp = !ok || c.State == attempt.Ended
+		if gaveUp && attached {
 			c.router.tell(wanted.machine(), wanted.detach)
 		}
 		switch {
@@ -209,7 +211,8 @@ func (c *call) review() {
 		r.resumedS = r.world.nowS
 	}
 	c.blocked = !heard
-	switch cause, unstarted, ended := c.source.end(); {
+	cause, unstarted, ended := c.source.end()
+	switch {
 	case !c.source.known():
 		if r.world.passes(&m.node, &c.router.node) {
 			c.fail(fleet.CauseLinkBroken, false)
@@ -253,7 +256,8 @@ func (c *call) closeSource() {
 // cancel is for a call whose client has left.
 func (c *call) cancel() {
 	c.closeSource()
-	if c.Cancel(); c.hold != nil {
+	c.Cancel()
+	if c.hold != nil {
 		c.router.tell(c.hold.machine(), c.hold.revoke)
 	}
 }
@@ -279,7 +283,8 @@ func (c *call) leaveIfUnheard() {
 	if c == nil || c.source == nil || c.flowing || !c.router.running() || !c.core.Reach.Beyond(c.Gate) {
 		return
 	}
-	if c.collect(); !c.flowing {
+	c.collect()
+	if !c.flowing {
 		c.router.later(0, func() {
 			if c.source != nil {
 				c.fail(fleet.CauseLinkBroken, false)

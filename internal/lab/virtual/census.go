@@ -35,7 +35,8 @@ func (r *request) censusAt(m *machine) *attempt.Claimed {
 		if h.committed && h.machine() == m && h.known() {
 			served := h.instance.declared
 			model := attempt.Model{Pool: served.Pool, Name: served.Model, Revision: served.Revision}
-			reply.Pointer, reply.RunAgeS = &attempt.Pointer{Run: attempt.RunID(id), Model: model}, r.world.nowS-h.heldS
+			reply.Pointer = &attempt.Pointer{Run: attempt.RunID(id), Model: model}
+			reply.RunAgeS = r.world.nowS - h.heldS
 		}
 	}
 	return reply

@@ -67,14 +67,17 @@ type control struct {
 
 func (w *world) buildControl() {
 	for index := range w.scenario.Fleet.Controllers {
-		w.control.members = append(w.control.members, &controller{node: w.addNode(), index: index, name: fmt.Sprint("controller-", index), votes: true, loop: w.newLoop()})
+		w.control.members = append(w.control.members,
+			&controller{node: w.addNode(), index: index, name: fmt.Sprint("controller-", index), votes: true, loop: w.newLoop()})
 	}
 	w.elect(w.control.members[0])
 }
 
 func (w *world) newLoop() *loop.Loop {
 	return loop.New(func() loop.Planner {
-		settings := planner.Settings{Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, CommitmentKW: w.scenario.CommitmentKW}
+		settings := planner.Settings{
+			Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, CommitmentKW: w.scenario.CommitmentKW,
+		}
 		settings.FlexAheadShare = w.scenario.FlexAheadShare
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
@@ -86,7 +89,8 @@ func (w *world) newLoop() *loop.Loop {
 // restartController drops what a controller held in memory. The site's time goes with the last of them.
 func (w *world) restartController(member *controller, diskToo bool) {
 	c := &w.control
-	if member.votes, member.loop, member.account, member.held = false, w.newLoop(), nil, (plan.Version{}); diskToo {
+	member.votes, member.loop, member.account, member.held = false, w.newLoop(), nil, (plan.Version{})
+	if diskToo {
 		member.left = nil
 	}
 	if !slices.ContainsFunc(c.members, func(m *controller) bool { return m.votes }) {
@@ -200,7 +204,9 @@ func (w *world) drive(m *controller) {
 	c := &w.control
 	var standing loop.Standing
 	if c.leader != nil && m.votes && w.connected(&m.node, &c.leader.node) {
-		standing.Led, standing.Ready, m.agenda = true, true, c.log.Agenda()
+		standing.Led = true
+		standing.Ready = true
+		m.agenda = c.log.Agenda()
 	}
 	if m == c.leader {
 		standing.Lead.Term = c.term
@@ -209,7 +215,8 @@ func (w *world) drive(m *controller) {
 		m.account = nil
 	}
 	left := cmp.Or(m.left, &handover{gatesHeard: len(w.machines)})
-	if state := m.loop.State(); !state.Planning() && state != loop.Following && m.loop.Gathered(w.nowS, left.gatesHeard, m.agenda) {
+	state := m.loop.State()
+	if !state.Planning() && state != loop.Following && m.loop.Gathered(w.nowS, left.gatesHeard, m.agenda) {
 		m.loop.Begin(w.nowS, &w.roster, m.held, left.Handover, cmp.Or(left.Handover, &loop.Handover{}).AtS)
 	}
 	if m.loop.State().Planning() && w.nowS > m.loop.NextS()-tickS/2 {
@@ -289,7 +296,8 @@ func (w *world) replan(by *controller) {
 		}
 		for _, r := range w.routers {
 			feed(&r.node, func() {
-				if w.stream(&r.fed, held); r.held == held {
+				w.stream(&r.fed, held)
+				if r.held == held {
 					r.placer.SetLoads(w.nowS, decision.Loads)
 					if placer, learns := r.placer.(interface{ SetKinds(*estimate.Table) }); learns && decision.Kinds != nil {
 						placer.SetKinds(decision.Kinds)

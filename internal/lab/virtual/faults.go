@@ -22,7 +22,8 @@ type fault struct {
 func (w *world) scheduleEvents() {
 	for i := range w.scenario.Events {
 		event := &w.scenario.Events[i]
-		switch kind := event.Kind(); {
+		kind := event.Kind()
+		switch {
 		case kind == scenario.Curtail:
 			w.at(event.AtS, func() { w.curtail(event.Curtail) })
 		case kind == scenario.Release:

@@ -65,7 +65,8 @@ func (h *hold) commit(silences int) {
 	if !in.state.Commit(now, &h.state, run.Work{MayPause: r.arrival.ToolCallTokens > 0, Silences: silences}) {
 		return
 	}
-	h.committed, h.restarts = true, in.world.scenario.Engines.DropsReasoning && r.Tokens > 0 && r.Tokens <= r.ReasoningTokens
+	h.committed = true
+	h.restarts = in.world.scenario.Engines.DropsReasoning && r.Tokens > 0 && r.Tokens <= r.ReasoningTokens
 	if !h.restarts {
 		h.prefixTokens = r.Tokens
 	}
@@ -91,7 +92,8 @@ func (h *hold) commit(silences int) {
 }
 
 func (h *hold) broke(how run.Break) {
-	if in := h.instance; h.known() {
+	in := h.instance
+	if h.known() {
 		in.state.Broke(in.now(), &h.state, how)
 		in.world.after(hopS, in.tick)
 	}
@@ -106,7 +108,8 @@ func (h *hold) revoke() {
 
 // attach reports whether the run can give the client the rest of its answer.
 func (h *hold) attach() bool {
-	if !h.known() || !h.committed && h.state.State() == run.Ended || h.committed && !h.restarts && h.prefixTokens+h.relayed != h.request.Tokens {
+	if !h.known() || !h.committed && h.state.State() == run.Ended ||
+		h.committed && !h.restarts && h.prefixTokens+h.relayed != h.request.Tokens {
 		return false
 	}
 	h.instance.state.Attach(&h.state)
@@ -115,7 +118,8 @@ func (h *hold) attach() bool {
 }
 
 func (h *hold) detach() {
-	if in := h.instance; h.known() && h.state.State() != run.Ended {
+	in := h.instance
+	if h.known() && h.state.State() != run.Ended {
 		in.state.Detach(in.now(), &h.state)
 		in.attend()
 		h.settle()
@@ -124,7 +128,8 @@ func (h *hold) detach() {
 
 // settle stops the engine's work on a run that the gate has ended, and tells its reader.
 func (h *hold) settle() {
-	if in := h.instance; h.state.State() == run.Ended {
+	in := h.instance
+	if h.state.State() == run.Ended {
 		if in.engine.Abort(in.world.nowS, &h.work) {
 			h.leave(record.Abort)
 			in.watch()
@@ -189,7 +194,8 @@ func (h *hold) finish(atS float64) {
 		last.read(atS)
 		return
 	}
-	if w.unswept = append(w.unswept, last); len(w.unswept) == 1 {
+	w.unswept = append(w.unswept, last)
+	if len(w.unswept) == 1 {
 		w.at(readS, w.sweep)
 	}
 }
@@ -230,8 +236,10 @@ func (l lastToken) read(atS float64) {
 	h.account.Cached(atS, h.state.Ticket, h.work.CachedTokens)
 	in.state.End(in.now(), &h.state, "")
 	w, r := in.world, h.request
-	if r.review(); w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.holds) == 1 { // so nothing refers to them any more
-		w.spareHolds, w.spareRequests = append(w.spareHolds, h), append(w.spareRequests, r)
+	r.review()
+	if w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.holds) == 1 { // so nothing refers to them any more
+		w.spareHolds = append(w.spareHolds, h)
+		w.spareRequests = append(w.spareRequests, r)
 	}
 }
 
@@ -263,7 +271,8 @@ func (h *hold) relay(pathS float64) {
 	for burst := range h.work.Bursts() {
 		heardS := lastS
 		lastS = burst.LastS()
-		skip, count := h.relayed-burst.First, min(burst.First+burst.Count, h.shownTokens, sent)-h.relayed
+		skip := h.relayed - burst.First
+		count := min(burst.First+burst.Count, h.shownTokens, sent) - h.relayed
 		if count <= 0 {
 			continue
 		}

@@ -66,7 +66,8 @@ func (r *router) ask(gate reach.Gate, wait reach.Wait, serve func(*machine), don
 		}
 	}
 	r.await(gate, wait, &over, func() { finish(false, reach.NoReply) })
-	thereS, backS := w.delayS(&r.node, &m.node), w.delayS(&m.node, &r.node)
+	thereS := w.delayS(&r.node, &m.node)
+	backS := w.delayS(&m.node, &r.node)
 	w.after(thereS, func() {
 		switch {
 		case m.killed > 0 && w.passes(&r.node, &m.node) && w.passes(&m.node, &r.node):
@@ -75,7 +76,8 @@ func (r *router) ask(gate reach.Gate, wait reach.Wait, serve func(*machine), don
 			serve(m)
 			r.later(backS, func() { finish(true, 0) })
 		default:
-			if r.trouble(m, false).asked = true; r.reaches(m) && !r.Lost(gate) {
+			r.trouble(m, false).asked = true
+			if r.reaches(m) && !r.Lost(gate) {
 				serve(m)
 			}
 		}
@@ -87,7 +89,8 @@ func (r *router) await(gate reach.Gate, wait reach.Wait, over *bool, late func()
 	endS := r.world.nowS + wait.MostS
 	var look func()
 	look = func() {
-		switch leftS := endS - r.world.nowS; {
+		leftS := endS - r.world.nowS
+		switch {
 		case *over:
 		case leftS < hopS || r.core.Reach.Hopeless(gate):
 			late()
@@ -129,7 +132,8 @@ func (l *link) tick() bool {
 	calls, heard := l.calls, l.heard
 	l.calls, l.heard = nil, false
 	if w.connected(&r.node, &m.node) || r.troubled[m] != l {
-		if l.flush(); r.troubled[m] == l {
+		l.flush()
+		if r.troubled[m] == l {
 			delete(r.troubled, m)
 		}
 		return false
@@ -139,7 +143,8 @@ func (l *link) tick() bool {
 	var cause fleet.Cause
 	atGate := reach.Traffic{AwakeTicks: 1, Busy: busy || len(l.unheard) > 0, Heard: heard || w.carries(&r.node, &m.node)}
 	if m.running() && l.atGate.Tick(atGate, new(reach.Outage)) == reach.GiveUp {
-		if l.flush(); r.hears(m) {
+		l.flush()
+		if r.hears(m) {
 			cause = fleet.CauseLinkBroken
 		}
 	}

@@ -34,7 +34,8 @@ func (r *request) chain() prefix.Chain {
 	session := xxhash.Sum64String(a.Session)
 	for at := range chain {
 		end, piece := prefix.Tokens(at+1), ^r.ID
-		switch own := (end*a.PromptTokens/estimated - 1) / max(r.ownBlockTokens, 1); {
+		own := (end*a.PromptTokens/estimated - 1) / max(r.ownBlockTokens, 1)
+		switch {
 		case r.ownBlockTokens > 0 && own < len(r.ownBlocks):
 			piece = r.ownBlocks[own]
 		case r.ownBlockTokens == 0 && a.Session != "" && end*traffic.BytesPerToken <= a.PromptBytes-questionTokens*traffic.BytesPerToken:

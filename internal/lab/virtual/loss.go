@@ -43,7 +43,8 @@ func (w *world) countPackets() {
 		}
 	}
 	for _, r := range w.live {
-		if c := r.call; c != nil && c.source != nil && c.source.work.Tokens() > 0 && c.source.work.Tokens() <= c.source.shownTokens {
+		c := r.call
+		if c != nil && c.source != nil && c.source.work.Tokens() > 0 && c.source.work.Tokens() <= c.source.shownTokens {
 			c.source.machine().packets.links[c.router.index].streaming = true
 		}
 	}

@@ -85,17 +85,21 @@ func (w *world) buildMachines() {
 	f := w.scenario.Fleet
 	gates := make([]plan.Gate, f.Machines)
 	for index := range gates {
-		gates[index].Name, gates[index].Classes = fmt.Sprint("machine-", index), w.classes.Names()
+		gates[index].Name = fmt.Sprint("machine-", index)
+		gates[index].Classes = w.classes.Names()
 		gates[index].Labels = f.Labels(index)
 		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
 		for index := range f.Instances(pool) {
-			m, gate := w.machines[f.MachineOf(pool, index)], &gates[f.MachineOf(pool, index)]
+			m := w.machines[f.MachineOf(pool, index)]
+			gate := &gates[f.MachineOf(pool, index)]
 			profile := w.profiles[pool]
-			gate.Instances = append(gate.Instances, plan.Instance{Name: fmt.Sprint(pool, "-", index), Pool: pool.Name(), Model: profile.Name, Profile: profile})
+			gate.Instances = append(gate.Instances,
+				plan.Instance{Name: fmt.Sprint(pool, "-", index), Pool: pool.Name(), Model: profile.Name, Profile: profile})
 			in := &instance{Instance: record.Instance{Pool: pool, Index: index}, world: w, machine: m, position: len(m.instances)}
-			m.instances, w.byPool[pool] = append(m.instances, in), append(w.byPool[pool], in)
+			m.instances = append(m.instances, in)
+			w.byPool[pool] = append(w.byPool[pool], in)
 		}
 	}
 	w.roster = plan.Roster{Numbering: 1}.Join(gates...)
@@ -105,7 +109,8 @@ func (w *world) buildMachines() {
 		for _, in := range m.instances {
 			in.declared = &gates[index].Instances[in.position]
 			in.start(uint64(len(w.instances)))
-			w.instances, w.engines[in.Pool] = append(w.instances, in), append(w.engines[in.Pool], in.engine)
+			w.instances = append(w.instances, in)
+			w.engines[in.Pool] = append(w.engines[in.Pool], in.engine)
 		}
 	}
 }
@@ -167,7 +172,8 @@ func (in *instance) catchUp() (stats engine.Stats) {
 	in.engine.AdvanceTo(nowS)
 	stats = in.engine.Stats()
 	for i := range in.runs {
-		switch t := &in.runs[i]; {
+		t := &in.runs[i]
+		switch {
 		case t.told < 0:
 		case stats.Evictions > 0:
 			in.tell(t, nowS, t.hold.work.Tokens())
@@ -183,7 +189,8 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 		tokens = int(t.shown)
 		in.attend()
 	}
-	switch fresh := tokens - int(t.told); {
+	fresh := tokens - int(t.told)
+	switch {
 	case fresh <= 0:
 		return
 	case t.told <= 0:
@@ -269,7 +276,8 @@ func (in *instance) gauges() health.Gauges {
 
 func (in *instance) sendCanary(now run.Now) {
 	const promptTokens = 10
-	in.canary, in.canaryS = &engine.Request{PromptTokens: promptTokens, OutputTokens: 1}, now.AwakeS
+	in.canary = &engine.Request{PromptTokens: promptTokens, OutputTokens: 1}
+	in.canaryS = now.AwakeS
 	if in.killed > 0 || in.engine.Submit(now.S, in.canary) != nil {
 		in.answerCanary(health.Error)
 	}

@@ -42,7 +42,8 @@ func (w *world) prefetchEnds(ends []lastToken) {
 	sum := 0.0
 	for _, end := range ends {
 		h := end.hold
-		sum += float64(h.relayed+h.work.CachedTokens+h.work.Tokens()+h.instance.position+len(h.instance.state.Runs())) + h.request.SentS + h.request.LastS + h.request.resumedS
+		sum += float64(h.relayed+h.work.CachedTokens+h.work.Tokens()+h.instance.position+len(h.instance.state.Runs())) + h.request.SentS +
+			h.request.LastS + h.request.resumedS
 	}
 	for _, end := range ends {
 		h := end.hold

@@ -65,7 +65,9 @@ func (n *network) connected(a, b *node) bool { return n.carries(a, b) && n.carri
 
 // loses draws whether one packet between two nodes is lost.
 func (n *network) loses(a, b *node) bool {
-	return slices.ContainsFunc(n.linkFaults, func(f *linkFault) bool { return f.lossShare > 0 && f.joins(a, b) && n.random.Float64() < f.lossShare })
+	return slices.ContainsFunc(n.linkFaults, func(f *linkFault) bool {
+		return f.lossShare > 0 && f.joins(a, b) && n.random.Float64() < f.lossShare
+	})
 }
 
 // delayS draws the time that one message takes between two nodes.

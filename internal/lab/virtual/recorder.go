@@ -77,7 +77,8 @@ func (r *recorder) close() {
 }
 
 func (r *recorder) added(kind recordKind) {
-	if r.batch.order = append(r.batch.order, kind); len(r.batch.order) == batchRecords {
+	r.batch.order = append(r.batch.order, kind)
+	if len(r.batch.order) == batchRecords {
 		r.batches <- r.batch
 		r.batch = newBatch()
 	}

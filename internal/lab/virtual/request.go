@@ -104,7 +104,8 @@ func (r *request) pickRouter() (picked *router) {
 
 // review acts on the state of the request's path. It is called whenever that may have changed.
 func (r *request) review() {
-	switch c := r.call; {
+	c := r.call
+	switch {
 	case c == nil:
 	case c.core != c.router.core:
 		r.leave(c)
@@ -145,11 +146,17 @@ func (r *request) answered(end attempt.End) {
 		r.end(record.Completed)
 		return
 	case attempt.Overloaded:
-		miss, r.Code, r.Error = failover.Full, http.StatusTooManyRequests, end.Refusal.String()
+		miss = failover.Full
+		r.Code = http.StatusTooManyRequests
+		r.Error = end.Refusal.String()
 	case attempt.Busy:
-		miss, r.Code, r.Error = failover.Busy, http.StatusTooManyRequests, end.Refusal.String()
+		miss = failover.Busy
+		r.Code = http.StatusTooManyRequests
+		r.Error = end.Refusal.String()
 	case attempt.Unavailable:
-		miss, r.Code, r.Error = failover.Unavailable, http.StatusServiceUnavailable, end.Refusal.String()
+		miss = failover.Unavailable
+		r.Code = http.StatusServiceUnavailable
+		r.Error = end.Refusal.String()
 	case attempt.Interrupted:
 		r.Code, r.Error = http.StatusBadGateway, end.Reason
 	case attempt.Rejected:
@@ -173,7 +180,8 @@ func (r *request) failOver(from *router, miss failover.Miss) {
 	w := r.world
 	from.probe()
 	r.search.Missed(w.nowS, from.index, miss)
-	switch pauseS, goOn := r.search.Next(w.nowS, w.random.Float64()); {
+	pauseS, goOn := r.search.Next(w.nowS, w.random.Float64())
+	switch {
 	case goOn:
 		w.after(hopS+from.queueS+pauseS, r.connect)
 	case r.search.InDoubt:

@@ -57,7 +57,8 @@ func (r *router) report() report.Router {
 
 // probe is a client's. Clients share what they learn of routers.
 func (r *router) probe() {
-	if r.failed = !r.running() || r.stopped > 0 || r.core.Reach.Position() == reach.CutOff; r.running() {
+	r.failed = !r.running() || r.stopped > 0 || r.core.Reach.Position() == reach.CutOff
+	if r.running() {
 		r.advise()
 	}
 }
@@ -66,7 +67,8 @@ func (r *router) advise() {
 	if r.distant == r.core.Reach.Distant() {
 		return
 	}
-	if r.distant = !r.distant; r.distant {
+	r.distant = !r.distant
+	if r.distant {
 		r.world.distantRouters++
 	} else {
 		r.world.distantRouters--
@@ -119,9 +121,13 @@ func (w *world) watchReach() {
 }
 
 func (r *router) ping(gate reach.Gate) {
-	w, wait, sentS, answered := r.world, r.core.PingWait(gate), r.world.nowS, false
+	w := r.world
+	wait := r.core.PingWait(gate)
+	sentS := r.world.nowS
+	answered := false
 	r.ask(gate, reach.Wait{LeastS: wait.MostS}, func(*machine) {}, func(ok bool, found reach.Symptom) {
-		if answered = true; ok {
+		answered = true
+		if ok {
 			r.core.Ponged(gate, w.nowS-sentS)
 		} else if found == reach.DialRefused {
 			r.core.Avoid(w.nowS, gate, found)

@@ -153,7 +153,10 @@ type world struct {
 	prefetched float64
 }
 
-func newWorld(s *scenario.Scenario, run record.Run, profiles [larkspur.PoolCount]model.Profile, policy Policy, sink record.Sink, arrivals *traffic.Stream) *world {
+func newWorld(
+	s *scenario.Scenario, run record.Run, profiles [larkspur.PoolCount]model.Profile,
+	policy Policy, sink record.Sink, arrivals *traffic.Stream,
+) *world {
 	w := &world{
 		classes: policy.classes(), scenario: s, run: run, profiles: profiles, policy: policy, sink: sink, arrivals: arrivals,
 		random: rand.New(rand.NewPCG(s.Seed, 0x3071d)), byName: map[string]*machine{},
@@ -161,7 +164,8 @@ func newWorld(s *scenario.Scenario, run record.Run, profiles [larkspur.PoolCount
 	w.network.random = w.random
 	site := s.Facility.Site()
 	if own := policy.site; own != nil {
-		site.HostWPerAccelerator, site.MeterDelayS = own.Facility.HostWPerAccelerator, own.Facility.MeterDelayS
+		site.HostWPerAccelerator = own.Facility.HostWPerAccelerator
+		site.MeterDelayS = own.Facility.MeterDelayS
 		site.CoolingShare, site.CoolingLagS = own.Facility.CoolingShare, own.Facility.CoolingLagS
 	}
 	w.facility, w.meter = facility.New(0, site), facility.NewMeter(s.Seed, site.MeterDelayS)
@@ -204,7 +208,8 @@ func (w *world) scheduleArrivals() {
 	var send func()
 	send = func() {
 		w.send(arrival)
-		if arrival, ok = w.arrivals.Next(); ok {
+		arrival, ok = w.arrivals.Next()
+		if ok {
 			w.at(arrival.AtS, send)
 		}
 	}
@@ -222,7 +227,8 @@ func (w *world) samplePower() {
 			sample.PoolKW[pool] += e.PowerW(w.nowS) / 1000
 		}
 	}
-	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[larkspur.Large]+sample.PoolKW[larkspur.Small])) + w.meter.Disturbance.OtherLoadKW
+	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[larkspur.Large]+sample.PoolKW[larkspur.Small])) +
+		w.meter.Disturbance.OtherLoadKW
 	w.meter.Observe(w.nowS, sample.TrueKW)
 	sample.MeterKW = w.meter.RecordedKW()
 	if w.nowS <= w.run.DurationS {

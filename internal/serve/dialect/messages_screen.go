@@ -26,7 +26,8 @@ func computerTool(date string, zooms bool) tool {
 		parameters = append(parameters, startCoordinate, scrollDirection, scrollAmount, seconds)
 	}
 	if zooms {
-		actions, parameters = append(actions, "zoom"), append(parameters, region)
+		actions = append(actions, "zoom")
+		parameters = append(parameters, region)
 	}
 	return builtIn("", screenDescription,
 		append([]parameter{wordNamed("action", "What to do", actions...).needed()}, parameters...)...)

@@ -40,7 +40,9 @@ func addMessagesTool(from chat.Fields, to *request) *fields.Problem {
 	default:
 		t = describedTool(from, "input_schema")
 	}
-	t.name, t.strict, t.deferred = from["name"].Str, from["strict"].Raw, from["defer_loading"].Bool()
+	t.name = from["name"].Str
+	t.strict = from["strict"].Raw
+	t.deferred = from["defer_loading"].Bool()
 	t.describe("Examples of its input", from["input_examples"])
 	return to.add(t)
 }

@@ -90,7 +90,9 @@ func (r *reply) take(d dialect, chunk gjson.Result, member string) (failed bool)
 	}
 	if !r.heard {
 		r.id = strings.Clone(strings.TrimPrefix(chunk.Get("id").Str, "chatcmpl-"))
-		r.heard, r.model, r.created = true, strings.Clone(chunk.Get("model").Str), chunk.Get("created").Int()
+		r.heard = true
+		r.model = strings.Clone(chunk.Get("model").Str)
+		r.created = chunk.Get("created").Int()
 	}
 	r.takeChoice(d, choice, member)
 	return false
@@ -172,7 +174,8 @@ func (r *reply) takeCall(index int64, piece gjson.Result) {
 		call = &block{kind: callBlock}
 		r.callAt[index], r.calls = call, append(r.calls, call)
 	}
-	function, arguments := piece.Get("function.name").Str, piece.Get("function.arguments")
+	function := piece.Get("function.name").Str
+	arguments := piece.Get("function.arguments")
 	call.callID = cmp.Or(call.callID, piece.Get("id").Str)
 	call.tool = cmp.Or(call.tool, r.tools[function], toolName{name: function})
 	call.text = append(call.text, arguments.String()...) // some engines give an object in place of its text
@@ -191,7 +194,8 @@ func (r *reply) add(d dialect, kind blockKind, text string, scores logprobs) {
 
 func (r *reply) extend(d dialect, text string, scores logprobs) {
 	b := r.opened
-	b.text, b.logprobs = append(b.text, text...), append(b.logprobs, scores...)
+	b.text = append(b.text, text...)
+	b.logprobs = append(b.logprobs, scores...)
 	r.keptBytes += len(text)
 	d.add(r, b, text, scores)
 }

@@ -89,7 +89,8 @@ func (d *responses) readInput(top chat.Fields, to *request) *fields.Problem {
 }
 
 func (d *responses) readItem(item chat.Fields, to *request) *fields.Problem {
-	switch kind := item["type"].Str; {
+	kind := item["type"].Str
+	switch {
 	case kind == "item_reference", kind == "" && given(item["id"]) && !given(item["role"]) && !given(item["content"]):
 		// The Vercel AI SDK refers to reasoning in every tool loop, and most templates would drop that anyway.
 		if !strings.HasPrefix(item["id"].Str, reasoningForm.idPrefix) {
@@ -201,7 +202,8 @@ func readCall(item chat.Fields, to *request) {
 
 func (d *responses) readResult(item chat.Fields, to *request) (problem *fields.Problem) {
 	var result chat.Content
-	switch output := item["output"]; item["type"].Str {
+	output := item["output"]
+	switch item["type"].Str {
 	case "tool_search_output":
 		problem = d.addTools(item["tools"], to, true).In("tools")
 		result = text("These can now be called: " + show(item["tools"].Get("#.name")))

@@ -67,7 +67,8 @@ func responsesTool(from chat.Fields, found bool) tool {
 		t.name, kind = from["name"].Str, ""
 		t.describe("The JSON schema of its result", from["output_schema"])
 	case "custom":
-		t.name, t.parameters = from["name"].Str, schema(stringNamed("input", "The tool's whole input, as plain text").needed())
+		t.name = from["name"].Str
+		t.parameters = schema(stringNamed("input", "The tool's whole input, as plain text").needed())
 		t.describe("The input must follow this "+chat.Escaped(from["format"].Get("syntax"))+" grammar", from["format"].Get("definition"))
 	case "tool_search":
 		t.name = kind
@@ -86,7 +87,9 @@ func responsesTool(from chat.Fields, found bool) tool {
 		t.describe("Screen height in pixels", from["display_height"])
 		t.describe("Environment", from["environment"])
 	}
-	t.kind, t.strict, t.deferred = kind, from["strict"].Raw, from["defer_loading"].Bool() && !found
+	t.kind = kind
+	t.strict = from["strict"].Raw
+	t.deferred = from["defer_loading"].Bool() && !found
 	return t
 }
 

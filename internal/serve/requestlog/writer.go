@@ -101,7 +101,8 @@ func (w *Writer) append(rows []Row) error {
 	if err := csv.NewWriter(&text).WriteAll(records); err != nil {
 		return err
 	}
-	if _, err = file.Write(text.Bytes()); err != nil {
+	_, err = file.Write(text.Bytes())
+	if err != nil {
 		_ = file.Truncate(info.Size()) // so that a full disk leaves no half row
 	}
 	return err

@@ -22,7 +22,8 @@ const (
 )
 
 // words are a token each in common vocabularies. Drawn at random, they defeat a prefix cache.
-var words = strings.Fields("the and for are but not you all any can had her was one our out day get has him his how man new now old see two way who")
+var words = strings.Fields(
+	"the and for are but not you all any can had her was one our out day get has him his how man new now old see two way who")
 
 // client sends prompts and answers of chosen lengths.
 type client struct {
@@ -115,7 +116,8 @@ func tokensSoFar(chunk gjson.Result, seen int) int {
 			return int(count.Int())
 		}
 	}
-	if delta := chunk.Get("choices.0.delta"); delta.Get("content").Str+delta.Get("reasoning").Str+delta.Get("reasoning_content").Str != "" {
+	delta := chunk.Get("choices.0.delta")
+	if delta.Get("content").Str+delta.Get("reasoning").Str+delta.Get("reasoning_content").Str != "" {
 		return seen + 1
 	}
 	return seen

@@ -50,7 +50,9 @@ func fit(profile model.Profile, samples []Sample, stated *StatedPower) (*Result,
 	if err != nil {
 		return nil, err
 	}
-	for term, cost := range []*float64{perStep: &profile.StepMs, perRequest: &profile.PerRequestMs, perPromptToken: &profile.PerPromptTokenMs} {
+	for term, cost := range []*float64{
+		perStep: &profile.StepMs, perRequest: &profile.PerRequestMs, perPromptToken: &profile.PerPromptTokenMs,
+	} {
 		*cost = rounded(max(costsMs[term], leastCostMs))
 	}
 	profile.Per100kKVTokensMs = rounded(1e5 * costsMs[perKVToken])
@@ -59,7 +61,8 @@ func fit(profile model.Profile, samples []Sample, stated *StatedPower) (*Result,
 	}
 	prefilling := slices.DeleteFunc(slices.Clone(fitted), func(s Sample) bool { return s.PromptTokens == 0 })
 	if stated != nil {
-		profile.IdleW, profile.PrefillW = cmp.Or(stated.IdleW, nominalW), cmp.Or(stated.BusyW, nominalW)
+		profile.IdleW = cmp.Or(stated.IdleW, nominalW)
+		profile.PrefillW = cmp.Or(stated.BusyW, nominalW)
 		profile.Decode = []model.PowerPoint{{Running: 1, W: profile.PrefillW}}
 	} else if err := fitPower(&profile, fitted, prefilling); err != nil {
 		return nil, err
@@ -90,7 +93,8 @@ func fitPower(profile *model.Profile, fitted, prefilling []Sample) error {
 
 // fitSteps minimises relative error, so that long prefill steps do not drown the short ones.
 func fitSteps(samples []Sample, terms []int) (costsMs [termCount]float64, err error) {
-	loads, ones := mat.NewDense(len(samples), len(terms), nil), mat.NewVecDense(len(samples), nil)
+	loads := mat.NewDense(len(samples), len(terms), nil)
+	ones := mat.NewVecDense(len(samples), nil)
 	for row, s := range samples {
 		for column, term := range terms {
 			loads.Set(row, column, s.terms()[term]/s.StepMs)
@@ -115,7 +119,8 @@ func fitPrefillW(profile *model.Profile, samples []Sample) float64 {
 	for _, s := range samples {
 		decodeS, prefillS := s.predict(profile)
 		share := prefillS / (prefillS + decodeS)
-		shares, restW = append(shares, share), append(restW, s.W-(1-share)*profile.DecodeW(s.Running))
+		shares = append(shares, share)
+		restW = append(restW, s.W-(1-share)*profile.DecodeW(s.Running))
 	}
 	_, prefillW := stat.LinearRegression(shares, restW, nil, true)
 	return rounded(prefillW)

@@ -86,7 +86,8 @@ func (s *sweep) empty(ctx context.Context, profile *model.Profile) error {
 func (r *readings) linger(endS, busyW, idleW float64) (overW, forS float64) {
 	settledS, lastS := endS+settleS, r.atS[len(r.atS)-1]
 	levelW := r.mean(settledS-0.5, settledS+0.5)
-	if overW = levelW - idleW; !(overW >= leastLinger*idleW) {
+	overW = levelW - idleW
+	if !(overW >= leastLinger*idleW) {
 		return 0, 0
 	}
 	lateS := 0.0

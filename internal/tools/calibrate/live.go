@@ -40,11 +40,13 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("the engine: %w", err)
 	}
 	settings := options.Settings
-	settings.Name, settings.Accelerators = cmp.Or(settings.Name, models[0].Name), max(len(options.GPUs), 1)
+	settings.Name = cmp.Or(settings.Name, models[0].Name)
+	settings.Accelerators = max(len(options.GPUs), 1)
 	if options.PowerURL == "" {
 		settings.StatedPower = &options.Stated
 	}
-	if settings.ContextTokens = cmp.Or(settings.ContextTokens, models[0].ContextTokens); settings.ContextTokens < leastContextTokens {
+	settings.ContextTokens = cmp.Or(settings.ContextTokens, models[0].ContextTokens)
+	if settings.ContextTokens < leastContextTokens {
 		return nil, fmt.Errorf("the engine's context is unknown or under %d tokens: pass --context-tokens", leastContextTokens)
 	}
 
@@ -63,7 +65,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 func (o *Options) validate() error {
-	stated, listed := o.Stated != StatedPower{}, slices.Compact(slices.Sorted(slices.Values(o.GPUs)))
+	stated := o.Stated != StatedPower{}
+	listed := slices.Compact(slices.Sorted(slices.Values(o.GPUs)))
 	switch {
 	case o.PowerURL == "" && len(o.GPUs) > 0 && !stated:
 		return errors.New("--power-url: give the URL of the machine's DCGM exporter, such as http://127.0.0.1:9400/metrics")

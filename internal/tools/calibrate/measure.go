@@ -121,7 +121,8 @@ func (t *trial) prefill() {
 		t.mark()
 		t.prefill()
 	}
-	t.cancels = append(t.cancels[:t.batch], t.bench.Send(Request{PromptTokens: t.promptTokens, OutputTokens: 1, Got: func(float64, int) {}, Done: done}))
+	t.cancels = append(t.cancels[:t.batch],
+		t.bench.Send(Request{PromptTokens: t.promptTokens, OutputTokens: 1, Got: func(float64, int) {}, Done: done}))
 }
 
 func (t *trial) mark() {

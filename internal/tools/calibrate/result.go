@@ -64,7 +64,8 @@ func (r *Result) Print(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	r.printLoads(table)
 	p := &r.Profile
-	fmt.Fprintf(table, "\nA step takes %.4g ms + %.3g ms a request + %.3g ms for 100,000 tokens in KV memory + %.3g ms a prompt token, with up to %d prompt tokens.\n",
+	fmt.Fprintf(table, "\nA step takes %.4g ms + %.3g ms a request + %.3g ms for 100,000 tokens in KV memory + %.3g ms a prompt token, "+
+		"with up to %d prompt tokens.\n",
 		p.StepMs, p.PerRequestMs, p.Per100kKVTokensMs, p.PerPromptTokenMs, p.PrefillTokensPerStep)
 	if p.PrefillDoublesAtTokens > 0 {
 		fmt.Fprintf(table, "A prompt token costs twice that after %.0f others.\n", p.PrefillDoublesAtTokens)

@@ -70,7 +70,9 @@ func Sweep(ctx context.Context, bench Bench, settings Settings) (*Result, error)
 		total: 1 + bits.Len(uint(settings.MaxRunning-1)) + 1 + stagesAfterBatches,
 	}
 	profile := model.Profile{Format: model.ProfileFormat, Name: s.Name, Accelerators: s.Accelerators, ContextTokens: s.ContextTokens}
-	for _, stage := range []func(context.Context, *model.Profile) error{s.rest, s.sweepBatches, s.fillMemory, s.sweepPrompts, s.tryCache, s.empty} {
+	for _, stage := range []func(context.Context, *model.Profile) error{
+		s.rest, s.sweepBatches, s.fillMemory, s.sweepPrompts, s.tryCache, s.empty,
+	} {
 		if err := stage(ctx, &profile); err != nil {
 			return nil, err
 		}

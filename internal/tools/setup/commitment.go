@@ -25,7 +25,8 @@ func checkCommitment(out io.Writer, site *config.Config) {
 	if engines, kw := swingKW(site); engines == 0 {
 		fmt.Fprintln(out, "note: no gate is listed, so the commitment is not checked against the fleet; `ebbgate offer` does that")
 	} else if kw < mostKW {
-		fmt.Fprintf(out, "warning: the %d engines under gates could never offer that: from full power to idle they shed %.1f kW. Lower commitment_kw, unless more gates join by --machine-type\n", engines, kw)
+		fmt.Fprintf(out, "warning: the %d engines under gates could never offer that: "+
+			"from full power to idle they shed %.1f kW. Lower commitment_kw, unless more gates join by --machine-type\n", engines, kw)
 	}
 }
 

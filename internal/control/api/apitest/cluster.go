@@ -126,7 +126,8 @@ func (c *Cluster) Start(name string) {
 	n := &Node{Told: &c.Told, Mux: http.NewServeMux(), Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)}
 	var err error
 	n.Ledger, err = ledger.Open(ledger.Config{
-		Name: name, Members: c.Names, Dir: filepath.Join(c.root, name), Listener: c.Listen(name), Dial: c.Dialer(name), Clock: n.Clock, Log: n.Log,
+		Name: name, Members: c.Names, Dir: filepath.Join(c.root, name),
+		Listener: c.Listen(name), Dial: c.Dialer(name), Clock: n.Clock, Log: n.Log,
 		ProbePeriod: c.ProbePeriod, DiskFault: func() error { return c.awaitDisk(name) },
 	})
 	require.NoError(c.t, err)
@@ -222,7 +223,9 @@ func (s site) Account() loop.Account {
 	if _, leading := s.Ledger.Leading(); !leading && !s.StandsIn.Load() {
 		return loop.Account{}
 	}
-	agenda, now, nowS := s.Ledger.Agenda(), s.Ledger.Now(), s.Clock.NowS()
+	agenda := s.Ledger.Agenda()
+	now := s.Ledger.Now()
+	nowS := s.Clock.NowS()
 	var told []command.Start
 	if starts := s.Told.Load(); starts != nil {
 		told = slices.DeleteFunc(slices.Clone(*starts), func(start command.Start) bool {
@@ -231,7 +234,8 @@ func (s site) Account() loop.Account {
 		})
 	}
 	started := slices.Concat(told, agenda.Advance(now, told, s.Baseline))
-	status, roster := statusUnder(agenda.Order(now, nowS), nowS), s.Roster()
+	status := statusUnder(agenda.Order(now, nowS), nowS)
+	roster := s.Roster()
 	status.Activity = slices.Repeat([]planner.Activity{planner.Open}, roster.SlotCount)
 	return loop.Account{Status: status, Roster: &roster, LiveRouters: 2, Started: started, Leaderless: s.StandsIn.Load()}
 }
@@ -252,7 +256,9 @@ func (site) Claim(string, []byte) error { return nil }
 
 func (site) Roster() plan.Roster {
 	gate := func(name, rack string) plan.Gate {
-		return plan.Gate{Name: name, Labels: map[string]string{"site/rack": rack}, Instances: []plan.Instance{{Pool: fleet.Large}, {Pool: fleet.Small}}}
+		return plan.Gate{
+			Name: name, Labels: map[string]string{"site/rack": rack}, Instances: []plan.Instance{{Pool: fleet.Large}, {Pool: fleet.Small}},
+		}
 	}
 	return plan.Roster{}.Join(gate("m1", "r1"), gate("m2", "r1"), gate("m3", "r2"))
 }
@@ -264,7 +270,10 @@ func statusUnder(order *plan.Order, nowS float64) planner.Status {
 	if order == nil {
 		return s
 	}
-	s.State, s.CommandID, s.BaselineKW, s.TargetKW = planner.Holding, order.CommandID, order.BaselineKW, order.CutKW
+	s.State = planner.Holding
+	s.CommandID = order.CommandID
+	s.BaselineKW = order.BaselineKW
+	s.TargetKW = order.CutKW
 	askedKW := BaselineKW - order.BaselineKW + order.CutKW
 	if nowS >= order.EndS {
 		s.State, askedKW = planner.Releasing, askedKW*(1-(nowS-order.EndS)/order.ReleaseS)

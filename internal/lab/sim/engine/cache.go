@@ -64,7 +64,8 @@ func (c *prefixCache) release(r *Request, computedTokens int) {
 		c.enterIdle(&block{nameless: true, tokens: rest - rest%r.BlockTokens})
 	}
 	for _, b := range slices.Backward(r.pinned) {
-		if b.users--; b.users == 0 {
+		b.users--
+		if b.users == 0 {
 			c.enterIdle(b)
 		}
 	}

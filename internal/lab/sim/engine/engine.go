@@ -151,7 +151,9 @@ func (e *Engine) Pause(nowS float64) {
 		return
 	}
 	e.replan()
-	e.paused, e.pausedLeftS, e.changeS = true, e.changeS-e.nowS, math.Inf(1)
+	e.paused = true
+	e.pausedLeftS = e.changeS - e.nowS
+	e.changeS = math.Inf(1)
 }
 
 // Resume undoes Pause.

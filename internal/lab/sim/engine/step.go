@@ -69,11 +69,13 @@ func (e *Engine) prefill(step int) (ms float64) {
 	// Only the last request to start can have been left unfinished by the step before.
 	for r := e.prefilling.back; left > 0; r = nil {
 		if r == nil {
-			if r = e.startWaiting(step); r == nil {
+			r = e.startWaiting(step)
+			if r == nil {
 				break
 			}
 		}
-		chunk, done := min(left, r.prefillLeft), r.contextTokens()-r.prefillLeft
+		chunk := min(left, r.prefillLeft)
+		done := r.contextTokens() - r.prefillLeft
 		ms += e.config.Physics.PrefillMs(done, done+chunk)
 		r.prefillLeft -= chunk
 		left -= chunk

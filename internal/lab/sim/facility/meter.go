@@ -103,7 +103,8 @@ func (m *Meter) Observe(nowS, trueKW float64) {
 
 // Read returns what the meter shows, or false if it gives no reading.
 func (m *Meter) Read() (kw float64, ok bool) {
-	switch d := m.Disturbance; {
+	d := m.Disturbance
+	switch {
 	case d.Kind == MeterMissing:
 		return 0, false
 	case d.Kind == MeterZero:

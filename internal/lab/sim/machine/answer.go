@@ -83,7 +83,8 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 	prompt, given := r.split()
 	seed, blocks := hashPrompt(prompt, i.config.PrefixCache)
 	// A real tokenizer, too, reads its own output back as about the tokens that it made.
-	thought, said := len(strings.Fields(given.Reasoning)), len(strings.Fields(string(given.Text)))
+	thought := len(strings.Fields(given.Reasoning))
+	said := len(strings.Fields(string(given.Text)))
 	promptTokens := cmp.Or(min(r.PromptTokens, math.MaxInt32), countTokens(prompt))
 	a := &answer{
 		id: fmt.Sprintf("chatcmpl-%016x", rand.Uint64()), requestID: r.RequestID,
@@ -119,7 +120,10 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 	}
 	if i.config.DropsReasoning && given.Text != "" && reasoningTokens(r) > 0 && string(r.Template.Thinking) != "false" {
 		// The prompt has no end of thinking, so the parser takes all that follows for reasoning. vLLM's for Qwen3 does, unless switched off.
-		a.reasoning, a.content, a.calls, a.finishReason = part{letter: a.content.letter, first: said, tokens: max(length-said, 0)}, part{}, nil, "stop"
+		a.reasoning = part{letter: a.content.letter, first: said, tokens: max(length-said, 0)}
+		a.content = part{}
+		a.calls = nil
+		a.finishReason = "stop"
 	}
 	a.tokens = a.reasoning.tokens + a.content.tokens
 	for _, call := range a.calls {

@@ -88,7 +88,8 @@ func (i *instance) serveEmbeddings(w http.ResponseWriter, r *http.Request) {
 	i.stop(a, j, record.End)
 	data := make([]map[string]any, len(request.inputs))
 	for index, input := range request.inputs {
-		dice, vector := rand.New(rand.NewPCG(xxhash.Sum64String(input), xxhash.Sum64String(i.physics.Name))), make([]float32, embeddingDimensions)
+		dice := rand.New(rand.NewPCG(xxhash.Sum64String(input), xxhash.Sum64String(i.physics.Name)))
+		vector := make([]float32, embeddingDimensions)
 		for n := range vector {
 			vector[n] = float32(math.Copysign(1/math.Sqrt(embeddingDimensions), dice.NormFloat64()))
 		}

@@ -147,7 +147,8 @@ func (j *job) publish(nowS, intervalS float64) {
 }
 
 func (i *instance) start(a *answer) (j *job, status int, err error) {
-	j, status = &job{sequences: make([]sequence, len(a.choices)), progress: make(chan struct{}, 1)}, http.StatusServiceUnavailable
+	j = &job{sequences: make([]sequence, len(a.choices)), progress: make(chan struct{}, 1)}
+	status = http.StatusServiceUnavailable
 	i.with(func(nowS float64) {
 		if i.dead {
 			err = errDead
@@ -163,7 +164,8 @@ func (i *instance) start(a *answer) (j *job, status int, err error) {
 		for n := range j.sequences {
 			request := &j.sequences[n].request
 			*request = engine.Request{PromptTokens: a.promptTokens, OutputTokens: a.tokensOf(n), Blocks: a.blocks, BlockTokens: a.blockTokens}
-			if err = i.engine.Submit(nowS, request); err != nil {
+			err = i.engine.Submit(nowS, request)
+			if err != nil {
 				return // the first fails if any does
 			}
 		}
@@ -183,7 +185,8 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 		i.jobs = slices.Delete(i.jobs, at, at+1)
 		for n := range j.sequences {
 			request := &j.sequences[n].request
-			if i.engine.Abort(nowS, request); step == record.End {
+			i.engine.Abort(nowS, request)
+			if step == record.End {
 				i.prompts.Observe(float64(request.PromptTokens))
 				i.answers.Observe(float64(request.Tokens()))
 			}

@@ -24,7 +24,8 @@ var (
 
 	acceleratorLabels = []string{"gpu", "UUID", "device", "modelName", "hostname"}
 	powerDesc         = prometheus.NewDesc("DCGM_FI_DEV_POWER_USAGE", "Power draw (in W).", acceleratorLabels, nil)
-	energyDesc        = prometheus.NewDesc("DCGM_FI_DEV_TOTAL_ENERGY_CONSUMPTION", "Total energy consumption since boot (in mJ).", acceleratorLabels, nil)
+	energyDesc        = prometheus.NewDesc("DCGM_FI_DEV_TOTAL_ENERGY_CONSUMPTION",
+		"Total energy consumption since boot (in mJ).", acceleratorLabels, nil)
 )
 
 func metricsHandler(collectors ...prometheus.Collector) http.Handler {

@@ -94,7 +94,8 @@ func (r *renderer) addCalls(choice, from, to int, streamed bool) {
 			continue
 		}
 		r.add(comma + "{")
-		if comma = ","; streamed {
+		comma = ","
+		if streamed {
 			r.out = fmt.Appendf(r.out, `"index":%d,`, n)
 		}
 		if first == 0 {
@@ -112,8 +113,11 @@ func (r *renderer) addCalls(choice, from, to int, streamed bool) {
 
 // addFields adds the members of a delta or message that hold a choice's tokens up to to.
 func (r *renderer) addFields(choice, to int, streamed bool) {
-	from, thinking, speaking := max(r.sent[choice], r.hidden), r.reasoning.tokens, r.content.tokens
-	if r.sent[choice] = to; r.completes {
+	from := max(r.sent[choice], r.hidden)
+	thinking := r.reasoning.tokens
+	speaking := r.content.tokens
+	r.sent[choice] = to
+	if r.completes {
 		r.add(`,"text":`)
 		r.addTokens(choice, &r.content, from, to)
 		return
@@ -176,7 +180,8 @@ func (r *renderer) wrap(text string) {
 }
 
 func (r *renderer) closeChoice(choice int, finished bool) {
-	if r.wrap("}"); !finished {
+	r.wrap("}")
+	if !finished {
 		r.add(`,"logprobs":null,"finish_reason":null}`)
 		return
 	}

@@ -36,7 +36,8 @@ func jsonPart(schema []byte, tokens int) (part, error) {
 	if !e.root.IsObject() {
 		e.root = gjson.Parse(anyObject)
 	}
-	if e.write(e.root, 0); e.values > maxSchemaValues {
+	e.write(e.root, 0)
+	if e.values > maxSchemaValues {
 		return part{}, errors.New("the JSON schema is nested too deeply, or needs more than 10000 values")
 	}
 	text := e.text.String()
@@ -48,7 +49,8 @@ func jsonPart(schema []byte, tokens int) (part, error) {
 }
 
 func (e *example) write(schema gjson.Result, depth int) {
-	if e.values++; depth > maxSchemaDepth || e.values > maxSchemaValues {
+	e.values++
+	if depth > maxSchemaDepth || e.values > maxSchemaValues {
 		e.values = maxSchemaValues + 1
 		return
 	}
@@ -60,7 +62,8 @@ func (e *example) write(schema gjson.Result, depth int) {
 		e.write(inner, depth+1)
 		return
 	}
-	switch kind := firstOf(schema, "type.0", "type").Str; {
+	kind := firstOf(schema, "type.0", "type").Str
+	switch {
 	case kind == "object", kind == "" && schema.Get("properties").Exists():
 		e.writeObject(schema, depth)
 	case kind == "array":

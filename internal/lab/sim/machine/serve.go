@@ -40,7 +40,8 @@ func writeError(w http.ResponseWriter, status int, err error) {
 
 func (i *instance) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	var dead bool
-	if i.with(func(float64) { dead = i.dead }); dead {
+	i.with(func(float64) { dead = i.dead })
+	if dead {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 }
@@ -83,7 +84,8 @@ func (i *instance) serveChat(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		for finished := false; !finished; {
 			j.wait()
-			if finished = j.finished(); j.failed(request) {
+			finished = j.finished()
+			if j.failed(request) {
 				writeError(w, request.ErrorStatus, errAsked)
 				return
 			}
@@ -103,7 +105,8 @@ func (i *instance) serveChat(w http.ResponseWriter, r *http.Request) {
 // prepare is all that comes before the engine sees a request, and before any header is sent.
 func (i *instance) prepare(w http.ResponseWriter, r *http.Request) (request *chatRequest, a *answer, status int, err error) {
 	const mostPrepareMs = 3_600_000
-	if request, status, err = i.read(w, r); err != nil {
+	request, status, err = i.read(w, r)
+	if err != nil {
 		return nil, nil, status, err
 	}
 	if request.PrepareMs > 0 && !i.config.Clock.Sleep(r.Context(), float64(min(request.PrepareMs, mostPrepareMs))/1000) {
@@ -193,7 +196,8 @@ func (j *job) failed(request *chatRequest) bool {
 // wait returns when there may be new tokens. If the engine has died or the
 // client has left, it ends the handler and breaks the connection.
 func (j *job) wait() {
-	if <-j.progress; j.killed.Load() {
+	<-j.progress
+	if j.killed.Load() {
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -51,7 +51,8 @@ func (i *instance) serveTokenize(w http.ResponseWriter, r *http.Request) {
 	for _, piece := range pieces {
 		reply.Tokens = append(reply.Tokens, xxhash.Sum64String(piece)%vocabulary)
 	}
-	if reply.Count, reply.Context = len(pieces), i.physics.ContextTokens; request.ReturnTokenStrings {
+	reply.Count, reply.Context = len(pieces), i.physics.ContextTokens
+	if request.ReturnTokenStrings {
 		reply.Strings = pieces
 	}
 	writeJSON(w, http.StatusOK, reply)

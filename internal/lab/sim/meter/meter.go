@@ -117,7 +117,8 @@ func (m *Meter) sample(atS float64, missed bool) (record.Power, bool) {
 	if missed {
 		power.PoolKW = m.last.PoolKW
 	}
-	power.TrueKW = m.facility.Step(atS, accelerators, 1000*(power.PoolKW[larkspur.Large]+power.PoolKW[larkspur.Small])) + m.meter.Disturbance.OtherLoadKW
+	power.TrueKW = m.facility.Step(atS, accelerators, 1000*(power.PoolKW[larkspur.Large]+power.PoolKW[larkspur.Small])) +
+		m.meter.Disturbance.OtherLoadKW
 	m.meter.Observe(atS, power.TrueKW)
 	power.MeterKW = m.meter.RecordedKW()
 	m.last = power

@@ -65,7 +65,8 @@ func (e *Engine) PrefillMs(from, to int) float64 {
 func (e *Engine) StepW(running int, prefillShare float64) float64 {
 	batch := float64(running)
 	next := sort.Search(len(e.Decode), func(n int) bool { return e.Decode[n].Running >= batch })
-	low, high := e.Decode[max(next-1, 0)], e.Decode[min(next, len(e.Decode)-1)]
+	low := e.Decode[max(next-1, 0)]
+	high := e.Decode[min(next, len(e.Decode)-1)]
 	decodeW := high.W
 	if low != high {
 		decodeW -= (high.W - low.W) * (high.Running - batch) / (high.Running - low.Running)
