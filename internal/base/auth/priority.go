@@ -25,7 +25,7 @@ func (p Priority) level() int { return slices.Index(highestFirst, cmp.Or(p, Norm
 type Standing struct {
 	// Rank counts the priorities above the key's own that some key has.
 	Rank uint8
-	// Among tells the key from others of its priority. It is 0 if there are none.
+	// Among is a hash of the key's name, by which gates share room within a priority. It is 0 if no other key has that priority.
 	Among uint32
 }
 

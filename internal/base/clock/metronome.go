@@ -19,7 +19,7 @@ type metronome struct {
 }
 
 type listener struct {
-	// It is rung each so many beats, and next in leftBeats.
+	// beats is its period, and leftBeats the wait for its next ring.
 	beats, leftBeats int
 	rings            chan float64
 }
@@ -81,7 +81,7 @@ func (m *metronome) run(beats iter.Seq[float64]) {
 	}
 }
 
-// advance takes a beat that is so late, and all that were missed meanwhile.
+// advance counts a beat that came lateS late, and those that were missed meanwhile. It rings if its period is over.
 func (l *listener) advance(lateS, beatS float64) {
 	ownLateS := lateS - float64(l.leftBeats-1)*beatS
 	l.leftBeats -= 1 + int(lateS/beatS)

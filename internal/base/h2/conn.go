@@ -16,8 +16,8 @@ import (
 
 const (
 	firstWindowBytes = 65_535
-	// gather is the least time between two writes that hold only the middle of responses.
-	gather = time.Millisecond
+	// writeInterval is the least time between two writes that hold only the middle of responses.
+	writeInterval = time.Millisecond
 )
 
 // conn is one connection. It has a goroutine that reads, one that writes, and one for each handler.
@@ -34,19 +34,20 @@ type conn struct {
 	frames       *http2.Framer
 	encoder      *hpack.Encoder
 	queue, block bytes.Buffer
-	// taken is signalled when the writer has emptied the queue.
-	taken sync.Cond
+	// queueEmptied is signalled when the writer has emptied the queue.
+	queueEmptied sync.Cond
 
 	streams map[uint32]*stream
-	// blocked have data for which the queue or a window had no room.
+	// blocked streams have data for which the queue or a window had no room.
 	blocked []*stream
 	lastID  uint32
-	// handlers counts those of streams that have been reset too.
+	// handlers counts the running handlers, including those whose streams have been reset.
 	handlers int
 	// sendWindow is the connection's, and streamWindow what a new stream starts with.
 	sendWindow, streamWindow int
 	receive                  window
-	leaving, ended           bool
+	// leaving is set once GOAWAY has been sent, and ended once nothing more will be read.
+	leaving, ended bool
 	// leaveBy is set once the connection is leaving and has no streams.
 	leaveBy time.Time
 }
@@ -56,7 +57,7 @@ func newConn(ctx context.Context, socket net.Conn, s settings) *conn {
 		settings: s, ctx: ctx, socket: socket, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 		streams: map[uint32]*stream{}, sendWindow: firstWindowBytes, streamWindow: firstWindowBytes,
 	}
-	c.frames, c.encoder, c.taken.L = http2.NewFramer(&c.queue, nil), hpack.NewEncoder(&c.block), &c.mu
+	c.frames, c.encoder, c.queueEmptied.L = http2.NewFramer(&c.queue, nil), hpack.NewEncoder(&c.block), &c.mu
 	_ = c.frames.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
@@ -68,13 +69,13 @@ func newConn(ctx context.Context, socket net.Conn, s settings) *conn {
 
 // flush has the queue written soon, or at once if it is urgent.
 func (c *conn) flush(urgent bool) {
-	raise(c.wake)
+	notify(c.wake)
 	if urgent {
-		raise(c.hurry)
+		notify(c.hurry)
 	}
 }
 
-func raise(signal chan struct{}) {
+func notify(signal chan struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:
@@ -93,8 +94,8 @@ func (c *conn) writeAll() {
 		case <-pause.C:
 		case <-c.hurry:
 		}
-		pause.Reset(gather)
-		last = c.take(&writing)
+		pause.Reset(writeInterval)
+		last = c.swapQueue(&writing)
 		if time.Since(extendedAt) > time.Second {
 			extendedAt = time.Now()
 			_ = c.socket.SetWriteDeadline(extendedAt.Add(c.writeTimeout)) // the write reports a closed connection
@@ -110,13 +111,13 @@ func (c *conn) writeAll() {
 	}
 }
 
-// take swaps the queue with an empty buffer, and reports whether nothing can follow it.
-func (c *conn) take(empty *bytes.Buffer) (last bool) {
+// swapQueue swaps the queue with an empty buffer, and reports whether nothing can follow it.
+func (c *conn) swapQueue(empty *bytes.Buffer) (last bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queue, *empty = *empty, c.queue
 	c.unblock()
-	c.taken.Broadcast()
+	c.queueEmptied.Broadcast()
 	return c.ended
 }
 
@@ -200,7 +201,7 @@ func (c *conn) limitIdle() {
 		if c.leaveBy.IsZero() {
 			c.leaveBy = time.Now().Add(c.writeTimeout)
 		}
-		_ = c.socket.SetReadDeadline(time.Now().Add(min(farewell, time.Until(c.leaveBy))))
+		_ = c.socket.SetReadDeadline(time.Now().Add(min(goAwayTimeout, time.Until(c.leaveBy))))
 	default:
 		_ = c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
 	}
@@ -220,23 +221,5 @@ func (c *conn) end(cause error) {
 	}
 	c.ended = true
 	c.flush(true)
-	c.taken.Broadcast()
-}
-
-// window is what a peer has sent of a stream's body, or of all of them, and has not been given back.
-type window struct{ usedBytes, freedBytes int }
-
-func (w *window) use(bytes int) (fits bool) {
-	w.usedBytes += bytes
-	return w.usedBytes <= receiveWindowBytes
-}
-
-// free gives bytes back to the stream with that id, or with 0 to the connection, a good part of the window at a time.
-func (c *conn) free(w *window, id uint32, bytes int) {
-	w.freedBytes += bytes
-	if w.freedBytes >= receiveWindowBytes/8 {
-		_ = c.frames.WriteWindowUpdate(id, uint32(w.freedBytes))
-		c.flush(true)
-		w.usedBytes, w.freedBytes = w.usedBytes-w.freedBytes, 0
-	}
+	c.queueEmptied.Broadcast()
 }

@@ -160,7 +160,7 @@ func (p *peer) listen() {
 
 // heard returns what has come since the last call.
 func (p *peer) heard() string {
-	time.Sleep(10 * gather)
+	time.Sleep(10 * writeInterval)
 	synctest.Wait()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -190,7 +190,7 @@ func TestWhatEachKindOfRequestGets(t *testing.T) {
 	for want, send := range map[string]func(p *peer){
 		"200 end":          func(p *peer) { p.ask(1, true) },
 		"100":              func(p *peer) { p.ask(1, false, "expect", "100-continue") },
-		"408 end NO_ERROR": func(p *peer) { p.ask(1, false); time.Sleep(time.Minute + linger) },
+		"408 end NO_ERROR": func(p *peer) { p.ask(1, false); time.Sleep(time.Minute + discardTimeout) },
 		"PROTOCOL_ERROR PROTOCOL_ERROR PROTOCOL_ERROR PROTOCOL_ERROR": func(p *peer) {
 			p.ask(1, true, "transfer-encoding", "chunked")
 			p.ask(3, true, "content-length", "-1")
@@ -221,11 +221,11 @@ func TestAnEarlyAnswerIsNotResetWhileItsBodyArrives(t *testing.T) {
 			_ = p.WriteData(1, false, make([]byte, frameBytes))
 		}
 		_ = p.WriteData(1, true, nil)
-		time.Sleep(linger)
+		time.Sleep(discardTimeout)
 		assert.Equal(t, "ping", p.heard(), "the client gave up its body")
 
 		p.ask(3, false)
-		time.Sleep(linger)
+		time.Sleep(discardTimeout)
 		assert.Equal(t, "401 end NO_ERROR", p.heard(), "the body never ended")
 	})
 }
@@ -248,7 +248,7 @@ func TestALeavingConnectionWaitsForAClientThatStillReads(t *testing.T) {
 		assert.Equal(t, "200 leave:NO_ERROR", p.heard())
 		began := time.Now()
 		for time.Since(began) < 2*writeTimeout && p.WriteWindowUpdate(0, 1) == nil {
-			time.Sleep(farewell / 2)
+			time.Sleep(goAwayTimeout / 2)
 		}
 		assert.InDelta(t, writeTimeout.Seconds(), time.Since(began).Seconds(), 1)
 	})

@@ -38,18 +38,18 @@ func (c *conn) readAll() error {
 		if _, isSettings := frame.(*http2.SettingsFrame); first && !isSettings {
 			return errProtocol
 		}
-		err = c.takeFrame(frame, readErr, first)
+		err = c.handleFrame(frame, readErr, first)
 	}
 	return err
 }
 
-// takeFrame takes a frame, or the error in its place. It returns only errors that end the connection.
-func (c *conn) takeFrame(frame http2.Frame, err error, first bool) error {
+// handleFrame takes a frame, or the error that reading it gave. It returns only errors that end the connection.
+func (c *conn) handleFrame(frame http2.Frame, err error, first bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.queue.Len() >= 2*queueBytes && !c.ended {
 		c.flush(true)
-		c.taken.Wait()
+		c.queueEmptied.Wait()
 	}
 	if c.ended {
 		return net.ErrClosed
@@ -59,7 +59,7 @@ func (c *conn) takeFrame(frame http2.Frame, err error, first bool) error {
 		c.limitIdle()
 	}
 	if err == nil {
-		err = c.apply(frame)
+		err = c.dispatch(frame)
 	}
 	failed, ofStream := errors.AsType[http2.StreamError](err)
 	if !ofStream {
@@ -76,16 +76,16 @@ func streamError(id uint32, code http2.ErrCode) error {
 	return http2.StreamError{StreamID: id, Code: code}
 }
 
-func (c *conn) apply(frame http2.Frame) error {
+func (c *conn) dispatch(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
-		return c.takeHeaders(f)
+		return c.handleHeaders(f)
 	case *http2.DataFrame:
-		return c.takeData(f)
+		return c.handleData(f)
 	case *http2.SettingsFrame:
-		return c.takeSettings(f)
+		return c.handleSettings(f)
 	case *http2.WindowUpdateFrame:
-		return c.takeCredit(f.StreamID, int(f.Increment))
+		return c.handleWindowUpdate(f.StreamID, int(f.Increment))
 	case *http2.RSTStreamFrame:
 		s, err := c.find(f.StreamID)
 		if s != nil {
@@ -117,14 +117,14 @@ func (c *conn) find(id uint32) (*stream, error) {
 	return c.streams[id], nil
 }
 
-func (c *conn) takeSettings(f *http2.SettingsFrame) error {
+func (c *conn) handleSettings(f *http2.SettingsFrame) error {
 	if f.IsAck() {
 		return nil
 	}
 	if f.NumSettings() > maxSettings {
 		return errProtocol
 	}
-	err := f.ForeachSetting(c.takeSetting)
+	err := f.ForeachSetting(c.applySetting)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 	return nil
 }
 
-func (c *conn) takeSetting(setting http2.Setting) error {
+func (c *conn) applySetting(setting http2.Setting) error {
 	err := setting.Valid()
 	switch {
 	case err != nil:
@@ -152,7 +152,7 @@ func (c *conn) takeSetting(setting http2.Setting) error {
 	return err
 }
 
-func (c *conn) takeCredit(id uint32, bytes int) error {
+func (c *conn) handleWindowUpdate(id uint32, bytes int) error {
 	window, overflow := &c.sendWindow, error(errFlowControl)
 	if id != 0 {
 		s, err := c.find(id)
@@ -169,10 +169,10 @@ func (c *conn) takeCredit(id uint32, bytes int) error {
 	return nil
 }
 
-func (c *conn) takeHeaders(f *http2.MetaHeadersFrame) error {
+func (c *conn) handleHeaders(f *http2.MetaHeadersFrame) error {
 	id := f.StreamID
 	if s := c.streams[id]; s != nil {
-		return s.takeTrailers(f)
+		return s.handleTrailers(f)
 	}
 	switch {
 	case id%2 == 0:
@@ -190,7 +190,7 @@ func (c *conn) takeHeaders(f *http2.MetaHeadersFrame) error {
 	return c.open(f)
 }
 
-func (c *conn) takeData(f *http2.DataFrame) error {
+func (c *conn) handleData(f *http2.DataFrame) error {
 	s, err := c.find(f.StreamID)
 	bytes := int(f.Length)
 	switch {
@@ -202,5 +202,5 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 		c.free(&c.receive, 0, bytes)
 		return streamError(f.StreamID, http2.ErrCodeStreamClosed)
 	}
-	return s.takeData(f)
+	return s.handleData(f)
 }

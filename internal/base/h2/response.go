@@ -82,7 +82,8 @@ func (s *stream) Write(data []byte) (written int, err error) {
 			return written, s.closed
 		}
 		if sent := c.sendData(s, part); sent < len(part) {
-			s.spooled, c.blocked = slices.Clone(part[sent:]), append(c.blocked, s)
+			s.spooled = slices.Clone(part[sent:])
+			c.blocked = append(c.blocked, s)
 			c.flush(true)
 		}
 		written += len(part)
@@ -167,9 +168,9 @@ func (s *stream) finish(whole bool) {
 func (s *stream) discardBody() {
 	s.cancel()
 	s.discarding = true
-	s.took(s.unread.Len())
+	s.consumed(s.unread.Len())
 	s.unread = bytes.Buffer{}
-	deadline := time.Now().Add(linger)
+	deadline := time.Now().Add(discardTimeout)
 	_ = s.await(&deadline, func() bool { return false }) // the body's end closes the stream
 	if s.closed == nil {
 		s.conn.reset(s.id, http2.ErrCodeNo)

@@ -10,20 +10,22 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 const (
 	maxStreams = 250
-	// frameBytes is the protocol's least, and what every peer takes.
+	// frameBytes is the largest frame that every peer must accept.
 	frameBytes = 16 << 10
 	// receiveWindowBytes bounds the bodies that wait for their handlers, on one connection.
 	receiveWindowBytes = 1 << 20
-	// Streams add nothing to a queue of queueBytes. At twice that, nothing is read that could add replies.
+	// Streams wait while the write queue holds queueBytes. At twice that, reading stops too, since a frame may need a reply.
 	queueBytes = 128 << 10
-	// farewell is how long a client that was told to leave may stay silent before its connection is closed.
-	farewell = time.Second
-	// linger is how long a client may go on with a request's body after the response has ended.
-	linger = 5 * time.Second
+	// goAwayTimeout is how long a client that was told to leave may stay silent before its connection is closed.
+	goAwayTimeout = time.Second
+	// discardTimeout is how long a client may go on with a request's body after the response has ended.
+	discardTimeout = 5 * time.Second
 )
 
 // Configure makes server speak HTTP/2 through this package, with its own limits on headers and idle connections, which must be set.
@@ -59,7 +61,7 @@ func serve(ctx, stopping context.Context, socket net.Conn, s settings) {
 	defer context.AfterFunc(stopping, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.goAway(0)
+		c.goAway(http2.ErrCodeNo)
 	})()
 	c.end(c.readAll())
 	<-written

@@ -35,9 +35,10 @@ type stream struct {
 	receive window
 	// owedBytes are what is left of the body's declared length, and negative without one.
 	owedBytes int64
-	// expects is set while the client waits to be told to send the body.
-	bodyEnded, expects bool
-	readDeadline       time.Time
+	bodyEnded bool
+	// awaitsContinue is set while the client waits for a 100 before it sends the body.
+	awaitsContinue bool
+	readDeadline   time.Time
 	// discarding is set if the response has ended before the body.
 	discarding bool
 }
@@ -55,10 +56,11 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	ctx, cancel := context.WithCancel(c.ctx)
 	s := &stream{
 		conn: c, id: f.StreamID, cancel: cancel, owedBytes: request.ContentLength, bodyEnded: f.StreamEnded(),
-		expects:  strings.EqualFold(request.Header.Get("Expect"), "100-continue"),
-		response: response{header: http.Header{}, sendWindow: c.streamWindow, bodiless: request.Method == http.MethodHead},
+		awaitsContinue: strings.EqualFold(request.Header.Get("Expect"), "100-continue"),
+		response:       response{header: http.Header{}, sendWindow: c.streamWindow, bodiless: request.Method == http.MethodHead},
 	}
-	s.changed.L, request.Body = &c.mu, body{s}
+	s.changed.L = &c.mu
+	request.Body = body{s}
 	if len(c.streams) == 0 {
 		_ = c.socket.SetReadDeadline(time.Time{}) // the read reports a closed connection
 	}
@@ -151,14 +153,14 @@ func (s *stream) update(change func()) {
 	s.changed.Broadcast()
 }
 
-func (s *stream) takeData(f *http2.DataFrame) error {
+func (s *stream) handleData(f *http2.DataFrame) error {
 	data := f.Data()
 	fits := s.receive.use(int(f.Length))
 	if s.discarding {
 		data = nil
 	}
 	s.unread.Write(data)
-	s.took(int(f.Length) - len(data)) // what is not kept, such as padding
+	s.consumed(int(f.Length) - len(data)) // what is not kept, such as padding
 	switch {
 	case !fits:
 		return streamError(s.id, http2.ErrCodeFlowControl)
@@ -171,7 +173,7 @@ func (s *stream) takeData(f *http2.DataFrame) error {
 	return s.arrived(f.StreamEnded())
 }
 
-func (s *stream) takeTrailers(f *http2.MetaHeadersFrame) error {
+func (s *stream) handleTrailers(f *http2.MetaHeadersFrame) error {
 	switch {
 	case s.bodyEnded:
 		return streamError(s.id, http2.ErrCodeStreamClosed)
@@ -194,8 +196,8 @@ func (s *stream) arrived(last bool) error {
 	return nil
 }
 
-// took lets the client send as much again.
-func (s *stream) took(bytes int) {
+// consumed lets the client send as much again.
+func (s *stream) consumed(bytes int) {
 	s.conn.free(&s.conn.receive, 0, bytes)
 	if !s.bodyEnded {
 		s.conn.free(&s.receive, s.id, bytes)
@@ -215,8 +217,8 @@ func (b body) Read(into []byte) (int, error) {
 	c := b.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if b.expects && !b.started && b.closed == nil {
-		b.expects = false
+	if b.awaitsContinue && !b.started && b.closed == nil {
+		b.awaitsContinue = false
 		c.sendHeaders(b.id, []hpack.HeaderField{{Name: ":status", Value: "100"}}, false)
 		c.flush(true)
 	}
@@ -229,7 +231,7 @@ func (b body) Read(into []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n, err := b.unread.Read(into)
-	b.took(n)
+	b.consumed(n)
 	return n, err
 }
 

@@ -41,8 +41,8 @@ var Shared = sync.OnceValue(func() *Lobby {
 // clientFiles leaves a quarter of the files for links, engines and the disk.
 func (l *Lobby) clientFiles() int { return l.files - l.files/4 }
 
-// seats is how many connections may wait. Some always may, so that a crowded node can say that it is.
-func (l *Lobby) seats() int { return max(min(l.files/2, l.clientFiles()-l.served), l.files/16) }
+// mostWaiting is how many connections may wait. Some always may, so that a crowded node can say that it is.
+func (l *Lobby) mostWaiting() int { return max(min(l.files/2, l.clientFiles()-l.served), l.files/16) }
 
 // Crowded reports whether requests with a credential hold all the files that clients may have.
 func (l *Lobby) Crowded() bool {
@@ -55,12 +55,12 @@ func (l *Lobby) Crowded() bool {
 type Guest struct {
 	lobby *Lobby
 	conn  net.Conn
-	// seat is nil unless it waits.
-	seat *list.Element
-	// vouchers counts its open requests that have shown a credential.
-	vouchers int
-	bytes    int
-	left     bool
+	// inQueue is its place in the lobby's list, or nil if it is not waiting.
+	inQueue *list.Element
+	// authenticated counts its open requests that have shown a credential.
+	authenticated int
+	bytes         int
+	left          bool
 }
 
 // Enter lets a connection wait. The caller must call Leave when it is closed, or has proved who it is for good.
@@ -71,13 +71,13 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 }
 
 // Renew counts the wait from now, and forgets what the connection was charged.
-func (g *Guest) Renew() { g.change(0) }
+func (g *Guest) Renew() { g.restartWait(0) }
 
 // Leave may be called more than once.
 func (g *Guest) Leave() {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
-	g.rise()
+	g.stopWaiting()
 	g.left = true
 }
 
@@ -85,20 +85,26 @@ func (g *Guest) Leave() {
 func (g *Guest) Charge(bytes, mostBytes int) {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
-	if g.seat != nil {
+	if g.inQueue != nil {
 		g.setBytes(min(g.bytes+bytes, mostBytes))
 	}
 }
 
-func (g *Guest) change(vouchers int) {
+// restartWait adds to the count of authenticated requests. With none left, the connection goes to the back of the queue.
+func (g *Guest) restartWait(change int) {
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	g.rise()
-	l.served += min(g.vouchers+vouchers, 1) - min(g.vouchers, 1)
-	g.vouchers += vouchers
-	if g.vouchers == 0 && !g.left {
-		g.seat = l.waiting.PushBack(g)
+	g.stopWaiting()
+	if g.authenticated > 0 {
+		l.served--
+	}
+	g.authenticated += change
+	if g.authenticated > 0 {
+		l.served++
+	}
+	if g.authenticated == 0 && !g.left {
+		g.inQueue = l.waiting.PushBack(g)
 		g.setBytes(ConnBytes)
 	}
 }
@@ -107,19 +113,19 @@ func (g *Guest) setBytes(bytes int) {
 	l := g.lobby
 	l.bytes += bytes - g.bytes
 	g.bytes = bytes
-	for l.bytes > l.limitBytes || l.waiting.Len() > l.seats() {
+	for l.bytes > l.limitBytes || l.waiting.Len() > l.mostWaiting() {
 		oldest := l.waiting.Front().Value.(*Guest)
-		oldest.rise()
+		oldest.stopWaiting()
 		oldest.left = true
 		go socket.HangUp(oldest.conn) // it waits for reads, which may wait for mu
 	}
 }
 
-func (g *Guest) rise() {
-	if g.seat != nil {
-		g.lobby.waiting.Remove(g.seat)
+func (g *Guest) stopWaiting() {
+	if g.inQueue != nil {
+		g.lobby.waiting.Remove(g.inQueue)
 		g.lobby.bytes -= g.bytes
-		g.seat, g.bytes = nil, 0
+		g.inQueue, g.bytes = nil, 0
 	}
 }
 
@@ -134,7 +140,7 @@ func (g *Guest) Context(ctx context.Context) context.Context {
 func Vouch(request context.Context) {
 	g, found := request.Value(guestKey{}).(*Guest)
 	if found {
-		g.change(1)
-		context.AfterFunc(request, func() { g.change(-1) })
+		g.restartWait(1)
+		context.AfterFunc(request, func() { g.restartWait(-1) })
 	}
 }

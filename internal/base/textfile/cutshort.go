@@ -19,7 +19,8 @@ func CutShort(earlier, later []byte, renamed bool) bool {
 		return false
 	}
 	midLine := !bytes.HasSuffix(later, []byte("\n"))
-	if rest, isPrefix := bytes.CutPrefix(earlier, later); midLine && isPrefix && len(bytes.TrimSpace(rest)) > 0 {
+	rest, isPrefix := bytes.CutPrefix(earlier, later)
+	if midLine && isPrefix && len(bytes.TrimSpace(rest)) > 0 {
 		return true
 	}
 	before, after := root(earlier), root(later)

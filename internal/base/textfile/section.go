@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -24,18 +25,21 @@ func ReadYAMLSection(path, key string, into any) error {
 	// the section is dropped in turn: a slip of indentation can make the lines after it look like its own.
 	section := sectionOf(text, key)
 	ends := regexp.MustCompile(`\n|\z`).FindAllIndex(section, mostSectionLines)
-	for candidate, kept := text, len(ends); ; kept-- {
-		if top := root(candidate); top != nil && top.Kind == yaml.MappingNode && valueOf(top, key) != nil {
-			if err := valueOf(top, key).Decode(into); err != nil {
-				return fmt.Errorf("%s: %w", path, explain(err, text))
-			}
-			return nil
-		}
-		if kept == 0 {
-			return fmt.Errorf("%s: cannot find %s in it", path, key)
-		}
-		candidate = section[:ends[kept-1][1]]
+	candidates := [][]byte{text}
+	for _, end := range slices.Backward(ends) {
+		candidates = append(candidates, section[:end[1]])
 	}
+	for _, candidate := range candidates {
+		top := root(candidate)
+		if top == nil || top.Kind != yaml.MappingNode || valueOf(top, key) == nil {
+			continue
+		}
+		if err := valueOf(top, key).Decode(into); err != nil {
+			return fmt.Errorf("%s: %w", path, explain(err, text))
+		}
+		return nil
+	}
+	return fmt.Errorf("%s: cannot find %s in it", path, key)
 }
 
 const mostSectionLines = 500

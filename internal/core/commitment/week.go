@@ -65,7 +65,7 @@ func (w *Week) MostKW() float64 { return slices.Max(w.kw[:]) }
 // Zone is the one whose clocks it goes by.
 func (w *Week) Zone() *time.Location { return w.zone }
 
-// ReadyForKW is a commitment as a planner takes it. To a planner 0 means all that it can, so nothing is the least above that.
+// ReadyForKW converts an hour's commitment for the planner, which reads 0 as "no limit". So 0 becomes the least positive number.
 func ReadyForKW(kw float64) float64 { return max(kw, math.SmallestNonzeroFloat64) }
 
 var spanPattern = regexp.MustCompile(`^([a-z][a-z, -]*?)? ?(?:(\d{1,2})(?::00)? ?- ?(\d{1,2})(?::00)?)?$`)
@@ -73,7 +73,8 @@ var spanPattern = regexp.MustCompile(`^([a-z][a-z, -]*?)? ?(?:(\d{1,2})(?::00)? 
 // hoursOf lists a span's hours of the week. Hours that run past midnight go on into the next day.
 func hoursOf(span string) (hours []int, err error) {
 	const advice = `write days and whole hours, such as "mon-fri 14-20", "sat,sun" or "22:00-06:00", or "` + Otherwise + `"`
-	found := spanPattern.FindStringSubmatch(strings.ToLower(strings.Join(strings.Fields(strings.ReplaceAll(span, "–", "-")), " ")))
+	words := strings.Fields(strings.ReplaceAll(strings.ToLower(span), "–", "-"))
+	found := spanPattern.FindStringSubmatch(strings.Join(words, " "))
 	if found == nil || found[0] == "" {
 		return nil, fmt.Errorf("%q is not a span of the week: %s", span, advice)
 	}

@@ -2,12 +2,8 @@ package offer
 
 import (
 	"cmp"
-	"context"
-	"math"
 	"slices"
 	"time"
-
-	"github.com/ebbgate/ebbgate/internal/core/commitment"
 )
 
 // mostDays is how many past days a bid goes by. The lowest of more would be set by rare days, and by a site that has since changed.
@@ -22,8 +18,8 @@ func nextDay(past []Hour, midnight time.Time) []Hour {
 	}
 	bids := []Hour{}
 	for start := midnight; start.Day() == midnight.Day(); start = start.Add(time.Hour) {
-		same := keep(past, func(h Hour) bool { return h.ofTheClock() == start.Hour() })
-		if like := keep(same, func(h Hour) bool { return weekend(h.Start) == weekend(start) }); len(like) > 0 {
+		same := filter(past, func(h Hour) bool { return h.clockHour() == start.Hour() })
+		if like := filter(same, func(h Hour) bool { return weekend(h.Start) == weekend(start) }); len(like) > 0 {
 			same = like
 		}
 		same = same[max(len(same)-mostDays, 0):]
@@ -41,7 +37,7 @@ func nextDay(past []Hour, midnight time.Time) []Hour {
 	return bids
 }
 
-func (h Hour) ofTheClock() int {
+func (h Hour) clockHour() int {
 	if h.Start.IsZero() {
 		return h.Hour % 24
 	}
@@ -50,51 +46,6 @@ func (h Hour) ofTheClock() int {
 
 func weekend(at time.Time) bool { return at.Weekday() == time.Saturday || at.Weekday() == time.Sunday }
 
-func keep(hours []Hour, wanted func(Hour) bool) []Hour {
+func filter(hours []Hour, wanted func(Hour) bool) []Hour {
 	return slices.DeleteFunc(slices.Clone(hours), func(h Hour) bool { return !wanted(h) })
-}
-
-// commit holds the hours to the site's commitment. Where that is less than the site could do,
-// it keeps less power on, which another drill measures.
-func (d *day) commit(ctx context.Context, source Traffic, site Site, result Result, options Options) error {
-	if site.CommitmentKW == 0 && site.Week == nil {
-		return nil
-	}
-	type trial struct {
-		block int
-		kw    float64
-	}
-	var trials []trial
-	served := map[trial][]*Hour{}
-	for _, hours := range [][]Hour{result.Hours, result.NextDay} {
-		for i := range hours {
-			hour := &hours[i]
-			kw := site.commitmentKW(hour, options.Day)
-			hour.CommitmentKW, hour.UnderCommitment = &kw, hour.MostKW < kw
-			if hour.MostKW <= kw {
-				continue
-			}
-			hour.BidKW, hour.Limit = kw, Committed
-			t := trial{d.blockAt(hour.WorstAtS + BlockS/2), kw}
-			if served[t] == nil {
-				trials = append(trials, t)
-			}
-			served[t] = append(served[t], hour)
-		}
-	}
-	return options.each(ctx, Committing, len(trials), func(ctx context.Context, i int) error {
-		found, err := d.probe(ctx, source, site, trials[i].block, commitment.ReadyForKW(trials[i].kw))
-		for _, hour := range served[trials[i]] {
-			hour.ReadinessKW = math.Round(10*found.readinessKW) / 10
-		}
-		return err
-	})
-}
-
-// commitmentKW takes an hour with no date for one of the day that begins at midnight.
-func (s Site) commitmentKW(hour *Hour, midnight time.Time) float64 {
-	if s.Week == nil {
-		return s.CommitmentKW
-	}
-	return s.Week.KW(cmp.Or(hour.Start, midnight.Add(time.Duration(hour.ofTheClock())*time.Hour)))
 }

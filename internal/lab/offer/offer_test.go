@@ -19,7 +19,7 @@ import (
 
 // level is hours of blocks that could shed 30 kW in time and hold 40.
 func level(hours int) []block {
-	return slices.Repeat([]block{{requests: 240, reach: reach{baselineKW: 100, firmKW: 30, leastKW: 60}}}, hours*blocksPerHour)
+	return slices.Repeat([]block{{requests: 240, capacity: capacity{baselineKW: 100, firmKW: 30, leastKW: 60}}}, hours*blocksPerHour)
 }
 
 func bids(blocks []block, options Options) []Hour { return (&day{blocks: blocks}).bids(options) }
@@ -56,10 +56,10 @@ func TestHoldWrapsAroundAWholeDay(t *testing.T) {
 }
 
 func TestBlocksLieBetweenTheHoursExtremes(t *testing.T) {
-	blocks := []block{{workS: 15}, {workS: 30, reach: reach{200, 50, 120, 20, false}}, {workS: 10, reach: reach{100, 30, 60, 40, false}}}
+	blocks := []block{{workS: 15}, {workS: 30, capacity: capacity{200, 50, 120, 20, false}}, {workS: 10, capacity: capacity{100, 30, 60, 40, false}}}
 	interpolate(blocks)
-	assert.Equal(t, reach{125, 35, 75, 35, false}, blocks[0].reach)
-	assert.Equal(t, reach{200, 50, 120, 20, false}, blocks[1].reach)
+	assert.Equal(t, capacity{125, 35, 75, 35, false}, blocks[0].capacity)
+	assert.Equal(t, capacity{200, 50, 120, 20, false}, blocks[1].capacity)
 }
 
 // everySecond has a request in each second for a time, but for those skipped.
@@ -74,7 +74,7 @@ func everySecond(forS int, skip func(atS int) bool) iter.Seq2[traffic.Arrival, e
 }
 
 func kept(t *testing.T, start time.Time, arrivals iter.Seq2[traffic.Arrival, error]) Traffic {
-	store, err := traffic.Keep(t.Context(), arrivals, nil)
+	store, err := traffic.NewStore(t.Context(), arrivals, nil)
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
 	store.Start = start

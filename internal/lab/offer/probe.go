@@ -25,7 +25,7 @@ const (
 const overloadShare = 0.005
 
 // probe drills a block in each part of the site, which is ready for commitmentKW or, given 0, for all that it can.
-func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, commitmentKW float64) (sum reach, err error) {
+func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, commitmentKW float64) (sum capacity, err error) {
 	file, err := os.CreateTemp("", "ebbgate-offer-*.csv")
 	if err != nil {
 		return sum, err
@@ -47,8 +47,8 @@ func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, c
 	return sum, nil
 }
 
-// witness keeps what a drill's report lacks.
-type witness struct {
+// probeSink keeps what a drill's report lacks.
+type probeSink struct {
 	record.Tee
 	// readinessKW is what status said just before the call, once it has had time to settle.
 	readinessKW float64
@@ -58,14 +58,14 @@ type witness struct {
 }
 
 // Status implements record.Sink.
-func (w *witness) Status(status record.Status) {
+func (w *probeSink) Status(status record.Status) {
 	if status.AtS < callAtS {
 		w.readinessKW = status.ReadinessKW
 	}
 }
 
 // Request implements record.Sink.
-func (w *witness) Request(request record.Request) {
+func (w *probeSink) Request(request record.Request) {
 	if request.SentS < leadInS {
 		return
 	}
@@ -75,7 +75,7 @@ func (w *witness) Request(request record.Request) {
 	}
 }
 
-func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (reach, error) {
+func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (capacity, error) {
 	const moreThanAnInstanceKW = 20
 	impossibleKW := min(moreThanAnInstanceKW*float64(part.Fleet.Large+part.Fleet.Small), 1e7)
 	s := &scenario.Scenario{
@@ -94,18 +94,18 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 		s.Engines.PrefixCache = !own[0].NoPrefixCache || !own[1].NoPrefixCache
 	}
 	if err := s.Complete(); err != nil {
-		return reach{}, err
+		return capacity{}, err
 	}
-	seen := &witness{}
+	seen := &probeSink{}
 	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: part.Profiles, Site: part.Settings, Sink: seen})
 	if err != nil {
-		return reach{}, err
+		return capacity{}, err
 	}
 	if len(report.Commands) != 1 {
-		return reach{}, fmt.Errorf("the drill recorded %d commands, not 1", len(report.Commands))
+		return capacity{}, fmt.Errorf("the drill recorded %d commands, not 1", len(report.Commands))
 	}
 	cut := report.Commands[0]
-	return reach{
+	return capacity{
 		baselineKW: cut.BaselineKW,
 		// One drill can be lucky, so the bid is also no more than the controller itself would offer.
 		firmKW:      min(cut.SupportedKW, cut.AvailableKW),

@@ -35,7 +35,7 @@ func OfScenario(ctx context.Context, s *scenario.Scenario, options Options) (Tra
 
 func ofStream(ctx context.Context, stream *traffic.Stream, options Options) (Traffic, error) {
 	defer stream.Close()
-	store, err := traffic.Keep(ctx, func(yield func(traffic.Arrival, error) bool) {
+	store, err := traffic.NewStore(ctx, func(yield func(traffic.Arrival, error) bool) {
 		for a, ok := stream.Next(); ok; a, ok = stream.Next() {
 			if !yield(a, nil) {
 				return
@@ -76,8 +76,8 @@ func OfFiles(ctx context.Context, site Site, options Options, paths ...string) (
 type day struct {
 	blocks []block
 	// originS is when the first block starts, in the traffic's time. lead is its place in its hour.
-	originS float64
-	lead    int
+	originS          float64
+	firstBlockInHour int
 	// firstHour is when that hour starts, or zero.
 	firstHour time.Time
 }
@@ -87,7 +87,7 @@ func (d *day) blockAt(atS float64) int { return int(math.Floor((atS - d.originS)
 
 // hours yields the range of blocks in each hour.
 func (d *day) hours(yield func(first, end int) bool) {
-	for start := -d.lead; start < len(d.blocks); start += blocksPerHour {
+	for start := -d.firstBlockInHour; start < len(d.blocks); start += blocksPerHour {
 		if !yield(max(start, 0), min(start+blocksPerHour, len(d.blocks))) {
 			return
 		}
@@ -111,7 +111,7 @@ func survey(ctx context.Context, source Traffic, site Site, options Options) (*d
 		if !source.Start.IsZero() {
 			origin := source.Start.Add(time.Duration(originS * float64(time.Second))).Round(time.Millisecond)
 			d.firstHour = origin.Add(-intoHour(origin))
-			d.lead = int(intoHour(origin).Seconds() / BlockS)
+			d.firstBlockInHour = int(intoHour(origin).Seconds() / BlockS)
 		}
 		d.blocks = make([]block, max(d.blockAt(endS+(1-nearlyFull)*BlockS), 0))
 		if len(d.blocks) > 0 {

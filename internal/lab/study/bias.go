@@ -39,9 +39,9 @@ func (m *misinformed) Gate(nowS float64, gate report.Gate) {
 	for i := range gate.Instances {
 		state := &gate.Instances[i]
 		state.Started = m.started(state.Started)
-		state.Running = changed(state.Running, m.bias.running)
-		state.Grown = changed(state.Grown, m.bias.growth)
-		state.Finished = changed(state.Finished, m.bias.finished)
+		state.Running = mapped(state.Running, m.bias.running)
+		state.Grown = mapped(state.Grown, m.bias.growth)
+		state.Finished = mapped(state.Finished, m.bias.finished)
 		state.Slowdown /= float32(1 + m.bias.Speed)
 	}
 	m.Planner.Gate(nowS, gate)
@@ -51,7 +51,7 @@ func (m *misinformed) Gate(nowS float64, gate report.Gate) {
 func (m *misinformed) started(requests []report.Started) (told []report.Started) {
 	for _, request := range requests {
 		for _, tokens := range []*uint32{&request.PromptTokens, &request.CachedTokens, &request.MissedTokens} {
-			*tokens = more(*tokens, m.bias.Prompts)
+			*tokens = biased(*tokens, m.bias.Prompts)
 		}
 		for m.untold += 1 + m.bias.Rate; m.untold >= 1; m.untold-- {
 			told = append(told, request)
@@ -61,11 +61,11 @@ func (m *misinformed) started(requests []report.Started) (told []report.Started)
 }
 
 func (b Bias) running(answer report.Answer) report.Answer {
-	return report.AnswerOf(answer.Flow(), int(more(answer.Tokens(), b.Answers)))
+	return report.AnswerOf(answer.Flow(), int(biased(answer.Tokens(), b.Answers)))
 }
 
 func (b Bias) growth(g estimate.Growth) estimate.Growth {
-	g.FromTokens, g.ToTokens = more(g.FromTokens, b.Answers), more(g.ToTokens, b.Answers)
+	g.FromTokens, g.ToTokens = biased(g.FromTokens, b.Answers), biased(g.ToTokens, b.Answers)
 	return g
 }
 
@@ -80,11 +80,11 @@ func (b Bias) finished(f report.Finished) report.Finished {
 	return f
 }
 
-func more(tokens uint32, share float64) uint32 {
+func biased(tokens uint32, share float64) uint32 {
 	return uint32(math.Round(float64(tokens) * (1 + share)))
 }
 
-func changed[T any](values []T, change func(T) T) []T {
+func mapped[T any](values []T, change func(T) T) []T {
 	values = slices.Clone(values)
 	for i, value := range values {
 		values[i] = change(value)

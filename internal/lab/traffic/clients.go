@@ -29,6 +29,16 @@ var (
 	clientColumns = []string{"workload", "client", "requests_per_s", "gap_cv", "prompt_quantiles", "output_quantiles"}
 )
 
+// The positions of clientColumns.
+const (
+	clientWorkload = iota
+	clientNumber
+	clientRate
+	clientGapCV
+	clientPrompts
+	clientOutputs
+)
+
 // What the table does not say, and so is assumed.
 const (
 	leastGapCV, mostGapCV = 0.5, 4.0
@@ -63,7 +73,7 @@ type senders struct {
 	traffic *scenario.Traffic
 	rate    rateCurve
 	routers zipf
-	// keys is apart from the clients' own draws, so that the requests stay as they were.
+	// keys has a generator of its own, so that keys_each changes only the requests' keys.
 	keys *rand.Rand
 }
 
@@ -161,7 +171,7 @@ func (c *client) start(seed uint64, share, toolCallShare float64) {
 	c.callsTools = float64(percentile) < math.Round(100*toolCallShare)
 }
 
-// gapShape is that of the gamma distribution with a coefficient of variation.
+// gapShape is the shape of the gamma distribution that has this coefficient of variation.
 func gapShape(gapCV float64) float64 { return math.Pow(min(max(gapCV, leastGapCV), mostGapCV), -2) }
 
 func (m *clientMix) schedule(c *client) {
@@ -241,7 +251,7 @@ func parseClients(raw io.Reader) (clients []*client, err error) {
 	}
 	for rows.next() {
 		c := readClient(rows)
-		c.perS, c.gapCV = rows.number(2), rows.number(3)
+		c.perS, c.gapCV = rows.number(clientRate), rows.number(clientGapCV)
 		clients = append(clients, c)
 	}
 	return clients, rows.err
@@ -249,10 +259,10 @@ func parseClients(raw io.Reader) (clients []*client, err error) {
 
 // readClient reads all of a row but its rate and burstiness.
 func readClient(rows *table) *client {
-	c := &client{workload: strings.ToLower(rows.text(0)), number: rows.whole(1, 0, math.MaxInt32)}
+	c := &client{workload: strings.ToLower(rows.text(clientWorkload)), number: rows.whole(clientNumber, 0, math.MaxInt32)}
 	if !slices.Contains(workloads, c.workload) {
-		rows.fail(0, "chat, light or reasoning")
+		rows.fail(clientWorkload, "chat, light or reasoning")
 	}
-	c.prompts, c.outputs = readQuantiles(rows, 4), readQuantiles(rows, 5)
+	c.prompts, c.outputs = readQuantiles(rows, clientPrompts), readQuantiles(rows, clientOutputs)
 	return c
 }

@@ -34,7 +34,8 @@ type dayClient struct {
 	client
 	rates, gapCVs [dayWindows]float64
 	periods       [dayPeriods]*client
-	// jumps says how far between two windows a jump comes, and habitsS when each period after the first begins.
+	// jumps has, for each window, the share of the way to the next at which a jump would come.
+	// habitsS has the time at which the client takes up each period after the first.
 	jumps   [dayWindows]float64
 	habitsS [dayPeriods - 1]float64
 	// due is the wait for its next request, in mean gaps. It is negative until the client has begun.
@@ -171,7 +172,7 @@ func parseDay(raw io.Reader) (clients []*dayClient, err error) {
 	const fromColumn, maxTokensColumn = 6, 7
 	rows, err := newTable(raw, append(slices.Clone(clientColumns), "from_s", "max_tokens"), nil)
 	if err == nil {
-		err = rows.require(0, 1, 2, 3, 4, 5, fromColumn)
+		err = rows.require(clientWorkload, clientNumber, clientRate, clientGapCV, clientPrompts, clientOutputs, fromColumn)
 	}
 	if err != nil {
 		return nil, err
@@ -188,11 +189,12 @@ func parseDay(raw io.Reader) (clients []*dayClient, err error) {
 		}
 		at := slices.IndexFunc(clients, func(c *dayClient) bool { return c.workload == row.workload && c.number == row.number })
 		if at < 0 {
-			at, clients = len(clients), append(clients, &dayClient{client: *row})
+			at = len(clients)
+			clients = append(clients, &dayClient{client: *row})
 		}
 		clients[at].periods[fromS/periodS] = row
-		copy(clients[at].rates[fromS/windowS:], readWindows(rows, 2))
-		copy(clients[at].gapCVs[fromS/windowS:], readWindows(rows, 3))
+		copy(clients[at].rates[fromS/windowS:], readWindows(rows, clientRate))
+		copy(clients[at].gapCVs[fromS/windowS:], readWindows(rows, clientGapCV))
 	}
 	return clients, rows.err
 }

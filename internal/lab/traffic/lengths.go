@@ -20,7 +20,7 @@ type lengthRows []lengthRow
 
 func (rows lengthRows) draw(random *rand.Rand) lengthRow { return rows[random.IntN(len(rows))] }
 
-// lengthBands stand each for many requests, by the quantiles of their prompts and answers.
+// lengthBands has rows that each stand for many requests, by the quantiles of their prompts and answers.
 type lengthBands []lengthBand
 
 type lengthBand struct{ prompts, outputs []float64 }
@@ -32,6 +32,14 @@ func (bands lengthBands) draw(random *rand.Rand) lengthRow {
 
 // lengthColumns are two pairs, of which a file has one.
 var lengthColumns = []string{"prompt_tokens", "output_tokens", "prompt_quantiles", "output_quantiles"}
+
+// The positions of lengthColumns.
+const (
+	lengthPrompt = iota
+	lengthOutput
+	lengthPromptQuantiles
+	lengthOutputQuantiles
+)
 
 // readLengths reads a .jsonl file in Mooncake's format, or else a CSV file.
 func readLengths(path string) (lengths, error) {
@@ -56,26 +64,28 @@ func readLengthsCSV(raw io.Reader) (lengths, error) {
 	if err != nil {
 		return nil, err
 	}
-	if table.hasHeading(lengthColumns[2]) {
+	if table.hasHeading(lengthColumns[lengthPromptQuantiles]) {
 		return readBands(table)
 	}
-	if err := table.require(0, 1); err != nil {
+	if err := table.require(lengthPrompt, lengthOutput); err != nil {
 		return nil, err
 	}
 	var rows lengthRows
 	for table.next() {
-		rows = append(rows, lengthRow{max(1, table.whole(0, 0, scenario.MaxTokens)), table.whole(1, 0, scenario.MaxTokens)})
+		prompt := table.whole(lengthPrompt, 0, scenario.MaxTokens)
+		output := table.whole(lengthOutput, 0, scenario.MaxTokens)
+		rows = append(rows, lengthRow{max(1, prompt), output})
 	}
 	return rows, table.err
 }
 
 func readBands(table *table) (lengths, error) {
-	if err := table.require(2, 3); err != nil {
+	if err := table.require(lengthPromptQuantiles, lengthOutputQuantiles); err != nil {
 		return nil, err
 	}
 	var bands lengthBands
 	for table.next() {
-		bands = append(bands, lengthBand{readQuantiles(table, 2), readQuantiles(table, 3)})
+		bands = append(bands, lengthBand{readQuantiles(table, lengthPromptQuantiles), readQuantiles(table, lengthOutputQuantiles)})
 	}
 	return bands, table.err
 }

@@ -49,7 +49,7 @@ func WriteQuantiles(out io.Writer, path string, bands int) error {
 		return fmt.Errorf("%s: needs a row for each request, and at least one for each of the %d bands", path, bands)
 	}
 	slices.SortStableFunc(rows, func(a, b lengthRow) int { return cmp.Compare(a.Prompt, b.Prompt) })
-	lines := []string{strings.Join(lengthColumns[2:], ",")}
+	lines := []string{strings.Join(lengthColumns[lengthPromptQuantiles:], ",")}
 	for band := range bands {
 		var prompts, outputs []int
 		for _, row := range rows[band*len(rows)/bands : (band+1)*len(rows)/bands] {

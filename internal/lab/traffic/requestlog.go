@@ -50,7 +50,7 @@ type logFile struct {
 func (r LogReader) Read(ctx context.Context, paths ...string) (_ *Store, err error) {
 	runBytes := cmp.Or(r.runBytes, sortRunBytes)
 	// keyed has the requests that may be repeats, by key and time, until they are merged into the store.
-	s, keyed := &Store{byTime: spool{runBytes: runBytes}}, &spool{runBytes: runBytes}
+	s, keyed := &Store{byTime: runFile{runBytes: runBytes}}, &runFile{runBytes: runBytes}
 	defer func() {
 		keyed.close()
 		if err != nil {
@@ -121,7 +121,7 @@ func distinctFiles(paths []string) (distinct []string) {
 	return distinct
 }
 
-func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *spool) (found logFile, err error) {
+func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *runFile) (found logFile, err error) {
 	found.firstS = math.Inf(1)
 	file, err := openFile(path)
 	if err != nil {
@@ -144,10 +144,11 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *spo
 		into := &plain
 		record = record[:0]
 		if key := table.text(logIdempotency); key != "" {
-			into, record = &repeatable, binary.BigEndian.AppendUint64(record, xxhash.Sum64String(key))
+			into = &repeatable
+			record = binary.BigEndian.AppendUint64(record, xxhash.Sum64String(key))
 		}
 		record = appendArrival(record, row)
-		err = cmp.Or(into.add(record), tell(ctx, r.Progress, found.rows))
+		err = cmp.Or(into.add(record), reportProgress(ctx, r.Progress, found.rows))
 	}
 	if err == nil {
 		err = cmp.Or(table.err, plain.spill(), repeatable.spill())
@@ -160,23 +161,24 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *spo
 
 // mergeRepeats makes one request of its repeats, however many routers logged them: the fullest, at the time of the first.
 // It takes the keys from firstKey to lastKey.
-func mergeRepeats(ctx context.Context, keyed *spool, firstKey, lastKey uint64, byTime *spool) error {
+func mergeRepeats(ctx context.Context, keyed *runFile, firstKey, lastKey uint64, byTime *runFile) error {
 	into := sorter{to: byTime}
-	// held is the record of the request in hand, with its key.
+	// held is the request being merged: the hash of its Idempotency-Key, and then its arrival, which starts with its time.
 	var held []byte
 	flush := func() error {
 		if len(held) == 0 {
 			return nil
 		}
-		return cmp.Or(into.add(held[8:]), ctx.Err())
+		return cmp.Or(into.add(held[keyBytes:]), ctx.Err())
 	}
 	for record, err := range keyed.between(firstKey, lastKey) {
 		if err != nil {
 			return err
 		}
-		if len(held) > 0 && keyOf(record) == keyOf(held) && keyOf(record[8:])-keyOf(held[8:]) < keyAt(repeatsWithinS) {
-			if parseArrival(record[8:]).OutputTokens > parseArrival(held[8:]).OutputTokens {
-				held = append(held[:16], record[16:]...)
+		sameKey := len(held) > 0 && keyOf(record) == keyOf(held)
+		if sameKey && keyOf(record[keyBytes:])-keyOf(held[keyBytes:]) < keyAt(repeatsWithinS) {
+			if parseArrival(record[keyBytes:]).OutputTokens > parseArrival(held[keyBytes:]).OutputTokens {
+				held = append(held[:2*keyBytes], record[2*keyBytes:]...) // all but the first's key and time
 			}
 			continue
 		}

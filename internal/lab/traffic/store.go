@@ -23,16 +23,16 @@ type Store struct {
 	// Start is when time 0 was, or zero if the traffic has no dates.
 	Start time.Time
 
-	byTime spool
+	byTime runFile
 	// zeroKey is that of time 0.
 	zeroKey uint64
 	// anyLength is that of a request which was served.
 	anyLength int
 }
 
-// Keep stores arrivals. progress, if not nil, is given the count of each batch. Call Close.
-func Keep(ctx context.Context, arrivals iter.Seq2[Arrival, error], progress func(rows int)) (*Store, error) {
-	s := &Store{byTime: spool{runBytes: sortRunBytes}, anyLength: 1}
+// NewStore stores arrivals. progress, if not nil, is given the count of each batch. Call Close.
+func NewStore(ctx context.Context, arrivals iter.Seq2[Arrival, error], progress func(rows int)) (*Store, error) {
+	s := &Store{byTime: runFile{runBytes: sortRunBytes}, anyLength: 1}
 	into, rows := sorter{to: &s.byTime}, 0
 	var record []byte
 	var err error
@@ -43,7 +43,7 @@ func Keep(ctx context.Context, arrivals iter.Seq2[Arrival, error], progress func
 			break
 		}
 		rows++
-		err = tell(ctx, progress, rows)
+		err = reportProgress(ctx, progress, rows)
 		if err != nil {
 			break
 		}
@@ -59,8 +59,8 @@ func Keep(ctx context.Context, arrivals iter.Seq2[Arrival, error], progress func
 	return s, nil
 }
 
-// tell reports progress at the end of each batch of rows, and then says whether to stop.
-func tell(ctx context.Context, progress func(rows int), rows int) error {
+// reportProgress reports progress at the end of each batch of rows, and then says whether to stop.
+func reportProgress(ctx context.Context, progress func(rows int), rows int) error {
 	if rows%progressRows != 0 {
 		return nil
 	}
@@ -148,50 +148,4 @@ func (a *Arrival) counts() [5]*int {
 
 func (a *Arrival) texts() [4]*string {
 	return [...]*string{&a.Effort, &a.Session, &a.Key, &a.SystemPrompt}
-}
-
-// lender gives a request that never ran the length of a like one served just before: refused demand is still demand.
-type lender struct {
-	all    recent
-	byKind map[requestKind]*recent
-}
-
-type requestKind struct {
-	class       larkspur.Class
-	key, effort string
-}
-
-func (l *lender) lengthOf(row Arrival) int {
-	const mostKinds = 10_000
-	kind := requestKind{row.Class, row.Key, row.Effort}
-	like := l.byKind[kind]
-	if row.OutputTokens == 0 {
-		return cmp.Or(like, &l.all).lend()
-	}
-	if like == nil {
-		like = new(recent)
-		if len(l.byKind) == mostKinds {
-			clear(l.byKind)
-		}
-		l.byKind[kind] = like
-	}
-	like.add(row.OutputTokens)
-	l.all.add(row.OutputTokens)
-	return row.OutputTokens
-}
-
-// recent lends its lengths in turn, starting from the newest.
-type recent struct {
-	lengths []int
-	lent    int
-}
-
-func (r *recent) add(length int) {
-	const kept = 64
-	r.lengths, r.lent = append(r.lengths[max(len(r.lengths)+1-kept, 0):], length), 0
-}
-
-func (r *recent) lend() int {
-	r.lent++
-	return r.lengths[len(r.lengths)-1-(r.lent-1)%len(r.lengths)]
 }

@@ -10,11 +10,11 @@ import (
 // conversation is a list of chat messages, built from another API's. Its strings are escaped, as in a chat.Part.
 type conversation struct {
 	turns []turn
-	// aside is what tools have returned that templates show only in a user's turn. It waits for the last result.
-	aside chat.Content
-	// asked has the turn that made each call, by the call's id, or -1 once it has a result. answering is the assistant's latest turn.
-	asked     map[string]int
-	answering int
+	// forUserTurn has the parts of tool results that templates show only in a user's turn. It is added after the last result.
+	forUserTurn chat.Content
+	// callTurns has the turn that made each call, by the call's id, or -1 once it has a result.
+	callTurns         map[string]int
+	lastAssistantTurn int
 }
 
 // turn is one chat message. The other APIs may give it in several pieces.
@@ -30,15 +30,15 @@ type turn struct {
 
 // turn returns the last turn if it has the role, and otherwise a new one. Some templates insist that roles alternate.
 func (c *conversation) turn(role string) *turn {
-	if len(c.aside) > 0 {
-		c.turns = append(c.turns, turn{role: "user", content: c.aside})
-		c.aside = nil
+	if len(c.forUserTurn) > 0 {
+		c.turns = append(c.turns, turn{role: "user", content: c.forUserTurn})
+		c.forUserTurn = nil
 	}
 	if c.lastRole() != role {
 		c.turns = append(c.turns, turn{role: role})
 	}
 	if role == "assistant" {
-		c.answering = len(c.turns) - 1
+		c.lastAssistantTurn = len(c.turns) - 1
 	}
 	return &c.turns[len(c.turns)-1]
 }
@@ -65,10 +65,10 @@ func (c *conversation) think(reasoning chat.Content) {
 // call adds a tool call. arguments is the text of a JSON object.
 func (c *conversation) call(id, function, arguments string) {
 	turn := c.turn("assistant")
-	if c.asked == nil {
-		c.asked = map[string]int{}
+	if c.callTurns == nil {
+		c.callTurns = map[string]int{}
 	}
-	c.asked[id] = c.answering
+	c.callTurns[id] = c.lastAssistantTurn
 	called := members("name", quote(function), "arguments", quote(arguments))
 	turn.calls = append(turn.calls, members("id", `"`+id+`"`, "type", `"function"`, "function", called))
 }
@@ -82,10 +82,10 @@ func (c *conversation) result(callID string, content chat.Content, status string
 	if note := statusNotes[status]; note != "" {
 		content = append(text(note), content...)
 	}
-	if asked, known := c.asked[callID]; known {
-		c.asked[callID] = -1
-		if asked != c.answering { // templates match results to the calls just before them, one each
-			c.aside = append(append(c.aside, chat.Part{Text: "A later result of tool call " + callID + ":"}), content...)
+	if asked, known := c.callTurns[callID]; known {
+		c.callTurns[callID] = -1
+		if asked != c.lastAssistantTurn { // templates match results to the calls just before them, one each
+			c.forUserTurn = append(append(c.forUserTurn, chat.Part{Text: "A later result of tool call " + callID + ":"}), content...)
 			return
 		}
 	}
@@ -96,12 +96,12 @@ func (c *conversation) result(callID string, content chat.Content, status string
 			continue
 		}
 		result.content = append(result.content, chat.Part{Text: "[An attachment of this result is in the next message from the user.]"})
-		c.aside = append(c.aside, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
+		c.forUserTurn = append(c.forUserTurn, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
 	}
 	c.turns = append(c.turns, result)
 }
 
-// keepReasoning drops the reasoning of all but the last so many answers, each of which runs from one turn of the user's to the next.
+// keepReasoning drops all reasoning but that of the last answers. An answer runs from one turn of the user's to the next.
 func (c *conversation) keepReasoning(answers int) {
 	for place := range slices.Backward(c.turns) {
 		turn := &c.turns[place]
@@ -115,7 +115,7 @@ func (c *conversation) keepReasoning(answers int) {
 }
 
 func (c *conversation) appendJSON(out []byte) []byte {
-	if len(c.aside) > 0 {
+	if len(c.forUserTurn) > 0 {
 		c.turn("user")
 	}
 	out = append(out, '[')

@@ -90,8 +90,8 @@ func (t *Translator) Request(body []byte) ([]byte, *chat.Error) {
 // Whole translates a chat response that is not a stream. It returns an error in place of an answer that the API cannot give.
 func (t *Translator) Whole(body []byte) ([]byte, *chat.Error) {
 	r := &t.reply
-	r.take(silent{t.dialect}, gjson.ParseBytes(body), "message")
-	if err := r.finish(silent{t.dialect}); err != nil {
+	r.take(noEvents{t.dialect}, gjson.ParseBytes(body), "message")
+	if err := r.finish(noEvents{t.dialect}); err != nil {
 		return nil, err
 	}
 	return append(encode(nil, t.dialect.whole(r)), '\n'), nil
@@ -114,14 +114,14 @@ func WriteError(w http.ResponseWriter, path string, err *chat.Error) {
 	_, _ = w.Write(translator.ErrorBody(err)) // the client has gone: nobody is left to tell
 }
 
-// silent reads a whole response as a stream of one chunk, and writes no events.
-type silent struct{ dialect }
+// noEvents reads a whole response as a stream of one chunk, and writes no events.
+type noEvents struct{ dialect }
 
-func (silent) begin(*reply)                         {}
-func (silent) open(*reply, *block)                  {}
-func (silent) add(*reply, *block, string, logprobs) {}
-func (silent) shut(*reply, *block)                  {}
-func (silent) end(*reply)                           {}
+func (noEvents) begin(*reply)                         {}
+func (noEvents) open(*reply, *block)                  {}
+func (noEvents) add(*reply, *block, string, logprobs) {}
+func (noEvents) shut(*reply, *block)                  {}
+func (noEvents) end(*reply)                           {}
 
 // KeptBytes is about what the Translator holds of the answer.
 func (t *Translator) KeptBytes() int { return t.reply.keptBytes }

@@ -98,7 +98,7 @@ func (d *messages) hides(b *block) bool { return d.hidesThinking && b.kind == re
 
 // signature is never empty, since clients send back only thinking that has one.
 func (d *messages) signature(b *block) string {
-	if d.hidesThinking || b.void {
+	if d.hidesThinking || b.abandoned {
 		return seal(b)
 	}
 	return "unsigned"

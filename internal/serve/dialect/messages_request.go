@@ -76,7 +76,7 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 		problem = fields.Problemf("", "must hold at least one message")
 	}
 	// A last message from the assistant is the start of the answer.
-	if to.lastRole() == "assistant" && len(to.aside) == 0 && len(to.turn("assistant").calls) == 0 {
+	if to.lastRole() == "assistant" && len(to.forUserTurn) == 0 && len(to.turn("assistant").calls) == 0 {
 		to.set("continue_final_message", "true")
 		to.set("add_generation_prompt", "false")
 	}
@@ -204,7 +204,6 @@ func readThinking(top chat.Fields, to *request) {
 		pairs = append(pairs, escape(name), switches[name].Raw)
 	}
 	to.set("chat_template_kwargs", members(pairs...))
-
 }
 
 // clearThinking applies the edits of context_management, all of which clear earlier thinking.

@@ -9,7 +9,7 @@ var (
 	scrollDirection = wordNamed("scroll_direction", "Which way to scroll", "up", "down", "left", "right")
 	scrollAmount    = integerNamed("scroll_amount", "How many notches of the wheel")
 	seconds         = integerNamed("duration", "How long, in seconds")
-	keys            = stringNamed("text", "A key, or keys joined by +, such as ctrl+s")
+	keyChord        = stringNamed("text", "A key, or keys joined by +, such as ctrl+s")
 	heldKeys        = stringNamed("text", "Keys to hold meanwhile, such as shift")
 	typedText       = stringNamed("text", "The text to type")
 	repeats         = integerNamed("repeat", "How many times")
@@ -54,8 +54,8 @@ var computerToolset = append(clicks(coordinate, heldKeys),
 	builtIn("left_click_drag", "Drag from one point to another.", startCoordinate.needed(), coordinate.needed(), heldKeys),
 	builtIn("scroll", "Turn the mouse wheel.", scrollDirection.needed(), scrollAmount.needed(), coordinate, heldKeys),
 	builtIn("type", "Type text.", typedText.needed()),
-	builtIn("key", "Press keys.", keys.needed(), repeats),
-	builtIn("hold_key", "Hold keys down for a time.", keys.needed(), seconds.needed()),
+	builtIn("key", "Press keys.", keyChord.needed(), repeats),
+	builtIn("hold_key", "Hold keys down for a time.", keyChord.needed(), seconds.needed()),
 	builtIn("wait", "Do nothing for a time.", seconds.needed()),
 )
 
@@ -65,8 +65,8 @@ var (
 	pointX    = integerNamed("x", "Pixels from the left")
 	pointY    = integerNamed("y", "Pixels from the top")
 
-	element = objectNamed("target", "An element", wordNamed("type", "Always ref", "ref").needed(), reference.needed()).needed()
-	place   = objectNamed("target", "An element by its ref, or a point by its x and y",
+	element        = objectNamed("target", "An element", wordNamed("type", "Always ref", "ref").needed(), reference.needed()).needed()
+	elementOrPoint = objectNamed("target", "An element by its ref, or a point by its x and y",
 		wordNamed("type", "Which of the two", "ref", "coordinate").needed(), reference, pointX, pointY).needed()
 )
 
@@ -81,7 +81,7 @@ func optIn(t tool) tool {
 	return t
 }
 
-var browserToolset = append(clicks(place, stringNamed("modifiers", "Keys to hold meanwhile, such as shift"), tab),
+var browserToolset = append(clicks(elementOrPoint, stringNamed("modifiers", "Keys to hold meanwhile, such as shift"), tab),
 	builtIn("navigate", "Open an address in the browser.", stringNamed("url", "The address").needed(), tab),
 	builtIn("screenshot", "Take a picture of the page.", tab),
 	builtIn("zoom", "Take an enlarged picture of a part of the page.", region.needed(), tab),
@@ -91,7 +91,7 @@ var browserToolset = append(clicks(place, stringNamed("modifiers", "Keys to hold
 	builtIn("find", "Find elements by a description.", stringNamed("query", "What to look for").needed(), tab),
 	builtIn("form_input", "Set a form's field.", element,
 		parameter{name: "value", schema: `{"anyOf":[{"type":"string"},{"type":"number"},{"type":"boolean"}]}`, required: true}, tab),
-	builtIn("hover", "Rest the pointer on something.", place, tab),
+	builtIn("hover", "Rest the pointer on something.", elementOrPoint, tab),
 	builtIn("mouse_move", "Move the pointer.", point("target"), tab),
 	builtIn("left_mouse_down", "Press the left button and hold it.", point("target"), tab),
 	builtIn("left_mouse_up", "Release the left button.", point("target"), tab),
@@ -99,8 +99,8 @@ var browserToolset = append(clicks(place, stringNamed("modifiers", "Keys to hold
 	builtIn("scroll", "Turn the mouse wheel.", point("target"), scrollDirection.needed(), scrollAmount, tab),
 	builtIn("scroll_to", "Scroll an element into view.", element, tab),
 	builtIn("type", "Type text.", typedText.needed(), tab),
-	builtIn("key", "Press keys.", keys.needed(), repeats, tab),
-	builtIn("hold_key", "Hold keys down for a time.", keys.needed(), seconds.needed(), tab),
+	builtIn("key", "Press keys.", keyChord.needed(), repeats, tab),
+	builtIn("hold_key", "Hold keys down for a time.", keyChord.needed(), seconds.needed(), tab),
 	builtIn("wait", "Do nothing for a time.", seconds.needed(), tab),
 	builtIn("list_tabs", "List the open tabs."),
 	builtIn("new_tab", "Open an empty tab."),

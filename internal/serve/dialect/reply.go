@@ -29,9 +29,9 @@ type block struct {
 	logprobs logprobs
 	callID   string
 	tool     toolName
-	// void is set on reasoning that was started again, and again on the block that follows it.
-	void, again bool
-	// head is the members that each of its pieces repeats.
+	// abandoned is set on reasoning that a failover started again, and followsRestart on the block after it.
+	abandoned, followsRestart bool
+	// head has the JSON members that all of its delta events share.
 	head []byte
 }
 
@@ -47,11 +47,11 @@ type reply struct {
 	blocks       []*block
 	opened       *block
 	// calls wait for the end, since their pieces may be interleaved. callAt finds one by its index in chat.
-	calls  []*block
-	callAt map[int64]*block
-	again  bool
-	// wordless are the scores of tokens whose text has not come yet.
-	wordless logprobs
+	calls     []*block
+	callAt    map[int64]*block
+	restarted bool
+	// pendingLogprobs are the scores of tokens whose text has not come yet.
+	pendingLogprobs logprobs
 
 	finishReason, stopSequence string
 	promptTokens               int64
@@ -78,7 +78,8 @@ func (r *reply) take(d dialect, chunk gjson.Result, member string) (failed bool)
 		case "choices":
 			choice = value.Get("0")
 		case "usage":
-			r.usage, r.promptTokens = value, cmp.Or(value.Get("prompt_tokens").Int(), r.promptTokens)
+			r.usage = value
+			r.promptTokens = cmp.Or(value.Get("prompt_tokens").Int(), r.promptTokens)
 		case chat.PromptTokensField:
 			r.promptTokens = value.Int()
 		case chat.RestartField:
@@ -107,9 +108,9 @@ func (r *reply) begin(d dialect) {
 }
 
 func (r *reply) restart(d dialect) {
-	r.again = true
+	r.restarted = true
 	if r.opened != nil && r.opened.kind == reasoningBlock {
-		r.opened.void = true
+		r.opened.abandoned = true
 		r.shut(d)
 	}
 }
@@ -131,13 +132,13 @@ func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) {
 			}
 		}
 	}
-	scores := append(r.wordless, said.logprobs...) //nolint:gocritic // it replaces wordless below
-	r.wordless = nil
+	scores := append(r.pendingLogprobs, said.logprobs...) //nolint:gocritic // it replaces pendingLogprobs below
+	r.pendingLogprobs = nil
 	switch {
 	case said.reasoning != "" || said.calls: // the APIs have no place for the scores of those
 		scores = scores.within(said.text)
 	case said.text == "":
-		r.wordless = scores
+		r.pendingLogprobs = scores
 	}
 	r.add(d, reasoningBlock, said.reasoning, nil)
 	r.add(d, textBlock, said.text, scores)
@@ -203,8 +204,9 @@ func (r *reply) extend(d dialect, text string, scores logprobs) {
 func (r *reply) open(d dialect, b *block) {
 	r.begin(d)
 	r.shut(d)
-	b.index, b.again = len(r.blocks), r.again
-	r.blocks, r.opened, r.again = append(r.blocks, b), b, false
+	b.index, b.followsRestart = len(r.blocks), r.restarted
+	r.blocks = append(r.blocks, b)
+	r.opened, r.restarted = b, false
 	d.open(r, b)
 }
 
@@ -221,8 +223,8 @@ func (r *reply) finish(d dialect) *chat.Error {
 		return err
 	}
 	r.begin(d)
-	if len(r.wordless) > 0 && r.opened != nil && r.opened.kind == textBlock {
-		r.extend(d, "", r.wordless)
+	if len(r.pendingLogprobs) > 0 && r.opened != nil && r.opened.kind == textBlock {
+		r.extend(d, "", r.pendingLogprobs)
 	}
 	for _, call := range r.calls {
 		r.open(d, call)
@@ -288,9 +290,9 @@ func (r *reply) emitText(kind string, before []byte, text, after string) {
 	r.out = appendAll(r.out, after, "}\n\n")
 }
 
-// markRestart adds chat's marker to the event that opens the block after void reasoning.
+// markRestart adds chat's marker to the event that opens the block after abandoned reasoning.
 func markRestart(b *block, event object) object {
-	if b.again {
+	if b.followsRestart {
 		event[chat.RestartField] = "reasoning"
 	}
 	return event

@@ -149,7 +149,7 @@ func (d *responses) item(r *reply, b *block, done bool) object {
 	if done {
 		item["status"] = "completed"
 	}
-	if done && (b.void || r.cutOff() && r.isLast(b)) {
+	if done && (b.abandoned || r.cutOff() && r.isLast(b)) {
 		item["status"] = "incomplete"
 	}
 	parts := func(as *form) []object {
@@ -164,7 +164,7 @@ func (d *responses) item(r *reply, b *block, done bool) object {
 		if d.summarizes {
 			item["summary"] = parts(summaryForm)
 		}
-		if done && (d.seals || b.void) {
+		if done && (d.seals || b.abandoned) {
 			item["encrypted_content"] = seal(b)
 		}
 	case callBlock:

@@ -15,7 +15,7 @@ const sealPrefix = "ebbgate1:"
 
 // seal encodes a block's reasoning. Of reasoning that was started again it keeps nothing.
 func seal(b *block) string {
-	if b.void {
+	if b.abandoned {
 		return sealPrefix
 	}
 	return sealPrefix + base64.StdEncoding.EncodeToString(b.text)

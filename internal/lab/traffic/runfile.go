@@ -3,6 +3,7 @@ package traffic
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"errors"
@@ -14,12 +15,16 @@ import (
 	"sync"
 )
 
-// markEvery is how many records of a run lie between two that can be found without reading.
-const markEvery = 512
+const (
+	// keyBytes at the start of each record are its key.
+	keyBytes = 8
+	// A run's index has one record in indexEvery.
+	indexEvery = 512
+)
 
-// spool keeps records of bytes on disk in sorted runs, so that any range of them can be read in order, in little memory.
-// A record's key is its first 8 bytes. Several sorters may add at once, and then several readers may read.
-type spool struct {
+// runFile is an external merge sort. It keeps records on disk in sorted runs, so that any range can be read in order,
+// in little memory. Several sorters may add at once, and then several readers may read.
+type runFile struct {
 	// runBytes of records are sorted in memory at a time, by each sorter.
 	runBytes int
 
@@ -30,27 +35,27 @@ type spool struct {
 }
 
 type sortedRun struct {
-	marks   []mark
+	index   []indexEntry
 	lastKey uint64
 	end     int64
 }
 
-type mark struct {
+type indexEntry struct {
 	key    uint64
 	offset int64
 }
 
 func keyOf(record []byte) uint64 { return binary.BigEndian.Uint64(record) }
 
-// sorter is one goroutine's way to add to a spool. Call spill at the end.
+// sorter is one goroutine's way to add to a runFile. Call spill at the end.
 type sorter struct {
-	to      *spool
+	to      *runFile
 	arena   []byte
-	records []placed
+	records []recordSpan
 }
 
-// placed has the key beside a record's place in the arena, so that sorting seldom leaves the cache.
-type placed struct {
+// recordSpan has the key beside a record's place in the arena, so that sorting seldom leaves the cache.
+type recordSpan struct {
 	key      uint64
 	from, to uint32
 }
@@ -61,7 +66,7 @@ func (s *sorter) add(record []byte) error {
 			return err
 		}
 	}
-	s.records = append(s.records, placed{keyOf(record), uint32(len(s.arena)), uint32(len(s.arena) + len(record))})
+	s.records = append(s.records, recordSpan{keyOf(record), uint32(len(s.arena)), uint32(len(s.arena) + len(record))})
 	s.arena = append(s.arena, record...)
 	return nil
 }
@@ -70,30 +75,27 @@ func (s *sorter) spill() error {
 	if len(s.records) == 0 {
 		return nil
 	}
-	slices.SortFunc(s.records, func(a, b placed) int {
-		switch {
-		case a.key < b.key:
-			return -1
-		case a.key > b.key:
-			return 1
-		default:
-			return bytes.Compare(s.arena[a.from:a.to], s.arena[b.from:b.to])
+	slices.SortFunc(s.records, func(a, b recordSpan) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
 		}
+		return bytes.Compare(s.arena[a.from:a.to], s.arena[b.from:b.to])
 	})
 	var run sortedRun
 	data := make([]byte, 0, len(s.arena)+len(s.records))
 	for i, record := range s.records {
-		if i%markEvery == 0 {
-			run.marks = append(run.marks, mark{record.key, int64(len(data))})
+		if i%indexEvery == 0 {
+			run.index = append(run.index, indexEntry{record.key, int64(len(data))})
 		}
 		data = binary.AppendUvarint(data, uint64(record.to-record.from))
-		data, run.lastKey = append(data, s.arena[record.from:record.to]...), record.key
+		data = append(data, s.arena[record.from:record.to]...)
+		run.lastKey = record.key
 	}
 	s.arena, s.records = s.arena[:0], s.records[:0]
 	return s.to.store(run, data)
 }
 
-func (s *spool) store(run sortedRun, data []byte) (err error) {
+func (s *runFile) store(run sortedRun, data []byte) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.file == nil {
@@ -103,8 +105,8 @@ func (s *spool) store(run sortedRun, data []byte) (err error) {
 		}
 		_ = os.Remove(s.file.Name()) // It lasts while it is open, so even a kill leaves nothing behind.
 	}
-	for i := range run.marks {
-		run.marks[i].offset += s.size
+	for i := range run.index {
+		run.index[i].offset += s.size
 	}
 	s.size += int64(len(data))
 	run.end = s.size
@@ -113,17 +115,17 @@ func (s *spool) store(run sortedRun, data []byte) (err error) {
 	return err
 }
 
-// keys returns the first and the last, of a spool that has any.
-func (s *spool) keys() (first, last uint64) {
-	first = s.runs[0].marks[0].key
+// keys returns the first and the last, of a file that has any.
+func (s *runFile) keys() (first, last uint64) {
+	first = s.runs[0].index[0].key
 	for _, run := range s.runs {
-		first, last = min(first, run.marks[0].key), max(last, run.lastKey)
+		first, last = min(first, run.index[0].key), max(last, run.lastKey)
 	}
 	return first, last
 }
 
 // between yields the records with keys from first to last, both included, in order. Each lasts until the next.
-func (s *spool) between(first, last uint64) iter.Seq2[[]byte, error] {
+func (s *runFile) between(first, last uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		open, err := s.open(first, last)
 		for err == nil && len(open) > 0 && open[0].key <= last {
@@ -132,7 +134,8 @@ func (s *spool) between(first, last uint64) iter.Seq2[[]byte, error] {
 			}
 			err = open[0].advance()
 			if errors.Is(err, io.EOF) {
-				_, err = heap.Pop(&open), nil
+				heap.Pop(&open)
+				err = nil
 			} else {
 				heap.Fix(&open, 0)
 			}
@@ -144,13 +147,13 @@ func (s *spool) between(first, last uint64) iter.Seq2[[]byte, error] {
 }
 
 // open returns a cursor at first in each run that may have keys in the range.
-func (s *spool) open(first, last uint64) (open cursors, err error) {
+func (s *runFile) open(first, last uint64) (open cursors, err error) {
 	for _, run := range s.runs {
-		if run.lastKey < first || run.marks[0].key > last {
+		if run.lastKey < first || run.index[0].key > last {
 			continue
 		}
-		after := sort.Search(len(run.marks), func(i int) bool { return run.marks[i].key >= first })
-		offset := run.marks[max(after-1, 0)].offset
+		after := sort.Search(len(run.index), func(i int) bool { return run.index[i].key >= first })
+		offset := run.index[max(after-1, 0)].offset
 		c := &cursor{from: bufio.NewReader(io.NewSectionReader(s.file, offset, run.end-offset))}
 		for err = c.advance(); err == nil && c.key < first; {
 			err = c.advance()
@@ -164,7 +167,7 @@ func (s *spool) open(first, last uint64) (open cursors, err error) {
 	return open, nil
 }
 
-func (s *spool) close() {
+func (s *runFile) close() {
 	if s.file != nil {
 		_ = s.file.Close() // Nothing in it is wanted any more.
 	}
