@@ -39,6 +39,9 @@ func (s *site) tick() (waitS float64) {
 	s.review()
 	if s.loop.State() == loop.Following {
 		s.follow()
+		if roster := s.hub.View().Roster; roster != nil {
+			s.loop.Prepare(roster)
+		}
 		return tickS
 	}
 	if !s.loop.State().Planning() {

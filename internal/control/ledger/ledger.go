@@ -109,6 +109,7 @@ func Open(cfg Config) (*Ledger, error) {
 		if j := l.join(ctx); j != nil {
 			l.running.Go(func() { l.tend(ctx, j) })
 			l.running.Go(func() { l.yieldWhenSlow(ctx, j) })
+			l.running.Go(func() { l.watchLeader(ctx, j) })
 			l.followLeadership(ctx, j)
 		}
 	})

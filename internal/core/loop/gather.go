@@ -92,10 +92,22 @@ type Handover struct {
 	ReportAgeS float64
 }
 
+// Prepare gives the next spell's planner its roster. That takes longer than a plan, and the fleet would wait for it at a change of leader.
+func (l *Loop) Prepare(roster *plan.Roster) {
+	if l.ready == nil {
+		l.ready = &spell{planner: l.newPlanner(), routers: map[string]float64{}, queuesS: map[string]float64{}}
+	}
+	l.ready.setRoster(roster)
+}
+
 // Begin starts to plan. held is the newest plan that this controller has seen.
 // left, if not nil, is the newest handover, made at leftAtS on this controller's clock.
 func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left *Handover, leftAtS float64) {
-	s := &spell{planner: l.newPlanner(), version: l.lead, sentAtS: nowS + firstPlanS, nextS: nowS, steppedAtS: nowS, gateAtS: l.gathering.sinceS, routers: map[string]float64{}, queuesS: map[string]float64{}}
+	l.Prepare(roster)
+	s := l.ready
+	l.ready = nil
+	s.version, s.gateAtS = l.lead, l.gathering.sinceS
+	s.sentAtS, s.nextS, s.steppedAtS = nowS+firstPlanS, nowS, nowS
 	newest, unled := l.gathering.newest()
 	switch {
 	case l.state == Volunteering:
@@ -103,7 +115,6 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 	case held.Epoch == l.lead.Epoch && held.Term == l.lead.Term:
 		s.version.Seq = held.Seq // a leader that lost its quorum for a moment leads again in the same term
 	}
-	s.setRoster(roster)
 	if left != nil {
 		s.inherit(nowS, left, leftAtS)
 	}

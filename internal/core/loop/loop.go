@@ -2,6 +2,7 @@
 // commands, and under which version. The real controller and the virtual drill both drive it, the same way:
 //
 //	always                  Review, and pass on every report and meter reading
+//	while following         Prepare, if there is time to spare
 //	when Gathered says so   Begin
 //	from NextS              Step, and Sent once its plan is out
 package loop
@@ -77,6 +78,8 @@ type Loop struct {
 	reading    heard[float64]
 
 	gathering gathering
+	// ready is the next spell, as far as Prepare has made it.
+	ready *spell
 	// spell is nil unless the state plans.
 	spell *spell
 }
@@ -122,6 +125,7 @@ func (l *Loop) Review(nowS float64, s Standing) (restarted bool) {
 
 // StartOver ends any spell at the next Review, so that a new planner takes over.
 func (l *Loop) StartOver() {
+	l.ready = nil
 	if l.spell != nil {
 		l.spell.unfit = true
 	}
