@@ -15,8 +15,8 @@ import (
 // batchLimit stands in for admission.
 const batchLimit = 128
 
-// engine counts tokens at the profile's decoding speed. It is only good enough
-// to give reports their true size and the planner its true work.
+// engine counts tokens at the profile's decoding speed, and reports what a gate would. The planner sorts
+// traffic into lanes by what those reports say of each request, so none of that may be left out.
 type engine struct {
 	profile *model.Profile
 	answers []answer
@@ -29,6 +29,7 @@ type answer struct {
 	growth         estimate.Growth
 	tokens, length float64
 	countedAtS     float64
+	promptTokens   uint32
 }
 
 func (a *answer) grown() estimate.Growth {
@@ -39,14 +40,22 @@ func (a *answer) grown() estimate.Growth {
 }
 
 func (e *engine) admit(nowS float64, arrival traffic.Arrival, to *place.Candidate) fleet.Refusal {
-	if len(e.answers) >= batchLimit {
+	switch {
+	case len(e.answers) >= batchLimit:
 		return fleet.RefusedBatch
+	case len(e.answers) > 0 && to.Solo:
+		return fleet.RefusedClosed
 	}
 	class, prompt := fleet.ClassID(arrival.Class), uint32(arrival.PromptTokens)
 	growth := estimate.Growth{Class: class, Lineage: to.Expect.Lineage, Prompt: estimate.PromptCount{Estimated: prompt, Counted: prompt}}
 	flow := report.FlowOf(class, to.Expect.Profile.Tier)
-	e.answers = append(e.answers, answer{flow: flow, growth: growth, length: float64(arrival.AnswerTokens()), countedAtS: nowS})
-	e.started = append(e.started, report.Started{Flow: flow, PromptTokens: prompt, Overflow: to.Overflow})
+	e.answers = append(e.answers, answer{
+		flow: flow, growth: growth, length: float64(arrival.AnswerTokens()), countedAtS: nowS, promptTokens: prompt,
+	})
+	e.started = append(e.started, report.Started{
+		Flow: flow, PromptTokens: prompt, Answer: to.Expect.Profile.Means, Overflow: to.Overflow, Solo: to.Solo,
+		Flexible: classes[class].Flexible(), Moved: classes[class].Pools[0] != to.Member.Instances[to.Index].Pool,
+	})
 	return fleet.Admitted
 }
 
@@ -68,9 +77,12 @@ func (e *engine) report(nowS float64) report.Instance {
 		a := &e.answers[i]
 		a.tokens, a.countedAtS = a.tokens+max(nowS-a.countedAtS, 0)/stepS, nowS
 		if a.tokens >= a.length {
-			state.Finished = append(state.Finished, report.Finished{Flow: a.flow, Growth: a.grown(), FirstTokenS: float32(4 * stepS), PerTokenS: float32(stepS)})
+			state.Finished = append(state.Finished, report.Finished{
+				Flow: a.flow, Growth: a.grown(), FirstTokenS: float32(4 * stepS), PerTokenS: float32(stepS), StepS: float32(stepS),
+			})
 			continue
 		}
+		state.KVTokens += a.promptTokens + uint32(a.tokens)
 		state.Running = append(state.Running, report.AnswerOf(a.flow, int(a.tokens)))
 		if estimate.WorthTelling(int(a.growth.FromTokens), int(a.tokens)) {
 			state.Grown = append(state.Grown, a.grown())

@@ -231,7 +231,8 @@ func watch(ctx context.Context, fleet *shards, name string) {
 
 func printWorst(fleet *shards, name string) {
 	worst := fleet.total()
-	fmt.Printf("%s: the oldest plan on any node was %.2f s old, and at most %d instances were taken for silent\n", name, worst.OldestS, worst.Out)
+	fmt.Printf("%s: oldest plan on any node %.2f s; instances taken for silent %d; longest stall of the fleet's processes %.2f s\n",
+		name, worst.OldestS, worst.Out, worst.StalledS)
 }
 
 func printCosts(site *site, before, after []metrics, elapsedS float64) error {

@@ -39,11 +39,14 @@ type tally struct {
 	// OldestS is the age of the oldest plan on any node that has one; Out counts the instances that its newest plan gives up on.
 	OldestS float64
 	Out     int
+	// StalledS is how late the tally was. A process that stalls is no healthy fleet, whatever the controllers do.
+	StalledS float64
 }
 
 // after keeps the worst of an earlier tally.
 func (t tally) after(earlier tally) tally {
 	t.OldestS, t.Out = max(t.OldestS, earlier.OldestS), max(t.Out, earlier.Out)
+	t.StalledS = max(t.StalledS, earlier.StalledS)
 	return t
 }
 
@@ -73,8 +76,10 @@ func runShard(ctx context.Context, s *scenario.Scenario) error {
 	}
 	deal := sync.OnceFunc(func() { go f.deal(ctx, arrivals) })
 	var written, worst tally
+	lastAt := time.Now()
 	for out := json.NewEncoder(os.Stdout); err == nil && f.clock.Sleep(ctx, tallyS); {
 		t := f.tally()
+		t.StalledS, lastAt = t.At.Sub(lastAt).Seconds()-tallyS, t.At
 		if t.Usable == *scale*(s.Fleet.Large+s.Fleet.Small) {
 			f.joined.Store(true)
 			deal()
@@ -168,7 +173,7 @@ func (s *shards) resetWorst() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range s.tallies {
-		s.tallies[i].OldestS, s.tallies[i].Out = 0, 0
+		s.tallies[i].OldestS, s.tallies[i].Out, s.tallies[i].StalledS = 0, 0, 0
 	}
 }
 
@@ -191,7 +196,7 @@ func (s *shards) total() tally {
 		all = tally{
 			Usable: min(all.Usable, t.Usable), HaveCut: all.HaveCut && t.HaveCut, Reports: all.Reports + t.Reports, Running: all.Running + t.Running,
 			GateBytes: all.GateBytes + t.GateBytes/count, RouterBytes: all.RouterBytes + t.RouterBytes/count,
-			OldestS: max(all.OldestS, t.OldestS), Out: max(all.Out, t.Out),
+			OldestS: max(all.OldestS, t.OldestS), Out: max(all.Out, t.Out), StalledS: max(all.StalledS, t.StalledS),
 		}
 	}
 	return all
