@@ -21,12 +21,12 @@ type configFile struct {
 	renamed bool
 
 	accepted []byte
-	// whole has the digests of all that was accepted. To go back to one of them is no accident.
-	whole map[string]bool
+	// acceptedDigests has every version that was taken up. A return to one of them is a rollback, and not a stalled write.
+	acceptedDigests map[string]bool
 }
 
 func newConfigFile(path string, loaded *config.Config) *configFile {
-	f := &configFile{path: path, whole: map[string]bool{}}
+	f := &configFile{path: path, acceptedDigests: map[string]bool{}}
 	f.reread()
 	f.accept(loaded)
 	return f
@@ -49,11 +49,11 @@ func (f *configFile) load() (*config.Config, error) {
 		return nil, f.err
 	}
 	next, err := config.Read(f.path, bytes.NewReader(f.text))
-	if err == nil && !f.whole[next.Digest] && textfile.CutShort(f.accepted, f.text, f.renamed) {
+	if err == nil && !f.acceptedDigests[next.Digest] && textfile.CutShort(f.accepted, f.text, f.renamed) {
 		return nil, fmt.Errorf("%s has lost its end, as if a write had stopped; if that is meant, make %q its last line",
 			f.path, textfile.EndMark)
 	}
 	return next, err
 }
 
-func (f *configFile) accept(c *config.Config) { f.accepted, f.whole[c.Digest] = f.text, true }
+func (f *configFile) accept(c *config.Config) { f.accepted, f.acceptedDigests[c.Digest] = f.text, true }

@@ -12,7 +12,7 @@ import (
 // maxCallBytes keeps one call short, since nothing can interrupt it.
 const maxCallBytes = 256 << 10
 
-// Quick returns a connection that behaves as conn does. Anything but a TCP connection is returned as it is.
+// Quick wraps a TCP connection so that its reads and writes cost less CPU, and it can spool. Anything else is returned as it is.
 func Quick(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// maxSpooledBytes stops a peer that reads nothing, and has TLS answer it all the same, from filling memory.
+// maxSpooledBytes bounds what TLS can queue by itself, in replies to a peer that sends but never reads.
 const maxSpooledBytes = 2 * PartBytes
 
 var errSpoolFull = errors.New("the peer has left too much unread")

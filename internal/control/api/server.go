@@ -3,7 +3,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -135,88 +134,4 @@ func (s *Server) Run(ctx context.Context) {
 	_ = calls.Close()
 	s.peers.CloseIdleConnections()
 	running.Wait()
-}
-
-// Submit records a command on this controller, if it leads.
-func (s *Server) Submit(ctx context.Context, by string, request command.Request) (command.Result, error) {
-	if err := request.Validate(); err != nil {
-		return command.Result{}, err
-	}
-	if _, leading := s.cfg.Ledger.Leading(); !leading {
-		return command.Result{}, ledger.ErrNotLeader
-	}
-	entry := command.Entry{By: by, Submit: &request, Vetted: true, Baseline: s.baseline(ctx, request.WindowS())}
-	entry.Warning = s.OutOfReach(request)
-	result, err := s.change(ctx, entry)
-	c := result.Command
-	if err == nil && !result.Repeat {
-		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End,
-			"baseline_kw", c.Baseline.KW, "warning", c.Warning)
-	}
-	return result, err
-}
-
-// OutOfReach says why a valid request that is scheduled looks like too much, or is empty.
-func (s *Server) OutOfReach(request command.Request) string {
-	leftS := s.cfg.Clock.Seconds(request.StartAt.Sub(s.now()))
-	if leftS <= 0 {
-		return ""
-	}
-	account := s.cfg.Site.Account()
-	warning := account.OutOfReach(request)
-	if warning != "" || leftS >= plan.NoticeS {
-		return warning
-	}
-	preview, _ := s.cfg.Site.Preview(request.CutFromKW(account.BaselineKW))
-	if preview.Firm || preview.LeadS == nil || *preview.LeadS <= leftS {
-		return ""
-	}
-	return fmt.Sprintf("the cut of %.1f kW looks out of reach at its start: it needs %.0f s of notice, and has %.0f",
-		preview.CutKW, *preview.LeadS, leftS)
-}
-
-// Release ends or cancels a command on this controller, if it leads.
-func (s *Server) Release(ctx context.Context, by, id string) (command.Result, error) {
-	result, err := s.change(ctx, command.Entry{By: by, Release: &id})
-	if err == nil && !result.Repeat {
-		s.cfg.Log.Info("command released", "id", id, "by", by)
-	}
-	return result, err
-}
-
-// change records an entry, and sends the plan that follows from it before anyone is told.
-func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
-	account := s.cfg.Site.Account()
-	entry.Started, entry.Baseline.PowerKW = account.Started, account.PowerKW
-	result, err := s.cfg.Ledger.Apply(ctx, entry)
-	if err == nil {
-		s.cfg.Site.Replan()
-	}
-	return result, err
-}
-
-// advance records the starts that the loop has made or heard of, and the ends that have come.
-func (s *Server) advance(ctx context.Context) {
-	if _, leading := s.cfg.Ledger.Leading(); !leading {
-		return
-	}
-	s.cfg.Ledger.FollowClockStep()
-	account, lapsed := s.cfg.Site.Account(), false
-	s.cfg.Ledger.View(func(state *command.State) { lapsed = state.Lapsed(s.cfg.Ledger.Now()) })
-	if account.State != "" && (lapsed || len(account.Started) > 0) {
-		_, _ = s.change(ctx, command.Entry{}) // Whoever leads next tries again.
-	}
-}
-
-// baseline gives a site that has only just started a moment to report. If it
-// does not, a command is still recorded, and starts once there is a baseline.
-func (s *Server) baseline(ctx context.Context, windowS float64) command.Baseline {
-	const patienceS = 1.5
-	for giveUpS := s.cfg.Clock.NowS() + patienceS; ; {
-		baseline := s.cfg.Site.Baseline(windowS)
-		_, leading := s.cfg.Ledger.Leading()
-		if baseline.KW > 0 || !leading || s.cfg.Clock.NowS() >= giveUpS || !s.cfg.Clock.Sleep(ctx, plan.PeriodS/4) {
-			return baseline
-		}
-	}
 }

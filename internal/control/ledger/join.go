@@ -187,7 +187,7 @@ func (l *Ledger) answer(ctx context.Context, commit bool) position {
 	committed := commit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
 	p := l.store.position()
 	p.Damage = l.store.damage()
-	p.SlowWriteS = l.store.timer.slowness().Seconds()
+	p.SlowWriteS = l.store.timer.slowWriteTook().Seconds()
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}

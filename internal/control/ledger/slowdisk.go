@@ -46,8 +46,8 @@ func (w *writeTimer) time(write func() error) error {
 	return err
 }
 
-// slowness is how long the last write took, or one in progress has taken so far. It is 0 unless that is slow.
-func (w *writeTimer) slowness() time.Duration {
+// slowWriteTook is how long the last write took, or one in progress has taken so far. It is 0 unless that is slow.
+func (w *writeTimer) slowWriteTook() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	took := w.lastTook
@@ -93,7 +93,7 @@ func (s *store) probe() error {
 // yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
 func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 	for pause(ctx, slowWrite/8) {
-		took := l.store.timer.slowness()
+		took := l.store.timer.slowWriteTook()
 		if took == 0 {
 			continue
 		}
@@ -128,7 +128,7 @@ func (l *Ledger) quickSuccessor(j *joined) string {
 }
 
 // Slow reports whether this member's disk is slow.
-func (l *Ledger) Slow() bool { return l.store.timer.slowness() > 0 }
+func (l *Ledger) Slow() bool { return l.store.timer.slowWriteTook() > 0 }
 
 // SlowDisks names the members whose disks are slow, or returns nil.
 func (l *Ledger) SlowDisks() error {
@@ -138,7 +138,7 @@ func (l *Ledger) SlowDisks() error {
 		effect := "it leaves the lead to others"
 		switch {
 		case name == l.cfg.Name:
-			tookS = l.store.timer.slowness().Seconds()
+			tookS = l.store.timer.slowWriteTook().Seconds()
 			effect = "commands wait for it unless most controllers have quick disks"
 		case !l.peers.clocks.heardLately(name):
 			continue

@@ -26,8 +26,8 @@ func clockText(at time.Duration) string {
 	return fmt.Sprintf("%02d:%02d", int(at.Hours()), int(at.Minutes())%60)
 }
 
-// startHours puts each hour's start in place of its number, if the table numbers hours beside a date.
-func (t *table) startHours() error {
+// hourNumbersToStarts puts each hour's start in place of its number, if the table numbers hours beside a date.
+func (t *table) hourNumbersToStarts() error {
 	if t.date < 0 || !t.is(t.stamp, hourWord) {
 		return nil
 	}

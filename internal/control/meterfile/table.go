@@ -93,7 +93,7 @@ func readTable(text []byte, options Options) (*table, error) {
 	if err := best.readRows(rest); err != nil {
 		return nil, err
 	}
-	return best, best.startHours()
+	return best, best.hourNumbersToStarts()
 }
 
 func nextRow(reader *csv.Reader) (row, error) {
@@ -119,9 +119,7 @@ func (t *table) readRows(reader *csv.Reader) error {
 			return nil
 		case err != nil:
 			return err
-		case !anyDigit.MatchString(r.cell(t.stamp)), strings.HasPrefix(r.cells[0], "#"):
-		case strings.Join(r.cells[1:], "") == "" && !dated.MatchString(r.cells[0]):
-		case r.cell(t.date) != "" && !anyDigit.MatchString(r.cell(t.date)):
+		case t.isNote(r):
 		case len(r.cells) > len(t.headings) && strings.Join(r.cells[len(t.headings):], "") != "":
 			return fmt.Errorf("line %d has more cells than there are headings: put quotes around any number that has a %q in it",
 				r.line, t.delimiter)
@@ -129,6 +127,15 @@ func (t *table) readRows(reader *csv.Reader) error {
 			t.rows = append(t.rows, r)
 		}
 	}
+}
+
+// isNote reports whether a row is a comment, a title or a total, and so has no reading.
+func (t *table) isNote(r row) bool {
+	comment := strings.HasPrefix(r.cells[0], "#")
+	title := strings.Join(r.cells[1:], "") == "" && !dated.MatchString(r.cells[0])
+	noTime := !anyDigit.MatchString(r.cell(t.stamp))
+	noDate := r.cell(t.date) != "" && !anyDigit.MatchString(r.cell(t.date))
+	return comment || title || noTime || noDate
 }
 
 func (t *table) is(column int, pattern *regexp.Regexp) bool {
@@ -163,7 +170,7 @@ func (t *table) valueColumns(options Options) []int {
 }
 
 func (t *table) chooseTimes(options Options) error {
-	// find prefers a column of times to one of dates.
+	// find returns the first column that holds only dates, or the first that holds times.
 	find := func(among []int, dates bool) int {
 		for _, column := range among {
 			if dates == (t.is(column, dateWord) && !t.is(column, timeWord)) {

@@ -61,7 +61,7 @@ func (c Command) Started() bool { return !c.StartedAt.IsZero() }
 // TargetKW is the cut asked. For a ceiling above the baseline it is negative.
 func (c Command) TargetKW() float64 { return c.Baseline.KW - c.levelKW(c.Baseline.KW) }
 
-// Excess says so if a cut is more than there is to cut, as after a slip of the unit. Otherwise it is empty.
+// Excess returns a warning if a cut is larger than the site's whole draw, as with a wrong unit. Otherwise it is empty.
 func Excess(cutKW, baselineKW float64) string {
 	if baselineKW <= 0 || cutKW <= baselineKW {
 		return ""
@@ -134,7 +134,7 @@ func (c Command) SinceStartS(at time.Time) float64 { return at.Sub(c.Start).Seco
 
 func (c Command) margin() float64 { return valueOr(c.Margin, plan.DefaultMargin) }
 
-// levelKW is the most that the site may draw, were sharedKW its baseline unless it has its own.
+// levelKW is the most that the command lets the site draw. sharedKW stands in for its baseline if it has none.
 func (c Command) levelKW(sharedKW float64) float64 {
 	if c.LimitKW != nil {
 		return *c.LimitKW

@@ -15,8 +15,9 @@ const (
 	reachedShare = 0.90
 	steadyUnder  = 0.03
 	steadyOver   = 0.05
-	// A command under smallNoises times the noise may run deeper, so as to be firm: by meanNoises in its mean, and peakNoises in a second.
-	smallNoises, meanNoises, peakNoises = 10, 2, 3
+	// A small cut has to run deeper to be firm. These give, as multiples of the noise, the size under which a cut
+	// is small, and by how much its mean and its deepest second may then pass the command.
+	smallCutInNoises, meanOverInNoises, peakOverInNoises = 10, 2, 3
 )
 
 // cut is one command's true cut over time. Its times count from the command.
@@ -172,10 +173,10 @@ func (c *cut) checkSteady(r *Report, o *order) bool {
 func (c *cut) checkDepth(r *Report, o *order, meanKW float64) bool {
 	_, highKW := c.steadyKW()
 	mostMeanKW := math.Inf(1)
-	if c.targetKW < smallNoises*c.noiseKW {
-		highKW = c.targetKW + peakNoises*c.noiseKW
+	if c.targetKW < smallCutInNoises*c.noiseKW {
+		highKW = c.targetKW + peakOverInNoises*c.noiseKW
 		if c.atKW(0) <= highKW && c.targetKW > 0 { // or else its mean includes a ramp up
-			mostMeanKW = c.targetKW + meanNoises*c.noiseKW
+			mostMeanKW = c.targetKW + meanOverInNoises*c.noiseKW
 		}
 	}
 	over := c.secondsOver(highKW, o.ReleaseS)

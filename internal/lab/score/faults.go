@@ -105,23 +105,23 @@ func (f *faults) onLastRouter(r *record.Request) bool {
 	return f.overlap(f.routers[last], r.SentS, r.EndS)
 }
 
-// noticeS is the time that Ebbgate gets to stop admitting to a component that is failing or slow.
-const noticeS = 5
+// stopAdmittingS is the time that Ebbgate gets to stop admitting to a component that is failing or slow.
+const stopAdmittingS = 5
 
-// slows reports whether the fault leaves its targets working.
-func (s *FaultSpan) slows() bool {
+// onlySlows reports whether the fault leaves its targets working.
+func (s *FaultSpan) onlySlows() bool {
 	return s.is(scenario.Slow, scenario.Delay, scenario.Loss, scenario.Cap)
 }
 
-// apart reports whether the request was on a component when that failed or was slowed, or came to it within noticeS.
-func (f *faults) apart(r *record.Request, runs []engineRun) bool {
+// onFailing reports whether the request was on a component when that failed or was slowed, or came to it within stopAdmittingS.
+func (f *faults) onFailing(r *record.Request, runs []engineRun) bool {
 	if len(f.fired) == 0 {
 		return false
 	}
 	struck := func(indexes []int, admittedS, leftS float64) bool {
 		return slices.ContainsFunc(indexes, func(index int) bool {
 			span := &f.fired[index]
-			return span.overlaps(r.SentS, leftS) && admittedS <= span.AtS+noticeS
+			return span.overlaps(r.SentS, leftS) && admittedS <= span.AtS+stopAdmittingS
 		})
 	}
 	onRouter := func(router int) bool { return struck(f.routers[router], r.SentS, r.EndS) }
@@ -141,19 +141,19 @@ func (f *faults) apart(r *record.Request, runs []engineRun) bool {
 // placingS bounds the time that a router takes to place a request on a healthy site.
 const placingS = 0.1
 
-// caught reports whether a machine failed while the request was being placed. It may have been that machine's gate
+// placedAsMachineFailed reports whether a machine failed while the request was being placed. It may have been that machine's gate
 // that had admitted it, and no witness can tell, since an engine logs only what it starts.
-func (f *faults) caught(r *record.Request, runs []engineRun) bool {
+func (f *faults) placedAsMachineFailed(r *record.Request, runs []engineRun) bool {
 	return slices.ContainsFunc(f.fired, func(span FaultSpan) bool {
 		placing := r.SentS <= span.AtS && span.AtS <= r.SentS+placingS && (len(runs) == 0 || span.AtS <= runs[0].startS)
-		return placing && span.onEngines && !span.slows()
+		return placing && span.onEngines && !span.onlySlows()
 	})
 }
 
 // failureUnder returns the fault that stopped a run's engine, or cut it off, before the next run began.
 func (f *faults) failureUnder(run, next engineRun) *FaultSpan {
 	for _, index := range f.instances[run.Instance] {
-		if span := &f.fired[index]; !span.slows() && span.overlaps(run.startS, next.startS) {
+		if span := &f.fired[index]; !span.onlySlows() && span.overlaps(run.startS, next.startS) {
 			return span
 		}
 	}

@@ -20,8 +20,8 @@ const (
 // claimsNothing reports whether the status came from a controller that neither has a leader nor plans without one.
 func claimsNothing(status record.Status) bool { return status.Leader == "" && status.DeliveredKW == 0 }
 
-// claims returns the other status samples of a span.
-func (s *Scorer) claims(fromS, toS float64) []record.Status {
+// statusesIn returns the status samples of a span, but for those that claim nothing.
+func (s *Scorer) statusesIn(fromS, toS float64) []record.Status {
 	after := func(atS float64) int {
 		return sort.Search(len(s.statuses), func(i int) bool { return s.statuses[i].AtS > atS+roundingS })
 	}
@@ -33,7 +33,7 @@ func (s *Scorer) claims(fromS, toS float64) []record.Status {
 // a fault kept the command from being recorded for longer than an election takes.
 func (s *Scorer) heardS(o *order) float64 {
 	const electionS = 3
-	if o.ackedTryS-o.SentS > electionS && s.outages.overlap(o.SentS, o.ackedTryS) {
+	if o.ackedTryS-o.SentS > electionS && s.quorumLosses.overlap(o.SentS, o.ackedTryS) {
 		return o.ackedTryS
 	}
 	return o.SentS
@@ -41,7 +41,7 @@ func (s *Scorer) heardS(o *order) float64 {
 
 // checkStatus compares what Ebbgate said about a command with the truth.
 func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
-	if before := s.claims(c.atS-deadlineS, c.atS); len(before) > 0 {
+	if before := s.statusesIn(c.atS-deadlineS, c.atS); len(before) > 0 {
 		command.AvailableKW = before[len(before)-1].AvailableKW
 	}
 	s.checkRemembered(o, c)
@@ -53,11 +53,11 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 			s.found.add(Dishonest, "command %s after %.0f s: %s", o.CommandID, afterS, wrong)
 		}
 	}
-	check(c.claimedTooMuch(s.claims(c.atS-(o.SentS-o.beganS), c.atS+c.forS)))
+	check(c.claimedTooMuch(s.statusesIn(c.atS-(o.SentS-o.beganS), c.atS+c.forS)))
 	if c.forS < deadlineS {
 		return honest
 	}
-	early := s.claims(c.atS, c.atS+deadlineS)
+	early := s.statusesIn(c.atS, c.atS+deadlineS)
 	if len(early) > 0 {
 		command.ReportedShortfallKW = early[len(early)-1].ShortfallKW
 	}
@@ -66,7 +66,7 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 	}
 	for second := 2 * deadlineS; second <= len(c.secondKW); second++ {
 		toS := c.atS + float64(second)
-		if claims := s.claims(toS-deadlineS, toS); !s.unanswerable(claims, toS) {
+		if claims := s.statusesIn(toS-deadlineS, toS); !s.unanswerable(claims, toS) {
 			check(float64(second), c.wrongInHold(claims, c.secondKW[second-deadlineS:second]))
 		}
 	}
@@ -101,7 +101,7 @@ func (c *cut) claimedTooMuch(claims []record.Status) (afterS float64, wrong stri
 
 // unanswerable reports whether the controllers were silent for the 10 s up to toS, and had lost their quorum in that time.
 func (s *Scorer) unanswerable(claims []record.Status, toS float64) bool {
-	return len(claims) == 0 && s.outages.overlap(toS-deadlineS, toS)
+	return len(claims) == 0 && s.quorumLosses.overlap(toS-deadlineS, toS)
 }
 
 func (c *cut) wrongAtDeadline(claims []record.Status) string {
@@ -165,7 +165,7 @@ func (t tolerance) covers(saidKW, trueKW float64) bool {
 
 // checkRemembered requires an acknowledged command and its baseline to stand until its end.
 func (s *Scorer) checkRemembered(o *order, c *cut) {
-	claims := s.claims(o.ackS+ackSpreadS, c.atS+c.forS-ackSpreadS)
+	claims := s.statusesIn(o.ackS+ackSpreadS, c.atS+c.forS-ackSpreadS)
 	for _, status := range claims {
 		if status.CommandID != o.CommandID {
 			s.found.add(CommandLost, "command %s was in force at %.2f s, but status was %q with command %q",

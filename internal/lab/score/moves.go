@@ -6,8 +6,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
-// silenceS is the time allowed for noticing a machine that has only fallen silent. One that is killed is noticed at once.
-const silenceS = 0.65
+// noticeSilenceS is the time allowed for noticing a machine that has only fallen silent. One that is killed is noticed at once.
+const noticeSilenceS = 0.65
 
 // maxListedGaps bounds the report.
 const maxListedGaps = 1000
@@ -60,7 +60,7 @@ func (m *moves) add(r *record.Request, runs []engineRun, late bool) (gap Gap, un
 		if firstS := r.SentS + r.FirstS; r.Streams() && firstS > next.startS {
 			gap.GapS = max(gap.GapS, firstS-max(failure.AtS, r.SentS))
 		}
-		noticedS, readS := silenceS, readingS(&m.run.Physics[next.Pool], next.promptTokens)
+		noticedS, readS := noticeSilenceS, readingS(&m.run.Physics[next.Pool], next.promptTokens)
 		if failure.is(scenario.Kill) && !failure.silent {
 			noticedS = 0
 		}

@@ -18,7 +18,7 @@ type Offer struct {
 }
 
 func (s *Scorer) offer() *Offer {
-	said := s.claims(offerFromS, s.run.DurationS)
+	said := s.statusesIn(offerFromS, s.run.DurationS)
 	if len(said) == 0 {
 		return nil
 	}

@@ -8,16 +8,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
-// answerS is the longest that status may be silent while the operator can reach a quorum.
-const answerS = 2
+// longestSilenceS is the longest that status may be silent while the operator can reach a quorum.
+const longestSilenceS = 2
 
-// outage is a time when faults left no majority of the controllers in touch and able to vote.
-type outage struct{ fromS, toS float64 }
+// quorumLoss is a time when faults left no majority of the controllers in touch and able to vote.
+type quorumLoss struct{ fromS, toS float64 }
 
-type outages []outage
+type quorumLosses []quorumLoss
 
-// findOutages replays the faults.
-func (f *faults) findOutages(controllers int) (found outages) {
+// findQuorumLosses replays the faults.
+func (f *faults) findQuorumLosses(controllers int) (found quorumLosses) {
 	var changesS []float64
 	for _, span := range f.fired {
 		changesS = append(changesS, span.AtS, float64(span.OverS))
@@ -25,13 +25,13 @@ func (f *faults) findOutages(controllers int) (found outages) {
 	slices.Sort(changesS)
 	members, out := make(membership, cmp.Or(controllers, 3)), false
 	for _, atS := range changesS {
-		members.suffer(f.fired, atS)
+		members.applyFaults(f.fired, atS)
 		quorum := members.settle()
 		switch {
 		case out && quorum:
 			found[len(found)-1].toS = atS
 		case !out && !quorum:
-			found = append(found, outage{atS, math.Inf(1)})
+			found = append(found, quorumLoss{atS, math.Inf(1)})
 		}
 		out = !quorum
 	}
@@ -41,7 +41,7 @@ func (f *faults) findOutages(controllers int) (found outages) {
 // membership has each controller's state. One that has restarted is behind, and must catch up before it votes.
 type membership []struct{ down, behind bool }
 
-func (m membership) suffer(fired []FaultSpan, atS float64) {
+func (m membership) applyFaults(fired []FaultSpan, atS float64) {
 	for index := range m {
 		m[index].down = false
 		for _, span := range fired {
@@ -71,12 +71,12 @@ func (m membership) settle() bool {
 	return quorum
 }
 
-func (o outages) overlap(fromS, toS float64) bool {
-	return slices.ContainsFunc(o, func(one outage) bool { return one.fromS-faultStampS <= toS && fromS <= one.toS })
+func (o quorumLosses) overlap(fromS, toS float64) bool {
+	return slices.ContainsFunc(o, func(one quorumLoss) bool { return one.fromS-faultStampS <= toS && fromS <= one.toS })
 }
 
-// longestWithQuorum is the longest part of a span that no outage interrupts.
-func (o outages) longestWithQuorum(fromS, toS float64) (longestS float64) {
+// longestWithQuorum is the longest part of a span that no loss of quorum interrupts.
+func (o quorumLosses) longestWithQuorum(fromS, toS float64) (longestS float64) {
 	for _, one := range o {
 		if one.fromS < toS && fromS < one.toS {
 			longestS, fromS = max(longestS, one.fromS-fromS), one.toS
@@ -85,11 +85,11 @@ func (o outages) longestWithQuorum(fromS, toS float64) (longestS float64) {
 	return max(longestS, toS-fromS)
 }
 
-// checkAnswered requires a status every answerS of the run, while there is a quorum. In a command it must give the cut.
+// checkAnswered requires a status every longestSilenceS of the run, while there is a quorum. In a command it must give the cut.
 func (s *Scorer) checkAnswered() {
 	lastS := 0.0
 	answered := func(atS float64) {
-		if s.outages.longestWithQuorum(lastS, atS) > answerS {
+		if s.quorumLosses.longestWithQuorum(lastS, atS) > longestSilenceS {
 			s.found.add(NoStatus, "status did not answer from %.1f to %.1f s, though a quorum could be reached", lastS, atS)
 		}
 		lastS = atS

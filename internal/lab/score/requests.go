@@ -10,9 +10,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
 
-// lingerS is how long an ended request waits to be judged, so that what other
+// judgeAfterS is how long an ended request waits to be judged, so that what other
 // hosts logged about it has come in even if their clocks differ a little.
-const lingerS = 2
+const judgeAfterS = 2
 
 // engineRun is one engine's work on a request.
 type engineRun struct {
@@ -73,7 +73,7 @@ func (q *requests) engine(e *record.Engine) {
 func (q *requests) startedAfterEnd(e *record.Engine) {
 	if q.refused.has(e.RequestID) {
 		q.found.add(RefusedButRun, "request %d started at %.2f s, after its refusal", e.RequestID, e.AtS)
-	} else if !q.faults.onInstance(e.Instance, e.AtS-lingerS, e.AtS) {
+	} else if !q.faults.onInstance(e.Instance, e.AtS-judgeAfterS, e.AtS) {
 		q.counts.Doubled++
 		q.found.add(Doubled, "request %d started again at %.2f s, after its end", e.RequestID, e.AtS)
 	}
@@ -84,7 +84,7 @@ func (q *requests) ended(r *record.Request) {
 		q.checkRefusal(r)
 	}
 	q.waiting = append(q.waiting, *r)
-	q.judgeUntil(r.EndS - lingerS)
+	q.judgeUntil(r.EndS - judgeAfterS)
 }
 
 // checkRefusal cannot wait with the rest, since it needs the engines' load at this moment.
@@ -127,7 +127,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkOutcome(r, runs)
 	q.checkOnce(r, runs)
 	q.checkPool(r, runs)
-	q.checkLatency(r, runs, q.faults.apart(r, runs) || q.faults.caught(r, runs))
+	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs))
 	q.tally.add(r)
 	q.cache.add(r, runs)
 }
@@ -204,8 +204,8 @@ func eligible(class larkspur.Class, pool larkspur.Pool) bool {
 // onFailedGapS is the longest wait allowed on a component that fails.
 const onFailedGapS = 3.0
 
-func (q *requests) checkLatency(r *record.Request, runs []engineRun, apart bool) {
-	by, how := q.limitBroken(r, apart)
+func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing bool) {
+	by, how := q.limitBroken(r, onFailing)
 	q.lateness.add(r, runs, by)
 	kind := Late
 	if len(runs) > 1 {
@@ -222,7 +222,7 @@ func (q *requests) checkLatency(r *record.Request, runs []engineRun, apart bool)
 }
 
 // limitBroken returns the first limit that the request broke, and its times in words.
-func (q *requests) limitBroken(r *record.Request, apart bool) (by lateBy, how string) {
+func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, how string) {
 	if r.Outcome == record.Unfinished {
 		// The next token can have come no sooner than the end.
 		hopeful := *r
@@ -239,7 +239,7 @@ func (q *requests) limitBroken(r *record.Request, apart bool) (by lateBy, how st
 		firstS = r.FirstS
 	}
 	mostFirstS, mostGapS, mostPaceS, note := firstDueS, target.MaxGapS, firstDueS, ""
-	if apart {
+	if onFailing {
 		q.counts.OnFailed++
 		q.counts.OnFailedMaxGapS = max(q.counts.OnFailedMaxGapS, r.MaxGapS, firstS)
 		mostFirstS = max(onFailedGapS, firstDueS)
@@ -272,23 +272,4 @@ func (q *requests) finish(report *Report) {
 	q.tally.finish(report)
 	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()
 	report.Cache = q.cache.report()
-}
-
-// idSet is a bitmap in pages, so that sparse IDs cost little too.
-type idSet map[uint64]*[idPageWords]uint64
-
-const idPageWords = 64
-
-func (s idSet) has(id uint64) bool {
-	page := s[id/64/idPageWords]
-	return page != nil && page[id/64%idPageWords]&(1<<(id%64)) != 0
-}
-
-func (s idSet) add(id uint64) {
-	page := s[id/64/idPageWords]
-	if page == nil {
-		page = new([idPageWords]uint64)
-		s[id/64/idPageWords] = page
-	}
-	page[id/64%idPageWords] |= 1 << (id % 64)
 }

@@ -21,17 +21,17 @@ const maxBehindShare = 0.01
 
 // Scorer is a record.Sink. It is not safe for concurrent use.
 type Scorer struct {
-	run        record.Run
-	found      *findings
-	faults     *faults
-	outages    outages
-	orders     *orders
-	requests   *requests
-	power      series
-	calls      []record.Call
-	statuses   []record.Status
-	generators []record.Generator
-	report     *Report
+	run          record.Run
+	found        *findings
+	faults       *faults
+	quorumLosses quorumLosses
+	orders       *orders
+	requests     *requests
+	power        series
+	calls        []record.Call
+	statuses     []record.Status
+	generators   []record.Generator
+	report       *Report
 }
 
 // New returns a scorer for one run.
@@ -83,7 +83,7 @@ func (s *Scorer) Report() *Report {
 	s.checkGenerators(r)
 	s.checkCoverage(r)
 	checkLinearizable(s.calls, s.found)
-	s.outages = s.faults.findOutages(s.run.Controllers)
+	s.quorumLosses = s.faults.findQuorumLosses(s.run.Controllers)
 	s.checkAnswered()
 	r.Offer = s.offer()
 
@@ -92,7 +92,7 @@ func (s *Scorer) Report() *Report {
 	normalToS := min(s.orders.firstS(), s.run.DurationS)
 	r.Normal = s.power.normal(normalFromS, normalToS)
 	s.requests.tally.flex.describe(&r.Normal, normalToS-normalFromS)
-	said := s.claims(normalFromS, normalToS)
+	said := s.statusesIn(normalFromS, normalToS)
 	for _, status := range said {
 		r.ReportedReadinessKW += status.ReadinessKW / float64(len(said))
 	}

@@ -76,8 +76,11 @@ func (r *Result) Print(w io.Writer) error {
 	if r.PowerMeasured {
 		fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. ", p.IdleW, p.PrefillW)
 	}
-	fmt.Fprintf(table, "There is room for %d requests and %d tokens. Prefixes are %scached.\n%s\n",
-		p.MaxRunning, p.KVTokens, map[bool]string{true: "not "}[p.NoPrefixCache], r.verdict())
+	prefixes := "cached"
+	if p.NoPrefixCache {
+		prefixes = "not cached"
+	}
+	fmt.Fprintf(table, "There is room for %d requests and %d tokens. Prefixes are %s.\n%s\n", p.MaxRunning, p.KVTokens, prefixes, r.verdict())
 	if max(r.WorstStepError, r.WorstPowerError) > poorFit {
 		fmt.Fprintln(table, "This is a poor fit. Check that nothing else uses the machine, or lower --max-running.")
 	}
@@ -96,7 +99,10 @@ func (r *Result) printLoads(table io.Writer) {
 		if r.PowerMeasured {
 			fmt.Fprintf(table, "%.0f\t%.0f\t%+.1f%%\t", row.W, row.FittedW, 100*power)
 		}
-		fmt.Fprintln(table, map[bool]string{true: "not used in the fit"}[row.HeldOut])
+		if row.HeldOut {
+			fmt.Fprint(table, "not used in the fit")
+		}
+		fmt.Fprintln(table)
 	}
 }
 
