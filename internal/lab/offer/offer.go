@@ -109,6 +109,8 @@ func replay(ctx context.Context, source Traffic, site Site, options Options) (*d
 		}
 	}
 	chosen = slices.Compact(slices.Sorted(slices.Values(chosen)))
+	// The longest drills go first, so that the cores finish together.
+	slices.SortStableFunc(chosen, func(a, b int) int { return d.blocks[b].requests - d.blocks[a].requests })
 	err = options.each(ctx, Drilling, len(chosen), func(ctx context.Context, i int) (err error) {
 		d.blocks[chosen[i]].capacity, err = d.probe(ctx, source, site, chosen[i], 0)
 		return err

@@ -97,7 +97,7 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 		return capacity{}, err
 	}
 	seen := &probeSink{}
-	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: part.Profiles, Site: part.Settings, Sink: seen})
+	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: part.Profiles, Site: part.Settings, Sink: seen, StopAtEnd: true})
 	if err != nil {
 		return capacity{}, err
 	}

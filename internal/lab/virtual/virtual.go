@@ -47,6 +47,9 @@ type Options struct {
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
 	// Ranks, if set, says how many priorities stand above each API key's.
 	Ranks map[string]uint8
+	// StopAtEnd leaves unfinished the answers that outlast the scenario, which saves a short drill of long answers a sixth of its CPU.
+	// It suits a drill of power alone, since those answers are judged only up to then. See journal/bidding.md.
+	StopAtEnd bool
 	// Prefilled, if set, is called at each engine run's first token.
 	Prefilled func(atS float64, pool larkspur.Pool, promptTokens, cachedTokens int)
 }
@@ -191,14 +194,22 @@ func (w *world) play(ctx context.Context) error {
 	w.startOperator()
 	w.scheduleEvents()
 	w.scheduleArrivals()
-	for untilS := 1.0; untilS <= w.run.DurationS+1 || len(w.live) > 0 && untilS < w.run.DurationS+drainS; untilS++ {
+	lastS, leftOver := w.run.DurationS+drainS, record.Lost
+	if w.options.StopAtEnd {
+		lastS, leftOver = w.run.DurationS, record.Unfinished
+	}
+	for untilS := 1.0; untilS <= w.run.DurationS+1 || len(w.live) > 0 && untilS < lastS; untilS++ {
 		w.runUntil(untilS)
 		if err := errors.Join(ctx.Err(), w.arrivals.Err(), w.err); err != nil {
 			return err
 		}
 	}
+	for _, in := range w.instances {
+		in.engine.AdvanceTo(w.nowS)
+	}
 	for len(w.live) > 0 {
-		w.live[0].end(record.Lost)
+		w.live[0].call.collect()
+		w.live[0].end(leftOver)
 	}
 	return nil
 }

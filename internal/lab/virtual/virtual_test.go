@@ -38,6 +38,18 @@ func play(t *testing.T, s *scenario.Scenario) *score.Report {
 	return report
 }
 
+func TestStoppingAtTheEndChangesNeitherPowerNorLateness(t *testing.T) {
+	t.Parallel()
+	s := load(t, "day/terse-peak", 0.01)
+	whole := play(t, s)
+	stopped, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
+	require.NoError(t, err)
+	assert.Equal(t, whole.PowerKW, stopped.PowerKW)
+	assert.Positive(t, stopped.Requests.Unfinished)
+	assert.Equal(t, whole.Requests.Completed, stopped.Requests.Completed+stopped.Requests.Unfinished)
+	assert.Equal(t, whole.Requests.Late, stopped.Requests.Late)
+}
+
 func TestASeedReplaysToTheByteAndItsHistoryScoresTheSame(t *testing.T) {
 	t.Parallel()
 	s, err := load(t, "conditions/random-faults", 0.02).WithRandomFaults(7, 12, 20, 110)
