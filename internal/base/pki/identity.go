@@ -143,11 +143,6 @@ func (id *Identity) Sign(message []byte) []byte {
 	return signature
 }
 
-// Verify checks that one of the site's controllers, the holder of certificate, signed message.
-func (id *Identity) Verify(certificate, message, signature []byte) error {
-	return id.VerifyFrom(Peer{Role: Controller}, certificate, message, signature)
-}
-
 // VerifyFrom checks that a node of the site signed message. An empty name stands for any in the role.
 func (id *Identity) VerifyFrom(want Peer, certificate, message, signature []byte) error {
 	claim := signerClaim{want, sha256.Sum256(certificate)}

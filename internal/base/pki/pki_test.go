@@ -69,14 +69,14 @@ func TestOnlyTheSitesControllersSignPlans(t *testing.T) {
 	reader, stranger := site.Identity(pki.Router, "r1"), pkitest.New(t).Identity(pki.Controller, "c1")
 	plan := []byte("close everything")
 
-	require.NoError(t, reader.Verify(controller.Certificate(), plan, controller.Sign(plan)))
-	assert.Error(t, reader.Verify(controller.Certificate(), []byte("open everything"), controller.Sign(plan)))
-	assert.Error(t, reader.Verify(controller.Certificate(), plan, gate.Sign(plan)))
-	assert.ErrorIs(t, reader.Verify(gate.Certificate(), plan, gate.Sign(plan)), pki.ErrWrongPeer)
+	require.NoError(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, controller.Certificate(), plan, controller.Sign(plan)))
+	assert.Error(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, controller.Certificate(), []byte("open everything"), controller.Sign(plan)))
+	assert.Error(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, controller.Certificate(), plan, gate.Sign(plan)))
+	assert.ErrorIs(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, gate.Certificate(), plan, gate.Sign(plan)), pki.ErrWrongPeer)
 	relay := site.Identity(pki.Relay, "relay-1")
-	assert.ErrorIs(t, reader.Verify(relay.Certificate(), plan, relay.Sign(plan)), pki.ErrWrongPeer)
-	assert.Error(t, reader.Verify(stranger.Certificate(), plan, stranger.Sign(plan)))
-	assert.Error(t, reader.Verify(nil, plan, nil))
+	assert.ErrorIs(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, relay.Certificate(), plan, relay.Sign(plan)), pki.ErrWrongPeer)
+	assert.Error(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, stranger.Certificate(), plan, stranger.Sign(plan)))
+	assert.Error(t, reader.VerifyFrom(pki.Peer{Role: pki.Controller}, nil, plan, nil))
 }
 
 func TestAuthorityKeepsItsKeyAndRefusesBadRequests(t *testing.T) {

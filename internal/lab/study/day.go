@@ -3,7 +3,6 @@ package study
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
@@ -79,17 +78,13 @@ func (l *Lab) Compare(ctx context.Context, s *scenario.Scenario) (Watched, error
 	}
 	event := s.Events[first]
 	deepest := commanded(s, event.AtS, s.Fleet.ImpossibleKW(), event.Curtail.ForS)
-	plain, unready := deepest.Clone(), until(s, event.AtS+1)
+	plain := deepest.Clone()
 	plain.CommitmentKW, plain.FlexAheadShare = 0, 0
-	unready.CommitmentKW = math.SmallestNonzeroFloat64
-	type drill struct {
-		scenario *scenario.Scenario
-		policy   string
-	}
-	drills := []drill{{s, ""}, {plain, rival.Spread}, {unready, ""}}
+	drills := []drill{{s, ""}, {plain, rival.Spread}, {unready(s, event.AtS), ""}}
 	truthAt := 0
 	if event.Curtail.CutKW < s.Fleet.ImpossibleKW() {
-		truthAt, drills = len(drills), append(drills, drill{deepest, ""})
+		truthAt = len(drills)
+		drills = append(drills, drill{deepest, ""})
 	}
 	runs, err := Each(ctx, drills, func(ctx context.Context, d drill) (Watched, error) {
 		options, err := l.Resolve(d.policy)

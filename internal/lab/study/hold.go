@@ -24,15 +24,15 @@ func (l *Lab) Hold(ctx context.Context, call Call, forS float64) (Held, error) {
 	if err != nil || len(probe.Commands) == 0 {
 		return Held{}, cmp.Or(err, errNoCommand)
 	}
-	type drill struct {
+	type trial struct {
 		cutKW  float64
 		policy string
 	}
-	drills := []drill{{call.Share * probe.Commands[0].AvailableKW, ""}, {impossibleKW, ""}, {impossibleKW, rival.ToldLengths}}
+	drills := []trial{{call.Share * probe.Commands[0].AvailableKW, ""}, {impossibleKW, ""}, {impossibleKW, rival.ToldLengths}}
 	if drills[0].cutKW <= 0 {
 		return Held{Report: probe, Why: nothingOffered}, nil
 	}
-	reports, err := Each(ctx, drills, func(ctx context.Context, d drill) (*score.Report, error) {
+	reports, err := Each(ctx, drills, func(ctx context.Context, d trial) (*score.Report, error) {
 		return l.Run(ctx, commanded(s, call.AtS, d.cutKW, forS), d.policy)
 	})
 	if err != nil {
