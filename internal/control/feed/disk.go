@@ -15,7 +15,7 @@ import (
 
 const rosterFile = "roster.bin"
 
-// checksumMark begins a file that has a checksum. Releases before 0.3.0 wrote bare deflate, which cannot begin this way.
+// checksumMark begins each saved file.
 const checksumMark = "\xffebbgate"
 
 func withChecksum(data []byte) []byte {
@@ -23,9 +23,6 @@ func withChecksum(data []byte) []byte {
 }
 
 func checked(file []byte) ([]byte, error) {
-	if !bytes.HasPrefix(file, []byte(checksumMark)) {
-		return file, nil
-	}
 	data := file[min(len(checksumMark)+crc32.Size, len(file)):]
 	if !bytes.Equal(file, withChecksum(data)) {
 		return nil, errors.New("it fails its checksum")

@@ -104,7 +104,7 @@ func (h *Hub) saveHandovers(ctx context.Context) {
 func (h *Hub) loadHandover() {
 	h.load(handoverFile, func(data []byte) error {
 		saved, err := unpack[savedHandover](data)
-		if err == nil && saved.Format != 1 { // the controller upgrades the memory of format 1
+		if err == nil {
 			err = checkFormat(saved.Format, format)
 		}
 		if err != nil {

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -81,10 +80,6 @@ func (t kindTable) intern(kinds *[]plan.Instance, instance plan.Instance) int {
 
 func unpackRoster(data []byte) (*packedRoster, error) {
 	body, err := unpack[rosterBody](data)
-	if body.Format == 1 { // decoding goes on past a field of the wrong type
-		body, err = upgradeRoster(data)
-		data = pack(body)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,24 +95,6 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 		roster.Members = append(roster.Members, member)
 	}
 	return indexRoster(roster, data), nil
-}
-
-// upgradeRoster reads format 1, which numbered its two pools.
-func upgradeRoster(data []byte) (rosterBody, error) {
-	old, err := unpack[struct {
-		rosterBody
-		Kinds []struct {
-			plan.Instance
-			Pool uint8
-		}
-	}](data)
-	body := old.rosterBody
-	for _, kind := range old.Kinds {
-		kind.Instance.Pool = map[uint8]fleet.Pool{0: fleet.Large, 1: fleet.Small}[kind.Pool]
-		body.Kinds = append(body.Kinds, kind.Instance)
-	}
-	body.Format = format
-	return body, err
 }
 
 func (m memberBody) expand(body *rosterBody) (plan.Member, error) {
