@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/control/feed"
@@ -51,12 +52,14 @@ func (s *site) tick() (waitS float64) {
 		}
 		s.begin()
 	}
-	if leftS := s.loop.NextS() - s.clock.NowS(); leftS > 0 {
-		s.absorbAhead()
-		return min(leftS, tickS)
+	if s.clock.NowS() >= s.loop.NextS() {
+		s.plan()
+		return 0
 	}
-	s.plan()
-	return 0
+	s.absorbAhead()
+	// Ticks come closer as the plan nears, so that it finds few reports waiting.
+	leftS := s.loop.NextS() - s.clock.NowS()
+	return min(leftS, max(leftS/2, tickS/4), tickS)
 }
 
 // review reports whether the loop has started over, and if so has the feed do the same.
@@ -162,9 +165,15 @@ func (s *site) absorbAhead() {
 // absorb gives the loop and the recorder the reports that are waiting.
 func (s *site) absorb() {
 	reports := s.lead.Collect()
+	var recording sync.WaitGroup
+	defer recording.Wait()
+	recording.Go(func() { // it would be a quarter of the planning thread's time on reports
+		for _, heard := range reports.Gates {
+			s.recorder.Gate(heard.Report)
+		}
+	})
 	for _, heard := range reports.Gates {
 		s.loop.Gate(heard.AtS, heard.Report)
-		s.recorder.Gate(heard.Report)
 	}
 	for _, heard := range reports.Routers {
 		s.loop.Router(heard.AtS, heard.Report)
