@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -142,6 +143,7 @@ func (f *drillFlags) runVirtual(ctx context.Context, s *scenario.Scenario) (*sco
 	if err != nil {
 		return nil, err
 	}
+	debug.SetGCPercent(labGCPercent)
 	clerk := receipt.New(fleet.DefaultClasses())
 	report, err := virtual.Run(ctx, s, virtual.Options{Policy: policy, OutDir: f.outDir, Sink: clerk})
 	if err != nil {

@@ -34,20 +34,31 @@ func newHomes(roster *plan.Roster) (h Homes) {
 // Ranked returns the count gates that rank best for a key, in that order.
 func (h Homes) Ranked(key []byte, count int) []reach.Gate {
 	keyHash := hash(key)
-	best, weights := make([]reach.Gate, 0, count+1), make([]uint64, 0, count+1)
-	worst := uint64(math.MaxUint64)
+	type ranked struct {
+		weight uint64
+		index  int
+	}
+	best, worst := make([]ranked, 0, HomeCount+1), uint64(math.MaxUint64)
 	for i, gateHash := range h.hashes {
 		weight := scramble(gateHash ^ keyHash)
 		if weight > worst {
 			continue
 		}
-		at, _ := slices.BinarySearch(weights, weight)
-		best, weights = slices.Insert(best, at, h.gates[i]), slices.Insert(weights, at, weight)
+		at := len(best)
+		best = append(best, ranked{})
+		for ; at > 0 && best[at-1].weight >= weight; at-- {
+			best[at] = best[at-1]
+		}
+		best[at] = ranked{weight, i}
 		if len(best) >= count {
-			best, weights, worst = best[:count], weights[:count], weights[count-1]
+			best, worst = best[:count], best[count-1].weight
 		}
 	}
-	return best
+	gates := make([]reach.Gate, len(best))
+	for rank, gate := range best {
+		gates[rank] = h.gates[gate.index]
+	}
+	return gates
 }
 
 func hash(data []byte) uint64 {

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
@@ -10,7 +11,7 @@ import (
 const (
 	// mostEntries bounds a drain's size.
 	mostEntries = 1024
-	// In a pool of over mostForecast instances, each that is forecast stands for its neighbours in rank, which are much alike.
+	// In a pool of mostForecast instances or more, only one is forecast for each entry. Its neighbours in rank are much alike.
 	mostForecast = 4096
 	// mostSampled answers of an instance are forecast.
 	mostSampled = 24
@@ -30,16 +31,17 @@ type remains struct {
 	room Room
 }
 
-func (r *remains) add(other *remains, share float64) {
-	r.busy += share * other.busy
-	r.answers += share * other.answers
-	r.addedS += share * other.addedS
-	r.kvTokens += share * other.kvTokens
-	r.watts += share * other.watts
-	r.wakeW += share * other.wakeW
-	r.lingerW += share * other.lingerW
-	r.variance += share * other.variance
-	r.room = r.room.Plus(other.room.Times(share))
+// setSum makes r the sum of base and a share of other. It copies no whole struct, which would be most of a drain's time.
+func (r *remains) setSum(base, other *remains, share float64) {
+	r.busy = base.busy + share*other.busy
+	r.answers = base.answers + share*other.answers
+	r.addedS = base.addedS + share*other.addedS
+	r.kvTokens = base.kvTokens + share*other.kvTokens
+	r.watts = base.watts + share*other.watts
+	r.wakeW = base.wakeW + share*other.wakeW
+	r.lingerW = base.lingerW + share*other.lingerW
+	r.variance = base.variance + share*other.variance
+	r.room = base.room.Plus(other.room.Times(share))
 }
 
 // drain has the remains of a pool's first n instances, for any n.
@@ -57,33 +59,36 @@ func (d *drain) of(n int) (r remains) {
 		return d.first[at]
 	}
 	share := float64(n-at*d.stride) / float64(min(d.stride, d.count-at*d.stride))
-	r.add(&d.first[at], 1-share)
-	r.add(&d.first[at+1], share)
+	r.setSum(&r, &d.first[at], 1-share)
+	r.setSum(&r, &d.first[at+1], share)
 	return r
 }
 
 // drain remakes drains from a pool's present work, each at its own horizon.
 func (f *Forecaster) drain(p *Pool, drains []drain) {
 	count := len(p.Instances)
-	skip := count/mostForecast + 1
-	stride := skip * (count/skip/mostEntries + 1)
+	skip, stride := 1, count/mostEntries+1
+	if count >= mostForecast {
+		skip = stride
+	}
 	for at := range drains {
 		d := &drains[at]
-		d.stride, d.count, d.first = stride, count, append(d.first[:0], remains{})
+		entries := (count+stride-1)/stride + 1
+		d.stride, d.count, d.first = stride, count, slices.Grow(d.first[:0], entries)[:entries]
+		d.first[0] = remains{}
 	}
-	sums := make([]remains, len(drains))
+	var left remains
 	for from := 0; from < count; from += skip {
 		to := min(from+skip, count)
 		i := p.Instances[(from+to)/2]
 		f.gather(p, i, &f.work)
-		room := p.RoomOf(i, p.PackedS())
+		left.room = p.RoomOf(i, p.PackedS())
+		// An entry starts from the one before it.
+		entry, before := from/stride+1, (from+stride-1)/stride
 		for at := range drains {
-			left := f.remains(p, i, drains[at].horizonS)
-			left.room = room
-			sums[at].add(&left, float64(to-from))
-			if to%stride == 0 || to == count {
-				drains[at].first = append(drains[at].first, sums[at])
-			}
+			d := &drains[at]
+			f.remains(p, i, d.horizonS, &left)
+			d.first[entry].setSum(&d.first[before], &left, float64(to-from))
 		}
 	}
 }
@@ -164,14 +169,16 @@ func (f *Forecaster) Stays(p *Pool, i *Instance) (atDeadline, afterHold float64)
 	return atDeadline, afterHold
 }
 
-func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64) (r remains) {
+// remains fills in all of r but its room.
+func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64, r *remains) {
+	*r = remains{room: r.room}
 	profile := &i.Hardware.Profile
 	idleW := p.IdleGain * profile.IdleW
 	wakeW := p.BusyGain*i.Hardware.AloneW - idleW
 	if i.Running() == 0 {
 		r.watts = p.IdleGain * profile.EmptiedW(f.NowS-i.ChangedAtS+horizonS)
 		r.wakeW, r.lingerW = wakeW, r.watts-idleW
-		return r
+		return
 	}
 	r.busy, r.answers = f.work.outlast(horizonS)
 	if i.Foreign > 0 {
@@ -186,5 +193,4 @@ func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64) (r remains)
 	r.watts = idleW + r.lingerW + r.busy*(p.BusyGain*profile.DecodeW(numeric.Ratio(r.answers, r.busy))-idleW)
 	r.wakeW = (1 - r.busy) * wakeW
 	r.variance = r.busy * (1 - r.busy) * wakeW * wakeW
-	return r
 }

@@ -76,8 +76,7 @@ func (p *Pool) Present(moves Moves) (total Load) {
 func (p *Pool) Coming(moves Moves, withinTokens float64) (total Load) {
 	for _, f := range p.Flows {
 		if share := p.Share(f, moves); share > 0 {
-			load := f.Load(withinTokens)
-			total.Add(&load, share)
+			f.addComing(&total, withinTokens, share)
 		}
 	}
 	return total
@@ -87,11 +86,16 @@ func (p *Pool) Coming(moves Moves, withinTokens float64) (total Load) {
 func (p *Pool) Settled(moves Moves) Load { return p.Coming(moves, math.Inf(1)) }
 
 // Load is what the flow's new requests bring while their answers have had the time to make withinTokens.
-func (f *Flow) Load(withinTokens float64) Load {
+func (f *Flow) Load(withinTokens float64) (load Load) {
+	f.addComing(&load, withinTokens, 1)
+	return load
+}
+
+func (f *Flow) addComing(total *Load, withinTokens, share float64) {
 	load := f.Arriving
 	load.Tokens = load.Requests * min(f.Coming.Lived(withinTokens), f.Coming.MeanTokens)
 	load.KVReads = load.Tokens * (numeric.Ratio(f.PromptTokens, load.Requests) + min(f.Coming.MeanAgeTokens, withinTokens/2))
-	return load
+	total.Add(&load, share)
 }
 
 // AnswerS is how long the pool's running answers last, on lightly loaded instances.

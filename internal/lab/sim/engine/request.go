@@ -68,12 +68,12 @@ type Burst struct {
 }
 
 // AtS is when the burst's token k came, counting from 0.
-func (b Burst) AtS(k int) float64 {
+func (b *Burst) AtS(k int) float64 {
 	return b.FirstS + float64(k)*(b.EveryS-b.growthS*float64(b.Count-1-k)/2)
 }
 
 // LastS is when the burst's last token came.
-func (b Burst) LastS() float64 { return b.FirstS + float64(b.Count-1)*b.EveryS }
+func (b *Burst) LastS() float64 { return b.FirstS + float64(b.Count-1)*b.EveryS }
 
 // Bursts gives the exact time of each of Tokens, also after the request has
 // ended. There is one burst for each change of the batch, not one a token.
