@@ -14,68 +14,83 @@ import (
 const (
 	// goneS is how long a gate must have been silent before a key that it may have answered runs again.
 	goneS = 30.0
-	// lookAgainS is the pause before such a repeat asks the homes again. The run's first reader may have moved it meanwhile.
-	lookAgainS = 0.25
 	// maxRedials connections in a row that break at once show that no gate is behind the address, as when a proxy is in front of it.
 	maxRedials = 3
 )
 
 // attaching is a request's wait for one run's gate.
 type attaching struct {
-	// awaited is the run, and awaitedS when its gate was first asked.
-	awaited  RunID
-	awaitedS float64
-	redials  int
+	askedS  float64
+	redials int
 }
 
 // reads reports whether the client says that it lacks the answer, or has been reading it from this router.
 func (r *Request) reads() bool { return r.Resumed || r.Repeated || r.Recoveries > 0 }
 
 func (r *Request) attach(run Pointer) {
-	if r.awaitedS == 0 || r.awaited != run.Run {
-		r.attaching = attaching{awaited: run.Run, awaitedS: r.nowS}
+	if r.redials == 0 {
+		r.askedS = r.nowS
 	}
 	r.State, r.Source, r.Gate, r.Revoke = Attaching, run, run.Gate, r.Holding()
-	waitS := reach.SilenceS - r.silentS()
+	waitS := reach.SilenceS - max(r.nowS-r.askedS, r.router.Reach.DownS(r.Gate))
 	leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.progressS)
-	if r.reads() && leftS > 0 { // most of the recovery gap is kept for running again, and more if the context is long
+	switch {
+	case !r.Keyed(): // the run ended with its link, and the reply only shows whose fault that was
+		waitS = 0
+	case !r.reads(): // it will ask again, and meanwhile holds back a reader that would move the answer
+		waitS /= 2
+	case leftS > 0: // most of the recovery gap is kept for running again, and more if the context is long
 		readS := r.Class.FirstTokenS(r.PromptTokens+r.progress.Tokens) - r.Class.FirstS
 		waitS = min(waitS, (leftS-readS)/2)
-	}
-	if !r.Keyed() { // the run ended with its link, and the reply only shows whose fault that was
-		waitS = 0
 	}
 	r.Wait = reach.Wait{LeastS: r.patienceS, MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
 }
 
-// silentS is how long the awaited gate is known to have been silent.
-func (r *Request) silentS() float64 { return max(r.nowS-r.awaitedS, r.router.Reach.DownS(r.Gate)) }
+// silentS is how long a Silent run's gate is known to have been so.
+func (r *Request) silentS(run *knownRun) float64 {
+	return max(r.nowS-run.silentFromS, r.router.Reach.DownS(run.Gate))
+}
 
-// Attached says whether the run can give the client the rest of its answer.
-func (r *Request) Attached(nowS float64, ok bool) {
-	r.nowS, r.attaching = nowS, attaching{}
+// Attached takes the gate's word on the run.
+func (r *Request) Attached(nowS float64, fate Fate) {
+	r.nowS, r.redials = nowS, 0
 	switch {
-	case r.goal == reattaching && ok:
+	case r.goal == reattaching && fate == Joined:
 		r.State = Streaming
 	case r.goal == reattaching: // the gate lives, so only the connection failed
-		r.replace(fleet.CauseHoldLost)
-	case ok && r.Source.Digest != r.Digest:
+		r.replace(fleet.CauseHoldLost, fate)
+	case fate != Joined:
+		r.ruleOut(fate)
+	case r.Source.Digest != r.Digest:
 		r.end(KeyReused, "")
-	case ok:
-		r.raise(committed)
-		r.State, r.Resumed, r.hold, r.ranOn = Streaming, true, nil, nil
 	default:
-		r.ruleOut()
+		r.raise(committed)
+		r.dropHold()
+		r.State, r.Resumed, r.ranOn = Streaming, true, nil
 	}
 }
 
+// giveUp records what became of the request's Source, and reports whether the request can go on.
+func (r *Request) giveUp(fate Fate) bool {
+	run := r.runs.note(r.Source)
+	if run.fate = fate; fate == Silent && run.silentFromS == 0 {
+		run.silentFromS = r.nowS
+	}
+	if fate == Diverged && r.reader.Shared { // otherwise that run is an earlier try's, which nobody reads
+		r.end(Failed, "another request with this idempotency key is getting an answer that this one cannot join")
+	}
+	return r.State != Ended
+}
+
 // ruleOut goes on from a run that is of no use.
-func (r *Request) ruleOut() {
+func (r *Request) ruleOut(fate Fate) {
 	if !r.Holding() {
 		r.raise(committed)
 	}
-	r.dead, r.attaching = append(r.dead, r.Source.Run), attaching{}
-	r.attachNext()
+	if r.giveUp(fate) {
+		r.heldBack = false // the votes were cast when it had not left that run
+		r.tryNext()
+	}
 }
 
 func (r *Request) attachUnanswered(found reach.Symptom) {
@@ -84,20 +99,16 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 		r.attach(r.Source)
 		return
 	}
+	r.redials = 0
 	r.router.Avoid(r.nowS, r.Gate, found)
 	switch {
 	case r.goal == reattaching && found != reach.NoReply:
-		r.brokeDown(fleet.CauseLinkBroken)
+		r.brokeDown(fleet.CauseLinkBroken, Lost)
 	case r.goal == reattaching:
-		r.replace(fleet.CauseLinkSilent)
-	case found != reach.NoReply || r.reads() || r.silentS() >= goneS:
-		r.ruleOut()
-	case !r.handBack():
-		if r.Holding() {
-			r.dead, r.hold = append(r.dead, r.hold.Run), nil
-		}
-		r.raise(committed)
-		r.goal, r.redials = finding, 0
-		r.sleep(lookAgainS)
+		r.replace(fleet.CauseLinkSilent, Silent)
+	case found != reach.NoReply:
+		r.ruleOut(Lost)
+	default:
+		r.ruleOut(Silent)
 	}
 }

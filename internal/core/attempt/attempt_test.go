@@ -116,8 +116,8 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 }
 
 func vote(r *attempt.Request, nowS float64, choose func(claim *attempt.Claim) *attempt.Claimed) {
-	for rank := range r.Poll.Homes {
-		if afterS, closes := r.Poll.Hear(rank, choose(&r.Poll.Claim)); closes && afterS == 0 {
+	for at := range r.Poll.Homes {
+		if r.Poll.Hear(at, choose(&r.Poll.Claim)) {
 			break
 		}
 	}
@@ -126,9 +126,9 @@ func vote(r *attempt.Request, nowS float64, choose func(claim *attempt.Claim) *a
 
 func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testing.T) {
 	s := newSite(5, 1)
-	kept := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 99}
+	kept := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 99, Turn: 1}
 	home := func(claim *attempt.Claim) *attempt.Claimed {
-		if claim.Wins(kept) {
+		if slices.Contains(claim.Replaces, kept.Run) {
 			kept = claim.Pointer
 		}
 		return &attempt.Claimed{Pointer: kept}
@@ -140,7 +140,7 @@ func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testi
 	assert.False(t, r.Holding())
 	assert.EqualValues(t, 99, r.Source.Run)
 
-	r.Attached(s.nowS, false)
+	r.Attached(s.nowS, attempt.Lost)
 	assert.True(t, r.Accepted(), "that run may have started")
 	s.reply(r, fleet.Admitted)
 	vote(r, s.nowS, home)
@@ -153,7 +153,9 @@ func TestAClientThatHasWaitedLongIsNotKeptWaitingForItsOldRun(t *testing.T) {
 	for waitedS, wantS := range map[float64]float64{0: reach.SilenceS, 1.2: 0.9, 2.4: 0.3, 2.9: reach.PromptS, 10: reach.SilenceS} {
 		s := newSite(5, 1)
 		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true, WaitedS: waitedS})
-		vote(r, s.nowS, func(*attempt.Claim) *attempt.Claimed { return &attempt.Claimed{Pointer: &attempt.Pointer{Run: 9}} })
+		vote(r, s.nowS, func(*attempt.Claim) *attempt.Claimed {
+			return &attempt.Claimed{Pointer: &attempt.Pointer{Run: 9, Turn: 1}}
+		})
 		require.Equal(t, attempt.Attaching, r.State)
 		assert.InDelta(t, wantS, r.Wait.MostS, 1e-9, "after %v s", waitedS)
 	}
@@ -174,11 +176,11 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 		}
 	case attempt.Polling:
 		vote(r, s.nowS, func(claim *attempt.Claim) *attempt.Claimed {
-			rival := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1<<40 + attempt.RunID(random.IntN(4))}
+			rival := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1<<40 + attempt.RunID(random.IntN(4)), Turn: 1 + random.IntN(2)}
 			return []*attempt.Claimed{nil, {Pointer: rival, Unsure: heads}, {Pointer: claim.Pointer}, {Pointer: claim.Pointer}}[random.IntN(4)]
 		})
 	case attempt.Attaching:
-		r.Attached(s.nowS, heads)
+		r.Attached(s.nowS, attempt.Joined+attempt.Fate(random.IntN(2)*random.IntN(int(attempt.Lost))))
 	case attempt.Streaming:
 		failure := attempt.Failure{Cause: fleet.Causes[random.IntN(len(fleet.Causes))], Unstarted: random.IntN(4) == 0}
 		if heads && !failure.Unstarted {

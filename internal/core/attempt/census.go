@@ -45,22 +45,22 @@ func (c census) mayRun(gate reach.Gate, key Key, untilS float64) bool {
 func (rt *Router) newCensus(nowS float64, homes *Poll) *Poll {
 	knownS := 0.0
 	silentS := math.Inf(1)
-	for rank, vote := range homes.votes {
-		switch {
+	for _, home := range homes.best(HomeCount) {
+		switch vote := home.vote; {
 		case vote == nil:
-			silentS = min(silentS, rt.Reach.DownS(homes.Homes[rank]))
+			silentS = min(silentS, rt.Reach.DownS(home.gate))
 		case !vote.Unsure:
 			return nil
 		default:
 			knownS, silentS = max(knownS, vote.UpS), 0
 		}
 	}
-	// Claims made while no home could hear them are beyond help, so the lists need be no newer than that.
+	// Claims made while no home could hear them went to the gates that rank next, so the lists need be no newer than that.
 	untilS := nowS - max(knownS, silentS)
-	p := &Poll{Claim: Claim{Key: homes.Claim.Key, Census: true}, hearAll: true, sentS: nowS}
+	p := &Poll{Claim: Claim{Key: homes.Claim.Key, Census: true}, sentS: nowS}
 	for _, gate := range rt.Homes.gates {
 		if rt.census.mayRun(gate, p.Claim.Key, untilS) && !rt.Reach.IsDown(gate) {
-			p.ask(gate, rt.Reach.PatienceS(gate, 0))
+			p.ask(seat{gate: gate}, rt.Reach.PatienceS(gate, 0))
 		}
 	}
 	if len(p.Homes) == 0 {
@@ -72,8 +72,8 @@ func (rt *Router) newCensus(nowS float64, homes *Poll) *Poll {
 // counted keeps a census's lists, and returns the runs that it found. The latest is first, since it replaced the others.
 func (rt *Router) counted(p *Poll) (runs []Pointer) {
 	var found []*Claimed
-	for rank, vote := range p.votes {
-		gate := p.Homes[rank]
+	for _, s := range p.seats {
+		gate, vote := s.gate, s.vote
 		if vote == nil {
 			rt.Avoid(p.sentS, gate, reach.NoReply) // or every new request would wait for it
 			continue
@@ -88,7 +88,8 @@ func (rt *Router) counted(p *Poll) (runs []Pointer) {
 		}
 	}
 	slices.SortStableFunc(found, func(a, b *Claimed) int { return cmp.Compare(a.RunAgeS, b.RunAgeS) })
-	for _, vote := range found {
+	for at, vote := range found {
+		vote.Pointer.Turn = len(found) - at
 		runs = append(runs, *vote.Pointer)
 	}
 	return runs

@@ -1,60 +1,102 @@
 package attempt
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// A keyed request runs once because no router commits a hold before it has
-// claimed the key for it, at the key's homes. A home keeps the first pointer it
-// gets, until a router that has found that run dead replaces it. A majority
-// wins. Without one, the best-ranked home decides who leads; the leader revokes
-// its rivals' holds, and the others wait behind the leader's. A home that has
-// just restarted may have forgotten the key, so it counts toward no majority.
+// A key has one answer because of two rules, and any two polls share a gate that enforces them.
+//
+//  1. No router commits a hold until every vote of a poll points at it. A home keeps its pointer until a router that has
+//     found that run to be of no use replaces it. Of rival holds, the one that the best-ranked home has leads and revokes the others.
+//  2. No request reads from a run before it has told the homes that it may. So they know whom a new run must wait for.
 
 const (
-	// claimS is the wait for homes when those that have answered are no majority.
+	// claimS is the wait for a poll's votes.
 	claimS = 0.2
 	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
 	lastLookS = 2.0
 	// maxClaims bounds the rounds of one hold. Each rules out at least one rival.
 	maxClaims = 8
+	// lookAgainS is the pause before a request that may start no run asks the homes again.
+	lookAgainS = 0.1
 )
 
-// claiming is what a keyed request knows of its key's runs.
+// claiming is what a keyed request knows of its key.
 type claiming struct {
-	// dead lists those that are known to be of no use, and rivals those still to be tried.
-	dead   []RunID
-	rivals []Pointer
+	runs lineage
+	// reader is what the last poll said of the request, and told has the gates that were asked in the widest.
+	reader Reader
+	told   []seat
+	// heldBack is set if a vote of the last poll forbade a new run.
+	heldBack bool
 	// claims counts the present hold's rounds, and is 0 in a look-up. askedAgain is set in a round's second poll.
 	claims     int
 	askedAgain bool
 	// patienceS is the least wait for homes and gates, if only the original run could serve the client.
 	patienceS float64
-	// homes is the homes' poll, kept while a census is taken. counted is set once one has been, and found has its runs.
+	// homes is the homes' poll, kept while a census is taken. counted is set once one has been.
 	homes   *Poll
 	counted bool
-	found   []Pointer
+}
+
+// newClaim says what the request knows, and asks for the pointer to be stored unless that is nil.
+func (r *Request) newClaim(pointer *Pointer) Claim {
+	last := r.runs.last()
+	r.reader.Events, r.reader.LeftTurn = r.progress.events(), last.Turn
+	if next := r.runs.next(); next != nil {
+		r.reader.LeftTurn = min(last.Turn, next.Turn-1)
+	} else if pointer == nil && last.Turn > 0 { // others may have left later turns, and must not wait for it
+		r.reader.LeftTurn = math.MaxInt32
+	}
+	claim := Claim{Key: r.Key, Reader: r.reader, Pointer: pointer, Replaces: r.runs.useless(), LastTurn: last.Turn, Last: last.fate}
+	if last.fate == Silent && r.silentS(&last) >= goneS {
+		claim.Last = Lost
+	}
+	return claim
 }
 
 // lookUp asks for the run that serves the request's key.
 func (r *Request) lookUp(why goal, waitS float64) {
 	r.goal, r.claims = why, 0
-	r.poll(r.router.newPoll(Claim{Key: r.Key}, waitS, false))
+	r.poll(r.router.newPoll(r.newClaim(nil), waitS))
 }
 
 func (r *Request) claim() {
 	r.claims, r.askedAgain = r.claims+1, false
-	// The router that a repeat has left may be starting it too, having reached only one home.
-	racing := r.Repeated && r.standing < committed
-	r.poll(r.router.newPoll(Claim{Key: r.Key, Pointer: r.hold, Replaces: slices.Clone(r.dead)}, claimS, racing))
+	hold, last := *r.hold, r.runs.last().Pointer
+	if hold.Turn = last.Turn + 1; last.Turn > 0 {
+		hold.Prior = &last
+	}
+	r.hold = &hold // earlier claims may still be on their way with the old one
+	r.poll(r.router.newPoll(r.newClaim(r.hold), claimS))
+}
+
+// Reclaim returns the claim that keeps the homes from forgetting the answer that is being streamed. It is due each ReclaimS.
+func (r *Request) Reclaim() Claim {
+	source, reader := r.Source, r.reader
+	reader.LeftTurn = source.Turn - 1
+	return Claim{Key: r.Key, Reader: reader, Pointer: &source, Replaces: r.runs.useless()}
+}
+
+// Farewell returns the last claim of a request that has ended with so much of its answer sent, and the gates to send it to.
+func (r *Request) Farewell(progress Progress) (claim Claim, gates []reach.Gate) {
+	claim = Claim{Key: r.Key, Reader: r.reader}
+	claim.Reader.Events, claim.Reader.Gone, claim.Reader.Served = progress.events(), true, r.End.Outcome == Completed
+	for at := range r.told {
+		gates = append(gates, r.told[at].gate)
+	}
+	return claim, gates
 }
 
 func (r *Request) poll(p *Poll) {
-	if r.Holding() && !r.Accepted() && !r.Repeated && !r.askedAgain && r.timedOut { // gates fail together, and its first token is still due
-		p.hurry(max(r.firstLeftS()/waitsLeft, r.router.Reach.ShortestWaitS()))
+	// Gates fail together, so after one has, another's silence is no surprise. The client's next token is still due.
+	failing := r.timedOut || r.Recoveries > 0 || r.router.Reach.Silent() > 1
+	if failing && r.Holding() && !r.Repeated && !r.askedAgain && !p.Claim.Census {
+		r.router.hurry(p)
 	}
 	r.State, r.Poll = Polling, p
 	if len(p.Homes) == 0 || r.claims == 0 && r.router.Reach.Position() == reach.CutOff {
@@ -64,19 +106,49 @@ func (r *Request) poll(p *Poll) {
 
 // Polled says that the poll has closed.
 func (r *Request) Polled(nowS float64) {
-	p := r.Poll
+	p, rt := r.Poll, r.router
 	r.nowS, r.Poll = nowS, nil
-	if p.Claim.Census {
+	switch {
+	case p.Claim.Census:
 		r.censusTaken(p)
-	} else if !r.takesCensus(p) {
-		r.decide(p)
+	case !p.wide && !enough(p.seats):
+		r.poll(rt.widen(p, p.waitS-rt.Reach.ShortestWaitS()))
+	case r.claims > 0 && !r.askedAgain && rt.secondWaitS(p) > 0:
+		r.askedAgain = true
+		r.poll(rt.widen(p, rt.secondWaitS(p)))
+	default:
+		r.learn(p)
+		if !r.takesCensus(p) {
+			r.decide(p)
+		}
 	}
+}
+
+// learn takes what a poll's votes say of the key.
+func (r *Request) learn(p *Poll) {
+	r.heldBack = false
+	for _, vote := range votesOf(p.seats) {
+		r.heldBack, r.reader.Shared = r.heldBack || vote.Wait, r.reader.Shared || vote.Shared
+		if vote.Pointer == nil || r.owns(vote) {
+			continue
+		}
+		r.runs.note(*vote.Pointer)
+		if prior := vote.Pointer.Prior; prior != nil { // it is the answer still, if the other never started
+			r.runs.note(*prior)
+		}
+	}
+	if len(p.seats) > len(r.told) && (r.Holding() || len(r.runs) > 0) {
+		r.told = p.seats
+	}
+}
+
+func (r *Request) owns(vote *Claimed) bool {
+	return r.Holding() && vote.Pointer != nil && vote.Pointer.Run == r.hold.Run
 }
 
 // takesCensus asks the other gates, if the homes know of no run but may have missed one.
 func (r *Request) takesCensus(homes *Poll) bool {
-	other := func(run Pointer) bool { return !r.Holding() || run.Run != r.hold.Run }
-	if r.counted || r.Recoveries > 0 || slices.ContainsFunc(homes.pointers(), other) {
+	if r.counted || slices.ContainsFunc(r.runs, func(run knownRun) bool { return run.fate != Void }) {
 		return false
 	}
 	census := r.router.newCensus(r.nowS, homes)
@@ -90,70 +162,91 @@ func (r *Request) takesCensus(homes *Poll) bool {
 
 // censusTaken tells the homes of a run that the census has found, in place of the request's own hold.
 func (r *Request) censusTaken(census *Poll) {
-	r.found = r.router.counted(census)
-	if len(r.found) == 0 {
+	found := r.router.counted(census)
+	if len(found) == 0 {
 		r.decide(r.homes)
 		return
 	}
-	if r.Holding() {
-		r.dead, r.hold = append(r.dead, r.hold.Run), nil
+	for _, run := range found {
+		r.runs.note(run)
 	}
+	r.dropHold()
 	r.claims = 0
-	r.poll(r.router.newPoll(Claim{Key: r.Key, Pointer: &r.found[0], Replaces: slices.Clone(r.dead)}, claimS, false))
+	r.poll(r.router.newPoll(r.newClaim(&found[0]), claimS))
 }
 
 // decide acts on the homes' votes.
 func (r *Request) decide(p *Poll) {
-	r.rivals = p.pointers()
-	if r.claims == 0 {
-		r.rivals = append(r.rivals, r.found...)
-		if r.goal == finding && r.awaitedS > 0 { // the homes may have fallen silent too
-			r.rivals = append(r.rivals, r.Source)
-		}
-		if r.progress.Model != nil && !p.majority(nil) {
+	votes, rival := votesOf(p.seats), r.runs.next()
+	switch {
+	case r.claims == 0:
+		if r.progress.Model != nil && !p.denies() {
 			r.raise(committed) // the client has part of an answer, and the homes cannot deny it
 		}
-		r.join()
+	case rival == nil && !r.mustWait() && !slices.ContainsFunc(votes, func(vote *Claimed) bool { return !r.owns(vote) }):
+		r.router.owe(r.nowS, p)
+		r.commit() // even with no vote at all, since then no repeat can be told from a new request
 		return
+	case rival != nil && (rival.Turn > r.hold.Turn || rival.Turn == r.hold.Turn && (len(votes) == 0 || !r.owns(votes[0]))):
+		r.dropHold()
 	}
-	if len(r.rivals) == 0 && !r.askedAgain && r.router.Reach.WaitS() > reach.PromptS {
-		r.askedAgain = true // this router's network is slow, so its client may be about to try another
-		r.poll(r.router.newPoll(p.Claim, lastLookS, p.hearAll))
-		return
-	}
-	leads := len(r.rivals) > 0 && r.rivals[0].Run == r.hold.Run
-	r.rivals = slices.DeleteFunc(r.rivals, func(rival Pointer) bool { return rival.Run == r.hold.Run })
-	// With no home in reach, and no run at any gate that is, the request still runs.
-	if len(r.rivals) == 0 || p.majority(r.hold) && !p.hearAll {
-		r.commit()
-		return
-	}
-	if !leads {
-		r.dead, r.hold = append(r.dead, r.hold.Run), nil
-	}
-	r.join()
-}
-
-// join goes through the rivals for one that can serve the client. A request that still has its hold leads them.
-func (r *Request) join() {
-	if len(r.rivals) > 0 && r.rivals[0].Digest != r.Digest && !r.Holding() {
+	if rival = r.runs.next(); rival != nil && rival.Digest != r.Digest && !r.Holding() {
 		r.end(KeyReused, "")
 	} else {
-		r.attachNext()
+		r.tryNext()
 	}
 }
 
-func (r *Request) attachNext() {
-	r.rivals = slices.DeleteFunc(r.rivals, func(rival Pointer) bool { return slices.Contains(r.dead, rival.Run) })
+// tryNext goes through the key's runs for one that can serve the client. A request that still has its hold leads them.
+func (r *Request) tryNext() {
+	next := r.runs.next()
 	switch {
-	case len(r.rivals) > 0:
-		r.attach(r.rivals[0])
-	case r.claims == 0:
-		r.attaching = attaching{}
-		r.noRun()
+	case next != nil && next.Turn > r.reader.LeftTurn:
+		r.attach(next.Pointer)
+	case next == nil && r.mustWait():
+		r.wait()
 	case r.Holding() && r.claims < maxClaims:
 		r.claim()
+	case next != nil: // it has told the homes that it had left this turn
+		r.dropHold()
+		r.lookUp(r.goal, claimS)
+	case r.claims == 0:
+		r.noRun()
 	default:
 		r.noRoom(fleet.RefusedDown)
+	}
+}
+
+// mustWait reports whether a new run could give the key a second answer.
+func (r *Request) mustWait() bool {
+	last := r.runs.last()
+	return r.heldBack || last.fate == Silent && !r.reads() && r.silentS(&last) < goneS
+}
+
+// wait pauses until it is time to lookAgain.
+func (r *Request) wait() {
+	if r.handBack() {
+		return
+	}
+	r.dropHold()
+	r.raise(committed)
+	r.goal = waiting
+	r.sleep(lookAgainS)
+}
+
+// lookAgain asks whether the answer has moved meanwhile, and goes back to a run whose gate has woken.
+func (r *Request) lookAgain() {
+	for at := range r.runs {
+		if run := &r.runs[at]; run.fate == Silent && !r.router.Reach.IsDown(run.Gate) && r.silentS(run) < goneS {
+			run.fate = Untried
+		}
+	}
+	r.lookUp(finding, claimS)
+}
+
+func (r *Request) dropHold() {
+	if r.Holding() {
+		r.runs.note(*r.hold).fate = Void
+		r.hold = nil
 	}
 }

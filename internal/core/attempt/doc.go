@@ -6,14 +6,14 @@
 //	Entering     takes a place under the API key's cap, within Limit  Entered
 //	Locating     asks Gate where Chain was sent, within Wait          Located
 //	Offering     sends Offer to Gate, and waits as Wait says          Replied or Unanswered
-//	Polling      sends Poll's claim to its homes, for Poll.Hear       Polled
+//	Polling      sends Poll's claim to its Homes, for Poll.Hear       Polled
 //	Attaching    asks Gate for the rest of Source's run               Attached or Unanswered
 //	Streaming    commits the hold, if Holding, and relays Source      Advanced..., then Finished or Failed
 //	Pausing      waits for Wait.LeastS                                Woke
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
 //
 // After each call the shell closes the stream of its hold unless Holding is true, and starts the client's
-// heartbeats once Accepted is. It sends what TakeEntry gives.
+// heartbeats once Accepted is. It sends what TakeEntry gives, and at the end what Farewell does.
 // It may call Cancel in any state, and must if it stops short of Ended.
 // Calls on a Router and its requests must not overlap, except for Advanced, which touches only its own request.
 package attempt

@@ -1,6 +1,7 @@
 package attempt_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -24,17 +26,17 @@ type keeper struct {
 
 func newKeeper(gates int) *keeper {
 	k := &keeper{site: newSite(gates, 1), upS: attempt.RememberS}
-	k.first = attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1 << 40, Model: big}
+	k.first = attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1 << 40, Model: big, Turn: 1}
 	k.kept = &k.first
 	return k
 }
 
 func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
 	if !claim.Census {
-		if claim.Wins(k.kept) {
-			k.kept = claim.Pointer
-		}
-		return attempt.Vote(k.kept, k.upS)
+		home, memo := attempt.NewHome(k.nowS-k.upS, 0), attempt.Memo{Pointer: k.kept}
+		vote := home.Vote(k.nowS, &memo, claim)
+		k.kept = memo.Pointer
+		return vote
 	}
 	k.censusAsks++
 	reply := &attempt.Claimed{Listed: true}
@@ -47,6 +49,13 @@ func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
 	return reply
 }
 
+func joinedIf(known bool) attempt.Fate {
+	if known {
+		return attempt.Joined
+	}
+	return attempt.Void
+}
+
 // serve takes a request as far as its stream.
 func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 	r := k.begin(spec)
@@ -55,8 +64,8 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 		case attempt.Offering:
 			k.reply(r, fleet.Admitted)
 		case attempt.Polling:
-			for rank, gate := range r.Poll.Homes {
-				r.Poll.Hear(rank, k.vote(gate, &r.Poll.Claim))
+			for at, gate := range r.Poll.Homes {
+				r.Poll.Hear(at, k.vote(gate, &r.Poll.Claim))
 			}
 			r.Polled(k.nowS)
 		case attempt.Attaching:
@@ -65,10 +74,13 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 				r.Unanswered(k.nowS, reach.NoReply)
 			} else {
 				k.nowS = max(k.nowS, k.silentUntilS)
-				r.Attached(k.nowS, r.Source.Run == k.first.Run)
+				r.Attached(k.nowS, joinedIf(r.Source.Run == k.first.Run))
 			}
 		default:
 			k.nowS += r.Wait.LeastS
+			if k.nowS >= k.silentUntilS {
+				k.Ponged(k.first.Gate, 0)
+			}
 			r.Woke(k.nowS)
 		}
 	}
@@ -144,7 +156,7 @@ func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *test
 				r.Unanswered(k.nowS, reach.DialRefused)
 			default:
 				r.Unanswered(k.nowS, reach.LinkBroken) // the next connection breaks too
-				r.Attached(k.nowS, r.Keyed())
+				r.Attached(k.nowS, joinedIf(r.Keyed()))
 			}
 		}
 		r.Cancel()
@@ -163,4 +175,18 @@ func TestAnOfferWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
 	s.reply(r, fleet.Admitted)
 	assert.Equal(t, attempt.Streaming, r.State)
 	assert.Zero(t, s.Reach.Down())
+}
+
+func TestNoRackHasAllOfAKeysHomes(t *testing.T) {
+	var roster plan.Roster
+	for i := range 12 {
+		roster = roster.Join(plan.Gate{Name: fmt.Sprint(i%2, "-", i), Labels: map[string]string{plan.RackLabel: fmt.Sprint(i % 2)}})
+	}
+	s := newSite(0, 1)
+	s.SetRoster(roster)
+	for key := range byte(200) {
+		homes := s.Homes.Of(attempt.Key{key}, attempt.HomeCount)
+		assert.True(t, slices.ContainsFunc(homes, func(home reach.Gate) bool { return home.Name[0] != homes[0].Name[0] }), homes)
+		assert.Equal(t, homes, s.Homes.Of(attempt.Key{key}, 9)[:attempt.HomeCount], "a wide poll has the same homes")
+	}
 }

@@ -64,33 +64,68 @@ type Pointer struct {
 	Model Model
 	// Digest identifies the request's body.
 	Digest uint64
+	// Turn is 1 for a key's first run, and one more for each that takes over from another. Prior is that other.
+	Turn  int      `cbor:",omitempty"`
+	Prior *Pointer `cbor:",omitempty"`
+}
+
+// Fate is what a request has found of a run.
+type Fate uint8
+
+// The fates. From Spent on, the run may have written text, and the later ones leave more of that unknown.
+const (
+	Untried Fate = iota
+	// Joined is for a run that can give the client the rest of its answer.
+	Joined
+	// Void is for one that its gate never started, or has let expire.
+	Void
+	// Spent is for one that has ended short, and has given the request all that it wrote.
+	Spent
+	// Diverged is for one that has written other text than the client has.
+	Diverged
+	// Lost is for one whose gate has died or restarted, and Silent for one whose gate may yet answer.
+	Lost
+	Silent
+)
+
+// Reader is what a request tells its key's homes about itself.
+type Reader struct {
+	ID uint64
+	// Returning is set if its client says that it has tried before.
+	Returning bool `cbor:",omitempty"`
+	// Shared is set once a home has told it that the key has other clients.
+	Shared bool `cbor:",omitempty"`
+	// Events grows with what its client has of the answer, and is 0 for nothing.
+	Events int `cbor:",omitempty"`
+	// LeftTurn promises that it will read no more from runs up to that turn, until it says otherwise.
+	LeftTurn int `cbor:",omitempty"`
+	// Gone is set when the request has ended, and Served if that was with a whole answer. It then wants no vote.
+	Gone   bool `cbor:",omitempty"`
+	Served bool `cbor:",omitempty"`
 }
 
 // Claim stores Pointer under Key, unless another is there that is not among
-// Replaces. Without a Pointer it only reads.
+// Replaces, or another reader must be waited for. Without a Pointer it only asks.
 type Claim struct {
 	Key      Key
+	Reader   Reader
 	Pointer  *Pointer `cbor:",omitempty"`
 	Replaces []RunID  `cbor:",omitempty"`
+	// LastTurn and Last are the turn and the fate of the run that a new one would take over from.
+	LastTurn int  `cbor:",omitempty"`
+	Last     Fate `cbor:",omitempty"`
 	// Census asks instead for the gate's own latest run of the key, and for a list of all the keys that it has runs of.
 	Census bool `cbor:",omitempty"`
 }
 
-// Wins reports whether a home that has current, or nil, stores the claim's pointer.
-func (c *Claim) Wins(current *Pointer) bool {
-	return c.Pointer != nil && (current == nil || current.Run == c.Pointer.Run || slices.Contains(c.Replaces, current.Run))
-}
-
-const (
-	// ReclaimS is how often a router repeats the claim of an answer that is still running.
-	ReclaimS = 60.0
-	// RememberS is how long a home keeps a pointer after its last claim.
-	RememberS = 180.0
-)
-
-// Claimed gives the pointer that the key has after a Claim, if any.
+// Claimed is a home's vote. It gives the pointer that the key has after a Claim, if any.
 type Claimed struct {
 	Pointer *Pointer `cbor:",omitempty"`
+	// Wait forbids a new run for now. Shared says that more than one client has sent the key.
+	Wait   bool `cbor:",omitempty"`
+	Shared bool `cbor:",omitempty"`
+	// Away is set by a gate that routers may have passed over within RememberS.
+	Away bool `cbor:",omitempty"`
 	// Unsure is set by a gate that started within RememberS, and so may have lost an earlier pointer for the key. UpS is its age.
 	Unsure bool    `cbor:",omitempty"`
 	UpS    float64 `cbor:",omitempty"`
@@ -98,12 +133,4 @@ type Claimed struct {
 	RunAgeS float64 `cbor:",omitempty"`
 	Listed  bool    `cbor:",omitempty"`
 	Keys    []Mark  `cbor:",omitempty"`
-}
-
-// Vote is the reply of a home that has run for upS, and has the pointer or nil.
-func Vote(pointer *Pointer, upS float64) *Claimed {
-	if upS >= RememberS {
-		return &Claimed{Pointer: pointer}
-	}
-	return &Claimed{Pointer: pointer, Unsure: true, UpS: upS}
 }

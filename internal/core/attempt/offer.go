@@ -272,7 +272,6 @@ func (r *Request) offerUnanswered(found reach.Symptom) {
 
 func (r *Request) commit() {
 	if r.router.Reach.Beyond(r.hold.Gate) { // found out since the offer: a commit would only wait for the link to time out
-		r.dead = append(r.dead, r.hold.Run)
 		r.noRoom(fleet.RefusedDown)
 		return
 	}

@@ -6,91 +6,169 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
+// Two requests with one key find each other if some gate hears both. So a poll needs the votes of the three best-ranked
+// gates that answer. Those are nearly always the key's homes. If one is slow, any three of the best five will do, since two
+// such sets always share a gate. If all three have lately been away, an earlier poll may have passed over them all,
+// and this one goes on down the ranking to a gate that has not.
+
 const (
-	// HomeCount gates keep each key. With three, a majority answers while one is dead or slow.
+	// HomeCount gates keep each key.
 	HomeCount = 3
-	// graceS is how long a claim waits for the last home when the others agree but are unsure.
-	graceS = 0.05
+	// majorityOf is the most gates of which HomeCount are a majority.
+	majorityOf = 2*HomeCount - 1
+	// wideCount gates are asked when the homes are not enough. With a fifth of a site silent, all are so for one key in two million.
+	wideCount = 9
 )
 
-// Poll is one Claim put to all of its key's homes at once. The slowest must still get it after the poll has closed.
+// Poll is one Claim put to several gates at once. The slowest must still get it after the poll has closed.
 type Poll struct {
 	Claim Claim
-	// Homes are in their order of rank, and each has its wait. In a census they are any gates.
+	// Homes are the gates to ask, and each has its wait.
 	Homes []reach.Gate
 	Waits []reach.Wait
 
-	// hearAll keeps a majority from closing the poll.
-	hearAll bool
-	heard   int
-	// votes are nil where a home has not answered.
-	votes []*Claimed
-	// sentS is when a census began.
-	sentS float64
+	// seats are in their order of rank. Those that voted in an earlier round are not among Homes.
+	seats []seat
+	// asked has the seat of each of Homes.
+	asked         []int
+	wide, hurried bool
+	// waitS is the wait for the seats of a wide poll, and sentS when a census began.
+	waitS, sentS float64
 }
 
-func (p *Poll) ask(gate reach.Gate, waitS float64) {
-	p.Homes, p.Waits, p.votes = append(p.Homes, gate), append(p.Waits, reach.Wait{MostS: waitS}), append(p.votes, nil)
+// seat is one gate's place in a poll.
+type seat struct {
+	gate reach.Gate
+	vote *Claimed
+	// open is set until it votes or its wait ends. A slow one is down or has missed a round, and an away one was down lately.
+	open, slow, away bool
 }
 
-// hurry shortens every wait to at most waitS.
-func (p *Poll) hurry(waitS float64) {
-	for rank := range p.Waits {
-		p.Waits[rank].MostS = min(p.Waits[rank].MostS, waitS)
+// trusted reports whether the seat has voted, and no earlier poll is likely to have passed it over.
+func (s seat) trusted() bool { return s.vote != nil && !s.vote.Away && !s.away }
+
+func (p *Poll) ask(s seat, waitS float64) {
+	s.open = true
+	p.Homes, p.Waits = append(p.Homes, s.gate), append(p.Waits, reach.Wait{MostS: waitS})
+	p.asked, p.seats = append(p.asked, len(p.seats)), append(p.seats, s)
+}
+
+// hurry makes every wait a brief one.
+func (rt *Router) hurry(p *Poll) {
+	p.hurried = true
+	for at, gate := range p.Homes {
+		p.Waits[at].MostS = rt.briefS(gate)
 	}
 }
 
-func (rt *Router) newPoll(claim Claim, waitS float64, hearAll bool) *Poll {
-	p := &Poll{Claim: claim, Homes: rt.Homes.Ranked(claim.Key[:], HomeCount), hearAll: hearAll}
-	p.Waits, p.votes = make([]reach.Wait, len(p.Homes)), make([]*Claimed, len(p.Homes))
-	for rank, home := range p.Homes {
-		p.Waits[rank].MostS = rt.Reach.PatienceS(home, waitS)
+// NewPoll returns a claim's first round, which asks only the homes, and briefly, unless one is known to be down.
+func (rt *Router) NewPoll(claim Claim) *Poll { return rt.newPoll(claim, claimS) }
+
+func (rt *Router) newPoll(claim Claim, waitS float64) *Poll {
+	homes := rt.Homes.Of(claim.Key, HomeCount)
+	p := &Poll{Claim: claim, waitS: waitS}
+	if slices.ContainsFunc(homes, rt.Reach.IsDown) {
+		return rt.widen(p, waitS)
+	}
+	p.Homes, p.Waits = homes[:0], make([]reach.Wait, 0, HomeCount)
+	p.seats, p.asked = make([]seat, 0, HomeCount), make([]int, 0, HomeCount)
+	for _, home := range homes {
+		p.ask(seat{gate: home, away: rt.wasAway(home)}, rt.briefS(home))
 	}
 	return p
 }
 
-// Reclaim returns the poll that keeps a long answer's homes from forgetting it. It is due each ReclaimS.
-func (rt *Router) Reclaim(key Key, pointer Pointer) *Poll {
-	return rt.newPoll(Claim{Key: key, Pointer: &pointer}, claimS, false)
-}
-
-// Hear takes a home's vote, or nil if it gave none in time. If closes is true, the poll closes afterS from now.
-func (p *Poll) Hear(rank int, vote *Claimed) (afterS float64, closes bool) {
-	p.votes[rank] = vote
-	switch p.heard++; {
-	case p.heard == len(p.Homes):
-		return 0, true
-	case vote == nil || p.hearAll:
-		return 0, false
-	case p.majority(vote.Pointer):
-		return 0, true
+// briefS is the least wait that a working gate is likely to make.
+func (rt *Router) briefS(gate reach.Gate) float64 {
+	if rt.Reach.Slow(gate) {
+		return reach.SlowWaitS
 	}
-	return graceS, p.Claim.Pointer != nil && 2*p.count(vote.Pointer, true) > len(p.Homes)
+	return rt.Reach.ShortestWaitS()
 }
 
-// count counts the homes that have the pointer, or have none if it is nil.
-func (p *Poll) count(pointer *Pointer, unsureToo bool) (count int) {
-	for _, vote := range p.votes {
-		if vote == nil || vote.Unsure && !unsureToo || (vote.Pointer == nil) != (pointer == nil) {
+// widen returns the round that follows one that was not enough. It keeps that one's votes.
+func (rt *Router) widen(first *Poll, waitS float64) *Poll {
+	p := &Poll{Claim: first.Claim, wide: true}
+	for _, gate := range rt.Homes.Of(p.Claim.Key, wideCount) {
+		at := slices.IndexFunc(first.seats, func(s seat) bool { return s.gate == gate })
+		if at >= 0 && first.seats[at].vote != nil {
+			p.seats = append(p.seats, first.seats[at])
 			continue
 		}
-		if pointer == nil || vote.Pointer.Run == pointer.Run {
-			count++
+		down := rt.Reach.IsDown(gate)
+		seatS := rt.Reach.PatienceS(gate, waitS)
+		if down && waitS <= claimS {
+			seatS = rt.briefS(gate)
 		}
+		p.ask(seat{gate: gate, slow: down || at >= 0, away: down || rt.wasAway(gate)}, seatS)
 	}
-	return count
+	return p
 }
 
-// majority reports whether most homes agree, and are sure.
-func (p *Poll) majority(pointer *Pointer) bool { return 2*p.count(pointer, false) > len(p.Homes) }
+// secondWaitS is how much longer a claim should wait before it goes on without any home, or 0.
+func (rt *Router) secondWaitS(p *Poll) float64 {
+	homes := p.best(HomeCount)
+	switch {
+	case len(votesOf(homes)) > 0:
+	case len(votesOf(p.seats)) == 0 && rt.Reach.WaitS() > reach.PromptS: // its network is slow, so its client may try another router
+		return lastLookS
+	case p.hurried && slices.ContainsFunc(homes, func(home seat) bool { return !rt.Reach.IsDown(home.gate) }):
+		return reach.PromptS
+	}
+	return 0
+}
 
-// pointers lists each pointer once, by its votes and then by its home's rank.
-func (p *Poll) pointers() (found []Pointer) {
-	for _, vote := range p.votes {
-		if vote != nil && vote.Pointer != nil && !slices.Contains(found, *vote.Pointer) {
-			found = append(found, *vote.Pointer)
+// Hear takes the vote of Homes[at], or nil if it gave none in time, and reports whether the poll has closed.
+// It may not be called after that.
+func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
+	s := &p.seats[p.asked[at]]
+	s.vote, s.open = vote, false
+	if p.wide {
+		return !p.awaits()
+	}
+	return !slices.ContainsFunc(p.seats, func(s seat) bool { return s.open })
+}
+
+// awaits reports whether a wide poll still needs the vote of some seat.
+func (p *Poll) awaits() bool {
+	majority := len(votesOf(p.best(majorityOf))) >= HomeCount
+	for rank, s := range p.seats {
+		switch {
+		case enough(p.seats[:rank]):
+			return false
+		case !s.open, majority && s.slow:
+		case !majority || rank < HomeCount || !slices.ContainsFunc(p.best(HomeCount), seat.trusted):
+			return true
 		}
 	}
-	slices.SortStableFunc(found, func(a, b Pointer) int { return p.count(&b, true) - p.count(&a, true) })
-	return found
+	return false
+}
+
+// enough reports whether no gate that ranks after these need be heard.
+func enough(seats []seat) bool {
+	votes := 0
+	for at := range seats {
+		if seats[at].vote != nil {
+			votes++
+		}
+	}
+	return votes >= HomeCount && slices.ContainsFunc(seats, seat.trusted)
+}
+
+func (p *Poll) best(count int) []seat { return p.seats[:min(count, len(p.seats))] }
+
+func votesOf(seats []seat) (votes []*Claimed) {
+	for at := range seats {
+		if seats[at].vote != nil {
+			votes = append(votes, seats[at].vote)
+		}
+	}
+	return votes
+}
+
+// denies reports whether most homes are sure that the key has no run.
+func (p *Poll) denies() bool {
+	homes := p.best(HomeCount)
+	sure := slices.DeleteFunc(votesOf(homes), func(vote *Claimed) bool { return vote.Unsure || vote.Pointer != nil })
+	return 2*len(sure) > len(homes)
 }

@@ -40,6 +40,21 @@ type Failure struct {
 	Unstarted bool
 	// Explained says that the engine gave a reason, and PastContext that the reason was the request's length.
 	Explained, PastContext bool
+	// Diverged says that the run turned out to have other text than the client.
+	Diverged bool
+}
+
+// fate is what the failure shows of its run, unless the link broke.
+func (f *Failure) fate() Fate {
+	switch {
+	case f.Diverged:
+		return Diverged
+	case f.Cause == fleet.CauseHoldLost:
+		return Void
+	case f.Cause == fleet.CauseLinkSilent:
+		return Silent
+	}
+	return Spent
 }
 
 // recovery is what a request's failed runs have taught it.
@@ -119,9 +134,9 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	case fleet.CauseLinkBroken:
 		r.reconnect()
 	case fleet.CauseEngineFailed, fleet.CauseEngineSilent, fleet.CauseStalled:
-		r.brokeDown(cause)
+		r.brokeDown(cause, Spent)
 	default: // slow nodes and networks do these to any request
-		r.replace(cause)
+		r.replace(cause, failure.fate())
 	}
 }
 
@@ -150,18 +165,20 @@ func (r *Request) reconnect() {
 }
 
 // brokeDown goes on from the failure of an engine or a gate, which the request itself may have caused.
-func (r *Request) brokeDown(cause fleet.Cause) {
+func (r *Request) brokeDown(cause fleet.Cause, fate Fate) {
 	r.fruitless++
 	if r.fruitless < maxFruitlessRuns {
-		r.replace(cause)
+		r.replace(cause, fate)
 	} else {
 		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row (the last: %s)", r.fruitless, cause))
 	}
 }
 
 // replace gives up the run for another.
-func (r *Request) replace(cause fleet.Cause) {
-	r.dead = append(r.dead, r.Source.Run)
+func (r *Request) replace(cause fleet.Cause, fate Fate) {
+	if !r.giveUp(fate) {
+		return
+	}
 	afterS := 0.0
 	switch cause {
 	case fleet.CauseErrored:
@@ -192,7 +209,8 @@ func backOffS(tries int) float64 {
 
 // leave goes on from an engine that started nothing. If all do so, and the client has been sent nothing, a refusal is still true.
 func (r *Request) leave(cause fleet.Cause) {
-	r.dead, r.passOver = append(r.dead, r.Source.Run), true
+	r.giveUp(Spent)
+	r.passOver = true
 	if cause == fleet.CauseOverloaded {
 		r.overloads++
 	}
@@ -259,8 +277,8 @@ func (r *Request) Woke(nowS float64) {
 	r.router.pausing[r.Class.Name]--
 	r.nowS = nowS
 	switch {
-	case r.goal == finding && r.awaitedS > 0:
-		r.lookUp(finding, claimS)
+	case r.goal == waiting:
+		r.lookAgain()
 	case r.goal == starting && r.standing < committed:
 		r.start(starting)
 	default:

@@ -48,6 +48,7 @@ const (
 	leaving                 // an engine that never started it
 	reattaching             // to its run, after the link broke
 	recovering              // a new run of an accepted request
+	waiting                 // until a new run could not give its key a second answer
 )
 
 // A request that only says that it was accepted cannot be refused, nor always be disproved. Honest
@@ -99,6 +100,14 @@ type Progress struct {
 	Stranded bool
 }
 
+// events is 0 for a client that has nothing. Even one with no token may have the answer's id.
+func (p *Progress) events() int {
+	if p.Model == nil {
+		return 0
+	}
+	return 1 + p.Tokens
+}
+
 // Request is one client's request at one router. Its exported fields are for the shell to read.
 type Request struct {
 	Spec
@@ -143,6 +152,8 @@ type Request struct {
 func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
+	router.requests++
+	r.reader = Reader{ID: scramble(router.Seed) + router.requests, Returning: r.Resumed || r.Repeated}
 	r.Deadlines.sentS = nowS - r.WaitedS - router.Reach.SiteS(r.queue())/2
 	if progress.Stranded {
 		r.patienceS = lastLookS
@@ -195,7 +206,8 @@ func (r *Request) Entered(nowS float64, entered bool) {
 
 // noRoom goes on from a try that has started no run.
 func (r *Request) noRoom(refusal fleet.Refusal) {
-	r.hold, r.refusal, r.passOver = nil, refusal, false
+	r.dropHold()
+	r.refusal, r.passOver = refusal, false
 	if r.Repeated && refusal.Overload() {
 		r.raise(doubted)
 	}

@@ -76,8 +76,10 @@ type Router struct {
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
-	pausing map[string]int
-	census  census
+	pausing  map[string]int
+	census   census
+	absences map[reach.Gate]absence
+	requests uint64
 }
 
 // NewRouter returns a router that knows no gate yet.
@@ -85,7 +87,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	return &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{}, census: census{},
+		random: random, pausing: map[string]int{}, census: census{}, absences: map[reach.Gate]absence{},
 	}
 }
 
@@ -100,6 +102,7 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Homes, rt.contexts, rt.numbering = newHomes(&roster), newContexts(&roster), roster.Numbering
 	rt.Reach.SetGates(rt.Homes.gates)
 	maps.DeleteFunc(rt.census, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) })
+	maps.DeleteFunc(rt.absences, func(gate reach.Gate, _ absence) bool { return !rt.Reach.Lists(gate) })
 }
 
 // Report returns the tally, and starts a new one.
@@ -128,11 +131,13 @@ func (rt *Router) PingWait(gate reach.Gate) reach.Wait {
 	return reach.Wait{LeastS: rt.Reach.PatienceS(gate, 0), MostS: rt.Reach.PatienceS(gate, max(reach.LongestWaitS, rt.patientWaitS()))}
 }
 
-// Ponged takes the reply to a ping.
-func (rt *Router) Ponged(gate reach.Gate, roundTripS float64) {
-	if rt.Reach.Ponged(gate, roundTripS) {
+// Ponged takes the reply to a ping, and returns claims for the shell to send to that gate. Nobody waits for their votes.
+func (rt *Router) Ponged(gate reach.Gate, roundTripS float64) []Claim {
+	back := rt.Reach.Ponged(gate, roundTripS)
+	if back {
 		rt.Placer.Trust(gate.Name)
 	}
+	return rt.handOver(gate, back)
 }
 
 func (rt *Router) patientWaitS() float64 { return patientS * max(rt.ClockScale, 1) }

@@ -5,7 +5,6 @@ import "github.com/ebbgate/ebbgate/internal/core/plan"
 // Machines fail together. Once two of a rack's gates have failed, the rest are asked only as a last
 // resort: each offer to a silent one would cost a timeout, until the plan counts them as down too.
 const (
-	rackLabel = "rack"
 	// suspectS outlasts the controllers' wait for a silent gate.
 	suspectS = 1.5
 	// A rack with over mostRackShare of the gates is never passed over, since too few would be left.
@@ -24,7 +23,7 @@ func (p *Placer) assignRacks() {
 	byName := map[string][]*plan.Member{}
 	for _, member := range p.members {
 		p.gates[member.Name].rack = nil
-		if name := member.Labels[rackLabel]; name != "" {
+		if name := member.Labels[plan.RackLabel]; name != "" {
 			byName[name] = append(byName[name], member)
 		}
 	}

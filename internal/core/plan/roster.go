@@ -37,6 +37,9 @@ type Gate struct {
 	Classes []string `cbor:",omitempty"`
 }
 
+// RackLabel is the label that says which machines fail together.
+const RackLabel = "rack"
+
 // Seat tells a gate where its instances are in a plan, so that gates need no roster.
 type Seat struct {
 	Numbering uint64

@@ -120,7 +120,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 				m.classIDs = append(m.classIDs, e.classes.ID(name))
 			}
 		}
-		rack := e.rackOf(member.Labels[rackLabel])
+		rack := e.rackOf(member.Labels[plan.RackLabel])
 		for index, i := range m.instances {
 			i.Rack = rack
 			i.pool.add(i, &member.Instances[index])
@@ -132,9 +132,6 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 	}
 	e.markCordons()
 }
-
-// rackLabel is the label that says which machines fail together.
-const rackLabel = "rack"
 
 // rackOf numbers a rack from 1. Machines in none have 0.
 func (e *estimator) rackOf(name string) uint16 {

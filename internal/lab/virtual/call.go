@@ -86,6 +86,7 @@ func (c *call) act() {
 		c.Withdrawn(w.nowS, true)
 		c.act()
 	case attempt.Ended:
+		c.sendFarewell()
 		c.client.answered(c.End)
 	}
 }
@@ -125,46 +126,41 @@ func (c *call) poll() {
 		c.pollEach(p)
 		return
 	}
-	for rank, home := range p.Homes {
-		p.Hear(rank, c.client.voteAt(w.byName[home.Name], &p.Claim))
+	for at, home := range p.Homes {
+		p.Hear(at, c.client.voteAt(w.byName[home.Name], &p.Claim))
 	}
 	c.Polled(w.nowS)
 	c.act()
 }
 
 func (c *call) pollEach(p *attempt.Poll) {
-	closePoll := func() {
-		if c.State == attempt.Polling && c.Poll == p {
-			c.Polled(c.client.world.nowS)
-			c.act()
-		}
-	}
-	for rank, home := range p.Homes {
+	for at, home := range p.Homes {
 		var vote *attempt.Claimed
-		c.router.ask(home, p.Waits[rank], func(m *machine) { vote = c.client.voteAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
+		c.router.ask(home, p.Waits[at], func(m *machine) { vote = c.client.voteAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
 			if !ok {
 				vote = nil
 			}
-			if afterS, closes := p.Hear(rank, vote); closes && afterS == 0 {
-				closePoll()
-			} else if closes {
-				c.router.later(afterS, closePoll)
+			if c.State == attempt.Polling && c.Poll == p && p.Hear(at, vote) {
+				c.Polled(c.client.world.nowS)
+				c.act()
 			}
 		})
 	}
 }
 
 func (c *call) attach() {
-	r, revoke, gaveUp, attached := c.client, c.Revoke, false, false
+	r, revoke, gaveUp, fate := c.client, c.Revoke, false, attempt.Untried
 	wanted := r.holds[c.Source.Run]
 	c.router.ask(c.Gate, c.Wait, func(*machine) {
 		if revoke && !gaveUp {
 			wanted.revoke()
 		}
-		attached = !gaveUp && wanted.attach()
+		if !gaveUp {
+			fate = wanted.attach()
+		}
 	}, func(ok bool, found reach.Symptom) {
 		gaveUp = !ok || c.State == attempt.Ended
-		if gaveUp && attached {
+		if gaveUp && fate == attempt.Joined {
 			c.router.tell(wanted.machine(), wanted.detach)
 		}
 		switch {
@@ -173,7 +169,7 @@ func (c *call) attach() {
 		case !ok:
 			c.Unanswered(r.world.nowS, found)
 		default:
-			c.Attached(r.world.nowS, attached)
+			c.Attached(r.world.nowS, fate)
 		}
 		c.act()
 	})

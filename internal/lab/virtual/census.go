@@ -2,8 +2,10 @@ package virtual
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 func (r *request) key() (key attempt.Key) {
@@ -16,11 +18,47 @@ func (r *request) voteAt(m *machine, claim *attempt.Claim) *attempt.Claimed {
 	if claim.Census {
 		return r.censusAt(m)
 	}
-	upS := r.world.nowS - m.startedS
-	if m.startedS == 0 { // the site was running before the drill began
-		upS = attempt.RememberS
+	at := slices.IndexFunc(r.memos, func(kept keptMemo) bool { return kept.home == m })
+	if at < 0 {
+		at, r.memos = len(r.memos), append(r.memos, keptMemo{home: m})
 	}
-	return attempt.Vote(r.claimAt(m, claim).Pointer, upS)
+	kept, now := &r.memos[at], m.now(r.world.nowS)
+	if kept.startedS != m.startedS {
+		*kept = keptMemo{home: m, startedS: m.startedS}
+	}
+	m.home.Notice(now.S, now.AwakeS)
+	return m.home.Vote(now.S, &kept.Memo, claim)
+}
+
+// handOver gives a gate the claims that it has missed. Only those of open requests can matter.
+func (w *world) handOver(gate reach.Gate, claims []attempt.Claim) {
+	for _, claim := range claims {
+		at := slices.IndexFunc(w.live, func(r *request) bool { return r.key() == claim.Key })
+		if at >= 0 {
+			w.live[at].voteAt(w.byName[gate.Name], &claim)
+		}
+	}
+}
+
+// keptMemo is a key's memo in the process of a gate that began at startedS.
+type keptMemo struct {
+	attempt.Memo
+	home     *machine
+	startedS float64
+}
+
+// sendFarewell tells the homes that the call has ended. Once its client has the answer, nobody will ask them again.
+func (c *call) sendFarewell() {
+	r := c.client
+	if c.End.Outcome == attempt.Completed || c.core != c.router.core {
+		return
+	}
+	claim, gates := c.Farewell(r.progress())
+	for _, gate := range gates {
+		if m := r.world.byName[gate.Name]; c.router.running() && c.router.reaches(m) {
+			r.voteAt(m, &claim)
+		}
+	}
 }
 
 // censusAt lists only running answers, since these clients never repeat a finished one.

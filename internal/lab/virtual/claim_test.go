@@ -31,8 +31,8 @@ func TestKeysAreClaimedInARunWithNoFault(t *testing.T) {
 	require.NoError(t, w.play(t.Context()))
 	require.NotEmpty(t, w.spareRequests)
 	for _, r := range w.spareRequests {
-		require.Len(t, r.pointers, attempt.HomeCount)
-		for _, kept := range r.pointers {
+		require.Len(t, r.memos, attempt.HomeCount)
+		for _, kept := range r.memos {
 			assert.NotNil(t, kept.Pointer)
 		}
 	}

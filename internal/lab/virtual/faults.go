@@ -3,6 +3,7 @@ package virtual
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -168,7 +169,7 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		w.startRouter(w.routers[n.Index])
 	case scenario.Machine:
 		m := w.machines[n.Index]
-		m.startedS = w.nowS
+		m.startedS, m.home = w.nowS, attempt.NewHome(w.nowS, m.now(w.nowS).AwakeS)
 		m.forget()
 		m.contexts = prefix.Directory{}
 		for _, in := range m.instances {

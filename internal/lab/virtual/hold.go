@@ -106,15 +106,19 @@ func (h *hold) revoke() {
 	}
 }
 
-// attach reports whether the run can give the client the rest of its answer.
-func (h *hold) attach() bool {
-	if !h.known() || !h.committed && h.state.State() == run.Ended ||
-		h.committed && !h.restarts && h.prefixTokens+h.relayed != h.request.Tokens {
-		return false
+// attach says whether the run can give the client the rest of its answer.
+func (h *hold) attach() attempt.Fate {
+	switch {
+	case !h.known():
+		return attempt.Lost
+	case !h.committed && h.state.State() == run.Ended:
+		return attempt.Void
+	case h.committed && !h.restarts && h.prefixTokens+h.relayed != h.request.Tokens:
+		return attempt.Diverged
 	}
 	h.instance.state.Attach(&h.state)
 	h.instance.attend()
-	return true
+	return attempt.Joined
 }
 
 func (h *hold) detach() {

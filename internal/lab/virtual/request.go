@@ -3,7 +3,6 @@ package virtual
 import (
 	"cmp"
 	"net/http"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,20 +38,14 @@ type request struct {
 	// resumedS is when tokens last began to flow again; any made earlier arrive then.
 	resumedS float64
 
-	// What gates keep of the request is kept with it: its runs by their IDs, and its key's pointer at each home.
-	holds    []*hold
-	pointers []keptPointer
-}
-
-type keptPointer struct {
-	*attempt.Pointer
-	home     *machine
-	claimedS float64
+	// What gates keep of the request is kept with it: its runs by their IDs, and its key's memo at each home.
+	holds []*hold
+	memos []keptMemo
 }
 
 func (w *world) send(a traffic.Arrival) {
 	r := reuse(&w.spareRequests)
-	*r = request{Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, holds: r.holds[:0], pointers: r.pointers[:0]}
+	*r = request{Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, holds: r.holds[:0], memos: r.memos[:0]}
 	r.search = failover.Search{Routers: len(w.routers), NoticeS: failover.NoticeS, PatienceS: failover.PatienceS, Works: true}
 	if w.options.Blocks != nil {
 		r.ownBlocks, r.ownBlockTokens = w.options.Blocks(a)
@@ -195,22 +188,6 @@ func (r *request) failOver(from *router, miss failover.Miss) {
 
 func (r *request) progress() attempt.Progress {
 	return attempt.Progress{Model: r.model, Tokens: r.Tokens}
-}
-
-// claimAt is a home's part in a claim.
-func (r *request) claimAt(m *machine, claim *attempt.Claim) *attempt.Claimed {
-	at := slices.IndexFunc(r.pointers, func(kept keptPointer) bool { return kept.home == m })
-	if at < 0 {
-		at, r.pointers = len(r.pointers), append(r.pointers, keptPointer{home: m})
-	}
-	nowS, kept := r.world.nowS, &r.pointers[at]
-	if kept.claimedS < m.startedS {
-		kept.Pointer = nil
-	}
-	if claim.Wins(kept.Pointer) {
-		kept.Pointer, kept.claimedS = claim.Pointer, nowS
-	}
-	return &attempt.Claimed{Pointer: kept.Pointer, Unsure: nowS-m.startedS < attempt.RememberS}
 }
 
 // take notes when the client got each token that is new on a stream, and reports whether there were any.

@@ -1,7 +1,9 @@
 package gate
 
 import (
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -24,6 +26,9 @@ type answers struct {
 	latest                map[attempt.Key]begunRun
 	kept                  map[gatelink.Tenant]*keptRuns
 	keptBytes, limitBytes int
+	// This process numbers its runs from firstID, which is random, and has had so many.
+	firstID attempt.RunID
+	made    atomic.Uint64
 }
 
 // begunRun is a run that was committed at atS.
@@ -47,8 +52,18 @@ type keptRun struct {
 func newAnswers() *answers {
 	return &answers{
 		byID: map[attempt.RunID]*run{}, latest: map[attempt.Key]begunRun{}, kept: map[gatelink.Tenant]*keptRuns{},
-		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4),
+		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()),
 	}
+}
+
+func (a *answers) newID() attempt.RunID { return a.firstID + attempt.RunID(a.made.Add(1)) }
+
+// fateOfUnknown tells a run that this process has dropped from one that an earlier process took with it.
+func (a *answers) fateOfUnknown(id attempt.RunID) attempt.Fate {
+	if uint64(id-a.firstID) <= a.made.Load() {
+		return attempt.Void
+	}
+	return attempt.Lost
 }
 
 func (a *answers) add(r *run) {

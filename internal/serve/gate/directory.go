@@ -1,56 +1,74 @@
 package gate
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// Pointers are forgotten a generation at a time, so each lasts at least
+// Memos are forgotten a generation at a time, so each lasts at least
 // generationS from its last claim, unless a generation fills up sooner.
 const (
-	generationS        = attempt.RememberS
-	generationPointers = 250_000
+	generationS     = attempt.RememberS
+	generationMemos = 250_000
 )
 
-// directory holds the pointers of the idempotency keys that hash to this gate.
+// directory holds the memos of the idempotency keys that this gate has been told of.
 type directory struct {
 	mu         sync.Mutex
-	young, old map[attempt.Key]*attempt.Pointer
+	home       attempt.Home
+	young, old map[attempt.Key]*attempt.Memo
 	bornS      float64
 }
 
-func newDirectory() *directory { return &directory{young: map[attempt.Key]*attempt.Pointer{}} }
+func newDirectory(now core.Now) *directory {
+	return &directory{home: attempt.NewHome(now.S, now.AwakeS), young: map[attempt.Key]*attempt.Memo{}}
+}
 
-// claim applies a Claim, and returns the key's pointer afterwards.
-func (d *directory) claim(nowS float64, claim *attempt.Claim) *attempt.Pointer {
+// notice looks for a pause of the gate.
+func (d *directory) notice(now core.Now) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if ageS := nowS - d.bornS; ageS > generationS || len(d.young) >= generationPointers {
-		d.young, d.old, d.bornS = map[attempt.Key]*attempt.Pointer{}, d.young, nowS
+	d.home.Notice(now.S, now.AwakeS)
+}
+
+// claim applies a Claim, and returns the gate's vote.
+func (d *directory) claim(nowS float64, claim *attempt.Claim) *attempt.Claimed {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	ageS := nowS - d.bornS
+	if ageS > generationS || len(d.young) >= generationMemos {
+		d.young, d.old, d.bornS = map[attempt.Key]*attempt.Memo{}, d.young, nowS
 		if ageS > 2*generationS {
 			d.old = nil
 		}
 	}
-	current := d.young[claim.Key]
-	if current == nil {
-		current = d.old[claim.Key]
+	memo := cmp.Or(d.young[claim.Key], d.old[claim.Key])
+	if memo == nil {
+		memo = new(attempt.Memo)
 	}
-	if !claim.Wins(current) {
-		return current
+	vote := d.home.Vote(nowS, memo, claim)
+	if claim.Pointer != nil || memo != d.old[claim.Key] && !memo.Empty() { // a look-up does not prolong its life
+		d.young[claim.Key] = memo
 	}
-	d.young[claim.Key] = claim.Pointer
-	return claim.Pointer
+	return vote
 }
 
-// vote answers a claim as one of its key's homes or, in a census, from the gate's own runs.
-func (g *Gate) vote(claim *attempt.Claim) *attempt.Claimed {
-	nowS := g.Clock.NowS()
+// serveClaim answers as one of the key's homes or, in a census, from the gate's own runs.
+func (g *Gate) serveClaim(stream *gatelink.Stream, claim *attempt.Claim) {
+	now := g.now()
 	if claim.Census {
-		return g.answers.census(nowS, claim.Key)
+		_ = stream.Send(g.answers.census(now.S, claim.Key))
+		return
 	}
-	return attempt.Vote(g.directory.claim(nowS, claim), nowS-g.startedS)
+	g.directory.notice(now)
+	vote := g.directory.claim(now.S, claim)
+	if !claim.Reader.Gone {
+		_ = stream.Send(vote) // the router asks others in its place
+	}
 }
 
 // leases counts the open requests of the capped API keys that hash to this gate.

@@ -78,7 +78,6 @@ type Gate struct {
 	answers   *answers
 	memory    memory
 	directory *directory
-	startedS  float64
 	contexts  contexts
 	leases    leases
 	sweepers  sweepers
@@ -95,7 +94,8 @@ type Gate struct {
 
 // New returns a gate that has asked each engine once what it serves and how busy it is.
 func New(ctx context.Context, options Options) (*Gate, error) {
-	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(budget.MemoryBytes()), directory: newDirectory(), startedS: options.Clock.NowS()}
+	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(budget.MemoryBytes())}
+	g.directory = newDirectory(g.now())
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
@@ -208,7 +208,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *gatelink.Attach:
 		g.serveAttach(stream, message)
 	case *attempt.Claim:
-		_ = stream.Send(g.vote(message))
+		g.serveClaim(stream, message)
 	case *prefix.Query:
 		_ = stream.Send(g.contexts.find(g.Clock.NowS(), message)) // the router goes on without it
 	case *prefix.Entry:
@@ -228,7 +228,9 @@ func (g *Gate) tick() {
 	for _, in := range g.instances {
 		in.tick()
 	}
-	g.answers.expire(g.Clock.NowS())
+	now := g.now()
+	g.answers.expire(now.S)
+	g.directory.notice(now)
 }
 
 func (g *Gate) drain(ctx context.Context) {

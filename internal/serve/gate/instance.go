@@ -3,7 +3,6 @@ package gate
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -148,7 +147,7 @@ func (in *instance) offer(offer *attempt.Offer, view *feed.View) (*run, attempt.
 		reply.Awaited = in.account.Awaits(now.S, &offer.Offer, reply.Refusal)
 		return nil, reply
 	}
-	reply.Run = attempt.RunID(rand.Uint64())
+	reply.Run = in.gate.answers.newID()
 	r := &run{id: reply.Run, key: offer.Key, digest: offer.Digest, in: in, model: reply.Model, adapter: offer.Adapter, body: body}
 	r.state.Owner = r
 	in.state.Hold(now, &r.state, ticket, &offer.Offer, r.keyed())

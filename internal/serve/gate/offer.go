@@ -45,14 +45,16 @@ func (g *Gate) hold(offer *attempt.Offer) (*run, attempt.Reply) {
 // serveAttach sends the rest of an answer that another stream started.
 func (g *Gate) serveAttach(stream *gatelink.Stream, attach *gatelink.Attach) {
 	var joined *reader
+	fate := g.answers.fateOfUnknown(attach.Run)
 	r := g.answers.find(attach.Run, attach.Key)
-	if from, err := chat.ParseProgress(attach.Mark, ""); r != nil && err == nil {
+	from, err := chat.ParseProgress(attach.Mark, "")
+	if r != nil && err == nil {
 		if attach.Revoke {
 			r.revoke()
 		}
-		joined = r.attach(stream, from)
+		joined, fate = r.attach(stream, from)
 	}
-	_ = stream.Send(&gatelink.Attached{OK: joined != nil}) // follow notices a dead stream
+	_ = stream.Send(&gatelink.Attached{Fate: fate}) // follow notices a dead stream
 	if joined != nil {
 		g.metrics.attaches.Inc()
 		go r.send(joined)

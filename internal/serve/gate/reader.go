@@ -3,6 +3,7 @@ package gate
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -55,11 +56,11 @@ func (r *run) addReader(stream *gatelink.Stream, from chat.Progress) *reader {
 }
 
 // attach adds a reader whose client is at from, for the caller to send to. It returns nil if this run cannot give that client the rest.
-func (r *run) attach(stream *gatelink.Stream, from chat.Progress) *reader {
+func (r *run) attach(stream *gatelink.Stream, from chat.Progress) (*reader, attempt.Fate) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answer == nil && r.ended {
-		return nil
+		return nil, attempt.Void
 	}
 	rd := r.addReader(stream, from)
 	rd.behind, rd.busy = true, true
@@ -68,13 +69,13 @@ func (r *run) attach(stream *gatelink.Stream, from chat.Progress) *reader {
 		if len(r.readers) == 0 {
 			r.end(fleet.CauseAbandoned)
 		}
-		return nil
+		return nil, attempt.Diverged
 	}
 	if len(rd.pending.Bytes)+len(rd.pending.Text) > 2*smallBytes { // It is made again when there is room for it.
 		rd.pending, rd.behind = gatelink.Events{}, true
 	}
 	r.step(func(core.Now) { r.in.state.Attach(&r.state) })
-	return rd
+	return rd, attempt.Joined
 }
 
 // catchUp queues all that a reader lacks, and reports false if its client has read from some other run.
@@ -159,7 +160,7 @@ func (r *run) take(rd *reader) (*gatelink.Events, *gatelink.Failure) {
 		return nil, nil
 	}
 	if rd.behind && r.answer != nil && !r.catchUp(rd) {
-		return new(gatelink.Events), &gatelink.Failure{Cause: fleet.CauseAbandoned}
+		return new(gatelink.Events), &gatelink.Failure{Cause: fleet.CauseAbandoned, Diverged: true}
 	}
 	events := rd.pending
 	rd.pending = gatelink.Events{}

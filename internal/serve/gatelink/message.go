@@ -4,7 +4,7 @@
 //
 //	Offer  → Reply, then Commit → Events... (the last is Final) or Failure
 //	Attach → Attached, then Events... or Failure
-//	Claim  → Claimed
+//	Claim  → Claimed, unless its reader has gone
 //	Lease  → Leased
 //	Ping   → Ping
 //	Query  → Found
@@ -83,6 +83,8 @@ type Failure struct {
 	Reason *chat.Error `cbor:",omitempty"`
 	// Unstarted says that the engine did no work for the request: it was overloaded, or dead already.
 	Unstarted bool `cbor:",omitempty"`
+	// Diverged says that the run goes on, but has other text than this reader's client.
+	Diverged bool `cbor:",omitempty"`
 }
 
 // Attach asks for the rest of a run that another stream started.
@@ -94,8 +96,8 @@ type Attach struct {
 	Revoke bool
 }
 
-// Attached answers an Attach. OK is false if the run is unknown, or is not the one that the client has read from.
-type Attached struct{ OK bool }
+// Attached answers an Attach. Events follow only if the run is Joined.
+type Attached struct{ Fate attempt.Fate }
 
 // Lease takes one of an API key's places for as long as its stream is open.
 type Lease struct {

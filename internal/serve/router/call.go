@@ -93,7 +93,23 @@ func (c *call) serve() *chat.Error {
 			c.rt.metrics.attaches.Inc()
 		}
 	}
+	c.sendFarewell()
 	return c.verdict()
+}
+
+// sendFarewell tells the key's homes that no new run need wait for this request.
+func (c *call) sendFarewell() {
+	if !c.Keyed() {
+		return
+	}
+	var progress attempt.Progress
+	if c.End.Outcome != attempt.Completed {
+		progress = c.progress()
+	}
+	claim, gates := c.Farewell(progress)
+	for _, gate := range gates {
+		c.rt.tell(gate, &claim)
+	}
 }
 
 func closeStream(stream **gatelink.Stream) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"syscall"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -74,43 +73,49 @@ func (c *call) attach() func(nowS float64) {
 	if c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, attach, &attached); err != nil {
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
-	if !attached.OK {
+	if attached.Fate != attempt.Joined {
 		closeStream(&c.attached)
 	}
-	return func(nowS float64) { c.Attached(nowS, attached.OK) }
+	return func(nowS float64) { c.Attached(nowS, attached.Fate) }
 }
 
 // poll returns when the poll has closed.
 func (rt *Router) poll(p *attempt.Poll) {
 	type answer struct {
-		rank int
+		at   int
 		vote *attempt.Claimed
 	}
 	answers := make(chan answer, len(p.Homes))
-	for rank, home := range p.Homes {
+	for at, home := range p.Homes {
 		go func() {
 			vote := new(attempt.Claimed)
-			if stream, err := rt.ask(rt.life, home, p.Waits[rank], &p.Claim, vote); err == nil {
+			if stream, err := rt.ask(rt.life, home, p.Waits[at], &p.Claim, vote); err == nil {
 				stream.Close()
 			} else {
 				vote = nil
 			}
-			answers <- answer{rank, vote}
+			answers <- answer{at, vote}
 		}()
 	}
-	var grace <-chan time.Time
 	for range p.Homes {
-		select {
-		case <-grace:
+		next := <-answers
+		if p.Hear(next.at, next.vote) {
 			return
-		case next := <-answers:
-			if afterS, closes := p.Hear(next.rank, next.vote); closes && afterS == 0 {
-				return
-			} else if closes {
-				grace = time.After(rt.Clock.Real(afterS))
-			}
 		}
 	}
+}
+
+// tell sends a message that needs no reply, and does not wait for it to leave.
+func (rt *Router) tell(gate reach.Gate, message gatelink.Message) {
+	go func() {
+		ctx, cancel := rt.Strain.WithTimeout(rt.life, reach.LongestWaitS)
+		defer cancel()
+		stream, err := rt.links.Open(ctx, gate)
+		if err == nil {
+			_ = stream.Send(message) // its loss costs only time
+			stream.Close()
+		}
+	}()
 }
 
 func (rt *Router) watchReach(ctx context.Context) {
@@ -138,7 +143,11 @@ func (rt *Router) ping(ctx context.Context, gate reach.Gate, wait reach.Wait) {
 	switch prompt := stopLate(); {
 	case err == nil:
 		stream.Close()
-		rt.decide(func(nowS float64) { rt.core.Ponged(gate, nowS-sentS) })
+		var owed []attempt.Claim
+		rt.decide(func(nowS float64) { owed = rt.core.Ponged(gate, nowS-sentS) })
+		for at := range owed {
+			rt.tell(gate, &owed[at])
+		}
 	case prompt && symptomOf(err) == reach.DialRefused:
 		avoid(reach.DialRefused)
 	case prompt:

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 )
 
 func TestARepeatFindsItsAnswerAfterEveryOtherGateRestarts(t *testing.T) {
@@ -37,4 +39,50 @@ func TestARepeatWaitsForAGateThatIsSilentForLongerThanItsLinkLasts(t *testing.T)
 	heal()
 	assert.Equal(t, first.ids, (<-repeats).readAll().ids)
 	assert.EqualValues(t, 1, s.runs.Load())
+}
+
+func TestARepeatFindsAnAnswerThatBeganWhileItsHomesWereSilent(t *testing.T) {
+	const keys = 40 // some have all three homes among the silent
+	s := newSite(t, layout{machines: 8, routers: 2, clockScale: 1})
+	for at, f := range s.routers {
+		f.feed.hold(s.onlyLargeOn(at, 0))
+		s.send(ask{router: at, key: f.name}).readAll() // so that it has taken its census
+	}
+	var heals []func()
+	for _, home := range s.machines[4:] {
+		heals = append(heals, home.isolate())
+	}
+	s.clock.Sleep(t.Context(), 2.5)
+	everyKey := func(router int) (ids []string) {
+		replies := s.sendAll(keys, func(key int) ask { return ask{router: router, key: fmt.Sprint(key)} })
+		for range keys {
+			ids = append(ids, fmt.Sprint((<-replies).readAll().ids))
+		}
+		return ids
+	}
+	firsts := everyKey(0)
+	for _, heal := range heals {
+		heal()
+	}
+	s.clock.Sleep(t.Context(), 1.5)
+	assert.ElementsMatch(t, firsts, everyKey(1))
+	assert.EqualValues(t, keys+len(s.routers), s.runs.Load())
+}
+
+func TestATwinThatComesWhileAnAnswerIsBeingMovedSharesIt(t *testing.T) {
+	s := newSite(t, layout{machines: 6, routers: 2})
+	first, serving, _ := s.midAnswer(ask{key: "k"})
+	var gates []string
+	for _, m := range s.machines {
+		if m != serving {
+			gates = append(gates, m.name)
+		}
+	}
+	s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: gates, Delay: s.clock.Real(0.03)})
+	serving.kill()
+	twin := s.send(ask{key: "k", router: 1})
+	first.requireWhole(t, answerTokens)
+	twin.requireWhole(t, answerTokens)
+	assert.Equal(t, first.ids, twin.ids)
+	assert.EqualValues(t, 2, s.runs.Load())
 }

@@ -1,9 +1,6 @@
 package router
 
-import (
-	"github.com/ebbgate/ebbgate/internal/core/prefix"
-	"github.com/ebbgate/ebbgate/internal/core/reach"
-)
+import "github.com/ebbgate/ebbgate/internal/core/prefix"
 
 // locate asks the conversation's directory where the prompt was last sent. No reply is the same as nowhere.
 func (c *call) locate() func(nowS float64) {
@@ -20,17 +17,7 @@ func (c *call) locate() func(nowS float64) {
 // sendEntry tells that directory where the prompt has gone, if an entry is due. The answer does not wait for it.
 func (c *call) sendEntry() {
 	gate, entry := c.TakeEntry()
-	if entry == nil {
-		return
+	if entry != nil {
+		c.rt.tell(gate, entry)
 	}
-	rt := c.rt
-	go func() {
-		ctx, cancel := rt.Strain.WithTimeout(rt.life, reach.LongestWaitS)
-		defer cancel()
-		stream, err := rt.links.Open(ctx, gate)
-		if err == nil {
-			_ = stream.Send(entry) // a lost entry costs one prefill
-			stream.Close()
-		}
-	}()
 }

@@ -26,7 +26,7 @@ func (c *call) relay() func(nowS float64) {
 		})
 	}
 	if c.Keyed() {
-		defer c.rt.keepClaim(c.Key, c.Source)()
+		defer c.rt.keepClaim(c.Reclaim())()
 	}
 	c.model = c.Source.Model
 	c.enter(0)
@@ -46,7 +46,7 @@ func (c *call) relay() func(nowS float64) {
 		c.rt.metrics.failures[failure.Cause].Inc()
 	}
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
-	progress, failed := c.progress(), attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted}
+	progress, failed := c.progress(), attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, Diverged: failure.Diverged}
 	if c.reason != nil {
 		failed.Explained, failed.PastContext = c.reason.Code != chat.CodeFailed, c.reason.Code == chat.CodePastContext
 	}
@@ -54,10 +54,10 @@ func (c *call) relay() func(nowS float64) {
 }
 
 // keepClaim repeats a long answer's claim until stop is called.
-func (rt *Router) keepClaim(key attempt.Key, pointer attempt.Pointer) (stop func()) {
+func (rt *Router) keepClaim(claim attempt.Claim) (stop func()) {
 	return rt.Clock.Repeat(attempt.ReclaimS, func() float64 {
 		var p *attempt.Poll
-		rt.decide(func(float64) { p = rt.core.Reclaim(key, pointer) })
+		rt.decide(func(float64) { p = rt.core.NewPoll(claim) })
 		rt.poll(p)
 		return attempt.ReclaimS
 	})

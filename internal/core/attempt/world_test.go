@@ -1,0 +1,460 @@
+package attempt_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// A world is a few routers and gates that serve one key, in virtual time. The routers' decisions and the homes are the product's.
+// Each token is the number of the run that wrote it, so no two runs write the same text.
+
+const tokenS = 0.05
+
+type world struct {
+	nowS    float64
+	random  *rand.Rand
+	agenda  []appointment
+	gates   []*gate
+	routers []*router
+	runs    []*run
+	// length is that of a whole answer.
+	length int
+	trace  []string
+}
+
+type appointment struct {
+	atS float64
+	do  func()
+}
+
+// process is a node. What comes due while it is paused waits for it, and is dropped if it dies.
+type process struct {
+	dead           bool
+	life           int
+	wakeS, asleepS float64
+}
+
+type gate struct {
+	process
+	name reach.Gate
+	home attempt.Home
+	memo attempt.Memo
+	// cutOff counts the partitions between it and each router.
+	cutOff map[*router]int
+}
+
+type router struct {
+	process
+	*site
+	world *world
+}
+
+func (r *router) AwakeS() float64 { return r.world.nowS - r.asleepS }
+
+type run struct {
+	attempt.Pointer
+	gate                     *gate
+	life                     int
+	text                     []attempt.RunID
+	started, revoked, served bool
+	cause                    fleet.Cause
+	startedS, readS          float64
+}
+
+func newWorld(seed uint64, gates, routers int) *world {
+	w := &world{nowS: 1000, random: rand.New(rand.NewPCG(seed, 2))}
+	w.length = 10 + w.random.IntN(100)
+	for i := range gates {
+		name := reach.Gate{Name: fmt.Sprint("gate-", i)}
+		w.gates = append(w.gates, &gate{name: name, home: attempt.NewHome(0, 0), cutOff: map[*router]int{}})
+	}
+	for range routers {
+		w.routers = append(w.routers, &router{world: w})
+		w.routers[len(w.routers)-1].start()
+	}
+	return w
+}
+
+func (w *world) log(format string, args ...any) {
+	w.trace = append(w.trace, fmt.Sprintf("%.3f ", w.nowS-1000)+fmt.Sprintf(format, args...))
+}
+
+func (w *world) after(waitS float64, do func()) {
+	atS := w.nowS + waitS
+	at, _ := slices.BinarySearchFunc(w.agenda, atS, func(a appointment, atS float64) int { return cmp.Or(cmp.Compare(a.atS, atS), -1) })
+	w.agenda = slices.Insert(w.agenda, at, appointment{atS, do})
+}
+
+// on is after for something that a process does.
+func (w *world) on(p *process, waitS float64, do func()) {
+	life := p.life
+	w.after(waitS, func() {
+		switch {
+		case p.life != life:
+		case p.wakeS > w.nowS:
+			w.on(p, p.wakeS-w.nowS+w.hopS(), do)
+		default:
+			do()
+		}
+	})
+}
+
+func (w *world) step() {
+	next := w.agenda[0]
+	w.agenda, w.nowS = w.agenda[1:], next.atS
+	next.do()
+}
+
+// hopS is mostly short, and now and then longer than a first round's wait.
+func (w *world) hopS() float64 {
+	if w.random.IntN(50) == 0 {
+		return 0.06 * w.random.Float64()
+	}
+	return 0.002 * w.random.Float64()
+}
+
+func (w *world) gate(name reach.Gate) *gate {
+	return w.gates[slices.IndexFunc(w.gates, func(g *gate) bool { return g.name == name })]
+}
+
+func (r *router) start() {
+	w := r.world
+	r.dead, r.site = false, newSite(len(w.gates), w.random.Uint64())
+	r.Senses = r
+	var tick func()
+	tick = func() {
+		for _, gate := range r.Reach.Tick() {
+			r.ping(gate)
+		}
+		w.on(&r.process, reach.TickS, tick)
+	}
+	tick()
+}
+
+func (r *router) ping(to reach.Gate) {
+	sentS := r.AwakeS()
+	r.ask(to, r.PingWait(to).LeastS, func(*gate) {}, func(ok bool, found reach.Symptom) {
+		if ok {
+			for _, claim := range r.Ponged(to, r.AwakeS()-sentS) {
+				r.ask(to, 0, func(g *gate) { r.world.vote(g, &claim) }, func(bool, reach.Symptom) {})
+			}
+		} else {
+			r.Avoid(r.world.nowS, to, found)
+		}
+	})
+}
+
+// ask has a gate serve a request. A paused one may do so on waking, or may have lost the request with its link.
+func (r *router) ask(to reach.Gate, waitS float64, serve func(*gate), done func(ok bool, found reach.Symptom)) {
+	w, g, life, over := r.world, r.world.gate(to), r.life, false
+	finish := func(afterS float64, ok bool, found reach.Symptom) {
+		w.on(&r.process, afterS, func() {
+			if !over && r.life == life {
+				over = true
+				done(ok, found)
+			}
+		})
+	}
+	endS := r.AwakeS() + waitS
+	var timeOut func()
+	timeOut = func() {
+		if leftS := endS - r.AwakeS(); leftS > 1e-6 {
+			w.on(&r.process, leftS, timeOut)
+		} else {
+			finish(0, false, reach.NoReply)
+		}
+	}
+	timeOut()
+	w.after(w.hopS(), func() {
+		switch {
+		case g.cutOff[r] > 0, g.wakeS > w.nowS+reach.SilenceS && w.random.IntN(2) == 0:
+		case g.dead:
+			finish(w.hopS(), false, reach.DialRefused)
+		default:
+			w.on(&g.process, 0, func() {
+				serve(g)
+				finish(w.hopS(), true, 0)
+			})
+		}
+	})
+}
+
+func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
+	if !claim.Census {
+		g.home.Notice(w.nowS, w.nowS-g.asleepS)
+		return g.home.Vote(w.nowS, &g.memo, claim)
+	}
+	vote := &attempt.Claimed{Listed: true}
+	for _, run := range w.runs {
+		if run.gate == g && run.known() && run.started {
+			vote.Pointer, vote.RunAgeS = &attempt.Pointer{Run: run.Run, Model: big}, w.nowS-run.startedS
+			vote.Keys = []attempt.Mark{claim.Key.Mark()}
+		}
+	}
+	return vote
+}
+
+func (w *world) hold(g *gate) *run {
+	held := &run{Pointer: attempt.Pointer{Gate: g.name, Run: attempt.RunID(len(w.runs))}, gate: g, life: g.life}
+	w.runs = append(w.runs, held)
+	w.on(&g.process, 3, held.revoke)
+	return held
+}
+
+func (r *run) known() bool { return r.life == r.gate.life }
+func (r *run) revoke()     { r.revoked = !r.started }
+
+// commit starts a run from a client's text. It stops if nobody has read it for 3 s.
+func (w *world) commit(r *run, text []attempt.RunID) {
+	if r.revoked || !r.known() {
+		return
+	}
+	w.log("run %d starts on %s from %d tokens", r.Run, r.Gate.Name, len(text))
+	awakeS := func() float64 { return w.nowS - r.gate.asleepS }
+	r.started, r.startedS, r.readS, r.text = true, w.nowS, awakeS(), slices.Clone(text)
+	var write func()
+	write = func() {
+		if awakeS() > r.readS+3 {
+			r.cause = cmp.Or(r.cause, fleet.CauseAbandoned)
+		}
+		if r.cause == "" && len(r.text) < w.length {
+			r.text = append(r.text, r.Run)
+			w.on(&r.gate.process, tokenS, write)
+		}
+	}
+	w.on(&r.gate.process, 2*tokenS, write)
+}
+
+func (r *run) continues(text []attempt.RunID) bool {
+	return !r.started || len(text) <= len(r.text) && slices.Equal(text, r.text[:len(text)])
+}
+
+func (r *run) attach(text []attempt.RunID, revoke bool) attempt.Fate {
+	if revoke {
+		r.revoke()
+	}
+	switch {
+	case !r.known():
+		return attempt.Lost
+	case r.revoked:
+		return attempt.Void
+	case !r.continues(text):
+		return attempt.Diverged
+	}
+	return attempt.Joined
+}
+
+// client sends the key, and goes to another router with its text if its own fails.
+type client struct {
+	*world
+	name string
+	key  attempt.Key
+	text []attempt.RunID
+	// readEveryS sets how far it is behind the run, and leaves whether it gives up a paused router.
+	readEveryS float64
+	leaves     bool
+	inDoubt    bool
+	call       *call
+	end        *attempt.End
+}
+
+// call is a client's request at one router. It goes on until that router sees that the client has left.
+type call struct {
+	attempt.Request
+	*client
+	router *router
+	life   int
+	text   []attempt.RunID
+	held   *run
+}
+
+func (c *client) send() {
+	r := c.routers[c.random.IntN(len(c.routers))]
+	if r.dead || r.wakeS > c.nowS {
+		c.after(0.1, c.send)
+		return
+	}
+	next := &call{client: c, router: r, life: r.life, text: slices.Clone(c.text)}
+	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Repeated: c.inDoubt}
+	c.call = next
+	c.log("%s asks router %d with %d tokens", c.name, slices.Index(c.routers, r), len(c.text))
+	next.Begin(c.nowS, r.Router, next.progress())
+	next.act()
+	next.watch(0)
+}
+
+// watch is the client's look at its router, which has been silent for silentS.
+func (c *call) watch(silentS float64) {
+	switch {
+	case c.client.call != c || c.end != nil:
+	case c.router.life != c.life || c.leaves && silentS > 1.2:
+		c.client.call, c.inDoubt = nil, true
+		c.send()
+	case c.router.wakeS > c.nowS:
+		c.after(0.1, func() { c.watch(silentS + 0.1) })
+	default:
+		c.after(0.1, func() { c.watch(0) })
+	}
+}
+
+func (c *call) progress() attempt.Progress {
+	if len(c.text) == 0 {
+		return attempt.Progress{}
+	}
+	return attempt.Progress{Model: &big, Tokens: len(c.text)}
+}
+
+func (c *call) act() {
+	r, w := c.router, c.world
+	if c.client.call != c && w.random.IntN(3) == 0 {
+		c.Cancel()
+	}
+	if held := c.held; held != nil && !c.Holding() {
+		c.held = nil
+		r.ask(held.Gate, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
+	}
+	switch c.State {
+	case attempt.Offering:
+		var held *run
+		c.ask(func(g *gate) { held = w.hold(g) }, func() {
+			c.held = held
+			c.Replied(w.nowS, &attempt.Reply{Run: held.Run, Model: big})
+		})
+	case attempt.Polling:
+		c.poll(c.Poll)
+	case attempt.Attaching:
+		var fate attempt.Fate
+		wanted, revoke := w.runs[c.Source.Run], c.Revoke
+		c.ask(func(*gate) { fate = wanted.attach(c.text, revoke) }, func() {
+			w.log("%s finds run %d of turn %d to have fate %d", c.name, wanted.Run, c.Source.Turn, fate)
+			c.Attached(w.nowS, fate)
+		})
+	case attempt.Streaming:
+		source, text := w.runs[c.Source.Run], c.text
+		if c.Holding() {
+			r.ask(c.Gate, 0, func(*gate) { w.commit(source, text) }, func(bool, reach.Symptom) {})
+		}
+		c.held = nil
+		c.follow(source, 0.6+0.5*w.random.Float64(), 0)
+	case attempt.Pausing:
+		w.on(&r.process, c.Wait.LeastS, func() {
+			c.Woke(w.nowS)
+			c.act()
+		})
+	case attempt.Withdrawing:
+		c.Withdrawn(w.nowS, true)
+		c.act()
+	default:
+		c.finish()
+	}
+}
+
+func (c *call) ask(serve func(*gate), replied func()) {
+	c.router.ask(c.Gate, max(c.Wait.LeastS, c.Wait.MostS), serve, func(ok bool, found reach.Symptom) {
+		if ok {
+			replied()
+		} else {
+			c.log("%s has no reply from %s in state %d", c.name, c.Gate.Name, c.State)
+			c.Unanswered(c.nowS, found)
+		}
+		c.act()
+	})
+}
+
+func (w *world) latest() (latest *run) {
+	for _, run := range w.runs {
+		if run.started && (latest == nil || run.startedS > latest.startedS) {
+			latest = run
+		}
+	}
+	return latest
+}
+
+func (c *call) poll(p *attempt.Poll) {
+	for at, home := range p.Homes {
+		var vote *attempt.Claimed
+		c.router.ask(home, p.Waits[at].MostS, func(g *gate) { vote = c.vote(g, &p.Claim) }, func(ok bool, _ reach.Symptom) {
+			if !ok {
+				vote = nil
+			}
+			if c.Poll == p && p.Hear(at, vote) {
+				c.Polled(c.nowS)
+				c.act()
+			}
+		})
+	}
+}
+
+// follow reads a run, whose gate has been silent for silentS of the limitS that it is allowed.
+func (c *call) follow(source *run, limitS, silentS float64) {
+	c.on(&c.router.process, c.readEveryS, func() {
+		g := source.gate
+		var failure attempt.Failure
+		switch {
+		case c.client.call != c && c.random.IntN(3) == 0:
+			c.Cancel()
+		case g.cutOff[c.router] > 0 || g.wakeS > c.nowS:
+			if silentS += c.readEveryS; silentS > limitS {
+				failure.Cause = fleet.CauseLinkSilent
+			}
+		default:
+			silentS, failure = 0, c.read(source)
+		}
+		if failure.Cause != "" {
+			c.log("%s loses run %d at %d tokens: %s", c.name, source.Run, len(c.text), failure.Cause)
+			c.Failed(c.nowS, failure, c.progress())
+		} else if c.State == attempt.Streaming {
+			c.follow(source, limitS, silentS)
+			return
+		}
+		c.act()
+	})
+}
+
+func (c *call) read(source *run) attempt.Failure {
+	switch {
+	case !source.known():
+		return attempt.Failure{Cause: fleet.CauseLinkBroken}
+	case source.revoked:
+		return attempt.Failure{Cause: fleet.CauseHoldLost}
+	case !source.continues(c.text):
+		return attempt.Failure{Cause: fleet.CauseAbandoned, Diverged: true}
+	}
+	if source.readS = c.nowS - source.gate.asleepS; len(source.text) > len(c.text) {
+		c.text = slices.Clone(source.text)
+		c.Advanced(c.nowS)
+	}
+	if c.client.call == c {
+		c.client.text = c.text
+	}
+	if len(c.text) == c.length {
+		source.served = source.served || c.client.call == c
+		c.Finished()
+		return attempt.Failure{}
+	}
+	return attempt.Failure{Cause: source.cause}
+}
+
+func (c *call) finish() {
+	claim, gates := c.Farewell(c.progress())
+	for _, home := range gates {
+		c.router.ask(home, 0, func(g *gate) { c.vote(g, &claim) }, func(bool, reach.Symptom) {})
+	}
+	if c.client.call != c {
+		return
+	}
+	c.log("%s ends: %+v", c.name, c.End)
+	switch c.client.call = nil; c.End.Outcome {
+	case attempt.Completed, attempt.Failed:
+		c.end = &c.End
+	default:
+		c.inDoubt = c.inDoubt || c.End.Outcome == attempt.Interrupted
+		c.after(0.2, c.send)
+	}
+}
