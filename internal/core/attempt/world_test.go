@@ -260,7 +260,7 @@ type client struct {
 	readEveryS float64
 	leaves     bool
 	inDoubt    bool
-	call       *call
+	current    *call
 	end        *attempt.End
 }
 
@@ -282,7 +282,7 @@ func (c *client) send() {
 	}
 	next := &call{client: c, router: r, life: r.life, text: slices.Clone(c.text)}
 	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Repeated: c.inDoubt}
-	c.call = next
+	c.current = next
 	c.log("%s asks router %d with %d tokens", c.name, slices.Index(c.routers, r), len(c.text))
 	next.Begin(c.nowS, r.Router, next.progress())
 	next.act()
@@ -292,9 +292,9 @@ func (c *client) send() {
 // watch is the client's look at its router, which has been silent for silentS.
 func (c *call) watch(silentS float64) {
 	switch {
-	case c.client.call != c || c.end != nil:
+	case c.current != c || c.end != nil:
 	case c.router.life != c.life || c.leaves && silentS > 1.2:
-		c.client.call, c.inDoubt = nil, true
+		c.current, c.inDoubt = nil, true
 		c.send()
 	case c.router.wakeS > c.nowS:
 		c.after(0.1, func() { c.watch(silentS + 0.1) })
@@ -312,7 +312,7 @@ func (c *call) progress() attempt.Progress {
 
 func (c *call) act() {
 	r, w := c.router, c.world
-	if c.client.call != c && w.random.IntN(3) == 0 {
+	if c.current != c && w.random.IntN(3) == 0 {
 		c.Cancel()
 	}
 	if held := c.held; held != nil && !c.Holding() {
@@ -397,7 +397,7 @@ func (c *call) follow(source *run, limitS, silentS float64) {
 		g := source.gate
 		var failure attempt.Failure
 		switch {
-		case c.client.call != c && c.random.IntN(3) == 0:
+		case c.current != c && c.random.IntN(3) == 0:
 			c.Cancel()
 		case g.cutOff[c.router] > 0 || g.wakeS > c.nowS:
 			if silentS += c.readEveryS; silentS > limitS {
@@ -430,11 +430,11 @@ func (c *call) read(source *run) attempt.Failure {
 		c.text = slices.Clone(source.text)
 		c.Advanced(c.nowS)
 	}
-	if c.client.call == c {
+	if c.current == c {
 		c.client.text = c.text
 	}
 	if len(c.text) == c.length {
-		source.served = source.served || c.client.call == c
+		source.served = source.served || c.current == c
 		c.Finished()
 		return attempt.Failure{}
 	}
@@ -446,11 +446,11 @@ func (c *call) finish() {
 	for _, home := range gates {
 		c.router.ask(home, 0, func(g *gate) { c.vote(g, &claim) }, func(bool, reach.Symptom) {})
 	}
-	if c.client.call != c {
+	if c.current != c {
 		return
 	}
 	c.log("%s ends: %+v", c.name, c.End)
-	switch c.client.call = nil; c.End.Outcome {
+	switch c.current = nil; c.End.Outcome {
 	case attempt.Completed, attempt.Failed:
 		c.end = &c.End
 	default:
