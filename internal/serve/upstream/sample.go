@@ -34,7 +34,24 @@ func (e *Engine) sample(ctx context.Context, endpoint chat.Endpoint, request fie
 		request["stream"], request["stream_options"], request["temperature"] = true, fields{"include_usage": true}, 0
 	}
 	body, _ := json.Marshal(request) // these types always can be
-	stream, err := e.Start(ctx, Call{Endpoint: endpoint, Body: body})
+	return despiteBreaks(ctx, func() (sample, error) { return e.readSample(ctx, Call{Endpoint: endpoint, Body: body}) })
+}
+
+// despiteBreaks asks again after a broken connection. That says nothing of the engine, and until its gate's
+// next proof, answers that move to it would start again and its adapters would get no work.
+func despiteBreaks[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	const mostTries = 5
+	for tries := 1; ; tries++ {
+		got, err := ask()
+		_, answered := errors.AsType[*chat.Error](err)
+		if err == nil || answered || ctx.Err() != nil || tries == mostTries {
+			return got, err
+		}
+	}
+}
+
+func (e *Engine) readSample(ctx context.Context, call Call) (sample, error) {
+	stream, err := e.Start(ctx, call)
 	if err != nil {
 		return sample{}, unlessRejected(err)
 	}
@@ -66,7 +83,8 @@ func isError(event gjson.Result) bool {
 // post returns nothing, and no error, if the engine will never answer the request.
 func (e *Engine) post(ctx context.Context, path string, request fields) (gjson.Result, error) {
 	body, _ := json.Marshal(request) // these types always can be
-	reply, err := e.call(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, body)
+	header := http.Header{"Content-Type": {"application/json"}}
+	reply, err := despiteBreaks(ctx, func() ([]byte, error) { return e.call(ctx, http.MethodPost, path, header, body) })
 	return gjson.ParseBytes(reply), unlessRejected(err)
 }
 

@@ -3,8 +3,6 @@ package upstream
 import (
 	"cmp"
 	"context"
-	"errors"
-	"net/url"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -13,15 +11,9 @@ import (
 // gives for their prompts. What an engine renders on request counts only if it has that length: vLLM serves gpt-oss by another renderer.
 // With an error, what could not be found out is false, and asking later may tell more.
 func (e *Engine) Seam(ctx context.Context, model string) (chat.Seam, error) {
-	// A broken connection says nothing of the engine, and until the next asking its answers would start again.
-	const mostTries = 5
-	for tries := 1; ; tries++ {
-		probe := seamProbe{engine: e, model: model}
-		seam := probe.find(ctx)
-		if _, broken := errors.AsType[*url.Error](probe.err); !broken || tries == mostTries {
-			return seam, probe.err
-		}
-	}
+	probe := seamProbe{engine: e, model: model}
+	seam := probe.find(ctx)
+	return seam, probe.err
 }
 
 // seamProbe keeps the first error of its requests, and sends none after it.

@@ -130,6 +130,9 @@ func TestABrokenConnectionDoesNotEndAProof(t *testing.T) {
 	})
 	_, err := engine.Seam(t.Context(), "m")
 	assert.NoError(t, err)
+	asked.Store(-1) // the transport itself sends again once, if a kept connection breaks
+	_, err = engine.AdapterNaming(t.Context(), "m", "sql")
+	assert.NoError(t, err)
 }
 
 func TestABusyEngineHasProvedNothingYet(t *testing.T) {
