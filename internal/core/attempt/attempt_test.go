@@ -59,16 +59,16 @@ func (s *site) reply(r *attempt.Request, refusal fleet.Refusal) {
 }
 
 // failAlways admits the request everywhere and ends each run in the same way. It returns the gates that ran it.
-func (s *site) failAlways(r *attempt.Request, failure attempt.Failure, tokens bool) (gates []string) {
+func (s *site) failAlways(r *attempt.Request, failure attempt.Failure, tokens int) (gates []string) {
 	for r.State != attempt.Ended && len(gates) < 20 {
 		switch r.State {
 		case attempt.Offering:
 			s.reply(r, fleet.Admitted)
 		case attempt.Streaming:
 			var progress attempt.Progress
-			if gates = append(gates, r.Gate.Name); tokens {
+			if gates = append(gates, r.Gate.Name); tokens > 0 {
 				r.Advanced(s.nowS)
-				progress = attempt.Progress{Model: &big, Tokens: len(gates)}
+				progress = attempt.Progress{Model: &big, Tokens: tokens * len(gates)}
 			}
 			r.Failed(s.nowS, failure, progress)
 		case attempt.Pausing:
@@ -84,20 +84,21 @@ func (s *site) failAlways(r *attempt.Request, failure attempt.Failure, tokens bo
 func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		failure attempt.Failure
-		tokens  bool
+		tokens  int
 		runs    int
 		outcome attempt.Outcome
 	}{
-		"a 400":                         {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, false, 1, attempt.Rejected},
-		"too long for any":              {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, false, 1, attempt.Rejected},
-		"a 500":                         {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, false, 2, attempt.Rejected},
-		"a 500 in mid-answer":           {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, true, 2, attempt.Rejected},
-		"closed unread":                 {attempt.Failure{Cause: fleet.CauseErrored}, false, 2, attempt.Rejected},
-		"closed after one more token":   {attempt.Failure{Cause: fleet.CauseErrored}, true, 6, attempt.Failed},
-		"it crashes them after a token": {attempt.Failure{Cause: fleet.CauseEngineFailed}, true, 6, attempt.Failed},
-		"a 429":                         {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, false, 2, attempt.Overloaded},
-		"it crashes them":               {attempt.Failure{Cause: fleet.CauseEngineFailed}, false, 6, attempt.Failed},
-		"they were dead beforehand":     {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, false, 12, attempt.Unavailable},
+		"a 400":                         {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, attempt.Rejected},
+		"too long for any":              {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, attempt.Rejected},
+		"a 500":                         {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, attempt.Rejected},
+		"a 500 in mid-answer":           {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, attempt.Rejected},
+		"closed unread":                 {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, attempt.Rejected},
+		"closed after one more token":   {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, attempt.Failed},
+		"closed after more tokens":      {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, attempt.Cancelled},
+		"it crashes them after a token": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, attempt.Failed},
+		"a 429":                         {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, 0, 2, attempt.Overloaded},
+		"it crashes them":               {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, attempt.Failed},
+		"they were dead beforehand":     {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, attempt.Unavailable},
 	} {
 		for seed := range uint64(20) {
 			s := newSite(1+int(seed%3), seed)

@@ -3,6 +3,7 @@ package chat_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,6 +89,7 @@ func TestAClientMayComeBackWithoutItsReasoning(t *testing.T) {
 
 func TestThinkingIsNeverAnAnswer(t *testing.T) {
 	proved := chat.Seam{Text: true}
+	long := func(then ...string) []string { return append(slices.Repeat([]string{thought("c")}, 40), then...) }
 	for name, test := range map[string]struct {
 		seam          chat.Seam
 		chunks        []string
@@ -97,6 +99,10 @@ func TestThinkingIsNeverAnAnswer(t *testing.T) {
 		"written inside a block":            {seam: proved, chunks: []string{thought("c"), text("Another answer")}, failure: "thought again"},
 		"a new turn with the same text":     {chunks: []string{thought("Hm "), text("a"), text("bc")}, rest: "c"},
 		"a new turn with other text":        {chunks: []string{thought("Hm "), text("a"), text("c")}, failure: "wrote another"},
+		"a long rest, mislabelled":          {seam: proved, chunks: long(), rest: strings.Repeat("c", 40)},
+		"long thinking, then the same text": {chunks: long(text("a"), text("bc")), rest: "c"},
+		"long thinking, then other text":    {chunks: long(text("a"), text("c")), failure: "wrote another"},
+		"long thinking and nothing else":    {chunks: long(stop), failure: "wrote another"},
 		"a new turn that only thinks":       {chunks: []string{thought("Hm "), stop}, failure: "wrote another"},
 	} {
 		t.Run(name, func(t *testing.T) {
