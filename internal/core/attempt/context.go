@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -13,15 +14,18 @@ import (
 type modelContext struct {
 	Model
 	tokens int
+	// profile is that of one of its instances.
+	profile *model.Profile
 }
 
 func newContexts(roster *plan.Roster) (longest []modelContext) {
 	for i := range roster.Members {
-		for _, instance := range roster.Members[i].Instances {
-			model := Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.Revision}
-			at := slices.IndexFunc(longest, func(known modelContext) bool { return known.Model == model })
+		for index := range roster.Members[i].Instances {
+			instance := &roster.Members[i].Instances[index]
+			served := Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.Revision}
+			at := slices.IndexFunc(longest, func(known modelContext) bool { return known.Model == served })
 			if at < 0 {
-				at, longest = len(longest), append(longest, modelContext{Model: model})
+				at, longest = len(longest), append(longest, modelContext{Model: served, profile: &instance.Profile})
 			}
 			longest[at].tokens = max(longest[at].tokens, instance.Profile.ContextTokens)
 		}
@@ -58,14 +62,6 @@ func (r *Request) placedPromptTokens() int {
 		return min(tokens, max(longest-r.progress.Tokens-1, 1))
 	}
 	return tokens
-}
-
-// SlowToReread reports whether another engine would need so much of the recovery gap for this
-// stream's context that a silent gate must be given up in a hurry, even while tokens flow.
-func (r *Request) SlowToReread() bool {
-	// Half of the gap can be spared, but the context may grow, or prove, to be twice the estimate.
-	const longShare = 0.25
-	return r.ranOn != nil && r.ranOn.Profile.PrefillSpanS(0, float64(r.PromptTokens+r.progress.Tokens)) > longShare*fleet.RecoveryGapS
 }
 
 // offeredPromptTokens is the least that the prompt can be, by its estimate and by the contexts that it and its cap did not fit.

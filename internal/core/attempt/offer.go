@@ -44,8 +44,10 @@ type placing struct {
 	timedOut   bool
 	// roomKept is set once a gate of this search has said that it keeps its next room for the request.
 	roomKept bool
-	doubtful int
-	lossy    lossyGates
+	// beganPressed is set if the search went straight to the emptiest instances.
+	beganPressed bool
+	doubtful     int
+	lossy        lossyGates
 	// redialed is the last gate to be asked again because its link broke.
 	redialed reach.Gate
 }
@@ -104,7 +106,7 @@ func (r *Request) beginSearch(leastWaitS float64) {
 		placer = r.router.Placer
 	}
 	r.search, r.leastWaitS, r.timedOut, r.doubtful = placer.Begin(r.nowS, request), leastWaitS, false, 0
-	r.roomKept = false
+	r.roomKept, r.beganPressed = false, r.pressed()
 	r.Offer = Offer{Offer: offer, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
 	r.offerNext()
 }
@@ -114,6 +116,10 @@ func (r *Request) offerNext() {
 	for rt.Reach.Position() != reach.CutOff && !r.betterElsewhere() {
 		if r.outOfTime(0) {
 			r.noRoom(fleet.RefusedNetwork)
+			return
+		}
+		if !r.beganPressed && r.pressed() {
+			r.beginSearch(r.leastWaitS)
 			return
 		}
 		candidate, ok := r.search.Next(r.nowS)
@@ -180,7 +186,8 @@ func (r *Request) offerTo(candidate place.Candidate) {
 		waitS := min(r.Wait.MostS, max(offer.FirstLeftS/waitsLeft, rt.Reach.ShortestWaitS()))
 		r.Wait = reach.Wait{LeastS: min(r.Wait.LeastS, waitS), MostS: waitS}
 	}
-	if offer.Packed && !candidate.LastResort { // it asks many gates, and some may have failed with its own
+	// Some gates may have failed with its own, and it has many to ask or no time to spare.
+	if offer.Packed && !candidate.LastResort || r.beganPressed && r.leastWaitS == 0 {
 		r.Wait = reach.Wait{LeastS: rt.Reach.ShortestWaitS(), MostS: rt.Reach.ShortestWaitS()}
 	}
 	if r.standing >= committed && rt.Reach.Slow(r.Gate) { // it gets through in the end, even if every gate is slow

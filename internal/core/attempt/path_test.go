@@ -9,8 +9,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/model"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -117,17 +115,6 @@ func TestARouterIsDistantOnlyForTroubleThatItsGatesShare(t *testing.T) {
 		s.Reach.Tick()
 	}
 	assert.True(t, s.Reach.Distant())
-}
-
-func TestALongContextHurriesItsLink(t *testing.T) {
-	for promptTokens, want := range map[int]bool{2000: false, 20000: true} {
-		s := newSite(0, 1)
-		instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: model.Profile{ContextTokens: 1 << 17, PerPromptTokenMs: 0.07}}
-		s.SetRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "gate", Instances: []plan.Instance{instance}}))
-		r := s.begin(attempt.Spec{PromptTokens: promptTokens})
-		s.reply(r, fleet.Admitted)
-		assert.Equal(t, want, r.SlowToReread())
-	}
 }
 
 func TestANewRequestPassesOverAGateThatIsFarSlowerToReachThanTheRest(t *testing.T) {

@@ -29,8 +29,6 @@ const (
 	maxQuickBreaks, quickBreakS = 32, 0.1
 	// maxDeadEngines in a row are taken for a dead pool. Finding each of a large pool's would outlast the first heartbeat.
 	maxDeadEngines = 12
-	// hurryFromShare of the recovery gap, spent waiting for a first token, leaves too little for the usual patience with a gate.
-	hurryFromShare = 0.4
 )
 
 // Failure is how a run ended short of a whole answer.
@@ -88,20 +86,6 @@ func (r *Request) Advanced(nowS float64) {
 		r.FirstS = nowS
 	}
 }
-
-// Hurry is the time for which a stream with no token yet gives a silent gate up sooner.
-type Hurry struct {
-	always       bool
-	fromS, tillS float64
-}
-
-// Hurry is for the stream just begun. Once the whole recovery gap has passed, as when a model thinks unseen, there is nothing to gain.
-func (r *Request) Hurry() Hurry {
-	return Hurry{r.Recoveries > 0 || r.Resumed || r.Repeated, r.progressS + hurryFromShare*fleet.RecoveryGapS, r.progressS + fleet.RecoveryGapS}
-}
-
-// At reports whether the stream is in a hurry.
-func (h Hurry) At(nowS float64) bool { return h.always || nowS > h.fromS && nowS < h.tillS }
 
 // Failed says that the stream has ended early, with so much of the answer sent. The shell also ends a stream that has had no token
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.

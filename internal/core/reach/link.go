@@ -1,22 +1,27 @@
 package reach
 
-import "math"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
 
 // A link that owes bytes and sends none is given up, which fails every stream on it. Silence
 // is counted on the awake clock, so that a node which was itself held up does not blame its peers.
 const (
 	// LinkTickS is the period of Liveness.Tick.
 	LinkTickS = 0.1
-	// A gate with nothing else to send pulses after gatePulseTicks, so a live one is never silent for quietTicks.
-	gatePulseTicks, routerPulseTicks, quietTicks = 2, 8, 4
+	// A gate with nothing else to send pulses after gatePulseTicks, and at once when its router does.
+	// A router does so before quietTicks of silence are up, so a live gate is never silent for that long.
+	gatePulseTicks, routerPulseTicks, quietTicks = 2, 8, 3
 	// A router gives up on a gate after 1.0 to 1.1 s. That leaves more than
 	// half of fleet.RecoveryGapS to continue the answer elsewhere.
 	gateSilentTicks = 10
 	// SilenceS is the longest that this takes.
 	SilenceS = (gateSilentTicks + 1) * LinkTickS
-	// It gives up after 0.6 to 0.7 s while an answer on the link has already spent part of that gap, or will need most of it.
-	hurriedSilentTicks = 6
-	// It gives up after 0.5 to 0.6 s when several gates have failed together. See Outage.
+	// It gives up sooner once the silence has taken silenceShare of the time that an answer on the link can spare, but not before 0.6 s.
+	silenceShare, leastSilentTicks = 0.4, 6
+	// When several gates have failed together, those limits are 0.5 s and quietTicks. See Outage.
 	outageSilentTicks = 5
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
@@ -33,30 +38,21 @@ const (
 type Traffic struct {
 	// AwakeTicks is how much of a tick, or how many, this node could have heard in.
 	AwakeTicks float64
-	// Busy is set while the link has streams, and Hurried if one of them is short of time.
-	Busy, Hurried bool
+	// Busy is set while the link has streams.
+	Busy bool
+	// NeedS is the most of the recovery gap that any of them needs for other things than this silence.
+	NeedS float64
 	// Asked is set if this end opened a stream and has heard nothing since.
 	Asked                  bool
 	Heard, Wrote           bool
 	Strained, PeerStrained bool
 }
 
-// Duty is what a tick asks of a link's end.
-type Duty uint8
-
-// The duties.
-const (
-	Rest Duty = iota
-	// Pulse tells the peer that this end is alive, and whether it is strained.
-	// An idle link has none: a site has routers times gates of them.
-	Pulse
-	GiveUp
-)
-
 // Liveness is one end's watch over a link. The zero value is a router's.
 type Liveness struct {
 	AtGate bool
 
+	last                   Traffic
 	silentTicks            float64
 	muteTicks, strainTicks int
 }
@@ -64,43 +60,64 @@ type Liveness struct {
 // PeerStrained reports whether the peer has lately said that it is short of CPU.
 func (l *Liveness) PeerStrained() bool { return l.strainTicks > 0 }
 
-func (l *Liveness) quiet() bool { return math.Round(l.silentTicks) >= quietTicks }
+// SilentS is how long the peer had been silent at the last tick.
+func (l *Liveness) SilentS() float64 { return l.silentTicks * LinkTickS }
 
-// Tick advances the watch. All of a node's links share one Outage.
-func (l *Liveness) Tick(t Traffic, outage *Outage) Duty {
-	wasQuiet := l.quiet()
-	if l.silentTicks += t.AwakeTicks; t.Heard || !t.Busy && !t.Asked {
+func (l *Liveness) silentFor(ticks float64) bool {
+	return math.Round(l.silentTicks) >= math.Round(ticks)
+}
+
+func (l *Liveness) affordedTicks() float64 {
+	return silenceShare * (fleet.RecoveryGapS - l.last.NeedS) / LinkTickS
+}
+
+// Tick advances the watch, and reports whether to pulse. That tells the peer that this end is alive, and whether it is strained.
+// An idle link has no pulses: a site has routers times gates of them. All of a node's links share one Outage.
+func (l *Liveness) Tick(t Traffic, outage *Outage) (pulse bool) {
+	wasQuiet := l.silentFor(quietTicks)
+	l.last = t
+	l.silentTicks += t.AwakeTicks
+	if t.Heard || !t.Busy && !t.Asked {
 		l.silentTicks = 0
 	}
-	outage.note(t.Heard, wasQuiet, l.quiet())
+	outage.note(t.Heard, wasQuiet, l.silentFor(quietTicks))
 	if t.PeerStrained {
 		l.strainTicks = strainHoldsTicks
 	} else if l.silentTicks == 0 && l.PeerStrained() {
 		l.strainTicks--
 	}
-	if l.muteTicks++; t.Wrote || !t.Busy {
+	l.muteTicks++
+	if t.Wrote || !t.Busy {
 		l.muteTicks = 0
 	}
-	limitTicks, pulseTicks := gateSilentTicks, routerPulseTicks
+	pulse = t.Strained && (t.Busy || t.Wrote) || l.pulseDue()
+	if pulse {
+		l.muteTicks = 0
+	}
+	return pulse
+}
+
+func (l *Liveness) pulseDue() bool {
 	if l.AtGate {
-		limitTicks, pulseTicks = routerSilentTicks, gatePulseTicks
+		return l.muteTicks >= gatePulseTicks
 	}
-	if outage.found && !l.AtGate {
-		limitTicks = outageSilentTicks
-	} else if t.Hurried {
-		limitTicks = hurriedSilentTicks
+	// The gate gets two ticks to reply before its link could be given up.
+	askFromTicks := min(max(l.affordedTicks(), quietTicks)-2, quietTicks-1)
+	return l.muteTicks >= routerPulseTicks || l.silentFor(askFromTicks) && !l.silentFor(quietTicks)
+}
+
+// Overdue reports whether to give the link up. It is due after the Outage's tick.
+func (l *Liveness) Overdue(outage *Outage) bool {
+	limitTicks := min(max(l.affordedTicks(), leastSilentTicks), gateSilentTicks)
+	if l.AtGate {
+		limitTicks = routerSilentTicks
+	} else if outage.found {
+		limitTicks = min(max(l.affordedTicks(), quietTicks), outageSilentTicks)
 	}
-	if t.Strained && l.PeerStrained() {
+	if l.last.Strained && l.PeerStrained() {
 		limitTicks = starvedSilentTicks
-	} else if t.Strained || l.PeerStrained() {
+	} else if l.last.Strained || l.PeerStrained() {
 		limitTicks *= strainedFactor
 	}
-	switch {
-	case math.Round(l.silentTicks) >= float64(limitTicks):
-		return GiveUp
-	case t.Strained && (t.Busy || t.Wrote), l.muteTicks >= pulseTicks:
-		l.muteTicks = 0
-		return Pulse
-	}
-	return Rest
+	return l.silentFor(limitTicks)
 }

@@ -97,36 +97,52 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 	}{
 		"busy":             {false, reach.Traffic{AwakeTicks: 1, Busy: true}, 10},
 		"asked":            {false, reach.Traffic{AwakeTicks: 1, Asked: true}, 10},
-		"hurried":          {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true}, 6},
+		"a long context":   {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 1}, 8},
+		"the longest":      {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9}, 6},
 		"at a gate":        {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 20},
 		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 20},
 		"peer strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 20},
-		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, Hurried: true, Strained: true, PeerStrained: true}, 150},
+		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9, Strained: true, PeerStrained: true}, 150},
 		"idle, so never":   {false, reach.Traffic{AwakeTicks: 1}, 200},
 		"paused, so never": {false, reach.Traffic{Busy: true}, 200},
 	} {
-		l, ticks := reach.Liveness{AtGate: c.atGate}, 1
-		for ticks < 200 && l.Tick(c.traffic, new(reach.Outage)) != reach.GiveUp {
+		l, ticks := reach.Liveness{AtGate: c.atGate}, 0
+		for ticks < 200 && !l.Overdue(new(reach.Outage)) {
+			l.Tick(c.traffic, new(reach.Outage))
 			ticks++
 		}
 		assert.Equal(t, c.want, ticks, name)
 	}
 }
 
+func TestARouterAsksForAPulseInTimeForItsAnswers(t *testing.T) {
+	for needS, want := range map[float64][]bool{0: {false, true, false, false}, 2.5: {true, true, false, false}} {
+		var l reach.Liveness
+		var pulses []bool
+		for range want {
+			pulses = append(pulses, l.Tick(reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: needS}, new(reach.Outage)))
+		}
+		assert.Equal(t, want, pulses, "with a need of %g s", needS)
+	}
+}
+
 func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *testing.T) {
 	for name, c := range map[string]struct {
-		silent   int
-		stallsOf int
-		want     int
-	}{"two": {2, 0, 10}, "a rack": {3, 0, 5}, "most": {19, 0, 5}, "all": {20, 0, 10}, "a rack, after a link has stalled": {3, 4, 10}} {
+		silent, stallsOf int
+		needS            float64
+		want             int
+	}{
+		"two": {2, 0, 0, 10}, "a rack": {3, 0, 0, 5}, "most": {19, 0, 0, 5}, "all": {20, 0, 0, 10}, "after a stall": {3, 3, 0, 10},
+		"two, long": {2, 0, 2.5, 6}, "a rack, long": {3, 0, 2.5, 3}, "all, long": {20, 0, 2.5, 6}, "after a stall, long": {3, 3, 2.5, 6},
+	} {
 		links := make([]reach.Liveness, 20)
 		var outage reach.Outage
 		tick := func(silent int) (gaveUp bool) {
 			for i := range links {
-				gaveUp = links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent}, &outage) == reach.GiveUp || gaveUp
+				links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent, NeedS: c.needS}, &outage)
 			}
 			outage.Tick()
-			return gaveUp
+			return links[0].Overdue(&outage)
 		}
 		for range c.stallsOf {
 			tick(1)

@@ -21,7 +21,7 @@ type call struct {
 	hold, source *hold
 	// unsent is set while the commit has not reached its gate, blocked while tokens cannot reach the client, and flowing once any have.
 	unsent, blocked, flowing bool
-	hurry                    attempt.Hurry
+	need                     attempt.Need
 	// watched is set while the client is timing the router's silence.
 	watched bool
 }
@@ -178,7 +178,7 @@ func (c *call) attach() {
 func (c *call) stream() {
 	r := c.client
 	source := r.holds[c.Source.Run]
-	c.source, c.hold, c.hurry = source, nil, c.Hurry()
+	c.source, c.hold, c.need = source, nil, c.Need()
 	c.router.advise() // in the response's headers
 	c.unsent, c.blocked, c.flowing = c.Holding(), true, false
 	if !c.unsent {
@@ -270,9 +270,13 @@ func (c *call) collect() {
 	}
 }
 
-func (c *call) hurried() bool {
+func (c *call) needS(silentS float64) float64 {
 	c.collect()
-	return c.SlowToReread() || !c.flowing && c.hurry.At(c.client.world.nowS)
+	contextTokens := 0
+	if c.flowing {
+		contextTokens = c.client.PromptTokens + c.client.Tokens
+	}
+	return c.need.S(c.client.world.nowS-silentS, contextTokens)
 }
 
 func (c *call) leaveIfUnheard() {

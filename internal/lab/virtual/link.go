@@ -102,12 +102,18 @@ func (r *router) await(gate reach.Gate, wait reach.Wait, over *bool, late func()
 }
 
 func (w *world) tickLinks() {
+	if len(w.faults) > 0 || len(w.links) > 0 {
+		w.listen()
+	}
 	for _, r := range w.routers {
 		r.outage.Tick()
 	}
-	if len(w.faults) == 0 && len(w.links) == 0 {
-		return
+	for _, l := range w.links {
+		l.judge()
 	}
+}
+
+func (w *world) listen() {
 	for _, r := range w.live {
 		if c := r.call; c != nil && c.source != nil {
 			if m := c.source.machine(); !w.connected(&c.router.node, &m.node) {
@@ -129,8 +135,8 @@ func (w *world) tickLinks() {
 // tick reports whether the link is still in trouble.
 func (l *link) tick() bool {
 	r, m, w := l.router, l.machine, l.router.world
-	calls, heard := l.calls, l.heard
-	l.calls, l.heard = nil, false
+	heard := l.heard
+	l.heard = false
 	if w.connected(&r.node, &m.node) || r.troubled[m] != l {
 		l.flush()
 		if r.troubled[m] == l {
@@ -138,18 +144,33 @@ func (l *link) tick() bool {
 		}
 		return false
 	}
-	busy := len(calls) > 0
-	hurried := slices.ContainsFunc(calls, (*call).hurried)
+	busy := len(l.calls) > 0
+	if m.running() {
+		atGate := reach.Traffic{AwakeTicks: 1, Busy: busy || len(l.unheard) > 0, Heard: heard || w.carries(&r.node, &m.node)}
+		l.atGate.Tick(atGate, new(reach.Outage))
+	}
+	atRouter := reach.Traffic{AwakeTicks: 1, Busy: busy, Asked: l.asked, Heard: heard || busy && r.hears(m)}
+	for _, c := range l.calls {
+		atRouter.NeedS = max(atRouter.NeedS, c.needS(l.atRouter.SilentS()+reach.LinkTickS))
+	}
+	if r.running() {
+		l.atRouter.Tick(atRouter, &r.outage)
+	}
+	return true
+}
+
+// judge fails the link's streams if either end has given it up.
+func (l *link) judge() {
+	r, m, calls := l.router, l.machine, l.calls
+	l.calls = nil
 	var cause fleet.Cause
-	atGate := reach.Traffic{AwakeTicks: 1, Busy: busy || len(l.unheard) > 0, Heard: heard || w.carries(&r.node, &m.node)}
-	if m.running() && l.atGate.Tick(atGate, new(reach.Outage)) == reach.GiveUp {
+	if m.running() && l.atGate.Overdue(new(reach.Outage)) {
 		l.flush()
 		if r.hears(m) {
 			cause = fleet.CauseLinkBroken
 		}
 	}
-	atRouter := reach.Traffic{AwakeTicks: 1, Busy: busy, Hurried: hurried, Asked: l.asked, Heard: heard || busy && r.hears(m)}
-	if r.running() && l.atRouter.Tick(atRouter, &r.outage) == reach.GiveUp {
+	if r.running() && l.atRouter.Overdue(&r.outage) {
 		cause, l.lost, l.asked = fleet.CauseLinkSilent, true, false
 	}
 	for _, c := range calls {
@@ -157,7 +178,6 @@ func (l *link) tick() bool {
 			c.fail(cause, false)
 		}
 	}
-	return true
 }
 
 func (l *link) flush() {

@@ -23,7 +23,7 @@ const (
 	// opCredit lets the peer send count more bytes on the stream.
 	opCredit
 	opClose
-	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU.
+	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU. A gate that has been quiet replies with one.
 	opPulse
 	// opPressure says, by a count of 1 or 0, whether a router would rather have fewer and larger writes.
 	opPressure
@@ -205,7 +205,11 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 	} else if op == opClose {
 		delete(l.streams, id)
 	}
+	replies := op == opPulse && l.handle != nil && !l.wrote
 	l.mu.Unlock()
+	if replies {
+		l.send(opPulse, 0, 0, nil)
+	}
 	switch {
 	case op > opPressure || count < 0 || count > gateWindowBytes:
 		return errProtocol

@@ -150,23 +150,35 @@ func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 }
 
 func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
-	for hurried, wantTicks := range map[bool]int{true: 6, false: 10} {
+	for needS, wantTicks := range map[float64]int{2: 6, 0: 10} {
 		near, far := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
 		l := newLink(near, nil, nil)
-		for _, closed := range []bool{true, false} {
+		open := func(needS float64) *Stream {
 			stream, err := l.open()
 			require.NoError(t, err)
-			if stream.HurryWhen(func() bool { return hurried || closed }); closed {
-				stream.Close()
-			}
+			stream.SetNeed(func(float64) float64 { return needS })
+			return stream
 		}
-		ticks := 1
-		for l.tick(1, false, false, new(reach.Outage)) {
+		open(3).Close()
+		open(needS)
+		ticks := 0
+		for l.judge(new(reach.Outage)) {
+			l.tick(1, false, false, new(reach.Outage))
 			ticks++
 		}
 		assert.Equal(t, wantTicks, ticks)
 	}
+}
+
+func TestAQuietGateRepliesToAPulseWithoutWaitingForItsTick(t *testing.T) {
+	near, far := net.Pipe()
+	router, gate := newLink(near, nil, nil), newLink(far, func(*Stream) {}, nil)
+	defer router.close()
+	go router.read()
+	go gate.read()
+	router.send(opPulse, 0, 0, nil)
+	assert.Eventually(t, router.heard.Load, 10*time.Second, time.Millisecond)
 }
 
 func TestWhatManyStreamsQueueLeavesInOneWrite(t *testing.T) {
@@ -224,6 +236,7 @@ func TestAStreamThatGetsNoReplyDoesNotMakeItsGateSeemSilent(t *testing.T) {
 	gate.tick(1, false, false, new(reach.Outage))
 	require.Eventually(t, router.heard.Load, 10*time.Second, time.Millisecond)
 	for range 50 {
-		require.True(t, router.tick(1, false, false, new(reach.Outage)))
+		router.tick(1, false, false, new(reach.Outage))
+		require.True(t, router.judge(new(reach.Outage)))
 	}
 }

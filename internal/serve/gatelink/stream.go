@@ -14,8 +14,8 @@ type Stream struct {
 	// piece is reused for Events.
 	piece  Events
 	header [headerBytes]byte
-	// hurried is guarded by the link's mu.
-	hurried func() bool
+	// needS is guarded by the link's mu.
+	needS func(silentS float64) float64
 	// creditLeavesAt is the link's write that carries the last credit. It too is guarded by the link's mu.
 	creditLeavesAt uint32
 
@@ -47,11 +47,11 @@ func (s *Stream) Close() {
 	})
 }
 
-// HurryWhen makes the link's silence be noticed sooner while hurried returns true. Another goroutine calls it, until Close.
-func (s *Stream) HurryWhen(hurried func() bool) {
+// SetNeed gives the stream's part in reach.Traffic.NeedS, once its link has been silent for silentS. Another goroutine calls it, until Close.
+func (s *Stream) SetNeed(needS func(silentS float64) float64) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
-	s.hurried = hurried
+	s.needS = needS
 }
 
 // write blocks while the receiver leaves a window of data unread.

@@ -46,8 +46,8 @@ func (s *Stream) Loss() reach.LossReport {
 
 func (l *link) peerStrained() bool { return l.strained.Load() || l.heardStrain.Load() }
 
-// tick advances the link's liveness by awakeTicks, and reports whether it is still open.
-func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Outage) bool {
+// tick advances the link's liveness by awakeTicks.
+func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Outage) {
 	traffic := reach.Traffic{AwakeTicks: awakeTicks, Heard: l.heard.Swap(false), Strained: strained, PeerStrained: l.heardStrain.Load()}
 	l.mu.Lock()
 	if l.pressed.Swap(pressed) != pressed && l.handle == nil && !l.closed {
@@ -58,19 +58,25 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Ou
 	traffic.Busy, traffic.Asked, traffic.Wrote, l.wrote = len(l.streams) > 0, l.asked, l.wrote, false
 	if !traffic.Heard {
 		for _, s := range l.streams {
-			traffic.Hurried = traffic.Hurried || s.hurried != nil && s.hurried()
+			if s.needS != nil {
+				traffic.NeedS = max(traffic.NeedS, s.needS(l.liveness.SilentS()+reach.LinkTickS))
+			}
 		}
 	}
 	l.mu.Unlock()
-	duty := l.liveness.Tick(traffic, outage)
+	pulse := l.liveness.Tick(traffic, outage)
 	l.strained.Store(l.liveness.PeerStrained())
 	l.heardStrain.CompareAndSwap(traffic.PeerStrained, false)
-	switch {
-	case duty == reach.GiveUp && !l.isClosed():
+	if pulse || owes {
+		l.send(opPulse, 0, countOf(strained), nil)
+	}
+}
+
+// judge closes a link that has been silent for too long, and reports whether it is still open.
+func (l *link) judge(outage *reach.Outage) bool {
+	if l.liveness.Overdue(outage) && !l.isClosed() {
 		l.silenced.Store(true)
 		l.close()
-	case duty == reach.Pulse, owes:
-		l.send(opPulse, 0, countOf(strained), nil)
 	}
 	return !l.isClosed()
 }
@@ -122,7 +128,11 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for l := range s.open {
-			if !l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &outage) {
+			l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &outage)
+		}
+		outage.Tick()
+		for l := range s.open {
+			if !l.judge(&outage) {
 				delete(s.open, l)
 			} else if l.liveness.AtGate {
 				losses.Note(l, l.countPackets())
@@ -130,7 +140,6 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 			}
 		}
 		losses.Tick(reach.LinkTickS)
-		outage.Tick()
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -31,8 +31,8 @@ func (c *call) relay() func(nowS float64) {
 	c.model = c.Source.Model
 	c.enter(0)
 	if c.request.Stream {
-		hurry, long := c.Hurry(), c.SlowToReread()
-		to.stream.HurryWhen(func() bool { return long || !to.flowing.Load() && hurry.At(c.rt.Clock.NowS()) })
+		need := c.Need()
+		to.stream.SetNeed(func(silentS float64) float64 { return need.S(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load())) })
 		defer c.rt.Clock.Repeat(reach.PromptS, to.leaveIfUnheard)()
 	}
 	failure := to.stream.Follow(to)
@@ -69,12 +69,12 @@ type delivery struct {
 	stream    *gatelink.Stream
 	gate      reach.Gate
 	delivered bool
-	// flowing is set at the first token.
-	flowing atomic.Bool
+	// contextTokens is 0 until the first token.
+	contextTokens atomic.Int64
 }
 
 func (d *delivery) leaveIfUnheard() (againS float64) {
-	if d.flowing.Load() {
+	if d.contextTokens.Load() > 0 {
 		return 0
 	}
 	var beyond bool
@@ -122,6 +122,6 @@ func (d *delivery) note(events *gatelink.Events) {
 		nowS := d.rt.Clock.NowS()
 		d.Advanced(nowS)
 		d.Delivered(nowS, d.rt.path.queueS(d.client.peer), d.tokens, cmp.Or(d.enginePromptTokens, d.PromptTokens), d.request.MayPause || !d.request.Stream)
-		d.flowing.Store(true)
+		d.contextTokens.Store(int64(cmp.Or(d.enginePromptTokens, d.PromptTokens, 1) + d.tokens))
 	}
 }

@@ -59,6 +59,30 @@ func TestAMovedAnswerIsDueWithinTheGapUntilASearchHasFailed(t *testing.T) {
 	assert.Greater(t, r.Offer.FirstLeftS, 5.0)
 }
 
+func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
+	s, r := breakOff(false, 2000)
+	s.reply(r, fleet.Admitted)
+	need := r.Need()
+	assert.InDelta(t, 0.65, need.S(s.nowS, 5000), 0.05)
+	assert.InDelta(t, 2.9, need.S(s.nowS, 30_000), 0.05, "it has grown")
+	assert.InDelta(t, 1.15, need.S(s.nowS, 0), 0.05, "it has had no token for 0.5 s")
+	assert.InDelta(t, 0.65, need.S(s.nowS+5, 0), 0.05, "it thinks unseen")
+}
+
+func TestASearchTurnsToTheEmptiestOnceItsTimeIsNeededForReading(t *testing.T) {
+	s, r := breakOff(false, 15_000)
+	assert.False(t, r.Offer.LastResort)
+	s.nowS += 0.8
+	s.reply(r, fleet.RefusedPrefill)
+	assert.True(t, r.Offer.LastResort)
+}
+
+func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
+	_, r := breakOff(false, 30_000)
+	assert.True(t, r.Offer.LastResort)
+	assert.Less(t, r.Wait.MostS, reach.PromptS)
+}
+
 func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
 	k := newKeeper(5)
 	k.kept = nil

@@ -1,0 +1,92 @@
+package attempt
+
+import (
+	"cmp"
+
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+)
+
+// An answer needs part of the recovery gap to have its context read again. It spends the rest on three things in turn: on a
+// silent link, which may come back; on yielding to answers that would keep an instance awake for longer; and on a search
+// among busy instances. So a short context is patient at each step, and a long one at none.
+const (
+	// readingFactor allows for a slow engine and a few other answers, and placingS for a gate or a home that does not reply.
+	readingFactor, placingS = 1.15, 0.2
+	// yieldShare is the most that an answer gives up of the time that it can spare.
+	yieldShare = 0.3
+	// An answer lingers if it runs for lingeringTokens more, which is about half a minute.
+	lingeringTokens = 1000
+)
+
+// Need is how much of the recovery gap an answer needs. Any goroutine may use it.
+type Need struct {
+	// profile is nil if no instance serves the answer's model.
+	profile       *model.Profile
+	contextTokens int
+	// sinceS is when the client last got anything.
+	sinceS float64
+}
+
+// Need is for the stream just begun.
+func (r *Request) Need() Need { return r.needOn(r.Source.Model) }
+
+func (r *Request) needOn(served Model) Need {
+	need := Need{contextTokens: cmp.Or(r.progress.PromptTokens, r.PromptTokens) + r.progress.Tokens, sinceS: r.nowS - r.waitedS()}
+	for _, known := range r.router.contexts {
+		if known.Model == served {
+			need.profile = known.profile
+		}
+	}
+	return need
+}
+
+// S is the need of a stream whose link fell silent at silentFromS. contextTokens is 0 until its first token, and
+// the wait for that counts too. Once the whole gap has passed, as when a model thinks unseen, there is nothing to gain by it.
+func (n Need) S(silentFromS float64, contextTokens int) float64 {
+	needS := n.restartS(cmp.Or(contextTokens, n.contextTokens))
+	waitedS := silentFromS - n.sinceS
+	if contextTokens == 0 && waitedS < fleet.RecoveryGapS {
+		needS += max(waitedS, 0)
+	}
+	return needS
+}
+
+// restartS is how long it takes to find an empty instance, and have it read a context.
+func (n Need) restartS(contextTokens int) float64 {
+	if n.profile == nil {
+		return placingS
+	}
+	tokens := float64(contextTokens)
+	steps := 1 + tokens/float64(max(n.profile.PrefillTokensPerStep, 1))
+	return placingS + readingFactor*(n.profile.PrefillSpanS(0, tokens)+steps*(n.profile.DecodeS(1)+n.profile.ReadKVS(tokens)))
+}
+
+// spareS is what is left of the gap beyond that, for an answer that has begun.
+func (r *Request) spareS() float64 {
+	need := r.needOn(*r.progress.Model)
+	return fleet.RecoveryGapS - r.waitedS() - need.restartS(need.contextTokens)
+}
+
+// packs reports whether the answer is moving within a pool that saves instances.
+func (r *Request) packs() bool {
+	return r.progress.Model != nil && r.router.Placer.Packs(r.nowS, r.progress.Model.Pool)
+}
+
+// pressed reports whether the answer has no time to look for a busy instance. One that is past the gap has no deadline left to miss.
+func (r *Request) pressed() bool {
+	return r.progress.Model != nil && r.waitedS() < fleet.RecoveryGapS && r.spareS() < 0
+}
+
+// yieldS is the wait before a recovery's search. Routers cannot sort what they each hold, so this puts the site's
+// answers in order. It is 0 for a long context, and for an answer that is sure to linger.
+func (r *Request) yieldS() float64 {
+	if r.ranOn == nil || r.onTime || !r.packs() {
+		return 0
+	}
+	age := r.progress.Tokens
+	curve, capped := &r.candidate.Expect.Profile.Curve, r.MaxTokens > 0
+	lingers := estimate.Share(curve.Drop(estimate.PointOf(age+lingeringTokens), capped) - curve.Drop(estimate.PointOf(age), capped))
+	return yieldShare * max(r.spareS(), 0) * float64(1-lingers)
+}
