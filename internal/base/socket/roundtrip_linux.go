@@ -29,6 +29,15 @@ func Packets(conn net.Conn) (sent, resent uint32, ok bool) {
 	return info.Data_segs_out, info.Total_retrans - info.Dsack_dups, true
 }
 
+// silence is the time since a TCP connection's peer last acknowledged anything, or 0 if there is no such figure.
+func silence(conn net.Conn) time.Duration {
+	info := tcpInfo(conn)
+	if info == nil {
+		return 0
+	}
+	return time.Duration(info.Last_ack_recv) * time.Millisecond
+}
+
 func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
 	tcp, isSocket := Beneath(conn).(syscall.Conn)
 	if !isSocket {

@@ -12,3 +12,5 @@ func RoundTrip(net.Conn) (smoothed, least time.Duration, ok bool) { return 0, 0,
 
 // Packets has figures only on Linux.
 func Packets(net.Conn) (sent, resent uint32, ok bool) { return 0, 0, false }
+
+func silence(net.Conn) time.Duration { return 0 }

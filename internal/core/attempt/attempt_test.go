@@ -192,6 +192,8 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 		return !failure.Unstarted
 	case attempt.Pausing:
 		r.Woke(s.nowS + r.Wait.LeastS)
+	case attempt.Hailing:
+		r.Hailed(s.nowS, heads)
 	default:
 		r.Withdrawn(s.nowS, heads)
 	}

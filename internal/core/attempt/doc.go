@@ -10,6 +10,7 @@
 //	Attaching    asks Gate for the rest of Source's run               Attached or Unanswered
 //	Streaming    commits the hold, if Holding, and relays Source      Advanced..., then Finished or Failed
 //	Pausing      waits for Wait.LeastS                                Woke
+//	Hailing      waits Wait.MostS for a sign that the client is there Hailed
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
 //
 // After each call the shell closes the stream of its hold unless Holding is true, and starts the client's

@@ -86,14 +86,3 @@ func (r *Request) refuseWith(end End) {
 // retryAfterS is jittered here, since clients add none and would all come back together.
 func (r *Request) retryAfterS() float64 { return 1 + 2*r.router.random.Float64() }
 
-// handBack sends a keyed request to another router if one may do what this one could not, and reports whether it has.
-func (r *Request) handBack() bool {
-	switch {
-	case !r.Keyed():
-	case r.router.isolated():
-		r.end(Interrupted, CutOffReason+": repeat the request at another")
-	case len(r.router.Homes.gates) == 0:
-		r.end(Interrupted, "this router knows no gate yet: repeat the request at another")
-	}
-	return r.State == Ended
-}

@@ -118,6 +118,9 @@ func (r *Request) offerNext() {
 			r.noRoom(fleet.RefusedNetwork)
 			return
 		}
+		if r.hail() {
+			return
+		}
 		if !r.beganPressed && r.pressed() {
 			r.beginSearch(r.leastWaitS)
 			return
@@ -160,15 +163,6 @@ func (r *Request) searched() {
 func (r *Request) patient() bool {
 	target := &r.Class.Target
 	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < slackShare*(target.FirstTokenS(r.PromptTokens)-target.FirstS)
-}
-
-// betterElsewhere reports whether a search should give way to the client's trying another router, while there is time for that.
-func (r *Request) betterElsewhere() bool {
-	// An isolated router's clients may be cut off from it too, and have gone to another. One that is still here shows it by a repeat.
-	if r.router.isolated() && r.Keyed() && r.Recoveries > 0 {
-		return true
-	}
-	return r.router.isolated() && (r.Keyed() || !r.Accepted()) && r.nowS-r.searchS > reach.PromptS && r.nowS-r.progressS > fleet.RecoveryGapS/2
 }
 
 func (r *Request) offerTo(candidate place.Candidate) {

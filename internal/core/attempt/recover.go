@@ -70,6 +70,8 @@ type recovery struct {
 	passOver bool
 	// onTime is set from leaving a slowed engine until the next failure. The answer's own targets then still hold.
 	onTime bool
+	// hailed is set once the client has been heard from since the last failure.
+	hailed bool
 	// silentGate is where an engine last fell silent under this answer.
 	silentGate string
 	// tooShortTokens is the longest context that an engine has found too short for the request.
@@ -91,7 +93,7 @@ func (r *Request) Advanced(nowS float64) {
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
 func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.countStubs(failure, progress.Tokens-r.progress.Tokens)
-	r.nowS, r.progress, r.hold, r.onTime = nowS, progress, nil, false
+	r.nowS, r.progress, r.hold, r.onTime, r.hailed = nowS, progress, nil, false, false
 	cause := failure.Cause
 	if cause == fleet.CauseErrored && failure.Explained {
 		r.errors++

@@ -20,6 +20,7 @@ const (
 	Attaching
 	Streaming
 	Pausing
+	Hailing
 	Withdrawing
 	Ended
 )

@@ -82,6 +82,9 @@ func (c *call) act() {
 				c.act()
 			}
 		})
+	case attempt.Hailing: // clients reach every router
+		c.Hailed(w.nowS, true)
+		c.act()
 	case attempt.Withdrawing:
 		c.Withdrawn(w.nowS, true)
 		c.act()

@@ -137,6 +137,9 @@ func (c *call) act() func(nowS float64) {
 	case attempt.Pausing:
 		c.rt.Clock.Sleep(c.ctx, c.Wait.LeastS)
 		return c.Woke
+	case attempt.Hailing:
+		heard := c.client.hail(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
+		return func(nowS float64) { c.Hailed(nowS, heard) }
 	case attempt.Withdrawing:
 		unsent := c.client.withdraw()
 		return func(nowS float64) { c.Withdrawn(nowS, unsent) }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
@@ -55,6 +57,17 @@ func (c *client) heartbeat() {
 		defer c.mu.Unlock()
 		c.send([]byte(chat.Heartbeat), true)
 	}
+}
+
+// hail reports whether the client's host shows within wait that it can still be reached.
+func (c *client) hail(ctx context.Context, wait time.Duration) bool {
+	since := time.Now()
+	if c.stream { // which is quicker than a keep-alive probe
+		c.heartbeat()
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	return socket.AwaitPeer(ctx, node.Conn(c.request.Context()), since)
 }
 
 // write sends whole events of a stream, or the whole of any other answer. It reports false if the client has gone.

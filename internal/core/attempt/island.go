@@ -1,0 +1,52 @@
+package attempt
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// An isolated router's clients may be cut off from it too, and their connections then stay open for minutes. So it runs an answer
+// again only for a client that shows that it is still there: by repeating its key, or without one, by acknowledging a packet.
+
+// hailS outlasts TCP's shortest time between keep-alive probes, in real seconds.
+const hailS = 1.2
+
+// betterElsewhere reports whether a search should give way to the client's trying another router, while there is time for that.
+func (r *Request) betterElsewhere() bool {
+	if !r.router.isolated() {
+		return false
+	}
+	tookLong := r.nowS-r.searchS > reach.PromptS && r.nowS-r.progressS > fleet.RecoveryGapS/2
+	return r.Keyed() && r.Recoveries > 0 || (r.Keyed() || !r.Accepted()) && tookLong
+}
+
+// handBack sends a keyed request to another router if one may do what this one could not, and reports whether it has.
+func (r *Request) handBack() bool {
+	switch {
+	case !r.Keyed():
+	case r.router.isolated():
+		r.end(Interrupted, CutOffReason+": repeat the request at another")
+	case len(r.router.Homes.gates) == 0:
+		r.end(Interrupted, "this router knows no gate yet: repeat the request at another")
+	}
+	return r.State == Ended
+}
+
+// hail reports whether the search must wait for a sign of the client.
+func (r *Request) hail() bool {
+	if r.hailed || r.goal != recovering || r.Keyed() || !r.router.isolated() {
+		return false
+	}
+	r.State, r.Wait = Hailing, reach.Wait{MostS: hailS * max(r.router.ClockScale, 1)}
+	return true
+}
+
+// Hailed says whether the client was heard. One that was not may be back when the network heals, so it is waited for as room is.
+func (r *Request) Hailed(nowS float64, heard bool) {
+	r.nowS, r.hailed, r.hopeS = nowS, heard, r.router.Senses.AwakeS()
+	if heard {
+		r.start(r.goal)
+	} else {
+		r.pause()
+	}
+}
