@@ -85,4 +85,3 @@ func (r *Request) refuseWith(end End) {
 
 // retryAfterS is jittered here, since clients add none and would all come back together.
 func (r *Request) retryAfterS() float64 { return 1 + 2*r.router.random.Float64() }
-

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 // A link that owes bytes and sends none is given up, which fails every stream on it. Silence
@@ -102,17 +103,22 @@ func (l *Liveness) pulseDue() bool {
 		return l.muteTicks >= gatePulseTicks
 	}
 	// The gate gets two ticks to reply before its link could be given up.
-	askFromTicks := min(max(l.affordedTicks(), quietTicks)-2, quietTicks-1)
+	askFromTicks := numeric.Clamp(l.affordedTicks(), quietTicks, quietTicks+1) - 2
 	return l.muteTicks >= routerPulseTicks || l.silentFor(askFromTicks) && !l.silentFor(quietTicks)
 }
 
 // Overdue reports whether to give the link up. It is due after the Outage's tick.
 func (l *Liveness) Overdue(outage *Outage) bool {
-	limitTicks := min(max(l.affordedTicks(), leastSilentTicks), gateSilentTicks)
-	if l.AtGate {
+	var limitTicks float64
+	switch {
+	case l.AtGate:
 		limitTicks = routerSilentTicks
-	} else if outage.found {
-		limitTicks = min(max(l.affordedTicks(), quietTicks), outageSilentTicks)
+	case !outage.found:
+		limitTicks = numeric.Clamp(l.affordedTicks(), leastSilentTicks, gateSilentTicks)
+	case outage.wide:
+		limitTicks = outageSilentTicks
+	default:
+		limitTicks = numeric.Clamp(l.affordedTicks(), quietTicks, outageSilentTicks)
 	}
 	if l.last.Strained && l.PeerStrained() {
 		limitTicks = starvedSilentTicks

@@ -13,6 +13,8 @@ const (
 // Outage finds a failure that several of a router's links share.
 type Outage struct {
 	found bool
+	// wide is set if most links share it. The router may then be on an island, which it takes a little longer to find out.
+	wide bool
 	// quiet and heard count links in this tick.
 	quiet, heard int
 	// These count down.
@@ -37,7 +39,7 @@ func (o *Outage) Heard() { o.heard++ }
 // Tick is due after all links have had theirs.
 func (o *Outage) Tick() {
 	if o.quiet >= outageLinks && o.heard > 0 {
-		o.outageTicks = outageTicks
+		o.outageTicks, o.wide = outageTicks, o.quiet >= o.heard
 	}
 	o.found = o.outageTicks > 0 && o.slowTicks == 0
 	o.quiet, o.heard = 0, 0

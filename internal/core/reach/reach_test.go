@@ -133,7 +133,8 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 		want             int
 	}{
 		"two": {2, 0, 0, 10}, "a rack": {3, 0, 0, 5}, "most": {19, 0, 0, 5}, "all": {20, 0, 0, 10}, "after a stall": {3, 3, 0, 10},
-		"two, long": {2, 0, 2.5, 6}, "a rack, long": {3, 0, 2.5, 3}, "all, long": {20, 0, 2.5, 6}, "after a stall, long": {3, 3, 2.5, 6},
+		"two, long": {2, 0, 2.5, 6}, "a rack, long": {3, 0, 2.5, 3}, "most, long": {19, 0, 2.5, 5}, "all, long": {20, 0, 2.5, 6},
+		"after a stall, long": {3, 3, 2.5, 6},
 	} {
 		links := make([]reach.Liveness, 20)
 		var outage reach.Outage
