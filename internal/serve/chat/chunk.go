@@ -21,6 +21,9 @@ type chunk struct {
 	extra   []byte
 	usage   gjson.Result
 	timings gjson.Result
+	// These are the engine's running totals, if it has counted.
+	promptTokens, completionTokens int
+	counted                        bool
 	// pattern is that of the last event which was parsed in full.
 	pattern pattern
 }
@@ -65,7 +68,7 @@ func (c *chunk) parse(data []byte, choices int) error {
 	if c.match(data) {
 		return nil
 	}
-	*c = chunk{extra: c.extra[:0], items: c.items[:0], pattern: pattern{event: c.pattern.event[:0]}}
+	*c = chunk{extra: c.extra[:0], items: c.items[:0], pattern: pattern{event: c.pattern.event[:0], numbers: c.pattern.numbers[:0]}}
 	if err := checkJSON(data); err != nil {
 		return fmt.Errorf("the engine sent an unreadable event: %w", err)
 	}
@@ -95,6 +98,7 @@ func (c *chunk) parse(data []byte, choices int) error {
 			c.extra = append(append(append(append(c.extra, ','), key.Raw...), ':'), value.Raw...)
 		}
 	}
+	completion := c.readCounts()
 	if !list.IsArray() {
 		return nil
 	}
@@ -105,7 +109,7 @@ func (c *chunk) parse(data []byte, choices int) error {
 			return err
 		}
 	}
-	c.learn(data, list)
+	c.learn(data, list, completion)
 	return nil
 }
 
@@ -211,19 +215,19 @@ func (c *chunk) setContent(content string) {
 	c.choices, _ = sjson.Set(c.choices, path, content) // the path is well formed
 }
 
-// counts returns the engine's running totals: vLLM's usage or llama.cpp's timings.
-func (c *chunk) counts() (prompt, completion int, ok bool) {
+// readCounts takes the running totals from vLLM's usage or llama.cpp's timings. It returns the member that has the answer's length.
+func (c *chunk) readCounts() (completion gjson.Result) {
 	for key, value := range c.usage.ForEach {
 		switch key.Str {
 		case "prompt_tokens":
-			prompt = int(value.Num)
+			c.promptTokens = int(value.Num)
 		case "completion_tokens":
-			completion, ok = int(value.Num), true
+			completion = value
 		}
 	}
-	if ok || !c.timings.IsObject() {
-		return prompt, completion, ok
+	if !completion.Exists() && c.timings.IsObject() {
+		c.promptTokens, completion = int(c.timings.Get("prompt_n").Int()+c.timings.Get("cache_n").Int()), c.timings.Get("predicted_n")
 	}
-	predicted := c.timings.Get("predicted_n")
-	return int(c.timings.Get("prompt_n").Int() + c.timings.Get("cache_n").Int()), int(predicted.Int()), predicted.Exists()
+	c.completionTokens, c.counted = int(completion.Num), completion.Exists()
+	return completion
 }

@@ -2,73 +2,148 @@ package chat
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidwall/gjson"
 )
 
+// promptCounts are the members of an engine's counts that give the prompt's length.
+var promptCounts = []string{"prompt_tokens", "prompt_n", "cache_n"}
+
 // pattern is an event that carried only text. Most that follow differ from it in nothing but that text and
-// the running counts, and comparing the rest costs a fraction of parsing it.
+// the numbers in its running counts, and comparing the rest costs a fraction of parsing it.
 type pattern struct {
 	// event is empty if there is no pattern.
 	event []byte
 	item  item
-	// These are places in event. Without counts, theirs are both its end.
-	choicesFrom, choicesTo, countsFrom, countsTo int
-	timed                                        bool
+	// numbers are the places in event of those that may change. The answer's length begins at completionFrom.
+	numbers        []span
+	completionFrom int
+	// Without counts, their place is the event's end.
+	choices, counts span
 	// text is the JSON string of the last event that fitted. gathered, if set, is what it adds to in an answer that is not streamed.
 	text     string
 	gathered *node
 }
 
+type span struct{ from, to int }
+
+func spanOf(value gjson.Result) span { return span{value.Index, value.Index + len(value.Raw)} }
+
 // learn makes a pattern of the event that has just been parsed, if it suits.
-func (c *chunk) learn(data []byte, choices gjson.Result) {
+func (c *chunk) learn(data []byte, choices, completion gjson.Result) {
 	if len(c.items) != 1 || given(c.usage) && given(c.timings) {
 		return
 	}
-	only, counts := c.items[0], c.usage
-	if given(c.timings) {
-		counts = c.timings
-	} else if !given(counts) {
+	only, counts := c.items[0], *c.counts()
+	if !given(counts) {
 		counts = gjson.Result{Index: len(data)}
 	}
 	if only.texts != 1 || !only.produced() || only.detailed || only.matched != "" || counts.Index < only.textTo {
 		return
 	}
-	c.pattern = pattern{
-		event: append(c.pattern.event, data...), item: only, timed: given(c.timings),
-		choicesFrom: choices.Index, choicesTo: choices.Index + len(choices.Raw), countsFrom: counts.Index, countsTo: counts.Index + len(counts.Raw),
+	p := &c.pattern
+	p.event, p.item, p.completionFrom = append(p.event, data...), only, completion.Index
+	p.choices, p.counts = spanOf(choices), spanOf(counts)
+	p.findNumbers(counts)
+}
+
+// counts is the member in which this engine gives its running counts.
+func (c *chunk) counts() *gjson.Result {
+	if c.timings.Type != gjson.Null {
+		return &c.timings
+	}
+	return &c.usage
+}
+
+func (p *pattern) findNumbers(counts gjson.Result) {
+	if !counts.IsObject() {
+		return
+	}
+	for key, value := range counts.ForEach {
+		if value.Type == gjson.Number && !slices.Contains(promptCounts, key.Str) {
+			p.numbers = append(p.numbers, spanOf(value))
+		}
+		p.findNumbers(value)
 	}
 }
 
 // match does what parse would, if data fits the pattern.
 func (c *chunk) match(data []byte) bool {
 	p := &c.pattern
-	if len(p.event) == 0 {
+	rest, fits := bytes.CutPrefix(data, p.event[:min(p.item.textFrom, len(p.event))])
+	if !fits || len(p.event) == 0 {
 		return false
 	}
-	rest, ok := bytes.CutPrefix(data, p.event[:p.item.textFrom])
-	if !ok || !bytes.HasPrefix(rest, []byte(`"`)) {
+	raw, text := leadingString(rest)
+	if text == "" {
 		return false
 	}
-	text := view(rest)
-	counts, middleFits := bytes.CutPrefix(rest[len(text.Raw):], p.event[p.item.textTo:p.countsFrom])
-	counts, endFits := bytes.CutSuffix(counts, p.event[p.countsTo:])
-	if !middleFits || !endFits || text.Str == "" || !gjson.Valid(text.Raw) {
+	rest = rest[len(raw):]
+	at, completion := p.item.textTo, c.completionTokens
+	for _, number := range p.numbers {
+		rest, fits = bytes.CutPrefix(rest, p.event[at:number.from])
+		whole, size := leadingNumber(rest)
+		if !fits || size == 0 {
+			return false
+		}
+		if number.from == p.completionFrom {
+			completion = whole
+		}
+		rest, at = rest[size:], number.to
+	}
+	if !bytes.Equal(rest, p.event[at:]) {
 		return false
 	}
-	if counted := p.countsFrom < p.countsTo; !counted && len(counts) > 0 || counted && checkJSON(counts) != nil {
-		return false
-	}
-	only := p.item
-	if only.content != "" { // the old text is gone, but not its length
-		only.content = text.Str
+
+	c.items = append(c.items[:0], p.item)
+	if p.item.content != "" { // the old text is gone, but not its length
+		c.items[0].content = text
 	} else {
-		only.reasoning = text.Str
+		c.items[0].reasoning = text
 	}
-	c.items, p.text = append(c.items[:0], only), text.Raw
-	c.choices = view(data[p.choicesFrom : p.choicesTo+len(text.Raw)-(only.textTo-only.textFrom)]).Raw
-	if c.usage, c.timings = view(counts), (gjson.Result{}); p.timed {
-		c.usage, c.timings = c.timings, c.usage
-	}
+	grown := len(raw) - (p.item.textTo - p.item.textFrom)
+	p.text, c.completionTokens = raw, completion
+	c.choices = stringOf(data[p.choices.from : p.choices.to+grown])
+	c.usage.Raw, c.timings.Raw = "", ""
+	c.counts().Raw = stringOf(data[p.counts.from+grown : len(data)-(len(p.event)-p.counts.to)])
 	return true
+}
+
+// leadingString reads the JSON string at the start of data. text is empty if there is none.
+func leadingString(data []byte) (raw, text string) {
+	if len(data) == 0 || data[0] != '"' {
+		return "", ""
+	}
+	end := 1
+	for end < len(data) && !special[data[end]] {
+		end++
+	}
+	if end < len(data) && data[end] == '"' {
+		return stringOf(data[:end+1]), stringOf(data[1:end])
+	}
+	escaped := view(data)
+	if !gjson.Valid(escaped.Raw) {
+		return "", ""
+	}
+	return escaped.Raw, escaped.Str
+}
+
+// leadingNumber reads the JSON number at the start of data, as far as any exponent. size is 0 if there is none, or it is negative or huge.
+func leadingNumber(data []byte) (whole, size int) {
+	const mostDigits = 15
+	isDigit := func(at int) bool { return at < len(data) && data[at]-'0' <= 9 }
+	for ; isDigit(size); size++ {
+		whole = 10*whole + int(data[size]-'0')
+	}
+	if size == 0 || size > mostDigits || size > 1 && data[0] == '0' {
+		return 0, 0
+	}
+	if isDigit(size+1) && data[size] == '.' {
+		size++
+		for isDigit(size) {
+			size++
+		}
+	}
+	return whole, size
 }

@@ -21,19 +21,24 @@ func TestAnEventReadsTheSameWhateverCameBeforeIt(t *testing.T) {
 	}
 	texts := []string{`"a"`, `" word"`, `"\"}}]\\"`, `"\u00e9\n"`, `"語"`, `""`, `null`, `7`, `"\x"`, `"a","tool_calls":[{}]`, `"open`}
 	counts := []string{
-		`{"prompt_tokens":5,"completion_tokens":9}`, `{"completion_tokens":10}`, `{"predicted_n":3,"prompt_n":2}`, `null`, `{`, ``, `{},"error":{}`,
+		`{"prompt_tokens":5,"completion_tokens":NUMBER,"total_tokens":NUMBER}`, `{"predicted_n": NUMBER,"predicted_ms": NUMBER,"prompt_n":2}`,
+		`{"prompt_tokens":NUMBER,"details":{"completion_tokens":NUMBER},"completion_tokens":NUMBER}`, `null`, `{`, ``, `{},"error":{}`,
 	}
+	numbers := []string{"9", "10", "0", "131072", "2.75", "07", "1.", "1e2", "-1", "99999999999999999999"}
 	type reading struct {
-		choices, extra     string
-		items              []item
-		prompt, completion int
-		counted, failed    bool
+		choices, extra, counts string
+		items                  []item
+		prompt, completion     int
+		counted, failed        bool
 	}
 	read := func(c *chunk, data []byte) (r reading) {
 		if c.parse(data, 2) != nil {
 			return reading{failed: true}
 		}
-		r.prompt, r.completion, r.counted = c.counts()
+		r.prompt, r.completion, r.counted = c.promptTokens, c.completionTokens, c.counted
+		if given(*c.counts()) {
+			r.counts = c.counts().Raw
+		}
 		r.choices, r.extra, r.items = c.choices, string(c.extra), append([]item{}, c.items...)
 		for place := range r.items {
 			r.items[place].textTo = 0
@@ -43,8 +48,16 @@ func TestAnEventReadsTheSameWhateverCameBeforeIt(t *testing.T) {
 	random, matched := rand.New(rand.NewPCG(1, 1)), 0
 	pick := func(from []string) string { return from[min(random.IntN(len(from)), random.IntN(len(from)))] }
 	var c chunk
-	for round := range 20_000 {
-		data := []byte(strings.NewReplacer("TEXT", pick(texts), "COUNTS", pick(counts)).Replace(shapes[round/50%len(shapes)]))
+	var count string
+	for round := range 40_000 {
+		if round%10 == 0 {
+			count = pick(counts)
+		}
+		event := strings.NewReplacer("TEXT", pick(texts), "COUNTS", count).Replace(shapes[round/50%len(shapes)])
+		for strings.Contains(event, "NUMBER") {
+			event = strings.Replace(event, "NUMBER", pick(numbers), 1)
+		}
+		data := []byte(event)
 		if at := random.IntN(4 * len(data)); at < len(data) {
 			data = slices.Replace(data, at, at+random.IntN(2), []byte(`"{}[],:1 \`)[random.IntN(10)])
 		}

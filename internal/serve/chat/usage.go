@@ -58,7 +58,7 @@ func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.firstHere }
 // count takes a chunk's tokens into the tally and returns how many they are.
 func (a *Answer) count(c *chunk) int {
 	before := a.tokensHere
-	prompt, completion, counted := c.counts()
+	prompt, completion, counted := c.promptTokens, c.completionTokens, c.counted
 	if a.request.prompts > 1 {
 		prompt = a.countPrompts(c, prompt)
 	}
