@@ -3,6 +3,7 @@
 package clock
 
 import (
+	"errors"
 	"os"
 	"time"
 )
@@ -10,12 +11,12 @@ import (
 // pipeAlarm is a pipe that a timer writes to.
 type pipeAlarm struct{ *os.File }
 
-func newAlarm(period time.Duration) (alarm, error) {
+func newAlarm(first, period time.Duration) (alarm, error) {
 	out, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	due := time.Now().Add(period)
+	due := time.Now().Add(first)
 	go func() {
 		defer in.Close()
 		for err := error(nil); err == nil; due = due.Add(period) {
@@ -30,3 +31,5 @@ func (p pipeAlarm) wait() bool {
 	_, err := p.Read(make([]byte, 256))
 	return err == nil
 }
+
+func newKernelTimer(chan<- time.Time) (resettable, error) { return nil, errors.ErrUnsupported }

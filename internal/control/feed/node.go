@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -116,13 +115,13 @@ func (n *Node) reportAll(ctx context.Context) {
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
 	aboutDueS := lastS
-	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
+	timer := n.Clock.NewTimer(plan.PeriodS)
 	defer timer.Stop()
 	for {
 		select {
 		case <-n.planned:
 			n.tellFollowers()
-			timer.Reset(n.Clock.Real(reportDueS(lastS, n.View(), place) - n.Clock.NowS()))
+			timer.Reset(reportDueS(lastS, n.View(), place) - n.Clock.NowS())
 			continue
 		case <-timer.C:
 		case <-n.urgent:
@@ -132,7 +131,7 @@ func (n *Node) reportAll(ctx context.Context) {
 		}
 		onTime := n.Clock.NowS()-lastS < lateReportS
 		lastS = n.Clock.NowS()
-		timer.Reset(n.Clock.Real(plan.PeriodS))
+		timer.Reset(plan.PeriodS)
 		if cover.Seq++; !cover.Router {
 			cover.Address = n.declared.Load().Address
 		}
