@@ -21,6 +21,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
 const (
@@ -44,6 +45,8 @@ type shape struct {
 	turns int
 	// gradual leaves out the opening burst, of over four times the rate, and so waits for the longest answer to end.
 	gradual bool
+	// translated asks by Anthropic's Messages API, which only Ebbgate speaks.
+	translated bool
 }
 
 var shapes = map[string]shape{
@@ -53,6 +56,7 @@ var shapes = map[string]shape{
 	"whole":    {promptBytes: 2400},
 	"long":     {promptBytes: 100_000, streamed: true},
 	"agent":    {promptBytes: 400_000, streamed: true, turns: 200, gradual: true},
+	"messages": {promptBytes: 400_000, streamed: true, turns: 200, gradual: true, translated: true},
 	"burst":    {promptBytes: 400_000, streamed: true, turns: 200},
 }
 
@@ -136,14 +140,18 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	l.open.Add(1)
 	defer l.open.Add(-1)
 	var options string
-	if tokens != answerTokens {
+	if tokens != answerTokens || l.translated {
 		options += fmt.Sprintf(`"max_tokens":%d,`, tokens)
 	}
 	if l.interval > 0 {
 		options += fmt.Sprintf(`"stream_interval":%d,`, l.interval)
 	}
 	body := fmt.Sprintf(`{"model":%q,"stream":%t,%s"messages":[{"role":"user","content":"%d %s"}]}`, pool, l.streamed, options, number, l.prompt)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.relay.url(pool, number)+"/v1/chat/completions", strings.NewReader(body))
+	path, ending := chat.Chat.Path(), `"finish_reason":"stop"`
+	if l.translated {
+		path, ending = dialect.MessagesPath, `"stop_reason":"end_turn"`
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.relay.url(pool, number)+path, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -163,12 +171,12 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 		text, _ := io.ReadAll(response.Body) // the status is enough
 		return fmt.Errorf("status %d: %s", response.StatusCode, text)
 	}
-	return l.read(response.Body, sent, tokens)
+	return l.read(response.Body, sent, tokens, ending)
 }
 
 var errWrong = errors.New("a wrong answer")
 
-func (l *load) read(body io.Reader, sent time.Time, want int) error {
+func (l *load) read(body io.Reader, sent time.Time, want int, ending string) error {
 	reader := bufio.NewReader(body)
 	var longestGap time.Duration
 	var expected []byte
@@ -176,7 +184,7 @@ func (l *load) read(body io.Reader, sent time.Time, want int) error {
 		piece, err := reader.ReadSlice(tokenEnd)
 		expected = append(strconv.AppendInt(append(expected[:0], ' '), int64(tokens), 10), tokenEnd)
 		switch {
-		case errors.Is(err, io.EOF) && tokens == want && bytes.Contains(piece, []byte(`"finish_reason":"stop"`)):
+		case errors.Is(err, io.EOF) && tokens == want && bytes.Contains(piece, []byte(ending)):
 			if !l.streamed { // it stands for a whole answer that began earlier
 				l.tokens.Add(int64(answerTokens - want))
 			}

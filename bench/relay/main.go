@@ -36,7 +36,7 @@ type settings struct {
 func main() {
 	var s settings
 	pflag.StringSliceVar(&s.runs, "run", defaultRuns,
-		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, gathered, whole, long, agent or burst; "+
+		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, gathered, whole, long, agent, messages or burst; "+
 			strings.Join(relayNames, ", ")+"; tls (the default), h2 or plain")
 	pflag.IntVar(&s.rounds, "rounds", 3, "times to make each run, in turn")
 	pflag.IntVar(&s.gateThreads, "gate-threads", runtime.NumCPU(), "the most threads of each gate")
