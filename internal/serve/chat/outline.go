@@ -2,6 +2,8 @@ package chat
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"sort"
 	"strconv"
 	"sync"
@@ -98,6 +100,16 @@ var (
 	unescaped = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 )
 
+const wordBytes = 8
+
+// plainBytes counts a word's bytes, from its lowest, that come before any special one.
+func plainBytes(word uint64) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	// Subtracting sets a byte's high bit if it was too small. A borrow can spoil only the bytes after the first such one.
+	control, quote, backslash := word-' '*ones, (word^'"'*ones)-ones, (word^'\\'*ones)-ones
+	return bits.TrailingZeros64((control|quote|backslash)&^word&highs) / 8
+}
+
 // decode appends the string whose content begins at full[at], and returns the place after its closing quote.
 func (o *outline) decode(at int) (end int, valid bool) {
 	text, out := o.full, o.decoded
@@ -106,6 +118,15 @@ func (o *outline) decode(at int) (end int, valid bool) {
 	}
 	n, out := len(out), out[:cap(out)]
 	for at < len(text) {
+		if at+wordBytes < len(text) {
+			word := binary.LittleEndian.Uint64(text[at:])
+			binary.LittleEndian.PutUint64(out[n:], word)
+			plain := plainBytes(word)
+			n, at = n+plain, at+plain
+			if plain == wordBytes {
+				continue
+			}
+		}
 		c := text[at]
 		switch {
 		case !special[c]:
@@ -190,6 +211,14 @@ func (o *outline) text(value gjson.Result) string {
 		return stringOf(o.decoded[o.cuts[next].decodedFrom:o.cuts[next].decodedTo])
 	}
 	return value.Str
+}
+
+// string is the whole of a string, and otherwise the value's own String.
+func (o *outline) string(value gjson.Result) string {
+	if value.Type == gjson.String {
+		return o.text(value)
+	}
+	return o.expand(value).String()
 }
 
 // expand gives the value as the full text has it. The result outlasts the outline.

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
 func TestAnOutlineSaysWhatItsTextSays(t *testing.T) {
@@ -37,7 +40,11 @@ func TestAnOutlineSaysWhatItsTextSays(t *testing.T) {
 		require.Equal(t, full, o.expand(short))
 		require.Equal(t, full.Str, o.text(short))
 		if full.Type == gjson.JSON {
+			require.Equal(t, short, o.shorten(full))
 			compareMembers(t, short, full, func(short, full gjson.Result) { same(o, short, full) })
+		}
+		if full.IsObject() && full.Get("b").IsArray() {
+			compareItems(t, Document{outline: o}, full.Get("b"))
 		}
 	}
 	cuts, invalid := 0, 0
@@ -72,4 +79,19 @@ func compareMembers(t *testing.T, short, full gjson.Result, compare func(short, 
 	for at := range fullValues {
 		compare(shortValues[at], fullValues[at])
 	}
+}
+
+func compareItems(t *testing.T, d Document, list gjson.Result) {
+	var want, got []Fields
+	for _, value := range list.ForEach {
+		want = append(want, Fields{})
+		for key, member := range value.ForEach {
+			want[len(want)-1][key.Str] = member
+		}
+	}
+	d.Each(list, func(item Fields) *fields.Problem {
+		got = append(got, maps.Clone(item))
+		return nil
+	})
+	require.Equal(t, want, got)
 }

@@ -58,7 +58,7 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		}
 		read.returning = read.returning || opened && last.role == "assistant"
 		if !opened {
-			_, _ = opening.WriteString(o.expand(last.content).String()) // a hash cannot fail
+			_, _ = opening.WriteString(o.string(last.content)) // a hash cannot fail
 			if opened = last.role == "user"; last.role == "system" || last.role == "developer" {
 				read.system = opening.Sum64()
 			}

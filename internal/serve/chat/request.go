@@ -159,14 +159,7 @@ func (r *Request) Digest() uint64 {
 // Fields holds a request's top-level members by name.
 type Fields map[string]gjson.Result
 
-// ParseFields checks that a body is a JSON object within the limits. The result points into it.
-func ParseFields(body []byte) (Fields, *Error) {
-	o := newOutline(trimMark(body))
-	defer o.release()
-	return o.fields()
-}
-
-// fields is ParseFields for an outline. The result points into its full text.
+// fields checks that the text is a JSON object within the limits. The result points into the full text.
 func (o *outline) fields() (Fields, *Error) {
 	body := o.full
 	if len(body) > MaxBodyBytes {

@@ -48,13 +48,6 @@ var (
 // Rule says what becomes of each field of the endpoint's requests.
 func (e Endpoint) Rule() *fields.Rule { return &rules[e] }
 
-// Check holds a body that ParseFields has taken to an API's rule.
-func Check(rule *fields.Rule, body []byte) *Error {
-	o := newOutline(trimMark(body))
-	defer o.release()
-	return Rejection(rule.Check(o.root()))
-}
-
 // Rejection returns the 400 for a problem, or nil for none.
 func Rejection(problem *fields.Problem) *Error {
 	if problem == nil {

@@ -14,7 +14,7 @@ func BenchmarkRequest(b *testing.B) {
 	for _, size := range []struct {
 		name         string
 		turns, lines int
-	}{{"200B", 1, 3}, {"1MB_text", 1, 21_000}, {"1MB_turns", 5000, 3}} {
+	}{{"200B", 1, 3}, {"1MB_text", 1, 21_000}, {"1MB_turns", 5000, 3}, {"400KB_agent", 200, 40}} {
 		text := `"` + strings.Repeat(`A line of \"ordinary\" text, with a break in it.\n`, size.lines) + `"`
 		list := func(item string) string { return "[" + strings.Repeat(item+",", size.turns-1) + item + "]" }
 		for _, api := range []struct{ path, members string }{

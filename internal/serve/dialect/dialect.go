@@ -68,14 +68,11 @@ func (t *Translator) Rule() *fields.Rule { return t.dialect.rule() }
 
 // Request returns the chat request that asks for the same. Fields that the API does not have pass unchanged, as in chat.
 func (t *Translator) Request(body []byte) ([]byte, *chat.Error) {
-	top, err := chat.ParseFields(body)
+	document, err := chat.ReadDocument(body, t.Rule())
 	if err != nil {
 		return nil, err
 	}
-	if err := chat.Check(t.Rule(), body); err != nil {
-		return nil, err
-	}
-	to := newRequest(top)
+	top, to := document.Fields, newRequest(document)
 	if problem := t.dialect.request(top, to); problem != nil {
 		return nil, chat.Rejection(problem)
 	}

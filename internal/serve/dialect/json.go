@@ -6,32 +6,11 @@ import (
 	"slices"
 
 	"github.com/tidwall/gjson"
-
-	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
 type object = map[string]any
 
 func given(value gjson.Result) bool { return value.Type != gjson.Null }
-
-// each calls read with the members of every object in a list, and says where in it a problem lies. Any other value has no items.
-func each(list gjson.Result, read func(item chat.Fields) *fields.Problem) *fields.Problem {
-	if !list.IsArray() {
-		return nil
-	}
-	item := chat.Fields{}
-	for index, value := range list.ForEach {
-		clear(item)
-		for key, member := range value.ForEach {
-			item[key.Str] = member
-		}
-		if problem := read(item); problem != nil {
-			return problem.At(int(index.Num))
-		}
-	}
-	return nil
-}
 
 // members writes an object from names and JSON values, leaving out those that are empty or null.
 func members(pairs ...string) string {

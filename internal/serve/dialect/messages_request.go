@@ -40,7 +40,7 @@ func (d *messages) request(top chat.Fields, to *request) *fields.Problem {
 	}
 	problem := cmp.Or(
 		to.setCap("max_tokens"),
-		each(top["tools"], func(tool chat.Fields) *fields.Problem { return addMessagesTool(tool, to) }).In("tools"),
+		to.from.Each(top["tools"], func(tool chat.Fields) *fields.Problem { return addMessagesTool(tool, to) }).In("tools"),
 		readTurns(top, to),
 		readMessagesChoice(top["tool_choice"], to))
 	readThinking(top, to)
@@ -52,8 +52,14 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 	if system := withoutBillingLine(readBlocks(top["system"], to)); len(system) > 0 {
 		to.say("system", system)
 	}
-	usersLeft := len(top["messages"].Get(`#(role=="user")#.role`).Array())
-	problem := each(top["messages"], func(message chat.Fields) *fields.Problem {
+	usersLeft := 0
+	_ = to.from.Each(top["messages"], func(message chat.Fields) *fields.Problem {
+		if message["role"].Str == "user" {
+			usersLeft++
+		}
+		return nil
+	})
+	problem := to.from.Each(top["messages"], func(message chat.Fields) *fields.Problem {
 		switch message["role"].Str {
 		case "assistant":
 			readAssistant(message["content"], to)
@@ -68,7 +74,8 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 			if len(said) > 0 && (message["clear_at"].Str != "next_user_message" || usersLeft == 0) {
 				to.say("system", said)
 			}
-			return each(message["content"], func(block chat.Fields) *fields.Problem { return changeTools(block, to) }).In("content")
+			change := func(block chat.Fields) *fields.Problem { return changeTools(block, to) }
+			return to.from.Each(message["content"], change).In("content")
 		}
 		return nil
 	})
@@ -96,7 +103,7 @@ func withoutBillingLine(system chat.Content) chat.Content {
 func readAssistant(content gjson.Result, to *request) {
 	var said prose
 	said.add(chat.Escaped(content), false)
-	_ = each(content, func(block chat.Fields) *fields.Problem {
+	_ = to.from.Each(content, func(block chat.Fields) *fields.Problem {
 		switch block["type"].Str {
 		case "text":
 			said.add(chat.Escaped(block["text"]), block["citations"].Get("0").Exists())
@@ -116,7 +123,7 @@ func readBlocks(content gjson.Result, to *request) (said chat.Content) {
 	if content.Type == gjson.String {
 		return text(chat.Escaped(content))
 	}
-	_ = each(content, func(block chat.Fields) *fields.Problem {
+	_ = to.from.Each(content, func(block chat.Fields) *fields.Problem {
 		said = append(said, readBlock(block, to)...)
 		return nil
 	})

@@ -29,14 +29,14 @@ type request struct {
 	conversation
 	toolbox
 	// from is the API's own request, and settings are the chat fields, as JSON, that it has been translated to.
-	from     chat.Fields
+	from     chat.Document
 	settings map[string]string
 }
 
-func newRequest(from chat.Fields) *request {
+func newRequest(from chat.Document) *request {
 	r := &request{from: from, settings: map[string]string{}}
 	r.copy("model", "stream", "temperature", "top_p")
-	if from["stream"].Bool() {
+	if from.Fields["stream"].Bool() {
 		r.set("stream_options", `{"include_usage":true}`)
 	}
 	return r
@@ -52,13 +52,13 @@ func (r *request) set(name, value string) {
 // copy carries the fields that have the same name in chat.
 func (r *request) copy(names ...string) {
 	for _, name := range names {
-		r.set(name, r.from[name].Raw)
+		r.set(name, r.from.Fields[name].Raw)
 	}
 }
 
 // setCap carries the named field as the cap on the answer.
 func (r *request) setCap(name string) *fields.Problem {
-	tokens := r.from[name]
+	tokens := r.from.Fields[name]
 	if given(tokens) && (tokens.Num < 1 || tokens.Num > math.MaxInt32 || tokens.Num != math.Trunc(tokens.Num)) {
 		return fields.Problemf(name, "must be a whole number from 1 to %d", math.MaxInt32)
 	}
@@ -78,8 +78,8 @@ func (r *request) finish(rule *fields.Rule, bytes int) ([]byte, *fields.Problem)
 	if problem := r.setTools(); problem != nil {
 		return nil, problem
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.from)) {
-		value := r.from[name]
+	for _, name := range slices.Sorted(maps.Keys(r.from.Fields)) {
+		value := r.from.Fields[name]
 		if _, known := rule.Members[name]; known || !given(value) {
 			continue
 		}

@@ -74,7 +74,7 @@ func (d *responses) readInput(top chat.Fields, to *request) *fields.Problem {
 	if top["input"].Type == gjson.String {
 		to.say("user", text(chat.Escaped(top["input"])))
 	}
-	problem := each(top["input"], func(item chat.Fields) *fields.Problem { return d.readItem(item, to) })
+	problem := to.from.Each(top["input"], func(item chat.Fields) *fields.Problem { return d.readItem(item, to) })
 	if problem == nil && len(to.turns) == 0 {
 		return fields.Problemf("", "must hold at least one message")
 	}
@@ -99,13 +99,13 @@ func (d *responses) readItem(item chat.Fields, to *request) *fields.Problem {
 	case kind == "message", kind == "":
 		return readMessageItem(item, to)
 	case kind == "reasoning":
-		shown := readParts(item["content"])
+		shown := readParts(item["content"], to)
 		if len(shown) == 0 {
-			shown = readParts(item["summary"])
+			shown = readParts(item["summary"], to)
 		}
 		to.think(unseal(item["encrypted_content"], shown))
 	case kind == "agent_message":
-		to.say("user", labelled(kind, item, readParts(item["content"]), "author", "recipient"))
+		to.say("user", labelled(kind, item, readParts(item["content"], to), "author", "recipient"))
 	case kind == "configuration_update":
 		configure(item, to)
 	case kind == "additional_tools":
@@ -128,9 +128,9 @@ func readMessageItem(item chat.Fields, to *request) *fields.Problem {
 	case "assistant":
 		return readAnswer(item["content"], to).In("content")
 	case "user":
-		to.say("user", readParts(item["content"]))
+		to.say("user", readParts(item["content"], to))
 	default:
-		to.say("system", readParts(item["content"]))
+		to.say("system", readParts(item["content"], to))
 	}
 	return nil
 }
@@ -138,7 +138,7 @@ func readMessageItem(item chat.Fields, to *request) *fields.Problem {
 func readAnswer(content gjson.Result, to *request) *fields.Problem {
 	var said prose
 	said.add(chat.Escaped(content), false)
-	problem := each(content, func(part chat.Fields) *fields.Problem {
+	problem := to.from.Each(content, func(part chat.Fields) *fields.Problem {
 		read := readPart(part)[0]
 		if read.Other != "" {
 			return fields.Problemf("type", "is %q, and an assistant's message can hold only text", part["type"].Str)
@@ -151,11 +151,11 @@ func readAnswer(content gjson.Result, to *request) *fields.Problem {
 }
 
 // readParts returns what a string or some parts say.
-func readParts(content gjson.Result) (said chat.Content) {
+func readParts(content gjson.Result, to *request) (said chat.Content) {
 	if content.Type == gjson.String {
 		return text(chat.Escaped(content))
 	}
-	_ = each(content, func(part chat.Fields) *fields.Problem {
+	_ = to.from.Each(content, func(part chat.Fields) *fields.Problem {
 		said = append(said, readPart(part)...)
 		return nil
 	})
@@ -212,7 +212,7 @@ func (d *responses) readResult(item chat.Fields, to *request) (problem *fields.P
 	case "computer_call_output":
 		result = readPart(output.Map())
 	default:
-		result = readParts(output)
+		result = readParts(output, to)
 	}
 	callID := cmp.Or(chat.Escaped(item["call_id"]), chat.Escaped(item["id"])) // a local shell's result has only the second
 	to.result(callID, result, item["status"].Str)

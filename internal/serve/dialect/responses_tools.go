@@ -17,7 +17,7 @@ const OmittedToolsField = "ebbgate_omitted_tools"
 
 // addTools reads a list of tools. Those that a search has found are offered even if they were deferred.
 func (d *responses) addTools(list gjson.Result, to *request, found bool) *fields.Problem {
-	return each(list, func(from chat.Fields) *fields.Problem {
+	return to.from.Each(list, func(from chat.Fields) *fields.Problem {
 		kind := from["type"].Str
 		_, searchesWeb := webSearches[kind]
 		switch {
@@ -36,7 +36,7 @@ func (d *responses) addTools(list gjson.Result, to *request, found bool) *fields
 
 func addNamespace(namespace chat.Fields, to *request, found bool) *fields.Problem {
 	group, description := namespace["name"].Str, namespace["description"]
-	return each(namespace["tools"], func(from chat.Fields) *fields.Problem {
+	return to.from.Each(namespace["tools"], func(from chat.Fields) *fields.Problem {
 		t := responsesTool(from, found)
 		t.group = group
 		// Said once, since it may be long.
