@@ -4,7 +4,7 @@
 
 The scorer and the load generator grew up with the product. Drills use one client, `resume`, which retries well enough to hide a
 router's mistake. And they restart few gates within one answer's life. So `e2e/audit` was written from the docs alone, with clients that
-take the contract at its word. Its results are in [docs/performance.md](../docs/performance.md#under-faults).
+take the contract at its word. Its results are in [the earlier figures](earlier-figures.md#a-soak-and-the-audit).
 
 ## Can it fail?
 

@@ -1,0 +1,55 @@
+# Figures of earlier versions
+
+These stood in [the manual](../docs/performance.md) until 0.4.0. Each names the version that it measured. They are from real processes on AMD EPYC virtual machines, with simulated accelerators and a simulated meter.
+
+## All of Larkspur on separate machines
+
+These drills of 0.3.0 play `faults/peak-with-faults` and `faults/production-with-faults` at full size and speed, with 1,000 gates and 40 routers, by [these steps](../docs/drills.md#on-separate-machines).
+Larkspur is asked for 1,200 kW. The leader is killed 0.3 s after the command, one router loses the controllers, and then the busiest router and ten machines are killed.
+The network was a tunnel on the machines' own cores, and their processors varied. No request was lost, failed, doubled, misrouted or refused, and status was honest.
+
+| Traffic | Machines | On offer | t90 | Cut from 30 s | Late | Longest gap on a failed node |
+|---|---|---|---|---|---|---|
+| Larkspur's peak | 948 | 1,652 kW | 4.7 s | 1,218 kW | **5** of 823,724 | 0.9 s |
+| Production mix | 110 | 1,143 kW | **10.9 s** | 1,212 kW | **5** of 1,646,890 | 2.8 s |
+
+Both runs **failed on lateness**. In the first, all five requests waited between client and router while one router's network stalled, and were at most 0.11 s overdue. The routers' late counters can miss such a wait.
+In virtual time the two have t90s of 4.8 and 11.5 s, and hold 1,213 and 1,209 kW. At Larkspur's peak, routers took 19 cores in all and gates 30; the busiest router took 1 core and 225 MB.
+[The journal](separate-machines.md#a-thousand-machines) has the evidence, and a production run on the 948 machines that offered only 208 kW, through a fault that is now fixed.
+
+## A tenth of Larkspur, against earlier versions
+
+Versions alternated on an idle 32-core machine, on seeds 1 to 3. [These are shortened runs](measured.md) of the two reference scenarios. No request was lost, failed or refused.
+
+| Traffic, command | Version | On offer | t90 | Cut at 10 s | Broken promises |
+|---|---|---|---|---|---|
+| Production mix, 100 kW | 0.3.0 | 102 to 107 kW | 6.3 to 6.6 s | 99 to 103 kW | None |
+| | 0.2.0 | 17 to 21 kW | 52 s | 21 to 22 kW | A wrong status in each run; one late request |
+| Larkspur's peak, 120 kW | 0.3.0 | 160 to 162 kW | 4.6 to 5.1 s | 120 to 121 kW | None |
+| | 0.0.1 | 101 to 103 kW | 10.9 to 11.8 s | 95 to 106 kW | None |
+
+For 0.3.0, virtual time gives the same cuts within 3% and offers within 9%. Its t90 is within 0.4 s in four runs, and off by 0.9 and 1.5 s in the other two.
+
+## A soak, and the audit
+
+A soak of 0.2.0, for 30 minutes at a fiftieth of Larkspur, had ten cuts and 60 random faults. All 89,651 requests completed on time, status was honest, and memory levelled off. Only six of the cuts were firm.
+
+[The audit](../docs/guarantees.md#the-audit) gave these results:
+
+| Run | Version | Result |
+|---|---|---|
+| `e2e/audit/all`, on one machine, seeds 7 and 8 | 0.3.0 | None of 34,511 answers was wrong or lost. There were **three breaches**: status said `holding` at 88% of a cut, a request ran twice, and a fault under overload left a gap of 4.8 s |
+| `e2e/audit/hosts`, on twelve machines | 0.3.0 | No breach in 4,816 answers and 53 faults. The longest gap was 1.7 s |
+| Twelve machines, with partitions and power loss | 0.2.0 | No breach in 16,224 answers and 597 commands |
+| All controllers lose power 25 times | 0.2.0 | None of 2,408 acknowledged commands was lost |
+| Controllers' disks fill | 0.2.0 | None of 2,236 was lost, and no refused command was recorded |
+
+## Failover time
+
+After the leader is killed or frozen, another acknowledges a command in 0.5 s at the median and 0.8 s at worst. After SIGTERM it takes 0.05 s.
+That is from `go test ./e2e -run TestLeaderLoss -failovers 40 -v`, on loopback, before 0.2.0. Controllers belong on one site's network, and have not been tested over slower links.
+
+## Against HAProxy
+
+In `go run ./bench/power --out out`, forty HAProxy replicas switch from `leastconn` to `balance first` at the command, on a tenth of Larkspur. [Tuned to the run's own traffic](against-haproxy.md),
+they were firm for 102 kW and moved all flexible work. Ebbgate, shortly before 0.1.0, was firm for 160 kW, and delivered 120 kW in 4.8 s without moving any.
