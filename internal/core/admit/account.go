@@ -24,8 +24,10 @@ type Offer struct {
 	PromptTokens int
 	// CountedTokens, if set, is the length that an earlier engine found the prompt to have.
 	CountedTokens int `cbor:",omitempty"`
-	// BatchTokens, if set, is the length of several prompts together. It may be past the context, which bounds each alone.
-	BatchTokens int
+	// WholeTokens, if set, is the router's estimate where that is past the context, which PromptTokens never is.
+	WholeTokens int `cbor:",omitempty"`
+	// Batch is set if that is of several prompts together. The context bounds each alone.
+	Batch bool `cbor:",omitempty"`
 	// Media is set if the prompt has images, sound or video.
 	Media  bool
 	Tenant Tenant `cbor:",omitzero"`
@@ -61,6 +63,8 @@ type Offer struct {
 	// Expect is what requests of this kind have done before.
 	Expect estimate.Prediction
 }
+
+func (o *Offer) estimatedTokens() int { return int(narrow(max(o.PromptTokens, o.WholeTokens))) }
 
 // Account is the exact account of what one instance has been given.
 type Account struct {
@@ -180,6 +184,9 @@ func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.
 	}
 	candidate := a.newTicket(nowS, &offer, class)
 	if offer.Home && candidate.reuse.lost() {
+		if a.stillReads(&offer) {
+			return nil, fleet.RefusedPrefill
+		}
 		return nil, fleet.RefusedClosed
 	}
 	if a.outOfTurn(nowS, &candidate, offer.LastResort) {
@@ -352,7 +359,7 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 		t.reuse.context.Count(int(counted))
 	}
 	if t.estimatedTokens > 0 {
-		t.untold.Returned, t.untold.Repeat = uint32(t.returnedTokens), t.reuse.repeats()
+		t.untold.Returned, t.untold.Repeat = uint32(t.returnedTokens), t.reuse.repeats() || 2*t.returnedTokens > t.estimatedTokens
 		t.untold.Estimated, t.untold.Counted, t.estimatedTokens = uint32(t.estimatedTokens), uint32(counted), 0
 	}
 }

@@ -58,9 +58,11 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	sequences += int(candidate.sequences)
 	pace := pace{account: a, slowdown: a.observer.slowdown * slowdownSlack, owed: a.owed, deliveryS: deliveryS}
 	busy := a.promptLoad() > busyPromptLoad
-	if lastResort && !busy && a.observer.backlogS+float64(candidate.likelyS) < roomyShare*a.classes[candidate.flow.Class()].FirstS {
+	roomyS := roomyShare * a.classes[candidate.flow.Class()].FirstS
+	if lastResort && !busy && a.observer.backlogS+float64(candidate.likelyS) < roomyS {
 		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that.
-		spareS := a.observer.probablyDoneS() + a.doubtedS + candidate.doubtedS()
+		// But a long prompt may be seconds past its likely length, which is too much to chance.
+		spareS := a.observer.probablyDoneS() + min(a.doubtedS+candidate.doubtedS(), roomyS)
 		pace.owed, pace.deliveryS = pace.owed.minus(prefill{int(spareS / a.profile.PrefillS(1)), spareS}), leastDeliveryS
 	}
 	padded := pace.padded(nowS, candidate)

@@ -28,7 +28,7 @@ const (
 // prefixes is what an account knows of its engine's prefix cache.
 type prefixes struct {
 	cache prefix.Cache
-	// warmTokens were expected to be cached, and cachedTokens of them were, by the engine's counts. Both fade.
+	// warmTokens were counted on to be cached, and cachedTokens of them were, by the engine's counts. Both fade.
 	warmTokens, cachedTokens float64
 	// hitsSeen is set once a first token has come too soon for a miss. Many engines give no counts.
 	hitsSeen bool
@@ -57,9 +57,11 @@ func (a *Account) lookUp(nowS float64, offer *Offer) *reuse {
 	if a.profile.NoPrefixCache {
 		return nil
 	}
+	doubtedTokens := a.doubtedTokens()
+	busyTokens := a.kvTokens + int(a.foreign.kvTokens) - doubtedTokens
 	r := &reuse{
-		prompt: prefix.Prompt{Chain: offer.Chain, EstimatedTokens: int(narrow(offer.PromptTokens)), Kept: offer.Keep},
-		match:  a.prefixes.cache.Match(nowS, offer.Chain, a.kvTokens+int(a.foreign.kvTokens)),
+		prompt: prefix.Prompt{Chain: offer.Chain, EstimatedTokens: offer.estimatedTokens(), Kept: offer.Keep},
+		match:  a.prefixes.cache.Match(nowS, offer.Chain, busyTokens, doubtedTokens),
 	}
 	if offer.Home {
 		r.match.Returned()
@@ -67,8 +69,29 @@ func (a *Account) lookUp(nowS float64, offer *Offer) *reuse {
 	return r
 }
 
+// doubtedTokens is the memory that is kept for waiting prompts beyond their likely lengths.
+func (a *Account) doubtedTokens() (tokens int) {
+	for t := range a.unread {
+		if !t.counted {
+			tokens += max(int(t.promptTokens)-int(t.started.PromptTokens), 0)
+		}
+	}
+	return tokens
+}
+
 // lost reports whether most of what the engine once had of the prompt has been pushed out.
 func (r *reuse) lost() bool { return r == nil || !r.match.Held }
+
+// stillReads reports whether the engine has yet to finish an earlier prompt that would then supply most of this one.
+func (a *Account) stillReads(offer *Offer) bool {
+	half := prefix.Blocks(offer.estimatedTokens() / 2)
+	for t := range a.unread {
+		if t.reuse != nil && half < min(len(t.reuse.prompt.Chain), len(offer.Chain)) && t.reuse.prompt.Chain[half] == offer.Chain[half] {
+			return true
+		}
+	}
+	return false
+}
 
 // repeats reports whether the engine has counted most of the prompt before.
 func (r *reuse) repeats() bool {
@@ -77,6 +100,9 @@ func (r *reuse) repeats() bool {
 
 // promptTokens bounds the engine's count of a prompt. What it has counted in an earlier turn needs no guess.
 func (r *reuse) promptTokens(kind *estimate.Profile, estimated int) (least, likely, most int) {
+	if r != nil && r.prompt.Kept { // a kind's few sessions each have their own density, and say little of the next one's
+		kind = kind.WithStrangers()
+	}
 	if r == nil || !r.match.Counted {
 		return kind.PromptTokens(estimated)
 	}
@@ -150,18 +176,18 @@ func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
 	p, match := &a.prefixes, &t.reuse.match
 	cachedTokens = int(narrow(cachedTokens))
 	p.cache.Learn(nowS, match, cachedTokens)
-	if match.WarmTokens < leastWarmTokens {
+	if match.SafeTokens < leastWarmTokens {
 		return
 	}
 	const keep = 1 - 1.0/recordPrompts
-	p.warmTokens = keep*p.warmTokens + float64(match.WarmTokens)
-	p.cachedTokens = keep*p.cachedTokens + float64(min(cachedTokens, match.WarmTokens))
-	t.untold.Warm, t.untold.Cached = uint32(match.WarmTokens), uint32(cachedTokens)
+	p.warmTokens = keep*p.warmTokens + float64(match.SafeTokens)
+	p.cachedTokens = keep*p.cachedTokens + float64(min(cachedTokens, match.SafeTokens))
+	t.untold.Warm, t.untold.Cached = uint32(match.SafeTokens), uint32(cachedTokens)
 }
 
 func (a *Account) release(nowS float64, t *Ticket) {
 	if t.reuse != nil && t.reuse.context != nil {
-		a.prefixes.cache.Release(nowS, t.reuse.context, int(t.sequences)*t.generated(), a.kvTokens+t.kvTokens())
+		a.prefixes.cache.Release(nowS, t.reuse.context, int(t.sequences)*t.generated(), a.kvTokens-a.doubtedTokens()+t.kvTokens())
 	}
 }
 

@@ -132,3 +132,43 @@ func TestATurnsNewTextMayBeAsDenseAsItsEarlierText(t *testing.T) {
 	assert.True(t, fits(40_000))
 	assert.False(t, fits(80_000))
 }
+
+func TestATurnIsAskedToWaitWhileItsHomeReadsTheOneBefore(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	earlier, _ := r.offer(turn(1, 60_000))
+	r.Commit(r.nowS, earlier)
+	next, other := turn(1, 61_000), turn(2, 61_000)
+	next.Home, other.Home = true, true
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(next))
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(other))
+}
+
+func TestAPromptThatIsEstimatedPastTheContextStillHasNewText(t *testing.T) {
+	fits := func(estimatedTokens int) bool {
+		r := newRig(plan.Open, 500)
+		r.expect.Profile.CachedShare = 1
+		sparse := func(tokens int) admit.Offer {
+			offer := turn(1, tokens)
+			offer.PromptTokens, offer.WholeTokens = 131_000, tokens
+			return offer
+		}
+		r.start(sparse(135_000), 1)
+		r.Counted(r.running[0], 90_000)
+		r.Finish(r.nowS, r.running[0])
+		return r.fitsBesideANewAnswer(sparse(estimatedTokens))
+	}
+	assert.True(t, fits(136_000))
+	assert.False(t, fits(170_000))
+}
+
+func TestANewSessionMayBeDenserThanItsKindsOthers(t *testing.T) {
+	fits := func(keep bool) bool {
+		r := newRig(plan.Open, 500)
+		r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = 0.9, 1, 1.1
+		offer := turn(1, 9000)
+		offer.Keep = keep
+		return r.fitsBesideANewAnswer(offer)
+	}
+	assert.True(t, fits(false))
+	assert.False(t, fits(true))
+}

@@ -90,7 +90,7 @@ func narrow(count int) int32 { return int32(min(max(count, 0), mostTokens)) }
 
 func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Ticket {
 	target, expect := &a.classes[class], &offer.Expect
-	estimated := int(narrow(max(offer.PromptTokens, offer.BatchTokens)))
+	estimated := offer.estimatedTokens()
 	t := Ticket{
 		flow: report.FlowOf(class, expect.Profile.Tier), recovery: offer.Recovery,
 		choosy:    offer.Recovery && !offer.Packed && (!offer.LastResort || !offer.Overloaded),
@@ -107,12 +107,13 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 	if counted := int(narrow(offer.CountedTokens)); counted > 0 {
 		least, likely, most, t.doubtful = counted, counted, counted, false
 	}
+	if !offer.Batch {
+		most = min(most, a.profile.ContextTokens)
+		least, likely = min(least, most), min(likely, most)
+	}
 	if !offer.Recovery {
 		t.estimatedTokens = int32(estimated)
 		t.firstDueS += target.FirstTokenS(least) - target.FirstTokenS(estimated)
-	}
-	if offer.BatchTokens == 0 {
-		most = min(most, a.profile.ContextTokens)
 	}
 	t.promptTokens, t.dueTokens = narrow(most), narrow(least)
 	whole := int(t.promptTokens + t.resumedAt)

@@ -18,6 +18,8 @@ const (
 	maxDoubtfulOffers = 2
 	// A prompt waits for slack in pauses of slackPauseS, for up to slackShare of the time that its length earns it.
 	slackPauseS, slackShare = 0.15, 0.35
+	// It waits for its home for only homeShare of that time, so that it can still be read afresh elsewhere.
+	homeShare = 0.23
 	// A request for which a gate keeps its next room asks again each awaitedPauseS, for awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.4
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
@@ -44,6 +46,8 @@ type placing struct {
 	timedOut   bool
 	// roomKept is set once a gate of this search has said that it keeps its next room for the request.
 	roomKept bool
+	// waitsForHome is set if the search may end at a home that has no room yet.
+	waitsForHome bool
 	// beganPressed is set if the search went straight to the emptiest instances.
 	beganPressed bool
 	doubtful     int
@@ -58,16 +62,16 @@ func (r *Request) describe() (place.Request, admit.Offer) {
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
-		Found: r.lastSent,
+		Found: r.lastSent, WaitsForHome: r.mayWait(homeShare),
 	}
 	offer := admit.Offer{
 		Class: r.Class.Name, PromptTokens: r.offeredPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
 	offer.CountedTokens = r.progress.PromptTokens
-	offer.Media, offer.Tenant = r.Traits.Media, r.Tenant
-	if r.Batch {
-		offer.BatchTokens = r.PromptTokens
+	offer.Media, offer.Tenant, offer.Batch = r.Traits.Media, r.Tenant, r.Batch
+	if r.PromptTokens > offer.PromptTokens {
+		offer.WholeTokens = r.PromptTokens
 	}
 	if r.MaxTokens > 0 {
 		offer.MaxTokens = max(r.MaxTokens-r.progress.Tokens, 1)
@@ -106,7 +110,7 @@ func (r *Request) beginSearch(leastWaitS float64) {
 		placer = r.router.Placer
 	}
 	r.search, r.leastWaitS, r.timedOut, r.doubtful = placer.Begin(r.nowS, request), leastWaitS, false, 0
-	r.roomKept, r.beganPressed = false, r.pressed()
+	r.roomKept, r.waitsForHome, r.beganPressed = false, request.WaitsForHome, r.pressed()
 	r.Offer = Offer{Offer: offer, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
 	r.offerNext()
 }
@@ -151,7 +155,7 @@ func (r *Request) searched() {
 		r.beginSearch(r.router.patientWaitS())
 	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
 		r.sleep(awaitedPauseS)
-	case refusal == fleet.RefusedPrefill && r.patient() && !r.candidate.Overloaded:
+	case refusal == fleet.RefusedPrefill && (r.waitsForHome && r.candidate.Home || r.patient() && !r.candidate.Overloaded):
 		r.sleep(slackPauseS)
 	default:
 		r.noRoom(refusal)
@@ -160,9 +164,13 @@ func (r *Request) searched() {
 
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
 // instance whose answers can wait for it, which comes and goes within a second.
-func (r *Request) patient() bool {
+func (r *Request) patient() bool { return r.mayWait(slackShare) }
+
+// mayWait reports whether a new request can pause once more within a share of the time that its length earns it.
+func (r *Request) mayWait(share float64) bool {
 	target := &r.Class.Target
-	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < slackShare*(target.FirstTokenS(r.PromptTokens)-target.FirstS)
+	earnedS := target.FirstTokenS(r.PromptTokens) - target.FirstS
+	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < share*earnedS
 }
 
 func (r *Request) offerTo(candidate place.Candidate) {

@@ -63,6 +63,8 @@ type context struct {
 	home *instance
 	// keep is set if it is long, and likely to be sent again.
 	keep bool
+	// waits is set once the search has ended, so that its home can be asked again shortly.
+	waits bool
 }
 
 // findContext looks up the request's home, and decides whether its context is worth keeping.
@@ -102,6 +104,13 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 		return nil
 	}
 	return home
+}
+
+// awaitsHome reports whether a home that has refused is worth asking again. Room comes and goes within a second or two,
+// while going elsewhere costs seconds of prefill and pushes other contexts out.
+func (s *Search) awaitsHome(refusal fleet.Refusal) bool {
+	full := refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory || refusal == fleet.RefusedBatch
+	return full && s.context.keep && s.request.WaitsForHome
 }
 
 // homeCostS is how much longer instances would be busy, in a cut, if the request went home and not to its lane.

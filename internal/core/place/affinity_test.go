@@ -91,6 +91,24 @@ func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
 	}
 }
 
+func TestAKeptTurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
+	for _, c := range []struct {
+		tokens         int
+		refusal        fleet.Refusal
+		hasTime, waits bool
+	}{
+		{60_000, fleet.RefusedPrefill, true, true}, {60_000, fleet.RefusedMemory, true, true},
+		{60_000, fleet.RefusedPrefill, false, false}, {60_000, fleet.RefusedClosed, true, false},
+		{60_000, fleet.RefusedDown, true, false}, {1000, fleet.RefusedPrefill, true, false},
+	} {
+		placer, _ := cachingSite(plan.Keeper)
+		request := turn(c.tokens)
+		request.WaitsForHome = c.hasTime
+		offers, _ := exhaust(placer, request, c.refusal)
+		assert.Equal(t, c.waits, len(offers) == 1, "%+v", c)
+	}
+}
+
 func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T) {
 	placer, _ := cachingSite(plan.Open)
 	follows := func(tokens int, returning bool) [2]bool {

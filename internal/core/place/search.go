@@ -25,6 +25,8 @@ type Request struct {
 	NeverDowngrade bool
 	// Patient is set if the request will search again, should it find no instance with slack for its prompt.
 	Patient bool
+	// WaitsForHome is set if it also has the time to ask its home again, before it looks elsewhere.
+	WaitsForHome bool
 	// Recovery is set for an answer that must go on with the model that began it.
 	Recovery *Recovery
 	// Suspect names a gate where an engine fell silent under this request. Its other engines may
@@ -171,7 +173,7 @@ func (s *Search) flexible() bool {
 
 // Next returns the instance to try next, or false when there is no room.
 func (s *Search) Next(nowS float64) (Candidate, bool) {
-	if len(s.busy) >= maxBusyGates {
+	if len(s.busy) >= maxBusyGates || s.context.waits {
 		return Candidate{}, false
 	}
 	for s.next < len(sources) {
@@ -322,6 +324,8 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 		offered.refused = refused{s.request.contextTokens(), nowS + refusedS}
 	}
 	switch {
+	case candidate.Home && s.awaitsHome(refusal):
+		s.context.waits, s.refusal = true, fleet.RefusedPrefill
 	case refusal == fleet.RefusedDown:
 		s.placer.avoid(nowS, offered.gate)
 	case refusal == fleet.RefusedBusy:

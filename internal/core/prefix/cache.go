@@ -15,7 +15,7 @@ const (
 	safeShare = 0.92
 	// roundingTokens is what an engine may lose of a prefix to its own blocks.
 	roundingTokens = 64
-	// A miss is a surprise if over surpriseShare of what was expected was not there, and that is over surpriseTokens.
+	// A miss is a surprise if over surpriseShare of what was counted on was not there, and that is over surpriseTokens.
 	surpriseShare, surpriseTokens = 0.25, 512
 	// doubtS is how long a surprise is held against the engine's cache.
 	doubtS = 120.0
@@ -42,8 +42,11 @@ type Context struct {
 	marks []uint64
 	// The router put the prompt at estimatedTokens, and the engine at promptTokens. tokens has the answer too.
 	estimatedTokens, promptTokens, tokens int
-	// sharedTokens of its start are counted with a later context, which has used them since.
+	// sharedTokens of its start are counted with sharer, which has used them since.
 	sharedTokens int
+	sharer       *Context
+	// doubledTokens of its start were asked for again while it ran.
+	doubledTokens int
 	// deepestTokens is the most that is known to have been ahead of it in memory.
 	deepestTokens int
 	counted       bool
@@ -85,8 +88,8 @@ func NewCache(kvTokens int) Cache {
 	return Cache{reachTokens: float64(kvTokens), kvTokens: float64(kvTokens), keptAtS: math.Inf(-1)}
 }
 
-// Match looks a prompt up. busyTokens is the KV memory that requests hold.
-func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
+// Match looks a prompt up. busyTokens is the KV memory that requests are likely to hold, and doubtedTokens how much more they may.
+func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) Match {
 	context, blocks := best(chain, func(mark uint64) (*Context, bool) {
 		context, ok := c.byMark[mark]
 		return context, ok
@@ -101,6 +104,8 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
 		for later := context.idle.Next(); later != nil; later = later.Next() {
 			m.depthTokens += contextAt(later).ownTokens()
 		}
+	} else {
+		context.doubledTokens = max(context.doubledTokens, m.Tokens)
 	}
 	m.depthTokens = max(max(m.depthTokens, context.deepestTokens)-context.sharedTokens, 0)
 	heldTokens := min(max(int(c.reachTokens)-m.depthTokens, 0), context.tokens)
@@ -110,6 +115,9 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens int) Match {
 	}
 	m.Held = 2*heldTokens > m.Tokens
 	safeTokens := int(safeShare*min(c.reachTokens, c.kvTokens)) - m.depthTokens
+	if context.idle != nil {
+		safeTokens -= doubtedTokens
+	}
 	m.SafeTokens = max(min(safeTokens, m.WarmTokens), 0)
 	m.Sure = nowS >= c.doubtedUntilS
 	return m
@@ -130,14 +138,15 @@ type Prompt struct {
 
 // Read records that the engine has read a prompt.
 func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
-	if match.from != nil && !match.from.gone {
-		c.share(match.from, match)
-	}
-	match.from = nil
 	context := &Context{
 		filed: filed{len(prompt.Chain), nowS}, marks: slices.Collect(prompt.Chain.marks()), kept: prompt.Kept,
 		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens,
 	}
+	if match.from != nil && !match.from.gone {
+		c.share(match.from, context, match.Tokens)
+		match.Returned()
+	}
+	match.from = nil
 	if c.byMark == nil {
 		c.byMark = map[uint64]*Context{}
 	}
@@ -147,13 +156,27 @@ func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 	return context
 }
 
-// share leaves an earlier context with only what a later prompt has not used.
-func (c *Cache) share(earlier *Context, match *Match) {
+// share leaves an earlier context with only what a later one has not used.
+func (c *Cache) share(earlier, later *Context, tokens int) {
+	if tokens < earlier.sharedTokens {
+		return
+	}
 	before := earlier.ownTokens()
-	earlier.sharedTokens = max(earlier.sharedTokens, match.Tokens)
-	match.Returned()
+	earlier.sharedTokens, earlier.sharer = tokens, later
 	if earlier.idle != nil {
 		c.idleTokens += earlier.ownTokens() - before
+	}
+}
+
+// takeBack makes a context that is ending the last user of its start, if the one that used it since has ended first.
+func (c *Cache) takeBack(context *Context) {
+	last, tokens := context, context.sharedTokens
+	for last.sharer != nil {
+		last, tokens = last.sharer, min(tokens, last.sharedTokens)
+	}
+	if last.idle != nil || last.gone {
+		context.sharedTokens, context.sharer = 0, nil
+		c.share(last, context, tokens)
 	}
 }
 
@@ -164,17 +187,18 @@ func (x *Context) Count(promptTokens int) {
 
 // Release records that a context's request has ended, with an answer of so many tokens. busyTokens still counts it.
 func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens int) {
-	if context.gone {
+	if context.gone || context.idle != nil {
 		return
 	}
 	// Two turns that ran at once may each have held their common start. What that pushed out does not come back.
-	if float64(context.sharedTokens) > (1-safeShare)/4*c.reachTokens {
+	if float64(context.doubledTokens) > (1-safeShare)/4*c.reachTokens {
 		for at := c.idle.Back(); at != nil; at = at.Prev() {
 			older := contextAt(at)
 			older.deepestTokens = max(older.deepestTokens, busyTokens)
 			busyTokens += older.ownTokens()
 		}
 	}
+	c.takeBack(context)
 	context.tokens, context.atS = context.promptTokens+answerTokens, nowS
 	c.idleTokens += context.ownTokens()
 	if context.kept {
@@ -220,10 +244,11 @@ func (c *Cache) Clear() {
 func (c *Cache) Learn(nowS float64, match *Match, cachedTokens int) {
 	cachedTokens = min(cachedTokens, match.Tokens)
 	shownTokens := float64(match.depthTokens + cachedTokens)
-	missedTokens := float64(match.WarmTokens - cachedTokens)
-	switch {
-	case missedTokens > max(surpriseShare*float64(match.WarmTokens), surpriseTokens):
+	if float64(match.SafeTokens-cachedTokens) > max(surpriseShare*float64(match.SafeTokens), surpriseTokens) {
 		c.doubtedUntilS = nowS + doubtS
+	}
+	switch {
+	case match.WarmTokens-cachedTokens > surpriseTokens:
 		c.reachTokens += learnShare * min(shownTokens-c.reachTokens, 0)
 	case 2*cachedTokens > match.Tokens && shownTokens > c.reachTokens:
 		c.reachTokens += learnShare * (shownTokens - c.reachTokens)

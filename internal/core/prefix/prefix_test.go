@@ -73,7 +73,7 @@ func TestADirectoryIsBounded(t *testing.T) {
 
 // serve runs a request with no answer through a cache.
 func serve(c *Cache, nowS float64, chain Chain, tokens int) Match {
-	match := c.Match(nowS, chain, 0)
+	match := c.Match(nowS, chain, 0, 0)
 	c.Release(nowS, c.Read(nowS, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens, Kept: tokens > 20_000}, &match), 0, tokens)
 	return match
 }
@@ -82,20 +82,20 @@ func TestOtherPromptsPushAContextOutFromItsEnd(t *testing.T) {
 	c := NewCache(100_000)
 	serve(&c, 0, text(1, 0, 40_000), 40_000)
 	next := text(1, 0, 42_000)
-	match := c.Match(1, next, 0)
+	match := c.Match(1, next, 0, 0)
 	assert.InDelta(t, 40_000, match.WarmTokens, 700)
 	assert.True(t, match.Held && match.Sure)
-	assert.InDelta(t, 30_000, c.Match(1, next, 70_000).WarmTokens, 100, "running requests take room too")
+	assert.InDelta(t, 30_000, c.Match(1, next, 70_000, 0).WarmTokens, 100, "running requests take room too")
 
 	for range 7500 {
 		serve(&c, 2, nil, 10)
 	}
-	match = c.Match(3, next, 0)
+	match = c.Match(3, next, 0, 0)
 	assert.InDelta(t, 25_000, match.WarmTokens, 100)
 	assert.InDelta(t, 17_000, match.SafeTokens, 100)
 	assert.True(t, match.Held)
 	serve(&c, 4, text(2, 0, 30_000), 30_000)
-	assert.False(t, c.Match(5, next, 0).Held)
+	assert.False(t, c.Match(5, next, 0, 0).Held)
 }
 
 func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
@@ -104,7 +104,7 @@ func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
 	for turn := range 20 {
 		serve(&c, 1, text(2, 0, 30_000+100*turn), 30_000+100*turn)
 	}
-	assert.InDelta(t, 30_000, c.Match(2, text(1, 0, 31_000), 0).SafeTokens, 500)
+	assert.InDelta(t, 30_000, c.Match(2, text(1, 0, 31_000), 0, 0).SafeTokens, 500)
 	kept, hot := c.Kept(31, 120)
 	assert.InDelta(t, 62_000, kept, 500)
 	assert.InDelta(t, 31_000, hot, 500)
@@ -113,20 +113,47 @@ func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
 }
 
 func TestTurnsThatRanAtOncePushedOutWhatBothHeld(t *testing.T) {
+	for _, readBeforeTheFirstEnds := range []bool{true, false} {
+		c := NewCache(100_000)
+		serve(&c, 0, text(1, 0, 40_000), 40_000)
+		turn := Prompt{Chain: text(2, 0, 45_000), EstimatedTokens: 45_000, Tokens: 45_000}
+		first := c.Read(1, turn, &Match{})
+		match := c.Match(2, turn.Chain, 45_000, 0)
+		var second *Context
+		if readBeforeTheFirstEnds {
+			second = c.Read(2, turn, &match)
+		}
+		c.Release(3, first, 0, 90_000)
+		if second == nil {
+			second = c.Read(3, turn, &match)
+		}
+		c.Release(4, second, 0, 45_000)
+		assert.InDelta(t, 10_000, c.Match(5, text(1, 0, 41_000), 0, 0).WarmTokens, 100)
+	}
+}
+
+func TestATurnThatOutlastsTheNextIsTheLastUserOfTheirStart(t *testing.T) {
+	c := NewCache(200_000)
+	slow := c.Read(0, Prompt{Chain: text(1, 0, 45_000), EstimatedTokens: 45_000, Tokens: 45_000}, &Match{})
+	serve(&c, 1, text(1, 0, 46_000), 46_000)
+	serve(&c, 2, text(2, 0, 40_000), 40_000)
+	c.Release(3, slow, 0, 45_000)
+	serve(&c, 4, text(3, 0, 130_000), 130_000)
+	assert.InDelta(t, 25_000, c.Match(5, text(2, 0, 41_000), 0, 0).WarmTokens, 100)
+}
+
+func TestAPromptThatMayBeLongerLowersOnlyWhatIsCountedOn(t *testing.T) {
 	c := NewCache(100_000)
 	serve(&c, 0, text(1, 0, 40_000), 40_000)
-	turn := Prompt{Chain: text(2, 0, 45_000), EstimatedTokens: 45_000, Tokens: 45_000}
-	first := c.Read(1, turn, &Match{})
-	second := c.Read(2, turn, new(c.Match(2, turn.Chain, 45_000)))
-	c.Release(3, first, 0, 90_000)
-	c.Release(4, second, 0, 45_000)
-	assert.InDelta(t, 10_000, c.Match(5, text(1, 0, 41_000), 0).WarmTokens, 100)
+	match := c.Match(1, text(1, 0, 42_000), 40_000, 40_000)
+	assert.InDelta(t, 40_000, match.WarmTokens, 700)
+	assert.InDelta(t, 12_000, match.SafeTokens, 100)
 }
 
 func TestAPromptThatChangedEarlyMatchesOnlyUpToThere(t *testing.T) {
 	c := NewCache(100_000)
 	serve(&c, 0, text(1, 15_000, 60_000), 60_000)
-	match := c.Match(1, text(2, 15_000, 61_000), 0)
+	match := c.Match(1, text(2, 15_000, 61_000), 0, 0)
 	assert.LessOrEqual(t, match.WarmTokens, 15_000)
 	assert.Zero(t, match.AnswerTokens)
 }
@@ -140,7 +167,7 @@ func TestCountsCorrectTheReachBothWays(t *testing.T) {
 			chain := text(round+1, 0, 5000)
 			serve(&c, nowS, chain, 5000)
 			serve(&c, nowS, nil, depth)
-			match := c.Match(nowS, chain, 0)
+			match := c.Match(nowS, chain, 0, 0)
 			cached := min(max(trueTokens-depth, 0), match.Tokens)
 			c.Learn(nowS, &match, cached)
 			if round >= 100 && match.Held != (2*cached > match.Tokens) {
@@ -163,6 +190,6 @@ func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
 	running := c.Read(0, Prompt{Chain: chain, EstimatedTokens: 300, Tokens: 300}, &Match{})
 	c.Clear()
 	c.Release(1, running, 0, 300)
-	assert.Zero(t, c.Match(2, chain, 0))
+	assert.Zero(t, c.Match(2, chain, 0, 0))
 	assert.Zero(t, c.idleTokens)
 }

@@ -117,7 +117,7 @@ func TestRoomIsKeptForARareDoubtfulPromptToBeLong(t *testing.T) {
 
 func TestABatchIsAdmittedByItsWholeLength(t *testing.T) {
 	r := newRig(t, countsTokens)
-	batch, _ := r.offer(admit.Offer{PromptTokens: 131_000, BatchTokens: 400_000})
+	batch, _ := r.offer(admit.Offer{PromptTokens: 131_000, WholeTokens: 400_000, Batch: true})
 	require.True(t, r.Commit(r.now, &batch.Run, tools))
 	batch.doing, r.jobs = reading, append(r.jobs, batch)
 	r.pass(25)
