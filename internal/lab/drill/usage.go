@@ -20,8 +20,11 @@ func (p *part) sampleHost(ctx context.Context, path string) error {
 		return nil //nolint:nilerr // not Linux
 	}
 	table := []byte(usageHeading)
-	for atS := 0.0; p.sleepUntil(ctx, atS); atS += p.clock.Scale() {
-		lateMs := 1000 * (p.nowS() - atS) / p.clock.Scale()
+	for atS := 0.0; ; atS += p.clock.Scale() {
+		lateMs, woke := p.napThroughSecond(ctx, atS)
+		if !woke {
+			break
+		}
 		now, err := readUsage()
 		if err != nil {
 			return err
@@ -36,6 +39,21 @@ func (p *part) sampleHost(ctx context.Context, path string) error {
 		before = now
 	}
 	return writeGzip(path, table)
+}
+
+// napThroughSecond sleeps through the real second that ends at endS, and returns the latest that it woke.
+// A single sleep would see only a stall that happened to span its end.
+func (p *part) napThroughSecond(ctx context.Context, endS float64) (lateMs float64, woke bool) {
+	const naps = 25
+	scale := p.clock.Scale()
+	for left := naps - 1; left >= 0; left-- {
+		dueS := endS - scale*float64(left)/naps
+		if !p.sleepUntil(ctx, dueS) {
+			return 0, false
+		}
+		lateMs = max(lateMs, 1000*(p.nowS()-dueS)/scale)
+	}
+	return lateMs, true
 }
 
 // readUsage returns the kernel's totals behind the columns from busy_cores on.
