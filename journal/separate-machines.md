@@ -168,3 +168,73 @@ ebbgate drill scenarios/larkspur-peak.yaml --machines 25 --clock-scale 0.25 --ou
 | Small pool | 36 / 111 | 40 / 132 | 6.8 / 7.2 | 7.0 / 11.2 |
 
 It takes 24 minutes and about 22 cores: 7.7 for gates, 6.7 for routers, 0.1 for controllers, and the rest for the simulators and the load.
+
+## Version 0.4.0
+
+### Every fault scenario
+
+The first pass for 0.4.0 shared one busy host, and two of its results said more about the host than the product. So each scenario got an idle machine, with a timer beside it that woke every 5 ms.
+All ran once, at 6601ba6. Most had `--scale 0.1 --machines 20 --clock-scale 0.5` on 8 cores, of which 3 to 5 were busy. These differed:
+
+| Scenario | Size | Requests | Result |
+|---|---|---|---|
+| `production-with-faults` | `--scale 0.04 --machines 40 --routers 8` | 66,669 | Pass. It had 35 late on the busy host |
+| `gates-without-controllers` | The same | 53,926 | Pass, and firm |
+| `peak-with-faults`, `scheduled-no-controllers` | `--scale 0.05 --machines 25 --routers 20` | 41,387; 34,478 | Pass, and firm |
+| `long-answers` | `--scale 0.02 --machines 10 --routers 4 --clock-scale 0.5` | 15,010 | Pass, with 796 refused, none needlessly. Its answers are ten times longer, so it needs a smaller site |
+| `overload-small-site` | As written, on 4 cores | 4,536 | **3 late** |
+| `soak` | `--scale 0.02 --machines 10 --routers 4 --random-faults 60`, on 4 cores | 90,217 | **No status for 2.25 s.** Nine of ten cuts were firm, and the other asked for more than was on offer |
+
+- **The three late answers** waited for room after a machine was paused, and began again 2.6 to 2.7 s after the fault. Their gaps were 3.07 to 3.12 s, and the host's longest stall 8 ms.
+  In virtual time the worst gap is 2.90 s. So the wait for room left no margin for real sockets.
+- **The silent status** came when the leader was cut off while the controllers already heard no gate. The next led 0.65 s later, and then gathered reports for 1.07 s though none could come.
+- `kill-machines` kept its promises but was not firm. Four times its cut dipped to about 90% for a second, three of them 20 s or more after the fault. Virtual time has no such dips. We did not trace them.
+
+### An hour without controllers
+
+Four machines with 24 instances served 4 requests a second for 64 minutes. Every gate lost the controllers after the first, one was restarted at 25 minutes, and the leader was killed at 40.
+
+| Run | Busy cores | Longest stall, in site time | Late | Ran twice | Verdict |
+|---|---|---|---|---|---|
+| Clock scale 3 | 1.1 of 2 | 0.10 s | 0 | 0 | Pass |
+| Clock scale 10 | 1.9 of 3 | 0.21 s | 4 | 1 | Fail, also with 3.2 s of no status at the leader's death |
+| Clock scale 10, with no partition | 1.6 of 3 | 0.13 s | 0 | 0 | Pass |
+
+All 15,368 requests completed in each. Three of the late ones were 0.03 to 0.07 s overdue, which is 3 to 7 ms of real time, and each came in a second in which the timer slipped by 11 ms or more.
+So ten times real speed is too fast for a virtual machine, even an idle one. The second run of one answer is not explained that way. It was stopped 0.08 s after it began, in a second with no stall over 8 ms, and went on at the same gate.
+
+### Real partitions and a real loss of power
+
+Forty machines with 84 cores ran a fifth of Larkspur at d0731b0: three controllers, the meter, ten routers, six for load, and one for each rack. [The manual](../docs/performance.md#a-rack-and-a-split-on-40-machines) has the figures.
+
+```yaml
+events:
+  - {at_s: 420, curtail: {cut_kw: 200, for_s: 300}}
+  - {at_s: 460, isolate: [rack/3, router/9], back_after_s: 40, outside: true}
+  - {at_s: 530, kill: rack/7, outside: true}
+  - {at_s: 590, isolate: [machine/100-199, router/1, router/3, router/5, router/7, router/9, controller/2], back_after_s: 50, outside: true}
+```
+
+The rack was cut off from everything just before it lost power, so that it fell silent and sent no resets.
+
+**The witnesses earned their place.** We started the faults' timetable 15 s late by mistake. The hosts recorded 475.75, 545.69 and 605.93 s, each inside the half second in which the network was told to change,
+and the run could be scored all the same. Virtual time then played those moments.
+
+**One virtual run is no yardstick for a split.** At the recorded moment it gave a least cut of 63 kW, against -2 on the machines, which looked like a fault that only real networks show.
+But the same drill at 590 s had given 0. What matters is how many long contexts are on the wrong side just then:
+
+| Split at | 603 s | 604 | 605 | 605.93 | 607 | 608 | 609 | Real, 605.93 |
+|---|---|---|---|---|---|---|---|---|
+| Least cut, kW | 10 | 58 | -3 | 63 | 35 | 58 | 32 | -2 |
+| Mean cut from then on | 182 | 191 | 178 | 195 | 189 | 194 | 189 | 180 |
+| Back at 90% after, s | 36 | 20 | 36 | 13 | 25 | 16 | 23 | 35 |
+| Answers begun again | 611 | 532 | 616 | 472 | 576 | 534 | 607 | 645 |
+
+Status was judged dishonest in four of those seven virtual runs, and honest in the real one.
+
+**Twelve were late, all at the split.** Three were moved contexts of about 30,000 tokens. Nine were slow to start, and most of those were small requests sent within 0.7 s of the split or of its healing.
+Their routers spent 0.3 to 0.8 s on gates that could not answer, and the small class has 0.5 s. Virtual time had one to three late in each run.
+
+**An offer that stayed low, once.** A rehearsal on the same machines played 200 s of the real day with agents. It passed, but offered 130 kW at 110 s where virtual time offered 186, and it was level by 180 s.
+I first blamed the drill, whose cooling follows power at once for 30 s while the planner expects a lag. In virtual time that makes a cut 10% deep, but leaves the offer alone.
+Six idle starts in virtual time, and two runs of real processes on one host, did not show it either. The planner also aimed 11% deeper than the command, so its measure of its own errors was probably high. That is not established.
