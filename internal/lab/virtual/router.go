@@ -31,6 +31,9 @@ func (w *world) startRouter(r *router) {
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
 	r.core = attempt.NewRouter(attempt.Settings{Placer: r.placer, Senses: r, Seed: w.random.Uint64()})
 	r.core.SetRoster(w.roster)
+	if r.index > 0 { // they are the same on every router, and one copy stays in the processor's cache
+		r.core.Homes = w.routers[0].core.Homes
+	}
 	r.accepted = r.core.SetPlan
 }
 
