@@ -11,7 +11,7 @@ func (a *Account) Prefetch() (sum float64) {
 	if len(a.tickets) > 0 {
 		sum += a.tickets[0].outset.atS
 	}
-	return sum + a.prefetch()
+	return sum + a.observer.atS + a.observer.sample + a.profile.LingerS + a.prefetch()
 }
 
 // PrefetchEnd reads what Finish is about to.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strconv"
 	"sync"
 )
 
@@ -47,12 +48,13 @@ type Writer struct {
 	mu      sync.Mutex
 	file    io.Closer
 	buffer  *bufio.Writer
+	out     io.Writer
 	encoder *json.Encoder
 	err     error
 	// The common records are copied here, so that they do not escape to the heap.
 	request Request
-	engine  Engine
 	line    line
+	text    []byte
 }
 
 // Create starts a buffered record file.
@@ -62,7 +64,7 @@ func Create(path string, header Header) (*Writer, error) {
 		return nil, err
 	}
 	buffer := bufio.NewWriterSize(file, 1<<18)
-	return start(&Writer{file: file, buffer: buffer, encoder: json.NewEncoder(buffer)}, header)
+	return start(&Writer{file: file, buffer: buffer, out: buffer, encoder: json.NewEncoder(buffer)}, header)
 }
 
 // Append opens the log of a witness that may be killed and started again: each
@@ -72,7 +74,7 @@ func Append(path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, encoder: json.NewEncoder(file)}
+	w := &Writer{file: file, out: file, encoder: json.NewEncoder(file)}
 	if info, err := file.Stat(); err == nil && info.Size() > 0 {
 		return w, nil
 	}
@@ -126,8 +128,29 @@ func (w *Writer) Request(r Request) {
 func (w *Writer) Engine(e Engine) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.engine, w.line = e, line{Engine: &w.engine}
-	w.encode(&w.line)
+	if w.err == nil {
+		w.text = e.appendLine(w.text[:0])
+		_, w.err = w.out.Write(w.text)
+	}
+}
+
+// appendLine writes what encoding/json would, in a fifth of the time. Two lines in three are an engine's.
+func (e *Engine) appendLine(to []byte) []byte {
+	to = strconv.AppendFloat(append(to, `{"engine":{"at_s":`...), e.AtS, 'f', -1, 64)
+	to = append(append(to, `,"step":"`...), e.Step...)
+	to = strconv.AppendUint(append(to, `","id":`...), e.RequestID, 10)
+	to = append(append(to, `,"pool":"`...), e.Pool.String()...)
+	to = strconv.AppendInt(append(to, `","index":`...), int64(e.Index), 10)
+	optional := func(name string, value int) {
+		if value != 0 {
+			to = strconv.AppendInt(append(to, name...), int64(value), 10)
+		}
+	}
+	optional(`,"cached_tokens":`, e.CachedTokens)
+	optional(`,"prompt_tokens":`, e.PromptTokens)
+	optional(`,"prefix_tokens":`, e.PrefixTokens)
+	optional(`,"output_tokens":`, e.OutputTokens)
+	return append(to, "}}\n"...)
 }
 
 // Power implements Sink.

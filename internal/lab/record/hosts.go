@@ -87,7 +87,7 @@ func Pack(path string, header Header, paths []string) error {
 		return err
 	}
 	packed := gzip.NewWriter(file)
-	w, err := start(&Writer{file: packed, encoder: json.NewEncoder(packed)}, header)
+	w, err := start(&Writer{file: packed, out: packed, encoder: json.NewEncoder(packed)}, header)
 	if err == nil {
 		err = errors.Join(files.Replay(rounded{w}), w.Close())
 	}

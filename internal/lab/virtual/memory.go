@@ -19,7 +19,7 @@ func (w *world) prefetchReports(machines []*machine) {
 	sum := 0.0
 	for _, m := range machines {
 		for _, in := range m.instances {
-			sum += in.engine.NextChangeS() + in.sensor.W()
+			sum += in.engine.Prefetch() + in.sensor.W()
 			if a, ok := in.account.(*admit.Account); ok {
 				sum += float64(a.Len())
 			}
@@ -33,6 +33,16 @@ func (w *world) prefetchReports(machines []*machine) {
 			if a, ok := in.account.(*admit.Account); ok {
 				sum += a.Prefetch()
 			}
+		}
+	}
+	w.prefetched = sum
+}
+
+func (w *world) prefetchEngines() {
+	sum := 0.0
+	for _, engines := range w.engines {
+		for _, e := range engines {
+			sum += e.Prefetch()
 		}
 	}
 	w.prefetched = sum
@@ -53,6 +63,7 @@ func (w *world) prefetchEnds(ends []lastToken) {
 		if a, ok := h.account.(*admit.Account); ok {
 			sum += a.PrefetchEnd(h.state.Ticket)
 		}
+		sum += h.work.Prefetch()
 	}
 	w.prefetched = sum
 }

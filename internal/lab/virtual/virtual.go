@@ -232,6 +232,7 @@ func (w *world) scheduleArrivals() {
 func (w *world) samplePower() {
 	sample := record.Power{AtS: w.nowS}
 	accelerators := 0
+	w.prefetchEngines()
 	for _, pool := range larkspur.Pools {
 		accelerators += w.run.Instances[pool] * w.run.Physics[pool].Accelerators
 		for _, e := range w.engines[pool] {
