@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/control/feed"
@@ -48,7 +47,7 @@ func (s *site) tick() (waitS float64) {
 	if !s.loop.State().Planning() {
 		s.absorb()
 		if !s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), s.commands.Agenda()) {
-			return tickS / 2
+			return tickS / 4
 		}
 		s.begin()
 	}
@@ -165,13 +164,11 @@ func (s *site) absorbAhead() {
 // absorb gives the loop and the recorder the reports that are waiting.
 func (s *site) absorb() {
 	reports := s.lead.Collect()
-	var recording sync.WaitGroup
-	defer recording.Wait()
-	recording.Go(func() { // it would be a quarter of the planning thread's time on reports
+	go func() { // it would be a quarter of the planning thread's time on reports
 		for _, heard := range reports.Gates {
 			s.recorder.Gate(heard.Report)
 		}
-	})
+	}()
 	for _, heard := range reports.Gates {
 		s.loop.Gate(heard.AtS, heard.Report)
 	}

@@ -17,8 +17,8 @@ const (
 	batchS = 0.005
 	// batchReports bounds a frame, so that the leader decodes one while the next arrives.
 	batchReports = 512
-	// replayS is the age of the oldest report worth giving to a new leader.
-	replayS = 2 * plan.PeriodS
+	// replayS is the age of the oldest report worth giving to a new leader. It would wait for a node that is only a little late.
+	replayS = 3 * plan.PeriodS
 	// rememberS is how long a node's last report is kept, to recognise older ones.
 	rememberS = 60.0
 )

@@ -151,7 +151,17 @@ func (h *Hub) beatIfIdle() {
 
 func (h *Hub) wakePeers() {
 	h.wokeAtS.Store(new(h.Clock.NowS()))
-	h.eachPeer((*peer).wake)
+	// Other hubs go first, since each has a thousand more to tell.
+	h.eachPeer(func(p *peer) {
+		if p.isHub() {
+			p.wake()
+		}
+	})
+	h.eachPeer(func(p *peer) {
+		if !p.isHub() {
+			p.wake()
+		}
+	})
 }
 
 func (h *Hub) takeFromAbove(k kind, payload []byte, from *link) error {

@@ -38,8 +38,17 @@ type Lead struct {
 	kinds   *estimate.Table
 	retired []string
 
-	mu    sync.Mutex
-	inbox Reports
+	mu sync.Mutex
+	// inbox has the reports in their order, some still being decoded. waiting counts them.
+	inbox   []*part
+	waiting int
+}
+
+// part is some reports that are decoded together.
+type part struct {
+	Reports
+	size    int
+	decoded atomic.Bool
 }
 
 // Reports are in the order of their arrival.
@@ -133,14 +142,21 @@ func (l *Lead) Roster() *plan.Roster {
 // RosterSettled reports whether the last Roster is still the newest, with no change on its way.
 func (l *Lead) RosterSettled() bool { return l.members.settledAt(l.roster) }
 
-// Collect returns the reports that have arrived since the last call.
-func (l *Lead) Collect() Reports {
+// Collect returns the reports that have arrived since the last call, up to the first that is still being decoded.
+func (l *Lead) Collect() (reports Reports) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	reports := l.inbox
-	l.inbox = Reports{
-		Gates:   make([]Heard[report.Gate], 0, len(reports.Gates)),
-		Routers: make([]Heard[report.Router], 0, len(reports.Routers)),
+	count, size := 0, 0
+	for ; count < len(l.inbox) && l.inbox[count].decoded.Load(); count++ {
+		size += l.inbox[count].size
+	}
+	ready := slices.Clone(l.inbox[:count])
+	l.inbox, l.waiting = slices.Delete(l.inbox, 0, count), l.waiting-size
+	l.mu.Unlock()
+
+	reports.Gates = make([]Heard[report.Gate], 0, size)
+	for _, next := range ready {
+		reports.Gates = append(reports.Gates, next.Gates...)
+		reports.Routers = append(reports.Routers, next.Routers...)
 	}
 	return reports
 }
@@ -167,7 +183,8 @@ func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *e
 	return err
 }
 
-// hear decodes a batch on several cores, and keeps its order. A large fleet's reports come on two streams, and a new leader's all at once.
+// hear has reports decoded on other cores, while their stream reads on.
+// A large fleet's come on one or two streams, and a new leader's all at once.
 func (l *Lead) hear(nowS float64, envelopes []envelope) {
 	roster := l.hub.View().roster
 	heard := make([]envelope, 0, len(envelopes))
@@ -176,24 +193,36 @@ func (l *Lead) hear(nowS float64, envelopes []envelope) {
 			heard = append(heard, cover)
 		}
 	}
-	parts := make([]Reports, (len(heard)+decodedTogether-1)/decodedTogether)
-	var decoding sync.WaitGroup
-	for at := range parts {
-		decoding.Go(func() {
-			for _, cover := range heard[at*decodedTogether : min((at+1)*decodedTogether, len(heard))] {
-				if err := parts[at].add(nowS, cover); err != nil {
-					l.hub.Log.Warn("ignoring a report", "from", cover.Name, "error", err)
-				}
-			}
-		})
+	for covers := range slices.Chunk(heard, decodedTogether) {
+		switch next := l.enqueue(len(covers)); {
+		case next == nil:
+			return
+		case len(covers) < decodedTogether: // the last few are not worth another core's waking
+			l.decode(nowS, covers, next)
+		default:
+			go l.decode(nowS, covers, next)
+		}
 	}
-	decoding.Wait()
+}
+
+// enqueue keeps a place for so many reports, or returns nil if too many wait.
+func (l *Lead) enqueue(size int) *part {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, part := range parts {
-		if len(l.inbox.Gates)+len(l.inbox.Routers) < maxInbox {
-			l.inbox.Gates = append(l.inbox.Gates, part.Gates...)
-			l.inbox.Routers = append(l.inbox.Routers, part.Routers...)
+	if l.waiting >= maxInbox {
+		return nil
+	}
+	next := &part{size: size}
+	l.inbox, l.waiting = append(l.inbox, next), l.waiting+size
+	return next
+}
+
+func (l *Lead) decode(nowS float64, covers []envelope, into *part) {
+	defer into.decoded.Store(true)
+	into.Gates = make([]Heard[report.Gate], 0, len(covers))
+	for _, cover := range covers {
+		if err := into.add(nowS, cover); err != nil {
+			l.hub.Log.Warn("ignoring a report", "from", cover.Name, "error", err)
 		}
 	}
 }

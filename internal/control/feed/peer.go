@@ -78,7 +78,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 		defer cancel()
 		p.writeAll(ctx, greeted)
 	})
-	if p.Role == pki.Controller || p.Role == pki.Relay {
+	if p.isHub() {
 		p.wake()
 		p.logEnd("dropped a feed stream", p.readAll(maxFrameBytes, p.takeFromHub))
 		return
@@ -108,6 +108,8 @@ func (p *peer) greet(conn *tls.Conn) (hello, error) {
 	}
 	return greeted, checkFormat(greeted.Format, protocol)
 }
+
+func (p *peer) isHub() bool { return p.Role == pki.Controller || p.Role == pki.Relay }
 
 func (p *peer) hear() { p.heardAtS.Store(new(p.hub.Clock.NowS())) }
 
