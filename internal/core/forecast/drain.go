@@ -11,7 +11,7 @@ import (
 const (
 	// mostEntries bounds a drain's size.
 	mostEntries = 1024
-	// In a pool of mostForecast instances or more, only one is forecast for each entry. Its neighbours in rank are much alike.
+	// In a pool of over mostForecast instances, each that is forecast stands for its neighbours in rank, which are much alike.
 	mostForecast = 4096
 	// mostSampled answers of an instance are forecast.
 	mostSampled = 24
@@ -67,10 +67,8 @@ func (d *drain) of(n int) (r remains) {
 // drain remakes drains from a pool's present work, each at its own horizon.
 func (f *Forecaster) drain(p *Pool, drains []drain) {
 	count := len(p.Instances)
-	skip, stride := 1, count/mostEntries+1
-	if count >= mostForecast {
-		skip = stride
-	}
+	skip := count/mostForecast + 1
+	stride := skip * (count/skip/mostEntries + 1)
 	for at := range drains {
 		d := &drains[at]
 		entries := (count+stride-1)/stride + 1
