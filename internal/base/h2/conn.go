@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ type conn struct {
 	receive                  window
 	// leaving is set once GOAWAY has been sent, and ended once nothing more will be read.
 	leaving, ended bool
+	// fragile is set if the client would fail its open streams at a GOAWAY, and owesGoAway while one waits for them to end.
+	fragile, owesGoAway bool
 	// leaveBy is set once the connection is leaving and has no streams.
 	leaveBy time.Time
 }
@@ -182,9 +185,19 @@ func (c *conn) reset(id uint32, code http2.ErrCode) {
 	}
 }
 
-// goAway lets the open streams finish, and takes no others.
+// failsAtGoAway reports whether a client may be built on Python's h2, as httpx is, which takes no frame after a GOAWAY.
+// Others get theirs at once, so that they send new requests elsewhere while a long answer finishes here.
+func failsAtGoAway(userAgent string) bool {
+	return userAgent == "" || strings.Contains(strings.ToLower(userAgent), "python")
+}
+
+// goAway lets the open streams finish, and takes no others. A fragile client is served as before until it has none.
 func (c *conn) goAway(code http2.ErrCode) {
 	if c.leaving && code == http2.ErrCodeNo {
+		return
+	}
+	c.owesGoAway = code == http2.ErrCodeNo && c.fragile && len(c.streams) > 0
+	if c.owesGoAway {
 		return
 	}
 	c.leaving = true
@@ -197,6 +210,8 @@ func (c *conn) goAway(code http2.ErrCode) {
 func (c *conn) limitIdle() {
 	switch {
 	case len(c.streams) > 0:
+	case c.owesGoAway:
+		c.goAway(http2.ErrCodeNo)
 	case c.leaving:
 		if c.leaveBy.IsZero() {
 			c.leaveBy = time.Now().Add(c.writeTimeout)

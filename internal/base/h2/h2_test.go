@@ -254,6 +254,30 @@ func TestALeavingConnectionWaitsForAClientThatStillReads(t *testing.T) {
 	})
 }
 
+func TestAClientThatFailsAtGoAwayGetsItAfterItsLastStream(t *testing.T) {
+	for agent, want := range map[string][2]string{
+		"OpenAI/Python 2.29.0": {"200 200", "end leave:NO_ERROR"},
+		"python-httpx/0.28.1":  {"200 200", "end leave:NO_ERROR"},
+		"Go-http-client/2.0":   {"200 200 leave:NO_ERROR", "end"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := connect(t, false, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Connection", r.Header.Get("Then"))
+				if r.Header.Get("Then") == "" {
+					_ = http.NewResponseController(w).Flush()
+					time.Sleep(time.Minute)
+				}
+			})
+			p.ask(1, true, "user-agent", agent)
+			synctest.Wait()
+			p.ask(3, true, "user-agent", agent, "then", "close")
+			assert.Equal(t, want[0], p.heard(), agent)
+			time.Sleep(time.Minute)
+			assert.Equal(t, want[1], p.heard(), agent)
+		})
+	}
+}
+
 func TestAResponseThatIsNotWholeNeverEndsAsOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := connect(t, false, func(w http.ResponseWriter, r *http.Request) {

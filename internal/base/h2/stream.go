@@ -65,6 +65,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		_ = c.socket.SetReadDeadline(time.Time{}) // the read reports a closed connection
 	}
 	c.streams[s.id] = s
+	c.fragile = c.fragile || failsAtGoAway(request.UserAgent())
 	c.handlers++
 	go s.serve(handler, request.WithContext(ctx))
 	return nil
