@@ -110,19 +110,18 @@ func (a *attempt) watch(c *call, look time.Duration) {
 	look = max(look, time.Millisecond)
 	ticker := time.NewTicker(look)
 	defer ticker.Stop()
-	seen, heardAt := a.reads.Load(), time.Now()
+	// trustedAt is when there was last no reason to leave.
+	seen, heardAt, trustedAt := a.reads.Load(), time.Now(), time.Now()
 	for {
-		select {
-		case <-a.ctx.Done():
+		if !c.stalls.await(a.ctx, ticker) {
 			return
-		case <-ticker.C:
 		}
 		reads := a.reads.Load()
 		hurried := failover.Hurried(float64(c.waited()) / float64(c.notice))
 		quiet := reads == seen && reads%2 == 1
 		seen = reads
 		if !quiet || !a.written.Load() && !a.open.Load() {
-			heardAt = time.Now()
+			heardAt, trustedAt = time.Now(), time.Now()
 		}
 		period, timeout := a.router.pace(look, hurried)
 		ticker.Reset(period)
@@ -132,7 +131,11 @@ func (a *attempt) watch(c *call, look time.Duration) {
 		found := a.router.check(c.base, period/2, timeout)
 		// Behind a balancer, another router answers the probe. Leaving a slow router would only give it, or this process, more to do.
 		stalled := found == prompt && a.overdue(c, time.Since(heardAt), look)
-		if (stalled || found == silent) && a.reads.Load() == seen {
+		if !stalled && found != silent {
+			trustedAt = time.Now()
+		}
+		excused := c.stalls.starved(time.Now()) && time.Since(trustedAt) < c.patience
+		if (stalled || found == silent) && !excused && a.reads.Load() == seen {
 			a.stop(errSilent)
 			if found == silent {
 				a.hangUp()

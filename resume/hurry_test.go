@@ -39,6 +39,34 @@ func (h hangsAt) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // The virtual drill's clients take these limits as given.
+func TestOnlyAStarvedClientStaysWithASilentRouter(t *testing.T) {
+	for stallEvery, want := range map[time.Duration]time.Duration{10 * time.Second: time.Second, time.Second: resume.DefaultPatience} {
+		synctest.Test(t, func(t *testing.T) {
+			hung := time.Now().Add(4 * time.Second)
+			transport, err := resume.New(resume.Config{Routers: []string{"http://router"}, Base: hangsAt(hung)})
+			require.NoError(t, err)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go func() {
+				for ctx.Err() == nil {
+					for range 100 { // each open answer sees the same stall
+						transport.NoteLook(time.Now().Add(-200*time.Millisecond), time.Now())
+					}
+					time.Sleep(stallEvery)
+				}
+			}()
+			traced := resume.WithTrace(ctx, func(resume.Failover) { cancel() })
+			request, err := http.NewRequestWithContext(traced, http.MethodPost, "http://router/v1/chat/completions", strings.NewReader(streamedBody))
+			require.NoError(t, err)
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			_, _ = io.Copy(io.Discard, response.Body)
+			assert.InDelta(t, want.Seconds(), time.Since(hung).Seconds(), 1)
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestAHungRouterIsNoticedSoonerOnceAnAnswerHasStalled(t *testing.T) {
 	for stalledMS := 200; stalledMS < 5000; stalledMS += 70 {
 		synctest.Test(t, func(t *testing.T) {

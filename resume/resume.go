@@ -50,6 +50,7 @@ type Config struct {
 // Transport is an http.RoundTripper that is safe for concurrent use. It sends
 // every request to a router, whatever host its URL names, so give it a client of its own.
 type Transport struct {
+	stalls           stalls
 	routers          []*router
 	base             http.RoundTripper
 	notice, patience time.Duration

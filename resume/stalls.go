@@ -1,0 +1,63 @@
+package resume
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+// A process that is short of CPU cannot tell a router's silence from its own backlog. And if it left the router,
+// it might take so long to reach another that the answer would have been stopped, and would have to be read again.
+const (
+	// A look that comes stallLength late is a stall. Over starvedStalls in about stallMemory are more than a pause or two.
+	stallLength   = 150 * time.Millisecond
+	stallMemory   = 10 * time.Second
+	starvedStalls = 2.5
+	// A starved process gives an answer starvedPatiences times Config.Patience.
+	starvedPatiences = 10
+)
+
+// stalls is a fading count of the times that this process has stood still.
+type stalls struct {
+	mu    sync.Mutex
+	count float64
+	// at is when the last one ended.
+	at time.Time
+}
+
+func (s *stalls) countAt(now time.Time) float64 {
+	return s.count * math.Exp(-float64(now.Sub(s.at))/float64(stallMemory))
+}
+
+// await waits for a watch's next look, and reports false if ctx ends first.
+func (s *stalls) await(ctx context.Context, looks *time.Ticker) bool {
+	began := time.Now()
+	select {
+	case <-ctx.Done():
+		return false
+	case due := <-looks.C:
+		if due.After(began) { // otherwise a probe has made it late
+			s.note(due, time.Now())
+		}
+		return true
+	}
+}
+
+// note takes a look that was due at due, and has only now begun. Many looks can be late for one stall.
+func (s *stalls) note(due, now time.Time) {
+	if now.Sub(due) < stallLength {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if due.After(s.at) {
+		s.count, s.at = s.countAt(now)+1, now
+	}
+}
+
+func (s *stalls) starved(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.countAt(now) > starvedStalls
+}
