@@ -323,9 +323,10 @@ func (in *Instance) review(now Now) health.Need {
 }
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
-// has the wrong profile, as the next would, and a gate that is strained, or has paused, makes any engine seem slow.
+// has the wrong profile, as the next would, and a host that is short of CPU, or has paused, makes any engine seem slow.
 func (in *Instance) lags(now Now, r *Run) bool {
-	return in.keptPace && !now.Strained && now.asleepS() < r.asleepS+hiccupS && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
+	steady := !now.Strained && !now.Crowded && now.asleepS() < r.asleepS+hiccupS
+	return in.keptPace && steady && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
 }
 
 // Probed ends a probe. After it, as after Answered, the caller should Tick at once.

@@ -66,8 +66,8 @@ const (
 type Now struct {
 	// S is the site's time. Others are timed by AwakeS, which stands still while the gate is paused.
 	S, AwakeS float64
-	// Strained says that the gate is short of CPU.
-	Strained bool
+	// Strained says that the gate is short of CPU, and Crowded that its host is, or lately was.
+	Strained, Crowded bool
 }
 
 // asleepS grows while the gate is paused.

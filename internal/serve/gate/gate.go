@@ -221,7 +221,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 }
 
 func (g *Gate) now() core.Now {
-	return core.Now{S: g.Clock.NowS(), AwakeS: g.Strain.AwakeS(), Strained: g.Strain.Strained()}
+	return core.Now{S: g.Clock.NowS(), AwakeS: g.Strain.AwakeS(), Strained: g.Strain.Strained(), Crowded: g.Strain.Crowded()}
 }
 
 func (g *Gate) tick() {

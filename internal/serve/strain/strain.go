@@ -34,6 +34,8 @@ const (
 type state struct {
 	// lagS is their fading mean. awakeS is the awake clock at atS, when the last one ended.
 	lagS, awakeS, atS float64
+	// longLagS is their mean over five times as long.
+	longLagS float64
 }
 
 // Monitor measures a process's lag: how long data that has arrived waits to be
@@ -77,8 +79,9 @@ func Watch(clk clock.Clock, metrics prometheus.Registerer) (m *Monitor, stop fun
 // Observe takes a sample that has just ended. Only one goroutine may call it.
 func (m *Monitor) Observe(lagS float64) {
 	last, nowS := m.state.Load(), m.clock.NowS()
+	lagS = min(max(lagS, 0), longestLagS)
 	m.state.Store(&state{
-		lagS:   last.lagS + newestShare*(min(max(lagS, 0), longestLagS)-last.lagS),
+		lagS: last.lagS + newestShare*(lagS-last.lagS), longLagS: last.longLagS + newestShare/5*(lagS-last.longLagS),
 		awakeS: m.awakeAt(last, nowS), atS: nowS,
 	})
 }
@@ -88,6 +91,10 @@ func (m *Monitor) LagS() float64 { return m.state.Load().lagS }
 
 // Strained reports whether the node has been short of CPU for longer than a hiccup.
 func (m *Monitor) Strained() bool { return m.LagS() > calmLagS }
+
+// Crowded reports whether the host has lately kept processes waiting long enough to spoil the timing of tokens, which a fast clock
+// makes easier. A process that uses little CPU is woken first, so it may be far from strained while a busy one beside it stalls.
+func (m *Monitor) Crowded() bool { return m.state.Load().longLagS*m.stretch > usualLagS }
 
 // DelayS is about what lag will add to a new request's first token at this node, in site seconds.
 func (m *Monitor) DelayS() float64 { return waitsAToken * max(m.LagS()-usualLagS, 0) * m.stretch }

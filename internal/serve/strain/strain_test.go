@@ -47,6 +47,25 @@ func TestOnlyLastingLagRefusesAndByDegrees(t *testing.T) {
 	assert.Zero(t, refusedShare(m), "three seconds later")
 }
 
+func TestAHostIsCrowdedLongBeforeANodeIsStrained(t *testing.T) {
+	m := strain.New(clock.New(1))
+	observe(m, 500, 0.001)
+	observe(m, 1, 60)
+	assert.False(t, m.Crowded(), "one pause")
+	for range 20 {
+		observe(m, 1, 0.06)
+		observe(m, 19, 0.002)
+	}
+	assert.False(t, m.Strained())
+	assert.True(t, m.Crowded())
+	observe(m, 200, 0.001)
+	assert.False(t, m.Crowded(), "ten seconds later")
+
+	fast := strain.New(clock.New(10))
+	observe(fast, 500, 0.001)
+	assert.True(t, fast.Crowded())
+}
+
 func TestTimeInWhichNothingCouldBeReadDoesNotEndAWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := strain.New(clock.New(1))
