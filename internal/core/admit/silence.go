@@ -15,6 +15,9 @@ const (
 	pausedS = 1.0
 )
 
+// MayWithhold says that a committed request can be silent with its prompt already read.
+func (t *Ticket) MayWithhold() { t.outset.withholds = true }
+
 func (a *Account) presume(nowS float64) {
 	a.observer.advance(nowS)
 	if nowS < a.presumedAtS+presumeS {

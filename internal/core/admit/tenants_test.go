@@ -16,14 +16,19 @@ func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 	for name, c := range map[string]struct {
 		offer          admit.Offer
 		before, others int
+		gauged         bool
 	}{
-		"a withheld call among others": {before: 5, others: 2},
-		"a withheld call alone":        {before: 5},
-		"silent from the start":        {},
-		"one choice of four is left":   {offer: admit.Offer{Choices: 4}, before: 4},
+		"a withheld call among others":        {before: 5, others: 2},
+		"a withheld call alone":               {before: 5},
+		"silent from the start":               {},
+		"silent from the start, with a gauge": {gauged: true},
+		"one choice of four is left":          {offer: admit.Offer{Choices: 4}, before: 4},
 	} {
 		r := newRig(plan.Open, 0)
 		r.start(c.offer, c.before)
+		if !c.gauged {
+			r.running[0].MayWithhold()
+		}
 		for range c.others {
 			r.start(admit.Offer{}, 1)
 		}
@@ -38,7 +43,7 @@ func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 				r.Tokens(r.nowS, r.running[0], 1)
 			}
 			if step%12 == 0 {
-				r.SetHeld(r.nowS, 0, true)
+				r.SetHeld(r.nowS, 0, c.gauged)
 				slowdown = r.Report(r.nowS).Slowdown
 			}
 			if step%100 == 99 {

@@ -20,6 +20,8 @@ type outset struct {
 	// slowdown is the engine's. One past slowFrom is one that its admission did not allow for.
 	slowdown, slowFrom float32
 	trial              bool
+	// withholds is set if its engine may keep its output back from the start.
+	withholds bool
 }
 
 func (a *Account) noteOutset(nowS float64, t *Ticket) {

@@ -11,6 +11,8 @@ const (
 	// Room is kept for a surprise only while doubtful prompts are rare: at most rareDoubts in about doubtMemoryS.
 	// Where they are common, it would cost much of the instance, and the controller soon learns their sizes.
 	rareDoubts, doubtMemoryS = 3, 30.0
+	// Text has at most a token for each byte, which is densestFactor times its estimate.
+	densestFactor = 4
 	// excessS of unforeseen work is enough to spoil a measurement of the engine's speed.
 	excessS = blurShare * sampleS
 )
@@ -79,7 +81,11 @@ func (a *Account) unread(yield func(*Ticket) bool) {
 // mayStillBeRead reports whether an overdue prompt may simply be longer than its estimate.
 // Engines read prompts in order, so one that was overtaken, or that takes no memory, is waiting for something else.
 func (a *Account) mayStillBeRead(nowS float64, t *Ticket) bool {
-	longestS := a.profile.PrefillSpanS(0, float64(a.profile.ContextTokens))
+	longestTokens := a.profile.ContextTokens
+	if a.unforeseen.heldTokens < 0 && t.outset.withholds && !t.media { // neither a gauge nor a token will end the doubt
+		longestTokens = min(longestTokens, densestFactor*int(t.promptTokens+t.resumedAt))
+	}
+	longestS := a.profile.PrefillSpanS(0, float64(longestTokens))
 	overtaken := a.unforeseen.readFromS > t.outset.atS
 	gaugedIdle := a.uncountedS(nowS, t) < (nowS-t.outset.atS)/2
 	return !overtaken && !gaugedIdle && nowS < t.prefilledByS+longestS

@@ -25,6 +25,8 @@ const (
 	heldMargin = 1.25
 	// Text has at most four times its estimate in tokens, and a target gives a token about twice the time to read it.
 	denseFactor = 2
+	// No prompt is longer than the context. Its later tokens are slower, so it needs the time that a target gives this much of it.
+	fullContextShare = 0.75
 )
 
 // Account is the part of admit.Account that runs use.
@@ -125,7 +127,11 @@ func (in *Instance) Hold(now Now, r *Run, ticket *admit.Ticket, offer *admit.Off
 		lengthS: float64(cmp.Or(offer.MaxTokens, in.contextTokens)) * target.PerTokenS(),
 	}
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
-		r.firstS = max(target.FirstTokenS(denseFactor*offer.PromptTokens+offer.Generated), offer.FirstLeftS)
+		denseTokens := denseFactor*offer.PromptTokens + offer.Generated
+		if !offer.Batch {
+			denseTokens = min(denseTokens, int(fullContextShare*float64(in.contextTokens)))
+		}
+		r.firstS = max(r.firstS, target.FirstTokenS(denseTokens), offer.FirstLeftS)
 	}
 	in.runs = append(in.runs, r)
 	in.unproven++
@@ -139,6 +145,9 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 		return false
 	}
 	r.state, r.work, r.sinceS, r.asleepS = Prefilling, work, now.AwakeS, now.asleepS()
+	if work.MayPause {
+		r.Ticket.MayWithhold()
+	}
 	if work.Media {
 		r.firstS += mediaS
 	}

@@ -156,13 +156,15 @@ func TestAnImageThatStopsItsEngineStaysWhileOthersLeave(t *testing.T) {
 }
 
 func TestPatienceGrowsWithThePromptWithEarlierSilencesAndWithStrain(t *testing.T) {
-	r := newRig(t, countsTokens)
-	long, _ := r.offer(admit.Offer{PromptTokens: 100_000})
-	require.True(t, r.Commit(r.now, &long.Run, plain))
-	r.frozen = true
-	assert.InDelta(t, 16.4, r.endsWithin(20, long, fleet.CauseEngineSilent), 0.2)
+	for _, shows := range []meter{noMetrics, countsTokens} {
+		r := newRig(t, shows)
+		long, _ := r.offer(admit.Offer{PromptTokens: 100_000})
+		require.True(t, r.Commit(r.now, &long.Run, plain))
+		r.frozen = true
+		assert.InDelta(t, 16.4, r.endsWithin(20, long, fleet.CauseEngineSilent), 0.2)
+	}
 
-	r = newRig(t, noMetrics)
+	r := newRig(t, noMetrics)
 	again := r.midAnswer(run.Work{Silences: 1}, streaming)
 	r.frozen = true
 	assert.InDelta(t, 2.8, r.endsWithin(20, again, fleet.CauseEngineSilent), 0.2)
@@ -229,10 +231,11 @@ func TestTokensReadAfterACrashDoNotClearTheEngine(t *testing.T) {
 
 func TestAnAnswerLeavesAnIdleEngineThatItShowsToHaveSlowed(t *testing.T) {
 	for name, c := range map[string]struct {
-		work                        run.Work
-		neverFast, pinned, strained bool
+		work                                 run.Work
+		neverFast, pinned, strained, crowded bool
 	}{
 		"": {}, "a wrong profile": {neverFast: true}, "a tool call": {work: tools}, "thinking would start again": {pinned: true}, "strain": {strained: true},
+		"a crowded host": {crowded: true},
 	} {
 		r := newRig(t, countsTokens)
 		if !c.neverFast {
@@ -240,7 +243,7 @@ func TestAnAnswerLeavesAnIdleEngineThatItShowsToHaveSlowed(t *testing.T) {
 			r.pass(3)
 			r.End(r.now, &first.Run, "")
 		}
-		r.slowdown, r.now.Strained = 4, c.strained
+		r.slowdown, r.now.Strained, r.now.Crowded = 4, c.strained, c.crowded
 		j := r.start(c.work, streaming)
 		j.SetMovable(!c.pinned)
 		if name != "" {
