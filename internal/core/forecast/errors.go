@@ -5,12 +5,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 const (
-	// lagS is how slowly accelerators' power follows their load.
-	lagS = 0.3
 	// biasS and noiseS are how long errors are remembered.
 	biasS, noiseS = 4.0, 60.0
 	// An error counts toward the bias as at most mostDeviations, so that one surprise does not become a belief.
@@ -100,7 +99,7 @@ func (w *awaited) due(e *Estimate, p *Pool) (errorW Normal, found bool) {
 		return errorW, false
 	}
 	w.steered = false
-	numeric.Approach(&w.drawnW, p.NowW, e.ElapsedS, lagS)
+	numeric.Approach(&w.drawnW, p.NowW, e.ElapsedS, model.PowerLagS)
 	for len(w.pending) > 0 && w.pending[0].dueS <= e.NowS {
 		errorW, found = Normal{w.drawnW - w.pending[0].watts.Mean, w.pending[0].watts.Variance}, true
 		w.pending = w.pending[1:]

@@ -51,8 +51,8 @@ type Pool struct {
 	Pinned, Busy int
 	// Vacant is how many instances are open and wait for a request, on average lately.
 	Vacant float64
-	// NowW is what Instances draw, and MeanW what one does.
-	NowW, MeanW float64
+	// NowW is what Instances draw, RecentW their mean between their last two reports, and MeanW what one draws.
+	NowW, RecentW, MeanW float64
 	// AsideW is the change to expect in the power of the pool's other instances, which are not steered.
 	AsideW Normal
 

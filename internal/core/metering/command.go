@@ -3,6 +3,7 @@ package metering
 import (
 	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -61,7 +62,7 @@ func (e *Estimator) creditFall(elapsedS float64) {
 	if fallKW := c.FloorKW - e.FloorKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
 		c.FloorKW -= min(fallKW, mostCoolingTimes*cooledKW)
 	}
-	approach(&c.FloorKW, e.FloorKW, elapsedS, driftS)
+	numeric.Approach(&c.FloorKW, e.FloorKW, elapsedS, driftS)
 }
 
 // unconfirmedKW is how much further the meter has fallen since the command began than the accelerators explain,

@@ -67,6 +67,7 @@ func (e *Estimator) correct(c *check) {
 	if then.MoreKW < noiseKW {
 		e.Meter.noteMiss(math.Abs(smallKW+largeKW)/c.KW, steadiness)
 	}
+	c.KW -= (1 - steadiness) * smallKW
 	e.believe(c, min(c.spanS, slowS))
 }
 

@@ -3,7 +3,8 @@ package metering
 // Draw is the accelerators' power by the model, as the gates' reports give it.
 type Draw struct {
 	Accelerators int
-	AcceleratorW float64
+	// AcceleratorW is that of the present load. RecentW is the mean between the gates' last two reports, which misses no brief request.
+	AcceleratorW, RecentW float64
 	// Unheard counts instances that have yet to report.
 	Unheard int
 	// IdleW is the profiles' idle power.
@@ -20,6 +21,7 @@ type Draw struct {
 func (d *Draw) Add(other Draw) {
 	d.Accelerators += other.Accelerators
 	d.AcceleratorW += other.AcceleratorW
+	d.RecentW += other.RecentW
 	d.Unheard += other.Unheard
 	d.IdleW += other.IdleW
 	d.SilentLessW += other.SilentLessW
@@ -30,6 +32,8 @@ func (d *Draw) Add(other Draw) {
 }
 
 func (d *Draw) workKW() float64 { return (d.AcceleratorW - d.IdleW) / 1000 }
+
+func (d *Draw) recentKW() float64 { return (d.RecentW - d.IdleW) / 1000 }
 
 func (d *Draw) silent() leeway {
 	return leeway{LessKW: d.SilentLessW / 1000, MoreKW: d.SilentMoreW / 1000}

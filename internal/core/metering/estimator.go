@@ -13,12 +13,13 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
-	// acceleratorLagS is how slowly power follows load, less the age of the reports that give the load.
-	acceleratorLagS = 0.15
+	// reportAgeS is the mean age of the reports behind an estimate, over the period in which it is shown.
+	reportAgeS = plan.PeriodS
 	// workError is one standard deviation of the model's error in a change of work: sensors are good to about 5%.
 	workError = 0.03
 )
@@ -56,6 +57,8 @@ type Estimator struct {
 	nowS    float64
 	draw    Draw
 	history history
+	// reportedKW is what work drew when the gates last reported.
+	reportedKW float64
 
 	last    Sample  // the last reading
 	changed Sample  // when the reading last changed, and what work drew then
@@ -77,7 +80,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	before := e.draw
 	e.nowS, e.draw = nowS, now
 	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
-		e.last.AtS, e.Work.NowKW = max(e.last.AtS, nowS-meterLostS/2), now.workKW()
+		e.last.AtS, e.reportedKW = max(e.last.AtS, nowS-meterLostS/2), now.workKW()
 	}
 	e.followSilence(&before)
 	e.followWork(elapsedS)
@@ -111,11 +114,14 @@ func (e *Estimator) followSilence(before *Draw) {
 }
 
 func (e *Estimator) followWork(elapsedS float64) {
-	approach(&e.Work.NowKW, e.draw.workKW(), elapsedS, acceleratorLagS)
+	e.reportedKW += e.draw.ReturnedW / 1000 // that change is old news to the accelerators
+	numeric.Approach(&e.reportedKW, e.draw.recentKW(), elapsedS, model.PowerLagS)
+	e.Work.NowKW = e.reportedKW
+	numeric.Approach(&e.Work.NowKW, e.draw.workKW(), reportAgeS, model.PowerLagS)
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
-	approach(&e.Work.CooledKW, e.draw.workKW(), elapsedS, e.site.CoolingLagS)
+	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
 	if e.GuessingForS > 0 {
 		e.Work.CooledKW = e.Work.NowKW
 	}
@@ -187,20 +193,11 @@ func (e *Estimator) AddCooling(horizonsS, curveKW []float64) {
 	nowKW, beforeKW, cooledKW := curveKW[0], curveKW[0], e.Work.CooledKW
 	for at := 1; at < len(curveKW); at++ {
 		workKW := e.draw.workKW() + (beforeKW+curveKW[at])/2 - nowKW
-		approach(&cooledKW, workKW, horizonsS[at]-horizonsS[at-1], e.site.CoolingLagS)
+		numeric.Approach(&cooledKW, workKW, horizonsS[at]-horizonsS[at-1], e.site.CoolingLagS)
 		beforeKW = curveKW[at]
 		curveKW[at] += e.site.CoolingShare * (cooledKW - e.Work.CooledKW)
 	}
 }
 
 // weight is how far an exponential average moves toward a value in elapsedS.
-func weight(elapsedS, memoryS float64) float64 {
-	if memoryS <= 0 {
-		return 1
-	}
-	return 1 - math.Exp(-elapsedS/memoryS)
-}
-
-func approach(average *float64, value, elapsedS, memoryS float64) {
-	*average += weight(elapsedS, memoryS) * (value - *average)
-}
+func weight(elapsedS, memoryS float64) float64 { return 1 - numeric.Fade(elapsedS, memoryS) }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 const tickS, cutKW = 0.2, 1000.0
@@ -58,13 +59,13 @@ func (s *site) run(forS float64) {
 			overKW := s.KWIf(0) - (s.baselineKW - cutKW - s.MarginKW())
 			s.acceleratorKW = min(max(s.acceleratorKW-0.1*overKW, 1500), 3400)
 		}
-		approach(&s.coolingKW, s.coolingShare*s.trueITKW(), tickS, 120)
+		numeric.Approach(&s.coolingKW, s.coolingShare*s.trueITKW(), tickS, 120)
 		if s.pastKW = append(s.pastKW, s.trueKW()); s.tick%5 == 0 && s.tick > 12 {
 			if kw, ok := s.meter(s.pastKW[s.tick-12] * (1 + 0.002*s.random.NormFloat64())); ok {
 				s.Read(nowS, kw)
 			}
 		}
-		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
+		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
 		if s.commanded {
 			s.overclaimKW = max(s.overclaimKW, s.baselineKW-s.NowKW()-s.trueCutKW())
 		}
@@ -296,7 +297,7 @@ func TestWithNoMeterTheBaselineLearnsWhatSilentMachinesDid(t *testing.T) {
 	s.meter = missing
 	s.run(40)
 	beforeKW, _ := s.BaselineKW(s.nowS, 30)
-	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 3100e3, ReturnedW: -300e3, ReturnedAfterS: 30}, nil, false)
+	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 3100e3, RecentW: 3100e3, ReturnedW: -300e3, ReturnedAfterS: 30}, nil, false)
 	afterKW, _ := s.BaselineKW(s.nowS, 30)
 	assert.InDelta(t, -300/2, afterKW-beforeKW, 20, "they drained at some time in their silence")
 }
@@ -306,7 +307,7 @@ func (s *site) succeed(config model.Site) {
 	memory := s.Memory()
 	s.Estimator = New(config)
 	s.Restore(0, memory)
-	s.Advance(float64(s.tick)*tickS, 0, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW}, nil, s.commanded)
+	s.Advance(float64(s.tick)*tickS, 0, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, nil, s.commanded)
 }
 
 func TestAnEditOfTheConfigDoesNotMoveACut(t *testing.T) {
@@ -376,7 +377,7 @@ func TestTheGatesAccountDoesNotReplaceWhatWasMetered(t *testing.T) {
 	for ageS := 40.0; ageS > 0; ageS-- {
 		past = append(past, Sample{AtS: s.nowS + 6 - ageS, KW: 300})
 	}
-	s.Advance(s.nowS+6, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW}, past, false)
+	s.Advance(s.nowS+6, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, past, false)
 	kw, _ := s.BaselineKW(s.nowS, 30)
 	assert.InDelta(t, s.trueKW()+300*8/30, kw, 25, "only the gap and the meter's delay are theirs")
 }
@@ -386,13 +387,13 @@ func TestARiseOutlastsTheSilentMachinesThatItWasPutDownTo(t *testing.T) {
 	s.otherKW = 300
 	s.run(8)
 	require.InDelta(t, 300, s.SilentKW, 40)
-	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
+	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
 	assert.InDelta(t, s.trueKW(), s.PowerKW(), 40)
 }
 
 func TestALeaderThatHearsNoGateGoesByItsFirstReading(t *testing.T) {
 	e := New(model.DefaultSite())
-	takenForIdle := Draw{Accelerators: 8000, Unheard: 5000, AcceleratorW: 1000e3, IdleW: 1000e3, SilentMoreW: 4500e3}
+	takenForIdle := Draw{Accelerators: 8000, Unheard: 5000, AcceleratorW: 1000e3, RecentW: 1000e3, IdleW: 1000e3, SilentMoreW: 4500e3}
 	e.Read(0, 6000)
 	for tick := range 30 {
 		nowS := float64(tick) * tickS

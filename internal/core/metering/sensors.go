@@ -1,6 +1,10 @@
 package metering
 
-import "math"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
 
 // Gains are one pool's measured power over its profiles'. Start from NewGains, and keep them across a change of leader.
 type Gains struct {
@@ -74,6 +78,6 @@ func (e *Estimator) follow(gain *float64, record *gainRecord, s sums, instances 
 		record.Evidence = 0
 	}
 	memoryS := 3 * float64(instances+20) / float64(s.count+20)
-	approach(gain, read, elapsedS, memoryS)
+	numeric.Approach(gain, read, elapsedS, memoryS)
 	record.Evidence, record.AsideForS = record.Evidence+elapsedS/memoryS, 0
 }

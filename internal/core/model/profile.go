@@ -10,6 +10,9 @@ import (
 // ProfileFormat is the version of the profile file that this release writes.
 const ProfileFormat = 1
 
+// PowerLagS is the time constant with which an accelerator's power follows its load.
+const PowerLagS = 0.3
+
 // Profile is the calibrated description of one kind of instance.
 type Profile struct {
 	Format       int    `yaml:"format" json:"format"`

@@ -6,8 +6,13 @@ import (
 	"sort"
 )
 
-// Fade is the share of an exponential average that is left after elapsedS.
-func Fade(elapsedS, memoryS float64) float64 { return math.Exp(-elapsedS / memoryS) }
+// Fade is the share of an exponential average that is left after elapsedS. With no memory, none is.
+func Fade(elapsedS, memoryS float64) float64 {
+	if memoryS <= 0 {
+		return 0
+	}
+	return math.Exp(-elapsedS / memoryS)
+}
 
 // Approach moves an exponential average toward a sample.
 func Approach(average *float64, sample, elapsedS, memoryS float64) {

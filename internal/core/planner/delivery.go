@@ -31,9 +31,6 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	order := p.order
 	status.CommandID, status.TargetKW = order.CommandID, order.CutKW
 	status.DeliveredKW = order.BaselineKW - p.power.NowKW()
-	if nowS < order.StartS+forecast.DeadlineS/2 { // in the steepest fall the estimate is about one plan ahead of true power
-		status.DeliveredKW = min(status.DeliveredKW, order.BaselineKW-p.lastKW)
-	}
 	if nowS >= order.EndS {
 		status.State, status.DeliverableKW = Releasing, status.DeliveredKW
 		return

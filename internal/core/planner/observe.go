@@ -68,6 +68,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		default:
 			watts := p.watts(nowS, i)
 			p.draw.AcceleratorW += watts
+			p.draw.RecentW += p.recentW(i)
 			p.guesses.check(nowS, i, watts, &p.draw)
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
@@ -117,10 +118,11 @@ func (p *pool) list(nowS, elapsedS float64) {
 		p.takeKeepers(nowS, elapsedS)
 		p.AsideW = forecast.Normal{Mean: k.changeW(), Variance: k.variance}
 	}
-	p.Instances, p.Pinned, p.Busy, p.NowW = p.Instances[:0], 0, 0, 0
+	p.Instances, p.Pinned, p.Busy, p.NowW, p.RecentW = p.Instances[:0], 0, 0, 0, 0
 	for _, i := range p.usable {
 		p.Instances = append(p.Instances, &i.Instance)
 		p.NowW += p.watts(nowS, i)
+		p.RecentW += p.recentW(i)
 		if i.Running() > 0 {
 			p.Busy++
 		}
@@ -138,6 +140,7 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 	i.setAside()
 	profile := &i.Hardware.Profile
 	p.draw.AcceleratorW += watts
+	p.draw.RecentW += watts
 	p.draw.SilentLessW += watts - p.IdleGain*profile.IdleW
 	p.draw.SilentMoreW += max(p.BusyGain*profile.PrefillW-watts, 0)
 	if i.machine.stranding == newlyStranded {

@@ -44,8 +44,8 @@ type Planner struct {
 	// order is the last Step's.
 	order *plan.Order
 	offer offer
-	// lackedAtS is when a cut was last under its promised share, and lastKW the power at the Step before this.
-	lackedAtS, lastKW float64
+	// lackedAtS is when a cut was last under its promised share.
+	lackedAtS float64
 }
 
 // New returns a planner that has learned nothing yet.
@@ -102,9 +102,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	if p.forecaster.Fresh {
 		p.renewOffer(nowS)
 	}
-	status := p.status(nowS, &choice)
-	p.lastKW = p.power.NowKW()
-	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds}
+	return Decision{Plan: next, Loads: loads, Status: p.status(nowS, &choice), Kinds: p.traffic.kinds}
 }
 
 func commandID(order *plan.Order) string {

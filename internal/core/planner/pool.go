@@ -110,3 +110,11 @@ func (p *pool) watts(nowS float64, i *instance) float64 {
 	}
 	return p.gains.BusyGain * i.profileW(nowS)
 }
+
+// recentW is an instance's mean power between its last two reports.
+func (p *pool) recentW(i *instance) float64 {
+	idleW := i.Hardware.Profile.IdleW
+	watts := max(float64(i.modelW), idleW)
+	busyShare := min(numeric.Ratio(watts-idleW, i.Hardware.AloneW-idleW), 1)
+	return watts * numeric.Between(p.gains.IdleGain, p.gains.BusyGain, busyShare)
+}
