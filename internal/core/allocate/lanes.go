@@ -8,7 +8,7 @@ import (
 
 const (
 	// allowanceUse is how much of a latency allowance is spent. The rest covers error in the model of spreading.
-	allowanceUse = 0.95
+	allowanceUse = 0.93
 	// A pool starts from firstBend and firstOpenTrim: on the safe side, since the first answers take a while to tell.
 	firstBend, firstOpenTrim = 0.6, 0.94
 	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
@@ -22,10 +22,12 @@ const (
 	// mostCalmS is the longest that the latency loops wait for slowed answers to finish.
 	mostCalmS = 120.0
 	// Fill would change by 1 in fillS if every instance that is meant for one request stood empty.
-	fillS, leastFill, mostFill = 5.0, 0.5, 3.0
+	fillS, leastFill, mostFill = 2.5, 1.0, 3.0
+	// Lean makes up a lack of power in leanS.
+	leanS, leastLean, mostLean = 10.0, -0.1, 0.3
 )
 
-// Lanes is the state of a pool's four loops. Each moves one thing, at a bounded rate and within bounds.
+// Lanes is the state of a pool's five loops. Each moves one thing, at a bounded rate and within bounds.
 // What it measures moves only one way with it, and follows much sooner than the loop does, so it settles.
 type Lanes struct {
 	// Bend, from 0 to 1, is how few requests are made fast. It falls while the median is over its allowance.
@@ -35,17 +37,21 @@ type Lanes struct {
 	OpenTrim, HeavyTrim float64
 	// Fill scales the requests that try to be alone. It rises while more instances stand vacant than were meant to.
 	Fill float64
+	// Lean is the share by which more instances are kept awake than spreading keeps busy. It rises while the pool draws less than that would.
+	Lean float64
 	// CalmS is how long the pool has had lanes and no cut. Until its answers are all from that time, they teach nothing.
 	CalmS float64
 	// Least is the fewest instances that keep the allowances.
 	Least int
 
-	// loads has each lane's, on average lately.
-	loads byLane[forecast.Load]
-	// vacant is how many instances are meant to wait for a request.
-	vacant float64
-	// unaided is set if the lanes would go on working without plans.
-	unaided bool
+	// Loads has each lane's, on average lately.
+	Loads byLane[forecast.Load]
+	// Vacant is how many instances are meant to wait for a request.
+	Vacant float64
+	// Unaided is set if the lanes would go on working without plans.
+	Unaided bool
+	// Free is set if the last plan had lanes, and neither a command nor a commitment held the pool's power down.
+	Free bool
 }
 
 // byLane has an entry for each role that a request can be priced into.
@@ -82,6 +88,13 @@ func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS f
 
 // followVacancies turns the Fill loop. loose counts the instances that are neither packed nor in a cohort.
 func (l *Lanes) followVacancies(p *forecast.Pool, loose, elapsedS float64) {
-	excess := numeric.Clamp((p.Vacant-l.vacant)/max(loose, 1), -1, 1)
+	excess := numeric.Clamp((p.Vacant-l.Vacant)/max(loose, 1), -1, 1)
 	l.Fill = numeric.Clamp(l.Fill+excess*elapsedS/fillS, leastFill, mostFill)
+}
+
+// followPower turns the Lean loop. lackingShare is the power that the pool may still draw, as a share of what its busy instances do.
+func (l *Lanes) followPower(lackingShare, elapsedS float64) {
+	if l.Free {
+		l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
+	}
 }

@@ -49,8 +49,9 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		open(p.Instances, roles)
 		l.CalmS, l.Fill = 0, 1
 	}
-	l.unaided = result.Lanes != nil && s.cohorts.filling == 0
-	result.Unaided = l.unaided
+	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
+	result.Unaided = l.Unaided
+	l.Free = result.Lanes != nil && !limited && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		if role := roles[i.Slot]; role != plan.Open && role != plan.Heavy && role != plan.Cohort && i.Load < overflowLoad {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A pool keeps as many instances busy as spreading would, within nearShare.
-	nearShare = 0.1
+	// A pool aims for spreadUse of what spreading would draw, since the model of that is high where requests come in bursts.
+	spreadUse = 0.993
 	// All of FlexAheadShare is taken to add aheadWorth of the commitment.
 	aheadWorth = 0.2
 	// The offer is kept wanderDeviations of the forecast above the commitment, so that its own wander leaves it there.
@@ -56,15 +56,11 @@ func (a *Allocator) ready() forecast.Allocation {
 		if len(p.Instances) == 0 {
 			continue
 		}
-		spread := p.Spread()
-		targetW := spread.W + a.guestW(p, moves)
-		// Packed work draws about what spread work does, so the count is near spreading's, whatever the next second brings.
-		near := spread.Busy + numeric.Ratio(targetW-spread.W, p.WakeW())
-		most := min(int(math.Ceil((1+nearShare)*near))+1, len(p.Instances))
-		ready.Busy[id] = numeric.Most(min(int((1-nearShare)*near)+1, most), most, func(busy int) bool {
-			ready.Busy[id] = busy
-			return a.f.PoolW(p, ready, forecast.Soon).Mean <= targetW
-		})
+		l, spread, guestW := &a.Lanes[id], p.Spread(), a.guestW(p, moves)
+		near := spread.Busy + numeric.Ratio(guestW, p.WakeW())
+		lackingW := spreadUse*spread.W + guestW - p.RecentW
+		l.followPower(lackingW/p.WakeW()/max(near, 1), a.f.ElapsedS)
+		ready.Busy[id] = min(int((1+l.Lean)*near)+1, len(p.Instances))
 	}
 	if a.Readiness.Ease > 0 {
 		a.save(ready)

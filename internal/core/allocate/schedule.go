@@ -93,7 +93,7 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 // their lanes until a command starts, if those need no steering. Otherwise they spread their work evenly.
 func (a *Allocator) drainingW(p *forecast.Pool, before, after forecast.Allocation, drainS float64) float64 {
 	count := before.Busy[p.ID]
-	if a.Steering.CommandID == "" && count == len(p.Instances) && a.Lanes[p.ID].unaided {
+	if a.Steering.CommandID == "" && count == len(p.Instances) && a.Lanes[p.ID].Unaided {
 		return max(a.f.PoolW(p, after, forecast.At(drainS)).Mean-a.f.PoolW(p, after, forecast.Settled).Mean, 0)
 	}
 	load := p.Settled(before.Moves)

@@ -45,24 +45,24 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, ease float64) *shape {
 		l.Least = int(min(math.Ceil(sum(s.wanted)), all))
 	}
 
-	loose := min(s.busy, all-l.vacant) - s.stuck()
+	loose := s.busy - s.stuck()
 	l.followVacancies(p, loose, a.f.ElapsedS)
 	// In a deep cut the Quick lane's instances are full of its own requests.
 	loads, alonePerS := a.sample.loads(a.sample.chooseSolos(p, s, &loads, loose-(1-ease)*s.counts[plan.Quick], l.Fill))
 	keep := numeric.Fade(a.f.ElapsedS, min(loadsS, l.CalmS+plan.PeriodS))
 	for lane := range loads {
-		l.loads[lane] = l.loads[lane].Times(keep)
-		l.loads[lane].Add(&loads[lane], 1-keep)
-		if !(l.loads[lane].Requests > forgottenPerS) {
-			l.loads[lane] = forecast.Load{}
+		l.Loads[lane] = l.Loads[lane].Times(keep)
+		l.Loads[lane].Add(&loads[lane], 1-keep)
+		if !(l.Loads[lane].Requests > forgottenPerS) {
+			l.Loads[lane] = forecast.Load{}
 		}
 	}
-	s.size(p, &l.loads)
+	s.size(p, &l.Loads)
 
 	vacant := numeric.Clamp(alonePerS*vacancyS, 0, s.busy)
-	numeric.Approach(&l.vacant, vacant, a.f.ElapsedS, loadsS)
-	l.vacant = min(l.vacant, mostVacant*vacant)
-	s.awake = min(busy+int(math.Ceil(l.vacant)), len(p.Instances))
+	numeric.Approach(&l.Vacant, vacant, a.f.ElapsedS, loadsS)
+	l.Vacant = min(l.Vacant, mostVacant*vacant)
+	s.awake = min(busy+int(math.Ceil(l.Vacant)), len(p.Instances))
 	return s
 }
 

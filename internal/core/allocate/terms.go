@@ -14,8 +14,6 @@ import (
 const (
 	// heavyPace is the most of the per-token target that packed instances use by choice, since long prompts need slack.
 	heavyPace = 0.8
-	// tailSpread is how much slower the slowest answers on packed instances are than their mean.
-	tailSpread = 1.35
 	// At full Bend, leastFastShare of requests are fast.
 	leastFastShare = 0.5
 	// A packed lane that must be fast uses all that the median allows at full Bend, and leastFastUse of it at none.
@@ -50,7 +48,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	l, allowed := &a.Lanes[p.ID], a.allowedPaces(p)
 	l.followPaces(p, allowed, a.f.ElapsedS)
 	// Only the median of long answers is bound, so where spreading has a slow tail anyway, a few may be slower than that.
-	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread, heavyPace*p.PerTokenS), allowed.MedianS)
+	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread(p), heavyPace*p.PerTokenS), allowed.MedianS)
 	openS := numeric.Clamp(l.OpenTrim*allowed.LongS, allowed.MedianS, heavyS)
 	s.paceS[plan.Heavy], s.paceS[plan.Open], s.paceS[plan.Quick] = heavyS, openS, allowed.MedianS
 	busyShare := s.busy / float64(len(p.Instances))
@@ -81,6 +79,13 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.HeavyFromS = float32(works.Quantile(1-share) * histogramUnit)
 		a.sample.choose(&s.terms)
 	}
+}
+
+// tailSpread is how much slower the slowest answers on packed instances are than their mean. It is least for smooth
+// traffic, and grows with the stalls that answers meet even under spreading, and with bursts of arrivals.
+func tailSpread(p *forecast.Pool) float64 {
+	const least, most = 1.17, 1.35
+	return numeric.Clamp(max(numeric.Ratio(p.SpreadPaces.TailS, p.SpreadPaces.MedianS), p.Burstiness()), least, most)
 }
 
 // price takes each flow's sample, and scales it to the flow's measured load, which no bias in predicted lengths can move.

@@ -22,11 +22,14 @@ const RecoveryGapS = 3.0
 
 // Allowances are the latency that a site spends on being ready, as multiples of the time a token under plain spreading.
 type Allowances struct {
-	// Median is for the median request, Long for the median of those that outlast a cut's deadline, and Tail for the 99th percentile.
+	// Median is for the median request, Long for the median of answers over LongTokens, and Tail for the 99th percentile.
 	Median float64 `yaml:"median" json:"median"`
 	Long   float64 `yaml:"long" json:"long"`
 	Tail   float64 `yaml:"tail" json:"tail"`
 }
+
+// LongTokens is the length over which an answer counts for Allowances.Long.
+const LongTokens = 500
 
 // DefaultAllowances apply where a site states none.
 func DefaultAllowances() Allowances { return Allowances{Median: 1.1, Long: 1.5, Tail: 1.5} }

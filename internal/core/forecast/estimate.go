@@ -34,8 +34,8 @@ type Estimate struct {
 type Site struct {
 	// KW is where it is heading for the present load, before cooling moves. NowKW is where it is.
 	KW, NowKW float64
-	// Gain is its change for each kW of the accelerators' at once, and SettledGain after cooling has followed.
-	Gain, SettledGain float64
+	// SettledGain is its change for each kW of the accelerators', once cooling has followed.
+	SettledGain float64
 	// UnconfirmedKW is how much deeper than a cut to aim while no meter confirms it, and Credit the share of a cut that then counts.
 	UnconfirmedKW, Credit float64
 	// AddCooling adds the cooling plant's slow response to a curve of power. horizonsS starts at 0.
@@ -69,7 +69,7 @@ type Pool struct {
 	Paces, SpreadPaces Paces
 }
 
-// Paces are times a token: the median, the median of answers that outlast a cut's deadline, and the 99th percentile. 0 is unknown.
+// Paces are times a token: the median, the median of long answers, and the 99th percentile. 0 is unknown.
 type Paces struct{ MedianS, LongS, TailS float64 }
 
 // Instance is one engine, as its gate last reported it.

@@ -104,7 +104,7 @@ func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
 		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(p.AsideW)
 		changeW.Mean += keptW - p.NowW
 	}
-	kw := changeW.Times(f.Site.Gain / 1000)
+	kw := changeW.Times(1.0 / 1000)
 	kw.Mean += f.Site.KW
 	return kw
 }

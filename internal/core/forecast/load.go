@@ -106,7 +106,7 @@ func (r Room) Over(other Room) float64 {
 
 const (
 	// packedFill is the share of its KV memory and batch that a packed instance uses on average. Its gate keeps the rest for growth and chance.
-	packedFill = 0.75
+	packedFill = 0.8
 	// leastWorkS is the room of an engine that is too slow for any work, since others divide by it.
 	leastWorkS = 1e-6
 )

@@ -116,6 +116,11 @@ func (p *Pool) prefillVariance(moves Moves) (variance float64) {
 	return variance
 }
 
+// Burstiness is the standard deviation of a second's prefill over what it would be if requests came independently.
+func (p *Pool) Burstiness() float64 {
+	return math.Sqrt(numeric.Ratio(p.prefillVariance(nil), 2*p.Present(nil).Positions))
+}
+
 // rehomed is the prefill that conversations add when only so many instances stay awake, and their other homes close.
 func (p *Pool) rehomed(moves Moves, awake float64) (load Load) {
 	for _, f := range p.Flows {
@@ -139,14 +144,21 @@ const staleS = 0.3
 func (p *Pool) Spread() Spreading {
 	count := float64(len(p.Instances))
 	load := p.Present(nil)
+	var returningTokens, promptTokens float64
 	for _, f := range p.Flows { // other routers send every turn back
-		load.PrefillTokens -= p.Share(f, nil) * f.MissedTokens
+		share := p.Share(f, nil)
+		load.PrefillTokens -= share * f.MissedTokens
+		returningTokens += share * (f.HomeTokens + f.MissedTokens)
+		promptTokens += share * f.PromptTokens
 	}
 	if count == 0 || load.Tokens <= 0 {
 		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
 	}
 	// Two choices avoid only the answers that are old enough for routers to have heard of.
 	heardShare := 1 - numeric.Ratio(p.Coming(nil, staleS/p.Profile.DecodeS(1)).Tokens, p.Settled(nil).Tokens)
+	// A turn that is sent back has no choice, though it mostly finds the instance that its last turn has left.
+	const blindShare = 0.3
+	heardShare *= 1 - blindShare*numeric.Ratio(returningTokens, promptTokens)
 	var s Spreading
 	tokenS, running := p.Profile.DecodeS(1), 0.0
 	for range 3 { // the pace and the number running depend on each other, but weakly

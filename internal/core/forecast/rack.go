@@ -13,7 +13,7 @@ func (f *Forecaster) RackLossKW(a Allocation) (worstKW float64) {
 		busy := p.Instances[:min(a.Busy[id], len(p.Instances))]
 		held := p.Settled(a.Moves).Needs(&p.Typical, p.PackedS())
 		readS := held.Running * p.Profile.PrefillSpanS(0, numeric.Ratio(held.KVTokens, held.Running))
-		readingKW := f.Site.Gain * (p.BusyGain*p.Profile.PrefillW - p.IdleGain*p.Profile.IdleW) / 1000
+		readingKW := (p.BusyGain*p.Profile.PrefillW - p.IdleGain*p.Profile.IdleW) / 1000
 		kw := readS / float64(len(busy)) / rereadS * readingKW
 		for _, i := range busy {
 			for int(i.Rack) >= len(racksKW) {

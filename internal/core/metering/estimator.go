@@ -185,8 +185,8 @@ func (e *Estimator) Credit() float64 {
 	return 1
 }
 
-// Follows is the facility's change for each kW of the accelerators': at once, and after cooling settles.
-func (e *Estimator) Follows() (now, settled float64) { return 1, 1 + e.site.CoolingShare }
+// SettledGain is the facility's change for each kW of the accelerators', once cooling has followed.
+func (e *Estimator) SettledGain() float64 { return 1 + e.site.CoolingShare }
 
 // AddCooling adds the cooling plant's slow response to a curve of KWIf values. horizonsS starts at 0.
 func (e *Estimator) AddCooling(horizonsS, curveKW []float64) {

@@ -101,9 +101,9 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 
 func (e *estimator) site() forecast.Site {
 	site := forecast.Site{
-		KW: e.power.KWIf(0), NowKW: e.power.NowKW(), UnconfirmedKW: e.power.MarginKW(), Credit: e.power.Credit(), AddCooling: e.power.AddCooling,
+		KW: e.power.KWIf(0), NowKW: e.power.NowKW(), UnconfirmedKW: e.power.MarginKW(), Credit: e.power.Credit(),
+		SettledGain: e.power.SettledGain(), AddCooling: e.power.AddCooling,
 	}
-	site.Gain, site.SettledGain = e.power.Follows()
 	if e.contact.cutOff { // forecasts then start from the last reports
 		site.KW = e.power.KWIf(-e.power.SilentKW)
 	}

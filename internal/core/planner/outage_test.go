@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -189,4 +190,16 @@ func TestANewLeadersFirstPlanCountsMachinesThatAreAlreadySilent(t *testing.T) {
 	s.router = &report.Router{Name: "router"}
 	s.run(plan.PeriodS)
 	assert.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 3)
+}
+
+func TestASuccessorOnAnotherMachineGetsTheWholeMemory(t *testing.T) {
+	s := newSite()
+	s.command(60, 100)
+	s.run(20)
+	sent := s.Memory()
+	encoded, err := cbor.Marshal(sent)
+	require.NoError(t, err)
+	var received planner.Memory
+	require.NoError(t, cbor.Unmarshal(encoded, &received))
+	assert.Equal(t, sent, received)
 }

@@ -4,10 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/run"
 )
 
 const (
@@ -15,8 +17,6 @@ const (
 	pacesS, leastPaces = 20.0, 10
 	// A pace is counted by how far it is over fastestShare of an empty instance's, in paceUnit of that. Most are very near it.
 	fastestShare, paceUnit = 0.8, 1e-3
-	// mostWaitS is the longest that an answer is taken to have lain unread.
-	mostWaitS = 0.05
 	// keptPrompts is how many recent prompts are drawn from, and mostMet how many are drawn for one answer.
 	keptPrompts, mostMet = 2048, 16
 )
@@ -26,14 +26,13 @@ const (
 type paces struct {
 	own, spread paceCounts
 	// spreading is the pool's as of the last renewal, and promptsS has the prefill times of its recent requests.
-	spreading   forecast.Spreading
-	quickTokens float64
-	promptsS    []float32
-	oldest      int
-	random      *rand.Rand
+	spreading forecast.Spreading
+	promptsS  []float32
+	oldest    int
+	random    *rand.Rand
 }
 
-type paceCounts struct{ all, long lengths.Histogram }
+type paceCounts struct{ All, Long lengths.Histogram }
 
 func (c *paces) started(p *forecast.Pool, started *report.Started) {
 	cached := min(started.CachedTokens+started.MissedTokens, started.PromptTokens)
@@ -53,12 +52,19 @@ func (p *pool) finished(finished *report.Finished, factor float64) {
 		return
 	}
 	speed := p.usualSlowdown(p.Instances[c.random.IntN(len(p.Instances))]) / p.Slowdown
-	long := steps > c.quickTokens
-	// Tokens wait to be read, which a short answer's client sees as a slower pace. They would under spreading too.
-	waitedS := numeric.Clamp(float64(finished.PerTokenS-finished.StepS), 0, mostWaitS/steps)
 	spreadS := speed * (c.spreading.StepS + c.stalledS(p, steps, float64(finished.FirstTokenS))/steps)
-	c.own.add((factor*float64(finished.StepS)+waitedS)/p.Typical.DecodeS(0), long)
-	c.spread.add((spreadS+waitedS)/p.Typical.DecodeS(0), long)
+	ownS := factor * float64(finished.StepS)
+	long := finished.Growth.ToTokens > fleet.LongTokens
+	switch {
+	case long: // no delay in reading matters to so many tokens
+		ownS = float64(finished.PerTokenS)
+	case finished.Growth.ToTokens > run.EagerTokens:
+		// Later tokens wait to be read, which a short answer's client sees as a slower pace. They would under spreading too.
+		waitedS := numeric.Clamp(float64(finished.PerTokenS-finished.StepS), 0, run.SweepS/steps)
+		ownS, spreadS = ownS+waitedS, spreadS+waitedS
+	}
+	c.own.add(ownS/p.Typical.DecodeS(0), long)
+	c.spread.add(spreadS/p.Typical.DecodeS(0), long)
 }
 
 // stalledS draws the prompts that an answer would meet, and returns the time that they add to its steps.
@@ -79,15 +85,15 @@ func (c *paces) stalledS(p *pool, steps, firstTokenS float64) (stalledS float64)
 
 func (c *paceCounts) add(pace float64, long bool) {
 	value := uint32(numeric.Clamp((pace-fastestShare)/paceUnit, 0, 1/paceUnit/paceUnit))
-	c.all.Add(value)
+	c.All.Add(value)
 	if long {
-		c.long.Add(value)
+		c.Long.Add(value)
 	}
 }
 
 // renew gives the pool its quantiles.
 func (c *paces) renew(p *forecast.Pool) {
-	c.spreading, c.quickTokens = p.Spread(), p.QuickTokens()
+	c.spreading = p.Spread()
 	p.Paces, p.SpreadPaces = c.own.quantiles(p), c.spread.quantiles(p)
 }
 
@@ -99,8 +105,8 @@ func (c *paceCounts) quantiles(p *forecast.Pool) forecast.Paces {
 		}
 		return (fastestShare + paceUnit*h.Quantile(share)) * p.Typical.DecodeS(0)
 	}
-	paces := forecast.Paces{MedianS: quantileS(&c.all, median), LongS: quantileS(&c.long, median), TailS: quantileS(&c.all, tail)}
-	c.all.Fade(numeric.Fade(renewS, pacesS))
-	c.long.Fade(numeric.Fade(renewS, pacesS))
+	paces := forecast.Paces{MedianS: quantileS(&c.All, median), LongS: quantileS(&c.Long, median), TailS: quantileS(&c.All, tail)}
+	c.All.Fade(numeric.Fade(renewS, pacesS))
+	c.Long.Fade(numeric.Fade(renewS, pacesS))
 	return paces
 }

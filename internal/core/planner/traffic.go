@@ -27,6 +27,8 @@ const (
 type traffic struct {
 	// SpanS is the time that the flows' Arrived sums are over, and MadeSpanS that of their Made sums.
 	SpanS, MadeSpanS float64
+	// RateMemoryS is how long arrivals are remembered.
+	RateMemoryS float64
 	// Flows are in order of ID. Bursts has one entry a class.
 	Flows  []*flow
 	Bursts []bursts
@@ -34,17 +36,17 @@ type traffic struct {
 	Ended int
 	AgeS  float64
 
-	byID        []*flow
-	learner     estimate.Learner
-	kinds       *estimate.Table
-	sinceS      float64
-	rateMemoryS float64
+	byID    []*flow
+	learner estimate.Learner
+	kinds   *estimate.Table
+	sinceS  float64
 }
 
 // bursts follows how unevenly a class's prompt tokens come, second by second.
 type bursts struct {
 	Mean, Variance float64
-	tokens         float64
+	// Tokens have come in the present second.
+	Tokens float64
 }
 
 func (b *bursts) follow(spanS, memoryS float64) {
@@ -52,8 +54,8 @@ func (b *bursts) follow(spanS, memoryS float64) {
 		return
 	}
 	// The mean follows within seconds, so that a change of rate is not taken for a burst.
-	perS := b.tokens / spanS
-	b.Mean, b.tokens = cmp.Or(b.Mean, perS), 0
+	perS := b.Tokens / spanS
+	b.Mean, b.Tokens = cmp.Or(b.Mean, perS), 0
 	numeric.Approach(&b.Variance, (perS-b.Mean)*(perS-b.Mean)*spanS, spanS, memoryS)
 	numeric.Approach(&b.Mean, perS, spanS, leastRateS)
 }
@@ -153,12 +155,12 @@ func (t *traffic) learnStart(started *report.Started, p *forecast.Pool, role pla
 	f.PromptTokens += float64(started.PromptTokens)
 	f.MissedTokens += min(float64(started.MissedTokens), load.PrefillTokens)
 	f.sample(job)
-	t.Bursts[started.Flow.Class()].tokens += load.PrefillTokens
+	t.Bursts[started.Flow.Class()].Tokens += load.PrefillTokens
 }
 
 // advance fades the rates. Once a second it also renews the lengths and the kinds, and reports that it has.
 func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renewed bool) {
-	keep, keepMade := numeric.Fade(elapsedS, cmp.Or(t.rateMemoryS, leastRateS)), numeric.Fade(elapsedS, leastRateS)
+	keep, keepMade := numeric.Fade(elapsedS, cmp.Or(t.RateMemoryS, leastRateS)), numeric.Fade(elapsedS, leastRateS)
 	t.SpanS, t.MadeSpanS = (t.SpanS+elapsedS)*keep, (t.MadeSpanS+elapsedS)*keepMade
 	t.sinceS, t.AgeS = t.sinceS+elapsedS, t.AgeS+elapsedS
 	if !slices.ContainsFunc(t.Flows, func(f *flow) bool { return f.Arrived.Requests > 0 }) { // an idle site has watched nothing
@@ -179,7 +181,7 @@ func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renew
 	}
 	// A few long prompts weigh as much as many short ones, so they need longer to average out.
 	equalPerS := numeric.Ratio(all.PrefillTokens*all.PrefillTokens, 2*all.Positions*t.SpanS)
-	t.rateMemoryS = numeric.Clamp(rateSamples/equalPerS, leastRateS, mostRateS)
+	t.RateMemoryS = numeric.Clamp(rateSamples/equalPerS, leastRateS, mostRateS)
 	for class := range t.Bursts {
 		t.Bursts[class].follow(t.sinceS, min(t.AgeS, burstsS))
 	}
@@ -228,7 +230,8 @@ func (t *traffic) describe(e *forecast.Estimate) {
 
 // clone copies what is learned, for another planner.
 func (t *traffic) clone() traffic {
-	c := traffic{SpanS: t.SpanS, MadeSpanS: t.MadeSpanS, Bursts: slices.Clone(t.Bursts), Ended: t.Ended, AgeS: t.AgeS}
+	c := traffic{SpanS: t.SpanS, MadeSpanS: t.MadeSpanS, RateMemoryS: t.RateMemoryS, Ended: t.Ended, AgeS: t.AgeS}
+	c.Bursts = slices.Clone(t.Bursts)
 	for _, f := range t.Flows {
 		c.Flows = append(c.Flows, &flow{ID: f.ID, Lives: f.Lives.Clone(), rates: f.rates})
 	}

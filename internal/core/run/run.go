@@ -36,6 +36,8 @@ const (
 	TickS = 0.1
 	// SweepS is the period at which a gate reads the answers that can wait. It leaves room for scheduling under the promised 50 ms.
 	SweepS = 0.048
+	// An answer's first EagerTokens do not wait, unless under pressure. A sweep would double the time of so short an answer.
+	EagerTokens = 8
 	// Under pressure an answer is read every pressedSweeps. That is well short of what admit and health take for silence.
 	pressedSweeps = 3
 	// A token must still be this early after its wait. Under pressure its way to the client may be slow.
@@ -173,7 +175,7 @@ func (r *Run) Sweeps(nowS float64, pressed bool) int {
 // SweepsFor is Sweeps for token k, from 0, when the one before was read at heardS.
 func (r *Run) SweepsFor(k int, heardS, nowS float64, pressed bool) int {
 	switch slackS := min(r.tokenDueS(k), heardS+r.gapS) - nowS; {
-	case k == 0 || slackS < SweepS+marginS:
+	case k == 0 || k < EagerTokens && !pressed || slackS < SweepS+marginS:
 		return 0
 	case !pressed || slackS < pressedSweeps*SweepS+pressedMarginS:
 		return 1

@@ -361,9 +361,11 @@ func TestOnlyATokenWithTimeToSpareWaitsForOthers(t *testing.T) {
 	}
 	assert.Equal(t, [2]int{0, 0}, sweeps(0), "the first")
 	r.Heard(r.now.S+0.2, &j.Run, 1)
-	assert.Equal(t, [2]int{1, 3}, sweeps(0.2))
-	assert.Equal(t, [2]int{1, 1}, sweeps(0.6), "too little slack for a long wait")
+	assert.Equal(t, [2]int{0, 3}, sweeps(0.2), "the answer may be a short one")
+	assert.Equal(t, [2]int{0, 1}, sweeps(0.6), "too little slack for a long wait")
 	assert.Equal(t, [2]int{0, 0}, sweeps(1), "nearly due")
+	r.Heard(r.now.S+0.2, &j.Run, run.EagerTokens-1)
+	assert.Equal(t, [2]int{1, 3}, sweeps(0.2))
 	r.Heard(r.now.S+1, &j.Run, 100)
 	assert.Equal(t, [2]int{1, 3}, sweeps(1))
 	assert.Equal(t, [2]int{0, 0}, sweeps(1.9), "far ahead, but near the longest gap")

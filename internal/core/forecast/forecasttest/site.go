@@ -26,7 +26,7 @@ const RackSize = 10
 func Site(profileOf func(fleet.Pool) model.Profile, large, small int) *forecast.Estimate {
 	e := &forecast.Estimate{
 		ElapsedS: plan.PeriodS, Renewed: true, WatchedS: 60, Learned: true, Obeyed: true,
-		Site:    forecast.Site{Gain: 1, SettledGain: 1, Credit: 1, AddCooling: func(_, _ []float64) {}},
+		Site:    forecast.Site{SettledGain: 1, Credit: 1, AddCooling: func(_, _ []float64) {}},
 		Classes: [][]int{Fixed: {Large}, Flex: {Large, Small}},
 	}
 	addPool(e, profileOf(fleet.Large), large)
