@@ -121,6 +121,8 @@ type Search struct {
 	// guestIn counts the class's pools that it has gone on to.
 	guestIn int
 	next    int
+	// spared is set while it tries those before the empty instances of its first.
+	spared  bool
 	tried   []*instance
 	refusal fleet.Refusal
 	// busy are the gates that were short of CPU, which holds for all their instances.
@@ -179,6 +181,10 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	for s.next < len(sources) {
 		from := sources[s.next]
 		chosen := s.draw(nowS, from)
+		if from == fromOverflow && s.sparesWake(nowS) {
+			s.spared = true
+			break
+		}
 		if chosen == nil || from < fromOverflow {
 			s.next++
 		}
@@ -197,10 +203,24 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			return s.Next(nowS)
 		}
 	}
+	if s.spared {
+		s.pool, s.next, s.retryable = s.began, slices.Index(sources, fromOverflow), 0
+		s.overflowed, s.last, s.spared = position{cost: empty}, lastResorts{}, false
+		return s.Next(nowS)
+	}
 	if s.refusal.Overload() && s.request.Recovery == nil && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
 		s.first.overloadedUntilS = nowS + overloadedS
 	}
 	return Candidate{}, false
+}
+
+// sparesWake reports whether a flexible request has come to its first pool's empty instances in a cut. A burst would wake
+// many of them before any plan could move work, so it goes on to its next pool, if an instance costs less to wake there.
+func (s *Search) sparesWake(nowS float64) bool {
+	if s.overflowed.cost != empty || !s.flexible() || s.guestIn > 0 || s.pool != s.first || s.placer.held.CommandID(nowS) == "" {
+		return false
+	}
+	return s.placer.poolNamed(s.request.Class.Pools[1]).wakeW < s.pool.wakeW
 }
 
 func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate {
