@@ -127,3 +127,23 @@ func TestAGateThatIsSlowToReachIsALastResort(t *testing.T) {
 	require.GreaterOrEqual(t, at, 2)
 	assert.True(t, offers[at].LastResort)
 }
+
+func TestInACutFlexibleWorkTriesTheCheaperPoolBeforeItWakesAnInstance(t *testing.T) {
+	const machines = 20
+	placer, current := site(1, machines, plan.Closed)
+	placer.poolNamed(fleet.Large).prefillW, placer.poolNamed(fleet.Small).prefillW = 2780, 690
+	current.Roles[0] = plan.Open
+	current.Schedule = &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}
+	poolsInTurn := func(request Request) (pools []fleet.Pool) {
+		offers, _ := exhaust(placer, request, fleet.RefusedPrefill)
+		assert.Zero(t, offers[0].Slot, "the open instance comes first")
+		for _, offer := range offers[1:] {
+			pools = append(pools, offer.Member.Instances[offer.Index].Pool)
+		}
+		return slices.Compact(pools)
+	}
+	assert.Equal(t, []fleet.Pool{fleet.Small, fleet.Large}, poolsInTurn(Request{Class: flex}))
+	assert.Equal(t, []fleet.Pool{fleet.Large}, poolsInTurn(Request{Class: flex, NeverDowngrade: true}))
+	current.Schedule = nil
+	assert.Equal(t, []fleet.Pool{fleet.Large, fleet.Small}, poolsInTurn(Request{Class: flex}), "with no cut")
+}

@@ -55,8 +55,8 @@ type pool struct {
 	overloadedUntilS float64
 	// mostOnAGate is the most instances that one machine takes with it.
 	mostOnAGate int
-	// wakeW is what a first request adds to the power of one of its instances.
-	wakeW float64
+	// prefillW is what one of its instances draws while it reads a prompt.
+	prefillW float64
 }
 
 // inheritShare is how much of an instance's work each of the others gets when the largest machine fails. It is 0 if none would be left.
@@ -137,7 +137,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 			p.bySlot[slot].rank = float32(math.Mod(float64(len(own.instances)+1)*math.Phi, 1))
 			own.instances, own.slots = append(own.instances, p.bySlot[slot]), append(own.slots, slot)
 			own.caches = own.caches || !spec.Profile.NoPrefixCache
-			own.wakeW = spec.Profile.DecodeW(1) - spec.Profile.IdleW
+			own.prefillW = spec.Profile.PrefillW
 			onGate[own]++
 			own.mostOnAGate = max(own.mostOnAGate, onGate[own])
 		}

@@ -215,12 +215,12 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 }
 
 // sparesWake reports whether a flexible request has come to its first pool's empty instances in a cut. A burst would wake
-// many of them before any plan could move work, so it goes on to its next pool, if an instance costs less to wake there.
+// many of them before any plan could move work, so it goes on to its next pool, if instances draw less there.
 func (s *Search) sparesWake(nowS float64) bool {
 	if s.overflowed.cost != empty || !s.flexible() || s.guestIn > 0 || s.pool != s.first || s.placer.held.CommandID(nowS) == "" {
 		return false
 	}
-	return s.placer.poolNamed(s.request.Class.Pools[1]).wakeW < s.pool.wakeW
+	return s.placer.poolNamed(s.request.Class.Pools[1]).prefillW < s.pool.prefillW
 }
 
 func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate {

@@ -74,12 +74,6 @@ var (
 	}
 )
 
-// knownMisses are the product's own, by scenario. The test fails if one goes away too, so that none outstays its fix.
-var knownMisses = map[string][]score.Kind{
-	// At a fiftieth of the size, where a tenth of the cut is under two instances, it last dips under 90% an hour in.
-	"commands/three-hours": {score.FalseOffer, score.NotFirm},
-}
-
 func requireSound(t *testing.T, name string, found []score.Finding, report *score.Report) {
 	t.Helper()
 	if !slices.Contains(overAsked, name) {
@@ -91,8 +85,7 @@ func requireSound(t *testing.T, name string, found []score.Finding, report *scor
 			kinds = append(kinds, finding.Kind)
 		}
 	}
-	slices.Sort(kinds)
-	assert.ElementsMatch(t, knownMisses[name], slices.Compact(kinds), "found: %v", found)
+	assert.Empty(t, kinds, "found: %v", found)
 }
 
 // Each scenario runs whole. `ebbgate lab check scenarios --alone` runs them at full size.
