@@ -37,6 +37,13 @@ const (
 // keepers is a pool's choice of them.
 type keepers struct {
 	chosen []*instance
+	// found is what note has seen of the usable instances since the last choice.
+	found struct {
+		// hot are the keepers, and the others that have contexts in recent use.
+		hot        []*instance
+		keepers    int
+		keptTokens float64
+	}
 	// need is how many the contexts call for.
 	need float64
 	// kept and rest are the recent requests with and without such a context.
@@ -71,12 +78,20 @@ func (k *keepers) learn(state *report.Instance) {
 	}
 }
 
+// note takes each usable instance as it is found. A pass of its own over a large pool would wait for memory again.
+func (k *keepers) note(i *instance) {
+	k.found.keptTokens += float64(i.keptTokens)
+	if i.Role == plan.Keeper {
+		k.found.keepers++
+	}
+	if i.Role == plan.Keeper || i.hotTokens > 0 {
+		k.found.hot = append(k.found.hot, i)
+	}
+}
+
 // wanted is how many of so many usable instances should be keepers.
 func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
-	keptTokens := 0.0
-	for _, i := range usable {
-		keptTokens += float64(i.keptTokens)
-	}
+	keptTokens := k.found.keptTokens
 	if keptTokens == 0 {
 		return 0
 	}
@@ -89,18 +104,10 @@ func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 }
 
 // choose gives the role to the instances with the hottest contexts. So a new leader, or a machine that was silent for a moment, keeps them.
-func (k *keepers) choose(usable []*instance) {
-	present := 0
-	var order []*instance
-	for _, i := range usable {
-		if i.Role == plan.Keeper {
-			present++
-		}
-		if i.Role == plan.Keeper || i.hotTokens > 0 {
-			order = append(order, i)
-		}
-	}
-	count := min(max(present, int(math.Round(k.need))), int(math.Round(k.need*(1+spareShare))), len(usable)-1)
+func (k *keepers) choose(usable []*instance) (count int) {
+	present, order := k.found.keepers, k.found.hot
+	k.found.hot, k.found.keepers, k.found.keptTokens = nil, 0, 0
+	count = min(max(present, int(math.Round(k.need))), int(math.Round(k.need*(1+spareShare))), len(usable)-1)
 	for _, i := range usable {
 		if len(order) < count && i.Role != plan.Keeper && i.hotTokens == 0 && i.Foreign == 0 {
 			order = append(order, i)
@@ -115,6 +122,7 @@ func (k *keepers) choose(usable []*instance) {
 			i.Role = plan.Closed
 		}
 	}
+	return count
 }
 
 func (i *instance) hotShare() float64 {
@@ -130,12 +138,12 @@ func (p *pool) takeKeepers(nowS, elapsedS float64) {
 	wanted := k.wanted(&p.Typical, p.usable)
 	numeric.Approach(&k.need, wanted, elapsedS, keeperS)
 	k.need = max(k.need, wanted/(1+spareShare))
-	k.choose(p.usable)
+	count := k.choose(p.usable)
 
 	k.chosen = k.chosen[:0]
 	var sumW, squares float64
 	p.usable = slices.DeleteFunc(p.usable, func(i *instance) bool {
-		if i.Role != plan.Keeper {
+		if len(k.chosen) >= count || i.Role != plan.Keeper {
 			return false
 		}
 		watts := p.watts(nowS, i)

@@ -88,6 +88,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 }
 
 func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
+	e.markSilent(nowS)
 	e.findIslands(nowS)
 	e.followDrains(nowS, elapsedS)
 	var total metering.Draw
@@ -123,10 +124,11 @@ func (e *estimator) quickTokens() []float32 {
 func (e *estimator) gave(roles []plan.Role) plan.Loads {
 	loads := make(plan.Loads, len(roles))
 	for _, p := range e.pools {
-		for _, i := range p.Instances {
-			i.Role = roles[i.Slot]
-		}
+		steered := p.usable
 		for _, i := range p.all {
+			if len(steered) > 0 && steered[0] == i {
+				i.Role, steered = roles[i.Slot], steered[1:]
+			}
 			roles[i.Slot], loads[i.Slot] = i.Role, i.Load
 		}
 	}

@@ -19,11 +19,12 @@ type machine struct {
 	firstSlot plan.Slot
 	instances []*instance
 	// answers holds the lists that are too long for its instances, side by side.
-	answers  []report.Answer
-	cordoned bool
-	heard    bool
-	heardAtS float64
-	version  plan.Version
+	answers []report.Answer
+	heard   bool
+	// markedSilent is what its instances have been told.
+	markedSilent bool
+	heardAtS     float64
+	version      plan.Version
 	// versionAtS is when it last had a new plan.
 	versionAtS float64
 	stranding  stranding
@@ -37,6 +38,19 @@ type machine struct {
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
 
+// markSilent tells instances whether their machines are, so that passes over a pool need not visit those.
+func (e *estimator) markSilent(nowS float64) {
+	for _, m := range e.machines {
+		if m.silent(nowS) == m.markedSilent {
+			continue
+		}
+		m.markedSilent = !m.markedSilent
+		for _, i := range m.instances {
+			i.silent = m.markedSilent
+		}
+	}
+}
+
 // ownClass counts a class that this planner lacks as the first that the instance's pool serves.
 func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 	if int(id) < len(m.classIDs) && m.classIDs[id] != fleet.NoClass {
@@ -47,6 +61,7 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 
 // instance is two cache lines. A large fleet's planning is bound by memory.
 type instance struct {
+	silent, cordoned bool
 	// From its last report:
 	up                                  bool
 	modelW, measuredW, reportedSlowdown float32
@@ -154,12 +169,16 @@ func (e *estimator) SetCordoned(names []string) {
 }
 
 func (e *estimator) markCordons() {
-	for _, m := range e.machines {
-		m.cordoned = false
+	for _, p := range e.pools {
+		for _, i := range p.all {
+			i.cordoned = false
+		}
 	}
 	for _, name := range e.cordoned {
 		if m := e.byName[name]; m != nil {
-			m.cordoned = true
+			for _, i := range m.instances {
+				i.cordoned = true
+			}
 		}
 	}
 }

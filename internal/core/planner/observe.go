@@ -56,9 +56,9 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		p.draw.Accelerators += i.Hardware.Profile.Accelerators
 		p.draw.IdleW += i.Hardware.Profile.IdleW
 		switch {
-		case !i.machine.heard:
+		case i.silent && !i.machine.heard:
 			unheard = append(unheard, i)
-		case i.machine.silent(nowS):
+		case i.silent:
 			watts := silentW(p, i)
 			p.guesses.note(i, watts)
 			p.assumeDrawing(i, watts)
@@ -105,11 +105,14 @@ func (p *pool) assumeLikeTheRest(unheard []*instance) {
 
 // use counts an instance as usable, if it may take work.
 func (p *pool) use(i *instance) {
-	if i.machine.cordoned || !i.up || p.name == unlisted {
+	if i.cordoned || !i.up || p.name == unlisted {
 		i.setAside()
 		return
 	}
 	p.usable = append(p.usable, i)
+	if p.keepers != nil {
+		p.keepers.note(i)
+	}
 }
 
 // list gives the estimate the instances that are steered.
@@ -150,7 +153,7 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 
 func (i *instance) setAside() {
 	i.Role = plan.Out
-	if i.machine.cordoned {
+	if i.cordoned {
 		i.Role = plan.Barred
 	}
 }

@@ -25,7 +25,7 @@ type pool struct {
 	forecast.Pool
 	name fleet.Pool
 	home fleet.ClassID
-	// all has every instance, and usable those that may take work.
+	// all has every instance, and usable those that may take work, in the same order.
 	all, usable []*instance
 	// keepers is nil at a site that does not prepare.
 	keepers  *keepers
@@ -80,6 +80,7 @@ func (p *pool) adoptInstances() {
 	inOrder, counts := make([]instance, len(p.all)), map[*forecast.Hardware]int{}
 	for at, i := range p.all {
 		inOrder[at] = *i
+		inOrder[at].setAnswers(i.Answers, nil)
 		p.all[at], i.machine.instances[i.Slot-i.machine.firstSlot] = &inOrder[at], &inOrder[at]
 		counts[i.Hardware]++
 	}

@@ -107,7 +107,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		ReadinessKW:              p.allocator.Readiness.KW,
 		Service:                  p.service.summary(p.classes),
 	}
-	p.describeFleet(nowS, choice, &status)
+	p.describeFleet(choice, &status)
 	p.describeNodes(nowS, &status)
 	deepest := p.allocator.Deepest()
 	for _, inS := range forecast.HorizonsS[:forecast.At(forecast.HeldForS)+1] {
@@ -123,12 +123,12 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	return status
 }
 
-func (p *Planner) describeFleet(nowS float64, choice *allocate.Choice, status *Status) {
+func (p *Planner) describeFleet(choice *allocate.Choice, status *Status) {
 	status.Activity = make([]Activity, p.roster.SlotCount)
 	for _, pool := range p.pools {
 		var counts [Cordoned + 1]int
 		for _, i := range pool.all {
-			status.Activity[i.Slot] = i.activity(nowS)
+			status.Activity[i.Slot] = i.activity()
 			counts[status.Activity[i.Slot]]++
 		}
 		if pool.name == unlisted && len(pool.all) == 0 {
@@ -141,9 +141,9 @@ func (p *Planner) describeFleet(nowS float64, choice *allocate.Choice, status *S
 	}
 }
 
-func (i *instance) activity(nowS float64) Activity {
+func (i *instance) activity() Activity {
 	switch {
-	case i.machine.silent(nowS):
+	case i.silent:
 		return Silent
 	case i.Role == plan.Out:
 		return Down
