@@ -137,12 +137,14 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 	return printBids(cmd.OutOrStdout(), result, site)
 }
 
-// progressTo writes a line every few seconds, and as the drills end.
+// progressTo writes a line every few seconds, and as drills start and end, since one can take minutes.
 func progressTo(w io.Writer) func(step offer.Step, done, total int) {
 	const period = 3 * time.Second
 	toldAt := time.Now()
 	return func(step offer.Step, done, total int) {
-		if time.Since(toldAt) < period && (step != offer.Drilling || done < total) {
+		drills := step == offer.Drilling || step == offer.Committing
+		atEdge := drills && total > 0 && (done == 0 || done == total)
+		if time.Since(toldAt) < period && !atEdge {
 			return
 		}
 		toldAt = time.Now()

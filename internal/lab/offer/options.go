@@ -52,6 +52,7 @@ func (o Options) each(ctx context.Context, step Step, count int, task func(ctx c
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(max(o.Parallel, 1))
 	done := o.counter(step, count)
+	done(0)
 	for i := range count {
 		tasks.Go(func() error {
 			if err := ctx.Err(); err != nil {

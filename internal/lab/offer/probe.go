@@ -24,7 +24,8 @@ const (
 // overloadShare of requests refused or late is an overload. Fewer come from single requests, such as a prompt that no instance can take.
 const overloadShare = 0.005
 
-// probe drills a block in each part of the site, which is ready for commitmentKW or, given 0, for all that it can.
+// probe drills a block in each part of the site, which is as ready as it can be.
+// Given a commitment, the site is ready only for that, and only its readiness is found.
 func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, commitmentKW float64) (sum capacity, err error) {
 	file, err := os.CreateTemp("", "ebbgate-offer-*.csv")
 	if err != nil {
@@ -86,6 +87,7 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 	switch {
 	case commitmentKW > 0:
 		s.CommitmentKW = commitment.ReadyForKW(commitmentKW * part.share)
+		s.DurationS, s.Events = callAtS, nil
 	case part.FlexAheadShare > 0:
 		s.CommitmentKW = impossibleKW // Work moves ahead only for a commitment.
 	}
@@ -100,6 +102,9 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: part.Profiles, Site: part.Settings, Sink: seen, StopAtEnd: true})
 	if err != nil {
 		return capacity{}, err
+	}
+	if commitmentKW > 0 {
+		return capacity{readinessKW: seen.readinessKW}, nil
 	}
 	if len(report.Commands) != 1 {
 		return capacity{}, fmt.Errorf("the drill recorded %d commands, not 1", len(report.Commands))
