@@ -20,8 +20,9 @@ import (
 // site is a router, and a clock. Each of its gates has one large instance.
 type site struct {
 	*attempt.Router
-	nowS float64
-	runs attempt.RunID
+	nowS   float64
+	runs   attempt.RunID
+	roster plan.Roster
 }
 
 func (*site) Strained() bool               { return false }
@@ -42,6 +43,7 @@ func newSite(gates int, seed uint64) *site {
 	s.Router = attempt.NewRouter(attempt.Settings{
 		Placer: attempt.ShippedPlacer{Placer: place.New(seed)}, Senses: s, Seed: seed,
 	})
+	s.roster = roster
 	s.SetRoster(roster)
 	return s
 }

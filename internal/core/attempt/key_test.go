@@ -113,6 +113,43 @@ func TestARunIsFoundAfterAllItsHomesRestartAndTheyAreToldOfIt(t *testing.T) {
 	}
 }
 
+func TestARunIsFoundAfterAllItsHomesLeaveTheRoster(t *testing.T) {
+	k := newKeeper(50)
+	for _, home := range k.Homes.Of(attempt.Key{1}, attempt.HomeCount) {
+		k.roster = k.roster.Leave(home.Name)
+		k.SetRoster(k.roster)
+	}
+	k.kept = nil
+	require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: attempt.Key{2}}).State)
+	assert.Zero(t, k.censusAsks, "this key has kept a home")
+	k.kept = nil
+	assert.Equal(t, k.first, k.serve(attempt.Spec{Key: attempt.Key{1}}).Source)
+}
+
+func TestHomesThatMissedAClaimGetItWhenTheyAnswerAgain(t *testing.T) {
+	s := newSite(20, 1)
+	homes := s.Homes.Of(attempt.Key{1}, attempt.HomeCount)
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	s.reply(r, fleet.Admitted)
+	for r.State == attempt.Polling {
+		for at, gate := range r.Poll.Homes {
+			vote := &attempt.Claimed{Pointer: r.Poll.Claim.Pointer}
+			if slices.Contains(homes, gate) {
+				vote = nil
+			}
+			r.Poll.Hear(at, vote)
+		}
+		r.Polled(s.nowS)
+	}
+	require.Equal(t, attempt.Streaming, r.State)
+	owed := s.Ponged(homes[0], 0)
+	require.Len(t, owed, 1)
+	assert.Equal(t, r.Source, *owed[0].Pointer)
+	assert.Empty(t, s.Ponged(homes[0], 0), "it is sent once")
+	s.nowS += attempt.RememberS
+	assert.Empty(t, s.Ponged(homes[1], 0), "the key is too old to matter")
+}
+
 func TestOneCensusServesEveryLaterKey(t *testing.T) {
 	k := newKeeper(50)
 	asks := func(key byte, upS float64) int {

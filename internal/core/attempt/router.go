@@ -76,10 +76,11 @@ type Router struct {
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
-	pausing  map[string]int
-	census   census
-	absences map[reach.Gate]absence
-	requests uint64
+	pausing    map[string]int
+	census     census
+	absences   map[reach.Gate]absence
+	departures departures
+	requests   uint64
 }
 
 // NewRouter returns a router that knows no gate yet.
@@ -99,8 +100,10 @@ func GateOf(member *plan.Member) reach.Gate {
 // SetRoster replaces the gates.
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
+	replaced := rt.Homes
 	rt.Homes, rt.contexts, rt.numbering = newHomes(&roster), newContexts(&roster), roster.Numbering
 	rt.Reach.SetGates(rt.Homes.gates)
+	rt.noteDepartures(replaced)
 	maps.DeleteFunc(rt.census, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) })
 	maps.DeleteFunc(rt.absences, func(gate reach.Gate, _ absence) bool { return !rt.Reach.Lists(gate) })
 }
