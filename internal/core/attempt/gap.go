@@ -14,6 +14,8 @@ import (
 const (
 	// readingFactor allows for a slow engine and a few other answers, and placingS for a gate or a home that does not reply.
 	readingFactor, placingS = 1.15, 0.2
+	// roomS is the wait for room in an overloaded pool.
+	roomS = 1.25
 	// yieldShare is the most that an answer gives up of the time that it can spare.
 	yieldShare = 0.3
 	// An answer lingers if it runs for lingeringTokens more, which is about half a minute.
@@ -26,11 +28,16 @@ type Need struct {
 	profile       *model.Profile
 	contextTokens int
 	// sinceS is when the client last got anything.
-	sinceS float64
+	sinceS     float64
+	overloaded bool
 }
 
 // Need is for the stream just begun.
-func (r *Request) Need() Need { return r.needOn(r.Source.Model) }
+func (r *Request) Need() Need {
+	need := r.needOn(r.Source.Model)
+	need.overloaded = r.candidate.Overloaded
+	return need
+}
 
 func (r *Request) needOn(served Model) Need {
 	need := Need{contextTokens: cmp.Or(r.progress.PromptTokens, r.PromptTokens) + r.progress.Tokens, sinceS: r.nowS - r.waitedS()}
@@ -46,6 +53,9 @@ func (r *Request) needOn(served Model) Need {
 // the wait for that counts too. Once the whole gap has passed, as when a model thinks unseen, there is nothing to gain by it.
 func (n Need) S(silentFromS float64, contextTokens int) float64 {
 	needS := n.restartS(cmp.Or(contextTokens, n.contextTokens))
+	if n.overloaded {
+		needS += roomS
+	}
 	waitedS := silentFromS - n.sinceS
 	if contextTokens == 0 && waitedS < fleet.RecoveryGapS {
 		needS += max(waitedS, 0)

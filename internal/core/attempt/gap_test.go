@@ -69,6 +69,17 @@ func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
 	assert.InDelta(t, 0.65, need.S(s.nowS+5, 0), 0.05, "it thinks unseen")
 }
 
+func TestAStreamInAnOverloadedPoolNeedsTimeToFindRoom(t *testing.T) {
+	s, r := breakOff(false, 2000)
+	refused := s.begin(attempt.Spec{PromptTokens: 100})
+	for refused.State == attempt.Offering {
+		s.reply(refused, fleet.RefusedBatch)
+	}
+	s.reply(r, fleet.RefusedBatch)
+	s.reply(r, fleet.Admitted)
+	assert.InDelta(t, 1.9, r.Need().S(s.nowS, 5000), 0.05)
+}
+
 func TestASearchTurnsToTheEmptiestOnceItsTimeIsNeededForReading(t *testing.T) {
 	s, r := breakOff(false, 15_000)
 	assert.False(t, r.Offer.LastResort)

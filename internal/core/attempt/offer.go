@@ -24,8 +24,6 @@ const (
 	awaitedPauseS, awaitedShare = 0.08, 0.4
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
 	transitS = 0.02
-	// After a gate has timed out, a new request gives the next one in waitsLeft of its time.
-	waitsLeft = 4
 	// A hold is dropped if the path has since taken all but keptShare of the time that its offer had.
 	keptShare = 0.75
 	// unknownWaitS is what a client that comes from another router is taken to have waited there, unless it says.
@@ -184,12 +182,8 @@ func (r *Request) offerTo(candidate place.Candidate) {
 		offer.InheritShare, offer.InheritRank = candidate.InheritShare, candidate.InheritRank
 	}
 	r.Wait = reach.Wait{LeastS: max(r.leastWaitS, reach.PromptS), MostS: rt.Reach.WaitS()}
-	if r.timedOut && r.leastWaitS == 0 && !r.Accepted() { // gates fail together, so time is kept for a third and a fourth
-		waitS := min(r.Wait.MostS, max(offer.FirstLeftS/waitsLeft, rt.Reach.ShortestWaitS()))
-		r.Wait = reach.Wait{LeastS: min(r.Wait.LeastS, waitS), MostS: waitS}
-	}
-	// Some gates may have failed with its own, and it has many to ask or no time to spare.
-	if offer.Packed && !candidate.LastResort || r.beganPressed && r.leastWaitS == 0 {
+	// Gates fail together, so a request that has met a failure keeps time for more, unless it has plenty and few gates to ask.
+	if offer.Packed && !candidate.LastResort || (r.beganPressed || r.timedOut) && r.leastWaitS == 0 {
 		r.Wait = reach.Wait{LeastS: rt.Reach.ShortestWaitS(), MostS: rt.Reach.ShortestWaitS()}
 	}
 	if r.standing >= committed && rt.Reach.Slow(r.Gate) { // it gets through in the end, even if every gate is slow
