@@ -2,6 +2,7 @@ package admit
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -22,6 +23,8 @@ const (
 	worthUse = 1.0 / 3
 	// Nor is a client refused for it by an instance that is roomy just now, unless no token has come for stoppedS.
 	stoppedS = 0.5
+	// An instance that owes under caughtUpS of prompt work has caught up after a failure.
+	caughtUpS = 0.25
 )
 
 // leastWaitS is about how long a recovery would wait for its next token on this instance if it were empty.
@@ -51,7 +54,7 @@ func growthInLoss(candidate *Ticket, answers int) float64 {
 func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	share := float64(candidate.inheritShare)
 	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
-	if candidate.recovery || returns || share <= 0 {
+	if candidate.recovery || returns || share <= 0 || a.spentReserve(nowS) {
 		return false
 	}
 	tokens := min(share*float64(a.kvTokens+candidate.kvTokens()), mostTokens)
@@ -65,6 +68,13 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	}
 	needS := pace.stallS(inherited)
 	return !a.roomy(nowS) && (needS <= readS || a.steadyUse(readS/needS) >= worthUse)
+}
+
+// spentReserve reports whether the instance has just read what it inherited. It then seems fuller than it is, so it must not
+// turn clients away for the sake of the next failure.
+func (a *Account) spentReserve(nowS float64) bool {
+	justRead := func(t *Ticket) bool { return t.recovery && t.stage == decoding && nowS < t.offeredS+fleet.RecoveryGapS }
+	return a.owed.s < caughtUpS && slices.ContainsFunc(a.tickets, justRead)
 }
 
 // affords reports whether the running answers stay on time through the work, if they may first get ahead for restS.
