@@ -110,6 +110,22 @@ func (c *chunk) match(data []byte) bool {
 	return true
 }
 
+// Repeats finds the events of a stream that say what the one before said, but for its one piece of text.
+type Repeats struct{ last chunk }
+
+// Read must be given every event. If it is such a repeat, one of reasoning and content is set. They point into data.
+func (r *Repeats) Read(data []byte) (reasoning, content string) {
+	c := &r.last
+	if !c.match(data) {
+		_ = c.parse(data, 1) // an event that it cannot read leaves no pattern
+		return "", ""
+	}
+	if only := &c.items[0]; !only.beyondText && !only.bare && len(c.pattern.numbers) == 0 {
+		return only.reasoning, only.content
+	}
+	return "", ""
+}
+
 // leadingString reads the JSON string at the start of data. text is empty if there is none.
 func leadingString(data []byte) (raw, text string) {
 	if len(data) == 0 || data[0] != '"' {

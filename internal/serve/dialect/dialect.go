@@ -48,6 +48,7 @@ type dialect interface {
 type Translator struct {
 	dialect dialect
 	reply   reply
+	repeats chat.Repeats
 	// quietSince is when the stream's events paused, or zero while they flow. beatAt is the last heartbeat in that pause.
 	quietSince, beatAt time.Time
 }

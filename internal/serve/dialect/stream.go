@@ -35,12 +35,8 @@ func (t *Translator) Lines(out, lines []byte) []byte {
 func (t *Translator) event(data []byte) {
 	r := &t.reply
 	before := len(r.out)
-	if string(data) == chat.Done {
-		if err := r.finish(t.dialect); err != nil {
-			t.dialect.fail(r, err)
-		}
-	} else if failed := r.take(t.dialect, gjson.ParseBytes(data), "delta"); failed {
-		t.dialect.fail(r, chat.ParseError(0, data))
+	if err := t.take(data); err != nil {
+		t.dialect.fail(r, err)
 	}
 	switch {
 	case len(r.out) > before:
@@ -50,6 +46,24 @@ func (t *Translator) event(data []byte) {
 	case time.Since(t.beatAt) >= heartbeatGap:
 		t.heartbeat()
 	}
+}
+
+// take returns the error that ends the stream, if there is one.
+func (t *Translator) take(data []byte) *chat.Error {
+	r := &t.reply
+	if string(data) == chat.Done {
+		return r.finish(t.dialect)
+	}
+	reasoning, text := t.repeats.Read(data)
+	if reasoning != "" || text != "" {
+		r.add(t.dialect, reasoningBlock, reasoning, nil)
+		r.add(t.dialect, textBlock, text, nil)
+		return nil
+	}
+	if failed := r.take(t.dialect, gjson.ParseBytes(data), "delta"); failed {
+		return chat.ParseError(0, data)
+	}
+	return nil
 }
 
 func (t *Translator) heartbeat() {
