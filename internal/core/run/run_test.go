@@ -362,6 +362,7 @@ func TestOnlyATokenWithTimeToSpareWaitsForOthers(t *testing.T) {
 	assert.Equal(t, [2]int{0, 0}, sweeps(0), "the first")
 	r.Heard(r.now.S+0.2, &j.Run, 1)
 	assert.Equal(t, [2]int{0, 3}, sweeps(0.2), "the answer may be a short one")
+	assert.Equal(t, 5, j.WholeSweeps(r.now.S+0.2), "but the end of one that is not streamed is read at once")
 	assert.Equal(t, [2]int{0, 1}, sweeps(0.6), "too little slack for a long wait")
 	assert.Equal(t, [2]int{0, 0}, sweeps(1), "nearly due")
 	r.Heard(r.now.S+0.2, &j.Run, run.EagerTokens-1)

@@ -7,7 +7,8 @@ const wholeSweeps = 5
 // It is called after each read. An answer that is slow, or short of time, is read as often as any other.
 func (r *Run) WholeSweeps(nowS float64) int {
 	const laterS = (wholeSweeps - 1) * SweepS
-	r.leftUnread = !r.slowTokens(nowS) && r.Sweeps(nowS+laterS, false) > 0
+	// Its end is read at once, so even its EagerTokens may wait, as they do under pressure.
+	r.leftUnread = !r.slowTokens(nowS) && r.Sweeps(nowS+laterS, true) > 0
 	if r.leftUnread {
 		return wholeSweeps
 	}
