@@ -41,8 +41,9 @@ type Lanes struct {
 	Lean float64
 	// CalmS is how long the pool has had lanes and no cut. Until its answers are all from that time, they teach nothing.
 	CalmS float64
-	// Least is the fewest instances that keep the allowances.
-	Least int
+	// Least is the fewest instances that keep the allowances, and Packed how many are not lightly loaded.
+	Least  int
+	Packed float64
 
 	// Loads has each lane's, on average lately.
 	Loads byLane[forecast.Load]

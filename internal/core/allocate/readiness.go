@@ -15,7 +15,7 @@ const (
 	// All of FlexAheadShare is taken to add aheadWorth of the commitment.
 	aheadWorth = 0.2
 	// The offer is kept wanderDeviations of the forecast above the commitment, so that its own wander leaves it there.
-	wanderDeviations = 1.5
+	wanderDeviations = 3
 	// readyS is how slowly instances are woken and closed to follow the commitment.
 	readyS = 5.0
 	// Flexible work moves ahead over aheadS, and comes back over backS: the instances that it frees take minutes to empty.
@@ -110,6 +110,7 @@ func (a *Allocator) followCommitment() {
 		r.Ease = numeric.Clamp(r.Ease+spareKW/spanKW*periodS/readyS, 0, 1)
 		return
 	}
+	spareKW = max(spareKW, -a.packedSurplusKW())
 	settleS := aheadS
 	if spareKW > 0 {
 		settleS = backS
@@ -117,4 +118,16 @@ func (a *Allocator) followCommitment() {
 	if a.FlexAheadShare > 0 {
 		r.Ease = numeric.Clamp(r.Ease+spareKW/(aheadWorth*a.CommitmentKW)*periodS/settleS, -1, 0)
 	}
+}
+
+// packedSurplusKW is the most that moving more work ahead could add to the offer. It frees packed instances, but a cut keeps
+// the fewest busy anyway. Past that it only takes away the answers that keep a pool's baseline up, and the result is under 0.
+func (a *Allocator) packedSurplusKW() float64 {
+	fewest, mostKW := a.f.Fewest(a.flexible.moves(a.deepest().share), 0), math.Inf(-1)
+	for id, p := range a.f.Pools {
+		if fewest.Busy[id] > 0 {
+			mostKW = max(mostKW, (a.Lanes[id].Packed-float64(fewest.Busy[id]))*p.WakeW()/1000)
+		}
+	}
+	return mostKW
 }

@@ -42,7 +42,7 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, ease float64) *shape {
 	loads, _ := a.sample.loads(func(*priced) float64 { return 0 })
 	s.size(p, &loads)
 	if ease == 1 {
-		l.Least = int(min(math.Ceil(sum(s.wanted)), all))
+		l.Least, l.Packed = int(min(math.Ceil(sum(s.wanted)), all)), s.stuck()
 	}
 
 	loose := s.busy - s.stuck()
