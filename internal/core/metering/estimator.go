@@ -124,6 +124,8 @@ func (e *Estimator) followWork(elapsedS float64) {
 	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
 	if e.GuessingForS > 0 {
 		e.Work.CooledKW = e.Work.NowKW
+		// If work has moved, the guess may be wrong by all of its cooling. So the meter sets the floor again.
+		e.Metered = e.Metered && math.Abs(e.site.CoolingShare*(e.Work.NowKW-e.Confirmed.NowKW)) < noiseShare*e.PowerKW()
 	}
 	e.GuessingForS = max(e.GuessingForS-elapsedS, 0)
 }

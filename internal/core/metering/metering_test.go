@@ -402,3 +402,16 @@ func TestALeaderThatHearsNoGateGoesByItsFirstReading(t *testing.T) {
 		e.Read(nowS, 6000+float64(tick/5))
 	}
 }
+
+func TestLoadThatComesJustAfterTheStartIsNoStepOfTheMeter(t *testing.T) {
+	s := &site{Estimator: New(model.DefaultSite()), random: rand.New(rand.NewPCG(1, 2)), acceleratorKW: 1000, coolingShare: 0.2, meter: healthy}
+	s.coolingKW = s.coolingShare * s.trueITKW()
+	s.run(10)
+	s.acceleratorKW = 3400
+	s.run(5)
+	for range 200 {
+		s.run(1)
+		require.Empty(t, s.warnings())
+		require.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01)
+	}
+}
