@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -88,8 +90,22 @@ func requireSound(t *testing.T, name string, found []score.Finding, report *scor
 	assert.Empty(t, kinds, "found: %v", found)
 }
 
+// costliest are the scenarios that take half of this package's CPU.
+var costliest = []string{
+	"predictions/longer-key", "offer/day", "commands/three-hours", "faults/production-with-faults",
+	"admission/tenfold-answers", "admission/tenfold-exact", "admission/tenfold-no-controllers",
+}
+
+// hasTimeForAll is false on two cores with go test's default timeout. .ci/run gives enough on any machine.
+func hasTimeForAll(t *testing.T) bool {
+	const neededCPU = 25 * time.Minute
+	deadline, limited := t.Deadline()
+	return !limited || time.Until(deadline)*time.Duration(runtime.GOMAXPROCS(0)) > neededCPU
+}
+
 // Each scenario runs whole. `ebbgate lab check scenarios --alone` runs them at full size.
 func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
+	all := hasTimeForAll(t)
 	t.Parallel()
 	const dir = "../../../scenarios/"
 	paths, err := scenario.Find(dir)
@@ -103,6 +119,9 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durationS[b], durationS[a]) }) // so that no core ends up alone with a long one
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
+			if !all && slices.Contains(costliest, name) {
+				t.Skip("with so few cores it needs -timeout 30m")
+			}
 			t.Parallel()
 			switch name {
 			case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
