@@ -111,7 +111,9 @@ func (a *attempt) watch(c *call, look time.Duration) {
 	ticker := time.NewTicker(look)
 	defer ticker.Stop()
 	// trustedAt is when there was last no reason to leave.
-	seen, heardAt, trustedAt := a.reads.Load(), time.Now(), time.Now()
+	seen := a.reads.Load()
+	heardAt := time.Now()
+	trustedAt := time.Now()
 	for {
 		if !c.stalls.await(a.ctx, ticker) {
 			return

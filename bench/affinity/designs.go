@@ -53,7 +53,8 @@ func hashed(leastTokens int, eligible func(plan.Role) bool) design {
 				c.Overflow = p.role(nowS, c) <= plan.Closed || p.role(nowS, c) == plan.Solo
 				best = append(best, c)
 				slices.SortFunc(best, func(a, b place.Candidate) int { return cmp.Compare(rank(a), rank(b)) })
-				if best = best[:min(len(best), 2)]; len(best) == 2 {
+				best = best[:min(len(best), 2)]
+				if len(best) == 2 {
 					bar = rank(best[1])
 				}
 			}

@@ -54,7 +54,8 @@ func measure(ctx context.Context, w *workload, s *scenario.Scenario, design stri
 		if atS > w.commandS {
 			r.inCut.add(prompt, cached)
 		} else if atS > w.commandS/2 {
-			if r.normal.add(prompt, cached); pool == larkspur.Large {
+			r.normal.add(prompt, cached)
+			if pool == larkspur.Large {
 				r.large.add(prompt, cached)
 			}
 		}

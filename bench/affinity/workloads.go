@@ -107,7 +107,9 @@ func (w *workload) withAgents(count int, seed uint64) {
 	const leastTokens, mostTokens, startS, thinkS, answerS = 20_000, 120_000, 45, 8, 6
 	random := rand.New(rand.NewPCG(seed, 1))
 	for agent := range count {
-		tokens, round, bytesPerToken := leastTokens+random.IntN(mostTokens-leastTokens), 0, 2.5+2.5*random.Float64()
+		tokens := leastTokens + random.IntN(mostTokens-leastTokens)
+		round := 0
+		bytesPerToken := 2.5 + 2.5*random.Float64()
 		for atS := startS * random.Float64(); atS < w.commandS+holdS; atS += answerS + thinkS*math.Exp(random.NormFloat64()) {
 			a := traffic.Arrival{
 				AtS: atS, PromptTokens: tokens, PromptBytes: int(bytesPerToken * float64(tokens)), OutputTokens: 50 + random.IntN(400),
@@ -162,7 +164,8 @@ func mooncake(path string, seed uint64) (*workload, error) {
 				r.blocks = append(r.blocks, stretch<<32|block)
 			}
 			// Every prompt starts with the same block, so the second is the conversation's opening.
-			if r.Session = fmt.Sprint(r.blocks[min(1, len(r.blocks)-1)]); r.AtS >= 0 && r.AtS < w.commandS+holdS {
+			r.Session = fmt.Sprint(r.blocks[min(1, len(r.blocks)-1)])
+			if r.AtS >= 0 && r.AtS < w.commandS+holdS {
 				w.requests = append(w.requests, r)
 			}
 		}

@@ -20,7 +20,8 @@ type heldConn struct {
 
 func (c *heldConn) Write(data []byte) (written int, err error) {
 	if c.Conn == nil {
-		if c.Conn, err = c.connect(); err != nil {
+		c.Conn, err = c.connect()
+		if err != nil {
 			return 0, err
 		}
 	}

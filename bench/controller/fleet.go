@@ -62,7 +62,8 @@ func newFleet(site *site, s *scenario.Scenario) (*fleetOf, error) {
 	add := func(at int, role pki.Role, name string, build func(feed.Options) *feed.Node) {
 		issuing.Go(func() (err error) {
 			options := common
-			if options.Identity, err = site.identity(role, name); err == nil {
+			options.Identity, err = site.identity(role, name)
+			if err == nil {
 				f.nodes[at] = build(options)
 			}
 			return err
@@ -147,7 +148,8 @@ func (f *fleetOf) deal(ctx context.Context, arrivals *traffic.Stream) {
 		search := r.placer.Begin(nowS, place.Request{Class: &classes[arrival.Class], PromptTokens: arrival.PromptTokens, Traits: traits})
 		for candidate, ok := search.Next(nowS); ok; candidate, ok = search.Next(nowS) {
 			refusal, load := f.byName[candidate.Member.Name].offer(nowS, candidate, arrival)
-			if search.Heard(nowS, candidate, refusal, load); refusal == fleet.Admitted {
+			search.Heard(nowS, candidate, refusal, load)
+			if refusal == fleet.Admitted {
 				r.accepted.Add(1)
 				break
 			}

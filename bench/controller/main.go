@@ -51,7 +51,8 @@ func main() {
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "controller:", err)
 		os.Exit(1)
 	}
@@ -73,7 +74,8 @@ func run(ctx context.Context) error {
 	}
 	dir := *keep
 	if dir == "" {
-		if dir, err = os.MkdirTemp("", "ebbgate-bench"); err != nil {
+		dir, err = os.MkdirTemp("", "ebbgate-bench")
+		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(dir)
@@ -177,7 +179,8 @@ func reconnectAll(ctx context.Context, site *site, fleet *shards) error {
 	if err := fleet.awaitWhole(ctx); err != nil {
 		return err
 	}
-	fmt.Printf("every controller and relay paused for %g s: the fleet was whole again %.1f s later\n", faultWatchS, time.Since(resumed).Seconds())
+	fmt.Printf("every controller and relay paused for %g s: the fleet was whole again %.1f s later\n",
+		faultWatchS, time.Since(resumed).Seconds())
 	fleet.clock.Sleep(ctx, faultWatchS)
 	return nil
 }

@@ -45,7 +45,8 @@ type tally struct {
 
 // after keeps the worst of an earlier tally.
 func (t tally) after(earlier tally) tally {
-	t.OldestS, t.Out = max(t.OldestS, earlier.OldestS), max(t.Out, earlier.Out)
+	t.OldestS = max(t.OldestS, earlier.OldestS)
+	t.Out = max(t.Out, earlier.Out)
 	t.StalledS = max(t.StalledS, earlier.StalledS)
 	return t
 }
@@ -95,7 +96,9 @@ func runShard(ctx context.Context, s *scenario.Scenario) error {
 
 func (f *fleetOf) tally() tally {
 	t := tally{At: time.Now(), HaveCut: true, Reports: f.reports.Load(), Running: f.running()}
-	nowS, newest, slots := f.clock.NowS(), plan.Held{Plan: &plan.Plan{}}, math.MaxInt
+	nowS := f.clock.NowS()
+	newest := plan.Held{Plan: &plan.Plan{}}
+	slots := math.MaxInt
 	for at, node := range f.nodes {
 		view := node.View()
 		held := view.Held
@@ -145,7 +148,8 @@ func (s *shards) start(ctx context.Context, dir string, count int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := len(s.tallies); i < count; i++ {
-		process := exec.CommandContext(ctx, self, "--shard", fmt.Sprint(i), "--scale", fmt.Sprint(*scale), "--scenario", *scenarioPath, "--dir", dir)
+		process := exec.CommandContext(ctx, self, "--shard", fmt.Sprint(i),
+			"--scale", fmt.Sprint(*scale), "--scenario", *scenarioPath, "--dir", dir)
 		process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stderr
 		output, err := process.StdoutPipe()
 		if err == nil {

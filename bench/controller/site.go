@@ -109,7 +109,8 @@ type commandLine struct {
 
 // layOut writes the config, certificates and an operator's token. Each controller takes portsEach of the addresses.
 func (s *site) layOut(addresses []string) (token string, commands []commandLine, err error) {
-	if s.authority, err = pki.CreateAuthority(filepath.Join(s.dir, s.config.Certificates)); err != nil {
+	s.authority, err = pki.CreateAuthority(filepath.Join(s.dir, s.config.Certificates))
+	if err != nil {
 		return "", nil, err
 	}
 	key, token := auth.NewKey("bench", auth.Command)
@@ -187,18 +188,21 @@ func (m metrics) leads() bool { return m.sum("ebbgate_controller_leader") == 1 }
 // planTimesSince gives each quantile as the upper edge of its bucket, so it errs on the slow side.
 func (m metrics) planTimesSince(earlier metrics) string {
 	const name, ahead = "ebbgate_controller_plan_seconds", "ebbgate_controller_absorb_seconds_total"
-	now, then := m[name].GetMetric()[0].GetHistogram(), earlier[name].GetMetric()[0].GetHistogram()
+	now := m[name].GetMetric()[0].GetHistogram()
+	then := earlier[name].GetMetric()[0].GetHistogram()
 	plans := float64(now.GetSampleCount() - then.GetSampleCount())
 	withinMs := func(share float64) float64 {
 		edgeS := 0.0
 		for i, bucket := range now.GetBucket() {
-			if edgeS = bucket.GetUpperBound(); float64(bucket.GetCumulativeCount()-then.GetBucket()[i].GetCumulativeCount()) >= share*plans {
+			edgeS = bucket.GetUpperBound()
+			if float64(bucket.GetCumulativeCount()-then.GetBucket()[i].GetCumulativeCount()) >= share*plans {
 				break
 			}
 		}
 		return edgeS * 1000
 	}
-	return fmt.Sprintf("%.0f plans, mean %.1f ms, p50 within %g ms, p99 within %g ms, all within %g ms; between plans, %.1f ms a plan on reports",
+	return fmt.Sprintf("%.0f plans, mean %.1f ms, p50 within %g ms, "+
+		"p99 within %g ms, all within %g ms; between plans, %.1f ms a plan on reports",
 		plans, (now.GetSampleSum()-then.GetSampleSum())/plans*1000, withinMs(0.5), withinMs(0.99), withinMs(1),
 		(m.sum(ahead)-earlier.sum(ahead))/plans*1000)
 }

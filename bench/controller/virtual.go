@@ -69,7 +69,8 @@ func (m *mirror) SetRoster(roster plan.Roster) {
 		for _, member := range roster.Members {
 			gate := member.Gate
 			gate.Name = fmt.Sprint(member.Name, "/", i)
-			gates, m.copies[member.Name] = append(gates, gate), append(m.copies[member.Name], gate.Name)
+			gates = append(gates, gate)
+			m.copies[member.Name] = append(m.copies[member.Name], gate.Name)
 		}
 	}
 	m.timed.SetRoster(plan.Roster{Numbering: roster.Numbering}.Join(gates...))
@@ -78,7 +79,9 @@ func (m *mirror) SetRoster(roster plan.Roster) {
 func (m *mirror) Gate(nowS float64, gate report.Gate) {
 	m.Planner.Gate(nowS, gate)
 	encoded := m.encode(gate)
-	m.waiting, m.reports, m.reportBytes = append(m.waiting, heardReport{nowS, encoded}), m.reports+1, m.reportBytes+len(encoded)
+	m.waiting = append(m.waiting, heardReport{nowS, encoded})
+	m.reports++
+	m.reportBytes += len(encoded)
 }
 
 func (m *mirror) Meter(nowS, kw float64) {
@@ -87,7 +90,8 @@ func (m *mirror) Meter(nowS, kw float64) {
 }
 
 func (m *mirror) Step(nowS float64, order *plan.Order) planner.Decision {
-	if m.nowS = nowS; nowS >= m.endS {
+	m.nowS = nowS
+	if nowS >= m.endS {
 		m.stop()
 	}
 	gates := make([]report.Gate, len(m.waiting))
@@ -166,7 +170,8 @@ func runVirtual(ctx context.Context, s *scenario.Scenario) error {
 	summarize("encoding a handover", m.handOverMs)
 	withMB := liveMB()
 	m.timed = nil
-	fmt.Printf("the planner holds %.1f MB; a report is %d bytes on average; a handover is at most %d KB, and the routers' table %d kinds in %d KB\n",
+	fmt.Printf("the planner holds %.1f MB; a report is %d bytes on average; "+
+		"a handover is at most %d KB, and the routers' table %d kinds in %d KB\n",
 		withMB-liveMB(), m.reportBytes/m.reports, m.mostHandoverBytes/1000, m.mostKinds, m.mostTableBytes/1000)
 	fmt.Println("for one copy of the fleet, a plan:")
 	m.tables.print()

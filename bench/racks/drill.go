@@ -61,7 +61,8 @@ func newScenario(s *settings, f fault, seed uint64) (*scenario.Scenario, error) 
 	}
 	drill.Seed, drill.DurationS = seed, strikesS[1]+watchS+1
 	drill.Events = []scenario.Event{{AtS: commandS, Curtail: &scenario.Command{CutKW: s.cutKW, ForS: 2 * watchS}}}
-	if drill, err = drill.Scaled(s.scale); err != nil {
+	drill, err = drill.Scaled(s.scale)
+	if err != nil {
 		return nil, err
 	}
 	for strike, atS := range strikesS {

@@ -82,8 +82,10 @@ func writeAnswersRow(out io.Writer, name string, runs []result) {
 		broken += counts.Lost + counts.Failed + counts.Doubled
 		if m := r.report.Moves; m != nil {
 			all.Answers, all.Unavoidable = all.Answers+m.Answers, all.Unavoidable+m.Unavoidable
-			all.GapS.P50, all.GapS.P99 = max(all.GapS.P50, m.GapS.P50), max(all.GapS.P99, m.GapS.P99)
-			all.WorstGapS, all.WorstAvoidableS = max(all.WorstGapS, m.WorstGapS), max(all.WorstAvoidableS, m.WorstAvoidableS)
+			all.GapS.P50 = max(all.GapS.P50, m.GapS.P50)
+			all.GapS.P99 = max(all.GapS.P99, m.GapS.P99)
+			all.WorstGapS = max(all.WorstGapS, m.WorstGapS)
+			all.WorstAvoidableS = max(all.WorstAvoidableS, m.WorstAvoidableS)
 			all.WorstOverS = max(all.WorstOverS, m.WorstOverS)
 		}
 	}

@@ -146,7 +146,8 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	if l.interval > 0 {
 		options += fmt.Sprintf(`"stream_interval":%d,`, l.interval)
 	}
-	body := fmt.Sprintf(`{"model":%q,"stream":%t,%s"messages":[{"role":"user","content":"%d %s"}]}`, pool, l.streamed, options, number, l.prompt)
+	body := fmt.Sprintf(`{"model":%q,"stream":%t,%s"messages":[{"role":"user","content":"%d %s"}]}`,
+		pool, l.streamed, options, number, l.prompt)
 	path, ending := chat.Chat.Path(), `"finish_reason":"stop"`
 	if l.translated {
 		path, ending = dialect.MessagesPath, `"stop_reason":"end_turn"`
@@ -213,7 +214,8 @@ func (l *load) fail(err error) {
 		if errors.Is(err, errWrong) {
 			s.wrong++
 		}
-		if s.failed++; s.failed == 1 {
+		s.failed++
+		if s.failed == 1 {
 			fmt.Fprintln(os.Stderr, "a request failed:", err)
 		}
 	})

@@ -58,17 +58,20 @@ func main() {
 }
 
 func (s settings) runAll(ctx context.Context) (err error) {
-	if s.dir, err = os.MkdirTemp("", "ebbgate-relay-"); err != nil {
+	s.dir, err = os.MkdirTemp("", "ebbgate-relay-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(s.dir)
 	if s.binary == "" {
 		s.binary = filepath.Join(s.dir, "ebbgate")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", s.binary, "github.com/ebbgate/ebbgate/cmd/ebbgate").CombinedOutput(); err != nil {
+		build := exec.CommandContext(ctx, "go", "build", "-o", s.binary, "github.com/ebbgate/ebbgate/cmd/ebbgate")
+		if output, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("building ebbgate: %w\n%s", err, output)
 		}
 	}
-	if s.certificate, err = newCertificate(s.dir); err != nil {
+	s.certificate, err = newCertificate(s.dir)
+	if err != nil {
 		return err
 	}
 	results := map[string][]result{}
@@ -149,7 +152,9 @@ func (s settings) measure(ctx context.Context, r *relay, l *load, label string) 
 	}
 	gatesAfter, err := usageOf(r.gatePIDs)
 	res.packets = packetsOf(r.pids).since(packetsBefore)
-	res.relayCPUS, res.gateCPUS, res.grownBytes = after.cpuS-before.cpuS, gatesAfter.cpuS-gatesBefore.cpuS, after.bytes-idle.bytes
+	res.relayCPUS = after.cpuS - before.cpuS
+	res.gateCPUS = gatesAfter.cpuS - gatesBefore.cpuS
+	res.grownBytes = after.bytes - idle.bytes
 	wait()
 	return res, err
 }

@@ -35,16 +35,19 @@ type peer struct {
 
 func startPeer(ctx context.Context, p peer) (*relay, error) {
 	var err error
-	if p.Listen, err = reservePort(ctx); err != nil {
+	p.Listen, err = reservePort(ctx)
+	if err != nil {
 		return nil, err
 	}
 
 	path := filepath.Join(p.Dir, "config")
 	file, command := "haproxy.cfg.tmpl", exec.CommandContext(ctx, "haproxy", "-db", "-f", path)
 	if strings.HasPrefix(p.Name, "nginx") {
-		file, command = "nginx.conf.tmpl", exec.CommandContext(ctx, "nginx", "-e", "stderr", "-p", p.Dir, "-c", path)
+		file = "nginx.conf.tmpl"
+		command = exec.CommandContext(ctx, "nginx", "-e", "stderr", "-p", p.Dir, "-c", path)
 	}
-	if sbin := "/usr/sbin/" + command.Args[0]; command.Err != nil { // where Debian puts both, outside most users' PATH
+	sbin := "/usr/sbin/" + command.Args[0]
+	if command.Err != nil { // where Debian puts both, outside most users' PATH
 		command.Path, command.Err = sbin, nil
 	}
 	var text bytes.Buffer

@@ -16,7 +16,8 @@ func reservePort(ctx context.Context) (string, error) {
 	}
 	unix.CloseOnExec(fd)
 	context.AfterFunc(ctx, func() { unix.Close(fd) })
-	if err := errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})); err != nil {
+	loopback := &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}
+	if err := errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(fd, loopback)); err != nil {
 		return "", err
 	}
 	bound, err := unix.Getsockname(fd)

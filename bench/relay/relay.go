@@ -71,7 +71,8 @@ func (r *relay) profile(ctx context.Context, dir, label string, period time.Dura
 			continue
 		}
 		running.Go(func() {
-			base, prefix := "http://"+string(found[1])+"/debug/pprof/", filepath.Join(dir, label+"-"+p.Name)
+			base := "http://" + string(found[1]) + "/debug/pprof/"
+			prefix := filepath.Join(dir, label+"-"+p.Name)
 			err := download(ctx, fmt.Sprintf("%sprofile?seconds=%.0f", base, period.Seconds()), prefix+".cpu")
 			if err == nil {
 				err = download(ctx, base+"heap", prefix+".heap")

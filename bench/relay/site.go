@@ -19,9 +19,9 @@ import (
 )
 
 // profileFormat describes the benchmark's engines, which prefill in no time and never fill up.
-const profileFormat = `{format: 1, name: %s, step_ms: %d, per_request_ms: 0.001, per_prompt_token_ms: 0.0001, prefill_tokens_per_step: 131072,
-  context_tokens: 131072, kv_tokens: 50000000, max_running: 1024, accelerators: 1, idle_w: 100, prefill_w: 400,
-  decode: [{running: 1, w: 300}, {running: 1024, w: 400}]}`
+const profileFormat = `{format: 1, name: %s, step_ms: %d, per_request_ms: 0.001, per_prompt_token_ms: 0.0001,
+  prefill_tokens_per_step: 131072, context_tokens: 131072, kv_tokens: 50000000, max_running: 1024, accelerators: 1,
+  idle_w: 100, prefill_w: 400, decode: [{running: 1, w: 300}, {running: 1024, w: 400}]}`
 
 // site is one controller, one router and a gate for each machine, set up by the measured program's own commands.
 // It keeps its first error, so that the steps read as a list.
@@ -118,7 +118,8 @@ func (t *site) start(ctx context.Context, client *http.Client) (stop func()) {
 	for _, tier := range [][]*local.Process{t.processes[:1], t.processes[1:last], t.processes[last:]} {
 		for _, p := range tier {
 			if t.err == nil {
-				if t.err = p.Start(); t.err == nil {
+				t.err = p.Start()
+				if t.err == nil {
 					started = append(started, p)
 				}
 			}
@@ -137,8 +138,10 @@ func (t *site) start(ctx context.Context, client *http.Client) (stop func()) {
 }
 
 func awaitReady(ctx context.Context, client *http.Client, p *local.Process) error {
-	for deadline := time.Now().Add(time.Minute); ctx.Err() == nil && p.Running() && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if response, err := client.Get(p.URL + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+	deadline := time.Now().Add(time.Minute)
+	for ; ctx.Err() == nil && p.Running() && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		response, err := client.Get(p.URL + "/readyz")
+		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return nil
 		}
 	}

@@ -27,7 +27,9 @@ func newCertificate(dir string) (certificate, error) {
 	if err != nil {
 		return c, err
 	}
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0)}
+	template := &x509.Certificate{
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0),
+	}
 	public, signErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	private, err := x509.MarshalPKCS8PrivateKey(key)
 	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: public})

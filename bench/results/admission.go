@@ -34,7 +34,8 @@ func admissionSection(ctx context.Context, b *bench) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	t := newTable("Scenario\tRefused\tOf those, needlessly\tSmall class refused\tLate\tThroughput, of the bound\tLong prompts admitted / short\tLate under `fixed-count`")
+	t := newTable("Scenario\tRefused\tOf those, needlessly\tSmall class refused\tLate\t" +
+		"Throughput, of the bound\tLong prompts admitted / short\tLate under `fixed-count`")
 	for i := 0; i < len(reports); i += 2 {
 		r, counted, overload := reports[i], reports[i+1].Requests, "\t"
 		if i/2 < len(overloads) {
@@ -61,7 +62,10 @@ func allowedTokensPerS(s *scenario.Scenario, profile model.Profile, target recor
 	var count, prompts, outputs, heldTokenSteps float64
 	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
 		prompt, output := float64(a.PromptTokens), float64(a.AnswerTokens())
-		count, prompts, outputs, heldTokenSteps = count+1, prompts+prompt, outputs+output, heldTokenSteps+output*(prompt+output/2)
+		count++
+		prompts += prompt
+		outputs += output
+		heldTokenSteps += output * (prompt + output/2)
 	}
 	one := rival.Traffic{PerS: 1, PromptTokens: prompts / count, OutputTokens: outputs / count, KVTokens: heldTokenSteps / outputs}
 	instancesEach := one.Instances(&profile, target.PerTokenS(), 1, one.KVTokens)

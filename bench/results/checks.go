@@ -131,8 +131,10 @@ func holdSection(ctx context.Context, b *bench) (string, error) {
 	c := r.Commands[0]
 	powerKW := r.PowerKW[int(c.AtS)+holdFromS : int(c.EndS)]
 	percent := func(kw float64) float64 { return 100 * (c.BaselineKW - kw) / c.CutKW }
-	return fmt.Sprintf("The cut averaged %.0f%% of that asked, and each second's was from %.0f%% to %.0f%%. Of %d requests, %d were refused and %d late. Misses: %s.\n",
-		percent(stat.Mean(powerKW, nil)), percent(slices.Max(powerKW)), percent(slices.Min(powerKW)), r.Requests.Sent, r.Requests.Refused, r.Requests.Late, verdict(r)), nil
+	return fmt.Sprintf("The cut averaged %.0f%% of that asked, "+
+		"and each second's was from %.0f%% to %.0f%%. Of %d requests, %d were refused and %d late. Misses: %s.\n",
+		percent(stat.Mean(powerKW, nil)), percent(slices.Max(powerKW)), percent(slices.Min(powerKW)),
+		r.Requests.Sent, r.Requests.Refused, r.Requests.Late, verdict(r)), nil
 }
 
 func faultsSection(ctx context.Context, b *bench) (string, error) {

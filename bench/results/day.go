@@ -91,7 +91,9 @@ func readinessKW(r *score.Report) float64 { return *r.ReadinessKW / r.Run.FleetS
 func summarize(t *table, settings string, hours []study.Watched) {
 	var requests, tokens, readyKW float64
 	for _, h := range hours {
-		requests, tokens, readyKW = requests+h.MovedRequests, tokens+h.MovedTokens, readyKW+readinessKW(h.Report)
+		requests += h.MovedRequests
+		tokens += h.MovedTokens
+		readyKW += readinessKW(h.Report)
 	}
 	offersKW, n := offersOf(hours), float64(len(hours))
 	t.row("%s\t%.0f\t%.0f\t%.0f%%\t%.0f%%\t%.0f%%\t%.0f\t%d\t%d\t%d", settings,
@@ -146,7 +148,9 @@ func (b *bench) plotDay(plain, ahead []study.Watched) error {
 	names := []string{"least offer", "truth, spreading", "median offer", "truth", "least, committed"}
 	lines := make([]plotter.XYs, len(names))
 	for hour, h := range plain {
-		kws := []float64{study.Quantile(h.OffersKW, 0), h.SpreadKW, study.Quantile(h.OffersKW, 0.5), h.TruthKW, study.Quantile(ahead[hour].OffersKW, 0)}
+		kws := []float64{
+			study.Quantile(h.OffersKW, 0), h.SpreadKW, study.Quantile(h.OffersKW, 0.5), h.TruthKW, study.Quantile(ahead[hour].OffersKW, 0),
+		}
 		for i, kw := range kws {
 			lines[i] = append(lines[i], plotter.XY{X: float64(hour), Y: kw})
 		}
@@ -220,7 +224,8 @@ func biasSection(ctx context.Context, b *bench) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	t := newTable("What the planner is told\tLeast offer\tChange\tMedian\tLeast truth\tHours whose last offer is over the truth\tHours that broke a rule")
+	t := newTable("What the planner is told\tLeast offer\tChange\tMedian\tLeast truth\t" +
+		"Hours whose last offer is over the truth\tHours that broke a rule")
 	unbiasedKW := study.Quantile(offersOf(runs[:len(hours)]), 0)
 	for i, bias := range biases {
 		day := runs[i*len(hours) : (i+1)*len(hours)]

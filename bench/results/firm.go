@@ -56,7 +56,9 @@ func (b *bench) firmOf(ctx context.Context, jobs []job, seeds int) ([]study.Firm
 }
 
 // outcomes plays each job, and searches for its firm cut on one seed.
-func (b *bench) outcomes(ctx context.Context, jobs []job, play func(context.Context, *scenario.Scenario, string) (*score.Report, error)) ([]outcome, error) {
+func (b *bench) outcomes(
+	ctx context.Context, jobs []job, play func(context.Context, *scenario.Scenario, string) (*score.Report, error),
+) ([]outcome, error) {
 	return study.Each(ctx, jobs, func(ctx context.Context, j job) (o outcome, err error) {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() (err error) {
@@ -89,7 +91,8 @@ func rivalsSection(ctx context.Context, b *bench) (string, error) {
 	curves := map[string]*score.Report{}
 	for i, o := range outcomes {
 		c, n := o.Commands[0], o.Requests
-		t.row("`%s`\t%s\t%.0f\t%s\t%s\t%s", jobs[i].policy, rival.All()[i].About, o.firm.KW/s.Scale, c.T90S, percentOf(n.Late, n.Sent), percentOf(n.Refused, n.Sent))
+		t.row("`%s`\t%s\t%.0f\t%s\t%s\t%s", jobs[i].policy, rival.All()[i].About,
+			o.firm.KW/s.Scale, c.T90S, percentOf(n.Late, n.Sent), percentOf(n.Refused, n.Sent))
 		curves[jobs[i].policy] = o.Report
 	}
 	return t.String(), b.plotCuts(curves, s.Scale)
@@ -109,7 +112,8 @@ func workloadsSection(ctx context.Context, b *bench) (string, error) {
 	}
 	var ours, spread []job
 	for _, s := range all {
-		ours, spread = append(ours, job{s, ""}), append(spread, job{shortHold(s), rival.Spread})
+		ours = append(ours, job{s, ""})
+		spread = append(spread, job{shortHold(s), rival.Spread})
 	}
 	outcomes, err := b.outcomes(ctx, ours, b.Check)
 	if err != nil {
@@ -122,7 +126,8 @@ func workloadsSection(ctx context.Context, b *bench) (string, error) {
 	t := newTable("Scenario\tFirm kW\tOn offer\tFirm kW of `spread`\tAsked\tt90\tMisses")
 	for i, o := range outcomes {
 		c := o.Commands[0]
-		t.row("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s", o.Run.Scenario, o.firm.KW, o.firm.AvailableKW, unprepared[i].KW, c.CutKW, c.T90S, verdict(o.Report))
+		t.row("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s", o.Run.Scenario, o.firm.KW,
+			o.firm.AvailableKW, unprepared[i].KW, c.CutKW, c.T90S, verdict(o.Report))
 	}
 	return t.String(), nil
 }

@@ -46,7 +46,9 @@ func offersSection(ctx context.Context, b *bench) (string, error) {
 
 // playCalls writes a scenario for each call that was not firm.
 func (b *bench) playCalls(ctx context.Context, list string, calls []study.Call) ([]study.Offer, error) {
-	offers, err := trials(ctx, b, list, calls, func(ctx context.Context, call study.Call) (study.Offer, error) { return b.Call(ctx, call, "") })
+	offers, err := trials(ctx, b, list, calls, func(ctx context.Context, call study.Call) (study.Offer, error) {
+		return b.Call(ctx, call, "")
+	})
 	for i := 0; err == nil && i < len(offers); i++ {
 		if o := offers[i]; o.Why != "" {
 			s := calls[i].Asking(cmp.Or(o.AskedKW, calls[i].Scenario.Fleet.ImpossibleKW()))
@@ -58,7 +60,8 @@ func (b *bench) playCalls(ctx context.Context, list string, calls []study.Call) 
 
 func (b *bench) writeReplay(file string, s *scenario.Scenario) (err error) {
 	for _, path := range s.Files() {
-		if *path, err = filepath.Abs(*path); err != nil {
+		*path, err = filepath.Abs(*path)
+		if err != nil {
 			return err
 		}
 	}

@@ -15,13 +15,16 @@ import (
 )
 
 // palette is Okabe and Ito's, which the colour-blind can tell apart.
-var palette = []color.RGBA{{0, 114, 178, 255}, {120, 120, 120, 255}, {0, 158, 115, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}, {213, 94, 0, 255}}
+var palette = []color.RGBA{
+	{0, 114, 178, 255}, {120, 120, 120, 255}, {0, 158, 115, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}, {213, 94, 0, 255},
+}
 
 // savePlot draws a line for each policy.
 func (b *bench) savePlot(name, xLabel, yLabel string, xTicks []float64, policies []string, lines []plotter.XYs) error {
 	p := plot.New()
 	p.X.Label.Text, p.Y.Label.Text = xLabel, yLabel
-	p.X.Tick.Marker, p.Y.Tick.Marker = ticks(xTicks...), ticks(0, 500, 1000, 1500, 2000, 2500)
+	p.X.Tick.Marker = ticks(xTicks...)
+	p.Y.Tick.Marker = ticks(0, 500, 1000, 1500, 2000, 2500)
 	for _, style := range []*text.Style{&p.X.Label.TextStyle, &p.Y.Label.TextStyle, &p.X.Tick.Label, &p.Y.Tick.Label, &p.Legend.TextStyle} {
 		style.Font.Variant = "Sans"
 	}

@@ -44,7 +44,9 @@ func (s *shard) plays(list string, trial int) bool {
 }
 
 // trials is study.Each for a list that may be split over machines. It keeps each result, and plays only what it does not find kept.
-func trials[In, Out any](ctx context.Context, b *bench, list string, inputs []In, play func(context.Context, In) (Out, error)) ([]Out, error) {
+func trials[In, Out any](
+	ctx context.Context, b *bench, list string, inputs []In, play func(context.Context, In) (Out, error),
+) ([]Out, error) {
 	results := make([]Out, len(inputs))
 	fileOf := func(trial int) string {
 		return fmt.Sprintf("%s-seed%d-scale%g-%dof%d.json", list, b.seed, b.scale, trial, len(inputs))

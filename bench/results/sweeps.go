@@ -29,15 +29,23 @@ type sweep struct {
 }
 
 var sweeps = []sweep{
-	{"firm-reasoning", "Reasoning, % of large and flexible requests", production, plottedOnProduction, []float64{0, 10, 20, 35, 50}, func(s *scenario.Scenario, percent float64) {
-		clients := *s.Traffic.Clients
-		clients.ReasoningShare = percent / 100
-		s.Traffic.Clients = &clients
-	}},
-	{"firm-allowance", "Latency allowance for long answers and p99, % over spreading", production, plottedOnProduction, []float64{10, 25, 50, 75, 100}, func(s *scenario.Scenario, percent float64) {
-		// The median's allowance stays a fifth of the others, as by default.
-		s.LatencyAllowance = &scenario.Allowances{Median: 1 + percent/500, Long: 1 + percent/100, Tail: 1 + percent/100}
-	}},
+	{
+		"firm-reasoning", "Reasoning, % of large and flexible requests", production, plottedOnProduction,
+		[]float64{0, 10, 20, 35, 50},
+		func(s *scenario.Scenario, percent float64) {
+			clients := *s.Traffic.Clients
+			clients.ReasoningShare = percent / 100
+			s.Traffic.Clients = &clients
+		},
+	},
+	{
+		"firm-allowance", "Latency allowance for long answers and p99, % over spreading", production, plottedOnProduction,
+		[]float64{10, 25, 50, 75, 100},
+		func(s *scenario.Scenario, percent float64) {
+			// The median's allowance stays a fifth of the others, as by default.
+			s.LatencyAllowance = &scenario.Allowances{Median: 1 + percent/500, Long: 1 + percent/100, Tail: 1 + percent/100}
+		},
+	},
 	{"firm-load", "Load, % of peak", peak, plotted[:4], []float64{25, 50, 100, 150, 200}, func(s *scenario.Scenario, percent float64) {
 		s.Traffic.Rate *= percent / 100
 	}},

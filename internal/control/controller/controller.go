@@ -66,7 +66,8 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	}
 	var meter *power.Meter
 	if n.Config.Meter.Enabled() {
-		if meter, err = power.NewMeter(n.Config.Meter); err != nil {
+		meter, err = power.NewMeter(n.Config.Meter)
+		if err != nil {
 			return err
 		}
 	}
@@ -130,7 +131,9 @@ func plansFlow(hub *feed.Hub, nowS float64) error {
 }
 
 func newHub(n *node.Node, stateDir string, above []string) *feed.Hub {
-	hub := feed.NewHub(feed.Options{Clock: n.Clock, Identity: n.Identity, Dialer: n.Dialer, Log: n.Log, StateDir: stateDir, Controllers: above, About: n.About})
+	hub := feed.NewHub(feed.Options{
+		Clock: n.Clock, Identity: n.Identity, Dialer: n.Dialer, Log: n.Log, StateDir: stateDir, Controllers: above, About: n.About,
+	})
 	n.Metrics.MustRegister(hubMetrics(hub, n.Clock))
 	return hub
 }

@@ -76,7 +76,8 @@ func (s *site) review() bool {
 	}
 	state := s.loop.State()
 	s.log.Info("the control loop changed state", "from", was, "to", state, "term", lead.Term)
-	if s.resign(); state != loop.Following {
+	s.resign()
+	if state != loop.Following {
 		s.lead, s.following, s.gatherFromS = s.hub.Lead(state.Leaderless()), "", s.clock.NowS()
 		agenda := s.commands.Agenda()
 		s.lead.Retire(agenda.RetiredMachines())
@@ -85,7 +86,8 @@ func (s *site) review() bool {
 }
 
 func (s *site) resign() {
-	if s.latest.Store(nil); s.lead != nil {
+	s.latest.Store(nil)
+	if s.lead != nil {
 		s.lead.Resign()
 		s.lead = nil
 	}
@@ -104,8 +106,10 @@ func (s *site) follow() {
 func (s *site) begin() {
 	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
-	if s.history = left.History.Shifted(leftAtS - left.AtS); err != nil {
-		if inherited, s.history = nil, nil; !errors.Is(err, feed.ErrNoHandover) {
+	s.history = left.History.Shifted(leftAtS - left.AtS)
+	if err != nil {
+		inherited, s.history = nil, nil
+		if !errors.Is(err, feed.ErrNoHandover) {
 			s.log.Warn("cannot read the last leader's memory, so starting without it", "error", err)
 		}
 	}

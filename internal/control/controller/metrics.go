@@ -112,7 +112,8 @@ func hubMetrics(hub *feed.Hub, c clock.Clock) collector {
 func (s *site) metrics(emit emitter) {
 	last := s.current()
 	emit.flag(leaderDesc, last != nil && !last.account.Leaderless)
-	if emit.flag(standInDesc, last != nil && last.account.Leaderless); last == nil {
+	emit.flag(standInDesc, last != nil && last.account.Leaderless)
+	if last == nil {
 		return
 	}
 	status := &last.account.Status

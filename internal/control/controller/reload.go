@@ -31,7 +31,10 @@ func (s *site) reloader() node.Reloader {
 		},
 		Fixed: func(c *config.Config) config.Config {
 			fixed := c.Membership()
-			fixed.Credentials, fixed.PublicTLS, fixed.Meter, fixed.Grid = c.Credentials, c.PublicTLS, c.Meter, c.Grid
+			fixed.Credentials = c.Credentials
+			fixed.PublicTLS = c.PublicTLS
+			fixed.Meter = c.Meter
+			fixed.Grid = c.Grid
 			return fixed
 		},
 	}

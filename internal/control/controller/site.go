@@ -115,7 +115,8 @@ func (s *site) current() *outcome {
 func (s *site) planned() *outcome {
 	for giveUpS := s.clock.NowS() + firstPlanWaitS; s.clock.NowS() < giveUpS; time.Sleep(s.clock.Real(tickS / 4)) {
 		lead, leading := s.commands.Leading()
-		switch last := s.current(); {
+		last := s.current()
+		switch {
 		case last != nil && last.account.Leaderless != leading && (!leading || last.version.Term == lead.Term):
 			return last
 		case !leading:
@@ -132,7 +133,8 @@ func (s *site) whilePlanning(use func()) (planning bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if planning = s.loop.State().Planning(); planning {
+	planning = s.loop.State().Planning()
+	if planning {
 		use()
 	}
 	return planning
@@ -142,7 +144,8 @@ func (s *site) meter(kw float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	verdict := s.loop.Meter(s.clock.NowS(), kw)
-	if s.recorder.Meter(kw, verdict); verdict.State == metering.OK {
+	s.recorder.Meter(kw, verdict)
+	if verdict.State == metering.OK {
 		s.meterKW = kw
 	}
 }
@@ -191,7 +194,9 @@ func (s *site) Picture() (dashboard.Picture, bool) {
 	if last == nil {
 		return dashboard.Picture{}, false
 	}
-	return dashboard.Picture{AtS: last.atS, Roster: last.roster, Activity: last.account.Activity, Loads: last.loads, History: last.history}, true
+	return dashboard.Picture{
+		AtS: last.atS, Roster: last.roster, Activity: last.account.Activity, Loads: last.loads, History: last.history,
+	}, true
 }
 
 // Preview implements dashboard.Site.

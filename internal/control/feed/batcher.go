@@ -69,7 +69,7 @@ func (b *batcher) report(reports []envelope) {
 	}
 	b.mu.Unlock()
 	if lead != nil {
-		lead.hear(nowS, reports)
+		lead.receive(nowS, reports)
 	}
 }
 
@@ -103,13 +103,14 @@ func (b *batcher) replay() {
 		}
 	}
 	lead := b.lead.Load()
-	if b.reports = nil; lead == nil {
+	b.reports = nil
+	if lead == nil {
 		b.reports = reports
 		b.due.raise()
 	}
 	b.mu.Unlock()
 	if lead != nil {
-		lead.hear(nowS, reports)
+		lead.receive(nowS, reports)
 	}
 }
 

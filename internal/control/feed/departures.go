@@ -36,7 +36,8 @@ func (l *Lead) Retire(gates []string) {
 	l.retired, n.retiredAtS = gates, make(map[string]float64, len(gates))
 	for _, gate := range gates {
 		atS, known := before[gate]
-		if n.retiredAtS[gate] = nowS; known {
+		n.retiredAtS[gate] = nowS
+		if known {
 			n.retiredAtS[gate] = atS
 		}
 	}
@@ -66,7 +67,8 @@ func (l *Lead) Claim(name string, key []byte) error {
 		return fmt.Errorf("the leader is new, and cannot tell yet whether the name %s is in use", name)
 	}
 	for _, router := range [...]bool{false, true} {
-		if holder := n.holders[nodeName{name: name, router: router}]; holder != nil && nowS-holder.heardAtS < stoppedS {
+		holder := n.holders[nodeName{name: name, router: router}]
+		if holder != nil && nowS-holder.heardAtS < stoppedS {
 			return fmt.Errorf("a live node has the name %s", name)
 		}
 	}
@@ -79,7 +81,9 @@ func (l *Lead) Claim(name string, key []byte) error {
 
 // Nodes lists the processes that have said what they are, but for gates that the roster lacks.
 func (l *Lead) Nodes() (nodes []report.Node) {
-	n, nowS, roster := l.names, l.hub.Clock.NowS(), l.hub.View().roster
+	n := l.names
+	nowS := l.hub.Clock.NowS()
+	roster := l.hub.View().roster
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, holder := range n.holders {

@@ -15,11 +15,11 @@ import (
 // noticeableS is how long a detour lasts before operators are told of it. It outlasts a move to another hub.
 const noticeableS = 2.0
 
-// So many notes may wait: a period's from every router at a gate, and from every gate at a router.
+// The queues of notes hold one period's worth: from every router at a gate, and from every gate at a router.
 const gateNotes, routerNotes = 64, 1024
 
-// stalePlans is the lag of a plan that is stale.
-const stalePlans = plan.StaleS / plan.PeriodS
+// staleLagPlans is the lag of a plan that is stale.
+const staleLagPlans = plan.StaleS / plan.PeriodS
 
 // detourProblem is what status says of a node on a detour.
 const detourProblem = "no controller answers directly, so reports and plans go by way of other nodes"
@@ -92,7 +92,8 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 	connected := stream.standing() != standingDead
 	d.mu.Lock()
 	asks := d.route.Asks(nowS, connected, d.neighbours)
-	whole, unlisted := cover.Router || nowS < d.wantsWholeUntilS, d.unlisted && nowS >= d.declaredAtS+redeclareS
+	whole := cover.Router || nowS < d.wantsWholeUntilS
+	unlisted := d.unlisted && nowS >= d.declaredAtS+redeclareS
 	if unlisted {
 		d.unlisted, d.declaredAtS = false, nowS
 	}
@@ -118,12 +119,12 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 			note = appendFrame(note, kindLetter, []byte{detour.MostHops}, signed())
 		}
 		asked.Follows = next.Follows
-		tell(next.To, appendFrame(note, kindAsk, encode(asked)))
+		sendNote(next.To, appendFrame(note, kindAsk, encode(asked)))
 	}
 }
 
-// tell ignores a note that is dropped, since the next period brings another.
-func tell(to io.Writer, note []byte) { _, _ = to.Write(note) }
+// sendNote ignores a note that is dropped, since the next period brings another.
+func sendNote(to io.Writer, note []byte) { _, _ = to.Write(note) }
 
 // heardNote waits for the node's attention.
 type heardNote struct {
@@ -202,13 +203,13 @@ func (n *Node) passOn(payload []byte, from io.Writer) {
 	via, found := n.detours.route.Via(n.Clock.NowS())
 	n.detours.mu.Unlock()
 	if found && via != from && hopsLeft > 1 {
-		tell(via, appendFrame(nil, kindLetter, []byte{hopsLeft - 1}, signed))
+		sendNote(via, appendFrame(nil, kindLetter, []byte{hopsLeft - 1}, signed))
 	}
 }
 
 // wantWholeFor has a gate get whole plans while a router goes by it, or holds a stale one.
 func (n *Node) wantWholeFor(asked ask) {
-	if n.declared.Load() == nil || !asked.Follows && !asked.Holds.Lags(n.View().Held.Version(), stalePlans) {
+	if n.declared.Load() == nil || !asked.Follows && !asked.Holds.Lags(n.View().Held.Version(), staleLagPlans) {
 		return
 	}
 	n.detours.mu.Lock()
@@ -234,14 +235,14 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 	}
 	switch {
 	case view.sealed == nil || view.wholeVersion().Compare(asked.Holds) <= 0:
-	case asked.Whole && !follows && !asked.Holds.Lags(view.wholeVersion(), stalePlans) && answered.Hops < detour.NoWay:
+	case asked.Whole && !follows && !asked.Holds.Lags(view.wholeVersion(), staleLagPlans) && answered.Hops < detour.NoWay:
 		// It is about to choose a neighbour, and need not have a whole plan from each that it asks.
 	case asked.Whole || view.confirmedRoster() == nil:
 		note = n.appendWhole(note, view, nil)
 	default:
-		note = n.appendBrief(note, view, member)
+		note = n.appendExcerpt(note, view, member)
 	}
-	tell(to, appendFrame(note, kindAnswer, encode(answered)))
+	sendNote(to, appendFrame(note, kindAnswer, encode(answered)))
 }
 
 func (n *Node) takeAnswer(from io.Writer, answered answer) {

@@ -66,7 +66,7 @@ func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
 	s := newSite(t)
 	root := s.hub("root")
 	var absent []plan.Gate
-	for i := range 100 * keeperGates {
+	for i := range 100 * gatesPerWholePlan {
 		absent = append(absent, plan.Gate{Name: fmt.Sprint("absent-", i)})
 	}
 	root.change(func(view *View) bool {
@@ -122,11 +122,11 @@ func TestOnlyALeaderThatHearsTheSiteForgetsGates(t *testing.T) {
 			return true
 		})
 		lead.Begin()
-		lead.deafAtS = longAgoS
+		lead.heardTooFewAtS = longAgoS
 		router := envelope{Name: "router", Router: true, Body: encode(report.Router{})}
-		lead.hear(longAgoS, []envelope{{Name: "a", Body: encode(report.Gate{})}, router})
+		lead.receive(longAgoS, []envelope{{Name: "a", Body: encode(report.Gate{})}, router})
 		if hearsRouter {
-			lead.hear(s.clock.NowS()+60, []envelope{router})
+			lead.receive(s.clock.NowS()+60, []envelope{router})
 		}
 		lead.revise()
 		assert.Equal(t, hearsRouter, len(lead.Roster().Members) == 0)

@@ -324,7 +324,7 @@ func TestPodsThatComeAndGoLeaveTheRosterBounded(t *testing.T) {
 			gate := declaration(t, fmt.Sprint("pod-", cut != nil, i), instances)
 			for _, stopping := range []bool{false, true} {
 				about := &report.About{Enrolled: true, Stopping: stopping}
-				lead.hear(s.clock.NowS(), []envelope{{Name: gate.Name, Boot: 1, About: about, Body: encode(report.Gate{})}})
+				lead.receive(s.clock.NowS(), []envelope{{Name: gate.Name, Boot: 1, About: about, Body: encode(report.Gate{})}})
 				lead.members.declare([]declared{{Gate: gate, Boot: 1}})
 				hub.change(func(view *View) bool {
 					view.Held = plan.Held{Plan: &plan.Plan{Cut: cut}, MadeAtS: s.clock.NowS() + 60}

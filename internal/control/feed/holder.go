@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"context"
 	"log/slog"
 	"net"
 	"sync"
@@ -35,89 +34,6 @@ type Options struct {
 	About func() report.About
 	// Shared is for a process that runs many nodes. It may be nil.
 	Shared *Shared
-}
-
-// View is what a node holds at one moment. It is never modified.
-type View struct {
-	// Held may have only a gate's own slots.
-	Held plan.Held
-	// Seat is set on gates, once the roster lists them.
-	Seat plan.Seat
-	// Roster is set on routers and hubs. The pointer changes when the roster does.
-	Roster *plan.Roster
-	// Loads belongs to Roster's numbering, and was current at LoadsAtS.
-	Loads    plan.Loads
-	LoadsAtS float64
-	// Kinds is set on routers, which keep the last one for as long as no other comes.
-	Kinds *estimate.Table
-
-	// sealed is the newest whole plan, made at sealedAtS. Only on a gate can it be older than Held.
-	sealed    *sealed
-	sealedAtS float64
-	// slotCount is that of the whole of Held.
-	slotCount int
-	roster    *packedRoster
-	// loads is Loads as it is sent.
-	loads *table
-	kinds *packedKinds
-}
-
-type packedKinds struct{ bytes []byte }
-
-// confirmedRoster is the roster, unless the plan held names another or there is no plan.
-func (v *View) confirmedRoster() *packedRoster {
-	if v.sealed == nil || v.sealed.Roster != v.roster.name() {
-		return nil
-	}
-	return v.roster
-}
-
-func (v *View) setRoster(roster *packedRoster) {
-	if v.roster != nil && v.roster.Numbering != roster.Numbering {
-		v.Loads, v.loads = nil, nil
-	}
-	v.roster, v.Roster = roster, roster.Roster
-}
-
-// wholeVersion is that of the newest plan which the node could give a router.
-func (v *View) wholeVersion() plan.Version {
-	if v.sealed == nil {
-		return plan.Version{}
-	}
-	return v.sealed.plan.Version
-}
-
-// setPlan takes a plan that is newer than any whole one held.
-func (v *View) setPlan(p *sealed, madeAtS float64) {
-	v.sealed, v.sealedAtS = p, madeAtS
-	if p.plan.Version.Compare(v.Held.Version()) >= 0 {
-		v.Held, v.slotCount = plan.Held{Plan: p.plan, MadeAtS: madeAtS}, p.SlotCount
-	}
-}
-
-func (v *View) setLoads(loads *table, atS float64) {
-	v.loads, v.LoadsAtS, v.Loads = loads, atS, convert[plan.Load](loads.bytes)
-}
-
-// preamble is what a stream has sent ahead of its next plan. It takes effect only
-// together with a plan that it fits, so a stale hub cannot undo a newer roster.
-type preamble struct {
-	roster *packedRoster
-	seat   *plan.Seat
-	// detail and loads stay after their plan, for the next patches to start from. freshLoads and excerpt do not.
-	detail, loads *table
-	// patch has yet to be applied to detail. It waits, since its plan may be no news.
-	patch      []byte
-	freshLoads bool
-	excerpt    *plan.Excerpt
-}
-
-func (b *preamble) applyPatch(shared *Shared) (err error) {
-	if b.patch != nil {
-		b.detail, err = shared.patched(b.detail, b.patch)
-		b.patch = nil
-	}
-	return err
 }
 
 // holder keeps the newest plan, whichever way it came.
@@ -218,7 +134,8 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 	}
 	var install func(*View)
 	if isNews(h.View()) {
-		if install, err = h.open(aged[ageBytes:], madeAtS, ahead, excerpt); err != nil {
+		install, err = h.open(aged[ageBytes:], madeAtS, ahead, excerpt)
+		if err != nil {
 			return err
 		}
 	}
@@ -242,7 +159,7 @@ func (h *holder) open(data []byte, madeAtS float64, ahead *preamble, excerpt *pl
 		return nil, err
 	}
 	if excerpt != nil {
-		brief, err := signed.brief(excerpt)
+		brief, err := signed.withExcerpt(excerpt)
 		return func(view *View) {
 			view.Held, view.slotCount = plan.Held{Plan: brief, MadeAtS: madeAtS}, signed.SlotCount
 		}, err
@@ -259,8 +176,8 @@ func (h *holder) appendWhole(frames []byte, view *View, base *table) []byte {
 	return h.appendOutline(appendFrame(frames, kindDetail, view.sealed.detail.patchFrom(base)), view)
 }
 
-// appendBrief appends what concerns a gate, which is nothing but the outline if member is nil.
-func (h *holder) appendBrief(frames []byte, view *View, member *plan.Member) []byte {
+// appendExcerpt appends what concerns a gate, which is nothing but the outline if member is nil.
+func (h *holder) appendExcerpt(frames []byte, view *View, member *plan.Member) []byte {
 	var excerpt plan.Excerpt
 	if member != nil {
 		excerpt = view.sealed.plan.Excerpt(member.FirstSlot, len(member.Instances))
@@ -270,46 +187,4 @@ func (h *holder) appendBrief(frames []byte, view *View, member *plan.Member) []b
 
 func (h *holder) appendOutline(frames []byte, view *View) []byte {
 	return appendFrame(frames, kindPlan, age(h.Clock.NowS()-view.sealedAtS), view.sealed.bytes)
-}
-
-// applyTo moves into view whatever fits its plan, and reports whether anything did.
-// version and madeAtS are those of the plan that the preamble came with.
-func (b *preamble) applyTo(view *View, version plan.Version, madeAtS float64) (changed bool) {
-	unheld := b.roster != nil && b.roster.digest != view.roster.name()
-	if unheld && view.sealed != nil && (b.roster.digest == view.sealed.Roster || view.roster == nil) {
-		view.setRoster(b.roster)
-		changed = true
-	}
-	newest := version == view.Held.Version()
-	if b.seat != nil && *b.seat != view.Seat && (newest || b.seat.Numbering == view.Held.Plan.Numbering) {
-		view.Seat, changed = *b.seat, true
-	}
-	if b.freshLoads && newest && view.confirmedRoster() != nil {
-		view.setLoads(b.loads, madeAtS)
-		changed = true
-	}
-	b.freshLoads = false
-	return changed
-}
-
-// signal wakes one goroutine. Raises that it has not yet seen count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports false if ctx ended first.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

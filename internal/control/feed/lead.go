@@ -3,13 +3,11 @@ package feed
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 const (
@@ -30,9 +28,9 @@ type Lead struct {
 	standsIn   bool
 	keepsNodes atomic.Bool
 	sinceS     float64
-	// deafAtS is when the leader last heard too little of the site to tell a dead gate from one that routers still use.
-	deafAtS float64
-	stop    func()
+	// heardTooFewAtS is when the leader last heard too little of the site to tell a dead gate from one that routers still use.
+	heardTooFewAtS float64
+	stop           func()
 	// roster is the one last given to the planner, and so the one that its plan is for.
 	roster  *packedRoster
 	kinds   *estimate.Table
@@ -40,33 +38,14 @@ type Lead struct {
 
 	mu sync.Mutex
 	// inbox has the reports in their order, some still being decoded. waiting counts them.
-	inbox   []*part
+	inbox   []*reportBatch
 	waiting int
-}
-
-// part is some reports that are decoded together.
-type part struct {
-	Reports
-	size    int
-	decoded atomic.Bool
-}
-
-// Reports are in the order of their arrival.
-type Reports struct {
-	Gates   []Heard[report.Gate]
-	Routers []Heard[report.Router]
-}
-
-// Heard is a report and the time that it reached the leader.
-type Heard[R any] struct {
-	AtS    float64
-	Report R
 }
 
 // Lead makes this hub the root of the feed until Resign.
 func (h *Hub) Lead(standsIn bool) *Lead {
 	l := &Lead{hub: h, names: newNames(), standsIn: standsIn, sinceS: h.Clock.NowS()}
-	l.deafAtS = l.sinceS
+	l.heardTooFewAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate string, boot uint64) bool {
 		return !standsIn && l.names.holds(gate, boot)
 	}}
@@ -122,9 +101,9 @@ func (l *Lead) revise() {
 	}
 	forgetS := float64(patience) * ForgetS
 	if !l.names.hearsSite(nowS-plan.StaleS, l.hub.View().roster) {
-		l.deafAtS = nowS
+		l.heardTooFewAtS = nowS
 	}
-	forgets := nowS-l.deafAtS > forgetS
+	forgets := nowS-l.heardTooFewAtS > forgetS
 	if forgets {
 		l.names.forget(nowS - forgetS)
 	}
@@ -142,28 +121,10 @@ func (l *Lead) Roster() *plan.Roster {
 // RosterSettled reports whether the last Roster is still the newest, with no change on its way.
 func (l *Lead) RosterSettled() bool { return l.members.settledAt(l.roster) }
 
-// Collect returns the reports that have arrived since the last call, up to the first that is still being decoded.
-func (l *Lead) Collect() (reports Reports) {
-	l.mu.Lock()
-	count, size := 0, 0
-	for ; count < len(l.inbox) && l.inbox[count].decoded.Load(); count++ {
-		size += l.inbox[count].size
-	}
-	ready := slices.Clone(l.inbox[:count])
-	l.inbox, l.waiting = slices.Delete(l.inbox, 0, count), l.waiting-size
-	l.mu.Unlock()
-
-	reports.Gates = make([]Heard[report.Gate], 0, size)
-	for _, next := range ready {
-		reports.Gates = append(reports.Gates, next.Gates...)
-		reports.Routers = append(reports.Routers, next.Routers...)
-	}
-	return reports
-}
-
 // Publish signs and sends a plan for the last Roster. It fails, and sends nothing, if the hub has seen a later plan.
 func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *estimate.Table) error {
-	signed, packed := seal(l.hub.trust, p, l.roster.digest), l.hub.View().kinds
+	signed := seal(l.hub.trust, p, l.roster.digest)
+	packed := l.hub.View().kinds
 	if kinds != nil && kinds != l.kinds {
 		l.kinds, packed = kinds, &packedKinds{pack(kinds)}
 	}
@@ -181,84 +142,4 @@ func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *e
 		return true
 	})
 	return err
-}
-
-// hear has reports decoded on other cores, while their stream reads on.
-// A large fleet's come on one or two streams, and a new leader's all at once.
-func (l *Lead) hear(nowS float64, envelopes []envelope) {
-	roster := l.hub.View().roster
-	heard := make([]envelope, 0, len(envelopes))
-	for _, cover := range envelopes {
-		if (l.names.hear(nowS, &cover, roster) || cover.Router) && !cover.Hub {
-			heard = append(heard, cover)
-		}
-	}
-	for covers := range slices.Chunk(heard, decodedTogether) {
-		switch next := l.enqueue(len(covers)); {
-		case next == nil:
-			return
-		case len(covers) < decodedTogether: // the last few are not worth another core's waking
-			l.decode(nowS, covers, next)
-		default:
-			go l.decode(nowS, covers, next)
-		}
-	}
-}
-
-// enqueue keeps a place for so many reports, or returns nil if too many wait.
-func (l *Lead) enqueue(size int) *part {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.waiting >= maxInbox {
-		return nil
-	}
-	next := &part{size: size}
-	l.inbox, l.waiting = append(l.inbox, next), l.waiting+size
-	return next
-}
-
-func (l *Lead) decode(nowS float64, covers []envelope, into *part) {
-	defer into.decoded.Store(true)
-	into.Gates = make([]Heard[report.Gate], 0, len(covers))
-	for _, cover := range covers {
-		if err := into.add(nowS, cover); err != nil {
-			l.hub.Log.Warn("ignoring a report", "from", cover.Name, "error", err)
-		}
-	}
-}
-
-func (r *Reports) add(nowS float64, cover envelope) error {
-	if cover.Router {
-		router, err := decode[report.Router](cover.Body)
-		if router.Name = cover.Name; err == nil {
-			r.Routers = append(r.Routers, Heard[report.Router]{nowS, router})
-		}
-		return err
-	}
-	gate, err := decode[report.Gate](cover.Body)
-	if err != nil {
-		return err
-	}
-	for i := range gate.Instances {
-		mend(&gate.Instances[i])
-	}
-	gate.Name = cover.Name
-	r.Gates = append(r.Gates, Heard[report.Gate]{nowS, gate})
-	return nil
-}
-
-// mend keeps a faulty figure out of the sums of the whole fleet. It keeps the
-// rest of the report, since a gate that seems silent gets no work.
-func mend(instance *report.Instance) {
-	const beyondReason = 1e9
-	bad := func(figure float32) bool { return !(figure >= 0 && figure < beyondReason) }
-	for _, figure := range [...]*float32{&instance.ModelW, &instance.MeasuredW, &instance.Slowdown} {
-		if bad(*figure) {
-			*figure = 0
-		}
-	}
-	instance.Foreign = max(instance.Foreign, 0)
-	instance.Finished = slices.DeleteFunc(instance.Finished, func(f report.Finished) bool {
-		return bad(f.FirstTokenS) || bad(f.PerTokenS)
-	})
 }

@@ -132,7 +132,8 @@ func (n *Node) reportAll(ctx context.Context) {
 		onTime := n.Clock.NowS()-lastS < lateReportS
 		lastS = n.Clock.NowS()
 		timer.Reset(plan.PeriodS)
-		if cover.Seq++; !cover.Router {
+		cover.Seq++
+		if !cover.Router {
 			cover.Address = n.declared.Load().Address
 		}
 		cover.About = nil

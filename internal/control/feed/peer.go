@@ -51,7 +51,8 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 	defer guest.Leave()
 	p := &peer{stream: newStream(conn, h.Clock), hub: h, stale: newSignal()}
 	err := conn.SetDeadline(time.Now().Add(handshakePatience(h.Clock)))
-	if err = cmp.Or(err, conn.HandshakeContext(ctx)); err != nil {
+	err = cmp.Or(err, conn.HandshakeContext(ctx))
+	if err != nil {
 		p.logEnd("turned away a feed stream", err)
 		return
 	}

@@ -58,7 +58,8 @@ func (o *outline) whole(detail *table) (*sealed, error) {
 	if detail == nil || sha256.Sum256(detail.bytes) != o.Detail {
 		return nil, errors.New("the plan's roles are not those that were signed")
 	}
-	lists, rest := plan.Excerpt{Roles: convert[plan.Role](detail.bytes[:o.SlotCount])}, detail.bytes[o.SlotCount:]
+	lists := plan.Excerpt{Roles: convert[plan.Role](detail.bytes[:o.SlotCount])}
+	rest := detail.bytes[o.SlotCount:]
 	if o.Plan.Schedule != nil {
 		lists.Groups, rest = rest[:o.SlotCount], rest[o.SlotCount:]
 	}
@@ -66,8 +67,8 @@ func (o *outline) whole(detail *table) (*sealed, error) {
 	return &sealed{outline: o, plan: o.Plan.With(lists, pools), detail: detail}, err
 }
 
-// brief joins an outline and a gate's excerpt. That is not signed, so it is checked against what is.
-func (o *outline) brief(excerpt *plan.Excerpt) (*plan.Plan, error) {
+// withExcerpt joins an outline and a gate's excerpt. That is not signed, so it is checked against what is.
+func (o *outline) withExcerpt(excerpt *plan.Excerpt) (*plan.Plan, error) {
 	if schedule := o.Plan.Schedule; schedule != nil {
 		if len(excerpt.Groups) != len(excerpt.Roles) {
 			return nil, errShortPlan

@@ -62,7 +62,8 @@ func (r *recent[T]) decode(data []byte, decode func([]byte) (T, error)) (T, erro
 	if at < 0 {
 		own := bytes.Clone(data)
 		copy(r.entries[1:], r.entries[:])
-		at, r.entries[0] = 0, decoded[T]{own, sync.OnceValues(func() (T, error) { return decode(own) })}
+		at = 0
+		r.entries[0] = decoded[T]{own, sync.OnceValues(func() (T, error) { return decode(own) })}
 	}
 	value := r.entries[at].value
 	r.mu.Unlock()

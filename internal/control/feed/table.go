@@ -56,7 +56,8 @@ func Patch(before, now []byte) []byte {
 			value -= before[at]
 		}
 		if value != 0 {
-			gaps, differences = binary.AppendUvarint(gaps, uint64(at-next)), append(differences, value)
+			gaps = binary.AppendUvarint(gaps, uint64(at-next))
+			differences = append(differences, value)
 			next = at + 1
 		}
 	}

@@ -26,7 +26,8 @@ type process struct {
 }
 
 func (p *process) hear(nowS float64, cover *envelope) {
-	if p.heardAtS = nowS; cover.About != nil {
+	p.heardAtS = nowS
+	if cover.About != nil {
 		p.about, p.aboutAtS = *cover.About, nowS
 	}
 }
@@ -141,12 +142,14 @@ func (l *Lead) Twins() (found []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, rival := range n.rivals {
-		switch holder := n.holders[name]; {
+		holder := n.holders[name]
+		switch {
 		case holder == nil || name.hub || nowS-rival.heardAtS > twinS || min(holder.heardAtS, rival.heardAtS)-rival.sinceS < twinS:
 		case name.router:
 			found = append(found, fmt.Sprintf("two live routers have the name %s", name.name))
 		default:
-			found = append(found, fmt.Sprintf("two live gates have the name %s: the one at %s is used, and the one at %s gets no work", name.name, holder.address, rival.address))
+			found = append(found, fmt.Sprintf("two live gates have the name %s: the one at %s is used, and the one at %s gets no work",
+				name.name, holder.address, rival.address))
 		}
 	}
 	slices.Sort(found)

@@ -96,7 +96,8 @@ func (u *uplink) adopt(hunt *search, result dialled) bool {
 	if result.err != nil && !hunt.failed[result.address] {
 		u.holder.Log.Warn("cannot reach a controller", "address", result.address, "error", result.err)
 	}
-	if hunt.failed[result.address] = result.err != nil; result.err != nil {
+	hunt.failed[result.address] = result.err != nil
+	if result.err != nil {
 		return false
 	}
 	l, current := result.link, u.current.Load()

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// keeperGates is about how many gates get each plan whole, in turn. A router that restarts
+	// gatesPerWholePlan is about how many gates get each plan whole, in turn. A router that restarts
 	// while every controller is down finds it on them, and a gate's bytes do not grow with the fleet.
-	keeperGates = 50
-	// When the commands change every gate has its turn within so many plans, so that any can tell a router of a cut.
+	gatesPerWholePlan = 50
+	// When the commands change, every gate gets a whole plan within urgentTurns plans, so that any can tell a router of a cut.
 	urgentTurns = 5
 	// wantS is how long a gate gets whole plans after it has asked for them on a router's behalf.
 	wantS = 1.0
@@ -74,7 +74,8 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 			frames, given.kinds = appendFrame(frames, kindKinds, view.kinds.bytes), view.kinds
 		}
 		if view.loads != nil && given.loads != view.loads && view.LoadsAtS == view.Held.MadeAtS {
-			frames, given.loads = appendFrame(frames, kindLoads, view.loads.patchFrom(given.loads)), view.loads
+			frames = appendFrame(frames, kindLoads, view.loads.patchFrom(given.loads))
+			given.loads = view.loads
 		}
 	}
 	if given.whole == view.sealed && len(frames) == plain {
@@ -92,10 +93,12 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
 	roster, news := view.confirmedRoster(), given.plan != view.sealed
 	if now := p.seatIn(roster); roster != nil && now != nil && (given.seat == nil || *given.seat != now.seat) {
-		frames, given.seat, news = appendFrame(frames, kindSeat, encode(now.seat)), &now.seat, true
+		frames = appendFrame(frames, kindSeat, encode(now.seat))
+		given.seat = &now.seat
+		news = true
 	}
 	if news && roster != nil {
-		turns := max(float64(len(roster.Members))/keeperGates, 1)
+		turns := max(float64(len(roster.Members))/gatesPerWholePlan, 1)
 		if given.commands != view.sealed.plan.Digest {
 			turns = min(turns, urgentTurns)
 		}
@@ -106,10 +109,12 @@ func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
 	given.plan = view.sealed
 	switch {
 	case wanted, news && (roster == nil || given.turn >= 1):
-		given.whole, given.commands, given.turn = view.sealed, view.sealed.plan.Digest, math.Mod(given.turn, 1)
+		given.whole = view.sealed
+		given.commands = view.sealed.plan.Digest
+		given.turn = math.Mod(given.turn, 1)
 		return p.hub.appendWhole(frames, view, nil)
 	case news:
-		return p.hub.appendBrief(frames, view, roster.member(p.Name))
+		return p.hub.appendExcerpt(frames, view, roster.member(p.Name))
 	}
 	return frames
 }

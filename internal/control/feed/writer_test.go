@@ -91,7 +91,7 @@ func TestAGateGetsItsOwnSlotsInBytesThatDoNotGrowWithTheFleet(t *testing.T) {
 				}
 			}
 		}
-		assert.False(t, p.node.View().wholeVersion().Lags(p.plan.Version, uint64(gates/keeperGates)), "it has had its turn at a whole plan")
+		assert.False(t, p.node.View().wholeVersion().Lags(p.plan.Version, uint64(gates/gatesPerWholePlan)), "it has had its turn at a whole plan")
 		p.publish()
 		p.plan.Digest++
 		for range urgentTurns + 1 {

@@ -50,7 +50,8 @@ func (t *table) decimalMark(options Options) (string, error) {
 		return options.Decimal, nil
 	}
 	for _, r := range t.rows {
-		point, comma := number["."].MatchString(t.figure(r)), number[","].MatchString(t.figure(r))
+		point := number["."].MatchString(t.figure(r))
+		comma := number[","].MatchString(t.figure(r))
 		switch {
 		case point == comma:
 		case point:

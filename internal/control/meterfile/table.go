@@ -202,7 +202,8 @@ func (t *table) chooseTimes(options Options) error {
 	default:
 		t.stampsEnd = options.Stamps == "end"
 	}
-	t.date, t.stamp = find(slices.Concat(chosen, plain), true), find(chosen, false)
+	t.date = find(slices.Concat(chosen, plain), true)
+	t.stamp = find(chosen, false)
 	if t.stamp < 0 {
 		t.date, t.stamp = -1, t.date
 	}

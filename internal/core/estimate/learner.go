@@ -41,7 +41,8 @@ type Growth struct {
 	Prompt PromptCount
 }
 
-// WorthTelling reports whether a running answer has grown enough for a Growth: at all, and then into each new band once it is no longer short.
+// WorthTelling reports whether a running answer has grown enough for a Growth: at all, and then
+// into each new band once it is no longer short.
 func WorthTelling(fromTokens, toTokens int) bool {
 	return toTokens > fromTokens && (fromTokens == 0 || toTokens > leastToldTokens && PointOf(toTokens) > PointOf(fromTokens))
 }
@@ -98,7 +99,9 @@ func (l *Learner) each(class fleet.ClassID, lineage *Lineage, learn func(*Kind))
 		at, known := l.index[id]
 		if !known && id != 0 && len(l.kinds) < 3*MostKinds {
 			at, known, l.index[id] = len(l.kinds), true, len(l.kinds)
-			l.kinds = append(l.kinds, Kind{ID: id, Class: class, Tier: StrangerTier, Lives: lengths.LifeTable{Shift: bandShift}, recent: lengths.LifeTable{Shift: bandShift}})
+			l.kinds = append(l.kinds, Kind{
+				ID: id, Class: class, Tier: StrangerTier, Lives: lengths.LifeTable{Shift: bandShift}, recent: lengths.LifeTable{Shift: bandShift},
+			})
 		}
 		if known {
 			learn(&l.kinds[at])
@@ -144,7 +147,10 @@ func (k *Kind) count(g *Growth, ended bool) {
 	}
 	if prompt.Estimated > 0 && prompt.Counted > 0 && !prompt.Repeat {
 		weight, ratio := float32(prompt.Estimated), float32(prompt.Counted)/float32(prompt.Estimated)
-		k.Prompts, k.Weight, k.Ratio, k.RatioSquared = k.Prompts+1, k.Weight+weight, k.Ratio+weight*ratio, k.RatioSquared+weight*ratio*ratio
+		k.Prompts++
+		k.Weight += weight
+		k.Ratio += weight * ratio
+		k.RatioSquared += weight * ratio * ratio
 	}
 }
 
@@ -156,7 +162,8 @@ func (k *Kind) takeRecent(elapsedS float64) (changed bool) {
 	k.Ended, k.Expected = keep*k.Ended+float32(ended), keep*k.Expected+float32(expected)
 	// Answers that still end as fast as they come are not piling up, however much longer they are than a few tokens.
 	piling := k.Ended < min(changeShare*k.Expected, pilingShare*k.PerS*changeS)
-	if changed = k.knowsAnswers() && piling && k.Expected-k.Ended > changeSpreads*float32(math.Sqrt(float64(k.Expected))); changed {
+	changed = k.knowsAnswers() && piling && k.Expected-k.Ended > changeSpreads*float32(math.Sqrt(float64(k.Expected)))
+	if changed {
 		k.Lives, k.Changed = lengths.LifeTable{Shift: bandShift}, true
 		k.AgeS, k.Begun, k.Heard, k.Ended, k.Expected = 0, 0, 0, 0, 0
 	}
@@ -187,10 +194,13 @@ func (k *Kind) knowsAnswers() bool {
 }
 
 func (k *Kind) describeAnswers(p *Profile, survival *lengths.Survival, quickTokens float64) {
-	if rank := tierRank(survival.Past(quickTokens)); rank < float64(k.Tier)-tierSlack || rank > float64(k.Tier)+1+tierSlack {
+	rank := tierRank(survival.Past(quickTokens))
+	if rank < float64(k.Tier)-tierSlack || rank > float64(k.Tier)+1+tierSlack {
 		k.Tier = Tier(rank)
 	}
-	p.Tier, p.Curve, p.UsualTokens = k.Tier, curveOf(survival), uint32(2*survival.MeanAgeTokens)+1
+	p.Tier = k.Tier
+	p.Curve = curveOf(survival)
+	p.UsualTokens = uint32(2*survival.MeanAgeTokens) + 1
 	p.Means = MeansOf(survival, quickTokens)
 }
 
@@ -237,7 +247,8 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 	for at := range l.kinds {
 		k := &l.kinds[at]
 		if elapsedS > 0 {
-			k.PerS, k.started = k.PerS+(k.started/float32(elapsedS)-k.PerS)*min(float32(elapsedS)/min(k.AgeS+1, knownS), 1), 0
+			k.PerS += (k.started/float32(elapsedS) - k.PerS) * min(float32(elapsedS)/min(k.AgeS+1, knownS), 1)
+			k.started = 0
 		}
 		var profile Profile
 		if at < MostKinds && k.Sent >= knownPrompts {
@@ -269,7 +280,8 @@ func (l *Learner) Evidence() []Kind {
 	kinds := slices.Clone(l.kinds[:min(len(l.kinds), MostKinds)])
 	kinds = slices.DeleteFunc(kinds, func(k Kind) bool { return k.evidence() < knownPrompts })
 	for at := range kinds {
-		kinds[at].Lives, kinds[at].recent = kinds[at].Lives.Clone(), lengths.LifeTable{Shift: bandShift}
+		kinds[at].Lives = kinds[at].Lives.Clone()
+		kinds[at].recent = lengths.LifeTable{Shift: bandShift}
 	}
 	return kinds
 }
@@ -287,7 +299,8 @@ func curveOf(s *lengths.Survival) Curve {
 		if point > 0 && tokens > s.SeenTokens() {
 			break
 		}
-		c.Drops[point], c.Seen = uint8(min(-dropsPerHalving*math.Log2(s.Beyond(tokens)), math.MaxUint8)), uint8(point+1)
+		c.Drops[point] = uint8(min(-dropsPerHalving*math.Log2(s.Beyond(tokens)), math.MaxUint8))
+		c.Seen = uint8(point + 1)
 	}
 	return c
 }

@@ -24,7 +24,8 @@ func MeansOf(answers *lengths.Survival, quickTokens float64) Means {
 
 // capped are the means of answers that stop at maxTokens.
 func (m Means) capped(maxTokens, quickTokens float32) Means {
-	m.Tokens, m.AgeTokens = min(m.Tokens, maxTokens), min(m.AgeTokens, maxTokens/2)
+	m.Tokens = min(m.Tokens, maxTokens)
+	m.AgeTokens = min(m.AgeTokens, maxTokens/2)
 	m.PastTokens = min(m.PastTokens, m.PastShare*max(maxTokens-quickTokens, 0))
 	if m.PastTokens == 0 {
 		m.PastShare = 0

@@ -40,7 +40,8 @@ func (p *Profile) PromptTokens(estimate int) (least, likely, most int) {
 	return scaled(p.Least), scaled(p.Mean), scaled(p.Most)
 }
 
-// ReturnShare is how much of a prompt is likely to be sent again soon. Until its kind is known, one that holds earlier turns is taken to return.
+// ReturnShare is how much of a prompt is likely to be sent again soon.
+// Until its kind is known, one that holds earlier turns is taken to return.
 func (p *Profile) ReturnShare(returning bool) float32 {
 	const guessPrompts = 8
 	returned := p.Returned * p.Prompts
@@ -103,13 +104,20 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 		// How dense a text is says little about another sender's.
 		sender := found && (level < senderLevels || level == senderLevels && traits.SystemHash != 0)
 		if sender && !sized && known.Mean > 0 {
-			sized, p.Profile.Least, p.Profile.Mean, p.Profile.Most = true, known.Least, known.Mean, known.Most
+			sized = true
+			p.Profile.Least = known.Least
+			p.Profile.Mean = known.Mean
+			p.Profile.Most = known.Most
 		}
 		if sender && p.Profile.Prompts == 0 {
-			p.Profile.CachedShare, p.Profile.Returned, p.Profile.Prompts = known.CachedShare, known.Returned, known.Prompts
+			p.Profile.CachedShare = known.CachedShare
+			p.Profile.Returned = known.Returned
+			p.Profile.Prompts = known.Prompts
 		}
 		if found && known.UsualTokens > 0 && p.Profile.UsualTokens == 0 {
-			p.Profile.Tier, p.Profile.Curve, p.Profile.UsualTokens = known.Tier, known.Curve, known.UsualTokens
+			p.Profile.Tier = known.Tier
+			p.Profile.Curve = known.Curve
+			p.Profile.UsualTokens = known.UsualTokens
 			p.Profile.Means = known.Means
 			// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
 			clear(p.Lineage[level+1:])

@@ -137,11 +137,11 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 	if e.silent && e.state == Up {
 		e.state = Hung
 	}
-	doubted := need.ProbeS > e.probe.answeredS
-	due.Probe = e.probe.begin(nowS, doubted || nowS >= e.probe.begunS+periodS)
+	requested := need.ProbeS > e.probe.answeredS
+	due.Probe = e.probe.begin(nowS, requested || nowS >= e.probe.begunS+periodS)
 	if due.Probe {
 		e.probes++
-		due.Identify = doubted || e.state != Up || e.probes%identifyEvery == 0
+		due.Identify = requested || e.state != Up || e.probes%identifyEvery == 0
 	}
 	sinceScrapeS := nowS - e.scrape.begunS
 	due.Scrape = e.scrape.begin(nowS, sinceScrapeS >= periodS || sinceScrapeS >= quickScrapeS && (need.Gauges || within(scrapeShare)))

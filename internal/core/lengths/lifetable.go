@@ -100,8 +100,10 @@ func (t *LifeTable) ExpectedEnds(recent *LifeTable) (ended, expected float64) {
 	const ampleFactor, ampleAnswers = 10, 900
 	for band := range min(len(recent.Ended), len(t.Ended)) {
 		// A band that answers have only just reached has heard of their ends before their passing.
-		if count, known := recent.Ended[band]+recent.Passed[band], t.Ended[band]+t.Passed[band]; known > min(ampleFactor*count, ampleAnswers) {
-			ended, expected = ended+float64(recent.Ended[band]), expected+float64(count*t.Ended[band]/known)
+		count, known := recent.Ended[band]+recent.Passed[band], t.Ended[band]+t.Passed[band]
+		if known > min(ampleFactor*count, ampleAnswers) {
+			ended += float64(recent.Ended[band])
+			expected += float64(count * t.Ended[band] / known)
 		}
 	}
 	return ended, expected

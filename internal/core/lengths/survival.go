@@ -32,7 +32,8 @@ func (s *Survival) integrate() {
 func (s *Survival) SeenTokens() float64 { return Edge(s.seenBins) }
 
 func locate(tokens float64) (bin int, share float64) {
-	switch bits := math.Float64bits(tokens); {
+	bits := math.Float64bits(tokens)
+	switch {
 	case tokens >= mostTokens:
 		return BinCount - 1, 1
 	case tokens >= perOctave:
@@ -66,7 +67,8 @@ func (s *Survival) Past(tokens float64) float64 {
 // Quantile is the length that a share of answers do not exceed.
 func (s *Survival) Quantile(share float64) float64 {
 	for bin := range BinCount {
-		if below, above := 1-s.beyond[bin], 1-s.beyond[bin+1]; above >= share && above > below {
+		below, above := 1-s.beyond[bin], 1-s.beyond[bin+1]
+		if above >= share && above > below {
 			return Within(bin, (share-below)/(above-below))
 		}
 	}

@@ -25,7 +25,9 @@ func (t Tally) Since(before Tally) (lengths []int) {
 	var leastSum, widthSum, least float64
 	addUpTo := func(total, most float64) {
 		for float64(len(spans)) < min(total, count) {
-			spans, leastSum, widthSum = append(spans, span{least, most}), leastSum+least, widthSum+most-least
+			spans = append(spans, span{least, most})
+			leastSum += least
+			widthSum = widthSum + most - least
 		}
 		least = most
 	}

@@ -52,7 +52,8 @@ func (g *gathering) newest() (version plan.Version, unled *report.Unled) {
 		if gate.news.PlanVersion.Compare(version) > 0 {
 			version, unled = gate.news.PlanVersion, nil
 		}
-		if told := gate.news.Unled; told != nil && told.Version == version && (unled == nil || len(told.Starts) > len(unled.Starts)) {
+		told := gate.news.Unled
+		if told != nil && told.Version == version && (unled == nil || len(told.Starts) > len(unled.Starts)) {
 			unled = told
 		}
 	}
@@ -125,7 +126,8 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 	for _, name := range slices.Sorted(maps.Keys(l.gathering.gates)) {
 		s.gate(l.gathering.gates[name].atS, l.gathering.gates[name].news)
 	}
-	if l.state, l.spell, l.gathering = Leading, s, (gathering{}); s.standsIn {
+	l.state, l.spell, l.gathering = Leading, s, (gathering{})
+	if s.standsIn {
 		l.state = StandingIn
 	}
 }

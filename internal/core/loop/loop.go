@@ -119,7 +119,10 @@ func (l *Loop) Review(nowS float64, s Standing) (restarted bool) {
 	if same && (l.spell == nil || !l.spell.unfit && nowS-l.spell.sentAtS <= StalledS) {
 		return false
 	}
-	l.state, l.lead, l.gathering, l.spell = next, s.Lead, gathering{sinceS: nowS, vacantS: vacantS}, nil
+	l.state = next
+	l.lead = s.Lead
+	l.gathering = gathering{sinceS: nowS, vacantS: vacantS}
+	l.spell = nil
 	return true
 }
 
@@ -151,7 +154,8 @@ func (l *Loop) Router(atS float64, router report.Router) {
 
 // Meter takes a reading of the facility meter. Only a loop that plans has a verdict on it.
 func (l *Loop) Meter(nowS, kw float64) metering.Verdict {
-	if l.reading = (heard[float64]{nowS, kw}); l.spell == nil {
+	l.reading = (heard[float64]{nowS, kw})
+	if l.spell == nil {
 		return metering.Verdict{}
 	}
 	l.spell.planner.Meter(nowS, kw)

@@ -115,7 +115,8 @@ func (s *spell) hearOfStarts(unled *report.Unled) {
 func (s *spell) router(atS float64, router report.Router) {
 	s.planner.Router(atS, router)
 	s.routers[router.Name] = atS
-	if delete(s.queuesS, router.Name); router.QueueS > 0 {
+	delete(s.queuesS, router.Name)
+	if router.QueueS > 0 {
 		s.queuesS[router.Name] = float64(router.QueueS)
 	}
 	s.unfit = s.unfit || s.standsIn && router.PlanVersion.Compare(s.version) > 0
@@ -187,7 +188,9 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 		c, err := agenda.Find(told.CommandID)
 		if err == nil && c.SinceStartS(now) > -earlyS && told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW &&
 			!slices.ContainsFunc(started, func(known command.Start) bool { return known.ID == c.ID }) {
-			baseline := command.Baseline{KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-c.SinceStartS(now), c.WindowS())}
+			baseline := command.Baseline{
+				KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-c.SinceStartS(now), c.WindowS()),
+			}
 			started = append(started, command.Start{ID: c.ID, At: c.Start, Baseline: baseline})
 		}
 	}
@@ -229,7 +232,8 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 			starts = slices.Insert(starts, 0, plan.Start{CommandID: start.ID, BaselineKW: start.Baseline.KW, Measured: start.Baseline.Measured})
 		}
 	}
-	if s.schedule = nil; starts == nil {
+	s.schedule = nil
+	if starts == nil {
 		return
 	}
 	if aims == nil {
@@ -240,10 +244,14 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 }
 
 func (s *spell) handover(nowS float64) *Handover {
-	left := &Handover{AtS: nowS, Planner: s.planner.Memory(), NormalKW: s.normalKW, ReportAgeS: nowS - s.gateAtS, Routers: make(map[string]float64, len(s.routers))}
+	left := &Handover{
+		AtS: nowS, Planner: s.planner.Memory(), NormalKW: s.normalKW,
+		ReportAgeS: nowS - s.gateAtS, Routers: make(map[string]float64, len(s.routers)),
+	}
 	left.Readiness, left.UnderCommitmentShare = s.readiness.Shifted(-nowS), s.underShare
 	for name, heardAtS := range s.routers {
-		if left.Routers[name] = nowS - heardAtS; nowS-heardAtS > forgetS {
+		left.Routers[name] = nowS - heardAtS
+		if nowS-heardAtS > forgetS {
 			delete(s.routers, name)
 		}
 	}
@@ -251,14 +259,18 @@ func (s *spell) handover(nowS float64) *Handover {
 }
 
 func (s *spell) account(nowS float64, status planner.Status) Account {
-	account := Account{Status: status, Started: s.started, DeadGates: []string{}, DeadRouters: []string{}, Roster: s.roster, ReportAgeS: nowS - s.gateAtS}
+	account := Account{
+		Status: status, Started: s.started, DeadGates: []string{}, DeadRouters: []string{}, Roster: s.roster, ReportAgeS: nowS - s.gateAtS,
+	}
 	account.UnderCommitmentShare = s.underShare
-	if excess := command.Excess(status.TargetKW, status.BaselineKW); excess != "" && status.State == planner.Short {
+	excess := command.Excess(status.TargetKW, status.BaselineKW)
+	if excess != "" && status.State == planner.Short {
 		account.Reason = excess + "; " + status.Reason
 	}
 	for _, name := range status.Silent {
 		// A router and a gate may share their host's name, which is then listed once for each that is silent.
-		if heardAtS, known := s.routers[name]; known && nowS-heardAtS > deadS && !slices.Contains(account.DeadRouters, name) {
+		heardAtS, known := s.routers[name]
+		if known && nowS-heardAtS > deadS && !slices.Contains(account.DeadRouters, name) {
 			account.DeadRouters = append(account.DeadRouters, name)
 		} else {
 			account.DeadGates = append(account.DeadGates, name)

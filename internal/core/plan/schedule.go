@@ -49,7 +49,8 @@ type Aim struct {
 // at returns the stages on either side of a time, and how far it is from the first to the second.
 func (s *Schedule) at(atS float64) (from, to *Stage, share float64) {
 	next := sort.Search(len(s.Stages), func(i int) bool { return s.Stages[i].AtS > atS })
-	from, to = &s.Stages[max(next-1, 0)], &s.Stages[min(next, len(s.Stages)-1)]
+	from = &s.Stages[max(next-1, 0)]
+	to = &s.Stages[min(next, len(s.Stages)-1)]
 	if from == to {
 		return from, to, 0
 	}

@@ -22,8 +22,8 @@ const (
 	SilenceS = (gateSilentTicks + 1) * LinkTickS
 	// It gives up sooner once the silence has taken silenceShare of the time that an answer on the link can spare, but not before 0.6 s.
 	silenceShare, leastSilentTicks = 0.4, 6
-	// When several gates have failed together, those limits are 0.5 s and quietTicks. See Outage.
-	outageSilentTicks = 5
+	// When several gates have failed together, those limits are 0.5 s and quietTicks. See SharedFailure.
+	sharedSilentTicks = 5
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
 	routerSilentTicks = 20
@@ -73,15 +73,15 @@ func (l *Liveness) affordedTicks() float64 {
 }
 
 // Tick advances the watch, and reports whether to pulse. That tells the peer that this end is alive, and whether it is strained.
-// An idle link has no pulses: a site has routers times gates of them. All of a node's links share one Outage.
-func (l *Liveness) Tick(t Traffic, outage *Outage) (pulse bool) {
+// An idle link has no pulses: a site has routers times gates of them. All of a node's links share one SharedFailure.
+func (l *Liveness) Tick(t Traffic, shared *SharedFailure) (pulse bool) {
 	wasQuiet := l.silentFor(quietTicks)
 	l.last = t
 	l.silentTicks += t.AwakeTicks
 	if t.Heard || !t.Busy && !t.Asked {
 		l.silentTicks = 0
 	}
-	outage.note(t.Heard, wasQuiet, l.silentFor(quietTicks))
+	shared.note(t.Heard, wasQuiet, l.silentFor(quietTicks))
 	if t.PeerStrained {
 		l.strainTicks = strainHoldsTicks
 	} else if l.silentTicks == 0 && l.PeerStrained() {
@@ -107,18 +107,18 @@ func (l *Liveness) pulseDue() bool {
 	return l.muteTicks >= routerPulseTicks || l.silentFor(askFromTicks) && !l.silentFor(quietTicks)
 }
 
-// Overdue reports whether to give the link up. It is due after the Outage's tick.
-func (l *Liveness) Overdue(outage *Outage) bool {
+// Overdue reports whether to give the link up. It is due after the SharedFailure's tick.
+func (l *Liveness) Overdue(shared *SharedFailure) bool {
 	var limitTicks float64
 	switch {
 	case l.AtGate:
 		limitTicks = routerSilentTicks
-	case !outage.found:
+	case !shared.found:
 		limitTicks = numeric.Clamp(l.affordedTicks(), leastSilentTicks, gateSilentTicks)
-	case outage.wide:
-		limitTicks = outageSilentTicks
+	case shared.wide:
+		limitTicks = sharedSilentTicks
 	default:
-		limitTicks = numeric.Clamp(l.affordedTicks(), quietTicks, outageSilentTicks)
+		limitTicks = numeric.Clamp(l.affordedTicks(), quietTicks, sharedSilentTicks)
 	}
 	if l.last.Strained && l.PeerStrained() {
 		limitTicks = starvedSilentTicks

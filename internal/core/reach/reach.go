@@ -153,7 +153,8 @@ func (r *Reach) Slow(gate Gate) bool {
 // Distant reports whether the router is on an island, short of CPU, or has so slow or lossy a network that first tokens
 // would come sooner through another. All routers may be as distant, so this is only advice to clients.
 func (r *Reach) Distant() bool {
-	return r.Position() != Mainland || r.senses.Strained() || r.Queue().Advises() || r.distantShare > 0.5 || r.lateShare > lossyShare || r.lossyLinks.Shared()
+	return r.Position() != Mainland || r.senses.Strained() || r.Queue().Advises() || r.distantShare > 0.5 || r.lateShare > lossyShare ||
+		r.lossyLinks.Shared()
 }
 
 // RoundTripS is the time that a reply takes from any gate, as far as the network between decides it.
@@ -224,7 +225,8 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 		return
 	}
 	r.distantShare -= r.distantShare * newestShare / 2
-	if r.lateShare -= r.lateShare / lossReplies; late {
+	r.lateShare -= r.lateShare / lossReplies
+	if late {
 		r.late[gate], r.lateShare = true, min(r.lateShare+1/lossReplies, 3*lossyShare)
 	} else {
 		delete(r.late, gate)
@@ -239,7 +241,8 @@ func (r *Reach) Fail(gate Gate, found Symptom) bool {
 	if found == NoReply && r.Slow(gate) {
 		return false
 	}
-	if failed, known := r.down[gate]; r.listed[gate] {
+	failed, known := r.down[gate]
+	if r.listed[gate] {
 		if !known {
 			r.newlyDown, failed.tick = r.newlyDown+1, r.ticks
 		}
@@ -254,7 +257,8 @@ func (r *Reach) Ponged(gate Gate, roundTripS float64) bool {
 	r.Answered(gate, roundTripS)
 	_, down := r.down[gate]
 	r.survey.answered[r.survey.at]++
-	if down = down && roundTripS <= r.PatienceS(gate, 0); down {
+	down = down && roundTripS <= r.PatienceS(gate, 0)
+	if down {
 		delete(r.down, gate)
 	}
 	return down

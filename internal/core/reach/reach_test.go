@@ -107,8 +107,8 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 		"paused, so never": {false, reach.Traffic{Busy: true}, 200},
 	} {
 		l, ticks := reach.Liveness{AtGate: c.atGate}, 0
-		for ticks < 200 && !l.Overdue(new(reach.Outage)) {
-			l.Tick(c.traffic, new(reach.Outage))
+		for ticks < 200 && !l.Overdue(new(reach.SharedFailure)) {
+			l.Tick(c.traffic, new(reach.SharedFailure))
 			ticks++
 		}
 		assert.Equal(t, c.want, ticks, name)
@@ -120,7 +120,7 @@ func TestARouterAsksForAPulseInTimeForItsAnswers(t *testing.T) {
 		var l reach.Liveness
 		var pulses []bool
 		for range want {
-			pulses = append(pulses, l.Tick(reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: needS}, new(reach.Outage)))
+			pulses = append(pulses, l.Tick(reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: needS}, new(reach.SharedFailure)))
 		}
 		assert.Equal(t, want, pulses, "with a need of %g s", needS)
 	}
@@ -137,7 +137,7 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 		"after a stall, long": {3, 3, 2.5, 6},
 	} {
 		links := make([]reach.Liveness, 20)
-		var outage reach.Outage
+		var outage reach.SharedFailure
 		tick := func(silent int) (gaveUp bool) {
 			for i := range links {
 				links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent, NeedS: c.needS}, &outage)

@@ -12,7 +12,10 @@ func Renumbered(states []Instance, own func(index int, id fleet.ClassID) fleet.C
 	for i := range states {
 		flow := func(f Flow) Flow { return FlowOf(own(i, f.Class()), f.Tier()) }
 		s := &states[i]
-		s.Running, s.Started, s.Finished, s.Grown = slices.Clone(s.Running), slices.Clone(s.Started), slices.Clone(s.Finished), slices.Clone(s.Grown)
+		s.Running = slices.Clone(s.Running)
+		s.Started = slices.Clone(s.Started)
+		s.Finished = slices.Clone(s.Finished)
+		s.Grown = slices.Clone(s.Grown)
 		for at, answer := range s.Running {
 			s.Running[at] = AnswerOf(flow(answer.Flow()), int(answer.Tokens()))
 		}

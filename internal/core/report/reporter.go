@@ -45,7 +45,8 @@ func (r *Reporter) Report(nowS float64, held plan.Held, instances []Instance) Ga
 		gate.PastW = slices.Clone(r.pastW)
 	}
 	if held.Plan != nil && (nowS-held.MadeAtS > plan.OverdueS || held.Plan.Version.Interim > 0) {
-		r.unled, r.unledUntilS = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Starts: held.Started(nowS)}, nowS+retellS
+		r.unled = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Starts: held.Started(nowS)}
+		r.unledUntilS = nowS + retellS
 	}
 	if nowS < r.unledUntilS {
 		gate.Unled = r.unled

@@ -14,7 +14,7 @@ import (
 const (
 	// An engine that has just come back may be cold, and is the emptiest of its pool. It gets
 	// this many requests without a first token at a time, and one more for each that it gives.
-	firstTrialRequests = 4
+	warmUpRequests = 4
 	// fullS is how long an engine that said it was full is offered nothing, so that a search can end in a refusal.
 	fullS = 0.25
 	// paceTokens are too many for a slow engine to hide in the time allowed for the first.
@@ -51,9 +51,9 @@ type Instance struct {
 	account Account
 	runs    []*Run
 	engine  health.Engine
-	// unproven counts runs without a first token, and trial is the most that there may be.
-	unproven, trial int
-	// pausedS is when a run that may pause was last seen to.
+	// withoutToken counts the runs that have had no first token, and mostWithoutToken limits them.
+	withoutToken, mostWithoutToken int
+	// Until fullUntilS the engine is taken to be full. pausedS is when a run that may pause was last silent.
 	fullUntilS, pausedS float64
 	// keptPace is set once the engine has finished an answer of some length on time.
 	up, stopping, keptPace bool
@@ -65,7 +65,7 @@ type Instance struct {
 // NewInstance returns an instance that takes no work until its engine has passed a probe.
 func NewInstance(account Account, classes fleet.Classes, contextTokens int) Instance {
 	account.SetUp(false)
-	return Instance{account: account, engine: health.New(), trial: math.MaxInt32, classes: classes, contextTokens: contextTokens}
+	return Instance{account: account, engine: health.New(), mostWithoutToken: math.MaxInt32, classes: classes, contextTokens: contextTokens}
 }
 
 // Health is what is known of the engine.
@@ -88,21 +88,23 @@ func (in *Instance) SetClasses(classes fleet.Classes) { in.classes = classes }
 // SetStopping says whether the gate is letting its answers finish before it stops.
 func (in *Instance) SetStopping(stopping bool) {
 	in.stopping = stopping
-	in.settle()
+	in.applyHealth()
 }
 
-// settle passes on a change of the engine's health.
-func (in *Instance) settle() {
+// applyHealth passes on a change of the engine's health.
+func (in *Instance) applyHealth() {
 	state := in.engine.State()
 	if state != health.Up && state != health.Unknown {
-		in.trial = firstTrialRequests
+		in.mostWithoutToken = warmUpRequests
 	}
 	in.up = state == health.Up && !in.stopping
 	in.account.SetUp(in.up)
 }
 
 // Offer finds room for a request, or refuses it. shed is the draw of a strained gate. The caller passes the ticket to Hold.
-func (in *Instance) Offer(now Now, offer *admit.Offer, shed bool, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal, plan.Load) {
+func (in *Instance) Offer(
+	now Now, offer *admit.Offer, shed bool, held plan.Held, seat plan.Seat, index int,
+) (*admit.Ticket, fleet.Refusal, plan.Load) {
 	switch {
 	case !in.up:
 		return nil, fleet.RefusedDown, plan.FullLoad
@@ -110,7 +112,7 @@ func (in *Instance) Offer(now Now, offer *admit.Offer, shed bool, held plan.Held
 		return nil, fleet.RefusedBusy, plan.FullLoad
 	case now.AwakeS < in.fullUntilS:
 		return nil, fleet.RefusedBatch, plan.FullLoad
-	case in.unproven >= in.trial:
+	case in.withoutToken >= in.mostWithoutToken:
 		return nil, fleet.RefusedPrefill, plan.FullLoad
 	}
 	ticket, refusal := in.account.Offer(now.S, *offer, held, seat, index)
@@ -134,17 +136,21 @@ func (in *Instance) Hold(now Now, r *Run, ticket *admit.Ticket, offer *admit.Off
 		r.firstS = max(r.firstS, target.FirstTokenS(denseTokens), offer.FirstLeftS)
 	}
 	in.runs = append(in.runs, r)
-	in.unproven++
+	in.withoutToken++
 }
 
-// Commit turns a hold into work, with its sender as a reader. If it returns false the run has Ended; otherwise the caller starts the engine.
+// Commit turns a hold into work, with its sender as a reader.
+// If it returns false the run has Ended; otherwise the caller starts the engine.
 func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	r.readers++
 	if r.state != Held || !in.account.Commit(now.S, r.Ticket) {
 		in.End(now, r, fleet.CauseHoldLost)
 		return false
 	}
-	r.state, r.work, r.sinceS, r.asleepS = Prefilling, work, now.AwakeS, now.asleepS()
+	r.state = Prefilling
+	r.work = work
+	r.sinceS = now.AwakeS
+	r.asleepS = now.asleepS()
 	if work.MayPause {
 		r.Ticket.MayWithhold()
 	}
@@ -161,11 +167,12 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 
 // Heard records that events have been read from the engine, which carried so many tokens.
 func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
-	if r.opened = true; !r.working() || tokens == 0 {
+	r.opened = true
+	if !r.working() || tokens == 0 {
 		return
 	}
 	if r.state == Prefilling {
-		in.prove(r)
+		in.noteFirstTokenOrEnd(r)
 		r.state, r.begunS = Decoding, nowS
 	}
 	in.account.Tokens(nowS, r.Ticket, tokens-int(r.ahead))
@@ -182,14 +189,14 @@ func (in *Instance) Read(r *Run, tokens int) {
 	in.engine.Streamed(tokens)
 }
 
-// prove takes a run that has had its first token, or has ended without one, off the engine's trial.
-func (in *Instance) prove(r *Run) {
+// noteFirstTokenOrEnd stops counting a run that has had its first token, or has ended without one. It raises the warm-up limit.
+func (in *Instance) noteFirstTokenOrEnd(r *Run) {
 	if r.tokens > 0 || r.ahead > 0 {
 		return
 	}
-	in.unproven--
+	in.withoutToken--
 	if r.state == Prefilling {
-		in.trial = min(in.trial+1, math.MaxInt32-1)
+		in.mostWithoutToken = min(in.mostWithoutToken+1, math.MaxInt32-1)
 	}
 }
 
@@ -198,8 +205,8 @@ func (in *Instance) Broke(now Now, r *Run, how Break) {
 	if !r.working() {
 		return
 	}
-	in.notice(now) // so that earlier tokens do not pass for later ones
-	in.leave(now, r, Doubted, false)
+	in.timeNewTokens(now) // so that earlier tokens do not pass for later ones
+	in.leave(now, r, Diagnosing, false)
 	r.broke, r.sinceS = how, now.AwakeS
 }
 
@@ -232,7 +239,7 @@ func (in *Instance) End(now Now, r *Run, cause fleet.Cause) {
 	in.runs = slices.Delete(in.runs, at, at+1)
 	if r.tokens != r.ticked && cause == "" {
 		in.engine.Worked(now.AwakeS)
-		in.settle()
+		in.applyHealth()
 	}
 	in.keptPace = in.keptPace || cause == "" && r.tokens >= paceTokens && now.S+SweepS+marginS <= r.tokenDueS(int(r.tokens))
 	if cause == fleet.CauseOverloaded {
@@ -246,10 +253,11 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 		in.engine.AddOwn(-int(r.sequences))
 	}
 	from := r.state
-	if r.state = to; from == Doubted {
+	r.state = to
+	if from == Diagnosing {
 		return
 	}
-	in.prove(r)
+	in.noteFirstTokenOrEnd(r)
 	if finished {
 		in.account.Finish(now.S, r.Ticket)
 	} else {
@@ -257,8 +265,8 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 	}
 }
 
-// notice times the tokens that have come since it was last called, so that a token need not read the awake clock.
-func (in *Instance) notice(now Now) {
+// timeNewTokens times the tokens that have come since it was last called, so that a token need not read the awake clock.
+func (in *Instance) timeNewTokens(now Now) {
 	for _, r := range in.runs {
 		switch {
 		case !r.working():
@@ -267,7 +275,7 @@ func (in *Instance) notice(now Now) {
 			in.engine.Worked(now.AwakeS)
 		case r.state == Prefilling && r.opened && r.ahead == 0 && r.work.MayPause:
 			// Engines open a stream with its first token, even one that they withhold.
-			in.prove(r)
+			in.noteFirstTokenOrEnd(r)
 			r.ahead = 1
 			in.account.Tokens(now.S, r.Ticket, 1)
 		}
@@ -276,12 +284,13 @@ func (in *Instance) notice(now Now) {
 
 // Tick applies the timeouts and the evidence. It returns the checks to start, and the runs that it has ended.
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
-	in.notice(now)
+	in.timeNewTokens(now)
 	need := in.review(now)
 	checks = in.engine.Tick(now.AwakeS, need)
-	in.settle()
+	in.applyHealth()
 	for _, r := range in.runs {
-		if r.cause = r.verdict(now, &in.engine, in.pausedS); r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
+		r.cause = r.verdict(now, &in.engine, in.pausedS)
+		if r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
 			r.cause = fleet.CauseEngineSlow
 			in.account.Slowed(now.S, r.Ticket)
 		}
@@ -318,7 +327,7 @@ func (in *Instance) review(now Now) health.Need {
 		if r.silent && r.work.MayPause {
 			in.pausedS = now.AwakeS
 		}
-		if r.state == Doubted {
+		if r.state == Diagnosing {
 			need.ProbeS = max(need.ProbeS, r.sinceS)
 			if r.broke != Full {
 				need.WorkS = max(need.WorkS, r.sinceS)
@@ -341,7 +350,7 @@ func (in *Instance) lags(now Now, r *Run) bool {
 // Probed ends a probe. After it, as after Answered, the caller should Tick at once.
 func (in *Instance) Probed(healthy bool) {
 	in.engine.Probed(healthy)
-	in.settle()
+	in.applyHealth()
 }
 
 // Scraped ends a scrape.
@@ -354,5 +363,5 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 // Answered ends a canary.
 func (in *Instance) Answered(now Now, answer health.Answer) {
 	in.engine.Answered(now.AwakeS, answer)
-	in.settle()
+	in.applyHealth()
 }

@@ -125,7 +125,7 @@ func (r *rig) breaks(j *job, how run.Break) {
 func (r *rig) pass(seconds float64) {
 	for range int(math.Round(seconds / stepS)) {
 		r.now.S, r.now.AwakeS = r.now.S+stepS, r.now.AwakeS+stepS
-		r.jobs = slices.DeleteFunc(r.jobs, func(j *job) bool { return j.State() >= run.Doubted })
+		r.jobs = slices.DeleteFunc(r.jobs, func(j *job) bool { return j.State() >= run.Diagnosing })
 		r.step()
 		if answered := r.answer(); answered || int(math.Round(r.now.AwakeS/stepS))%int(run.TickS/stepS) == 0 {
 			r.tick()

@@ -17,7 +17,7 @@ const (
 	Held       State = iota // room is kept for it, and no work has started
 	Prefilling              // the engine has it, and has given no token
 	Decoding
-	Doubted // its stream broke, and it is not yet known whether it or the engine is at fault
+	Diagnosing // its stream broke, and it is not yet known whether it or the engine is at fault
 	Ended
 )
 
@@ -36,7 +36,7 @@ const (
 	TickS = 0.1
 	// SweepS is the period at which a gate reads the answers that can wait. It leaves room for scheduling under the promised 50 ms.
 	SweepS = 0.048
-	// An answer's first EagerTokens do not wait, unless under pressure. A sweep would double the time of so short an answer.
+	// EagerTokens at an answer's start do not wait, unless under pressure. A sweep would double the time of so short an answer.
 	EagerTokens = 8
 	// Under pressure an answer is read every pressedSweeps. That is well short of what admit and health take for silence.
 	pressedSweeps = 3
@@ -174,7 +174,8 @@ func (r *Run) Sweeps(nowS float64, pressed bool) int {
 
 // SweepsFor is Sweeps for token k, from 0, when the one before was read at heardS.
 func (r *Run) SweepsFor(k int, heardS, nowS float64, pressed bool) int {
-	switch slackS := min(r.tokenDueS(k), heardS+r.gapS) - nowS; {
+	slackS := min(r.tokenDueS(k), heardS+r.gapS) - nowS
+	switch {
 	case k == 0 || k < EagerTokens && !pressed || slackS < SweepS+marginS:
 		return 0
 	case !pressed || slackS < pressedSweeps*SweepS+pressedMarginS:
@@ -207,7 +208,8 @@ func (r *Run) dueS(now Now, workedS float64) float64 {
 // verdict returns the cause for which the run must end now, if there is one. pausedS is when a run that may pause last did.
 func (r *Run) verdict(now Now, engine *health.Engine, pausedS float64) fleet.Cause {
 	if r.state == Held {
-		if waitS := now.AwakeS - r.sinceS; waitS > longestHoldS || r.readers > 0 && waitS > contestedHoldS+now.graceS() {
+		waitS := now.AwakeS - r.sinceS
+		if waitS > longestHoldS || r.readers > 0 && waitS > contestedHoldS+now.graceS() {
 			return fleet.CauseHoldLost
 		}
 		return ""
@@ -219,7 +221,7 @@ func (r *Run) verdict(now Now, engine *health.Engine, pausedS float64) fleet.Cau
 		return fleet.CauseAbandoned
 	case engine.Silent() && (!suspect || now.AwakeS > r.dueS(now, engine.WorkedS())):
 		return fleet.CauseEngineSilent
-	case r.state == Doubted:
+	case r.state == Diagnosing:
 		return r.blame(engine)
 	case r.stalled(now, engine, pausedS):
 		return fleet.CauseStalled

@@ -86,7 +86,8 @@ func Run(ctx context.Context, options Options) (*score.Report, error) {
 	}
 	run.Policy = string(options.Placement)
 	clusterOptions := clusterFor(options)
-	if clusterOptions.Tenants, err = traffic.Keys(s); err != nil {
+	clusterOptions.Tenants, err = traffic.Keys(s)
+	if err != nil {
 		return nil, err
 	}
 	if err := local.Forget(clusterOptions.Dir); err != nil {
@@ -101,7 +102,8 @@ func Run(ctx context.Context, options Options) (*score.Report, error) {
 		options.Started(cluster)
 	}
 	d := &drill{Scenario: s, cluster: cluster, network: clusterOptions.Network, clock: clock.New(s.ClockScale)}
-	if d.routers, err = d.routerURLs(ctx); err != nil {
+	d.routers, err = d.routerURLs(ctx)
+	if err != nil {
 		return nil, err
 	}
 	ownRecords := filepath.Join(cluster.Dir, "logs", "drill.jsonl")
@@ -124,7 +126,8 @@ func clusterFor(options Options) local.Options {
 	s := options.Scenario
 	cluster := local.Options{
 		Dir: filepath.Join(options.OutDir, NodesDir), Binary: options.Binary, Profile: options.Profile, Witness: true,
-		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines, Facility: s.Facility, StreamIntervalMs: options.StreamIntervalMs,
+		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines,
+		Facility: s.Facility, StreamIntervalMs: options.StreamIntervalMs,
 		Edit: func(site *config.Config) {
 			site.Placement, site.Commitment.KW = options.Placement, options.Scenario.CommitmentKW
 			site.FlexAheadShare = options.Scenario.FlexAheadShare

@@ -26,7 +26,8 @@ func (in *injector) breakLinks(event *scenario.Event, nodes, peers []scenario.No
 	}
 	var rules []*netfault.Rule
 	if event.Kind() == scenario.Cap {
-		others, perPacket := append(in.names(peers), netfault.Outsider), in.clock.Real(1/event.PacketsS)
+		others := append(in.names(peers), netfault.Outsider)
+		perPacket := in.clock.Real(1 / event.PacketsS)
 		for _, router := range in.names(nodes) {
 			rules = append(rules,
 				&netfault.Rule{From: []string{router}, To: others, Queue: netfault.NewQueue(perPacket)},
@@ -65,7 +66,8 @@ func (d *drill) routerURLs(ctx context.Context) (urls []string, err error) {
 	for i := range d.Events {
 		for _, node := range d.Nodes(i, 0) {
 			if d.Events[i].Kind() == scenario.Cap && urls[node.Index] == d.cluster.Routers[node.Index].URL {
-				if urls[node.Index], err = d.cluster.FrontRouter(ctx, node.Index); err != nil {
+				urls[node.Index], err = d.cluster.FrontRouter(ctx, node.Index)
+				if err != nil {
 					return nil, err
 				}
 			}

@@ -72,7 +72,8 @@ func (p *part) pack(workDir string, failure error) error {
 	if failure != nil {
 		header.Host.Failure = failure.Error()
 	}
-	if err := record.Pack(filepath.Join(p.OutDir, record.HostFile), header, filled(workDir, "*.jsonl")); err != nil {
+	err := record.Pack(filepath.Join(p.OutDir, record.HostFile), header, filled(workDir, "*.jsonl"))
+	if err != nil {
 		return err
 	}
 	return errors.Join(writeGzip(filepath.Join(p.OutDir, logsFile), logs.Bytes()), os.Remove(p.unpackedPath()))

@@ -67,7 +67,8 @@ func PlayPart(ctx context.Context, options HostOptions) error {
 		return p.salvage(string(workDir))
 	}
 	self, err := os.Executable()
-	if err = cmp.Or(err, p.checkHost(ctx), os.MkdirAll(options.OutDir, 0o750)); err != nil {
+	err = cmp.Or(err, p.checkHost(ctx), os.MkdirAll(options.OutDir, 0o750))
+	if err != nil {
 		return err
 	}
 	workDir, err := os.MkdirTemp("", workDirPrefix)
@@ -84,7 +85,8 @@ func PlayPart(ctx context.Context, options HostOptions) error {
 	}
 	err = errors.Join(err, p.cluster.Crashes(), p.keepMetrics(ctx))
 	p.cluster.Kill()
-	if err = errors.Join(err, p.pack(workDir, err)); err == nil {
+	err = errors.Join(err, p.pack(workDir, err))
+	if err == nil {
 		p.say("done")
 	}
 	return err
@@ -106,7 +108,8 @@ func (p *part) record(ctx context.Context) error {
 		p.sink = record.Tee{records, &Live{Out: p.Progress, PeriodS: 10}}
 	}
 	p.say("started %d processes", len(p.cluster.Processes()))
-	if err = p.awaitSite(ctx); err == nil {
+	err = p.awaitSite(ctx)
+	if err == nil {
 		p.say("ready")
 		err = p.play(ctx)
 	}
@@ -132,7 +135,9 @@ func (p *part) play(ctx context.Context) error {
 	}
 	site := p.plan.Cluster
 	operator := func(sink record.Sink) *load.Operator {
-		return &load.Operator{Clock: p.clock, OriginS: p.originS, Sink: sink, Controllers: local.EndpointURLs(site.Controllers), Token: site.OperatorToken}
+		return &load.Operator{
+			Clock: p.clock, OriginS: p.originS, Sink: sink, Controllers: local.EndpointURLs(site.Controllers), Token: site.OperatorToken,
+		}
 	}
 	do(func() error { return p.sampleHost(until, filepath.Join(p.OutDir, HostUsageFile)) })
 	do(func() error { return p.sampleResources(until, filepath.Join(p.OutDir, ResourcesFile)) })

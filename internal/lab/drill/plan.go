@@ -77,7 +77,8 @@ func WritePlan(options Options, spread PlanOptions) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{Build: spread.Build, Scenario: s, EndS: s.DurationS + spread.TailS}
-	if plan.Run, err = record.Describe(s); err != nil {
+	plan.Run, err = record.Describe(s)
+	if err != nil {
 		return nil, err
 	}
 	plan.Run.Policy, plan.Run.Hosts = string(options.Placement), len(hosts)
@@ -90,10 +91,12 @@ func WritePlan(options Options, spread PlanOptions) (*Plan, error) {
 	}
 	cluster := clusterFor(options)
 	cluster.Network = nil
-	if cluster.Tenants, err = traffic.Keys(s); err != nil {
+	cluster.Tenants, err = traffic.Keys(s)
+	if err != nil {
 		return nil, err
 	}
-	if cluster.Dir, err = os.MkdirTemp(options.OutDir, "staging"); err != nil {
+	cluster.Dir, err = os.MkdirTemp(options.OutDir, "staging")
+	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(cluster.Dir)
@@ -104,7 +107,8 @@ func WritePlan(options Options, spread PlanOptions) (*Plan, error) {
 	if err := plan.planOutside(where); err != nil {
 		return nil, err
 	}
-	if plan.Cluster, err = local.WriteParts(cluster, where, func(host int) string { return partDir(options.OutDir, host) }); err != nil {
+	plan.Cluster, err = local.WriteParts(cluster, where, func(host int) string { return partDir(options.OutDir, host) })
+	if err != nil {
 		return nil, err
 	}
 	plan.Cluster.Machines = nil // only their own hosts reach them
@@ -205,7 +209,8 @@ func feedCallers(nodes, peers []scenario.Node) (callers []scenario.Node, ok bool
 	if slices.ContainsFunc(nodes, isController) {
 		nodes, peers = peers, nodes
 	}
-	return nodes, !slices.ContainsFunc(nodes, isController) && !slices.ContainsFunc(peers, func(node scenario.Node) bool { return !isController(node) })
+	isOther := func(node scenario.Node) bool { return !isController(node) }
+	return nodes, !slices.ContainsFunc(nodes, isController) && !slices.ContainsFunc(peers, isOther)
 }
 
 // write copies the files that the scenario names into the plan.
@@ -265,14 +270,17 @@ func (p *Plan) Describe(out io.Writer) {
 		least, most := len(host.Nodes), len(host.Nodes)
 		for last+1 < len(p.Hosts) && p.Hosts[last+1].Role == host.Role && p.Hosts[last+1].Cores == host.Cores {
 			last++
-			least, most = min(least, len(p.Hosts[last].Nodes)), max(most, len(p.Hosts[last].Nodes))
+			least = min(least, len(p.Hosts[last].Nodes))
+			most = max(most, len(p.Hosts[last].Nodes))
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", span(first, last), host.Cores, host.Role, span(least, most), strings.Join(host.Nodes[:min(3, len(host.Nodes))], " "))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", span(first, last), host.Cores, host.Role,
+			span(least, most), strings.Join(host.Nodes[:min(3, len(host.Nodes))], " "))
 		first = last + 1
 	}
 	_ = table.Flush() // as for any other output
 	p.describeOutside(out)
-	fmt.Fprintf(out, "\n%d requests and %d faults. Every host ends %.0f s after --start.\n", p.Run.PlannedRequests, p.Run.PlannedFaults, (p.EndS+lingerS)/p.Scenario.ClockScale)
+	fmt.Fprintf(out, "\n%d requests and %d faults. Every host ends %.0f s after --start.\n",
+		p.Run.PlannedRequests, p.Run.PlannedFaults, (p.EndS+lingerS)/p.Scenario.ClockScale)
 }
 
 func span(low, high int) string {

@@ -46,7 +46,8 @@ func (p *part) neededFiles() int {
 // checkHost finds what would spoil the run, before anything is started.
 func (p *part) checkHost(ctx context.Context) error {
 	if notice := time.Until(p.Start); notice < leastNotice || notice > mostNotice {
-		return fmt.Errorf("the start is in %s by this host's clock, but must be from %s to %s away", notice.Round(time.Second), leastNotice, mostNotice)
+		return fmt.Errorf("the start is in %s by this host's clock, but must be from %s to %s away",
+			notice.Round(time.Second), leastNotice, mostNotice)
 	}
 	if runtime.NumCPU() < p.own.Cores {
 		return fmt.Errorf("the plan gives %s %d cores, but this host has %d", p.own.Name, p.own.Cores, runtime.NumCPU())
@@ -108,9 +109,12 @@ func (p *part) lookAtSite(ctx context.Context) error {
 		return err
 	}
 	health := gjson.Get(status, "health")
-	gates, routers, dead := health.Get("live_gates").Int(), health.Get("live_routers").Int(), health.Get("dead_controllers")
+	gates := health.Get("live_gates").Int()
+	routers := health.Get("live_routers").Int()
+	dead := health.Get("dead_controllers")
 	if gates < int64(p.Fleet.Machines) || routers < int64(p.Fleet.Routers) || len(dead.Array()) > 0 {
-		return fmt.Errorf("the controllers hear %d of %d gates and %d of %d routers, and miss the controllers %s", gates, p.Fleet.Machines, routers, p.Fleet.Routers, dead.Raw)
+		return fmt.Errorf("the controllers hear %d of %d gates and %d of %d routers, and miss the controllers %s",
+			gates, p.Fleet.Machines, routers, p.Fleet.Routers, dead.Raw)
 	}
 	if p.own.Role == LoadHost {
 		for _, url := range local.EndpointURLs(site.Routers) {

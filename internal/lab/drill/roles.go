@@ -153,7 +153,9 @@ func seatNodes(hosts []Host, fleet scenario.Fleet, routerWeights []float64) (map
 // deal gives each node, the heaviest first, to the host that it leaves with the least work a core.
 func deal(seats map[string]local.Seat, hosts []Host, role Role, nodeRole scenario.Role, weights []float64) {
 	const maxCores = 8
-	order, hostOf, work := make([]int, len(weights)), make([]int, len(weights)), make([]float64, len(hosts))
+	order := make([]int, len(weights))
+	hostOf := make([]int, len(weights))
+	work := make([]float64, len(hosts))
 	for i := range order {
 		order[i] = i
 	}

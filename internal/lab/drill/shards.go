@@ -36,11 +36,12 @@ func (d *drill) startShards(binary string, run record.Run) (start time.Time, err
 	dir := filepath.Join(d.cluster.Dir, "logs")
 	scenarioPath := filepath.Join(dir, "traffic.yaml")
 	self, err := os.Executable()
-	if err = cmp.Or(
+	err = cmp.Or(
 		err,
 		traffic.WriteTrace(d.Scenario, filepath.Join(dir, "traffic.csv")),
 		os.WriteFile(scenarioPath, fmt.Appendf(nil, shardScenario, d.Fleet.Large, d.Fleet.Small, d.Fleet.Routers, d.DurationS), 0o600),
-	); err != nil {
+	)
+	if err != nil {
 		return start, err
 	}
 	start = time.Now().Add(shardStartup)
@@ -60,7 +61,8 @@ func (d *drill) startShards(binary string, run record.Run) (start time.Time, err
 // waitForShards fails if one ends with anything to say.
 func (d *drill) waitForShards(ctx context.Context) error {
 	for _, shard := range d.shards {
-		if shard.Wait(ctx); ctx.Err() != nil {
+		shard.Wait(ctx)
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if said := shard.LogTail(); said != "" {

@@ -116,7 +116,8 @@ func (o *Operator) repeat(ctx context.Context, call record.Call, method, path st
 		case code != 0 && code < http.StatusInternalServerError:
 			return fmt.Errorf("%s %s got %d: %s", call.Op, call.CommandID, code, brief(reply))
 		}
-		if o.passOver(controller); !o.Clock.Sleep(ctx, retryAfterS) {
+		o.passOver(controller)
+		if !o.Clock.Sleep(ctx, retryAfterS) {
 			return fmt.Errorf("%s %s was never acknowledged: %w", call.Op, call.CommandID, ctx.Err())
 		}
 	}
@@ -148,7 +149,8 @@ func (o *Operator) sample(ctx context.Context) {
 			o.mu.Lock()
 			o.offerKW = status.AvailableKW
 			o.mu.Unlock()
-			if o.Sink.Status(status); status.Leader != "" {
+			o.Sink.Status(status)
+			if status.Leader != "" {
 				return
 			}
 		}
@@ -192,7 +194,8 @@ func (o *Operator) send(ctx context.Context, controller int, method, path string
 		return 0, nil
 	}
 	defer response.Body.Close()
-	if reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply)); err != nil {
+	reply, err = io.ReadAll(io.LimitReader(response.Body, maxReply))
+	if err != nil {
 		return 0, nil
 	}
 	return response.StatusCode, reply

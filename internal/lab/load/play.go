@@ -31,7 +31,8 @@ func (o *Operator) Play(ctx context.Context, s *scenario.Scenario) error {
 
 	for i := range s.Events {
 		event := &s.Events[i]
-		if kind := event.Kind(); (kind != scenario.Curtail && kind != scenario.Release) || !o.Clock.Sleep(during, event.AtS-o.nowS()) {
+		kind := event.Kind()
+		if (kind != scenario.Curtail && kind != scenario.Release) || !o.Clock.Sleep(during, event.AtS-o.nowS()) {
 			continue
 		}
 		// A command that is never acknowledged is the scorer's business.

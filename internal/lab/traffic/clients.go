@@ -263,6 +263,7 @@ func readClient(rows *table) *client {
 	if !slices.Contains(workloads, c.workload) {
 		rows.fail(clientWorkload, "chat, light or reasoning")
 	}
-	c.prompts, c.outputs = readQuantiles(rows, clientPrompts), readQuantiles(rows, clientOutputs)
+	c.prompts = readQuantiles(rows, clientPrompts)
+	c.outputs = readQuantiles(rows, clientOutputs)
 	return c
 }

@@ -89,7 +89,10 @@ func (w *world) newLoop() *loop.Loop {
 // restartController drops what a controller held in memory. The site's time goes with the last of them.
 func (w *world) restartController(member *controller, diskToo bool) {
 	c := &w.control
-	member.votes, member.loop, member.account, member.held = false, w.newLoop(), nil, (plan.Version{})
+	member.votes = false
+	member.loop = w.newLoop()
+	member.account = nil
+	member.held = (plan.Version{})
 	if diskToo {
 		member.left = nil
 	}

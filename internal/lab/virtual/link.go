@@ -106,7 +106,7 @@ func (w *world) tickLinks() {
 		w.listen()
 	}
 	for _, r := range w.routers {
-		r.outage.Tick()
+		r.sharedFailure.Tick()
 	}
 	for _, l := range w.links {
 		l.judge()
@@ -120,7 +120,7 @@ func (w *world) listen() {
 				l := c.router.trouble(m, true)
 				l.calls = append(l.calls, c)
 			} else {
-				c.router.outage.Heard()
+				c.router.sharedFailure.Heard()
 			}
 		}
 	}
@@ -147,14 +147,14 @@ func (l *link) tick() bool {
 	busy := len(l.calls) > 0
 	if m.running() {
 		atGate := reach.Traffic{AwakeTicks: 1, Busy: busy || len(l.unheard) > 0, Heard: heard || w.carries(&r.node, &m.node)}
-		l.atGate.Tick(atGate, new(reach.Outage))
+		l.atGate.Tick(atGate, new(reach.SharedFailure))
 	}
 	atRouter := reach.Traffic{AwakeTicks: 1, Busy: busy, Asked: l.asked, Heard: heard || busy && r.hears(m)}
 	for _, c := range l.calls {
 		atRouter.NeedS = max(atRouter.NeedS, c.needS(l.atRouter.SilentS()+reach.LinkTickS))
 	}
 	if r.running() {
-		l.atRouter.Tick(atRouter, &r.outage)
+		l.atRouter.Tick(atRouter, &r.sharedFailure)
 	}
 	return true
 }
@@ -164,13 +164,13 @@ func (l *link) judge() {
 	r, m, calls := l.router, l.machine, l.calls
 	l.calls = nil
 	var cause fleet.Cause
-	if m.running() && l.atGate.Overdue(new(reach.Outage)) {
+	if m.running() && l.atGate.Overdue(new(reach.SharedFailure)) {
 		l.flush()
 		if r.hears(m) {
 			cause = fleet.CauseLinkBroken
 		}
 	}
-	if r.running() && l.atRouter.Overdue(&r.outage) {
+	if r.running() && l.atRouter.Overdue(&r.sharedFailure) {
 		cause, l.lost, l.asked = fleet.CauseLinkSilent, true, false
 	}
 	for _, c := range calls {

@@ -93,7 +93,8 @@ func (w *world) release() {
 }
 
 func (w *world) enqueue(call record.Call) {
-	if w.operator.queue = append(w.operator.queue, call); len(w.operator.queue) == 1 {
+	w.operator.queue = append(w.operator.queue, call)
+	if len(w.operator.queue) == 1 {
 		w.call()
 	}
 }
@@ -104,19 +105,24 @@ func (w *world) call() {
 	call.SentS = w.nowS
 	waitS := commitS
 	var early *command.Baseline
-	switch leader := w.serving(); {
+	leader := w.serving()
+	switch {
 	case leader == nil:
 	case w.successor(leader) != nil:
 		waitS += slowWriteS + tickS
 	case w.diskWaitS(leader) > 0: // it fixes the baseline before it writes
-		waitS, early = waitS+w.diskWaitS(leader), new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS))
+		waitS += w.diskWaitS(leader)
+		early = new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS))
 	}
 	w.after(waitS, func() {
 		call.Code, call.DoneS = w.serve(call, early), w.nowS
 		w.sink.Call(call)
 		if !call.Acknowledged() {
 			w.after(callRetryS, w.call)
-		} else if w.operator.queue = w.operator.queue[1:]; len(w.operator.queue) > 0 {
+			return
+		}
+		w.operator.queue = w.operator.queue[1:]
+		if len(w.operator.queue) > 0 {
 			w.call()
 		}
 	})
@@ -149,9 +155,10 @@ func (w *world) serve(call record.Call, early *command.Baseline) int {
 func (w *world) readStatus() {
 	var leader string
 	from := w.serving()
+	standsIn := func(m *controller) bool { return m.running() && m.account != nil && m.account.Leaderless }
 	if from != nil {
 		leader = from.name
-	} else if at := slices.IndexFunc(w.control.members, func(m *controller) bool { return m.running() && m.account != nil && m.account.Leaderless }); at >= 0 {
+	} else if at := slices.IndexFunc(w.control.members, standsIn); at >= 0 {
 		from = w.control.members[at]
 	}
 	if from == nil || w.nowS > w.run.DurationS {

@@ -17,8 +17,8 @@ type router struct {
 	core   *attempt.Router
 	placer Placer
 	// troubled has the links that have been found not to carry both ways.
-	troubled map[*machine]*link
-	outage   reach.Outage
+	troubled      map[*machine]*link
+	sharedFailure reach.SharedFailure
 	// parked is what came due while it was paused.
 	parked []func()
 	// failed and distant are what clients think of it.

@@ -111,7 +111,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	}
 	id, object := origin.ID, "chat.completion.chunk"
 	if request.Endpoint == Completions {
-		id, object, a.settings.Seam = strings.TrimPrefix(id, "chat"), "text_completion", Seam{Text: true} // it has no template
+		id = strings.TrimPrefix(id, "chat")
+		object = "text_completion"
+		a.settings.Seam = Seam{Text: true} // it has no template
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	a.beginFirstCall()

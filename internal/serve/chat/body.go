@@ -15,7 +15,8 @@ func Decompress(w http.ResponseWriter, r *http.Request) *Error {
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
 	case "gzip", "x-gzip":
-		r.Body, r.ContentLength = &gzipBody{ReadCloser: http.MaxBytesReader(w, r.Body, MaxBodyBytes)}, -1
+		r.Body = &gzipBody{ReadCloser: http.MaxBytesReader(w, r.Body, MaxBodyBytes)}
+		r.ContentLength = -1
 		r.Header.Del("Content-Encoding")
 	default:
 		return Errorf(http.StatusUnsupportedMediaType, "unsupported_encoding",
@@ -31,7 +32,8 @@ type gzipBody struct {
 
 func (b *gzipBody) Read(into []byte) (n int, err error) {
 	if b.plain == nil {
-		if b.plain, err = gzip.NewReader(b.ReadCloser); err != nil {
+		b.plain, err = gzip.NewReader(b.ReadCloser)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -50,7 +52,8 @@ func ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, *Error) {
 			return nil, tooLarge()
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, Errorf(http.StatusRequestTimeout, "request_timeout", "the request body came too slowly, or stopped, after %d bytes", body.Len())
+			return nil, Errorf(http.StatusRequestTimeout, "request_timeout",
+				"the request body came too slowly, or stopped, after %d bytes", body.Len())
 		}
 		return nil, Invalid("", "the request body cannot be read to its end: %v", err)
 	}

@@ -78,7 +78,8 @@ func (a *Answer) begin(kind callKind, tokensBefore int) {
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
 func (a *Answer) Next(cause error) ([]byte, error) {
 	told, _ := errors.AsType[*Error](cause)
-	switch rejected := told != nil && told.ClientFault(); {
+	rejected := told != nil && told.ClientFault()
+	switch {
 	case !rejected && a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
 		a.begin(callOthers, a.Tokens())
 	case !rejected, told.Code == CodePastContext && a.tokensHere == 0: // a longer context may take it

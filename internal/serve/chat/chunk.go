@@ -143,7 +143,8 @@ func (i *item) parse(choice gjson.Result, choices int) error {
 
 func (i *item) parseDelta(delta gjson.Result) {
 	for key, value := range delta.ForEach {
-		switch which := slices.Index(reasoningFields, key.Str); {
+		which := slices.Index(reasoningFields, key.Str)
+		switch {
 		case !filled(value):
 		case key.Str == "role":
 			i.role = true

@@ -47,7 +47,8 @@ func (d Document) Each(list gjson.Result, read func(item Fields) *fields.Problem
 
 // shorten finds an object or an array of the full text in the outline.
 func (o *outline) shorten(value gjson.Result) gjson.Result {
-	from, to := o.shortAt(value.Index), o.shortAt(value.Index+len(value.Raw))
+	from := o.shortAt(value.Index)
+	to := o.shortAt(value.Index + len(value.Raw))
 	return gjson.Result{Type: gjson.JSON, Raw: stringOf(o.short[from:to]), Index: from}
 }
 

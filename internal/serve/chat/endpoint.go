@@ -49,7 +49,8 @@ func EndpointAt(path string) (Endpoint, bool) {
 }
 
 func (r *Request) readCompletion(top Fields) (prompt, *Error) {
-	if r.readsOnly = top["max_tokens"].Raw == "0"; r.readsOnly { // with echo, it scores the prompt
+	r.readsOnly = top["max_tokens"].Raw == "0"
+	if r.readsOnly { // with echo, it scores the prompt
 		delete(top, "max_tokens")
 		r.MaxTokens = 1
 	}
@@ -60,7 +61,8 @@ func (r *Request) readCompletion(top Fields) (prompt, *Error) {
 	if err != nil {
 		return read, err
 	}
-	if r.prompts, r.Choices = prompts, prompts*r.Choices; r.Choices > MaxChoices {
+	r.prompts, r.Choices = prompts, prompts*r.Choices
+	if r.Choices > MaxChoices {
 		return read, Invalid("prompt", "the number of prompts times n must be at most %d", MaxChoices)
 	}
 	if r.MaxTokens == 0 {
@@ -87,7 +89,8 @@ func onlyPrompt(value gjson.Result) gjson.Result {
 
 func (r *Request) readEmbedding(top Fields) (prompt, *Error) {
 	read, inputs, err := readTexts(top["input"], "input")
-	switch format := top["encoding_format"]; {
+	format := top["encoding_format"]
+	switch {
 	case err != nil:
 	case inputs > MaxInputs:
 		err = Invalid("input", "input must hold at most %d texts", MaxInputs)
@@ -108,14 +111,16 @@ func readTexts(value gjson.Result, name string) (read prompt, texts int, err *Er
 	if value.IsArray() && !strings.ContainsAny(strings.TrimSpace(value.Raw[1:])[:1], "0123456789") {
 		items = items[:0]
 		for _, item := range value.ForEach {
-			if items = append(items, item); len(items) > MaxInputs {
+			items = append(items, item)
+			if len(items) > MaxInputs {
 				break
 			}
 		}
 	}
 	valid := len(items) > 0
 	for _, item := range items {
-		if read.bytes += len(item.Str); item.Type == gjson.String {
+		read.bytes += len(item.Str)
+		if item.Type == gjson.String {
 			continue
 		}
 		valid = valid && item.IsArray() && item.Get("0").Exists()

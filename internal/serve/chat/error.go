@@ -26,10 +26,12 @@ const (
 	CodeFailed = "answer_failed"
 )
 
-// HeaderDistant is set on an answer or on /readyz to say that this router is short of CPU or its network is slow, congested, lossy or divided, and another may be quicker.
+// HeaderDistant is set on an answer or on /readyz to say that this router is short of CPU or its network is slow,
+// congested, lossy or divided, and another may be quicker.
 const HeaderDistant = "Ebbgate-Distant"
 
-// HeaderWaited is set on a repeat, or after a busy router, to give the milliseconds since the client last got any of the answer, or first asked for it.
+// HeaderWaited is set on a repeat, or after a busy router, to give the milliseconds since the client
+// last got any of the answer, or first asked for it.
 const HeaderWaited = "Ebbgate-Waited-Ms"
 
 const maxMessageBytes = 2000

@@ -32,7 +32,8 @@ func withPlainMessages(body []byte, top Fields) []byte {
 
 func needsRewriting(messages gjson.Result) bool {
 	for index, message := range messages.ForEach {
-		switch role := message.Get("role").Str; {
+		role := message.Get("role").Str
+		switch {
 		case role == "developer", role == "system" && index.Num > 0:
 			if isBare(message) {
 				return true

@@ -29,7 +29,8 @@ func nestsPast(text []byte, limit int) bool {
 	}
 	depth, inString := 0, false
 	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
+		c := text[i]
+		switch {
 		case c == '"':
 			inString = !inString
 		case inString:
@@ -37,7 +38,8 @@ func nestsPast(text []byte, limit int) bool {
 				i++
 			}
 		case c == '{' || c == '[':
-			if depth++; depth > limit {
+			depth++
+			if depth > limit {
 				return true
 			}
 		case c == '}' || c == ']':

@@ -115,12 +115,14 @@ func ParseProgress(mark, text string) (Progress, *Error) {
 	if progress.Stage != StageText || text == "" {
 		return progress, nil
 	}
-	start, thought := len(text)-progress.TextBytes, progress.ReasoningBytes > 0 || progress.Restarts > 0
+	start := len(text) - progress.TextBytes
+	thought := progress.ReasoningBytes > 0 || progress.Restarts > 0
 	if start < 0 || start > 0 && !thought || checksum(0, []byte(text[start:])) != progress.Sum {
 		return Progress{}, Invalid(ReceivedField, "%s (%d bytes) is not the content up to %s (%d bytes)",
 			ReceivedField, len(text), HeaderLastEventID, progress.TextBytes)
 	}
-	if earlier := start - progress.ReasoningBytes; earlier >= 0 && checksum(0, []byte(text[earlier:start])) == progress.ReasoningSum {
+	earlier := start - progress.ReasoningBytes
+	if earlier >= 0 && checksum(0, []byte(text[earlier:start])) == progress.ReasoningSum {
 		start = earlier
 	}
 	progress.Text = text[start:]

@@ -59,7 +59,8 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		read.returning = read.returning || opened && last.role == "assistant"
 		if !opened {
 			_, _ = opening.WriteString(o.string(last.content)) // a hash cannot fail
-			if opened = last.role == "user"; last.role == "system" || last.role == "developer" {
+			opened = last.role == "user"
+			if last.role == "system" || last.role == "developer" {
 				read.system = opening.Sum64()
 			}
 		}
@@ -72,7 +73,8 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		read.conversation, read.returning = xxhash.Sum64String(key), true
 	}
 	opens := top["add_generation_prompt"].Type != gjson.False
-	if read.prefilled = last.role == "assistant"; read.prefilled {
+	read.prefilled = last.role == "assistant"
+	if read.prefilled {
 		read.extendable = last.content.Type == gjson.String && !top["echo"].Bool() && (opens || top["continue_final_message"].Bool())
 	} else {
 		read.extendable = opens && !top["continue_final_message"].Bool()

@@ -29,7 +29,8 @@ func (r *Received) Add(data []byte) {
 		case "choices":
 			var first item
 			_ = first.parse(value.Get("0"), 1) // the gate has checked it
-			r.reasoning, r.content = append(r.reasoning, first.reasoning...), append(r.content, first.content...)
+			r.reasoning = append(r.reasoning, first.reasoning...)
+			r.content = append(r.content, first.content...)
 		}
 	}
 }
@@ -38,7 +39,8 @@ func (r *Received) Add(data []byte) {
 func (r *Received) Body(request []byte) []byte {
 	body := appendMember(openWithoutReceived(request), `"`+ReceivedField+`"`, string(quote(string(r.content))))
 	// Reasoning can start again, so it is not worth a body that is too large.
-	if reasoning := quote(string(r.reasoning)); len(r.reasoning) > 0 && len(body)+len(reasoning)+2*len(ReceivedReasoningField) < MaxBodyBytes {
+	reasoning := quote(string(r.reasoning))
+	if len(r.reasoning) > 0 && len(body)+len(reasoning)+2*len(ReceivedReasoningField) < MaxBodyBytes {
 		body = appendMember(body, `"`+ReceivedReasoningField+`"`, string(reasoning))
 	}
 	return append(body, '}')

@@ -25,7 +25,8 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 	missed := a.tail[:a.released]
 	switch {
 	case from.Started() && from.Stage != StageText:
-		if missed, err = after(missed, from.Position); err == nil && a.ended && len(missed) == 0 {
+		missed, err = after(missed, from.Position)
+		if err == nil && a.ended && len(missed) == 0 {
 			missed = a.tail[len(a.tail)-1:] // a client that has everything still needs an end
 		}
 	case !a.request.detailed:
@@ -93,7 +94,9 @@ func (a *Answer) replayReasoning(from Position) string {
 	case known && begins(a.reasoning, from.ReasoningBytes, from.ReasoningSum):
 		return string(a.reasoning[from.ReasoningBytes:])
 	case from.ReasoningBytes > 0:
-		from.ReasoningBytes, from.ReasoningSum, from.Restarts = 0, 0, max(a.at.Restarts, 1)
+		from.ReasoningBytes = 0
+		from.ReasoningSum = 0
+		from.Restarts = max(a.at.Restarts, 1)
 		a.emit(a.composeDelta("", restartMember), from)
 	}
 	return string(a.reasoning)

@@ -116,13 +116,16 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	if err != nil {
 		return nil, err
 	}
-	request.PromptTokens, request.Conversation, request.Returning = prompt.tokens(), prompt.conversation, prompt.returning
+	request.PromptTokens = prompt.tokens()
+	request.Conversation = prompt.conversation
+	request.Returning = prompt.returning
 	request.Chain = prompt.chain
 	request.Signals = readSignals(top, prompt)
 	request.hidesReasoning, request.detailed = top["include_reasoning"].Type == gjson.False, request.detailed || top.asksFor(detailFields)
 	request.MayPause = e == Embeddings || request.hidesReasoning || top["stream_reasoning"].Type == gjson.False ||
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
-	request.Continuable, request.prefilled = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable, prompt.prefilled
+	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
+	request.prefilled = prompt.prefilled
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {
 		request.Body = append(openWithoutReceived(body), '}')
 	}
@@ -186,7 +189,8 @@ func (o *outline) fields() (Fields, *Error) {
 				return nil, Invalid(guarded, "the field %q must be spelled %q", name, guarded)
 			}
 		}
-		if top[name] = o.expand(value); len(top) > MaxFields {
+		top[name] = o.expand(value)
+		if len(top) > MaxFields {
 			return nil, Invalid("", "the request has more than %d fields", MaxFields)
 		}
 	}

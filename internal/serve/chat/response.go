@@ -26,9 +26,11 @@ type Class struct {
 
 // WriteModels answers GET /v1/models, or GET /v1/models/{name} if name is not empty.
 func WriteModels(w http.ResponseWriter, classes []Class, name string) {
-	models, names := make([]map[string]any, len(classes)), make([]string, len(classes))
+	models := make([]map[string]any, len(classes))
+	names := make([]string, len(classes))
 	for i, class := range classes {
-		names[i], models[i] = class.Name, map[string]any{"id": class.Name, "object": "model", "created": 0, "owned_by": "ebbgate"}
+		names[i] = class.Name
+		models[i] = map[string]any{"id": class.Name, "object": "model", "created": 0, "owned_by": "ebbgate"}
 		if class.ContextTokens > 0 { // under the names of vLLM, OpenRouter and Anthropic
 			for _, field := range []string{"max_model_len", "context_length", "max_input_tokens"} {
 				models[i][field] = class.ContextTokens

@@ -87,7 +87,8 @@ func (a *Answer) sendText(data []byte, first *item) {
 		}
 	}
 	start := len(a.text)
-	a.text, a.out.Text = append(a.text, first.content...), append(a.out.Text, first.content...)
+	a.text = append(a.text, first.content...)
+	a.out.Text = append(a.out.Text, first.content...)
 	a.at.Stage, a.at.ReasoningTokens = StageText, a.reasoningTokens()
 	if !a.wouldBeMadeAgain(first) {
 		a.at.Tokens = a.firstChoiceTokens()

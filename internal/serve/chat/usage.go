@@ -85,7 +85,8 @@ func (a *Answer) count(c *chunk) int {
 		a.firstHere++
 	}
 	if counted && closes {
-		a.usageDetails, a.timings = strings.Clone(c.usage.Raw), strings.Clone(c.timings.Raw)
+		a.usageDetails = strings.Clone(c.usage.Raw)
+		a.timings = strings.Clone(c.timings.Raw)
 	}
 	if len(c.items) == 0 {
 		a.closing = slices.Clone(c.extra)

@@ -26,7 +26,7 @@ type answers struct {
 	latest                map[attempt.Key]begunRun
 	kept                  map[gatelink.Tenant]*keptRuns
 	keptBytes, limitBytes int
-	// This process numbers its runs from firstID, which is random, and has had so many.
+	// This process numbers its runs from firstID, which is random. made counts them.
 	firstID attempt.RunID
 	made    atomic.Uint64
 }
@@ -112,7 +112,7 @@ func (a *answers) find(id attempt.RunID, key attempt.Key) *run {
 	return nil
 }
 
-// keep starts the last stretch of a run that has ended.
+// keep holds a run that has ended for keepS, so that a repeat can still read it.
 func (a *answers) keep(nowS float64, r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

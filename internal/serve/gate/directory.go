@@ -96,7 +96,8 @@ func (l *leases) add(name string, places, limit int) bool {
 	if l.taken == nil {
 		l.taken = map[string]int{}
 	}
-	if l.taken[name] += places; l.taken[name] == 0 {
+	l.taken[name] += places
+	if l.taken[name] == 0 {
 		delete(l.taken, name)
 	}
 	return true

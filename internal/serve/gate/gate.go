@@ -150,7 +150,9 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 
 // About adds a gate's own facts to those of any node.
 func (g *Gate) About(about report.About) report.About {
-	about.Enrolled, about.Stopping, about.Answers = g.Enrolled, g.draining.Load(), g.active()
+	about.Enrolled = g.Enrolled
+	about.Stopping = g.draining.Load()
+	about.Answers = g.active()
 	about.Observing = g.Observed != nil
 	return about
 }

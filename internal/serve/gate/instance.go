@@ -69,7 +69,8 @@ func (in *instance) name() string { return in.gate.Machine.Engines[in.index].Nam
 
 // fault says why the instance takes no work, or is nil. The caller holds mu.
 func (in *instance) fault() error {
-	switch state := in.state.Health(); {
+	state := in.state.Health()
+	switch {
 	case in.state.Up():
 		return nil
 	case in.gate.draining.Load():
@@ -90,7 +91,8 @@ func (in *instance) update(event func(core.Now)) {
 	defer in.mu.Unlock()
 	before := in.state.Health()
 	event(in.gate.now())
-	switch after := in.state.Health(); {
+	after := in.state.Health()
+	switch {
 	case after == before:
 	case after != health.Up:
 		in.gate.Log.Warn("an engine takes no work", "reason", in.fault())

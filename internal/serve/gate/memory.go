@@ -101,7 +101,8 @@ func (m memory) awaitReplay(key attempt.Key, bytes int, ended func()) (share bud
 	if bytes <= smallBytes {
 		return share, true
 	}
-	if share = m.replays.Share(tenantName(key)); share.Try(replayCopies * bytes) {
+	share = m.replays.Share(tenantName(key))
+	if share.Try(replayCopies * bytes) {
 		return share, true
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -43,16 +43,19 @@ func (in *instance) observe(ctx context.Context) {
 		}
 		nowS, now := g.Clock.NowS(), g.Clock.UTC()
 		if last.atS != 0 {
-			promptTokens, outputTokens = append(promptTokens, prompts.Since(last.prompts)...), append(outputTokens, answers.Since(last.answers)...)
+			promptTokens = append(promptTokens, prompts.Since(last.prompts)...)
+			outputTokens = append(outputTokens, answers.Since(last.answers)...)
 			ended := min(len(promptTokens), len(outputTokens))
 			// Nothing says which prompt had which answer, or when in the interval it ended.
 			for i, j := range rand.Perm(ended) {
 				agoS := rand.Float64() * (nowS - last.atS)
 				row.Time, row.AtS = now.Add(-g.Clock.Real(agoS)), nowS-agoS
-				row.PromptTokens, row.OutputTokens = max(promptTokens[j], 1), max(outputTokens[i], 1)
+				row.PromptTokens = max(promptTokens[j], 1)
+				row.OutputTokens = max(outputTokens[i], 1)
 				g.Observed(row)
 			}
-			promptTokens, outputTokens = promptTokens[ended:min(len(promptTokens), ended+mostUnpaired)], outputTokens[ended:min(len(outputTokens), ended+mostUnpaired)]
+			promptTokens = promptTokens[ended:min(len(promptTokens), ended+mostUnpaired)]
+			outputTokens = outputTokens[ended:min(len(outputTokens), ended+mostUnpaired)]
 		}
 		last.prompts, last.answers, last.atS = prompts, answers, nowS
 	})

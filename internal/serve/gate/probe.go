@@ -22,7 +22,8 @@ func (in *instance) firstChecks() {
 
 // check makes a check that runs may be waiting for, and then judges them.
 func (in *instance) check(do func()) {
-	if do(); in.gate.life.Err() == nil {
+	do()
+	if in.gate.life.Err() == nil {
 		in.tick()
 	}
 }
@@ -45,7 +46,7 @@ func (in *instance) probe(identify bool) {
 		err = in.engine.Health(ctx)
 	}
 	if err != nil {
-		in.doubtProofs()
+		in.forgetProofs()
 	} else if identify && in.gate.Observed == nil {
 		adapters = in.prove(ctx, model.Name, adapters)
 	}
@@ -55,7 +56,8 @@ func (in *instance) probe(identify bool) {
 	changed := false
 	in.update(func(core.Now) {
 		in.state.Probed(err == nil)
-		if in.probeErr = err; err == nil && identify {
+		in.probeErr = err
+		if err == nil && identify {
 			limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
 			changed = model.Name != in.spec.Model || !slices.Equal(adapters, in.spec.Adapters) || limit != in.spec.Profile.ContextTokens
 			in.spec.Model, in.spec.Adapters, in.spec.Profile.ContextTokens = model.Name, adapters, limit
@@ -94,14 +96,16 @@ func (in *instance) canary() {
 	})
 }
 
-// checkModel returns what the engine serves, if the site counts that model in the engine's pool, and those of the site's adapters that it has loaded.
+// checkModel returns what the engine serves, if the site counts that model in the engine's pool, and
+// those of the site's adapters that it has loaded.
 func (in *instance) checkModel(ctx context.Context) (base upstream.Model, adapters []string, err error) {
 	models, err := in.engine.Models(ctx)
 	if err != nil {
 		return base, nil, err
 	}
 	base, want := models[0], in.gate.Machine.Engines[in.index].Pool
-	switch pool, listed := in.gate.Models.PoolOf(base.Name); {
+	pool, listed := in.gate.Models.PoolOf(base.Name)
+	switch {
 	case !listed:
 		return base, nil, fmt.Errorf("it serves %q, which the config does not list under models", base.Name)
 	case pool != want:

@@ -14,8 +14,8 @@ type proofs struct {
 	seamOf, adaptersOf string
 }
 
-// doubtProofs has them found again, since an engine that has failed may come back with another template or build.
-func (in *instance) doubtProofs() {
+// forgetProofs has them found again, since an engine that has failed may come back with another template or build.
+func (in *instance) forgetProofs() {
 	proved := *in.proved.Load()
 	proved.seamOf, proved.adaptersOf = "", ""
 	in.proved.Store(&proved)

@@ -115,7 +115,8 @@ func (r *run) owes(rd *reader) bool {
 
 func (r *run) stamp(events *gatelink.Events) *gatelink.Events {
 	if r.answer != nil {
-		events.Tokens, events.PromptTokens = r.answer.Tokens(), r.answer.EnginePromptTokens()
+		events.Tokens = r.answer.Tokens()
+		events.PromptTokens = r.answer.EnginePromptTokens()
 	}
 	events.Final = r.ended && r.failure == nil
 	return events
@@ -156,7 +157,8 @@ func (r *run) sendNext(rd *reader) bool {
 func (r *run) take(rd *reader) (*gatelink.Events, *gatelink.Failure) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if rd.busy = r.owes(rd); !rd.busy {
+	rd.busy = r.owes(rd)
+	if !rd.busy {
 		return nil, nil
 	}
 	if rd.behind && r.answer != nil && !r.catchUp(rd) {

@@ -63,7 +63,8 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rd := r.addReader(stream, from)
-	if r.reason = rejection; rejection != nil {
+	r.reason = rejection
+	if rejection != nil {
 		r.end(fleet.CauseRejected)
 	} else {
 		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, Silences: commit.Silences}
@@ -117,7 +118,7 @@ func (r *run) work(ctx context.Context, call upstream.Call) {
 		events += more
 		call.Body, err = r.next(err)
 	}
-	if doubted := r.finish(events, err); doubted {
+	if broke := r.finish(events, err); broke {
 		r.in.tick()
 	}
 }
@@ -208,7 +209,8 @@ func (r *run) flush(batch *gatelink.Batch) (sweeps int) {
 	if r.heardTokens == 0 && r.tokens > 0 {
 		r.state.SetMovable(r.answer.Continuable())
 	}
-	if r.unheard, r.heardTokens = false, r.tokens; r.answer.Finished() { // its end is about to follow
+	r.unheard, r.heardTokens = false, r.tokens
+	if r.answer.Finished() { // its end is about to follow
 		return 0
 	}
 	switch {
@@ -221,7 +223,7 @@ func (r *run) flush(batch *gatelink.Batch) (sweeps int) {
 }
 
 // finish takes the end of the engine's stream, and reports whether the run must wait to learn whose fault that was.
-func (r *run) finish(events int, err error) (doubted bool) {
+func (r *run) finish(events int, err error) (broke bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended {
@@ -245,7 +247,8 @@ func (r *run) finish(events int, err error) (doubted bool) {
 	}
 	told, answered := errors.AsType[*chat.Error](err)
 	how := core.Cut
-	switch r.reason = told; {
+	r.reason = told
+	switch {
 	case answered && told.ClientFault():
 		r.end(fleet.CauseRejected)
 		return false
@@ -286,7 +289,8 @@ func (r *run) end(cause fleet.Cause) {
 func (r *run) step(event func(core.Now)) {
 	var failure *gatelink.Failure
 	r.in.update(func(now core.Now) {
-		if event(now); !r.ended && r.state.State() == core.Ended {
+		event(now)
+		if !r.ended && r.state.State() == core.Ended {
 			failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted()}
 		}
 	})

@@ -56,7 +56,8 @@ func (s *sweepers) run(one *sweeper) {
 	s.clock.Every(ctx, core.SweepS, func() {
 		s.mu.Lock()
 		pumps, one.joining = append(pumps, one.joining...), nil
-		if one.pumps = len(pumps); one.pumps == 0 {
+		one.pumps = len(pumps)
+		if one.pumps == 0 {
 			s.all = slices.DeleteFunc(s.all, func(other *sweeper) bool { return other == one })
 			stop()
 		}

@@ -20,7 +20,8 @@ func (s *Stream) SendNow(events *Events, batch *Batch) bool {
 	s.creditBytes -= headerBytes + size
 	l.enqueue(opData, s.id, headerBytes+size, nil)
 	*l.queued = appendEvents(binary.LittleEndian.AppendUint32(append(*l.queued, byte(kindEvents)), uint32(size)), events)
-	switch l.wrote = true; {
+	l.wrote = true
+	switch {
 	case batch == nil:
 		l.push()
 	case l.batch != batch:

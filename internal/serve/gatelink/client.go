@@ -96,7 +96,8 @@ func (c *Client) Call(ctx context.Context, gate reach.Gate, request, reply Messa
 		return nil, err
 	}
 	keep := context.AfterFunc(ctx, stream.Close)
-	if err = stream.Send(request); err == nil {
+	err = stream.Send(request)
+	if err == nil {
 		err = stream.Expect(reply)
 	}
 	if !keep() {
@@ -196,7 +197,8 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 	}
 	l := newLink(conn, nil, c.Noted)
 	go func() {
-		if l.read(); l.silenced.Load() && c.GaveUp != nil {
+		l.read()
+		if l.silenced.Load() && c.GaveUp != nil {
 			c.GaveUp(gate)
 		}
 	}()

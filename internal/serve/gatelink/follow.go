@@ -35,7 +35,8 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		if err == nil && size > largePieceBytes && !taker.AwaitRoom(size) {
 			return nil
 		}
-		if payload = slices.Grow(payload[:0], size)[:size]; err == nil {
+		payload = slices.Grow(payload[:0], size)[:size]
+		if err == nil {
 			_, err = io.ReadFull(s, payload)
 		}
 		switch {
@@ -52,7 +53,8 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		default:
 			return &Failure{Cause: fleet.CauseLinkBroken}
 		}
-		if s.piece = (Events{}); cap(payload) > readBufferBytes {
+		s.piece = (Events{})
+		if cap(payload) > readBufferBytes {
 			payload = nil
 		}
 	}

@@ -12,7 +12,8 @@ type Tenant [4]byte
 // NewKey hashes an idempotency key. Its last bytes are the Tenant, so that a gate can share its memory fairly.
 func NewKey(apiKeyName, idempotencyKey string) attempt.Key {
 	// A name holds no NUL, so no two tenants can make the same key.
-	sum, tenant := sha256.Sum256([]byte(apiKeyName+"\x00"+idempotencyKey)), sha256.Sum256([]byte(apiKeyName))
+	sum := sha256.Sum256([]byte(apiKeyName + "\x00" + idempotencyKey))
+	tenant := sha256.Sum256([]byte(apiKeyName))
 	key := attempt.Key(sum[:])
 	copy(key[len(key)-len(Tenant{}):], tenant[:])
 	return key

@@ -134,10 +134,12 @@ func (l *link) push() {
 	if l.flushing || l.queued == nil {
 		return
 	}
-	if l.flushing = true; l.spooler != nil && len(*l.queued) <= socket.PartBytes && !l.spooler.Spooled() {
+	l.flushing = true
+	if l.spooler != nil && len(*l.queued) <= socket.PartBytes && !l.spooler.Spooled() {
 		l.writeQueued(false)
 	}
-	if l.flushing = l.queued != nil; l.flushing {
+	l.flushing = l.queued != nil
+	if l.flushing {
 		go l.flush()
 	}
 }
@@ -177,7 +179,8 @@ func (l *link) writeQueued(mayWait bool) {
 			break
 		}
 	}
-	if *batch = (*batch)[:0]; cap(*batch) <= maxIdleQueueBytes {
+	*batch = (*batch)[:0]
+	if cap(*batch) <= maxIdleQueueBytes {
 		queues.Put(batch)
 	}
 }
@@ -196,7 +199,9 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	op, id, count := header[0], binary.LittleEndian.Uint32(header[1:]), int(binary.LittleEndian.Uint32(header[5:]))
+	op := header[0]
+	id := binary.LittleEndian.Uint32(header[1:])
+	count := int(binary.LittleEndian.Uint32(header[5:]))
 	l.mu.Lock()
 	s := l.streams[id]
 	if op == opOpen && s == nil && l.handle != nil && !l.closed {
@@ -239,7 +244,8 @@ func (l *link) readData(reader *bufio.Reader, s *Stream, count int) error {
 		if err != nil {
 			return err
 		}
-		if count -= len(data); s != nil && !s.arrived(data) {
+		count -= len(data)
+		if s != nil && !s.arrived(data) {
 			return errProtocol
 		}
 	}

@@ -163,8 +163,8 @@ func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
 		open(3).Close()
 		open(needS)
 		ticks := 0
-		for l.judge(new(reach.Outage)) {
-			l.tick(1, false, false, new(reach.Outage))
+		for l.judge(new(reach.SharedFailure)) {
+			l.tick(1, false, false, new(reach.SharedFailure))
 			ticks++
 		}
 		assert.Equal(t, wantTicks, ticks)
@@ -233,10 +233,10 @@ func TestAStreamThatGetsNoReplyDoesNotMakeItsGateSeemSilent(t *testing.T) {
 	require.NoError(t, err)
 	stream.Close()
 	<-served
-	gate.tick(1, false, false, new(reach.Outage))
+	gate.tick(1, false, false, new(reach.SharedFailure))
 	require.Eventually(t, router.heard.Load, 10*time.Second, time.Millisecond)
 	for range 50 {
-		router.tick(1, false, false, new(reach.Outage))
-		require.True(t, router.judge(new(reach.Outage)))
+		router.tick(1, false, false, new(reach.SharedFailure))
+		require.True(t, router.judge(new(reach.SharedFailure)))
 	}
 }

@@ -28,7 +28,8 @@ type Message any
 
 // A message's kind is its place in this list. The places are part of the protocol: add new ones at the end.
 var messages = []reflect.Type{
-	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Offer](), reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
+	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Offer](),
+	reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
 	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),

@@ -47,7 +47,8 @@ func (s *Stream) Close() {
 	})
 }
 
-// SetNeed gives the stream's part in reach.Traffic.NeedS, once its link has been silent for silentS. Another goroutine calls it, until Close.
+// SetNeed gives the stream's part in reach.Traffic.NeedS, once its link has been silent for silentS.
+// Another goroutine calls it, until Close.
 func (s *Stream) SetNeed(needS func(silentS float64) float64) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
@@ -59,7 +60,8 @@ func (s *Stream) write(data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(data) > 0 {
-		switch part := data[:min(len(data), s.creditBytes)]; {
+		part := data[:min(len(data), s.creditBytes)]
+		switch {
 		case s.closed || s.ended:
 			return net.ErrClosed
 		case len(part) == 0:
@@ -101,7 +103,8 @@ func (s *Stream) arrived(data []byte) bool {
 // took credits the peer with bytes that have been read, a third of a window at a time. A credit waits to share a write,
 // at the latest with a pulse, unless the one before is waiting still. The caller holds mu.
 func (s *Stream) took(count int) {
-	if s.takenBytes += count; s.takenBytes < s.windowBytes/3 || s.ended {
+	s.takenBytes += count
+	if s.takenBytes < s.windowBytes/3 || s.ended {
 		return
 	}
 	l := s.link
@@ -112,7 +115,8 @@ func (s *Stream) took(count int) {
 	}
 	l.enqueue(opCredit, s.id, s.takenBytes, nil)
 	urgent := s.creditLeavesAt == l.writes+1 || s.takenBytes >= s.windowBytes/2
-	if s.takenBytes, s.creditLeavesAt = 0, l.writes+1; urgent {
+	s.takenBytes, s.creditLeavesAt = 0, l.writes+1
+	if urgent {
 		l.push()
 	}
 }
@@ -131,11 +135,13 @@ func (s *Stream) await() {
 func (s *Stream) Read(into []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.await(); s.unread.Len() == 0 {
+	s.await()
+	if s.unread.Len() == 0 {
 		return 0, io.ErrUnexpectedEOF
 	}
 	n, err := s.unread.Read(into)
-	if s.took(n); s.unread.Len() == 0 && s.unread.Cap() > readBufferBytes {
+	s.took(n)
+	if s.unread.Len() == 0 && s.unread.Cap() > readBufferBytes {
 		s.unread = bytes.Buffer{}
 	}
 	return n, err

@@ -12,7 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
 
-// pressureHoldsS is how long pressure is taken to last after its last sign. Larger writes relieve it, and it would be back with the small ones.
+// pressureHoldsS is how long pressure is taken to last after its last sign.
+// Larger writes relieve it, and it would be back with the small ones.
 const pressureHoldsS = 30.0
 
 // vitals are what the watch has found of a link. Only its goroutine uses liveness, resends and the counts.
@@ -47,7 +48,7 @@ func (s *Stream) Loss() reach.LossReport {
 func (l *link) peerStrained() bool { return l.strained.Load() || l.heardStrain.Load() }
 
 // tick advances the link's liveness by awakeTicks.
-func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Outage) {
+func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.SharedFailure) {
 	traffic := reach.Traffic{AwakeTicks: awakeTicks, Heard: l.heard.Swap(false), Strained: strained, PeerStrained: l.heardStrain.Load()}
 	l.mu.Lock()
 	if l.pressed.Swap(pressed) != pressed && l.handle == nil && !l.closed {
@@ -55,7 +56,10 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Ou
 	}
 	l.asked = l.asked && !traffic.Heard
 	owes := l.owes // a stream that needed no reply, or was closed before it, must not leave its router waiting
-	traffic.Busy, traffic.Asked, traffic.Wrote, l.wrote = len(l.streams) > 0, l.asked, l.wrote, false
+	traffic.Busy = len(l.streams) > 0
+	traffic.Asked = l.asked
+	traffic.Wrote = l.wrote
+	l.wrote = false
 	if !traffic.Heard {
 		for _, s := range l.streams {
 			if s.needS != nil {
@@ -64,7 +68,7 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Ou
 		}
 	}
 	l.mu.Unlock()
-	pulse := l.liveness.Tick(traffic, outage)
+	pulse := l.liveness.Tick(traffic, shared)
 	l.strained.Store(l.liveness.PeerStrained())
 	l.heardStrain.CompareAndSwap(traffic.PeerStrained, false)
 	if pulse || owes {
@@ -73,8 +77,8 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, outage *reach.Ou
 }
 
 // judge closes a link that has been silent for too long, and reports whether it is still open.
-func (l *link) judge(outage *reach.Outage) bool {
-	if l.liveness.Overdue(outage) && !l.isClosed() {
+func (l *link) judge(shared *reach.SharedFailure) bool {
+	if l.liveness.Overdue(shared) && !l.isClosed() {
 		l.silenced.Store(true)
 		l.close()
 	}
@@ -118,21 +122,22 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 	lastS := own.AwakeS()
 	var pressedUntilS float64
 	var losses reach.Losses[*link]
-	var outage reach.Outage
+	var shared reach.SharedFailure
 	clk.Every(ctx, reach.LinkTickS, func() {
 		awakeS := own.AwakeS()
 		awakeTicks := (awakeS - lastS) / reach.LinkTickS
-		if lastS = awakeS; own.Pressed() {
+		lastS = awakeS
+		if own.Pressed() {
 			pressedUntilS = awakeS + pressureHoldsS
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for l := range s.open {
-			l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &outage)
+			l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &shared)
 		}
-		outage.Tick()
+		shared.Tick()
 		for l := range s.open {
-			if !l.judge(&outage) {
+			if !l.judge(&shared) {
 				delete(s.open, l)
 			} else if l.liveness.AtGate {
 				losses.Note(l, l.countPackets())

@@ -47,7 +47,9 @@ type call struct {
 
 // describe fills in the part of the request's Spec that its body and its API key give.
 func (c *call) describe() {
-	c.PromptTokens, c.MaxTokens, c.Choices = c.request.PromptTokens, c.request.MaxTokens, c.request.Choices
+	c.PromptTokens = c.request.PromptTokens
+	c.MaxTokens = c.request.MaxTokens
+	c.Choices = c.request.Choices
 	c.Traits = estimate.Traits{
 		Key: c.apiKey.Name, SystemHash: c.request.SystemHash, Effort: uint8(c.request.Effort), Tools: c.request.Tools,
 		MaxTokens: c.request.MaxTokens, MinTokens: c.request.MinTokens, LastAnswerBytes: c.request.LastAnswerBytes,
@@ -55,7 +57,9 @@ func (c *call) describe() {
 	}
 	c.Batch = c.request.Batch
 	c.Tenant.ID, c.Tenant.Rank = c.apiKey.Standing().Among, c.apiKey.Standing().Rank
-	c.Conversation, c.Returning, c.Chain = c.request.Conversation, c.request.Returning, c.request.Chain
+	c.Conversation = c.request.Conversation
+	c.Returning = c.request.Returning
+	c.Chain = c.request.Chain
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
 	c.replyBytes = c.request.ReplyBytes()
@@ -138,7 +142,7 @@ func (c *call) act() func(nowS float64) {
 		c.rt.Clock.Sleep(c.ctx, c.Wait.LeastS)
 		return c.Woke
 	case attempt.Hailing:
-		heard := c.client.hail(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
+		heard := c.client.answersWithin(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
 		return func(nowS float64) { c.Hailed(nowS, heard) }
 	case attempt.Withdrawing:
 		unsent := c.client.withdraw()
@@ -151,7 +155,8 @@ func (c *call) act() func(nowS float64) {
 // progress reads how far the client has got.
 func (c *call) progress() attempt.Progress {
 	from, err := chat.ParseProgress(string(c.mark), string(c.text))
-	if c.stranded = err; err == nil {
+	c.stranded = err
+	if err == nil {
 		c.stranded = from.CheckContinuable()
 	}
 	progress := attempt.Progress{Tokens: from.Tokens, PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil}
@@ -179,7 +184,8 @@ func (c *call) verdict() *chat.Error {
 	case attempt.Unavailable:
 		return chat.Unavailable(end.Reason, retryAfter)
 	case attempt.Rejected:
-		if c.reason = cmp.Or(c.reason, chat.ParseError(0, nil)); c.reason.Worked || c.reason.Code == chat.CodeFailed {
+		c.reason = cmp.Or(c.reason, chat.ParseError(0, nil))
+		if c.reason.Worked || c.reason.Code == chat.CodeFailed {
 			return chat.Failed("%s", c.reason.Message)
 		}
 		if !c.reason.ClientFault() { // clients, proxies and balancers repeat a request after a 5xx, 408 or 409, whatever its headers say

@@ -15,8 +15,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
-// keptCopies of an answer are live at the end of a Responses stream, whose last four events each repeat it.
-const keptCopies = 9
+// answerCopies of an answer are live at the end of a Responses stream, whose last four events each repeat it.
+const answerCopies = 9
 
 // client is the response to one request. All that it sends takes one path: chat's events or body, then
 // the form of the API that was asked, then the writer.
@@ -26,9 +26,9 @@ type client struct {
 	w       http.ResponseWriter
 	request *http.Request
 	peer    string
-	// translator is nil for the engines' own APIs. keep, if set, is told how many bytes it holds.
-	translator *dialect.Translator
-	keep       func(bytes int)
+	// translator is nil for the engines' own APIs. chargeMemory, if set, is told how many bytes it holds.
+	translator   *dialect.Translator
+	chargeMemory func(bytes int)
 	// stream is set once the request has been read.
 	stream bool
 	// quietBeats counts the router's looks since the last write.
@@ -51,7 +51,7 @@ func newClient(w http.ResponseWriter, r *http.Request) *client {
 // accept notes that a gate has the request. The heartbeats have not started yet.
 func (c *client) accept() { c.accepted = time.Now() }
 
-// heartbeat gives up if a write is under way, which says as much.
+// heartbeat does nothing while a write is under way, since that shows life too.
 func (c *client) heartbeat() {
 	if c.mu.TryLock() {
 		defer c.mu.Unlock()
@@ -59,8 +59,8 @@ func (c *client) heartbeat() {
 	}
 }
 
-// hail reports whether the client's host shows within wait that it can still be reached.
-func (c *client) hail(ctx context.Context, wait time.Duration) bool {
+// answersWithin reports whether the client's host shows within wait that it can still be reached.
+func (c *client) answersWithin(ctx context.Context, wait time.Duration) bool {
 	since := time.Now()
 	if c.stream { // which is quicker than a keep-alive probe
 		c.heartbeat()
@@ -92,7 +92,7 @@ func (c *client) writeNow(events []byte) bool {
 		return false
 	}
 	c.quietBeats.Store(0)
-	data, _ := c.form(events) // a stream holds its own errors
+	data, _ := c.translate(events) // a stream holds its own errors
 	if len(data) <= socket.PartBytes {
 		c.out.writePart(data, true)
 		c.mu.Unlock()
@@ -110,7 +110,7 @@ func (c *client) send(data []byte, flush bool) {
 	if c.ended || c.out.failed {
 		return
 	}
-	data, err := c.form(data)
+	data, err := c.translate(data)
 	if err != nil {
 		c.started = true
 		dialect.WriteError(c.w, c.request.URL.Path, err)
@@ -123,9 +123,9 @@ func (c *client) send(data []byte, flush bool) {
 	c.out.write(data, flush)
 }
 
-// form puts chat's events or body in the API's own form. The result is valid until the next call.
+// translate puts chat's events or body in the API's own form. The result is valid until the next call.
 // The error is for a body that the API cannot give.
-func (c *client) form(data []byte) (_ []byte, err *chat.Error) {
+func (c *client) translate(data []byte) (_ []byte, err *chat.Error) {
 	if c.translator == nil {
 		return data, nil
 	}
@@ -137,8 +137,8 @@ func (c *client) form(data []byte) (_ []byte, err *chat.Error) {
 	} else {
 		data, err = c.translator.Whole(data)
 	}
-	if c.keep != nil {
-		c.keep(keptCopies * c.translator.KeptBytes())
+	if c.chargeMemory != nil {
+		c.chargeMemory(answerCopies * c.translator.KeptBytes())
 	}
 	return data, err
 }

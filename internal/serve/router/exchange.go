@@ -55,7 +55,8 @@ func (c *call) offer() func(nowS float64) {
 	var reply attempt.Reply
 	var err error
 	c.Offer.BodyBytes = len(c.request.Body) + c.replyBytes
-	if c.hold, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Offer, &reply); err != nil {
+	c.hold, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Offer, &reply)
+	if err != nil {
 		if c.ctx.Err() == nil {
 			c.rt.metrics.unanswered.Inc()
 			c.rt.Log.Debug("an offer got no reply", "error", err)
@@ -70,7 +71,8 @@ func (c *call) attach() func(nowS float64) {
 	var attached gatelink.Attached
 	var err error
 	attach := &gatelink.Attach{Run: c.Source.Run, Key: c.Key, Mark: string(c.mark), Revoke: c.Revoke}
-	if c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, attach, &attached); err != nil {
+	c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, attach, &attached)
+	if err != nil {
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
 	if attached.Fate != attempt.Joined {
@@ -140,7 +142,8 @@ func (rt *Router) ping(ctx context.Context, gate reach.Gate, wait reach.Wait) {
 	stopLate := context.AfterFunc(due, func() { avoid(reach.NoReply) })
 	sentS := rt.Clock.NowS()
 	stream, err := rt.links.Call(ctx, gate, &gatelink.Ping{}, &gatelink.Ping{})
-	switch prompt := stopLate(); {
+	prompt := stopLate()
+	switch {
 	case err == nil:
 		stream.Close()
 		var owed []attempt.Claim

@@ -41,7 +41,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	}
 	charge := rt.newCharge(apiKey, r.Header)
 	defer charge.release()
-	client.keep = charge.translation.Set
+	client.chargeMemory = charge.translation.Set
 	c, err := rt.newCall(client, id, charge)
 	if err != nil {
 		rt.turnDown(client, err)
@@ -127,7 +127,8 @@ func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *ch
 
 // readResume reads the headers and the field with which a request is repeated.
 func (c *call) readResume(header http.Header) *chat.Error {
-	key, mark := header.Get(chat.HeaderIdempotencyKey), header.Get(chat.HeaderLastEventID)
+	key := header.Get(chat.HeaderIdempotencyKey)
+	mark := header.Get(chat.HeaderLastEventID)
 	from, err := chat.ParseProgress(mark, c.request.Received)
 	switch {
 	case len(key) > maxKeyBytes:

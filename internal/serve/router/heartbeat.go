@@ -31,7 +31,8 @@ func (h *heartbeats) start(c *client) {
 		h.clients = map[*client]struct{}{}
 	}
 	// The client of a repeat has only so much patience, and a heartbeat renews it.
-	if header := c.request.Header; header.Get(chat.HeaderLastEventID) == "" && header.Get(chat.HeaderRepeat) == "" {
+	header := c.request.Header
+	if header.Get(chat.HeaderLastEventID) == "" && header.Get(chat.HeaderRepeat) == "" {
 		c.quietBeats.Store(heartbeatBeats - statusBeats)
 	}
 	h.clients[c] = struct{}{}

@@ -87,7 +87,8 @@ func (l *lease) take(ctx context.Context, limit int) (counted, full bool) {
 		case !granted:
 			return false, true
 		default:
-			if count++; count == counters {
+			count++
+			if count == counters {
 				return true, false
 			}
 		}

@@ -67,7 +67,8 @@ func (m *memory) count(name string, requests, limit int) bool {
 	if requests > 0 && m.open[name] >= limit {
 		return false
 	}
-	if m.open[name] += requests; m.open[name] == 0 {
+	m.open[name] += requests
+	if m.open[name] == 0 {
 		delete(m.open, name)
 	}
 	return true
@@ -164,7 +165,8 @@ func (c *charge) enter() bool {
 	default:
 		limit *= 3
 	}
-	if c.counted = c.rt.memory.count(c.key.Name, 1, limit); !c.counted {
+	c.counted = c.rt.memory.count(c.key.Name, 1, limit)
+	if !c.counted {
 		time.Sleep(placeWait)
 		c.counted = c.rt.memory.count(c.key.Name, 1, limit)
 	}
@@ -174,7 +176,8 @@ func (c *charge) enter() bool {
 func (c *charge) refuse(w http.ResponseWriter, refusal fleet.Refusal) *chat.Error {
 	reason := "this API key is at its cap of concurrent requests"
 	if refusal == fleet.RefusedBusy {
-		reason = fmt.Sprintf("this API key has no room left in this router's %d MiB of memory for requests: send fewer or smaller ones at once, or use another router",
+		reason = fmt.Sprintf("this API key has no room left in this router's %d MiB of memory for requests: "+
+			"send fewer or smaller ones at once, or use another router",
 			c.rt.memory.requests.Limit()>>20)
 	}
 	return c.refuseFor(w, refusal, reason)
@@ -216,7 +219,8 @@ func (b *chargedBody) Read(into []byte) (int, error) {
 	n, err := b.ReadCloser.Read(into)
 	b.bytes += n
 	// Its buffer may be twice as large as what it holds.
-	if b.refused = !b.charge.request.Try(b.charge.fixedBytes + (readingCopies+1)*b.bytes); b.refused {
+	b.refused = !b.charge.request.Try(b.charge.fixedBytes + (readingCopies+1)*b.bytes)
+	if b.refused {
 		return 0, io.ErrShortBuffer
 	}
 	return n, err

@@ -79,7 +79,8 @@ func (rt *Router) watchPath(nowS float64, trips []reach.ClientTrip) {
 	}
 	p.queues.Store(now)
 
-	switch ms := func(queue reach.Queue) float64 { return math.Round(1000 * gates.SiteS(queue)) }; {
+	ms := func(queue reach.Queue) float64 { return math.Round(1000 * gates.SiteS(queue)) }
+	switch {
 	case worst.RefusedShare() > 0:
 		if p.worstS == 0 {
 			rt.Log.Warn("this router's network is congested: it refuses new requests, so that accepted ones stay on time",

@@ -21,7 +21,8 @@ func (c *call) relay() func(nowS float64) {
 	if c.Holding() {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
 		_ = to.stream.Commit(&gatelink.Commit{
-			RequestID: c.id, Endpoint: c.request.Endpoint, Trace: traceHeaders(c.client.request.Header), Body: c.request.Body, Mark: string(c.mark), Text: c.text,
+			RequestID: c.id, Endpoint: c.request.Endpoint, Trace: traceHeaders(c.client.request.Header),
+			Body: c.request.Body, Mark: string(c.mark), Text: c.text,
 			StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences,
 		})
 	}
@@ -46,9 +47,11 @@ func (c *call) relay() func(nowS float64) {
 		c.rt.metrics.failures[failure.Cause].Inc()
 	}
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
-	progress, failed := c.progress(), attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, Diverged: failure.Diverged}
+	progress := c.progress()
+	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, Diverged: failure.Diverged}
 	if c.reason != nil {
-		failed.Explained, failed.PastContext = c.reason.Code != chat.CodeFailed, c.reason.Code == chat.CodePastContext
+		failed.Explained = c.reason.Code != chat.CodeFailed
+		failed.PastContext = c.reason.Code == chat.CodePastContext
 	}
 	return func(nowS float64) { c.Failed(nowS, failed, progress) }
 }
@@ -78,7 +81,8 @@ func (d *delivery) leaveIfUnheard() (againS float64) {
 		return 0
 	}
 	var beyond bool
-	if d.rt.decide(func(float64) { beyond = d.rt.core.Reach.Beyond(d.gate) }); beyond {
+	d.rt.decide(func(float64) { beyond = d.rt.core.Reach.Beyond(d.gate) })
+	if beyond {
 		d.stream.Close()
 	}
 	return reach.TickS
@@ -115,13 +119,16 @@ func (d *delivery) note(events *gatelink.Events) {
 	if len(events.Mark) > 0 {
 		d.mark = append(d.mark[:0], events.Mark...)
 	}
-	if d.enginePromptTokens = max(d.enginePromptTokens, events.PromptTokens); len(d.text) > before {
+	d.enginePromptTokens = max(d.enginePromptTokens, events.PromptTokens)
+	if len(d.text) > before {
 		d.textTokens = events.Tokens
 	}
-	if d.tokens = events.Tokens; len(d.text) > before || events.Final {
+	d.tokens = events.Tokens
+	if len(d.text) > before || events.Final {
 		nowS := d.rt.Clock.NowS()
 		d.Advanced(nowS)
-		d.Delivered(nowS, d.rt.path.queueS(d.client.peer), d.tokens, cmp.Or(d.enginePromptTokens, d.PromptTokens), d.request.MayPause || !d.request.Stream)
+		d.Delivered(nowS, d.rt.path.queueS(d.client.peer), d.tokens,
+			cmp.Or(d.enginePromptTokens, d.PromptTokens), d.request.MayPause || !d.request.Stream)
 		d.contextTokens.Store(int64(cmp.Or(d.enginePromptTokens, d.PromptTokens, 1) + d.tokens))
 	}
 }

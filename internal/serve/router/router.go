@@ -140,7 +140,8 @@ func (rt *Router) Ready() error {
 		return errors.New("the router is stopping")
 	}
 	var position reach.Position
-	if rt.decide(func(float64) { position = rt.core.Reach.Position() }); position == reach.CutOff {
+	rt.decide(func(float64) { position = rt.core.Reach.Position() })
+	if position == reach.CutOff {
 		return errors.New(attempt.CutOffReason)
 	}
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {
@@ -205,7 +206,8 @@ func (rt *Router) connectAhead(ctx context.Context) {
 		known = map[reach.Gate]bool{}
 		for _, at := range rand.Perm(len(members)) {
 			gate := attempt.GateOf(members[at])
-			if known[gate] = true; !before[gate] && ctx.Err() == nil {
+			known[gate] = true
+			if !before[gate] && ctx.Err() == nil {
 				slots <- struct{}{}
 				go func() {
 					rt.links.Connect(gate)

@@ -19,25 +19,25 @@ const drainTimeout = 200 * time.Millisecond
 
 var errChunks = errors.New("the engine's reply is not in well-formed chunks")
 
-// part is where a body's next byte belongs.
-type part uint8
+// bodyState is where a body's next byte belongs.
+type bodyState uint8
 
 const (
-	partPlain     part = iota // of a body that is not chunked
-	partFirstSize             // a chunk's first digit
-	partSize
-	partExtension
-	partData
-	partDataEnd
-	partTrailerStart
-	partTrailer
-	partNone // the body has ended
+	inPlain     bodyState = iota // of a body that is not chunked
+	inFirstSize                  // a chunk's first digit
+	inSize
+	inExtension
+	inData
+	inDataEnd
+	inTrailerStart
+	inTrailer
+	bodyEnded // the body has ended
 )
 
 // body reads a response's body, and can stop and go on at any byte.
 type body struct {
-	conn *conn
-	part part
+	conn  *conn
+	state bodyState
 	// leftBytes are those of the chunk or of a plain body. They are negative if that ends with its connection.
 	leftBytes int64
 	// reusable is whether the connection can carry another request, once the body has ended.
@@ -53,15 +53,15 @@ func (b *body) begin(response *http.Response) {
 	b.reusable, b.leftBytes = !response.Close, response.ContentLength
 	switch {
 	case response.Body == http.NoBody:
-		b.part = partNone
+		b.state = bodyEnded
 	case slices.Contains(response.TransferEncoding, "chunked"):
-		b.part, b.leftBytes = partFirstSize, 0
+		b.state, b.leftBytes = inFirstSize, 0
 	}
 }
 
 // Read returns sse.ErrNotYet during a poll that has found all there is.
 func (b *body) Read(into []byte) (n int, err error) {
-	for n == 0 && err == nil && b.part != partNone && len(into) > 0 {
+	for n == 0 && err == nil && b.state != bodyEnded && len(into) > 0 {
 		n, err = b.conn.read(into)
 		var malformed error
 		n, malformed = b.decode(into[:n])
@@ -70,7 +70,7 @@ func (b *body) Read(into []byte) (n int, err error) {
 		}
 	}
 	switch {
-	case b.part == partNone:
+	case b.state == bodyEnded:
 		return n, io.EOF
 	case err == nil:
 		return n, nil
@@ -96,7 +96,7 @@ func (b *body) decode(raw []byte) (n int, err error) {
 		return len(raw), nil
 	}
 	for at := 0; at < len(raw) && err == nil; {
-		if b.part != partData && b.part != partPlain {
+		if b.state != inData && b.state != inPlain {
 			err = b.frame(raw[at])
 			at++
 			continue
@@ -107,10 +107,10 @@ func (b *body) decode(raw []byte) (n int, err error) {
 		b.leftBytes -= int64(count)
 		switch {
 		case b.leftBytes > 0:
-		case b.part == partData:
-			b.part = partDataEnd
+		case b.state == inData:
+			b.state = inDataEnd
 		default:
-			b.part = partNone
+			b.state = bodyEnded
 		}
 	}
 	return n, err
@@ -119,39 +119,39 @@ func (b *body) decode(raw []byte) (n int, err error) {
 // frame takes a byte that is not content, as RFC 9112 section 7.1 lays them out.
 func (b *body) frame(next byte) error {
 	digit := -1
-	if next > ' ' && (b.part == partFirstSize || b.part == partSize) {
+	if next > ' ' && (b.state == inFirstSize || b.state == inSize) {
 		digit = strings.IndexByte("0123456789abcdef", next|0x20)
 	}
 	switch {
 	case digit >= 0 && b.leftBytes <= math.MaxInt32:
-		b.part, b.leftBytes = partSize, b.leftBytes<<4|int64(digit)
-	case digit >= 0, b.part == partFirstSize:
+		b.state, b.leftBytes = inSize, b.leftBytes<<4|int64(digit)
+	case digit >= 0, b.state == inFirstSize:
 		return errChunks
-	case b.part == partNone:
+	case b.state == bodyEnded:
 		b.reusable = false
 	case next == '\r':
 	case next == '\n':
-		b.part = b.afterLine()
-	case b.part == partSize && (next == ';' || next == ' ' || next == '\t'):
-		b.part = partExtension
-	case b.part == partSize, b.part == partDataEnd:
+		b.state = b.afterLine()
+	case b.state == inSize && (next == ';' || next == ' ' || next == '\t'):
+		b.state = inExtension
+	case b.state == inSize, b.state == inDataEnd:
 		return errChunks
-	case b.part == partTrailerStart:
-		b.part = partTrailer
+	case b.state == inTrailerStart:
+		b.state = inTrailer
 	}
 	return nil
 }
 
-func (b *body) afterLine() part {
+func (b *body) afterLine() bodyState {
 	switch {
-	case b.part == partDataEnd:
-		return partFirstSize
-	case b.part == partTrailerStart:
-		return partNone
+	case b.state == inDataEnd:
+		return inFirstSize
+	case b.state == inTrailerStart:
+		return bodyEnded
 	case b.leftBytes > 0:
-		return partData
+		return inData
 	}
-	return partTrailerStart
+	return inTrailerStart
 }
 
 // interrupt makes a waiting read fail.
@@ -169,7 +169,7 @@ func (b *body) Close() error {
 func (b *body) finish() {
 	switch {
 	case !b.detach():
-	case b.part == partNone:
+	case b.state == bodyEnded:
 		b.release()
 	default:
 		go func() {
@@ -181,7 +181,7 @@ func (b *body) finish() {
 }
 
 func (b *body) release() {
-	if b.part == partNone && b.reusable && len(b.conn.ahead) == 0 && b.conn.wire.SetReadDeadline(time.Time{}) == nil {
+	if b.state == bodyEnded && b.reusable && len(b.conn.ahead) == 0 && b.conn.wire.SetReadDeadline(time.Time{}) == nil {
 		b.transport.putIdle(b.conn)
 		return
 	}

@@ -65,7 +65,9 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 		err = errors.Join(err, readErr)
 		return gauge
 	}
-	running, generated, kv := read(runningNames), read(generatedNames), read(kvNames)
+	running := read(runningNames)
+	generated := read(generatedNames)
+	kv := read(kvNames)
 	gauges := health.Gauges{
 		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)),
 		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,

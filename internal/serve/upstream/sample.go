@@ -34,12 +34,12 @@ func (e *Engine) sample(ctx context.Context, endpoint chat.Endpoint, request fie
 		request["stream"], request["stream_options"], request["temperature"] = true, fields{"include_usage": true}, 0
 	}
 	body, _ := json.Marshal(request) // these types always can be
-	return despiteBreaks(ctx, func() (sample, error) { return e.readSample(ctx, Call{Endpoint: endpoint, Body: body}) })
+	return retryBroken(ctx, func() (sample, error) { return e.readSample(ctx, Call{Endpoint: endpoint, Body: body}) })
 }
 
-// despiteBreaks asks again after a broken connection. That says nothing of the engine, and until its gate's
+// retryBroken asks again after a broken connection. That says nothing of the engine, and until its gate's
 // next proof, answers that move to it would start again and its adapters would get no work.
-func despiteBreaks[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+func retryBroken[T any](ctx context.Context, ask func() (T, error)) (T, error) {
 	const mostTries = 5
 	for tries := 1; ; tries++ {
 		got, err := ask()
@@ -84,7 +84,7 @@ func isError(event gjson.Result) bool {
 func (e *Engine) post(ctx context.Context, path string, request fields) (gjson.Result, error) {
 	body, _ := json.Marshal(request) // these types always can be
 	header := http.Header{"Content-Type": {"application/json"}}
-	reply, err := despiteBreaks(ctx, func() ([]byte, error) { return e.call(ctx, http.MethodPost, path, header, body) })
+	reply, err := retryBroken(ctx, func() ([]byte, error) { return e.call(ctx, http.MethodPost, path, header, body) })
 	return gjson.ParseBytes(reply), unlessRejected(err)
 }
 
@@ -94,7 +94,8 @@ func unlessRejected(err error) error {
 	if !answered {
 		return err
 	}
-	switch status := told.Status; {
+	status := told.Status
+	switch {
 	case status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
 		return err
 	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented:

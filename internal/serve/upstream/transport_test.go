@@ -34,20 +34,20 @@ func TestChunksDecodeAsInNetHTTPWhereverTheyAreCut(t *testing.T) {
 		want, err := io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(raw.Bytes())))
 		require.NoError(t, err)
 
-		b, got := &body{part: partFirstSize, reusable: true}, ""
+		b, got := &body{state: inFirstSize, reusable: true}, ""
 		for raw.Len() > 0 {
-			require.NotEqual(t, partNone, b.part)
+			require.NotEqual(t, bodyEnded, b.state)
 			piece := raw.Next(1 + random.IntN(30))
 			n, err := b.decode(piece)
 			require.NoError(t, err)
 			got += string(piece[:n])
 		}
 		require.Equal(t, string(want), got)
-		require.Equal(t, partNone, b.part)
+		require.Equal(t, bodyEnded, b.state)
 		require.True(t, b.reusable)
 	}
 	for _, raw := range []string{"\r\n", "x\r\n", "1x\r\n", "1\r\nab\r\n", "ffffffffffffffff\r\n"} {
-		_, err := (&body{part: partFirstSize}).decode([]byte(raw))
+		_, err := (&body{state: inFirstSize}).decode([]byte(raw))
 		assert.ErrorIs(t, err, errChunks, raw)
 	}
 }

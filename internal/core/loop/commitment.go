@@ -2,11 +2,11 @@ package loop
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/commitment"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 )
@@ -14,8 +14,8 @@ import (
 const (
 	// readyAhead is how long before its commitment rises a site prepares for that: instances wake in seconds, but the baseline is a mean.
 	readyAhead = 5 * time.Minute
-	// underMemoryS is the time over which the offer is compared with the commitment.
-	underMemoryS = 30.0
+	// underCommitmentMemoryS is the time over which the offer is compared with the commitment.
+	underCommitmentMemoryS = 30.0
 	// slackS covers the time between forecasts, and steering's gentle arrival.
 	slackS = 3.0
 	// deepShare of all that notice could bring is what a command beyond reach begins in time for. The rest comes too slowly to be worth it.
@@ -39,7 +39,7 @@ func (s *spell) step(nowS float64, now time.Time, order *plan.Order, week *commi
 	if status.State == planner.Normal && status.AvailableKW < status.CommitmentKW {
 		under = 1
 	}
-	s.underShare += (under - s.underShare) * (1 - math.Exp(-(nowS-s.steppedAtS)/underMemoryS))
+	numeric.Approach(&s.underShare, under, nowS-s.steppedAtS, underCommitmentMemoryS)
 	s.status, s.steppedAtS = *status, nowS
 	return made
 }

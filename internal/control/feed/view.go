@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// View is what a node holds at one moment. It is never modified.
+type View struct {
+	// Held may have only a gate's own slots.
+	Held plan.Held
+	// Seat is set on gates, once the roster lists them.
+	Seat plan.Seat
+	// Roster is set on routers and hubs. The pointer changes when the roster does.
+	Roster *plan.Roster
+	// Loads belongs to Roster's numbering, and was current at LoadsAtS.
+	Loads    plan.Loads
+	LoadsAtS float64
+	// Kinds is set on routers, which keep the last one for as long as no other comes.
+	Kinds *estimate.Table
+
+	// sealed is the newest whole plan, made at sealedAtS. Only on a gate can it be older than Held.
+	sealed    *sealed
+	sealedAtS float64
+	// slotCount is that of the whole of Held.
+	slotCount int
+	roster    *packedRoster
+	// loads is Loads as it is sent.
+	loads *table
+	kinds *packedKinds
+}
+
+type packedKinds struct{ bytes []byte }
+
+// confirmedRoster is the roster, unless the plan held names another or there is no plan.
+func (v *View) confirmedRoster() *packedRoster {
+	if v.sealed == nil || v.sealed.Roster != v.roster.name() {
+		return nil
+	}
+	return v.roster
+}
+
+func (v *View) setRoster(roster *packedRoster) {
+	if v.roster != nil && v.roster.Numbering != roster.Numbering {
+		v.Loads, v.loads = nil, nil
+	}
+	v.roster, v.Roster = roster, roster.Roster
+}
+
+// wholeVersion is that of the newest plan which the node could give a router.
+func (v *View) wholeVersion() plan.Version {
+	if v.sealed == nil {
+		return plan.Version{}
+	}
+	return v.sealed.plan.Version
+}
+
+// setPlan takes a plan that is newer than any whole one held.
+func (v *View) setPlan(p *sealed, madeAtS float64) {
+	v.sealed, v.sealedAtS = p, madeAtS
+	if p.plan.Version.Compare(v.Held.Version()) >= 0 {
+		v.Held, v.slotCount = plan.Held{Plan: p.plan, MadeAtS: madeAtS}, p.SlotCount
+	}
+}
+
+func (v *View) setLoads(loads *table, atS float64) {
+	v.loads, v.LoadsAtS, v.Loads = loads, atS, convert[plan.Load](loads.bytes)
+}
