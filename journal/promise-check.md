@@ -67,9 +67,10 @@ The main run was repeated at c465929, beside the test suite, so the host was bus
 
 But 3 of 669 pairs with one key got **two different answers**:
 
-- In two, the first's gate had just been killed, and the second came while the first was being moved. The docs allow that, though the first client then went on too.
-- In the third, no gate that held an answer had failed. The first began 0.07 s before a paused rack woke, and the second 0.35 s after. We take it that the key's three gates were that rack's, so they never heard of the first, and then agreed that the key was new.
-  A gate that has been paused should doubt its memory as one that has just started does. That is not done yet.
+- In two, the first's gate had just been killed, and the second came while the first was being moved. The docs allowed that, though the first client then went on too.
+- In the third, no gate that held an answer had failed. The first began 0.07 s before a paused rack woke, and the second 0.35 s after. Two of the key's three gates were that rack's. They never heard of the first, and then outvoted the one that had.
+
+[Both kinds are fixed](keys.md#two-polls-must-meet). In a repeat of the run, all 673 pairs got one answer.
 
 ## What was not checked
 
