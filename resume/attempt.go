@@ -136,7 +136,7 @@ func (a *attempt) watch(c *call, look time.Duration) {
 		if !stalled && found != silent {
 			trustedAt = time.Now()
 		}
-		excused := c.stalls.starved(time.Now()) && time.Since(trustedAt) < c.patience
+		excused := c.stalls.excuses(time.Since(trustedAt), c.patience)
 		if (stalled || found == silent) && !excused && a.reads.Load() == seen {
 			a.stop(errSilent)
 			if found == silent {

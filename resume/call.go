@@ -144,7 +144,7 @@ func (c *call) missOf(cause error) failover.Miss {
 // mayGoOn reports whether to try another router, after any pause that is due.
 func (c *call) mayGoOn() bool {
 	if c.stalls.starved(time.Now()) { // its tries may be failing only for their own slowness
-		c.search.PatienceS = starvedPatiences * c.patience.Seconds()
+		c.search.PatienceS = starvedFactor * c.patience.Seconds()
 	}
 	pauseS, goOn := c.search.Next(time.Since(c.began).Seconds(), mathrand.Float64())
 	if !goOn || !c.repeats || c.ctx.Err() != nil {

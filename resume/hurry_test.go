@@ -40,7 +40,7 @@ func (h hangsAt) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // The virtual drill's clients take these limits as given.
 func TestOnlyAStarvedClientStaysWithASilentRouter(t *testing.T) {
-	for stallEvery, want := range map[time.Duration]time.Duration{10 * time.Second: time.Second, time.Second: resume.DefaultPatience} {
+	for stallEvery, want := range map[time.Duration]time.Duration{10 * time.Second: time.Second, time.Second: resume.DefaultPatience + 2*time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			hung := time.Now().Add(4 * time.Second)
 			transport, err := resume.New(resume.Config{Routers: []string{"http://router"}, Base: hangsAt(hung)})

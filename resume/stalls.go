@@ -14,20 +14,22 @@ const (
 	stallLength   = 150 * time.Millisecond
 	stallMemory   = 10 * time.Second
 	starvedStalls = 2.5
-	// A starved process gives an answer starvedPatiences times Config.Patience.
-	starvedPatiences = 10
+	// A starved process gives an answer starvedFactor times Config.Patience, and a router that many of its stalls on top of it.
+	starvedFactor = 10
 )
 
-// stalls is a fading count of the times that this process has stood still.
+// stalls is a fading count of the times that this process has stood still. It does not fade during one.
 type stalls struct {
 	mu    sync.Mutex
 	count float64
-	// at is when the last one ended.
-	at time.Time
+	// at is when the last one ended, and longest is the longest of their present spell.
+	at      time.Time
+	longest time.Duration
 }
 
+// countAt fades slowly after long stalls, since few of those fit in any time.
 func (s *stalls) countAt(now time.Time) float64 {
-	return s.count * math.Exp(-float64(now.Sub(s.at))/float64(stallMemory))
+	return s.count * math.Exp(-float64(now.Sub(s.at))/float64(stallMemory+s.longest))
 }
 
 // await waits for a watch's next look, and reports false if ctx ends first.
@@ -52,12 +54,25 @@ func (s *stalls) note(due, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if due.After(s.at) {
-		s.count, s.at = s.countAt(now)+1, now
+		before := s.countAt(due)
+		if before < 1 {
+			s.longest = 0
+		}
+		s.count, s.at = before+1, now
 	}
+	s.longest = max(s.longest, now.Sub(due))
 }
 
+// starved reports whether the process keeps stalling.
 func (s *stalls) starved(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.countAt(now) > starvedStalls
+}
+
+// excuses reports whether so long a silence may be this process's own doing.
+func (s *stalls) excuses(silence, patience time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.countAt(time.Now()) > starvedStalls && silence < patience+starvedFactor*s.longest
 }
