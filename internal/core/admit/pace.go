@@ -84,7 +84,8 @@ func (p pace) earnedS(t *Ticket) float64 {
 	}
 	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
 	target := &p.account.classes[t.flow.Class()]
-	return min(p.slowdown*min(extra.s, t.owed.s), target.FirstTokenS(extra.tokens)-target.FirstS)
+	extraStepsS := float64(min(extra.tokens, t.owed.tokens)/p.account.profile.PrefillTokensPerStep) * p.stepS
+	return min(p.slowdown*min(extra.s, t.owed.s)+extraStepsS, target.FirstTokenS(extra.tokens)-target.FirstS)
 }
 
 // meetsOwnDeadline tries both ends of what the prompt may be, since its deadline moves with its length.

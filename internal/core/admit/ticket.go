@@ -39,7 +39,8 @@ type Ticket struct {
 	// firstStep is the observer's count of steps at its first token.
 	firstStep float64
 	// seen is the observer's clocks at its last token, or when unseenSteps last grew.
-	seen clocks
+	seen  clocks
+	reuse *reuse
 	// overS is its share of the time by which its latest tokens were later than expected.
 	overS float32
 
@@ -58,7 +59,6 @@ type Ticket struct {
 	outset    outset
 	kind      *kind
 	lineage   estimate.Lineage
-	reuse     *reuse
 	// estimatedTokens is the router's figure until it is set beside the engine's. returnedTokens is the prediction's.
 	estimatedTokens, returnedTokens int32
 	untold                          estimate.PromptCount
