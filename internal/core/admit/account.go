@@ -250,8 +250,11 @@ func (a *Account) planAllows(offer *Offer, role plan.Role, version plan.Version)
 	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Solo && (len(a.tickets) == 0 || !offer.Solo), offer.Recovery:
 		return true
 	}
-	if role == plan.Keeper && offer.Keep {
+	if offer.Keep && (role == plan.Keeper || role == plan.Spare) {
 		return true
+	}
+	if role == plan.Spare && offer.Solo {
+		return len(a.tickets) == 0
 	}
 	return (offer.Overflow || offer.Home) && !offer.PlanVersion.Lags(version, planSkew)
 }

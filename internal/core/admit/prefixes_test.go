@@ -172,3 +172,12 @@ func TestANewSessionMayBeDenserThanItsKindsOthers(t *testing.T) {
 	assert.True(t, fits(false))
 	assert.False(t, fits(true))
 }
+
+func TestASpareKeeperTakesOtherTrafficOnlyAlone(t *testing.T) {
+	r := newRig(plan.Spare, 500)
+	solo := admit.Offer{PromptTokens: 100, Solo: true}
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(admit.Offer{PromptTokens: 100}))
+	r.start(solo, 1)
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(solo))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 100, Keep: true}))
+}

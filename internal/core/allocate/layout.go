@@ -92,6 +92,10 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	filling := l.shape.cohorts.filling
 	for _, i := range awake {
 		switch {
+		case i.Role == plan.Keeper: // it is lent, for one request at a time
+			if i.Running() == 0 {
+				l.roles[i.Slot] = plan.Spare
+			}
 		case i.Role == plan.Open || i.Role == plan.Heavy:
 			present[i.Role] = append(present[i.Role], i)
 		case i.Role == plan.Cohort && filling > 0 && float64(i.Running()) < l.cohortSize(i):

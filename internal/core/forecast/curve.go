@@ -38,7 +38,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 	for h := Horizon(1); h < Settled; h++ {
 		if h == 1 || h > At(2*DeadlineS) {
 			fewest = f.Fewest(moves, h)
-			noiseKW = f.NoiseKW(fewest)
+			noiseKW = f.unsteeredNoiseKW(fewest)
 		}
 		if h == At(HeldFromS) {
 			c.RackLossKW = f.RackLossKW(fewest)

@@ -55,6 +55,8 @@ type Pool struct {
 	NowW, RecentW, MeanW float64
 	// AsideW is the change to expect in the power of the pool's other instances, which are not steered.
 	AsideW Normal
+	// AsideS is how long their draw takes to forget where it was.
+	AsideS float64
 
 	// Typical is the most common profile, and Profile the same at the observed speed: Slowdown times as slow.
 	Typical, Profile   model.Profile

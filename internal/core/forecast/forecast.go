@@ -101,12 +101,31 @@ func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
 	for id, p := range f.Pools {
 		// Instances that were lost or gained since the drain was made keep their power.
 		keptW := float64(len(p.Instances)-f.drains[id][h].count) * p.MeanW
-		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(p.AsideW)
+		asideW := p.asideW(f.drains[id][h].horizonS + actS)
+		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(asideW)
 		changeW.Mean += keptW - p.NowW
 	}
 	kw := changeW.Times(1.0 / 1000)
 	kw.Mean += f.Site.KW
 	return kw
+}
+
+// asideW is the change in what the instances that are set aside draw. Over a short time they stay near their present draw.
+func (p *Pool) asideW(aheadS float64) Normal {
+	kept := 0.0
+	if p.AsideS > 0 {
+		kept = math.Exp(-max(aheadS, 0) / p.AsideS)
+	}
+	return Normal{(1 - kept) * p.AsideW.Mean, (1 - kept*kept) * p.AsideW.Variance}
+}
+
+// unsteeredNoiseKW is NoiseKW where no instance is left to close, so that nothing makes up for the wander of those set aside.
+func (f *Forecaster) unsteeredNoiseKW(a Allocation) float64 {
+	var wanderW Normal
+	for _, p := range f.Pools {
+		wanderW.Variance += p.AsideW.Variance - p.asideW(f.SoonS+actS).Variance
+	}
+	return f.Power(a, Soon).Plus(wanderW.Times(1.0 / 1000)).Deviation()
 }
 
 // PoolW is what one pool's instances draw.

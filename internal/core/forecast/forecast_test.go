@@ -84,3 +84,15 @@ func TestARackCostsItsShareOfTheContextsThatAreHeld(t *testing.T) {
 	}
 	assert.InEpsilon(t, onOneKW/4/forecasttest.RackSize, f.RackLossKW(onFour), 1e-9, "an instance in no rack fails alone")
 }
+
+func TestSteeringMakesUpForASlowWanderAndTheDeepestCutCannot(t *testing.T) {
+	e, closed := draining(200), forecast.Allocation{Busy: []int{0, 0}}
+	large := e.Pools[forecasttest.Large]
+	large.AsideW.Variance = 5000 * 5000
+	quickKW, firmKW := forecaster(e).NoiseKW(closed), forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
+	assert.InDelta(t, 5, quickKW, 0.1)
+
+	large.AsideS = 5
+	assert.Less(t, forecaster(e).NoiseKW(closed), 0.7*quickKW)
+	assert.InDelta(t, firmKW, forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.2)
+}

@@ -146,3 +146,12 @@ func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
 	assert.Equal(t, 300, homes[60_000])
 	assert.InDelta(t, 100, homes[1000], 30)
 }
+
+func TestASpareKeeperIsAHomeAndAVacancyButInNoLane(t *testing.T) {
+	placer, _ := cachingSite(plan.Spare)
+	l := placer.lanesOf(nowS, placer.poolNamed(fleet.Large))
+	assert.Len(t, l.byRole[plan.Solo], 1)
+	assert.Equal(t, l.byRole[plan.Solo], l.byRole[plan.Keeper])
+	assert.Empty(t, l.byRole[plan.Quick])
+	assert.True(t, first(t, placer, turn(60_000)).Home)
+}

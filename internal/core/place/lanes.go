@@ -11,7 +11,8 @@ type lanes struct {
 	plan   *plan.Plan
 	untilS float64
 
-	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick.
+	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick,
+	// or among the keepers.
 	byRole [plan.Keeper + 1][]int32
 	// terms is nil where the pool spreads over its Open instances.
 	terms    *plan.Lanes
@@ -50,6 +51,10 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		}
 		if role == plan.Solo {
 			l.byRole[plan.Quick] = append(l.byRole[plan.Quick], int32(at))
+		}
+		if role == plan.Spare {
+			l.byRole[plan.Solo] = append(l.byRole[plan.Solo], int32(at))
+			role = plan.Keeper
 		}
 		if role >= plan.Open && role <= plan.Keeper {
 			l.byRole[role] = append(l.byRole[role], int32(at))
@@ -93,6 +98,11 @@ var preferences = [...][]plan.Role{
 	plan.Quick:  {plan.Quick, plan.Open, plan.Heavy},
 }
 
+// role counts a spare keeper as any other. Only a request that tries to be alone can tell them apart.
 func (p *Placer) role(nowS float64, i *instance) plan.Role {
-	return p.held.Role(nowS, p.roster.Numbering, i.slot)
+	role := p.held.Role(nowS, p.roster.Numbering, i.slot)
+	if role == plan.Spare {
+		return plan.Keeper
+	}
+	return role
 }

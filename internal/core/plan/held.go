@@ -52,8 +52,10 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 		return Open
 	}
 	switch role := h.Plan.Roles[at]; {
-	case !h.Unsteered(nowS) || role == Barred || role == Keeper:
+	case !h.Unsteered(nowS) || role == Barred:
 		return role
+	case role == Keeper || role == Spare:
+		return Keeper
 	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[at]):
 		return Open
 	default:

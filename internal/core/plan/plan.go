@@ -52,6 +52,7 @@ const (
 	Solo               // the same, and one that would linger if it is empty
 	Heavy              // takes the few requests that are most work
 	Keeper             // takes long contexts that are likely to return, and stays open in a cut
+	Spare              // a keeper that also takes a request that is to run alone, if it is empty
 )
 
 // Plan is the leader's decision for the next PeriodS. A published plan is never modified.

@@ -12,7 +12,7 @@ import (
 )
 
 // Long contexts that are likely to return are kept on instances of their own, the keepers. No other traffic pushes them out
-// there, and no cut closes one, so a cut causes no prefill. The rest of the planner sees the keepers only as a steady draw.
+// there, and no cut closes one, so a cut causes no prefill.
 
 const (
 	// keeperFill is the share of a keeper's KV memory that holds contexts worth keeping. They do not pack evenly.
@@ -25,6 +25,8 @@ const (
 	keeperS, spareShare = 20.0, 0.15
 	// A keeper is replaced only by an instance that has incumbentWorth more of its memory in recent use.
 	incumbentWorth = 0.35
+	// One that is a tenth faster is worth a tenth of speedWorth more: the longest waits for a first token are keepers' prefills.
+	speedWorth = 9
 	// drawS is how long the keepers' power and the pool's work are averaged over.
 	drawS = 30.0
 	// listedKeepers are enough for a request that several refuse.
@@ -36,6 +38,7 @@ const (
 
 // keepers is a pool's choice of them.
 type keepers struct {
+	// chosen are ranked for a new context.
 	chosen []*instance
 	// found is what note has seen of the usable instances since the last choice.
 	found struct {
@@ -46,11 +49,11 @@ type keepers struct {
 	}
 	// need is how many the contexts call for.
 	need float64
+	// capped is set while the other traffic cannot spare that many.
+	capped bool
 	// kept and rest are the recent requests with and without such a context.
 	kept, rest contextWork
-	// nowW is what the chosen draw together, and variance how that varies. meanW is what each has drawn over the last ageS.
-	nowW, meanW, variance float64
-	ageS                  float64
+	aside      aside
 }
 
 // contextWork has fading sums over started requests. kvReads counts each prompt once for each token of its answer.
@@ -92,28 +95,34 @@ func (k *keepers) note(i *instance) {
 // wanted is how many of so many usable instances should be keepers.
 func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 	keptTokens := k.found.keptTokens
+	k.capped = false
 	if keptTokens == 0 {
 		return 0
 	}
 	keptS, restS := k.kept.workS(profile), k.rest.workS(profile)
 	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork)
 	if restS > 0 {
-		count = min(count, math.Floor(float64(len(usable))*(1-restShare*restS/(restS+keptS))))
+		most := math.Floor(float64(len(usable)) * (1 - restShare*restS/(restS+keptS)))
+		count, k.capped = min(count, most), count > most
 	}
 	return count
 }
 
 // choose gives the role to the instances with the hottest contexts. So a new leader, or a machine that was silent for a moment, keeps them.
-func (k *keepers) choose(usable []*instance) (count int) {
+func (k *keepers) choose(usable []*instance, commanded bool) (count int) {
 	present, order := k.found.keepers, k.found.hot
 	k.found.hot, k.found.keepers, k.found.keptTokens = nil, 0, 0
 	count = min(max(present, int(math.Round(k.need))), int(math.Round(k.need*(1+spareShare))), len(usable)-1)
-	for _, i := range usable {
-		if len(order) < count && i.Role != plan.Keeper && i.hotTokens == 0 && i.Foreign == 0 {
-			order = append(order, i)
-		}
+	lacking := count - len(order)
+	if count > 0 && !commanded { // one is tried against them even if none is lacking, but not while its misses would cost a cut
+		lacking = max(lacking, 1)
 	}
-	worth := func(i *instance) float64 { return i.hotShare() + incumbentWorth*boolShare(i.Role == plan.Keeper) }
+	if lacking > 0 {
+		order = append(order, fastest(usable, lacking)...)
+	}
+	worth := func(i *instance) float64 {
+		return i.hotShare() + incumbentWorth*boolShare(i.Role == plan.Keeper) - speedWorth*i.keeperPace()
+	}
 	slices.SortStableFunc(order, func(a, b *instance) int { return cmp.Compare(worth(b), worth(a)) })
 	for rank, i := range order {
 		if rank < count {
@@ -125,12 +134,30 @@ func (k *keepers) choose(usable []*instance) (count int) {
 	return count
 }
 
+// fastest returns the best new keepers among the instances that hold no context.
+func fastest(usable []*instance, count int) []*instance {
+	others := slices.DeleteFunc(slices.Clone(usable), func(i *instance) bool {
+		return i.Role == plan.Keeper || i.hotTokens > 0 || i.Foreign > 0
+	})
+	byPace := func(a, b *instance) int { return cmp.Compare(a.keeperPace(), b.keeperPace()) }
+	if count == 1 && len(others) > 0 { // nearly every plan
+		return []*instance{slices.MinFunc(others, byPace)}
+	}
+	slices.SortStableFunc(others, byPace)
+	return others[:min(len(others), count)]
+}
+
+// keeperPace is an instance's slowdown. A packed one counts as slower than any other, since its answers would stay for minutes.
+func (i *instance) keeperPace() float64 {
+	return i.pool.usualSlowdown(&i.Instance) + boolShare(i.Role == plan.Open || i.Role == plan.Heavy)
+}
+
 func (i *instance) hotShare() float64 {
 	return float64(i.hotTokens) / float64(i.Hardware.Profile.KVTokens)
 }
 
-// takeKeepers chooses them, and removes them from the usable instances.
-func (p *pool) takeKeepers(nowS, elapsedS float64) {
+// takeKeepers chooses them, and removes them from the usable instances. It returns those that are lent.
+func (p *pool) takeKeepers(nowS, elapsedS float64, commanded bool) []*instance {
 	k := p.keepers
 	keep := numeric.Fade(elapsedS, drawS)
 	k.kept.fade(keep)
@@ -138,50 +165,27 @@ func (p *pool) takeKeepers(nowS, elapsedS float64) {
 	wanted := k.wanted(&p.Typical, p.usable)
 	numeric.Approach(&k.need, wanted, elapsedS, keeperS)
 	k.need = max(k.need, wanted/(1+spareShare))
-	count := k.choose(p.usable)
+	count := k.choose(p.usable, commanded)
 
 	k.chosen = k.chosen[:0]
-	var sumW, squares float64
 	p.usable = slices.DeleteFunc(p.usable, func(i *instance) bool {
 		if len(k.chosen) >= count || i.Role != plan.Keeper {
 			return false
 		}
-		watts := p.watts(nowS, i)
-		k.chosen, sumW, squares = append(k.chosen, i), sumW+watts, squares+watts*watts
+		k.chosen = append(k.chosen, i)
 		return true
 	})
-	k.follow(elapsedS, sumW, squares)
+	slices.SortStableFunc(k.chosen, func(a, b *instance) int { return cmp.Compare(a.newContextCost(), b.newContextCost()) })
+	p.setAside(nowS, elapsedS)
+	return k.lend()
 }
 
-// follow averages the keepers' draw. They are alike and independent, so how they differ
-// from each other says how their sum varies, and a surge that they share is not taken for noise.
-func (k *keepers) follow(elapsedS, sumW, squares float64) {
-	k.nowW = sumW
-	n := float64(len(k.chosen))
-	if n == 0 {
-		k.ageS, k.variance = 0, 0
-		return
-	}
-	k.ageS += elapsedS
-	memoryS := min(k.ageS/2, drawS)
-	numeric.Approach(&k.meanW, sumW/n, elapsedS, memoryS)
-	variance := k.changeW() * k.changeW()
-	if n > 1 {
-		variance = (squares - sumW*sumW/n) * n / (n - 1)
-	}
-	numeric.Approach(&k.variance, variance, elapsedS, memoryS)
+func (i *instance) newContextCost() float64 {
+	return i.hotShare() + loadWorth*float64(i.Load)/float64(plan.FullLoad) - busyWorth*boolShare(!i.free())
 }
 
-// changeW is how much more the keepers will draw than they do now.
-func (k *keepers) changeW() float64 { return k.meanW*float64(len(k.chosen)) - k.nowW }
-
-// list ranks the keepers for a new context.
+// list has the first keepers for a new context.
 func (k *keepers) list() []plan.Slot {
-	cost := func(i *instance) float64 {
-		share := i.hotShare() + loadWorth*float64(i.Load)/float64(plan.FullLoad)
-		return share - busyWorth*boolShare(i.Running() > 0)
-	}
-	slices.SortStableFunc(k.chosen, func(a, b *instance) int { return cmp.Compare(cost(a), cost(b)) })
 	var slots []plan.Slot
 	for _, i := range k.chosen[:min(len(k.chosen), listedKeepers)] {
 		slots = append(slots, i.Slot)

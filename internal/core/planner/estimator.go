@@ -77,7 +77,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 		e.traffic.kinds.Classes = e.classes.Names()
 	}
 	for _, p := range e.pools {
-		p.list(nowS, l.ElapsedS)
+		p.list(nowS, l.ElapsedS, commanded)
 		if l.Renewed && len(p.Instances) > 0 {
 			p.compareHardware()
 			p.paces.renew(&p.Pool)
@@ -129,7 +129,11 @@ func (e *estimator) gave(roles []plan.Role) plan.Loads {
 			if len(steered) > 0 && steered[0] == i {
 				i.Role, steered = roles[i.Slot], steered[1:]
 			}
-			roles[i.Slot], loads[i.Slot] = i.Role, i.Load
+			i.loan.spare = roles[i.Slot] == plan.Spare
+			if !i.loan.spare {
+				roles[i.Slot] = i.Role
+			}
+			loads[i.Slot] = i.Load
 		}
 	}
 	return loads

@@ -62,6 +62,7 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 // instance is two cache lines. A large fleet's planning is bound by memory.
 type instance struct {
 	silent, cordoned bool
+	loan             loan
 	// From its last report:
 	up                                  bool
 	modelW, measuredW, reportedSlowdown float32

@@ -24,14 +24,18 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.traffic.learnKinds(next)
 	if p.keepers != nil {
 		p.keepers.learn(next)
+		i.followLoan(next)
 	}
-	if i.Role == plan.Keeper { // its work is no part of the traffic that the other instances must carry
+	if i.Role == plan.Keeper && !i.loan.taken { // its work is no part of the traffic that the other instances must carry
 		return
 	}
 	// A report may come late, and so may the tokens in it.
 	p.traffic.learnFlows(i.Answers, next, (sinceS+silentS)/i.Hardware.Profile.DecodeS(0))
 	for at := range next.Started {
 		started := &next.Started[at]
+		if started.Kept && p.keepers != nil && !p.keepers.capped { // it came before its keeper, and its like will not come again
+			continue
+		}
 		p.traffic.learnStart(started, &p.Pool, i.Role)
 		if !started.Moved {
 			p.paces.started(&p.Pool, started)
@@ -73,7 +77,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
 				busy, slowdowns = busy+1, slowdowns+p.usualSlowdown(&i.Instance)
-			} else if i.Role == plan.Solo || i.Role == plan.Quick {
+			} else if i.Role == plan.Solo || i.Role == plan.Quick || i.loan.spare {
 				vacant++
 			}
 			if nowS-i.ChangedAtS > settledReadingS && i.up {
@@ -116,13 +120,21 @@ func (p *pool) use(i *instance) {
 }
 
 // list gives the estimate the instances that are steered.
-func (p *pool) list(nowS, elapsedS float64) {
-	if k := p.keepers; k != nil {
-		p.takeKeepers(nowS, elapsedS)
-		p.AsideW = forecast.Normal{Mean: k.changeW(), Variance: k.variance}
+func (p *pool) list(nowS, elapsedS float64, commanded bool) {
+	var lent []*instance
+	if p.keepers != nil {
+		lent = p.takeKeepers(nowS, elapsedS, commanded)
 	}
 	p.Instances, p.Pinned, p.Busy, p.NowW, p.RecentW = p.Instances[:0], 0, 0, 0, 0
-	for _, i := range p.usable {
+	p.steer(nowS, p.usable)
+	p.shared = p.Pinned
+	p.rank()
+	p.pin()
+	p.steer(nowS, lent) // these are the last to wake
+}
+
+func (p *pool) steer(nowS float64, instances []*instance) {
+	for _, i := range instances {
 		p.Instances = append(p.Instances, &i.Instance)
 		p.NowW += p.watts(nowS, i)
 		p.RecentW += p.recentW(i)
@@ -133,9 +145,6 @@ func (p *pool) list(nowS, elapsedS float64) {
 			p.Pinned++
 		}
 	}
-	p.shared = p.Pinned
-	p.rank()
-	p.pin()
 }
 
 // assumeDrawing accounts for an instance that is not reporting.

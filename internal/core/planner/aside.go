@@ -1,0 +1,105 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// About half of a pool's keepers are idle at any moment, which under spreading they would not be. So most of that number are lent
+// to the other traffic, for one short request each. Which ones they are changes, but their number hardly does, so the forecast
+// takes them for ordinary instances. The work for the kept contexts is set aside from it, as a draw that wanders about a mean.
+
+const (
+	// unlent idle keepers are always left for new contexts, whose prefill a young answer could not wait for.
+	unlent = 1
+	// The number lent is lentDeviations under the usual number idle, so that it can mostly be found.
+	lentDeviations = 0.5
+)
+
+// loan is a keeper's part in the other traffic.
+type loan struct {
+	// spare is set if the last plan offered it to a request that runs alone, and taken while that is all its work.
+	spare, taken bool
+}
+
+// followLoan takes any instance's report, before it replaces the last.
+func (i *instance) followLoan(next *report.Instance) {
+	if i.Running() == 0 {
+		i.loan.taken = i.Role == plan.Keeper && len(next.Started) == 1 && next.Started[0].Solo
+	}
+	if slices.ContainsFunc(next.Started, func(started report.Started) bool { return started.Kept }) {
+		i.loan.taken = false
+	}
+}
+
+// free reports whether a keeper has no work for its contexts.
+func (i *instance) free() bool { return i.Foreign == 0 && (len(i.Answers) == 0 || i.loan.taken) }
+
+// aside follows what the keepers do for their contexts.
+type aside struct {
+	// count keepers draw nowW for them. meanW is what each has drawn over the last ageS.
+	count             int
+	nowW, meanW, ageS float64
+	// variance is that of their sum, and wander how fast its change gains variance, each second.
+	variance, wander float64
+	// free is how many have lately been free, and lending how many are to be lent.
+	free    float64
+	lending int
+}
+
+// setAside averages the keepers' draw, and gives it to the forecast.
+func (p *pool) setAside(nowS, elapsedS float64) {
+	a, keepers := &p.keepers.aside, p.keepers.chosen
+	if len(keepers) == 0 {
+		*a, p.AsideW = aside{}, forecast.Normal{}
+		return
+	}
+	var sumW, squares, free float64
+	for _, i := range keepers {
+		watts := p.watts(nowS, i)
+		if i.free() {
+			watts = p.gains.IdleGain * i.Hardware.Profile.IdleW
+			free++
+		}
+		sumW += watts
+		squares += watts * watts
+	}
+	a.ageS += elapsedS
+	n, memoryS := float64(len(keepers)), min(a.ageS/2, drawS)
+	if a.count == len(keepers) && elapsedS > 0 {
+		numeric.Approach(&a.wander, (sumW-a.nowW)*(sumW-a.nowW)/elapsedS, elapsedS, memoryS)
+	}
+	a.count, a.nowW = len(keepers), sumW
+	numeric.Approach(&a.free, free, elapsedS, memoryS)
+	numeric.Approach(&a.meanW, sumW/n, elapsedS, memoryS)
+
+	// Keepers are alike and independent, so how they differ says how their sum varies, and a surge that they share is not taken for noise.
+	changeW := a.meanW*n - sumW
+	variance := changeW * changeW
+	if n > 1 {
+		variance = (squares - sumW*sumW/n) * n / (n - 1)
+	}
+	numeric.Approach(&a.variance, variance, elapsedS, memoryS)
+	p.AsideW = forecast.Normal{Mean: changeW, Variance: a.variance}
+	p.AsideS = numeric.Ratio(2*a.variance, a.wander)
+}
+
+// lend returns the keepers that the other traffic may use: those that it is using, and then those last in line for a new context.
+func (k *keepers) lend() []*instance {
+	a := &k.aside
+	busyShare := max(1-numeric.Ratio(a.free, float64(len(k.chosen))), 0)
+	usual := a.free - unlent - lentDeviations*math.Sqrt(a.free*busyShare)
+	if math.Abs(usual-float64(a.lending)) >= 1 {
+		a.lending = max(int(math.Round(usual)), 0)
+	}
+	free := slices.DeleteFunc(slices.Clone(k.chosen), func(i *instance) bool { return !i.free() })
+	free = free[min(len(free), unlent):]
+	slices.Reverse(free)
+	slices.SortStableFunc(free, func(a, b *instance) int { return b.Running() - a.Running() })
+	return free[:min(len(free), a.lending)]
+}
