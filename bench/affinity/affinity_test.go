@@ -11,29 +11,41 @@ import (
 )
 
 // Both rivals keep as many turns on their instances as can be, and the sticky one is what a baseline is held to.
+// On so small a site one run's cut moves by a tenth by chance, so the cuts of three are added up.
 func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
-	w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, 1)
-	require.NoError(t, err)
-	s, err := w.scenario(t.TempDir())
-	require.NoError(t, err)
-	rows := map[string]*row{}
-	for _, design := range []string{"none", "sticky", "pure", virtual.ShippedPolicy} {
-		rows[design], err = measure(t.Context(), w, s, design)
+	t.Parallel()
+	cutKW := map[string]float64{}
+	for seed := uint64(1); seed <= 3; seed++ {
+		w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, seed)
 		require.NoError(t, err)
+		s, err := w.scenario(t.TempDir())
+		require.NoError(t, err)
+		s.Seed = seed
+		play := func(design string) *row {
+			r, err := measure(t.Context(), w, s, design)
+			require.NoError(t, err)
+			cutKW[design] += r.report.Commands[0].SupportedKW
+			return r
+		}
+		none, sticky, shipped := play("none"), play("sticky"), play(virtual.ShippedPolicy)
+		assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW, "seed %d", seed)
+		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused, "seed %d", seed)
+		if seed == 1 { // reuse hardly varies
+			pure := play("pure")
+			assert.Greater(t, pure.normal.share(), 0.85)
+			assert.Greater(t, shipped.normal.share(), 0.9*pure.normal.share())
+			assert.Less(t, none.normal.share(), 0.3*pure.normal.share())
+		}
 	}
-	shipped := rows[virtual.ShippedPolicy]
-	assert.Greater(t, rows["pure"].normal.share(), 0.85)
-	assert.Greater(t, shipped.normal.share(), 0.9*rows["pure"].normal.share())
-	assert.Less(t, rows["none"].normal.share(), 0.3*rows["pure"].normal.share())
-	assert.Greater(t, shipped.report.Commands[0].SupportedKW, 0.8*rows["none"].report.Commands[0].SupportedKW)
-	assert.Greater(t, shipped.report.Commands[0].SupportedKW, 1.1*rows["sticky"].report.Commands[0].SupportedKW)
-	assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
+	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.8*cutKW["none"])
+	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.1*cutKW["sticky"])
 }
 
 func TestAgentsKeepTheirCachesThroughACutOfTheWholeOffer(t *testing.T) {
+	t.Parallel()
 	w, err := chats("agents", mix{large: 50, perS: 100, turns: 1, messageTokens: 600}, 1)
 	require.NoError(t, err)
-	w.withAgents(40, 1)
+	w.withAgents(40, 45, 1)
 	s, err := w.scenario(t.TempDir())
 	require.NoError(t, err)
 	probe, err := measure(t.Context(), w, s, virtual.ShippedPolicy)
@@ -49,4 +61,17 @@ func TestAgentsKeepTheirCachesThroughACutOfTheWholeOffer(t *testing.T) {
 		assert.Greater(t, turns.LongHitShare, 0.85, report.Summary())
 		assert.Less(t, turns.LongFirstTokenS.P50, 0.5)
 	}
+}
+
+func TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart(t *testing.T) {
+	t.Parallel()
+	w, err := chats("agents", mix{large: 100, perS: 250, turns: 1, messageTokens: 600}, 1)
+	require.NoError(t, err)
+	w.withAgents(100, 6, 1)
+	s, err := w.scenario(t.TempDir())
+	require.NoError(t, err)
+	s.Events[0].AtS, s.Events[0].Curtail.CutKW, s.Events[0].Curtail.ForS, s.DurationS = 60, 18, 60, 120
+	report, err := virtual.Run(t.Context(), s, virtual.Options{Blocks: w.blocks})
+	require.NoError(t, err)
+	assert.True(t, report.Passed && report.Commands[0].Firm && !report.Commands[0].TooDeep, report.Summary())
 }

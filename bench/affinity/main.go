@@ -85,7 +85,7 @@ func build(name string) (*workload, error) {
 	case "agents":
 		w, err := chats(name, mix{large: 100, perS: 250, turns: 1, messageTokens: 600}, *seed)
 		if err == nil {
-			w.withAgents(100, *seed)
+			w.withAgents(100, 45, *seed)
 		}
 		return w, err
 	case "mooncake":

@@ -101,10 +101,10 @@ func chats(name string, m mix, seed uint64) (*workload, error) {
 	return w, arrivals.Err()
 }
 
-// withAgents adds sessions of coding agents to a workload. Each turn adds a little to a long prompt, until that is
-// too long and the session starts afresh.
-func (w *workload) withAgents(count int, seed uint64) {
-	const leastTokens, mostTokens, startS, thinkS, answerS = 20_000, 120_000, 45, 8, 6
+// withAgents adds sessions of coding agents to a workload, which all begin within startS. Each turn adds a little to a long prompt,
+// until that is too long and the session starts afresh.
+func (w *workload) withAgents(count int, startS float64, seed uint64) {
+	const leastTokens, mostTokens, thinkS, answerS = 20_000, 120_000, 8, 6
 	random := rand.New(rand.NewPCG(seed, 1))
 	for agent := range count {
 		tokens := leastTokens + random.IntN(mostTokens-leastTokens)
