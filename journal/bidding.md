@@ -106,21 +106,34 @@ The firm cut is what an impossible command gave at that moment. All of it ran on
 |---|---|---|---|
 | 0.3.0's, with its small fixes | 45 s | 20 of 24 | 70% |
 | With one forecast | 240 s | 22 of 24 | 84% |
+| With its later margins (`6601ba6`) | 240 s | 24 of 24 | 83% |
 
 We first blamed the margins. But with only the lead-in changed, the bids for hours 6 to 8 rose from 36, 56 and 52 kW to 100, 96 and 90.
 After 45 s the planner had not learned the day's long answers, which take minutes to end. The longer drills cost about twice the CPU.
-Both bids that still failed were under the firm cut of their moment and were met on average, but dipped under 90% in the hold.
+The two bids that failed in the second row were under the firm cut of their moment and were met on average, but dipped under 90% in the hold.
 
 ### On every core
 
 The reader sorted all rows and then walked them twice, on one core. Its sorted runs now have a sparse index, so any span of time or of idempotency keys can be read by itself.
 Files, repeats, blocks and drills all run in parallel. A single file is still read by one core.
 
-A whole real day at Larkspur's size is 177 million rows; we wrote them as 40 gzipped logs, half with idempotency keys. On four cores of a busy machine:
+A whole real day at Larkspur's size is 177 million rows; we wrote them as 40 gzipped logs, half with idempotency keys. Reading, merging repeats and surveying take 762 CPU-seconds, in 190 MB
+on four cores. It was 151 MB after a fifth of the rows. The drills are nine tenths of the cost, so we profiled two of them, in the busy afternoon, on a busy machine:
 
-| Step | CPU seconds | Peak memory |
-|---|---|---|
-| Reading, merging repeats and surveying | 762 | 190 MB; it was 151 MB after a fifth of the rows |
-| Each of 70 drills, from the first few | about 140 | 1.3 GB each |
+| Drills | CPU-seconds | Memory for each drill | Bid, kW |
+|---|---|---|---|
+| Before | 356 | 1.1 GB | 1,280 |
+| Stopped at their end, not at their last answer's, and with no idempotency keys | 294 | 1.0 GB | 1,280 |
+| Stopped at their end, with keys and `GOGC=300` | 268 | 1.8 GB | 1,280 |
 
-That is about 8 minutes on 32 cores, with three rounds of drills. It is an estimate: we stopped after five drills, and those ran the earlier planner.
+Only the stop was kept. A long answer runs for minutes after the last arrival, and 5,000 instances reported all that time. Keys seemed to cost about 4%, which did not pay for a second switch.
+The collector takes a quarter, mostly to walk the prefix caches of gates and engines, but a tenth less time was not worth nearly twice the memory.
+We did not try drilling a sample of a large fleet. It would make the cost flat in the site's size, but smaller fleets bid less for each instance.
+
+Drills start with the longest, and a commitment's drill ends before the call, since only its readiness is wanted. The whole day, on 32 cores that ran nothing else, with a commitment of 1,200 kW:
+
+| Engines | Read and surveyed | 70 drills done | The commitment's done | CPU-seconds | Peak memory |
+|---|---|---|---|---|---|
+| No prefix caches, and whole drills for the commitment | 78 s | 352 s | 466 s | 10,050 | 14 GB |
+
+Reading waits for the busiest router's file, which has a ninth of the rows.

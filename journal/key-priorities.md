@@ -37,3 +37,25 @@ Waiting is no use where eight answers of 2 s all end together. So an instance of
 But the first fill comes before any refusal, and on a busy machine that lost 2 of 19 requests, so it now also does if another key has come in the last ten minutes. The job above then gets none refused.
 
 That costs one place in each such instance. Between the two cases, six large instances limited by memory end three answers a second, and refuse about 1 in 16 of the first key's requests.
+
+## Answers that end in waves
+
+This is open. On real processes, two large instances got 175 requests a second from four keys, nearly three times what they serve. With answers of 50 to 350 tokens,
+none of the high key's 283 were refused, and 96% of the low key's. With every answer 200 tokens long, **90 of the high key's 264 were refused**, while the low key still got 16% of its own.
+Answers of one length fill an instance together and end together, so for seconds no room comes free to be kept.
+
+We built a reserve for it. Each refusal of a rank, when nothing of its own or a lower rank had been admitted for 0.25 s, added half a place to what that rank needs.
+The need faded over two minutes, and lower ranks left it free. These are virtual drills of a minute, with three keys that ask for a sixth, a third and three times the capacity, and state `max_tokens`:
+
+| Instances, tokens | High key admitted | With the reserve | Normal key | With the reserve | Served, over one key's | With the reserve |
+|---|---|---|---|---|---|---|
+| 2, 100 | 52% | 100% | 40% | 99% | 95% | 81% |
+| 2, 200 | 99% | 100% | 89% | 100% | 100% | 78% |
+| 2, 400 | 52% | 100% | 48% | 99% | 97% | 89% |
+| 6, 100 | 99% | 100% | 78% | 61% | 99% | 84% |
+| 6, 200 | 80% | 100% | 66% | 53% | 101% | 86% |
+| 6, 400 | 59% | 100% | 43% | 37% | 101% | 75% |
+
+It was not kept. It cost 11 to 25% of the pool, made the normal key worse off on six instances, and did nothing where answers of unknown length fill the memory's forecast.
+It also added to a fault that these drills show without it: with 100-token answers, 18 and 640 requests were refused while an instance was under half full. With one key none were.
+Keeping room only above three quarters full left 24 and 324, so that is not the whole cause. We did not trace the rest.

@@ -47,7 +47,7 @@ type Options struct {
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
 	// Ranks, if set, says how many priorities stand above each API key's.
 	Ranks map[string]uint8
-	// StopAtEnd leaves unfinished the answers that outlast the scenario, which saves a short drill of long answers a sixth of its CPU.
+	// StopAtEnd leaves unfinished the answers that outlast the scenario, which saves a short drill of long answers an eighth of its CPU.
 	// It suits a drill of power alone, since those answers are judged only up to then. See journal/bidding.md.
 	StopAtEnd bool
 	// Prefilled, if set, is called at each engine run's first token.
