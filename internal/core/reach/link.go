@@ -20,9 +20,10 @@ const (
 	gateSilentTicks = 10
 	// SilenceS is the longest that this takes.
 	SilenceS = (gateSilentTicks + 1) * LinkTickS
-	// It gives up sooner once the silence has taken silenceShare of the time that an answer on the link can spare, but not before 0.6 s.
+	// An answer leaves sooner once the silence has taken silenceShare of the time that it can spare, but not before 0.6 s.
 	silenceShare, leastSilentTicks = 0.4, 6
-	// When several gates have failed together, those limits are 0.5 s and quietTicks. See SharedFailure.
+	// When several gates have failed together it gives up after 0.5 s, and an answer that cannot wait leaves after quietTicks.
+	// See SharedFailure.
 	sharedSilentTicks = 5
 	// A gate gives up on a router after 2 s. It cannot wait longer: if only what
 	// the router sends is lost, this is how the router finds out.
@@ -68,8 +69,11 @@ func (l *Liveness) silentFor(ticks float64) bool {
 	return math.Round(l.silentTicks) >= math.Round(ticks)
 }
 
-func (l *Liveness) affordedTicks() float64 {
-	return silenceShare * (fleet.RecoveryGapS - l.last.NeedS) / LinkTickS
+func spareTicks(needS float64) float64 { return (fleet.RecoveryGapS - needS) / LinkTickS }
+
+// waitTicks is an answer's wait in a shared failure. It allows for the part of a tick that had passed before the silence was counted.
+func waitTicks(needS float64) float64 {
+	return numeric.Clamp(spareTicks(needS)-1, quietTicks, sharedSilentTicks)
 }
 
 // Tick advances the watch, and reports whether to pulse. That tells the peer that this end is alive, and whether it is strained.
@@ -102,23 +106,24 @@ func (l *Liveness) pulseDue() bool {
 	if l.AtGate {
 		return l.muteTicks >= gatePulseTicks
 	}
-	// The gate gets two ticks to reply before its link could be given up.
-	askFromTicks := numeric.Clamp(l.affordedTicks(), quietTicks, quietTicks+1) - 2
+	// The gate gets two ticks to reply before an answer could leave.
+	askFromTicks := min(waitTicks(l.last.NeedS)-2, quietTicks-1)
 	return l.muteTicks >= routerPulseTicks || l.silentFor(askFromTicks) && !l.silentFor(quietTicks)
 }
 
-// Overdue reports whether to give the link up. It is due after the SharedFailure's tick.
-func (l *Liveness) Overdue(shared *SharedFailure) bool {
+// Overdue reports whether a stream with a need should leave the link, or with a need of 0, whether to give the link up.
+// It is due after the SharedFailure's tick.
+func (l *Liveness) Overdue(shared *SharedFailure, needS float64) bool {
 	var limitTicks float64
 	switch {
 	case l.AtGate:
 		limitTicks = routerSilentTicks
 	case !shared.found:
-		limitTicks = numeric.Clamp(l.affordedTicks(), leastSilentTicks, gateSilentTicks)
+		limitTicks = numeric.Clamp(silenceShare*spareTicks(needS), leastSilentTicks, gateSilentTicks)
 	case shared.wide:
 		limitTicks = sharedSilentTicks
 	default:
-		limitTicks = numeric.Clamp(l.affordedTicks(), quietTicks, sharedSilentTicks)
+		limitTicks = waitTicks(needS)
 	}
 	if l.last.Strained && l.PeerStrained() {
 		limitTicks = starvedSilentTicks

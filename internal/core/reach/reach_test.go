@@ -107,7 +107,7 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 		"paused, so never": {false, reach.Traffic{Busy: true}, 200},
 	} {
 		l, ticks := reach.Liveness{AtGate: c.atGate}, 0
-		for ticks < 200 && !l.Overdue(new(reach.SharedFailure)) {
+		for ticks < 200 && !l.Overdue(new(reach.SharedFailure), c.traffic.NeedS) {
 			l.Tick(c.traffic, new(reach.SharedFailure))
 			ticks++
 		}
@@ -116,7 +116,7 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 }
 
 func TestARouterAsksForAPulseInTimeForItsAnswers(t *testing.T) {
-	for needS, want := range map[float64][]bool{0: {false, true, false, false}, 2.5: {true, true, false, false}} {
+	for needS, want := range map[float64][]bool{0: {false, true, false, false}, 2.6: {true, true, false, false}} {
 		var l reach.Liveness
 		var pulses []bool
 		for range want {
@@ -133,8 +133,8 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 		want             int
 	}{
 		"two": {2, 0, 0, 10}, "a rack": {3, 0, 0, 5}, "most": {19, 0, 0, 5}, "all": {20, 0, 0, 10}, "after a stall": {3, 3, 0, 10},
-		"two, long": {2, 0, 2.5, 6}, "a rack, long": {3, 0, 2.5, 3}, "most, long": {19, 0, 2.5, 5}, "all, long": {20, 0, 2.5, 6},
-		"after a stall, long": {3, 3, 2.5, 6},
+		"two, long": {2, 0, 2.6, 6}, "a rack, long": {3, 0, 2.6, 3}, "most, long": {19, 0, 2.6, 5}, "all, long": {20, 0, 2.6, 6},
+		"after a stall, long": {3, 3, 2.6, 6}, "a rack, not so long": {3, 0, 2.3, 5},
 	} {
 		links := make([]reach.Liveness, 20)
 		var outage reach.SharedFailure
@@ -143,7 +143,7 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 				links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent, NeedS: c.needS}, &outage)
 			}
 			outage.Tick()
-			return links[0].Overdue(&outage)
+			return links[0].Overdue(&outage, c.needS)
 		}
 		for range c.stallsOf {
 			tick(1)

@@ -159,23 +159,27 @@ func (l *link) tick() bool {
 	return true
 }
 
-// judge fails the link's streams if either end has given it up.
+// judge fails the link's streams if either end has given it up, and otherwise those that can wait no longer.
 func (l *link) judge() {
 	r, m, calls := l.router, l.machine, l.calls
 	l.calls = nil
 	var cause fleet.Cause
-	if m.running() && l.atGate.Overdue(new(reach.SharedFailure)) {
+	if m.running() && l.atGate.Overdue(new(reach.SharedFailure), 0) {
 		l.flush()
 		if r.hears(m) {
 			cause = fleet.CauseLinkBroken
 		}
 	}
-	if r.running() && l.atRouter.Overdue(&r.sharedFailure) {
+	if r.running() && l.atRouter.Overdue(&r.sharedFailure, 0) {
 		cause, l.lost, l.asked = fleet.CauseLinkSilent, true, false
 	}
 	for _, c := range calls {
-		if cause != "" && r.running() {
+		switch {
+		case !r.running():
+		case cause != "":
 			c.fail(cause, false)
+		case l.atRouter.Overdue(&r.sharedFailure, c.needS(l.atRouter.SilentS())):
+			c.fail(fleet.CauseLinkSilent, false)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (s *Stream) Follow(taker Taker) *Failure {
 			failure := &Failure{Cause: fleet.CauseLinkBroken}
 			_ = cbor.Unmarshal(payload, failure) // one that cannot be read is a broken link
 			return failure
-		case s.link.silenced.Load():
+		case s.silenced.Load() || s.link.silenced.Load():
 			return &Failure{Cause: fleet.CauseLinkSilent}
 		default:
 			return &Failure{Cause: fleet.CauseLinkBroken}

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/strain/straintest"
 )
@@ -149,26 +150,32 @@ func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 	assert.EqualValues(t, 1, p.listener.conns.Load())
 }
 
-func TestAStreamInAHurryShortensItsLinksPatience(t *testing.T) {
-	for needS, wantTicks := range map[float64]int{2: 6, 0: 10} {
-		near, far := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, far) }()
-		l := newLink(near, nil, nil)
-		open := func(needS float64) *Stream {
-			stream, err := l.open()
-			require.NoError(t, err)
-			stream.SetNeed(func(float64) float64 { return needS })
-			return stream
-		}
-		open(3).Close()
-		open(needS)
-		ticks := 0
-		for l.judge(new(reach.SharedFailure)) {
-			l.tick(1, false, false, new(reach.SharedFailure))
-			ticks++
-		}
-		assert.Equal(t, wantTicks, ticks)
+func TestAStreamThatCannotWaitLeavesASilentLinkAlone(t *testing.T) {
+	near, far := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, far) }()
+	l := newLink(near, nil, nil)
+	open := func(needS float64) *Stream {
+		stream, err := l.open()
+		require.NoError(t, err)
+		stream.SetNeed(func(float64) float64 { return needS })
+		return stream
 	}
+	tick := func(count int) (open bool) {
+		for range count {
+			l.tick(1, false, false, new(reach.SharedFailure))
+			open = l.judge(new(reach.SharedFailure))
+		}
+		return open
+	}
+	long, short := open(2), open(0)
+	tick(5)
+	assert.Len(t, l.streams, 2)
+	tick(1)
+	assert.Len(t, l.streams, 1)
+	assert.Equal(t, fleet.CauseLinkSilent, long.Follow(nil).Cause)
+	assert.True(t, tick(3))
+	assert.False(t, tick(1))
+	assert.Equal(t, fleet.CauseLinkSilent, short.Follow(nil).Cause)
 }
 
 func TestAQuietGateRepliesToAPulseWithoutWaitingForItsTick(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // Stream is one exchange. One goroutine may send while another receives, and any may close it.
@@ -16,6 +17,8 @@ type Stream struct {
 	header [headerBytes]byte
 	// needS is guarded by the link's mu.
 	needS func(silentS float64) float64
+	// silenced is set if it was closed because it could wait no longer for a silent peer.
+	silenced atomic.Bool
 	// creditLeavesAt is the link's write that carries the last credit. It too is guarded by the link's mu.
 	creditLeavesAt uint32
 

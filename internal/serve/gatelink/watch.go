@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -76,13 +77,31 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.Sh
 	}
 }
 
-// judge closes a link that has been silent for too long, and reports whether it is still open.
+// judge ends the streams that have waited for a silent peer as long as they can, or the whole link. It reports whether that is still open.
 func (l *link) judge(shared *reach.SharedFailure) bool {
-	if l.liveness.Overdue(shared) && !l.isClosed() {
+	if l.liveness.Overdue(shared, 0) && !l.isClosed() {
 		l.silenced.Store(true)
 		l.close()
 	}
+	for _, s := range l.overdue(shared) {
+		s.silenced.Store(true)
+		s.Close()
+	}
 	return !l.isClosed()
+}
+
+func (l *link) overdue(shared *reach.SharedFailure) (streams []*Stream) {
+	if !l.liveness.Overdue(shared, fleet.RecoveryGapS) { // not even one with no time to spare
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.streams {
+		if s.needS != nil && l.liveness.Overdue(shared, s.needS(l.liveness.SilentS())) {
+			streams = append(streams, s)
+		}
+	}
+	return streams
 }
 
 func countOf(set bool) int {
