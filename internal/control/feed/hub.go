@@ -68,7 +68,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.batcher.run(ctx) })
 	running.Go(func() { h.saveRosters(ctx) })
 	running.Go(func() { h.saveHandovers(ctx) })
-	running.Go(func() { h.Clock.Every(ctx, plan.PeriodS/4, h.beatIfIdle) })
+	running.Go(func() { h.Clock.Every(ctx, beatS, h.beat) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })
 	running.Go(func() { h.tellAbout(ctx) })
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -142,21 +142,26 @@ func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
 	return encode(p)
 }
 
-// beatIfIdle lets peers tell a hub that has no plans from one that is dead.
-func (h *Hub) beatIfIdle() {
+// beat lets peers tell a hub that has no plans from one that is dead. Nodes are many, and hear from it only when plans are late.
+func (h *Hub) beat() {
 	if h.Clock.NowS()-*h.wokeAtS.Load() > 1.25*plan.PeriodS {
 		h.wakePeers()
+	} else {
+		h.wakeHubs()
 	}
 }
 
-func (h *Hub) wakePeers() {
-	h.wokeAtS.Store(new(h.Clock.NowS()))
-	// Other hubs go first, since each has a thousand more to tell.
+func (h *Hub) wakeHubs() {
 	h.eachPeer(func(p *peer) {
 		if p.isHub() {
 			p.wake()
 		}
 	})
+}
+
+func (h *Hub) wakePeers() {
+	h.wokeAtS.Store(new(h.Clock.NowS()))
+	h.wakeHubs() // first, since each has a thousand more to tell
 	h.eachPeer(func(p *peer) {
 		if !p.isHub() {
 			p.wake()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -20,6 +21,8 @@ const (
 	// muteS is how long a hub may send nothing at all before its node takes any other. The
 	// node must have reported through that one before the planner takes it for silent.
 	muteS = 2.5 * plan.PeriodS
+	// A relay hears a heartbeat each beatS, and waits only relayMuteS. So it has moved before most of its nodes take detours.
+	beatS, relayMuteS = plan.PeriodS / 4, plan.PeriodS
 	// deadS is how long a stream may carry nothing, or a write may take, before it is closed.
 	deadS = plan.StaleS
 	// minPatience keeps a fast simulated clock from timing out real handshakes.
@@ -92,6 +95,7 @@ type link struct {
 	stream
 	address string
 	clock   clock.Clock
+	byRelay bool
 	outbox  chan []byte
 	ahead   preamble
 	last    atomic.Pointer[lastHeartbeat]
@@ -114,6 +118,7 @@ func dial(ctx context.Context, h *holder, address string) (*link, error) {
 		return nil, err
 	}
 	l := &link{stream: newStream(conn, h.Clock), address: address, clock: h.Clock, outbox: make(chan []byte, queuedWrites)}
+	l.byRelay = h.Identity.Role == pki.Relay
 	keep := context.AfterFunc(ctx, l.close)
 	greeting, err := readFirst[heartbeat](l.reader, kindHeartbeat)
 	if err == nil {
@@ -149,7 +154,7 @@ func (l *link) standing() standing {
 	last := l.last.Load()
 	sinceS := l.clock.NowS() - last.atS
 	switch {
-	case sinceS > muteS:
+	case sinceS > muteS, sinceS > relayMuteS && l.byRelay:
 		return standingDead
 	case last.Plan == plan.Version{} || last.PlanAgeS+sinceS > QuietS:
 		return standingUnfed

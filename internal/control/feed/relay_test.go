@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -56,4 +57,22 @@ func TestNodeLeavesARelayThatSeeksInVain(t *testing.T) {
 	voter.Follow("")
 	other.Follow(root.address)
 	s.eventually("the gate follows the plans", func() bool { return streamsTo(gate, other) })
+}
+
+func TestARelayGivesUpOnAMuteVoterBeforeANodeWould(t *testing.T) {
+	s := newSite(t)
+	root := s.hub("root")
+	s.lead(root, 1)
+	relay, gate := s.hubAs(pki.Relay, "relay", root), s.gate("a", root)
+	s.eventually("the gate is seated", func() bool { return seated(gate) })
+	standingWhenMute := func(from *holder) standing {
+		l, err := dial(t.Context(), from, root.address)
+		require.NoError(t, err)
+		defer l.close()
+		l.clock = clock.New(1e-6) // it all but stands still
+		l.last.Store(&lastHeartbeat{heartbeat{Plan: plan.Version{Seq: 1}}, l.clock.NowS() - 1.5*plan.PeriodS})
+		return l.standing()
+	}
+	assert.Equal(t, standingDead, standingWhenMute(relay.holder))
+	assert.Equal(t, standingRelaying, standingWhenMute(gate.holder))
 }
