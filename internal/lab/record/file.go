@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"strconv"
 	"sync"
 )
 
@@ -51,10 +50,7 @@ type Writer struct {
 	out     io.Writer
 	encoder *json.Encoder
 	err     error
-	// The common records are copied here, so that they do not escape to the heap.
-	request Request
-	line    line
-	text    []byte
+	text    text
 }
 
 // Create starts a buffered record file.
@@ -118,39 +114,23 @@ func (w *Writer) flush() {
 
 // Request implements Sink.
 func (w *Writer) Request(r Request) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.request, w.line = r, line{Request: &w.request}
-	w.encode(&w.line)
+	if !r.ordinary() {
+		w.write(line{Request: new(r)})
+		return
+	}
+	w.writeText(r.appendLine)
 }
 
 // Engine implements Sink.
-func (w *Writer) Engine(e Engine) {
+func (w *Writer) Engine(e Engine) { w.writeText(e.appendLine) }
+
+func (w *Writer) writeText(appendLine func(text) text) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil {
-		w.text = e.appendLine(w.text[:0])
+		w.text = appendLine(w.text[:0])
 		_, w.err = w.out.Write(w.text)
 	}
-}
-
-// appendLine writes what encoding/json would, in a fifth of the time. Two lines in three are an engine's.
-func (e *Engine) appendLine(to []byte) []byte {
-	to = strconv.AppendFloat(append(to, `{"engine":{"at_s":`...), e.AtS, 'f', -1, 64)
-	to = append(append(to, `,"step":"`...), e.Step...)
-	to = strconv.AppendUint(append(to, `","id":`...), e.RequestID, 10)
-	to = append(append(to, `,"pool":"`...), e.Pool.String()...)
-	to = strconv.AppendInt(append(to, `","index":`...), int64(e.Index), 10)
-	optional := func(name string, value int) {
-		if value != 0 {
-			to = strconv.AppendInt(append(to, name...), int64(value), 10)
-		}
-	}
-	optional(`,"cached_tokens":`, e.CachedTokens)
-	optional(`,"prompt_tokens":`, e.PromptTokens)
-	optional(`,"prefix_tokens":`, e.PrefixTokens)
-	optional(`,"output_tokens":`, e.OutputTokens)
-	return append(to, "}}\n"...)
 }
 
 // Power implements Sink.
