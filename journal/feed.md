@@ -138,7 +138,7 @@ With no fault, one machine's plans were at times 1 s old or more, and up to 660 
 These are two runs of three. In the other, one copy of the fleet [ran out of memory](detours.md#the-first-version-fed-an-overload); plans were up to 5 s old at a change of leader, and planning took over 100 ms at p99.
 None had the last of that entry's changes. The 1.03 s, the 55 and the 40 came while one machine of the ten was stalling by itself; on the other nine no plan passed 0.64 s in those faults.
 
-**The goal of 1 s is missed for the leader.** Its last plan is up to 0.25 s old when it dies. The election took 0.32 to 0.89 s, hearing the fleet and starting a planner 0.22 to 0.57 s, and the first plan and its delivery about 0.2 s.
+**The goal of 1 s was missed for the leader**, until [the election and the gathering were mended](changing-leader-at-scale.md). Its last plan is up to 0.25 s old when it dies. The election took 0.32 to 0.89 s, hearing the fleet and starting a planner 0.22 to 0.57 s, and the first plan and its delivery about 0.2 s.
 
 - Decoding a batch of reports on several cores, and giving the planner its roster while it waits, took the middle step's median from 0.37 to 0.30 s, which is within the noise. The first stays, since a leader's two streams were each a third busy with decoding. The second went.
 - A new leader could sign the old plan again at once. That would meet the figure and tell nodes nothing, so it was not built.

@@ -95,3 +95,25 @@ The decoding figures are from `go test ./internal/control/feed -run xxx -bench N
    so in proportion p99 would pass 50 ms at 60,000 to 80,000 instances.
 
 Ten times Larkspur has not been run on separate machines.
+
+## The rebuilt planner, on separate machines
+
+Plans took 75 to 100 ms at p99 on virtual machines, though the planner alone took 27 to 42 ms of CPU.
+
+**The roofline is memory.** 50,000 instances are 6.4 MB, which no core's own cache holds. On a busy host a pass over them in order took 0.5 to 1 ms, however little it did, and one in ranked order about twice that.
+A plan needs about five: observe, rank, lay out, record the roles, and status. It made a dozen, and three of them also fetched each instance's machine or its answers from elsewhere.
+So the floor is about 5 ms, or 10 with the sort and the forecast. A plan's mean is now 17 to 25 ms. When neighbours took the memory's bandwidth, every part slowed by the same factor.
+
+| Change | What it gained |
+|---|---|
+| Up to six answers lie in their instance | Ranking went from 22% of a plan to 16% |
+| Lanes draw from a heap, and an instance's answers are gathered once for two horizons | Laying out went from 24% to 20% |
+| Keepers are surveyed in `observe`, roles are recorded in one pass, and an instance knows that it is silent | Four passes fewer, and two that no longer visit machines. Not timed apart |
+| The wait for the next plan is reckoned after reports are taken in, and ticks come closer as it nears. Settlement's counts run on another thread | Reports inside a plan went from 16 ms at p99 to 8 to 10. Plans had also come every 208 ms |
+| Not kept: forecast 1,024 of a huge pool's instances, not 4,096 | p99 was 31 ms, against 41 to 45 on other hosts. But `larkspur-tenfold` overshot by 5.5%, against 2.8%, on one seed |
+| Not tried: several threads | Decisions hold no locks, and sums would have to keep their order. A wait for the slowest core is what had slowed [a new leader](changing-leader-at-scale.md) |
+
+Drills wrote the same histories before and after each change to the planner, byte for byte. On virtual machines p99 is now 41 and 45 ms, in two runs of about 390 plans with a command in each.
+Over the next 200 s, with 15 faults, it was 40 and 41 ms. On one machine, the first two changes alone gave 49 ms.
+
+We had guessed at the collector and at waiting for a core. In a calm spell a plan's CPU time was within 2% of its time by the clock.

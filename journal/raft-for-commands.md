@@ -29,6 +29,7 @@ command. These runs shared a 32-core machine with a load average of 60 to 85. Ea
 The first guess was 0.25 s. Failover takes two to four timeouts, not one: each follower looks at a random 1 to 2 times the timeout, and
 with pre-vote *both* must have given up. 0.2 s is the longest tried that stayed under a second. At 0.1 s any stall of that length deposes
 a healthy leader; how often that happens was not measured. Handing over on SIGTERM takes about 50 ms at every setting.
+Followers [now look as soon as the timeout has passed](changing-leader-at-scale.md#the-election), so the times in this entry are 0.3.0's.
 
 ## What the library needed
 
