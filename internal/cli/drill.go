@@ -143,7 +143,8 @@ func (f *drillFlags) runVirtual(ctx context.Context, s *scenario.Scenario) (*sco
 	if err != nil {
 		return nil, err
 	}
-	debug.SetGCPercent(labGCPercent)
+	const gcPercent = 200 // collecting costs 6% more at Go's 100, and faulting in a larger heap costs what it saves
+	debug.SetGCPercent(gcPercent)
 	clerk := receipt.New(fleet.DefaultClasses())
 	report, err := virtual.Run(ctx, s, virtual.Options{Policy: policy, OutDir: f.outDir, Sink: clerk})
 	if err != nil {

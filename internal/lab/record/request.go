@@ -102,8 +102,8 @@ func (r *Request) Add(afterS, perTokenS float64) {
 	switch {
 	case r.Tokens == 0 && r.Restarts == 0:
 		r.FirstS = afterS
-	case !r.holds(r.Tokens) && !r.heldAtRestart:
-		r.MaxGapS = max(r.MaxGapS, afterS-r.LastS)
+	case afterS-r.LastS > r.MaxGapS && !r.holds(r.Tokens) && !r.heldAtRestart:
+		r.MaxGapS = afterS - r.LastS
 	}
 	if r.holds(r.Tokens) {
 		dueAs = r.WantTokens - 1

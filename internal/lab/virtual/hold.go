@@ -285,8 +285,11 @@ func (h *hold) relay(pathS float64) {
 			r.resumedS = max(r.resumedS, burst.FirstS+run.SweepS+pathS)
 		}
 		h.relayed += count
-		firstS, madeS := burst.AtS(skip), burst.AtS(skip+count-1) // steps lengthen, which adds up to seconds in a long burst
-		r.receive(firstS+pathS, (madeS-firstS)/float64(max(count-1, 1)), count-1)
+		madeS := burst.AtS(skip + count - 1) // steps lengthen, which adds up to seconds in a long burst
+		if count > 1 {
+			firstS := burst.AtS(skip)
+			r.receive(firstS+pathS, (madeS-firstS)/float64(count-1), count-1)
+		}
 		r.receive(h.readS(h.relayed-1, madeS)+pathS, 0, 1)
 	}
 	r.receive(lastS+pathS, 0, sent-h.relayed)
