@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -13,7 +14,7 @@ import (
 // from each band of it. So the cheapest fill first, and routers spread over a band instead of all asking the same instance.
 
 // bands sizes those bands: the first of each cost is firstShare of the pool, and each is wider by growth times those before it.
-// After hurryS a search skips to the empty instances, and after twice that to its last resorts.
+// A search has at least hurryS for the busy instances, and then hurryS for the empty ones, before it skips to its last resorts.
 type bands struct{ firstShare, growth, hurryS float64 }
 
 var (
@@ -22,6 +23,13 @@ var (
 	// Recoveries come by the hundred, and have seconds. They take about 35, and leave fewer instances part full.
 	recoveryBands = bands{0.005, 0.05, 0.25}
 )
+
+// busyS is how long a search may ask busy instances. Offers take milliseconds each on a real network, and one that
+// gives up early scatters long answers, so it uses what its first token's target can spare.
+func (b bands) busyS(class *fleet.Class) float64 {
+	const engineS = 0.25
+	return numeric.Clamp(class.FirstS-lastResortS-engineS, b.hurryS, recoveryBands.hurryS)
+}
 
 // cost ranks an instance by how much longer more work would keep it busy.
 type cost uint8
@@ -109,10 +117,11 @@ func (s *Search) overflow(nowS float64) *instance {
 	if s.request.Recovery != nil {
 		size = recoveryBands
 	}
-	switch tookS := nowS - s.beganS; {
-	case tookS > 2*size.hurryS:
+	overS := nowS - s.beganS - size.busyS(s.request.Class)
+	switch {
+	case overS > size.hurryS:
 		return nil
-	case tookS > size.hurryS && s.overflowed.cost < empty:
+	case overS > 0 && s.overflowed.cost < empty:
 		s.overflowed = position{cost: empty}
 	}
 	first := max(int(size.firstShare*float64(len(s.pool.instances))), 1)

@@ -68,6 +68,26 @@ func TestFortyRoutersFillBusyInstancesAndWakeFewOthers(t *testing.T) {
 	}
 }
 
+func TestASearchOnASlowNetworkAsksBusyInstancesForAsLongAsItsTargetAllows(t *testing.T) {
+	const roundTripS = 0.005
+	// reachesEmptyS is when the search first asks an instance that it would wake.
+	reachesEmptyS := func(firstS float64) float64 {
+		class := *large
+		class.FirstS = firstS
+		search := inACut(1).Begin(nowS, Request{Class: &class})
+		for tookS := 0.0; ; tookS += roundTripS {
+			candidate, found := search.Next(nowS + tookS)
+			require.True(t, found)
+			if candidate.Slot%10 != 0 {
+				return tookS
+			}
+			search.Heard(nowS+tookS, candidate, fleet.RefusedMemory, 100)
+		}
+	}
+	assert.Less(t, reachesEmptyS(0.5), 0.07)
+	assert.Greater(t, reachesEmptyS(1), 0.1)
+}
+
 func TestARackIsALastResortOnceTwoOfItsGatesHaveFailed(t *testing.T) {
 	asksRack := func(placer *Placer) (early, last bool) {
 		offers, _ := exhaust(placer, moved, fleet.RefusedPrefill)
