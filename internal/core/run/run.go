@@ -184,6 +184,10 @@ func (r *Run) SweepsFor(k int, heardS, nowS float64, pressed bool) int {
 	return pressedSweeps
 }
 
+// Eager reports whether the run's next token must be read at once only because it is among the EagerTokens.
+// It may then be sent with the next sweep, unless it is the last.
+func (r *Run) Eager(nowS float64) bool { return r.tokens < EagerTokens && r.Sweeps(nowS, true) > 0 }
+
 // Withhold says that the engine will give nothing until the answer is whole.
 func (r *Run) Withhold() { r.work.MayPause, r.opened = true, true }
 

@@ -363,6 +363,8 @@ func TestOnlyATokenWithTimeToSpareWaitsForOthers(t *testing.T) {
 	r.Heard(r.now.S+0.2, &j.Run, 1)
 	assert.Equal(t, [2]int{0, 3}, sweeps(0.2), "the answer may be a short one")
 	assert.Equal(t, 5, j.WholeSweeps(r.now.S+0.2), "but the end of one that is not streamed is read at once")
+	assert.True(t, j.Eager(r.now.S+0.2))
+	assert.False(t, j.Eager(r.now.S+1), "one that is nearly due is also sent at once")
 	assert.Equal(t, [2]int{0, 1}, sweeps(0.6), "too little slack for a long wait")
 	assert.Equal(t, [2]int{0, 0}, sweeps(1), "nearly due")
 	r.Heard(r.now.S+0.2, &j.Run, run.EagerTokens-1)

@@ -65,9 +65,10 @@ func (p *pump) sweep(count int, batch *gatelink.Batch) (stays bool) {
 // turn passes on what has arrived, and reports whether more may have.
 func (p *pump) turn(batch *gatelink.Batch) (found bool) {
 	found, p.end = p.stream.Poll(p.take)
-	p.sweeps = p.run.flush(batch)
+	sweeps, eager := p.run.flush(batch)
+	p.sweeps = sweeps
 	if p.end == nil {
-		p.stream.Mute(p.sweeps > 0)
+		p.stream.Mute(sweeps > 0 && !eager)
 	}
 	return found
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -185,17 +186,26 @@ func (r *run) feed(data []byte) error {
 }
 
 // flush passes on the events that have been taken, and returns how many sweeps the next may wait.
-func (r *run) flush(batch *gatelink.Batch) (sweeps int) {
+// eager says that they must be read as they come all the same, since the answer may be about to end.
+func (r *run) flush(batch *gatelink.Batch) (sweeps int, eager bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended {
-		return 0
+		return 0, false
 	}
-	pressed := false
+	flowing := r.heardTokens > 0
+	sweeps, eager = r.hear(slices.ContainsFunc(r.readers, func(rd *reader) bool { return rd.stream.Pressed() }))
+	if batch == nil && flowing && eager { // the next sweep sends them
+		return sweeps, eager
+	}
 	for _, rd := range r.readers {
 		r.deliver(rd, batch)
-		pressed = pressed || rd.stream.Pressed()
 	}
+	return sweeps, eager
+}
+
+// hear tells the state machine of the events that have been taken, and returns what flush does.
+func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 	in := r.in
 	nowS := in.gate.Clock.NowS()
 	in.mu.Lock()
@@ -211,15 +221,17 @@ func (r *run) flush(batch *gatelink.Batch) (sweeps int) {
 	}
 	r.unheard, r.heardTokens = false, r.tokens
 	if r.answer.Finished() { // its end is about to follow
-		return 0
+		return 0, false
 	}
 	switch {
 	case r.whole:
-		return r.state.WholeSweeps(nowS)
+		return r.state.WholeSweeps(nowS), false
 	case in.gate.NoJoin:
-		return 0
+		return 0, false
+	case !pressed && r.state.Eager(nowS):
+		return 1, true
 	}
-	return r.state.Sweeps(nowS, pressed)
+	return r.state.Sweeps(nowS, pressed), false
 }
 
 // finish takes the end of the engine's stream, and reports whether the run must wait to learn whose fault that was.
