@@ -205,7 +205,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	}
 	if s.spared {
 		s.pool, s.next, s.retryable = s.began, slices.Index(sources, fromOverflow), 0
-		s.overflowed, s.last, s.spared = position{cost: empty}, lastResorts{}, false
+		s.overflowed, s.last, s.spared = position{cost: busy}, lastResorts{}, false
 		return s.Next(nowS)
 	}
 	if s.refusal.Overload() && s.request.Recovery == nil && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
@@ -214,10 +214,10 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	return Candidate{}, false
 }
 
-// sparesWake reports whether a flexible request has come to its first pool's empty instances in a cut. A burst would wake
-// many of them before any plan could move work, so it goes on to its next pool, if instances draw less there.
+// sparesWake reports whether a flexible request has come to its first pool's draining or empty instances in a cut. A burst would
+// keep many of them awake before any plan could move work, so it goes on to its next pool, if instances draw less there.
 func (s *Search) sparesWake(nowS float64) bool {
-	if s.overflowed.cost != empty || !s.flexible() || s.guestIn > 0 || s.pool != s.first || s.placer.held.CommandID(nowS) == "" {
+	if s.overflowed.cost < busy || !s.flexible() || s.guestIn > 0 || s.pool != s.first || s.placer.held.CommandID(nowS) == "" {
 		return false
 	}
 	return s.placer.poolNamed(s.request.Class.Pools[1]).prefillW < s.pool.prefillW
