@@ -164,6 +164,10 @@ func TestInACutFlexibleWorkTriesTheCheaperPoolBeforeItWakesAnInstance(t *testing
 	}
 	assert.Equal(t, []fleet.Pool{fleet.Small, fleet.Large}, poolsInTurn(Request{Class: flex}))
 	assert.Equal(t, []fleet.Pool{fleet.Large}, poolsInTurn(Request{Class: flex, NeverDowngrade: true}))
+	draining := slices.Repeat(plan.Loads{10}, len(current.Roles))
+	placer.SetLoads(nowS, draining)
+	placer.poolNamed(fleet.Large).lanes = lanes{}
+	assert.Equal(t, []fleet.Pool{fleet.Small, fleet.Large}, poolsInTurn(Request{Class: flex}), "while instances drain")
 	current.Schedule = nil
 	assert.Equal(t, []fleet.Pool{fleet.Large, fleet.Small}, poolsInTurn(Request{Class: flex}), "with no cut")
 }
