@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// A pool aims for spreadUse of what spreading would draw, since the model of that is high where requests come in bursts.
-	spreadUse = 0.993
+	// A pool aims for spreadUse of what spreading would draw. The model of that may have busyDoubt too many
+	// instances busy where requests come in bursts, unless all are.
+	spreadUse, busyDoubt = 1.003, 0.03
 	// All of FlexAheadShare is taken to add aheadWorth of the commitment.
 	aheadWorth = 0.2
 	// The offer is kept wanderDeviations of the forecast above the commitment, so that its own wander leaves it there.
@@ -58,7 +59,8 @@ func (a *Allocator) ready() forecast.Allocation {
 		}
 		l, spread, guestW := &a.Lanes[id], p.Spread(), a.guestW(p, moves)
 		near := spread.Busy + numeric.Ratio(guestW, p.WakeW())
-		lackingW := spreadUse*spread.W + guestW - p.RecentW
+		doubtW := busyDoubt * min(spread.Busy, float64(len(p.Instances))-spread.Busy) * p.WakeW()
+		lackingW := spreadUse*spread.W - doubtW + guestW - p.RecentW
 		l.followPower(lackingW/p.WakeW()/max(near, 1), a.f.ElapsedS)
 		ready.Busy[id] = min(int((1+l.Lean)*near)+1, len(p.Instances))
 	}
