@@ -415,3 +415,20 @@ func TestLoadThatComesJustAfterTheStartIsNoStepOfTheMeter(t *testing.T) {
 		require.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01)
 	}
 }
+
+// Gates test their engines as they start, which the meter may catch.
+func TestASpikeInAnEarlyReadingIsNoStepOfTheMeter(t *testing.T) {
+	for spike := range 6 {
+		readings := 0
+		s := newSite(func(s *site) {
+			s.meter = func(kw float64) (float64, bool) {
+				readings++
+				if readings == spike+1 {
+					kw *= 1.08
+				}
+				return kw, true
+			}
+		})
+		assert.NotContains(t, s.warnings(), "stepped", "reading %d", spike)
+	}
+}
