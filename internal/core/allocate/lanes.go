@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// allowanceUse is the share of an allowed pace that is aimed for. The rest covers error in the model of spreading.
-	allowanceUse = 0.98
+	// These shares of the allowed median, and of the other two paces, are aimed for. The rest covers error in the model of spreading.
+	medianUse, slowUse = 0.985, 0.98
 	// A pool starts from firstBend and firstOpenTrim: on the safe side, since the first answers take a while to tell.
 	firstBend, firstOpenTrim = 0.6, 0.94
 	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
@@ -65,8 +65,11 @@ func (a *Allocator) allowedPaces(p *forecast.Pool) forecast.Paces {
 	medianS := max(p.SpreadPaces.MedianS, p.Profile.DecodeS(1))
 	longS := max(p.SpreadPaces.LongS, p.Profile.DecodeS(1))
 	tailS := max(p.SpreadPaces.TailS, medianS, longS)
-	used := func(allowance float64) float64 { return max(allowanceUse*allowance, 1) }
-	return forecast.Paces{MedianS: medianS * used(a.Allowances.Median), LongS: longS * used(a.Allowances.Long), TailS: tailS * used(a.Allowances.Tail)}
+	return forecast.Paces{
+		MedianS: medianS * max(medianUse*a.Allowances.Median, 1),
+		LongS:   longS * max(slowUse*a.Allowances.Long, 1),
+		TailS:   tailS * max(slowUse*a.Allowances.Tail, 1),
+	}
 }
 
 // followPaces turns the three latency loops.

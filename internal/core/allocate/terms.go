@@ -22,7 +22,7 @@ const (
 	dearestLeaving = 1.7
 	// Cohorts are sized for cohortUse of that, since their members do not all run together. They shrink
 	// under wholeCohortBend, and when the tail is trimmed.
-	cohortUse, wholeCohortBend = 2.0, 0.25
+	cohortUse, wholeCohortBend = 1.8, 0.25
 	// heavyShare of the long answers may run slower than their median is allowed to, if that is wholeHeavyGain slower.
 	// A Heavy lane that is hardly slower would only gather the long prompts, and stall.
 	heavyShare, wholeHeavyGain = 0.3, 0.3
