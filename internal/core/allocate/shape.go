@@ -15,6 +15,8 @@ const (
 	mostVacant = 1.5
 	// In a cut, steeringShare of the instances beyond the fewest serve single requests, so that some can always be shed soon.
 	steeringShare = 0.3
+	// An answer that runs alone lasts about waveGain times as long as it should take to fill an instance that stands empty in a cut.
+	waveGain = 15
 )
 
 // shape is a pool's lanes for one plan.
@@ -47,8 +49,12 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, ease float64) *shape {
 
 	loose := s.busy - s.stuck()
 	l.followVacancies(p, loose, a.f.ElapsedS)
+	fill := l.Fill
+	if ease < 1 { // a wave of empty instances would take a cut too deep before that loop could follow
+		fill += waveGain * max(p.Vacant-l.Vacant, 0) / max(loose, 1)
+	}
 	// In a deep cut the Quick lane's instances are full of its own requests.
-	loads, alonePerS := a.sample.loads(a.sample.chooseSolos(p, s, &loads, loose-(1-ease)*s.counts[plan.Quick], l.Fill))
+	loads, alonePerS := a.sample.loads(a.sample.chooseSolos(p, s, &loads, loose-(1-ease)*s.counts[plan.Quick], fill))
 	keep := numeric.Fade(a.f.ElapsedS, min(loadsS, l.CalmS+plan.PeriodS))
 	for lane := range loads {
 		l.Loads[lane] = l.Loads[lane].Times(keep)
