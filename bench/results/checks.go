@@ -136,30 +136,3 @@ func holdSection(ctx context.Context, b *bench) (string, error) {
 		percent(stat.Mean(powerKW, nil)), percent(slices.Max(powerKW)), percent(slices.Min(powerKW)),
 		r.Requests.Sent, r.Requests.Refused, r.Requests.Late, verdict(r)), nil
 }
-
-func faultsSection(ctx context.Context, b *bench) (string, error) {
-	const schedules, share, firstSeed = 1000, 0.04, 100_000
-	s, err := b.load("conditions/random-faults", share)
-	if err != nil {
-		return "", err
-	}
-	s.Seed = firstSeed
-	all, err := study.FaultSchedules(s, schedules)
-	if err != nil {
-		return "", err
-	}
-	reports, err := b.CheckAll(ctx, all, "", true)
-	if err != nil {
-		return "", err
-	}
-	text := study.FaultTotals(reports) + "\n"
-	failed := slices.DeleteFunc(reports, func(r *score.Report) bool { return r.Passed })
-	if len(failed) == 0 {
-		return text, nil
-	}
-	t := newTable("Seed\tViolation")
-	for _, r := range failed {
-		t.row("%d\t%s", r.Run.Seed, r.Violations[0])
-	}
-	return text + "\n" + t.String(), nil
-}
