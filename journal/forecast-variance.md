@@ -33,7 +33,7 @@ Three of the eight met a tenant's tenfold change that came after the offer, or 4
 
 Four small drills then dipped under 90% once, one of them by 4.6 standard deviations. The hold's quantile is now 4.3.
 At 4.5 a cut of 60 kW on 100 instances was planned 9% too deep, which an existing test forbids. Small fleets still dip now and then, because a minute of errors does not contain their largest bursts.
-Which drill shows it changes with any edit: it has been `bursty-keys` at a tenth of its size, and is now `three-hours` at a fiftieth.
+Which drill shows it changes with any edit: it has been `bursty-keys` at a tenth of its size, and `three-hours` at a fiftieth.
 
 Three sets of 500 commands on new seeds then gave 486, 496 and 495 firm. In the first, five were firm but had a wrong status, which is mended below.
 
@@ -41,19 +41,22 @@ Three sets of 500 commands on new seeds then gave 486, 496 and 495 firm. In the 
 
 - `holding` was said from one plan's estimate. In a fleet of 20 large instances that can be an instance ahead of the truth, so a cut must now have been there for 0.7 s.
 - The cut that can be delivered at 30 s is half a standard deviation under the mean. At a tenth of Larkspur the mean was unbiased on four seeds, but a fifth, smaller drill was 11% high, and high is the worse error.
-- The estimate of power runs about 0.2 s ahead of the truth. In the steepest fall that overstated the cut in 5 of 500 commands, so for its first 5 s status gives the lesser of this plan's estimate and the last.
+- The estimate of power ran about 0.2 s ahead of the truth, and overstated the cut in 5 of 500 commands. We first gave the lesser of two plans' estimates, and then found the causes below.
 
-### After an idle start, still wrong
+### After an idle start
 
-A tenth of Larkspur jumps from 2 to 250 requests a second, and is asked for 8 kW 15 s later. Status is out by over 10% on 10 of 12 seeds.
-The same lead makes the baseline 1.6 kW high, and at 10 s the true cut is passing through zero, where 10% is under 1 kW. In three seeds the cut promised for 30 s was 4 kW high, since its margin for noise then shrank.
+A tenth of Larkspur jumps from 2 to 250 requests a second, and is asked for 8 kW 15 s later. Status was out by over 10% on 10 of 12 seeds.
+We split the error into its parts, on 40 idle starts at 4% of the size, where the site draws 270 kW:
 
-The model's lag is the root of the lead, so we tried other values:
+| Part | Before | Cause | Change | After |
+|---|---|---|---|---|
+| Baseline | 0.6 kW high | It took each meter reading whole, so 0.2 s of doubt about the meter's delay became a share of the jump | While work moves fast, a small miss is left out of it | 0.0 to 0.1, within 0.2 |
+| Power | Ahead by 0.2 s | A snapshot of the load, which misses brief requests, with a lag of 0.15 s | The energy that gates report, with the one lag of 0.3 s | Right at the plan's time, within 0.6 kW |
+| The cut at 30 s | Up to 7 kW low | The longest answers have not been seen yet | None | The same |
 
-| Lag | That case, seeds wrong | Random schedules that fail, of 400 |
-|---|---|---|
-| 0.15 s (kept) | 10 of 12, nearly all high | 19 |
-| 0.3 s | 8 of 12, both ways | 21 |
-| 0.45 s | 3 of 3, all low | 24 |
+That took away the bias, but about as many runs fail. At 10 s the true cut is passing through zero at 10 kW a second, so 10% of it is 0.3 kW, or 30 ms.
+A status is up to 0.2 s old when it is read, and one instance is 1.3 kW. Moving each status on to the moment of reading, by the *true* slope, would pass about a third of the seeds.
+We did not build that, since no operator could tell. Shifting status low would turn high errors into low ones, and pass no more.
 
-0.3 s centres the error, but one second's prompts leave 1 to 3 kW of it, and no more runs pass. It is the right value all the same, and should go in with fakes in the unit tests that lag too.
+Two more faults came from the first 30 s, in which cooling is taken as settled. Load that came in that time, and the gates' first test of their engines, were each taken for a step of the meter,
+and the site was `degraded` for 15 minutes. The meter now sets the floor again until two readings agree on still work.

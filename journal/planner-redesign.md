@@ -70,6 +70,8 @@ The mended planner ran in an earlier drill, whose clients did not wait for the g
 
 ## Still weak
 
+This was the state before [spending-the-allowances](spending-the-allowances.md), which mends the power, the bias and the overshoot, and adds a seventh loop.
+
 - The large pool draws 0.96 to 0.99 of spreading's power where 1.01 is allowed, because an emptied instance waits about 0.35 s for a request. That is up to 90 kW.
 - Bend takes 150 s to cross its range, so a site that has just started leaves some of its allowance unspent.
 - Where all answers last minutes, lanes gain little over spreading, and the offer wanders by half of itself.
