@@ -25,7 +25,7 @@ and plain chat's p99 was 1.28 times where 1.5 is.
 A gate reads most tokens in a sweep, every 48 ms. In hours 13 to 17 half of the large pool's answers have under ten tokens, and a wait of up to 48 ms smears such an answer's pace from 17 to 40 ms.
 The median of the whole then follows the *mean* pace, which packing raises. So Bend fell to 0.1, long answers were sped up at great cost, and the ratio still sat at 1.07.
 
-We found it by accident. To make the planner deaf to a bias in times, we left the waits out of its measure. The offer rose by 77 kW, and the true ratio went to 1.18.
+We found it by accident. To make the planner deaf to a bias in times, we left the waits out of its measure. The least offer rose by 77 kW, and the true ratio went to 1.18.
 So the waits were real, and the place to remove them was the gate. With 8 tokens the ratio is 0.97 and Bend is 1. Sixteen or 32 gave nothing more.
 Short answers also reach their clients up to 48 ms sooner. The cost is in [data-path](data-path.md).
 
