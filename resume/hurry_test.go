@@ -67,6 +67,31 @@ func TestOnlyAStarvedClientStaysWithASilentRouter(t *testing.T) {
 	}
 }
 
+func TestAClientThatKeepsStallingForSecondsRefusesOnlyNewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, err := resume.New(resume.Config{Routers: []string{"http://router"}, Base: hangsAt(time.Now().Add(30 * time.Second))})
+		require.NoError(t, err)
+		status := func(header http.Header) int {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://router/v1/chat/completions", strings.NewReader(streamedBody))
+			require.NoError(t, err)
+			request.Header = header
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			return response.StatusCode
+		}
+		for _, want := range []int{http.StatusOK, http.StatusOK, http.StatusTooManyRequests} {
+			time.Sleep(2100 * time.Millisecond)
+			transport.NoteLook(time.Now().Add(-2*time.Second), time.Now())
+			assert.Equal(t, want, status(nil))
+		}
+		assert.Equal(t, http.StatusOK, status(http.Header{chat.HeaderRepeat: {"1"}}))
+		time.Sleep(2 * time.Second)
+		assert.Equal(t, http.StatusOK, status(nil))
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestAHungRouterIsNoticedSoonerOnceAnAnswerHasStalled(t *testing.T) {
 	for stalledMS := 200; stalledMS < 5000; stalledMS += 70 {
 		synctest.Test(t, func(t *testing.T) {

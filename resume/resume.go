@@ -92,6 +92,11 @@ func New(config Config) (*Transport, error) {
 // exchange gets the response to a request whose body has been read.
 func (t *Transport) exchange(request *http.Request, body []byte) (*http.Response, error) {
 	call := t.newCall(request, body)
+	repeat := call.search.InDoubt || request.Header.Get(chat.HeaderRepeat) != ""
+	if wait := t.stalls.swampedFor(); wait > 0 && call.search.Works && !repeat {
+		call.cancel()
+		return failure(chat.Overloaded("the process that sends this request is too short of CPU to read another answer", wait)), nil
+	}
 	try, err := call.connect()
 	if err != nil {
 		call.cancel()

@@ -16,6 +16,8 @@ const (
 	starvedStalls = 2.5
 	// A starved process gives an answer starvedFactor times Config.Patience, and a router that many of its stalls on top of it.
 	starvedFactor = 10
+	// One whose stalls pass swampedStall could give no first token on time, so it refuses new requests until it has caught up.
+	swampedStall = time.Second
 )
 
 // stalls is a fading count of the times that this process has stood still. It does not fade during one.
@@ -25,6 +27,8 @@ type stalls struct {
 	// at is when the last one ended, and longest is the longest of their present spell.
 	at      time.Time
 	longest time.Duration
+	// swampedUntil is as long after the last long stall as that lasted.
+	swampedUntil time.Time
 }
 
 // countAt fades slowly after long stalls, since few of those fit in any time.
@@ -60,7 +64,11 @@ func (s *stalls) note(due, now time.Time) {
 		}
 		s.count, s.at = before+1, now
 	}
-	s.longest = max(s.longest, now.Sub(due))
+	late := now.Sub(due)
+	s.longest = max(s.longest, late)
+	if late >= swampedStall && s.count > starvedStalls && now.Add(late).After(s.swampedUntil) {
+		s.swampedUntil = now.Add(late)
+	}
 }
 
 // starved reports whether the process keeps stalling.
@@ -68,6 +76,13 @@ func (s *stalls) starved(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.countAt(now) > starvedStalls
+}
+
+// swampedFor is how much longer new requests are refused. It is 0 or less if they are not.
+func (s *stalls) swampedFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Until(s.swampedUntil)
 }
 
 // excuses reports whether so long a silence may be this process's own doing.
