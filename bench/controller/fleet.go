@@ -147,7 +147,7 @@ func (f *fleetOf) deal(ctx context.Context, arrivals *traffic.Stream) {
 		traits := estimate.Traits{Key: arrival.Key, Tools: arrival.ToolCallTokens > 0, MaxTokens: arrival.MaxTokens}
 		search := r.placer.Begin(nowS, place.Request{Class: &classes[arrival.Class], PromptTokens: arrival.PromptTokens, Traits: traits})
 		for candidate, ok := search.Next(nowS); ok; candidate, ok = search.Next(nowS) {
-			refusal, load := f.byName[candidate.Member.Name].offer(nowS, candidate, arrival)
+			refusal, load := f.byName[candidate.Member.Name].propose(nowS, candidate, arrival)
 			search.Heard(nowS, candidate, refusal, load)
 			if refusal == fleet.Admitted {
 				r.accepted.Add(1)
@@ -174,7 +174,7 @@ func (r *router) refresh(f *fleetOf) {
 	r.view = view
 }
 
-func (g *gate) offer(nowS float64, candidate place.Candidate, arrival traffic.Arrival) (fleet.Refusal, plan.Load) {
+func (g *gate) propose(nowS float64, candidate place.Candidate, arrival traffic.Arrival) (fleet.Refusal, plan.Load) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	e := &g.engines[candidate.Index]

@@ -177,7 +177,7 @@ func (a *Answer) lastRefusedS(starts []Start) float64 {
 }
 
 // placingAllowedS is how long the request waited for its first logged start, if a machine had just failed then.
-// It may have been offered to that one first, which leaves nothing in any log.
+// It may have been proposed to that one first, which leaves nothing in any log.
 func (c *checker) placingAllowedS(answer *Answer, starts []Start) float64 {
 	if len(starts) == 0 {
 		return 0
@@ -268,5 +268,5 @@ func (c *checker) checkWork(request *Request, starts []Start, rerunsAllowed int)
 	}
 }
 
-// stallThatMovesS is the shortest stall that Ebbgate may take for a failure: the wait for a gate's reply to an offer.
+// stallThatMovesS is the shortest stall that Ebbgate may take for a failure: the wait for a gate's reply to a proposal.
 const stallThatMovesS = 0.15

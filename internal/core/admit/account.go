@@ -14,11 +14,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// HoldS is how long room is held for an offer that is not committed.
-const HoldS = 0.5
+// ReserveS is how long room is reserved for a proposal that is not committed.
+const ReserveS = 0.5
 
-// Offer describes a request that a router would like to start.
-type Offer struct {
+// Proposal describes a request that a router would like to start.
+type Proposal struct {
 	// Class is the name of its class.
 	Class        string
 	PromptTokens int
@@ -64,11 +64,11 @@ type Offer struct {
 	Expect estimate.Prediction
 }
 
-func (o *Offer) estimatedTokens() int { return int(narrow(max(o.PromptTokens, o.WholeTokens))) }
+func (o *Proposal) estimatedTokens() int { return int(narrow(max(o.PromptTokens, o.WholeTokens))) }
 
 // Account is the exact account of what one instance has been given.
 type Account struct {
-	tickets []*Ticket // in the engine's prefill order, with holds where their offers came
+	tickets []*Ticket // in the engine's prefill order, with reservations where their proposals came
 	totals
 	observer observer
 	memory   memory
@@ -102,9 +102,9 @@ type totals struct {
 	// owed is the work of the unprefilled requests: those that have not yet yielded a first token.
 	owed prefill
 	// doubtedS is the part of it beyond their likely lengths.
-	doubtedS           float64
-	unprefilled, holds int
-	byClass            []int32
+	doubtedS                  float64
+	unprefilled, reservations int
+	byClass                   []int32
 }
 
 // add counts a ticket in if sign is 1, and out if it is -1.
@@ -117,8 +117,8 @@ func (s *totals) add(t *Ticket, sign int) {
 		s.unprefilled += sign
 		s.doubtedS += float64(sign) * t.doubtedS()
 	}
-	if t.stage == held {
-		s.holds += sign
+	if t.stage == reserved {
+		s.reservations += sign
 	}
 }
 
@@ -129,7 +129,7 @@ type foreignLoad struct {
 
 // New returns an empty account for an engine that is up. Some class must list its pool.
 func New(profile model.Profile, pool fleet.Pool, classes fleet.Classes) *Account {
-	account := &Account{profile: profile, pool: pool, up: true, unforeseen: unforeseen{heldTokens: -1}}
+	account := &Account{profile: profile, pool: pool, up: true, unforeseen: unforeseen{gaugeTokens: -1}}
 	account.SetClasses(classes)
 	account.prefixes.cache = prefix.NewCache(profile.KVTokens)
 	account.observer = newObserver(&account.profile)
@@ -147,8 +147,11 @@ func (a *Account) Runs(class fleet.ClassID) bool { return a.byClass[class] > 0 }
 
 // SetUp says whether the engine can take work. One that hung first seemed very slow, which says little of it once it is back.
 func (a *Account) SetUp(up bool) {
-	if o := &a.observer; up && !a.up {
-		o.slowdown, o.busyS, o.modelS = min(o.slowdown, alarmFactor), 0, 0
+	o := &a.observer
+	if up && !a.up {
+		o.slowdown = min(o.slowdown, alarmFactor)
+		o.busyS = 0
+		o.modelS = 0
 		a.prefixes.cache.Clear()
 	}
 	a.up = up
@@ -162,44 +165,45 @@ func (a *Account) SetForeign(running, waiting int, kvShare float64) {
 // Len counts the requests that hold room.
 func (a *Account) Len() int { return len(a.tickets) }
 
-// Offer holds room for the request or refuses it. index is the instance's
+// Propose reserves room for the request or refuses it. index is the instance's
 // position among its gate's instances.
-func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
-	a.expireHolds(nowS)
-	a.sharing.meet(nowS, offer.Tenant)
+func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
+	a.expireReservations(nowS)
+	a.sharing.meet(nowS, proposal.Tenant)
 	a.memory.blind = current.Stale(nowS) && current.CommandID(nowS) != ""
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
-	class := a.classes.ID(offer.Class)
-	if class == fleet.NoClass || !a.classes[class].Allows(a.pool) || a.classes[class].Superseded && !offer.Recovery {
+	class := a.classes.ID(proposal.Class)
+	if class == fleet.NoClass || !a.classes[class].Allows(a.pool) || a.classes[class].Superseded && !proposal.Recovery {
 		return nil, fleet.RefusedModel
 	}
 	switch {
-	case int(narrow(offer.PromptTokens))+int(narrow(offer.Generated)) >= a.profile.ContextTokens:
+	case int(narrow(proposal.PromptTokens))+int(narrow(proposal.Generated)) >= a.profile.ContextTokens:
 		return nil, fleet.RefusedContext
-	case !a.planAllows(&offer, role, current.Version()):
+	case !a.planAllows(&proposal, role, current.Version()):
 		return nil, fleet.RefusedClosed
 	}
-	if nowS < a.yieldUntilS && !offer.Recovery && len(a.tickets) > 0 && (!offer.LastResort || float64(a.Load()) > roomyShare*float64(plan.FullLoad)) {
+	if nowS < a.yieldUntilS && !proposal.Recovery && len(a.tickets) > 0 &&
+		(!proposal.LastResort || float64(a.Load()) > roomyShare*float64(plan.FullLoad)) {
 		return nil, a.yieldFor
 	}
-	candidate := a.newTicket(nowS, &offer, class)
-	if offer.Home && candidate.reuse.lost() {
-		if a.stillReads(&offer) {
+	candidate := a.newTicket(nowS, &proposal, class)
+	if proposal.Home && candidate.reuse.lost() {
+		if a.stillReads(&proposal) {
 			return nil, fleet.RefusedPrefill
 		}
 		return nil, fleet.RefusedClosed
 	}
-	if a.outOfTurn(nowS, &candidate, offer.LastResort) {
+	if a.outOfTurn(nowS, &candidate, proposal.LastResort) {
 		return nil, fleet.RefusedPrefill
 	}
-	if refusal := a.fit(nowS, &candidate, offer.LastResort); refusal != fleet.Admitted {
-		a.noteRefusal(nowS, &offer, &candidate, refusal)
+	if refusal := a.fit(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
+		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
 	if a.keepsForLoss(nowS, &candidate) {
 		return nil, fleet.RefusedPrefill
 	}
-	if refusal := a.standsAside(nowS, &offer, &candidate); refusal != fleet.Admitted {
+	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {
 		return nil, refusal
 	}
 	a.turn.take(nowS, &candidate)
@@ -210,21 +214,21 @@ func (a *Account) Offer(nowS float64, offer Offer, current plan.Held, seat plan.
 }
 
 // noteRefusal has the instance keep room for the like of a request that found none.
-func (a *Account) noteRefusal(nowS float64, offer *Offer, refused *Ticket, refusal fleet.Refusal) {
-	if offer.Recovery && offer.LastResort && offer.Overloaded && refusal.Overload() {
+func (a *Account) noteRefusal(nowS float64, proposal *Proposal, refused *Ticket, refusal fleet.Refusal) {
+	if proposal.Recovery && proposal.LastResort && proposal.Overloaded && refusal.Overload() {
 		a.yieldUntilS, a.yieldFor = nowS+yieldS, refusal
 	}
-	if offer.Tenant.Rank == 0 && (refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory) {
+	if proposal.Tenant.Rank == 0 && (refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory) {
 		a.starved.note(nowS, refused.owed.tokens)
-		if offer.LastResort && offer.Overloaded {
-			a.offerTurn(nowS, refused)
+		if proposal.LastResort && proposal.Overloaded {
+			a.considerTurn(nowS, refused)
 		}
 	}
 }
 
 func (a *Account) enter(t *Ticket) {
 	a.serial++
-	t.stage, t.serial = held, a.serial
+	t.stage, t.serial = reserved, a.serial
 	a.tickets = append(a.tickets, t)
 	a.add(t, 1)
 	a.memory.enter(t, a)
@@ -243,36 +247,37 @@ const yieldS = 0.7
 // current: one plan never reaches every node at the same instant.
 const planSkew = 2
 
-func (a *Account) planAllows(offer *Offer, role plan.Role, version plan.Version) bool {
+func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Version) bool {
 	switch {
 	case role == plan.Barred:
 		return false
-	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Solo && (len(a.tickets) == 0 || !offer.Solo), offer.Recovery:
+	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy,
+		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:
 		return true
 	}
-	if offer.Keep && (role == plan.Keeper || role == plan.Spare) {
+	if proposal.Keep && (role == plan.Keeper || role == plan.Spare) {
 		return true
 	}
-	if role == plan.Spare && offer.Solo {
+	if role == plan.Spare && proposal.Solo {
 		return len(a.tickets) == 0
 	}
-	return (offer.Overflow || offer.Home) && !offer.PlanVersion.Lags(version, planSkew)
+	return (proposal.Overflow || proposal.Home) && !proposal.PlanVersion.Lags(version, planSkew)
 }
 
-func (a *Account) expireHolds(nowS float64) {
-	for i := len(a.tickets) - 1; i >= 0 && a.holds > 0; i-- {
-		if t := a.tickets[i]; t.stage == held && nowS-t.offeredS > HoldS {
+func (a *Account) expireReservations(nowS float64) {
+	for i := len(a.tickets) - 1; i >= 0 && a.reservations > 0; i-- {
+		if t := a.tickets[i]; t.stage == reserved && nowS-t.proposedS > ReserveS {
 			a.Abandon(nowS, t)
 		}
 	}
 }
 
-// Commit starts a held request. If the hold has expired it is tested again,
+// Commit starts a reserved request. If the reservation has expired it is tested again,
 // as a recovery, since it can no longer be refused; false means that it must run elsewhere.
 func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	if t.stage == gone {
 		retry := *t
-		retry.recovery, retry.choosy, retry.firstDueS = true, false, t.firstDueS+nowS-t.offeredS
+		retry.recovery, retry.choosy, retry.firstDueS = true, false, t.firstDueS+nowS-t.proposedS
 		if a.fit(nowS, &retry, true) != fleet.Admitted {
 			return false
 		}
@@ -280,7 +285,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 		t.firstDueS = retry.firstDueS
 		a.enter(t)
 	}
-	if t.stage != held {
+	if t.stage != reserved {
 		return true
 	}
 	a.queueLast(t)
@@ -295,11 +300,11 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	return true
 }
 
-// queueLast puts a hold behind the later offers that were committed before it.
+// queueLast puts a reservation behind the later proposals that were committed before it.
 func (a *Account) queueLast(t *Ticket) {
 	at, last := len(a.tickets)-1, 0
 	for ; a.tickets[at] != t; at-- {
-		if a.tickets[at].stage != held {
+		if a.tickets[at].stage != reserved {
 			last = max(last, at)
 		}
 	}
@@ -318,7 +323,7 @@ func (a *Account) beginDecoding(nowS float64, t *Ticket) {
 
 // Tokens records that count more tokens have arrived for a committed request.
 func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
-	if t.stage == gone || t.stage == held || count <= 0 {
+	if t.stage == gone || t.stage == reserved || count <= 0 {
 		return
 	}
 	if nowS > a.presumedAtS+pausedS {
@@ -363,7 +368,9 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 	}
 	if t.estimatedTokens > 0 {
 		t.untold.Returned, t.untold.Repeat = uint32(t.returnedTokens), t.reuse.repeats() || 2*t.returnedTokens > t.estimatedTokens
-		t.untold.Estimated, t.untold.Counted, t.estimatedTokens = uint32(t.estimatedTokens), uint32(counted), 0
+		t.untold.Estimated = uint32(t.estimatedTokens)
+		t.untold.Counted = uint32(counted)
+		t.estimatedTokens = 0
 	}
 }
 
@@ -385,20 +392,20 @@ func (a *Account) Finish(nowS float64, t *Ticket) {
 
 // firstTokenS is the client's wait for a first token, or this engine's part in it for a recovery.
 func (a *Account) firstTokenS(t *Ticket) float64 {
-	hereS := max(t.firstS-t.offeredS, 0)
+	hereS := max(t.firstS-t.proposedS, 0)
 	if t.recovery {
 		return hereS
 	}
 	return max(hereS, a.classes[t.flow.Class()].FirstTokenS(int(t.dueTokens))-(t.firstDueS-t.firstS))
 }
 
-// Abandon frees the room of a dropped hold, or of an answer whose engine failed.
+// Abandon frees the room of a dropped reservation, or of an answer whose engine failed.
 func (a *Account) Abandon(nowS float64, t *Ticket) {
 	if t.stage == gone {
 		return
 	}
 	a.observer.left(nowS, t)
-	if t.stage != held {
+	if t.stage != reserved {
 		a.unforeseen.freedTokens += float64(t.kvTokens())
 	}
 	a.add(t, -1)
@@ -413,7 +420,9 @@ func (a *Account) Abandon(nowS float64, t *Ticket) {
 func (t *Ticket) growth() estimate.Growth {
 	from := t.toldTokens
 	t.toldTokens = max(int32(t.generated()), from)
-	growth := estimate.Growth{Class: t.flow.Class(), Lineage: t.lineage, FromTokens: uint32(from), ToTokens: uint32(t.toldTokens), Prompt: t.untold}
+	growth := estimate.Growth{
+		Class: t.flow.Class(), Lineage: t.lineage, FromTokens: uint32(from), ToTokens: uint32(t.toldTokens), Prompt: t.untold,
+	}
 	t.untold = estimate.PromptCount{}
 	return growth
 }
@@ -426,10 +435,12 @@ func (a *Account) Report(nowS float64) (state report.Instance) {
 
 // ReportInto is Report for a caller that has finished with an earlier state. It takes over that one's lists.
 func (a *Account) ReportInto(nowS float64, state *report.Instance) {
-	a.expireHolds(nowS)
+	a.expireReservations(nowS)
 	a.presume(nowS)
 	a.observer.setStep(a.kvTokens - a.owed.tokens)
-	state.Up, state.Load, state.Foreign = a.up, a.Load(), a.foreign.requests
+	state.Up = a.up
+	state.Load = a.Load()
+	state.Foreign = a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
 	a.reportContexts(nowS, state)
 	a.observer.measure(nowS, a.tickets)
@@ -437,7 +448,8 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	state.Slowdown = float32(a.observer.slowdown)
 	state.Started, a.started = a.started, state.Started[:0]
 	state.Finished, a.finished = a.finished, state.Finished[:0]
-	state.Running, state.Grown = slices.Grow(state.Running[:0], len(a.tickets))[:len(a.tickets)], state.Grown[:0]
+	state.Running = slices.Grow(state.Running[:0], len(a.tickets))[:len(a.tickets)]
+	state.Grown = state.Grown[:0]
 	for i, t := range a.tickets {
 		generated := t.generated()
 		state.Running[i] = report.AnswerOf(t.flow, generated)

@@ -50,19 +50,19 @@ func learn(longestTokens int) estimate.Prediction {
 	return expect
 }
 
-func (r *rig) offer(offer admit.Offer) (*admit.Ticket, fleet.Refusal) {
-	offer.Class = cmp.Or(offer.Class, "large")
-	if offer.Expect.Lineage[0] == 0 {
-		offer.Expect = r.expect
+func (r *rig) proposal(proposal admit.Proposal) (*admit.Ticket, fleet.Refusal) {
+	proposal.Class = cmp.Or(proposal.Class, "large")
+	if proposal.Expect.Lineage[0] == 0 {
+		proposal.Expect = r.expect
 	}
-	if offer.FirstLeftS == 0 {
-		offer.FirstLeftS = fleet.DefaultClasses().Named("large").FirstTokenS(offer.PromptTokens)
+	if proposal.FirstLeftS == 0 {
+		proposal.FirstLeftS = fleet.DefaultClasses().Named("large").FirstTokenS(proposal.PromptTokens)
 	}
-	return r.Offer(r.nowS, offer, plan.Held{Plan: &r.plan, MadeAtS: r.nowS}, plan.Seat{}, 0)
+	return r.Propose(r.nowS, proposal, plan.Held{Plan: &r.plan, MadeAtS: r.nowS}, plan.Seat{}, 0)
 }
 
-func (r *rig) refusal(offer admit.Offer) fleet.Refusal {
-	ticket, refusal := r.offer(offer)
+func (r *rig) refusal(proposal admit.Proposal) fleet.Refusal {
+	ticket, refusal := r.proposal(proposal)
 	if ticket != nil {
 		r.Abandon(r.nowS, ticket)
 	}
@@ -70,8 +70,8 @@ func (r *rig) refusal(offer admit.Offer) fleet.Refusal {
 }
 
 // start admits a request and gives it tokens at once, so that it has ample slack.
-func (r *rig) start(offer admit.Offer, tokens int) fleet.Refusal {
-	ticket, refusal := r.offer(offer)
+func (r *rig) start(proposal admit.Proposal, tokens int) fleet.Refusal {
+	ticket, refusal := r.proposal(proposal)
 	if refusal == fleet.Admitted {
 		r.Commit(r.nowS, ticket)
 		r.Tokens(r.nowS, ticket, tokens)
@@ -80,9 +80,9 @@ func (r *rig) start(offer admit.Offer, tokens int) fleet.Refusal {
 	return refusal
 }
 
-func (r *rig) fill(offer admit.Offer, tokens int) (refusal fleet.Refusal) {
+func (r *rig) fill(proposal admit.Proposal, tokens int) (refusal fleet.Refusal) {
 	for refusal == fleet.Admitted {
-		refusal = r.start(offer, tokens)
+		refusal = r.start(proposal, tokens)
 	}
 	return refusal
 }
@@ -90,36 +90,36 @@ func (r *rig) fill(offer admit.Offer, tokens int) (refusal fleet.Refusal) {
 func TestPlanAndClassAreEnforced(t *testing.T) {
 	current, old := plan.Version{Term: 1, Seq: 99}, plan.Version{Term: 1, Seq: 50}
 	for name, c := range map[string]struct {
-		role  plan.Role
-		offer admit.Offer
-		want  fleet.Refusal
+		role     plan.Role
+		proposal admit.Proposal
+		want     fleet.Refusal
 	}{
-		"open":               {plan.Open, admit.Offer{Class: "flex"}, fleet.Admitted},
-		"wrong pool":         {plan.Open, admit.Offer{Class: "small"}, fleet.RefusedModel},
-		"unknown class":      {plan.Open, admit.Offer{Class: "other"}, fleet.RefusedModel},
-		"past the context":   {plan.Open, admit.Offer{PromptTokens: 131_000, Generated: 72}, fleet.RefusedContext},
-		"absurd prompt":      {plan.Open, admit.Offer{PromptTokens: 1 << 32}, fleet.RefusedContext},
-		"closed":             {plan.Closed, admit.Offer{PlanVersion: current}, fleet.RefusedClosed},
-		"overflow":           {plan.Closed, admit.Offer{Overflow: true, PlanVersion: current}, fleet.Admitted},
-		"stale overflow":     {plan.Closed, admit.Offer{Overflow: true, PlanVersion: old}, fleet.RefusedClosed},
-		"recovery":           {plan.Closed, admit.Offer{Recovery: true}, fleet.Admitted},
-		"cordoned, recovery": {plan.Barred, admit.Offer{Recovery: true}, fleet.RefusedClosed},
+		"open":               {plan.Open, admit.Proposal{Class: "flex"}, fleet.Admitted},
+		"wrong pool":         {plan.Open, admit.Proposal{Class: "small"}, fleet.RefusedModel},
+		"unknown class":      {plan.Open, admit.Proposal{Class: "other"}, fleet.RefusedModel},
+		"past the context":   {plan.Open, admit.Proposal{PromptTokens: 131_000, Generated: 72}, fleet.RefusedContext},
+		"absurd prompt":      {plan.Open, admit.Proposal{PromptTokens: 1 << 32}, fleet.RefusedContext},
+		"closed":             {plan.Closed, admit.Proposal{PlanVersion: current}, fleet.RefusedClosed},
+		"overflow":           {plan.Closed, admit.Proposal{Overflow: true, PlanVersion: current}, fleet.Admitted},
+		"stale overflow":     {plan.Closed, admit.Proposal{Overflow: true, PlanVersion: old}, fleet.RefusedClosed},
+		"recovery":           {plan.Closed, admit.Proposal{Recovery: true}, fleet.Admitted},
+		"cordoned, recovery": {plan.Barred, admit.Proposal{Recovery: true}, fleet.RefusedClosed},
 	} {
-		assert.Equal(t, c.want, newRig(c.role, 0).refusal(c.offer), name)
+		assert.Equal(t, c.want, newRig(c.role, 0).refusal(c.proposal), name)
 	}
 
 	solo := newRig(plan.Solo, 0)
-	assert.Equal(t, fleet.RefusedClosed, solo.fill(admit.Offer{Solo: true}, 1))
+	assert.Equal(t, fleet.RefusedClosed, solo.fill(admit.Proposal{Solo: true}, 1))
 	assert.Equal(t, 1, solo.Len())
 
 	down := newRig(plan.Open, 0)
 	down.SetUp(false)
-	assert.Equal(t, fleet.RefusedDown, down.refusal(admit.Offer{Recovery: true}))
+	assert.Equal(t, fleet.RefusedDown, down.refusal(admit.Proposal{Recovery: true}))
 }
 
 func TestRoomIsKeptForRecoveries(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	short := admit.Offer{PromptTokens: 10, MaxTokens: 100}
+	short := admit.Proposal{PromptTokens: 10, MaxTokens: 100}
 	assert.Equal(t, fleet.RefusedBatch, r.fill(short, 50))
 	assert.Equal(t, plan.FullLoad, r.Load())
 	fresh := r.Len()
@@ -135,15 +135,15 @@ func TestFreedRoomGoesToAWaitingRecovery(t *testing.T) {
 		{false, false}: fleet.Admitted, {false, true}: fleet.Admitted, {true, false}: fleet.Admitted, {true, true}: fleet.RefusedBatch,
 	} {
 		r := newRig(plan.Open, 0)
-		fresh := admit.Offer{PromptTokens: 10, MaxTokens: 100}
-		recovery := admit.Offer{PromptTokens: 10, MaxTokens: 100, Recovery: true, LastResort: search.lastResort, Overloaded: search.inVainBefore}
+		fresh := admit.Proposal{PromptTokens: 10, MaxTokens: 100}
+		recovery := admit.Proposal{PromptTokens: 10, MaxTokens: 100, Recovery: true, LastResort: search.lastResort, Overloaded: search.inVainBefore}
 		r.fill(recovery, 50)
 		for _, ticket := range r.running[1:] {
 			r.Finish(r.nowS, ticket)
 		}
 		assert.Equal(t, want, r.refusal(fresh), "only a recovery with nowhere else to go shuts out new work")
 		assert.Equal(t, fleet.Admitted, r.refusal(recovery))
-		assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 10, MaxTokens: 100, LastResort: true}), "no client is turned away from a roomy engine")
+		assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 10, MaxTokens: 100, LastResort: true}), "no client is turned away from a roomy engine")
 		r.nowS++
 		assert.Equal(t, fleet.Admitted, r.refusal(fresh), "the recovery has gone elsewhere")
 	}
@@ -151,7 +151,7 @@ func TestFreedRoomGoesToAWaitingRecovery(t *testing.T) {
 
 func TestALongRecoveryQueuesBehindAnotherOnlyAfterAWholeSearch(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	long := admit.Offer{PromptTokens: 28_000, FirstLeftS: 5.2, Recovery: true, LastResort: true}
+	long := admit.Proposal{PromptTokens: 28_000, FirstLeftS: 5.2, Recovery: true, LastResort: true}
 	assert.Equal(t, fleet.Admitted, r.start(long, 0))
 	assert.Equal(t, fleet.RefusedPrefill, r.refusal(long))
 	long.Overloaded = true
@@ -160,9 +160,9 @@ func TestALongRecoveryQueuesBehindAnotherOnlyAfterAWholeSearch(t *testing.T) {
 
 func TestALongPromptWaitsUntilOthersHaveSlack(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	long := admit.Offer{PromptTokens: 60_000}
+	long := admit.Proposal{PromptTokens: 60_000}
 	assert.Equal(t, fleet.Admitted, r.refusal(long), "an empty engine delays nobody")
-	r.start(admit.Offer{PromptTokens: 100}, 1)
+	r.start(admit.Proposal{PromptTokens: 100}, 1)
 	assert.Equal(t, fleet.RefusedPrefill, r.refusal(long), "its 4.2 s would make the young request late")
 	r.nowS += 3.4
 	r.Tokens(r.nowS, r.running[0], 200)
@@ -172,41 +172,41 @@ func TestALongPromptWaitsUntilOthersHaveSlack(t *testing.T) {
 func TestShortPromptsCannotStarveALongOne(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	for range 20 { // a busy second
-		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000, MaxTokens: 1000})
+		ticket, _ := r.proposal(admit.Proposal{PromptTokens: 1000, MaxTokens: 1000})
 		r.Commit(r.nowS, ticket)
 		r.nowS += 0.07
 		r.Tokens(r.nowS, ticket, 200)
 	}
 	r.running = nil
-	r.start(admit.Offer{PromptTokens: 100, FirstLeftS: 0.4}, 1)
-	short := admit.Offer{PromptTokens: 100}
+	r.start(admit.Proposal{PromptTokens: 100, FirstLeftS: 0.4}, 1)
+	short := admit.Proposal{PromptTokens: 100}
 	assert.Equal(t, fleet.Admitted, r.refusal(short))
-	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Offer{PromptTokens: 7000}))
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Proposal{PromptTokens: 7000}))
 	assert.Equal(t, fleet.RefusedPrefill, r.refusal(short), "the slack is now being saved up")
 	r.Tokens(r.nowS, r.running[0], 10)
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 7000}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 7000}))
 }
 
 func TestUnprovenAnswersWouldFitAtTenTimesTheirLength(t *testing.T) {
 	r := newRig(plan.Open, 900)
-	offer := admit.Offer{PromptTokens: 600}
-	assert.Equal(t, fleet.RefusedMemory, r.fill(offer, 100))
+	proposal := admit.Proposal{PromptTokens: 600}
+	assert.Equal(t, fleet.RefusedMemory, r.fill(proposal, 100))
 	assert.LessOrEqual(t, r.Len()*(600+5000), 450_000)
 	unproven := r.Len()
 
 	r.Finish(r.nowS, r.running[unproven-1])
 	r.nowS += 0.2
-	r.fill(offer, 100)
+	r.fill(proposal, 100)
 	assert.Equal(t, unproven, r.Len(), "one early end could be a client that hung up")
 
 	r.Finish(r.nowS, r.running[unproven-2])
 	r.nowS += 0.2
-	r.fill(offer, 100)
+	r.fill(proposal, 100)
 	assert.Greater(t, r.Len(), 2*unproven-5, "two vouch for all that came before")
 }
 
 func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
-	lastResort := admit.Offer{PromptTokens: 600, LastResort: true}
+	lastResort := admit.Proposal{PromptTokens: 600, LastResort: true}
 	calm := newRig(plan.Open, 500)
 	calm.fill(lastResort, 100)
 	assert.Greater(t, calm.Len(), 128)
@@ -221,23 +221,23 @@ func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
 
 func TestOldAnswersRaiseTheReserveWithoutAPlan(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	assert.Equal(t, fleet.RefusedMemory, r.fill(admit.Offer{PromptTokens: 600, LastResort: true}, 4000))
+	assert.Equal(t, fleet.RefusedMemory, r.fill(admit.Proposal{PromptTokens: 600, LastResort: true}, 4000))
 	assert.InDelta(t, 50, r.Len(), 5)
 
 	capped := newRig(plan.Open, 0)
-	capped.fill(admit.Offer{PromptTokens: 600, MaxTokens: 4100}, 4000)
+	capped.fill(admit.Proposal{PromptTokens: 600, MaxTokens: 4100}, 4000)
 	assert.Equal(t, 90, capped.Len(), "max_tokens is a certain bound")
 }
 
 func TestHoldsExpire(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	huge := admit.Offer{PromptTokens: 100_000}
-	first, _ := r.offer(huge)
-	second, _ := r.offer(admit.Offer{PromptTokens: 10, FirstLeftS: 20})
-	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Offer{PromptTokens: 10}), "a hold takes room")
+	huge := admit.Proposal{PromptTokens: 100_000}
+	first, _ := r.proposal(huge)
+	second, _ := r.proposal(admit.Proposal{PromptTokens: 10, FirstLeftS: 20})
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Proposal{PromptTokens: 10}), "a reservation takes room")
 
-	r.nowS += 2 * admit.HoldS
-	assert.Equal(t, fleet.Admitted, r.start(admit.Offer{PromptTokens: 10}, 1))
+	r.nowS += 2 * admit.ReserveS
+	assert.Equal(t, fleet.Admitted, r.start(admit.Proposal{PromptTokens: 10}, 1))
 	assert.False(t, r.Commit(r.nowS, first), "its room has gone")
 	assert.True(t, r.Commit(r.nowS, second), "there is still room for this one")
 	assert.Len(t, r.Report(r.nowS).Started, 2)
@@ -246,7 +246,7 @@ func TestHoldsExpire(t *testing.T) {
 func TestASlowEngineIsNoticedAndGetsLess(t *testing.T) {
 	capacity := func(slowdown float64) int {
 		r, profile := newRig(plan.Open, 0), profiles.Larkspur(fleet.Large)
-		short := admit.Offer{PromptTokens: 10, MaxTokens: 400}
+		short := admit.Proposal{PromptTokens: 10, MaxTokens: 400}
 		r.start(short, 1)
 		var seen float32
 		for range 300 {
@@ -266,7 +266,7 @@ func TestASlowEngineIsNoticedAndGetsLess(t *testing.T) {
 func TestASlowSpellThatIsLongOverMovesNoRequest(t *testing.T) {
 	r, profile := newRig(plan.Open, 0), profiles.Larkspur(fleet.Large)
 	answer := func(slowdown float64, tokens int) *admit.Ticket {
-		ticket, _ := r.offer(admit.Offer{PromptTokens: 10, FirstLeftS: 0.1})
+		ticket, _ := r.proposal(admit.Proposal{PromptTokens: 10, FirstLeftS: 0.1})
 		r.Commit(r.nowS, ticket)
 		for range tokens {
 			r.nowS += slowdown * profile.DecodeS(1)
@@ -285,23 +285,23 @@ func TestASlowSpellThatIsLongOverMovesNoRequest(t *testing.T) {
 
 func TestAnEngineTooSlowForOneAnswerRests(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	r.start(admit.Offer{}, 1)
+	r.start(admit.Proposal{}, 1)
 	for range 50 {
 		r.nowS += 0.1
 		r.Tokens(r.nowS, r.running[0], 1)
 		r.Report(r.nowS)
 	}
 	r.Finish(r.nowS, r.running[0])
-	assert.Equal(t, fleet.RefusedBatch, r.refusal(admit.Offer{}))
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{LastResort: true}), "unless there is nowhere else")
+	assert.Equal(t, fleet.RefusedBatch, r.refusal(admit.Proposal{}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{LastResort: true}), "unless there is nowhere else")
 	r.nowS += 11
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{}))
 }
 
 func TestReportsGiveTheClientsLatency(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	for _, offer := range []admit.Offer{{FirstLeftS: 0.9}, {FirstLeftS: 3, Recovery: true, Generated: 40}} {
-		ticket, _ := r.offer(offer)
+	for _, proposal := range []admit.Proposal{{FirstLeftS: 0.9}, {FirstLeftS: 3, Recovery: true, Generated: 40}} {
+		ticket, _ := r.proposal(proposal)
 		r.Commit(r.nowS, ticket)
 		r.Tokens(r.nowS+0.2, ticket, 1)
 		r.Tokens(r.nowS+0.4, ticket, 10)
@@ -322,7 +322,7 @@ func TestNoOrderOfCallsLeaksRoom(t *testing.T) {
 	var tickets []*admit.Ticket
 	for range 20_000 {
 		r.nowS += random.Float64() * 0.02
-		if ticket, _ := r.offer(admit.Offer{PromptTokens: random.IntN(3000), Choices: random.IntN(3), Generated: random.IntN(9)}); ticket != nil {
+		if ticket, _ := r.proposal(admit.Proposal{PromptTokens: random.IntN(3000), Choices: random.IntN(3), Generated: random.IntN(9)}); ticket != nil {
 			tickets = append(tickets, ticket)
 		}
 		at := len(tickets) - 1 - random.IntN(min(len(tickets), 20))
@@ -347,14 +347,14 @@ func TestNoOrderOfCallsLeaksRoom(t *testing.T) {
 	assert.Zero(t, r.Load())
 	assert.Zero(t, r.Len())
 	r.nowS += 100
-	r.start(admit.Offer{MaxTokens: 10}, 5)
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 1000, MaxTokens: 10, FirstLeftS: 20}))
+	r.start(admit.Proposal{MaxTokens: 10}, 5)
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 1000, MaxTokens: 10, FirstLeftS: 20}))
 	assert.EqualValues(t, 1, r.Load())
 }
 
 func TestMemoryFollowsTheEnginesCountOfAPrompt(t *testing.T) {
 	r := newRig(plan.Open, 500)
-	dense := admit.Offer{PromptTokens: 40_000}
+	dense := admit.Proposal{PromptTokens: 40_000}
 	for range 4 {
 		require.Equal(t, fleet.Admitted, r.start(dense, 400))
 	}
@@ -366,6 +366,6 @@ func TestMemoryFollowsTheEnginesCountOfAPrompt(t *testing.T) {
 	for _, ticket := range r.running {
 		r.Finish(r.nowS, ticket)
 	}
-	r.start(admit.Offer{PromptTokens: 10}, 1)
+	r.start(admit.Proposal{PromptTokens: 10}, 1)
 	assert.Less(t, r.Load(), plan.FullLoad/10, "the corrections left with their requests")
 }

@@ -15,7 +15,7 @@ func TestCacheHitsDoNotPassForAFastEngine(t *testing.T) {
 	const stepS = 0.0165
 	r := newRig(plan.Open, 0)
 	for range 20 {
-		ticket, refusal := r.offer(admit.Offer{PromptTokens: 10_000})
+		ticket, refusal := r.proposal(admit.Proposal{PromptTokens: 10_000})
 		require.Equal(t, fleet.Admitted, refusal)
 		r.Commit(r.nowS, ticket)
 		r.nowS += stepS // for a prompt that would take 0.7 s

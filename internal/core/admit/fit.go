@@ -63,7 +63,8 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that.
 		// But a long prompt may be seconds past its likely length, which is too much to chance.
 		spareS := a.observer.probablyDoneS() + min(a.doubtedS+candidate.doubtedS(), roomyS)
-		pace.owed, pace.deliveryS = pace.owed.minus(prefill{int(spareS / a.profile.PrefillS(1)), spareS}), leastDeliveryS
+		pace.owed = pace.owed.minus(prefill{int(spareS / a.profile.PrefillS(1)), spareS})
+		pace.deliveryS = leastDeliveryS
 	}
 	padded := pace.padded(nowS, candidate)
 	stalling := candidate.owed
@@ -74,7 +75,8 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		ahead, own := a.surprises(candidate)
 		pace.owed, stalling = pace.owed.plus(ahead), stalling.plus(own)
 	}
-	decodeS, perTokenS := a.profile.DecodeS(float64(sequences)), a.strictestPerTokenS(candidate)
+	decodeS := a.profile.DecodeS(float64(sequences))
+	perTokenS := a.strictestPerTokenS(candidate)
 	readS := a.profile.ReadKVS(a.foreign.kvTokens + float64(a.kvTokens+candidate.kvTokens()))
 	pace.stepS = pace.slowdown * (decodeS + readS)
 	kvLimit := min(share*float64(a.profile.KVTokens), a.usableKVTokens(perTokenS/pace.slowdown-decodeS))

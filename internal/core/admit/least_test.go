@@ -19,11 +19,11 @@ func TestLeastTargetIsWhereASecondRequestBeginsToFit(t *testing.T) {
 		classes := fleet.DefaultClasses()
 		classes[0].PerTokenMs = 1000 * perTokenS
 		account := New(profile, fleet.Large, classes)
-		offer := Offer{Class: "large", PromptTokens: 1, FirstLeftS: 1, Overflow: true}
-		_, refusal := account.Offer(0, offer, plan.Held{}, plan.Seat{}, 0)
+		proposal := Proposal{Class: "large", PromptTokens: 1, FirstLeftS: 1, Overflow: true}
+		_, refusal := account.Propose(0, proposal, plan.Held{}, plan.Seat{}, 0)
 		require.Equal(t, fleet.Admitted, refusal)
-		offer.FirstLeftS = firstS
-		_, refusal = account.Offer(0, offer, plan.Held{}, plan.Seat{}, 0)
+		proposal.FirstLeftS = firstS
+		_, refusal = account.Propose(0, proposal, plan.Held{}, plan.Seat{}, 0)
 		return refusal == fleet.Admitted
 	}
 	assert.True(t, admitsSecond(1.05*firstS, 1.05*perTokenS))

@@ -73,13 +73,16 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 // spentReserve reports whether the instance has just read what it inherited. It then seems fuller than it is, so it must not
 // turn clients away for the sake of the next failure.
 func (a *Account) spentReserve(nowS float64) bool {
-	justRead := func(t *Ticket) bool { return t.recovery && t.stage == decoding && nowS < t.offeredS+fleet.RecoveryGapS }
+	justRead := func(t *Ticket) bool {
+		return t.recovery && t.stage == decoding && nowS < t.proposedS+fleet.RecoveryGapS
+	}
 	return a.owed.s < caughtUpS && slices.ContainsFunc(a.tickets, justRead)
 }
 
 // affords reports whether the running answers stay on time through the work, if they may first get ahead for restS.
 func (p pace) affords(nowS float64, work prefill, restS float64) bool {
-	endS, steps := nowS+restS+p.stallS(work)+deliveryS, p.steps(work)+restS/p.stepS
+	endS := nowS + restS + p.stallS(work) + deliveryS
+	steps := p.steps(work) + restS/p.stepS
 	for _, t := range p.account.tickets {
 		if t.stage == decoding && endS > t.nextDueS()+steps*t.perTokenS {
 			return false

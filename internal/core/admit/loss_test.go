@@ -14,7 +14,7 @@ import (
 // recoverAll admits short recoveries until one is refused, and counts them.
 func (r *rig) recoverAll() (count int) {
 	for ; ; count++ {
-		ticket, _ := r.offer(admit.Offer{PromptTokens: 500, Recovery: true, LastResort: true, Overloaded: true, FirstLeftS: fleet.RecoveryGapS})
+		ticket, _ := r.proposal(admit.Proposal{PromptTokens: 500, Recovery: true, LastResort: true, Overloaded: true, FirstLeftS: fleet.RecoveryGapS})
 		if ticket == nil {
 			return count
 		}
@@ -24,7 +24,7 @@ func (r *rig) recoverAll() (count int) {
 
 func TestRecoveriesThatOvertakeAHoldLeaveItOnTime(t *testing.T) {
 	r := newRig(plan.Open, 200)
-	hold, _ := r.offer(admit.Offer{PromptTokens: 100})
+	hold, _ := r.proposal(admit.Proposal{PromptTokens: 100})
 	require.NotNil(t, hold)
 	ahead := r.recoverAll()
 	assert.Greater(t, ahead, 10)
@@ -36,7 +36,7 @@ func TestRecoveriesThatOvertakeAHoldLeaveItOnTime(t *testing.T) {
 func TestAPauseIsNotTakenForASlowEngine(t *testing.T) {
 	r := newRig(plan.Open, 1000)
 	for range 20 {
-		r.start(admit.Offer{PromptTokens: 10}, 1)
+		r.start(admit.Proposal{PromptTokens: 10}, 1)
 	}
 	for step := range 200 {
 		if r.nowS += 0.018; step == 150 {
@@ -55,11 +55,11 @@ func TestSurvivorsCanHoldAllOfALostMachinesAnswers(t *testing.T) {
 	for _, machines := range []int{3, 4, 8, 20, 100} {
 		for _, answerTokens := range []int{100, 3000, 20_000, 100_000} { // places limit the first, and memory the others
 			r := newRig(plan.Open, 0)
-			offer := admit.Offer{PromptTokens: 10, MaxTokens: answerTokens, LastResort: true, InheritShare: 1 / float32(machines-1)}
-			r.fill(offer, 50)
+			proposal := admit.Proposal{PromptTokens: 10, MaxTokens: answerTokens, LastResort: true, InheritShare: 1 / float32(machines-1)}
+			r.fill(proposal, 50)
 			own := r.Len()
-			offer.Recovery = true
-			r.fill(offer, 50)
+			proposal.Recovery = true
+			r.fill(proposal, 50)
 			inherited := r.Len() - own
 			assert.GreaterOrEqual(t, inherited*(machines-1), own, "%d machines, %d tokens", machines, answerTokens)
 			assert.GreaterOrEqual(t, own, r.Len()/2, "%d machines, %d tokens: half of it is used", machines, answerTokens)
@@ -70,7 +70,7 @@ func TestSurvivorsCanHoldAllOfALostMachinesAnswers(t *testing.T) {
 func TestAPoolOfTwoMachinesKeepsNoRoomForALoss(t *testing.T) {
 	held := func(share float32) int {
 		r := newRig(plan.Open, 0)
-		r.fill(admit.Offer{PromptTokens: 10, MaxTokens: 20_000, InheritShare: share}, 50)
+		r.fill(admit.Proposal{PromptTokens: 10, MaxTokens: 20_000, InheritShare: share}, 50)
 		return r.Len()
 	}
 	assert.Equal(t, held(0), held(1))

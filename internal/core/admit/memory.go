@@ -39,7 +39,7 @@ const (
 	unlikely = 1e-3
 )
 
-// kind is the latest prediction for the requests of one kind that an instance holds. Each offer revises it.
+// kind is the latest prediction for the requests of one kind that an instance holds. Each proposal revises it.
 type kind struct {
 	profile estimate.Profile
 	tickets int
@@ -59,7 +59,7 @@ type memory struct {
 	forecast      *forecast
 }
 
-// kindOf revises the kind of an offer, or returns a new one that is not yet kept.
+// kindOf revises the kind of a proposal, or returns a new one that is not yet kept.
 func (m *memory) kindOf(expect *estimate.Prediction) *kind {
 	at := slices.Index(m.kindIDs, expect.Lineage[0])
 	if at < 0 {
@@ -73,17 +73,19 @@ func (m *memory) enter(t *Ticket, a *Account) {
 	if at := slices.Index(m.kindIDs, t.lineage[0]); at >= 0 {
 		t.kind = m.kinds[at]
 	} else {
-		m.kindIDs, m.kinds = append(m.kindIDs, t.lineage[0]), append(m.kinds, t.kind)
+		m.kindIDs = append(m.kindIDs, t.lineage[0])
+		m.kinds = append(m.kinds, t.kind)
 	}
 	t.kind.tickets++
 	m.longestTokens = max(m.longestTokens, a.longestTokens(t))
-	if m.forecast != nil && t.offeredS < m.forecast.atS+forecastS {
+	if m.forecast != nil && t.proposedS < m.forecast.atS+forecastS {
 		a.foresee(m.forecast, t)
 	}
 }
 
 func (m *memory) leave(t *Ticket) {
-	if t.kind.tickets--; t.kind.tickets == 0 {
+	t.kind.tickets--
+	if t.kind.tickets == 0 {
 		at := slices.Index(m.kinds, t.kind)
 		m.kindIDs, m.kinds = slices.Delete(m.kindIDs, at, at+1), slices.Delete(m.kinds, at, at+1)
 	}
@@ -142,14 +144,19 @@ type forecast struct {
 	surprise [spanCount]float32
 	// unusual and all count each tier's requests.
 	unusual, all [estimate.TierCount]int32
-	// peakTokens is what the last offer was tested at, and endingTokens is held by answers that are at the end of their kind's lengths.
+	// peakTokens is what the last proposal was tested at, and endingTokens is held by answers that are at the end of their kind's lengths.
 	peakTokens, endingTokens float64
 }
 
 // foresee adds a request to a forecast.
 func (a *Account) foresee(f *forecast, t *Ticket) {
-	curve, capped, age, tier := &t.kind.profile.Curve, t.maxTokens > 0, t.generated(), t.tier()
-	sureTokens, doubtedTokens, dropped := 0, 0, curve.Drop(estimate.PointOf(age), capped)
+	curve := &t.kind.profile.Curve
+	capped := t.maxTokens > 0
+	age := t.generated()
+	tier := t.tier()
+	sureTokens := 0
+	doubtedTokens := 0
+	dropped := curve.Drop(estimate.PointOf(age), capped)
 	f.all[tier]++
 	if estimate.Share(curve.Drop(estimate.PointOf(age)+1, capped)-dropped) < endingShare {
 		f.endingTokens += float64(t.kvTokens())
@@ -230,7 +237,8 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 		// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
 		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier])
 		roomy := float64(a.sequences) < roomyShare*float64(a.profile.MaxRunning) && mean < roomyShare*float64(a.profile.KVTokens)
-		if f.peakTokens = predicted; predicted > limitTokens {
+		f.peakTokens = predicted
+		if predicted > limitTokens {
 			return false
 		}
 		if surprised <= limitTokens/newWorkShare || candidate.recovery || lastResort && unsuspecting && roomy {

@@ -112,7 +112,7 @@ func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
 	}
 	const leastSteps = 1 // its own
 	// Without the slack, no prompt could ever show that the engine is faster than was thought, and errors would only add up.
-	return min(workS, max(slowdownSlack*(nowS-t.offeredS)/o.slowdown-leastSteps*o.stepS, 0))
+	return min(workS, max(slowdownSlack*(nowS-t.proposedS)/o.slowdown-leastSteps*o.stepS, 0))
 }
 
 // probablyDoneS gives the engine credit for the prompt work that it should have done
@@ -134,7 +134,8 @@ func (o *observer) book(t *Ticket, tokens int) {
 	if t.lastS > 0 && o.atS > t.lastS {
 		share = (o.clocks.decodeS - t.seen.decodeS) / (o.atS - t.lastS)
 	}
-	busyS, modelS := o.clocks.busyS-t.seen.busyS, o.clocks.creditS-t.seen.creditS+float64(tokens)*o.stepS*share
+	busyS := o.clocks.busyS - t.seen.busyS
+	modelS := o.clocks.creditS - t.seen.creditS + float64(tokens)*o.stepS*share
 	o.busyS, o.modelS = o.busyS+busyS, o.modelS+modelS
 	if t.lastS == 0 {
 		return
@@ -158,7 +159,8 @@ func (o *observer) setStep(kvTokens int) {
 
 func (o *observer) addRunning(sequences int) {
 	o.running += sequences
-	if o.w = o.profile.IdleW; o.running > 0 {
+	o.w = o.profile.IdleW
+	if o.running > 0 {
 		o.w = o.profile.DecodeW(float64(o.running))
 	}
 }
@@ -173,7 +175,7 @@ func (o *observer) left(nowS float64, t *Ticket) {
 	case decoding:
 		o.addRunning(-int(t.sequences))
 		o.decoding -= int(t.sequences)
-	case held, gone:
+	case reserved, gone:
 	}
 	o.capBacklog()
 }
@@ -204,7 +206,8 @@ func (o *observer) meanW(nowS float64, foreignRequests int) float64 {
 // measure folds a sample into the slowdown, unless prompts of unknown progress would blur it.
 // So do finished ones, until the other requests' tokens have been read and have booked their part of the credit.
 func (o *observer) measure(nowS float64, tickets []*Ticket) {
-	if o.advance(nowS); o.busyS <= alarmS {
+	o.advance(nowS)
+	if o.busyS <= alarmS {
 		return
 	}
 	owedS := o.owedS
@@ -221,7 +224,8 @@ func (o *observer) measure(nowS float64, tickets []*Ticket) {
 	if o.atS < o.measuredAtS+trustedS {
 		o.sample, o.sampledAtS = sample, o.atS
 	}
-	if o.measuredAtS = o.atS; sample > 1.15*o.slowdown {
+	o.measuredAtS = o.atS
+	if sample > 1.15*o.slowdown {
 		o.slowdown += slowerWeight * (sample - o.slowdown)
 	} else {
 		o.slowdown += fasterWeight * (sample - o.slowdown)

@@ -41,7 +41,8 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	a := p.account
 	missS, longestPrompt := candidate.riskS, candidate.promptTokens
 	for t := range a.unread {
-		missS, longestPrompt = max(missS, t.riskS), max(longestPrompt, t.promptTokens)
+		missS = max(missS, t.riskS)
+		longestPrompt = max(longestPrompt, t.promptTokens)
 	}
 	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
 		doneS := a.observer.probablyDoneS()
@@ -59,7 +60,9 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 		}
 	}
 	stalled = p.owed.plus(padded)
-	endS, allSteps, later := nowS+p.stallS(stalled), p.steps(stalled), padded
+	endS := nowS + p.stallS(stalled)
+	allSteps := p.steps(stalled)
+	later := padded
 	for _, t := range slices.Backward(a.tickets) {
 		steps, dueS := allSteps, t.nextDueS()
 		if t.stage != decoding {
@@ -67,7 +70,7 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 			dueS += p.earnedS(t)
 			steps, later = min(p.steps(later), allSteps), later.plus(t.owed)
 		}
-		if t.stage == held && (candidate.recovery || nowS > t.offeredS+promptCommitS) {
+		if t.stage == reserved && (candidate.recovery || nowS > t.proposedS+promptCommitS) {
 			steps = 0 // its commit may come after the candidate's
 		}
 		if endS > dueS+steps*t.perTokenS {
@@ -91,7 +94,8 @@ func (p pace) earnedS(t *Ticket) float64 {
 // meetsOwnDeadline tries both ends of what the prompt may be, since its deadline moves with its length.
 func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
-	target, most := &p.account.classes[t.flow.Class()], p.owed.plus(t.owed)
+	target := &p.account.classes[t.flow.Class()]
+	most := p.owed.plus(t.owed)
 	return nowS+p.stallS(most.minus(extra)) <= t.firstDueS &&
 		nowS+p.stallS(most) <= t.firstDueS+target.FirstTokenS(extra.tokens)-target.FirstS
 }

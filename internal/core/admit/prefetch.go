@@ -16,12 +16,13 @@ func (a *Account) Prefetch() (sum float64) {
 
 // PrefetchEnd reads what Finish is about to.
 func (a *Account) PrefetchEnd(t *Ticket) float64 {
-	return t.prefetch() + float64(t.kind.tickets) + float64(t.promptTokens) + t.offeredS + a.prefetch()
+	return t.prefetch() + float64(t.kind.tickets) + float64(t.promptTokens) + t.proposedS + a.prefetch()
 }
 
 func (t *Ticket) prefetch() float64 { return float64(t.stage) + t.firstS + float64(t.overS) }
 
 func (a *Account) prefetch() float64 {
 	o := &a.observer
-	return float64(len(a.tickets)+len(a.finished)) + o.slowdown + o.w + o.joules + a.foreign.kvTokens + a.presumedAtS + a.profile.StepMs + a.profile.IdleW
+	return float64(len(a.tickets)+len(a.finished)) + o.slowdown + o.w + o.joules + a.foreign.kvTokens + a.presumedAtS +
+		a.profile.StepMs + a.profile.IdleW
 }

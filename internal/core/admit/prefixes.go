@@ -53,17 +53,17 @@ func (p *prefixes) share() float32 {
 	}
 }
 
-func (a *Account) lookUp(nowS float64, offer *Offer) *reuse {
+func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
 	if a.profile.NoPrefixCache {
 		return nil
 	}
 	doubtedTokens := a.doubtedTokens()
 	busyTokens := a.kvTokens + int(a.foreign.kvTokens) - doubtedTokens
 	r := &reuse{
-		prompt: prefix.Prompt{Chain: offer.Chain, EstimatedTokens: offer.estimatedTokens(), Kept: offer.Keep},
-		match:  a.prefixes.cache.Match(nowS, offer.Chain, busyTokens, doubtedTokens),
+		prompt: prefix.Prompt{Chain: proposal.Chain, EstimatedTokens: proposal.estimatedTokens(), Kept: proposal.Keep},
+		match:  a.prefixes.cache.Match(nowS, proposal.Chain, busyTokens, doubtedTokens),
 	}
-	if offer.Home {
+	if proposal.Home {
 		r.match.Returned()
 	}
 	return r
@@ -83,10 +83,10 @@ func (a *Account) doubtedTokens() (tokens int) {
 func (r *reuse) lost() bool { return r == nil || !r.match.Held }
 
 // stillReads reports whether the engine has yet to finish an earlier prompt that would then supply most of this one.
-func (a *Account) stillReads(offer *Offer) bool {
-	half := prefix.Blocks(offer.estimatedTokens() / 2)
+func (a *Account) stillReads(proposal *Proposal) bool {
+	half := prefix.Blocks(proposal.estimatedTokens() / 2)
 	for t := range a.unread {
-		if t.reuse != nil && half < min(len(t.reuse.prompt.Chain), len(offer.Chain)) && t.reuse.prompt.Chain[half] == offer.Chain[half] {
+		if t.reuse != nil && half < min(len(t.reuse.prompt.Chain), len(proposal.Chain)) && t.reuse.prompt.Chain[half] == proposal.Chain[half] {
 			return true
 		}
 	}
@@ -163,7 +163,7 @@ func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
 		return
 	}
 	missS := a.profile.PrefillS(float64(t.reuse.match.WarmTokens))
-	if missS > tellingS && nowS-t.offeredS < missS/2 {
+	if missS > tellingS && nowS-t.proposedS < missS/2 {
 		a.prefixes.hitsSeen = true
 	}
 }

@@ -14,24 +14,24 @@ import (
 )
 
 // turn is a prompt of a session, each of whose turns begins with the last.
-func turn(session uint64, tokens int) admit.Offer {
+func turn(session uint64, tokens int) admit.Proposal {
 	chain := make(prefix.Chain, prefix.Blocks(tokens))
 	for at := range chain {
 		chain[at] = session<<32 + uint64(at)
 	}
-	return admit.Offer{PromptTokens: tokens, Chain: chain}
+	return admit.Proposal{PromptTokens: tokens, Chain: chain}
 }
 
 const untold = -1
 
 // answer runs a request whose first token takes firstS, and whose engine reports so many cached tokens.
-func (r *rig) answer(t *testing.T, offer admit.Offer, firstS float64, cachedTokens int) {
+func (r *rig) answer(t *testing.T, proposal admit.Proposal, firstS float64, cachedTokens int) {
 	t.Helper()
-	ticket, refusal := r.offer(offer)
+	ticket, refusal := r.proposal(proposal)
 	require.Equal(t, fleet.Admitted, refusal)
 	r.Commit(r.nowS, ticket)
 	r.nowS += firstS
-	r.Counted(ticket, offer.PromptTokens)
+	r.Counted(ticket, proposal.PromptTokens)
 	r.Tokens(r.nowS, ticket, 1)
 	if cachedTokens != untold {
 		r.Cached(r.nowS, ticket, cachedTokens)
@@ -40,10 +40,10 @@ func (r *rig) answer(t *testing.T, offer admit.Offer, firstS float64, cachedToke
 }
 
 // fitsBesideANewAnswer reports whether a prompt is admitted next to an answer that can wait for only a second.
-func (r *rig) fitsBesideANewAnswer(offer admit.Offer) bool {
-	r.start(admit.Offer{PromptTokens: 10}, 1)
+func (r *rig) fitsBesideANewAnswer(proposal admit.Proposal) bool {
+	r.start(admit.Proposal{PromptTokens: 10}, 1)
 	defer r.Abandon(r.nowS, r.running[len(r.running)-1])
-	return r.refusal(offer) == fleet.Admitted
+	return r.refusal(proposal) == fleet.Admitted
 }
 
 func TestACachedContextIsOwedOnlyOnceTheEngineHasShownItsCache(t *testing.T) {
@@ -64,7 +64,7 @@ func TestAnEngineThatGivesNoCountsIsAllowedOneMiss(t *testing.T) {
 		r.answer(t, turn(1, 6000), 0.45, untold)
 		r.answer(t, turn(1, 6000), secondFirstS, untold)
 		assert.False(t, r.fitsBesideANewAnswer(turn(1, 20_000)))
-		for ticket, _ := r.offer(turn(1, 6000)); ticket != nil; ticket, _ = r.offer(turn(1, 6000)) {
+		for ticket, _ := r.proposal(turn(1, 6000)); ticket != nil; ticket, _ = r.proposal(turn(1, 6000)) {
 			count++
 		}
 		return count
@@ -75,10 +75,10 @@ func TestAnEngineThatGivesNoCountsIsAllowedOneMiss(t *testing.T) {
 
 func TestAHomeTakesOnlyATurnThatItStillHolds(t *testing.T) {
 	r := newRig(plan.Keeper, 500)
-	kept := func(session uint64, home bool) admit.Offer {
-		offer := turn(session, 100_000)
-		offer.Keep, offer.Home = true, home
-		return offer
+	kept := func(session uint64, home bool) admit.Proposal {
+		proposal := turn(session, 100_000)
+		proposal.Keep, proposal.Home = true, home
+		return proposal
 	}
 	assert.Equal(t, fleet.RefusedClosed, r.refusal(turn(1, 100)), "other traffic stays off a keeper")
 	for session := range uint64(6) {
@@ -99,7 +99,7 @@ func TestATurnMayWaitAtItsHomeForAPromptThatIsNearlyRead(t *testing.T) {
 	r.answer(t, turn(1, 30_000), 2.2, 0)
 	r.answer(t, turn(1, 31_000), 0.1, 30_000)
 	r.expect.Profile.Least, r.expect.Profile.Most = 0.6, 1.5
-	miss, _ := r.offer(turn(2, 80_000))
+	miss, _ := r.proposal(turn(2, 80_000))
 	r.Commit(r.nowS, miss)
 	next := turn(1, 32_000)
 	next.Home = true
@@ -135,7 +135,7 @@ func TestATurnsNewTextMayBeAsDenseAsItsEarlierText(t *testing.T) {
 
 func TestATurnIsAskedToWaitWhileItsHomeReadsTheOneBefore(t *testing.T) {
 	r := newRig(plan.Open, 500)
-	earlier, _ := r.offer(turn(1, 60_000))
+	earlier, _ := r.proposal(turn(1, 60_000))
 	r.Commit(r.nowS, earlier)
 	next, other := turn(1, 61_000), turn(2, 61_000)
 	next.Home, other.Home = true, true
@@ -147,10 +147,10 @@ func TestAPromptThatIsEstimatedPastTheContextStillHasNewText(t *testing.T) {
 	fits := func(estimatedTokens int) bool {
 		r := newRig(plan.Open, 500)
 		r.expect.Profile.CachedShare = 1
-		sparse := func(tokens int) admit.Offer {
-			offer := turn(1, tokens)
-			offer.PromptTokens, offer.WholeTokens = 131_000, tokens
-			return offer
+		sparse := func(tokens int) admit.Proposal {
+			proposal := turn(1, tokens)
+			proposal.PromptTokens, proposal.WholeTokens = 131_000, tokens
+			return proposal
 		}
 		r.start(sparse(135_000), 1)
 		r.Counted(r.running[0], 90_000)
@@ -165,9 +165,9 @@ func TestANewSessionMayBeDenserThanItsKindsOthers(t *testing.T) {
 	fits := func(keep bool) bool {
 		r := newRig(plan.Open, 500)
 		r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = 0.9, 1, 1.1
-		offer := turn(1, 9000)
-		offer.Keep = keep
-		return r.fitsBesideANewAnswer(offer)
+		proposal := turn(1, 9000)
+		proposal.Keep = keep
+		return r.fitsBesideANewAnswer(proposal)
 	}
 	assert.True(t, fits(false))
 	assert.False(t, fits(true))
@@ -175,9 +175,9 @@ func TestANewSessionMayBeDenserThanItsKindsOthers(t *testing.T) {
 
 func TestASpareKeeperTakesOtherTrafficOnlyAlone(t *testing.T) {
 	r := newRig(plan.Spare, 500)
-	solo := admit.Offer{PromptTokens: 100, Solo: true}
-	assert.Equal(t, fleet.RefusedClosed, r.refusal(admit.Offer{PromptTokens: 100}))
+	solo := admit.Proposal{PromptTokens: 100, Solo: true}
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(admit.Proposal{PromptTokens: 100}))
 	r.start(solo, 1)
 	assert.Equal(t, fleet.RefusedClosed, r.refusal(solo))
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 100, Keep: true}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 100, Keep: true}))
 }

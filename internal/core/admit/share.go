@@ -80,12 +80,12 @@ func (a *Account) standingOf(nowS float64, tenant Tenant) standing {
 	return standing{tenant.Rank, s.shares[tenant]}
 }
 
-// Awaits is told of a request that was refused, and reports whether room will now be kept for it, so that it is worth offering again.
-func (a *Account) Awaits(nowS float64, offer *Offer, refusal fleet.Refusal) bool {
-	if !offer.LastResort || offer.Recovery || !refusal.Overload() || refusal == fleet.RefusedBusy || !a.sharing.several {
+// Awaits is told of a request that was refused, and reports whether room will now be kept for it, so that it is worth proposing again.
+func (a *Account) Awaits(nowS float64, proposal *Proposal, refusal fleet.Refusal) bool {
+	if !proposal.LastResort || proposal.Recovery || !refusal.Overload() || refusal == fleet.RefusedBusy || !a.sharing.several {
 		return false
 	}
-	s, own := &a.sharing, a.standingOf(nowS, offer.Tenant)
+	s, own := &a.sharing, a.standingOf(nowS, proposal.Tenant)
 	if !own.before(s.last) {
 		return false
 	}
@@ -104,12 +104,12 @@ func (s *sharing) meet(nowS float64, tenant Tenant) {
 }
 
 // standsAside returns a refusal if a request that fits would take room that is kept for another key.
-func (a *Account) standsAside(nowS float64, offer *Offer, candidate *Ticket) fleet.Refusal {
+func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticket) fleet.Refusal {
 	s := &a.sharing
 	kept := nowS < s.keptUntilS
 	// An instance with few places may free none in time, so its last stays free for a key that would come first.
-	keepsLast := a.profile.MaxRunning <= fewPlaces && (offer.Overloaded || nowS < s.mixedUntilS)
-	if offer.Tenant == (Tenant{}) || offer.Recovery || !kept && !keepsLast {
+	keepsLast := a.profile.MaxRunning <= fewPlaces && (proposal.Overloaded || nowS < s.mixedUntilS)
+	if proposal.Tenant == (Tenant{}) || proposal.Recovery || !kept && !keepsLast {
 		return fleet.Admitted
 	}
 	// Nobody is turned away from a half-empty instance. Load would not do, since it counts what answers may grow to.
@@ -117,13 +117,13 @@ func (a *Account) standsAside(nowS float64, offer *Offer, candidate *Ticket) fle
 	if max(held, a.promptLoad()) < roomyShare {
 		return fleet.Admitted
 	}
-	own := a.standingOf(nowS, offer.Tenant)
+	own := a.standingOf(nowS, proposal.Tenant)
 	if kept && s.keptFor.before(own) {
 		return s.keptBy
 	}
 	padded := *candidate
 	padded.sequences++
-	if keepsLast && (standing{}).before(own) && a.fit(nowS, &padded, offer.LastResort) == fleet.RefusedBatch {
+	if keepsLast && (standing{}).before(own) && a.fit(nowS, &padded, proposal.LastResort) == fleet.RefusedBatch {
 		return fleet.RefusedBatch
 	}
 	return fleet.Admitted

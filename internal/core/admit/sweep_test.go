@@ -30,7 +30,7 @@ type sweptEngine struct {
 }
 
 func (e *sweptEngine) add(promptTokens, tokens int) {
-	if ticket, _ := e.offer(admit.Offer{PromptTokens: promptTokens, MaxTokens: tokens}); ticket != nil {
+	if ticket, _ := e.proposal(admit.Proposal{PromptTokens: promptTokens, MaxTokens: tokens}); ticket != nil {
 		e.Commit(e.nowS, ticket)
 		e.answers = append(e.answers, &sweptAnswer{ticket: ticket, promptLeft: promptTokens, left: tokens})
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 	for name, c := range map[string]struct {
-		offer          admit.Offer
+		proposal       admit.Proposal
 		before, others int
 		gauged         bool
 	}{
@@ -22,15 +22,15 @@ func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 		"a withheld call alone":               {before: 5},
 		"silent from the start":               {},
 		"silent from the start, with a gauge": {gauged: true},
-		"one choice of four is left":          {offer: admit.Offer{Choices: 4}, before: 4},
+		"one choice of four is left":          {proposal: admit.Proposal{Choices: 4}, before: 4},
 	} {
 		r := newRig(plan.Open, 0)
-		r.start(c.offer, c.before)
+		r.start(c.proposal, c.before)
 		if !c.gauged {
 			r.running[0].MayWithhold()
 		}
 		for range c.others {
-			r.start(admit.Offer{}, 1)
+			r.start(admit.Proposal{}, 1)
 		}
 		const steps, stepS = 1800, 0.0167
 		var slowdown float32
@@ -39,15 +39,15 @@ func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 			for _, other := range r.running[1:] {
 				r.Tokens(r.nowS, other, 1)
 			}
-			if c.offer.Choices > 1 {
+			if c.proposal.Choices > 1 {
 				r.Tokens(r.nowS, r.running[0], 1)
 			}
 			if step%12 == 0 {
-				r.SetHeld(r.nowS, 0, c.gauged)
+				r.SetKVGauge(r.nowS, 0, c.gauged)
 				slowdown = r.Report(r.nowS).Slowdown
 			}
 			if step%100 == 99 {
-				require.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 3000}), "%s, at %.1f s", name, r.nowS)
+				require.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 3000}), "%s, at %.1f s", name, r.nowS)
 			}
 		}
 		assert.InDelta(t, 1, slowdown, 0.03, name)
@@ -57,7 +57,7 @@ func TestASilentRequestNeitherSlowsNorShutsItsInstance(t *testing.T) {
 
 func TestAWithheldCallIsNotCountedTwiceWhenItComes(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	r.start(admit.Offer{}, 1)
+	r.start(admit.Proposal{}, 1)
 	for range 50 {
 		r.nowS += plan.PeriodS
 		r.Report(r.nowS)
@@ -74,9 +74,9 @@ func TestALargePrefillBudgetRefusesOnlyPromptsThatWouldUseIt(t *testing.T) {
 	profile.PrefillTokensPerStep = 16_384
 	r := newRig(plan.Open, 0)
 	r.Account = admit.New(profile, fleet.Large, fleet.DefaultClasses())
-	r.start(admit.Offer{PromptTokens: 10}, 500)
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 8000}))
-	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Offer{PromptTokens: 15_000}), "one step would outlast the longest gap")
+	r.start(admit.Proposal{PromptTokens: 10}, 500)
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 8000}))
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Proposal{PromptTokens: 15_000}), "one step would outlast the longest gap")
 }
 
 func TestLongPromptsCostMoreWherePrefillSlowsWithPosition(t *testing.T) {
@@ -85,21 +85,21 @@ func TestLongPromptsCostMoreWherePrefillSlowsWithPosition(t *testing.T) {
 		profile.PrefillDoublesAtTokens = doublesAtTokens
 		r := newRig(plan.Open, 0)
 		r.Account = admit.New(profile, fleet.Large, fleet.DefaultClasses())
-		r.start(admit.Offer{PromptTokens: 10}, 40)
-		return r.refusal(admit.Offer{PromptTokens: 40_000}) == fleet.Admitted
+		r.start(admit.Proposal{PromptTokens: 10}, 40)
+		return r.refusal(admit.Proposal{PromptTokens: 40_000}) == fleet.Admitted
 	}
 	assert.True(t, fits(0))
 	assert.False(t, fits(30_000))
 }
 
 func TestAStrangersMaxTokensIsReservedAndAKnownKindsIsNot(t *testing.T) {
-	offer := admit.Offer{PromptTokens: 10, MaxTokens: 9000, LastResort: true}
+	proposal := admit.Proposal{PromptTokens: 10, MaxTokens: 9000, LastResort: true}
 	stranger := newRig(plan.Open, 0)
-	assert.Equal(t, fleet.RefusedMemory, stranger.fill(offer, 100))
+	assert.Equal(t, fleet.RefusedMemory, stranger.fill(proposal, 100))
 	assert.InDelta(t, 45, stranger.Len(), 4)
 
 	known := newRig(plan.Open, 500)
-	known.fill(offer, 100)
+	known.fill(proposal, 100)
 	assert.Greater(t, known.Len(), 128)
 }
 
@@ -107,8 +107,8 @@ func TestDensePromptsStallForWhatTheyReallyAre(t *testing.T) {
 	fits := func(tokensEach float32) bool {
 		r := newRig(plan.Open, 500)
 		r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = tokensEach, tokensEach, tokensEach
-		r.start(admit.Offer{PromptTokens: 10}, 1)
-		return r.refusal(admit.Offer{PromptTokens: 12_000}) == fleet.Admitted
+		r.start(admit.Proposal{PromptTokens: 10}, 1)
+		return r.refusal(admit.Proposal{PromptTokens: 12_000}) == fleet.Admitted
 	}
 	assert.True(t, fits(1))
 	assert.False(t, fits(1.5))

@@ -10,13 +10,13 @@ import (
 type stage uint8
 
 const (
-	held stage = iota
+	reserved stage = iota
 	prefilling
 	decoding
 	gone
 )
 
-// Ticket is one request's place in an Account. What every offer and every report reads comes first.
+// Ticket is one request's place in an Account. What every proposal and every report reads comes first.
 type Ticket struct {
 	stage          stage
 	flow           report.Flow
@@ -48,7 +48,7 @@ type Ticket struct {
 	// riskS is the part of that which deadlines must allow for.
 	owed         prefill
 	missS, riskS float32
-	// These two are its offer's.
+	// These two are its proposal's.
 	inheritShare, inheritRank float32
 	// likelyS is that work at the prompt's likely length, not its greatest.
 	likelyS float32
@@ -67,7 +67,7 @@ type Ticket struct {
 	// serial counts admissions on the instance.
 	serial uint64
 	// By prefilledByS its prompt is presumed done, even if no token shows it.
-	offeredS, prefilledByS float64
+	proposedS, prefilledByS float64
 }
 
 // prefill is prompt work, by the profile.
@@ -88,30 +88,31 @@ const mostTokens = 1 << 28
 
 func narrow(count int) int32 { return int32(min(max(count, 0), mostTokens)) }
 
-func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Ticket {
-	target, expect := &a.classes[class], &offer.Expect
-	estimated := offer.estimatedTokens()
+func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassID) Ticket {
+	target, expect := &a.classes[class], &proposal.Expect
+	estimated := proposal.estimatedTokens()
 	t := Ticket{
-		flow: report.FlowOf(class, expect.Profile.Tier), recovery: offer.Recovery,
-		choosy:    offer.Recovery && !offer.Packed && (!offer.LastResort || !offer.Overloaded),
-		sequences: max(narrow(offer.Choices), 1), resumedAt: narrow(offer.Generated), toldTokens: narrow(offer.Generated),
-		firstDueS: nowS + offer.FirstLeftS, perTokenS: target.PerTokenS(), offeredS: nowS,
-		kind: a.memory.kindOf(expect), lineage: expect.Lineage, reuse: a.lookUp(nowS, offer), returnedTokens: narrow(int(expect.ReturnedTokens)),
-		doubtful: a.unforeseen.doubtful(nowS, offer), media: offer.Media, tenant: offer.Tenant,
-		inheritShare: offer.InheritShare, inheritRank: offer.InheritRank,
+		flow: report.FlowOf(class, expect.Profile.Tier), recovery: proposal.Recovery,
+		choosy:    proposal.Recovery && !proposal.Packed && (!proposal.LastResort || !proposal.Overloaded),
+		sequences: max(narrow(proposal.Choices), 1), resumedAt: narrow(proposal.Generated), toldTokens: narrow(proposal.Generated),
+		firstDueS: nowS + proposal.FirstLeftS, perTokenS: target.PerTokenS(), proposedS: nowS,
+		kind: a.memory.kindOf(expect), lineage: expect.Lineage,
+		reuse: a.lookUp(nowS, proposal), returnedTokens: narrow(int(expect.ReturnedTokens)),
+		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, tenant: proposal.Tenant,
+		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank,
 	}
-	if offer.MaxTokens > 0 {
-		t.maxTokens = t.resumedAt + narrow(offer.MaxTokens)
+	if proposal.MaxTokens > 0 {
+		t.maxTokens = t.resumedAt + narrow(proposal.MaxTokens)
 	}
 	least, likely, most := t.reuse.promptTokens(&expect.Profile, estimated)
-	if counted := int(narrow(offer.CountedTokens)); counted > 0 {
+	if counted := int(narrow(proposal.CountedTokens)); counted > 0 {
 		least, likely, most, t.doubtful = counted, counted, counted, false
 	}
-	if !offer.Batch {
+	if !proposal.Batch {
 		most = min(most, a.profile.ContextTokens)
 		least, likely = min(least, most), min(likely, most)
 	}
-	if !offer.Recovery {
+	if !proposal.Recovery {
 		t.estimatedTokens = int32(estimated)
 		t.firstDueS += target.FirstTokenS(least) - target.FirstTokenS(estimated)
 	}
@@ -124,13 +125,14 @@ func (a *Account) newTicket(nowS float64, offer *Offer, class fleet.ClassID) Tic
 		t.riskS = t.missS
 	}
 	t.likelyS = float32(a.profile.PrefillSpanS(float64(likelyCached), float64(likely+int(t.resumedAt))))
-	if offer.Recovery && offer.LastResort {
+	if proposal.Recovery && proposal.LastResort {
 		t.firstDueS = max(t.firstDueS, nowS+a.leastWaitS(&t))
 	}
 	t.started = report.Started{
-		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached), Overflow: offer.Overflow, Solo: offer.Solo, Home: offer.Home,
-		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: offer.Keep,
-		NeverDowngrade: offer.NeverDowngrade,
+		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached),
+		Overflow: proposal.Overflow, Solo: proposal.Solo, Home: proposal.Home,
+		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: proposal.Keep,
+		NeverDowngrade: proposal.NeverDowngrade,
 	}
 	t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
 	return t

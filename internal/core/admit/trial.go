@@ -57,7 +57,7 @@ func (a *Account) unforeseenSince(nowS float64, t *Ticket) float64 {
 
 // Lags reports whether a request is about to be late, and further behind than the work that was foreseen explains.
 func (a *Account) Lags(nowS float64, t *Ticket) bool {
-	if t.stage == held || t.stage == gone || t.tokens > 0 && !t.outset.trial {
+	if t.stage == reserved || t.stage == gone || t.tokens > 0 && !t.outset.trial {
 		return false
 	}
 	takeoverS := 0.0
@@ -97,6 +97,8 @@ func (a *Account) Slowed(nowS float64, t *Ticket) {
 	o := &a.observer
 	shown := min(a.shown(nowS, t, a.unforeseen.totalS-t.outset.unforeseenS), maxSlowdown)
 	if shown > float64(t.outset.slowFrom) {
-		o.slowdown, o.sample, o.sampledAtS = max(o.slowdown, shown), shown, nowS
+		o.slowdown = max(o.slowdown, shown)
+		o.sample = shown
+		o.sampledAtS = nowS
 	}
 }

@@ -47,7 +47,8 @@ func (a *Account) outOfTurn(nowS float64, candidate *Ticket, lastResort bool) bo
 	short := a.firstShare(candidate) <= fairShare
 	if short && lastResort { // Nobody is turned away from an engine that is resting.
 		turn.shortOnlyUntilS = nowS + turnS
-		if turn.breaks++; turn.breaks > mostBreaks {
+		turn.breaks++
+		if turn.breaks > mostBreaks {
 			turn.untilS = min(turn.untilS, nowS)
 		}
 		return false
@@ -58,8 +59,8 @@ func (a *Account) outOfTurn(nowS float64, candidate *Ticket, lastResort bool) bo
 	return !turn.awaits(nowS, candidate)
 }
 
-// offerTurn is told of a request that was refused as a last resort in an overload, for lack of slack or memory.
-func (a *Account) offerTurn(nowS float64, refused *Ticket) {
+// considerTurn is told of a request that was refused as a last resort in an overload, for lack of slack or memory.
+func (a *Account) considerTurn(nowS float64, refused *Ticket) {
 	free := nowS > max(a.turn.nextS, a.turn.shortOnlyUntilS)
 	if free && !refused.recovery && a.firstShare(refused) > turnShare && a.promptLoad() > busyPromptLoad {
 		a.turn = turn{awaitedTokens: refused.owed.tokens, untilS: nowS + turnS, nextS: nowS + 2*turnS}

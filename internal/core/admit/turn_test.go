@@ -12,21 +12,21 @@ import (
 )
 
 var (
-	shortPrompt    = admit.Offer{PromptTokens: 500}
-	middlingPrompt = admit.Offer{PromptTokens: 10_000}
-	hugePrompt     = admit.Offer{PromptTokens: 90_000}
+	shortPrompt    = admit.Proposal{PromptTokens: 500}
+	middlingPrompt = admit.Proposal{PromptTokens: 10_000}
+	hugePrompt     = admit.Proposal{PromptTokens: 90_000}
 )
 
-func asLastResort(offer admit.Offer) admit.Offer {
-	offer.LastResort, offer.Overloaded = true, true
-	return offer
+func asLastResort(proposal admit.Proposal) admit.Proposal {
+	proposal.LastResort, proposal.Overloaded = true, true
+	return proposal
 }
 
 // busyWithPrompts has just spent a second on prompts, and has a young request with a second of slack.
 func busyWithPrompts() *rig {
 	r := newRig(plan.Open, 0)
 	for range 20 {
-		ticket, _ := r.offer(admit.Offer{PromptTokens: 1000, MaxTokens: 1000})
+		ticket, _ := r.proposal(admit.Proposal{PromptTokens: 1000, MaxTokens: 1000})
 		r.Commit(r.nowS, ticket)
 		r.nowS += 0.07
 		r.Tokens(r.nowS, ticket, 400)
@@ -47,7 +47,7 @@ func TestAnOverloadedInstanceSavesUpForAHugePrompt(t *testing.T) {
 	r.decode(3.5)
 	assert.Equal(t, fleet.RefusedPrefill, r.refusal(shortPrompt))
 	assert.Equal(t, fleet.RefusedPrefill, r.refusal(asLastResort(middlingPrompt)))
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 500, Recovery: true}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 500, Recovery: true}))
 	assert.Equal(t, fleet.Admitted, r.refusal(hugePrompt))
 	assert.Equal(t, fleet.Admitted, r.refusal(middlingPrompt), "the turn is over")
 }
@@ -68,7 +68,7 @@ func TestNothingIsSavedWithoutAnOverload(t *testing.T) {
 	busy := busyWithPrompts()
 	require.Equal(t, fleet.RefusedPrefill, busy.refusal(hugePrompt), "its router has other instances to try")
 	coping := busyWithPrompts()
-	require.Equal(t, fleet.RefusedPrefill, coping.refusal(admit.Offer{PromptTokens: 90_000, LastResort: true}), "nobody has been refused")
+	require.Equal(t, fleet.RefusedPrefill, coping.refusal(admit.Proposal{PromptTokens: 90_000, LastResort: true}), "nobody has been refused")
 	calm := newRig(plan.Open, 0)
 	calm.start(shortPrompt, 1)
 	require.Equal(t, fleet.RefusedPrefill, calm.refusal(asLastResort(hugePrompt)))

@@ -23,9 +23,9 @@ type unforeseen struct {
 	totalS float64
 	// readS is when a prompt last gave its first token, and readFromS the latest commit of such a prompt.
 	readS, readFromS float64
-	// At heldAtS the engine's own gauge showed heldTokens in KV memory. That is -1 if it has no such gauge.
-	heldTokens, heldAtS float64
-	// freedTokens sums the memory of the requests that have left, and takenTokens all that the engine had ever taken by heldAtS.
+	// At gaugeAtS the engine's own gauge showed gaugeTokens in KV memory. That is -1 if it has no such gauge.
+	gaugeTokens, gaugeAtS float64
+	// freedTokens sums the memory of the requests that have left, and takenTokens all that the engine had ever taken by gaugeAtS.
 	freedTokens, takenTokens float64
 	// doubts is a fading count, as of doubtedAtS, of the doubtful prompts admitted.
 	doubts, doubtedAtS float64
@@ -36,11 +36,11 @@ func (u *unforeseen) doubtsAt(nowS float64) float64 {
 }
 
 // doubtful reports whether room should be kept for the prompt to be far longer than its estimate.
-func (u *unforeseen) doubtful(nowS float64, offer *Offer) bool {
-	if offer.Recovery || !offer.Media && !offer.Expect.Profile.SizeUnsure() {
+func (u *unforeseen) doubtful(nowS float64, proposal *Proposal) bool {
+	if proposal.Recovery || !proposal.Media && !proposal.Expect.Profile.SizeUnsure() {
 		return false
 	}
-	_, likely, most := offer.Expect.Profile.PromptTokens(offer.PromptTokens)
+	_, likely, most := proposal.Expect.Profile.PromptTokens(proposal.PromptTokens)
 	return most-likely < surpriseTokens && u.doubtsAt(nowS) < rareDoubts
 }
 
@@ -82,7 +82,7 @@ func (a *Account) unread(yield func(*Ticket) bool) {
 // Engines read prompts in order, so one that was overtaken, or that takes no memory, is waiting for something else.
 func (a *Account) mayStillBeRead(nowS float64, t *Ticket) bool {
 	longestTokens := a.profile.ContextTokens
-	if a.unforeseen.heldTokens < 0 && t.outset.withholds && !t.media { // neither a gauge nor a token will end the doubt
+	if a.unforeseen.gaugeTokens < 0 && t.outset.withholds && !t.media { // neither a gauge nor a token will end the doubt
 		longestTokens = min(longestTokens, densestFactor*int(t.promptTokens+t.resumedAt))
 	}
 	longestS := a.profile.PrefillSpanS(0, float64(longestTokens))
@@ -113,19 +113,19 @@ func (a *Account) noteRead(nowS float64, t *Ticket) {
 	u.readS, u.readFromS = nowS, max(u.readFromS, t.outset.atS)
 }
 
-// SetHeld records the share of KV memory that the engine's own gauge showed at atS. known is false if it has no gauge that is current.
-func (a *Account) SetHeld(atS, kvShare float64, known bool) {
+// SetKVGauge records the share of KV memory that the engine's own gauge showed at atS. known is false if it has no gauge that is current.
+func (a *Account) SetKVGauge(atS, kvShare float64, known bool) {
 	u := &a.unforeseen
-	u.heldTokens, u.heldAtS = -1, atS
+	u.gaugeTokens, u.gaugeAtS = -1, atS
 	if known {
-		u.heldTokens = kvShare * float64(a.profile.KVTokens)
-		u.takenTokens = max(u.takenTokens, u.heldTokens+u.freedTokens)
+		u.gaugeTokens = kvShare * float64(a.profile.KVTokens)
+		u.takenTokens = max(u.takenTokens, u.gaugeTokens+u.freedTokens)
 	}
 }
 
-// HeldPromptS is the time needed to read what the engine holds in KV memory beside its answers.
-func (a *Account) HeldPromptS() float64 {
-	tokens := a.unforeseen.heldTokens - float64(a.kvTokens)
+// GaugedPromptS is the time needed to read what the engine holds in KV memory beside its answers.
+func (a *Account) GaugedPromptS() float64 {
+	tokens := a.unforeseen.gaugeTokens - float64(a.kvTokens)
 	for t := range a.unread {
 		tokens += float64(t.kvTokens())
 	}
@@ -137,7 +137,7 @@ func (a *Account) HeldPromptS() float64 {
 func (a *Account) uncountedS(nowS float64, during *Ticket) float64 {
 	u := &a.unforeseen
 	// A full engine evicts requests and reads them again, in the same memory.
-	gauged := u.heldTokens >= 0 && u.heldTokens < newWorkShare*float64(a.profile.KVTokens)
+	gauged := u.gaugeTokens >= 0 && u.gaugeTokens < newWorkShare*float64(a.profile.KVTokens)
 	waitedS, takenBefore := 0.0, during.outset.takenTokens
 	for t := range a.unread {
 		if t.stage == prefilling {
@@ -149,7 +149,7 @@ func (a *Account) uncountedS(nowS float64, during *Ticket) float64 {
 		return waitedS
 	}
 	// A gauge is set at the end of a step, so it misses the step in progress.
-	readTokens := min(u.heldTokens, u.takenTokens-takenBefore) + float64(a.profile.PrefillTokensPerStep)
+	readTokens := min(u.gaugeTokens, u.takenTokens-takenBefore) + float64(a.profile.PrefillTokensPerStep)
 	beyondS := a.profile.PrefillSpanS(0, readTokens) - during.outset.aheadS - a.laterS(during)
-	return min(waitedS, max(beyondS+nowS-u.heldAtS, 0))
+	return min(waitedS, max(beyondS+nowS-u.gaugeAtS, 0))
 }

@@ -12,12 +12,12 @@ import (
 
 func TestAnswersOfUnknownLengthAreSpreadWhileThereIsRoomElsewhere(t *testing.T) {
 	r := newRig(plan.Open, 0)
-	offer := admit.Offer{PromptTokens: 300}
-	assert.Equal(t, fleet.RefusedMemory, r.fill(offer, 100))
+	proposal := admit.Proposal{PromptTokens: 300}
+	assert.Equal(t, fleet.RefusedMemory, r.fill(proposal, 100))
 	assert.LessOrEqual(t, r.Len()*32_000, 450_000, "each could run to a quarter of the context")
 	assert.Greater(t, r.Len(), 10)
 
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 300, Expect: learn(500)}), "a known kind ends first")
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 300, LastResort: true}))
-	assert.Equal(t, fleet.Admitted, r.refusal(admit.Offer{PromptTokens: 300, Recovery: true}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 300, Expect: learn(500)}), "a known kind ends first")
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 300, LastResort: true}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 300, Recovery: true}))
 }

@@ -31,7 +31,7 @@ func (r *Request) attach(run Pointer) {
 	if r.redials == 0 {
 		r.askedS = r.nowS
 	}
-	r.State, r.Source, r.Gate, r.Revoke = Attaching, run, run.Gate, r.Holding()
+	r.State, r.Source, r.Gate, r.Revoke = Attaching, run, run.Gate, r.Reserved()
 	waitS := reach.SilenceS - max(r.nowS-r.askedS, r.router.Reach.DownS(r.Gate))
 	leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.progressS)
 	switch {
@@ -58,14 +58,14 @@ func (r *Request) Attached(nowS float64, fate Fate) {
 	case r.goal == reattaching && fate == Joined:
 		r.State = Streaming
 	case r.goal == reattaching: // the gate lives, so only the connection failed
-		r.replace(fleet.CauseHoldLost, fate)
+		r.replace(fleet.CauseReservationLost, fate)
 	case fate != Joined:
 		r.ruleOut(fate)
 	case r.Source.Digest != r.Digest:
 		r.end(KeyReused, "")
 	default:
 		r.raise(committed)
-		r.dropHold()
+		r.dropReservation()
 		r.State, r.Resumed, r.ranOn = Streaming, true, nil
 	}
 }
@@ -73,7 +73,8 @@ func (r *Request) Attached(nowS float64, fate Fate) {
 // giveUp records what became of the request's Source, and reports whether the request can go on.
 func (r *Request) giveUp(fate Fate) bool {
 	run := r.runs.note(r.Source)
-	if run.fate = fate; fate == Silent && run.silentFromS == 0 {
+	run.fate = fate
+	if fate == Silent && run.silentFromS == 0 {
 		run.silentFromS = r.nowS
 	}
 	if fate == Diverged && r.reader.Shared { // otherwise that run is an earlier try's, which nobody reads
@@ -84,7 +85,7 @@ func (r *Request) giveUp(fate Fate) bool {
 
 // ruleOut goes on from a run that is of no use.
 func (r *Request) ruleOut(fate Fate) {
-	if !r.Holding() {
+	if !r.Reserved() {
 		r.raise(committed)
 	}
 	if r.giveUp(fate) {

@@ -64,7 +64,7 @@ func (s *site) reply(r *attempt.Request, refusal fleet.Refusal) {
 func (s *site) failAlways(r *attempt.Request, failure attempt.Failure, tokens int) (gates []string) {
 	for r.State != attempt.Ended && len(gates) < 20 {
 		switch r.State {
-		case attempt.Offering:
+		case attempt.Proposing:
 			s.reply(r, fleet.Admitted)
 		case attempt.Streaming:
 			var progress attempt.Progress
@@ -140,7 +140,7 @@ func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testi
 	s.reply(r, fleet.Admitted)
 	vote(r, s.nowS, home)
 	require.Equal(t, attempt.Attaching, r.State)
-	assert.False(t, r.Holding())
+	assert.False(t, r.Reserved())
 	assert.EqualValues(t, 99, r.Source.Run)
 
 	r.Attached(s.nowS, attempt.Lost)
@@ -148,7 +148,7 @@ func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testi
 	s.reply(r, fleet.Admitted)
 	vote(r, s.nowS, home)
 	require.Equal(t, attempt.Streaming, r.State)
-	assert.True(t, r.Holding())
+	assert.True(t, r.Reserved())
 	assert.Equal(t, r.Source, *kept)
 }
 
@@ -171,7 +171,7 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 	switch r.State {
 	case attempt.Entering:
 		r.Entered(s.nowS, random.IntN(5) > 0)
-	case attempt.Offering:
+	case attempt.Proposing:
 		if heads {
 			s.reply(r, fleet.Refusal(random.IntN(2)*random.IntN(fleet.RefusalCount)))
 		} else {
@@ -212,13 +212,13 @@ func TestWhateverHappensARequestEndsAndIsNeverRefusedAfterWork(t *testing.T) {
 		for steps := 0; r.State != attempt.Ended; steps++ {
 			require.Less(t, steps, 10_000, "seed %d", seed)
 			require.True(t, r.State != attempt.Streaming || r.Accepted(), "seed %d", seed)
-			require.True(t, r.State != attempt.Offering || !r.Holding(), "seed %d: a hold was left open", seed)
+			require.True(t, r.State != attempt.Proposing || !r.Reserved(), "seed %d: a reservation was left open", seed)
 			worked = s.step(r, random) || worked
 			s.Reach.Tick()
 		}
 		seen[r.End.Outcome]++
 		require.False(t, worked && r.End.RetryAfterS > 0, "seed %d", seed)
-		require.False(t, r.Holding(), "seed %d", seed)
+		require.False(t, r.Reserved(), "seed %d", seed)
 	}
 	for _, outcome := range []attempt.Outcome{attempt.Completed, attempt.Overloaded, attempt.Unavailable, attempt.Rejected, attempt.Interrupted} {
 		assert.Positive(t, seen[outcome], "outcome %d", outcome)
@@ -231,18 +231,18 @@ func TestAnAnswerThatLeavesASlowedEngineKeepsItsOwnDeadline(t *testing.T) {
 		r := s.begin(attempt.Spec{PromptTokens: 100})
 		s.reply(r, fleet.Admitted)
 		r.Failed(s.nowS+0.6, attempt.Failure{Cause: cause}, attempt.Progress{})
-		assert.InDelta(t, leftS, r.Offer.FirstLeftS, 0.05, cause)
+		assert.InDelta(t, leftS, r.Proposal.FirstLeftS, 0.05, cause)
 	}
 }
 
 func TestASearchGoesOnAmongInstancesThatThePlanWronglyCountsAsDown(t *testing.T) {
-	for refusal, offers := range map[fleet.Refusal]int{fleet.RefusedDown: 2, fleet.RefusedPrefill: 4} {
+	for refusal, proposals := range map[fleet.Refusal]int{fleet.RefusedDown: 2, fleet.RefusedPrefill: 4} {
 		s := newSite(20, 1)
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{plan.Out}, 20)}, MadeAtS: s.nowS})
 		r, made := s.begin(attempt.Spec{PromptTokens: 100}), 0
-		for ; r.State == attempt.Offering && made < 4; made++ {
+		for ; r.State == attempt.Proposing && made < 4; made++ {
 			s.reply(r, refusal)
 		}
-		assert.Equal(t, offers, made, refusal)
+		assert.Equal(t, proposals, made, refusal)
 	}
 }

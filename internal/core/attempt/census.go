@@ -73,7 +73,8 @@ func (rt *Router) forgottenS(homes *Poll) (agoS float64, ok bool) {
 	knownS := 0.0
 	silentS := math.Inf(1)
 	for _, home := range homes.best(HomeCount) {
-		switch vote := home.vote; {
+		vote := home.vote
+		switch {
 		case vote == nil:
 			silentS = min(silentS, rt.Reach.DownS(home.gate))
 		case !vote.Unsure:

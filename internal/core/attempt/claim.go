@@ -10,8 +10,9 @@ import (
 
 // A key has one answer because of two rules, and any two polls share a gate that enforces them.
 //
-//  1. No router commits a hold until every vote of a poll points at it. A home keeps its pointer until a router that has
-//     found that run to be of no use replaces it. Of rival holds, the one that the best-ranked home has leads and revokes the others.
+//  1. No router commits a reservation until every vote of a poll points at it. A home keeps its pointer until a router that has
+//     found that run to be of no use replaces it. Of rival reservations, the one that the best-ranked home has leads
+//     and revokes the others.
 //  2. No request reads from a run before it has told the homes that it may. So they know whom a new run must wait for.
 
 const (
@@ -19,7 +20,7 @@ const (
 	claimS = 0.2
 	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
 	lastLookS = 2.0
-	// maxClaims bounds the rounds of one hold. Each rules out at least one rival.
+	// maxClaims bounds the rounds of one reservation. Each rules out at least one rival.
 	maxClaims = 8
 	// lookAgainS is the pause before a request that may start no run asks the homes again.
 	lookAgainS = 0.1
@@ -33,7 +34,7 @@ type claiming struct {
 	told   []seat
 	// heldBack is set if a vote of the last poll forbade a new run.
 	heldBack bool
-	// claims counts the present hold's rounds, and is 0 in a look-up. askedAgain is set in a round's second poll.
+	// claims counts the present reservation's rounds, and is 0 in a look-up. askedAgain is set in a round's second poll.
 	claims     int
 	askedAgain bool
 	// patienceS is the least wait for homes and gates, if only the original run could serve the client.
@@ -67,12 +68,13 @@ func (r *Request) lookUp(why goal, waitS float64) {
 
 func (r *Request) claim() {
 	r.claims, r.askedAgain = r.claims+1, false
-	hold, last := *r.hold, r.runs.last().Pointer
-	if hold.Turn = last.Turn + 1; last.Turn > 0 {
-		hold.Prior = &last
+	next, last := *r.reservation, r.runs.last().Pointer
+	next.Turn = last.Turn + 1
+	if last.Turn > 0 {
+		next.Prior = &last
 	}
-	r.hold = &hold // earlier claims may still be on their way with the old one
-	r.poll(r.router.newPoll(r.newClaim(r.hold), claimS))
+	r.reservation = &next // earlier claims may still be on their way with the old one
+	r.poll(r.router.newPoll(r.newClaim(r.reservation), claimS))
 }
 
 // Reclaim returns the claim that keeps the homes from forgetting the answer that is being streamed. It is due each ReclaimS.
@@ -85,7 +87,9 @@ func (r *Request) Reclaim() Claim {
 // Farewell returns the last claim of a request that has ended with so much of its answer sent, and the gates to send it to.
 func (r *Request) Farewell(progress Progress) (claim Claim, gates []reach.Gate) {
 	claim = Claim{Key: r.Key, Reader: r.reader}
-	claim.Reader.Events, claim.Reader.Gone, claim.Reader.Served = progress.events(), true, r.End.Outcome == Completed
+	claim.Reader.Events = progress.events()
+	claim.Reader.Gone = true
+	claim.Reader.Served = r.End.Outcome == Completed
 	for at := range r.told {
 		gates = append(gates, r.told[at].gate)
 	}
@@ -95,7 +99,7 @@ func (r *Request) Farewell(progress Progress) (claim Claim, gates []reach.Gate) 
 func (r *Request) poll(p *Poll) {
 	// Gates fail together, so after one has, another's silence is no surprise. The client's next token is still due.
 	failing := r.timedOut || r.Recoveries > 0 || r.router.Reach.Silent() > 1
-	if failing && r.Holding() && !r.Repeated && !r.askedAgain && !p.Claim.Census {
+	if failing && r.Reserved() && !r.Repeated && !r.askedAgain && !p.Claim.Census {
 		r.router.hurry(p)
 	}
 	r.State, r.Poll = Polling, p
@@ -137,13 +141,13 @@ func (r *Request) learn(p *Poll) {
 			r.runs.note(*prior)
 		}
 	}
-	if len(p.seats) > len(r.told) && (r.Holding() || len(r.runs) > 0) {
+	if len(p.seats) > len(r.told) && (r.Reserved() || len(r.runs) > 0) {
 		r.told = p.seats
 	}
 }
 
 func (r *Request) owns(vote *Claimed) bool {
-	return r.Holding() && vote.Pointer != nil && vote.Pointer.Run == r.hold.Run
+	return r.Reserved() && vote.Pointer != nil && vote.Pointer.Run == r.reservation.Run
 }
 
 // takesCensus asks the other gates, if the homes know of no run but may have missed one.
@@ -160,7 +164,7 @@ func (r *Request) takesCensus(homes *Poll) bool {
 	return true
 }
 
-// censusTaken tells the homes of a run that the census has found, in place of the request's own hold.
+// censusTaken tells the homes of a run that the census has found, in place of the request's own reservation.
 func (r *Request) censusTaken(census *Poll) {
 	found := r.router.counted(census)
 	if len(found) == 0 {
@@ -170,7 +174,7 @@ func (r *Request) censusTaken(census *Poll) {
 	for _, run := range found {
 		r.runs.note(run)
 	}
-	r.dropHold()
+	r.dropReservation()
 	r.claims = 0
 	r.poll(r.router.newPoll(r.newClaim(&found[0]), claimS))
 }
@@ -187,17 +191,18 @@ func (r *Request) decide(p *Poll) {
 		r.router.owe(r.nowS, p)
 		r.commit() // even with no vote at all, since then no repeat can be told from a new request
 		return
-	case rival != nil && (rival.Turn > r.hold.Turn || rival.Turn == r.hold.Turn && (len(votes) == 0 || !r.owns(votes[0]))):
-		r.dropHold()
+	case rival != nil && (rival.Turn > r.reservation.Turn || rival.Turn == r.reservation.Turn && (len(votes) == 0 || !r.owns(votes[0]))):
+		r.dropReservation()
 	}
-	if rival = r.runs.next(); rival != nil && rival.Digest != r.Digest && !r.Holding() {
+	rival = r.runs.next()
+	if rival != nil && rival.Digest != r.Digest && !r.Reserved() {
 		r.end(KeyReused, "")
 	} else {
 		r.tryNext()
 	}
 }
 
-// tryNext goes through the key's runs for one that can serve the client. A request that still has its hold leads them.
+// tryNext goes through the key's runs for one that can serve the client. A request that still has its reservation leads them.
 func (r *Request) tryNext() {
 	next := r.runs.next()
 	switch {
@@ -205,10 +210,10 @@ func (r *Request) tryNext() {
 		r.attach(next.Pointer)
 	case next == nil && r.mustWait():
 		r.wait()
-	case r.Holding() && r.claims < maxClaims:
+	case r.Reserved() && r.claims < maxClaims:
 		r.claim()
 	case next != nil: // it has told the homes that it had left this turn
-		r.dropHold()
+		r.dropReservation()
 		r.lookUp(r.goal, claimS)
 	case r.claims == 0:
 		r.noRun()
@@ -228,7 +233,7 @@ func (r *Request) wait() {
 	if r.handBack() {
 		return
 	}
-	r.dropHold()
+	r.dropReservation()
 	r.raise(committed)
 	r.goal = waiting
 	r.sleep(lookAgainS)
@@ -244,9 +249,9 @@ func (r *Request) lookAgain() {
 	r.lookUp(finding, claimS)
 }
 
-func (r *Request) dropHold() {
-	if r.Holding() {
-		r.runs.note(*r.hold).fate = Void
-		r.hold = nil
+func (r *Request) dropReservation() {
+	if r.Reserved() {
+		r.runs.note(*r.reservation).fate = Void
+		r.reservation = nil
 	}
 }

@@ -25,7 +25,8 @@ func newContexts(roster *plan.Roster) (longest []modelContext) {
 			served := Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.Revision}
 			at := slices.IndexFunc(longest, func(known modelContext) bool { return known.Model == served })
 			if at < 0 {
-				at, longest = len(longest), append(longest, modelContext{Model: served, profile: &instance.Profile})
+				at = len(longest)
+				longest = append(longest, modelContext{Model: served, profile: &instance.Profile})
 			}
 			longest[at].tokens = max(longest[at].tokens, instance.Profile.ContextTokens)
 		}
@@ -64,8 +65,8 @@ func (r *Request) placedPromptTokens() int {
 	return tokens
 }
 
-// offeredPromptTokens is the least that the prompt can be, by its estimate and by the contexts that it and its cap did not fit.
-func (r *Request) offeredPromptTokens() int {
+// leastPromptTokens is the least that the prompt can be, by its estimate and by the contexts that it and its cap did not fit.
+func (r *Request) leastPromptTokens() int {
 	return min(r.placedPromptTokens(), max(r.PromptTokens, r.tooShortTokens-max(r.MaxTokens, r.progress.Tokens)))
 }
 

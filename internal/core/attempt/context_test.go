@@ -15,7 +15,7 @@ import (
 
 func TestACapPastOneContextGoesToALongerWhateverTheEngineSays(t *testing.T) {
 	const longGate = "gate-1"
-	for maxTokens, want := range map[int]attempt.State{32_000: attempt.Offering, 100: attempt.Ended} {
+	for maxTokens, want := range map[int]attempt.State{32_000: attempt.Proposing, 100: attempt.Ended} {
 		rejections := 0
 		for seed := range uint64(20) {
 			s, roster := newSite(0, seed), plan.Roster{Numbering: 2}
@@ -32,9 +32,9 @@ func TestACapPastOneContextGoesToALongerWhateverTheEngineSays(t *testing.T) {
 			s.reply(r, fleet.Admitted)
 			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, attempt.Progress{})
 			require.Equal(t, want, r.State)
-			if want == attempt.Offering {
+			if want == attempt.Proposing {
 				assert.Equal(t, longGate, r.Gate.Name)
-				assert.Equal(t, 100, r.Offer.PromptTokens, "its prompt needs no more room than before")
+				assert.Equal(t, 100, r.Proposal.PromptTokens, "its prompt needs no more room than before")
 			}
 		}
 		assert.Positive(t, rejections)
@@ -48,6 +48,6 @@ func TestAnAnswerThatGrowsBetweenFailuresIsNeverGivenUp(t *testing.T) {
 		s.reply(r, fleet.Admitted)
 		r.Advanced(s.nowS)
 		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseErrored}, attempt.Progress{Model: &big, Tokens: 4 * (run + 1)})
-		require.Equal(t, attempt.Offering, r.State)
+		require.Equal(t, attempt.Proposing, r.State)
 	}
 }

@@ -5,15 +5,15 @@
 //	State        The shell                                            and then calls
 //	Entering     takes a place under the API key's cap, within Limit  Entered
 //	Locating     asks Gate where Chain was sent, within Wait          Located
-//	Offering     sends Offer to Gate, and waits as Wait says          Replied or Unanswered
+//	Proposing    sends Proposal to Gate, and waits as Wait says       Replied or Unanswered
 //	Polling      sends Poll's claim to its Homes, for Poll.Hear       Polled
 //	Attaching    asks Gate for the rest of Source's run               Attached or Unanswered
-//	Streaming    commits the hold, if Holding, and relays Source      Advanced..., then Finished or Failed
+//	Streaming    commits, if Reserved, and relays Source              Advanced..., then Finished or Failed
 //	Pausing      waits for Wait.LeastS                                Woke
 //	Hailing      waits Wait.MostS for a sign that the client is there Hailed
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
 //
-// After each call the shell closes the stream of its hold unless Holding is true, and starts the client's
+// After each call the shell closes the stream of its reservation unless Reserved is true, and starts the client's
 // heartbeats once Accepted is. It sends what TakeEntry gives, and at the end what Farewell does.
 // It may call Cancel in any state, and must if it stops short of Ended.
 // Calls on a Router and its requests must not overlap, except for Advanced, which touches only its own request.

@@ -56,7 +56,7 @@ func (r *Request) Cancel() {
 }
 
 func (r *Request) end(outcome Outcome, reason string) {
-	r.State, r.End, r.hold = Ended, End{Outcome: outcome, Reason: reason}, nil
+	r.State, r.End, r.reservation = Ended, End{Outcome: outcome, Reason: reason}, nil
 }
 
 func (r *Request) refuse() {
@@ -69,7 +69,9 @@ func (r *Request) refuse() {
 	case r.router.isolated():
 		end.Outcome, end.Reason = Unavailable, CutOffReason
 	case r.refusal == fleet.RefusedNetwork || r.refusal == fleet.RefusedPrefill && r.slowPath():
-		end.Outcome, end.Refusal, end.Reason = Busy, fleet.RefusedNetwork, "this router's network is too slow or congested to answer in time: use another"
+		end.Outcome = Busy
+		end.Refusal = fleet.RefusedNetwork
+		end.Reason = "this router's network is too slow or congested to answer in time: use another"
 	case r.refusal.Overload():
 		end.Reason = "no instance of this model has room to meet its latency target (limit: " + r.refusal.String() + ")"
 	default:

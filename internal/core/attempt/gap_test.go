@@ -49,14 +49,14 @@ func TestInACutShortContextsYieldToLongOnes(t *testing.T) {
 
 func TestAMovedAnswerIsDueWithinTheGapUntilASearchHasFailed(t *testing.T) {
 	s, r := breakOff(true, 30_000)
-	assert.InDelta(t, 2.5, r.Offer.FirstLeftS, 0.05)
-	assert.True(t, r.Offer.Packed)
-	assert.Equal(t, 30_007, r.Offer.CountedTokens)
-	for r.State == attempt.Offering {
+	assert.InDelta(t, 2.5, r.Proposal.FirstLeftS, 0.05)
+	assert.True(t, r.Proposal.Packed)
+	assert.Equal(t, 30_007, r.Proposal.CountedTokens)
+	for r.State == attempt.Proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 	r.Woke(s.nowS + r.Wait.LeastS)
-	assert.Greater(t, r.Offer.FirstLeftS, 5.0)
+	assert.Greater(t, r.Proposal.FirstLeftS, 5.0)
 }
 
 func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
@@ -72,7 +72,7 @@ func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
 func TestAStreamInAnOverloadedPoolNeedsTimeToFindRoom(t *testing.T) {
 	s, r := breakOff(false, 2000)
 	refused := s.begin(attempt.Spec{PromptTokens: 100})
-	for refused.State == attempt.Offering {
+	for refused.State == attempt.Proposing {
 		s.reply(refused, fleet.RefusedBatch)
 	}
 	s.reply(r, fleet.RefusedBatch)
@@ -82,15 +82,15 @@ func TestAStreamInAnOverloadedPoolNeedsTimeToFindRoom(t *testing.T) {
 
 func TestASearchTurnsToTheEmptiestOnceItsTimeIsNeededForReading(t *testing.T) {
 	s, r := breakOff(false, 15_000)
-	assert.False(t, r.Offer.LastResort)
+	assert.False(t, r.Proposal.LastResort)
 	s.nowS += 0.8
 	s.reply(r, fleet.RefusedPrefill)
-	assert.True(t, r.Offer.LastResort)
+	assert.True(t, r.Proposal.LastResort)
 }
 
 func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
 	_, r := breakOff(false, 30_000)
-	assert.True(t, r.Offer.LastResort)
+	assert.True(t, r.Proposal.LastResort)
 	assert.Less(t, r.Wait.MostS, reach.PromptS)
 }
 

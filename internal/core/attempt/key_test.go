@@ -61,7 +61,7 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 	r := k.begin(spec)
 	for r.State != attempt.Streaming && r.State != attempt.Ended {
 		switch r.State {
-		case attempt.Offering:
+		case attempt.Proposing:
 			k.reply(r, fleet.Admitted)
 		case attempt.Polling:
 			for at, gate := range r.Poll.Homes {
@@ -108,7 +108,7 @@ func TestARunIsFoundAfterAllItsHomesRestartAndTheyAreToldOfIt(t *testing.T) {
 		k.kept, k.upS = nil, 0.5
 		r := k.serve(attempt.Spec{Key: attempt.Key{1}, Repeated: repeated})
 		assert.Equal(t, k.first, r.Source)
-		assert.False(t, r.Holding())
+		assert.False(t, r.Reserved())
 		assert.Equal(t, k.first, *k.kept)
 	}
 }
@@ -183,7 +183,7 @@ func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *test
 		r, runs, streams := k.serve(attempt.Spec{Key: c.key}), []attempt.RunID{}, 0
 		for r.State != attempt.Ended && streams < 100 {
 			switch {
-			case r.State == attempt.Offering:
+			case r.State == attempt.Proposing:
 				k.reply(r, fleet.Admitted)
 			case r.State == attempt.Streaming:
 				k.nowS += c.everyS
@@ -204,11 +204,11 @@ func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *test
 	}
 }
 
-func TestAnOfferWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
+func TestAProposalWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
 	s := newSite(1, 1)
 	r := s.begin(attempt.Spec{PromptTokens: 100})
 	r.Unanswered(s.nowS, reach.LinkBroken)
-	require.Equal(t, attempt.Offering, r.State)
+	require.Equal(t, attempt.Proposing, r.State)
 	s.reply(r, fleet.Admitted)
 	assert.Equal(t, attempt.Streaming, r.State)
 	assert.Zero(t, s.Reach.Down())

@@ -12,7 +12,7 @@ import (
 // Key is a hash of an idempotency key and the API key that sent it. The zero Key is none.
 type Key [16]byte
 
-// RunID names one attempt at an answer, from its hold to its end. It is random.
+// RunID names one attempt at an answer, from its reservation to its end. It is random.
 type RunID uint64
 
 // Model says what an instance serves.
@@ -22,9 +22,9 @@ type Model struct {
 	Revision string
 }
 
-// Offer asks a gate to hold room on one instance. It starts no work.
-type Offer struct {
-	admit.Offer
+// Proposal asks a gate to reserve room on one instance. It starts no work.
+type Proposal struct {
+	admit.Proposal
 	// Index is the instance's position among the gate's.
 	Index int
 	// Only, if set, is the one model that may serve the request.
@@ -38,13 +38,13 @@ type Offer struct {
 	BodyBytes int `cbor:",omitempty"`
 }
 
-// Suits reports whether an instance has the weights that the offer asks for. The router's roster may be out of date.
-func (o *Offer) Suits(in *plan.Instance) bool {
+// Suits reports whether an instance has the weights that the proposal asks for. The router's roster may be out of date.
+func (o *Proposal) Suits(in *plan.Instance) bool {
 	return (o.Only == nil || *o.Only == Model{Pool: in.Pool, Name: in.Model, Revision: in.Revision}) &&
 		(o.Adapter == "" || slices.Contains(in.Adapters, o.Adapter))
 }
 
-// Reply answers an Offer.
+// Reply answers a Proposal.
 type Reply struct {
 	Refusal fleet.Refusal
 	// Draining says that the refusal holds for all of the gate's instances.

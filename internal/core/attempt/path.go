@@ -22,7 +22,7 @@ func (r *Request) congested() bool {
 	return share > 0 && r.router.random.Float64() < share
 }
 
-// networkS is what the network adds to a first token from the moment of an offer: a round trip each for the offer,
+// networkS is what the network adds to a first token from the moment of a proposal: a round trip each for the proposal,
 // a key's claim, and the commit with its token, and the router's queue once more for the client's two hops.
 func (r *Request) networkS() float64 {
 	trips := 2.0
@@ -49,10 +49,10 @@ type lossyGates struct {
 	settled bool
 }
 
-// passesOver reports whether to drop a reply's hold for one at another gate. A commit or a token that is lost twice
+// passesOver reports whether to drop a reply's reservation for one at another gate. A commit or a token that is lost twice
 // is late, and so is one on a path that is much slower than admission allowed for.
 func (r *Request) passesOver(reply *Reply) bool {
-	worse := r.router.Reach.Told(r.Gate, reply.Loss) || r.router.Reach.Lags(r.nowS-r.offeredS)
+	worse := r.router.Reach.Told(r.Gate, reply.Loss) || r.router.Reach.Lags(r.nowS-r.proposedS)
 	if !worse || reply.Refusal != fleet.Admitted || r.Accepted() || r.lossy.settled || r.lossy.passed == maxLossyGates {
 		return false
 	}

@@ -24,8 +24,8 @@ func (s *site) hear(ticks int, roundTripS float64) {
 func TestTheNetworkIsTakenFromTheTimeLeft(t *testing.T) {
 	s := newSite(3, 1)
 	s.hear(5, 0.001)
-	nearS := s.begin(attempt.Spec{}).Offer.FirstLeftS
-	assert.InDelta(t, nearS-0.3, s.begin(attempt.Spec{WaitedS: 0.3}).Offer.FirstLeftS, 1e-9, "so is the wait at a busy router")
+	nearS := s.begin(attempt.Spec{}).Proposal.FirstLeftS
+	assert.InDelta(t, nearS-0.3, s.begin(attempt.Spec{WaitedS: 0.3}).Proposal.FirstLeftS, 1e-9, "so is the wait at a busy router")
 
 	s.hear(5, 0.2)
 	r := s.begin(attempt.Spec{})
@@ -34,11 +34,11 @@ func TestTheNetworkIsTakenFromTheTimeLeft(t *testing.T) {
 
 	s.hear(25, 0.2)
 	r = s.begin(attempt.Spec{Key: attempt.Key{1}})
-	require.Equal(t, attempt.Offering, r.State, "it is distance")
-	assert.InDelta(t, r.Class.FirstS-3*0.2, r.Offer.FirstLeftS, 1e-6)
+	require.Equal(t, attempt.Proposing, r.State, "it is distance")
+	assert.InDelta(t, r.Class.FirstS-3*0.2, r.Proposal.FirstLeftS, 1e-6)
 
 	r = s.begin(attempt.Spec{})
-	for r.State == attempt.Offering {
+	for r.State == attempt.Proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 	assert.Equal(t, attempt.Busy, r.End.Outcome, "a nearer router would have more time")
@@ -75,27 +75,27 @@ func TestLatenessIsJudgedAtTheClient(t *testing.T) {
 
 func TestANewRequestPassesOverGatesThatLosePackets(t *testing.T) {
 	lossy := &attempt.Reply{Model: big, Loss: reach.LossReport{Gate: true}}
-	offersUntilRun := func(s *site) (offers int) {
+	proposalsUntilRun := func(s *site) (proposals int) {
 		r := s.begin(attempt.Spec{})
-		for ; r.State == attempt.Offering; offers++ {
+		for ; r.State == attempt.Proposing; proposals++ {
 			r.Replied(s.nowS, lossy)
 		}
 		require.Equal(t, attempt.Streaming, r.State, "loss refuses nobody")
-		return offers
+		return proposals
 	}
 	s := newSite(20, 1)
 	r := s.begin(attempt.Spec{})
 	first := r.Gate
 	r.Replied(s.nowS, lossy)
-	assert.False(t, r.Holding())
+	assert.False(t, r.Reserved())
 	s.reply(r, fleet.Admitted)
 	assert.Equal(t, attempt.Streaming, r.State)
 	assert.NotEqual(t, first, r.Gate)
 
-	assert.Equal(t, 2, offersUntilRun(newSite(1, 1)), "there is no other")
-	assert.Equal(t, 4, offersUntilRun(s))
+	assert.Equal(t, 2, proposalsUntilRun(newSite(1, 1)), "there is no other")
+	assert.Equal(t, 4, proposalsUntilRun(s))
 	s.Reach.Tick()
-	assert.Equal(t, 1, offersUntilRun(s), "no gate is better")
+	assert.Equal(t, 1, proposalsUntilRun(s), "no gate is better")
 }
 
 func TestARouterIsDistantOnlyForTroubleThatItsGatesShare(t *testing.T) {
@@ -118,7 +118,7 @@ func TestARouterIsDistantOnlyForTroubleThatItsGatesShare(t *testing.T) {
 }
 
 func TestANewRequestPassesOverAGateThatIsFarSlowerToReachThanTheRest(t *testing.T) {
-	for tookS, want := range map[float64]attempt.State{0.05: attempt.Streaming, 0.14: attempt.Offering} {
+	for tookS, want := range map[float64]attempt.State{0.05: attempt.Streaming, 0.14: attempt.Proposing} {
 		s := newSite(20, 1)
 		s.hear(10, 0.001)
 		r := s.begin(attempt.Spec{PromptTokens: 100})

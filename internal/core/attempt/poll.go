@@ -49,7 +49,8 @@ func (s seat) trusted() bool { return s.vote != nil && !s.vote.Away && !s.away }
 
 func (p *Poll) ask(s seat, waitS float64) {
 	s.open = true
-	p.Homes, p.Waits = append(p.Homes, s.gate), append(p.Waits, reach.Wait{MostS: waitS})
+	p.Homes = append(p.Homes, s.gate)
+	p.Waits = append(p.Waits, reach.Wait{MostS: waitS})
 	p.asked, p.seats = append(p.asked, len(p.seats)), append(p.seats, s)
 }
 
@@ -71,7 +72,8 @@ func (rt *Router) newPoll(claim Claim, waitS float64) *Poll {
 		return rt.widen(p, waitS)
 	}
 	p.Homes, p.Waits = homes[:0], make([]reach.Wait, 0, HomeCount)
-	p.seats, p.asked = make([]seat, 0, HomeCount), make([]int, 0, HomeCount)
+	p.seats = make([]seat, 0, HomeCount)
+	p.asked = make([]int, 0, HomeCount)
 	for _, home := range homes {
 		p.ask(seat{gate: home, away: rt.wasAway(home)}, rt.briefS(home))
 	}

@@ -19,7 +19,8 @@ const (
 	urgentPauseS  = 0.1
 	longestPauseS = 0.4
 	maxSearches   = 32
-	// maxTurnDowns is how often working engines may answer a request with an error, or with a refusal of their own. The first may have been chance.
+	// maxTurnDowns is how often working engines may answer a request with an error, or with a refusal of their own.
+	// The first may have been chance.
 	maxTurnDowns = 2
 	// maxFruitlessRuns stops a request that crashes engines or gates from going round the fleet.
 	maxFruitlessRuns = 6
@@ -47,7 +48,7 @@ func (f *Failure) fate() Fate {
 	switch {
 	case f.Diverged:
 		return Diverged
-	case f.Cause == fleet.CauseHoldLost:
+	case f.Cause == fleet.CauseReservationLost:
 		return Void
 	case f.Cause == fleet.CauseLinkSilent:
 		return Silent
@@ -59,7 +60,8 @@ func (f *Failure) fate() Fate {
 type recovery struct {
 	// setbacks counts the runs since the last token, and fruitless those of them that the request may have brought down.
 	setbacks, fruitless int
-	// errors and overloads count the runs that working engines turned down, and drops those since the last token that they broke off without a word.
+	// errors and overloads count the runs that working engines turned down, and drops those since the
+	// last token that they broke off without a word.
 	errors, overloads, drops int
 	// stubs counts the runs in a row whose engine failed after only a few tokens.
 	stubs int
@@ -93,7 +95,7 @@ func (r *Request) Advanced(nowS float64) {
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
 func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.countStubs(failure, progress.Tokens-r.progress.Tokens)
-	r.nowS, r.progress, r.hold, r.onTime, r.hailed = nowS, progress, nil, false, false
+	r.nowS, r.progress, r.reservation, r.onTime, r.hailed = nowS, progress, nil, false, false
 	cause := failure.Cause
 	if cause == fleet.CauseErrored && failure.Explained {
 		r.errors++
@@ -128,7 +130,8 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 
 // countStubs keeps a few tokens from passing for progress, or a request that breaks each engine just after its first would never end.
 func (r *Request) countStubs(failure Failure, tokens int) {
-	switch cause := failure.Cause; {
+	cause := failure.Cause
+	switch {
 	case tokens >= stubTokens:
 		r.stubs = 0
 	case tokens > 0 && (cause == fleet.CauseErrored || cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent):
@@ -182,7 +185,7 @@ func (r *Request) replace(cause fleet.Cause, fate Fate) {
 		r.router.Avoid(r.nowS, r.Source.Gate, reach.LinkBroken)
 	case fleet.CauseLinkSilent:
 		r.router.Avoid(r.nowS, r.Source.Gate, reach.NoReply)
-	default: // so that one broken engine does not use up every run while its gate probes it, and lost holds do not spin
+	default: // so that one broken engine does not use up every run while its gate probes it, and lost reservations do not spin
 		afterS = backOffS(r.setbacks)
 	}
 	r.restart(max(afterS, r.yieldS()))
@@ -226,7 +229,8 @@ func (r *Request) Withdrawn(nowS float64, unsent bool) {
 // restart runs an accepted request anew, from what its client has. It waits for room if it must.
 func (r *Request) restart(afterS float64) {
 	r.restartS, r.pauseS = r.router.Senses.AwakeS()+afterS, firstPauseS
-	if r.hopeS = r.restartS; afterS > 0 {
+	r.hopeS = r.restartS
+	if afterS > 0 {
 		r.sleep(afterS)
 	} else {
 		r.start(recovering)

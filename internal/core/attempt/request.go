@@ -15,7 +15,7 @@ type State uint8
 const (
 	Entering State = iota
 	Locating
-	Offering
+	Proposing
 	Polling
 	Attaching
 	Streaming
@@ -31,7 +31,8 @@ type standing uint8
 const (
 	// A fresh request may be refused.
 	fresh standing = iota
-	// A doubted one waits for room, since its client says that an earlier try may have started. That is only its word, so it is placed as new work.
+	// A doubted one waits for room, since its client says that an earlier try may have started.
+	// That is only its word, so it is placed as new work.
 	doubted
 	// For a committed one a commit may have been sent, by any router.
 	committed
@@ -114,13 +115,13 @@ type Request struct {
 	Spec
 	State State
 	// These say how to do what the state asks for.
-	Limit  int
-	Gate   reach.Gate
-	Wait   reach.Wait
-	Offer  Offer
-	Poll   *Poll
-	Source Pointer
-	// Revoke asks the gate to end Source's run if it is still only a hold.
+	Limit    int
+	Gate     reach.Gate
+	Wait     reach.Wait
+	Proposal Proposal
+	Poll     *Poll
+	Source   Pointer
+	// Revoke asks the gate to end Source's run if it is still only a reservation.
 	Revoke bool
 	End    End
 
@@ -161,7 +162,9 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	}
 	switch {
 	case router.Stopping:
-		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10})
+		r.refuseWith(End{
+			Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
+		})
 	case r.Resumed || r.Repeated:
 		r.lookUp(finding, max(claimS, r.patienceS))
 	default:
@@ -172,8 +175,8 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 // Accepted reports whether the request will wait for room instead of being refused.
 func (r *Request) Accepted() bool { return r.standing > fresh }
 
-// Holding reports whether the last hold that a gate gave is still wanted.
-func (r *Request) Holding() bool { return r.hold != nil }
+// Reserved reports whether the last reservation that a gate gave is still wanted.
+func (r *Request) Reserved() bool { return r.reservation != nil }
 
 func (r *Request) raise(to standing) { r.standing = max(r.standing, to) }
 
@@ -207,7 +210,7 @@ func (r *Request) Entered(nowS float64, entered bool) {
 
 // noRoom goes on from a try that has started no run.
 func (r *Request) noRoom(refusal fleet.Refusal) {
-	r.dropHold()
+	r.dropReservation()
 	r.refusal, r.passOver = refusal, false
 	if r.Repeated && refusal.Overload() {
 		r.raise(doubted)
@@ -242,11 +245,12 @@ func (r *Request) noRun() {
 	}
 }
 
-// Unanswered says that the gate of an offer or an attach gave no reply. The shell has closed the stream, so an offer can never start work.
+// Unanswered says that the gate of a proposal or an attach gave no reply.
+// The shell has closed the stream, so a proposal can never start work.
 func (r *Request) Unanswered(nowS float64, found reach.Symptom) {
 	r.nowS = nowS
-	if r.State == Offering {
-		r.offerUnanswered(found)
+	if r.State == Proposing {
+		r.proposalUnanswered(found)
 	} else {
 		r.attachUnanswered(found)
 	}

@@ -101,7 +101,9 @@ func GateOf(member *plan.Member) reach.Gate {
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
 	replaced := rt.Homes
-	rt.Homes, rt.contexts, rt.numbering = newHomes(&roster), newContexts(&roster), roster.Numbering
+	rt.Homes = newHomes(&roster)
+	rt.contexts = newContexts(&roster)
+	rt.numbering = roster.Numbering
 	rt.Reach.SetGates(rt.Homes.gates)
 	rt.noteDepartures(replaced)
 	maps.DeleteFunc(rt.census, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) })

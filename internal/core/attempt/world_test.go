@@ -200,7 +200,7 @@ func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
 	return vote
 }
 
-func (w *world) hold(g *gate) *run {
+func (w *world) reserve(g *gate) *run {
 	held := &run{Pointer: attempt.Pointer{Gate: g.name, Run: attempt.RunID(len(w.runs))}, gate: g, life: g.life}
 	w.runs = append(w.runs, held)
 	w.on(&g.process, 3, held.revoke)
@@ -315,14 +315,14 @@ func (c *call) act() {
 	if c.current != c && w.random.IntN(3) == 0 {
 		c.Cancel()
 	}
-	if held := c.held; held != nil && !c.Holding() {
+	if held := c.held; held != nil && !c.Reserved() {
 		c.held = nil
 		r.ask(held.Gate, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
 	}
 	switch c.State {
-	case attempt.Offering:
+	case attempt.Proposing:
 		var held *run
-		c.ask(func(g *gate) { held = w.hold(g) }, func() {
+		c.ask(func(g *gate) { held = w.reserve(g) }, func() {
 			c.held = held
 			c.Replied(w.nowS, &attempt.Reply{Run: held.Run, Model: big})
 		})
@@ -337,7 +337,7 @@ func (c *call) act() {
 		})
 	case attempt.Streaming:
 		source, text := w.runs[c.Source.Run], c.text
-		if c.Holding() {
+		if c.Reserved() {
 			r.ask(c.Gate, 0, func(*gate) { w.commit(source, text) }, func(bool, reach.Symptom) {})
 		}
 		c.held = nil
@@ -422,7 +422,7 @@ func (c *call) read(source *run) attempt.Failure {
 	case !source.known():
 		return attempt.Failure{Cause: fleet.CauseLinkBroken}
 	case source.revoked:
-		return attempt.Failure{Cause: fleet.CauseHoldLost}
+		return attempt.Failure{Cause: fleet.CauseReservationLost}
 	case !source.continues(c.text):
 		return attempt.Failure{Cause: fleet.CauseAbandoned, Diverged: true}
 	}

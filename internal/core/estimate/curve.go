@@ -6,7 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 )
 
-// Curve is a distribution of answer lengths, small enough to go with every offer.
+// Curve is a distribution of answer lengths, small enough to go with every proposal.
 // The zero value is that of a stranger.
 type Curve struct {
 	_ struct{} `cbor:",toarray"`

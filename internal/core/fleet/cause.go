@@ -16,16 +16,16 @@ const (
 	// CauseEngineSlow is an engine that works, but has slowed too much to keep the answer on time.
 	CauseEngineSlow Cause = "engine_slow"
 	// CauseEngineFailed and CauseEngineSilent are an engine that is dead or hung, and is now out of service.
-	CauseEngineFailed Cause = "engine_failed"
-	CauseEngineSilent Cause = "engine_silent"
-	CauseHoldLost     Cause = "hold_lost"
-	CauseAbandoned    Cause = "abandoned"
-	CauseLinkBroken   Cause = "link_broken"
-	CauseLinkSilent   Cause = "link_silent"
+	CauseEngineFailed    Cause = "engine_failed"
+	CauseEngineSilent    Cause = "engine_silent"
+	CauseReservationLost Cause = "hold_lost"
+	CauseAbandoned       Cause = "abandoned"
+	CauseLinkBroken      Cause = "link_broken"
+	CauseLinkSilent      Cause = "link_silent"
 )
 
 // Causes lists every Cause, for metrics.
 var Causes = []Cause{
 	CauseRejected, CauseErrored, CauseStalled, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
-	CauseHoldLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent,
+	CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent,
 }

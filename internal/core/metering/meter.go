@@ -155,7 +155,7 @@ func (e *Estimator) judge(c *check, live bool) State {
 	case !e.Metered:
 		e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
 		e.SilentKW = e.draw.silent().clamp(c.then.Leeway.clamp(c.missKW)) // it is all that is known of gates yet to be heard
-		e.Metered = live && c.watched && e.steady(c) && agrees // one reading may be a spike
+		e.Metered = live && c.watched && e.steady(c) && agrees            // one reading may be a spike
 		e.believe(c, 1)
 	case !c.watched && !agrees && !goesOn:
 		return "" // the fleet may have moved while nobody led

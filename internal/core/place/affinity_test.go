@@ -79,10 +79,10 @@ func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
 		current.Roles[slot] = plan.Keeper
 	}
 	current.Pools[fleet.Large] = plan.PoolPlan{Keepers: keepers}
-	offers, _ := exhaust(placer, turn(60_000), fleet.RefusedPrefill)
-	assert.Contains(t, keepers[:keeperWindow], offers[0].Slot, "its home is about to close")
-	assert.True(t, offers[0].Keep && !offers[0].Home)
-	assert.Greater(t, len(offers), 10, "it is not refused for the keepers' sake")
+	proposals, _ := exhaust(placer, turn(60_000), fleet.RefusedPrefill)
+	assert.Contains(t, keepers[:keeperWindow], proposals[0].Slot, "its home is about to close")
+	assert.True(t, proposals[0].Keep && !proposals[0].Home)
+	assert.Greater(t, len(proposals), 10, "it is not refused for the keepers' sake")
 
 	lone := Request{Class: large, PromptTokens: 60_000}
 	for range 100 {
@@ -104,8 +104,8 @@ func TestAKeptTurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 		placer, _ := cachingSite(plan.Keeper)
 		request := turn(c.tokens)
 		request.WaitsForHome = c.hasTime
-		offers, _ := exhaust(placer, request, c.refusal)
-		assert.Equal(t, c.waits, len(offers) == 1, "%+v", c)
+		proposals, _ := exhaust(placer, request, c.refusal)
+		assert.Equal(t, c.waits, len(proposals) == 1, "%+v", c)
 	}
 }
 

@@ -69,7 +69,8 @@ func (p *Placer) unplannedRole(nowS float64, slot plan.Slot, keepsLanes bool) pl
 	if !keepsLanes || role != plan.Open || int(slot) >= len(p.held.Plan.Roles) {
 		return role
 	}
-	if role = p.held.Plan.Roles[slot]; role != plan.Open && role != plan.Heavy {
+	role = p.held.Plan.Roles[slot]
+	if role != plan.Open && role != plan.Heavy {
 		return plan.Quick
 	}
 	return role
@@ -80,7 +81,8 @@ func (l *lanes) choose(job *plan.Job, blur float64) (own, other plan.Role, solo 
 	lane := plan.Open
 	if l.terms != nil {
 		price := l.terms.Price(job, blur)
-		lane, solo = l.terms.Lane(&price), l.terms.SoloPrice(&price) < float64(l.terms.SoloBelow)
+		lane = l.terms.Lane(&price)
+		solo = l.terms.SoloPrice(&price) < float64(l.terms.SoloBelow)
 	}
 	for _, role := range slices.Backward(preferences[lane]) {
 		if len(l.byRole[role]) > 0 {

@@ -9,9 +9,9 @@ import (
 )
 
 // Before a request is refused, every instance that may be half empty is asked. Load does not show whether one has the slack
-// for a prompt, so that can take many offers. A router remembers refusals briefly, so that its requests do not all repeat them.
+// for a prompt, so that can take many proposals. A router remembers refusals briefly, so that its requests do not all repeat them.
 const (
-	// emptiestWindow is how many instances an offer is drawn from, so that routers do not crowd the same one.
+	// emptiestWindow is how many instances a proposal is drawn from, so that routers do not crowd the same one.
 	emptiestWindow = 16
 	// roomyLoad is well over half, since a load is up to a plan old and prompts pass quickly.
 	roomyLoad = plan.FullLoad / 5 * 4
@@ -21,13 +21,13 @@ const (
 	lastResortS = 0.25
 )
 
-// The first offers are drawn from so many of the emptiest, however full they seem. Answers that began together may have just ended.
+// The first proposals are drawn from so many of the emptiest, however full they seem. Answers that began together may have just ended.
 var blindWindows = [...]int{emptiestWindow, emptiestWindow / 4, 1, 1}
 
-// lastResorts counts a search's offers of that kind in one pool, since fromS.
+// lastResorts counts a search's proposals of that kind in one pool, since fromS.
 type lastResorts struct {
-	offers int
-	fromS  float64
+	proposals int
+	fromS     float64
 	// suspectsToo is set once the gates that have probably failed may be asked.
 	suspectsToo bool
 }
@@ -41,15 +41,15 @@ type refused struct {
 // lastResort draws among the emptiest instances, and returns nil once no other is worth asking.
 func (s *Search) lastResort(nowS float64) *instance {
 	order := s.placer.emptiestOf(nowS, s.pool)
-	if s.last.offers == 0 {
+	if s.last.proposals == 0 {
 		s.last.fromS, s.retryable = nowS, len(s.tried)
 	}
-	s.last.offers++
-	if s.last.offers > len(blindWindows) {
+	s.last.proposals++
+	if s.last.proposals > len(blindWindows) {
 		s.last.suspectsToo = true
 		return s.roomy(nowS, order)
 	}
-	window := blindWindows[s.last.offers-1]
+	window := blindWindows[s.last.proposals-1]
 	chosen := s.fromWindow(nowS, order, window)
 	if chosen == nil {
 		s.last.suspectsToo = true

@@ -18,13 +18,13 @@ import (
 type bands struct{ firstShare, growth, hurryS float64 }
 
 var (
-	// A new request has little time. It passes 400 busy instances of a thousand in about 25 offers.
+	// A new request has little time. It passes 400 busy instances of a thousand in about 25 proposals.
 	newBands = bands{0.0025, 0.15, 0.06}
 	// Recoveries come by the hundred, and have seconds. They take about 35, and leave fewer instances part full.
 	recoveryBands = bands{0.005, 0.05, 0.25}
 )
 
-// busyS is how long a search may ask busy instances. Offers take milliseconds each on a real network, and one that
+// busyS is how long a search may ask busy instances. Proposals take milliseconds each on a real network, and one that
 // gives up early scatters long answers, so it uses what its first token's target can spare.
 func (b bands) busyS(class *fleet.Class) float64 {
 	const engineS = 0.25
@@ -91,7 +91,8 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 			load = p.loads[i.slot]
 		}
 		at, isListed := places[i]
-		switch role := p.role(nowS, i); {
+		role := p.role(nowS, i)
+		switch {
 		case role == plan.Out || role == plan.Barred:
 		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
 			all = append(all, priced{i, staysOpen, i.rank})

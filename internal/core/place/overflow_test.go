@@ -90,10 +90,10 @@ func TestASearchOnASlowNetworkAsksBusyInstancesForAsLongAsItsTargetAllows(t *tes
 
 func TestARackIsALastResortOnceTwoOfItsGatesHaveFailed(t *testing.T) {
 	asksRack := func(placer *Placer) (early, last bool) {
-		offers, _ := exhaust(placer, moved, fleet.RefusedPrefill)
-		for _, offer := range offers {
-			if offer.Slot < rackMachines {
-				early, last = early || !offer.LastResort, last || offer.LastResort
+		proposals, _ := exhaust(placer, moved, fleet.RefusedPrefill)
+		for _, proposal := range proposals {
+			if proposal.Slot < rackMachines {
+				early, last = early || !proposal.LastResort, last || proposal.LastResort
 			}
 		}
 		return early, last
@@ -120,32 +120,32 @@ func TestARackIsALastResortOnceTwoOfItsGatesHaveFailed(t *testing.T) {
 func TestNoRequestIsRefusedWhileAnInstanceThatMayBeHalfEmptyIsUnasked(t *testing.T) {
 	placer := inACut(1)
 	lastResorts := func(tokens int) int {
-		offers, _ := exhaust(placer, Request{Class: large, PromptTokens: tokens}, fleet.RefusedPrefill)
-		return len(slices.DeleteFunc(offers, func(offer Candidate) bool { return !offer.LastResort }))
+		proposals, _ := exhaust(placer, Request{Class: large, PromptTokens: tokens}, fleet.RefusedPrefill)
+		return len(slices.DeleteFunc(proposals, func(proposal Candidate) bool { return !proposal.LastResort }))
 	}
 	assert.Equal(t, 1000, lastResorts(2000))
 	assert.Equal(t, len(blindWindows), lastResorts(3000), "they have all just refused a shorter prompt")
 	assert.Equal(t, 1000, lastResorts(1000))
 
-	search, offers := placer.Begin(nowS, Request{Class: large}), 0
+	search, proposals := placer.Begin(nowS, Request{Class: large}), 0
 	for atS := float64(nowS); ; atS += 0.01 { // a slow network
 		candidate, found := search.Next(atS)
 		if !found {
 			break
 		}
 		search.Heard(atS, candidate, fleet.RefusedPrefill, 0)
-		offers++
+		proposals++
 	}
-	assert.Less(t, offers, 60)
+	assert.Less(t, proposals, 60)
 }
 
 func TestAGateThatIsSlowToReachIsALastResort(t *testing.T) {
 	placer, _ := site(1, 3, plan.Open)
 	placer.Suspect(nowS, "gate-0")
-	offers, _ := exhaust(placer, Request{Class: large}, fleet.RefusedBatch)
-	at := slices.IndexFunc(offers, func(offer Candidate) bool { return offer.Member.Name == "gate-0" })
+	proposals, _ := exhaust(placer, Request{Class: large}, fleet.RefusedBatch)
+	at := slices.IndexFunc(proposals, func(proposal Candidate) bool { return proposal.Member.Name == "gate-0" })
 	require.GreaterOrEqual(t, at, 2)
-	assert.True(t, offers[at].LastResort)
+	assert.True(t, proposals[at].LastResort)
 }
 
 func TestInACutFlexibleWorkTriesTheCheaperPoolBeforeItWakesAnInstance(t *testing.T) {
@@ -155,10 +155,10 @@ func TestInACutFlexibleWorkTriesTheCheaperPoolBeforeItWakesAnInstance(t *testing
 	current.Roles[0] = plan.Open
 	current.Schedule = &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}
 	poolsInTurn := func(request Request) (pools []fleet.Pool) {
-		offers, _ := exhaust(placer, request, fleet.RefusedPrefill)
-		assert.Zero(t, offers[0].Slot, "the open instance comes first")
-		for _, offer := range offers[1:] {
-			pools = append(pools, offer.Member.Instances[offer.Index].Pool)
+		proposals, _ := exhaust(placer, request, fleet.RefusedPrefill)
+		assert.Zero(t, proposals[0].Slot, "the open instance comes first")
+		for _, proposal := range proposals[1:] {
+			pools = append(pools, proposal.Member.Instances[proposal.Index].Pool)
 		}
 		return slices.Compact(pools)
 	}

@@ -51,21 +51,21 @@ func first(t *testing.T, placer *Placer, request Request) Candidate {
 	return candidate
 }
 
-// exhaust refuses every offer, and returns them with the verdict.
+// exhaust refuses every proposal, and returns them with the verdict.
 func exhaust(placer *Placer, request Request, refusal fleet.Refusal) ([]Candidate, fleet.Refusal) {
-	var offers []Candidate
+	var proposals []Candidate
 	search := placer.Begin(nowS, request)
 	for candidate, found := search.Next(nowS); found; candidate, found = search.Next(nowS) {
-		offers = append(offers, candidate)
+		proposals = append(proposals, candidate)
 		search.Heard(nowS, candidate, refusal, 0)
 	}
-	return offers, search.Refusal()
+	return proposals, search.Refusal()
 }
 
-func poolsOf(offers []Candidate) map[fleet.Pool]bool {
+func poolsOf(proposals []Candidate) map[fleet.Pool]bool {
 	pools := map[fleet.Pool]bool{}
-	for _, offer := range offers {
-		pools[offer.Member.Instances[offer.Index].Pool] = true
+	for _, proposal := range proposals {
+		pools[proposal.Member.Instances[proposal.Index].Pool] = true
 	}
 	return pools
 }
@@ -79,8 +79,8 @@ func TestOnlyFlexibleWorkChangesPool(t *testing.T) {
 	} {
 		placer, current := site(1, 50, plan.Open)
 		current.Moves = toSmall(1)
-		offers, refusal := exhaust(placer, request, fleet.RefusedBatch)
-		assert.Equal(t, want, poolsOf(offers), "%+v", request)
+		proposals, refusal := exhaust(placer, request, fleet.RefusedBatch)
+		assert.Equal(t, want, poolsOf(proposals), "%+v", request)
 		assert.Equal(t, fleet.RefusedBatch, refusal)
 	}
 }
@@ -103,23 +103,23 @@ func TestASuspectMachineIsOnlyALastResort(t *testing.T) {
 	placer, current := site(1, 3, plan.Closed)
 	current.Roles[0] = plan.Open
 	current.Pools[fleet.Large] = plan.PoolPlan{Overflow: []plan.Slot{2, 4}}
-	offers, _ := exhaust(placer, Request{Class: large, Suspect: "gate-0"}, fleet.RefusedBatch)
+	proposals, _ := exhaust(placer, Request{Class: large, Suspect: "gate-0"}, fleet.RefusedBatch)
 
-	at := slices.IndexFunc(offers, func(offer Candidate) bool { return offer.Member.Name == "gate-0" })
+	at := slices.IndexFunc(proposals, func(proposal Candidate) bool { return proposal.Member.Name == "gate-0" })
 	require.GreaterOrEqual(t, at, 2, "it is asked, but after both other machines")
-	assert.True(t, offers[at].LastResort)
+	assert.True(t, proposals[at].LastResort)
 }
 
 func TestClosedInstancesAreOnlyAskedToOverflow(t *testing.T) {
 	placer, current := site(1, 50, plan.Closed)
 	current.Roles[0], current.Roles[2], current.Roles[4] = plan.Open, plan.Open, plan.Barred
-	offers, _ := exhaust(placer, Request{Class: large}, fleet.RefusedBatch)
+	proposals, _ := exhaust(placer, Request{Class: large}, fleet.RefusedBatch)
 
-	require.Greater(t, len(offers), 4)
-	assert.ElementsMatch(t, []plan.Slot{0, 2}, []plan.Slot{offers[0].Slot, offers[1].Slot})
-	for at, offer := range offers {
-		assert.Equal(t, at >= 2, offer.Overflow)
-		assert.NotEqual(t, plan.Barred, current.Roles[offer.Slot])
+	require.Greater(t, len(proposals), 4)
+	assert.ElementsMatch(t, []plan.Slot{0, 2}, []plan.Slot{proposals[0].Slot, proposals[1].Slot})
+	for at, proposal := range proposals {
+		assert.Equal(t, at >= 2, proposal.Overflow)
+		assert.NotEqual(t, plan.Barred, current.Roles[proposal.Slot])
 	}
 }
 
@@ -163,24 +163,24 @@ func TestARecoveryStaysOnItsRevisionAndOffTheFailedGate(t *testing.T) {
 	placer, _ := site(1, 50, plan.Closed)
 	placer.Avoid(nowS, "gate-3")
 	request := Request{Class: flex, Recovery: &Recovery{Pool: fleet.Large, Model: "big", Revision: "r3"}}
-	offers, _ := exhaust(placer, request, fleet.RefusedBatch)
+	proposals, _ := exhaust(placer, request, fleet.RefusedBatch)
 
 	var names []string
-	for _, offer := range offers {
-		names = append(names, offer.Member.Name)
+	for _, proposal := range proposals {
+		names = append(names, proposal.Member.Name)
 	}
 	assert.ElementsMatch(t, []string{"gate-13", "gate-23", "gate-33", "gate-43"}, names)
 }
 
 func TestRefusalsNameTheirCause(t *testing.T) {
 	placer, _ := site(1, 1, plan.Open)
-	offers, refusal := exhaust(placer, Request{Class: large, PromptTokens: 10_000}, fleet.RefusedBatch)
-	assert.Empty(t, offers)
+	proposals, refusal := exhaust(placer, Request{Class: large, PromptTokens: 10_000}, fleet.RefusedBatch)
+	assert.Empty(t, proposals)
 	assert.Equal(t, fleet.RefusedContext, refusal)
 
 	for range 2 { // the second time, the only gate is being avoided
-		offers, refusal = exhaust(placer, Request{Class: large}, fleet.RefusedDown)
-		assert.Len(t, offers, 1)
+		proposals, refusal = exhaust(placer, Request{Class: large}, fleet.RefusedDown)
+		assert.Len(t, proposals, 1)
 		assert.Equal(t, fleet.RefusedDown, refusal)
 	}
 }
@@ -200,10 +200,10 @@ func TestLargeSitesGiveEachRouterItsOwnSubset(t *testing.T) {
 	}
 }
 
-func TestOffersSayWhenTheirPoolHasJustRefusedSomeone(t *testing.T) {
+func TestProposalsSayWhenTheirPoolHasJustRefusedSomeone(t *testing.T) {
 	placer, _ := site(1, 3, plan.Open)
-	offers, _ := exhaust(placer, Request{Class: large}, fleet.RefusedPrefill)
-	assert.False(t, offers[len(offers)-1].Overloaded)
+	proposals, _ := exhaust(placer, Request{Class: large}, fleet.RefusedPrefill)
+	assert.False(t, proposals[len(proposals)-1].Overloaded)
 	assert.True(t, first(t, placer, Request{Class: large}).Overloaded)
 	assert.False(t, first(t, placer, Request{Class: small}).Overloaded)
 	later, _ := placer.Begin(nowS+overloadedS, Request{Class: large}).Next(nowS + overloadedS)

@@ -1,4 +1,4 @@
-// Package place chooses the instances that a router offers a request to. It
+// Package place chooses the instances that a router proposes a request to. It
 // only proposes: the gate has the last word.
 package place
 
@@ -99,7 +99,8 @@ type instance struct {
 }
 
 func servesAlike(a, b *plan.Instance) bool {
-	return a.Model == b.Model && a.Revision == b.Revision && a.Profile.ContextTokens == b.Profile.ContextTokens && slices.Equal(a.Adapters, b.Adapters)
+	return a.Model == b.Model && a.Revision == b.Revision && a.Profile.ContextTokens == b.Profile.ContextTokens &&
+		slices.Equal(a.Adapters, b.Adapters)
 }
 
 // New returns a placer that knows no instances yet.
@@ -115,7 +116,11 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 	}
 	p.roster, p.members = roster, p.subset(roster)
 	for _, known := range p.pools {
-		known.instances, known.slots, known.lanes, known.caches, known.mostOnAGate = nil, nil, lanes{}, false, 0
+		known.instances = nil
+		known.slots = nil
+		known.lanes = lanes{}
+		known.caches = false
+		known.mostOnAGate = 0
 	}
 	p.bySlot = make([]*instance, roster.SlotCount)
 	gates := make(map[string]*gate, len(p.members))
@@ -135,7 +140,8 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 				p.pools = append(p.pools, own)
 			}
 			p.bySlot[slot].rank = float32(math.Mod(float64(len(own.instances)+1)*math.Phi, 1))
-			own.instances, own.slots = append(own.instances, p.bySlot[slot]), append(own.slots, slot)
+			own.instances = append(own.instances, p.bySlot[slot])
+			own.slots = append(own.slots, slot)
 			own.caches = own.caches || !spec.Profile.NoPrefixCache
 			own.prefillW = spec.Profile.PrefillW
 			onGate[own]++

@@ -12,7 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// askedOf lists the models that a request is offered to, in order, on a site with one gate for each instance.
+// askedOf lists the models that a request is proposed to, in order, on a site with one gate for each instance.
 func askedOf(request Request, moves plan.Moves, instances ...plan.Instance) (models []string, refusal fleet.Refusal) {
 	var roster plan.Roster
 	for at, instance := range instances {
@@ -22,9 +22,9 @@ func askedOf(request Request, moves plan.Moves, instances ...plan.Instance) (mod
 	placer := New(1)
 	placer.SetRoster(roster)
 	placer.SetPlan(plan.Held{Plan: &plan.Plan{Roles: slices.Repeat([]plan.Role{plan.Open}, len(instances)), Moves: moves}, MadeAtS: nowS})
-	offers, refusal := exhaust(placer, request, fleet.RefusedBatch)
-	for _, offer := range offers {
-		models = append(models, offer.Member.Instances[0].Model)
+	proposals, refusal := exhaust(placer, request, fleet.RefusedBatch)
+	for _, proposal := range proposals {
+		models = append(models, proposal.Member.Instances[0].Model)
 	}
 	return slices.Compact(models), refusal
 }

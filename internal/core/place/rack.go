@@ -3,7 +3,7 @@ package place
 import "github.com/ebbgate/ebbgate/internal/core/plan"
 
 // Machines fail together. Once two of a rack's gates have failed, the rest are asked only as a last
-// resort: each offer to a silent one would cost a timeout, until the plan counts them as down too.
+// resort: each proposal to a silent one would cost a timeout, until the plan counts them as down too.
 const (
 	// suspectS outlasts the controllers' wait for a silent gate.
 	suspectS = 1.5

@@ -53,7 +53,7 @@ func (r *Request) contextTokens() int {
 	return r.PromptTokens + r.Recovery.Tokens
 }
 
-// Candidate is an instance to offer the request to.
+// Candidate is an instance to propose the request to.
 type Candidate struct {
 	Slot   plan.Slot
 	Member *plan.Member
@@ -65,11 +65,11 @@ type Candidate struct {
 	Solo bool
 	// Home asks the gate to take the request only if its context is still cached. Keep says that it is long, and likely to return.
 	Home, Keep bool
-	// LastResort says that the request may be refused altogether if this offer is.
+	// LastResort says that the request may be refused altogether if this proposal is.
 	LastResort bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
-	// These go in the offer.
+	// These go in the proposal.
 	Expect                    estimate.Prediction
 	InheritShare, InheritRank float32
 }
@@ -100,13 +100,13 @@ var sources = slices.Concat(
 // there, so that it never crowds out the class that has nowhere else to go.
 const guestLoad = plan.FullLoad / 4 * 3
 
-// maxBusyGates ends a search: when so many are short of CPU, more offers only take more of it.
+// maxBusyGates ends a search: when so many are short of CPU, more proposals only take more of it.
 const maxBusyGates = 6
 
 // overloadedS is how long a pool counts as overloaded after a request found no room in it.
 const overloadedS = 5.0
 
-// Search is one request's sequence of offers.
+// Search is one request's sequence of proposals.
 type Search struct {
 	placer  *Placer
 	request Request
@@ -146,7 +146,8 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 		s.pool = p.poolNamed(request.Recovery.Pool)
 	} else if s.flexible() {
 		// The plan may come from another config, so it only chooses among this one's pools.
-		if move := p.held.Move(nowS, request.Class.Name); p.flexDraw(request) < move.ShareOf(s.expect.Profile.Tier) && request.Class.Allows(move.To) {
+		move := p.held.Move(nowS, request.Class.Name)
+		if p.flexDraw(request) < move.ShareOf(s.expect.Profile.Tier) && request.Class.Allows(move.To) {
 			s.pool = p.poolNamed(move.To)
 		}
 	}
@@ -189,22 +190,29 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.next++
 		}
 		if chosen != nil {
-			candidate := s.offer(nowS, chosen, from >= fromOverflow)
-			candidate.Solo, candidate.Home, candidate.LastResort = from == fromSolo, from == fromHome, from == fromLastResort
+			candidate := s.candidate(nowS, chosen, from >= fromOverflow)
+			candidate.Solo = from == fromSolo
+			candidate.Home = from == fromHome
+			candidate.LastResort = from == fromLastResort
 			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
 			return candidate, true
 		}
 	}
 	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
 		other := pools[s.guestIn]
-		if s.guestIn++; other != s.began.name {
-			s.pool, s.next, s.retryable = s.placer.poolNamed(other), 0, 0
+		s.guestIn++
+		if other != s.began.name {
+			s.pool = s.placer.poolNamed(other)
+			s.next = 0
+			s.retryable = 0
 			s.overflowed, s.last = position{}, lastResorts{}
 			return s.Next(nowS)
 		}
 	}
 	if s.spared {
-		s.pool, s.next, s.retryable = s.began, slices.Index(sources, fromOverflow), 0
+		s.pool = s.began
+		s.next = slices.Index(sources, fromOverflow)
+		s.retryable = 0
 		s.overflowed, s.last, s.spared = position{cost: busy}, lastResorts{}, false
 		return s.Next(nowS)
 	}
@@ -223,7 +231,7 @@ func (s *Search) sparesWake(nowS float64) bool {
 	return s.placer.poolNamed(s.request.Class.Pools[1]).prefillW < s.pool.prefillW
 }
 
-func (s *Search) offer(nowS float64, chosen *instance, overflow bool) Candidate {
+func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candidate {
 	s.tried = append(s.tried, chosen)
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
@@ -300,7 +308,8 @@ func (s *Search) fromWindow(nowS float64, order []*instance, window int) *instan
 		if seen > 0 && s.placer.role(nowS, i) == plan.Out && s.placer.role(nowS, chosen) != plan.Out {
 			break
 		}
-		if seen++; s.placer.random.IntN(seen) == 0 {
+		seen++
+		if s.placer.random.IntN(seen) == 0 {
 			chosen = i
 		}
 		if seen == window {
@@ -319,7 +328,8 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if suspect && !s.last.suspectsToo {
 		return false
 	}
-	return (nowS >= s.placer.avoidsUntilS || nowS >= i.gate.avoidUntilS) && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
+	return (nowS >= s.placer.avoidsUntilS || nowS >= i.gate.avoidUntilS) && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) &&
+		!slices.Contains(s.busy, i.gate)
 }
 
 func (s *Search) serves(i *instance) bool {
@@ -328,28 +338,29 @@ func (s *Search) serves(i *instance) bool {
 
 func (s *Search) hasModel(i *instance) bool {
 	spec := i.spec
-	if recovery := s.request.Recovery; recovery != nil && (spec.Model != recovery.Model || spec.Revision != recovery.Revision) {
+	recovery := s.request.Recovery
+	if recovery != nil && (spec.Model != recovery.Model || spec.Revision != recovery.Revision) {
 		return false
 	}
 	return s.request.Class.AllowsModel(spec.Model) && (s.request.Adapter == "" || slices.Contains(spec.Adapters, s.request.Adapter))
 }
 
-// Heard records a gate's reply to the last offer, with the load that it gave.
+// Heard records a gate's reply to the last proposal, with the load that it gave.
 // A gate that did not answer is RefusedDown.
 func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal, load plan.Load) {
 	at := slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })
-	offered := s.tried[at]
-	offered.heard, offered.heardAtS = load, nowS
+	asked := s.tried[at]
+	asked.heard, asked.heardAtS = load, nowS
 	if candidate.LastResort && refusal.Overload() {
-		offered.refused = refused{s.request.contextTokens(), nowS + refusedS}
+		asked.refused = refused{s.request.contextTokens(), nowS + refusedS}
 	}
 	switch {
 	case candidate.Home && s.awaitsHome(refusal):
 		s.context.waits, s.refusal = true, fleet.RefusedPrefill
 	case refusal == fleet.RefusedDown:
-		s.placer.avoid(nowS, offered.gate)
+		s.placer.avoid(nowS, asked.gate)
 	case refusal == fleet.RefusedBusy:
-		s.busy, s.refusal = append(s.busy, offered.gate), refusal
+		s.busy, s.refusal = append(s.busy, asked.gate), refusal
 	case refusal.Overload(), refusal == fleet.RefusedContext && !s.refusal.Overload():
 		s.refusal = refusal
 	}

@@ -15,14 +15,14 @@ const (
 	// An engine that has just come back may be cold, and is the emptiest of its pool. It gets
 	// this many requests without a first token at a time, and one more for each that it gives.
 	warmUpRequests = 4
-	// fullS is how long an engine that said it was full is offered nothing, so that a search can end in a refusal.
+	// fullS is how long an engine that said it was full is given nothing, so that a search can end in a refusal.
 	fullS = 0.25
 	// paceTokens are too many for a slow engine to hide in the time allowed for the first.
 	paceTokens = 100
 	// hiccupS is too short a pause of the gate to make an engine seem slow.
 	hiccupS = 0.1
-	// A prompt may take heldMargin times the reading of what its engine's memory shows, however short it was thought to be.
-	heldMargin = 1.25
+	// A prompt may take gaugeMargin times the reading of what its engine's memory shows, however short it was thought to be.
+	gaugeMargin = 1.25
 	// Text has at most four times its estimate in tokens, and a target gives a token about twice the time to read it.
 	denseFactor = 2
 	// No prompt is longer than the context. Its later tokens are slower, so it needs the time that a target gives this much of it.
@@ -31,7 +31,7 @@ const (
 
 // Account is the part of admit.Account that runs use.
 type Account interface {
-	Offer(nowS float64, offer admit.Offer, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal)
+	Propose(nowS float64, proposal admit.Proposal, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal)
 	Commit(nowS float64, ticket *admit.Ticket) bool
 	Tokens(nowS float64, ticket *admit.Ticket, count int)
 	Finish(nowS float64, ticket *admit.Ticket)
@@ -42,8 +42,8 @@ type Account interface {
 	Load() plan.Load
 	SetUp(up bool)
 	SetForeign(running, waiting int, kvShare float64)
-	SetHeld(atS, kvShare float64, known bool)
-	HeldPromptS() float64
+	SetKVGauge(atS, kvShare float64, known bool)
+	GaugedPromptS() float64
 }
 
 // Instance is one engine as its gate knows it: its health, its account and its runs.
@@ -101,50 +101,50 @@ func (in *Instance) applyHealth() {
 	in.account.SetUp(in.up)
 }
 
-// Offer finds room for a request, or refuses it. shed is the draw of a strained gate. The caller passes the ticket to Hold.
-func (in *Instance) Offer(
-	now Now, offer *admit.Offer, shed bool, held plan.Held, seat plan.Seat, index int,
+// Propose finds room for a request, or refuses it. shed is the draw of a strained gate. The caller passes the ticket to Reserve.
+func (in *Instance) Propose(
+	now Now, proposal *admit.Proposal, shed bool, held plan.Held, seat plan.Seat, index int,
 ) (*admit.Ticket, fleet.Refusal, plan.Load) {
 	switch {
 	case !in.up:
 		return nil, fleet.RefusedDown, plan.FullLoad
-	case shed && !offer.Recovery:
+	case shed && !proposal.Recovery:
 		return nil, fleet.RefusedBusy, plan.FullLoad
 	case now.AwakeS < in.fullUntilS:
 		return nil, fleet.RefusedBatch, plan.FullLoad
 	case in.withoutToken >= in.mostWithoutToken:
 		return nil, fleet.RefusedPrefill, plan.FullLoad
 	}
-	ticket, refusal := in.account.Offer(now.S, *offer, held, seat, index)
+	ticket, refusal := in.account.Propose(now.S, *proposal, held, seat, index)
 	return ticket, refusal, in.account.Load()
 }
 
-// Hold begins a run. One that is keyed outlives its readers for a while, since its client can come back.
-func (in *Instance) Hold(now Now, r *Run, ticket *admit.Ticket, offer *admit.Offer, keyed bool) {
-	target := in.classes.Named(offer.Class)
+// Reserve begins a run. One that is keyed outlives its readers for a while, since its client can come back.
+func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *admit.Proposal, keyed bool) {
+	target := in.classes.Named(proposal.Class)
 	*r = Run{
-		Ticket: ticket, Owner: r.Owner, keyed: keyed, sequences: int32(max(offer.Choices, 1)), sinceS: now.AwakeS,
-		firstDueS: now.S + offer.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,
-		firstS:  target.FirstTokenS(offer.PromptTokens + offer.Generated),
-		lengthS: float64(cmp.Or(offer.MaxTokens, in.contextTokens)) * target.PerTokenS(),
+		Ticket: ticket, Owner: r.Owner, keyed: keyed, sequences: int32(max(proposal.Choices, 1)), sinceS: now.AwakeS,
+		firstDueS: now.S + proposal.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,
+		firstS:  target.FirstTokenS(proposal.PromptTokens + proposal.Generated),
+		lengthS: float64(cmp.Or(proposal.MaxTokens, in.contextTokens)) * target.PerTokenS(),
 	}
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
-		denseTokens := denseFactor*offer.PromptTokens + offer.Generated
-		if !offer.Batch {
+		denseTokens := denseFactor*proposal.PromptTokens + proposal.Generated
+		if !proposal.Batch {
 			denseTokens = min(denseTokens, int(fullContextShare*float64(in.contextTokens)))
 		}
-		r.firstS = max(r.firstS, target.FirstTokenS(denseTokens), offer.FirstLeftS)
+		r.firstS = max(r.firstS, target.FirstTokenS(denseTokens), proposal.FirstLeftS)
 	}
 	in.runs = append(in.runs, r)
 	in.withoutToken++
 }
 
-// Commit turns a hold into work, with its sender as a reader.
+// Commit turns a reservation into work, with its sender as a reader.
 // If it returns false the run has Ended; otherwise the caller starts the engine.
 func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	r.readers++
-	if r.state != Held || !in.account.Commit(now.S, r.Ticket) {
-		in.End(now, r, fleet.CauseHoldLost)
+	if r.state != Reserved || !in.account.Commit(now.S, r.Ticket) {
+		in.End(now, r, fleet.CauseReservationLost)
 		return false
 	}
 	r.state = Prefilling
@@ -221,10 +221,10 @@ func (in *Instance) Detach(now Now, r *Run) {
 	}
 }
 
-// Revoke ends a run that is still only a hold, so that it can never start.
+// Revoke ends a run that is still only a reservation, so that it can never start.
 func (in *Instance) Revoke(now Now, r *Run) {
-	if r.state == Held {
-		in.End(now, r, fleet.CauseHoldLost)
+	if r.state == Reserved {
+		in.End(now, r, fleet.CauseReservationLost)
 	}
 }
 
@@ -307,13 +307,13 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 // review brings the runs' waits up to date, and returns what they need to know of the engine.
 func (in *Instance) review(now Now) health.Need {
 	need, crowd := health.NoNeed(), 0
-	heldS := in.account.HeldPromptS()
+	heldS := in.account.GaugedPromptS()
 	for _, r := range in.runs {
-		if r.state == Held {
+		if r.state == Reserved {
 			continue
 		}
 		if r.state == Prefilling {
-			r.firstS = max(r.firstS, heldMargin*heldS)
+			r.firstS = max(r.firstS, gaugeMargin*heldS)
 		}
 		if r.state == Prefilling && in.lags(now, r) {
 			r.lagged, need.Gauges = true, true
@@ -356,7 +356,7 @@ func (in *Instance) Probed(healthy bool) {
 // Scraped ends a scrape.
 func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 	begunS := in.engine.Scraped(gauges)
-	in.account.SetHeld(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
+	in.account.SetKVGauge(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())
 }
 

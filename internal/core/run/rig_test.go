@@ -87,22 +87,22 @@ func newRig(t *testing.T, m meter) *rig {
 	return r
 }
 
-func (r *rig) offer(offer admit.Offer) (*job, fleet.Refusal) {
-	offer.PromptTokens = max(offer.PromptTokens, 20)
-	offer.Class = "large"
-	offer.FirstLeftS = cmp.Or(offer.FirstLeftS, fleet.DefaultClasses().Named(offer.Class).FirstTokenS(offer.PromptTokens))
-	ticket, refusal, _ := r.Offer(r.now, &offer, false, plan.Held{}, plan.Seat{}, 0)
+func (r *rig) proposal(proposal admit.Proposal) (*job, fleet.Refusal) {
+	proposal.PromptTokens = max(proposal.PromptTokens, 20)
+	proposal.Class = "large"
+	proposal.FirstLeftS = cmp.Or(proposal.FirstLeftS, fleet.DefaultClasses().Named(proposal.Class).FirstTokenS(proposal.PromptTokens))
+	ticket, refusal, _ := r.Propose(r.now, &proposal, false, plan.Held{}, plan.Seat{}, 0)
 	if ticket == nil {
 		return nil, refusal
 	}
 	j := &job{endedS: math.Inf(1)}
 	j.Owner = j
-	r.Hold(r.now, &j.Run, ticket, &offer, true)
+	r.Reserve(r.now, &j.Run, ticket, &proposal, true)
 	return j, refusal
 }
 
 func (r *rig) start(work run.Work, d doing) *job {
-	j, refusal := r.offer(admit.Offer{})
+	j, refusal := r.proposal(admit.Proposal{})
 	require.Equal(r.t, fleet.Admitted, refusal)
 	require.True(r.t, r.Commit(r.now, &j.Run, work))
 	j.doing, r.jobs = d, append(r.jobs, j)

@@ -1,4 +1,4 @@
-// Package run is a gate's part in a request: one hold on one engine, the work, and
+// Package run is a gate's part in a request: one reservation on one engine, the work, and
 // how it ends. It has no clock and does no I/O. The real gate and the virtual
 // drill tell an Instance what happens, call Tick, and do what that returns.
 package run
@@ -14,7 +14,7 @@ type State uint8
 
 // The states, in order. A run can skip to Ended from any.
 const (
-	Held       State = iota // room is kept for it, and no work has started
+	Reserved   State = iota // room is kept for it, and no work has started
 	Prefilling              // the engine has it, and has given no token
 	Decoding
 	Diagnosing // its stream broke, and it is not yet known whether it or the engine is at fault
@@ -44,9 +44,9 @@ const (
 	marginS, pressedMarginS = 0.1, 0.5
 	// orphanS is how long a keyed answer runs on with nobody reading it.
 	orphanS = 3.0
-	// A hold that a repeat is waiting behind is revoked after contestedHoldS; any other after longestHoldS.
-	contestedHoldS = 2 * admit.HoldS
-	longestHoldS   = 30.0
+	// A reservation that a repeat is waiting behind is revoked after contestedReservationS; any other after longestReservationS.
+	contestedReservationS = 2 * admit.ReserveS
+	longestReservationS   = 30.0
 	// strainGraceS is added to every wait by a gate that is short of CPU: its engines share that CPU, and routers are slow to get through.
 	strainGraceS = 10.0
 	// slackS is how far past its target a token may be before an engine that shows no other work is hung.
@@ -211,10 +211,10 @@ func (r *Run) dueS(now Now, workedS float64) float64 {
 
 // verdict returns the cause for which the run must end now, if there is one. pausedS is when a run that may pause last did.
 func (r *Run) verdict(now Now, engine *health.Engine, pausedS float64) fleet.Cause {
-	if r.state == Held {
+	if r.state == Reserved {
 		waitS := now.AwakeS - r.sinceS
-		if waitS > longestHoldS || r.readers > 0 && waitS > contestedHoldS+now.graceS() {
-			return fleet.CauseHoldLost
+		if waitS > longestReservationS || r.readers > 0 && waitS > contestedReservationS+now.graceS() {
+			return fleet.CauseReservationLost
 		}
 		return ""
 	}

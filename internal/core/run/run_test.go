@@ -158,7 +158,7 @@ func TestAnImageThatStopsItsEngineStaysWhileOthersLeave(t *testing.T) {
 func TestPatienceGrowsWithThePromptWithEarlierSilencesAndWithStrain(t *testing.T) {
 	for _, shows := range []meter{noMetrics, countsTokens} {
 		r := newRig(t, shows)
-		long, _ := r.offer(admit.Offer{PromptTokens: 100_000})
+		long, _ := r.proposal(admit.Proposal{PromptTokens: 100_000})
 		require.True(t, r.Commit(r.now, &long.Run, plain))
 		r.frozen = true
 		assert.InDelta(t, 16.4, r.endsWithin(20, long, fleet.CauseEngineSilent), 0.2)
@@ -311,7 +311,7 @@ func TestAFullEngineIsLeftAloneBriefly(t *testing.T) {
 	j := r.start(plain, nothing)
 	r.breaks(j, run.Full)
 	r.endsWithin(0.1, j, fleet.CauseOverloaded)
-	_, refusal := r.offer(admit.Offer{})
+	_, refusal := r.proposal(admit.Proposal{})
 	assert.True(t, refusal.Overload())
 	r.pass(0.3)
 	r.start(plain, streaming)
@@ -327,7 +327,7 @@ func TestAnEngineThatIsBackEarnsItsLoad(t *testing.T) {
 		for range room {
 			r.start(plain, streaming)
 		}
-		_, refusal := r.offer(admit.Offer{})
+		_, refusal := r.proposal(admit.Proposal{})
 		assert.Equal(t, fleet.RefusedPrefill, refusal)
 		r.pass(stepS)
 	}
@@ -335,13 +335,13 @@ func TestAnEngineThatIsBackEarnsItsLoad(t *testing.T) {
 
 func TestRunsThatNobodyWantsEnd(t *testing.T) {
 	r := newRig(t, countsTokens)
-	forgotten, _ := r.offer(admit.Offer{})
-	assert.InDelta(t, 30, r.endsWithin(31, forgotten, fleet.CauseHoldLost), 0.2)
+	forgotten, _ := r.proposal(admit.Proposal{})
+	assert.InDelta(t, 30, r.endsWithin(31, forgotten, fleet.CauseReservationLost), 0.2)
 	assert.False(t, r.Commit(r.now, &forgotten.Run, plain))
 
-	contested, _ := r.offer(admit.Offer{})
+	contested, _ := r.proposal(admit.Proposal{})
 	r.Attach(&contested.Run)
-	assert.InDelta(t, 1, r.endsWithin(2, contested, fleet.CauseHoldLost), 0.2)
+	assert.InDelta(t, 1, r.endsWithin(2, contested, fleet.CauseReservationLost), 0.2)
 
 	j := r.start(plain, streaming)
 	r.Detach(r.now, &j.Run)
@@ -380,7 +380,7 @@ func TestAWaitForASweepIsNotASlowEngine(t *testing.T) {
 	first := r.start(plain, streaming)
 	r.pass(3)
 	r.End(r.now, &first.Run, "")
-	j, _ := r.offer(admit.Offer{})
+	j, _ := r.proposal(admit.Proposal{})
 	r.pass(0.4) // a slow network has used up its spare time
 	require.True(t, r.Commit(r.now, &j.Run, plain))
 	j.doing, r.jobs = nothing, append(r.jobs, j)
@@ -408,7 +408,7 @@ func TestTokensThatTheGateLeavesUnreadAreNotItsEnginesSlowness(t *testing.T) {
 		first := r.start(plain, streaming)
 		r.pass(3)
 		r.End(r.now, &first.Run, "")
-		j, _ := r.offer(admit.Offer{FirstLeftS: 0.35})
+		j, _ := r.proposal(admit.Proposal{FirstLeftS: 0.35})
 		require.True(t, r.Commit(r.now, &j.Run, plain))
 		j.SetMovable(true)
 		r.Heard(r.now.S, &j.Run, 1)

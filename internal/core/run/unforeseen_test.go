@@ -36,7 +36,7 @@ func TestAPromptFarPastItsEstimateIsNoSlowOrHungEngine(t *testing.T) {
 		long, behind := r.start(plain, reading), r.start(plain, queueing)
 		behind.SetMovable(true)
 		r.pass(1)
-		_, refusal := r.offer(admit.Offer{})
+		_, refusal := r.proposal(admit.Proposal{})
 		assert.Equal(t, fleet.RefusedPrefill, refusal, "%s: nothing more may queue behind it", name)
 
 		r.pass(readS - 1)
@@ -60,7 +60,7 @@ func TestAnAnswerStaysWhileAnUnforeseenPromptSlowsItsSteps(t *testing.T) {
 		r := provenRig(t, countsSteps)
 		answer := r.start(plain, streaming)
 		answer.SetMovable(true)
-		long, _ := r.offer(admit.Offer{Media: c.media, LastResort: true})
+		long, _ := r.proposal(admit.Proposal{Media: c.media, LastResort: true})
 		require.True(t, r.Commit(r.now, &long.Run, run.Work{Media: c.media}))
 		long.doing, r.jobs, r.slowdown = reading, append(r.jobs, long), 7
 		r.pass(3)
@@ -78,7 +78,7 @@ func TestAnAnswerStaysWhileAnUnforeseenPromptSlowsItsSteps(t *testing.T) {
 func TestTheDensestTextIsNoHungEngineThatShowsNothing(t *testing.T) {
 	const estimate, readS = 20_000, 4 * 20_000 * 0.00007
 	r := newRig(t, noMetrics)
-	dense, _ := r.offer(admit.Offer{PromptTokens: estimate})
+	dense, _ := r.proposal(admit.Proposal{PromptTokens: estimate})
 	require.True(t, r.Commit(r.now, &dense.Run, plain))
 	r.frozen = true
 	assert.Greater(t, r.endsWithin(8, dense, fleet.CauseEngineSilent), readS)
@@ -97,19 +97,19 @@ func TestAnothersWorkIsNoSlowEngine(t *testing.T) {
 
 func TestRoomIsKeptForARareDoubtfulPromptToBeLong(t *testing.T) {
 	stranger := (*estimate.Table)(nil).Predict("large", &estimate.Traits{}, 20)
-	for name, doubtful := range map[string]admit.Offer{"an image": {Media: true}, "a new sender's": {Expect: stranger}} {
+	for name, doubtful := range map[string]admit.Proposal{"an image": {Media: true}, "a new sender's": {Expect: stranger}} {
 		r := newRig(t, countsTokens)
 		kept := 0
 		for range 20 {
-			first, _ := r.offer(doubtful)
-			second, _ := r.offer(admit.Offer{})
+			first, _ := r.proposal(doubtful)
+			second, _ := r.proposal(admit.Proposal{})
 			if second == nil {
 				kept++
-				second, _ = r.offer(admit.Offer{LastResort: true})
+				second, _ = r.proposal(admit.Proposal{LastResort: true})
 			}
 			require.NotNil(t, second, "%s: nobody is refused for it", name)
-			r.End(r.now, &first.Run, fleet.CauseHoldLost)
-			r.End(r.now, &second.Run, fleet.CauseHoldLost)
+			r.End(r.now, &first.Run, fleet.CauseReservationLost)
+			r.End(r.now, &second.Run, fleet.CauseReservationLost)
 		}
 		assert.Equal(t, 3, kept, name)
 	}
@@ -117,11 +117,11 @@ func TestRoomIsKeptForARareDoubtfulPromptToBeLong(t *testing.T) {
 
 func TestABatchIsAdmittedByItsWholeLength(t *testing.T) {
 	r := newRig(t, countsTokens)
-	batch, _ := r.offer(admit.Offer{PromptTokens: 131_000, WholeTokens: 400_000, Batch: true})
+	batch, _ := r.proposal(admit.Proposal{PromptTokens: 131_000, WholeTokens: 400_000, Batch: true})
 	require.True(t, r.Commit(r.now, &batch.Run, tools))
 	batch.doing, r.jobs = reading, append(r.jobs, batch)
 	r.pass(25)
-	_, refusal := r.offer(admit.Offer{LastResort: true})
+	_, refusal := r.proposal(admit.Proposal{LastResort: true})
 	assert.True(t, refusal.Overload())
 	assert.Equal(t, run.Prefilling, batch.State(), batch.Cause())
 }

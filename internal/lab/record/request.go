@@ -79,7 +79,7 @@ type Hops struct {
 	EarlierS float64 `json:"earlier_s"`
 	// NetworkS was spent between client and router, both ways.
 	NetworkS float64 `json:"network_s"`
-	// PlacingS was spent on offers to gates, and EngineS from the commit to the engine's first event.
+	// PlacingS was spent on proposals to gates, and EngineS from the commit to the engine's first event.
 	PlacingS float64 `json:"placing_s"`
 	EngineS  float64 `json:"engine_s"`
 }

@@ -24,9 +24,9 @@ func openDoorFor(in plan.Instance) openDoor {
 
 func newOpenDoor(in plan.Instance, _ fleet.Classes) virtual.Account { return openDoorFor(in) }
 
-func (l openDoor) Offer(nowS float64, offer admit.Offer, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal) {
-	offer.FirstLeftS = outOfReach
-	return l.Account.Offer(nowS, offer, held, seat, index)
+func (l openDoor) Propose(nowS float64, proposal admit.Proposal, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal) {
+	proposal.FirstLeftS = outOfReach
+	return l.Account.Propose(nowS, proposal, held, seat, index)
 }
 
 // fixedCount admits while an instance has fewer than countLimit requests.
@@ -36,11 +36,13 @@ func newFixedCount(in plan.Instance, _ fleet.Classes) virtual.Account {
 	return fixedCount{openDoorFor(in)}
 }
 
-func (l fixedCount) Offer(nowS float64, offer admit.Offer, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal) {
+func (l fixedCount) Propose(
+	nowS float64, proposal admit.Proposal, held plan.Held, seat plan.Seat, index int,
+) (*admit.Ticket, fleet.Refusal) {
 	if l.Len() >= countLimit {
 		return nil, fleet.RefusedBatch
 	}
-	return l.openDoor.Offer(nowS, offer, held, seat, index)
+	return l.openDoor.Propose(nowS, proposal, held, seat, index)
 }
 
 func (l fixedCount) Load() plan.Load {

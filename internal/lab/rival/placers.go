@@ -20,7 +20,7 @@ type commanded struct {
 	virtual.ShippedPlacer
 	random *rand.Rand
 	held   plan.Held
-	// duringCut lists a pool's slots in the order in which to offer.
+	// duringCut lists a pool's slots in the order in which to ask them.
 	duringCut func(pool larkspur.Pool) *listSearch
 }
 
@@ -60,7 +60,7 @@ func (p *commanded) Begin(nowS float64, request place.Request) virtual.Search {
 	return p.ShippedPlacer.Begin(nowS, request)
 }
 
-// listSearch offers to each slot of a list that counts has under countLimit.
+// listSearch asks each slot of a list that counts has under countLimit.
 type listSearch struct {
 	slots  []plan.Slot
 	counts plan.Loads

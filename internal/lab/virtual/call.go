@@ -17,8 +17,8 @@ type call struct {
 	router *router
 	// core is the router's when the call came.
 	core *attempt.Router
-	// hold is the open stream of an offer, and source the one that is being relayed.
-	hold, source *hold
+	// reservation is the open stream of a proposal, and source the one that is being relayed.
+	reservation, source *reservation
 	// unsent is set while the commit has not reached its gate, blocked while tokens cannot reach the client, and flowing once any have.
 	unsent, blocked, flowing bool
 	need                     attempt.Need
@@ -56,9 +56,9 @@ func (c *call) begin() {
 // act does what the request's state asks for.
 func (c *call) act() {
 	w := c.client.world
-	if c.hold != nil && !c.Holding() {
-		c.router.tell(c.hold.machine(), c.hold.revoke)
-		c.hold = nil
+	if c.reservation != nil && !c.Reserved() {
+		c.router.tell(c.reservation.machine(), c.reservation.revoke)
+		c.reservation = nil
 	}
 	c.sendEntry()
 	switch c.State {
@@ -67,8 +67,8 @@ func (c *call) act() {
 	case attempt.Entering:
 		c.Entered(w.nowS, true)
 		c.act()
-	case attempt.Offering:
-		c.offer()
+	case attempt.Proposing:
+		c.propose()
 	case attempt.Polling:
 		c.poll()
 	case attempt.Attaching:
@@ -94,14 +94,14 @@ func (c *call) act() {
 	}
 }
 
-func (c *call) offer() {
+func (c *call) propose() {
 	r, w := c.client, c.client.world
 	var reply attempt.Reply
-	var given *hold
+	var given *reservation
 	gaveUp := false
 	c.router.ask(c.Gate, c.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it
-			given, reply = m.instances[c.Offer.Index].hold(r, &c.Offer)
+			given, reply = m.instances[c.Proposal.Index].propose(r, &c.Proposal)
 			reply.Loss = m.packets.report(c.router)
 		}
 	}, func(ok bool, found reach.Symptom) {
@@ -115,7 +115,7 @@ func (c *call) offer() {
 		case !ok:
 			c.Unanswered(w.nowS, found)
 		default:
-			c.hold = given
+			c.reservation = given
 			c.Replied(w.nowS, &reply)
 		}
 		c.act()
@@ -153,7 +153,7 @@ func (c *call) pollEach(p *attempt.Poll) {
 
 func (c *call) attach() {
 	r, revoke, gaveUp, fate := c.client, c.Revoke, false, attempt.Untried
-	wanted := r.holds[c.Source.Run]
+	wanted := r.reservations[c.Source.Run]
 	c.router.ask(c.Gate, c.Wait, func(*machine) {
 		if revoke && !gaveUp {
 			wanted.revoke()
@@ -180,10 +180,10 @@ func (c *call) attach() {
 
 func (c *call) stream() {
 	r := c.client
-	source := r.holds[c.Source.Run]
-	c.source, c.hold, c.need = source, nil, c.Need()
+	source := r.reservations[c.Source.Run]
+	c.source, c.reservation, c.need = source, nil, c.Need()
 	c.router.advise() // in the response's headers
-	c.unsent, c.blocked, c.flowing = c.Holding(), true, false
+	c.unsent, c.blocked, c.flowing = c.Reserved(), true, false
 	if !c.unsent {
 		c.review()
 		return
@@ -256,8 +256,8 @@ func (c *call) closeSource() {
 func (c *call) cancel() {
 	c.closeSource()
 	c.Cancel()
-	if c.hold != nil {
-		c.router.tell(c.hold.machine(), c.hold.revoke)
+	if c.reservation != nil {
+		c.router.tell(c.reservation.machine(), c.reservation.revoke)
 	}
 }
 

@@ -66,15 +66,15 @@ func (r *request) censusAt(m *machine) *attempt.Claimed {
 	reply := &attempt.Claimed{Listed: true}
 	for _, in := range m.instances {
 		for _, running := range in.runs {
-			reply.Keys = append(reply.Keys, running.hold.request.key().Mark())
+			reply.Keys = append(reply.Keys, running.reservation.request.key().Mark())
 		}
 	}
-	for id, h := range r.holds {
-		if h.committed && h.machine() == m && h.known() {
-			served := h.instance.declared
+	for id, res := range r.reservations {
+		if res.committed && res.machine() == m && res.known() {
+			served := res.instance.declared
 			model := attempt.Model{Pool: served.Pool, Name: served.Model, Revision: served.Revision}
 			reply.Pointer = &attempt.Pointer{Run: attempt.RunID(id), Model: model}
-			reply.RunAgeS = r.world.nowS - h.heldS
+			reply.RunAgeS = r.world.nowS - res.reservedS
 		}
 	}
 	return reply

@@ -74,8 +74,8 @@ type instance struct {
 // tally counts the tokens of a run that its gate has read. It stands apart
 // from the run so that catching up, the drill's hottest loop, reads little memory.
 type tally struct {
-	hold   *hold
-	ticket *admit.Ticket
+	reservation *reservation
+	ticket      *admit.Ticket
 	// told stays at -1 until the first token. The engine withholds all after shown.
 	told, shown int32
 	// unread are those that the account has had, and the run not yet.
@@ -126,13 +126,13 @@ func (in *instance) start(slot uint64) {
 	in.engine = engine.New(0, engine.Config{
 		Physics: truth, Error: engine.SeededError(s.Seed, slot).And(fleetError),
 		FirstToken: func(atS float64, r *engine.Request) {
-			if h, ok := r.Owner.(*hold); ok {
-				h.begin(atS)
+			if res, ok := r.Owner.(*reservation); ok {
+				res.begin(atS)
 			}
 		},
 		Finished: func(atS float64, r *engine.Request) {
-			if h, ok := r.Owner.(*hold); ok {
-				h.finish(atS)
+			if res, ok := r.Owner.(*reservation); ok {
+				res.finish(atS)
 			} else if r == in.canary {
 				in.endedTokens++
 				in.answerCanary(health.Token)
@@ -181,7 +181,7 @@ func (in *instance) catchUp() (stats engine.Stats) {
 		switch {
 		case t.told < 0:
 		case stats.Evictions > 0:
-			in.tell(t, nowS, t.hold.work.Tokens())
+			in.tell(t, nowS, t.reservation.work.Tokens())
 		default:
 			in.tell(t, nowS, stats.Steps-int(t.fromStep))
 		}
@@ -199,7 +199,7 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 	case fresh <= 0:
 		return
 	case t.told <= 0:
-		in.state.Heard(atS, &t.hold.state, tokens)
+		in.state.Heard(atS, &t.reservation.state, tokens)
 	default:
 		in.account.Tokens(atS, t.ticket, fresh)
 		t.unread += int32(fresh)
@@ -207,14 +207,14 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 	t.told = int32(tokens)
 	if t.shown-t.told <= t.followWithin && t.told < t.shown {
 		t.followWithin = 0
-		t.hold.followShown()
+		t.reservation.followShown()
 	}
 }
 
 // read brings a run up to date with its account. Only a tick and the run's end need that.
 func (in *instance) read(t *tally) {
 	if t.unread > 0 {
-		in.state.Read(&t.hold.state, int(t.unread))
+		in.state.Read(&t.reservation.state, int(t.unread))
 		t.unread = 0
 	}
 }
@@ -241,7 +241,7 @@ func (in *instance) tick() {
 		now := in.now()
 		checks, ended := in.state.Tick(now)
 		for _, state := range ended {
-			state.Owner.(*hold).settle()
+			state.Owner.(*reservation).settle()
 		}
 		if checks.Scrape {
 			in.state.Scraped(now, in.gauges())
@@ -274,7 +274,7 @@ func (in *instance) gauges() health.Gauges {
 		Generated: in.endedTokens, Counted: true, HasKV: true,
 	}
 	for i := range in.runs {
-		gauges.Generated += in.runs[i].hold.work.Tokens()
+		gauges.Generated += in.runs[i].reservation.work.Tokens()
 	}
 	return gauges
 }
@@ -298,9 +298,9 @@ func (in *instance) answerCanary(answer health.Answer) {
 // crash ends all the engine's work, and breaks its streams.
 func (in *instance) crash() {
 	for _, dropped := range in.engine.Kill(in.world.nowS) {
-		if h, ok := dropped.Owner.(*hold); ok {
-			h.leave(record.Abort)
-			h.broke(run.Cut)
+		if res, ok := dropped.Owner.(*reservation); ok {
+			res.leave(record.Abort)
+			res.broke(run.Cut)
 		} else if dropped == in.canary {
 			in.answerCanary(health.Error)
 		}

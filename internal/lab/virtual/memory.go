@@ -51,19 +51,20 @@ func (w *world) prefetchEngines() {
 func (w *world) prefetchEnds(ends []lastToken) {
 	sum := 0.0
 	for _, end := range ends {
-		h := end.hold
-		sum += float64(h.relayed+h.work.CachedTokens+h.work.Tokens()+h.instance.position+len(h.instance.state.Runs())) + h.request.SentS +
-			h.request.LastS + h.request.resumedS
+		res := end.reservation
+		sum += float64(res.relayed+res.work.CachedTokens+res.work.Tokens()+res.instance.position+len(res.instance.state.Runs())) +
+			res.request.SentS +
+			res.request.LastS + res.request.resumedS
 	}
 	for _, end := range ends {
-		h := end.hold
-		if c := h.request.call; c != nil {
-			sum += float64(c.router.paused+c.PromptTokens+int(c.State)+int(c.Source.Run)) + h.instance.machine.awakeS
+		res := end.reservation
+		if c := res.request.call; c != nil {
+			sum += float64(c.router.paused+c.PromptTokens+int(c.State)+int(c.Source.Run)) + res.instance.machine.awakeS
 		}
-		if a, ok := h.account.(*admit.Account); ok {
-			sum += a.PrefetchEnd(h.state.Ticket)
+		if a, ok := res.account.(*admit.Account); ok {
+			sum += a.PrefetchEnd(res.state.Ticket)
 		}
-		sum += h.work.Prefetch()
+		sum += res.work.Prefetch()
 	}
 	w.prefetched = sum
 }

@@ -37,7 +37,7 @@ type Planner = loop.Planner
 type (
 	// Placer is what a rival's placement implements.
 	Placer = attempt.Placer
-	// Search is one request's sequence of offers.
+	// Search is one request's sequence of proposals.
 	Search = attempt.Search
 	// ShippedPlacer is Ebbgate's own, for rivals to build on.
 	ShippedPlacer = attempt.ShippedPlacer
@@ -62,7 +62,7 @@ func (p informedPlacer) Begin(nowS float64, request place.Request) Search {
 // Account is the part of admit.Account that a drill uses.
 type Account interface {
 	run.Account
-	Awaits(nowS float64, offer *admit.Offer, refusal fleet.Refusal) bool
+	Awaits(nowS float64, proposal *admit.Proposal, refusal fleet.Refusal) bool
 	Counted(ticket *admit.Ticket, promptTokens int)
 	Cached(nowS float64, ticket *admit.Ticket, cachedTokens int)
 	ReportInto(nowS float64, state *report.Instance)

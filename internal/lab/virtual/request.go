@@ -39,13 +39,15 @@ type request struct {
 	resumedS float64
 
 	// What gates keep of the request is kept with it: its runs by their IDs, and its key's memo at each home.
-	holds []*hold
-	memos []keptMemo
+	reservations []*reservation
+	memos        []keptMemo
 }
 
 func (w *world) send(a traffic.Arrival) {
 	r := reuse(&w.spareRequests)
-	*r = request{Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, holds: r.holds[:0], memos: r.memos[:0]}
+	*r = request{
+		Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, reservations: r.reservations[:0], memos: r.memos[:0],
+	}
 	r.search = failover.Search{Routers: len(w.routers), NoticeS: failover.NoticeS, PatienceS: failover.PatienceS, Works: true}
 	if w.options.Blocks != nil {
 		r.ownBlocks, r.ownBlockTokens = w.options.Blocks(a)
@@ -191,7 +193,7 @@ func (r *request) progress() attempt.Progress {
 }
 
 // take notes when the client got each token that is new on a stream, and reports whether there were any.
-func (r *request) take(from *hold, pathS float64) bool {
+func (r *request) take(from *reservation, pathS float64) bool {
 	fresh, pool := from.sent()-from.relayed, from.instance.Pool
 	if fresh == 0 {
 		return false

@@ -148,10 +148,10 @@ type world struct {
 	// unswept are for the gates' next sweep.
 	unswept []lastToken
 	// What has been used saves a drill most of its garbage.
-	spareRequests []*request
-	spareCalls    []*call
-	spareHolds    []*hold
-	spareStates   []report.Instance
+	spareRequests     []*request
+	spareCalls        []*call
+	spareReservations []*reservation
+	spareStates       []report.Instance
 	// prefetched keeps the compiler from dropping the reads in memory.go.
 	prefetched float64
 }

@@ -205,8 +205,8 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	}
 	// A failed Send means that the router has gone, and it treats that as this gate's failure.
 	switch message := first.(type) {
-	case *attempt.Offer:
-		g.serveOffer(stream, message)
+	case *attempt.Proposal:
+		g.serveProposal(stream, message)
 	case *gatelink.Attach:
 		g.serveAttach(stream, message)
 	case *attempt.Claim:
@@ -252,7 +252,7 @@ func (g *Gate) drain(ctx context.Context) {
 	}
 }
 
-// active counts holds and running answers, or the streams still being sent, whichever is more.
+// active counts reservations and running answers, or the streams still being sent, whichever is more.
 func (g *Gate) active() int {
 	runs := 0
 	for _, in := range g.instances {

@@ -120,39 +120,39 @@ func (in *instance) tick() {
 	}
 }
 
-// offer holds room for a request. It returns a nil run with a refusal.
-func (in *instance) offer(offer *attempt.Offer, view *feed.View) (*run, attempt.Reply) {
+// propose reserves room for a request. It returns a nil run with a refusal.
+func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, attempt.Reply) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	reply := attempt.Reply{
 		Model: attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision},
 		Load:  plan.FullLoad, Refusal: fleet.RefusedModel,
 	}
-	if in.state.Up() && !offer.Suits(&in.spec) {
+	if in.state.Up() && !propose.Suits(&in.spec) {
 		return nil, reply
 	}
 	// An engine that cannot continue an answer would have to write the same text again, so others are tried first.
-	if in.state.Up() && offer.Generated > 0 && !offer.LastResort && !in.proved.Load().seam.Text {
+	if in.state.Up() && propose.Generated > 0 && !propose.LastResort && !in.proved.Load().seam.Text {
 		reply.Load = in.account.Load()
 		return nil, reply
 	}
-	body, fits := in.gate.memory.reserve(offer)
+	body, fits := in.gate.memory.reserve(propose)
 	if !fits {
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.
 		return nil, reply
 	}
 	now := in.gate.now()
 	var ticket *admit.Ticket
-	ticket, reply.Refusal, reply.Load = in.state.Offer(now, &offer.Offer, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
+	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
 	if ticket == nil {
 		body.Set(0)
-		reply.Awaited = in.account.Awaits(now.S, &offer.Offer, reply.Refusal)
+		reply.Awaited = in.account.Awaits(now.S, &propose.Proposal, reply.Refusal)
 		return nil, reply
 	}
 	reply.Run = in.gate.answers.newID()
-	r := &run{id: reply.Run, key: offer.Key, digest: offer.Digest, in: in, model: reply.Model, adapter: offer.Adapter, body: body}
+	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
 	r.state.Owner = r
-	in.state.Hold(now, &r.state, ticket, &offer.Offer, r.keyed())
+	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {
 		in.gate.answers.add(r)
 	}

@@ -19,7 +19,7 @@ const (
 	sharingTenants = 4
 )
 
-// memory bounds what a gate holds for requests, from their offers until their answers have been read.
+// memory bounds what a gate holds for requests, from their proposals until their answers have been read.
 // Those with no idempotency key count as one tenant's.
 type memory struct {
 	runs, replays *budget.Budget
@@ -43,14 +43,14 @@ func tenantName(key attempt.Key) string {
 	return string(tenant[:])
 }
 
-// reserve reports false if there is no room for what an offer is known to bring. What nobody
-// could foresee is charged as it comes, and once that has filled the budget even a small offer is refused.
-func (m memory) reserve(offer *attempt.Offer) (share budget.Share, fits bool) {
-	share = m.runs.Share(tenantName(offer.Key))
-	if offer.BodyBytes <= smallBytes {
+// reserve reports false if there is no room for what a proposal is known to bring. What nobody
+// could foresee is charged as it comes, and once that has filled the budget even a small proposal is refused.
+func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bool) {
+	share = m.runs.Share(tenantName(proposal.Key))
+	if proposal.BodyBytes <= smallBytes {
 		return share, m.runs.Used() <= m.runs.Limit()
 	}
-	fits = share.Try(min(runCopies*offer.BodyBytes, m.runs.Limit()/2))
+	fits = share.Try(min(runCopies*proposal.BodyBytes, m.runs.Limit()/2))
 	return share, fits
 }
 
@@ -61,7 +61,7 @@ func (r *run) chargeKept() {
 	}
 }
 
-// awaitReply leaves a reply with its engine until there is room for it, if the offer reserved too little.
+// awaitReply leaves a reply with its engine until there is room for it, if too little was set aside for it.
 func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
 	if replyBytes <= smallBytes {
 		return nil

@@ -14,7 +14,7 @@ import (
 func TestOneKeysBodiesLeaveRoomForOthers(t *testing.T) {
 	m := newMemory(512 << 20)
 	fits := func(apiKey string, bytes int) bool {
-		_, fits := m.reserve(&attempt.Offer{Key: gatelink.NewKey(apiKey, "k"), BodyBytes: bytes})
+		_, fits := m.reserve(&attempt.Proposal{Key: gatelink.NewKey(apiKey, "k"), BodyBytes: bytes})
 		return fits
 	}
 	for fits("greedy", 1<<20) {
@@ -48,19 +48,19 @@ func TestLargeReplaysTakeTurns(t *testing.T) {
 	})
 }
 
-func TestAnswersAreChargedFromTheOfferUntilTheyHaveBeenRead(t *testing.T) {
+func TestAnswersAreChargedFromTheProposalUntilTheyHaveBeenRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &Gate{memory: newMemory(512 << 20)}
-		offer := func(bytes int) (*run, bool) {
-			share, fits := g.memory.reserve(&attempt.Offer{BodyBytes: bytes})
+		proposal := func(bytes int) (*run, bool) {
+			share, fits := g.memory.reserve(&attempt.Proposal{BodyBytes: bytes})
 			return &run{in: &instance{gate: g}, body: share, readers: make([]*reader, 1)}, fits
 		}
-		foreseen, fits := offer(1 << 30)
+		foreseen, fits := proposal(1 << 30)
 		assert.True(t, fits, "an estimate may be too high, so one request always has its turn")
-		_, fits = offer(40 << 20)
+		_, fits = proposal(40 << 20)
 		assert.False(t, fits)
 
-		surprise, fits := offer(100)
+		surprise, fits := proposal(100)
 		assert.True(t, fits)
 		waited := make(chan error, 1)
 		go func() { waited <- surprise.awaitReply(t.Context(), 40<<20) }()
@@ -75,7 +75,7 @@ func TestAnswersAreChargedFromTheOfferUntilTheyHaveBeenRead(t *testing.T) {
 
 		surprise.keptBytes = 200 << 20
 		surprise.chargeKept()
-		_, fits = offer(100)
+		_, fits = proposal(100)
 		assert.False(t, fits, "the gate is full")
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // metrics are all created at the start, so their labels are bounded by the config.
 type metrics struct {
-	offers    [fleet.RefusalCount]prometheus.Counter
+	proposals [fleet.RefusalCount]prometheus.Counter
 	runs      map[fleet.Cause]prometheus.Counter
 	tokens    prometheus.Counter
 	late      prometheus.Counter
@@ -41,7 +41,7 @@ func newMetrics(g *Gate) *metrics {
 		}
 	}
 	for refusal := range fleet.Refusal(fleet.RefusalCount) {
-		m.offers[refusal] = counter("offers_total", "Offers, admitted or by the reason for their refusal.",
+		m.proposals[refusal] = counter("offers_total", "Proposals, admitted or by the reason for their refusal.",
 			prometheus.Labels{"result": refusal.String()})
 	}
 	for _, engine := range g.Machine.Engines {

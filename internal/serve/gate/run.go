@@ -53,7 +53,7 @@ type run struct {
 
 func (r *run) keyed() bool { return r.key != attempt.Key{} }
 
-// start begins the work, if the hold still stands, and returns the committing router's reader.
+// start begins the work, if the reservation still stands, and returns the committing router's reader.
 func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	request, rejection := commit.Endpoint.Parse(commit.Body)
 	var answer *chat.Answer
@@ -280,7 +280,7 @@ func (r *run) finish(events int, err error) (broke bool) {
 	return true
 }
 
-// revoke ends a run that is still only a hold.
+// revoke ends a run that is still only a reservation.
 func (r *run) revoke() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

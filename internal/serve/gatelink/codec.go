@@ -63,7 +63,7 @@ func encode(message Message) ([]byte, error) {
 	return frame, nil
 }
 
-// Commit starts the work that the stream's hold is for. It fills in BodyBytes.
+// Commit starts the work that the stream's reservation is for. It fills in BodyBytes.
 func (s *Stream) Commit(commit *Commit) error {
 	commit.BodyBytes = len(commit.Body)
 	frame, err := encode(commit)

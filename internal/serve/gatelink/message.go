@@ -2,12 +2,12 @@
 // connection for each pair, and on it one stream for each exchange. The router
 // speaks first, and closing a stream gives up whatever it held.
 //
-//	Offer  → Reply, then Commit → Events... (the last is Final) or Failure
-//	Attach → Attached, then Events... or Failure
-//	Claim  → Claimed, unless its reader has gone
-//	Lease  → Leased
-//	Ping   → Ping
-//	Query  → Found
+//	Proposal → Reply, then Commit → Events... (the last is Final) or Failure
+//	Attach   → Attached, then Events... or Failure
+//	Claim    → Claimed, unless its reader has gone
+//	Lease    → Leased
+//	Ping     → Ping
+//	Query    → Found
 //	Entry
 //
 // Either end may also send notes, which belong to no stream.
@@ -28,7 +28,7 @@ type Message any
 
 // A message's kind is its place in this list. The places are part of the protocol: add new ones at the end.
 var messages = []reflect.Type{
-	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Offer](),
+	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Proposal](),
 	reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
 	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
@@ -93,7 +93,7 @@ type Attach struct {
 	Run  attempt.RunID
 	Key  attempt.Key
 	Mark string
-	// Revoke ends the run if it is still only a hold, instead of waiting for its commit.
+	// Revoke ends the run if it is still only a reservation, instead of waiting for its commit.
 	Revoke bool
 }
 

@@ -162,7 +162,7 @@ func TestAnotherBalancersRequestsTakePlaces(t *testing.T) {
 	m := s.machines[0]
 	m.kill()
 	m.large.foreign.Store(7)
-	m.start() // a new gate knows of them before its first offer
+	m.start() // a new gate knows of them before its first proposal
 	assert.Equal(t, 7, m.gate.Report(s.clock.NowS())[0].Foreign)
 	s.await("the link", func() bool { return s.send(ask{class: "small", whole: true}).done })
 
@@ -291,7 +291,7 @@ func TestCancellingAtAnyStageReturnsEveryCountToZero(t *testing.T) {
 	}
 }
 
-func TestADeadPoolCostsFewOffers(t *testing.T) {
+func TestADeadPoolCostsFewProposals(t *testing.T) {
 	s := newSite(t, layout{machines: 6, clockScale: 0.5})
 	p := s.onlyLargeOn(0, 0)
 	for i, m := range s.machines {

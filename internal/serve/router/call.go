@@ -37,8 +37,8 @@ type call struct {
 	model                          attempt.Model
 	// replyBytes is what a gate should set aside for the answer.
 	replyBytes int
-	// hold and attached are the open streams of an offer and of an attach.
-	hold, attached *gatelink.Stream
+	// reservation and attached are the open streams of a proposal and of an attach.
+	reservation, attached *gatelink.Stream
 	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.
 	stranded, reason *chat.Error
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
@@ -88,8 +88,8 @@ func (c *call) serve() *chat.Error {
 		}
 		c.rt.decide(report)
 		c.sendEntry()
-		if !c.Holding() {
-			closeStream(&c.hold)
+		if !c.Reserved() {
+			closeStream(&c.reservation)
 		}
 		if c.State != attempt.Streaming {
 			closeStream(&c.attached)
@@ -131,8 +131,8 @@ func (c *call) act() func(nowS float64) {
 		return func(nowS float64) { c.Entered(nowS, entered) }
 	case attempt.Locating:
 		return c.locate()
-	case attempt.Offering:
-		return c.offer()
+	case attempt.Proposing:
+		return c.propose()
 	case attempt.Polling:
 		c.rt.poll(c.Poll)
 		return c.Polled

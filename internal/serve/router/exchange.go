@@ -51,19 +51,19 @@ func symptomOf(err error) reach.Symptom {
 	return reach.LinkBroken
 }
 
-func (c *call) offer() func(nowS float64) {
+func (c *call) propose() func(nowS float64) {
 	var reply attempt.Reply
 	var err error
-	c.Offer.BodyBytes = len(c.request.Body) + c.replyBytes
-	c.hold, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Offer, &reply)
+	c.Proposal.BodyBytes = len(c.request.Body) + c.replyBytes
+	c.reservation, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Proposal, &reply)
 	if err != nil {
 		if c.ctx.Err() == nil {
 			c.rt.metrics.unanswered.Inc()
-			c.rt.Log.Debug("an offer got no reply", "error", err)
+			c.rt.Log.Debug("a proposal got no reply", "error", err)
 		}
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
-	c.rt.metrics.offers.Inc()
+	c.rt.metrics.proposals.Inc()
 	return func(nowS float64) { c.Replied(nowS, &reply) }
 }
 

@@ -163,7 +163,7 @@ func TestARestartedEngineIsNotFlooded(t *testing.T) {
 }
 
 func TestAnAnswerOutlastsEveryTimeout(t *testing.T) {
-	// 65 site seconds: longer than a hold, a search, any silence, and the period of a claim.
+	// 65 site seconds: longer than a reservation, a search, any silence, and the period of a claim.
 	const tokens, scale = 130, 10
 	s := newSite(t, layout{machines: 3, routers: 2, clockScale: scale})
 	s.setScript(func(r run, _ int) step {
@@ -301,7 +301,7 @@ func TestARouterLearnsThatItsNetworkIsSlow(t *testing.T) {
 	s.send(ask{}).requireWhole(t, answerTokens)
 	far := s.routers[0]
 	s.network.Apply(&netfault.Rule{From: []string{far.name}, To: []string{"machine-0", "machine-1", "machine-2"}, Delay: 200 * time.Millisecond})
-	s.await("an offer answered at the first try", func() bool {
+	s.await("a proposal answered at the first try", func() bool {
 		before := total(far.metrics, "ebbgate_router_unanswered_offers_total")
 		return s.send(ask{}).readAll().done && total(far.metrics, "ebbgate_router_unanswered_offers_total") == before
 	})

@@ -15,9 +15,9 @@ type metrics struct {
 	refusals         [fleet.RefusalCount]prometheus.Counter
 	failures         map[fleet.Cause]prometheus.Counter
 
-	invalid, offers, unanswered, attaches, linksGivenUp prometheus.Counter
-	late                                                *prometheus.CounterVec
-	gateQueueS, clientQueueS                            prometheus.Gauge
+	invalid, proposals, unanswered, attaches, linksGivenUp prometheus.Counter
+	late                                                   *prometheus.CounterVec
+	gateQueueS, clientQueueS                               prometheus.Gauge
 }
 
 // addClasses starts each class's series at zero.
@@ -60,8 +60,8 @@ func newMetrics(rt *Router) *metrics {
 		}, []string{"class"}),
 		failures:     map[fleet.Cause]prometheus.Counter{},
 		invalid:      counter("invalid_requests_total", "Chat requests with a bad key, body or header.", nil),
-		offers:       counter("offers_total", "Offers that a gate answered.", nil),
-		unanswered:   counter("unanswered_offers_total", "Offers that no gate answered in time.", nil),
+		proposals:    counter("offers_total", "Proposals that a gate answered.", nil),
+		unanswered:   counter("unanswered_offers_total", "Proposals that no gate answered in time.", nil),
 		attaches:     counter("attaches_total", "Repeats that attached to an answer already started.", nil),
 		linksGivenUp: counter("links_given_up_total", "Links that were closed because their gate fell silent.", nil),
 	}

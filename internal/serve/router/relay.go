@@ -14,11 +14,11 @@ import (
 
 // relay passes a run's events to the client, until the answer is whole or the run fails.
 func (c *call) relay() func(nowS float64) {
-	to := &delivery{call: c, stream: cmp.Or(c.attached, c.hold), gate: c.Gate}
+	to := &delivery{call: c, stream: cmp.Or(c.attached, c.reservation), gate: c.Gate}
 	c.attached = nil
 	defer to.stream.Close()
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
-	if c.Holding() {
+	if c.Reserved() {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
 		_ = to.stream.Commit(&gatelink.Commit{
 			RequestID: c.id, Endpoint: c.request.Endpoint, Trace: traceHeaders(c.client.request.Header),

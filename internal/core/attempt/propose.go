@@ -13,9 +13,9 @@ import (
 const (
 	// patientS is the wait for a gate when there is no other to turn to.
 	patientS = 0.6
-	// maxDoubtfulOffers go to instances that the controllers count as down. They
+	// maxDownProposals go to instances that the controllers count as down. They
 	// may be back, but a dead pool must not cost a full search for each request.
-	maxDoubtfulOffers = 2
+	maxDownProposals = 2
 	// A prompt waits for slack in pauses of slackPauseS, for up to slackShare of the time that its length earns it.
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for its home for only homeShare of that time, so that it can still be read afresh elsewhere.
@@ -24,21 +24,21 @@ const (
 	awaitedPauseS, awaitedShare = 0.08, 0.4
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
 	transitS = 0.02
-	// A hold is dropped if the path has since taken all but keptShare of the time that its offer had.
+	// A reservation is dropped if the path has since taken all but keptShare of the time that its proposal had.
 	keptShare = 0.75
 	// unknownWaitS is what a client that comes from another router is taken to have waited there, unless it says.
 	unknownWaitS = 1.6
 )
 
-// placing is a request's search for a hold.
+// placing is a request's search for a reservation.
 type placing struct {
 	search Search
-	// candidate is the instance last offered to, and ranOn that of the last run, unless the request attached to it.
-	candidate place.Candidate
-	ranOn     *plan.Instance
-	hold      *Pointer
-	// searchS is when the search began, and offeredS when its last offer left.
-	searchS, offeredS float64
+	// candidate is the instance last proposed to, and ranOn that of the last run, unless the request attached to it.
+	candidate   place.Candidate
+	ranOn       *plan.Instance
+	reservation *Pointer
+	// searchS is when the search began, and proposedS when its last proposal left.
+	searchS, proposedS float64
 	// leastWaitS is set in a second search, after gates timed out in the first.
 	leastWaitS float64
 	timedOut   bool
@@ -47,42 +47,42 @@ type placing struct {
 	// waitsForHome is set if the search may end at a home that has no room yet.
 	waitsForHome bool
 	// beganPressed is set if the search went straight to the emptiest instances.
-	beganPressed bool
-	doubtful     int
-	lossy        lossyGates
+	beganPressed  bool
+	downProposals int
+	lossy         lossyGates
 	// redialed is the last gate to be asked again because its link broke.
 	redialed reach.Gate
 }
 
 // describe is the one place that tells the placer and the gates about a request.
-func (r *Request) describe() (place.Request, admit.Offer) {
+func (r *Request) describe() (place.Request, admit.Proposal) {
 	promptTokens := r.placedPromptTokens()
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
 		Found: r.lastSent, WaitsForHome: r.mayWait(homeShare),
 	}
-	offer := admit.Offer{
-		Class: r.Class.Name, PromptTokens: r.offeredPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
+	proposal := admit.Proposal{
+		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
-	offer.CountedTokens = r.progress.PromptTokens
-	offer.Media, offer.Tenant, offer.Batch = r.Traits.Media, r.Tenant, r.Batch
-	if r.PromptTokens > offer.PromptTokens {
-		offer.WholeTokens = r.PromptTokens
+	proposal.CountedTokens = r.progress.PromptTokens
+	proposal.Media, proposal.Tenant, proposal.Batch = r.Traits.Media, r.Tenant, r.Batch
+	if r.PromptTokens > proposal.PromptTokens {
+		proposal.WholeTokens = r.PromptTokens
 	}
 	if r.MaxTokens > 0 {
-		offer.MaxTokens = max(r.MaxTokens-r.progress.Tokens, 1)
+		proposal.MaxTokens = max(r.MaxTokens-r.progress.Tokens, 1)
 	}
 	if model := r.progress.Model; model != nil {
 		request.Recovery = &place.Recovery{
 			Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens, Pressed: r.pressed(),
 		}
 	}
-	return request, offer
+	return request, proposal
 }
 
-// start looks for a hold, to run the request from what its client has.
+// start looks for a reservation, to run the request from what its client has.
 func (r *Request) start(why goal) {
 	r.goal = why
 	switch {
@@ -102,18 +102,21 @@ func (r *Request) start(why goal) {
 }
 
 func (r *Request) beginSearch(leastWaitS float64) {
-	request, offer := r.describe()
+	request, proposal := r.describe()
 	placer := r.Placer
 	if placer == nil {
 		placer = r.router.Placer
 	}
-	r.search, r.leastWaitS, r.timedOut, r.doubtful = placer.Begin(r.nowS, request), leastWaitS, false, 0
+	r.search = placer.Begin(r.nowS, request)
+	r.leastWaitS = leastWaitS
+	r.timedOut = false
+	r.downProposals = 0
 	r.roomKept, r.waitsForHome, r.beganPressed = false, request.WaitsForHome, r.pressed()
-	r.Offer = Offer{Offer: offer, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
-	r.offerNext()
+	r.Proposal = Proposal{Proposal: proposal, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
+	r.proposeNext()
 }
 
-func (r *Request) offerNext() {
+func (r *Request) proposeNext() {
 	rt := r.router
 	for rt.Reach.Position() != reach.CutOff && !r.betterElsewhere() {
 		if r.outOfTime(0) {
@@ -132,12 +135,13 @@ func (r *Request) offerNext() {
 			break
 		}
 		if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
-			if r.doubtful++; r.doubtful > maxDoubtfulOffers {
+			r.downProposals++
+			if r.downProposals > maxDownProposals {
 				continue
 			}
 		}
 		if !r.passOver || r.ranOn != &candidate.Member.Instances[candidate.Index] {
-			r.offerTo(candidate)
+			r.proposeTo(candidate)
 			return
 		}
 	}
@@ -146,7 +150,8 @@ func (r *Request) offerNext() {
 
 // searched goes on from a search that has found no room.
 func (r *Request) searched() {
-	switch refusal := r.search.Refusal(); {
+	refusal := r.search.Refusal()
+	switch {
 	case r.lossy.settle():
 		r.beginSearch(r.leastWaitS)
 	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
@@ -171,19 +176,31 @@ func (r *Request) mayWait(share float64) bool {
 	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < share*earnedS
 }
 
-func (r *Request) offerTo(candidate place.Candidate) {
-	rt, offer := r.router, &r.Offer
-	r.State, r.Gate, r.candidate, r.offeredS = Offering, GateOf(candidate.Member), candidate, r.nowS
-	offer.Index, offer.Overflow, offer.LastResort, offer.Overloaded = candidate.Index, candidate.Overflow, candidate.LastResort, candidate.Overloaded
-	offer.Overloaded = offer.Overloaded || offer.Recovery && r.pauseS > firstPauseS
-	offer.Solo, offer.Home, offer.Expect, offer.FirstLeftS, offer.PlanVersion = candidate.Solo, candidate.Home, candidate.Expect, r.firstLeftS(), rt.held.Version()
-	offer.Keep, offer.Packed, offer.NeverDowngrade = candidate.Keep, r.packs(), r.NeverDowngrade
+func (r *Request) proposeTo(candidate place.Candidate) {
+	rt, proposal := r.router, &r.Proposal
+	r.State = Proposing
+	r.Gate = GateOf(candidate.Member)
+	r.candidate = candidate
+	r.proposedS = r.nowS
+	proposal.Index = candidate.Index
+	proposal.Overflow = candidate.Overflow
+	proposal.LastResort = candidate.LastResort
+	proposal.Overloaded = candidate.Overloaded
+	proposal.Overloaded = proposal.Overloaded || proposal.Recovery && r.pauseS > firstPauseS
+	proposal.Solo = candidate.Solo
+	proposal.Home = candidate.Home
+	proposal.Expect = candidate.Expect
+	proposal.FirstLeftS = r.firstLeftS()
+	proposal.PlanVersion = rt.held.Version()
+	proposal.Keep = candidate.Keep
+	proposal.Packed = r.packs()
+	proposal.NeverDowngrade = r.NeverDowngrade
 	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
-		offer.InheritShare, offer.InheritRank = candidate.InheritShare, candidate.InheritRank
+		proposal.InheritShare, proposal.InheritRank = candidate.InheritShare, candidate.InheritRank
 	}
 	r.Wait = reach.Wait{LeastS: max(r.leastWaitS, reach.PromptS), MostS: rt.Reach.WaitS()}
 	// Gates fail together, so a request that has met a failure keeps time for more, unless it has plenty and few gates to ask.
-	if offer.Packed && !candidate.LastResort || (r.beganPressed || r.timedOut) && r.leastWaitS == 0 {
+	if proposal.Packed && !candidate.LastResort || (r.beganPressed || r.timedOut) && r.leastWaitS == 0 {
 		r.Wait = reach.Wait{LeastS: rt.Reach.ShortestWaitS(), MostS: rt.Reach.ShortestWaitS()}
 	}
 	if r.standing >= committed && rt.Reach.Slow(r.Gate) { // it gets through in the end, even if every gate is slow
@@ -220,12 +237,12 @@ func (r *Request) waitedS() float64 {
 	return waitedS
 }
 
-// Replied takes a gate's reply to the offer.
+// Replied takes a gate's reply to the proposal.
 func (r *Request) Replied(nowS float64, reply *Reply) {
 	r.nowS = nowS
-	r.router.Reach.Answered(r.Gate, nowS-r.offeredS)
+	r.router.Reach.Answered(r.Gate, nowS-r.proposedS)
 	r.roomKept = r.roomKept || reply.Awaited
-	if r.router.Reach.Lags(nowS - r.offeredS) {
+	if r.router.Reach.Lags(nowS - r.proposedS) {
 		r.router.Placer.Suspect(nowS, r.Gate.Name)
 	}
 	heard := reply.Refusal
@@ -235,7 +252,7 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 		heard = fleet.RefusedModel
 	}
 	if heard.Overload() {
-		r.doubtful = 0 // it works, so the controllers may be the ones that are cut off
+		r.downProposals = 0 // it works, so the controllers may be the ones that are cut off
 	}
 	passed := r.passesOver(reply)
 	if passed {
@@ -243,26 +260,27 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 	}
 	r.search.Heard(nowS, r.candidate, heard, reply.Load)
 	if passed || reply.Refusal != fleet.Admitted {
-		r.offerNext()
+		r.proposeNext()
 		return
 	}
-	// The gate counted on the time that it was told of. The offer's own round trip is behind us.
-	if r.outOfTime(keptShare*r.Offer.FirstLeftS - r.router.Reach.RoundTripS()) {
+	// The gate counted on the time that it was told of. The proposal's own round trip is behind us.
+	if r.outOfTime(keptShare*r.Proposal.FirstLeftS - r.router.Reach.RoundTripS()) {
 		r.noRoom(fleet.RefusedNetwork)
 		return
 	}
-	r.hold = &Pointer{Gate: r.Gate, Run: reply.Run, Model: reply.Model, Digest: r.Digest}
-	if r.search, r.claims = nil, 0; r.Keyed() {
+	r.reservation = &Pointer{Gate: r.Gate, Run: reply.Run, Model: reply.Model, Digest: r.Digest}
+	r.search, r.claims = nil, 0
+	if r.Keyed() {
 		r.claim()
 	} else {
 		r.commit()
 	}
 }
 
-func (r *Request) offerUnanswered(found reach.Symptom) {
+func (r *Request) proposalUnanswered(found reach.Symptom) {
 	if found == reach.LinkBroken && r.redialed != r.Gate { // a new connection shows whether the gate has failed
 		r.redialed = r.Gate
-		r.offerTo(r.candidate)
+		r.proposeTo(r.candidate)
 		return
 	}
 	heard := fleet.RefusedBusy
@@ -270,11 +288,11 @@ func (r *Request) offerUnanswered(found reach.Symptom) {
 		heard, r.timedOut = fleet.RefusedDown, r.timedOut || found == reach.NoReply
 	}
 	r.search.Heard(r.nowS, r.candidate, heard, plan.FullLoad)
-	r.offerNext()
+	r.proposeNext()
 }
 
 func (r *Request) commit() {
-	if r.router.Reach.Beyond(r.hold.Gate) { // found out since the offer: a commit would only wait for the link to time out
+	if r.router.Reach.Beyond(r.reservation.Gate) { // found out since the proposal: a commit would only wait for the link to time out
 		r.noRoom(fleet.RefusedDown)
 		return
 	}
@@ -282,7 +300,7 @@ func (r *Request) commit() {
 		r.router.Tally.Accepted++
 	}
 	r.raise(committed)
-	r.State, r.Source, r.Gate, r.passOver = Streaming, *r.hold, r.hold.Gate, false
+	r.State, r.Source, r.Gate, r.passOver = Streaming, *r.reservation, r.reservation.Gate, false
 	r.ranOn = &r.candidate.Member.Instances[r.candidate.Index]
 	r.enterPlace()
 }

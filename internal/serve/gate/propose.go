@@ -8,10 +8,10 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// serveOffer holds room or refuses, waits for the commit, and sends the answer.
-func (g *Gate) serveOffer(stream *gatelink.Stream, offer *attempt.Offer) {
-	r, reply := g.hold(offer)
-	g.metrics.offers[reply.Refusal].Inc()
+// serveProposal reserves room or refuses, waits for the commit, and sends the answer.
+func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal) {
+	r, reply := g.reserve(proposal)
+	g.metrics.proposals[reply.Refusal].Inc()
 	reply.Loss = stream.Loss()
 	err := stream.Send(&reply)
 	if r == nil {
@@ -28,15 +28,15 @@ func (g *Gate) serveOffer(stream *gatelink.Stream, offer *attempt.Offer) {
 	g.follow(r, r.start(stream, commit))
 }
 
-func (g *Gate) hold(offer *attempt.Offer) (*run, attempt.Reply) {
+func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 	view := g.feed.View()
-	if !offer.Recovery {
-		offer.FirstLeftS -= g.Strain.DelayS()
+	if !proposal.Recovery {
+		proposal.FirstLeftS -= g.Strain.DelayS()
 	}
 	var r *run
 	reply := attempt.Reply{Refusal: fleet.RefusedModel, Load: plan.FullLoad}
-	if offer.Index >= 0 && offer.Index < len(g.instances) { // the router's roster may be old
-		r, reply = g.instances[offer.Index].offer(offer, view)
+	if proposal.Index >= 0 && proposal.Index < len(g.instances) { // the router's roster may be old
+		r, reply = g.instances[proposal.Index].propose(proposal, view)
 	}
 	reply.Draining = g.draining.Load()
 	return r, reply

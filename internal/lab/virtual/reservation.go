@@ -1,0 +1,306 @@
+package virtual
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
+)
+
+// reservation carries out a gate's run, as package run decides it, on a simulated engine.
+type reservation struct {
+	state    run.Run
+	instance *instance
+	request  *request
+	// account is that of the gate's process which gave the reservation.
+	account   Account
+	reservedS float64
+	work      engine.Request
+	// place is its tally's among the instance's, while the engine has it.
+	place int
+	// prefixTokens of the answer came before this run, which has relayed so many more. Only shownTokens come as they are made.
+	prefixTokens, relayed, shownTokens int
+	// restarts is set until the client has been told that reasoning starts again.
+	restarts, committed bool
+}
+
+func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
+	m, now := in.machine, in.now()
+	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
+	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
+		in.catchUp()
+		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
+	}
+	reply := attempt.Reply{
+		Refusal: refusal, Draining: m.stopped > 0, Load: load, Run: attempt.RunID(len(r.reservations)),
+		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
+	}
+	if ticket == nil {
+		reply.Awaited = in.account.Awaits(now.S, &proposal.Proposal, refusal)
+		return nil, reply
+	}
+	res := reuse(&in.world.spareReservations)
+	*res = reservation{instance: in, request: r, account: in.account, reservedS: now.S}
+	res.state.Owner = res
+	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != attempt.Key{})
+	r.reservations = append(r.reservations, res)
+	if len(in.world.faults) > 0 { // otherwise its commit is sure to come
+		in.attend()
+	}
+	return res, reply
+}
+
+func (res *reservation) machine() *machine { return res.instance.machine }
+
+// known reports whether the gate that gave the reservation still lives.
+func (res *reservation) known() bool { return res.account == res.instance.account }
+
+func (res *reservation) commit(silences int) {
+	in, r, now := res.instance, res.request, res.instance.now()
+	if !in.state.Commit(now, &res.state, run.Work{MayPause: r.arrival.ToolCallTokens > 0, Silences: silences}) {
+		return
+	}
+	res.committed = true
+	res.restarts = in.world.scenario.Engines.DropsReasoning && r.Tokens > 0 && r.Tokens <= r.ReasoningTokens
+	if !res.restarts {
+		res.prefixTokens = r.Tokens
+	}
+	res.work = engine.Request{PromptTokens: r.PromptTokens + res.prefixTokens, OutputTokens: r.WantTokens - res.prefixTokens, Owner: res}
+	res.work.Blocks, res.work.BlockTokens = r.blocks()
+	switch {
+	case in.killed > 0:
+		res.broke(run.Declined)
+		return
+	case in.engine.Submit(now.S, &res.work) != nil:
+		in.state.End(now, &res.state, fleet.CauseRejected)
+		return
+	}
+	r.WantTokens = res.prefixTokens + res.work.OutputTokens // the context can end the answer, as on any engine
+	res.shownTokens = max(res.work.OutputTokens-r.HeldTokens, 0)
+	res.place = len(in.runs)
+	in.runs = append(in.runs,
+		tally{reservation: res, ticket: res.state.Ticket, told: -1, shown: int32(res.shownTokens), followWithin: res.followWithin()})
+	in.watch()
+	in.world.sink.Engine(record.Engine{
+		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: in.Instance,
+		PromptTokens: res.work.PromptTokens, PrefixTokens: res.prefixTokens, OutputTokens: res.work.OutputTokens,
+	})
+}
+
+func (res *reservation) broke(how run.Break) {
+	in := res.instance
+	if res.known() {
+		in.state.Broke(in.now(), &res.state, how)
+		in.world.after(hopS, in.tick)
+	}
+}
+
+func (res *reservation) revoke() {
+	if res.known() && res.state.State() == run.Reserved {
+		res.instance.state.Revoke(res.instance.now(), &res.state)
+		res.settle()
+	}
+}
+
+// attach says whether the run can give the client the rest of its answer.
+func (res *reservation) attach() attempt.Fate {
+	switch {
+	case !res.known():
+		return attempt.Lost
+	case !res.committed && res.state.State() == run.Ended:
+		return attempt.Void
+	case res.committed && !res.restarts && res.prefixTokens+res.relayed != res.request.Tokens:
+		return attempt.Diverged
+	}
+	res.instance.state.Attach(&res.state)
+	res.instance.attend()
+	return attempt.Joined
+}
+
+func (res *reservation) detach() {
+	in := res.instance
+	if res.known() && res.state.State() != run.Ended {
+		in.state.Detach(in.now(), &res.state)
+		in.attend()
+		res.settle()
+	}
+}
+
+// settle stops the engine's work on a run that the gate has ended, and tells its reader.
+func (res *reservation) settle() {
+	in := res.instance
+	if res.state.State() == run.Ended {
+		if in.engine.Abort(in.world.nowS, &res.work) {
+			res.leave(record.Abort)
+			in.watch()
+		}
+		in.world.after(0, res.request.review)
+	}
+}
+
+// end says how the run has ended, if it has.
+func (res *reservation) end() (cause fleet.Cause, unstarted, ended bool) {
+	return res.state.Cause(), res.state.Unstarted(), res.state.State() == run.Ended
+}
+
+func (res *reservation) begin(atS float64) {
+	in := res.instance
+	if prefilled := in.world.options.Prefilled; prefilled != nil {
+		prefilled(atS, in.Pool, res.work.PromptTokens, res.work.CachedTokens)
+	}
+	t := &in.runs[res.place]
+	t.fromStep = int32(in.engine.Stats().Steps - res.work.Tokens())
+	res.account.Counted(res.state.Ticket, res.request.PromptTokens)
+	in.tell(t, atS, res.work.Tokens())
+	res.state.SetMovable(res.request.ReasoningTokens == 0 || !in.world.scenario.Engines.DropsReasoning)
+}
+
+// followWithin is the most tokens that could come between two reports, if the answer ends in some that are withheld.
+func (res *reservation) followWithin() int32 {
+	const quickestShare = 0.8 // of a step with nothing in it, for engines that are faster than their kind
+	if res.request.HeldTokens == 0 {
+		return 0
+	}
+	return int32(1000 * plan.PeriodS / (quickestShare * res.instance.world.run.Physics[res.instance.Pool].StepMs))
+}
+
+// followShown has the gate read an answer at each sweep, up to the last token before those withheld. Read only for the
+// next report, that token would make the engine seem slow.
+func (res *reservation) followShown() {
+	in, w, id := res.instance, res.instance.world, res.request.ID
+	var read func()
+	read = func() {
+		in.engine.AdvanceTo(w.nowS)
+		if res.request.ID != id || res.work.Ended() || !res.known() {
+			return
+		}
+		if in.machine.running() {
+			in.tell(&in.runs[res.place], w.nowS, res.work.Tokens())
+		}
+		if res.work.Tokens() < res.shownTokens {
+			w.after(run.SweepS, read)
+		}
+	}
+	w.at(nextSweepS(w.nowS), read)
+}
+
+func nextSweepS(nowS float64) float64 { return run.SweepS * (math.Floor(nowS/run.SweepS) + 1) }
+
+// finish takes the engine's last token, which like any other may lie unread until a sweep.
+func (res *reservation) finish(atS float64) {
+	w, last := res.instance.world, lastToken{res, res.leave(record.End).told}
+	readS := res.readS(res.work.OutputTokens-1, atS)
+	if readS == atS || res.shownTokens < res.work.OutputTokens {
+		last.read(atS)
+		return
+	}
+	w.unswept = append(w.unswept, last)
+	if len(w.unswept) == 1 {
+		w.at(readS, w.sweep)
+	}
+}
+
+// lastToken ends an answer, of which its gate had been told so many tokens.
+type lastToken struct {
+	reservation *reservation
+	told        int32
+}
+
+func (w *world) sweep() {
+	unswept := w.unswept
+	w.unswept = make([]lastToken, 0, len(unswept))
+	w.prefetchEnds(unswept)
+	for _, last := range unswept {
+		last.read(w.nowS)
+	}
+}
+
+// readAllButLast brings an instance's finished answers up to date. A gate would have read their earlier tokens by now.
+func (w *world) readAllButLast(in *instance) {
+	for at := range w.unswept {
+		last := &w.unswept[at]
+		if res := last.reservation; res.instance == in && res.known() {
+			earlier := int32(res.work.OutputTokens - 1)
+			in.state.Heard(w.nowS, &res.state, int(earlier-max(last.told, 0)))
+			last.told = earlier
+		}
+	}
+}
+
+func (l lastToken) read(atS float64) {
+	res, in := l.reservation, l.reservation.instance
+	if !res.known() || res.state.State() == run.Ended {
+		return
+	}
+	in.state.Heard(atS, &res.state, res.work.OutputTokens-max(int(l.told), 0))
+	res.account.Cached(atS, res.state.Ticket, res.work.CachedTokens)
+	in.state.End(in.now(), &res.state, "")
+	w, r := in.world, res.request
+	r.review()
+	if w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.reservations) == 1 { // so nothing refers to them any more
+		w.spareReservations = append(w.spareReservations, res)
+		w.spareRequests = append(w.spareRequests, r)
+	}
+}
+
+func (res *reservation) leave(step record.EngineStep) tally {
+	in := res.instance
+	t, last := in.runs[res.place], in.runs[len(in.runs)-1]
+	in.read(&t)
+	in.runs[res.place], last.reservation.place = last, res.place
+	in.runs, in.endedTokens = slices.Delete(in.runs, len(in.runs)-1, len(in.runs)), in.endedTokens+res.work.Tokens()
+	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: in.Instance}
+	if step == record.End {
+		line.CachedTokens = res.work.CachedTokens
+	}
+	in.world.sink.Engine(line)
+	return t
+}
+
+// sent counts the tokens that the gate has for its reader.
+func (res *reservation) sent() int {
+	if res.state.State() == run.Ended && res.state.Cause() == "" {
+		return res.work.OutputTokens
+	}
+	return min(res.work.Tokens(), res.shownTokens, max(res.work.OutputTokens-1, 0))
+}
+
+// relay gives the client the tokens that it lacks, pathS after the gate reads them.
+func (res *reservation) relay(pathS float64) {
+	r, sent, lastS := res.request, res.sent(), 0.0
+	for burst := range res.work.Bursts() {
+		heardS := lastS
+		lastS = burst.LastS()
+		skip := res.relayed - burst.First
+		count := min(burst.First+burst.Count, res.shownTokens, sent) - res.relayed
+		if count <= 0 {
+			continue
+		}
+		// At worst the token after a pause just misses a sweep. No other wait can lengthen a gap as much.
+		if burst.FirstS-heardS > run.SweepS && res.state.SweepsFor(burst.First, heardS, burst.FirstS, false) > 0 {
+			r.resumedS = max(r.resumedS, burst.FirstS+run.SweepS+pathS)
+		}
+		res.relayed += count
+		madeS := burst.AtS(skip + count - 1) // steps lengthen, which adds up to seconds in a long burst
+		if count > 1 {
+			firstS := burst.AtS(skip)
+			r.receive(firstS+pathS, (madeS-firstS)/float64(count-1), count-1)
+		}
+		r.receive(res.readS(res.relayed-1, madeS)+pathS, 0, 1)
+	}
+	r.receive(lastS+pathS, 0, sent-res.relayed)
+	res.relayed = sent
+}
+
+// readS is when the gate reads token k: as it is made, or at the next sweep.
+func (res *reservation) readS(k int, madeS float64) float64 {
+	if res.state.SweepsFor(k, madeS, madeS, false) == 0 {
+		return madeS
+	}
+	return nextSweepS(madeS)
+}
