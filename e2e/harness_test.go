@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/cli"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -112,8 +113,22 @@ func runDrill(t *testing.T, text string, flags ...string) (report *score.Report,
 	return report, output, exitCode
 }
 
-// call makes one HTTP request with a bearer token. The code is 0 if no whole answer came.
+// call makes an HTTP request with a bearer token. The code is 0 if no whole answer came.
+// Nodes rightly refuse work while the test's machine is short of CPU, so after that refusal, and no other, it asks again.
 func call(t *testing.T, method, url, token, body string) (code int, reply string) {
+	t.Helper()
+	giveUpAt := time.Now().Add(patience)
+	for {
+		code, reply = callOnce(t, method, url, token, body)
+		shortOfCPU := code == http.StatusTooManyRequests && strings.Contains(reply, "(limit: "+fleet.RefusedBusy.String()+")")
+		if !shortOfCPU || time.Now().After(giveUpAt) {
+			return code, reply
+		}
+		time.Sleep(10 * poll)
+	}
+}
+
+func callOnce(t *testing.T, method, url, token, body string) (code int, reply string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
