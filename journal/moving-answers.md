@@ -4,7 +4,7 @@
 
 When a tenth of the machines died in a 1,000 kW cut, 0.3.0's cut fell to 38%. Their contexts take 350 to 450 instance-seconds to read again, all within 3 s.
 Each recovery tried eight open instances, refused to queue behind more than 0.3 s of prompts, and then woke one of the emptiest at random. The moved answers are the longest, so those instances stayed awake.
-All figures are from simulated accelerators. [Losing a rack](../docs/racks.md) has the result at full size.
+All figures are from simulated accelerators. [Losing a rack](../docs/racks.md) has the result at full size, and [silent-machines](silent-machines.md) says when answers leave.
 
 ## One order, in bands
 
@@ -49,11 +49,6 @@ Yielding gained 7 points with four racks cut off, at two fifths of the size on o
   Its first pings are a random sample of the fleet, and now settle that before most have timed out.
 - **Sending flexible overflow to the small pool** instead of waking a large instance gained one point at full size, and was dropped.
 
-## Noticing sooner
-
-A shorter limit for every link would move answers whenever one gate pauses. So one silent gate still gets a second. Three that fall silent together get half of that,
-unless all have, which points at the router's own network, or a link has lately come back from a silence. A rack whose delay jumps by over 0.5 s is still taken for dead.
-
 ## Refusing needlessly in a burst
 
 A burst of 1,000 prompts in a cut had 57 needless refusals in three runs. The search gave up after 36 last resorts, chosen by loads that the burst had made stale. It now asks every
@@ -61,9 +56,33 @@ instance that may be half empty, for up to 0.25 s, and there are none. A router 
 Four of the five overloads keep 95% of their bound or more, and the one of long answers its 87%. But short prompts find room more easily: on Azure's lengths, long ones are
 admitted 0.64 times as often, against 0.94 before. That scenario's data changed at the same time, and we did not separate the two.
 
+## A failure at the command
+
+With two racks killed at the command, t90 was 11.6 s on one seed. I expected a fault in the planner, but it had gone to its deepest cut within 1.4 s.
+So I listed what each large instance held at 10 s. About 105 were open and 200 still had an answer from before. Another 96 to 151 were busy only with moved answers and with the new requests that those had displaced.
+That is 130 to 200 kW. At the command every instance is busy, so the order's class of busy instances is 600 long, and most of them were about to empty.
+
+These are single runs at full size on seed 1, and on seed 3 where there are two figures. Any change reshuffles a run by about 0.6 s.
+
+| Change | t90 | Least cut in the hold |
+|---|---|---|
+| None | 11.4, 9.7 s | 91, 87% |
+| Unlisted instances count as empty | 11.9 s | |
+| And the plan lists 128 or 256, not 64 | 10.5 or 12.0 s | |
+| And it lists 200, full ones too, so that the list does not work through the pool | 10.6, 9.3 s | 87, 83% |
+| And moved answers leave open instances to new requests | 10.3, 9.1 s | 92, 85% |
+| That, with a longer yield, narrower bands, or new requests from the other end of the order | 10.1 to 10.4 s | |
+| That, listing only those likely to be busy in 20 s | 9.5 s | 81% |
+| None, after the planner's last changes | 10.3, 10.6 s | 88, 92% |
+| The list of 160, with or without open instances | 10.5, 9.7 s or 11.4, 9.1 s | 90, 88% or 90, 87% |
+| **Flexible overflow goes to the small pool before it goes to a draining instance** | **8.9, 9.3 s** | |
+| The same before it goes to any open instance but its first few | 8.9, 9.1 s | |
+
+Twenty-odd runs went into the order, and none of it was kept. When new requests woke fewer instances, moved answers woke more: the sum stayed at 115 to 165, because the limit is prompt time.
+What helped was to take prompts away. For 1.2 s, until the plan has moved all flexible work, that work competes with the moved answers. Routers already sent it down a pool before waking an empty instance, but none is empty then.
+This also explains why the same idea had once gained only a point: it was judged in the hold.
+
 ## What is left
 
 With only placement, two killed racks take the cut to 60 to 71%. The 370 busy instances can spare about 0.8 s each before their young answers are late, so 180 to 230 others wake, for recoveries and for the new
 requests that those displace. Placement is near that limit. What helps is [less long work on the large pool](flexible-work.md#for-a-racks-sake).
-
-An isolated router still moves answers that have no idempotency key, since their clients could not go elsewhere. It does not check that those clients are still there.
