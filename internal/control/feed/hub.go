@@ -73,7 +73,8 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { h.tellAbout(ctx) })
 	context.AfterFunc(ctx, func() { listener.Close() })
 	defer listener.Close()
-	config, cores := h.Identity.ServerConfig(pki.Roles...), runtime.GOMAXPROCS(0)
+	config := h.Identity.ServerConfig(pki.Roles...)
+	cores := runtime.GOMAXPROCS(0)
 	if h.Enrol != nil {
 		config = h.Identity.WithEnrolment(config)
 	}
@@ -95,7 +96,8 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 func (h *Hub) tellAbout(ctx context.Context) {
 	cover := envelope{Name: h.Identity.Name, Hub: true, Boot: rand.Uint64()}
 	h.Clock.Every(ctx, aboutS, func() {
-		if cover.Seq++; h.About != nil && h.batcher.lead.Load() == nil {
+		cover.Seq++
+		if h.About != nil && h.batcher.lead.Load() == nil {
 			cover.About = new(h.About())
 			h.batcher.report([]envelope{cover})
 		}

@@ -168,7 +168,8 @@ func (l *link) standing() standing {
 // betterThan breaks a tie between hubs without plans in the same way on every
 // node, so that the fleet gathers on one of the controllers that would stand in.
 func (l *link) betterThan(other *link) bool {
-	if own, others := l.standing(), other.standing(); own != standingUnfed || others != standingUnfed {
+	own, others := l.standing(), other.standing()
+	if own != standingUnfed || others != standingUnfed {
 		return own > others
 	}
 	heard := other.last.Load()

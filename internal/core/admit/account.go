@@ -138,7 +138,7 @@ func New(profile model.Profile, pool fleet.Pool, classes fleet.Classes) *Account
 
 // SetClasses takes a table that succeeds the present one.
 func (a *Account) SetClasses(classes fleet.Classes) {
-	a.classes, a.home = classes, &classes[classes.Home(a.pool)].Target
+	a.classes, a.home = classes, &classes[classes.DefaultFor(a.pool)].Target
 	a.byClass = append(a.byClass, make([]int32, len(classes)-len(a.byClass))...)
 }
 

@@ -1,4 +1,5 @@
-// Package allocate chooses, from a forecast, how many instances of each pool are kept busy, where flexible work goes, and each instance's role.
+// Package allocate chooses, from a forecast, how many instances of each pool are kept busy, where
+// flexible work goes, and each instance's role.
 //
 // Outside a command each pool draws what plain spreading would, or as little as a commitment allows (readiness.go).
 // Under one, the site draws what the command leaves (steer.go). Either way the busy instances are divided into lanes (lanes.go, layout.go).

@@ -20,7 +20,8 @@ type flexible struct {
 type movable struct {
 	flow *forecast.Flow
 	to   int
-	// perS of its requests may move, and each saves savedJ. They would fill so many of the other pool's instances, and fits is the share that can go.
+	// perS of its requests may move, and each saves savedJ.
+	// They would fill so many of the other pool's instances, and fits is the share that can go.
 	perS, savedJ, instances, fits float64
 }
 
@@ -44,7 +45,7 @@ func rankFlexible(e *forecast.Estimate) flexible {
 	spare := make([]float64, len(e.Pools))
 	for id, p := range e.Pools {
 		if len(p.Instances) > 0 {
-			spare[id] = max(guestShare*float64(len(p.Instances))-p.InstancesFor(p.Settled(nil), p.PackedS()), 0)
+			spare[id] = max(guestShare*float64(len(p.Instances))-p.InstancesFor(p.SteadyLoad(nil), p.PackedS()), 0)
 		}
 	}
 	for at := range ranking.ranked {

@@ -33,7 +33,8 @@ type Lanes struct {
 	// Bend, from 0 to 1, is how few requests are made fast. It falls while the median is over its allowance.
 	// At 0 all lanes but the Heavy one run at about spreading's pace.
 	Bend float64
-	// OpenTrim and HeavyTrim scale the pace of those lanes. They fall while the long answers' median, or the 99th percentile, is over its allowance.
+	// OpenTrim and HeavyTrim scale the pace of those lanes.
+	// They fall while the long answers' median, or the 99th percentile, is over its allowance.
 	OpenTrim, HeavyTrim float64
 	// Fill scales the requests that try to be alone. It rises while more instances stand vacant than were meant to.
 	Fill float64

@@ -12,8 +12,8 @@ import (
 const (
 	// overflowWindow is how many instances a plan lists for overflow, of those under overflowLoad. Routers find the rest by load.
 	overflowWindow, overflowLoad = 64, plan.FullLoad / 4 * 3
-	// speedWorth trades speed against the chance of being stuck anyway, in choosing an instance for a lane.
-	speedWorth = 7
+	// slownessCost weighs an instance's slowness against its chance of being stuck anyway, in choosing one for a lane.
+	slownessCost = 7
 	// A packed instance gives way to one that is swapGain faster, if it would then empty within a hold's first seconds.
 	swapGain = 0.04
 	// Lanes gain nothing if there are under leastLasting long answers for each busy instance, or in a pool that is over mostFull.
@@ -24,24 +24,26 @@ const (
 
 // layOut gives each of a pool's instances its role.
 func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) (result plan.PoolPlan) {
-	l, busy := &a.Lanes[p.ID], min(a.chosen.Busy[p.ID], len(p.Instances))
+	l := &a.Lanes[p.ID]
+	busy := min(a.chosen.Busy[p.ID], len(p.Instances))
 	for _, i := range p.Instances {
 		roles[i.Slot] = plan.Closed
 	}
 	if busy == 0 {
 		return result
 	}
-	ease := 1.0
+	uncut := 1.0
 	if commanded && busy < a.normal.Busy[p.ID] {
-		ease = numeric.Clamp(numeric.Ratio(float64(busy-a.fewest.Busy[p.ID]), float64(a.normal.Busy[p.ID]-a.fewest.Busy[p.ID])), 0, 1)
+		fewest := a.fewest.Busy[p.ID]
+		uncut = numeric.Clamp(numeric.Ratio(float64(busy-fewest), float64(a.normal.Busy[p.ID]-fewest)), 0, 1)
 	}
-	s := a.shape(p, busy, ease)
-	limited := ease < 1 || a.Readiness.Ease > 0
-	gains := a.Prepare && p.SpreadPaces.MedianS > 0 && s.gains(len(p.Instances))
+	s := a.shape(p, busy, uncut)
+	limited := uncut < 1 || a.Readiness.Ease > 0
+	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances))
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)
-	case limited || gains && a.f.UnheardS == 0:
+	case limited || pay && a.f.UnheardS == 0:
 		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
 		lay.divide(p.Instances[:s.awake])
 		result.Lanes = &s.terms
@@ -54,7 +56,8 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	l.Free = result.Lanes != nil && !limited && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
-		if role := roles[i.Slot]; role != plan.Open && role != plan.Heavy && role != plan.Cohort && i.Load < overflowLoad {
+		role := roles[i.Slot]
+		if role != plan.Open && role != plan.Heavy && role != plan.Cohort && i.Load < overflowLoad {
 			result.Overflow = append(result.Overflow, i.Slot)
 		}
 		if len(result.Overflow) == overflowWindow {
@@ -64,8 +67,8 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	return result
 }
 
-// gains reports whether lanes would do better than spreading. At each of its bounds the two do about the same.
-func (s *shape) gains(instances int) bool {
+// lanesPay reports whether lanes would do better than spreading. At each of its bounds the two do about the same.
+func (s *shape) lanesPay(instances int) bool {
 	return s.lasting > max(leastLasting*s.busy, 1) && sum(s.fewest) < mostFull*float64(instances)
 }
 
@@ -75,7 +78,8 @@ func open(instances []*forecast.Instance, roles []plan.Role) {
 	}
 }
 
-// layout divides a pool's awake instances among its lanes. An instance keeps its lane while that needs it, since it would take minutes to empty.
+// layout divides a pool's awake instances among its lanes.
+// An instance keeps its lane while that needs it, since it would take minutes to empty.
 type layout struct {
 	*forecast.Forecaster
 	pool  *forecast.Pool
@@ -87,7 +91,7 @@ type layout struct {
 }
 
 func (l *layout) divide(awake []*forecast.Instance) {
-	var present [plan.Heavy + 1][]*forecast.Instance
+	var present byLane[[]*forecast.Instance]
 	l.rest, l.racks = make([]*forecast.Instance, 0, len(awake)), map[uint16]int{}
 	filling := l.shape.cohorts.filling
 	for _, i := range awake {
@@ -105,8 +109,8 @@ func (l *layout) divide(awake []*forecast.Instance) {
 			l.rest = append(l.rest, i)
 		}
 	}
-	heavyRoom := l.keep(plan.Heavy, present[plan.Heavy])
-	openRoom := l.keep(plan.Open, present[plan.Open])
+	heavyRoom := l.retain(plan.Heavy, present[plan.Heavy])
+	openRoom := l.retain(plan.Open, present[plan.Open])
 	l.adopt(plan.Heavy, heavyRoom)
 	l.adopt(plan.Open, openRoom)
 	l.startCohorts(min(filling, len(l.rest)-1))
@@ -118,8 +122,8 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	}
 }
 
-// speed is an instance's step time over that of its pool's typical one.
-func (l *layout) speed(i *forecast.Instance) float64 {
+// slowness is an instance's step time over that of its pool's typical one.
+func (l *layout) slowness(i *forecast.Instance) float64 {
 	return l.pool.SlowdownOf(i) * i.Hardware.Profile.StepMs / l.pool.Profile.StepMs
 }
 
@@ -127,7 +131,7 @@ func (l *layout) speed(i *forecast.Instance) float64 {
 func (l *layout) cohortSize(i *forecast.Instance) float64 {
 	const mostShare = 1.5
 	emptyS, medianS := l.pool.Profile.DecodeS(0), l.shape.paceS[plan.Quick]
-	share := min((medianS/l.speed(i)-emptyS)/(medianS-emptyS), mostShare)
+	share := min((medianS/l.slowness(i)-emptyS)/(medianS-emptyS), mostShare)
 	return max(share*l.shape.cohorts.size-l.shape.cohorts.late, 1)
 }
 
@@ -139,8 +143,8 @@ func (l *layout) count(i *forecast.Instance, lane plan.Role) float64 {
 	return min(own.WorkS/typical.WorkS, memorySlack*own.KVTokens/typical.KVTokens)
 }
 
-// keep leaves a lane the instances that it still needs, and returns how many it lacks. Those that would empty soonest are let go.
-func (l *layout) keep(lane plan.Role, present []*forecast.Instance) (lacking float64) {
+// retain leaves a lane the instances that it still needs, and returns how many it lacks. Those that would empty soonest are let go.
+func (l *layout) retain(lane plan.Role, present []*forecast.Instance) (lacking float64) {
 	const spareShare = 0.02
 	lacking = l.shape.counts[lane]
 	slowest := l.swapped(present)
@@ -163,9 +167,9 @@ func (l *layout) swapped(present []*forecast.Instance) *forecast.Instance {
 	if len(present) == 0 || len(l.rest) == 0 {
 		return nil
 	}
-	bySpeed := func(a, b *forecast.Instance) int { return cmp.Compare(l.speed(a), l.speed(b)) }
-	slowest := slices.MaxFunc(present, bySpeed)
-	if l.speed(slowest)-l.speed(slices.MinFunc(l.rest, bySpeed)) < swapGain || l.Outlasts(l.pool, slowest, forecast.HeldFromS) > 0.5 {
+	bySlowness := func(a, b *forecast.Instance) int { return cmp.Compare(l.slowness(a), l.slowness(b)) }
+	slowest := slices.MaxFunc(present, bySlowness)
+	if l.slowness(slowest)-l.slowness(slices.MinFunc(l.rest, bySlowness)) < swapGain || l.Outlasts(l.pool, slowest, forecast.HeldFromS) > 0.5 {
 		return nil
 	}
 	return slowest
@@ -184,7 +188,7 @@ func (l *layout) adopt(lane plan.Role, lacking float64) {
 			racks = append(racks, nil)
 		}
 		atDeadline, afterHold := l.Stays(l.pool, i)
-		racks[i.Rack] = append(racks[i.Rack], candidate{speedWorth*l.speed(i) - atDeadline - afterHold, at})
+		racks[i.Rack] = append(racks[i.Rack], candidate{slownessCost*l.slowness(i) - atDeadline - afterHold, at})
 	}
 	racks = slices.DeleteFunc(racks, func(rack queue) bool { return len(rack) == 0 })
 	for _, rack := range racks {
@@ -219,7 +223,7 @@ func (l *layout) startCohorts(count int) {
 	}
 	candidates := make(queue, len(l.rest))
 	for at, i := range l.rest {
-		candidates[at] = candidate{max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) + l.speed(i), at}
+		candidates[at] = candidate{max(float64(i.Running()), l.shape.cohorts.size/nearlyEmpty) + l.slowness(i), at}
 	}
 	candidates.order()
 	for range count {

@@ -13,14 +13,14 @@ type option struct {
 	*forecast.Curve
 }
 
-// optionGrowth is how many times more each option moves than the one before. The first few requests are most of the work.
-const leastOption, optionGrowth = 0.04, 1.7
+// The first option moves leastOptionShare, and each moves optionGrowth times the one before: the first few requests are most of the work.
+const leastOptionShare, optionGrowth = 0.04, 1.7
 
 func (a *Allocator) weighOptions() {
 	a.flexible = rankFlexible(a.f.Estimate)
 	a.options = append(a.options[:0], option{0, a.f.Deepest(nil)})
 	most := a.flexible.most()
-	for share := leastOption; a.options[len(a.options)-1].share < most; share *= optionGrowth {
+	for share := leastOptionShare; a.options[len(a.options)-1].share < most; share *= optionGrowth {
 		a.options = append(a.options, option{min(share, most), a.f.Deepest(a.flexible.moves(share))})
 	}
 }
@@ -59,8 +59,8 @@ func (a *Allocator) NeededShare(baselineKW, cutKW, targetKW, deadlineS float64) 
 	deepest := a.deepest()
 	for _, o := range a.options {
 		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
-		holds := o.held().Above(forecast.HoldDeviations) <= targetKW
-		bears := o.share >= worthShare || o.held().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
+		holds := o.worstHeld().Above(forecast.HoldDeviations) <= targetKW
+		bears := o.share >= worthShare || o.worstHeld().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
 		if o.share == deepest.share || inTime && holds && bears {
 			return o.share
 		}
@@ -68,8 +68,8 @@ func (a *Allocator) NeededShare(baselineKW, cutKW, targetKW, deadlineS float64) 
 	return deepest.share
 }
 
-// held is power at the worse end of the shortest hold.
-func (o option) held() forecast.Normal {
+// worstHeld is power at the worse end of the shortest hold.
+func (o option) worstHeld() forecast.Normal {
 	held := o.At(forecast.HeldFromS)
 	held.Mean = max(held.Mean, o.At(forecast.HeldForS).Mean)
 	return held

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A pool aims for spreadUse of what spreading would draw. The model of that may have busyDoubt too many
+	// A pool aims for spreadUse of what spreading would draw. The model of that may have busyExcess too many
 	// instances busy where requests come in bursts, unless all are.
-	spreadUse, busyDoubt = 1.003, 0.03
+	spreadUse, busyExcess = 1.003, 0.03
 	// All of FlexAheadShare is taken to add aheadWorth of the commitment.
 	aheadWorth = 0.2
 	// The offer is kept wanderDeviations of the forecast above the commitment, so that its own wander leaves it there.
@@ -52,15 +52,17 @@ func (a *Allocator) allowed(moves forecast.Moves) forecast.Allocation {
 // ready is the allocation when no command is in force.
 func (a *Allocator) ready() forecast.Allocation {
 	moves := a.flexible.moves(a.aheadShare())
-	ready := a.each(moves, func(*forecast.Pool) int { return 0 })
+	ready := forecast.Allocation{Busy: make([]int, len(a.f.Pools)), Moves: moves}
 	for id, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
 			continue
 		}
-		l, spread, guestW := &a.Lanes[id], p.Spread(), a.guestW(p, moves)
+		l := &a.Lanes[id]
+		spread := p.Spread()
+		guestW := a.guestW(p, moves)
 		near := spread.Busy + numeric.Ratio(guestW, p.WakeW())
-		doubtW := busyDoubt * min(spread.Busy, float64(len(p.Instances))-spread.Busy) * p.WakeW()
-		lackingW := spreadUse*spread.W - doubtW + guestW - p.RecentW
+		excessW := busyExcess * min(spread.Busy, float64(len(p.Instances))-spread.Busy) * p.WakeW()
+		lackingW := spreadUse*spread.W - excessW + guestW - p.RecentW
 		l.followPower(lackingW/p.WakeW()/max(near, 1), a.f.ElapsedS)
 		ready.Busy[id] = min(int((1+l.Lean)*near)+1, len(p.Instances))
 	}
@@ -77,7 +79,8 @@ func (a *Allocator) guestW(p *forecast.Pool, moves forecast.Moves) float64 {
 	return numeric.Clamp(allW-ownW, 0, aheadPowerShare*1000*a.f.Site.KW/a.f.Site.SettledGain)
 }
 
-// save closes what the commitment does not need. The coarsest instances go first: more of them are stuck in a cut, so they offer less for their power.
+// save closes what the commitment does not need.
+// The coarsest instances go first: more of them are stuck in a cut, so they offer less for their power.
 func (a *Allocator) save(ready forecast.Allocation) {
 	least := a.allowed(nil)
 	spare := func(p *forecast.Pool) int { return max(ready.Busy[p.ID]-least.Busy[p.ID], 0) }
@@ -85,7 +88,9 @@ func (a *Allocator) save(ready forecast.Allocation) {
 	for _, p := range a.f.Pools {
 		savedW += a.Readiness.Ease * float64(spare(p)) * p.WakeW()
 	}
-	coarsestFirst := slices.SortedStableFunc(slices.Values(a.f.Pools), func(p, q *forecast.Pool) int { return cmp.Compare(q.WakeW(), p.WakeW()) })
+	coarsestFirst := slices.SortedStableFunc(slices.Values(a.f.Pools), func(p, q *forecast.Pool) int {
+		return cmp.Compare(q.WakeW(), p.WakeW())
+	})
 	for _, p := range coarsestFirst {
 		closed := min(int(math.Round(numeric.Ratio(savedW, p.WakeW()))), spare(p))
 		ready.Busy[p.ID] -= closed
@@ -125,7 +130,8 @@ func (a *Allocator) followCommitment() {
 // packedSurplusKW is the most that moving more work ahead could add to the offer. It frees packed instances, but a cut keeps
 // the fewest busy anyway. Past that it only takes away the answers that keep a pool's baseline up, and the result is under 0.
 func (a *Allocator) packedSurplusKW() float64 {
-	fewest, mostKW := a.f.Fewest(a.flexible.moves(a.deepest().share), 0), math.Inf(-1)
+	fewest := a.f.Fewest(a.flexible.moves(a.deepest().share), 0)
+	mostKW := math.Inf(-1)
 	for id, p := range a.f.Pools {
 		if fewest.Busy[id] > 0 {
 			mostKW = max(mostKW, (a.Lanes[id].Packed-float64(fewest.Busy[id]))*p.WakeW()/1000)

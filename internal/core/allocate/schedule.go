@@ -24,20 +24,22 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	}
 	least, targetKW := a.fewest, a.TargetKW(a.f.NowS, order)
 	least.Unsteered = true
-	return roomiest(least, a.everything(), func(tried forecast.Allocation) bool { return a.f.Power(tried, forecast.At(aheadS)).Mean <= targetKW })
+	return roomiest(least, a.everything(), func(tried forecast.Allocation) bool {
+		return a.f.Power(tried, forecast.HorizonAt(aheadS)).Mean <= targetKW
+	})
 }
 
 // Schedule gives an allocation for each aim, for nodes to follow with nobody steering. The first aim is now.
-// kept are the instances that stay open longest. Call it after Step, with the same order.
-func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (kept forecast.Allocation, stages []forecast.Allocation) {
+// lastOpen are the instances that stay open longest. Call it after Step, with the same order.
+func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forecast.Allocation, stages []forecast.Allocation) {
 	f, all := a.f, a.everything()
 	all.Unsteered = true
 	if order != nil {
-		kept = a.fallback(order)
+		lastOpen = a.fallback(order)
 	} else {
-		kept = f.Fewest(a.flexible.moves(a.deepest().share), 0)
+		lastOpen = f.Fewest(a.flexible.moves(a.deepest().share), 0)
 		for id, p := range f.Pools {
-			kept.Busy[id] = min(max(kept.Busy[id], f.Stuck(p)), len(p.Instances))
+			lastOpen.Busy[id] = min(max(lastOpen.Busy[id], f.Stuck(p)), len(p.Instances))
 		}
 	}
 	stage, before := all, all
@@ -47,12 +49,13 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (kept forecast.
 			before = stage
 		}
 		aheadS := aim.AtS - aims[0].AtS
-		horizonsS, curveKW = append(horizonsS, aheadS), append(curveKW, f.Power(stage, forecast.Settled).Mean)
+		horizonsS = append(horizonsS, aheadS)
+		curveKW = append(curveKW, f.Power(stage, forecast.Settled).Mean)
 		switch {
 		case aim.CommandID == "":
 			stage = all
 		case aim.CommandID == a.Steering.CommandID && aim.KW == aims[0].KW && aheadS <= settlingS:
-			stage = kept
+			stage = lastOpen
 		default:
 			cooledKW := slices.Clone(curveKW)
 			f.Site.AddCooling(horizonsS, cooledKW)
@@ -60,7 +63,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (kept forecast.
 		}
 		stages = append(stages, stage)
 	}
-	return kept, stages
+	return lastOpen, stages
 }
 
 // stageFor is the roomiest allocation that meets an aim, when cooling has changed by coolingKW.
@@ -94,9 +97,9 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 func (a *Allocator) drainingW(p *forecast.Pool, before, after forecast.Allocation, drainS float64) float64 {
 	count := before.Busy[p.ID]
 	if a.Steering.CommandID == "" && count == len(p.Instances) && a.Lanes[p.ID].Unaided {
-		return max(a.f.PoolW(p, after, forecast.At(drainS)).Mean-a.f.PoolW(p, after, forecast.Settled).Mean, 0)
+		return max(a.f.PoolW(p, after, forecast.HorizonAt(drainS)).Mean-a.f.PoolW(p, after, forecast.Settled).Mean, 0)
 	}
-	load := p.Settled(before.Moves)
+	load := p.SteadyLoad(before.Moves)
 	tokenS := min(load.TokenS(&p.Profile, float64(count)), p.PerTokenS)
 	lingering := (load.Tokens - p.Coming(before.Moves, drainS/tokenS).Tokens) * tokenS
 	closedShare := 1 - float64(after.Busy[p.ID])/float64(count)

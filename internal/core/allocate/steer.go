@@ -59,7 +59,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	drawing := func(h forecast.Horizon, mostKW float64) forecast.Allocation {
 		return roomiest(a.fewest, a.normal, func(tried forecast.Allocation) bool { return f.Power(tried, h).Mean <= mostKW })
 	}
-	s.NoiseKW = f.NoiseKW(drawing(forecast.At(forecast.HeldFromS), targetKW))
+	s.NoiseKW = f.NoiseKW(drawing(forecast.HorizonAt(forecast.HeldFromS), targetKW))
 	return drawing(forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
 }
 
@@ -107,7 +107,7 @@ func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 
 // marginKW is how much deeper than a cut to aim: enough for its mean to be whole, and for no dip to take it under the promised share.
 func marginKW(cutKW, share, noiseKW float64) float64 {
-	if share == 0 {
+	if share == 0 { // the order asks for no margin at all
 		return 0
 	}
 	return max(share*cutKW, noiseKW, forecast.HoldDeviations*noiseKW-(1-forecast.DeadlineShare)*cutKW)

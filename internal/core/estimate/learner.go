@@ -20,15 +20,15 @@ const (
 	leastToldTokens = 128
 	// A band of lengths is a quarter of an octave.
 	bandShift = 1
-	// A kind has changed if, over about changeS, under changeShare of the expected answers end, and that is changeSpreads beyond chance.
+	// A kind has changed if, over about changeS, under changeShare of the expected answers end, and that is changeDeviations beyond chance.
 	// They must also be under pilingShare of those that begin.
-	changeS, changeShare, changeSpreads, pilingShare = 3.0, 0.5, 4, 0.7
+	changeS, changeShare, changeDeviations, pilingShare = 3.0, 0.5, 4, 0.7
 	// A kind forgets over memoryS, or sooner where it has seen over mostAnswers or mostPrompts.
 	memoryS, mostAnswers, mostPrompts = 300.0, 1000, 200
 	// tierSlack is how far past its bounds a kind keeps its tier, so that noise does not move it to and fro.
 	tierSlack = 0.5
 	// A prompt's count is taken to lie within spreads standard deviations of its kind's mean.
-	spreads = 2.5
+	promptDeviations = 2.5
 )
 
 // Growth says that an answer has gone from one length to another.
@@ -162,7 +162,7 @@ func (k *Kind) takeRecent(elapsedS float64) (changed bool) {
 	k.Ended, k.Expected = keep*k.Ended+float32(ended), keep*k.Expected+float32(expected)
 	// Answers that still end as fast as they come are not piling up, however much longer they are than a few tokens.
 	piling := k.Ended < min(changeShare*k.Expected, pilingShare*k.PerS*changeS)
-	changed = k.knowsAnswers() && piling && k.Expected-k.Ended > changeSpreads*float32(math.Sqrt(float64(k.Expected)))
+	changed = k.knowsAnswers() && piling && k.Expected-k.Ended > changeDeviations*float32(math.Sqrt(float64(k.Expected)))
 	if changed {
 		k.Lives, k.Changed = lengths.LifeTable{Shift: bandShift}, true
 		k.AgeS, k.Begun, k.Heard, k.Ended, k.Expected = 0, 0, 0, 0, 0
@@ -214,8 +214,8 @@ func (k *Kind) describeReuse(p *Profile) {
 func (k *Kind) describePrompts(p *Profile) {
 	p.Mean = k.Ratio / k.Weight
 	// A few prompts may agree by chance, so one of a stranger's spread is counted among them.
-	doubt := (stranger.Most - 1) / spreads * p.Mean
-	spread := spreads * float32(math.Sqrt(float64(max(k.RatioSquared/k.Weight-p.Mean*p.Mean, 0)+doubt*doubt/(1+k.Prompts))))
+	prior := (stranger.Most - 1) / promptDeviations * p.Mean
+	spread := promptDeviations * float32(math.Sqrt(float64(max(k.RatioSquared/k.Weight-p.Mean*p.Mean, 0)+prior*prior/(1+k.Prompts))))
 	p.Least, p.Most = max(p.Mean-spread, stranger.Least*p.Mean), p.Mean+spread
 }
 

@@ -73,8 +73,8 @@ func (cs Classes) Named(name string) *Class {
 	return nil
 }
 
-// Home is the first class that prefers a pool, or else that lists it.
-func (cs Classes) Home(pool Pool) ClassID {
+// DefaultFor is the first class that prefers a pool, or else that lists it.
+func (cs Classes) DefaultFor(pool Pool) ClassID {
 	home := NoClass
 	for id := range cs {
 		if cs[id].Superseded {

@@ -11,7 +11,8 @@ const (
 	MomentDeviations = 2.5
 	// HoldDeviations is the same for the worst moment of a hold.
 	HoldDeviations = 4.3
-	// modelError is the standard deviation of a forecast fall, as a share of it. The profiles, the lengths and the meter's scale are each a little wrong.
+	// modelError is the standard deviation of a forecast fall, as a share of it.
+	// The profiles, the lengths and the meter's scale are each a little wrong.
 	modelError = 0.015
 	// lastingNoise is the share of the noise's variance that a hold does not average out, since traffic also drifts.
 	lastingNoise = 0.25
@@ -19,12 +20,13 @@ const (
 
 // Curve is facility power in kW at each horizon before Settled, if the deepest safe cut began now.
 type Curve struct {
-	// Noise is what chance adds from second to second. Power's variance is that of its mean over several.
+	// Power has the variance of a mean over several seconds.
 	Power [Settled]Normal
+	// Noise is the variance that chance adds from second to second.
 	Noise [Settled]float64
 	// RackLossKW is what losing a rack would add for a few seconds.
 	RackLossKW float64
-	// Credit and UnconfirmedKW are the Site's.
+	// These two are the Site's.
 	credit, unconfirmedKW float64
 }
 
@@ -36,11 +38,11 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 	var fewest Allocation
 	noiseKW := 0.0
 	for h := Horizon(1); h < Settled; h++ {
-		if h == 1 || h > At(2*DeadlineS) {
+		if h == 1 || h > HorizonAt(2*DeadlineS) {
 			fewest = f.Fewest(moves, h)
 			noiseKW = f.unsteeredNoiseKW(fewest)
 		}
-		if h == At(HeldFromS) {
+		if h == HorizonAt(HeldFromS) {
 			c.RackLossKW = f.RackLossKW(fewest)
 		}
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
@@ -57,7 +59,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 
 // At is power at any time ahead, noise included.
 func (c *Curve) At(aheadS float64) Normal {
-	to := min(max(At(aheadS), 1), Settled-1)
+	to := min(max(HorizonAt(aheadS), 1), Settled-1)
 	share := numeric.Clamp((aheadS-HorizonsS[to-1])/(HorizonsS[to]-HorizonsS[to-1]), 0, 1)
 	return Normal{
 		Mean:     numeric.Between(c.Power[to-1].Mean, c.Power[to].Mean, share),
@@ -65,27 +67,27 @@ func (c *Curve) At(aheadS float64) Normal {
 	}
 }
 
-// held is mean power over the shortest hold. Its errors last, so their standard deviations add.
-func (c *Curve) held() (held Normal) {
-	first, last := At(HeldFromS), At(HeldForS)
+// meanHeld is mean power over the shortest hold. Its errors last, so their standard deviations add.
+func (c *Curve) meanHeld() (meanHeld Normal) {
+	first, last := HorizonAt(HeldFromS), HorizonAt(HeldForS)
 	deviation := 0.0
 	for h := first; h <= last; h++ {
 		share := 1 / float64(last-first+1)
-		held.Mean += share * c.Power[h].Mean
+		meanHeld.Mean += share * c.Power[h].Mean
 		deviation += share * math.Sqrt(c.Power[h].Variance+lastingNoise*c.Noise[h])
 	}
-	return held.Plus(around(deviation))
+	return meanHeld.Plus(around(deviation))
 }
 
 // FirmKW is the largest cut from a baseline that would surely be at its share by a deadline, stay there, and be held whole.
 // surgeKW may be added for a few seconds at any time.
 func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
 	highestKW := c.At(deadlineS).Above(MomentDeviations)
-	for h := At(DeadlineS) + 1; h <= At(HeldForS); h++ {
+	for h := HorizonAt(DeadlineS) + 1; h <= HorizonAt(HeldForS); h++ {
 		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), HoldDeviations*math.Sqrt(c.Noise[h]))
 		highestKW = max(highestKW, c.Power[h].Mean+marginKW)
 	}
-	return c.confirmed(min((baselineKW-highestKW-surgeKW)/DeadlineShare, baselineKW-c.held().Above(MomentDeviations)))
+	return c.confirmed(min((baselineKW-highestKW-surgeKW)/DeadlineShare, baselineKW-c.meanHeld().Above(MomentDeviations)))
 }
 
 // WholeKW is the largest cut from a baseline that would surely be all there at a time ahead.

@@ -45,7 +45,8 @@ type Site struct {
 // Pool is one pool's instances, and the traffic that may come to them.
 type Pool struct {
 	ID int
-	// Instances are those that may take work, the one that will be busy longest first. Any number from the front is the best set to keep awake.
+	// Instances are those that may take work, the one that will be busy longest first.
+	// Any number from the front is the best set to keep awake.
 	Instances []*Instance
 	// Pinned counts those at the front that would be busy even if they were closed, and Busy all that have work.
 	Pinned, Busy int

@@ -42,8 +42,8 @@ const (
 	Soon = Settled + 1
 )
 
-// At is the first horizon that is at least so far ahead.
-func At(aheadS float64) Horizon {
+// HorizonAt is the first horizon that is at least so far ahead.
+func HorizonAt(aheadS float64) Horizon {
 	at, _ := slices.BinarySearch(HorizonsS[:Settled], aheadS)
 	return Horizon(at)
 }
@@ -70,7 +70,8 @@ func (f *Forecaster) Update(e *Estimate, anew, hurried bool) {
 		f.drains, anew = make([][Soon + 1]drain, len(e.Pools)), true
 	}
 	from := Soon
-	if f.Fresh = anew; anew {
+	f.Fresh = anew
+	if anew {
 		from, f.AgeS = 0, 0
 	}
 	f.SoonS = leastSoonS
@@ -148,8 +149,9 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 // arrivalsW is what new requests add, by a horizon, to the power of so many instances with that much left of their present work.
 func (p *Pool) arrivalsW(old *remains, count float64, a Allocation, horizonS float64) float64 {
 	typical := old.room.WorkS / p.RoomAt(p.PackedS()).WorkS
-	tokenS := min(p.Settled(a.Moves).TokenS(&p.Profile, typical), p.PerTokenS)
-	load, rehomed := p.Coming(a.Moves, horizonS/tokenS).Times(1+a.Growth), p.rehomed(a.Moves, typical)
+	tokenS := min(p.SteadyLoad(a.Moves).TokenS(&p.Profile, typical), p.PerTokenS)
+	load := p.Coming(a.Moves, horizonS/tokenS).Times(1 + a.Growth)
+	rehomed := p.rehomed(a.Moves, typical)
 	load.Add(&rehomed, 1)
 	oldPace := 1 + old.addedS/typical/p.Profile.DecodeS(0)
 	running := load.Running(&p.Profile, min(oldPace*load.TokenS(&p.Profile, typical), p.PerTokenS))
@@ -189,7 +191,7 @@ func (f *Forecaster) NoiseKW(a Allocation) float64 { return f.Power(a, Soon).Dev
 // Fewest packs work as tightly as latency targets allow, for the work that there will be at a horizon.
 func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {
 	// Work on the awake instances takes a while to give way, so they need room further ahead than the deadline.
-	h = max(h, At(2*DeadlineS))
+	h = max(h, HorizonAt(2*DeadlineS))
 	a := Allocation{Busy: make([]int, len(f.Pools)), Moves: moves}
 	for id, p := range f.Pools {
 		if len(p.Instances) > 0 {
@@ -205,7 +207,7 @@ func (p *Pool) fewest(dr *drain, moves Moves) int {
 	needed := load.Needs(&p.Typical, tokenS)
 	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
 	// Gates keep memory for as long as answers will run, so that much is needed from the start.
-	kept := Room{KVTokens: p.Settled(moves).Needs(&p.Typical, tokenS).KVTokens}
+	kept := Room{KVTokens: p.SteadyLoad(moves).Needs(&p.Typical, tokenS).KVTokens}
 	rehomed := p.rehomed(moves, 0).PrefillS(&p.Typical)
 	tooFew := numeric.Most(0, len(p.Instances), func(n int) bool {
 		old := dr.of(n)
@@ -219,6 +221,6 @@ func (p *Pool) fewest(dr *drain, moves Moves) int {
 // Stuck counts a pool's first instances that will hardly empty by a cut's deadline, so that closing them gains no speed.
 func (f *Forecaster) Stuck(p *Pool) int {
 	const surely = 0.99
-	dr := &f.drains[p.ID][At(DeadlineS)]
+	dr := &f.drains[p.ID][HorizonAt(DeadlineS)]
 	return numeric.Most(0, dr.count, func(n int) bool { return dr.of(n).busy > surely*float64(n) })
 }

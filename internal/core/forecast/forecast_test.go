@@ -31,7 +31,7 @@ func TestAnInstanceSavesPowerWhenItsAnswerEnds(t *testing.T) {
 		f, closed := forecaster(e), forecast.Allocation{Busy: []int{0, 0}}
 		allKW := float64(instances) * e.Pools[forecasttest.Large].WakeW() / 1000
 		for aheadS, share := range map[float64]float64{2: 0, 10: 0.5, 30: 0.75} {
-			assert.InDelta(t, share*allKW, e.Site.KW-f.Power(closed, forecast.At(aheadS)).Mean, 0.01*allKW, "%d instances, %v s", instances, aheadS)
+			assert.InDelta(t, share*allKW, e.Site.KW-f.Power(closed, forecast.HorizonAt(aheadS)).Mean, 0.01*allKW, "%d instances, %v s", instances, aheadS)
 		}
 	}
 }

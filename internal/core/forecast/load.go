@@ -31,8 +31,12 @@ func (l *Load) Add(other *Load, share float64) {
 // Over is the ratio of each of the load's parts to another's.
 func (l Load) Over(other Load) Load {
 	return Load{
-		numeric.Ratio(l.Requests, other.Requests), numeric.Ratio(l.PrefillTokens, other.PrefillTokens), numeric.Ratio(l.Positions, other.Positions),
-		numeric.Ratio(l.StallTokens, other.StallTokens), numeric.Ratio(l.Tokens, other.Tokens), numeric.Ratio(l.KVReads, other.KVReads),
+		Requests:      numeric.Ratio(l.Requests, other.Requests),
+		PrefillTokens: numeric.Ratio(l.PrefillTokens, other.PrefillTokens),
+		Positions:     numeric.Ratio(l.Positions, other.Positions),
+		StallTokens:   numeric.Ratio(l.StallTokens, other.StallTokens),
+		Tokens:        numeric.Ratio(l.Tokens, other.Tokens),
+		KVReads:       numeric.Ratio(l.KVReads, other.KVReads),
 	}
 }
 
@@ -105,7 +109,8 @@ func (r Room) Over(other Room) float64 {
 }
 
 const (
-	// packedFill is the share of its KV memory and batch that a packed instance uses on average. Its gate keeps the rest for growth and chance.
+	// packedFill is the share of its KV memory and batch that a packed instance uses on average.
+	// Its gate keeps the rest for growth and chance.
 	packedFill = 0.8
 	// leastWorkS is the room of an engine that is too slow for any work, since others divide by it.
 	leastWorkS = 1e-6

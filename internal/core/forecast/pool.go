@@ -56,7 +56,9 @@ func (p *Pool) WorkW(l Load, busy, running float64) float64 {
 
 // LoadOf is the load of so many requests a second as a sampled one stands for.
 func (p *Pool) LoadOf(job *Sampled) Load {
-	prompt, prefill, tokens := float64(job.PromptTokens), float64(job.PrefillTokens), float64(job.Answer.Tokens)
+	prompt := float64(job.PromptTokens)
+	prefill := float64(job.PrefillTokens)
+	tokens := float64(job.Answer.Tokens)
 	return Load{
 		Requests: 1, PrefillTokens: prefill, Positions: prefill * (prompt - prefill/2),
 		StallTokens: max(prefill-p.StallS()/p.Typical.PrefillS(1), 0),
@@ -82,8 +84,8 @@ func (p *Pool) Coming(moves Moves, withinTokens float64) (total Load) {
 	return total
 }
 
-// Settled is the load that they bring in the end.
-func (p *Pool) Settled(moves Moves) Load { return p.Coming(moves, math.Inf(1)) }
+// SteadyLoad is the load that they bring in the end.
+func (p *Pool) SteadyLoad(moves Moves) Load { return p.Coming(moves, math.Inf(1)) }
 
 // Load is what the flow's new requests bring while their answers have had the time to make withinTokens.
 func (f *Flow) Load(withinTokens float64) (load Load) {
@@ -127,60 +129,4 @@ func (p *Pool) rehomed(moves Moves, awake float64) (load Load) {
 		load.PrefillTokens += p.Share(f, moves) * f.HomeTokens
 	}
 	return load.Times(numeric.Ratio(max(float64(p.Busy)-awake, 0), float64(p.Busy)))
-}
-
-// Spreading is a pool's own traffic as two-choice spreading over all of its instances would serve it.
-type Spreading struct {
-	// Busy counts the instances with any request, and W is the power of all.
-	Busy, W float64
-	// StepS is a step's time with no prefill in it, and PromptsPerS how often a busy instance gets a new prompt.
-	StepS, PromptsPerS float64
-}
-
-// staleS is the usual age of the loads that routers choose by.
-const staleS = 0.3
-
-// Spread works that out from the tokens that are being made, so no prediction of lengths can bias it.
-func (p *Pool) Spread() Spreading {
-	count := float64(len(p.Instances))
-	load := p.Present(nil)
-	var returningTokens, promptTokens float64
-	for _, f := range p.Flows { // other routers send every turn back
-		share := p.Share(f, nil)
-		load.PrefillTokens -= share * f.MissedTokens
-		returningTokens += share * (f.HomeTokens + f.MissedTokens)
-		promptTokens += share * f.PromptTokens
-	}
-	if count == 0 || load.Tokens <= 0 {
-		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
-	}
-	// Two choices avoid only the answers that are old enough for routers to have heard of.
-	heardShare := 1 - numeric.Ratio(p.Coming(nil, staleS/p.Profile.DecodeS(1)).Tokens, p.Settled(nil).Tokens)
-	// A turn that is sent back has no choice, though it mostly finds the instance that its last turn has left.
-	const blindShare = 0.3
-	heardShare *= 1 - blindShare*numeric.Ratio(returningTokens, promptTokens)
-	var s Spreading
-	tokenS, running := p.Profile.DecodeS(1), 0.0
-	for range 3 { // the pace and the number running depend on each other, but weakly
-		running = load.Running(&p.Profile, tokenS)
-		s.Busy = count * busyShare(running/count, heardShare)
-		batch := max(running/s.Busy, 1)
-		s.StepS = p.Profile.DecodeS(batch) + p.Profile.ReadKVS(batch*load.KVReads/load.Tokens)
-		met := numeric.Between(1, s.Busy/count, heardShare) / count
-		s.PromptsPerS = met * load.Requests
-		tokenS = min(s.StepS/max(1-met*load.PrefillS(&p.Profile), 0), p.PerTokenS)
-	}
-	s.W = count*p.IdleGain*p.Profile.IdleW + s.Busy*p.WakeW() + p.WorkW(load, s.Busy, running)
-	return s
-}
-
-// busyShare is the share of instances with any request, at a mean number running. With heardShare 0 placement is random.
-// The square term is what two choices add: with all answers heard of, it is within 0.01 of the mean-field solution.
-func busyShare(running, heardShare float64) float64 {
-	return -math.Expm1(-running - heardShare*running*running/(2+1.5*running))
-}
-
-// BusyAtRandom is how many of so many instances have work, if routers place at random. Those without plans do, since they know no loads.
-func BusyAtRandom(running, instances float64) float64 {
-	return instances * busyShare(numeric.Ratio(running, instances), 0)
 }

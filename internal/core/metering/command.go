@@ -11,7 +11,7 @@ import (
 type commandRecord struct {
 	// Idle is set by a tick with no command. Watched is false if the command was found in force.
 	Idle, InForce, Watched bool
-	Work                   load
+	Work                   work
 	// FloorKW is the floor that the cut is counted from: at first, the baseline's.
 	FloorKW float64
 	// CooledKW is the work that cooling had followed at the last tick.
@@ -22,7 +22,7 @@ type commandRecord struct {
 	RiseKW float64
 }
 
-func (c *commandRecord) doubtKW() float64 { return c.UnconfirmedKW + c.BlindKW + c.RiseKW }
+func (c *commandRecord) unprovenKW() float64 { return c.UnconfirmedKW + c.BlindKW + c.RiseKW }
 
 func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	c := &e.Command
@@ -40,7 +40,9 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 		e.Confirmed, e.GuessingForS = e.Work, 0
 	}
 	e.creditFall(elapsedS)
-	c.UnconfirmedKW, c.BlindKW, c.RiseKW = e.unconfirmedKW(), 0, 0
+	c.UnconfirmedKW = e.unconfirmedKW()
+	c.BlindKW = 0
+	c.RiseKW = 0
 	if e.Meter.State == Suspect { // as far as it undoes an unconfirmed fall, it is allowed for already
 		c.RiseKW = max(e.Meter.Jump.RiseKW-c.UnconfirmedKW, 0)
 	}
@@ -84,7 +86,7 @@ func (e *Estimator) distrust() float64 {
 	if !e.Metered {
 		return 1
 	}
-	return min(max(math.Abs(e.FloorKW-e.configuredFloorKW())/(wrongShare*e.PowerKW()), least), 1)
+	return numeric.Clamp(math.Abs(e.FloorKW-e.configuredFloorKW())/(wrongShare*e.PowerKW()), least, 1)
 }
 
 // blind reports whether the model has gone unchecked for a while.

@@ -77,7 +77,9 @@ func (e *Estimator) believe(c *check, spanS float64) {
 	silentKW := c.then.Leeway.clamp(missKW)
 	covered := e.history.since(c.AtS + 0.5 - spanS).before(c.AtS + 0.5)
 	for i := range covered {
-		covered[i].SilentKW, covered[i].FloorKW, covered[i].Metered = silentKW, e.FloorKW+missKW-silentKW, true
+		covered[i].SilentKW = silentKW
+		covered[i].FloorKW = e.FloorKW + missKW - silentKW
+		covered[i].Metered = true
 	}
 	e.Confirmed, e.believedAtS, e.Meter.Jump = c.then.Work, e.last.AtS, jump{}
 }

@@ -50,7 +50,8 @@ func (l leeway) beyond(kw float64) float64 { return kw - l.clamp(kw) }
 
 // shareOf is how much of another leeway this one covers, as machines fall silent or report again.
 func (l leeway) shareOf(other leeway) float64 {
-	if spanKW, otherKW := l.LessKW+l.MoreKW, other.LessKW+other.MoreKW; spanKW < otherKW {
+	spanKW, otherKW := l.LessKW+l.MoreKW, other.LessKW+other.MoreKW
+	if spanKW < otherKW {
 		return spanKW / otherKW
 	}
 	return 1

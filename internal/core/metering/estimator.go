@@ -24,17 +24,17 @@ const (
 	workError = 0.03
 )
 
-// load is work in kW: as it is now, and as far as the cooling plant has followed it.
-type load struct {
+// work is what the accelerators draw above idle: as it is now, and as far as the cooling plant has followed it.
+type work struct {
 	NowKW    float64 `cbor:"1,keyasint"`
 	CooledKW float64 `cbor:"2,keyasint"`
 }
 
-func (l load) minus(other load) load { return load{l.NowKW - other.NowKW, l.CooledKW - other.CooledKW} }
+func (w work) minus(other work) work { return work{w.NowKW - other.NowKW, w.CooledKW - other.CooledKW} }
 
 // learned is what outlasts a leader. It holds no times, only spans.
 type learned struct {
-	Work load
+	Work work
 	// GuessingForS is how much longer cooling is taken as settled, for want of a past.
 	GuessingForS float64
 	FloorKW      float64
@@ -43,7 +43,7 @@ type learned struct {
 	// Metered is set once the meter has set the floor.
 	Metered bool
 	// Confirmed is the work when the meter last corrected the floor, or else when the command began.
-	Confirmed load
+	Confirmed work
 	Meter     meterRecord
 	Command   commandRecord
 	Incidents incidents
@@ -71,7 +71,8 @@ type Estimator struct {
 // New returns an estimator that has learned nothing yet.
 func New(site model.Site) *Estimator {
 	e := &Estimator{site: site, believedAtS: math.Inf(-1)}
-	e.Meter, e.GuessingForS = meterRecord{State: Missing, Scatter: firstScatter, RestS: meterLostS}, plan.DefaultBaselineS
+	e.Meter = meterRecord{State: Missing, Scatter: firstScatter, RestS: meterLostS}
+	e.GuessingForS = plan.DefaultBaselineS
 	return e
 }
 
@@ -80,7 +81,8 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	before := e.draw
 	e.nowS, e.draw = nowS, now
 	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
-		e.last.AtS, e.reportedKW = max(e.last.AtS, nowS-meterLostS/2), now.workKW()
+		e.last.AtS = max(e.last.AtS, nowS-meterLostS/2)
+		e.reportedKW = now.workKW()
 	}
 	e.followSilence(&before)
 	e.followWork(elapsedS)
@@ -150,10 +152,10 @@ func (e *Estimator) setFloor(kw float64) {
 }
 
 // workKW is what some work, or a change in it, adds to facility power.
-func (e *Estimator) workKW(l load) float64 { return l.NowKW + e.site.CoolingShare*l.CooledKW }
+func (e *Estimator) workKW(w work) float64 { return w.NowKW + e.site.CoolingShare*w.CooledKW }
 
 // errorKW is one standard deviation of that. A plant that does not follow load at all is two away.
-func (e *Estimator) errorKW(change load) float64 {
+func (e *Estimator) errorKW(change work) float64 {
 	return math.Hypot(workError*change.NowKW, e.site.CoolingShare/2*change.CooledKW)
 }
 
@@ -161,7 +163,7 @@ func (e *Estimator) errorKW(change load) float64 {
 func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.FloorKW }
 
 // NowKW is facility power now, to steer and claim by: PowerKW, and any fall that is not confirmed.
-func (e *Estimator) NowKW() float64 { return e.PowerKW() + e.Command.doubtKW() }
+func (e *Estimator) NowKW() float64 { return e.PowerKW() + e.Command.unprovenKW() }
 
 // KWIf is where facility power would head at once, before cooling moves, were the accelerators
 // to draw changeKW more. KWIf(0) is where it is heading for the present load.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 // MaxBaselineS is the longest window that a baseline can be taken over.
@@ -16,7 +18,7 @@ type Sample struct{ AtS, KW float64 }
 type second struct {
 	_    struct{} `cbor:",toarray"`
 	AtS  float64
-	Work load
+	Work work
 	// SilentKW may be out by as much as Leeway.
 	SilentKW, FloorKW float64
 	Leeway            leeway
@@ -43,7 +45,7 @@ func (h history) at(atS float64) (then second, watched bool) {
 	from, then := h[next-1], h[next]
 	spanS := then.AtS - from.AtS
 	change, share := then.Work.minus(from.Work), (then.AtS-atS)/spanS
-	then.Work = then.Work.minus(load{share * change.NowKW, share * change.CooledKW})
+	then.Work = then.Work.minus(work{share * change.NowKW, share * change.CooledKW})
 	then.Leeway = leeway{LessKW: max(from.Leeway.LessKW, then.Leeway.LessKW), MoreKW: max(from.Leeway.MoreKW, then.Leeway.MoreKW)}
 	return then, spanS < gapS
 }
@@ -74,7 +76,7 @@ func (h history) mean(fromS float64, of func(*second) float64) float64 {
 			before, sinceS = &h[i-1], h[i-1].AtS
 		}
 		const tickS, longestS = 0.01, 1.5 // a gap counts as one entry
-		spanS := min(max(h[i].AtS-sinceS, tickS), longestS)
+		spanS := numeric.Clamp(h[i].AtS-sinceS, tickS, longestS)
 		sum, totalS = sum+spanS*(of(before)+of(&h[i]))/2, totalS+spanS
 	}
 	if totalS == 0 {

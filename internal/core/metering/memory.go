@@ -22,7 +22,10 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 	if memory.Known == nil {
 		return
 	}
-	e.learned, e.history, e.last, e.changed = *memory.Known, slices.Clone(memory.History), memory.Last, memory.Changed
+	e.learned = *memory.Known
+	e.history = slices.Clone(memory.History)
+	e.last = memory.Last
+	e.changed = memory.Changed
 	e.last.AtS, e.changed.AtS = e.last.AtS+shiftS, e.changed.AtS+shiftS
 	// An edit of the config does not change what the site draws, only how much of it is put down to cooling.
 	editKW := (memory.CoolingShare - e.site.CoolingShare) * e.Work.CooledKW

@@ -3,6 +3,8 @@ package metering
 import (
 	"math"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 // State says whether the facility meter can be believed.
@@ -134,7 +136,7 @@ func (e *Estimator) judgeRepeat(nowS float64) State {
 	stuckS := nowS - e.changed.AtS - 1.25*e.Meter.periodS()
 	then, _ := e.history.at(e.takenS(nowS))
 	movedKW := math.Abs(e.workKW(then.Work) - e.changed.KW)
-	stuck := stuckS > meterLostS*min(max(e.Meter.RestS, 1), 4) || stuckS > 2 && movedKW > leastBand*e.PowerKW()
+	stuck := stuckS > meterLostS*numeric.Clamp(e.Meter.RestS, 1, 4) || stuckS > 2 && movedKW > leastBand*e.PowerKW()
 	if e.Meter.State == OK && stuck || e.Meter.State == Suspect && stuckS > 2 || e.Meter.State == Missing {
 		return Frozen
 	}
@@ -146,7 +148,8 @@ func (e *Estimator) judge(c *check, live bool) State {
 	// The further the fleet has moved since the meter last confirmed it, the less the model knows.
 	const deviations = 3
 	bandKW := e.Meter.bandKW(c.KW-c.missKW) + deviations*e.errorKW(c.then.Work.minus(e.Confirmed))
-	agrees, goesOn := math.Abs(c.unexplainedKW()) <= bandKW, e.Meter.Jump.goesOn(c.missKW-c.then.SilentKW)
+	agrees := math.Abs(c.unexplainedKW()) <= bandKW
+	goesOn := e.Meter.Jump.goesOn(c.missKW - c.then.SilentKW)
 	switch {
 	case !agrees && IsSentinel(c.KW):
 		return Invalid

@@ -55,7 +55,8 @@ func (e *Estimator) Calibrate(g *Gains, r Readings, instances int, elapsedS floa
 	if g.Idle.Evidence == 0 {
 		g.IdleGain = g.BusyGain
 	}
-	if g.WildForS += elapsedS; r.wild == 0 {
+	g.WildForS += elapsedS
+	if r.wild == 0 {
 		g.WildForS = 0
 	}
 	if g.WildForS > stepS || r.busy.count > 0 && g.Busy.AsideForS > stepS || r.idle.count > 0 && g.Idle.AsideForS > stepS {
@@ -70,9 +71,10 @@ func (e *Estimator) follow(gain *float64, record *gainRecord, s sums, instances 
 	if s.count == 0 {
 		return
 	}
-	read := min(max(s.measuredW/s.profileW, 0.5), 2)
+	read := numeric.Clamp(s.measuredW/s.profileW, 0.5, 2)
 	if record.Evidence >= settled && math.Abs(read / *gain - 1) > leastJump+oneStray/math.Sqrt(float64(s.count)) {
-		if record.AsideForS += elapsedS; record.AsideForS < strangeStepS || e.Command.InForce {
+		record.AsideForS += elapsedS
+		if record.AsideForS < strangeStepS || e.Command.InForce {
 			return
 		}
 		record.Evidence = 0

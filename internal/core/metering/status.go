@@ -20,7 +20,8 @@ type incidents struct {
 
 // age keeps a step until the command is over, since it bears on all of that command's figures.
 func (i *incidents) age(elapsedS float64, commanded bool) {
-	i.SetAsideForS, i.SensorsForS = max(i.SetAsideForS-elapsedS, 0), max(i.SensorsForS-elapsedS, 0)
+	i.SetAsideForS = max(i.SetAsideForS-elapsedS, 0)
+	i.SensorsForS = max(i.SensorsForS-elapsedS, 0)
 	if !commanded {
 		i.StepForS = max(i.StepForS-elapsedS, 0)
 	}
@@ -40,7 +41,7 @@ type Status struct {
 // Status describes the last Advance.
 func (e *Estimator) Status() Status {
 	c, m := &e.Command, &e.Meter
-	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: c.doubtKW()}
+	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: c.unprovenKW()}
 	if c.InForce && e.blind() {
 		status.UncertaintyKW += e.draw.silent().LessKW + e.SilentKW // silent machines may have gone idle unseen
 	}
@@ -66,7 +67,8 @@ func (e *Estimator) Status() Status {
 			math.Floor((incidentS-e.Incidents.SetAsideForS)/60), e.Incidents.SetAside, m.AsideKW)
 	}
 	if e.Incidents.StepForS > 0 {
-		warn("the facility meter stepped by %+.1f kW while the accelerators did not; it is taken as a change in the site's other load", e.Incidents.StepKW)
+		warn("the facility meter stepped by %+.1f kW while the accelerators did not; it is taken as a change in the site's other load",
+			e.Incidents.StepKW)
 	}
 	if c.UnconfirmedKW > m.Scatter*e.PowerKW() {
 		warn("the facility meter has fallen %.1f kW more than the accelerators explain; that is not counted as delivered", c.UnconfirmedKW)

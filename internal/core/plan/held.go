@@ -51,7 +51,8 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 	if at < 0 || at >= len(h.Plan.Roles) {
 		return Open
 	}
-	switch role := h.Plan.Roles[at]; {
+	role := h.Plan.Roles[at]
+	switch {
 	case !h.Unsteered(nowS) || role == Barred:
 		return role
 	case role == Keeper || role == Spare:

@@ -24,7 +24,8 @@ type Version struct {
 
 // Compare returns -1, 0 or 1 as v is older than, the same as or newer than other.
 func (v Version) Compare(other Version) int {
-	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.Term, other.Term), cmp.Compare(v.Seq, other.Seq), cmp.Compare(v.Interim, other.Interim))
+	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.Term, other.Term),
+		cmp.Compare(v.Seq, other.Seq), cmp.Compare(v.Interim, other.Interim))
 }
 
 // Lags reports whether v is over so many plans behind other.

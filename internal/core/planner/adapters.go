@@ -14,7 +14,7 @@ func (p *pool) pin() {
 		return
 	}
 	// An adapter's share of the traffic is not known, so it gets enough instances for all of it.
-	perAdapter := int(math.Ceil(min(p.InstancesFor(p.Settled(nil), p.PackedS()), float64(len(p.Instances))))) + 1
+	perAdapter := int(math.Ceil(min(p.InstancesFor(p.SteadyLoad(nil), p.PackedS()), float64(len(p.Instances))))) + 1
 	holders, chosen := map[string]int{}, map[string]int{}
 	for _, i := range p.Instances {
 		for _, name := range p.adapters[i.Slot] {

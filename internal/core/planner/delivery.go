@@ -19,14 +19,15 @@ const (
 	estimateError = 0.015
 	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
 	confirmS = 0.7
-	// The cut that can be delivered is given cautionDeviations under its mean, since too high a figure costs an operator more than too low a one.
+	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
+	// figure costs an operator more than too low a one.
 	cautionDeviations = 0.5
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
 
-// describeDelivery says how the command in force stands. It is short if either of the promise's two
-// moments is forecast to miss: the deadline, or the start of the hold. Once one has passed, the present takes its place.
+// describeDelivery says how the command in force stands. It is short if the cut is forecast to miss
+// 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
 func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	order := p.order
 	status.CommandID, status.TargetKW = order.CommandID, order.CutKW

@@ -39,7 +39,8 @@ func (e *estimator) init(classes fleet.Classes, site model.Site) {
 	names := append(classes.Pools(), unlisted)
 	for id, name := range names {
 		p := newPool(id, name, classes, &e.traffic)
-		e.pools, e.latest.Pools = append(e.pools, p), append(e.latest.Pools, &p.Pool)
+		e.pools = append(e.pools, p)
+		e.latest.Pools = append(e.latest.Pools, &p.Pool)
 	}
 	for _, class := range classes {
 		var pools []int
@@ -66,7 +67,9 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	e.observePower(nowS, elapsedS, commanded)
 
 	l := &e.latest
-	l.ElapsedS, l.UnheardS, l.Obeyed = elapsedS, 0, e.obeyed(nowS)
+	l.ElapsedS = elapsedS
+	l.UnheardS = 0
+	l.Obeyed = e.obeyed(nowS)
 	if e.contact.cutOff {
 		l.ElapsedS, l.UnheardS = 0, nowS-e.contact.lastS
 	}

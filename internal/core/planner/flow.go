@@ -118,7 +118,8 @@ func (f *flow) age(elapsedS float64) {
 	}
 }
 
-// renew works out the flow's lengths. Its kinds speak for its running answers only until it has evidence of its own, and for new ones if they are most of them.
+// renew works out the flow's lengths.
+// Its kinds speak for its running answers only until it has evidence of its own, and for new ones if they are most of them.
 func (f *flow) renew(spanS float64) {
 	d := &f.described
 	d.Coming = f.kinds.Survival()
@@ -135,7 +136,9 @@ func (f *flow) renew(spanS float64) {
 
 func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d, perS := &f.described, numeric.Ratio(1, spanS)
-	d.ID, d.LengthenedShare, d.FixedShare = f.ID, f.LengthenedShare, numeric.Ratio(f.Fixed, f.Arrived.Requests)
+	d.ID = f.ID
+	d.LengthenedShare = f.LengthenedShare
+	d.FixedShare = numeric.Ratio(f.Fixed, f.Arrived.Requests)
 	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
 	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
 	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)

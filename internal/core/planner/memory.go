@@ -68,7 +68,9 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		len(memory.Allocator.Lanes) != len(p.pools) || len(memory.Traffic.Bursts) != len(p.classes) {
 		return // it describes other pools or classes
 	}
-	p.traffic, p.allocator.State, p.forecaster.Errors = memory.Traffic.clone(), memory.Allocator.Clone(), memory.Errors.Clone()
+	p.traffic = memory.Traffic.clone()
+	p.allocator.State = memory.Allocator.Clone()
+	p.forecaster.Errors = memory.Errors.Clone()
 	p.traffic.learner.Restore(memory.Kinds)
 	quickTokens := p.quickTokens()
 	for _, f := range p.traffic.Flows {
@@ -78,7 +80,11 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	p.traffic.describe(&p.latest) // silent machines' answers are forecast before traffic first advances
 	for id, pool := range p.pools {
 		was := &memory.Pools[id]
-		pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread = was.Gains, was.MeanW, was.Vacant, was.Own, was.Spread
+		pool.gains = was.Gains
+		pool.MeanW = was.MeanW
+		pool.Vacant = was.Vacant
+		pool.paces.own = was.Own
+		pool.paces.spread = was.Spread
 		for _, i := range pool.all {
 			if memory.Numbering == p.roster.Numbering && int(i.Slot) < len(memory.Roles) {
 				i.Role = memory.Roles[i.Slot]

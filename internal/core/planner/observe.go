@@ -49,7 +49,7 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 }
 
 // observe works out from the latest reports which instances can be used, and what the pool draws.
-// It returns what their sensors read. silent gives the power of an instance that does not report.
+// It returns what their sensors read. silentW gives the power of an instance that does not report.
 func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*pool, *instance) float64) (readings metering.Readings) {
 	p.usable, p.draw = p.usable[:0], metering.Draw{}
 	p.IdleGain, p.BusyGain = p.gains.IdleGain, p.gains.BusyGain

@@ -51,8 +51,8 @@ func (p *pool) finished(finished *report.Finished, factor float64) {
 	if steps < 1 || finished.StepS == 0 || len(c.promptsS) == 0 || len(p.Instances) == 0 || c.spreading.StepS == 0 {
 		return
 	}
-	speed := p.usualSlowdown(p.Instances[c.random.IntN(len(p.Instances))]) / p.Slowdown
-	spreadS := speed * (c.spreading.StepS + c.stalledS(p, steps, float64(finished.FirstTokenS))/steps)
+	slowness := p.usualSlowdown(p.Instances[c.random.IntN(len(p.Instances))]) / p.Slowdown
+	spreadS := slowness * (c.spreading.StepS + c.stalledS(p, steps, float64(finished.FirstTokenS))/steps)
 	ownS := factor * float64(finished.StepS)
 	long := finished.Growth.ToTokens > fleet.LongTokens
 	switch {

@@ -23,8 +23,8 @@ const (
 // pool is the estimator's record of one pool. The part that it embeds is made anew for each plan.
 type pool struct {
 	forecast.Pool
-	name fleet.Pool
-	home fleet.ClassID
+	name         fleet.Pool
+	defaultClass fleet.ClassID
 	// all has every instance, and usable those that may take work, in the same order.
 	all, usable []*instance
 	// keepers is nil at a site that does not prepare.
@@ -46,12 +46,13 @@ type pool struct {
 }
 
 func newPool(id int, name fleet.Pool, classes fleet.Classes, traffic *traffic) *pool {
-	p := &pool{name: name, home: classes.Home(name), gains: metering.NewGains(), traffic: traffic}
+	p := &pool{name: name, defaultClass: classes.DefaultFor(name), gains: metering.NewGains(), traffic: traffic}
 	p.Pool = forecast.Pool{ID: id, PerTokenS: loosestS, FirstS: loosestS, Slowdown: 1}
 	p.paces.random = rand.New(rand.NewPCG(uint64(id), 0))
 	for _, c := range classes {
 		if c.Allows(name) {
-			p.PerTokenS, p.FirstS = min(p.PerTokenS, c.PerTokenS()), min(p.FirstS, c.FirstS)
+			p.PerTokenS = min(p.PerTokenS, c.PerTokenS())
+			p.FirstS = min(p.FirstS, c.FirstS)
 		}
 	}
 	return p
@@ -90,7 +91,7 @@ func (p *pool) adoptInstances() {
 
 // compareHardware sets each profile beside the typical one, on the pool's work.
 func (p *pool) compareHardware() {
-	load := p.Settled(nil)
+	load := p.SteadyLoad(nil)
 	if load.Requests == 0 || len(p.hardware) < 2 {
 		return
 	}
@@ -99,7 +100,8 @@ func (p *pool) compareHardware() {
 	}
 }
 
-// usualSlowdown is an instance's, kept near its pool's. An engine that serves only short answers is timed poorly, and must not speak for the rest.
+// usualSlowdown is an instance's, kept near its pool's.
+// An engine that serves only short answers is timed poorly, and must not speak for the rest.
 func (p *pool) usualSlowdown(i *forecast.Instance) float64 {
 	const nearShare = 0.06
 	return numeric.Clamp(p.SlowdownOf(i), (1-nearShare)*p.Slowdown, (1+nearShare)*p.Slowdown)

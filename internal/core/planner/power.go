@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 )
 
@@ -15,53 +13,4 @@ func (e *estimator) MeterVerdict() metering.Verdict { return e.power.Verdict() }
 // BaselineKW is mean facility power over the last windowS, and whether the meter measured it.
 func (e *estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
 	return e.power.BaselineKW(nowS, windowS)
-}
-
-// recallS is how long the gates' pasts are of use once the first has come. They carry no times, and are taken to end now.
-const recallS = 10.0
-
-// past gathers what gates drew while no leader was listening.
-type past struct {
-	// tellers counts the gates whose first report told of it.
-	tellers      int
-	firstToldAtS float64
-	recalled     bool
-}
-
-func (p *past) hear(nowS float64, m *machine, pastW []float32) {
-	if p.recalled || len(pastW) == 0 {
-		return
-	}
-	if p.tellers == 0 {
-		p.firstToldAtS = nowS
-	}
-	m.pastW = pastW
-	p.tellers++
-}
-
-// recallPast returns the power history of a leaderless period, once 90% of gates have reported it. Otherwise nil.
-// It gives what the fleet drew in each second beyond what it does now.
-func (e *estimator) recallPast(nowS float64) []metering.Sample {
-	const enoughShare = 0.9
-	p := &e.past
-	if p.recalled || p.tellers == 0 || nowS > p.firstToldAtS+recallS || float64(p.tellers) < enoughShare*float64(len(e.machines)) {
-		return nil
-	}
-	p.recalled = true
-	var past []metering.Sample
-	for _, m := range e.machines {
-		nowW := 0.0
-		for _, i := range m.instances {
-			nowW += i.profileW(nowS)
-		}
-		for second, watts := range m.pastW {
-			if second == len(past) {
-				past = append(past, metering.Sample{AtS: nowS - float64(second+1)})
-			}
-			past[second].KW += (float64(watts) - nowW) / 1000
-		}
-		m.pastW = nil
-	}
-	slices.Reverse(past)
-	return past
 }

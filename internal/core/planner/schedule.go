@@ -14,7 +14,8 @@ func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	for at, a := range allocations {
 		stage := plan.Stage{AtS: aims[at].AtS, CommandID: aims[at].CommandID, Moves: p.named(a.Moves)}
 		for id, count := range a.Busy {
-			first, rest := shareOpening(places[2*id], count), shareOpening(places[2*id+1], count-kept.Busy[id])
+			first := shareOpening(places[2*id], count)
+			rest := shareOpening(places[2*id+1], count-kept.Busy[id])
 			if count == len(p.pools[id].Instances) {
 				first, rest = 1, 1
 			}

@@ -87,7 +87,8 @@ func (e *estimator) routersReachAll(nowS float64) bool {
 		if nowS-r.heardAtS > silentS/2 {
 			continue
 		}
-		if witnesses++; r.silentGates > 0 {
+		witnesses++
+		if r.silentGates > 0 {
 			return false
 		}
 	}
@@ -142,7 +143,8 @@ func (e *estimator) exposedKW(nowS float64) float64 {
 	const quietS, shownS = 2.5 * plan.PeriodS, plan.StaleS + 2
 	watts := 0.0
 	for _, m := range e.machines {
-		if planAgeS := nowS - m.versionAtS; m.heard && planAgeS < shownS && (planAgeS > plan.OverdueS || nowS-m.heardAtS > quietS) {
+		planAgeS := nowS - m.versionAtS
+		if m.heard && planAgeS < shownS && (planAgeS > plan.OverdueS || nowS-m.heardAtS > quietS) {
 			for _, i := range m.instances {
 				watts += i.pool.WakeW()
 			}

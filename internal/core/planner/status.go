@@ -110,7 +110,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	p.describeFleet(choice, &status)
 	p.describeNodes(nowS, &status)
 	deepest := p.allocator.Deepest()
-	for _, inS := range forecast.HorizonsS[:forecast.At(forecast.HeldForS)+1] {
+	for _, inS := range forecast.HorizonsS[:forecast.HorizonAt(forecast.HeldForS)+1] {
 		kw := deepest.At(inS + p.forecaster.AgeS).Mean
 		if p.order != nil {
 			kw = max(kw, p.allocator.TargetKW(nowS+inS, p.order))

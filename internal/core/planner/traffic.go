@@ -160,7 +160,8 @@ func (t *traffic) learnStart(started *report.Started, p *forecast.Pool, role pla
 
 // advance fades the rates. Once a second it also renews the lengths and the kinds, and reports that it has.
 func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renewed bool) {
-	keep, keepMade := numeric.Fade(elapsedS, cmp.Or(t.RateMemoryS, leastRateS)), numeric.Fade(elapsedS, leastRateS)
+	keep := numeric.Fade(elapsedS, cmp.Or(t.RateMemoryS, leastRateS))
+	keepMade := numeric.Fade(elapsedS, leastRateS)
 	t.SpanS, t.MadeSpanS = (t.SpanS+elapsedS)*keep, (t.MadeSpanS+elapsedS)*keepMade
 	t.sinceS, t.AgeS = t.sinceS+elapsedS, t.AgeS+elapsedS
 	if !slices.ContainsFunc(t.Flows, func(f *flow) bool { return f.Arrived.Requests > 0 }) { // an idle site has watched nothing
@@ -194,7 +195,8 @@ func (t *traffic) renewKinds(quickTokens []float32) {
 		f.kinds = lengths.Mixture{}
 	}
 	t.kinds = t.learner.Table(t.sinceS, quickTokens, func(kind estimate.Known) {
-		f, was := t.flow(report.FlowOf(kind.Class, kind.Tier)), t.flow(report.FlowOf(kind.Class, kind.Was))
+		f := t.flow(report.FlowOf(kind.Class, kind.Tier))
+		was := t.flow(report.FlowOf(kind.Class, kind.Was))
 		if kind.Answers == nil {
 			was.lengthen(kind.PerS * t.SpanS)
 		} else {

@@ -43,7 +43,9 @@ func (c *chunk) learn(data []byte, choices, completion gjson.Result) {
 		return
 	}
 	p := &c.pattern
-	p.event, p.item, p.completionFrom = append(p.event, data...), only, completion.Index
+	p.event = append(p.event, data...)
+	p.item = only
+	p.completionFrom = completion.Index
 	p.choices, p.counts = spanOf(choices), spanOf(counts)
 	p.findNumbers(counts)
 }

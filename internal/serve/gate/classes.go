@@ -10,7 +10,7 @@ import (
 // SetClasses replaces the classes for new requests. Those already admitted keep their targets. Calls must not overlap.
 func (g *Gate) SetClasses(next fleet.Classes) error {
 	for _, engine := range g.Machine.Engines {
-		if next.Home(engine.Pool) == fleet.NoClass {
+		if next.DefaultFor(engine.Pool) == fleet.NoClass {
 			return fmt.Errorf("no class lists the pool %s, in which this gate has engines", engine.Pool)
 		}
 	}

@@ -34,7 +34,7 @@ func (in *instance) observe(ctx context.Context) {
 		in.mu.Lock()
 		in.uncounted = errors.Is(err, upstream.ErrNoTallies)
 		row := requestlog.Row{
-			KeyName: requestlog.ObservedKey, Class: classes[classes.Home(in.spec.Pool)].Name,
+			KeyName: requestlog.ObservedKey, Class: classes[classes.DefaultFor(in.spec.Pool)].Name,
 			Model: in.spec.Model, Revision: in.spec.Revision, Outcome: requestlog.Completed,
 		}
 		in.mu.Unlock()

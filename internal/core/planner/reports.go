@@ -1,0 +1,75 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// Gate takes a gate's report. One from a gate that is not in the roster is ignored.
+func (e *estimator) Gate(nowS float64, gate report.Gate) {
+	m := e.byName[gate.Name]
+	if m == nil || len(gate.Instances) != len(m.instances) {
+		return
+	}
+	if m.classIDs != nil {
+		gate.Instances = report.Renumbered(gate.Instances, m.ownClass)
+	}
+	// After a gap, answers may have ended in reports that were lost.
+	unbroken, sinceS := !m.silent(nowS), nowS-m.heardAtS
+	if gate.PlanVersion != m.version {
+		m.versionAtS = nowS
+	}
+	if !m.heard {
+		e.past.hear(nowS, m, gate.PastW)
+	}
+	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
+	e.contact.lastS = max(e.contact.lastS, nowS)
+	// Asking all the instances first lets their fetches from memory overlap.
+	e.wasIdle = e.wasIdle[:0]
+	for _, i := range m.instances {
+		e.wasIdle = append(e.wasIdle, i.Running() == 0)
+	}
+	for index, i := range m.instances {
+		state := &gate.Instances[index]
+		if e.wasIdle[index] && len(state.Running)+len(state.Started)+len(state.Finished)+state.Foreign == 0 {
+			continue
+		}
+		if unbroken && state.Up {
+			i.pool.learn(i, state, sinceS)
+		}
+		for at := range state.Finished {
+			e.service.finish(&state.Finished[at])
+		}
+		wasIdle := e.wasIdle[index]
+		idle := len(state.Running)+state.Foreign == 0
+		if wasIdle != idle || wasIdle && len(state.Finished) > 0 {
+			i.ChangedAtS = nowS
+		}
+	}
+	m.store(gate.Instances)
+}
+
+// store copies what outlasts a report, so that the collector need not trace a fleet's worth of them.
+func (m *machine) store(states []report.Instance) {
+	m.answers = m.answers[:0]
+	for index, i := range m.instances {
+		state := &states[index]
+		m.answers = i.setAnswers(state.Running, m.answers)
+		i.up = state.Up
+		i.Load = state.Load
+		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
+		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
+		i.KVTokens = state.KVTokens
+		i.modelW = state.ModelW
+		i.measuredW = state.MeasuredW
+		i.reportedSlowdown = state.Slowdown
+	}
+}
+
+// Router takes a router's report.
+func (e *estimator) Router(nowS float64, router report.Router) {
+	e.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion, silentGates: int(router.SilentGates)}
+	e.contact.lastS = max(e.contact.lastS, nowS)
+	e.service.route(router)
+}
