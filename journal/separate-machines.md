@@ -187,6 +187,7 @@ All ran once, at 6601ba6. Most had `--scale 0.1 --machines 20 --clock-scale 0.5`
 
 - **The three late answers** waited for room after a machine was paused, and began again 2.6 to 2.7 s after the fault. Their gaps were 3.07 to 3.12 s, and the host's longest stall 8 ms.
   In virtual time the worst gap is 2.90 s. So the wait for room left no margin for real sockets.
+  Once more at 8586fcd, after changes to that wait, it had one late, with a gap of 3.09 s after an engine hung.
 - **The silent status** came when the leader was cut off while the controllers already heard no gate. The next led 0.65 s later, and then gathered reports for 1.07 s though none could come.
 - `kill-machines` kept its promises but was not firm. Four times its cut dipped to about 90% for a second, three of them 20 s or more after the fault. Virtual time has no such dips. We did not trace them.
 
@@ -199,9 +200,11 @@ Four machines with 24 instances served 4 requests a second for 64 minutes. Every
 | Clock scale 3 | 1.1 of 2 | 0.10 s | 0 | 0 | Pass |
 | Clock scale 10 | 1.9 of 3 | 0.21 s | 4 | 1 | Fail, also with 3.2 s of no status at the leader's death |
 | Clock scale 10, with no partition | 1.6 of 3 | 0.13 s | 0 | 0 | Pass |
+| Clock scale 10, at 8586fcd | 1.7 of 3 | 0.23 s | 0 | 0 | Fail, with 2.2 s of no status at the leader's death |
 
 All 15,368 requests completed in each. Three of the late ones were 0.03 to 0.07 s overdue, which is 3 to 7 ms of real time, and each came in a second in which the timer slipped by 11 ms or more.
-So ten times real speed is too fast for a virtual machine, even an idle one. The second run of one answer is not explained that way. It was stopped 0.08 s after it began, in a second with no stall over 8 ms, and went on at the same gate.
+So ten times real speed leaves a virtual machine no margin, even an idle one. One answer was stopped 0.08 s after it began, and went on at the same gate. I took that for a race.
+It was the gate's verdict of a slow engine, since at that speed a few milliseconds of jitter look like one. A gate now gives no such verdict while its own host lags.
 
 ### Real partitions and a real loss of power
 
@@ -235,6 +238,70 @@ Status was judged dishonest in four of those seven virtual runs, and honest in t
 **Twelve were late, all at the split.** Three were moved contexts of about 30,000 tokens. Nine were slow to start, and most of those were small requests sent within 0.7 s of the split or of its healing.
 Their routers spent 0.3 to 0.8 s on gates that could not answer, and the small class has 0.5 s. Virtual time had one to three late in each run.
 
-**An offer that stayed low, once.** A rehearsal on the same machines played 200 s of the real day with agents. It passed, but offered 130 kW at 110 s where virtual time offered 186, and it was level by 180 s.
-I first blamed the drill, whose cooling follows power at once for 30 s while the planner expects a lag. In virtual time that makes a cut 10% deep, but leaves the offer alone.
-Six idle starts in virtual time, and two runs of real processes on one host, did not show it either. The planner also aimed 11% deeper than the command, so its measure of its own errors was probably high. That is not established.
+### An offer that virtual time did not lose
+
+A rehearsal on the same machines played 200 s of the real day with agents. It passed, but offered 130 kW at 110 s where virtual time offered 186, and was level only by 180 s.
+
+I made three wrong guesses. The drill's cooling follows power at once for 30 s, where the planner expects a lag; given that, virtual time cut 10% too deep but offered as much as ever.
+An idle start did not do it either, on six tries. And the planner's measure of its own errors was no higher than in virtual time. Two runs of real processes on other traffic showed nothing, so it needed this very trace.
+
+Printing the forecast on both sides showed that its mean had fallen, and engines' logs showed that it was right. One tenant sends bursts of long reasoning. From 20 to 60 s, virtual time put its 865 requests on 51 instances,
+and real processes put them on over 150. Gates refused alike on both sides, since they spread a kind whose lengths are not yet known. But a router skipped to empty instances after 60 ms of refusals, and to the emptiest after 120 ms.
+A search may need 35 offers, which fit in virtual time and take longer on real sockets.
+
+| Time for busy instances | Offer at 60 s on real processes, kW |
+|---|---|
+| 60 ms, as it was | 63 on one host; 75 and 89 on 40 machines |
+| 250 ms for every class | 202 |
+| 190 ms for the large class | 175 |
+| **250 ms where the first token's target can spare it, and 60 ms for the small class** | 153 |
+| Virtual time | 190 to 200 |
+
+Each is one run, and the last three were on a host with three to four times as much work as cores, so they do not rank the variants. The small class has only 0.5 s, and is already late in a split, so it keeps its 60 ms.
+The empty instances keep theirs too, which holds a refusal under 0.6 s. Virtual time still cannot show a fault of this kind, since its offers are too quick.
+
+### The real day on 772 machines
+
+We could afford one run, and start-up is paid for, so it had 772 machines and not 1,000. [The manual](../docs/performance.md#all-of-larkspur-on-separate-machines) has the figures.
+
+| Role | Machines (cores each) | Busy cores before the cut, tunnel included | On the busiest machine |
+|---|---|---|---|
+| Controllers; meter | 3 (4); 1 (4) | 2.8; 1.5 | 1.2; 1.5 |
+| Routers | 1 (8), 3 (6), 12 (4), 24 (3) | 54 | 2.5 |
+| Load | 18 (4) | 26 | 1.6 |
+| 1,000 gates, with their simulators | 710 (1) | 118 | 0.4 |
+
+The traffic was hour 9 of ServeGen's day with 15 agents' turns a second, on seed 1, with prefix caches and a stream interval of 30 ms. The site stood idle for 82 s first, and 7,593 answers were still running 15 s after the last arrival.
+This network delays the first packet to a peer that it has not used lately, so each host sent a datagram every 12 s to those that it might need. The kills were SIGKILL.
+
+```yaml
+events:
+  - {at_s: 480, curtail: {offer_share: 1, for_s: 235}}
+  - {at_s: 480.3, kill: controller/leader}
+  - {at_s: 550, kill: router/0}
+  - {at_s: 620, kill: rack/7}
+```
+
+`offer_share` was added for this run, since nobody can know a real run's offer beforehand. The next leader planned 0.4 s after the kill, and its plans took 6 ms on average.
+
+**The first second.** 71 requests that were sent in the first 1.3 s were late, 51 of them at router 7. I took it for handshakes, but every router already had its 1,000 links.
+The hosts of routers 0, 7 and 33 took in two to five times their usual segments in that second, and sent 400 to 1,760 again, nearly all needlessly. By 0.5 s those routers called their networks congested, and router 7 said that most gates did not answer it.
+Clients went elsewhere, which most of the late ones did too slowly. One was turned away by three routers, and that is the refusal. So packets were held, and not lost. We do not know whether links that all wake at once would do that on another network.
+
+**One router's host.** Router 1's machine lost 0.15 cores to its host until 530 s, and then 2.7 to 3.0 for two spells, the second until the end. It called its network congested within a second of each, and refused new requests.
+Still 98 of the requests sent to it were late, by 0.07 s at the median. 78 of those were served by another router, having lost about half a second at this one. Its refusals came too slowly for the small class.
+
+**The other three.** One waited 0.8 s on a gate's machine that stalled three times in that second, for 50 to 95 ms each. One waited 1.05 s on its engine, on a quiet machine, and is not traced.
+One was a context of 37,500 tokens on the rack, which began again 0.15 s after the kill and had a gap of 3.2 s.
+
+**The late counters** read 128 of the 171 that clients saw away from failing nodes. Router 1 counted 3 of the 20 that it served itself, so a router that is starved misses most of its own. The others were 26 short in all, and none was over.
+
+**Where virtual time was wrong.** It agreed on the offer at the command, t90 and the cut within 0.5%. It did not agree on these, and we traced none:
+
+| | 772 machines | Virtual time |
+|---|---|---|
+| Mean offer in the 30 s before 90, 180, 300 and 480 s | 673; 1,038; 1,163; 1,207 kW | 991; 1,159; 1,228; 1,214 kW |
+| Long turns that hit, before the cut | 74% | 82% |
+| Flexible requests moved | 69% | 46% |
+
+The early offer fell from 860 to 640 kW between 50 and 60 s, just as in the rehearsal, so the longer search has not cured that at this size. Virtual time did not start idle here, but at a fifth of the size that made no such difference.
