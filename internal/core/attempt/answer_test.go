@@ -27,7 +27,7 @@ func (w *world) kill(p *process, forS float64, start func()) {
 
 func (w *world) killGate(g *gate, forS float64) {
 	g.memo = attempt.Memo{}
-	w.kill(&g.process, forS, func() { g.dead, g.home = false, attempt.NewHome(w.nowS, w.nowS) })
+	w.kill(&g.process, forS, func() { g.dead, g.registrar = false, attempt.NewRegistrar(w.nowS, w.nowS) })
 }
 
 func (w *world) cut(g *gate, routers []*router, forS float64) {
@@ -70,9 +70,9 @@ func (w *world) strike(fault string, targets []*gate) {
 	w.log("FAULT for %.2f s: %s (router %d, %v)", forS, fault, at, names)
 }
 
-// sparingOneHome plans faults of every kind. They aim at the key's other homes, the gates that rank next, and its latest run.
-func (w *world) sparingOneHome(ranked []*gate) {
-	spared := ranked[w.random.IntN(attempt.HomeCount)]
+// sparingOneRegistrar plans faults of every kind. They aim at the key's other registrars, the gates that rank next, and its latest run.
+func (w *world) sparingOneRegistrar(ranked []*gate) {
+	spared := ranked[w.random.IntN(attempt.RegistrarCount)]
 	for range 1 + w.random.IntN(4) {
 		w.after(6*w.random.Float64(), func() {
 			targets := slices.DeleteFunc(slices.Clone(ranked), func(*gate) bool { return w.random.IntN(2) == 0 })
@@ -84,11 +84,11 @@ func (w *world) sparingOneHome(ranked []*gate) {
 	}
 }
 
-// takingAllHomes plans one pause or death of them all, but for one that has the answer, and a fault of a router.
-func (w *world) takingAllHomes(ranked []*gate) {
+// takingAllRegistrars plans one pause or death of them all, but for one that has the answer, and a fault of a router.
+func (w *world) takingAllRegistrars(ranked []*gate) {
 	w.after(6*w.random.Float64(), func() {
 		runsOn := func(g *gate) bool { return slices.ContainsFunc(w.runs, func(r *run) bool { return r.gate == g }) }
-		w.strike(faults[w.random.IntN(2)], slices.DeleteFunc(ranked[:attempt.HomeCount], runsOn))
+		w.strike(faults[w.random.IntN(2)], slices.DeleteFunc(ranked[:attempt.RegistrarCount], runsOn))
 	})
 	w.after(6*w.random.Float64(), func() { w.strike(faults[gateFaults+w.random.IntN(2)], nil) })
 }
@@ -110,17 +110,17 @@ func (w *world) play(key attempt.Key) (clients []*client) {
 var schedules = flag.Uint64("schedules", 750, "how many schedules of each kind TestAKeyHasOneAnswer plays")
 
 func TestAKeyHasOneAnswer(t *testing.T) {
-	for name, plan := range map[string]func(*world, []*gate){"one home is spared": (*world).sparingOneHome, "none is": (*world).takingAllHomes} {
+	for name, plan := range map[string]func(*world, []*gate){"one registrar is spared": (*world).sparingOneRegistrar, "none is": (*world).takingAllRegistrars} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var forgotten, moved uint64
 			for seed := range *schedules {
 				w, key := newWorld(seed, []int{8, 12, 20}[seed%3], 3), attempt.Key{1, byte(seed), byte(seed >> 8)}
 				var ranked []*gate
-				for _, name := range w.routers[0].Homes.Of(key, attempt.HomeCount+1) {
+				for _, name := range w.routers[0].Registrars.Of(key, attempt.RegistrarCount+1) {
 					ranked = append(ranked, w.gate(name))
 				}
-				w.log("the homes are %v", w.routers[0].Homes.Of(key, attempt.HomeCount))
+				w.log("the registrars are %v", w.routers[0].Registrars.Of(key, attempt.RegistrarCount))
 				plan(w, ranked)
 				clients := w.play(key)
 				if slices.ContainsFunc(w.runs, func(r *run) bool { return r.served && !r.known() }) {

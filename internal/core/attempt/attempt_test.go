@@ -119,7 +119,7 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 }
 
 func vote(r *attempt.Request, nowS float64, choose func(claim *attempt.Claim) *attempt.Claimed) {
-	for at := range r.Poll.Homes {
+	for at := range r.Poll.Registrars {
 		if r.Poll.Hear(at, choose(&r.Poll.Claim)) {
 			break
 		}
@@ -127,10 +127,10 @@ func vote(r *attempt.Request, nowS float64, choose func(claim *attempt.Claim) *a
 	r.Polled(nowS)
 }
 
-func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testing.T) {
+func TestAReservationGivesWayToTheRunThatItsRegistrarsKnowAndReplacesItOnceItIsDead(t *testing.T) {
 	s := newSite(5, 1)
 	kept := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 99, Turn: 1}
-	home := func(claim *attempt.Claim) *attempt.Claimed {
+	registrar := func(claim *attempt.Claim) *attempt.Claimed {
 		if slices.Contains(claim.Replaces, kept.Run) {
 			kept = claim.Pointer
 		}
@@ -138,7 +138,7 @@ func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testi
 	}
 	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
 	s.reply(r, fleet.Admitted)
-	vote(r, s.nowS, home)
+	vote(r, s.nowS, registrar)
 	require.Equal(t, attempt.Attaching, r.State)
 	assert.False(t, r.Reserved())
 	assert.EqualValues(t, 99, r.Source.Run)
@@ -146,7 +146,7 @@ func TestAHoldGivesWayToTheRunThatItsHomesKnowAndReplacesItOnceItIsDead(t *testi
 	r.Attached(s.nowS, attempt.Lost)
 	assert.True(t, r.Accepted(), "that run may have started")
 	s.reply(r, fleet.Admitted)
-	vote(r, s.nowS, home)
+	vote(r, s.nowS, registrar)
 	require.Equal(t, attempt.Streaming, r.State)
 	assert.True(t, r.Reserved())
 	assert.Equal(t, r.Source, *kept)

@@ -9,7 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// Homes know only the claims that they have heard since they started. If every home of a key has restarted, left or is
+// Registrars know only the claims that they have heard since they started. If every registrar of a key has restarted, left or is
 // silent, the router takes a census: it asks the gates themselves whether they run the key. Each reply lists all of that
 // gate's keys, so the router need not ask the gate again about any key that is older than the list and not on it.
 
@@ -41,10 +41,10 @@ func (c census) mayRun(gate reach.Gate, key Key, untilS float64) bool {
 	return listed
 }
 
-// departures is what a router keeps while gates that have left the roster may have been the homes of keys still in use.
+// departures is what a router keeps while gates that have left the roster may have been the registrars of keys still in use.
 type departures struct {
 	// before is the ranking until the first of them left. The last did at lastS, on the awake clock.
-	before Homes
+	before Registrars
 	lastS  float64
 }
 
@@ -53,7 +53,7 @@ func (d *departures) recent(awakeS float64) bool {
 }
 
 // noteDepartures takes the ranking that a new roster has replaced.
-func (rt *Router) noteDepartures(replaced Homes) {
+func (rt *Router) noteDepartures(replaced Registrars) {
 	if !slices.ContainsFunc(replaced.gates, func(gate reach.Gate) bool { return !rt.Reach.Lists(gate) }) {
 		return
 	}
@@ -64,19 +64,19 @@ func (rt *Router) noteDepartures(replaced Homes) {
 	rt.departures.lastS = awakeS
 }
 
-// forgottenS returns how long ago a key's homes may have lost its claim. ok is false if one of them is sure that it has not.
-func (rt *Router) forgottenS(homes *Poll) (agoS float64, ok bool) {
+// forgottenS returns how long ago a key's registrars may have lost its claim. ok is false if one of them is sure that it has not.
+func (rt *Router) forgottenS(registrars *Poll) (agoS float64, ok bool) {
 	awakeS, left := rt.Senses.AwakeS(), &rt.departures
-	if left.recent(awakeS) && !slices.ContainsFunc(left.before.Of(homes.Claim.Key, HomeCount), rt.Reach.Lists) {
+	if left.recent(awakeS) && !slices.ContainsFunc(left.before.Of(registrars.Claim.Key, RegistrarCount), rt.Reach.Lists) {
 		return awakeS - left.lastS, true
 	}
 	knownS := 0.0
 	silentS := math.Inf(1)
-	for _, home := range homes.best(HomeCount) {
-		vote := home.vote
+	for _, registrar := range registrars.best(RegistrarCount) {
+		vote := registrar.vote
 		switch {
 		case vote == nil:
-			silentS = min(silentS, rt.Reach.DownS(home.gate))
+			silentS = min(silentS, rt.Reach.DownS(registrar.gate))
 		case !vote.Unsure:
 			return 0, false
 		default:
@@ -86,21 +86,21 @@ func (rt *Router) forgottenS(homes *Poll) (agoS float64, ok bool) {
 	return max(knownS, silentS), true
 }
 
-// newCensus returns the poll of the gates that may have a run which the homes would not know of. It is nil if there are none.
-func (rt *Router) newCensus(nowS float64, homes *Poll) *Poll {
-	agoS, forgotten := rt.forgottenS(homes)
+// newCensus returns the poll of the gates that may have a run which the registrars would not know of. It is nil if there are none.
+func (rt *Router) newCensus(nowS float64, registrars *Poll) *Poll {
+	agoS, forgotten := rt.forgottenS(registrars)
 	if !forgotten {
 		return nil
 	}
-	// Claims made since then went to the homes, or to the gates that rank next, so the lists need be no newer.
+	// Claims made since then went to the registrars, or to the gates that rank next, so the lists need be no newer.
 	untilS := nowS - agoS
-	p := &Poll{Claim: Claim{Key: homes.Claim.Key, Census: true}, sentS: nowS}
-	for _, gate := range rt.Homes.gates {
+	p := &Poll{Claim: Claim{Key: registrars.Claim.Key, Census: true}, sentS: nowS}
+	for _, gate := range rt.Registrars.gates {
 		if rt.census.mayRun(gate, p.Claim.Key, untilS) && !rt.Reach.IsDown(gate) {
 			p.ask(seat{gate: gate}, rt.Reach.PatienceS(gate, 0))
 		}
 	}
-	if len(p.Homes) == 0 {
+	if len(p.Registrars) == 0 {
 		return nil
 	}
 	return p

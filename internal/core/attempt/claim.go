@@ -10,10 +10,10 @@ import (
 
 // A key has one answer because of two rules, and any two polls share a gate that enforces them.
 //
-//  1. No router commits a reservation until every vote of a poll points at it. A home keeps its pointer until a router that has
-//     found that run to be of no use replaces it. Of rival reservations, the one that the best-ranked home has leads
+//  1. No router commits a reservation until every vote of a poll points at it. A registrar keeps its pointer until a router that has
+//     found that run to be of no use replaces it. Of rival reservations, the one that the best-ranked registrar has leads
 //     and revokes the others.
-//  2. No request reads from a run before it has told the homes that it may. So they know whom a new run must wait for.
+//  2. No request reads from a run before it has told the registrars that it may. So they know whom a new run must wait for.
 
 const (
 	// claimS is the wait for a poll's votes.
@@ -22,7 +22,7 @@ const (
 	lastLookS = 2.0
 	// maxClaims bounds the rounds of one reservation. Each rules out at least one rival.
 	maxClaims = 8
-	// lookAgainS is the pause before a request that may start no run asks the homes again.
+	// lookAgainS is the pause before a request that may start no run asks the registrars again.
 	lookAgainS = 0.1
 )
 
@@ -37,11 +37,11 @@ type claiming struct {
 	// claims counts the present reservation's rounds, and is 0 in a look-up. askedAgain is set in a round's second poll.
 	claims     int
 	askedAgain bool
-	// patienceS is the least wait for homes and gates, if only the original run could serve the client.
+	// patienceS is the least wait for registrars and gates, if only the original run could serve the client.
 	patienceS float64
-	// homes is the homes' poll, kept while a census is taken. counted is set once one has been.
-	homes   *Poll
-	counted bool
+	// registrars is the registrars' poll, kept while a census is taken. counted is set once one has been.
+	registrars *Poll
+	counted    bool
 }
 
 // newClaim says what the request knows, and asks for the pointer to be stored unless that is nil.
@@ -77,7 +77,7 @@ func (r *Request) claim() {
 	r.poll(r.router.newPoll(r.newClaim(r.reservation), claimS))
 }
 
-// Reclaim returns the claim that keeps the homes from forgetting the answer that is being streamed. It is due each ReclaimS.
+// Reclaim returns the claim that keeps the registrars from forgetting the answer that is being streamed. It is due each ReclaimS.
 func (r *Request) Reclaim() Claim {
 	source, reader := r.Source, r.reader
 	reader.LeftTurn = source.Turn - 1
@@ -103,7 +103,7 @@ func (r *Request) poll(p *Poll) {
 		r.router.hurry(p)
 	}
 	r.State, r.Poll = Polling, p
-	if len(p.Homes) == 0 || r.claims == 0 && r.router.Reach.Position() == reach.CutOff {
+	if len(p.Registrars) == 0 || r.claims == 0 && r.router.Reach.Position() == reach.CutOff {
 		r.Polled(r.nowS)
 	}
 }
@@ -150,25 +150,25 @@ func (r *Request) owns(vote *Claimed) bool {
 	return r.Reserved() && vote.Pointer != nil && vote.Pointer.Run == r.reservation.Run
 }
 
-// takesCensus asks the other gates, if the homes know of no run but may have missed one.
-func (r *Request) takesCensus(homes *Poll) bool {
+// takesCensus asks the other gates, if the registrars know of no run but may have missed one.
+func (r *Request) takesCensus(registrars *Poll) bool {
 	if r.counted || slices.ContainsFunc(r.runs, func(run knownRun) bool { return run.fate != Void }) {
 		return false
 	}
-	census := r.router.newCensus(r.nowS, homes)
+	census := r.router.newCensus(r.nowS, registrars)
 	if census == nil {
 		return false
 	}
-	r.homes, r.counted = homes, true
+	r.registrars, r.counted = registrars, true
 	r.poll(census)
 	return true
 }
 
-// censusTaken tells the homes of a run that the census has found, in place of the request's own reservation.
+// censusTaken tells the registrars of a run that the census has found, in place of the request's own reservation.
 func (r *Request) censusTaken(census *Poll) {
 	found := r.router.counted(census)
 	if len(found) == 0 {
-		r.decide(r.homes)
+		r.decide(r.registrars)
 		return
 	}
 	for _, run := range found {
@@ -179,13 +179,13 @@ func (r *Request) censusTaken(census *Poll) {
 	r.poll(r.router.newPoll(r.newClaim(&found[0]), claimS))
 }
 
-// decide acts on the homes' votes.
+// decide acts on the registrars' votes.
 func (r *Request) decide(p *Poll) {
 	votes, rival := votesOf(p.seats), r.runs.next()
 	switch {
 	case r.claims == 0:
 		if r.progress.Model != nil && !p.denies() {
-			r.raise(committed) // the client has part of an answer, and the homes cannot deny it
+			r.raise(committed) // the client has part of an answer, and the registrars cannot deny it
 		}
 	case rival == nil && !r.mustWait() && !slices.ContainsFunc(votes, func(vote *Claimed) bool { return !r.owns(vote) }):
 		r.router.owe(r.nowS, p)
@@ -212,7 +212,7 @@ func (r *Request) tryNext() {
 		r.wait()
 	case r.Reserved() && r.claims < maxClaims:
 		r.claim()
-	case next != nil: // it has told the homes that it had left this turn
+	case next != nil: // it has told the registrars that it had left this turn
 		r.dropReservation()
 		r.lookUp(r.goal, claimS)
 	case r.claims == 0:

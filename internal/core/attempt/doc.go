@@ -6,7 +6,7 @@
 //	Entering     takes a place under the API key's cap, within Limit  Entered
 //	Locating     asks Gate where Chain was sent, within Wait          Located
 //	Proposing    sends Proposal to Gate, and waits as Wait says       Replied or Unanswered
-//	Polling      sends Poll's claim to its Homes, for Poll.Hear       Polled
+//	Polling      sends Poll's claim to its Registrars, for Poll.Hear  Polled
 //	Attaching    asks Gate for the rest of Source's run               Attached or Unanswered
 //	Streaming    commits, if Reserved, and relays Source              Advanced..., then Finished or Failed
 //	Pausing      waits for Wait.LeastS                                Woke

@@ -2,7 +2,7 @@ package attempt
 
 import "github.com/ebbgate/ebbgate/internal/core/reach"
 
-// A router that has noticed nothing asks only a key's homes. So when a run starts without most of them, its router
+// A router that has noticed nothing asks only a key's registrars. So when a run starts without most of them, its router
 // keeps the claim, and hands it over as soon as they answer a ping. Until then only the gates that stood in know of it.
 
 // maxOwed bounds the claims that are kept for one gate. The oldest go first.
@@ -20,22 +20,22 @@ type owedClaim struct {
 	untilS float64
 }
 
-// owe keeps a winning claim for the homes that have not voted, if they are the most.
+// owe keeps a winning claim for the registrars that have not voted, if they are the most.
 func (rt *Router) owe(nowS float64, p *Poll) {
-	homes := p.best(HomeCount)
-	if 2*len(votesOf(homes)) > len(homes) {
+	registrars := p.best(RegistrarCount)
+	if 2*len(votesOf(registrars)) > len(registrars) {
 		return
 	}
-	for _, home := range homes {
-		if home.vote != nil {
+	for _, registrar := range registrars {
+		if registrar.vote != nil {
 			continue
 		}
-		if !home.open {
-			rt.Avoid(nowS, home.gate, reach.NoReply)
+		if !registrar.open {
+			rt.Avoid(nowS, registrar.gate, reach.NoReply)
 		}
-		untilS, owed := rt.Senses.AwakeS()+RememberS, rt.absences[home.gate].owed
+		untilS, owed := rt.Senses.AwakeS()+RememberS, rt.absences[registrar.gate].owed
 		owed = owed[max(len(owed)+1-maxOwed, 0):]
-		rt.absences[home.gate] = absence{untilS, append(owed, owedClaim{p.Claim, untilS})}
+		rt.absences[registrar.gate] = absence{untilS, append(owed, owedClaim{p.Claim, untilS})}
 	}
 }
 

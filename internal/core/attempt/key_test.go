@@ -14,12 +14,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// keeper plays a key's homes, and the gate that has its first run.
+// keeper plays a key's registrars, and the gate that has its first run.
 type keeper struct {
 	*site
 	first attempt.Pointer
 	kept  *attempt.Pointer
-	// upS is the age of every home, and the first run's gate is silent until silentUntilS.
+	// upS is the age of every registrar, and the first run's gate is silent until silentUntilS.
 	upS, silentUntilS float64
 	censusAsks        int
 }
@@ -33,8 +33,8 @@ func newKeeper(gates int) *keeper {
 
 func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
 	if !claim.Census {
-		home, memo := attempt.NewHome(k.nowS-k.upS, 0), attempt.Memo{Pointer: k.kept}
-		vote := home.Vote(k.nowS, &memo, claim)
+		registrar, memo := attempt.NewRegistrar(k.nowS-k.upS, 0), attempt.Memo{Pointer: k.kept}
+		vote := registrar.Vote(k.nowS, &memo, claim)
 		k.kept = memo.Pointer
 		return vote
 	}
@@ -64,7 +64,7 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 		case attempt.Proposing:
 			k.reply(r, fleet.Admitted)
 		case attempt.Polling:
-			for at, gate := range r.Poll.Homes {
+			for at, gate := range r.Poll.Registrars {
 				r.Poll.Hear(at, k.vote(gate, &r.Poll.Claim))
 			}
 			r.Polled(k.nowS)
@@ -102,7 +102,7 @@ func TestARepeatWaitsForASilentGateUnlessItIsTheAnswersReader(t *testing.T) {
 	}
 }
 
-func TestARunIsFoundAfterAllItsHomesRestartAndTheyAreToldOfIt(t *testing.T) {
+func TestARunIsFoundAfterAllItsRegistrarsRestartAndTheyAreToldOfIt(t *testing.T) {
 	for _, repeated := range []bool{false, true} {
 		k := newKeeper(50)
 		k.kept, k.upS = nil, 0.5
@@ -113,28 +113,28 @@ func TestARunIsFoundAfterAllItsHomesRestartAndTheyAreToldOfIt(t *testing.T) {
 	}
 }
 
-func TestARunIsFoundAfterAllItsHomesLeaveTheRoster(t *testing.T) {
+func TestARunIsFoundAfterAllItsRegistrarsLeaveTheRoster(t *testing.T) {
 	k := newKeeper(50)
-	for _, home := range k.Homes.Of(attempt.Key{1}, attempt.HomeCount) {
-		k.roster = k.roster.Leave(home.Name)
+	for _, registrar := range k.Registrars.Of(attempt.Key{1}, attempt.RegistrarCount) {
+		k.roster = k.roster.Leave(registrar.Name)
 		k.SetRoster(k.roster)
 	}
 	k.kept = nil
 	require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: attempt.Key{2}}).State)
-	assert.Zero(t, k.censusAsks, "this key has kept a home")
+	assert.Zero(t, k.censusAsks, "this key has kept a registrar")
 	k.kept = nil
 	assert.Equal(t, k.first, k.serve(attempt.Spec{Key: attempt.Key{1}}).Source)
 }
 
-func TestHomesThatMissedAClaimGetItWhenTheyAnswerAgain(t *testing.T) {
+func TestRegistrarsThatMissedAClaimGetItWhenTheyAnswerAgain(t *testing.T) {
 	s := newSite(20, 1)
-	homes := s.Homes.Of(attempt.Key{1}, attempt.HomeCount)
+	registrars := s.Registrars.Of(attempt.Key{1}, attempt.RegistrarCount)
 	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
 	s.reply(r, fleet.Admitted)
 	for r.State == attempt.Polling {
-		for at, gate := range r.Poll.Homes {
+		for at, gate := range r.Poll.Registrars {
 			vote := &attempt.Claimed{Pointer: r.Poll.Claim.Pointer}
-			if slices.Contains(homes, gate) {
+			if slices.Contains(registrars, gate) {
 				vote = nil
 			}
 			r.Poll.Hear(at, vote)
@@ -142,12 +142,12 @@ func TestHomesThatMissedAClaimGetItWhenTheyAnswerAgain(t *testing.T) {
 		r.Polled(s.nowS)
 	}
 	require.Equal(t, attempt.Streaming, r.State)
-	owed := s.Ponged(homes[0], 0)
+	owed := s.Ponged(registrars[0], 0)
 	require.Len(t, owed, 1)
 	assert.Equal(t, r.Source, *owed[0].Pointer)
-	assert.Empty(t, s.Ponged(homes[0], 0), "it is sent once")
+	assert.Empty(t, s.Ponged(registrars[0], 0), "it is sent once")
 	s.nowS += attempt.RememberS
-	assert.Empty(t, s.Ponged(homes[1], 0), "the key is too old to matter")
+	assert.Empty(t, s.Ponged(registrars[1], 0), "the key is too old to matter")
 }
 
 func TestOneCensusServesEveryLaterKey(t *testing.T) {
@@ -158,11 +158,11 @@ func TestOneCensusServesEveryLaterKey(t *testing.T) {
 		require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: attempt.Key{key}}).State)
 		return k.censusAsks
 	}
-	assert.Zero(t, asks(2, attempt.RememberS), "the homes are sure")
+	assert.Zero(t, asks(2, attempt.RememberS), "the registrars are sure")
 	assert.Equal(t, 50, asks(3, 10))
 	assert.Zero(t, asks(4, 10))
 	assert.Equal(t, 1, asks(1, 10), "only the gate that listed it")
-	assert.Equal(t, 50, asks(5, 0.01), "these homes restarted after the lists were made")
+	assert.Equal(t, 50, asks(5, 0.01), "these registrars restarted after the lists were made")
 }
 
 func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *testing.T) {
@@ -214,7 +214,7 @@ func TestAProposalWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
 	assert.Zero(t, s.Reach.Down())
 }
 
-func TestNoRackHasAllOfAKeysHomes(t *testing.T) {
+func TestNoRackHasAllOfAKeysRegistrars(t *testing.T) {
 	var roster plan.Roster
 	for i := range 12 {
 		roster = roster.Join(plan.Gate{Name: fmt.Sprint(i%2, "-", i), Labels: map[string]string{plan.RackLabel: fmt.Sprint(i % 2)}})
@@ -222,8 +222,8 @@ func TestNoRackHasAllOfAKeysHomes(t *testing.T) {
 	s := newSite(0, 1)
 	s.SetRoster(roster)
 	for key := range byte(200) {
-		homes := s.Homes.Of(attempt.Key{key}, attempt.HomeCount)
-		assert.True(t, slices.ContainsFunc(homes, func(home reach.Gate) bool { return home.Name[0] != homes[0].Name[0] }), homes)
-		assert.Equal(t, homes, s.Homes.Of(attempt.Key{key}, 9)[:attempt.HomeCount], "a wide poll has the same homes")
+		registrars := s.Registrars.Of(attempt.Key{key}, attempt.RegistrarCount)
+		assert.True(t, slices.ContainsFunc(registrars, func(registrar reach.Gate) bool { return registrar.Name[0] != registrars[0].Name[0] }), registrars)
+		assert.Equal(t, registrars, s.Registrars.Of(attempt.Key{key}, 9)[:attempt.RegistrarCount], "a wide poll has the same registrars")
 	}
 }

@@ -88,12 +88,12 @@ const (
 	Silent
 )
 
-// Reader is what a request tells its key's homes about itself.
+// Reader is what a request tells its key's registrars about itself.
 type Reader struct {
 	ID uint64
 	// Returning is set if its client says that it has tried before.
 	Returning bool `cbor:",omitempty"`
-	// Shared is set once a home has told it that the key has other clients.
+	// Shared is set once a registrar has told it that the key has other clients.
 	Shared bool `cbor:",omitempty"`
 	// Events grows with what its client has of the answer, and is 0 for nothing.
 	Events int `cbor:",omitempty"`
@@ -118,7 +118,7 @@ type Claim struct {
 	Census bool `cbor:",omitempty"`
 }
 
-// Claimed is a home's vote. It gives the pointer that the key has after a Claim, if any.
+// Claimed is a registrar's vote. It gives the pointer that the key has after a Claim, if any.
 type Claimed struct {
 	Pointer *Pointer `cbor:",omitempty"`
 	// Wait forbids a new run for now. Shared says that more than one client has sent the key.

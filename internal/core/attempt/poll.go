@@ -7,29 +7,29 @@ import (
 )
 
 // Two requests with one key find each other if some gate hears both. So a poll needs the votes of the three best-ranked
-// gates that answer. Those are nearly always the key's homes. If one is slow, any three of the best five will do, since two
+// gates that answer. Those are nearly always the key's registrars. If one is slow, any three of the best five will do, since two
 // such sets always share a gate. If all three have lately been away, an earlier poll may have passed over them all,
 // and this one goes on down the ranking to a gate that has not.
 
 const (
-	// HomeCount gates keep each key.
-	HomeCount = 3
-	// majorityOf is the most gates of which HomeCount are a majority.
-	majorityOf = 2*HomeCount - 1
-	// wideCount gates are asked when the homes are not enough. With a fifth of a site silent, all are so for one key in two million.
+	// RegistrarCount gates keep each key.
+	RegistrarCount = 3
+	// majorityOf is the most gates of which RegistrarCount are a majority.
+	majorityOf = 2*RegistrarCount - 1
+	// wideCount gates are asked when the registrars are not enough. With a fifth of a site silent, all are so for one key in two million.
 	wideCount = 9
 )
 
 // Poll is one Claim put to several gates at once. The slowest must still get it after the poll has closed.
 type Poll struct {
 	Claim Claim
-	// Homes are the gates to ask, and each has its wait.
-	Homes []reach.Gate
-	Waits []reach.Wait
+	// Registrars are the gates to ask, and each has its wait.
+	Registrars []reach.Gate
+	Waits      []reach.Wait
 
-	// seats are in their order of rank. Those that voted in an earlier round are not among Homes.
+	// seats are in their order of rank. Those that voted in an earlier round are not among Registrars.
 	seats []seat
-	// asked has the seat of each of Homes.
+	// asked has the seat of each of Registrars.
 	asked         []int
 	wide, hurried bool
 	// waitS is the wait for the seats of a wide poll, and sentS when a census began.
@@ -49,7 +49,7 @@ func (s seat) trusted() bool { return s.vote != nil && !s.vote.Away && !s.away }
 
 func (p *Poll) ask(s seat, waitS float64) {
 	s.open = true
-	p.Homes = append(p.Homes, s.gate)
+	p.Registrars = append(p.Registrars, s.gate)
 	p.Waits = append(p.Waits, reach.Wait{MostS: waitS})
 	p.asked, p.seats = append(p.asked, len(p.seats)), append(p.seats, s)
 }
@@ -57,25 +57,25 @@ func (p *Poll) ask(s seat, waitS float64) {
 // hurry makes every wait a brief one.
 func (rt *Router) hurry(p *Poll) {
 	p.hurried = true
-	for at, gate := range p.Homes {
+	for at, gate := range p.Registrars {
 		p.Waits[at].MostS = rt.briefS(gate)
 	}
 }
 
-// NewPoll returns a claim's first round, which asks only the homes, and briefly, unless one is known to be down.
+// NewPoll returns a claim's first round, which asks only the registrars, and briefly, unless one is known to be down.
 func (rt *Router) NewPoll(claim Claim) *Poll { return rt.newPoll(claim, claimS) }
 
 func (rt *Router) newPoll(claim Claim, waitS float64) *Poll {
-	homes := rt.Homes.Of(claim.Key, HomeCount)
+	registrars := rt.Registrars.Of(claim.Key, RegistrarCount)
 	p := &Poll{Claim: claim, waitS: waitS}
-	if slices.ContainsFunc(homes, rt.Reach.IsDown) {
+	if slices.ContainsFunc(registrars, rt.Reach.IsDown) {
 		return rt.widen(p, waitS)
 	}
-	p.Homes, p.Waits = homes[:0], make([]reach.Wait, 0, HomeCount)
-	p.seats = make([]seat, 0, HomeCount)
-	p.asked = make([]int, 0, HomeCount)
-	for _, home := range homes {
-		p.ask(seat{gate: home, away: rt.wasAway(home)}, rt.briefS(home))
+	p.Registrars, p.Waits = registrars[:0], make([]reach.Wait, 0, RegistrarCount)
+	p.seats = make([]seat, 0, RegistrarCount)
+	p.asked = make([]int, 0, RegistrarCount)
+	for _, registrar := range registrars {
+		p.ask(seat{gate: registrar, away: rt.wasAway(registrar)}, rt.briefS(registrar))
 	}
 	return p
 }
@@ -91,7 +91,7 @@ func (rt *Router) briefS(gate reach.Gate) float64 {
 // widen returns the round that follows one that was not enough. It keeps that one's votes.
 func (rt *Router) widen(first *Poll, waitS float64) *Poll {
 	p := &Poll{Claim: first.Claim, wide: true}
-	for _, gate := range rt.Homes.Of(p.Claim.Key, wideCount) {
+	for _, gate := range rt.Registrars.Of(p.Claim.Key, wideCount) {
 		at := slices.IndexFunc(first.seats, func(s seat) bool { return s.gate == gate })
 		if at >= 0 && first.seats[at].vote != nil {
 			p.seats = append(p.seats, first.seats[at])
@@ -107,20 +107,20 @@ func (rt *Router) widen(first *Poll, waitS float64) *Poll {
 	return p
 }
 
-// secondWaitS is how much longer a claim should wait before it goes on without any home, or 0.
+// secondWaitS is how much longer a claim should wait before it goes on without any registrar, or 0.
 func (rt *Router) secondWaitS(p *Poll) float64 {
-	homes := p.best(HomeCount)
+	registrars := p.best(RegistrarCount)
 	switch {
-	case len(votesOf(homes)) > 0:
+	case len(votesOf(registrars)) > 0:
 	case len(votesOf(p.seats)) == 0 && rt.Reach.WaitS() > reach.PromptS: // its network is slow, so its client may try another router
 		return lastLookS
-	case p.hurried && slices.ContainsFunc(homes, func(home seat) bool { return !rt.Reach.IsDown(home.gate) }):
+	case p.hurried && slices.ContainsFunc(registrars, func(registrar seat) bool { return !rt.Reach.IsDown(registrar.gate) }):
 		return reach.PromptS
 	}
 	return 0
 }
 
-// Hear takes the vote of Homes[at], or nil if it gave none in time, and reports whether the poll has closed.
+// Hear takes the vote of Registrars[at], or nil if it gave none in time, and reports whether the poll has closed.
 // It may not be called after that.
 func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 	s := &p.seats[p.asked[at]]
@@ -133,13 +133,13 @@ func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 
 // awaits reports whether a wide poll still needs the vote of some seat.
 func (p *Poll) awaits() bool {
-	majority := len(votesOf(p.best(majorityOf))) >= HomeCount
+	majority := len(votesOf(p.best(majorityOf))) >= RegistrarCount
 	for rank, s := range p.seats {
 		switch {
 		case enough(p.seats[:rank]):
 			return false
 		case !s.open, majority && s.slow:
-		case !majority || rank < HomeCount || !slices.ContainsFunc(p.best(HomeCount), seat.trusted):
+		case !majority || rank < RegistrarCount || !slices.ContainsFunc(p.best(RegistrarCount), seat.trusted):
 			return true
 		}
 	}
@@ -154,7 +154,7 @@ func enough(seats []seat) bool {
 			votes++
 		}
 	}
-	return votes >= HomeCount && slices.ContainsFunc(seats, seat.trusted)
+	return votes >= RegistrarCount && slices.ContainsFunc(seats, seat.trusted)
 }
 
 func (p *Poll) best(count int) []seat { return p.seats[:min(count, len(p.seats))] }
@@ -168,9 +168,9 @@ func votesOf(seats []seat) (votes []*Claimed) {
 	return votes
 }
 
-// denies reports whether most homes are sure that the key has no run.
+// denies reports whether most registrars are sure that the key has no run.
 func (p *Poll) denies() bool {
-	homes := p.best(HomeCount)
-	sure := slices.DeleteFunc(votesOf(homes), func(vote *Claimed) bool { return vote.Unsure || vote.Pointer != nil })
-	return 2*len(sure) > len(homes)
+	registrars := p.best(RegistrarCount)
+	sure := slices.DeleteFunc(votesOf(registrars), func(vote *Claimed) bool { return vote.Unsure || vote.Pointer != nil })
+	return 2*len(sure) > len(registrars)
 }

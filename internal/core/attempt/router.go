@@ -63,8 +63,8 @@ type Settings struct {
 // Router is what one router's requests share.
 type Router struct {
 	Settings
-	Reach *reach.Reach
-	Homes Homes
+	Reach      *reach.Reach
+	Registrars Registrars
 	// Stopping makes it refuse every request.
 	Stopping bool
 	// Tally counts requests since the last Report.
@@ -100,11 +100,11 @@ func GateOf(member *plan.Member) reach.Gate {
 // SetRoster replaces the gates.
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
-	replaced := rt.Homes
-	rt.Homes = newHomes(&roster)
+	replaced := rt.Registrars
+	rt.Registrars = newRegistrars(&roster)
 	rt.contexts = newContexts(&roster)
 	rt.numbering = roster.Numbering
-	rt.Reach.SetGates(rt.Homes.gates)
+	rt.Reach.SetGates(rt.Registrars.gates)
 	rt.noteDepartures(replaced)
 	maps.DeleteFunc(rt.census, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) })
 	maps.DeleteFunc(rt.absences, func(gate reach.Gate, _ absence) bool { return !rt.Reach.Lists(gate) })

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// A world is a few routers and gates that serve one key, in virtual time. The routers' decisions and the homes are the product's.
+// A world is a few routers and gates that serve one key, in virtual time. The routers' decisions and the registrars are the product's.
 // Each token is the number of the run that wrote it, so no two runs write the same text.
 
 const tokenS = 0.05
@@ -42,9 +42,9 @@ type process struct {
 
 type gate struct {
 	process
-	name reach.Gate
-	home attempt.Home
-	memo attempt.Memo
+	name      reach.Gate
+	registrar attempt.Registrar
+	memo      attempt.Memo
 	// cutOff counts the partitions between it and each router.
 	cutOff map[*router]int
 }
@@ -72,7 +72,7 @@ func newWorld(seed uint64, gates, routers int) *world {
 	w.length = 10 + w.random.IntN(100)
 	for i := range gates {
 		name := reach.Gate{Name: fmt.Sprint("gate-", i)}
-		w.gates = append(w.gates, &gate{name: name, home: attempt.NewHome(0, 0), cutOff: map[*router]int{}})
+		w.gates = append(w.gates, &gate{name: name, registrar: attempt.NewRegistrar(0, 0), cutOff: map[*router]int{}})
 	}
 	for range routers {
 		w.routers = append(w.routers, &router{world: w})
@@ -187,8 +187,8 @@ func (r *router) ask(to reach.Gate, waitS float64, serve func(*gate), done func(
 
 func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
 	if !claim.Census {
-		g.home.Notice(w.nowS, w.nowS-g.asleepS)
-		return g.home.Vote(w.nowS, &g.memo, claim)
+		g.registrar.Notice(w.nowS, w.nowS-g.asleepS)
+		return g.registrar.Vote(w.nowS, &g.memo, claim)
 	}
 	vote := &attempt.Claimed{Listed: true}
 	for _, run := range w.runs {
@@ -377,9 +377,9 @@ func (w *world) latest() (latest *run) {
 }
 
 func (c *call) poll(p *attempt.Poll) {
-	for at, home := range p.Homes {
+	for at, registrar := range p.Registrars {
 		var vote *attempt.Claimed
-		c.router.ask(home, p.Waits[at].MostS, func(g *gate) { vote = c.vote(g, &p.Claim) }, func(ok bool, _ reach.Symptom) {
+		c.router.ask(registrar, p.Waits[at].MostS, func(g *gate) { vote = c.vote(g, &p.Claim) }, func(ok bool, _ reach.Symptom) {
 			if !ok {
 				vote = nil
 			}
@@ -443,8 +443,8 @@ func (c *call) read(source *run) attempt.Failure {
 
 func (c *call) finish() {
 	claim, gates := c.Farewell(c.progress())
-	for _, home := range gates {
-		c.router.ask(home, 0, func(g *gate) { c.vote(g, &claim) }, func(bool, reach.Symptom) {})
+	for _, registrar := range gates {
+		c.router.ask(registrar, 0, func(g *gate) { c.vote(g, &claim) }, func(bool, reach.Symptom) {})
 	}
 	if c.current != c {
 		return

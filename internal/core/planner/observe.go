@@ -110,7 +110,7 @@ func (p *pool) assumeLikeTheRest(unheard []*instance) {
 // use counts an instance as usable, if it may take work.
 func (p *pool) use(i *instance) {
 	if i.cordoned || !i.up || p.name == unlisted {
-		i.setAside()
+		i.takeOut()
 		return
 	}
 	p.usable = append(p.usable, i)
@@ -126,14 +126,14 @@ func (p *pool) list(nowS, elapsedS float64, commanded bool) {
 		lent = p.takeKeepers(nowS, elapsedS, commanded)
 	}
 	p.Instances, p.Pinned, p.Busy, p.NowW, p.RecentW = p.Instances[:0], 0, 0, 0, 0
-	p.steer(nowS, p.usable)
+	p.addInstances(nowS, p.usable)
 	p.shared = p.Pinned
 	p.rank()
 	p.pin()
-	p.steer(nowS, lent) // these are the last to wake
+	p.addInstances(nowS, lent) // these are the last to wake
 }
 
-func (p *pool) steer(nowS float64, instances []*instance) {
+func (p *pool) addInstances(nowS float64, instances []*instance) {
 	for _, i := range instances {
 		p.Instances = append(p.Instances, &i.Instance)
 		p.NowW += p.watts(nowS, i)
@@ -149,7 +149,7 @@ func (p *pool) steer(nowS float64, instances []*instance) {
 
 // assumeDrawing accounts for an instance that is not reporting.
 func (p *pool) assumeDrawing(i *instance, watts float64) {
-	i.setAside()
+	i.takeOut()
 	profile := &i.Hardware.Profile
 	p.draw.AcceleratorW += watts
 	p.draw.RecentW += watts
@@ -160,7 +160,7 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 	}
 }
 
-func (i *instance) setAside() {
+func (i *instance) takeOut() {
 	i.Role = plan.Out
 	if i.cordoned {
 		i.Role = plan.Barred

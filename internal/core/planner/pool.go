@@ -42,7 +42,7 @@ type pool struct {
 	draw   metering.Draw
 	// Scratch space.
 	keys, sorting []uint64
-	spare         []*forecast.Instance
+	busyScratch   []*forecast.Instance
 }
 
 func newPool(id int, name fleet.Pool, classes fleet.Classes, traffic *traffic) *pool {

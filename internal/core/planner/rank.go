@@ -12,7 +12,7 @@ import (
 // rank orders the usable instances by how long they will be busy. Equals stay in the pool's own order.
 func (p *pool) rank() {
 	// Sorting plain integers is several times quicker: each is a backlog's bits, inverted, above a position.
-	keys, busy, empty := p.keys[:0], p.spare[:0], len(p.Instances)
+	keys, busy, empty := p.keys[:0], p.busyScratch[:0], len(p.Instances)
 	for at, i := range slices.Backward(p.Instances) {
 		if backlog := p.backlog(i); backlog > 0 {
 			keys = append(keys, uint64(^math.Float32bits(backlog))<<32|uint64(^uint32(len(busy))))
@@ -26,7 +26,7 @@ func (p *pool) rank() {
 	for at, key := range keys {
 		p.Instances[at] = busy[^uint32(key)]
 	}
-	p.keys, p.spare = keys, busy
+	p.keys, p.busyScratch = keys, busy
 }
 
 // sortByHighHalf is a stable radix sort, several times quicker than comparing on a large pool. It returns its scratch space.

@@ -129,17 +129,17 @@ func (c *call) poll() {
 		c.pollEach(p)
 		return
 	}
-	for at, home := range p.Homes {
-		p.Hear(at, c.client.voteAt(w.byName[home.Name], &p.Claim))
+	for at, registrar := range p.Registrars {
+		p.Hear(at, c.client.voteAt(w.byName[registrar.Name], &p.Claim))
 	}
 	c.Polled(w.nowS)
 	c.act()
 }
 
 func (c *call) pollEach(p *attempt.Poll) {
-	for at, home := range p.Homes {
+	for at, registrar := range p.Registrars {
 		var vote *attempt.Claimed
-		c.router.ask(home, p.Waits[at], func(m *machine) { vote = c.client.voteAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
+		c.router.ask(registrar, p.Waits[at], func(m *machine) { vote = c.client.voteAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
 			if !ok {
 				vote = nil
 			}

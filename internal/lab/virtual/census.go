@@ -18,16 +18,16 @@ func (r *request) voteAt(m *machine, claim *attempt.Claim) *attempt.Claimed {
 	if claim.Census {
 		return r.censusAt(m)
 	}
-	at := slices.IndexFunc(r.memos, func(kept keptMemo) bool { return kept.home == m })
+	at := slices.IndexFunc(r.memos, func(kept keptMemo) bool { return kept.registrar == m })
 	if at < 0 {
-		at, r.memos = len(r.memos), append(r.memos, keptMemo{home: m})
+		at, r.memos = len(r.memos), append(r.memos, keptMemo{registrar: m})
 	}
 	kept, now := &r.memos[at], m.now(r.world.nowS)
 	if kept.startedS != m.startedS {
-		*kept = keptMemo{home: m, startedS: m.startedS}
+		*kept = keptMemo{registrar: m, startedS: m.startedS}
 	}
-	m.home.Notice(now.S, now.AwakeS)
-	return m.home.Vote(now.S, &kept.Memo, claim)
+	m.registrar.Notice(now.S, now.AwakeS)
+	return m.registrar.Vote(now.S, &kept.Memo, claim)
 }
 
 // handOver gives a gate the claims that it has missed. Only those of open requests can matter.
@@ -43,11 +43,11 @@ func (w *world) handOver(gate reach.Gate, claims []attempt.Claim) {
 // keptMemo is a key's memo in the process of a gate that began at startedS.
 type keptMemo struct {
 	attempt.Memo
-	home     *machine
-	startedS float64
+	registrar *machine
+	startedS  float64
 }
 
-// sendFarewell tells the homes that the call has ended. Once its client has the answer, nobody will ask them again.
+// sendFarewell tells the registrars that the call has ended. Once its client has the answer, nobody will ask them again.
 func (c *call) sendFarewell() {
 	r := c.client
 	if c.End.Outcome == attempt.Completed || c.core != c.router.core {

@@ -31,7 +31,7 @@ func TestKeysAreClaimedInARunWithNoFault(t *testing.T) {
 	require.NoError(t, w.play(t.Context()))
 	require.NotEmpty(t, w.spareRequests)
 	for _, r := range w.spareRequests {
-		require.Len(t, r.memos, attempt.HomeCount)
+		require.Len(t, r.memos, attempt.RegistrarCount)
 		for _, kept := range r.memos {
 			assert.NotNil(t, kept.Pointer)
 		}

@@ -27,13 +27,13 @@ type machine struct {
 	instances         []*instance
 	packets           packets
 	contexts          prefix.Directory
-	home              attempt.Home
+	registrar         attempt.Registrar
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
 }
 
-// longAgo is the home of a gate that was running well before the drill began.
-var longAgo = attempt.NewHome(-attempt.RememberS, -attempt.RememberS)
+// longAgo is the registrar of a gate that was running well before the drill began.
+var longAgo = attempt.NewRegistrar(-attempt.RememberS, -attempt.RememberS)
 
 // now must also be called just before a pause begins or ends. A virtual gate has all the CPU it wants, so it is never strained.
 func (m *machine) now(nowS float64) run.Now {
@@ -93,7 +93,7 @@ func (w *world) buildMachines() {
 		gates[index].Name = fmt.Sprint("machine-", index)
 		gates[index].Classes = w.classes.Names()
 		gates[index].Labels = f.Labels(index)
-		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name, home: longAgo})
+		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name, registrar: longAgo})
 	}
 	for _, pool := range larkspur.Pools {
 		for index := range f.Instances(pool) {

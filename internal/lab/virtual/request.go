@@ -38,7 +38,7 @@ type request struct {
 	// resumedS is when tokens last began to flow again; any made earlier arrive then.
 	resumedS float64
 
-	// What gates keep of the request is kept with it: its runs by their IDs, and its key's memo at each home.
+	// What gates keep of the request is kept with it: its runs by their IDs, and its key's memo at each registrar.
 	reservations []*reservation
 	memos        []keptMemo
 }

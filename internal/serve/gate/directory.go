@@ -19,20 +19,20 @@ const (
 // directory holds the memos of the idempotency keys that this gate has been told of.
 type directory struct {
 	mu         sync.Mutex
-	home       attempt.Home
+	registrar  attempt.Registrar
 	young, old map[attempt.Key]*attempt.Memo
 	bornS      float64
 }
 
 func newDirectory(now core.Now) *directory {
-	return &directory{home: attempt.NewHome(now.S, now.AwakeS), young: map[attempt.Key]*attempt.Memo{}}
+	return &directory{registrar: attempt.NewRegistrar(now.S, now.AwakeS), young: map[attempt.Key]*attempt.Memo{}}
 }
 
 // notice looks for a pause of the gate.
 func (d *directory) notice(now core.Now) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.home.Notice(now.S, now.AwakeS)
+	d.registrar.Notice(now.S, now.AwakeS)
 }
 
 // claim applies a Claim, and returns the gate's vote.
@@ -50,14 +50,14 @@ func (d *directory) claim(nowS float64, claim *attempt.Claim) *attempt.Claimed {
 	if memo == nil {
 		memo = new(attempt.Memo)
 	}
-	vote := d.home.Vote(nowS, memo, claim)
+	vote := d.registrar.Vote(nowS, memo, claim)
 	if claim.Pointer != nil || memo != d.old[claim.Key] && !memo.Empty() { // a look-up does not prolong its life
 		d.young[claim.Key] = memo
 	}
 	return vote
 }
 
-// serveClaim answers as one of the key's homes or, in a census, from the gate's own runs.
+// serveClaim answers as one of the key's registrars or, in a census, from the gate's own runs.
 func (g *Gate) serveClaim(stream *gatelink.Stream, claim *attempt.Claim) {
 	now := g.now()
 	if claim.Census {

@@ -16,7 +16,7 @@ import (
 
 // The gate as a whole is tested with routers, on real sockets, in package router.
 
-func TestAHomeKeepsTheFirstPointerUntilItIsNamedAsDead(t *testing.T) {
+func TestARegistrarKeepsTheFirstPointerUntilItIsNamedAsDead(t *testing.T) {
 	d, key := newDirectory(core.Now{}), attempt.Key{1}
 	first, second := &attempt.Pointer{Run: 1}, &attempt.Pointer{Run: 2}
 	assert.Nil(t, d.claim(0, &attempt.Claim{Key: key}).Pointer)

@@ -101,7 +101,7 @@ func (c *call) serve() *chat.Error {
 	return c.verdict()
 }
 
-// sendFarewell tells the key's homes that no new run need wait for this request.
+// sendFarewell tells the key's registrars that no new run need wait for this request.
 func (c *call) sendFarewell() {
 	if !c.Keyed() {
 		return

@@ -87,11 +87,11 @@ func (rt *Router) poll(p *attempt.Poll) {
 		at   int
 		vote *attempt.Claimed
 	}
-	answers := make(chan answer, len(p.Homes))
-	for at, home := range p.Homes {
+	answers := make(chan answer, len(p.Registrars))
+	for at, registrar := range p.Registrars {
 		go func() {
 			vote := new(attempt.Claimed)
-			if stream, err := rt.ask(rt.life, home, p.Waits[at], &p.Claim, vote); err == nil {
+			if stream, err := rt.ask(rt.life, registrar, p.Waits[at], &p.Claim, vote); err == nil {
 				stream.Close()
 			} else {
 				vote = nil
@@ -99,7 +99,7 @@ func (rt *Router) poll(p *attempt.Poll) {
 			answers <- answer{at, vote}
 		}()
 	}
-	for range p.Homes {
+	for range p.Registrars {
 		next := <-answers
 		if p.Hear(next.at, next.vote) {
 			return

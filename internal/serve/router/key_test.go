@@ -10,17 +10,17 @@ import (
 )
 
 func TestARepeatFindsItsAnswerAfterEveryOtherGateRestarts(t *testing.T) {
-	const keys = 12 // some have all three homes among the others
+	const keys = 12 // some have all three registrars among the others
 	s := newSite(t, layout{machines: 8, routers: 2})
 	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
 	var firsts []*reply
 	for key := range keys {
 		firsts = append(firsts, s.send(ask{key: fmt.Sprint(key)}).readAll())
 	}
-	for _, home := range s.machines[1:] {
-		home.kill()
-		<-home.stopped
-		home.start()
+	for _, registrar := range s.machines[1:] {
+		registrar.kill()
+		<-registrar.stopped
+		registrar.start()
 	}
 	for key, first := range firsts {
 		assert.Equal(t, first.ids, s.send(ask{router: 1, key: fmt.Sprint(key)}).readAll().ids)
@@ -41,16 +41,16 @@ func TestARepeatWaitsForAGateThatIsSilentForLongerThanItsLinkLasts(t *testing.T)
 	assert.EqualValues(t, 1, s.runs.Load())
 }
 
-func TestARepeatFindsAnAnswerThatBeganWhileItsHomesWereSilent(t *testing.T) {
-	const keys = 40 // some have all three homes among the silent
+func TestARepeatFindsAnAnswerThatBeganWhileItsRegistrarsWereSilent(t *testing.T) {
+	const keys = 40 // some have all three registrars among the silent
 	s := newSite(t, layout{machines: 8, routers: 2, clockScale: 1})
 	for at, f := range s.routers {
 		f.feed.hold(s.onlyLargeOn(at, 0))
 		s.send(ask{router: at, key: f.name}).readAll() // so that it has taken its census
 	}
 	var heals []func()
-	for _, home := range s.machines[4:] {
-		heals = append(heals, home.isolate())
+	for _, registrar := range s.machines[4:] {
+		heals = append(heals, registrar.isolate())
 	}
 	s.clock.Sleep(t.Context(), 2.5)
 	everyKey := func(router int) (ids []string) {

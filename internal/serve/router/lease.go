@@ -75,9 +75,9 @@ type lease struct {
 // rank, so that two requests for the last place cannot each win at one of them.
 func (l *lease) take(ctx context.Context, limit int) (counted, full bool) {
 	count := 0
-	var homes attempt.Homes
-	l.rt.decide(func(float64) { homes = l.rt.core.Homes })
-	for _, gate := range homes.Ranked([]byte(l.name), candidateCounters) {
+	var registrars attempt.Registrars
+	l.rt.decide(func(float64) { registrars = l.rt.core.Registrars })
+	for _, gate := range registrars.Ranked([]byte(l.name), candidateCounters) {
 		granted, err := l.takeAt(ctx, gate, limit)
 		if err == nil && !granted && l.rt.Clock.Sleep(ctx, settleS) {
 			granted, err = l.takeAt(ctx, gate, limit)

@@ -69,7 +69,7 @@ func TestConcurrentDuplicatesRunOnce(t *testing.T) {
 	}
 }
 
-func TestDuplicatesRunOnceWhileHomesAreDead(t *testing.T) {
+func TestDuplicatesRunOnceWhileRegistrarsAreDead(t *testing.T) {
 	const keys, copies = 25, 4
 	s := newSite(t, layout{machines: 3, routers: copies})
 	s.machines[0].kill()
@@ -82,14 +82,14 @@ func TestDuplicatesRunOnceWhileHomesAreDead(t *testing.T) {
 	assert.EqualValues(t, keys, s.runs.Load())
 }
 
-func TestARepeatFindsItsAnswerAfterTwoHomesRestart(t *testing.T) {
+func TestARepeatFindsItsAnswerAfterTwoRegistrarsRestart(t *testing.T) {
 	s := newSite(t, layout{machines: 3, routers: 2})
 	first, serving, release := s.midAnswer(ask{key: "k"})
-	for _, home := range s.machines {
-		if home != serving {
-			home.kill()
-			<-home.stopped
-			home.start()
+	for _, registrar := range s.machines {
+		if registrar != serving {
+			registrar.kill()
+			<-registrar.stopped
+			registrar.start()
 		}
 	}
 	repeat := s.send(ask{router: 1, key: "k"})

@@ -89,7 +89,7 @@ func TestARepeatThatMayHaveStartedWaitsForRoom(t *testing.T) {
 	repeat.requireWhole(t, answerTokens)
 }
 
-func TestARepeatFindsARunThatOnlyOneHomeKnows(t *testing.T) {
+func TestARepeatFindsARunThatOnlyOneRegistrarKnows(t *testing.T) {
 	s := newSite(t, layout{machines: 3, routers: 2})
 	s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-1", "machine-2"}, Block: true})
 	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))

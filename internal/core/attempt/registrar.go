@@ -2,25 +2,25 @@ package attempt
 
 import "slices"
 
-// A home keeps a key's pointer, and a line on each request that may be reading its answer. It lets a new run replace
+// A registrar keeps a key's pointer, and a line on each request that may be reading its answer. It lets a new run replace
 // the pointer only if that run can serve them all: the others have stopped reading the old one, and none has more of its text.
 
 const (
 	// ReclaimS is how often a router repeats the claim of an answer that is still running.
 	ReclaimS = 60.0
-	// RememberS is how long a home keeps a memo after its last claim.
+	// RememberS is how long a registrar keeps a memo after its last claim.
 	RememberS = 180.0
 	// readerS is how long a new run waits for a reader that says nothing. One whose router works speaks within the recovery gap.
 	readerS = 10.0
 	// maxReaders bounds a memo. Past it, the reader that came first is forgotten.
 	maxReaders = 32
-	// missedS is the shortest pause in which a router may have given up on a home. The awake clock loses all but 0.1 s of one.
+	// missedS is the shortest pause in which a router may have given up on a registrar. The awake clock loses all but 0.1 s of one.
 	missedS = 0.02
 	// newcomerS is how long routers may go on passing over a gate that has just started.
 	newcomerS = 3.0
 )
 
-// Memo is what a home keeps of one key. The zero value knows nothing.
+// Memo is what a registrar keeps of one key. The zero value knows nothing.
 type Memo struct {
 	Pointer *Pointer
 	readers []heardReader
@@ -94,20 +94,20 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) (wait bool) {
 	return wait || m.shared && m.served && c.Last == Silent
 }
 
-// Home is what a gate knows of the gaps in its own memory of keys.
-type Home struct {
+// Registrar is what a gate knows of the gaps in its own memory of keys.
+type Registrar struct {
 	startedS float64
 	// asleepS is how far the awake clock was behind at the last look. Until awayS, the gate may have been passed over lately.
 	asleepS, awayS float64
 }
 
-// NewHome returns the home of a gate that starts at nowS. awakeS is its awake clock.
-func NewHome(nowS, awakeS float64) Home {
-	return Home{startedS: nowS, asleepS: nowS - awakeS, awayS: nowS + newcomerS}
+// NewRegistrar returns the registrar of a gate that starts at nowS. awakeS is its awake clock.
+func NewRegistrar(nowS, awakeS float64) Registrar {
+	return Registrar{startedS: nowS, asleepS: nowS - awakeS, awayS: nowS + newcomerS}
 }
 
 // Notice looks for a pause. It is due before each Vote, and often enough that small delays do not add up to one.
-func (h *Home) Notice(nowS, awakeS float64) {
+func (h *Registrar) Notice(nowS, awakeS float64) {
 	asleepS := nowS - awakeS
 	if asleepS > h.asleepS+missedS {
 		h.awayS = nowS + RememberS
@@ -116,7 +116,7 @@ func (h *Home) Notice(nowS, awakeS float64) {
 }
 
 // Vote applies a claim to its key's memo.
-func (h *Home) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
+func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	wait := memo.apply(nowS, claim)
 	vote := &Claimed{Pointer: memo.Pointer, Wait: wait, Shared: memo.shared, Away: nowS < h.awayS}
 	if upS := nowS - h.startedS; upS < RememberS {

@@ -14,56 +14,56 @@ import (
 // nearRanks is how far down a key looks for another rack. Of two equal racks, one has them all for a key in 2^31.
 const nearRanks = 32
 
-// Homes maps a key to the same few gates on every router, by rendezvous hashing: a
-// gate that joins or leaves changes at most one of a key's homes. It never changes.
-type Homes struct {
+// Registrars maps a key to the same few gates on every router, by rendezvous hashing: a
+// gate that joins or leaves changes at most one of a key's registrars. It never changes.
+type Registrars struct {
 	gates  []reach.Gate
 	hashes []uint64
 	racks  map[reach.Gate]string
 }
 
-func newHomes(roster *plan.Roster) (h Homes) {
-	h.racks = map[reach.Gate]string{}
+func newRegistrars(roster *plan.Roster) (rs Registrars) {
+	rs.racks = map[reach.Gate]string{}
 	for i := range roster.Members {
 		gate := GateOf(&roster.Members[i])
-		h.gates, h.racks[gate] = append(h.gates, gate), roster.Members[i].Labels[plan.RackLabel]
+		rs.gates, rs.racks[gate] = append(rs.gates, gate), roster.Members[i].Labels[plan.RackLabel]
 	}
 	// Bounded like placement, so that a router's links do not grow with the fleet.
-	slices.SortFunc(h.gates, func(a, b reach.Gate) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
-	h.gates = h.gates[:min(len(h.gates), place.MaxGates)]
-	for _, gate := range h.gates {
-		h.hashes = append(h.hashes, hash([]byte(gate.Name)))
+	slices.SortFunc(rs.gates, func(a, b reach.Gate) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
+	rs.gates = rs.gates[:min(len(rs.gates), place.MaxGates)]
+	for _, gate := range rs.gates {
+		rs.hashes = append(rs.hashes, hash([]byte(gate.Name)))
 	}
-	return h
+	return rs
 }
 
-// Of is Ranked for an idempotency key, except that one rack never has all of its homes if a gate of another ranks near them.
-func (h Homes) Of(key Key, count int) []reach.Gate {
-	ranked := h.Ranked(key[:], count)
-	if len(ranked) < HomeCount {
+// Of is Ranked for an idempotency key, except that one rack never has all of its registrars if a gate of another ranks near them.
+func (rs Registrars) Of(key Key, count int) []reach.Gate {
+	ranked := rs.Ranked(key[:], count)
+	if len(ranked) < RegistrarCount {
 		return ranked
 	}
-	rack := h.racks[ranked[0]]
-	elsewhere := func(gate reach.Gate) bool { return h.racks[gate] != rack }
-	if rack == "" || slices.ContainsFunc(ranked[:HomeCount], elsewhere) {
+	rack := rs.racks[ranked[0]]
+	elsewhere := func(gate reach.Gate) bool { return rs.racks[gate] != rack }
+	if rack == "" || slices.ContainsFunc(ranked[:RegistrarCount], elsewhere) {
 		return ranked
 	}
-	near := h.Ranked(key[:], max(count, nearRanks))
+	near := rs.Ranked(key[:], max(count, nearRanks))
 	if at := slices.IndexFunc(near, elsewhere); at >= 0 {
-		near[HomeCount-1], near[at] = near[at], near[HomeCount-1]
+		near[RegistrarCount-1], near[at] = near[at], near[RegistrarCount-1]
 	}
 	return near[:len(ranked)]
 }
 
 // Ranked returns the count gates that rank best for a key, in that order.
-func (h Homes) Ranked(key []byte, count int) []reach.Gate {
+func (rs Registrars) Ranked(key []byte, count int) []reach.Gate {
 	keyHash := hash(key)
 	type ranked struct {
 		weight uint64
 		index  int
 	}
-	best, worst := make([]ranked, 0, HomeCount+1), uint64(math.MaxUint64)
-	for i, gateHash := range h.hashes {
+	best, worst := make([]ranked, 0, RegistrarCount+1), uint64(math.MaxUint64)
+	for i, gateHash := range rs.hashes {
 		weight := scramble(gateHash ^ keyHash)
 		if weight > worst {
 			continue
@@ -80,7 +80,7 @@ func (h Homes) Ranked(key []byte, count int) []reach.Gate {
 	}
 	gates := make([]reach.Gate, len(best))
 	for rank, gate := range best {
-		gates[rank] = h.gates[gate.index]
+		gates[rank] = rs.gates[gate.index]
 	}
 	return gates
 }
