@@ -26,6 +26,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [steering](steering.md): holding a cut by forecast.
 - [meter-as-witness](meter-as-witness.md): when to doubt the meter.
 - [calibration](calibration.md): measuring an engine from outside.
+- [spending-the-allowances](spending-the-allowances.md): using all the latency and power that the settings allow.
 - [planning-at-scale](planning-at-scale.md): planning for 50,000 instances.
 
 ## Serving requests
@@ -33,12 +34,14 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [admission](admission.md): why the gate decides, and how.
 - [losing-a-machine](losing-a-machine.md): the room that a small site keeps for a failure.
 - [moving-answers](moving-answers.md): moving a rack's answers without losing the cut.
+- [silent-machines](silent-machines.md): when an answer leaves a machine that has gone silent.
 - [unknown-lengths](unknown-lengths.md): why a key that turns long is spread.
 - [key-priorities](key-priorities.md): who gets a full pool's next room.
 - [response-pipeline](response-pipeline.md): one path from an engine's events to the client.
 - [transport](transport.md): the link between a router and a gate.
 - [relay](relay.md): what a token costs in CPU and memory.
 - [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
+- [waking-up](waking-up.md): why what is left of a token's cost is waking threads.
 - [keys](keys.md): running a request once for each idempotency key.
 - [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.
 - [proof-on-the-serving-path](proof-on-the-serving-path.md): finding out that an engine continues answers and applies adapters.
@@ -64,6 +67,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [checksums](checksums.md): finding and mending damage in the ledger.
 - [clock-steps](clock-steps.md): surviving a step of the wall clocks.
 - [feed](feed.md): how plans and load reports travel.
+- [changing-leader-at-scale](changing-leader-at-scale.md): keeping plans fresh when a leader of 50,000 instances is lost.
 - [detours](detours.md): reaching the leader through another node.
 - [blind-spells](blind-spells.md): honest status after the controllers were away.
 - [without-a-leader](without-a-leader.md): delivering commands with no quorum.
@@ -93,4 +97,5 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
+- [earlier-figures](earlier-figures.md): what the manual said of earlier versions.
 - [separate-machines](separate-machines.md): all of Larkspur on many hosts.
