@@ -53,3 +53,33 @@ That is from `go test ./e2e -run TestLeaderLoss -failovers 40 -v`, on loopback, 
 
 In `go run ./bench/power --out out`, forty HAProxy replicas switch from `leastconn` to `balance first` at the command, on a tenth of Larkspur. [Tuned to the run's own traffic](against-haproxy.md),
 they were firm for 102 kW and moved all flexible work. Ebbgate, shortly before 0.1.0, was firm for 160 kW, and delivered 120 kW in 4.8 s without moving any.
+
+## Losing a rack
+
+These are [the runs of 0.4.0](../docs/racks.md) in virtual time, beside two seeds of 0.3.0 from `go run ./bench/racks --binary OLD_EBBGATE --seeds 2`.
+
+| Fault | Least cut in the hold | 0.3.0 | Back at 90% after | 0.3.0 | t90 with the fault at the command | 0.3.0 |
+|---|---|---|---|---|---|---|
+| A rack is killed | 95 to 98% | 77 to 78% | Never under | 1.6 s | 7.5 to 7.9 s | 7.5 to 8.2 s |
+| A rack and two routers are cut off | 92 to 94% | 68 to 83% | Never under | 5.3 s | 7.6 to 8.0 s | 8.7 to 11.8 s |
+| Two racks are killed | 87 to 93% | 38 to 55% | 1.8 s | 19 s | 8.1 to 11.6 s | 10.6 to 19.4 s |
+| Four racks and eight routers are cut off | 34 to 49% | -37 to -24% | 19 s | Over 80 s | 27 to 36 s | 61 to 71 s |
+
+Figures in brackets are 0.3.0's. Its median gap was shorter, because moved answers did not queue on busy instances.
+
+| Fault | Gap, p50 | p99 | Worst | Unavoidable, in a run | Their worst, over the reading | Other late, in a run |
+|---|---|---|---|---|---|---|
+| A rack is killed | 1.3 s (0.5) | 2.7 s (2.5) | 2.8 s (2.9) | 0 (0) | | 0 (0) |
+| A rack and two routers are cut off | 1.7 s (1.4) | 3.0 s (3.1) | 3.4 s (3.7) | 8 (15) | 0.77 s (1.0) | 0.6 (8.5) |
+| Two racks are killed | 1.3 s (0.7) | 2.7 s (2.5) | 3.5 s (5.7) | 0.2 (0) | 0.21 s | 0 (5) |
+| Four racks and eight routers are cut off | 1.7 s (1.4) | 2.9 s (3.2) | 3.7 s (6.2) | 23 (34) | 1.05 s (3.5) | 4.8 (51) |
+
+## Relay cost
+
+These are thousands of tokens per CPU-second, from [the same alternating runs](../docs/performance.md#relay-cost).
+
+| `--run` | Ebbgate 0.3.0 | Ebbgate 0.4.0 |
+|---|---|---|
+| `stream/RELAY`: HTTP/1.1 | 45 (44 to 51) | **52** (50 to 53) |
+| `stream/RELAY/h2`: HTTP/2 | 33 (32 to 35) | **57** (56 to 58) |
+| `whole/RELAY`: not streamed | 66 (63 to 73) | 102 (97 to 107) |
