@@ -39,7 +39,7 @@ Two matching rules came from failures:
 Contexts on lanes are lost when a cut closes their instances, and the misses then wake others. The sticky rival's hits fall from about 80% to between 51 and 58% in a deep cut. So long contexts that return get instances of their own, which never close.
 The planner then needs no forecast of what closing causes: it sees a steady draw, and leaves those instances out of the offer.
 
-Each keeper costs the offer one instance, busy or not. How long to keep a context is the old question of renting or buying: a memory full of them is worth the time that reading it again would take, 31 s on a large instance,
+Each keeper at first cost the offer one instance, busy or not. How long to keep a context is the old question of renting or buying: a memory full of them is worth the time that reading it again would take, 31 s on a large instance,
 times a factor for the client's wait.
 
 | Factor | Hits before a cut | Offer that agents cost |
@@ -48,18 +48,81 @@ times a factor for the client's wait.
 | **5.5** | 85 to 86% | 206 to 266 kW |
 | 6 | 84 to 85% | 218 to 289 kW |
 
-The target was 80% for at most 300 kW, so 4 left no margin on hits. The goal of 170 kW is missed. No placement can pass 91%.
+The target was 80% for at most 300 kW, so 4 left no margin on hits. No placement can pass 91%. [Lending idle keepers](#lending-idle-keepers) later made the factor nearly free.
 
 Which requests are kept is learned for each kind, from what directories find. Length alone would not do: the real chats are long too, but only a fifth of their turns come back within a run, about 90 s later.
 
 ### What did not help
 
-- **Short requests on idle keepers**, to keep the baseline up. It gained 26 to 72 kW of offer and lost 2 to 4 points of hits, because a young answer makes its instance refuse a turn with much new text. Fewer keepers make the same trade with no code.
 - **Long answers on keepers**, to spare anchors. Worked out and not built: one anchor's work pushes out about one keeper's memory in three minutes.
-- **Starting new contexts on idle keepers first, or weighing load four times as much.** Both were within the noise. The p99 of first tokens is one miss of 115,000 tokens, about 9.1 s, under every policy.
-- **Starting them on the fastest keepers.** It took 0.1 to 0.2 s off that p99, and up to 5 points off the hits. So p99 stays level with the sticky rival's: from 0.3 s under it to 0.3 s over, by seed.
+- **Starting new contexts on idle keepers first, or weighing load four times as much.** Both were within the noise.
 
 The keepers' noise was first measured over time. A cold start then passed for noise, and 100 agents on a tenth of Larkspur left 45 kW on offer of 129 that were firm. Measured across the keepers, it left 107.
+
+### Lending idle keepers
+
+At hour 9, 37 keepers of 200 instances served 27 answers at a time, so half stood idle. The large pool drew 346 kW where spreading drew 367. That gap was nearly half of what agents cost: power that the site may draw before a cut, and could shed.
+
+Short requests on idle keepers had been tried once, and lost 2 to 4 points of hits, because a young answer makes its instance refuse a turn with much new text. Once [turns wait for their homes](#waiting-for-a-home), that loss was gone.
+
+| How the planner counts them | Verdict |
+|---|---|
+| Outside the allocator, switched off by any command | Not built. A small cut would lose all of them at once, and run too deep |
+| Every idle keeper as an ordinary instance | Not built. The count would change with each plan, and the forecast checks its errors only while the count stands |
+| **A slowly changing number of them, whichever are idle, as the last instances to wake** | The offer, steering and a commitment need nothing new |
+
+| Hour 9, one seed | Cost to the offer | Hits |
+|---|---|---|
+| None lent | 228 kW | 85.3% |
+| The usual number idle, less two and one standard deviation | 193 | 85.7% |
+| **Less one and half a deviation** | 179 | 85.1% |
+
+Over six runs, a factor of 4.5 for 5.5 then saved only 6 kW and lost 0.6 points of hits, and 13% more keepers gained 0.7 points for 12 kW. What is left is the keepers that are busy in the cut, about 135 kW.
+
+### Fast keepers
+
+The p99 of first tokens is one miss of about 110,000 tokens under any policy, and half of those are a context's first. So it is set by the speed of the instance that reads it, which varies by 5% each way.
+It was level with the sticky rival's, from 0.3 s under to 0.3 s over by seed. The p99 of 550 turns is noisy, so this table has the mean of the third to tenth longest waits, over six runs.
+
+| Choice | Longest waits | Hits |
+|---|---|---|
+| The sticky rival | 9.17 s | 78.7% |
+| Keepers of any speed | 8.87 | 85.5% |
+| New contexts lean toward the fast keepers | 9.01 | 85.3% |
+| Each new keeper is the fastest instance that is not packed | 8.84 | 85.2% |
+| The same, and a keeper gives way to one about 7% faster | 8.54 | 84.9% |
+| **About 9% faster, and never in a cut** | 8.55 | 85.4% |
+
+Leaning crowds the fast keepers, and the turns that they then refuse wait and miss. Choosing well once is not enough, because most keepers are chosen in a site's first seconds, before any speed is known.
+A keeper that gives way loses its contexts. That happens about ten times in a run's second 100 s, and then once or twice in each.
+
+### A small cut beside many agents
+
+With 100 agents on a tenth of Larkspur, an 18 kW command delivered 57 kW when it came a minute after they had all started. The scorer allows 40. I blamed the keepers' noise, and that was the smaller part.
+The planner's noise was 12.8 kW, of which the keepers had 4.3 and the other instances 12.3. The agents' first prompts had landed there before there were keepers, and passed for bursts of the other traffic for minutes.
+
+| Change | Mean cut |
+|---|---|
+| None | 57 kW |
+| Steering takes the keepers' present draw to last a second or two, as measured, and so needs less margin for it | 54 |
+| A kept context is not learned as other traffic, unless keepers are at their cap | 40 |
+| **Both** | 35 |
+
+The same command three minutes after the start delivers 33. The rest is the margin that keeps any small cut firm. The deepest cut has nothing to steer with, so the offer still allows for all of the keepers' wander.
+
+## Waiting for a home
+
+With agents alone at 200 turns a second, hits fell to 34%. A quarter of long turns were refused by a home that still had them, for want of slack or memory that would come within seconds. Each then pushed out
+other contexts, and stalled another instance for 5 s, which refused more.
+
+A long prompt has time: 0.15 ms a token, against 0.08 to read it. So a kept turn now asks its home again, and so does one whose last turn is still being read. At 175 turns a second, hits rose from 45 to 63%, and refusals fell from 165 to 67.
+
+| Wait, for each estimated token | Hits | Refused after the first 180 s | Needlessly, in all |
+|---|---|---|---|
+| 0.052 ms, all that a prompt may wait for slack | 65.6% | 7 | 7 |
+| **0.035 ms** | 64.8% | 0 | 0 |
+
+That is two runs at 175 turns a second. The price is a rare first token of 12 to 14 s, on time, when a long wait fails.
 
 ## Admission
 
@@ -79,11 +142,35 @@ had been hiding other errors:
 | Count presumed steps of a held tool call at 85% | 1 to 5 |
 | Remember the peak when two turns of a session ran at once | 0 to 3 |
 
-The one that I traced after that was a first turn denser than its kind's range. Separately, two chats in a deep cut were late, and I blamed the engine's measured speed. The log showed three contexts at the edge of one cache, all missed together,
+Separately, two chats in a deep cut were late, and I blamed the engine's measured speed. The log showed three contexts at the edge of one cache, all missed together,
 where the rule allowed for one. So the edge is now not counted on at all.
 
-With agents alone, the site carries 150 turns a second with nobody refused, and the sticky rival 140. Offered 200, they finish 184 and 175 on time. The goal of 1.5 times is missed: memory is the limit for both.
-Slower steps hold more of it for running answers, so the cache shrinks, and more misses slow the steps again.
+I put the last few down to dense first turns. Then I compared every admitted prompt's true work with what its gate had allowed, which shows a fault a hundred times for each answer that it makes late. All three that I traced were
+contexts that the gate was sure of, and the engine had dropped. These are eight runs of 70,000 turns in all, at 210 a second:
+
+| Fault, each mended on top of the last | Prompts with more work than allowed | Late |
+|---|---|---|
+| At the start, in the first four runs | Not counted | 7 |
+| A turn that outlasted the next one refreshed their common start, and the gate did not count it | 129 | 1 |
+| An estimate past the context was capped, so new text seemed free and the deadline too late. A turn that moved taught its kind's density again. A last resort chanced seconds of doubtful work | 44 | 1 |
+| Two turns overlapped only while the second was read. A kind's few sessions gave too narrow a range, so a kept context's new text may now be 2 bytes a token | 2 | 0 |
+
+Misses at the cache's edge no longer count against the engine either, since nothing was counted on there.
+
+## Agents alone
+
+The goal of 1.5 times the sticky rival's turns is missed: once caches are warm it is about 1.25. Memory is the limit for both. Slower steps hold more of it for running answers, so the cache shrinks, and more misses slow the steps again.
+A rough model with all memory in one cache, even load and no deadlines has 73% hits at 180 turns a second, where Ebbgate has 62. At 210 it already spends 37% of its time on prefill.
+
+None of these moved hits by more than 2 points at 175 to 210 turns a second:
+
+- Listing all keepers for a new context and trying 40, in place of 4 of the first 12.
+- Weighing a keeper's load three times as much, or not at all.
+- Making a new context leave a second of slack for the turns that would return.
+- Telling a gate the true length of a context that has moved. So the directory carries no counts.
+- Returning to a home that has only a fifth of the context left. It also made turns wait for little.
+
+Refusing misses to protect the cache might finish more turns in an overload. It was not built, since it turns away work that would be on time.
 
 ## Short contexts
 
