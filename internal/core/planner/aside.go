@@ -19,6 +19,8 @@ const (
 	unlent = 1
 	// The number lent is lentDeviations under the usual number idle, so that it can mostly be found.
 	lentDeviations = 0.5
+	// A draw that is over shiftDeviations from its mean shows that the traffic has changed, so the mean moves with it.
+	shiftDeviations = 2.5
 )
 
 // loan is a keeper's part in the other traffic.
@@ -85,6 +87,9 @@ func (p *pool) setAside(nowS, elapsedS float64) {
 		variance = (squares - sumW*sumW/n) * n / (n - 1)
 	}
 	numeric.Approach(&a.variance, variance, elapsedS, memoryS)
+	mostW := shiftDeviations * math.Sqrt(a.variance)
+	changeW = numeric.Clamp(changeW, -mostW, mostW)
+	a.meanW = (sumW + changeW) / n
 	p.AsideW = forecast.Normal{Mean: changeW, Variance: a.variance}
 	p.AsideS = numeric.Ratio(2*a.variance, a.wander)
 }
