@@ -21,7 +21,7 @@ func (c Clock) Alarm(ctx context.Context, periodS float64) (iter.Seq[float64], e
 	}
 	period := max(c.Real(periodS), 1)
 	since := time.Since(c.started)
-	a, err := newAlarm(period, period)
+	a, err := newAlarm(period)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@
 package clock
 
 import (
-	"errors"
 	"os"
 	"time"
 )
@@ -11,12 +10,12 @@ import (
 // pipeAlarm is a pipe that a timer writes to.
 type pipeAlarm struct{ *os.File }
 
-func newAlarm(first, period time.Duration) (alarm, error) {
+func newAlarm(period time.Duration) (alarm, error) {
 	out, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	due := time.Now().Add(first)
+	due := time.Now().Add(period)
 	go func() {
 		defer in.Close()
 		for err := error(nil); err == nil; due = due.Add(period) {
@@ -31,5 +30,3 @@ func (p pipeAlarm) wait() bool {
 	_, err := p.Read(make([]byte, 256))
 	return err == nil
 }
-
-func newKernelTimer(chan<- time.Time) (resettable, error) { return nil, errors.ErrUnsupported }

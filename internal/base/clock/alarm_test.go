@@ -55,18 +55,3 @@ func TestAFrugalClockRingsOnWholeBeatsAndNeverLessOftenThanAsked(t *testing.T) {
 		assert.Greater(t, clk.NowS()-beganS, 6*beatS)
 	}
 }
-
-func TestATimerRingsOnceAtTheTimeLastSet(t *testing.T) {
-	for _, clk := range []clock.Clock{clock.New(10), clock.New(10).Frugal(0.048)} {
-		timer := clk.NewTimer(3600)
-		for _, afterS := range []float64{0.2, 0, -1, 0.1} {
-			dueS := clk.NowS() + afterS
-			timer.Reset(afterS)
-			<-timer.C
-			assert.GreaterOrEqual(t, clk.NowS(), dueS-1e-4)
-		}
-		time.Sleep(clk.Real(0.3))
-		assert.Empty(t, timer.C)
-		timer.Stop()
-	}
-}

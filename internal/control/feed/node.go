@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -115,13 +116,14 @@ func (n *Node) reportAll(ctx context.Context) {
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
 	aboutDueS := lastS
-	timer := n.Clock.NewTimer(plan.PeriodS)
+	// A gate needs this to be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt long work.
+	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
 	defer timer.Stop()
 	for {
 		select {
 		case <-n.planned:
 			n.tellFollowers()
-			timer.Reset(reportDueS(lastS, n.View(), place) - n.Clock.NowS())
+			timer.Reset(n.Clock.Real(reportDueS(lastS, n.View(), place) - n.Clock.NowS()))
 			continue
 		case <-timer.C:
 		case <-n.urgent:
@@ -131,7 +133,7 @@ func (n *Node) reportAll(ctx context.Context) {
 		}
 		onTime := n.Clock.NowS()-lastS < lateReportS
 		lastS = n.Clock.NowS()
-		timer.Reset(plan.PeriodS)
+		timer.Reset(n.Clock.Real(plan.PeriodS))
 		cover.Seq++
 		if !cover.Router {
 			cover.Address = n.declared.Load().Address
