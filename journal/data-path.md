@@ -1,6 +1,6 @@
 # Counting the gates
 
-The first sections are of 0.3.0. [The second round](#the-second-round) is today's design.
+The first sections are of 0.3.0. [The second round](#the-second-round) is today's design, and [a third](waking-up.md) looked for what is left.
 
 ## The problem
 
@@ -95,9 +95,9 @@ sets `GOGC`, a router lets garbage grow to 70% of the memory that holds pointers
 ## The second round
 
 0.3.0 relayed 1.18 times the better peer on HTTP/1.1 and 0.73 on HTTP/2, and refused agents' prompts. The targets were 1.3 and 1, with a goal of 2; an unstreamed answer five times cheaper; and 400 KB prompts at full rate.
-**The unstreamed answer is only 1.5 times cheaper, and the goal of 2 is not reached.** The rest hold: see [the manual](../docs/performance.md#relay-cost). Figures here are from an idle 32-core virtual machine, unless they say otherwise.
+**The unstreamed answer is only 1.5 times cheaper, and the goal of 2 is not reached.** The rest hold: see [its figures](waking-up.md#the-figures-before-this-round). Figures here are from an idle 32-core virtual machine, unless they say otherwise.
 
-The manual's table is from 0b9aa70, before chunks were written past net/http. The only full comparison after that, at ecde44e, met a contended host: 35 (31 to 40) thousand tokens per CPU-second,
+That table is from 0b9aa70, before chunks were written past net/http. The only full comparison after that, at ecde44e, met a contended host: 35 (31 to 40) thousand tokens per CPU-second,
 against 35 (35 to 36) for nginx and 30 (29 to 38) for 0.3.0. Both versions of Ebbgate slowed by a third there, and the peers by less than a tenth. We suppose that a hundred processes which mostly sleep pay more for a busy host than four that never do.
 
 ### The roofline again
