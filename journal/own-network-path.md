@@ -48,6 +48,24 @@ and a delay that holds still for 2 s becomes usual. We considered comparing each
 - **`slow-island` was late through healthy routers,** on 4 of 16 seeds at a tenth (2 before this work). In the case that we traced, the request reached an engine after 0.5 s, which fits three timeouts and a claim. A new request now gives each gate after a
   timeout a quarter of the time left. One seed in 16 still has one late request, sent at the instant of the partition. We did not trace it.
 
+## A queue that the router could not see
+
+`capped-router` at 0.064 of the size still had late first tokens on about one seed in seven. We took it for a control loop that swings, and it does: clients leave on the router's advice, all come back, and take it to 110% of its cap.
+But a trace showed why requests were late: the router read a queue of 0 while the true one was 120 ms. With some 25 replies a second, five slow ends seldom fell within 0.3 s, and the quartile of 16 was a second old.
+
+| Change, each on top of the last | Seeds with a late request |
+|---|---|
+| None | 7 of 60 |
+| A longer first wait for a key's homes, which a growing queue had outrun | 12 of 80 |
+| Five slow ends in a row count, however long they took to hear | 5 of 80 |
+| A growing queue counts as it will be 0.9 s later | 2 of 160 |
+| One slow reply sets off more pings | 0 of 158 |
+| **Growth counts only from a queue's second tick** | 2 of 200 |
+
+The last gives a little back so that one hiccup of a real host refuses nobody; that is by argument, and has a unit test. Looking ahead without the better measure did not help: 3 of 60 at 0.6 s, and 9 of 60 at 1.2 s.
+Nor did the request's own round trip as a floor for its wait. On seeds 1,001 to 1,100, which chose nothing, late seeds fell from 17 to 0, with 355 refusals before and 354 after, none needless.
+All of this is in virtual time. The two that remain were 0.05 s late or less.
+
 ## What is still broken
 
 - Clients that cannot leave still had 3 late requests of 4,379, in a control loop that swings: the queue peaked at 126 ms.

@@ -57,9 +57,39 @@ The scorer calls these refusals needless, since engines had room. A healthy node
 ## What is still broken
 
 - That run does not pass: 25,725 requests were late, and its generators stalled for up to 4 s. It has still not run at a tenth with enough CPU.
-- With the whole drill on one core, the load generator stalls for over a minute, and most requests fail or never end, before and after. A client that cannot read cannot be served.
+- With the whole drill on one core, the load generator stalled for over a minute, and most requests failed or never ended. That was before [the client's changes](#answers-that-ran-twice-on-a-host-with-no-cpu-left), and has not been run since.
 - With 40 routers, 20 gates and the fault proxies on three cores, `island` at a fiftieth failed a third of its requests. The proxies are the network there, and we think that they held bytes for seconds.
   A network that slow still looks dead.
+
+## Answers that ran twice on a host with no CPU left
+
+`long-answers` once ran its host out of CPU, and 636 answers ran twice. To see why, the whole drill was pinned to two cores. No client got a wrong token: each second run continued the first. There were two causes, and a third for answers that never ended.
+
+- **A gate took a starved engine for a slow one,** 0.1 to 0.3 s after it began. A gate uses little CPU and is woken first, so its mean lag was 5 to 10 ms, short of strain, while the engines beside it stalled.
+  It now gives no such verdict while its mean over 5 s is above 3 ms of site time. That also covers a fast clock, on which a few real milliseconds pass for a slow engine.
+  We first subtracted the host's jitter from each request's time instead. The engine's measured speed then gave the same verdict.
+- **A starved client took its own backlog for its router's silence.** It needed over 3 s to reach the next router, and by then the gate had stopped the answer. `resume` now counts its own stalls, and while they go on it stays.
+  We did not make gates keep unread answers longer, since on a full host that spends CPU on answers that were really cancelled.
+- **Nothing shed load when the client was the one short of CPU.** Routers had room, so its backlog grew until answers passed the load generator's deadline, 60 s after their last token was due. None was stuck.
+  A client whose stalls pass a second now refuses new requests, as a router does.
+
+```sh
+taskset -c 0,1 ebbgate drill faults/long-answers --scale 0.0125 --machines 5 --routers 10 --out out
+```
+
+Each row is one run of 9,426 requests. Other work shared the two cores and varied, so only rows of one pair, which ran side by side, compare closely. The scorer calls every run invalid, since the generator fell behind.
+
+| Pair | Version | Completed | Refused | Failed | Past the deadline | Ran twice | The client's longest stall |
+|---|---|---|---|---|---|---|---|
+| 1 | Before | 8,197 | 747 | 141 | 341 | 118 | 17 s |
+| 1 | The gate's change, and a client that stays for 30 s | 7,969 | 1,122 | 0 | 335 | 49 | 29 s |
+| | It stays longer after long stalls | 7,446 | 465 | 0 | 1,515 | 0 | 31 s |
+| | It also refuses | 6,176 | 3,250 | 0 | 0 | 0 | 3.5 s |
+| 2 | Before | 8,210 | 537 | 312 | 367 | 110 | 40 s |
+| 2 | **All of it** | 5,826 | 3,600 | 0 | 0 | 0 | 3.3 s |
+
+The price is throughput: 29% fewer answers complete, since a client that refuses has no queue to work off later. Over half of those that do are still late.
+A client with 150 ms stalls that keep coming also takes 30 s, not 1.5, to leave a router that has really hung.
 
 ## A keyed request that ran twice with no fault
 

@@ -68,3 +68,6 @@ and the wait is the prompt's own target. None of the 80 runs then failed.
 ## What is left
 
 Nothing tells a frozen engine with no metrics from one that is reading. It gets time for the densest text, a token for each byte, and 10 s for an image. Longer work still looks like a hang.
+
+Two allowances were at first too wide for such an engine. A prompt of 100,000 tokens got 31 s, though no prompt is longer than the context; it gets 16 again. And a request that may withhold its output kept its instance shut for as long as a whole context takes to read;
+that now ends at the densest text. A plain request that is silent still does so, since nothing tells it from a prompt far past its estimate.

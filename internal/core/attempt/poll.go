@@ -85,7 +85,7 @@ func (rt *Router) briefS(gate reach.Gate) float64 {
 	if rt.Reach.Slow(gate) {
 		return reach.SlowWaitS
 	}
-	return rt.Reach.ShortestWaitS()
+	return max(rt.Reach.ShortestWaitS(), 2*rt.Reach.RoundTripS()) // that one is quicker to follow a growing queue
 }
 
 // widen returns the round that follows one that was not enough. It keeps that one's votes.

@@ -9,8 +9,11 @@ const (
 	// A path is judged by its pathEnds latest ends, each heard within pathMemoryTicks.
 	pathEnds        = 16
 	pathMemoryTicks = 20
-	// A delay must stand for standingTicks, unless it is on suddenEnds in a row within that time.
+	// A delay must stand for standingTicks, unless it is on suddenEnds in a row.
 	standingTicks, suddenEnds = 3, 5
+	// A queue is measured late, and grows on while a request makes its round trips, since refusals shrink no running stream.
+	// So a growing one counts as it would be in leadTicks, but for at most mostGrowth times its size.
+	leadTicks, mostGrowth = 9, 6
 	// A delay that stays within steadyShare of itself for steadyTicks is distance: a queue would move as load is refused.
 	steadyShare, steadyTicks = 0.03, 20
 	// Any other lasting delay becomes the path's own at this rate.
@@ -25,6 +28,9 @@ type Path[End comparable] struct {
 	levelsS [standingTicks]float64
 	// roundTripS is the least of levelsS, and baseS what that is with no queue. Both are 0 until the first sample.
 	roundTripS, baseS float64
+	// queuesS has the measured queue at the last standingTicks, and growthS is its gain in each.
+	queuesS [standingTicks]float64
+	growthS float64
 	// steadyS is the level at tick steadySince, which it has been near ever since.
 	steadyS     float64
 	steadySince int
@@ -50,7 +56,7 @@ func (p *Path[End]) Tick() {
 	p.ticks++
 	p.samples = slices.DeleteFunc(p.samples, func(s pathSample[End]) bool { return p.ticks-s.tick > pathMemoryTicks })
 	if len(p.samples) == 0 {
-		p.roundTripS, p.levelsS, p.steadySince = 0, [standingTicks]float64{}, p.ticks
+		*p = Path[End]{samples: p.samples, ticks: p.ticks, baseS: p.baseS, steadyS: p.steadyS, steadySince: p.ticks}
 		return
 	}
 	tripsS := make([]float64, 0, pathEnds)
@@ -68,15 +74,40 @@ func (p *Path[End]) Tick() {
 		p.baseS = levelS
 	}
 	p.baseS = min(p.baseS+creepSPerTick, levelS)
+	p.noteGrowth()
+}
+
+// noteGrowth counts only a queue that was there at the tick before too. One hiccup of the host can delay many replies.
+func (p *Path[End]) noteGrowth() {
+	queueS := max(p.measuredS()-p.baseS, 0)
+	oldestS, lastS := &p.queuesS[p.ticks%standingTicks], p.queuesS[(p.ticks-1)%standingTicks]
+	p.growthS = 0
+	if lastS > float64(pressedQueue)/2 {
+		p.growthS = max(queueS-*oldestS, 0) / standingTicks
+	}
+	*oldestS = queueS
+}
+
+// latestQueueS is the queue by the latest round trip alone.
+func (p *Path[End]) latestQueueS() float64 {
+	if p.Idle() {
+		return 0
+	}
+	return p.samples[len(p.samples)-1].roundTripS - p.baseS
 }
 
 // Idle reports whether nothing has been heard lately.
 func (p *Path[End]) Idle() bool { return len(p.samples) == 0 }
 
-// RoundTripS is the shared round trip.
+// RoundTripS is the shared round trip that a new request will meet.
 func (p *Path[End]) RoundTripS() float64 {
+	measuredS := p.measuredS()
+	return measuredS + min(leadTicks*p.growthS, mostGrowth*max(measuredS-p.baseS-float64(pressedQueue), 0))
+}
+
+func (p *Path[End]) measuredS() float64 {
 	first := len(p.samples) - suddenEnds
-	if first < 0 || p.baseS == 0 || p.ticks-p.samples[first].tick > standingTicks {
+	if first < 0 || p.baseS == 0 {
 		return p.roundTripS
 	}
 	suddenS := math.Inf(1)

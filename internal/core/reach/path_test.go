@@ -9,6 +9,29 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
+func TestAGrowingQueueIsSeenAheadFromFewRepliesAndAHiccupIsNot(t *testing.T) {
+	const healthyS = 0.002
+	var path reach.Path[int]
+	end := 0
+	tick := func(replies int, queueS float64) {
+		for range replies {
+			end++
+			path.Observe(end, healthyS+queueS)
+		}
+		path.Tick()
+	}
+	tick(16, 0)
+	tick(8, 0.02)
+	assert.LessOrEqual(t, path.QueueS(), 0.02)
+	for range 3 {
+		tick(16, 0)
+	}
+	for at := range 9 {
+		tick(1, 0.01*float64(at+1))
+	}
+	assert.Greater(t, path.QueueS(), 0.09, "most of the ends were heard before it began")
+}
+
 func TestOnlyAStandingDelayOnMostEndsIsAQueue(t *testing.T) {
 	const healthyS, ends = 0.002, 12
 	for name, c := range map[string]struct {

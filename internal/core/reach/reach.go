@@ -273,7 +273,9 @@ func (r *Reach) Tick() (pings []Gate) {
 	r.lossyLinks.Tick(TickS)
 	r.lossyGates.Tick(TickS)
 	count := pingsPerLoss * r.newlyDown
-	if r.Queue().Pressed() || r.lateShare > lossyShare { // with clients sent away, only pings can show when they may come back
+	// One slow reply may be the start of a queue. And with clients sent away, only pings can show when they may come back.
+	stirs := Queue(r.path.latestQueueS() / r.stretch).Pressed()
+	if stirs || r.Queue().Pressed() || r.lateShare > lossyShare {
 		count += queuedPings
 	} else if r.ticks%routineTicks == 0 {
 		count++
