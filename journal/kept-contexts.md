@@ -77,7 +77,7 @@ Short requests on idle keepers had been tried once, and lost 2 to 4 points of hi
 | The usual number idle, less two and one standard deviation | 193 | 85.7% |
 | **Less one and half a deviation** | 179 | 85.1% |
 
-Over six runs, a factor of 4.5 for 5.5 then saved only 6 kW and lost 0.6 points of hits, and 13% more keepers gained 0.7 points for 12 kW. What is left is the keepers that are busy in the cut, about 135 kW.
+Over six runs, a factor of 4.5 for 5.5 then saved only 6 kW and lost 0.6 points of hits, and 13% more keepers gained 0.7 points for 14 kW. What is left is mostly the keepers that are busy in the cut, which I estimate at 135 kW.
 
 ### Fast keepers
 
@@ -109,6 +109,9 @@ The planner's noise was 12.8 kW, of which the keepers had 4.3 and the other inst
 | **Both** | 35 |
 
 The same command three minutes after the start delivers 33. The rest is the margin that keeps any small cut firm. The deepest cut has nothing to steer with, so the offer still allows for all of the keepers' wander.
+
+One run still went 52.6 kW deep in its third second. The keepers' mean draw held their first prefills for half a minute, so steering expected a rebound of 25 kW, which was six of their standard deviations.
+The mean is now kept within 2.5 of those from the present draw.
 
 ## Waiting for a home
 
@@ -145,7 +148,7 @@ had been hiding other errors:
 Separately, two chats in a deep cut were late, and I blamed the engine's measured speed. The log showed three contexts at the edge of one cache, all missed together,
 where the rule allowed for one. So the edge is now not counted on at all.
 
-I put the last few down to dense first turns. Then I compared every admitted prompt's true work with what its gate had allowed, which shows a fault a hundred times for each answer that it makes late. All three that I traced were
+I put the last few down to dense first turns. Then I compared every admitted prompt's true work with what its gate had allowed, which shows a fault dozens of times for each answer that it makes late. All three that I traced were
 contexts that the gate was sure of, and the engine had dropped. These are eight runs of 70,000 turns in all, at 210 a second:
 
 | Fault, each mended on top of the last | Prompts with more work than allowed | Late |
@@ -184,6 +187,7 @@ They use the same directory, and return if the price allows. These are chats of 
 | Also start returning contexts on anchors | 86% | 290 to 311, with p99 at 37 to 40 ms a token for 30 |
 
 The cut hardly depends on the price, so the rule with most reuse won. With no affinity the cut is 20 to 50 kW more, on a baseline that is 70 kW higher.
+On Mooncake, reuse is 89.5 to 93% of pure hashing's by seed, where the target is 90%. I did not trace the rest. The price, which passes over homes that are about to empty, is the likely cause.
 Blocks start at 16 tokens: with 128 from the start, many first turns had no hash, and reuse under spreading was 84%.
 
 ## Bids
