@@ -71,3 +71,30 @@ A fiftieth alone will not do. When a cut is short, status must be right to 10%, 
 On two cores the tests on real processes mostly wait, but must not be starved. So `.ci/run` gives the drills only the CPU that those leave. With every scenario it
 took 9 min 14 s and 957 CPU-seconds, on two cores that other work was also using. Without that one test it took 5 min 39 s.
 `predictions/longer-key` needs its full size for the same reason as above, which adds 98 CPU-seconds.
+
+## Against 0.3.0
+
+With the rebuilt planner, keys' registrars and loss detection, `larkspur-peak` at a fifth took 1.18 times 0.3.0's CPU on a quiet machine, and 1.16 to 1.32 on a busy one. The goal was 1.
+
+**On a busy machine it is now about even at a fifth, and still over at full size.** Each pair ran side by side, at a load average of 40 to 80.
+
+| `larkspur-peak` | Times 0.3.0's CPU |
+|---|---|
+| At a fifth, ten pairs | 0.92 to 1.16; the median is 1.00 |
+| Full size, two pairs | 1.06 and 1.08 |
+
+We have no final figure from a quiet machine, where it is probably higher: one pair in a quiet moment, before the last two changes, gave 1.16.
+
+No function had over 4% of the time, and most of the hottest instructions were loads that miss the cache. So each gain is small. They are read from profiles and a few pairs of runs, and each left the histories the same to the byte.
+
+| Change | Gain |
+|---|---|
+| `GOGC=200`. At 300, faulting in the larger heap cost what it saved. 0.3.0 would gain as much | 6% |
+| Engines' and ordinary requests' lines are written without reflection. An engine's went from 975 to 166 ns | 4% |
+| Sums in the drain and the coming load are made in place | 2% |
+| Prefetching of engines and of an answer's bursts | 1.5% |
+| Routers share one table of the gates that register keys | About 1% |
+| Not kept: profile-guided optimisation, huge pages for the heap, one locked thread, fewer threads | None that we could measure |
+| Not kept: sorting instances into lanes through a table, with no branches | It took twice as long |
+
+What is left over 0.3.0 is the forecast at 15 horizons, the registrars' votes, each router's record of lossy gates, and more bursts on instances that are packed tighter.

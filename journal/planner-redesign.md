@@ -75,7 +75,7 @@ This was the state before [spending-the-allowances](spending-the-allowances.md),
 - The large pool draws 0.96 to 0.99 of spreading's power where 1.01 is allowed, because an emptied instance waits about 0.35 s for a request. That is up to 90 kW.
 - Bend takes 150 s to cross its range, so a site that has just started leaves some of its allowance unspent.
 - Where all answers last minutes, lanes gain little over spreading, and the offer wanders by half of itself.
-- A virtual drill takes 1.18 times 0.3.0's CPU: 7.9 to 8.4 s against 6.6 to 7.0, in three alternate runs of `larkspur-peak` at a fifth. Planning is about a fifth of it.
+- A virtual drill took 1.18 times 0.3.0's CPU: 7.9 to 8.4 s against 6.6 to 7.0, in three alternate runs of `larkspur-peak` at a fifth. Planning was about a fifth of it. It is [nearer now](drill-speed.md#against-030).
 - Times that are 50 ms too long still cost the day's least offer 20%. The planner takes them for real lateness, and a loop that ignored them would ignore that too.
 - On `heavy-tail` at a tenth of the size, nine seeds give 1.16 to 1.38 times spreading's firm cut. Its test wanted 1.2 on one seed and got 1.19. It now wants 1.2 over three, and 1.1 on each, which is weaker on that seed.
 - Cuts overshoot 105% for a second more often than 0.3.0's did, since vacant instances come in waves.
