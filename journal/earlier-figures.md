@@ -60,19 +60,19 @@ These are [the runs of 0.4.0](../docs/racks.md) in virtual time, beside two seed
 
 | Fault | Least cut in the hold | 0.3.0 | Back at 90% after | 0.3.0 | t90 with the fault at the command | 0.3.0 |
 |---|---|---|---|---|---|---|
-| A rack is killed | 95 to 98% | 77 to 78% | Never under | 1.6 s | 7.5 to 7.9 s | 7.5 to 8.2 s |
-| A rack and two routers are cut off | 92 to 94% | 68 to 83% | Never under | 5.3 s | 7.6 to 8.0 s | 8.7 to 11.8 s |
-| Two racks are killed | 87 to 93% | 38 to 55% | 1.8 s | 19 s | 8.1 to 11.6 s | 10.6 to 19.4 s |
-| Four racks and eight routers are cut off | 34 to 49% | -37 to -24% | 19 s | Over 80 s | 27 to 36 s | 61 to 71 s |
+| A rack is killed | 95 to 96% | 77 to 78% | Never under | 1.6 s | 7.0 to 7.6 s | 7.5 to 8.2 s |
+| A rack and two routers are cut off | 90 to 95% | 68 to 83% | 1.7 s | 5.3 s | 7.1 to 7.7 s | 8.7 to 11.8 s |
+| Two racks are killed | 87 to 91% | 38 to 55% | 1.7 s | 19 s | 7.8 to 9.2 s | 10.6 to 19.4 s |
+| Four racks and eight routers are cut off | 45 to 64% | -37 to -24% | 12 s | Over 80 s | 22 to 30 s | 61 to 71 s |
 
 Figures in brackets are 0.3.0's. Its median gap was shorter, because moved answers did not queue on busy instances.
 
 | Fault | Gap, p50 | p99 | Worst | Unavoidable, in a run | Their worst, over the reading | Other late, in a run |
 |---|---|---|---|---|---|---|
 | A rack is killed | 1.3 s (0.5) | 2.7 s (2.5) | 2.8 s (2.9) | 0 (0) | | 0 (0) |
-| A rack and two routers are cut off | 1.7 s (1.4) | 3.0 s (3.1) | 3.4 s (3.7) | 8 (15) | 0.77 s (1.0) | 0.6 (8.5) |
-| Two racks are killed | 1.3 s (0.7) | 2.7 s (2.5) | 3.5 s (5.7) | 0.2 (0) | 0.21 s | 0 (5) |
-| Four racks and eight routers are cut off | 1.7 s (1.4) | 2.9 s (3.2) | 3.7 s (6.2) | 23 (34) | 1.05 s (3.5) | 4.8 (51) |
+| A rack and two routers are cut off | 1.7 s (1.4) | 2.7 s (3.1) | 3.2 s (3.7) | 2.4 (15) | 0.63 s (1.0) | 0 (8.5) |
+| Two racks are killed | 1.3 s (0.7) | 2.7 s (2.5) | 2.9 s (5.7) | 0 (0) | | 0 (5) |
+| Four racks and eight routers are cut off | 1.7 s (1.4) | 2.7 s (3.2) | 3.4 s (6.2) | 11 (34) | 0.70 s (3.5) | 1.2 (51) |
 
 ## Relay cost
 

@@ -82,7 +82,22 @@ Twenty-odd runs went into the order, and none of it was kept. When new requests 
 What helped was to take prompts away. For 1.2 s, until the plan has moved all flexible work, that work competes with the moved answers. Routers already sent it down a pool before waking an empty instance, but none is empty then.
 This also explains why the same idea had once gained only a point: it was judged in the hold.
 
+## What each part costs
+
+The [manual's table](../docs/racks.md#what-it-costs) is from commit cdc9e26, a little before the other figures, with one condition forced at a time: `Placer.Packs` false, no cost for a crowded rack in `adopt`, and `bears` true in `NeededShare`.
+Firm kW is `ebbgate lab firm scenarios/production.yaml --scale 0.1` on seeds 1 to 3. Output is one seed of `overload` at 0.03 with a cut of 1,000 kW, and flexible work is three seeds of the production mix at a fifth.
+Without faster notice, or without handing answers back, those last two gave the same results, and the same power sample for sample in the three holds.
+
+The cut alone once needed 18% of flexible requests, and now needs 5%. The third that moves for racks' sake has not fallen with it, so that trade is worth weighing again.
+
 ## What is left
 
 With only placement, two killed racks take the cut to 60 to 71%. The 370 busy instances can spare about 0.8 s each before their young answers are late, so 180 to 230 others wake, for recoveries and for the new
 requests that those displace. Placement is near that limit. What helps is [less long work on the large pool](flexible-work.md#for-a-racks-sake).
+
+With agents and four racks cut off, 118 requests were refused needlessly in five runs. In the one that I traced, every survivor but a few was full of long contexts, and one of those few held only four short answers.
+One of them had moved there with 0.4 s of its gap left, and had shown a single token since, as a withheld tool call does. Its gate counted it as overdue, and so took no prompt at all.
+The gap does not apply to withheld output, so such an answer should probably get a whole one when it moves. That was not tried.
+
+With four racks cut off, status promises too little. At three tenths of the size the island's power fell from 147 to 95 kW in 10 s, and to 87 by 30 s, while the planner kept its machines at what they last drew.
+It lets silent machines drain only if routers still reach them. Islands now start little work, so they could drain too, but status would then be too high for one whose clients have stayed.

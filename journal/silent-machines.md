@@ -13,8 +13,8 @@ With a rack cut off, avoidable gaps reached 3.24 s. I logged every step of each 
 | The last token's age at the failure, on an engine in mid-prefill | Up to 0.12 |
 | An engine slower than its kind | Up to 0.13 |
 | Asking about 80 busy instances, none of which could take it | 0.04, and more on a real network |
-| An offer to another of the silent gates | 0.15, at times |
-| Waiting for [a key's homes](keys.md) in the silent rack | 0.2, at times |
+| A proposal to another of the silent gates | 0.15, at times |
+| Waiting for [a key's registrars](keys.md) in the silent rack | 0.2, at times |
 
 The first three alone can pass 0.65 s, and only the first is ours to change. But a shorter wait for every link would move answers whenever a network stalls.
 
@@ -74,3 +74,9 @@ Failing such answers would be simpler, but would break the first promise for cli
 
 One run of `faults/production-with-faults` on real processes had 35 late, with gaps of up to 6.6 s. Its records were not kept. The same commit has none late in eight seeds of virtual time.
 Twelve commits later, the same seed on real processes had none late and a worst gap of 2.60 s. A run on an idle machine passed too. So the host was probably the cause, which is an inference.
+
+## What is left
+
+With a rack cut off, nobody is now late but for unavoidable gaps, and those fell from 40 to 12 in five runs. With four racks, six others were late in five runs, against 24.
+Three that I looked at were new small requests. In a split that I traced, such a request asked four silent gates in turn and then silent registrars, which its 0.5 s cannot bear.
+After one timeout a request now waits 0.05 s for each gate. Shortening its first wait too would mark healthy gates as down on any busy host, so that was not built.
