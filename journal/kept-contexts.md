@@ -158,6 +158,7 @@ contexts that the gate was sure of, and the engine had dropped. These are eight 
 | An estimate past the context was capped, so new text seemed free and the deadline too late. A turn that moved taught its kind's density again. A last resort chanced seconds of doubtful work | 44 | 1 |
 | Two turns overlapped only while the second was read. A kind's few sessions gave too narrow a range, so a kept context's new text may now be 2 bytes a token | 2 | 0 |
 
+I first capped the doubtful work that a last resort chances as a sum. Many short prompts of an unknown kind then passed the cap, and 32 were refused needlessly at an overload's start. So each prompt has its own cap.
 Misses at the cache's edge no longer count against the engine either, since nothing was counted on there.
 
 ## Agents alone

@@ -101,7 +101,7 @@ type totals struct {
 	sequences, kvTokens int
 	// owed is the work of the unprefilled requests: those that have not yet yielded a first token.
 	owed prefill
-	// doubtedS is the part of it beyond their likely lengths.
+	// doubtedS is the part of it that a last resort may take to be unneeded.
 	doubtedS                  float64
 	unprefilled, reservations int
 	byClass                   []int32

@@ -61,8 +61,7 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	roomyS := roomyShare * a.classes[candidate.flow.Class()].FirstS
 	if lastResort && !busy && a.observer.backlogS+float64(candidate.likelyS) < roomyS {
 		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that.
-		// But a long prompt may be seconds past its likely length, which is too much to chance.
-		spareS := a.observer.probablyDoneS() + min(a.doubtedS+candidate.doubtedS(), roomyS)
+		spareS := a.observer.probablyDoneS() + a.doubtedS + candidate.doubtedS()
 		pace.owed = pace.owed.minus(prefill{int(spareS / a.profile.PrefillS(1)), spareS})
 		pace.deliveryS = leastDeliveryS
 	}

@@ -138,8 +138,14 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	return t
 }
 
-func (t *Ticket) doubtedS() float64 { return t.owed.s - float64(t.likelyS) }
-func (t *Ticket) generated() int    { return int(t.resumedAt) + t.steps() }
+// doubtedS is the work beyond its likely length that a last resort may chance.
+// A long prompt can be seconds past that length, which is too much.
+func (t *Ticket) doubtedS() float64 {
+	const mostS = 0.6
+	return min(t.owed.s-float64(t.likelyS), mostS)
+}
+
+func (t *Ticket) generated() int { return int(t.resumedAt) + t.steps() }
 
 // nextDueS is when its next token is due. Steps that were only presumed count for less, since the engine's speed is not known exactly.
 func (t *Ticket) nextDueS() float64 {
