@@ -107,6 +107,7 @@ The firm cut is what an impossible command gave at that moment. All of it ran on
 | 0.3.0's, with its small fixes | 45 s | 20 of 24 | 70% |
 | With one forecast | 240 s | 22 of 24 | 84% |
 | With its later margins (`6601ba6`) | 240 s | 24 of 24 | 83% |
+| As in 0.4.0 (`1f5fbf0`) | 240 s | 24 of 24 | 85% |
 
 We first blamed the margins. But with only the lead-in changed, the bids for hours 6 to 8 rose from 36, 56 and 52 kW to 100, 96 and 90.
 After 45 s the planner had not learned the day's long answers, which take minutes to end. The longer drills cost about twice the CPU.
@@ -137,3 +138,6 @@ Drills start with the longest, and a commitment's drill ends before the call, si
 | No prefix caches, and whole drills for the commitment | 78 s | 352 s | 466 s | 10,050 | 14 GB |
 
 Reading waits for the busiest router's file, which has a ninth of the rows.
+
+With prefix caches, three drills took 500 CPU-seconds against 344, and 1.1 GB each against 0.4. A whole day with them was not run.
+By that ratio it would take about 8 minutes with no commitment, and just over 10 with one.

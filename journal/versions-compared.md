@@ -1,0 +1,43 @@
+# 0.4.0 against 0.3.0 and the first version
+
+Accelerators are simulated. These are real processes at a tenth of Larkspur, with 40 routers and 20 machines, on a fresh 32-core AMD EPYC virtual machine whose host had other tenants.
+0.0.1 is `584faa1`, 0.3.0 is `cd7bb0c` and 0.4.0 is `5c9fe2e`. Old and new alternated on seeds 1 to 3, with no warm-up, and every run is here. Each drill had 16 cores, and the other workload ran on the rest.
+0.4.0's scorer judged all the records. **In no run was a request lost, failed, doubled, misrouted, late or refused**, and each was steady, with an honest status.
+
+## A real afternoon
+
+This is the real day from 14:00, at clock scale 2, with 100 kW asked at 300 s and held for 60 s. We chose that hour because 0.3.0's offer is known to collapse in it, so it is not a typical one.
+Both versions replayed one trace for each seed, of about 91,000 requests. Answers were shortened to end near 365 s, [as before](measured.md). 0.0.1 was not run on it.
+
+| Version, seed | Offer, kW | t90, s | Cut at 10 s, kW | Mean from 30 s, kW | Flexible work moved | Large pool's ms a token before, p50 / p99 | CPU-seconds |
+|---|---|---|---|---|---|---|---|
+| 0.3.0, 1 | 40 | 31.2 | 46 | 100.9 | 92% | 22.6 / 67.7 | 1,392 |
+| 0.4.0, 1 | 124 | 5.2 | 102 | 102.2 | 3% | 17.5 / 43.7 | 1,384 |
+| 0.3.0, 2 | 42 | 21.0 | 62 | 102.7 | 58% | 23.0 / 67.0 | 1,403 |
+| 0.4.0, 2 | 132 | 6.0 | 100 | 102.5 | 5% | 17.4 / 41.8 | 1,471 |
+| 0.3.0, 3 | 53 | 19.7 | 49 | 103.9 | 38% | 23.2 / 75.3 | 1,438 |
+| 0.4.0, 3 | 128 | 5.0 | 101 | 102.1 | 5% | 17.5 / 39.7 | 1,422 |
+
+## Larkspur's peak
+
+```sh
+ebbgate drill bench/power/scenario.yaml --scale 0.1 --machines 20 --seed N --out out   # 0.0.1 with --policy spread
+```
+
+120 kW is asked at 60 s, for 40 s, of about 25,000 requests.
+
+| Version, seed | Offer, kW | t90, s | Cut at 10 s, kW | Mean from 30 s, kW | Flexible work moved | Large pool's ms a token before, p50 / p99 | CPU-seconds |
+|---|---|---|---|---|---|---|---|
+| 0.0.1, 1 | 104 | 10.7 | 101 | 121.7 | 44% | 18.7 / 20.5 | 1,062 |
+| 0.3.0, 1 | 162 | 4.5 | 121 | 124.0 | None | 20.1 / 27.3 | 694 |
+| 0.4.0, 1 | 153 | 5.0 | 122 | 122.1 | None | 18.9 / 25.4 | 671 |
+| 0.0.1, 2 | 103 | 9.5 | 113 | 121.4 | 46% | 18.6 / 20.4 | 1,083 |
+| 0.3.0, 2 | 158 | 4.7 | 120 | 123.5 | None | 20.1 / 27.3 | 701 |
+| 0.4.0, 2 | 152 | 5.3 | 122 | 122.1 | None | 18.8 / 25.9 | 688 |
+| 0.0.1, 3 | 103 | 10.9 | 97 | 120.8 | 45% | 18.6 / 20.5 | 1,083 |
+| 0.3.0, 3 | 160 | 4.9 | 121 | 122.9 | None | 20.1 / 28.4 | 699 |
+| 0.4.0, 3 | 153 | 4.8 | 121 | 121.4 | None | 19.1 / 26.2 | 680 |
+
+Here 0.4.0 is **worse than 0.3.0**: it offers 4 to 5% less, and reaches 90% half a second later on two seeds. Its tokens are 5 to 6% faster before the cut.
+
+A rehearsal of seed 1, with 0.4.0 at `5aca9d4`, agreed. At the peak the three versions had t90s of 10.5, 4.3 and 5.5 s. In the afternoon 0.3.0 offered 41 kW and took 26.2 s, and 0.4.0 offered 122 and took 5.1.
