@@ -100,6 +100,9 @@ and the one that is behind moves first. Or one gives up a paused gate, and the o
 
 A home refuses a new run while another reader has not left the old one, or has more text. A key that only one client has sent skips all this: its other readers are that client's own dead tries, and waiting for them would break the 3 s.
 
+At first a shared key waited 10 s whenever a reader's router died with the gate, though that client was back at once. Nothing says which dead try a returning request replaces, so they are counted: each that comes back with text excuses one silent reader.
+One that comes back with no text excuses none, and still waits.
+
 ## What each part gains
 
 `TestAKeyHasOneAnswer` drives the real requests and homes through seeded pauses, deaths, restarts and partitions, with two to four clients of different speeds. It aims the faults at the homes and the run.

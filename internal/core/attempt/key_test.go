@@ -227,3 +227,16 @@ func TestNoRackHasAllOfAKeysRegistrars(t *testing.T) {
 		assert.Equal(t, registrars, s.Registrars.Of(attempt.Key{key}, 9)[:attempt.RegistrarCount], "a wide poll has the same registrars")
 	}
 }
+
+func TestASharedAnswerDoesNotWaitForAReaderWhoseClientIsBack(t *testing.T) {
+	registrar, memo := attempt.NewRegistrar(0, 0), attempt.Memo{}
+	registrar.Vote(1, &memo, &attempt.Claim{Reader: attempt.Reader{ID: 1}, Pointer: &attempt.Pointer{Run: 1, Turn: 1}})
+	registrar.Vote(1, &memo, &attempt.Claim{Reader: attempt.Reader{ID: 2}})
+	waits := func(reader attempt.Reader) bool {
+		reader.Events, reader.LeftTurn = 5, 1
+		return registrar.Vote(2, &memo, &attempt.Claim{Reader: reader, LastTurn: 1, Last: attempt.Lost}).Wait
+	}
+	assert.True(t, waits(attempt.Reader{ID: 3, Returning: true}), "the other client may have more")
+	assert.False(t, waits(attempt.Reader{ID: 2}))
+	assert.False(t, waits(attempt.Reader{ID: 3, Returning: true}))
+}

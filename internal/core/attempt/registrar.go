@@ -35,6 +35,8 @@ type heardReader struct {
 	Reader
 	// heardS is when it last spoke, and awaitedS when a new run first waited for it since, or 0.
 	heardS, awaitedS float64
+	// resumed is set if it came with text, which an earlier reader must have given its client.
+	resumed bool
 }
 
 // apply takes a claim, and reports whether a new run must wait.
@@ -59,11 +61,11 @@ func (m *Memo) note(nowS float64, reader Reader) {
 		if len(m.readers) == maxReaders {
 			m.readers = slices.Delete(m.readers, 0, 1)
 		}
-		at, m.readers = len(m.readers), append(m.readers, heardReader{})
+		at, m.readers = len(m.readers), append(m.readers, heardReader{resumed: reader.Returning && reader.Events > 0})
 	} else if m.readers[at].Gone { // a claim that its farewell has overtaken
 		return
 	}
-	m.readers[at] = heardReader{Reader: reader, heardS: nowS}
+	m.readers[at] = heardReader{Reader: reader, heardS: nowS, resumed: m.readers[at].resumed}
 	if reader.Gone {
 		m.readers[at].awaitedS = nowS // its client may be back soon, with its text
 	}
@@ -76,9 +78,10 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) (wait bool) {
 	if c.Last == Spent { // the claimant has all that was written
 		return false
 	}
+	awaited := 0
 	for at := range m.readers {
 		other := &m.readers[at]
-		if other.ID == c.Reader.ID || other.Served || nowS > other.heardS+ReclaimS+goneS {
+		if other.ID == c.Reader.ID || other.Served || other.stale(nowS) {
 			continue
 		}
 		reading := m.shared && !other.Gone && other.LeftTurn < c.LastTurn
@@ -89,9 +92,30 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) (wait bool) {
 		if other.awaitedS == 0 {
 			other.awaitedS = nowS
 		}
-		wait = wait || nowS < other.awaitedS+readerS || reading && c.Last == Silent
+		due := nowS < other.awaitedS+readerS
+		wait = wait || ahead && due
+		if reading && (due || c.Last == Silent) {
+			awaited++
+		}
 	}
-	return wait || m.shared && m.served && c.Last == Silent
+	return wait || awaited > m.abandoned(nowS, c.LastTurn) || m.shared && m.served && c.Last == Silent
+}
+
+func (r *heardReader) stale(nowS float64) bool { return nowS > r.heardS+ReclaimS+goneS }
+
+// abandoned counts the readers of a turn that will never speak, since their clients have come back through others.
+// A registrar cannot tell which they are. So any that has ended is taken to be one of them.
+func (m *Memo) abandoned(nowS float64, turn int) (count int) {
+	for at := range m.readers {
+		reader := &m.readers[at]
+		if reader.resumed && reader.LeftTurn >= turn && !reader.Gone {
+			count++
+		}
+		if reader.Gone && !reader.Served || reader.stale(nowS) {
+			count--
+		}
+	}
+	return max(count, 0)
 }
 
 // Registrar is what a gate knows of the gaps in its own memory of keys.
