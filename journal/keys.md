@@ -103,6 +103,9 @@ A home refuses a new run while another reader has not left the old one, or has m
 At first a shared key waited 10 s whenever a reader's router died with the gate, though that client was back at once. Nothing says which dead try a returning request replaces, so they are counted: each that comes back with text excuses one silent reader.
 One that comes back with no text excuses none, and still waits.
 
+A client that joined a moved answer got the earlier reasoning under both of its usual field names, since the new run had not seen which the engine used. One that reads both saw it twice.
+We first took that for the checker's fault. An event's id now says which name the reasoning came under.
+
 ## What each part gains
 
 `TestAKeyHasOneAnswer` drives the real requests and homes through seeded pauses, deaths, restarts and partitions, with two to four clients of different speeds. It aims the faults at the homes and the run.

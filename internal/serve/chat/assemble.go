@@ -46,7 +46,7 @@ func (n *node) textOf(part *item) *node {
 	case part.content != "":
 		text = choices[at].member("delta").find("content")
 	default:
-		text = choices[at].member("delta").find(part.reasoningNames()[0])
+		text = choices[at].member("delta").find(reasoningNames(part.named)[0])
 	}
 	if text == nil || !bytes.HasPrefix(text.raw, []byte(`"`)) {
 		return nil

@@ -54,9 +54,9 @@ func (i *item) foundText(value gjson.Result) string {
 
 func (i *item) produced() bool { return i.content != "" || i.reasoning != "" || i.beyondText }
 
-func (i *item) reasoningNames() (names []string) {
-	for which, named := range i.named {
-		if named {
+func reasoningNames(named [2]bool) (names []string) {
+	for which, used := range named {
+		if used {
 			names = append(names, reasoningFields[which])
 		}
 	}
@@ -188,7 +188,7 @@ func (c *chunk) dropRole(from *item) {
 }
 
 func (c *chunk) dropReasoning(from *item) {
-	for _, name := range from.reasoningNames() {
+	for _, name := range reasoningNames(from.named) {
 		c.drop(from, name)
 	}
 	from.reasoning, from.named = "", [2]bool{}

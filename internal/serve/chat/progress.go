@@ -64,6 +64,8 @@ type Position struct {
 	ReasoningSum             uint32
 	// ReasoningTokens is how many of the Tokens were reasoning, shown or hidden.
 	ReasoningTokens int
+	// named says which of reasoningFields the reasoning came in, so that a later run can replay it in the same.
+	named [2]bool
 }
 
 // Progress is how much of an answer its client has. The zero value is none.
@@ -141,7 +143,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
-// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and after any reasoning .<bytes>.<sum>.<restarts>.<tokens>.
+// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and after any reasoning .<bytes>.<sum>.<restarts>.<tokens>.<names>.
 func appendMark(mark []byte, at Position, origin []byte) []byte {
 	mark = append(append(mark, markVersion...), byte(at.Stage), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.Tokens), 10), '.')
@@ -149,7 +151,14 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 	mark = append(strconv.AppendUint(mark, uint64(at.Sum), 10), '.')
 	mark = append(mark, origin...)
 	if at.ReasoningBytes > 0 || at.Restarts > 0 || at.ReasoningTokens > 0 {
-		for _, number := range [...]int64{int64(at.ReasoningBytes), int64(at.ReasoningSum), int64(at.Restarts), int64(at.ReasoningTokens)} {
+		var names int64
+		for which, named := range at.named {
+			if named {
+				names |= 1 << which
+			}
+		}
+		numbers := [...]int64{int64(at.ReasoningBytes), int64(at.ReasoningSum), int64(at.Restarts), int64(at.ReasoningTokens), names}
+		for _, number := range numbers {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
 		}
 	}
@@ -175,8 +184,10 @@ func parseMark(mark string) (Progress, error) {
 	encoded, reasoning, thought := strings.Cut(encoded, ".")
 	plain, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err == nil && thought {
-		// The last number is absent from the marks of release 0.3.0, which a client may hold during an upgrade.
-		_, err = fmt.Sscanf(reasoning+".0", "%d.%d.%d.%d", &p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens)
+		// The last two numbers are absent from the marks of release 0.3.0, which a client may hold during an upgrade.
+		var names uint8
+		_, err = fmt.Sscanf(reasoning+".0.0", "%d.%d.%d.%d.%d", &p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names)
+		p.named = [2]bool{names&1 != 0, names&2 != 0}
 	}
 	if err == nil {
 		_, err = fmt.Sscanf(string(plain), originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)

@@ -208,3 +208,15 @@ func TestAToolCallIsNeverPassedOffAsText(t *testing.T) {
 	c.finish(said, thought("b"))
 	c.requireText("ab", int64(request.PromptTokens), 3)
 }
+
+func TestAClientThatJoinsAMovedAnswerGetsItsReasoningOnceUnderItsOwnName(t *testing.T) {
+	for _, name := range []string{"reasoning", "reasoning_content"} {
+		request, c := parse(t, body(streamed)), &client{t: t}
+		c.feed(start(t, request, chat.Progress{}), role, delta(0, `"`+name+`":"Okay so"`, ""), text("ab"))
+		moved := startOn(t, chat.Seam{Text: true}, request, c.progress())
+		out, err := moved.Replay(chat.Progress{})
+		require.NoError(t, err)
+		assert.Equal(t, 1, strings.Count(string(out.Bytes), "Okay so"), name)
+		assert.Contains(t, string(out.Bytes), `"`+name+`":"Okay so"`)
+	}
+}

@@ -68,8 +68,8 @@ func (a *Answer) replayText(from Position) error {
 	}
 	missed := []byte("{")
 	if reasoning := a.replayReasoning(from); reasoning != "" {
-		names := a.reasoningNames
-		if names == nil {
+		names := reasoningNames(a.at.named)
+		if names == nil { // a mark of release 0.3.0 does not say
 			names = reasoningFields
 		}
 		for _, name := range names {

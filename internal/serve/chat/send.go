@@ -17,8 +17,6 @@ type sent struct {
 	reasoning, text []byte
 	// at is the point after the last event before the tail.
 	at Position
-	// reasoningNames are the engine's names for its reasoning.
-	reasoningNames []string
 	// events are kept only if they say more than their text. Those in wordless wait for text to follow them.
 	events, wordless []event
 
@@ -75,9 +73,7 @@ func (a *Answer) sendText(data []byte, first *item) {
 	}
 	a.wordless = nil
 	if first.reasoning != "" {
-		if a.reasoningNames == nil {
-			a.reasoningNames = first.reasoningNames()
-		}
+		a.at.named = first.named
 		start := len(a.reasoning)
 		a.reasoning = append(a.reasoning, first.reasoning...)
 		a.at.ReasoningBytes += len(first.reasoning)

@@ -47,7 +47,8 @@ func TestUsageKeepsItsDetailsAcrossAFailover(t *testing.T) {
 func TestAMarkOfTheLastReleaseStillReads(t *testing.T) {
 	c := &client{t: t}
 	c.feed(start(t, parse(t, body(streamed)), chat.Progress{}), delta(0, `"reasoning":"a"`, ""))
-	progress, err := chat.ParseProgress(c.ids[0][:strings.LastIndex(c.ids[0], ".")], "a")
+	const releasedParts = 8
+	progress, err := chat.ParseProgress(strings.Join(strings.Split(c.ids[0], ".")[:releasedParts], "."), "a")
 	require.Nil(t, err)
 	assert.Equal(t, []int{1, 1, 0}, []int{progress.Tokens, progress.ReasoningBytes, progress.ReasoningTokens})
 }
