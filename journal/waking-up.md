@@ -92,6 +92,8 @@ That is half of 0.3.0's cost, and not a fifth. To go further a gate would have t
 
 On a machine with a load of 40 to 75, two sittings side by side gave 1.06, 1.16 and 1.00 times the better peer, and then 0.94, 0.96 and 0.90 without the kernel's timer.
 Those were at a quarter of the load, which itself costs Ebbgate a tenth. We suppose that the rest is the caches, which others empty while a gate sleeps. We found nothing that helps but waking less.
+The last sitting, at full load and without that timer, had CPUs that waited 1 to 66 s a round for their host, against 1 to 4. 0.3.0's unstreamed token took 22 to 27 µs there, against 16 before, and nginx slowed by only 3%.
+So the manual's busy figures are mostly the host's doing, but we have no quiet run of the final code to show it.
 
 For streams the one large saving left is to hold tokens for longer than 50 ms, as a router under pressure does. That is a promise to clients, so we left it.
 
