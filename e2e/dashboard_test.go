@@ -242,7 +242,7 @@ func (b tab) ignoresDoubleTaps(cluster *local.Cluster) {
 			window.resume = () => { window.setTimeout = plain; held.at(-1)() }
 		}`)
 		b.click(opener)
-		b.sees("#confirm", ".")
+		b.sees("#confirm-cancel", "^(Cancel|Keep it)$") // so the dialog has opened
 		at := b.find("#confirm").MustShape().OnePointInside()
 		b.Touch.MustTap(at.X, at.Y)
 		b.sees("#confirm-cancel", "^(Cancel|Keep it)$")
