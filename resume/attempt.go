@@ -48,7 +48,9 @@ type attempt struct {
 	reads atomic.Uint64
 	// written is set once the request has left, and open once a stream has begun.
 	written, open atomic.Bool
-	conn          atomic.Pointer[net.Conn]
+	// held is set once a live router has had the request for a while, and sent nothing.
+	held atomic.Bool
+	conn atomic.Pointer[net.Conn]
 }
 
 func (c *call) send(target *router) (*attempt, error) {
@@ -82,6 +84,8 @@ func (c *call) send(target *router) (*attempt, error) {
 	err = try.explain(err)
 	try.close()
 	if err != nil {
+		// An answer that is not streamed has no heartbeats to show that it was being worked on.
+		c.search.Kept = try.held.Load() && !gjson.GetBytes(c.body, "stream").Bool()
 		return nil, err
 	}
 	try.response.Body = io.NopCloser(bytes.NewReader(try.whole))
@@ -135,6 +139,7 @@ func (a *attempt) watch(c *call, look time.Duration) {
 		stalled := found == prompt && a.overdue(c, time.Since(heardAt), look)
 		if !stalled && found != silent {
 			trustedAt = time.Now()
+			a.held.Store(a.held.Load() || time.Since(heardAt) > c.notice)
 		}
 		excused := c.stalls.excuses(time.Since(trustedAt), c.patience)
 		if (stalled || found == silent) && !excused && a.reads.Load() == seen {

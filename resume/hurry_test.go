@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +40,35 @@ func (h hangsAt) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: body}, nil
 }
 
-// The virtual drill's clients take these limits as given.
+// diesTwice is routers that each work on an answer for minutes, and of which the first two then die.
+type diesTwice struct{ tries atomic.Int32 }
+
+func (d *diesTwice) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost {
+		trace := httptrace.ContextClientTrace(request.Context())
+		trace.GotConn(httptrace.GotConnInfo{})
+		trace.WroteRequest(httptrace.WroteRequestInfo{})
+		time.Sleep(3 * time.Minute)
+		if d.tries.Add(1) <= 2 {
+			return nil, io.ErrUnexpectedEOF
+		}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestALongAnswerThatIsNotStreamedOutlivesRoutersThatFailMinutesApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, err := resume.New(resume.Config{Routers: []string{"http://one", "http://two"}, Base: &diesTwice{}})
+		require.NoError(t, err)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://one/v1/chat/completions", strings.NewReader("{}"))
+		require.NoError(t, err)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		assert.Equal(t, http.StatusOK, response.StatusCode)
+	})
+}
+
 func TestOnlyAStarvedClientStaysWithASilentRouter(t *testing.T) {
 	for stallEvery, want := range map[time.Duration]time.Duration{10 * time.Second: time.Second, time.Second: resume.DefaultPatience + 2*time.Second} {
 		synctest.Test(t, func(t *testing.T) {
@@ -92,6 +122,7 @@ func TestAClientThatKeepsStallingForSecondsRefusesOnlyNewRequests(t *testing.T) 
 	})
 }
 
+// The virtual drill's clients take these limits as given.
 func TestAHungRouterIsNoticedSoonerOnceAnAnswerHasStalled(t *testing.T) {
 	for stalledMS := 200; stalledMS < 5000; stalledMS += 70 {
 		synctest.Test(t, func(t *testing.T) {

@@ -48,7 +48,7 @@ type Search struct {
 	NoticeS, PatienceS float64
 	// Works is set for a request that starts work, and InDoubt once any try may have started it.
 	Works, InDoubt bool
-	// Kept is set when the latest try has had a heartbeat.
+	// Kept is set when the latest try has had a heartbeat, or has waited at a live router for an answer that is not streamed.
 	Kept bool
 
 	tried []int
