@@ -68,7 +68,7 @@ A [check from outside](promise-check.md#after-the-last-fix) found 3 of 669 pairs
 should doubt its memory. Hashing the key showed otherwise: only two were paused. The first request committed on the third's vote alone, and the second's poll closed when the two woken ones agreed that the key was new.
 A write to one and a read of two need not share a gate. Doubt after a pause would have hidden that for pauses, and left it for partitions.
 
-The invariant is now: **clients that send one key all get the same text, as long as one of its homes stays up and in reach, or else its run's gate does.** It ends when a finished answer's gate dies or has been silent for 30 s.
+The invariant is now: **clients that send one key all get the same text, as long as one of its homes stays up and in reach of every router, or else its run's gate does.** It ends when a finished answer's gate dies or has been silent for 30 s.
 
 | When homes do not answer | |
 |---|---|
@@ -136,7 +136,7 @@ On real processes, with four fifths of requests sent twice and the outside check
 ## What cannot be had
 
 A router that reaches none of a key's homes, nor its run, sees what it would for a new request. Refusing would be safe, but it would refuse one new key in 125 while a fifth of the site is cut off, and nearly all on an island.
-We serve them. Nor does a finished answer outlive its gate. An error would then be the only way to avoid a second one, and it would fail retries that 0.3.0 serves.
+We serve them. So in two real partitions with routers on both sides, all 117 pairs that were sent to opposite sides got two answers. Nor does a finished answer outlive its gate. An error would then be the only way to avoid a second one, and it would fail retries that 0.3.0 serves.
 
 ## A broken connection
 

@@ -117,15 +117,27 @@ func (r *Request) Polled(nowS float64) {
 		r.censusTaken(p)
 	case !p.wide && !enough(p.seats):
 		r.poll(rt.widen(p, p.waitS-rt.Reach.ShortestWaitS()))
-	case r.claims > 0 && !r.askedAgain && rt.secondWaitS(p) > 0:
-		r.askedAgain = true
-		r.poll(rt.widen(p, rt.secondWaitS(p)))
 	default:
 		r.learn(p)
-		if !r.takesCensus(p) {
+		// A census comes before a second wait, since it shows which registrars are silent. On a slow network all would seem so.
+		if rt.secondWaitS(p) == lastLookS && r.asksAgain(p) {
+			return
+		}
+		if !r.takesCensus(p) && !r.asksAgain(p) {
 			r.decide(p)
 		}
 	}
+}
+
+// asksAgain gives the registrars one more wait, if a claim would go on without any and they may only be slow.
+func (r *Request) asksAgain(p *Poll) bool {
+	waitS := r.router.secondWaitS(p)
+	if r.claims == 0 || r.askedAgain || waitS == 0 {
+		return false
+	}
+	r.askedAgain = true
+	r.poll(r.router.widen(p, waitS))
+	return true
 }
 
 // learn takes what a poll's votes say of the key.
@@ -168,7 +180,9 @@ func (r *Request) takesCensus(registrars *Poll) bool {
 func (r *Request) censusTaken(census *Poll) {
 	found := r.router.counted(census)
 	if len(found) == 0 {
-		r.decide(r.registrars)
+		if !r.asksAgain(r.registrars) {
+			r.decide(r.registrars)
+		}
 		return
 	}
 	for _, run := range found {
