@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// These shares of the allowed median, and of the other two paces, are aimed for. The rest covers error in the model of spreading.
-	medianUse, slowUse = 0.985, 0.98
+	// These shares of the allowed paces are aimed for. The rest covers error in the model of spreading.
+	medianUse, longUse, tailUse = 0.985, 0.965, 0.98
+	// In rough traffic the worst spells set the tail of the whole, so its trim falls tailFall times faster than it rises.
+	tailFall = 3
 	// A pool starts from firstBend and firstOpenTrim: on the safe side, since the first answers take a while to tell.
 	firstBend, firstOpenTrim = 0.6, 0.94
 	// A pace counts as at most mostSlack off, so that no measurement can move a loop fast.
@@ -68,8 +70,8 @@ func (a *Allocator) allowedPaces(p *forecast.Pool) forecast.Paces {
 	tailS := max(p.SpreadPaces.TailS, medianS, longS)
 	return forecast.Paces{
 		MedianS: medianS * max(medianUse*a.Allowances.Median, 1),
-		LongS:   longS * max(slowUse*a.Allowances.Long, 1),
-		TailS:   tailS * max(slowUse*a.Allowances.Tail, 1),
+		LongS:   longS * max(longUse*a.Allowances.Long, 1),
+		TailS:   tailS * max(tailUse*a.Allowances.Tail, 1),
 	}
 }
 
@@ -88,7 +90,11 @@ func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS f
 	l.Bend = numeric.Clamp(l.Bend+slack(allowed.MedianS, p.Paces.MedianS)/mostSlack*elapsedS/bendS, 0, 1)
 	longS := max(trimS, trimAnswers*p.AnswerS())
 	l.OpenTrim = numeric.Clamp(l.OpenTrim+slack(allowed.LongS, p.Paces.LongS)*elapsedS/longS, leastTrim, mostOpenTrim)
-	l.HeavyTrim = numeric.Clamp(l.HeavyTrim+slack(allowed.TailS, p.Paces.TailS)*elapsedS/trimS, leastTrim, mostHeavyTrim)
+	tailSlack := slack(allowed.TailS, p.Paces.TailS)
+	if tailSlack < 0 && tailSpread(p) == mostTailSpread {
+		tailSlack *= tailFall
+	}
+	l.HeavyTrim = numeric.Clamp(l.HeavyTrim+tailSlack*elapsedS/trimS, leastTrim, mostHeavyTrim)
 }
 
 // followVacancies turns the Fill loop. loose counts the instances that are neither packed nor in a cohort.
@@ -99,7 +105,9 @@ func (l *Lanes) followVacancies(p *forecast.Pool, loose, elapsedS float64) {
 
 // followPower turns the Lean loop. lackingShare is the power that the pool may still draw, as a share of what its busy instances do.
 func (l *Lanes) followPower(lackingShare, elapsedS float64) {
-	if l.Free {
-		l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
+	if !l.Free { // what it has learned may be too much by the time that it is used again
+		numeric.Approach(&l.Lean, 0, elapsedS, leanS)
+		return
 	}
+	l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
 }

@@ -72,9 +72,10 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	}
 }
 
+const leastTailSpread, mostTailSpread = 1.17, 1.35
+
 // tailSpread is how much slower the slowest answers on packed instances are than their mean. It is least for smooth
 // traffic, and grows with the stalls that answers meet even under spreading, and with bursts of arrivals.
 func tailSpread(p *forecast.Pool) float64 {
-	const least, most = 1.17, 1.35
-	return numeric.Clamp(max(numeric.Ratio(p.SpreadPaces.TailS, p.SpreadPaces.MedianS), p.Burstiness()), least, most)
+	return numeric.Clamp(max(numeric.Ratio(p.SpreadPaces.TailS, p.SpreadPaces.MedianS), p.Burstiness()), leastTailSpread, mostTailSpread)
 }
