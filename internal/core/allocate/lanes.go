@@ -105,9 +105,7 @@ func (l *Lanes) followVacancies(p *forecast.Pool, loose, elapsedS float64) {
 
 // followPower turns the Lean loop. lackingShare is the power that the pool may still draw, as a share of what its busy instances do.
 func (l *Lanes) followPower(lackingShare, elapsedS float64) {
-	if !l.Free { // what it has learned may be too much by the time that it is used again
-		numeric.Approach(&l.Lean, 0, elapsedS, leanS)
-		return
+	if l.Free {
+		l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
 	}
-	l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
 }

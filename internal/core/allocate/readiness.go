@@ -64,6 +64,9 @@ func (a *Allocator) ready() forecast.Allocation {
 		excessW := busyExcess * min(spread.Busy, float64(len(p.Instances))-spread.Busy) * p.WakeW()
 		lackingW := spreadUse*spread.W - excessW + guestW - p.RecentW
 		l.followPower(lackingW/p.WakeW()/max(near, 1), a.f.ElapsedS)
+		if a.Readiness.Ease > 0 { // it cannot follow the pool's power then, and must not hold it over spreading's
+			numeric.Approach(&l.Lean, 0, a.f.ElapsedS, leanS)
+		}
 		ready.Busy[id] = min(int((1+l.Lean)*near)+1, len(p.Instances))
 	}
 	if a.Readiness.Ease > 0 {

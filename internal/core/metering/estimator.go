@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// reportAgeS is the mean age of the reports behind an estimate.
-	reportAgeS = plan.PeriodS / 2
+	// reportAgeS is the mean age of the reports behind an estimate, over the period in which it is shown.
+	reportAgeS = plan.PeriodS
 	// workError is one standard deviation of the model's error in a change of work: sensors are good to about 5%.
 	workError = 0.03
 )
