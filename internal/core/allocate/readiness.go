@@ -16,7 +16,7 @@ const (
 	// All of FlexAheadShare is taken to add aheadWorth of the commitment.
 	aheadWorth = 0.2
 	// The offer is kept wanderDeviations of the forecast above the commitment, so that its own wander leaves it there.
-	wanderDeviations = 3
+	wanderDeviations = forecast.MomentDeviations
 	// readyS is how slowly instances are woken and closed to follow the commitment.
 	readyS = 5.0
 	// Flexible work moves ahead over aheadS, and comes back over backS: the instances that it frees take minutes to empty.

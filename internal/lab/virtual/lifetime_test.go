@@ -54,7 +54,7 @@ func TestACommitmentIsFirmOnLessPower(t *testing.T) {
 	s := commanded(t, "commitment", 90, 120)
 	ours, spread := play(t, s), spreading(t, s)
 	assert.True(t, ours.Passed && ours.Commands[0].Firm, ours.Summary())
-	// The offer is kept three standard deviations over the commitment, which at this size is about 9%.
+	// The offer is kept 2.5 standard deviations over the commitment, and never under it.
 	assert.InDelta(t, 120*1.06, ours.Commands[0].AvailableKW, 120*0.06)
 	assert.Less(t, ours.Commands[0].BaselineKW, spread.Commands[0].BaselineKW-30)
 }
