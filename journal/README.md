@@ -97,5 +97,6 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
+- [versions-compared](versions-compared.md): 0.4.0 against 0.3.0 and the first version, on real processes.
 - [earlier-figures](earlier-figures.md): what the manual said of earlier versions.
 - [separate-machines](separate-machines.md): all of Larkspur on many hosts.

@@ -51,7 +51,7 @@ We split the error into its parts, on 40 idle starts at 4% of the size, where th
 | Part | Before | Cause | Change | After |
 |---|---|---|---|---|
 | Baseline | 0.6 kW high | It took each meter reading whole, so 0.2 s of doubt about the meter's delay became a share of the jump | While work moves fast, a small miss is left out of it | 0.0 to 0.1, within 0.2 |
-| Power | Ahead by 0.2 s | A snapshot of the load, which misses brief requests, with a lag of 0.15 s | The energy that gates report, with the one lag of 0.3 s | Right at the plan's time, within 0.6 kW |
+| Power | Ahead by 0.2 s | A snapshot of the load, which misses brief requests, with a lag of 0.15 s | The energy that gates report, with the one lag of 0.3 s | Right on average, within 0.6 kW |
 | The cut at 30 s | Up to 7 kW low | The longest answers have not been seen yet | None | The same |
 
 That took away the bias, but about as many runs fail. At 10 s the true cut is passing through zero at 10 kW a second, so 10% of it is 0.3 kW, or 30 ms.
