@@ -75,7 +75,7 @@ The sweep's noise had hidden that tail. It comes in spells, and a loop that is s
 | The same, only where the tail's spread is at its most | Kept. 1.28 to 1.41 on four nights |
 | Under a commitment Lean was frozen, and the small pool drew 1.013 | It now fades to 0 then: 1.000 to 1.008. Letting it run, or spreading that pool, gave up to 1.017 |
 
-Hour 12's least offer was 907 kW, where the earlier study had 974 on another seed. That had been luck: the earlier planner gives 887 and 856 on two seeds for which this one gives about 900.
+Hour 12's least offer was 907 kW, where the earlier study had 974 on another seed. That had been luck: the earlier planner gives 779 to 887 on three more.
 Its dips last 2 s, and come from bursts of answers that just outlast the deadline.
 
 Two changes were measured and are not shipped:
@@ -84,7 +84,7 @@ Two changes were measured and are not shipped:
 - **Timing answers of over 64 tokens as their clients do.** The profile's pace is 1 to 4% slow. It gained 40 kW on `heavy-tail` over 14 seeds.
 
 Each shifts every seeded drill. With both, `admission/slow-engines` had one late answer, `faults/peak-with-faults` at a fiftieth had 34 with a gap of 3.3 s, and the test of affinity missed its bound by 1%.
-Neither change touches those paths, so the faults are there without them, on other seeds. They are not traced. Most shifts of this kind turn up two or three such misses among about 80 small drills.
+Neither change touches those paths, so the faults should be there without them, on other seeds. They are not traced. Most shifts of this kind turn up two or three such misses among about 80 small drills.
 
 ## Tried, for nothing
 
