@@ -72,7 +72,65 @@ But 3 of 669 pairs with one key got **two different answers**:
 
 [Both kinds are fixed](keys.md#two-polls-must-meet). In a repeat of the run, all 673 pairs got one answer.
 
+## A second check, with real partitions
+
+The client and checker were then read again by someone else, and made stricter. Pairs with one key now use every API, streamed or not, and are compared in text, reasoning, calls, id and model.
+A paused gate or a moving answer no longer excuses a second answer. Nine breaches were planted in a record, and the checker found them all.
+
+| Run | Site | What happened |
+|---|---|---|
+| Separate machines | 240 instances on 24 machines in 6 racks, with 4 routers and 3 controllers, each on its own host. Ten minutes of the real day from 14:00, with agents, at 126 requests a second and 4 bytes a token | Three cuts. A machine, a rack, a router, a router with a machine, and all controllers lost power. Racks, gates, a router and a controller were paused. There were five partitions, among them a rack with a router, and half of the site |
+| Faults | As before, on one busy host | Also several gates at once, and all gates for 2 s |
+| Pairs | The same site, with 80% of requests sent twice under one key | Three or four gates failed every 8 s, some with a router |
+
+### On separate machines
+
+This ran once, at f94aa44, before the fixes below. The hosts had CPU to spare.
+
+| | Result |
+|---|---|
+| Requests | Of 81,645, 81,519 were whole and right, and none was refused. 73 were still running at the end. 51 had no key, and ended in an error with their router. **Two failed** |
+| Pools | None ran outside its class's pools |
+| Pairs with one key | Of 7,198, **193 got two answers**, all in or at the edge of the two partitions with routers on both sides. One more came after its finished answer's gate had died |
+| Time | None was late outside a fault. **56 that shared a key waited for 4 to 26 s.** Five contexts of over 50,000 tokens waited for 4.5 to 18 s, as the guarantee allows. 173 direct clients waited on a router that was paused or had lost power, since they do not leave a silent one |
+| Commands | Both cuts within the offer reached 90%, in 5.3 and 3.6 s. One outlived a loss of power at every controller, a second after it was given, and its id did not run twice. They were deep: 34 kW for 23, and 37 for 27. The one out of reach was `short` by 5 s |
+| Status | One of 1,861 readings overstated a cut by a tenth of the command: 33.1 kW for 30.7, with the site split in half. Just after that split it was low, at 19 kW for 26 |
+
+### What broke
+
+| Breach | Evidence | Now |
+|---|---|---|
+| `connect` gave up on an unstreamed answer at its second router failure | The two that failed had run for over five minutes, and three routers were healthy. Only a heartbeat restarted the 30 s of patience, and such answers have none. On one host, 5 of 9 failed that way | Fixed: 0 of 9 |
+| A shared answer stood for 10 s when a router and its gate died together | 30 of 4,840 requests in the run of pairs. The reader had come back at once, but its dead try was still waited for | Fixed for a reader that has any text. One without still costs 10 s: 2 of 4,963 |
+| A client that joined a moved answer got its reasoning under both names | 5 in that run. A client that reads both `reasoning` and `reasoning_content` saw it twice | Fixed: none |
+| Both sides of a partition answered one key | All 117 direct pairs on opposite sides did. The guarantee allowed it only where a router reached none of the key's three gates | **The guarantee was weakened** to say so |
+| Clients that share a key waited for over 3 s | A new one waits while the answer's gate is silent, and all wait for a reader beyond a partition. Only `requests.md` said so | **The guarantee was weakened** to say up to 30 s |
+
+One alarm was the client's own. With all gates paused, it spent its six tries at once and lost the answer. Now it pauses between rounds, as `resume` does.
+
+### On one host
+
+The runs of faults and of pairs were repeated at e977161, with every fix in.
+
+| | Result |
+|---|---|
+| Requests | Of 18,831, 18,744 were whole and right, and in their pools. 26 had no key, and ended in an error with their router. 61 got a 503 while all gates were paused; 7 of those were second clients of a key whose answer had begun |
+| Pairs with one key | Of 3,917, 3,901 got one answer, though some 250 of those were moved. 16 got a second because the finished answer's gate had died, as the guarantee allows |
+| Time | None was late outside a fault. One gap passed 3 s: a key's second client waited 4.5 s for a paused gate |
+| Cuts | Two reached 90% in 6.1 and 7.0 s, and the one out of reach was `short` by 5 s. None of 1,161 readings of status overstated them |
+
+Ten minutes earlier, at 0f355be, the host had twice as much work as cores. Then 47 of 13,882 requests were late by up to 0.6 s with no fault, 45 of them in a burst in which routers refused work for want of CPU or network.
+The quiet repeat had none, so the host is the likely cause, but they were late all the same. In an overload of 8 instances at f94aa44, 2,897 of 6,383 were refused before any work, and none of the rest was late outside a fault.
+
+### Three changes to the tests
+
+- **Asking again after `limit: busy`** is weaker, for a good reason: on a crowded host that refusal is right. Tests that use `call` would now miss a node that says `busy` wrongly for under a minute.
+  The router's own tests still check when it does, and the audit still reports a needless refusal.
+- **Skipping seven costly scenarios on two cores** weakens only a plain `go test` there, and says so. `.ci/run` gives enough time for all. They include `three-hours` and `production-with-faults`, so such a run is no check of a planner change.
+- **Removing the list of known misses** is stricter, since any finding now fails. Its last entry went with a change that was not aimed at it, so that may have been luck. But `three-hours` at a fiftieth was then firm on 12 of 12 seeds, though steady on only 6.
+
 ## What was not checked
 
-Partitions, packet loss, loss of power, full or slow disks, clock steps, TLS to clients and HTTP/2, embeddings, adapters, key caps and priorities, ceilings, OpenADR, the dashboard, and real engines.
-The 0.3.0 ledger had no snapshot yet. Refusals were not tested for being needless, and the figure for a rack's loss was seen in status but not tested at its limit.
+Packet loss, full or slow disks, clock steps, TLS to clients and HTTP/2, embeddings, adapters, key caps and priorities, ceilings, OpenADR, the dashboard, and real engines.
+The 0.3.0 ledger had no snapshot yet, and the upgrade was not repeated in the second check. Refusals were not tested for being needless, and the figure for a rack's loss was seen in status but not tested at its limit.
+The last fixes were not run on separate machines.
