@@ -67,7 +67,7 @@ func (e *Estimator) correct(c *check) {
 	if then.MoreKW < noiseKW {
 		e.Meter.noteMiss(math.Abs(smallKW+largeKW)/c.KW, steadiness)
 	}
-	c.KW -= (1 - steadiness) * smallKW
+	c.KW -= (1 - steadiness) * smallKW // a baseline must not keep that part of the miss either
 	e.believe(c, min(c.spanS, slowS))
 }
 
