@@ -69,7 +69,7 @@ The sweep's noise had hidden that tail. It comes in spells, and a loop that is s
 
 | Option | Result |
 |---|---|
-| Aim for 96.5% of the long answers' allowance, not 98 | Kept. About 1.44 |
+| Aim for 96.5% of the long answers' allowance, not 98 | Kept. 1.41 to 1.47 over the day, but one production run in ten is still just over 1.5 |
 | The tail's trim falls three times faster than it rises | The night's p99 goes to 1.39 to 1.42, but plain chat's truth fell to 1,557 and 1,631 kW on two of three seeds |
 | The same, by how bursty arrivals are | One night still had 1.51 |
 | The same, only where the tail's spread is at its most | Kept. 1.28 to 1.41 on four nights |
