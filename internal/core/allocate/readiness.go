@@ -120,14 +120,15 @@ func (a *Allocator) followCommitment() {
 		r.Ease = numeric.Clamp(r.Ease+spareKW/spanKW*periodS/readyS, 0, 1)
 		return
 	}
+	if a.FlexAheadShare <= 0 {
+		return
+	}
 	spareKW = max(spareKW, -a.packedSurplusKW())
 	settleS := aheadS
 	if spareKW > 0 {
 		settleS = backS
 	}
-	if a.FlexAheadShare > 0 {
-		r.Ease = numeric.Clamp(r.Ease+spareKW/(aheadWorth*a.CommitmentKW)*periodS/settleS, -1, 0)
-	}
+	r.Ease = numeric.Clamp(r.Ease+spareKW/(aheadWorth*a.CommitmentKW)*periodS/settleS, -1, 0)
 }
 
 // packedSurplusKW is the most that moving more work ahead could add to the offer. It frees packed instances, but a cut keeps

@@ -202,24 +202,27 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		other := pools[s.guestIn]
 		s.guestIn++
 		if other != s.began.name {
-			s.pool = s.placer.poolNamed(other)
-			s.next = 0
-			s.retryable = 0
-			s.overflowed, s.last = position{}, lastResorts{}
+			s.enter(s.placer.poolNamed(other), fromHome, position{})
 			return s.Next(nowS)
 		}
 	}
 	if s.spared {
-		s.pool = s.began
-		s.next = slices.Index(sources, fromOverflow)
-		s.retryable = 0
-		s.overflowed, s.last, s.spared = position{cost: busy}, lastResorts{}, false
+		s.spared = false
+		s.enter(s.began, fromOverflow, position{cost: busy})
 		return s.Next(nowS)
 	}
 	if s.refusal.Overload() && s.request.Recovery == nil && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
 		s.first.overloadedUntilS = nowS + overloadedS
 	}
 	return Candidate{}, false
+}
+
+// enter goes on in another pool, from a source and a place in its order of overflow.
+func (s *Search) enter(other *pool, from source, overflowed position) {
+	s.pool = other
+	s.next = slices.Index(sources, from)
+	s.retryable = 0
+	s.overflowed, s.last = overflowed, lastResorts{}
 }
 
 // sparesWake reports whether a flexible request has come to its first pool's draining or empty instances in a cut. A burst would
