@@ -18,9 +18,9 @@ import (
 // every earlier format, and refuses a later one. The rules in command.State.Apply
 // are part of it: members replay the same entries, and must reach the same state.
 const (
-	format = 4 // changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
+	format = 5 // and 4 changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	entryFormat = 4 // a postponed command is cancelled, and ramps start from the power found; 2 added Started
+	entryFormat = 5 // see command.Entry's OldRules; 4, its KeepsPostponed; 2 added Started
 )
 
 var errLaterRelease = errors.New("from a later release")
@@ -46,6 +46,7 @@ func decodeEntry(data []byte) (command.Entry, error) {
 	var s stored[command.Entry]
 	err := json.Unmarshal(data, &s)
 	s.Body.KeepsPostponed = s.Format < 4
+	s.Body.OldRules = s.Format < 5
 	return s.check(err)
 }
 

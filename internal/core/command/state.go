@@ -49,6 +49,8 @@ type Entry struct {
 	// KeepsPostponed is set on an entry that 0.3.0 or earlier wrote, so that it replays as it first ran:
 	// a scheduled command that a later one replaced then ran until that one started.
 	KeepsPostponed bool `json:"-"`
+	// OldRules is set on an entry that 0.4.0 or earlier wrote. Rules that came later do not apply to it.
+	OldRules bool `json:"-"`
 	// Started may go with any change, and comes before it.
 	Started []Start `json:"started,omitempty"`
 
