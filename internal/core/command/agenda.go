@@ -27,13 +27,14 @@ type Agenda struct {
 func (s *State) Agenda() Agenda {
 	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons)}}
 	var acts []byte
+	lenders := s.lenders()
 	for i := range s.Commands {
 		c := &s.Commands[i]
 		acts = append(append(acts, c.ID...), 0)
 		if c.Outcome == Released || c.Outcome == Cancelled {
 			acts = append(acts, 0)
 		}
-		if c.Waiting() || slices.Contains(s.Running, c.ID) {
+		if c.Waiting() || slices.Contains(s.Running, c.ID) || lenders[c.ID] {
 			a.Commands = append(a.Commands, *c)
 		}
 	}

@@ -64,6 +64,9 @@ func (c Command) Dispute() string {
 
 // freeze picks a baseline.
 func (s *State) freeze(c *Command, e Entry) Frozen {
+	if shared, found := s.sharedBaseline(c); found {
+		return shared
+	}
 	kept := s.kept(c, e)
 	if c.BaselineKW == 0 {
 		return kept

@@ -49,6 +49,8 @@ type Request struct {
 	BaselineWindowS float64 `json:"baseline_window_s,omitempty"`
 	// FreshBaseline counts the cut from recent power even during another command.
 	FreshBaseline bool `json:"fresh_baseline,omitempty"`
+	// BaselineOf names a command that this one continues. It takes the baseline of that one, or of another that names it.
+	BaselineOf string `json:"baseline_of,omitempty"`
 	// Margin is the share above the cut to aim for.
 	Margin         *float64 `json:"margin,omitempty"`
 	RampDownKWPerS float64  `json:"ramp_down_kw_per_s,omitempty"`
@@ -67,12 +69,14 @@ func (r Request) Validate() error {
 		return invalid("id must be 1 to 200 letters, digits and . _ : - and start with a letter or digit")
 	case r.Replaces != "" && !idPattern.MatchString(r.Replaces):
 		return invalid("replaces is not a command's id")
+	case r.BaselineOf != "" && !idPattern.MatchString(r.BaselineOf):
+		return invalid("baseline_of is not a command's id")
 	case r.Replaces == r.ID:
 		return invalid("replaces names the command itself; a changed command needs a new id")
 	case (r.CutKW == nil) == (r.LimitKW == nil):
 		return invalid("give exactly one of cut_kw and limit_kw")
-	case r.BaselineKW != 0 && (r.BaselineWindowS != 0 || r.FreshBaseline):
-		return invalid("baseline_kw leaves no use for baseline_window_s or fresh_baseline")
+	case r.BaselineKW != 0 && (r.BaselineWindowS != 0 || r.FreshBaseline || r.BaselineOf != ""):
+		return invalid("baseline_kw leaves no use for baseline_window_s, fresh_baseline or baseline_of")
 	case len(r.Note) > MaxNoteBytes:
 		return invalid("note is longer than %d bytes", MaxNoteBytes)
 	}
