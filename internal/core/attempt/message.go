@@ -27,8 +27,10 @@ type Proposal struct {
 	admit.Proposal
 	// Index is the instance's position among the gate's.
 	Index int
-	// Only, if set, is the one model that may serve the request.
+	// Only, if set, is the one model that may serve the request: that of its answer so far, or the one that the router chose.
 	Only *Model `cbor:",omitempty"`
+	// AnyRevision is set while the client has none of the answer.
+	AnyRevision bool `cbor:",omitempty"`
 	// Adapter, if set, is the LoRA adapter to run it with.
 	Adapter string `cbor:",omitempty"`
 	// Key and Digest are those of a request with an idempotency key.
@@ -40,8 +42,10 @@ type Proposal struct {
 
 // Suits reports whether an instance has the weights that the proposal asks for. The router's roster may be out of date.
 func (o *Proposal) Suits(in *plan.Instance) bool {
-	return (o.Only == nil || *o.Only == Model{Pool: in.Pool, Name: in.Model, Revision: in.Revision}) &&
-		(o.Adapter == "" || slices.Contains(in.Adapters, o.Adapter))
+	if o.Adapter != "" && !slices.Contains(in.Adapters, o.Adapter) {
+		return false
+	}
+	return o.Only == nil || o.Only.Pool == in.Pool && o.Only.Name == in.Model && (o.AnyRevision || o.Only.Revision == in.Revision)
 }
 
 // Reply answers a Proposal.

@@ -112,7 +112,7 @@ func (r *Request) beginSearch(leastWaitS float64) {
 	r.timedOut = false
 	r.downProposals = 0
 	r.roomKept, r.waitsForHome, r.beganPressed = false, request.WaitsForHome, r.pressed()
-	r.Proposal = Proposal{Proposal: proposal, Only: r.progress.Model, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
+	r.Proposal = Proposal{Proposal: proposal, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
 	r.proposeNext()
 }
 
@@ -183,6 +183,11 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	r.candidate = candidate
 	r.proposedS = r.nowS
 	proposal.Index = candidate.Index
+	proposal.Only, proposal.AnyRevision = r.progress.Model, r.progress.Model == nil
+	if proposal.Only == nil {
+		listed := &candidate.Member.Instances[candidate.Index]
+		proposal.Only = &Model{Pool: listed.Pool, Name: listed.Model, Revision: listed.Revision}
+	}
 	proposal.Overflow = candidate.Overflow
 	proposal.LastResort = candidate.LastResort
 	proposal.Overloaded = candidate.Overloaded

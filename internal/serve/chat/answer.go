@@ -147,6 +147,9 @@ func (a *Answer) take(data []byte) error {
 	if err := c.parse(data, a.choices); err != nil {
 		return err
 	}
+	if err := a.checkModel(data); err != nil {
+		return err
+	}
 	if err := a.checkStops(c); err != nil {
 		return err
 	}

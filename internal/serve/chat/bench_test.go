@@ -15,7 +15,7 @@ func tokenEvents() [][]byte {
 	events := make([][]byte, 500)
 	for k := range events {
 		events[k] = fmt.Appendf(nil, `{"id":"chatcmpl-9f0c1d2e3a4b5c6d7e8f9a0b1c2d3e4f","object":"chat.completion.chunk",`+
-			`"created":1799149127,"model":"meta-llama/Llama-3.1-70B-Instruct","choices":[{"index":0,"delta":{"content":"L%d.8f43 "},`+
+			`"created":1799149127,"model":"org/model 8B","choices":[{"index":0,"delta":{"content":"L%d.8f43 "},`+
 			`"logprobs":null,"finish_reason":null,"token_ids":null}],"usage":{"prompt_tokens":250,"total_tokens":%d,"completion_tokens":%d}}`, k, 251+k, k+1)
 	}
 	return events
@@ -94,7 +94,7 @@ func BenchmarkEmbeddings(b *testing.B) {
 	request, _ := chat.Embeddings.Parse([]byte(`{"model":"m","input":"a"}`))
 	vector := `{"object":"embedding","index":0,"embedding":[` + strings.Repeat("-0.0123456789,", 1023) + `0]}`
 	for _, vectors := range []int{1, 256} {
-		reply := []byte(`{"object":"list","data":[` + strings.Repeat(vector+",", vectors-1) + vector + `],"model":"x","usage":{"prompt_tokens":5}}`)
+		reply := []byte(`{"object":"list","data":[` + strings.Repeat(vector+",", vectors-1) + vector + `],"model":"org/model 8B","usage":{"prompt_tokens":5}}`)
 		b.Run(strconv.Itoa(vectors), func(b *testing.B) {
 			for b.Loop() {
 				if _, err := start(b, request, chat.Progress{}).Feed(reply); err != nil {

@@ -22,6 +22,8 @@ const (
 type call struct {
 	kind    callKind
 	choices int
+	// identified is set once the engine has named the model that it was asked for.
+	identified bool
 	// restarting is set until the client has been told that its reasoning is void.
 	restarting bool
 	joint

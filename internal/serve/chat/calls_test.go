@@ -25,12 +25,12 @@ func TestAnEngineThatWillNotStreamIsAskedOnceWithout(t *testing.T) {
 	again, err := answer.Next(rejection)
 	require.NoError(t, err)
 	assert.NotContains(t, string(again), "stream")
-	const reply = `{"model":"x","choices":[{"message":{"content":"a"},"finish_reason":"stop"}],"prompt_logprobs":[null],"usage":{"completion_tokens":7}}`
+	const reply = `{"model":"org/model 8B","choices":[{"message":{"content":"a"},"finish_reason":"stop"}],"prompt_logprobs":[null],"usage":{"completion_tokens":7}}`
 	_, err = answer.Feed([]byte(reply))
 	require.NoError(t, err)
 	out, err := answer.End()
 	require.NoError(t, err)
-	assert.JSONEq(t, strings.Replace(reply, `"x"`, `"org/model 8B"`, 1), string(out.Bytes))
+	assert.JSONEq(t, reply, string(out.Bytes))
 	assert.Equal(t, 7, answer.Tokens())
 
 	for more, calls := range map[string]int{"": 2, streamed: 1} {

@@ -44,7 +44,7 @@ func delta(index int, members, finish string) string {
 	if finish != "" {
 		reason = `"` + finish + `"`
 	}
-	return fmt.Sprintf(`{"id":"engine-1","object":"chat.completion.chunk","created":5,"model":"x",`+
+	return fmt.Sprintf(`{"id":"engine-1","object":"chat.completion.chunk","created":5,"model":"org/model 8B",`+
 		`"choices":[{"index":%d,"delta":{%s},"logprobs":null,"finish_reason":%s}]}`, index, members, reason)
 }
 

@@ -74,11 +74,6 @@ func (p *pump) turn(batch *gatelink.Batch) (found bool) {
 }
 
 func (p *pump) take(data []byte) error {
-	if p.events == 0 {
-		if err := p.run.checkServedModel(data); err != nil {
-			return err
-		}
-	}
 	if err := p.run.feed(data); err != nil {
 		return err
 	}

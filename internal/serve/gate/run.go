@@ -8,8 +8,6 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -150,15 +148,6 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 		return 0, err
 	}
 	return (&pump{run: r, stream: stream}).follow()
-}
-
-// checkServedModel catches an engine that was swapped for another since the last probe.
-func (r *run) checkServedModel(firstEvent []byte) error {
-	served := gjson.GetBytes(firstEvent, "model").Str
-	if pool, listed := r.in.gate.Models.PoolOf(served); listed && pool != r.model.Pool {
-		return fmt.Errorf("the engine answered as the %s model %q", pool, served)
-	}
-	return nil
 }
 
 // feed takes one engine event.

@@ -70,7 +70,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	return stream, nil
 }
 
-// Canary asks the model for one token, and returns nil once the engine has made it.
+// Canary asks the model for one token, and returns nil once that model has made it.
 func (e *Engine) Canary(ctx context.Context, model string) error {
 	const canary = `{"messages":[{"role":"user","content":"ping"}],"max_tokens":1,"stream":true}`
 	body, _ := sjson.SetBytes([]byte(canary), "model", model) // the path is well formed
@@ -91,6 +91,9 @@ func (e *Engine) Canary(ctx context.Context, model string) error {
 		if isError(event) {
 			return chat.ParseError(0, data)
 		}
+		if _, err := chat.CheckModel(data, model); err != nil {
+			return err
+		}
 		if choice := event.Get("choices.0"); choice.Get("delta.content").Str+choice.Get("finish_reason").Str != "" {
 			return nil
 		}
@@ -101,7 +104,8 @@ func (e *Engine) Canary(ctx context.Context, model string) error {
 func (e *Engine) embeds(ctx context.Context, model string) bool {
 	body, _ := sjson.SetBytes([]byte(`{"input":"ping"}`), "model", model) // the path is well formed
 	reply, err := e.call(ctx, http.MethodPost, chat.Embeddings.Path(), http.Header{"Content-Type": {"application/json"}}, body)
-	return err == nil && gjson.GetBytes(reply, "data.0.embedding").Exists()
+	_, misnamed := chat.CheckModel(reply, model)
+	return err == nil && misnamed == nil && gjson.GetBytes(reply, "data.0.embedding").Exists()
 }
 
 // Next returns the next event's data, which is valid until the next call. It returns io.EOF at
