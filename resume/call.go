@@ -30,6 +30,8 @@ type call struct {
 	body    []byte
 	repeats bool // whether it is safe to send twice
 
+	// try names the latest try to the routers.
+	try chat.Try
 	// sent is whether the latest try got a connection.
 	sent   atomic.Bool
 	search failover.Search
@@ -50,8 +52,9 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	c.search.Works = works && request.Method == http.MethodPost
 	c.repeats = c.search.Works || request.Method == http.MethodGet || request.Method == http.MethodHead
 	if c.search.Works && c.header.Get(chat.HeaderIdempotencyKey) == "" {
-		c.header.Set(chat.HeaderIdempotencyKey, rand.Text())
+		c.header.Set(chat.HeaderIdempotencyKey, chat.PrivateKeyPrefix+rand.Text())
 	}
+	c.try.Call = rand.Text()
 	if id := c.header.Get(chat.HeaderLastEventID); id != "" { // the caller is itself resuming
 		c.search.InDoubt = true
 		c.lastID, c.received = []byte(id), chat.ReceivedIn(c.body)
@@ -171,6 +174,10 @@ func (c *call) waited() time.Duration {
 // build returns the request for the rest of the answer.
 func (c *call) build(ctx context.Context, target *router) (*http.Request, error) {
 	body, header := c.body, c.header.Clone()
+	if c.search.Works {
+		c.try.Number++
+		header.Set(chat.HeaderTry, c.try.String())
+	}
 	if c.search.InDoubt {
 		header.Set(chat.HeaderRepeat, "1")
 	}

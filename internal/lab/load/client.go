@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // patienceS is how long after its last token was due a request is given up as lost.
@@ -75,7 +76,7 @@ func (g *Generator) stream(ctx context.Context, apiKey string, body []byte, chec
 	request.Header = http.Header{
 		"Authorization":   {"Bearer " + apiKey},
 		"Content-Type":    {"application/json"},
-		"Idempotency-Key": {fmt.Sprintf("drill-%.3f-%d", g.OriginS, result.ID)},
+		"Idempotency-Key": {fmt.Sprintf("%sdrill-%.3f-%d", chat.PrivateKeyPrefix, g.OriginS, result.ID)},
 	}
 	response, err := g.transport.RoundTrip(request)
 	if err != nil {
