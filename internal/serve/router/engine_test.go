@@ -46,7 +46,9 @@ type engine struct {
 
 	model atomic.Value
 	// serves, if set, answers in place of the script.
-	serves        atomic.Pointer[reciter]
+	serves atomic.Pointer[reciter]
+	// answers, if set, is an http.Handler that takes every request for tokens.
+	answers       atomic.Value
 	down, trims   atomic.Bool
 	contextTokens atomic.Int64
 	foreign       atomic.Int64
@@ -76,6 +78,10 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 		}
 		if model := e.serves.Load(); model != nil && r.Method == http.MethodPost {
 			model.ServeHTTP(w, r)
+			return
+		}
+		if handler, set := e.answers.Load().(http.Handler); set && r.Method == http.MethodPost {
+			handler.ServeHTTP(w, r)
 			return
 		}
 		mux.ServeHTTP(w, r)

@@ -98,7 +98,11 @@ func (w *writer) writePart(part []byte, flush bool) {
 
 var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// writeChunk writes nothing for no data. An empty chunk ends the body, and what followed would be read as the next response.
 func writeChunk(conn io.Writer, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
 	buffer := chunkBuffers.Get().(*[]byte)
 	defer chunkBuffers.Put(buffer)
 	chunk := append(strconv.AppendInt((*buffer)[:0], int64(len(data)), 16), "\r\n"...)
