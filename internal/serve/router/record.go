@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -49,7 +50,9 @@ func (c *call) record(err *chat.Error) {
 		row.FirstTokenS = c.FirstS - c.ArrivedS
 	}
 	if row.Outcome == requestlog.Failed {
-		rt.Log.Warn("an accepted request failed", "request_id", c.id, "error", err.Message)
+		// err's message may be an engine's, and quote the prompt.
+		why := cmp.Or(c.End.Reason, "its engine turned it down, or it could not be continued")
+		rt.Log.Warn("an accepted request failed", "request_id", c.id, "code", err.Code, "error", why)
 	}
 	rt.metrics.requests.WithLabelValues(c.Class.Name, string(row.Outcome)).Inc()
 	if row.Outcome == requestlog.Completed && c.Deadlines.Late {

@@ -32,7 +32,8 @@ func (c *call) relay() func(nowS float64) {
 	c.model = c.Source.Model
 	c.enter(0)
 	if c.request.Stream {
-		need := c.Need()
+		var need attempt.Need
+		c.rt.decide(func(float64) { need = c.Need() })
 		to.stream.SetNeed(func(silentS float64) float64 { return need.S(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load())) })
 		defer c.rt.Clock.Repeat(reach.PromptS, to.leaveIfUnheard)()
 	}

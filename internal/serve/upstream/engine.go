@@ -30,6 +30,7 @@ const (
 // Engine is one model server. It is safe for concurrent use. Calls have no
 // timeouts of their own: they end with their context.
 type Engine struct {
+	// base may hold a password, so no message quotes it.
 	base   string
 	apiKey string
 	client *http.Client
@@ -42,7 +43,7 @@ type Engine struct {
 func New(baseURL, apiKey string) (*Engine, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
-		return nil, fmt.Errorf("engine URL %q: write it like http://127.0.0.1:8000", baseURL)
+		return nil, errors.New("write an engine's URL like http://127.0.0.1:8000")
 	}
 	return &Engine{
 		base:   strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1"),
@@ -108,7 +109,7 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 		}
 	}
 	if len(models) == 0 {
-		return nil, fmt.Errorf("%s/v1/models lists no model", e.base)
+		return nil, errors.New("GET /v1/models: it lists no model")
 	}
 	e.maker.Store(new(gjson.GetBytes(body, "data.0.owned_by").Str))
 	return models, nil

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -230,4 +231,18 @@ func TestAStreamThatIsLeftAtAnErrorDoesNotDeafenItsConnection(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	assert.NoError(t, engine.Canary(ctx, "m"))
+}
+
+func TestNoErrorShowsAnEnginesPassword(t *testing.T) {
+	server := httptest.NewServer(reply(http.StatusOK, `{"data":[]}`))
+	engine, err := upstream.New(strings.Replace(server.URL, "//", "//user:hunter2@", 1), "")
+	require.NoError(t, err)
+	_, empty := engine.Models(t.Context())
+	server.Close()
+	_, down := engine.Models(t.Context())
+	_, malformed := upstream.New("user:hunter2@host", "")
+	for _, err := range []error{empty, down, malformed} {
+		require.Error(t, err)
+		assert.NotContains(t, err.Error(), "hunter2")
+	}
 }
