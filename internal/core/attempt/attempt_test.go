@@ -90,17 +90,19 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 		runs    int
 		outcome attempt.Outcome
 	}{
-		"a 400":                         {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, attempt.Rejected},
-		"too long for any":              {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, attempt.Rejected},
-		"a 500":                         {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, attempt.Rejected},
-		"a 500 in mid-answer":           {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, attempt.Rejected},
-		"closed unread":                 {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, attempt.Rejected},
-		"closed after one more token":   {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, attempt.Failed},
-		"closed after more tokens":      {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, attempt.Cancelled},
-		"it crashes them after a token": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, attempt.Failed},
-		"a 429":                         {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, 0, 2, attempt.Overloaded},
-		"it crashes them":               {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, attempt.Failed},
-		"they were dead beforehand":     {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, attempt.Unavailable},
+		"a 400":                             {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, attempt.Rejected},
+		"too long for any":                  {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, attempt.Rejected},
+		"a 500":                             {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, attempt.Rejected},
+		"a 500 in mid-answer":               {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, attempt.Rejected},
+		"closed unread":                     {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, attempt.Rejected},
+		"closed after one more token":       {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, attempt.Failed},
+		"closed after more tokens":          {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, attempt.Cancelled},
+		"it crashes them after a token":     {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, attempt.Failed},
+		"it crashes them after more tokens": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 50, 6, attempt.Failed},
+		"it hangs them after more tokens":   {attempt.Failure{Cause: fleet.CauseEngineSilent}, 50, 6, attempt.Failed},
+		"a 429":                             {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, 0, 2, attempt.Overloaded},
+		"it crashes them":                   {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, attempt.Failed},
+		"they were dead beforehand":         {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, attempt.Unavailable},
 	} {
 		for seed := range uint64(20) {
 			s := newSite(1+int(seed%3), seed)
@@ -115,6 +117,18 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 				assert.NotEqual(t, gates[0], gates[1], name)
 			}
 		}
+	}
+}
+
+func TestALongAnswerOutlivesAnyNumberOfEnginesThatEachServeItForAWhile(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	for run := 1; run <= 20; run++ {
+		require.Equal(t, attempt.Proposing, r.State)
+		s.reply(r, fleet.Admitted)
+		s.nowS += 61
+		r.Advanced(s.nowS)
+		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 2000 * run})
 	}
 }
 

@@ -22,10 +22,9 @@ const (
 	// maxTurnDowns is how often working engines may answer a request with an error, or with a refusal of their own.
 	// The first may have been chance.
 	maxTurnDowns = 2
-	// maxFruitlessRuns stops a request that crashes engines or gates from going round the fleet.
-	maxFruitlessRuns = 6
-	// maxStubs does the same for one whose runs each give under stubTokens first.
-	maxStubs, stubTokens = 6, 4
+	// maxStrikes stops a request that crashes engines or gates from going round the fleet. A strike is a run that it may have
+	// brought down. A run that gives stubTokens clears the earlier ones, but if its engine dies it must also have lasted soundRunS.
+	maxStrikes, stubTokens, soundRunS = 6, 4, 60.0
 	// maxQuickBreaks, each within quickBreakS of the last, stop a request that itself breaks the link, which others share.
 	maxQuickBreaks, quickBreakS = 32, 0.1
 	// maxDeadEngines in a row are taken for a dead pool. Finding each of a large pool's would outlast the first heartbeat.
@@ -58,13 +57,13 @@ func (f *Failure) fate() Fate {
 
 // recovery is what a request's failed runs have taught it.
 type recovery struct {
-	// setbacks counts the runs since the last token, and fruitless those of them that the request may have brought down.
-	setbacks, fruitless int
+	// setbacks counts the runs since the last token.
+	setbacks int
+	// strikes counts toward maxStrikes, and deadEngines is how many of them left an engine dead.
+	strikes, deadEngines int
 	// errors and overloads count the runs that working engines turned down, and drops those since the
 	// last token that they broke off without a word.
 	errors, overloads, drops int
-	// stubs counts the runs in a row whose engine failed after only a few tokens.
-	stubs int
 	// quickBreaks counts the times in a row that its link broke at once. The last was at brokeS.
 	quickBreaks int
 	brokeS      float64
@@ -85,7 +84,7 @@ type recovery struct {
 
 // Advanced says that the client has got more of its answer.
 func (r *Request) Advanced(nowS float64) {
-	r.setbacks, r.fruitless, r.drops, r.progressS = 0, 0, 0, nowS
+	r.setbacks, r.drops, r.progressS = 0, 0, nowS
 	if r.FirstS == 0 {
 		r.FirstS = nowS
 	}
@@ -94,9 +93,13 @@ func (r *Request) Advanced(nowS float64) {
 // Failed says that the stream has ended early, with so much of the answer sent. The shell also ends a stream that has had no token
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
 func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
-	r.countStubs(failure, progress.Tokens-r.progress.Tokens)
-	r.nowS, r.progress, r.reservation, r.onTime, r.hailed = nowS, progress, nil, false, false
 	cause := failure.Cause
+	stub := progress.Tokens-r.progress.Tokens < stubTokens
+	engineDied := cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent
+	if !stub && (!engineDied || nowS-r.nowS >= soundRunS) {
+		r.strikes, r.deadEngines = 0, 0
+	}
+	r.nowS, r.progress, r.reservation, r.onTime, r.hailed = nowS, progress, nil, false, false
 	if cause == fleet.CauseErrored && failure.Explained {
 		r.errors++
 	} else if cause == fleet.CauseErrored {
@@ -107,9 +110,6 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		cause == fleet.CauseErrored && (max(r.errors, r.drops) >= maxTurnDowns || progress.Stranded && failure.Explained):
 		r.end(Rejected, "")
 		return
-	case r.stubs >= maxStubs:
-		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row, each within a few tokens (the last: %s)", r.stubs, cause))
-		return
 	case failure.Unstarted:
 		r.Recoveries++
 		r.leave(cause)
@@ -118,24 +118,16 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.raise(worked)
 	r.Recoveries++
 	r.setbacks++
-	switch cause {
-	case fleet.CauseLinkBroken:
+	switch {
+	case cause == fleet.CauseLinkBroken:
 		r.reconnect()
-	case fleet.CauseEngineFailed, fleet.CauseEngineSilent, fleet.CauseStalled:
+	case engineDied:
+		r.deadEngines++
+		r.brokeDown(cause, Spent)
+	case cause == fleet.CauseStalled, cause == fleet.CauseErrored && stub:
 		r.brokeDown(cause, Spent)
 	default: // slow nodes and networks do these to any request
 		r.replace(cause, failure.fate())
-	}
-}
-
-// countStubs keeps a few tokens from passing for progress, or a request that breaks each engine just after its first would never end.
-func (r *Request) countStubs(failure Failure, tokens int) {
-	cause := failure.Cause
-	switch {
-	case tokens >= stubTokens:
-		r.stubs = 0
-	case tokens > 0 && (cause == fleet.CauseErrored || cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent):
-		r.stubs++
 	}
 }
 
@@ -155,11 +147,11 @@ func (r *Request) reconnect() {
 
 // brokeDown goes on from the failure of an engine or a gate, which the request itself may have caused.
 func (r *Request) brokeDown(cause fleet.Cause, fate Fate) {
-	r.fruitless++
-	if r.fruitless < maxFruitlessRuns {
+	r.strikes++
+	if r.strikes < maxStrikes {
 		r.replace(cause, fate)
 	} else {
-		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row (the last: %s)", r.fruitless, cause))
+		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row (the last: %s)", r.strikes, cause))
 	}
 }
 
@@ -193,7 +185,7 @@ func (r *Request) replace(cause fleet.Cause, fate Fate) {
 
 // backOffS is 0 after the first try, and then doubles.
 func backOffS(tries int) float64 {
-	return firstPauseS * float64(int(1)<<min(tries-1, maxFruitlessRuns)-1)
+	return firstPauseS * float64(int(1)<<min(tries-1, maxStrikes)-1)
 }
 
 // leave goes on from an engine that started nothing. If all do so, and the client has been sent nothing, a refusal is still true.
@@ -203,9 +195,14 @@ func (r *Request) leave(cause fleet.Cause) {
 	if cause == fleet.CauseOverloaded {
 		r.overloads++
 	}
+	owed := r.standing == worked || r.progress.Model != nil
 	switch {
-	case r.standing == worked || r.progress.Model != nil:
+	case owed && cause != fleet.CauseOverloaded:
 		r.restart(0)
+	case owed && r.overloads > maxTurnDowns && r.nowS-r.progressS > longestSearchS:
+		r.end(Interrupted, fmt.Sprintf("the instance serving the request failed, and the others were full for %.0f s", r.nowS-r.progressS))
+	case owed:
+		r.restart(min(backOffS(r.overloads), longestPauseS))
 	case r.Recoveries < maxDeadEngines && r.overloads < maxTurnDowns:
 		r.start(leaving)
 	default:
@@ -244,9 +241,12 @@ func (r *Request) pause() {
 	if r.refusal.Overload() || rt.Senses.Strained() {
 		r.hopeS = awakeS
 	}
+	hopeless := awakeS > min(r.hopeS+giveUpS, r.restartS+longestSearchS)
 	switch {
 	case r.handBack():
-	case awakeS > min(r.hopeS+giveUpS, r.restartS+longestSearchS):
+	case hopeless && r.deadEngines > 1: // a repeat would bring a small pool down again
+		r.end(Failed, fmt.Sprintf("%d engines in a row died under the request, and no other could take it over", r.deadEngines))
+	case hopeless:
 		r.end(Interrupted, fmt.Sprintf("the instance serving the request failed, and no other could take it over in %.0f s", awakeS-r.restartS))
 	default:
 		r.sleep(r.pauseS * (0.5 + rt.random.Float64()) * max(1, float64(rt.pausing[r.Class.Name])/maxSearches))

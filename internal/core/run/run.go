@@ -26,9 +26,9 @@ type Break uint8
 
 // The breaks.
 const (
-	Cut      Break = iota // it may have worked on the request
-	Declined              // it refused the connection, or answered at once with an error
-	Full                  // that error was a 429 or a 503
+	Cut       Break = iota // it may have worked on the request
+	Unreached              // it refused the connection, and so never saw the request
+	Full                   // it answered at once with a 429 or a 503
 )
 
 const (
@@ -139,9 +139,10 @@ func (r *Run) State() State { return r.state }
 // Cause says why a run has Ended. It is empty for a whole answer.
 func (r *Run) Cause() fleet.Cause { return r.cause }
 
-// Unstarted reports whether the run ended with its engine full or already dead, so that nothing was done for it.
+// Unstarted reports whether there is proof that nothing was done for the run: its engine never saw it, or turned it down and lives.
+// An error from an engine that is now dead is no proof, since that is also how a request that crashed it ends.
 func (r *Run) Unstarted() bool {
-	return r.broke != Cut && (r.cause == fleet.CauseOverloaded || r.cause == fleet.CauseEngineFailed)
+	return r.cause == fleet.CauseOverloaded || r.cause == fleet.CauseEngineFailed && r.broke == Unreached
 }
 
 // SetMovable says whether another engine could carry on the answer with nothing done twice.

@@ -183,13 +183,13 @@ func TestABrokenStreamIsBlamedOnEvidence(t *testing.T) {
 		unstarted    bool
 		health       health.State
 	}{
-		"a 500 for one request":      {how: run.Declined, cause: fleet.CauseErrored, health: health.Up},
+		"a 500 for one request":      {how: run.Cut, cause: fleet.CauseErrored, health: health.Up},
 		"a connection closed unread": {how: run.Cut, cause: fleet.CauseErrored, health: health.Up},
 		"a 429":                      {how: run.Full, cause: fleet.CauseOverloaded, unstarted: true, health: health.Up},
-		"a 503 while loading":        {how: run.Full, dead: true, cause: fleet.CauseEngineFailed, unstarted: true, health: health.Down},
-		"a refused connection":       {how: run.Declined, dead: true, cause: fleet.CauseEngineFailed, unstarted: true, health: health.Down},
+		"a 503 as it dies":           {how: run.Full, dead: true, cause: fleet.CauseEngineFailed, health: health.Down},
+		"a refused connection":       {how: run.Unreached, dead: true, cause: fleet.CauseEngineFailed, unstarted: true, health: health.Down},
 		"a crash":                    {how: run.Cut, dead: true, cause: fleet.CauseEngineFailed, health: health.Down},
-		"a 500 for every request":    {how: run.Declined, broken: true, cause: fleet.CauseEngineFailed, unstarted: true, health: health.Broken},
+		"a 500 for every request":    {how: run.Cut, broken: true, cause: fleet.CauseEngineFailed, health: health.Broken},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, countsTokens)
@@ -211,7 +211,7 @@ func TestNoNumberOfBadRequestsTakesAnEngineOut(t *testing.T) {
 	eachMeter(t, func(t *testing.T, r *rig) {
 		for range 100 {
 			j := r.start(plain, nothing)
-			r.breaks(j, run.Declined)
+			r.breaks(j, run.Cut)
 			r.endsWithin(0.1, j, fleet.CauseErrored)
 		}
 		assert.False(t, r.wasOut)

@@ -74,7 +74,7 @@ func (res *reservation) commit(silences int) {
 	res.work.Blocks, res.work.BlockTokens = r.blocks()
 	switch {
 	case in.killed > 0:
-		res.broke(run.Declined)
+		res.broke(run.Unreached)
 		return
 	case in.engine.Submit(now.S, &res.work) != nil:
 		in.state.End(now, &res.state, fleet.CauseRejected)

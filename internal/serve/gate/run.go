@@ -109,15 +109,15 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 // work reads the engine's stream to its end. It never waits for a reader.
 func (r *run) work(ctx context.Context, call upstream.Call) {
 	defer r.stopEngine()
-	var events int
+	var calls, events int
 	var err error
-	for call.Body != nil {
+	for ; call.Body != nil; calls++ {
 		var more int
 		more, err = r.read(ctx, call)
 		events += more
 		call.Body, err = r.next(err)
 	}
-	if broke := r.finish(events, err); broke {
+	if broke := r.finish(calls, events, err); broke {
 		r.in.tick()
 	}
 }
@@ -224,7 +224,7 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 }
 
 // finish takes the end of the engine's stream, and reports whether the run must wait to learn whose fault that was.
-func (r *run) finish(events int, err error) (broke bool) {
+func (r *run) finish(calls, events int, err error) (broke bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended {
@@ -255,8 +255,8 @@ func (r *run) finish(events int, err error) (broke bool) {
 		return false
 	case answered && events == 0 && told.Refusal():
 		how = core.Full
-	case answered && events == 0, errors.Is(err, syscall.ECONNREFUSED):
-		how = core.Declined
+	case calls == 1 && errors.Is(err, syscall.ECONNREFUSED):
+		how = core.Unreached
 	}
 	if answered { // its message may quote the prompt
 		err = fmt.Errorf("the engine answered with status %d", told.Status)

@@ -107,7 +107,7 @@ func TestARepeatFindsARunThatOnlyOneRegistrarKnows(t *testing.T) {
 func TestARequestThatFindsOnlyDeadEnginesIsRefused(t *testing.T) {
 	s := newSite(t, layout{machines: 16})
 	for _, m := range s.machines {
-		m.large.down.Store(true) // few of the gates will have probed since
+		m.large.Close() // few of the gates will have probed since
 	}
 	for _, a := range []ask{{key: "k"}, {key: "k"}, {}, {whole: true}} {
 		s.send(a).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
