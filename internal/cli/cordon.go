@@ -23,7 +23,10 @@ func newCordon() *cobra.Command {
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if len(args) == 0 {
 			cordons, err := client.Cordons(cmd.Context())
-			return o.printCordons(cmd, cordons, err)
+			if err != nil {
+				return err
+			}
+			return o.print(cmd, cordons, describeCordons(cordons))
 		}
 		cordons, err := client.Cordon(cmd.Context(), command.Cordon{Selector: command.Selector(args[0]), Note: note}, absent)
 		return o.printCordons(cmd, cordons, err)
@@ -49,7 +52,11 @@ func (o *operator) printCordons(cmd *cobra.Command, cordons api.Cordons, err err
 	if err != nil {
 		return err
 	}
-	return o.print(cmd, cordons, func(w io.Writer) {
+	return o.printRecorded(cmd, cordons, describeCordons(cordons))
+}
+
+func describeCordons(cordons api.Cordons) func(io.Writer) {
+	return func(w io.Writer) {
 		if len(cordons.Cordons) == 0 {
 			printFact(w, "Cordons", "none")
 		}
@@ -57,5 +64,5 @@ func (o *operator) printCordons(cmd *cobra.Command, cordons api.Cordons, err err
 			printFact(w, "Cordon", "%s, by %s at %s  %s", c.Selector, c.By, formatInstant(c.At), c.Note)
 		}
 		printNames(w, "Machines", "", cordons.Machines)
-	})
+	}
 }

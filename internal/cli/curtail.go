@@ -56,7 +56,7 @@ Exit codes:
 		if !noWait && !result.Start.After(result.RecordedAt) {
 			err = result.follow(cmd.Context(), client, progress)
 		}
-		return errors.Join(err, o.print(cmd, result, func(io.Writer) {}))
+		return errors.Join(err, o.printRecorded(cmd, result, func(io.Writer) {}))
 	})
 	flags := cmd.Flags()
 	flags.String("for", "", "how long to hold it, such as 2h or 90s")

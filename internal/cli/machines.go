@@ -63,7 +63,7 @@ switched off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`."
 		fmt.Fprintf(cmd.ErrOrStderr(), "Recorded. Waiting for the answers on %s to end.\n", name)
 		for slices.ContainsFunc(list.Machines, func(m api.Machine) bool { return m.Name == name }) {
 			if !slices.Contains(list.Retired, name) {
-				return fmt.Errorf("someone has uncordoned %s, so it stays", name)
+				return exitError{fmt.Errorf("the retirement was recorded, but someone has uncordoned %s, so it stays", name), exitUnconfirmed}
 			}
 			time.Sleep(poll)
 			list, err = client.Machines(cmd.Context())
@@ -71,6 +71,6 @@ switched off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`."
 				return exitError{fmt.Errorf("the retirement is recorded, but %s was not seen to leave: %w", name, err), exitUnconfirmed}
 			}
 		}
-		return o.print(cmd, list, func(w io.Writer) { printFact(w, "Retired", "%s has left", name) })
+		return o.printRecorded(cmd, list, func(w io.Writer) { printFact(w, "Retired", "%s has left", name) })
 	})
 }

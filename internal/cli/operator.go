@@ -133,6 +133,14 @@ func (o *operator) print(cmd *cobra.Command, value any, describe func(io.Writer)
 	return nil
 }
 
+// printRecorded is print for a change that was recorded, so that a failure to write does not say otherwise.
+func (o *operator) printRecorded(cmd *cobra.Command, value any, describe func(io.Writer)) error {
+	if err := o.print(cmd, value, describe); err != nil {
+		return exitError{fmt.Errorf("the change is recorded, but cannot be printed: %w", err), exitUnconfirmed}
+	}
+	return nil
+}
+
 func printJSON(w io.Writer, value any) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", "  ")

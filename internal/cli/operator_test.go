@@ -95,7 +95,7 @@ func TestOperatorsDay(t *testing.T) {
 func TestCurtailSaysHowToSettleAnUnknownOutcome(t *testing.T) {
 	withControllers(t, func(t *testing.T, c *apitest.Cluster) {
 		leader, others := c.Leader()
-		c.Cut(leader, others...)
+		c.OnChange.Store(new(func() { c.Cut(leader, others...) }))
 		_, problem, code := verb(t, "curtail 1MW --for 1h --id a --controllers "+apitest.URL(leader))
 		assert.Equal(t, exitUnknown, code)
 		assert.Contains(t, problem, "--id a")

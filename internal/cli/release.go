@@ -33,7 +33,7 @@ func newRelease() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return o.print(cmd, released, func(w io.Writer) {
+		return o.printRecorded(cmd, released, func(w io.Writer) {
 			printFact(w, "Command", "%s", describeCommand(released))
 			printFact(w, "Outcome", "%s", released.Outcome)
 			// Another command may have been waiting behind this one.

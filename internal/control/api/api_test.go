@@ -61,6 +61,13 @@ func (s site) call(controller, route, body string) (int, map[string]any) {
 	return s.callAs("Bearer "+s.Tokens[auth.Command], controller, route, body)
 }
 
+func outcomeOf(t *testing.T, err error) api.Outcome {
+	t.Helper()
+	problem, ok := errors.AsType[*api.Error](err)
+	require.True(t, ok, "%v", err)
+	return problem.Outcome
+}
+
 const cutA = `{"id": "a", "cut_kw": 1200, "for_s": 7200}`
 
 func cut(id string, kw, forS float64) command.Request {
@@ -129,7 +136,7 @@ func TestBadInputNamesItsCauseAndRecordsNothing(t *testing.T) {
 func TestEachWrongCredentialOnEachEndpoint(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		routes := s.Node(s.leader).Server.Patterns()
-		require.Len(t, routes, 11)
+		require.Len(t, routes, 12)
 		for _, controller := range []string{s.leader, s.followers[0]} {
 			for _, route := range routes {
 				route = strings.NewReplacer("{id}", "a", "{selector}", "m1", "{name}", "m1").Replace(route)
@@ -137,7 +144,7 @@ func TestEachWrongCredentialOnEachEndpoint(t *testing.T) {
 					"": 401, "Bearer ": 401, "Bearer guess": 401, "Basic " + s.Tokens[auth.Command]: 401,
 					"Bearer " + auth.Hash(s.Tokens[auth.Command]): 401, "Bearer " + s.Tokens[auth.Chat]: 403, "Bearer " + s.Tokens[auth.View]: 403,
 				}
-				if strings.HasPrefix(route, "GET") {
+				if strings.HasPrefix(route, "GET") && route != "GET /v1/ticket" {
 					delete(wrong, "Bearer "+s.Tokens[auth.View])
 					code, _ := s.callAs("Bearer "+s.Tokens[auth.View], controller, route, "")
 					assert.Contains(t, []int{http.StatusOK, http.StatusNotFound}, code, route)
@@ -163,12 +170,11 @@ func TestFollowerRidesOutASilentLeader(t *testing.T) {
 
 func TestCutOffLeaderClaimsNothing(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
-		s.Cut(s.leader, s.followers...)
-		code, reply := s.call(s.leader, "POST /v1/curtailments", cutA)
-		assert.Equal(t, http.StatusServiceUnavailable, code)
-		assert.Equal(t, "unknown", reply["outcome"], "it had the entry in its log")
+		s.OnChange.Store(new(func() { s.Cut(s.leader, s.followers...) }))
+		_, err := s.Client(s.leader).Curtail(t.Context(), cut("a", 1200, 7200))
+		assert.Equal(t, api.Unknown, outcomeOf(t, err), "it had the entry in its log")
 
-		code, reply = s.call(s.leader, "POST /v1/curtailments", cutA)
+		code, reply := s.call(s.leader, "POST /v1/curtailments", cutA)
 		assert.Equal(t, http.StatusServiceUnavailable, code)
 		assert.Equal(t, "refused", reply["outcome"])
 
@@ -196,14 +202,12 @@ func TestClientSaysWhetherTheOutcomeIsUnknown(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		outcome := func(client *api.Client) api.Outcome {
 			_, err := client.Curtail(t.Context(), cut("a", 100, 100))
-			problem, ok := errors.AsType[*api.Error](err)
-			require.True(t, ok, "%v", err)
-			return problem.Outcome
+			return outcomeOf(t, err)
 		}
 		client := s.Client(s.leader)
 		_, err := client.Status(t.Context())
 		require.NoError(t, err)
-		s.CutOneWay(s.leader+".api", "operator")
+		s.OnChange.Store(new(func() { s.CutOneWay(s.leader+".api", "operator") }))
 		assert.Equal(t, api.Unknown, outcome(client))
 		assert.NotNil(t, s.Node(s.leader).Ledger.Order(), "only the reply was lost")
 

@@ -31,16 +31,16 @@ func NewClient(urls []string, token string, httpClient *http.Client) *Client {
 	return &Client{Patience: 10 * time.Second, urls: urls, token: token, http: httpClient}
 }
 
-// Curtail records a command. Repeat is set if it was recorded before, perhaps by this call's own earlier try.
+// Curtail records a command. Repeat is set if an earlier call had recorded it.
 func (c *Client) Curtail(ctx context.Context, request command.Request) (result command.Result, err error) {
-	status, err := c.do(ctx, http.MethodPost, "/v1/curtailments", request, &result.Command)
+	status, err := c.change(ctx, http.MethodPost, "/v1/curtailments", request, &result.Command)
 	result.Repeat = status == http.StatusOK
 	return result, err
 }
 
 // Release ends a command, or cancels one that has not started.
 func (c *Client) Release(ctx context.Context, id string) (command.Command, error) {
-	return call[command.Command](ctx, c, http.MethodDelete, "/v1/curtailments/"+url.PathEscape(id), nil)
+	return change[command.Command](ctx, c, http.MethodDelete, "/v1/curtailments/"+url.PathEscape(id), nil)
 }
 
 // Command reads one command.
@@ -61,12 +61,12 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 // Cordon adds a cordon. Unless absent is set, it must select a machine that has joined.
 func (c *Client) Cordon(ctx context.Context, cordon command.Cordon, absent bool) (Cordons, error) {
-	return call[Cordons](ctx, c, http.MethodPost, fmt.Sprintf("/v1/cordons?absent=%t", absent), cordon)
+	return change[Cordons](ctx, c, http.MethodPost, fmt.Sprintf("/v1/cordons?absent=%t", absent), cordon)
 }
 
 // Uncordon removes a cordon.
 func (c *Client) Uncordon(ctx context.Context, selector command.Selector) (Cordons, error) {
-	return call[Cordons](ctx, c, http.MethodDelete, "/v1/cordons/"+url.PathEscape(string(selector)), nil)
+	return change[Cordons](ctx, c, http.MethodDelete, "/v1/cordons/"+url.PathEscape(string(selector)), nil)
 }
 
 // Cordons reads the cordons.
@@ -75,6 +75,6 @@ func (c *Client) Cordons(ctx context.Context) (Cordons, error) {
 }
 
 func call[Reply any](ctx context.Context, c *Client, method, path string, request any) (reply Reply, err error) {
-	_, err = c.do(ctx, method, path, request, &reply)
+	_, err = c.do(ctx, message{method: method, path: path, request: request}, &reply)
 	return reply, err
 }

@@ -22,10 +22,14 @@ const MaxBodyBytes = 64 << 10
 // byHeader names the key of the operator, between controllers.
 const byHeader = "Ebbgate-By"
 
-// forward gets the leader's reply. Every request is safe to repeat, so it
-// rides out an election instead of handing that job to the operator.
+// forward gets the leader's reply.
 func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
-	const electionS, leastWait, longestTry = 2.0, time.Second, 5 * time.Second
+	s.relay(w, r, func(ctx context.Context, body []byte) *reply { return s.askLeader(ctx, r, body) })
+}
+
+// relay reads a request's body, and writes the reply that get finds for it.
+func (s *Server) relay(w http.ResponseWriter, r *http.Request, get func(ctx context.Context, body []byte) *reply) {
+	const patience = 5 * time.Second
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxBodyBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		refusal(http.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("the body is larger than %d bytes", MaxBodyBytes)).write(w)
@@ -34,17 +38,23 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
 		refusal(http.StatusBadRequest, "invalid_request", "cannot read the body: "+err.Error()).write(w)
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), longestTry)
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
+	got := get(ctx, body)
+	maps.Copy(w.Header(), got.header)
+	w.WriteHeader(got.status)
+	_, _ = got.body.WriteTo(w)
+}
+
+// askLeader rides out an election instead of handing that job to the operator. Every request is safe to repeat.
+func (s *Server) askLeader(ctx context.Context, r *http.Request, body []byte) *reply {
+	const electionS, leastWait = 2.0, time.Second
 	giveUp := time.Now().Add(max(s.cfg.Clock.Real(electionS), leastWait))
 	unknown := false
 	for ; ctx.Err() == nil && time.Now().Before(giveUp); time.Sleep(s.cfg.Ledger.RetryPause()) {
 		reply, outcome := s.tryLeader(ctx, r, body)
 		if reply != nil {
-			maps.Copy(w.Header(), reply.header)
-			w.WriteHeader(reply.status)
-			_, _ = reply.body.WriteTo(w)
-			return
+			return reply
 		}
 		unknown = unknown || outcome == Unknown
 	}
@@ -53,11 +63,13 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
 		cause = err.Error()
 	}
 	cause = fmt.Sprintf("%s has no leader (%s)", s.cfg.Ledger.Name(), cause)
+	problem := refusal(http.StatusServiceUnavailable, "no_leader", cause)
 	if unknown && r.Method != http.MethodGet {
-		unknownOutcome(cause).write(w)
-		return
+		problem = unknownOutcome(cause)
 	}
-	refusal(http.StatusServiceUnavailable, "no_leader", cause).write(w)
+	failed := &reply{header: http.Header{}}
+	problem.write(failed)
+	return failed
 }
 
 // tryLeader returns a final reply or, failing that, what the try did.
@@ -89,6 +101,7 @@ func (s *Server) ask(ctx context.Context, name string, r *http.Request, body []b
 	if key := auth.From(r.Context()); key != nil {
 		request.Header.Set(byHeader, key.Name)
 	}
+	request.Header.Set(TicketHeader, r.Header.Get(TicketHeader))
 	got := &reply{header: http.Header{}, status: http.StatusOK}
 	if name == s.cfg.Ledger.Name() {
 		s.onLeader.ServeHTTP(got, request)
@@ -142,7 +155,12 @@ func (r *reply) final() (*reply, Outcome) {
 	if r.status != http.StatusServiceUnavailable {
 		return r, ""
 	}
+	return nil, r.problem().Outcome
+}
+
+// problem has no code if the reply is not an Error.
+func (r *reply) problem() Error {
 	problem := Error{Outcome: Unknown}
 	_ = json.Unmarshal(r.body.Bytes(), &problem)
-	return nil, problem.Outcome
+	return problem
 }

@@ -45,17 +45,17 @@ func createdUnless(repeat bool) int {
 	return http.StatusCreated
 }
 
-func (s *Server) postCurtailment(r *http.Request) (int, any, error) {
+func (s *Server) postCurtailment(r *http.Request, entry command.Entry) (int, any, error) {
 	var request command.Request
 	if err := readJSON(r.Body, &request); err != nil {
 		return 0, nil, err
 	}
-	result, err := s.Submit(r.Context(), r.Header.Get(byHeader), request)
+	result, err := s.submit(r.Context(), entry, request)
 	return createdUnless(result.Repeat), result.Command, err
 }
 
-func (s *Server) deleteCurtailment(r *http.Request) (int, any, error) {
-	result, err := s.Release(r.Context(), r.Header.Get(byHeader), r.PathValue("id"))
+func (s *Server) deleteCurtailment(r *http.Request, entry command.Entry) (int, any, error) {
+	result, err := s.release(r.Context(), entry, r.PathValue("id"))
 	return http.StatusOK, result.Command, err
 }
 
@@ -70,7 +70,7 @@ func (s *Server) getCurtailment(r *http.Request) (int, any, error) {
 	return http.StatusOK, found, err
 }
 
-func (s *Server) postCordon(r *http.Request) (int, any, error) {
+func (s *Server) postCordon(r *http.Request, entry command.Entry) (int, any, error) {
 	var cordon command.Cordon
 	if err := readJSON(r.Body, &cordon); err != nil {
 		return 0, nil, err
@@ -84,19 +84,21 @@ func (s *Server) postCordon(r *http.Request) (int, any, error) {
 	}
 	// A mistyped name would leave someone working on a machine that still serves.
 	if r.URL.Query().Get("absent") != "true" && command.Selected(members, cordon) == nil {
-		return 0, nil, fmt.Errorf("%w: %q selects no machine that has joined; to cordon one ahead of time, add --absent (?absent=true)",
-			command.ErrNotFound, cordon.Selector)
+		entry.Refusal = command.RefusalOf(fmt.Errorf(
+			"%w: %q selects no machine that has joined; to cordon one ahead of time, add --absent (?absent=true)",
+			command.ErrNotFound, cordon.Selector))
 	}
-	return s.changeCordons(r, command.Entry{Cordon: &cordon})
+	entry.Cordon = &cordon
+	return s.changeCordons(r, entry)
 }
 
-func (s *Server) deleteCordon(r *http.Request) (int, any, error) {
-	_, reply, err := s.changeCordons(r, command.Entry{Uncordon: new(command.Selector(r.PathValue("selector")))})
+func (s *Server) deleteCordon(r *http.Request, entry command.Entry) (int, any, error) {
+	entry.Uncordon = new(command.Selector(r.PathValue("selector")))
+	_, reply, err := s.changeCordons(r, entry)
 	return http.StatusOK, reply, err
 }
 
 func (s *Server) changeCordons(r *http.Request, entry command.Entry) (int, any, error) {
-	entry.By = r.Header.Get(byHeader)
 	result, err := s.change(r.Context(), entry)
 	if err != nil {
 		return 0, nil, err

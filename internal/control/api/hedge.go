@@ -10,23 +10,30 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 )
 
+// message is what one call sends. Only a change has a ticket.
+type message struct {
+	method, path, ticket string
+	request              any
+}
+
 // do tries controllers until one gives a final answer. Every request is safe
 // to repeat, so a controller that is slow to answer, as a paused one is, gets
 // company rather than a timeout.
-func (c *Client) do(ctx context.Context, method, path string, request, reply any) (int, error) {
+func (c *Client) do(ctx context.Context, m message, reply any) (int, error) {
 	const hedgeAfter, roundPause = 500 * time.Millisecond, 100 * time.Millisecond
-	body, err := json.Marshal(request)
+	body, err := json.Marshal(m.request)
 	switch {
 	case err != nil:
 		return 0, refusal(http.StatusBadRequest, "invalid_request", err.Error())
 	case len(c.urls) == 0:
 		return 0, refusal(http.StatusBadRequest, "invalid_request", "no controller's URL was given")
-	case request == nil:
+	case m.request == nil:
 		body = nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Patience)
@@ -41,16 +48,18 @@ func (c *Client) do(ctx context.Context, method, path string, request, reply any
 		case <-start.C:
 			if i := next % len(c.urls); !busy[i] {
 				busy[i] = true
-				go func() { tries <- c.try(ctx, i, method, path, body) }()
+				go func() { tries <- c.try(ctx, i, m, body) }()
 			}
 			next++
 			start.Reset(hedgeAfter)
 		case t := <-tries:
-			if t.final() {
+			busy[t.controller] = false
+			// A refusal that is not the leader's, such as that of a key, says nothing of a change's other copies.
+			inDoubt := m.ticket != "" && !t.settled && (failed.unknown || slices.Contains(busy, true))
+			if t.final() && !inDoubt {
 				c.preferred.Store(int64(t.controller))
 				return t.status, t.decode(reply)
 			}
-			busy[t.controller] = false
 			failed.add(t)
 			if t.untrusted() {
 				untrusted[t.controller] = true
@@ -65,7 +74,7 @@ func (c *Client) do(ctx context.Context, method, path string, request, reply any
 					failed.add(<-tries)
 				}
 			}
-			return 0, failed.problem(method)
+			return 0, failed.problem(m.method)
 		}
 	}
 }
@@ -77,23 +86,29 @@ type try struct {
 	status     int
 	body       []byte
 	err        error
+	// settled is set if the reply holds for every copy of a change.
+	settled bool
 }
 
-func (c *Client) try(ctx context.Context, controller int, method, path string, body []byte) (t try) {
+func (c *Client) try(ctx context.Context, controller int, m message, body []byte) (t try) {
 	ctx, connected := watchConnection(ctx)
 	defer func() { t.controller, t.connected = controller, connected.Load() }()
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.urls[controller], "/")+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, m.method, strings.TrimSuffix(c.urls[controller], "/")+m.path, bytes.NewReader(body))
 	if err != nil {
 		return try{err: err}
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
+	if m.ticket != "" {
+		request.Header.Set(TicketHeader, m.ticket)
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return try{err: err}
 	}
 	defer response.Body.Close()
 	t.status = response.StatusCode
+	t.settled = t.status < http.StatusMultipleChoices || response.Header.Get(TicketHeader) == m.ticket
 	t.body, t.err = io.ReadAll(response.Body)
 	return t
 }
@@ -146,8 +161,8 @@ type failures struct {
 
 func (f *failures) add(t try) {
 	p := t.problem()
-	// A final answer that came as the call gave up was not passed on.
-	f.unknown = f.unknown || p.Outcome == Unknown || t.final()
+	// A success that came as the call gave up was not passed on.
+	f.unknown = f.unknown || p.Outcome == Unknown || t.final() && t.status < http.StatusMultipleChoices
 	cutShort := errors.Is(t.err, context.DeadlineExceeded) || errors.Is(t.err, context.Canceled)
 	if f.telling == nil || !t.final() && !cutShort && (t.status != 0 || f.telling.Status == 0) {
 		f.telling = p

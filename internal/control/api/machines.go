@@ -49,7 +49,7 @@ func (c *Client) Machines(ctx context.Context) (Machines, error) {
 
 // Retire records that a machine is to leave for good, once its answers have ended.
 func (c *Client) Retire(ctx context.Context, name string) (Machines, error) {
-	return call[Machines](ctx, c, http.MethodDelete, "/v1/machines/"+url.PathEscape(name), nil)
+	return change[Machines](ctx, c, http.MethodDelete, "/v1/machines/"+url.PathEscape(name), nil)
 }
 
 func (s *Server) getMachines(*http.Request) (int, any, error) {
@@ -117,21 +117,25 @@ func (s *Server) retired(name string) (retired bool) {
 	return retired
 }
 
-func (s *Server) deleteMachine(r *http.Request) (int, any, error) {
-	name, by := r.PathValue("name"), r.Header.Get(byHeader)
+func (s *Server) deleteMachine(r *http.Request, entry command.Entry) (int, any, error) {
+	name := r.PathValue("name")
 	joined := slices.ContainsFunc(s.cfg.Site.Roster().Members, func(member plan.Member) bool { return member.Name == name })
 	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		return 0, nil, err
 	}
 	if !joined && !s.retired(name) {
-		return 0, nil, fmt.Errorf("%w: no machine in the roster is named %q", command.ErrNotFound, name)
+		entry.Refusal = command.RefusalOf(fmt.Errorf("%w: no machine in the roster is named %q", command.ErrNotFound, name))
 	}
-	retirement := &command.Cordon{Selector: command.Selector(name), Retired: true}
-	if _, err := s.change(r.Context(), command.Entry{By: by, Cordon: retirement}); err != nil {
+	entry.Cordon = &command.Cordon{Selector: command.Selector(name), Retired: true}
+	if _, err := s.change(r.Context(), entry); err != nil {
 		return 0, nil, err
 	}
-	s.cfg.Log.Info("machine retired", "machine", name, "by", by)
-	return s.getMachines(r)
+	s.cfg.Log.Info("machine retired", "machine", name, "by", entry.By)
+	status, reply, err := s.getMachines(r)
+	if err != nil {
+		err = unknownOutcome(err.Error()) // A refusal would say that nothing was recorded.
+	}
+	return status, reply, err
 }
 
 // ClaimName says why a gate cannot enrol under its name. Only the leader knows who is live, but a renewal does not need it.

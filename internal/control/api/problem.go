@@ -55,6 +55,10 @@ func problemOf(err error) *Error {
 		return refusal(http.StatusConflict, "conflict", err.Error())
 	case errors.Is(err, command.ErrNotFound):
 		return refusal(http.StatusNotFound, "not_found", err.Error())
+	case errors.Is(err, command.ErrOvertaken):
+		return refusal(http.StatusConflict, codeOvertaken, err.Error())
+	case errors.Is(err, command.ErrStale):
+		return &Error{Status: http.StatusConflict, Detail: Detail{"stale_ticket", err.Error()}, Outcome: Unknown}
 	case errors.Is(err, ledger.ErrNotLeader):
 		return refusal(http.StatusServiceUnavailable, "no_leader", err.Error())
 	default:

@@ -11,18 +11,23 @@ import (
 
 // Submit records a command on this controller, if it leads.
 func (s *Server) Submit(ctx context.Context, by string, request command.Request) (command.Result, error) {
+	return s.submit(ctx, command.Entry{By: by}, request)
+}
+
+func (s *Server) submit(ctx context.Context, entry command.Entry, request command.Request) (command.Result, error) {
 	if err := request.Validate(); err != nil {
 		return command.Result{}, err
 	}
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return command.Result{}, ledger.ErrNotLeader
 	}
-	entry := command.Entry{By: by, Submit: &request, Vetted: true, Baseline: s.baseline(ctx, request.WindowS())}
+	entry.Submit, entry.Vetted = &request, true
+	entry.Baseline = s.baseline(ctx, request.WindowS())
 	entry.Warning = s.OutOfReach(request)
 	result, err := s.change(ctx, entry)
 	c := result.Command
 	if err == nil && !result.Repeat {
-		s.cfg.Log.Info("command recorded", "id", c.ID, "by", by, "start", c.Start, "end", c.End,
+		s.cfg.Log.Info("command recorded", "id", c.ID, "by", entry.By, "start", c.Start, "end", c.End,
 			"baseline_kw", c.Baseline.KW, "warning", c.Warning)
 	}
 	return result, err
@@ -49,9 +54,14 @@ func (s *Server) OutOfReach(request command.Request) string {
 
 // Release ends or cancels a command on this controller, if it leads.
 func (s *Server) Release(ctx context.Context, by, id string) (command.Result, error) {
-	result, err := s.change(ctx, command.Entry{By: by, Release: &id})
+	return s.release(ctx, command.Entry{By: by}, id)
+}
+
+func (s *Server) release(ctx context.Context, entry command.Entry, id string) (command.Result, error) {
+	entry.Release = &id
+	result, err := s.change(ctx, entry)
 	if err == nil && !result.Repeat {
-		s.cfg.Log.Info("command released", "id", id, "by", by)
+		s.cfg.Log.Info("command released", "id", id, "by", entry.By)
 	}
 	return result, err
 }

@@ -82,7 +82,7 @@ func Register(mux *http.ServeMux, c Config) {
 	// needs a token in a header, which no browser adds by itself, so another site gains nothing.
 	mux.Handle("/v1/", cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodGet, http.MethodPost, http.MethodDelete},
-		AllowedHeaders: []string{"Authorization", "Content-Type"},
+		AllowedHeaders: []string{"Authorization", "Content-Type", api.TicketHeader},
 		MaxAge:         600,
 	}).Handler(v1))
 }

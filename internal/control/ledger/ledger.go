@@ -65,6 +65,8 @@ type Ledger struct {
 	joined  atomic.Pointer[joined]
 	waiting atomic.Pointer[error]
 	lead    atomic.Pointer[Lead]
+	// tickets counts those that this process has given.
+	tickets atomic.Uint64
 
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -162,16 +164,15 @@ func (l *Ledger) Ready() error {
 // Apply records an entry on a quorum's disks, applies it, and returns the
 // result. It sets the entry's time.
 func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result, error) {
-	if _, leading := l.Leading(); !leading {
+	lead, leading := l.Leading()
+	if !leading {
 		return command.Result{}, ErrNotLeader
 	}
-	if entry.Submit != nil {
-		// The rules do not know a retired command, and any finished one may be retired before this entry commits.
-		if known, err := l.Command(entry.Submit.ID); err == nil && !known.Open() {
-			return known.Resubmit(*entry.Submit)
-		} else if err != nil && !errors.Is(err, command.ErrNotFound) {
-			return command.Result{}, err
-		}
+	if err := l.checkTicket(ctx, lead, entry.Ticket); err != nil {
+		return command.Result{}, err
+	}
+	if result, answered, err := l.answerFinished(entry); answered {
+		return result, err
 	}
 	return l.apply(ctx, l.joined.Load(), entry)
 }

@@ -126,6 +126,7 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	s.Commands = slices.Clone(s.Commands)
 	s.Running = slices.Clone(s.Running)
 	s.Cordons = slices.Clone(s.Cordons)
+	s.Receipts = slices.Clone(s.Receipts)
 	return snapshot{s, m.archive, m.suspect}, nil
 }
 

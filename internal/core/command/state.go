@@ -33,6 +33,9 @@ type State struct {
 	// read more of them than the last sample and the last period.
 	Record  Record    `json:"record"`
 	Retired []Command `json:"retired,omitempty"`
+	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
+	Receipts  []Receipt `json:"receipts,omitempty"`
+	Forgotten Ticket    `json:"forgotten,omitzero"`
 }
 
 // Entry is one change, with at most one of its pointers set. An entry with
@@ -40,6 +43,10 @@ type State struct {
 type Entry struct {
 	At time.Time `json:"at"`
 	By string    `json:"by,omitempty"`
+	// Ticket is set on a change that came over the network, and so may come again.
+	Ticket Ticket `json:"ticket,omitzero"`
+	// Refusal is set if the leader has found against the change, from what only it knows.
+	Refusal *Refusal `json:"refusal,omitempty"`
 	// ClockScale, Vetted and Warning go with Submit.
 	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`
@@ -71,13 +78,22 @@ type Result struct {
 	Repeat bool
 }
 
-// Apply makes one change. After an error the entry has done nothing but let time pass.
+// Apply makes one change. After an error the entry has done nothing but let time pass, and leave a receipt.
 func (s *State) Apply(e Entry) (Result, error) {
 	for _, start := range e.Started {
 		s.begin(start)
 	}
 	s.expire(e.At, e.Baseline.PowerKW)
+	if e.Ticket != (Ticket{}) {
+		return s.changeOnce(e)
+	}
+	return s.change(e)
+}
+
+func (s *State) change(e Entry) (Result, error) {
 	switch {
+	case e.Refusal != nil:
+		return Result{}, e.Refusal
 	case e.Submit != nil:
 		return s.submit(e)
 	case e.Release != nil:

@@ -50,6 +50,8 @@ type Cluster struct {
 	HTTP *http.Client
 	// Told is every Node's.
 	Told atomic.Pointer[[]command.Start]
+	// OnChange, if set, is called as a request for a change reaches a controller.
+	OnChange atomic.Pointer[func()]
 
 	// WriteTimes has, for each controller whose disk is slow, the time.Duration that a write takes.
 	WriteTimes sync.Map
@@ -133,7 +135,7 @@ func (c *Cluster) Start(name string) {
 	require.NoError(c.t, err)
 	n.Server = api.New(api.Config{Ledger: n.Ledger, Site: site{n}, Keys: c.Keys, Clock: n.Clock, Log: n.Log})
 	n.Server.Register(n.Mux)
-	web, listener := &http.Server{Handler: n.Mux}, c.Listen(name+".api")
+	web, listener := &http.Server{Handler: c.watchChanges(n.Mux)}, c.Listen(name+".api")
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = web.Serve(listener) })
@@ -157,6 +159,15 @@ func (c *Cluster) Start(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes[name] = n
+}
+
+func (c *Cluster) watchChanges(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hook := c.OnChange.Load(); hook != nil && r.Method != http.MethodGet {
+			(*hook)()
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (c *Cluster) awaitDisk(name string) error {

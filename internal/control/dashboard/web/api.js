@@ -1,4 +1,5 @@
-// Calls to the controllers. Each is safe to repeat, so one that gets no answer goes to the next controller too.
+// Calls to the controllers. One that gets no answer goes to the next controller too.
+// A change carries a ticket, so that the copies which it leaves behind do nothing.
 
 const tokenKey = "ebbgate-token";
 const hedgeMs = 600;
@@ -12,11 +13,13 @@ export class Problem extends Error {
    * @param {string} message
    * @param {number} status 0 if there was no reply
    * @param {"refused" | "unknown"} outcome
+   * @param {string} [code] the controller's
    */
-  constructor(message, status, outcome) {
+  constructor(message, status, outcome, code = "") {
     super(message);
     this.status = status;
     this.outcome = outcome;
+    this.code = code;
   }
 
   /** Whether the token is of no use, as opposed to the controller. */
@@ -57,7 +60,8 @@ async function ask({ name, url }, path, options) {
   if (!reply?.error?.message) throw new Problem(`the reply from ${name} (${response.status}) is not what a controller sends`, 0, "unknown");
   const message =
     response.status === 503 && reply.outcome === "unknown" ? `${name} could not confirm it with the others` : reply.error.message;
-  throw new Problem(message.replace(/^(invalid request|conflict|not found): /, ""), response.status, reply.outcome ?? "refused");
+  const cause = message.replace(/^(invalid request|conflict|not found): /, "");
+  throw new Problem(cause, response.status, reply.outcome ?? "refused", reply.error.code);
 }
 
 /** @param {Problem[]} problems one from each controller that was asked */
@@ -74,14 +78,15 @@ function combine(problems) {
  * @param {string} method
  * @param {string} path relative, so that the page also works under a proxy's prefix
  * @param {object} [body]
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<any>}
  */
-function call(method, path, body) {
+function call(method, path, body, headers) {
   const settled = new AbortController();
   /** @type {RequestInit} */
   const options = {
     method,
-    headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json", ...headers },
     body: body ? JSON.stringify(body) : null,
     signal: AbortSignal.any([settled.signal, AbortSignal.timeout(method === "GET" ? 6000 : 10000)]),
   };
@@ -107,6 +112,23 @@ function call(method, path, body) {
     };
     tryNext();
   }).finally(() => settled.abort());
+}
+
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @returns {Promise<any>}
+ */
+async function change(method, path, body) {
+  const { ticket } = await call("GET", "v1/ticket").catch((failure) => {
+    const { message, status } = problemOf(failure);
+    throw new Problem(message, status, "refused");
+  });
+  return call(method, path, body, { "Ebbgate-Ticket": ticket }).catch((failure) => {
+    if (problemOf(failure).code === "overtaken") return change(method, path, body);
+    throw failure;
+  });
 }
 
 /** Also learns where the other controllers are. */
@@ -138,7 +160,7 @@ export const getReport = (id) => call("GET", `v1/dashboard/report?id=${encodeURI
 export const getCommand = (id) => call("GET", `v1/curtailments/${encodeURIComponent(id)}`);
 
 /** @type {(request: CutRequest) => Promise<Command>} */
-export const curtail = (request) => call("POST", "v1/curtailments", request);
+export const curtail = (request) => change("POST", "v1/curtailments", request);
 
 /** @type {(id: string) => Promise<Command>} */
-export const release = (id) => call("DELETE", `v1/curtailments/${encodeURIComponent(id)}`);
+export const release = (id) => change("DELETE", `v1/curtailments/${encodeURIComponent(id)}`);

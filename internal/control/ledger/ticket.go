@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// NewTicket returns a ticket that is later than all that were given before the call, or ErrNotLeader.
+func (l *Ledger) NewTicket(ctx context.Context) (command.Ticket, error) {
+	if err := l.Confirm(ctx); err != nil {
+		return command.Ticket{}, err
+	}
+	lead, leading := l.Leading()
+	if !leading {
+		return command.Ticket{}, ErrNotLeader
+	}
+	return command.Ticket{Epoch: lead.Epoch, Term: lead.Term, Serial: l.tickets.Add(1)}, nil
+}
+
+// checkTicket refuses a ticket that no leader has given. Once recorded, it would overtake all that are given later.
+func (l *Ledger) checkTicket(ctx context.Context, lead Lead, ticket command.Ticket) error {
+	if !ticket.After(command.Ticket{Epoch: lead.Epoch, Term: lead.Term, Serial: l.tickets.Load()}) {
+		return nil
+	}
+	if err := l.Confirm(ctx); err != nil { // It may be a successor's.
+		return err
+	}
+	return command.StaleTicket(ticket)
+}
+
+// answerFinished answers an entry about a command that has ended, and reports whether it did.
+// The rules do not know a retired command, and any finished one may be retired before the entry commits.
+// No copy of such an entry can change anything, so it needs no receipt.
+func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, answered bool, err error) {
+	var copied bool
+	l.View(func(s *command.State) { _, copied = s.Receipt(entry.Ticket) })
+	if copied || entry.CommandID() == "" {
+		return result, false, nil
+	}
+	known, err := l.Command(entry.CommandID())
+	switch {
+	case errors.Is(err, command.ErrNotFound) || err == nil && known.Open():
+		return result, false, nil
+	case err != nil:
+		return result, true, err
+	case entry.Submit != nil:
+		result, err = known.Resubmit(*entry.Submit)
+		return result, true, err
+	}
+	// A release goes by the rules while they know the command: one that seems missed may yet be found to have started.
+	l.View(func(s *command.State) { _, err = s.Find(known.ID) })
+	return command.Result{Command: known, Repeat: true}, err != nil, nil
+}

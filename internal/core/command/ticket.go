@@ -1,0 +1,177 @@
+package command
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+)
+
+// A caller sends copies of a change to several controllers, and any copy may arrive at any later time.
+// So it first takes a ticket from the leader, and all copies carry that. The first to be applied leaves a receipt,
+// which the others get in place of a second effect. Tickets are in order, so no rule here depends on a clock.
+
+// MaxReceipts is how many outcomes are kept. A ticket that is older than those is refused.
+const MaxReceipts = 1000
+
+var (
+	// ErrOvertaken means that this ticket has changed nothing and never will. A caller who still wants the change takes a new one.
+	ErrOvertaken = errors.New("overtaken")
+	// ErrStale means that this copy changed nothing, and that it is not known whether another did.
+	ErrStale = errors.New("stale ticket")
+)
+
+// refusals are the errors that a receipt can hold, by their own text.
+var refusals = []error{ErrInvalid, ErrConflict, ErrNotFound, ErrOvertaken}
+
+// Ticket names one call for a change. Its text form is a stored format.
+type Ticket struct {
+	// Epoch and Term are those of the leader that gave it. Serial rises with each that it gives.
+	Epoch, Term, Serial uint64
+}
+
+// After reports whether t was given later than other.
+func (t Ticket) After(other Ticket) bool {
+	return cmp.Or(cmp.Compare(t.Epoch, other.Epoch), cmp.Compare(t.Term, other.Term), cmp.Compare(t.Serial, other.Serial)) > 0
+}
+
+func (t Ticket) String() string { return fmt.Sprintf("%d.%d.%d", t.Epoch, t.Term, t.Serial) }
+
+// MarshalText gives the String.
+func (t Ticket) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText returns an ErrInvalid for anything but a ticket's String.
+func (t *Ticket) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%d.%d.%d", &t.Epoch, &t.Term, &t.Serial)
+	if err != nil || t.String() != string(text) || t.Serial == 0 {
+		return invalid("%.40q is not a ticket", text)
+	}
+	return nil
+}
+
+// Refusal is an error, as it is stored.
+type Refusal struct {
+	// Kind is the text of the error that it wraps.
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+}
+
+// RefusalOf returns nil for an error that is not one of this package's refusals.
+func RefusalOf(err error) *Refusal {
+	for _, kind := range refusals {
+		if errors.Is(err, kind) {
+			return &Refusal{Kind: kind.Error(), Message: err.Error()}
+		}
+	}
+	return nil
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// Is matches the error that the refusal was made from.
+func (r *Refusal) Is(kind error) bool { return r.Kind == kind.Error() }
+
+// Receipt is the outcome of a ticket's first copy.
+type Receipt struct {
+	Ticket Ticket `json:"ticket"`
+	// Subject is the command or the cordon that the change was about, and Digest stands for all that it asked.
+	Subject string   `json:"subject"`
+	Digest  uint64   `json:"digest"`
+	Repeat  bool     `json:"repeat,omitempty"`
+	Refusal *Refusal `json:"refusal,omitempty"`
+}
+
+// CommandID is that of the command that the entry submits or releases, or is empty.
+func (e Entry) CommandID() string {
+	switch {
+	case e.Submit != nil:
+		return e.Submit.ID
+	case e.Release != nil:
+		return *e.Release
+	}
+	return ""
+}
+
+func (e Entry) receipt() Receipt {
+	subject := "command " + e.CommandID()
+	if e.Cordon != nil {
+		subject = "cordon " + string(e.Cordon.Selector)
+	} else if e.Uncordon != nil {
+		subject = "cordon " + string(*e.Uncordon)
+	}
+	digest := fnv.New64a()
+	_ = json.NewEncoder(digest).Encode([]any{e.Submit, e.Release, e.Cordon, e.Uncordon}) // The entry has been encoded before.
+	// Anything may be named in a change that is then refused, so the length is bounded here.
+	return Receipt{Ticket: e.Ticket, Subject: fmt.Sprintf("%.300s", subject), Digest: digest.Sum64()}
+}
+
+// Receipt returns a ticket's receipt, if it is still kept.
+func (s *State) Receipt(ticket Ticket) (Receipt, bool) {
+	if i := slices.IndexFunc(s.Receipts, func(r Receipt) bool { return r.Ticket == ticket }); i >= 0 {
+		return s.Receipts[i], true
+	}
+	return Receipt{}, false
+}
+
+// changeOnce makes a change that has a ticket, unless a copy of it came first.
+func (s *State) changeOnce(e Entry) (result Result, err error) {
+	receipt := e.receipt()
+	if first, found := s.Receipt(e.Ticket); found {
+		if first.Digest != receipt.Digest {
+			return Result{}, invalid("the ticket %s was already used for a different change", e.Ticket)
+		}
+		return s.outcomeOf(first, e.CommandID())
+	}
+	if e.Ticket.Epoch != s.Epoch || !e.Ticket.After(s.Forgotten) {
+		return Result{}, StaleTicket(e.Ticket)
+	}
+	if slices.ContainsFunc(s.Receipts, receipt.overtakenBy) {
+		err = fmt.Errorf("%w: a later call about the %s was answered first; send this one again with a new ticket", ErrOvertaken, receipt.Subject)
+	} else {
+		result, err = s.change(e)
+	}
+	receipt.Repeat, receipt.Refusal = result.Repeat, RefusalOf(err)
+	s.keep(receipt)
+	return result, err
+}
+
+// overtakenBy reports whether the change could undo what a later caller was told. Its own caller may long have given up.
+func (r Receipt) overtakenBy(other Receipt) bool {
+	repeats := other.Digest == r.Digest && other.Refusal == nil
+	return other.Subject == r.Subject && other.Ticket.After(r.Ticket) && !repeats
+}
+
+// outcomeOf gives the first outcome, with the command as it is now.
+func (s *State) outcomeOf(first Receipt, commandID string) (Result, error) {
+	if first.Refusal != nil {
+		return Result{}, first.Refusal
+	}
+	result := Result{Repeat: first.Repeat}
+	if commandID != "" {
+		c := s.find(commandID)
+		if c == nil {
+			return Result{}, StaleTicket(first.Ticket)
+		}
+		result.Command = *c
+	}
+	return result, nil
+}
+
+func (s *State) keep(receipt Receipt) {
+	s.Receipts = append(s.Receipts, receipt)
+	if len(s.Receipts) <= MaxReceipts {
+		return
+	}
+	if oldest := s.Receipts[0].Ticket; oldest.After(s.Forgotten) {
+		s.Forgotten = oldest
+	}
+	s.Receipts = s.Receipts[1:]
+}
+
+// StaleTicket is the ErrStale for a ticket.
+func StaleTicket(ticket Ticket) error {
+	return fmt.Errorf("%w: it is not known what became of %s; read the present state before you send the change with a new ticket",
+		ErrStale, ticket)
+}
