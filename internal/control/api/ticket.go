@@ -40,7 +40,7 @@ func (s *Server) routeChange(pattern string, change changeEndpoint) {
 		w.Header().Set(TicketHeader, ticket)
 		Endpoint(func(r *http.Request) (int, any, error) {
 			entry := command.Entry{By: r.Header.Get(byHeader)}
-			if err := entry.Ticket.UnmarshalText([]byte(ticket)); err != nil {
+			if err := entry.Ticket.UnmarshalText([]byte(ticket)); err != nil && ticket != "" {
 				return 0, nil, err
 			}
 			return change(r, entry)
