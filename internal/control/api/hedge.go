@@ -54,9 +54,7 @@ func (c *Client) do(ctx context.Context, m message, reply any) (int, error) {
 			start.Reset(hedgeAfter)
 		case t := <-tries:
 			busy[t.controller] = false
-			// A refusal that is not the leader's, such as that of a key, says nothing of a change's other copies.
-			inDoubt := m.ticket != "" && !t.settled && (failed.unknown || slices.Contains(busy, true))
-			if t.final() && !inDoubt {
+			if t.decides(failed.unknown || slices.Contains(busy, true)) {
 				c.preferred.Store(int64(t.controller))
 				return t.status, t.decode(reply)
 			}
@@ -86,7 +84,7 @@ type try struct {
 	status     int
 	body       []byte
 	err        error
-	// settled is set if the reply holds for every copy of a change.
+	// settled is set if the reply holds for every copy of the call. A read has no ticket, so any reply does.
 	settled bool
 }
 
@@ -120,6 +118,10 @@ func watchConnection(ctx context.Context) (_ context.Context, connected *atomic.
 }
 
 func (t try) final() bool { return t.err == nil && t.status < http.StatusInternalServerError }
+
+// decides reports whether the try ends the call. A refusal that is not the leader's, such as that of a key,
+// says nothing of a change's other copies.
+func (t try) decides(othersInDoubt bool) bool { return t.final() && (t.settled || !othersInDoubt) }
 
 func (t try) untrusted() bool {
 	_, is := errors.AsType[*tls.CertificateVerificationError](t.err)

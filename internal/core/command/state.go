@@ -46,7 +46,7 @@ type Entry struct {
 	// Ticket is set on a change that came over the network, and so may come again.
 	Ticket Ticket `json:"ticket,omitzero"`
 	// Refusal is set if the leader has found against the change, from what only it knows.
-	Refusal *Refusal `json:"refusal,omitempty"`
+	Refusal *RefusalError `json:"refusal,omitempty"`
 	// ClockScale, Vetted and Warning go with Submit.
 	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`

@@ -51,36 +51,36 @@ func (t *Ticket) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Refusal is an error, as it is stored.
-type Refusal struct {
+// RefusalError is a refusal, as it is stored.
+type RefusalError struct {
 	// Kind is the text of the error that it wraps.
 	Kind    string `json:"kind"`
 	Message string `json:"message"`
 }
 
 // RefusalOf returns nil for an error that is not one of this package's refusals.
-func RefusalOf(err error) *Refusal {
+func RefusalOf(err error) *RefusalError {
 	for _, kind := range refusals {
 		if errors.Is(err, kind) {
-			return &Refusal{Kind: kind.Error(), Message: err.Error()}
+			return &RefusalError{Kind: kind.Error(), Message: err.Error()}
 		}
 	}
 	return nil
 }
 
-func (r *Refusal) Error() string { return r.Message }
+func (r *RefusalError) Error() string { return r.Message }
 
 // Is matches the error that the refusal was made from.
-func (r *Refusal) Is(kind error) bool { return r.Kind == kind.Error() }
+func (r *RefusalError) Is(kind error) bool { return r.Kind == kind.Error() }
 
 // Receipt is the outcome of a ticket's first copy.
 type Receipt struct {
 	Ticket Ticket `json:"ticket"`
 	// Subject is the command or the cordon that the change was about, and Digest stands for all that it asked.
-	Subject string   `json:"subject"`
-	Digest  uint64   `json:"digest"`
-	Repeat  bool     `json:"repeat,omitempty"`
-	Refusal *Refusal `json:"refusal,omitempty"`
+	Subject string        `json:"subject"`
+	Digest  uint64        `json:"digest"`
+	Repeat  bool          `json:"repeat,omitempty"`
+	Refusal *RefusalError `json:"refusal,omitempty"`
 }
 
 // CommandID is that of the command that the entry submits or releases, or is empty.
