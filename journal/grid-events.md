@@ -9,7 +9,7 @@ version counter and no acknowledgement, and a poller sees a cancellation only as
 
 The obvious design stores which events were seen, and acts on differences. That is a second replicated state, which must change
 together with the commands. It was not built. Instead each poll derives all the commands that should exist and compares them with the
-ledger. A command's id is a hash of what is asked and until when, so every leader derives the same one.
+ledger. A command's id holds what its interval asks and until when, so every leader derives the same one: see [grid-identity.md](grid-identity.md).
 
 That only works if the derivation never depends on who does it, or when:
 
@@ -19,7 +19,7 @@ That only works if the derivation never depends on who does it, or when:
 | `randomizeStart` | Seeded by the site's name and the event's id |
 | An event of higher priority expires and is no longer listed, which moves the start of what it had masked | The start is not in the hash |
 | "No end" | Cut at fixed dates, 120 days apart |
-| An event changes and changes back | A counter after the hash. It rises only if the VEN itself released the last one, so an operator's opt-out stands |
+| An event changes and changes back | A counter ends the id |
 
 ## Absence is not deletion
 

@@ -36,9 +36,13 @@ func standardName(payloadType string) string {
 // maxDirectives is how many of the soonest are kept in the ledger at once.
 const maxDirectives = 200
 
-// directive is one value of one payload, over its time.
+// directive is one value of one payload, over its time or a piece of that.
 type directive struct {
 	span
+	// whole and what are the interval's own time and value, which masking and reservations leave alone.
+	whole span
+	what  string
+
 	eventID, eventName string
 	payloadType        string
 	// changed is when the event was last written, and called is when it said "now", if it did.
@@ -68,6 +72,7 @@ func directivesOf(e event, t timetable, grid config.Grid, now, horizon time.Time
 				}
 				d.span = s.part(i, len(p.Values))
 				d.to = earlier(d.to, t.end)
+				d.whole, d.what = d.span, whatOf(d.payloadType, d.kw, d.isCeiling)
 				if d.from.Equal(t.immediate) {
 					d.from = earlier(d.from, now) // The VTN's clock may be ahead.
 				}
@@ -134,6 +139,8 @@ func (d *directive) readLevel(value any, grid config.Grid) error {
 	return nil
 }
 
+func (d directive) asksNothing() bool { return !d.isCeiling && d.kw == 0 }
+
 // outranks reports whether other must give way while d stands.
 // Directives of different types can both be obeyed, by obeying the deeper.
 func (d directive) outranks(other directive) bool {
@@ -151,7 +158,7 @@ func resolve(directives []directive, now, horizon time.Time) []directive {
 	reservations := slices.DeleteFunc(slices.Clone(directives), func(d directive) bool { return !isReservation(d) })
 	reservations = unmasked(reservations, now, horizon)
 	var standing []directive
-	for _, d := range unmasked(slices.DeleteFunc(directives, isReservation), now, horizon) {
+	for _, d := range unmasked(slices.DeleteFunc(slices.Clone(directives), isReservation), now, horizon) {
 		standing = append(standing, d.raisedBy(reservations)...)
 	}
 	standing = slices.DeleteFunc(standing, func(d directive) bool { return d.empty() || !d.to.After(now) })
@@ -192,7 +199,7 @@ func unmasked(directives []directive, now, horizon time.Time) (standing []direct
 		if len(standing) >= 2*maxDirectives && d.from.After(now) {
 			break
 		}
-		if !d.isCeiling && d.kw == 0 {
+		if d.asksNothing() {
 			continue
 		}
 		from := d.from

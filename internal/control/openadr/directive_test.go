@@ -152,7 +152,7 @@ func TestEndlessEventsAreAlwaysCoveredAndNeverRunTwice(t *testing.T) {
 			}
 			directives, err := standingAt(t, now, fields)
 			require.NoError(t, err)
-			todo := reconcile(directives, state.Commands, nil, config.Grid{}, now, 1)
+			todo := reconcile(demands{pieces: chop(directives, now, 1)}, historyOf(state.Commands), config.Grid{}, now, 1)
 			require.Empty(t, todo.release)
 			if i > 0 {
 				require.LessOrEqual(t, len(todo.submit), 1)

@@ -129,6 +129,8 @@ func (d duration) MarshalJSON() ([]byte, error) {
 	return fmt.Appendf(nil, `"PT%sS"`, strconv.FormatFloat(d.seconds, 'f', -1, 64)), nil
 }
 
+func (d duration) isZero() bool { return d.years == 0 && d.months == 0 && d.seconds == 0 }
+
 // after is the duration's size added to a time, and never later than forever.
 func (d duration) after(from time.Time) time.Time {
 	from = from.UTC().AddDate(d.years, d.months, 0)

@@ -24,7 +24,7 @@ type facts struct {
 	clockScale float64
 	status     api.Status
 	// commands are those of the event being reported.
-	commands []command.Command
+	commands []record
 	samples  func(from, to time.Time) []command.Sample
 }
 
@@ -99,12 +99,12 @@ func (f facts) metered(over span) (any, string) {
 	}
 }
 
-func heldDuring(c command.Command, over span) bool {
+func heldDuring(c record, over span) bool {
 	return c.Started() && !(span{later(c.Start, over.from), earlier(c.End, over.to).Add(-time.Millisecond)}).empty()
 }
 
 func (f facts) baseline(over span) (any, string) {
-	i := slices.IndexFunc(f.commands, func(c command.Command) bool { return heldDuring(c, over) })
+	i := slices.IndexFunc(f.commands, func(c record) bool { return heldDuring(c, over) })
 	switch {
 	case i < 0:
 		return nil, qualityMissing
@@ -126,8 +126,7 @@ func (f facts) available(over span) (any, string) {
 func (f facts) state(over span) (any, string) {
 	state := "RUNNING_NORMAL"
 	for _, c := range f.commands {
-		askedEnd := later(c.StartAt, c.Start).Add(c.Real(c.ForS))
-		if c.EndedBy != "" && c.EndedBy != Sender && c.End.Before(over.to) && askedEnd.After(over.from) {
+		if c.isOptOut() && optedOut(c, f.commands).overlaps(span{over.from.Add(rounding), over.to.Add(-rounding)}) {
 			return "RUNNING_OPTED_OUT", qualityOK
 		}
 		if heldDuring(c, over) {

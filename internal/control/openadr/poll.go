@@ -17,6 +17,10 @@ type poller struct {
 	*VEN
 	listings []*listing
 	programs map[string]program
+	// lastNow has the last version of each event that said "now" and has commands, however long it has been over.
+	lastNow map[string]event
+	// retired has the retired commands that the last poll needed, by id.
+	retired map[string]command.Command
 }
 
 func (p *poller) pollOnce(ctx context.Context) {
@@ -36,16 +40,20 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 
 	now := p.cfg.Ledger.Now()
 	problems := map[string]error{}
-	inDoubt := map[string]bool{}
-	var directives []directive
+	asked := demands{inDoubt: map[string]bool{}}
 	for id, e := range events {
-		asked, err := p.read(e, now)
-		directives = append(directives, asked...)
+		intervals, err := p.read(e, now)
+		asked.intervals = append(asked.intervals, intervals...)
 		if err != nil {
-			problems[id], inDoubt[id] = err, true
+			problems[id], asked.inDoubt[id] = err, true
 		}
 	}
-	todo := reconcile(resolve(directives, now, now.Add(horizon)), p.commands(), inDoubt, p.cfg.Grid, now, p.cfg.Clock.Scale())
+	asked.pieces = chop(resolve(asked.intervals, now, now.Add(horizon)), now, p.cfg.Clock.Scale())
+	recorded, err := p.recall(asked.pieces, now)
+	if err != nil {
+		return nil, err
+	}
+	todo := reconcile(asked, recorded, p.cfg.Grid, now, p.cfg.Clock.Scale())
 	for _, request := range todo.submit {
 		_, err := p.cfg.Control.Submit(ctx, Sender, request)
 		if errors.Is(err, command.ErrInvalid) || errors.Is(err, command.ErrConflict) {
@@ -55,7 +63,7 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 		}
 	}
 	for _, id := range todo.release {
-		if _, err := p.cfg.Control.Release(ctx, Sender, id); err != nil {
+		if _, err := p.cfg.Control.Release(ctx, Sender, id); err != nil && !errors.Is(err, command.ErrNotFound) {
 			return nil, fmt.Errorf("cannot release a command: %w", err)
 		}
 	}
@@ -85,16 +93,20 @@ func (p *poller) gather(ctx context.Context) (map[string]event, error) {
 		return nil, err
 	}
 	p.addPrograms(ctx, events)
-	commands := p.commands()
+	recorded := historyOf(p.commands())
 	for id, e := range events {
 		if t, _ := timetableOf(e, p.cfg.Grid.ClientName); !t.immediate.IsZero() {
-			e.called = p.calledAt(e, commands)
+			e.called = p.calledAt(e, recorded[id])
+			p.lastNow[id] = e
+		} else if e.unreadable == nil {
+			delete(p.lastNow, id)
 		}
 		events[id] = e
 		if !isLive(e) {
 			delete(events, id)
 		}
 	}
+	maps.DeleteFunc(p.lastNow, func(id string, _ event) bool { return recorded[id] == nil && events[id].ID == "" })
 	return events, ctx.Err()
 }
 
@@ -116,9 +128,11 @@ func (p *poller) addAbsent(ctx context.Context, events map[string]event) error {
 	now, known := p.cfg.Ledger.Now(), p.events()
 	absent := map[string]bool{}
 	for _, c := range p.commands() {
-		// A new leader may owe the last report of an event that has just ended.
-		if id := eventOf(c); id != "" && (c.Open() || known == nil && now.Sub(c.End) < afterlife) {
-			absent[id] = true
+		r, fromGrid := recordOf(c)
+		// A new leader may owe the last report of an event that has just ended, or have to keep its opt-out.
+		inherited := known == nil && (now.Sub(c.End) < afterlife || r.isOptOut() && now.Before(r.until))
+		if fromGrid && (c.Open() || inherited) {
+			absent[r.interval.eventID] = true
 		}
 	}
 	for id, e := range known {

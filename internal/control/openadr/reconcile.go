@@ -1,9 +1,10 @@
 package openadr
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"fmt"
-	"strconv"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,47 +12,15 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-// Sender is the "by" of the grid's commands. No key can have this name.
-const Sender = "grid:openadr"
+// notePrefix starts the note of each of the grid's commands.
+const notePrefix = "OpenADR "
 
-// A command's id is oadr.EVENT.WHAT.TRY. WHAT is a hash of what is asked and
-// until when, so every leader names a directive alike and none runs it twice.
-// TRY rises if the VTN withdraws a directive and later brings it back.
-// If the event said "now", -now-TIME follows, in Unix milliseconds.
-const (
-	idPrefix   = "oadr."
-	calledMark = "-now-"
-)
-
-func (d directive) id(try int) string {
-	if d.called.IsZero() {
-		return fmt.Sprint(d.stem(), try)
-	}
-	return fmt.Sprintf("%s%d%s%d", d.stem(), try, calledMark, d.called.UnixMilli())
-}
-
-// calledAtOf is zero for a command whose event gave its start.
-func calledAtOf(c command.Command) time.Time {
-	_, text, _ := strings.Cut(c.ID[strings.LastIndex(c.ID, ".")+1:], calledMark)
-	ms, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return time.Time{}
-	}
-	return time.UnixMilli(ms)
-}
-
-func (d directive) stem() string {
-	sum := sha256.Sum256(fmt.Append(nil, d.payloadType, " ", d.kw, d.isCeiling, d.to.UnixMilli()))
-	return fmt.Sprintf("%s%s.%x.", idPrefix, d.eventID, sum[:5])
-}
-
-// eventOf is the event behind a command, or "" if the grid did not send it.
-func eventOf(c command.Command) string {
-	if c.By != Sender {
-		return ""
-	}
-	eventID, _, _ := strings.Cut(strings.TrimPrefix(c.ID, idPrefix), ".")
-	return eventID
+// demands is what the VTN asks, as of one poll.
+type demands struct {
+	// intervals are whole. pieces are the parts of them that stand, soonest first.
+	intervals, pieces []directive
+	// inDoubt has the events that could not be read. Nothing of theirs is released.
+	inDoubt map[string]bool
 }
 
 // changes bring the ledger into line with the VTN. Submissions go first, so
@@ -61,43 +30,99 @@ type changes struct {
 	release []string
 }
 
-// reconcile compares directives with the ledger. It releases nothing that
-// belongs to an event in doubt.
-func reconcile(
-	directives []directive, commands []command.Command, inDoubt map[string]bool, grid config.Grid, now time.Time, clockScale float64,
-) (todo changes) {
-	tries, wanted := map[string][]command.Command{}, map[string]bool{}
-	for _, c := range commands {
-		if eventOf(c) != "" {
-			stem := c.ID[:strings.LastIndex(c.ID, ".")+1]
-			tries[stem] = append(tries[stem], c)
-		}
+// reconcile compares what is asked with the ledger.
+func reconcile(asked demands, h history, grid config.Grid, now time.Time, clockScale float64) (todo changes) {
+	tries := h.lastTries()
+	nextID := func(interval identity) string {
+		tries[interval]++
+		return interval.id(tries[interval])
 	}
-	for _, d := range chop(directives, now, clockScale) {
-		stem, try := d.stem(), 0
-		if wanted[stem] {
+	wanted, groups := map[string]bool{}, map[identity]string{}
+	for _, d := range distinct(h.withoutOptOuts(asked.pieces, now), now) {
+		if id, recorded := h.commandFor(d, now); recorded {
+			wanted[id] = true
 			continue
 		}
-		wanted[stem] = true
-		if earlier := tries[stem]; len(earlier) > 0 {
-			last := earlier[len(earlier)-1]
-			sameStart := later(last.Start, now).Equal(later(d.from, now))
-			// A command that an operator ended stays ended: that is how a site opts out.
-			if last.Open() && sameStart || !last.Open() && last.EndedBy != Sender {
-				wanted[last.ID] = true
+		request := d.request(nextID(d.identity()), grid, now, clockScale)
+		if d.fresh {
+			request.BaselineOf = cmp.Or(groups[d.identity()], h.baselineGroup(d, now), request.ID)
+			groups[d.identity()] = request.BaselineOf
+		}
+		todo.submit = append(todo.submit, request)
+	}
+	for _, eventID := range slices.Sorted(maps.Keys(h)) {
+		if asked.inDoubt[eventID] {
+			continue
+		}
+		for _, r := range h[eventID] {
+			if r.Open() && now.Before(r.End) && !wanted[r.ID] {
+				todo.release = append(todo.release, r.ID)
+			}
+		}
+		withdrawn := map[identity]bool{}
+		for _, r := range h.optOuts(eventID, now) {
+			if withdrawn[r.interval] || slices.ContainsFunc(asked.intervals, r.isOf) || slices.ContainsFunc(asked.pieces, r.isOf) {
 				continue
 			}
-			_, _ = fmt.Sscan(strings.TrimPrefix(last.ID, stem), &try)
-		}
-		todo.submit = append(todo.submit, d.request(d.id(try+1), grid, now, clockScale))
-	}
-	for _, c := range commands {
-		eventID := eventOf(c)
-		if eventID != "" && c.Open() && now.Before(c.End) && !wanted[c.ID] && !inDoubt[eventID] {
-			todo.release = append(todo.release, c.ID)
+			withdrawn[r.interval] = true
+			id := nextID(r.interval)
+			todo.submit, todo.release = append(todo.submit, withdrawal(id, now)), append(todo.release, id)
 		}
 	}
 	return todo
+}
+
+// distinct drops the pieces that an event asks for twice.
+func distinct(pieces []directive, now time.Time) []directive {
+	type key struct {
+		identity
+		fromMS, toMS int64
+	}
+	seen := map[key]bool{}
+	return slices.DeleteFunc(pieces, func(d directive) bool {
+		k := key{d.identity(), later(d.from, now).UnixMilli(), d.to.UnixMilli()}
+		twice := seen[k]
+		seen[k] = true
+		return twice
+	})
+}
+
+// commandFor finds the command that carries out a piece.
+func (h history) commandFor(d directive, now time.Time) (id string, found bool) {
+	for _, r := range slices.Backward(h[d.eventID]) {
+		if !r.endsWith(d) || !r.isOf(d) {
+			continue
+		}
+		sameStart := later(r.Start, now).Sub(later(d.from, now)).Abs() < rounding
+		// One that ran out did so by a clock that was ahead of this leader's.
+		if r.Open() && sameStart || r.Outcome == command.Completed {
+			return r.ID, true
+		}
+	}
+	return "", false
+}
+
+// baselineGroup finds the baseline of an interval that is counted from present power, or returns "".
+// An interval goes on, with its baseline, if another event splits it or the utility only moves its end.
+func (h history) baselineGroup(d directive, now time.Time) (group string) {
+	for _, r := range slices.Backward(h[d.eventID]) {
+		sameRun := r.Start.Before(d.whole.to) && r.until.After(d.whole.from.Add(rounding)) && !d.whole.from.After(later(r.Start, now))
+		if r.what != d.what || !sameRun || r.isWithdrawal() {
+			continue
+		}
+		// If the event was written after the command was released, the utility has called again.
+		masked := r.EndedBy == Sender && d.changed.Before(r.End)
+		recovered := later(r.until, r.ReleasedAt().Add(r.Real(r.WindowS())))
+		switch {
+		case !r.Open() && !masked && r.Outcome != command.Completed, now.After(recovered):
+			return group
+		case r.Started():
+			return cmp.Or(group, r.BaselineGroup())
+		case r.Open():
+			group = cmp.Or(group, r.BaselineGroup())
+		}
+	}
+	return group
 }
 
 // chop ends very long directives at fixed dates, since a command must have an end.
@@ -127,7 +152,7 @@ func (d directive) request(id string, grid config.Grid, now time.Time, clockScal
 	r.StartAt = later(d.from, now)
 	r.FreshBaseline = d.fresh
 	r.ForS = d.to.Sub(r.StartAt).Seconds() * clockScale
-	r.Note = strings.TrimSpace(fmt.Sprintf("OpenADR %s of event %s %.60s", d.payloadType, d.eventID, d.eventName))
+	r.Note = strings.TrimSpace(fmt.Sprintf("%s%s of event %s %.60s", notePrefix, d.payloadType, d.eventID, d.eventName))
 	r.CutKW = &d.kw
 	if d.isCeiling {
 		r.CutKW, r.LimitKW = nil, &d.kw

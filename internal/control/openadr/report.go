@@ -5,10 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // report is the standard's reportRequest.
@@ -49,13 +46,14 @@ func (r *reporter) sendDue(ctx context.Context) {
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.cfg.Control.Samples}
 	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
 	sent := map[seriesKey]int{}
+	recorded := historyOf(r.commands())
 	var failure error
 	for _, e := range r.events() {
 		t, err := timetableOf(e, r.cfg.Grid.ClientName)
 		if err != nil || len(e.ReportDescriptors) == 0 {
 			continue
 		}
-		f.commands = slices.DeleteFunc(r.commands(), func(c command.Command) bool { return eventOf(c) != e.ID })
+		f.commands = recorded[e.ID]
 		for _, d := range e.ReportDescriptors {
 			s := seriesOf(d, t, period)
 			key := seriesKey{e.ID, s.slots[0].from.UnixMilli(), d}

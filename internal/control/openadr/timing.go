@@ -14,6 +14,10 @@ type span struct{ from, to time.Time }
 
 func (s span) empty() bool { return !s.to.After(s.from) }
 
+func (s span) overlaps(other span) bool {
+	return later(s.from, other.from).Before(earlier(s.to, other.to))
+}
+
 // slot is an interval placed in time.
 type slot struct {
 	span
@@ -40,6 +44,10 @@ func timetableOf(e event, site string) (timetable, error) {
 	intervals := e.Intervals
 	if len(intervals) == 0 && e.Period.Duration != nil {
 		intervals, t.implied = []interval{{}}, true
+	}
+	if e.cancelled() && !t.implied {
+		now := cmp.Or(e.called, e.changed())
+		return timetable{slots: []slot{{span: span{now, now}}}, end: now, immediate: now}, nil
 	}
 	var next time.Time
 	var shift time.Duration
@@ -70,6 +78,18 @@ func timetableOf(e event, site string) (timetable, error) {
 	}
 	t.bound(e.Duration)
 	return t, nil
+}
+
+// cancelled reports whether the event has the start "0001-01-01" and no length, which is how the
+// standard cancels one. That outranks whatever times its intervals have of their own.
+func (e event) cancelled() bool {
+	cancels := func(p period) bool {
+		return p.Start != nil && p.Start.IsZero() && p.Duration != nil && p.Duration.isZero()
+	}
+	if e.Period.Start == nil && len(e.Intervals) > 0 {
+		return cancels(e.Intervals[0].Period)
+	}
+	return cancels(e.Period)
 }
 
 func firstStart(e event, own *instant) (start, immediate time.Time) {

@@ -90,7 +90,7 @@ func (v *VEN) Run(ctx context.Context) {
 		v.setKnown(nil)
 		v.begin()
 		var running sync.WaitGroup
-		events := &poller{VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets)}
+		events := &poller{VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets), lastNow: map[string]event{}}
 		// Reports run apart, so that a slow one never delays an event.
 		for _, step := range []func(context.Context){events.pollOnce, (&reporter{VEN: v}).sendDue} {
 			running.Go(func() {

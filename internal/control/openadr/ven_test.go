@@ -41,7 +41,7 @@ func withLink(t *testing.T, test func(t *testing.T, l *link)) {
 		require.NoError(t, os.WriteFile(l.secretFile, []byte("\ufeff"+vtnSecret+"\r\n"), 0o600))
 		grid := config.Grid{
 			URL: vtnURL, ClientID: "larkspur", SecretFile: l.secretFile, ProgramID: "p1", Targets: []string{"north", "big"},
-			SimpleKW: []float64{400, 800, 1200}, ReportS: 10,
+			SimpleKW: []float64{400, 800, 1200}, ReportS: 10, ControlSetpoint: config.NegativeCuts, RelativeToPresent: true,
 		}
 		l.Cluster = apitest.New(t, func(ctx context.Context, n *apitest.Node) {
 			ven, err := New(Config{Grid: grid, Ledger: n.Ledger, Control: n.Server, Clock: n.Clock, Log: n.Log, Transport: l.mockVTN})
@@ -93,6 +93,17 @@ func (l *link) ven() *VEN {
 	leader, _ := l.Leader()
 	ven, _ := l.vens.Load(leader)
 	return ven.(*VEN)
+}
+
+// unavailable fails the calls to a path.
+func unavailable(path string) func(http.ResponseWriter, *http.Request) bool {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		fails := strings.Contains(r.URL.Path, path)
+		if fails {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return fails
+	}
 }
 
 func (l *link) failOver() {

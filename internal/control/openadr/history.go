@@ -1,0 +1,86 @@
+package openadr
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// history is the grid's commands by event, in the order in which they were recorded.
+type history map[string][]record
+
+func historyOf(commands []command.Command) history {
+	h := history{}
+	for _, c := range commands {
+		if r, ok := recordOf(c); ok {
+			h[r.interval.eventID] = append(h[r.interval.eventID], r)
+		}
+	}
+	return h
+}
+
+// lastTries has the highest TRY of each interval.
+func (h history) lastTries() map[identity]int {
+	tries := map[identity]int{}
+	for _, records := range h {
+		for _, r := range records {
+			tries[r.interval] = max(tries[r.interval], r.try)
+		}
+	}
+	return tries
+}
+
+// recall returns the grid's commands in the ledger's state, and the retired ones of the intervals
+// that still matter. An interval may outlast thousands of commands, and its ids and opt-outs with it.
+func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
+	commands := p.commands()
+	current := map[string]bool{}
+	for _, c := range commands {
+		current[c.ID] = true
+	}
+	known := historyOf(slices.Concat(slices.Collect(maps.Values(p.retired)), commands))
+	intervals := map[identity]bool{}
+	for _, d := range pieces {
+		intervals[d.identity()], intervals[d.formerIdentity()] = true, true
+	}
+	for eventID := range known {
+		for _, r := range known.optOuts(eventID, now) {
+			intervals[r.interval] = true
+		}
+	}
+	retired, lastTries := map[string]command.Command{}, known.lastTries()
+	for interval := range intervals {
+		for try := 1; ; try++ {
+			id := interval.id(try)
+			if current[id] {
+				continue
+			}
+			c, err := p.retiredCommand(id)
+			if err == nil {
+				retired[id] = c
+				continue
+			}
+			if !errors.Is(err, command.ErrNotFound) {
+				return nil, err
+			}
+			if try > lastTries[interval] {
+				break
+			}
+		}
+	}
+	p.retired = retired
+	commands = slices.AppendSeq(commands, maps.Values(retired))
+	slices.SortStableFunc(commands, func(a, b command.Command) int { return a.RecordedAt.Compare(b.RecordedAt) })
+	return historyOf(commands), nil
+}
+
+func (p *poller) retiredCommand(id string) (command.Command, error) {
+	// An open one was only recorded too late to be seen in the state.
+	if c, cached := p.retired[id]; cached && !c.Open() {
+		return c, nil
+	}
+	return p.cfg.Ledger.Command(id)
+}
