@@ -36,7 +36,7 @@ for no scope alone broke nearly everything; with that excused, all nine new test
 | The client assumed | What is so | Now |
 |---|---|---|
 | `targets` adds targeted events | It filters out the others | Two listings |
-| No unit means kW | The program gives defaults | It is read at each poll that needs it. While it has never been read, the event waits |
+| No unit means kW | The program gives defaults | It is read beside each poll that needs it. While it has never been read, the event waits |
 | A 409 means "already sent" | Names are unique across OpenLEADR's clients, and ours lacked the site, the unit and the end | A hash of all those; a 409 is checked against the site's own reports |
 | `active` is honoured | OpenLEADR ignores it | Below. Old events are also dropped, or each would have been sent a last report |
 | Durations have fractions only in seconds | OpenLEADR prints each part as a float | Accepted |
@@ -44,6 +44,7 @@ for no scope alone broke nearly everything; with that excused, all nine new test
 **Old events.** Raising the limit would cost 49 calls every 2 s for 2,400 events. Stopping at the first old page is wrong: the order is
 by priority first, so a new event can be anywhere. But any event that comes or goes shifts the last page. So a poll reads the ends, the
 pages with live events and a thirtieth of the rest (under 10 calls in that test), and everything only after a shift.
+That missed an event that came while another went: see [bugs/G6-new-event-unseen.md](bugs/G6-new-event-unseen.md).
 
 **"Now".** `modificationDateTime` restarts an event when it is renamed. `createdDateTime` misses the call when an event for tomorrow is
 brought forward, or an old one is used again. Neither stamp is enough, so this is the one thing remembered: in the ids of the event's
@@ -51,7 +52,7 @@ commands, which are replicated anyway. An identical event written again after it
 
 ## What is given up
 
-Reports have no such natural key in the ledger, so a new leader may repeat the latest one. A replicated cursor would cost a disk write
+Reports have no such natural key in the ledger, so a new leader asks the VTN which it has, and may repeat some if it will not say. A replicated cursor would cost a disk write
 a report and still not close the gap between sending and storing.
 
 ## Smaller rules

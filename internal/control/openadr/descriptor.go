@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// maxReportIntervals bounds one report.
-const maxReportIntervals = 1000
+// maxReportIntervals bounds one report. One that is asked for more goes in up to maxReportParts.
+const maxReportIntervals, maxReportParts = 1000, 20
 
 // reportDescriptor is an event's request for reports. Its numbers count the event's intervals.
 type reportDescriptor struct {
@@ -74,7 +74,7 @@ func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
 		s.step = s.count
 	}
 	s.first = min(s.first, endless)
-	s.count = min(s.count, maxReportIntervals)
+	s.count = min(s.count, maxReportIntervals*maxReportParts)
 	s.step = min(s.step, endless)
 	if s.reports < 0 || s.reports > endless {
 		s.reports = endless

@@ -61,10 +61,7 @@ func directivesOf(e event, t timetable, grid config.Grid, now, horizon time.Time
 		for _, p := range s.payloads {
 			for i, value := range p.Values {
 				d := directive{
-					eventID: e.ID, eventName: e.Name, payloadType: standardName(p.Type), changed: e.changed(), called: t.immediate, priority: math.MaxInt,
-				}
-				if e.Priority != nil {
-					d.priority = *e.Priority
+					eventID: e.ID, eventName: e.Name, payloadType: standardName(p.Type), changed: e.changed(), called: t.immediate, priority: e.rank(),
 				}
 				moves, err := d.read(value, e, grid)
 				if err != nil {
@@ -72,11 +69,12 @@ func directivesOf(e event, t timetable, grid config.Grid, now, horizon time.Time
 				}
 				d.span = s.part(i, len(p.Values))
 				d.to = earlier(d.to, t.end)
-				d.whole, d.what = d.span, whatOf(d.payloadType, d.kw, d.isCeiling)
+				d.whole = d.span
 				if d.from.Equal(t.immediate) {
 					d.from = earlier(d.from, now) // The VTN's clock may be ahead.
 				}
 				if moves && !d.empty() && d.to.After(now) {
+					d.what = whatOf(d.payloadType, d.kw, d.isCeiling)
 					directives = append(directives, d)
 				}
 			}
@@ -195,6 +193,9 @@ func unmasked(directives []directive, now, horizon time.Time) (standing []direct
 			standing = append(standing, d)
 		}
 	}
+	// rivals are the directives that start before the one in hand ends, less those that are over by its start.
+	var rivals []*directive
+	taken := 0
 	for _, d := range directives {
 		if len(standing) >= 2*maxDirectives && d.from.After(now) {
 			break
@@ -202,8 +203,12 @@ func unmasked(directives []directive, now, horizon time.Time) (standing []direct
 		if d.asksNothing() {
 			continue
 		}
+		for ; taken < len(directives) && directives[taken].from.Before(d.to); taken++ {
+			rivals = append(rivals, &directives[taken])
+		}
+		rivals = slices.DeleteFunc(rivals, func(other *directive) bool { return !other.to.After(d.from) })
 		from := d.from
-		for _, other := range directives {
+		for _, other := range rivals {
 			if !other.from.Before(d.to) {
 				break
 			}

@@ -36,6 +36,14 @@ type event struct {
 // changed is when the VTN last wrote the event.
 func (e event) changed() time.Time { return cmp.Or(e.Modified, e.Created).Truncate(time.Millisecond) }
 
+// rank is lower for the event that wins a conflict.
+func (e event) rank() int {
+	if e.Priority == nil {
+		return math.MaxInt
+	}
+	return *e.Priority
+}
+
 var objectIDPattern = regexp.MustCompile(`^[a-zA-Z0-9_-]{1,128}$`)
 
 // readEvent fails only if the event has no usable id.

@@ -36,12 +36,11 @@ func (h history) lastTries() map[identity]int {
 // recall returns the grid's commands in the ledger's state, and the retired ones of the intervals
 // that still matter. An interval may outlast thousands of commands, and its ids and opt-outs with it.
 func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
-	commands := p.commands()
 	current := map[string]bool{}
-	for _, c := range commands {
+	for _, c := range p.commands() {
 		current[c.ID] = true
 	}
-	known := historyOf(slices.Concat(slices.Collect(maps.Values(p.retired)), commands))
+	known := p.history()
 	intervals := map[identity]bool{}
 	for _, d := range pieces {
 		intervals[d.identity()], intervals[d.formerIdentity()] = true, true
@@ -60,7 +59,10 @@ func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
 			}
 			c, err := p.retiredCommand(id)
 			if err == nil {
-				retired[id] = c
+				// An open one was only recorded too late to be seen in the state.
+				if !c.Open() {
+					retired[id] = c
+				}
 				continue
 			}
 			if !errors.Is(err, command.ErrNotFound) {
@@ -71,15 +73,24 @@ func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
 			}
 		}
 	}
+	p.mu.Lock()
 	p.retired = retired
-	commands = slices.AppendSeq(commands, maps.Values(retired))
+	p.mu.Unlock()
+	return p.history(), nil
+}
+
+// history has the commands in the ledger's state, and the retired ones last recalled.
+func (v *VEN) history() history {
+	commands := v.commands()
+	v.mu.Lock()
+	commands = append(slices.Collect(maps.Values(v.retired)), commands...)
+	v.mu.Unlock()
 	slices.SortStableFunc(commands, func(a, b command.Command) int { return a.RecordedAt.Compare(b.RecordedAt) })
-	return historyOf(commands), nil
+	return historyOf(commands)
 }
 
 func (p *poller) retiredCommand(id string) (command.Command, error) {
-	// An open one was only recorded too late to be seen in the state.
-	if c, cached := p.retired[id]; cached && !c.Open() {
+	if c, cached := p.retired[id]; cached {
 		return c, nil
 	}
 	return p.cfg.Ledger.Command(id)

@@ -2,6 +2,7 @@ package openadr
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,12 +19,14 @@ const (
 	pagesAtOnce = 8
 	// sweepPolls is how many polls it takes to read again every page of events that are over.
 	sweepPolls = 30
+	// shortPages is the longest list that every poll reads whole.
+	shortPages = 20
 )
 
 // listing follows the answer to one query for events. A VTN may ignore
-// "active" and list years of them, so a poll reads only the pages that hold a
-// live event, the two ends, and a share of the rest. An event that comes or
-// goes shifts the last page, and then the whole list is read.
+// "active" and list years of them, so of a long list a poll reads only the pages
+// that hold a live event, those where a new one would be put, and a share of
+// the rest. If any has shifted, the whole list is read.
 type listing struct {
 	query url.Values
 	// pages is the list as last read. Its last page is empty.
@@ -34,6 +37,8 @@ type listing struct {
 type page struct {
 	skip int
 	ids  []string
+	// ranks are the events' priorities.
+	ranks []int
 	// live leaves out the events that are long over.
 	live []event
 }
@@ -76,8 +81,9 @@ func (l *listing) read(ctx context.Context, v *vtn, isLive func(event) bool) (ev
 func (l *listing) refresh(fetch func(skips []int) ([]page, error)) (unmoved bool, err error) {
 	l.polls++
 	var chosen, skips []int
+	edges := l.edges()
 	for i, p := range l.pages {
-		if i == 0 || i >= len(l.pages)-2 || len(p.live) > 0 || (i+l.polls)%sweepPolls == 0 {
+		if len(l.pages) <= shortPages+1 || edges[i] || i == 0 || i >= len(l.pages)-2 || len(p.live) > 0 || (i+l.polls)%sweepPolls == 0 {
 			chosen, skips = append(chosen, i), append(skips, p.skip)
 		}
 	}
@@ -92,6 +98,25 @@ func (l *listing) refresh(fetch func(skips []int) ([]page, error)) (unmoved bool
 		l.pages[i] = fresh[n]
 	}
 	return len(chosen) > 0, nil
+}
+
+// edges finds the pages at which the priority changes. A VTN that sorts by priority and then by age puts a new
+// event there, and if it purges another at once, neither end of the list shifts. With very many, it sorts otherwise.
+func (l *listing) edges() map[int]bool {
+	edges := map[int]bool{}
+	lastPage, lastRank := -1, 0
+	for i, p := range l.pages {
+		for _, rank := range p.ranks {
+			if lastPage >= 0 && rank != lastRank {
+				edges[lastPage], edges[i] = true, true
+			}
+			lastPage, lastRank = i, rank
+		}
+	}
+	if len(edges) > 2*shortPages {
+		return nil
+	}
+	return edges
 }
 
 // readWhole goes on to an empty page, since a VTN may give short ones. It asks ahead, guessing that pages keep their length.
@@ -133,9 +158,12 @@ func (l *listing) fetch(ctx context.Context, v *vtn, skips []int, isLive func(ev
 			for _, raw := range listed {
 				e, err := readEvent(raw)
 				if err != nil {
-					return fmt.Errorf("GET /events: %w", err)
+					// One bad event must not hide the others.
+					sum := sha256.Sum256(raw)
+					e = event{ID: fmt.Sprintf("unnamed-%x", sum[:5]), unreadable: err}
 				}
 				pages[i].ids = append(pages[i].ids, e.ID)
+				pages[i].ranks = append(pages[i].ranks, e.rank())
 				if isLive(e) {
 					pages[i].live = append(pages[i].live, e)
 				}

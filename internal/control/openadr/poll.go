@@ -17,10 +17,18 @@ type poller struct {
 	*VEN
 	listings []*listing
 	programs map[string]program
+
+	programLookups lookups[program]
+	eventLookups   lookups[event]
 	// lastNow has the last version of each event that said "now" and has commands, however long it has been over.
 	lastNow map[string]event
-	// retired has the retired commands that the last poll needed, by id.
-	retired map[string]command.Command
+}
+
+func newPoller(v *VEN) *poller {
+	return &poller{
+		VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets), lastNow: map[string]event{},
+		programLookups: lookups[program]{fetch: v.vtn.program}, eventLookups: lookups[event]{fetch: v.vtn.event},
+	}
 }
 
 func (p *poller) pollOnce(ctx context.Context) {
@@ -72,28 +80,21 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 
 // gather returns the events for this site that are not long over.
 func (p *poller) gather(ctx context.Context) (map[string]event, error) {
-	now, events := p.cfg.Ledger.Now(), map[string]event{}
+	now := p.cfg.Ledger.Now()
 	isLive := func(e event) bool {
 		t, err := timetableOf(e, p.cfg.Grid.ClientName)
 		return err != nil || now.Sub(t.end) < afterlife
 	}
-	for _, l := range p.listings {
-		// An event that is over but was just edited may be edited again.
-		listed, err := l.read(ctx, p.vtn, func(e event) bool { return isLive(e) || now.Sub(e.changed()) < afterlife })
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range listed {
-			if len(p.cfg.Grid.Targets) == 0 || e.isFor(p.cfg.Grid.Targets) {
-				events[e.ID] = e
-			}
-		}
+	// An event that is over but was just edited may be edited again.
+	events, err := p.list(ctx, p.listings, func(e event) bool { return isLive(e) || now.Sub(e.changed()) < afterlife })
+	if err != nil {
+		return nil, err
 	}
 	if err := p.addAbsent(ctx, events); err != nil {
 		return nil, err
 	}
 	p.addPrograms(ctx, events)
-	recorded := historyOf(p.commands())
+	recorded := p.history()
 	for id, e := range events {
 		if t, _ := timetableOf(e, p.cfg.Grid.ClientName); !t.immediate.IsZero() {
 			e.called = p.calledAt(e, recorded[id])
@@ -108,6 +109,23 @@ func (p *poller) gather(ctx context.Context) (map[string]event, error) {
 	}
 	maps.DeleteFunc(p.lastNow, func(id string, _ event) bool { return recorded[id] == nil && events[id].ID == "" })
 	return events, ctx.Err()
+}
+
+// list returns the listed events that are wanted and are for this site.
+func (v *VEN) list(ctx context.Context, listings []*listing, wanted func(event) bool) (map[string]event, error) {
+	events := map[string]event{}
+	for _, l := range listings {
+		listed, err := l.read(ctx, v.vtn, wanted)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range listed {
+			if len(v.cfg.Grid.Targets) == 0 || e.isFor(v.cfg.Grid.Targets) {
+				events[e.ID] = e
+			}
+		}
+	}
+	return events, nil
 }
 
 func (v *VEN) read(e event, now time.Time) ([]directive, error) {
@@ -147,8 +165,14 @@ func (p *poller) addAbsent(ctx context.Context, events map[string]event) error {
 		}
 	}
 	maps.DeleteFunc(absent, func(id string, _ bool) bool { return events[id].ID != "" })
+	answers := p.eventLookups.ask(ctx, slices.Collect(maps.Keys(absent)))
 	for id := range absent {
-		switch e, err := p.vtn.event(ctx, id); {
+		got, answered := answers[id]
+		switch e, err := got.value, got.err; {
+		case !answered && known[id].ID != "":
+			events[id] = known[id]
+		case !answered:
+			events[id] = event{ID: id, unreadable: errors.New("it is no longer listed, and the VTN has yet to say whether it is deleted")}
 		case hasStatus(err, http.StatusNotFound):
 		case err != nil:
 			events[id] = event{ID: id, unreadable: fmt.Errorf("it is no longer listed, but is not known to be deleted: %w", err)}

@@ -1,10 +1,10 @@
 package openadr
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -22,11 +22,19 @@ type resource struct {
 	Intervals []interval `json:"intervals"`
 }
 
+// maxBacklog is how many of a series' latest reports a leader takes on when it first sees the series.
+const maxBacklog = 20
+
 // reporter sends reports during one spell of leadership.
 type reporter struct {
 	*VEN
-	// sent counts the reports that are done, for each series.
-	sent map[seriesKey]int
+	// made counts the reports of each series that have gone into the outbox.
+	made   map[seriesKey]int
+	outbox outbox
+	count  int
+	// ended brings, once, the events that ended before this spell and may still be owed reports.
+	ended      chan []event
+	lookedBack bool
 }
 
 type seriesKey struct {
@@ -35,55 +43,108 @@ type seriesKey struct {
 	descriptor reportDescriptor
 }
 
-// sendDue starts a series that is new to it at the latest report due, as the
-// standard asks. After a change of leader that report may be a repeat, under the same name.
+func newReporter(v *VEN) *reporter {
+	return &reporter{VEN: v, outbox: outbox{}, ended: make(chan []event, 1)}
+}
+
+// sendDue makes the reports whose time has come, and tries those that are owed.
 func (r *reporter) sendDue(ctx context.Context) {
-	const maxBacklog = 20
 	status, err := r.cfg.Control.Status()
 	if err != nil {
 		return
 	}
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.cfg.Control.Samples}
-	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
-	sent := map[seriesKey]int{}
-	recorded := historyOf(r.commands())
-	var failure error
-	for _, e := range r.events() {
-		t, err := timetableOf(e, r.cfg.Grid.ClientName)
-		if err != nil || len(e.ReportDescriptors) == 0 {
-			continue
-		}
+	recorded, made := r.history(), map[seriesKey]int{}
+	events := r.events()
+	for _, e := range events {
 		f.commands = recorded[e.ID]
-		for _, d := range e.ReportDescriptors {
-			s := seriesOf(d, t, period)
-			key := seriesKey{e.ID, s.slots[0].from.UnixMilli(), d}
-			due := s.due(f.now)
-			next, begun := r.sent[key]
-			if !begun {
-				next = due - 1
-			}
-			sent[key], err = r.sendRange(ctx, e, d, s, max(next, due-maxBacklog, sent[key]), due, f)
-			failure = cmp.Or(err, failure)
-		}
+		r.makeDue(e, f, made, false)
 	}
-	r.sent = sent
-	if ctx.Err() == nil {
-		r.reported(failure)
+	select {
+	case ended := <-r.ended:
+		for _, e := range ended {
+			if _, live := events[e.ID]; !live {
+				f.commands = recorded[e.ID]
+				r.makeDue(e, f, made, true)
+			}
+		}
+	default:
+	}
+	r.made = made
+	for _, lost := range r.outbox.trim(f.now) {
+		r.cfg.Log.Error("a report to the grid is given up", "report", lost.ReportName, "event", lost.EventID, "error", lost.failure)
+	}
+	r.outbox.strikeStored(ctx, r.vtn)
+	if err := r.outbox.send(ctx, r.vtn, f.now); ctx.Err() == nil {
+		r.reported(err)
 	}
 }
 
-// sendRange sends a series' reports from next up to due, and returns the first that is not done.
-func (r *reporter) sendRange(ctx context.Context, e event, d reportDescriptor, s series, next, due int, f facts) (int, error) {
-	for ; next < due; next++ {
-		slots := s.covers(next)
-		if len(slots) == 0 {
-			continue // They are listed early, but start after the event's end.
-		}
-		if err := r.vtn.report(ctx, r.compose(e, d, slots, f)); err != nil {
-			return next, err
-		}
+// makeDue puts an event's due reports in the outbox. A series that is new to this leader begins with the latest
+// one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
+func (r *reporter) makeDue(e event, f facts, made map[seriesKey]int, longOver bool) {
+	t, err := timetableOf(e, r.cfg.Grid.ClientName)
+	if err != nil {
+		return
 	}
-	return next, nil
+	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
+	for _, d := range e.ReportDescriptors {
+		s := seriesOf(d, t, period)
+		key := seriesKey{e.ID, s.slots[0].from.UnixMilli(), d}
+		due := s.due(f.now)
+		next, begun := r.made[key]
+		if !begun {
+			next = max(min(s.due(e.Created.Time), due-1), due-maxBacklog, 0)
+		}
+		for k := max(next, due-maxOwed, made[key]); k < due; k++ {
+			for slots := range slices.Chunk(s.covers(k), maxReportIntervals) {
+				o := &owed{report: r.compose(e, d, slots, f), dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver}
+				isBacklog := !begun && k < due-1 || longOver
+				if r.outbox[o.ReportName] == nil && (!isBacklog || o.hasValues()) {
+					r.count++
+					o.number, r.outbox[o.ReportName] = r.count, o
+				}
+			}
+		}
+		made[key] = max(next, due)
+	}
+}
+
+// lookBack finds the events that are long over but may be owed reports. The polls leave those out.
+func (r *reporter) lookBack(ctx context.Context) {
+	if r.lookedBack || r.events() == nil {
+		return
+	}
+	now, recorded := r.cfg.Ledger.Now(), historyOf(r.commands())
+	mayBeOwed := func(e event) bool {
+		t, err := timetableOf(e, r.cfg.Grid.ClientName)
+		return err == nil && len(e.ReportDescriptors) > 0 && now.Sub(t.end) >= afterlife && now.Sub(t.end) < owedFor
+	}
+	listings := listingsOf(r.cfg.Grid.ProgramID, r.cfg.Grid.Targets)
+	for _, l := range listings {
+		l.query.Del("active")
+	}
+	events, err := r.list(ctx, listings, mayBeOwed)
+	if err != nil {
+		r.lookedBack = isRefusal(err)
+		return
+	}
+	var ended []event
+	programs := map[string]program{}
+	for id, e := range events {
+		if _, read := programs[e.ProgramID]; !read && e.leavesUnitsToProgram() {
+			programs[e.ProgramID], _ = r.vtn.program(ctx, e.ProgramID) // A report states its own units.
+		}
+		e.program, e.called = programs[e.ProgramID], lastCalled(recorded[id])
+		ended = append(ended, e)
+	}
+	r.lookedBack = true
+	r.ended <- ended
+}
+
+// hasValues reports whether any interval says more than that it is missing.
+func (r report) hasValues() bool {
+	return slices.ContainsFunc(r.Resources[0].Intervals, func(in interval) bool { return len(in.Payloads) > 1 })
 }
 
 // compose marks every interval MISSING if the site cannot give the type at all.

@@ -24,9 +24,7 @@ func (p *poller) calledAt(e event, records []record) time.Time {
 		was = p.runOf(before)
 		e.called = was.called
 	case len(records) > 0:
-		if ms := records[len(records)-1].interval.calledMS; ms != 0 {
-			e.called = time.UnixMilli(ms)
-		}
+		e.called = lastCalled(records)
 	default:
 		e.called = cmp.Or(e.Created, e.Modified).Truncate(time.Millisecond)
 		was = p.runOf(e)
@@ -43,6 +41,14 @@ func (p *poller) calledAt(e event, records []record) time.Time {
 		return edited
 	}
 	return e.called
+}
+
+// lastCalled is zero if the last of an event's commands was given its start.
+func lastCalled(records []record) time.Time {
+	if len(records) == 0 || records[len(records)-1].interval.calledMS == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(records[len(records)-1].interval.calledMS)
 }
 
 // run is all that one version of an event asks, from the time at which it was called.

@@ -141,15 +141,23 @@ func (t timetable) at(n int) (slot, bool) {
 	return s, s.from.Before(t.end)
 }
 
+// maxRepeats bounds how far a repeating event is read ahead: to the horizon, if its intervals are of 5 minutes or more.
+const maxRepeats = int(horizon / (5 * time.Minute))
+
 // upcoming returns the slots that end after now, leaving out repeats that start after the horizon.
 func (t timetable) upcoming(now, horizon time.Time) (slots []slot) {
 	first := 0
 	if t.lap > 0 {
 		first = max(0, int(now.Sub(t.slots[0].from)/t.lap)-1) * len(t.slots)
 	}
-	for n := first; n < first+2*len(t.slots)+maxDirectives; n++ {
-		if s, ok := t.at(n); ok && s.to.After(now) && (n < len(t.slots) || s.from.Before(horizon)) {
+	for n := first; n < first+2*len(t.slots)+maxRepeats; n++ {
+		s, ok := t.at(n)
+		if ok && s.to.After(now) && (n < len(t.slots) || s.from.Before(horizon)) {
 			slots = append(slots, s)
+		}
+		// Intervals may be listed in any order, so only a whole lap shows that the horizon is passed.
+		if lapEnds := (n+1)%max(len(t.slots), 1) == 0; lapEnds && (t.lap == 0 || s.from.Add(-t.lap).After(horizon)) {
+			break
 		}
 	}
 	return slots

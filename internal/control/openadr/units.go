@@ -3,9 +3,11 @@ package openadr
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -22,6 +24,8 @@ type program struct {
 	Descriptors []payloadDescriptor `json:"payloadDescriptors"`
 	// unknown is why it has never been read.
 	unknown error
+	// hiddenAt is when the VTN last kept it from the site, if it does.
+	hiddenAt time.Time
 }
 
 func unitsIn(descriptors []payloadDescriptor, objectType, payloadType string) string {
@@ -60,28 +64,41 @@ func (e event) leavesUnitsToProgram() bool {
 		slices.ContainsFunc(e.ReportDescriptors, func(d reportDescriptor) bool { return d.Units == "" })
 }
 
-// addPrograms reads the programs that events need. One that cannot be read now stays as it was.
+// addPrograms gives events the programs that they need. One that cannot be read now stays as it was.
 func (p *poller) addPrograms(ctx context.Context, events map[string]event) {
+	// Each refusal costs a new token.
+	const hiddenPause = time.Minute
 	programs := map[string]program{}
-	for id, e := range events {
-		if !e.leavesUnitsToProgram() {
+	var due []string
+	for _, e := range events {
+		if _, done := programs[e.ProgramID]; done || !e.leavesUnitsToProgram() {
 			continue
 		}
-		if _, done := programs[e.ProgramID]; !done {
-			last, had := p.programs[e.ProgramID]
-			fresh, shown, err := p.vtn.program(ctx, e.ProgramID)
-			switch {
-			case shown:
-				last = fresh
-			case had && last.unknown == nil:
-			case err != nil:
-				last = program{unknown: err}
-			default:
-				last = program{}
-				p.cfg.Log.Warn("the VTN does not show the program, so powers without a unit are read as kW", "program", e.ProgramID)
-			}
-			programs[e.ProgramID] = last
+		last, had := p.programs[e.ProgramID]
+		if !had {
+			last.unknown = errors.New("the VTN has yet to send that")
 		}
+		programs[e.ProgramID] = last
+		if time.Since(last.hiddenAt) > hiddenPause {
+			due = append(due, e.ProgramID)
+		}
+	}
+	for id, got := range p.programLookups.ask(ctx, due) {
+		last := programs[id]
+		switch hidden := !got.value.hiddenAt.IsZero(); {
+		case got.err == nil && !hidden:
+			last = got.value
+		case last.unknown == nil:
+			last.hiddenAt = got.value.hiddenAt
+		case hidden:
+			last = got.value
+			p.cfg.Log.Warn("the VTN does not show the program, so powers without a unit are read as kW", "program", id)
+		default:
+			last.unknown = got.err
+		}
+		programs[id] = last
+	}
+	for id, e := range events {
 		e.program = programs[e.ProgramID]
 		events[id] = e
 	}

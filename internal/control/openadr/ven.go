@@ -53,6 +53,8 @@ type VEN struct {
 	mu sync.Mutex
 	// known is the events of the last whole poll. The map is replaced, never changed.
 	known map[string]event
+	// retired has the retired commands that the last poll needed, by id. It too is replaced, and only by the poller.
+	retired map[string]command.Command
 }
 
 // New checks the files that the link needs.
@@ -90,9 +92,9 @@ func (v *VEN) Run(ctx context.Context) {
 		v.setKnown(nil)
 		v.begin()
 		var running sync.WaitGroup
-		events := &poller{VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets), lastNow: map[string]event{}}
+		events, reports := newPoller(v), newReporter(v)
 		// Reports run apart, so that a slow one never delays an event.
-		for _, step := range []func(context.Context){events.pollOnce, (&reporter{VEN: v}).sendDue} {
+		for _, step := range []func(context.Context){events.pollOnce, reports.sendDue, reports.lookBack} {
 			running.Go(func() {
 				step(term)
 				wall.Every(term, v.cfg.Grid.PollPeriodS(), func() { step(term) })

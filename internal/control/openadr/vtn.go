@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
@@ -67,35 +68,49 @@ func pageAt[T any](ctx context.Context, v *vtn, path string, query url.Values, s
 	return page, nil
 }
 
-// find looks through the first pages of a list.
-func find[T any](ctx context.Context, v *vtn, path string, query url.Values, wanted func(T) bool) (match T, found bool, err error) {
-	const most = 20 * pageSize
-	for skip := 0; skip < most; {
-		page, err := pageAt[T](ctx, v, path, query, skip)
-		if i := slices.IndexFunc(page, wanted); i >= 0 {
-			return page[i], true, nil
-		}
+// firstPages reads a list up to its end, or its first 10,000 objects.
+func firstPages[T any](ctx context.Context, v *vtn, path string, query url.Values) (all []T, err error) {
+	const most = 200 * pageSize
+	for len(all) < most {
+		page, err := pageAt[T](ctx, v, path, query, len(all))
 		if len(page) == 0 {
-			return match, false, err
+			return all, err
 		}
-		skip += len(page)
+		all = append(all, page...)
 	}
-	return match, false, nil
+	return all, nil
 }
 
-// program reports false, with no error, if the VTN keeps it from the site.
-func (v *vtn) program(ctx context.Context, id string) (p program, shown bool, err error) {
-	hidden := func() bool { return hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusForbidden) }
-	err = v.call(ctx, http.MethodGet, "/programs/"+url.PathEscape(id), nil, &p)
+// program marks one as hidden, with no error, if the VTN keeps it from the site.
+func (v *vtn) program(ctx context.Context, id string) (p program, err error) {
+	refused := func() bool { return hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusForbidden) }
+	if err = v.call(ctx, http.MethodGet, "/programs/"+url.PathEscape(id), nil, &p); !refused() {
+		return p, err
+	}
 	// One with targets may be shown only to a query that has them.
-	shown = err == nil
-	if hidden() && len(v.grid.Targets) > 0 {
-		p, shown, err = find(ctx, v, "/programs", url.Values{"targets": v.grid.Targets}, func(p program) bool { return p.ID == id })
+	if len(v.grid.Targets) > 0 {
+		var listed []program
+		listed, err = firstPages[program](ctx, v, "/programs", url.Values{"targets": v.grid.Targets})
+		if i := slices.IndexFunc(listed, func(p program) bool { return p.ID == id }); i >= 0 {
+			return listed[i], nil
+		}
 	}
-	if hidden() {
-		err = nil
+	if err != nil && !refused() {
+		return program{}, err
 	}
-	return p, shown, err
+	return program{hiddenAt: time.Now()}, nil
+}
+
+// storedReports names the site's reports that the VTN has for the event of a report.
+func (v *vtn) storedReports(ctx context.Context, like report) (names []string, err error) {
+	type named struct {
+		Name string `json:"reportName"`
+	}
+	stored, err := firstPages[named](ctx, v, "/reports", url.Values{"eventID": {like.EventID}, "clientName": {like.ClientName}})
+	for _, r := range stored {
+		names = append(names, r.Name)
+	}
+	return names, err
 }
 
 func (v *vtn) event(ctx context.Context, id string) (event, error) {
@@ -116,16 +131,16 @@ func (v *vtn) report(ctx context.Context, r report) error {
 	if err := v.call(ctx, http.MethodPost, "/reports", r, nil); !hasStatus(err, http.StatusConflict) {
 		return err
 	}
-	type named struct {
-		Name string `json:"reportName"`
-	}
-	own := url.Values{"eventID": {r.EventID}, "clientName": {r.ClientName}}
-	_, stored, _ := find(ctx, v, "/reports", own, func(other named) bool { return strings.HasPrefix(other.Name, r.ReportName) })
-	if stored {
+	if names, _ := v.storedReports(ctx, r); r.isAmong(names) {
 		return nil
 	}
 	r.ReportName += "-" + rand.Text()[:8]
 	return v.call(ctx, http.MethodPost, "/reports", r, nil)
+}
+
+// isAmong also finds a report that went under another name.
+func (r report) isAmong(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, r.ReportName) })
 }
 
 // call gets a new token, once, if the VTN no longer takes the one it gave.

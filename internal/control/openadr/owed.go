@@ -1,0 +1,113 @@
+package openadr
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// owedFor is how long a report is tried, and how far back a new leader looks for those never sent.
+	owedFor = 25 * time.Hour
+	// maxOwed bounds the reports that wait. The oldest give way.
+	maxOwed = 2000
+	// failuresPerRound spares a VTN that is down.
+	failuresPerRound = 3
+	// refusalPause is the wait between tries of a report that the VTN keeps refusing.
+	refusalPause = time.Minute
+)
+
+// owed is a report that the VTN has yet to take.
+type owed struct {
+	report
+	dueAt, triedAt time.Time
+	// number counts the reports made, so that they go in that order.
+	number, refusals int
+	failure          error
+	// unsure is set while an earlier leader may have sent it.
+	unsure bool
+	// ifMissing is set if it is so old that only the VTN's own list can show that it is owed.
+	ifMissing bool
+}
+
+// outbox holds the reports that are owed, by name.
+type outbox map[string]*owed
+
+// isRefusal reports whether the VTN answered, and objects to the request itself.
+func isRefusal(err error) bool {
+	failed, ok := errors.AsType[statusError](err)
+	return ok && failed.code < http.StatusInternalServerError && failed.code != http.StatusTooManyRequests
+}
+
+// inTurn puts first the reports that have waited longest for a try.
+func (o outbox) inTurn() []*owed {
+	return slices.SortedFunc(maps.Values(o), func(a, b *owed) int {
+		return cmp.Or(a.triedAt.Compare(b.triedAt), a.number-b.number)
+	})
+}
+
+// trim removes and returns the reports that are given up.
+func (o outbox) trim(now time.Time) (lost []*owed) {
+	for _, r := range slices.SortedFunc(maps.Values(o), func(a, b *owed) int { return a.dueAt.Compare(b.dueAt) }) {
+		if len(o) > maxOwed || now.Sub(r.dueAt) > owedFor && !r.triedAt.IsZero() {
+			delete(o, r.ReportName)
+			lost = append(lost, r)
+		}
+	}
+	return lost
+}
+
+// strikeStored asks the VTN which of the doubtful reports it has. If it will not say, the recent ones go again: better twice than never.
+func (o outbox) strikeStored(ctx context.Context, v *vtn) {
+	doubtful := map[string][]*owed{}
+	for _, r := range o {
+		if r.unsure {
+			doubtful[r.EventID] = append(doubtful[r.EventID], r)
+		}
+	}
+	for _, reports := range doubtful {
+		names, err := v.storedReports(ctx, reports[0].report)
+		if err != nil && !isRefusal(err) {
+			return
+		}
+		for _, r := range reports {
+			r.unsure = false
+			if err != nil && r.ifMissing || r.isAmong(names) {
+				delete(o, r.ReportName)
+			}
+		}
+	}
+}
+
+// send tries each report by itself, and says why any that were tried are still owed.
+func (o outbox) send(ctx context.Context, v *vtn, now time.Time) error {
+	failures := 0
+	for _, r := range o.inTurn() {
+		if failures == failuresPerRound {
+			break
+		}
+		if r.unsure && r.ifMissing || r.refusals >= failuresPerRound && now.Sub(r.triedAt) < refusalPause {
+			continue
+		}
+		r.triedAt, r.failure = now, v.report(ctx, r.report)
+		switch {
+		case r.failure == nil:
+			delete(o, r.ReportName)
+		case isRefusal(r.failure):
+			r.refusals++
+		default:
+			failures++
+		}
+	}
+	for _, r := range slices.Backward(o.inTurn()) {
+		if r.failure != nil {
+			return fmt.Errorf("%w (%s; %d are owed)", r.failure, r.ReportName, len(o))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package openadr
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const eachInterval = `, "reportDescriptors": [{"payloadType": "USAGE", "startInterval": 0, "numIntervals": 1, "frequency": 1, "repeat": -1}]`
+
+func (l *link) reportedIDs() (ids []int) {
+	l.with(func() {
+		for _, r := range l.reports {
+			for _, in := range r.Resources[0].Intervals {
+				ids = append(ids, in.ID)
+			}
+		}
+	})
+	slices.Sort(ids)
+	return ids
+}
+
+func TestANewLeaderSendsTheReportsThatFailedAndNoOthers(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.put("e", asks(in(0), "PT10S", simpleLevel, 1, 1, 1, 1, 1, 1)+eachInterval)
+		time.Sleep(25 * time.Second)
+		l.with(func() { l.interfere = unavailable("/reports") })
+		time.Sleep(30 * time.Second)
+		l.failOver()
+		time.Sleep(aPoll)
+		assert.ErrorContains(t, l.ven().Problem(), "are owed")
+		l.with(func() { l.interfere = nil })
+		time.Sleep(2 * aPoll)
+		assert.Equal(t, []int{10, 11, 12, 13, 14, 15}, l.reportedIDs())
+		assert.NoError(t, l.ven().Problem())
+	})
+}
+
+func TestAFailedReportOutlivesItsEvent(t *testing.T) {
+	for name, failOver := range map[string]bool{"one leader": false, "two leaders": true} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				l.with(func() { l.interfere = unavailable("/reports") })
+				l.put("e", asks(in(-afterlife), "PT10S", simpleLevel, 0)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`)
+				time.Sleep(20 * time.Second)
+				assert.ErrorContains(t, l.ven().Problem(), "HTTP 503")
+				if failOver {
+					l.failOver()
+					time.Sleep(2 * aPoll)
+				}
+				l.with(func() { l.interfere = nil })
+				time.Sleep(aPoll)
+				assert.Equal(t, []int{10}, l.reportedIDs())
+				l.failOver()
+				time.Sleep(3 * aPoll)
+				assert.Equal(t, []int{10}, l.reportedIDs())
+			})
+		})
+	}
+}
+
+func TestARefusedReportHoldsUpNoOther(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.with(func() {
+			l.interfere = func(w http.ResponseWriter, r *http.Request) bool {
+				if r.Method != http.MethodPost {
+					return false
+				}
+				body, _ := io.ReadAll(r.Body)
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				refused := bytes.Contains(body, []byte(`"id":11`))
+				if refused {
+					w.WriteHeader(http.StatusBadRequest)
+				}
+				return refused
+			}
+		})
+		l.put("e", asks(in(0), "PT5S", simpleLevel, 0, 0, 0, 0)+eachInterval)
+		time.Sleep(25 * time.Second)
+		assert.Equal(t, []int{10, 12, 13}, l.reportedIDs())
+		assert.ErrorContains(t, l.ven().Problem(), "HTTP 400")
+	})
+}
+
+func TestAReportOfVeryManyIntervalsGoesInParts(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.publish("e", fmt.Sprintf(`"intervalPeriod": {"start": %q, "duration": "PT1S"}, "duration": "PT1200S",
+			"reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`, in(-1200*time.Second)))
+		time.Sleep(aPoll)
+		assert.Len(t, slices.Compact(l.reportedIDs()), 1200)
+	})
+}
