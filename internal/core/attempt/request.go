@@ -96,6 +96,8 @@ type Progress struct {
 	// Model is set once the client has any event, which binds the answer to it.
 	Model  *Model
 	Tokens int
+	// UnvouchedTokens more are claimed by its event id, which it may have edited. They only tell readers of its key apart.
+	UnvouchedTokens int
 	// PromptTokens is an engine's count of the prompt, or 0 if this router has had none.
 	PromptTokens int
 	// Stranded is set if no new run could carry on from here.
@@ -107,7 +109,7 @@ func (p *Progress) events() int {
 	if p.Model == nil {
 		return 0
 	}
-	return 1 + p.Tokens
+	return 1 + p.Tokens + p.UnvouchedTokens
 }
 
 // Request is one client's request at one router. Its exported fields are for the shell to read.

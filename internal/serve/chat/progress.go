@@ -8,6 +8,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -27,6 +28,8 @@ const (
 	maxMarkBytes = 2048
 	// maxRestarts stops a request whose thinking brings engines down from going round the fleet.
 	maxRestarts = 8
+	// maxBytesPerToken is twice what prose has.
+	maxBytesPerToken = 8
 )
 
 // Stage says which part of its answer an event belongs to.
@@ -85,6 +88,11 @@ func (p Progress) Started() bool { return p.Stage != 0 }
 
 // Finished reports whether the client has all that an engine would produce.
 func (p Progress) Finished() bool { return p.Stage == StageFinished || p.Stage == StageCounted }
+
+// VouchedTokens is Tokens, held to what the Text bears out. A client can edit an event id, but a new engine reads only the text.
+func (p Progress) VouchedTokens() int {
+	return min(max(p.Tokens, len(p.Text)/maxBytesPerToken), len(p.Text))
+}
 
 // CheckContinuable returns why a new engine run cannot carry on from here, or nil.
 func (p Progress) CheckContinuable() *Error {
@@ -177,6 +185,9 @@ func parseMark(mark string) (Progress, error) {
 	if len(mark) > maxMarkBytes {
 		return p, errors.New("it is too long")
 	}
+	if strings.ContainsFunc(mark, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return p, errors.New("it has a character that no id has")
+	}
 	var encoded string
 	if _, err := fmt.Sscanf(mark, markVersion+"%c.%d.%d.%d.%s", &p.Stage, &p.Tokens, &p.TextBytes, &p.Sum, &encoded); err != nil {
 		return p, errors.New("it has another form")
@@ -192,7 +203,7 @@ func parseMark(mark string) (Progress, error) {
 	if err == nil {
 		_, err = fmt.Sscanf(string(plain), originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)
 	}
-	if err != nil || p.Pool == "" {
+	if err != nil || p.Pool == "" || !utf8.ValidString(p.ID+string(p.Pool)+p.Model+p.Revision) {
 		return p, errors.New("it is cut short or altered")
 	}
 	p.ID = idPrefix + p.ID

@@ -35,14 +35,18 @@ type tally struct {
 // Tokens is the length of the answer so far, over all its runs and choices.
 func (a *Answer) Tokens() int { return a.tokensBefore + a.tokensHere }
 
-// PromptTokens is the length of the client's prompt: an engine's count if there is one.
-func (a *Answer) PromptTokens() int { return cmp.Or(a.EnginePromptTokens(), a.request.PromptTokens) }
-
-// EnginePromptTokens is the engine's own count of the client's prompt, or 0 while it has given none.
-// vLLM gives it with the first token, and llama.cpp at the end.
-func (a *Answer) EnginePromptTokens() int {
-	return cmp.Or(a.origin.PromptTokens, max(0, a.enginePrompt-a.tokensBefore))
+// PromptTokens is the length of the client's prompt, as the client is told it: the first engine's count if there is one.
+// That may have come back in an event id, which a client can edit, so it is for nothing else.
+func (a *Answer) PromptTokens() int {
+	return cmp.Or(a.origin.PromptTokens, a.EnginePromptTokens(), a.request.PromptTokens)
 }
+
+// EnginePromptTokens is this engine's own count of the client's prompt, or 0 while it has given none.
+// vLLM gives it with the first token, and llama.cpp at the end.
+func (a *Answer) EnginePromptTokens() int { return max(0, a.enginePrompt-a.tokensBefore) }
+
+// EngineInputTokens is the same count with the text that the engine was given to continue.
+func (a *Answer) EngineInputTokens() int { return a.enginePrompt }
 
 // CachedTokens is how much of this run's prompt the engine found in its cache. Most engines say so only at the end, and some never.
 func (a *Answer) CachedTokens() (tokens int, known bool) {

@@ -151,7 +151,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	}
 	reply.Run = in.gate.answers.newID()
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.state.Owner = r
+	r.state.Owner, r.generated = r, propose.Generated
 	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {
 		in.gate.answers.add(r)

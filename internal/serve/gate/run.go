@@ -25,6 +25,8 @@ type run struct {
 	in      *instance
 	model   attempt.Model
 	adapter string
+	// generated is how many tokens of earlier runs the account holds beside the prompt.
+	generated int
 	// state is guarded by the instance's mutex.
 	state core.Run
 
@@ -200,7 +202,7 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if r.unheard && r.heardTokens == 0 {
-		in.account.Counted(r.state.Ticket, r.answer.EnginePromptTokens())
+		in.account.Counted(r.state.Ticket, r.answer.EngineInputTokens()-r.generated)
 	}
 	if r.unheard {
 		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens)
@@ -237,7 +239,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 		}
 		cachedTokens, known := r.answer.CachedTokens()
 		r.in.update(func(now core.Now) {
-			r.in.account.Counted(r.state.Ticket, r.answer.PromptTokens()) // llama.cpp counts only at the end
+			r.in.account.Counted(r.state.Ticket, r.answer.EnginePromptTokens()) // llama.cpp counts only at the end
 			if known {
 				r.in.account.Cached(now.S, r.state.Ticket, cachedTokens)
 			}

@@ -27,6 +27,9 @@ const MaxReplyBytes = 4 * chat.MaxAnswerBytes
 
 var errMalformed = errors.New("malformed message")
 
+// decoding takes strings as they are. They may hold a client's or an engine's bytes, and a message that cannot be read counts against its link.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // the options are valid
+
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {
 	if events, ok := message.(*Events); ok && len(events.Bytes) > maxCopiedBytes {
@@ -101,7 +104,7 @@ func (s *Stream) Receive() (Message, error) {
 		return nil, fmt.Errorf("%w: there is no kind %d", errMalformed, k)
 	}
 	message := reflect.New(messages[k].Elem()).Interface()
-	return message, cbor.Unmarshal(payload, message)
+	return message, decoding.Unmarshal(payload, message)
 }
 
 // Expect reads the next message, which must be of the kind of into.
@@ -113,7 +116,7 @@ func (s *Stream) Expect(into Message) error {
 	if k != kindOf(into) {
 		return fmt.Errorf("%w: kind %d instead of %d", errMalformed, k, kindOf(into))
 	}
-	return cbor.Unmarshal(payload, into)
+	return decoding.Unmarshal(payload, into)
 }
 
 func (s *Stream) readHeader() (kind, int, error) {

@@ -4,8 +4,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
@@ -46,7 +44,7 @@ func (s *Stream) Follow(taker Taker) *Failure {
 			}
 		case err == nil && k == kindFailure:
 			failure := &Failure{Cause: fleet.CauseLinkBroken}
-			_ = cbor.Unmarshal(payload, failure) // one that cannot be read is a broken link
+			_ = decoding.Unmarshal(payload, failure) // one that cannot be read is a broken link
 			return failure
 		case s.silenced.Load() || s.link.silenced.Load():
 			return &Failure{Cause: fleet.CauseLinkSilent}

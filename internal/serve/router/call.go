@@ -32,6 +32,8 @@ type call struct {
 	// mark and text are how much of the answer the client has, and tokens is its length.
 	mark, text []byte
 	tokens     int
+	// unvouchedTokens is the part of that length for which there is only the client's word.
+	unvouchedTokens int
 	// textTokens is the length at its last text. It and the engine's count of the prompt are for the request log.
 	textTokens, enginePromptTokens int
 	model                          attempt.Model
@@ -159,12 +161,17 @@ func (c *call) progress() attempt.Progress {
 	if err == nil {
 		c.stranded = from.CheckContinuable()
 	}
-	progress := attempt.Progress{Tokens: from.Tokens, PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil}
+	progress := attempt.Progress{PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil}
+	progress.Tokens = c.vouched(from.Tokens)
+	progress.UnvouchedTokens = from.Tokens - progress.Tokens
 	if from.Started() {
 		progress.Model = &attempt.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}
 	return progress
 }
+
+// vouched is what counts of an answer's length, for all that other requests share.
+func (c *call) vouched(tokens int) int { return max(tokens-c.unvouchedTokens, 0) }
 
 // verdict puts the request's end in the API's words.
 func (c *call) verdict() *chat.Error {

@@ -141,6 +141,7 @@ func (c *call) readResume(header http.Header) *chat.Error {
 		return chat.Invalid("", "%s belongs to another request", chat.HeaderLastEventID)
 	}
 	c.mark, c.text = []byte(mark), []byte(from.Text)
+	c.unvouchedTokens = from.Tokens - from.VouchedTokens()
 	if key != "" {
 		c.Key, c.Digest = gatelink.NewKey(c.apiKey.Name, key), c.request.Digest()
 		c.Repeated = header.Get(chat.HeaderRepeat) != ""

@@ -59,7 +59,7 @@ func (c *call) record(err *chat.Error) {
 		rt.metrics.late.WithLabelValues(c.Class.Name).Inc()
 	}
 	if c.Class.Allows(c.model.Pool) {
-		rt.metrics.tokens.WithLabelValues(c.Class.Name, string(c.model.Pool)).Add(float64(c.tokens))
+		rt.metrics.tokens.WithLabelValues(c.Class.Name, string(c.model.Pool)).Add(float64(c.vouched(c.tokens)))
 	}
 	if c.request.Stream && c.FirstS > 0 && !c.Resumed {
 		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS)

@@ -130,6 +130,6 @@ func (d *delivery) note(events *gatelink.Events) {
 		d.Advanced(nowS)
 		d.Delivered(nowS, d.rt.path.queueS(d.client.peer), d.tokens,
 			cmp.Or(d.enginePromptTokens, d.PromptTokens), d.request.MayPause || !d.request.Stream)
-		d.contextTokens.Store(int64(cmp.Or(d.enginePromptTokens, d.PromptTokens, 1) + d.tokens))
+		d.contextTokens.Store(int64(cmp.Or(d.enginePromptTokens, d.PromptTokens, 1) + d.vouched(d.tokens)))
 	}
 }
