@@ -63,6 +63,7 @@ func New(cfg Config) *Server {
 	s.now = cfg.Ledger.Now
 	s.Warn(cfg.Ledger.WrongClock)
 	s.Warn(cfg.Ledger.SlowDisks)
+	s.Warn(cfg.Ledger.Unfit)
 	s.route("GET "+ticketPath, auth.Command, Endpoint(s.getTicket))
 	s.routeChange("POST /v1/curtailments", s.postCurtailment)
 	s.routeChange("DELETE /v1/curtailments/{id}", s.deleteCurtailment)

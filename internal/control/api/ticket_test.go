@@ -172,7 +172,10 @@ func TestAForwardedCopyGetsTheFirstOutcome(t *testing.T) {
 		s.call(s.leader, "POST /v1/cordons", `{"selector": "m1"}`)
 		s.WriteTimes.Store(s.followers[0], 100*time.Millisecond)
 		s.WriteTimes.Store(s.followers[1], 100*time.Millisecond)
-		time.AfterFunc(50*time.Millisecond, func() { s.Cut(s.leader, s.followers...) })
+		time.AfterFunc(50*time.Millisecond, func() {
+			s.Cut(s.leader, s.followers...)
+			s.WriteTimes.Clear()
+		})
 		code, reply := s.call(s.followers[0], "DELETE /v1/cordons/m1", "")
 		assert.Equal(t, http.StatusOK, code, "its own first try had removed it: %v", reply)
 	})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,8 +32,8 @@ func (m mark) before(other mark) bool {
 type position struct {
 	Format  uint64   `json:"format"`
 	Members []string `json:"members"`
-	// Generation is 0 until a recovery from a lost quorum, and rises with each.
-	Generation uint64 `json:"generation"`
+	// Generation is 0 until the member has one. Earlier releases would misread it under the name that they use.
+	Generation uint64 `json:"generation_us"`
 	// Recovered is set from a recovery until the next entry.
 	Recovered bool   `json:"recovered"`
 	Term      uint64 `json:"term"`
@@ -43,6 +42,8 @@ type position struct {
 	// Mending is set while the member has yet to replace data that it found damaged. Damage is what it tells operators.
 	Mending bool   `json:"mending"`
 	Damage  string `json:"damage,omitempty"`
+	// WriteError is why its last write failed, if it did.
+	WriteError string `json:"write_error,omitempty"`
 	// SlowWriteS is how long its writes take, if that is slow.
 	SlowWriteS float64 `json:"slow_write_s,omitempty"`
 	// Committed is set if the member, asked to, has just committed an entry as leader.
@@ -65,9 +66,9 @@ func (p *position) raiseTo(other position) {
 // floorOf returns a member's floor from the positions heard since it started,
 // its own included, or says what it must wait for.
 func floorOf(cfg Config, heard map[string]position) (position, error) {
-	floor := position{}
-	for _, p := range heard {
-		floor.Generation = max(floor.Generation, p.Generation)
+	floor := position{Generation: siteGeneration(cfg, heard)}
+	if why := heard[cfg.Name].foreign(floor.Generation); why != "" {
+		return floor, fmt.Errorf("%s %s", cfg.Name, why)
 	}
 	var silent []string
 	var blanks int
@@ -79,12 +80,11 @@ func floorOf(cfg Config, heard map[string]position) (position, error) {
 		case !ok:
 			silent = append(silent, name)
 			continue
-		case p.Format != entryFormat:
-			return floor, fmt.Errorf("%s stores format %d, and this release format %d", name, p.Format, entryFormat)
-		case !slices.Equal(p.Members, cfg.Members):
-			return floor, fmt.Errorf("%s counts %v as the voting controllers, not %v", name, p.Members, cfg.Members)
-		case !p.blank() && p.Generation < floor.Generation:
-			return floor, fmt.Errorf("the data of %s is from before a recovery: stop it, move its data directory aside and start it again", name)
+		case p.mismatch(cfg) != "":
+			silent = append(silent, fmt.Sprintf("%s (it %s)", name, p.mismatch(cfg)))
+			continue
+		case p.foreign(floor.Generation) != "":
+			p = position{} // It knows as much of this ledger as one that was wiped.
 		}
 		if p.blank() || p.Mending {
 			blanks++
@@ -138,7 +138,7 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 	var err error
 	floor := position{}
 	if !l.cfg.unguarded {
-		floor, err = floorOf(l.cfg, l.askOthers(ctx, l.answer(ctx, false)))
+		floor, err = l.findFloor(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -155,7 +155,32 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 	return &joined{raft: node, guard: guard}, nil
 }
 
-// askOthers collects positions. If some member is silent it has the leader commit an entry.
+// findFloor asks the others. If what they say is not enough, it has the leader commit an entry.
+func (l *Ledger) findFloor(ctx context.Context) (position, error) {
+	own := l.answer(ctx, false)
+	heard := l.askOthers(ctx, own)
+	floor, err := floorOf(l.cfg, heard)
+	for name, p := range heard {
+		if err == nil || !p.Leading || p.mismatch(l.cfg) != "" || own.foreign(p.Generation) != "" {
+			continue
+		}
+		if vouched, failed := l.peers.ask(ctx, name, kindCommit); failed == nil {
+			heard[name] = vouched
+			floor, err = floorOf(l.cfg, heard)
+		}
+	}
+	if err != nil || floor.Generation != 0 {
+		return floor, err
+	}
+	// All have answered, and none has a ledger. One begins it, so that all take the same generation.
+	if first := l.cfg.Members[0]; first != l.cfg.Name {
+		return floor, fmt.Errorf("waiting for %s to begin the ledger", first)
+	}
+	floor.Generation = generationAt(l.cfg.Clock.UTC())
+	return floor, nil
+}
+
+// askOthers collects positions.
 func (l *Ledger) askOthers(ctx context.Context, own position) map[string]position {
 	heard := map[string]position{l.cfg.Name: own}
 	var mu sync.Mutex
@@ -170,13 +195,6 @@ func (l *Ledger) askOthers(ctx context.Context, own position) map[string]positio
 		})
 	}
 	asking.Wait()
-	for name, p := range heard {
-		if p.Leading && len(heard) < len(l.cfg.Members) {
-			if p, err := l.peers.ask(ctx, name, kindCommit); err == nil {
-				heard[name] = p
-			}
-		}
-	}
 	return heard
 }
 

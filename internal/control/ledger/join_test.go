@@ -80,6 +80,7 @@ func TestWipedMemberKeepsThePromisesThatItMayHaveMade(t *testing.T) {
 		c.startUntilJoined(wiped)
 		c.Cut(leader, wiped)
 		c.crash(leader, other)
+		generation := c.member(wiped).store.position().Generation
 
 		id, address := raft.ServerID(wiped), raft.ServerAddress(wiped)
 		header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(other), Addr: []byte(other)}
@@ -89,14 +90,14 @@ func TestWipedMemberKeepsThePromisesThatItMayHaveMade(t *testing.T) {
 			return transport
 		}
 		var appended raft.AppendEntriesResponse
-		require.NoError(t, peer(0).AppendEntries(id, address, &raft.AppendEntriesRequest{RPCHeader: header, Term: term - 1}, &appended))
+		require.NoError(t, peer(generation).AppendEntries(id, address, &raft.AppendEntriesRequest{RPCHeader: header, Term: term - 1}, &appended))
 		assert.False(t, appended.Success, "it must not count toward a deposed leader's quorum")
 
 		for _, inTerm := range []uint64{term, term + 1} {
 			var vote raft.RequestVoteResponse
 			request := &raft.RequestVoteRequest{RPCHeader: header, Term: inTerm, LastLogTerm: term, LastLogIndex: 1000}
 			assert.Error(t, peer(7).RequestVote(id, address, request, &vote), "from another generation")
-			require.NoError(t, peer(0).RequestVote(id, address, request, &vote))
+			require.NoError(t, peer(generation).RequestVote(id, address, request, &vote))
 			assert.Equal(t, inTerm > term, vote.Granted, "it must not vote twice in a term")
 		}
 	})

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -74,8 +76,8 @@ func (l *Ledger) Leader() string {
 	return string(id)
 }
 
-// Absent names the members that this one is not in touch with, and says how many more may fail before there is no quorum.
-// To a leader, a member that has not caught up since it started is absent.
+// Absent names the members that this one is not in touch with, and says how many more may fail with entries
+// still being recorded. To a leader, a member that has not joined since it started is absent.
 func (l *Ledger) Absent() (names []string, spare int) {
 	const silence = 500 * time.Millisecond
 	if lead, leading := l.Leading(); leading {
@@ -84,7 +86,41 @@ func (l *Ledger) Absent() (names []string, spare int) {
 	} else {
 		names = slices.DeleteFunc(l.cfg.others(), l.peers.clocks.heardLately)
 	}
-	return names, max(len(l.cfg.Members)-len(names)-l.cfg.quorum(), 0)
+	if l.Leader() == "" {
+		return names, 0
+	}
+	able := slices.DeleteFunc(slices.Clone(l.cfg.Members), func(name string) bool { return slices.Contains(names, name) || l.unfit(name) != "" })
+	return names, max(len(able)-l.cfg.quorum(), 0)
+}
+
+// Unfit names the members that answer but can store no entry, or returns nil.
+func (l *Ledger) Unfit() error {
+	var found []error
+	for _, name := range l.cfg.Members {
+		if why := l.unfit(name); why != "" {
+			found = append(found, fmt.Errorf("controller %s %s", name, why))
+		}
+	}
+	return errors.Join(found...)
+}
+
+func (l *Ledger) unfit(name string) (why string) {
+	p := l.store.position()
+	if name != l.cfg.Name {
+		if !l.peers.clocks.heardLately(name) {
+			return ""
+		}
+		generation := p.Generation
+		p = l.peers.lastPosition(name)
+		why = p.mismatch(l.cfg)
+		if why == "" && l.joined.Load() != nil {
+			why = p.foreign(generation)
+		}
+	}
+	if why == "" && p.WriteError != "" {
+		return "cannot write its ledger: " + p.WriteError
+	}
+	return why
 }
 
 // Others names the other members.

@@ -124,8 +124,8 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 	_ = conn.SetDeadline(askedAt.Add(peerTimeout))
 	err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
 	if err == nil {
-		p.clocks.note(name, answer, askedAt)
 		p.positions.Store(name, answer)
+		p.clocks.note(name, answer, askedAt)
 	}
 	return answer, err
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -39,12 +40,14 @@ func Recover(cfg Config) (Contents, error) {
 			return err
 		}
 		term, last := own.Term+1, own.Last.Index+2
-		return s.commit(change{
+		next := change{
 			Entries: []logEntry{{Term: term, Index: last - 1, Type: raft.LogCommand, Data: raise}, membersEntry(mark{term, last}, s.cfg.Members)},
 			Values: numbers(map[string]uint64{
-				keyGeneration: max(own.Generation+1, epochAt(now)), keyTerm: term, keyRecoveredIndex: last, keyMending: 0,
+				keyGeneration: max(own.Generation+1, generationAt(now)), keyTerm: term, keyRecoveredIndex: last, keyMending: 0,
 			}),
-		})
+		}
+		next.Values[keyMembers], _ = json.Marshal(s.cfg.Members) // Strings always can be.
+		return s.commit(next)
 	})
 }
 

@@ -66,12 +66,12 @@ func (w *writeTimer) idleFor(span time.Duration) bool {
 	return len(w.pending) == 0 && time.Since(w.lastAt) >= span
 }
 
-// probeDisk times a write whenever there has been none for a while, so that a slow disk
+// probeDisk times a write whenever there has been none for a while, so that a slow or full disk
 // is found before a command needs it, and one that has recovered is trusted again.
 func (l *Ledger) probeDisk(ctx context.Context) {
 	for pause(ctx, l.cfg.ProbePeriod/4) {
 		if l.store.timer.idleFor(l.cfg.ProbePeriod) {
-			_ = l.store.timed(l.store.probe) // Real writes report a disk that fails.
+			l.store.unprobed.Store(new(l.store.timed(l.store.probe)))
 		}
 	}
 }

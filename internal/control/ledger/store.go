@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,14 +15,20 @@ import (
 	"syscall"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 const storeFile = "ledger.db"
 
 // The keys of the numbers kept beside the log.
 const (
-	keyTerm           = "CurrentTerm" // Raft's own
-	keyGeneration     = "EbbgateGeneration"
+	keyTerm       = "CurrentTerm" // Raft's own
+	keyGeneration = "EbbgateGenerationUS"
+	// keyRecoveredAtS is read only: see inheritedGeneration.
+	keyRecoveredAtS = "EbbgateGeneration"
+	// keyMembers has their names, as JSON. The log may name others until the member has caught up.
+	keyMembers        = "EbbgateMembers"
 	keyRecoveredIndex = "EbbgateRecoveredIndex"
 	// keyMending is 1 from when damaged files are set aside until the member has caught up.
 	keyMending = "EbbgateMending"
@@ -31,8 +40,10 @@ type store struct {
 	snapshots *snapshots
 	cfg       Config
 	lock      *os.File
-	// failed is the last write's error, and unmended the last scrub's.
-	failed, unmended atomic.Pointer[error]
+	// inherited is the generation of data that has none stored.
+	inherited uint64
+	// failed is the last write's error, unprobed the last probe's, and unmended the last scrub's.
+	failed, unprobed, unmended atomic.Pointer[error]
 	// suspected asks for a scrub.
 	suspected chan struct{}
 	// aside is the newest directory of damaged files. It is kept here so that nobody who asks waits for the disk.
@@ -102,12 +113,17 @@ func (s *store) load() (members []string, err error) {
 	default:
 		err = s.logFile.load(data)
 	}
+	var state *command.State
 	if err == nil {
-		_, members, err = s.read()
+		state, members, err = s.read()
+	}
+	if stored, _ := s.Get([]byte(keyMembers)); err == nil && stored != nil {
+		err = json.Unmarshal(stored, &members)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", s.cfg.Dir, err)
 	}
+	s.inherited = inheritedGeneration(s.number(keyRecoveredAtS), state.Epoch)
 	return members, nil
 }
 
@@ -172,18 +188,20 @@ func (s *store) write(do func() error) error {
 		s.cfg.Log.Error("cannot write the ledger", "dir", s.cfg.Dir, "error", err)
 	}
 	s.failed.Store(&err)
+	s.unprobed.Store(nil)
 	return err
 }
 
-// patientStore holds Raft's term and vote. Raft panics if it cannot save a
-// term, so on a full disk this waits for room, and the member promises nothing meanwhile.
+// patientStore holds Raft's term and vote. On a full disk it waits for room, and the member promises nothing meanwhile.
+// Raft panics if it cannot save a term. And if it saves a vote's term but not its candidate, it takes the
+// candidate of an earlier term for the one that it has chosen, and gives that one its vote unchecked.
 type patientStore struct {
 	*store
 	ctx context.Context
 }
 
-func (s patientStore) SetUint64(key []byte, value uint64) error {
-	for s.write(func() error { return s.logFile.SetUint64(key, value) }) != nil {
+func (s patientStore) Set(key, value []byte) error {
+	for s.write(func() error { return s.logFile.Set(key, value) }) != nil {
 		if !pause(s.ctx, s.cfg.patience()) {
 			break // The member is stopping, and takes a new floor when it starts.
 		}
@@ -191,9 +209,16 @@ func (s patientStore) SetUint64(key []byte, value uint64) error {
 	return nil
 }
 
+func (s patientStore) SetUint64(key []byte, value uint64) error {
+	return s.Set(key, binary.BigEndian.AppendUint64(nil, value))
+}
+
+// failure is why the disk takes no writes, or nil.
 func (s *store) failure() error {
-	if err := s.failed.Load(); err != nil {
-		return *err
+	for _, err := range []*error{s.failed.Load(), s.unprobed.Load()} {
+		if err != nil && *err != nil {
+			return *err
+		}
 	}
 	return nil
 }
@@ -208,10 +233,15 @@ func (s *store) lastEntry() mark {
 
 func (s *store) position() position {
 	last, recoveredIndex := s.lastEntry(), s.number(keyRecoveredIndex)
-	return position{
-		Format: entryFormat, Generation: s.number(keyGeneration), Term: max(s.number(keyTerm), last.Term), Last: last,
+	p := position{
+		Format: entryFormat, Generation: cmp.Or(s.number(keyGeneration), s.inherited),
+		Term: max(s.number(keyTerm), last.Term), Last: last,
 		Recovered: recoveredIndex > 0 && recoveredIndex == last.Index, Mending: s.number(keyMending) != 0,
 	}
+	if err := s.failure(); err != nil {
+		p.WriteError = err.Error()
+	}
+	return p
 }
 
 // adopt readies the disk for Raft. A blank one gets the first entry, which is
@@ -219,9 +249,8 @@ func (s *store) position() position {
 // Raising the term makes Raft refuse the appends of deposed leaders.
 func (s *store) adopt(floor position, members []string) error {
 	own := s.position()
-	next := change{Values: numbers(map[string]uint64{
-		keyGeneration: max(own.Generation, floor.Generation), keyTerm: max(own.Term, floor.Term, 1),
-	})}
+	next := change{Values: numbers(map[string]uint64{keyGeneration: floor.Generation, keyTerm: max(own.Term, floor.Term, 1)})}
+	next.Values[keyMembers], _ = json.Marshal(members) // Strings always can be.
 	if own.Last.Index == 0 {
 		next.Entries = []logEntry{membersEntry(mark{1, 1}, members)}
 	}

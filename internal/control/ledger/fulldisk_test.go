@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFollowerThatCannotWriteIsNotSpare(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		c.fullDisks.Store(followers[0], true)
+		c.submit(leader, "a")
+		time.Sleep(2 * time.Second)
+		_, spare := c.member(leader).Absent()
+		assert.Zero(t, spare)
+		assert.ErrorContains(t, c.member(leader).Unfit(), followers[0]+" cannot write")
+
+		c.fullDisks.Clear()
+		time.Sleep(15 * time.Second)
+		_, spare = c.member(leader).Absent()
+		assert.Equal(t, 1, spare)
+		assert.NoError(t, c.member(leader).Unfit())
+	})
+}
+
+func TestNoneIsSpareWhileNoneLeads(t *testing.T) {
+	withCluster(t, 5, func(t *testing.T, c *cluster) {
+		c.start(c.names[:4]...)
+		time.Sleep(3 * time.Second)
+		_, spare := c.member("c0").Absent()
+		assert.Zero(t, spare)
+	})
+}
+
+func TestAVotesCandidateIsSavedThoughTheDiskFailsAfterItsTerm(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		cfg := c.config("c0")
+		s, err := lockStore(&cfg)
+		require.NoError(t, err)
+		defer s.Close()
+		votes, away := patientStore{s, t.Context()}, cfg.Dir+"-away"
+		require.NoError(t, votes.SetUint64([]byte("LastVoteTerm"), 7))
+		require.NoError(t, os.Rename(cfg.Dir, away))
+		time.AfterFunc(time.Second, func() { assert.NoError(t, os.Rename(away, cfg.Dir)) })
+		require.NoError(t, votes.Set([]byte("LastVoteCand"), []byte("c1")))
+		saved, err := votes.Get([]byte("LastVoteCand"))
+		require.NoError(t, err)
+		assert.Equal(t, "c1", string(saved))
+	})
+}

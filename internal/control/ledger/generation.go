@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Raft's terms and indexes can be compared only within one history. A site begins another whenever it starts
+// empty or recovers, and a backup from before that may have the higher term. So each history has a generation:
+// the time at which it began, in Unix microseconds. Members of two generations exchange no Raft message.
+
+func generationAt(now time.Time) uint64 { return uint64(max(now.UnixMicro(), 1)) }
+
+// inheritedGeneration is the generation of data that 0.4.0 or earlier wrote, from two facts in Unix seconds that all
+// its members share: the time of its last recovery or, if it had none, its first epoch. It is 0 if there is neither.
+func inheritedGeneration(recoveredAtS, epoch uint64) uint64 {
+	const perSecond = uint64(time.Second / time.Microsecond)
+	if recoveredAtS > 0 {
+		return recoveredAtS*perSecond + 1 // after a start in that same second
+	}
+	return epoch * perSecond
+}
+
+// siteGeneration is that of the member that leads or, if none does, the latest. It is 0 if none has begun.
+func siteGeneration(cfg Config, heard map[string]position) (generation uint64) {
+	for _, p := range heard {
+		if p.mismatch(cfg) != "" {
+			continue
+		}
+		if p.Leading {
+			return p.Generation
+		}
+		generation = max(generation, p.Generation)
+	}
+	return generation
+}
+
+// foreign says why a member's data is of another generation, or is empty.
+func (p position) foreign(generation uint64) string {
+	if p.Generation == 0 || p.Generation == generation {
+		return ""
+	}
+	began := func(generation uint64) string {
+		return time.UnixMicro(int64(generation)).UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("holds another ledger, such as one from before a recovery or an empty start: its own began at %s, and the site's at %s. "+
+		"If the site's is the right one, stop that controller, move its data directory aside and start it again",
+		began(p.Generation), began(generation))
+}
+
+// mismatch says why a member cannot work with this one whatever its data, or is empty.
+func (p position) mismatch(cfg Config) string {
+	switch {
+	case p.Format != entryFormat:
+		return fmt.Sprintf("stores format %d, and this release format %d: all controllers must run one release", p.Format, entryFormat)
+	case !slices.Equal(p.Members, cfg.Members):
+		return fmt.Sprintf("counts %v as the voting controllers, not %v", p.Members, cfg.Members)
+	}
+	return ""
+}
