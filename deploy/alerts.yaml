@@ -14,7 +14,7 @@ groups:
           summary: "The cut in force is short by {{ $value | humanize }}W."
 
       - alert: EbbgateOfferBelowCommitment
-        expr: max(ebbgate_available_watts) < max(ebbgate:commitment_watts) and max(ebbgate_state{state="normal"}) == 1
+        expr: max(ebbgate_available_watts) < max(ebbgate:commitment_watts) and (max(ebbgate_state{state="normal"}) == 1 or max(ebbgate_slack) == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

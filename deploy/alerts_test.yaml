@@ -29,6 +29,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'ebbgate_available_watts', values: 900000x40}
+      - {series: 'ebbgate_commitment_watts', values: 1200000x40}
+      - {series: 'ebbgate_state{state="normal"}', values: 0x40}
+      - {series: 'ebbgate_slack', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: EbbgateOfferBelowCommitment, eval_time: 19m}
+      - alertname: EbbgateOfferBelowCommitment
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Only 900kW is on offer, which is less than the site has promised."}
+
+  - interval: 1m
+    input_series:
       - {series: 'ebbgate_controller_leader{instance="a"}', values: 1x9 0x30}
       - {series: 'ebbgate_controller_leader{instance="b"}', values: 0x9 1x9 0x20}
     alert_rule_test:

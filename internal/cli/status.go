@@ -63,7 +63,11 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	if s.Command != nil {
 		printFact(w, "Command", "%s, by %s", describeCommand(*s.Command), s.Command.By)
-		printFact(w, "Baseline", "%s (%s)", formatPower(s.Command.Baseline.KW), s.Command.Baseline.Source)
+		source := string(s.Command.Baseline.Source)
+		if s.Command.LimitKW != nil && s.BaselineKW != s.Command.Baseline.KW {
+			source = "recent power"
+		}
+		printFact(w, "Baseline", "%s (%s)", formatPower(s.BaselineKW), source)
 		printFact(w, "Delivered", "%s", describeDelivery(s))
 	}
 	if s.State == planner.Short {
@@ -80,7 +84,7 @@ func printStatus(w io.Writer, s api.Status) {
 	printFact(w, "Readiness", "%s is kept on only so that there is something to cut", formatPower(s.ReadinessKW))
 	if s.FlexShare > 0 {
 		why := "for the cut"
-		if s.State == planner.Normal {
+		if s.Uncut() {
 			why = "ahead of a cut, as flex_ahead_share allows"
 		}
 		printFact(w, "Flexible work", "%.0f%% is moved off its first pool, %s", 100*s.FlexShare, why)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -36,7 +35,7 @@ func (s *Status) describeNodes(nodes []report.Node) {
 	for _, problem := range slices.Sorted(maps.Keys(having))[:min(len(having), mostProblems)] {
 		s.Warnings = append(s.Warnings, someOf(having[problem])+": "+problem)
 	}
-	if s.State == planner.Normal {
+	if s.Uncut() {
 		s.explainOffer(observing)
 	}
 }

@@ -152,10 +152,11 @@ func (s *Server) observe() {
 		s.recent.Add(command.Record{Periods: []command.Period{s.period}})
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 	}
-	if status.State == planner.Short && status.CommandID == next.commandID && status.ShortfallKW > s.period.ShortfallKW {
-		s.period.CommandID = status.CommandID
-		s.period.ShortfallKW = status.ShortfallKW
-		s.period.Reason = status.Reason
+	if status.State == planner.Short {
+		s.period.Note(command.Shortfall{CommandID: status.CommandID, KW: status.ShortfallKW, Reason: status.Reason})
+	}
+	for _, short := range status.OthersShort {
+		s.period.Note(command.Shortfall(short))
 	}
 }
 

@@ -33,6 +33,7 @@ var (
 // Only on the controller that plans, so that no stale figure is ever scraped.
 var (
 	stateDesc       = describe("state", "1 for the state that the site is in.", "state")
+	slackDesc       = describe("slack", "1 while the only commands are ceilings that hold nothing back.")
 	meterDesc       = describe("meter_state", "1 for the state of the facility meter. Absent if none is configured.", "state")
 	powerDesc       = describe("power_watts", "Facility power: the model's figure, trimmed by the meter.")
 	baselineDesc    = describe("baseline_watts", "The baseline of the command in force, or else recent mean power.")
@@ -120,6 +121,7 @@ func (s *site) metrics(emit emitter) {
 	for _, state := range possibleStates {
 		emit.flag(stateDesc, status.State == state, string(state))
 	}
+	emit.flag(slackDesc, status.Slack)
 	if s.config.Meter.Enabled() {
 		for _, state := range metering.States {
 			emit.flag(meterDesc, status.Meter == state, string(state))

@@ -125,7 +125,8 @@ func (r *Report) interval(fromS, toS float64) Interval {
 	row.CutKW = new(*row.BaselineKW - powerKW)
 	neededKW := metShare * row.TargetKW
 	if r.Command.LimitKW != nil {
-		neededKW = row.TargetKW
+		// Scaling to a part of the interval must not ask for more than the ceiling does.
+		neededKW = min(row.TargetKW, r.targetKW(*row.BaselineKW))
 	}
 	switch {
 	case disputed || r.Disputed:

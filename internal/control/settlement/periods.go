@@ -22,8 +22,10 @@ func (r *Report) readPeriods(periods []command.Period) {
 			during.Add(p.Users)
 			duringS += toS - fromS
 		}
-		if p.CommandID == r.ID {
-			r.addShortfall(Shortfall{min(max(fromS, 0), r.HeldS), min(toS, r.HeldS), p.ShortfallKW, p.Reason})
+		for _, short := range p.Shortfalls() {
+			if short.CommandID == r.ID && fromS < r.HeldS {
+				r.addShortfall(Shortfall{max(fromS, 0), min(toS, r.HeldS), short.KW, short.Reason})
+			}
 		}
 	}
 	r.Before = effectOf(before, beforeS)

@@ -34,6 +34,7 @@ type State struct {
 	Lanes     []Lanes
 	Readiness Readiness
 	Steering  Steering
+	Hold      Hold
 }
 
 // Clone returns a copy that shares nothing.
@@ -75,14 +76,18 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	if a.f.Fresh {
 		a.weighOptions()
 	}
-	if a.f.Renewed && order == nil {
+	if a.f.Renewed && a.Hold.Cutting(order) == nil {
 		a.followCommitment()
 	}
 	a.normal = a.ready()
 	choice := Choice{Allocation: a.normal, MovedShare: a.aheadShare()}
-	if order == nil {
+	a.followHold(order)
+	switch {
+	case order == nil:
 		a.Steering = Steering{}
-	} else {
+	case a.Hold.Free && a.f.UnheardS == 0: // with no reports, nobody would see a ceiling begin to bind
+		a.Steering, order = Steering{NoiseKW: a.f.NoiseKW(a.normal)}, nil
+	default:
 		choice.Allocation = a.steer(order)
 		choice.MovedShare = a.Steering.MovedShare
 	}

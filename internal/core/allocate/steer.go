@@ -65,12 +65,14 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 
 // moveFlexible moves flexible work only as far as the cut and its deadline need, since that costs answer quality.
 func (a *Allocator) moveFlexible(order *plan.Order, targetKW float64) {
-	s := &a.Steering
-	deadlineS := order.DeadlineFromS() + forecast.DeadlineS - a.f.NowS + a.f.AgeS
-	if deadlineS < tooLateS || order.RampDownKWPerS > 0 {
-		deadlineS = 0
+	s, needed := &a.Steering, 0.0
+	for _, each := range order.All() {
+		deadlineS := each.DeadlineFromS() + forecast.DeadlineS - a.f.NowS + a.f.AgeS
+		if deadlineS < tooLateS || each.RampDownKWPerS > 0 {
+			deadlineS = 0
+		}
+		needed = max(needed, a.NeededShare(each.BaselineKW, each.CutKW, targetKW, deadlineS))
 	}
-	needed := a.NeededShare(order.BaselineKW, order.CutKW, targetKW, deadlineS)
 	if a.f.NowS >= order.EndS {
 		needed = min(needed, s.MovedShare)
 	}
@@ -85,12 +87,21 @@ func AskedKW(atS float64, order *plan.Order) float64 {
 	return order.CutKW
 }
 
-// TargetKW is the facility power to aim for at a moment. A release climbs in a straight line to normal operation.
+// heldKW is the power to aim for at a moment, for one command in force.
+func (a *Allocator) heldKW(atS float64, order *plan.Order) float64 {
+	return order.BaselineKW - AskedKW(atS, order) - a.f.Site.UnconfirmedKW - marginKW(math.Abs(order.CutKW), order.Margin, a.Steering.NoiseKW)
+}
+
+// TargetKW is the facility power to aim for at a moment: the least that any command allows.
+// A release climbs in a straight line to normal operation.
 func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
-	s, site := &a.Steering, &a.f.Site
+	s := &a.Steering
 	var targetKW float64
 	if a.f.NowS < order.EndS {
-		targetKW = order.BaselineKW - AskedKW(atS, order) - site.UnconfirmedKW - marginKW(math.Abs(order.CutKW), order.Margin, s.NoiseKW)
+		targetKW = a.heldKW(atS, order)
+		for _, other := range order.Others {
+			targetKW = min(targetKW, a.heldKW(atS, other))
+		}
 	} else {
 		share := min((atS-order.EndS)/order.ReleaseS, 1)
 		normalKW := max(a.f.Power(a.normal, forecast.Settled).Mean, s.ReleaseFromKW)

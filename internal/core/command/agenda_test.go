@@ -15,7 +15,7 @@ import (
 
 func (s *site) foresee(nowS float64) ([]plan.Aim, []plan.Start) {
 	agenda := s.Agenda()
-	return agenda.Foresee(at(nowS), nowS, func(float64) float64 { return s.meterKW })
+	return agenda.Foresee(at(nowS), nowS, 0, func(float64) float64 { return s.meterKW })
 }
 
 func randomCommands(t *testing.T, seed uint64) *site {

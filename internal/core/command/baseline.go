@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -26,6 +27,9 @@ type Baseline struct {
 	Readiness Readiness `json:"readiness,omitzero"`
 	// PowerKW is what the site draws at this moment, or 0 if that is not known. Ramps start from it.
 	PowerKW float64 `json:"power_kw,omitempty"`
+	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
+	// An entry that lacks it must replay as it first ran.
+	HeldBackS *float64 `json:"held_back_s,omitempty"`
 }
 
 // Frozen is the baseline that a command is held to.
@@ -100,30 +104,62 @@ func (s *State) checkBaseline(c Command, e Entry) error {
 // kept is the baseline of a command that gives none. During a command or its release the meter
 // shows a site that is already cut, so that command's baseline is kept, if it still describes the site.
 func (s *State) kept(c *Command, e Entry) Frozen {
-	for _, id := range slices.Backward(s.Running) {
-		earlier := s.find(id)
-		if c.FreshBaseline || earlier.slack(e) {
-			continue
-		}
-		kept := earlier.Baseline
-		kept.InheritedFrom = cmp.Or(kept.InheritedFrom, earlier.ID)
-		if !c.Vetted {
-			return kept
-		}
-		own := kept.own()
-		mostKW := s.mostUncutKW(e)
-		if (!earlier.Vetted || earlier.SinceStartS(e.At) > plan.DefaultReleaseS+c.WindowS()) && own.KW > mostKW && c.far(own.KW, mostKW) {
-			return Frozen{KW: mostKW, Source: FromModel}
-		}
-		if kept.Disputed || !earlier.Open() || c.far(kept.KW, own.KW) {
-			return own
-		}
+	fresh := Frozen{KW: e.Baseline.KW, Source: FromModel, Readiness: e.Baseline.Readiness}
+	if e.Baseline.Measured {
+		fresh.Source = FromMeter
+	}
+	earlier := s.predecessor(e)
+	if earlier == nil || c.FreshBaseline {
+		return fresh
+	}
+	kept := earlier.Baseline
+	kept.InheritedFrom = cmp.Or(kept.InheritedFrom, earlier.ID)
+	if !c.Vetted {
 		return kept
 	}
-	if e.Baseline.Measured {
-		return Frozen{KW: e.Baseline.KW, Source: FromMeter, Readiness: e.Baseline.Readiness}
+	own := kept.own()
+	mostKW := s.mostUncutKW(e)
+	if (!earlier.Vetted || earlier.SinceStartS(e.At) > plan.DefaultReleaseS+c.WindowS()) && own.KW > mostKW && c.far(own.KW, mostKW) {
+		return Frozen{KW: mostKW, Source: FromModel}
 	}
-	return Frozen{KW: e.Baseline.KW, Source: FromModel, Readiness: e.Baseline.Readiness}
+	if kept.Disputed || !earlier.Open() || c.far(kept.KW, own.KW) {
+		return own
+	}
+	return kept
+}
+
+// predecessor is the command whose baseline a new one keeps, or nil. That is the latest cut or, with none,
+// the lowest ceiling that has held the site under its baseline ever since that was frozen.
+func (s *State) predecessor(e Entry) (ceiling *Command) {
+	site := e.Baseline
+	for _, c := range slices.Backward(s.running()) {
+		switch {
+		case c.LimitKW == nil, site.HeldBackS == nil && !c.slack(e):
+			return c
+		case site.HeldBackS == nil || *site.HeldBackS == 0 || c.outdated(e.At, site) || c.Baseline.own().KW < site.KW:
+		case ceiling == nil || *c.LimitKW < *ceiling.LimitKW:
+			ceiling = c
+		}
+	}
+	return ceiling
+}
+
+// outdated reports whether the site has run free since a ceiling's baseline was frozen. A ceiling may stand for years.
+func (c *Command) outdated(now time.Time, site Baseline) bool {
+	return site.HeldBackS != nil && now.Sub(c.StartedAt).Seconds()*c.ClockScale > *site.HeldBackS+plan.DefaultBaselineS
+}
+
+// standingBaselineKW is what a started command's figures count from now. That is its own baseline,
+// but for a ceiling that has outlived it, which asks only to be kept.
+func (c *Command) standingBaselineKW(now time.Time, site Baseline) float64 {
+	if c.LimitKW == nil || site.KW <= 0 || c.rampedKW(now) > c.allowedKW(now) {
+		return c.Baseline.KW
+	}
+	recentKW := min(site.KW, *c.LimitKW)
+	if c.outdated(now, site) {
+		return recentKW
+	}
+	return max(c.Baseline.KW, recentKW)
 }
 
 // mostUncutKW is the most that the site could be drawing with no command: what it draws, and the deepest cut asked.
@@ -132,8 +168,7 @@ func (s *State) mostUncutKW(e Entry) float64 {
 		return math.Inf(1)
 	}
 	cutKW := 0.0
-	for _, id := range s.Running {
-		c := s.find(id)
+	for _, c := range s.running() {
 		cutKW = max(cutKW, c.TargetKW()*(1+c.margin()))
 	}
 	return e.Baseline.KW + cutKW
@@ -151,8 +186,7 @@ func (f Frozen) own() Frozen {
 	return Frozen{KW: cmp.Or(f.SiteKW, f.KW), Source: cmp.Or(f.SiteSource, f.Source), InheritedFrom: f.InheritedFrom, Readiness: f.Readiness}
 }
 
-// slack reports whether the command is a ceiling that the site is well under
-// anyway. Such a one may stand for days, and its baseline says nothing of today.
+// slack guesses, for an entry with no HeldBackS, whether the command is a ceiling that the site is well under anyway.
 func (c *Command) slack(e Entry) bool {
 	const settledS, slackShare = plan.DefaultReleaseS + plan.DefaultBaselineS, 0.95
 	settled := c.Baseline.InheritedFrom == "" || c.SinceStartS(e.At) > settledS

@@ -44,6 +44,8 @@ type Command struct {
 	Vetted bool `json:"vetted,omitempty"`
 	// FromKW is the cut that was already in force when it started. A ramp down goes on from there.
 	FromKW float64 `json:"from_kw,omitempty"`
+	// Yields is set on a scheduled command with a limited ramp. Unless it names one, it replaces no command that its ramp has yet to reach.
+	Yields bool `json:"yields,omitempty"`
 	// EndCutKW is how much of its cut was really there when it ended, if that is known. Its release starts from there.
 	EndCutKW *float64 `json:"end_cut_kw,omitempty"`
 	// Warning says why it looked out of reach when it was scheduled.
@@ -142,7 +144,7 @@ func (c Command) levelKW(sharedKW float64) float64 {
 	return cmp.Or(c.Baseline.KW, c.BaselineKW, sharedKW) - *c.CutKW
 }
 
-// allowedKW is the most that a started command lets the site draw at a time, its release included.
+// allowedKW is the most that a started command lets the site draw at a time, its release included but not its ramp down.
 func (c Command) allowedKW(at time.Time) float64 {
 	switch {
 	case c.EndCutKW == nil && !at.After(c.End):
@@ -153,6 +155,18 @@ func (c Command) allowedKW(at time.Time) float64 {
 		return c.Baseline.KW - c.releasedKW()*c.unreleasedShare(at)
 	}
 }
+
+// rampedKW is allowedKW with the ramp down, which may take hours to reach that level.
+func (c Command) rampedKW(at time.Time) float64 {
+	if c.RampDownKWPerS == 0 || !c.inForce(at) {
+		return c.allowedKW(at)
+	}
+	fallenKW := c.FromKW + c.RampDownKWPerS*max(at.Sub(c.StartedAt).Seconds()*c.ClockScale, 0)
+	return max(c.allowedKW(at), c.Baseline.KW-fallenKW)
+}
+
+// inForce reports whether a started command has yet to end at a time.
+func (c Command) inForce(at time.Time) bool { return c.Open() && at.Before(c.End) }
 
 // weakens reports whether c would let the site draw more than other does.
 // powerKW stands in for a baseline that is not frozen yet.

@@ -11,8 +11,10 @@ import (
 const MaxAhead = 16
 
 // Foresee plays the commands out, were nobody to change them and the site to draw normalKW without them.
-// nowS is the planner's reading of now. It returns nothing if no command will limit power.
-func (a *Agenda) Foresee(now time.Time, nowS float64, normalKW func(windowS float64) float64) (aims []plan.Aim, starts []plan.Start) {
+// nowS is the planner's reading of now, and heldBackS is Baseline's. It returns nothing if no command will limit power.
+func (a *Agenda) Foresee(
+	now time.Time, nowS, heldBackS float64, normalKW func(windowS float64) float64,
+) (aims []plan.Aim, starts []plan.Start) {
 	future := a.ahead()
 	if len(future.Commands) == 0 {
 		return nil, nil
@@ -20,10 +22,11 @@ func (a *Agenda) Foresee(now time.Time, nowS float64, normalKW func(windowS floa
 	planS := func(at time.Time) float64 { return nowS + at.Sub(now).Seconds()*future.Commands[0].ClockScale }
 	for at, more := now, true; more; at, more = future.nextTurn(at, now) {
 		future.Advance(at, nil, func(windowS float64) Baseline {
-			if before := future.aim(at, planS(at), nowS); before.CommandID != "" {
-				return Baseline{KW: min(normalKW(windowS), before.KW)}
+			site := Baseline{KW: normalKW(windowS), HeldBackS: new(0.0)}
+			if before := future.aim(at, planS(at), nowS); before.CommandID != "" && before.KW < site.KW {
+				site.KW, site.HeldBackS = before.KW, new(heldBackS+planS(at)-nowS)
 			}
-			return Baseline{KW: normalKW(windowS)}
+			return site
 		})
 		aims = append(aims, future.aim(at, planS(at), nowS))
 	}

@@ -34,11 +34,45 @@ type Sample struct {
 type Period struct {
 	FromMS int64 `json:"from"`
 	ToMS   int64 `json:"to"`
-	// ShortfallKW is the largest that status reported, with its Reason, while CommandID bound.
+	// ShortfallKW is the largest that status reported for CommandID, with its Reason.
 	CommandID   string  `json:"command_id,omitempty"`
 	ShortfallKW float64 `json:"shortfall_kw,omitempty"`
 	Reason      string  `json:"reason,omitempty"`
-	Users       Users   `json:"users,omitzero"`
+	// Others has the same for each other command that was short.
+	Others []Shortfall `json:"others,omitempty"`
+	Users  Users       `json:"users,omitzero"`
+}
+
+// Shortfall is the most that one command lacked in a Period, and why.
+type Shortfall struct {
+	CommandID string  `json:"command_id"`
+	KW        float64 `json:"kw"`
+	Reason    string  `json:"reason"`
+}
+
+// Shortfalls has one entry for each command that was short.
+func (p Period) Shortfalls() []Shortfall {
+	if p.CommandID == "" {
+		return nil
+	}
+	return append([]Shortfall{{p.CommandID, p.ShortfallKW, p.Reason}}, p.Others...)
+}
+
+// Note keeps a shortfall if it is its command's largest so far.
+func (p *Period) Note(short Shortfall) {
+	all := p.Shortfalls()
+	switch at := slices.IndexFunc(all, func(known Shortfall) bool { return known.CommandID == short.CommandID }); {
+	case short.KW <= 0:
+		return
+	case at < 0:
+		all = append(all, short)
+	case short.KW > all[at].KW:
+		all[at] = short
+	}
+	p.CommandID, p.ShortfallKW, p.Reason = all[0].CommandID, all[0].KW, all[0].Reason
+	if len(all) > 1 {
+		p.Others = all[1:]
+	}
 }
 
 // Users counts what happened to requests.

@@ -3,57 +3,7 @@ package command
 import (
 	"slices"
 	"time"
-
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
-
-// Current returns the command that binds: the deepest in force or, failing that, one being released.
-func (s *State) Current(now time.Time) (Command, bool) {
-	if c := s.current(now); c != nil {
-		return *c, true
-	}
-	return Command{}, false
-}
-
-// Order is Current as the planner takes it, or nil. nowS is the planner's reading of now.
-func (s *State) Order(now time.Time, nowS float64) *plan.Order {
-	c := s.current(now)
-	if c == nil {
-		return nil
-	}
-	atS := func(at time.Time) float64 { return nowS + at.Sub(now).Seconds()*c.ClockScale }
-	order := &plan.Order{
-		CommandID:      c.ID,
-		StartS:         min(atS(c.StartedAt), nowS),
-		EndS:           atS(c.End),
-		BaselineKW:     c.Baseline.KW,
-		CutKW:          c.TargetKW(),
-		Margin:         c.margin(),
-		RampDownKWPerS: c.RampDownKWPerS,
-		ReleaseS:       c.ReleaseSpanS(),
-	}
-	if c.CutKW != nil {
-		order.CutKW = *c.CutKW
-	}
-	if releasing := s.deepest(now, Command.ReleasedAt); releasing != c {
-		order.RampKW = releasing.allowedKW(now)
-	}
-	if active := s.deepestActive(now); active != nil && active != c {
-		order.ReleaseToKW = active.allowedKW(now)
-	}
-	if c.RampDownKWPerS > 0 {
-		order.StartS -= c.FromKW / c.RampDownKWPerS
-	}
-	order.DueS = order.StartS
-	if c.StartedAt.Before(c.Start) {
-		order.DueS = max(atS(c.Start), order.StartS)
-	}
-	if !c.Open() {
-		// A leader with a slow clock must not bring back a command that has ended.
-		order.EndS = min(order.EndS, nowS)
-	}
-	return order
-}
 
 // Due reports whether a command should start, and over what window its baseline should be taken.
 func (s *State) Due(now time.Time) (due bool, windowS float64) {
@@ -69,38 +19,6 @@ func (s *State) Lapsed(now time.Time) bool {
 	return slices.ContainsFunc(s.Commands, func(c Command) bool {
 		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start))
 	})
-}
-
-// current prefers an active cut to a deeper one's release, which then only leads
-// up to it. A ceiling above the released command's baseline may never be reached,
-// so it leaves that release alone, and only bounds it.
-func (s *State) current(now time.Time) *Command {
-	deepest := s.deepest(now, Command.ReleasedAt)
-	if active := s.deepestActive(now); active != nil && active.allowedKW(now) < deepest.Baseline.KW {
-		return active
-	}
-	return deepest
-}
-
-func (s *State) deepestActive(now time.Time) *Command {
-	return s.deepest(now, func(c Command) time.Time {
-		if !c.Open() {
-			return time.Time{}
-		}
-		return c.End
-	})
-}
-
-// deepest is the command that allows least power, among those that count until after now.
-func (s *State) deepest(now time.Time, countsUntil func(Command) time.Time) *Command {
-	var deepest *Command
-	for _, id := range s.Running {
-		c := s.find(id)
-		if now.Before(countsUntil(*c)) && (deepest == nil || c.allowedKW(now) <= deepest.allowedKW(now)) {
-			deepest = c
-		}
-	}
-	return deepest
 }
 
 // expectedAt is the command that a new one starting at a time would replace, if nothing changes
@@ -161,14 +79,18 @@ func (s *State) start(c *Command, e Entry) {
 		c.Baseline = Frozen{}
 		return
 	}
-	if earlier := s.deepest(e.At, Command.ReleasedAt); earlier != nil {
-		c.FromKW = max(0, c.Baseline.KW-max(earlier.allowedKW(e.At), e.Baseline.PowerKW))
+	levelKW := (*Command).rampedKW
+	if e.Baseline.HeldBackS == nil {
+		levelKW = (*Command).allowedKW
 	}
-	c.Ahead = e.At.Before(c.Start)
+	if earlier := least(s.running(), e.At, levelKW); earlier != nil {
+		c.FromKW = max(0, c.Baseline.KW-max(levelKW(earlier, e.At), e.Baseline.PowerKW))
+	}
+	c.Yields = e.Baseline.HeldBackS != nil && c.RampDownKWPerS > 0 && c.Start.After(c.RecordedAt)
+	c.Outcome, c.StartedAt, c.Ahead = Active, e.At, e.At.Before(c.Start)
 	if !c.Ahead {
 		s.takeOver(c, e)
 	}
-	c.Outcome, c.StartedAt = Active, e.At
 	s.Running = append(s.Running, c.ID)
 }
 
@@ -183,7 +105,8 @@ func (s *State) takeOver(c *Command, e Entry) {
 	}
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
 		other := s.find(id)
-		if replaceable(other) && !other.pending() && !other.Alongside && !other.End.After(c.End) && !c.weakens(*other, 0) {
+		weaker := c.weakens(*other, 0) || c.Yields && c.rampedKW(e.At) > other.rampedKW(e.At)
+		if replaceable(other) && !other.pending() && !other.Alongside && !other.End.After(c.End) && !weaker {
 			other.finish(Replaced, e, c.ID)
 		}
 		return other != c && !other.Open() && other.RampUpKWPerS == 0

@@ -36,7 +36,7 @@ func (s *spell) step(nowS float64, now time.Time, order *plan.Order, week *commi
 		status.CommitmentKW = week.KW(now)
 	}
 	under := 0.0
-	if status.State == planner.Normal && status.AvailableKW < status.CommitmentKW {
+	if status.Uncut() && status.AvailableKW < status.CommitmentKW {
 		under = 1
 	}
 	numeric.Approach(&s.underShare, under, nowS-s.steppedAtS, underCommitmentMemoryS)
@@ -46,7 +46,7 @@ func (s *spell) step(nowS float64, now time.Time, order *plan.Order, week *commi
 
 // leadS is how long before its start the site must begin to shed, to be at a level by then.
 func (s *spell) leadS(levelKW float64) float64 {
-	cutKW := s.status.BaselineKW - levelKW
+	cutKW := s.status.NextBaselineKW() - levelKW
 	if cutKW <= 0 || s.status.State == "" {
 		return 0
 	}
@@ -62,10 +62,10 @@ func (s *spell) leadS(levelKW float64) float64 {
 
 // OutOfReach says why a scheduled command looks like too much even with full notice, or is empty.
 func (a Account) OutOfReach(r command.Request) string {
-	if a.BaselineKW <= 0 {
+	if a.NextBaselineKW() <= 0 {
 		return ""
 	}
-	cutKW := r.CutFromKW(a.BaselineKW)
+	cutKW := r.CutFromKW(a.NextBaselineKW())
 	reachKW := a.AvailableWithNoticeKW
 	committedKW := a.CommitmentKW
 	if a.Week != nil {

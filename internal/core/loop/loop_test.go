@@ -257,3 +257,11 @@ func TestACongestedRouterIsNamedUntilItSaysOtherwise(t *testing.T) {
 		assert.Equal(t, want, s.account.QueuesS)
 	}
 }
+
+func TestTimeUnderTheCommitmentCountsUnderACeilingThatDoesNotBind(t *testing.T) {
+	s := newSite(t)
+	s.apply(command.Entry{ClockScale: 1, Submit: &command.Request{ID: "ceiling", LimitKW: new(1e4), ForS: 86400, Alongside: true}})
+	s.run(readyLoop(0), leads(2), 200)
+	assert.Equal(t, "ceiling", s.account.CommandID)
+	assert.Greater(t, s.account.UnderCommitmentShare, 0.9)
+}

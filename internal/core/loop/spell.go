@@ -83,7 +83,7 @@ type Account struct {
 	QueuesS map[string]float64
 	// ReportAgeS is the time since any gate reported.
 	ReportAgeS float64
-	// UnderCommitmentShare is how much of the last half minute or so the offer was under the commitment, with no command in force.
+	// UnderCommitmentShare is how much of the last half minute or so the offer was under the commitment, with nothing held back.
 	UnderCommitmentShare float64
 	// Week is nil unless the commitment differs by the hour.
 	Week *commitment.Week
@@ -143,7 +143,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s := l.spell
 	s.planner.SetCordoned(command.Selected(s.roster.Members, agenda.Cordons...))
 	s.advance(nowS, now, &agenda)
-	order := agenda.Order(now, nowS)
+	order := agenda.OrderAt(now, nowS, s.baseline(nowS, plan.DefaultBaselineS))
 	made := s.step(nowS, now, order, l.week)
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
@@ -190,6 +190,7 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 			!slices.ContainsFunc(started, func(known command.Start) bool { return known.ID == c.ID }) {
 			baseline := command.Baseline{
 				KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-c.SinceStartS(now), c.WindowS()),
+				HeldBackS: new(0.0), // the schedule has allowed for ceilings already
 			}
 			started = append(started, command.Start{ID: c.ID, At: c.Start, Baseline: baseline})
 		}
@@ -211,15 +212,19 @@ func (l *Loop) Baseline(nowS, windowS float64) command.Baseline {
 
 func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	kw, measured := s.planner.BaselineKW(nowS, windowS)
-	return command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
+	baseline := command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
+	if s.status.State != "" {
+		baseline.HeldBackS = new(s.status.HeldBackS)
+	}
+	return baseline
 }
 
 func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Agenda, order *plan.Order) {
-	cutting := order != nil && order.CutKW > 0
+	cutting := order != nil && order.CutKW > 0 && !s.status.Slack
 	if !cutting {
 		s.normalKW, _ = s.planner.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
-	aims, starts := agenda.Foresee(now, nowS, func(windowS float64) float64 {
+	aims, starts := agenda.Foresee(now, nowS, s.status.HeldBackS, func(windowS float64) float64 {
 		if cutting {
 			return cmp.Or(s.normalKW, order.BaselineKW)
 		}

@@ -34,9 +34,7 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 		return
 	}
 	if !c.InForce {
-		window := e.history.window(e.nowS, plan.DefaultBaselineS)
-		floorKW := window.mean(e.nowS-plan.DefaultBaselineS, func(s *second) float64 { return s.FloorKW })
-		*c = commandRecord{InForce: true, Watched: c.Idle, Work: e.Work, FloorKW: floorKW, CooledKW: e.Work.CooledKW}
+		*c = commandRecord{InForce: true, Watched: c.Idle, Work: e.Work, FloorKW: e.baselineFloorKW(), CooledKW: e.Work.CooledKW}
 		e.Confirmed, e.GuessingForS = e.Work, 0
 	}
 	e.creditFall(elapsedS)
@@ -48,6 +46,24 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	}
 	if change := e.Work.minus(e.Confirmed); e.blind() && e.workKW(change) < 0 {
 		c.BlindKW = e.distrust() * e.errorKW(change)
+	}
+}
+
+// baselineFloorKW is the floor in a baseline that ends now.
+func (e *Estimator) baselineFloorKW() float64 {
+	window := e.history.window(e.nowS, plan.DefaultBaselineS)
+	return window.mean(e.nowS-plan.DefaultBaselineS, func(s *second) float64 { return s.FloorKW })
+}
+
+// NewBaseline says that a command has taken a baseline of its own while another was in force. Other load is then counted
+// from that one. If an older cut stays, the higher of the two floors is used, so that neither claims a fall in other load.
+func (e *Estimator) NewBaseline(olderCutStays bool) {
+	switch c := &e.Command; {
+	case !c.InForce:
+	case olderCutStays:
+		c.FloorKW = max(c.FloorKW, e.baselineFloorKW())
+	default:
+		*c = commandRecord{Idle: true}
 	}
 }
 

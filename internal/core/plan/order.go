@@ -1,6 +1,8 @@
 package plan
 
-// Order is a command as the planner sees it: the one in force, or the one
+import "slices"
+
+// Order is a command as the planner sees it: the one that binds, or the one
 // being released. Its times are on the planner's clock.
 type Order struct {
 	CommandID string
@@ -22,6 +24,27 @@ type Order struct {
 	// RampKW is the most that the site may draw now, while a deeper command's release is still climbing. 0 is no limit.
 	// It is steered to, but is no part of this command's figures.
 	RampKW float64
+	// Ceiling is set if the command gives a level and not a cut. It may then hold nothing back.
+	Ceiling bool
+	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
+	FreshBaseline bool
+	// NextBaselineKW is the baseline that a cut would get if it were called now. 0 is BaselineKW.
+	NextBaselineKW float64
+	// Others are the other commands in force. Each is kept too, and is judged by its own baseline and deadline.
+	Others []*Order
+}
+
+// All lists the order and its Others. It is empty for a nil order.
+func (o *Order) All() []*Order {
+	if o == nil {
+		return nil
+	}
+	return append([]*Order{o}, o.Others...)
+}
+
+// OnlyCeilings reports whether no cut is in force or being released.
+func (o *Order) OnlyCeilings() bool {
+	return o.RampKW == 0 && !slices.ContainsFunc(o.All(), func(each *Order) bool { return !each.Ceiling })
 }
 
 // DeadlineFromS is the time from which the order's deadline counts.

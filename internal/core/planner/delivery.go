@@ -26,20 +26,53 @@ const (
 	nearS = 2.0
 )
 
-// describeDelivery says how the command in force stands. It is short if the cut is forecast to miss
-// 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
+// Shortfall is what one command lacks, and why.
+type Shortfall struct {
+	CommandID string
+	KW        float64
+	Reason    string
+}
+
+// delivery is how one command stands.
+type delivery struct {
+	order                                   *plan.Order
+	state                                   State
+	deliveredKW, deliverableKW, shortfallKW float64
+	reason                                  string
+}
+
+// describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
 func (p *Planner) describeDelivery(nowS float64, status *Status) {
-	order := p.order
-	status.CommandID, status.TargetKW = order.CommandID, order.CutKW
-	status.DeliveredKW = order.BaselineKW - p.power.NowKW()
+	var told delivery
+	for _, order := range p.order.All() {
+		d := p.judge(nowS, order)
+		if d.state == Short {
+			d.reason += outOfHand(status.Pools)
+		}
+		switch {
+		case d.state == Short && told.state == Short:
+			status.OthersShort = append(status.OthersShort, Shortfall{order.CommandID, d.shortfallKW, d.reason})
+		case d.state == Short || order == p.order:
+			told = d
+		}
+	}
+	status.CommandID, status.BaselineKW, status.TargetKW = told.order.CommandID, told.order.BaselineKW, told.order.CutKW
+	status.State, status.Reason = told.state, told.reason
+	status.DeliveredKW, status.DeliverableKW, status.ShortfallKW = told.deliveredKW, told.deliverableKW, told.shortfallKW
+}
+
+// judge says how a command stands by its own baseline and deadline. It is short if the cut is forecast to miss
+// 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
+func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
+	d := delivery{order: order, deliveredKW: order.BaselineKW - p.power.NowKW()}
 	if nowS >= order.EndS {
-		status.State, status.DeliverableKW = Releasing, status.DeliveredKW
-		return
+		d.state, d.deliverableKW = Releasing, d.deliveredKW
+		return d
 	}
 	if leftS := order.DueS - nowS; leftS > 0 && order.DueS > order.StartS {
-		status.State = Shedding
-		status.DeliverableKW = min(max(p.inPlaceKW(leftS+forecast.HeldFromS), status.DeliveredKW), order.CutKW)
-		return
+		d.state = Shedding
+		d.deliverableKW = min(max(p.inPlaceKW(order.BaselineKW, leftS+forecast.HeldFromS), d.deliveredKW), order.CutKW)
+		return d
 	}
 	// Each step of a ramp has the same time to arrive as a whole cut has.
 	dueKW := func(aheadS float64) float64 {
@@ -49,30 +82,31 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
 	aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order)
-	status.DeliverableKW = min(p.cutAhead(toHoldS).Above(-cautionDeviations), max(aimKW, order.CutKW))
-	heldKW := status.DeliverableKW
+	d.deliverableKW = min(p.cutAhead(order, toHoldS).Above(-cautionDeviations), max(aimKW, order.CutKW))
+	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
-		heldKW = min(heldKW, status.DeliveredKW)
+		heldKW = min(heldKW, d.deliveredKW)
 	}
 	wholeKW := dueKW(toHoldS) - max((1-wholeShare)*math.Abs(dueKW(toHoldS)), noiseKW)
 
-	if status.DeliveredKW < promisedKW(order.CutKW) {
+	if order == p.order && d.deliveredKW < promisedKW(order.CutKW) {
 		p.lackedAtS = nowS
 	}
-	reachedKW, exposedKW := p.reachedKW(nowS, status.DeliveredKW)
+	reachedKW, exposedKW := p.reachedKW(order, nowS, d.deliveredKW)
 	switch {
 	case heldKW < wholeKW:
-		status.State, status.ShortfallKW = Short, dueKW(toHoldS)-heldKW
+		d.state, d.shortfallKW = Short, dueKW(toHoldS)-heldKW
 	case reachedKW-exposedKW < promisedKW(dueKW(0)):
-		status.State, status.ShortfallKW = Short, dueKW(0)-reachedKW+exposedKW
-	case status.DeliveredKW < promisedKW(order.CutKW) || sinceS < forecast.DeadlineS && nowS-max(p.lackedAtS, order.StartS) < confirmS:
-		status.State = Shedding
+		d.state, d.shortfallKW = Short, dueKW(0)-reachedKW+exposedKW
+	case d.deliveredKW < promisedKW(order.CutKW) || sinceS < forecast.DeadlineS && nowS-max(p.lackedAtS, order.StartS) < confirmS:
+		d.state = Shedding
 	default:
-		status.State = Holding
+		d.state = Holding
 	}
-	if status.State == Short {
-		status.Reason = p.whyShort(dueKW(0), exposedKW) + outOfHand(status.Pools)
+	if d.state == Short {
+		d.reason = p.whyShort(order, dueKW(0), exposedKW)
 	}
+	return d
 }
 
 // promisedKW is the least that counts as a cut's promised share. A ceiling above the baseline asks only to be kept.
@@ -81,24 +115,24 @@ func promisedKW(cutKW float64) float64 {
 }
 
 // cutAhead is the deepest cut that there can be at a time ahead.
-func (p *Planner) cutAhead(aheadS float64) forecast.Normal {
-	if !p.followed() {
-		return forecast.Normal{Mean: p.order.BaselineKW - p.power.NowKW()}
+func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
+	if !p.followed(order) {
+		return forecast.Normal{Mean: order.BaselineKW - p.power.NowKW()}
 	}
 	cut := p.allocator.Deepest().At(aheadS + p.forecaster.AgeS).Times(-1)
-	cut.Mean += p.order.BaselineKW
+	cut.Mean += order.BaselineKW
 	return cut
 }
 
 // followed reports whether nodes act on the command. Those that had it when they were last heard follow its schedule.
-func (p *Planner) followed() bool {
-	return p.latest.Obeyed || p.contact.cutOff && p.contact.lastS > p.order.StartS+plan.OverdueS && p.obeyed(p.contact.lastS)
+func (p *Planner) followed(order *plan.Order) bool {
+	return p.latest.Obeyed || p.contact.cutOff && p.contact.lastS > order.StartS+plan.OverdueS && p.obeyed(p.contact.lastS)
 }
 
 // reachedKW is the cut to judge the deadline by, and exposedKW what a fault that has just begun may yet take from it.
-func (p *Planner) reachedKW(nowS, deliveredKW float64) (reachedKW, exposedKW float64) {
-	sinceS := nowS - p.order.DeadlineFromS()
-	askedS := sinceS + p.contact.waitedS(p.order)
+func (p *Planner) reachedKW(order *plan.Order, nowS, deliveredKW float64) (reachedKW, exposedKW float64) {
+	sinceS := nowS - order.DeadlineFromS()
+	askedS := sinceS + p.contact.waitedS(order)
 	if forecast.DeadlineS/2 <= askedS && sinceS <= forecast.DeadlineS {
 		exposedKW = p.exposedKW(nowS)
 	}
@@ -106,19 +140,19 @@ func (p *Planner) reachedKW(nowS, deliveredKW float64) (reachedKW, exposedKW flo
 	case sinceS > forecast.DeadlineS:
 		return deliveredKW, 0
 	case askedS >= lastWordS: // chance can still act after the last word
-		return deliveredKW - min(p.allocator.Steering.NoiseKW, math.Abs(p.order.CutKW)), exposedKW
+		return deliveredKW - min(p.allocator.Steering.NoiseKW, math.Abs(order.CutKW)), exposedKW
 	default:
-		return max(min(p.cutAhead(forecast.DeadlineS-askedS).Above(1), p.order.CutKW), deliveredKW), exposedKW
+		return max(min(p.cutAhead(order, forecast.DeadlineS-askedS).Above(1), order.CutKW), deliveredKW), exposedKW
 	}
 }
 
-func (p *Planner) whyShort(dueKW, exposedKW float64) string {
+func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 	switch {
-	case !p.followed():
+	case !p.followed(order):
 		return "plans are not reaching most gates"
 	case !slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.Busy > 0 }):
 		return "no instance is busy, so there is no power left to cut"
-	case p.cutAhead(forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:
+	case p.cutAhead(order, forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:
 		return "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
 	case exposedKW > 0:
 		return fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)

@@ -70,6 +70,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	}
 	p.traffic = memory.Traffic.clone()
 	p.allocator.State = memory.Allocator.Clone()
+	p.allocator.Hold = p.allocator.Hold.Shifted(receivedS - memory.AtS)
 	p.forecaster.Errors = memory.Errors.Clone()
 	p.traffic.learner.Restore(memory.Kinds)
 	quickTokens := p.quickTokens()

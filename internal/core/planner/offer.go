@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -18,7 +20,7 @@ func (p *Planner) renewOffer(nowS float64) {
 	const riseS = 3
 	o := &p.offer
 	if p.order != nil {
-		o.baselineKW = p.order.BaselineKW
+		o.baselineKW = cmp.Or(p.order.NextBaselineKW, p.order.BaselineKW)
 	} else {
 		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
@@ -32,23 +34,26 @@ func (p *Planner) renewOffer(nowS float64) {
 }
 
 // inPlaceKW is the largest cut that would be whole some time after shedding began now.
-func (p *Planner) inPlaceKW(afterS float64) float64 {
+func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {
 	if !p.latest.Learned {
 		return 0
 	}
-	return p.allocator.Deepest().WholeKW(p.offer.baselineKW, afterS)
+	return p.allocator.Deepest().WholeKW(baselineKW, afterS)
 }
 
 // withNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.
-func (p *Planner) withNoticeKW() float64 { return max(p.inPlaceKW(plan.NoticeS), p.offer.availableKW) }
+func (p *Planner) withNoticeKW() float64 {
+	return max(p.inPlaceKW(p.offer.baselineKW, plan.NoticeS), p.offer.availableKW)
+}
 
 // leadS is how long before its start a cut must begin so as to be whole then, or nil if no notice is enough.
 func (p *Planner) leadS(cutKW float64) *float64 {
 	if cutKW > p.withNoticeKW() {
 		return nil
 	}
-	cutKW = min(cutKW, p.inPlaceKW(plan.NoticeS))
-	return new(float64(1 + numeric.Most(-1, plan.NoticeS, func(afterS int) bool { return p.inPlaceKW(float64(afterS)) < cutKW })))
+	inPlaceKW := func(afterS int) float64 { return p.inPlaceKW(p.offer.baselineKW, float64(afterS)) }
+	cutKW = min(cutKW, inPlaceKW(plan.NoticeS))
+	return new(float64(1 + numeric.Most(-1, plan.NoticeS, func(afterS int) bool { return inPlaceKW(afterS) < cutKW })))
 }
 
 // Preview is what a cut would do if it were called now.

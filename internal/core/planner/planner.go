@@ -82,8 +82,10 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	if order != nil && nowS >= order.EndS+order.ReleaseS {
 		order = nil
 	}
-	e := p.estimate(nowS, order != nil)
-	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(order))
+	p.followBaselines(order)
+	cutting := p.allocator.Hold.Cutting(order)
+	e := p.estimate(nowS, cutting != nil)
+	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
 	p.order = order
 
 	next := &plan.Plan{Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount), Pools: map[fleet.Pool]plan.PoolPlan{}}
@@ -103,6 +105,25 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		p.renewOffer(nowS)
 	}
 	return Decision{Plan: next, Loads: loads, Status: p.status(nowS, &choice), Kinds: p.traffic.kinds}
+}
+
+// followBaselines tells metering of each baseline that is measured while the site is already held back.
+func (p *Planner) followBaselines(order *plan.Order) {
+	if p.order == nil {
+		return
+	}
+	known := map[string]bool{}
+	for _, each := range p.order.All() {
+		known[each.CommandID] = true
+	}
+	fresh, olderCut := false, false
+	for _, each := range order.All() {
+		fresh = fresh || !known[each.CommandID] && each.FreshBaseline && (!each.Ceiling || each == order)
+		olderCut = olderCut || known[each.CommandID] && !each.Ceiling
+	}
+	if fresh {
+		p.power.NewBaseline(olderCut)
+	}
 }
 
 func commandID(order *plan.Order) string {

@@ -8,7 +8,7 @@ import (
 // Schedule lays out a stage for each aim, for nodes to follow with nobody steering. The first aim is now.
 // Call it after Step.
 func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
-	kept, allocations := p.allocator.Schedule(aims, p.order)
+	kept, allocations := p.allocator.Schedule(aims, p.allocator.Hold.Cutting(p.order))
 	schedule := plan.Schedule{Groups: make([]uint8, p.roster.SlotCount)}
 	places := p.wakeOrder(kept, schedule.Groups)
 	for at, a := range allocations {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -31,6 +32,14 @@ type Status struct {
 	CommandID  string  `json:"command_id"`
 	PowerKW    float64 `json:"power_kw"`
 	BaselineKW float64 `json:"baseline_kw"`
+	// Slack is set while the only commands are ceilings that hold nothing back. The site then runs as with none.
+	Slack bool `json:"slack"`
+	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
+	HeldBackS float64 `json:"-"`
+	// OfferBaselineKW is what the offer counts from, if that is not BaselineKW.
+	OfferBaselineKW float64 `json:"-"`
+	// OthersShort has the commands that are short besides CommandID.
+	OthersShort []Shortfall `json:"-"`
 	// TargetKW is the cut asked.
 	TargetKW    float64 `json:"target_kw"`
 	DeliveredKW float64 `json:"delivered_kw"`
@@ -58,6 +67,12 @@ type Status struct {
 	// Activity has one entry a slot.
 	Activity []Activity `json:"-"`
 }
+
+// Uncut reports whether the site runs as it would with no command.
+func (s *Status) Uncut() bool { return s.State == Normal || s.Slack }
+
+// NextBaselineKW is the baseline that a cut would get if it were called now.
+func (s *Status) NextBaselineKW() float64 { return cmp.Or(s.OfferBaselineKW, s.BaselineKW) }
 
 // ForecastPoint is facility power some time ahead: under the command in force, or else under the deepest cut.
 type ForecastPoint struct {
@@ -99,6 +114,9 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		Status:                   p.power.Status(),
 		PowerKW:                  p.power.PowerKW(),
 		BaselineKW:               p.offer.baselineKW,
+		OfferBaselineKW:          p.offer.baselineKW,
+		Slack:                    p.order != nil && p.allocator.Hold.Free,
+		HeldBackS:                nowS - p.allocator.Hold.FreeAtS,
 		AvailableKW:              p.offer.availableKW,
 		AvailableWithNoticeKW:    p.withNoticeKW(),
 		AvailableAfterRackLossKW: p.offer.afterRackLossKW,
@@ -112,7 +130,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	deepest := p.allocator.Deepest()
 	for _, inS := range forecast.HorizonsS[:forecast.HorizonAt(forecast.HeldForS)+1] {
 		kw := deepest.At(inS + p.forecaster.AgeS).Mean
-		if p.order != nil {
+		if !p.allocator.Hold.Free {
 			kw = max(kw, p.allocator.TargetKW(nowS+inS, p.order))
 		}
 		status.Forecast = append(status.Forecast, ForecastPoint{InS: inS, KW: kw})

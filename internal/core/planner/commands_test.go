@@ -1,0 +1,180 @@
+package planner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+// recorded is a site whose orders come from a record of commands. Its meter also sees otherKW.
+type recorded struct {
+	*site
+	t       *testing.T
+	record  command.State
+	otherKW float64
+}
+
+func newRecorded(t *testing.T) *recorded {
+	s := &recorded{site: newSite(), t: t}
+	s.meter = func(trueKW float64) (float64, bool) { return trueKW + s.otherKW + 1e-6*s.nowS, true }
+	s.beforeStep = func() {
+		s.apply(command.Entry{})
+		s.order = s.record.OrderAt(s.in(0), s.nowS, s.baseline())
+	}
+	return s
+}
+
+func (s *recorded) in(aheadS float64) time.Time {
+	return time.Unix(1e9, int64((s.nowS+aheadS)*1e9)).UTC()
+}
+
+func (s *recorded) baseline() command.Baseline {
+	kw, measured := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+	return command.Baseline{KW: kw, Measured: measured, PowerKW: s.last.Status.PowerKW, HeldBackS: new(s.last.Status.HeldBackS)}
+}
+
+func (s *recorded) apply(entry command.Entry) command.Command {
+	entry.At, entry.Baseline = s.in(0), s.baseline()
+	result, err := s.record.Apply(entry)
+	require.NoError(s.t, err)
+	return result.Command
+}
+
+func (s *recorded) submit(r command.Request) command.Command {
+	return s.apply(command.Entry{Submit: &r, ClockScale: 1, Vetted: true})
+}
+
+// cut starts one alongside any others, and returns its baseline.
+func (s *recorded) cut(id string, kw float64) (baselineKW float64) {
+	return s.submit(command.Request{ID: id, CutKW: &kw, ForS: 600, Alongside: true}).Baseline.KW
+}
+
+func (s *recorded) ceiling(kw float64) {
+	s.submit(command.Request{ID: "ceiling", LimitKW: &kw, ForS: 86400, Alongside: true})
+}
+
+// beginAhead schedules a cut, which begins to shed at once.
+func (s *recorded) beginAhead(cutKW, inS, rampKWPerS float64) {
+	s.submit(command.Request{ID: "evening", CutKW: &cutKW, ForS: 600, StartAt: s.in(inS), RampDownKWPerS: rampKWPerS})
+	s.apply(command.Entry{Started: []command.Start{{ID: "evening", At: s.in(0), Baseline: s.baseline()}}})
+}
+
+func TestAnUrgentCutIsDeliveredBesideADeeperOneOnASlowRamp(t *testing.T) {
+	s := newRecorded(t)
+	s.beginAhead(70, 900, 0.1)
+	s.run(2)
+	baselineKW := s.cut("urgent", 50)
+	s.run(10)
+	assert.InDelta(t, 52, baselineKW-s.trueKW(), 4)
+	assert.Equal(t, "urgent", s.last.Status.CommandID)
+	assert.Equal(t, planner.Holding, s.last.Status.State)
+
+	s.run(580)
+	assert.InDelta(t, 61, baselineKW-s.trueKW(), 4, "the ramp has passed it")
+	assert.Equal(t, "evening", s.last.Status.CommandID)
+}
+
+func TestACutThatShedsAheadHidesNoShortfall(t *testing.T) {
+	s := newRecorded(t)
+	s.beginAhead(160, 200, 0)
+	s.run(1)
+	baselineKW := s.cut("urgent", 150)
+	s.cut("other", 140)
+	s.run(10)
+	status := s.last.Status
+	assert.Equal(t, planner.Short, status.State)
+	assert.Equal(t, "urgent", status.CommandID)
+	assert.InDelta(t, 150-(baselineKW-s.trueKW()), status.ShortfallKW, 5)
+	require.Len(t, status.OthersShort, 1)
+	assert.InDelta(t, status.ShortfallKW-10, status.OthersShort[0].KW, 0.1)
+}
+
+func TestACeilingThatDoesNotBindChangesNothing(t *testing.T) {
+	free, under := newRecorded(t), newRecorded(t)
+	under.ceiling(1000)
+	for _, s := range []*recorded{free, under} {
+		s.SetCommitment(20)
+		s.run(40)
+		s.perTick = 2
+		s.run(60)
+	}
+	want, got := free.last.Status, under.last.Status
+	assert.True(t, got.Slack)
+	assert.Equal(t, planner.Holding, got.State)
+	assert.InDelta(t, want.PowerKW, got.PowerKW, 2)
+	assert.InDelta(t, want.BaselineKW, got.BaselineKW, 2)
+	assert.InDelta(t, want.AvailableKW, got.AvailableKW, 2)
+	assert.InDelta(t, want.ReadinessKW, got.ReadinessKW, 2)
+	assert.InDelta(t, free.cut("a", 5), under.cut("a", 5), 2)
+}
+
+func TestACeilingFromAQuietHourIsKeptAndLendsNoBaseline(t *testing.T) {
+	s := newRecorded(t)
+	busyKW := s.trueKW()
+	s.perTick = 0
+	s.run(60)
+	s.ceiling(busyKW - 30)
+	s.run(60)
+	require.True(t, s.last.Status.Slack)
+	s.perTick = 20
+	s.run(10)
+	for range 50 {
+		s.run(1)
+		require.Less(t, s.trueKW(), busyKW-30+1, "at %.0f s", s.nowS)
+	}
+	assert.False(t, s.last.Status.Slack)
+	heldKW, offerKW := s.trueKW(), s.last.Status.AvailableKW
+	assert.InDelta(t, heldKW, s.cut("a", offerKW), 3)
+	s.run(10)
+	assert.Greater(t, offerKW, 10.0)
+	assert.Greater(t, heldKW-s.trueKW(), 0.9*offerKW)
+}
+
+func TestACeilingLendsItsBaselineUntilTheSiteHasRunFree(t *testing.T) {
+	for _, lull := range []bool{false, true} {
+		s := newRecorded(t)
+		wantKW := s.trueKW()
+		s.ceiling(wantKW - 15)
+		s.run(20)
+		if lull {
+			s.perTick = 0
+			s.run(60)
+			s.perTick = 20
+		}
+		s.run(60)
+		if lull {
+			wantKW = s.trueKW()
+		}
+		assert.InDelta(t, wantKW, s.last.Status.NextBaselineKW(), 3, "lull %v", lull)
+		assert.InDelta(t, wantKW, s.cut("a", 30), 3, "lull %v", lull)
+	}
+}
+
+func TestOtherLoadCountsFromACutsOwnBaselineUnderACeiling(t *testing.T) {
+	for name, c := range map[string]struct{ aboveKW, atCeilingKW, beforeCutKW float64 }{
+		"slack, off during the cut":    {500, 0, 20},
+		"slack, off before the cut":    {500, 20, 0},
+		"binding, off during the cut":  {-10, 0, 20},
+		"binding, off before its mean": {-40, 20, 0},
+	} {
+		s := newRecorded(t)
+		s.otherKW = c.atCeilingKW
+		s.run(60)
+		s.ceiling(s.trueKW() + s.otherKW + c.aboveKW)
+		s.run(2)
+		s.otherKW = c.beforeCutKW
+		s.run(60)
+		beforeKW := s.trueKW()
+		s.submit(command.Request{ID: "a", CutKW: new(15.0), ForS: 600, Alongside: true, FreshBaseline: true})
+		s.run(2)
+		s.otherKW = 0
+		s.run(40)
+		assert.InDelta(t, beforeKW-s.trueKW(), s.last.Status.DeliveredKW, 4, name)
+	}
+}
