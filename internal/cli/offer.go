@@ -18,17 +18,20 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 	"github.com/ebbgate/ebbgate/internal/base/units"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/offer"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
 type offerFlags struct {
 	offer.Sizing
 	holdS                         float64
 	margin, zone, day, configPath string
+	dateOrder                     string
 	asJSON                        bool
 	parallel                      int
 }
@@ -61,7 +64,9 @@ replayed on simulated engines; no cluster is needed.`,
 		flags.Var(&oneProfile{&f.Profiles[pool]}, pool.String()+"-profile",
 			"the "+pool.String()+" engines' profile, from ebbgate calibrate (default: the config's, or Larkspur's)")
 	}
-	flags.StringVar(&f.zone, "zone", "", "the zone of the hours, such as America/Chicago (default: the config's, or this host's)")
+	flags.StringVar(&f.zone, "zone", "",
+		"the zone of the hours, and of a trace's dates that give none, such as America/Chicago (default: the config's, or this host's)")
+	flags.StringVar(&f.dateOrder, "date-order", "", "dmy or mdy, if a trace's dates could be either")
 	flags.StringVar(&f.day, "day", "", "the day to bid for, such as 2027-01-05 (default: the one after the traffic's last)")
 	flags.StringVar(&f.margin, "margin", "5%", "taken off every bid, for a day that differs from this one")
 	flags.IntVar(&f.parallel, "parallel", 0, "files to read, or drills to run, at once (default: one for each core, as memory allows)")
@@ -95,20 +100,25 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	zone, err := time.LoadLocation(cmp.Or(f.zone, "Local"))
+	zone, err := timetext.ParseZone(cmp.Or(f.zone, "Local"))
 	if err != nil {
-		return fmt.Errorf("--zone: %w", err)
+		return err
+	}
+	if !slices.Contains([]string{"", timetext.DayFirst, timetext.MonthFirst}, f.dateOrder) {
+		return fmt.Errorf("--date-order is %q: use dmy or mdy", f.dateOrder)
 	}
 	// Half of the memory is left to whatever else runs on a workstation.
 	fitting := max(int64(budget.MemoryBytes())/2/site.DrillBytes(), 1)
 	options := offer.Options{HoldS: f.holdS, Margin: share, Progress: progressTo(cmd.ErrOrStderr())}
 	options.Parallel = cmp.Or(f.parallel, int(min(fitting, int64(runtime.GOMAXPROCS(0)))))
 	if f.day != "" {
-		options.Day, err = time.ParseInLocation(time.DateOnly, f.day, zone)
+		day, err := time.Parse(time.DateOnly, f.day)
 		if err != nil {
 			return fmt.Errorf("--day is %q, but must be a date such as 2027-01-05", f.day)
 		}
+		options.Day = timetext.Instant(day, zone, false)
 	}
+	options.Dates = traffic.Dates{Zone: zone, Order: f.dateOrder}
 	var source offer.Traffic
 	if drawn != nil {
 		source, err = offer.OfScenario(cmd.Context(), drawn, options)
@@ -121,9 +131,9 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 	defer source.Close()
 	if !source.Start.IsZero() {
 		source.Start = source.Start.In(zone)
+		fmt.Fprintf(cmd.ErrOrStderr(), "the traffic starts at %s, in the zone %s\n", source.Start.Format(time.RFC3339), zone)
 	} else if options.Day.IsZero() {
-		year, month, today := time.Now().In(zone).Date()
-		options.Day = time.Date(year, month, today+1, 0, 0, 0, 0, zone)
+		options.Day = timetext.DayStart(time.Now().In(zone), 1)
 	}
 	result, err := offer.Bids(cmd.Context(), source, site, options)
 	if err != nil {

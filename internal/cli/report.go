@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 	"github.com/ebbgate/ebbgate/internal/base/units"
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/meterfile"
@@ -40,7 +41,7 @@ func newReport() *cobra.Command {
 		if !known {
 			return fmt.Errorf("--format is %q: use text, html, csv, samples or json", format)
 		}
-		input, err := basis.input()
+		input, err := basis.input(cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -74,6 +75,7 @@ type settlementFlags struct {
 	intervalS                         float64
 	align                             bool
 	meterFile, baseline, baselineFile string
+	baselineColumn                    string
 	file                              meterfile.Options
 }
 
@@ -89,15 +91,16 @@ func (f *settlementFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.file.Stamps, "stamps", "", "start or end: what a file's times are, if its heading does not say")
 	flags.StringVar(&f.file.Unit, "unit", "", "a file's unit, such as kW or kWh, if it does not say")
 	flags.StringVar(&f.file.Column, "column", "", "the heading of the readings, if the meter file has several")
+	flags.StringVar(&f.baselineColumn, "baseline-column", "", "the same for the baseline file")
 	flags.StringVar(&f.file.DateOrder, "date-order", "", "dmy or mdy, if a file's dates could be either")
 	flags.StringVar(&f.file.Decimal, "decimal", "", "a file's decimal mark, if its numbers could have either")
 	cmd.MarkFlagsMutuallyExclusive("baseline", "baseline-file")
 }
 
-func (f *settlementFlags) input() (in settlement.Input, err error) {
+func (f *settlementFlags) input(notes io.Writer) (in settlement.Input, err error) {
 	in.IntervalS = f.intervalS
 	if f.align {
-		in.AlignIn, err = meterfile.ParseZone(cmp.Or(f.file.Zone, "UTC"))
+		in.AlignIn, err = timetext.ParseZone(cmp.Or(f.file.Zone, "UTC"))
 		if err != nil {
 			return in, err
 		}
@@ -113,12 +116,18 @@ func (f *settlementFlags) input() (in settlement.Input, err error) {
 		if err != nil {
 			return in, err
 		}
+		printFact(notes, "Meter file", "%s", in.Utility.ReadAs)
 		f.file.Column = ""
 	}
 	if f.baselineFile != "" {
+		f.file.Baseline, f.file.Column = true, cmp.Or(f.baselineColumn, f.file.Column)
 		in.Baselines, err = meterfile.Open(f.baselineFile, f.file)
+		if err != nil {
+			return in, err
+		}
+		printFact(notes, "Baseline file", "%s", in.Baselines.ReadAs)
 	}
-	return in, err
+	return in, nil
 }
 
 func readEvidence(cmd *cobra.Command, client *api.Client, args []string) (api.Evidence, error) {

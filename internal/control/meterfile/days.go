@@ -4,8 +4,11 @@ import (
 	"encoding/csv"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 )
 
 // Markets number a day's hours, and some files give a row to each day. Both are rewritten here with the time at which
@@ -55,7 +58,7 @@ func (t *table) hourNumbersToStarts() error {
 	for i, r := range t.rows {
 		r.cells[t.stamp] = starts[i]
 	}
-	t.stampsEnd = false
+	t.stampsEnd, t.numberedByEnd = false, t.stampsEnd
 	return nil
 }
 
@@ -80,13 +83,13 @@ func (t *table) slotStarts(slots []int) ([]time.Duration, error) {
 		found := slotLabel.FindStringSubmatch(t.headings[column])
 		labels[i] = time.Duration(integer(found[1])) * length
 		if found[2] != "" {
-			labels[i] = sinceMidnight(found[1], found[2], "", found[3])
+			labels[i] = timetext.SinceMidnight(found[1], found[2], "", found[3])
 		}
 	}
-	first := labels[0]
+	origin := labels[0]
 	for i, label := range labels {
-		inStep := label%oneDay == (first+time.Duration(i)*length)%oneDay
-		if !inStep || length%time.Minute != 0 || first != 0 && first != length {
+		inStep := label%oneDay == (origin+time.Duration(i)*length)%oneDay
+		if !inStep || length%time.Minute != 0 || origin != 0 && origin != length {
 			return nil, fmt.Errorf("the %d columns from %q to %q do not divide one day evenly: keep one for each interval",
 				len(slots), t.headings[slots[0]], t.headings[slots[len(slots)-1]])
 		}
@@ -102,31 +105,27 @@ func (t *table) unfoldDays(reader *csv.Reader) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.date, t.stamp = -1, t.columns(dateWord)[0]
+	t.date = -1
+	if t.stamp, err = t.chooseDate(t.columns(dateWord)); err != nil {
+		return nil, err
+	}
+	if t.stamp < 0 {
+		t.stamp = t.columns(dateWord)[0]
+	}
 	if err := t.readRows(reader); err != nil {
 		return nil, err
 	}
-	unit := append(t.columns(unitWord), -1)[0]
+	unit := first(t.columns(unitWord))
+	zone := slices.IndexFunc(t.headings, zoneWord.MatchString)
 	// Only a zone is kept of the date's heading, and only a unit of a slot's.
 	value := strings.TrimSpace("each interval's reading " + unitIn(t.headings[slots[0]]))
-	headings := []string{"date", t.headings[t.stamp], value, "unit"}
+	headings := []string{"date", t.headings[t.stamp], value, "unit", "time zone"}
 	long := &table{headings: headings, delimiter: t.delimiter, stamp: 1, end: -1, value: 2, unit: 3}
 	for _, r := range t.rows {
 		for i, column := range slots {
-			long.rows = append(long.rows, row{r.line, []string{r.cell(t.stamp), clockText(starts[i]), r.cell(column), r.cell(unit)}})
+			cells := []string{r.cell(t.stamp), clockText(starts[i]), r.cell(column), r.cell(unit), r.cell(zone)}
+			long.rows = append(long.rows, row{r.line, cells})
 		}
 	}
 	return long, nil
-}
-
-// sinceMidnight takes the parts of a time of day. half is am, pm or empty.
-func sinceMidnight(hours, minutes, seconds, half string) time.Duration {
-	hour := integer(hours)
-	if half != "" {
-		hour %= 12
-	}
-	if strings.EqualFold(half, "pm") {
-		hour += 12
-	}
-	return time.Duration(3600*hour+60*integer(minutes)+integer(seconds)) * time.Second
 }

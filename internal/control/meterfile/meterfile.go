@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 )
 
 // MaxBytes holds a year of one-minute data.
@@ -29,12 +30,23 @@ type Options struct {
 	Zone string
 	// DateOrder is "dmy" or "mdy", and Decimal is "." or ",".
 	DateOrder, Decimal string
+	// Baseline is set if the file is read for a baseline, and not for a meter's readings.
+	Baseline bool
+}
+
+func (o Options) columnFlag() string {
+	if o.Baseline {
+		return "--baseline-column"
+	}
+	return "--column"
 }
 
 // Series is mean power in intervals of one length, in order. An interval with no reading is left out.
 type Series struct {
 	Length   time.Duration
 	Readings []Reading
+	// ReadAs names the column, unit and zone that were used.
+	ReadAs string
 }
 
 // Reading is the mean power from a time, which is in the file's own zone.
@@ -101,6 +113,9 @@ func Read(raw io.Reader, options Options) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.dropOtherChannels(); err != nil {
+		return nil, err
+	}
 	times, err := t.times(options)
 	if err != nil {
 		return nil, err
@@ -114,6 +129,7 @@ func Read(raw io.Reader, options Options) (*Series, error) {
 		return nil, err
 	}
 	series := &Series{Length: length}
+	series.ReadAs = fmt.Sprintf("%q in %s, at the times under %q in %s", t.headings[t.value], t.readUnit, t.headings[t.stamp], times[0].Location())
 	for i, at := range times {
 		if t.stampsEnd {
 			at = at.Add(-length)
@@ -135,7 +151,7 @@ func (o Options) validate() error {
 		unitErr = fmt.Errorf("--unit is %q: use W, kW, MW, Wh, kWh or MWh", o.Unit)
 	}
 	return cmp.Or(unitErr, oneOf("--stamps", o.Stamps, "start", "end"),
-		oneOf("--date-order", o.DateOrder, "dmy", "mdy"), oneOf("--decimal", o.Decimal, ".", ","))
+		oneOf("--date-order", o.DateOrder, timetext.DayFirst, timetext.MonthFirst), oneOf("--decimal", o.Decimal, ".", ","))
 }
 
 // length is the commonest time between rows. Every other must be a whole number of those, so a gap.

@@ -8,36 +8,64 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 )
 
 var (
-	unitName = words(`([km][ _-]?)?w([ _·-]?h)?`)
+	unitName = regexp.MustCompile(`(?i)(?:^|[^\pL])(?:([km])[ _-]?)?w([ _·*.-]?(?:h|hrs?|hours?))?($|[^\pL])`)
 	// grouped could be a whole number with its thousands marked, or have three decimals.
-	grouped   = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
-	trailing  = regexp.MustCompile(`(?i)[km]?wh?$`)
-	spacing   = strings.NewReplacer(" ", "", "'", "", "’", "", "−", "-")
-	noReading = []string{"", "-", "--", "–", "—", "na", "n/a", "#n/a", "nan", "null", "none", "missing"}
-	kilo      = map[string]float64{"w": 1e-3, "kw": 1, "mw": 1e3}
-	number    = map[string]*regexp.Regexp{
+	grouped     = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
+	trailing    = regexp.MustCompile(`(?i)[km]?wh?$`)
+	spacing     = strings.NewReplacer(" ", "", "'", "", "’", "", "−", "-")
+	noReading   = []string{"", "-", "--", "–", "—", "na", "n/a", "#n/a", "nan", "null", "none", "missing"}
+	unitSymbols = strings.NewReplacer("m", "M", "w", "W")
+	kilo        = map[string]float64{"w": 1e-3, "kw": 1, "mw": 1e3}
+	number      = map[string]*regexp.Regexp{
 		".": regexp.MustCompile(`^[+-]?(\d*|\d{1,3}(,\d{2,3})*,\d{3})(\.\d*)?([eE][+-]?\d{1,2})?$`),
 		",": regexp.MustCompile(`^[+-]?(\d*|\d{1,3}(\.\d{3})+)(,\d*)?([eE][+-]?\d{1,2})?$`),
 	}
 )
 
-// unitIn is the unit that a text names, in lower case, if any.
-func unitIn(text string) string {
-	if found := unitName.FindStringSubmatch(text); found != nil {
-		return strings.ToLower(strings.Map(letter, found[2]))
+// unitIn is the unit that a text names, in lower case, if any. "w/" is "with", and "kW/h" could be either kind.
+func unitIn(text string) (unit string) {
+	for _, found := range unitName.FindAllStringSubmatch(text, -1) {
+		named := strings.ToLower(found[1]) + "w"
+		if found[2] != "" {
+			named += "h"
+		}
+		switch {
+		case found[3] == "/" && found[2] == "":
+		case unit == "" || unit == named:
+			unit = named
+		default:
+			return ""
+		}
 	}
-	return ""
+	return unit
 }
 
-func letter(r rune) rune {
-	if unicode.IsLetter(r) {
-		return r
+// dropOtherChannels leaves out the rows of other quantities, such as kVArh.
+func (t *table) dropOtherChannels() error {
+	t.rows = slices.DeleteFunc(t.rows, func(r row) bool {
+		return r.cell(t.unit) != "" && unitIn(r.cell(t.unit)) == "" && unitIn(r.cell(t.value)) == ""
+	})
+	if len(t.rows) == 0 {
+		return fmt.Errorf("no row has a unit of power or energy under %q", t.headings[t.unit])
 	}
-	return -1
+	return nil
+}
+
+// unitOf never lets the file outrank --unit. Where they differ, it refuses.
+func (t *table) unitOf(r row, options Options) (string, error) {
+	heading := t.headings[t.value]
+	stated, given := cmp.Or(unitIn(r.cell(t.value)), unitIn(r.cell(t.unit)), unitIn(heading)), unitIn(options.Unit)
+	switch {
+	case stated == "" && given == "":
+		return "", fmt.Errorf("%q does not say its unit: give --unit kW or --unit kWh", heading)
+	case stated != "" && given != "" && stated != given:
+		return "", fmt.Errorf("line %d: the reading under %q is in %s, but --unit is %s: leave out --unit, or correct the file",
+			r.line, heading, unitSymbols.Replace(stated), options.Unit)
+	}
+	return cmp.Or(stated, given), nil
 }
 
 func (t *table) figure(r row) string {
@@ -85,14 +113,11 @@ func (t *table) powers(length time.Duration, options Options) ([]float64, error)
 		if err != nil || !number[mark].MatchString(figure) {
 			return nil, fmt.Errorf("line %d: %q under %q is not a number with %q for its decimal mark", r.line, r.cell(t.value), heading, mark)
 		}
-		stated := cmp.Or(unitIn(r.cell(t.value)), unitIn(r.cell(t.unit)), unitIn(heading))
-		unit := cmp.Or(stated, unitIn(options.Unit))
-		switch {
-		case stated == "" && r.cell(t.unit) != "":
-			continue // another channel, such as kVArh
-		case unit == "":
-			return nil, fmt.Errorf("%q does not say its unit: give --unit kW or --unit kWh", heading)
+		unit, err := t.unitOf(r, options)
+		if err != nil {
+			return nil, err
 		}
+		t.readUnit = unitSymbols.Replace(unit)
 		power, energy := strings.CutSuffix(unit, "h")
 		powers[i] = value * kilo[power]
 		if energy {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -21,7 +20,14 @@ type table struct {
 	delimiter rune
 	// date goes before stamp where a time takes two columns. end is set only beside a start.
 	date, stamp, end, value, unit int
-	stampsEnd                     bool
+	// clock is a column of times that says neither start nor end.
+	clock int
+	// numberedByEnd is set if the file numbers its hours from 1.
+	stampsEnd, numberedByEnd bool
+	// readUnit is that of the last reading taken.
+	readUnit string
+	// dateDoubt is why no date was chosen. It matters only if the times have none.
+	dateDoubt error
 }
 
 type row struct {
@@ -36,20 +42,7 @@ func (r row) cell(column int) string {
 	return r.cells[column]
 }
 
-func words(list string) *regexp.Regexp {
-	return regexp.MustCompile(`(?i)(^|[^\pL])(` + list + `)($|[^\pL])`)
-}
-
 var (
-	camelHump = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
-	startWord = words(`start|starting|begin|beginning|from`)
-	endWord   = words(`end|ending|to|until|he`)
-	dateWord  = words(`date|day`)
-	timeWord  = words(`time|timestamp|datetime|interval|period|hour|hr|he|utc`)
-	valueWord = words(`usage|consumption|import|demand|energy|power|load|value|reading|baseline|[km]?wh?`)
-	unitWord  = words(`units?|uom`)
-	otherWord = words(`export|exported|generation|reactive|apparent|kvarh?|kvah?|factor|` +
-		`cost|price|rate|type|status|quality|flag|zone|length|duration|revision|repeated`)
 	anyDigit   = regexp.MustCompile(`\d`)
 	clockLabel = regexp.MustCompile(`^\d{1,2}:\d\d`)
 )
@@ -78,12 +71,12 @@ func readTable(text []byte, options Options) (*table, error) {
 	}
 	switch {
 	case best == nil && options.Column != "":
-		return nil, fmt.Errorf("no row of headings has both a time and the --column %q", options.Column)
+		return nil, fmt.Errorf("no row of headings has both a time and the %s %q", options.columnFlag(), options.Column)
 	case best == nil:
 		return nil, fmt.Errorf(
 			`none of the first %d rows has headings for a time and a reading, such as "interval start,kWh": `+
-				`add them, or name the reading with --column`,
-			mostTitleRows)
+				`add them, or name the reading with %s`,
+			mostTitleRows, options.columnFlag())
 	case best.slotColumns() != nil:
 		return best.unfoldDays(rest)
 	}
@@ -91,6 +84,9 @@ func readTable(text []byte, options Options) (*table, error) {
 		return nil, err
 	}
 	if err := best.readRows(rest); err != nil {
+		return nil, err
+	}
+	if err := best.settleTimes(); err != nil {
 		return nil, err
 	}
 	return best, best.hourNumbersToStarts()
@@ -136,95 +132,4 @@ func (t *table) isNote(r row) bool {
 	noTime := !anyDigit.MatchString(r.cell(t.stamp))
 	noDate := r.cell(t.date) != "" && !anyDigit.MatchString(r.cell(t.date))
 	return comment || title || noTime || noDate
-}
-
-func (t *table) is(column int, pattern *regexp.Regexp) bool {
-	return pattern.MatchString(camelHump.ReplaceAllString(t.headings[column], "$1 $2"))
-}
-
-func (t *table) columns(patterns ...*regexp.Regexp) (found []int) {
-	for column := range t.headings {
-		if !t.is(column, otherWord) && slices.ContainsFunc(patterns, func(p *regexp.Regexp) bool { return t.is(column, p) }) {
-			found = append(found, column)
-		}
-	}
-	return found
-}
-
-func (t *table) timeColumns() []int {
-	return slices.DeleteFunc(t.columns(startWord, endWord, dateWord, timeWord), func(column int) bool {
-		return unitIn(t.headings[column]) != ""
-	})
-}
-
-func (t *table) valueColumns(options Options) []int {
-	if options.Column != "" {
-		if column := slices.IndexFunc(t.headings, func(h string) bool { return strings.EqualFold(h, options.Column) }); column >= 0 {
-			return []int{column}
-		}
-		return nil
-	}
-	return slices.DeleteFunc(t.columns(valueWord), func(column int) bool {
-		return slices.Contains(t.timeColumns(), column) || t.is(column, unitWord)
-	})
-}
-
-func (t *table) chooseTimes(options Options) error {
-	// find returns the first column that holds only dates, or the first that holds times.
-	find := func(among []int, dates bool) int {
-		for _, column := range among {
-			if dates == (t.is(column, dateWord) && !t.is(column, timeWord)) {
-				return column
-			}
-		}
-		return -1
-	}
-	var starts, ends, plain []int
-	for _, column := range t.timeColumns() {
-		switch {
-		case t.is(column, startWord):
-			starts = append(starts, column)
-		case t.is(column, endWord):
-			ends = append(ends, column)
-		default:
-			plain = append(plain, column)
-		}
-	}
-	chosen := plain
-	t.end = -1
-	switch {
-	case len(starts) > 0:
-		chosen, t.end = starts, find(ends, false)
-	case len(ends) > 0:
-		chosen, t.stampsEnd = ends, true
-	case options.Stamps == "":
-		return fmt.Errorf("%q does not say whether a time starts or ends its interval: give --stamps start or --stamps end", t.headings[plain[0]])
-	default:
-		t.stampsEnd = options.Stamps == "end"
-	}
-	t.date = find(slices.Concat(chosen, plain), true)
-	t.stamp = find(chosen, false)
-	if t.stamp < 0 {
-		t.date, t.stamp = -1, t.date
-	}
-	return nil
-}
-
-// chooseValue prefers energy, on which bills rest, to demand, which may be a peak.
-func (t *table) chooseValue(options Options) error {
-	candidates := t.valueColumns(options)
-	for _, suffix := range []string{"wh", "w"} {
-		preferred := slices.DeleteFunc(slices.Clone(candidates), func(c int) bool { return !strings.HasSuffix(unitIn(t.headings[c]), suffix) })
-		if len(preferred) > 0 {
-			candidates = preferred
-		}
-	}
-	if len(candidates) > 1 {
-		return fmt.Errorf("both %q and %q could be the readings: name one with --column", t.headings[candidates[0]], t.headings[candidates[1]])
-	}
-	t.value, t.unit = candidates[0], -1
-	if units := t.columns(unitWord); len(units) > 0 && units[0] != t.value {
-		t.unit = units[0]
-	}
-	return nil
 }

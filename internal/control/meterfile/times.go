@@ -1,51 +1,21 @@
 package meterfile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
-	_ "time/tzdata" // a container may have no zones of its own
+
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 )
 
 var (
 	dated = regexp.MustCompile(`^\d{1,4}[-/.]\d{1,2}[-/.]\d{1,4}`)
-	// stampForm is a date, a time of day, a half of the day and a zone.
-	stampForm = regexp.MustCompile(
-		`(?i)^(.+?)(?:[T ,]+(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?([ap]m)? ?(Z|(?:UTC|GMT)?(?:[+-]\d{1,2}(?::?\d\d)?)?))?$`)
-	offset    = regexp.MustCompile(`(?i)^(?:UTC|GMT)?([+-])(\d{1,2})(?::?(\d\d))?$`)
-	universal = regexp.MustCompile(`(?i)(?:^|[^\pL])((?:UTC|GMT)(?:[+-]\d{1,2}(?::?\d\d)?)?)(?:$|[^\pL])`)
 	// rangeEnd is the second half of a cell that gives both ends.
-	rangeEnd   = regexp.MustCompile(` (to|-|–) .*$`)
-	dateMarks  = strings.NewReplacer("/", "-", ".", "-", ", ", "-", " ", "-")
-	plainDates = []string{"2006-1-2", "20060102", "2-Jan-2006", "2-Jan-06", "2-January-2006", "Jan-2-2006", "January-2-2006"}
-	orders     = map[string][]string{"dmy": {"2-1-2006", "2-1-06"}, "mdy": {"1-2-2006", "1-2-06"}}
+	rangeEnd = regexp.MustCompile(` (to|-|–) .*$`)
 )
-
-// stamp is a time as it is written. wall has the clock's reading, as if in UTC.
-type stamp struct {
-	wall time.Time
-	zone *time.Location
-}
-
-// ParseZone reads a zone's name, or an offset from UTC.
-func ParseZone(text string) (*time.Location, error) {
-	if found := offset.FindStringSubmatch(text); found != nil {
-		return time.FixedZone(text, 60*integer(found[1]+"1")*(60*integer(found[2])+integer(found[3]))), nil
-	}
-	if slices.Contains([]string{"Z", "UTC", "GMT"}, strings.ToUpper(text)) {
-		return time.UTC, nil
-	}
-	zone, err := time.LoadLocation(text)
-	if err != nil {
-		return nil, fmt.Errorf("--zone is %q: give a name such as America/Chicago, or an offset such as -06:00", text)
-	}
-	return zone, nil
-}
 
 func integer(digits string) int {
 	n, _ := strconv.Atoi(digits)
@@ -54,75 +24,38 @@ func integer(digits string) int {
 
 func (t *table) stampText(r row, column int) string {
 	text := rangeEnd.ReplaceAllString(r.cell(column), "")
-	if clockLabel.MatchString(text) {
-		date := stampForm.FindStringSubmatch(r.cell(t.date))
-		if date != nil {
-			return date[1] + " " + text
-		}
+	if date := timetext.DatePart(r.cell(t.date)); date != "" && clockLabel.MatchString(text) {
+		return date + " " + text
 	}
 	return text
 }
 
-func parseStamp(text, order string) (s stamp, ok bool) {
-	if serial, err := strconv.ParseFloat(text, 64); err == nil {
-		switch {
-		case serial > 1e9 && serial < 4e9:
-			return stamp{time.Unix(int64(serial), 0).UTC(), time.UTC}, true
-		case serial > 1e12 && serial < 4e12:
-			return stamp{time.UnixMilli(int64(serial)).UTC(), time.UTC}, true
-		}
-	}
-	found := stampForm.FindStringSubmatch(text)
-	if found == nil {
-		return s, false
-	}
-	minute, second := integer(found[3]), integer(found[4])
-	if found[6] != "" {
-		s.zone, _ = ParseZone(found[6])
-	}
-	day, ok := parseDate(found[1], order)
-	s.wall = day.Add(sinceMidnight(found[2], found[3], found[4], found[5]))
-	return s, ok && minute < 60 && second < 60 && s.wall.Sub(day) <= 24*time.Hour
-}
-
-func parseDate(text, order string) (time.Time, bool) {
-	if days, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil && days > 3e4 && days < 8e4 {
-		return time.Date(1899, 12, 30, 0, 0, int(days*86400+0.5), 0, time.UTC), true // as a spreadsheet counts them
-	}
-	for _, layout := range slices.Concat(plainDates, orders[order]) {
-		if day, err := time.Parse(layout, dateMarks.Replace(text)); err == nil {
-			return day, true
-		}
-	}
-	return time.Time{}, false
-}
-
-func (t *table) stamps(order string) ([]stamp, error) {
-	stamps := make([]stamp, len(t.rows))
+func (t *table) stamps(order string) ([]timetext.Stamp, error) {
+	stamps := make([]timetext.Stamp, len(t.rows))
 	for i, r := range t.rows {
 		var ok bool
-		stamps[i], ok = parseStamp(t.stampText(r, t.stamp), order)
+		stamps[i], ok = timetext.Parse(t.stampText(r, t.stamp), order)
 		if !ok {
 			return stamps[:i], fmt.Errorf("line %d: %q is not a date and time such as 2027-01-05 17:00 or 2027-01-05T17:00-06:00",
 				r.line, t.stampText(r, t.stamp))
 		}
+		stamps[i].Wall = stamps[i].Wall.Truncate(time.Second)
 	}
 	return stamps, nil
 }
 
 // orderedStamps takes the order of day and month from the dates, if only one fits them all. Dates with dots begin with the day.
-func (t *table) orderedStamps(options Options) ([]stamp, error) {
+func (t *table) orderedStamps(options Options) ([]timetext.Stamp, error) {
 	if options.DateOrder != "" {
 		return t.stamps(options.DateOrder)
 	}
 	first := t.stampText(t.rows[0], t.stamp)
-	dayFirst, dayErr := t.stamps("dmy")
-	monthFirst, monthErr := t.stamps("mdy")
+	dayFirst, dayErr := t.stamps(timetext.DayFirst)
+	monthFirst, monthErr := t.stamps(timetext.MonthFirst)
 	switch {
 	case len(monthFirst) > len(dayFirst):
 		return monthFirst, monthErr
-	case dayErr != nil, monthErr != nil, strings.Contains(dated.FindString(first), "."),
-		slices.EqualFunc(dayFirst, monthFirst, func(a, b stamp) bool { return a.wall.Equal(b.wall) }):
+	case dayErr != nil, monthErr != nil, timetext.IsDotted(first), slices.Equal(dayFirst, monthFirst):
 		return dayFirst, dayErr
 	}
 	return nil, fmt.Errorf("line %d: %q could begin with the day or the month: give --date-order dmy or --date-order mdy",
@@ -135,54 +68,93 @@ func (t *table) times(options Options) ([]time.Time, error) {
 	if err != nil {
 		return nil, err
 	}
-	var zone *time.Location
-	name := options.Zone
-	if found := universal.FindStringSubmatch(t.headings[t.stamp]); found != nil {
-		name = found[1]
+	zones, err := t.zonesOf(options)
+	if err != nil {
+		return nil, err
 	}
-	if name != "" {
-		zone, err = ParseZone(name)
-		if err != nil {
-			return nil, err
-		}
+	newestFirst := fallsMoreOften(stamps)
+	if err := t.placeMidnights(stamps, newestFirst); err != nil {
+		return nil, err
+	}
+	counts := map[time.Time]int{}
+	for _, s := range stamps {
+		counts[s.Wall]++
 	}
 	times, seen := make([]time.Time, len(stamps)), map[time.Time]bool{}
-	newestFirst := stamps[0].wall.After(stamps[len(stamps)-1].wall)
 	for i, s := range stamps {
-		in := cmp.Or(s.zone, zone)
-		if in == nil {
-			return nil, fmt.Errorf(
-				"line %d: %q has no time zone: give --zone, such as America/Chicago, or -06:00 if the meter keeps standard time all year",
-				t.rows[i].line, t.stampText(t.rows[i], t.stamp))
+		later := counts[s.Wall] > 1 && seen[s.Wall] != newestFirst
+		seen[s.Wall] = true
+		times[i], err = zones.instant(s, t.rows[i], later)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %q: %w", t.rows[i].line, t.stampText(t.rows[i], t.stamp), err)
 		}
-		times[i], seen[s.wall] = instant(s.wall, in, seen[s.wall] != newestFirst), true
+		times[i] = t.acrossClockChange(s.Wall, times[i], counts, later)
 	}
 	return times, nil
 }
 
-// instant is when a zone's clocks showed wall: the first time or, if they went back and showed it again, the later.
-// A time that they skipped is read on the old clock, as the end of the interval before it is.
-func instant(wall time.Time, zone *time.Location, later bool) time.Time {
-	on := func(near time.Time) (at time.Time, shown bool) {
-		_, offsetS := near.In(zone).Zone()
-		at = wall.Add(-time.Duration(offsetS) * time.Second).In(zone)
-		_, thenS := at.Zone()
-		return at, thenS == offsetS
+// acrossClockChange corrects the time of an interval that ends as the clocks change. counts has the rows for each reading of the clock.
+func (t *table) acrossClockChange(wall, at time.Time, counts map[time.Time]int, later bool) time.Time {
+	zone := at.Location()
+	skipped := !timetext.Wall(at).Equal(wall)
+	// An hour that is numbered 3, after 1, began at 01:00.
+	if before := wall.Add(-time.Hour); t.numberedByEnd && skipped && counts[before] == 0 {
+		return timetext.Instant(before, zone, false)
 	}
-	before, shownBefore := on(wall.AddDate(0, 0, -1))
-	if after, shownAfter := on(wall.AddDate(0, 0, 1)); shownAfter && (later || !shownBefore) {
-		return after
+	// On the old clock, the first of two hours from 01:00 ends at 02:00 too.
+	justBefore := wall.Add(-time.Second)
+	first, second := timetext.Instant(justBefore, zone, false), timetext.Instant(justBefore, zone, true)
+	if t.stampsEnd && counts[wall] > 1 && !later && !first.Equal(second) && at.Sub(second) == time.Second {
+		return first.Add(time.Second)
 	}
-	return before
+	return at
+}
+
+func fallsMoreOften(stamps []timetext.Stamp) bool {
+	rises := 0
+	for i := range stamps[1:] {
+		rises += stamps[i+1].Wall.Compare(stamps[i].Wall)
+	}
+	return rises < 0 || rises == 0 && stamps[0].Wall.After(stamps[len(stamps)-1].Wall)
+}
+
+// placeMidnights goes by the rows' order. An end of 00:00 that follows the other rows of its date is that date's 24:00.
+// If any other time of day goes on in step while its date does not, the dates are on another clock, and the file is refused.
+func (t *table) placeMidnights(stamps []timetext.Stamp, newestFirst bool) error {
+	inOrder := slices.All(stamps)
+	if newestFirst {
+		inOrder = slices.Backward(stamps)
+	}
+	var last time.Time
+	var step time.Duration
+	inStep, seen := 0, map[time.Time]bool{}
+	for i, s := range inOrder {
+		gap := s.Wall.Sub(last)
+		switch {
+		case gap >= 0:
+		case t.stampsEnd && s.Wall.Equal(last.Truncate(oneDay)):
+			stamps[i].Wall = s.Wall.Add(oneDay)
+		case t.stampsEnd && gap == -oneDay && s.Wall.Equal(s.Wall.Truncate(oneDay)):
+			stamps[i].Wall = last // The row is there twice.
+		case inStep > 0 && gap == step-oneDay && !seen[s.Wall]:
+			return fmt.Errorf("line %d: %q is a day before where the rows around it put it: give the dates and the times on one clock",
+				t.rows[i].line, t.stampText(t.rows[i], t.stamp))
+		}
+		if inStep++; gap != step {
+			step, inStep = gap, 0
+		}
+		last, seen[stamps[i].Wall] = stamps[i].Wall, true
+	}
+	return nil
 }
 
 // statedLength is for a file of one interval, which must give both its ends. Some end it a minute or a second early.
 func (t *table) statedLength(from time.Time, options Options) (time.Duration, error) {
-	for _, order := range []string{options.DateOrder, "dmy", "mdy"} {
-		start, _ := parseStamp(t.stampText(t.rows[0], t.stamp), order)
-		end, ok := parseStamp(t.stampText(t.rows[0], t.end), order)
-		if ok && start.wall.Day() == from.Day() && end.wall.After(start.wall) {
-			length := end.wall.Sub(start.wall)
+	for _, order := range []string{options.DateOrder, timetext.DayFirst, timetext.MonthFirst} {
+		start, _ := timetext.Parse(t.stampText(t.rows[0], t.stamp), order)
+		end, ok := timetext.Parse(t.stampText(t.rows[0], t.end), order)
+		if ok && start.Wall.Day() == from.Day() && end.Wall.After(start.Wall) {
+			length := end.Wall.Sub(start.Wall)
 			if whole := length.Round(5 * time.Minute); whole > length && whole-length <= time.Minute {
 				return whole, nil
 			}

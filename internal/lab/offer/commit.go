@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 	"github.com/ebbgate/ebbgate/internal/core/commitment"
 )
 
@@ -51,5 +52,6 @@ func (s Site) commitmentKW(hour *Hour, midnight time.Time) float64 {
 	if s.Week == nil {
 		return s.CommitmentKW
 	}
-	return s.Week.KW(cmp.Or(hour.Start, midnight.Add(time.Duration(hour.clockHour())*time.Hour)))
+	wall := timetext.Wall(midnight).Truncate(24 * time.Hour).Add(time.Duration(hour.clockHour()) * time.Hour)
+	return s.Week.KW(cmp.Or(hour.Start, timetext.Instant(wall, midnight.Location(), false)))
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 )
 
 // mostDays is how many past days a bid goes by. The lowest of more would be set by rare days, and by a site that has since changed.
@@ -14,7 +16,7 @@ const mostDays = 5
 func nextDay(past []Hour, midnight time.Time) []Hour {
 	last := past[len(past)-1].Start
 	if midnight.IsZero() {
-		midnight = time.Date(last.Year(), last.Month(), last.Day()+1, 0, 0, 0, 0, last.Location())
+		midnight = timetext.DayStart(last, 1)
 	}
 	bids := []Hour{}
 	for start := midnight; start.Day() == midnight.Day(); start = start.Add(time.Hour) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
 // Options are the terms of the bid.
@@ -16,6 +18,8 @@ type Options struct {
 	// Day is the midnight that begins the day to bid for. If it is zero, that is the day after the traffic's last.
 	// The first hour of traffic with no dates is taken to follow a midnight.
 	Day time.Time
+	// Dates says how to read those of a trace.
+	Dates traffic.Dates
 	// Parallel is how many files are read, or drills run, at once.
 	Parallel int
 	// Progress, if set, is called as work is done, one call at a time. total is 0 if it is not known.

@@ -65,7 +65,7 @@ func OfFiles(ctx context.Context, site Site, options Options, paths ...string) (
 	first := max(slices.IndexFunc(site.routes, func(routes []route) bool {
 		return len(routes) > 0 && site.Parts[routes[0].part].Fleet.Instances(routes[0].as.Home()) > 0
 	}), 0)
-	stream, err := traffic.OpenTrace(paths[0], site.Parts[0].Fleet.Routers, site.Classes, larkspur.Class(first))
+	stream, err := traffic.OpenTrace(paths[0], site.Parts[0].Fleet.Routers, site.Classes, larkspur.Class(first), options.Dates)
 	if err != nil {
 		return Traffic{}, err
 	}

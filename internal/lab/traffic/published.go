@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -19,34 +18,16 @@ var azureHeadings = map[string]string{
 	"timestamp": "at_s", "time": "at_s", "contexttokens": "prompt_tokens", "generatedtokens": "output_tokens",
 }
 
-// azureRows reads a table whose times are dates, and counts them from its first row, whose time it puts in first.
-func azureRows(table *table, first *time.Time) rowReader {
+// azureRows reads a table whose times are dates.
+func azureRows(table *table, clock *traceClock) rowReader {
 	return tableRows(table, func() Arrival {
-		at, ok := parseDate(table.text(columnAt))
-		if !ok {
-			table.fail(columnAt, "a time such as 2023-11-16 18:15:46.68, with the year first and the seconds kept")
-		}
-		if first.IsZero() {
-			*first = at
-		}
 		return Arrival{
-			AtS:          at.Sub(*first).Seconds(),
+			AtS:          clock.read(table),
 			Router:       AnyRouter,
 			PromptTokens: max(1, table.whole(columnPrompt, 0, scenario.MaxTokens)),
 			OutputTokens: max(1, table.whole(columnOutput, 0, scenario.MaxTokens)),
 		}
 	})
-}
-
-var dateMarks = strings.NewReplacer("T", " ", "/", "-")
-
-func parseDate(text string) (time.Time, bool) {
-	for _, zone := range []string{"", "Z07:00", "Z0700"} {
-		if at, err := time.Parse(time.DateTime+zone, dateMarks.Replace(text)); err == nil {
-			return at, true
-		}
-	}
-	return time.Time{}, false
 }
 
 func isMooncake(path string) bool {

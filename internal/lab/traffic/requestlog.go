@@ -139,7 +139,7 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *run
 		found.rows, found.anyLength = found.rows+1, cmp.Or(found.anyLength, row.OutputTokens)
 		if row.AtS < found.firstS {
 			found.firstS = row.AtS
-			found.first, _ = parseDate(table.text(logTime))
+			found.first, _ = Dates{}.read(table.text(logTime), time.Time{})
 		}
 		into := &plain
 		record = record[:0]

@@ -51,7 +51,7 @@ func TestATraceMayHaveDatesOrUnixTimes(t *testing.T) {
 		{"", "1800032400000", "1800032401500"},
 		{"", "2027-01-15T17:00:00Z", "2027-01-15T17:00:01.5Z"},
 	} {
-		stream, err := OpenTrace(saved(t, fmt.Appendf(nil, "%s%s,flex,1,1\n%s,flex,1,1\n7,flex,1,1\n", c[0], c[1], c[2])), 1, nil, 0)
+		stream, err := OpenTrace(saved(t, fmt.Appendf(nil, "%s%s,flex,1,1\n%s,flex,1,1\n7,flex,1,1\n", c[0], c[1], c[2])), 1, nil, 0, Dates{})
 		require.NoError(t, err, c)
 		first, _ := stream.Next()
 		second, _ := stream.Next()

@@ -55,8 +55,7 @@ func newTable(raw io.Reader, names []string, aliases map[string]string) (*table,
 	}
 	for titles := 0; ; titles++ {
 		_, err := t.parse(t.row[0])
-		_, dated := parseDate(strings.TrimSpace(t.row[0]))
-		t.unread = err == nil || dated
+		t.unread = err == nil || isDate(strings.TrimSpace(t.row[0]))
 		t.findColumns(aliases)
 		if t.unread || slices.Max(t.position) >= 0 {
 			break

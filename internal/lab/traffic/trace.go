@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -50,9 +49,8 @@ type rowReader func() (Arrival, bool, error)
 // trace replays a file. At a scale other than 1 it drops or repeats rows,
 // and whole conversations, at random.
 type trace struct {
-	path string
-	// start is the time of the first row, once it is read, if the file has dates.
-	start time.Time
+	path  string
+	clock traceClock
 	file  io.Closer
 	// release frees what rows holds.
 	release func()
@@ -73,12 +71,12 @@ type trace struct {
 
 // OpenTrace plays a whole trace for a site with classes of its own. An arrival's class is a position
 // among them, and is usual if the file has none.
-func OpenTrace(path string, routers int, classes []string, usual larkspur.Class) (*Stream, error) {
+func OpenTrace(path string, routers int, classes []string, usual larkspur.Class, dates Dates) (*Stream, error) {
 	t, err := openTrace(&scenario.Scenario{Fleet: scenario.Fleet{Routers: routers}, Trace: path, Scale: 1, Seed: 1}, classes)
 	if err != nil {
 		return nil, err
 	}
-	t.classes, t.usual = nil, usual
+	t.classes, t.usual, t.clock.Dates = nil, usual, dates
 	return &Stream{main: t, sources: []lookahead{{source: t}}, durationS: math.Inf(1)}, nil
 }
 
@@ -118,15 +116,14 @@ func (t *trace) chooseLayout(file io.Reader) (classless bool, err error) {
 	case err != nil:
 		return false, err
 	case table.hasHeading("contexttokens"):
-		t.rows = azureRows(table, &t.start)
+		t.rows = azureRows(table, &t.clock)
 		return true, table.require(columnAt, columnPrompt, columnOutput)
 	case table.hasHeading(requestlog.FormatColumn):
 		return false, t.openLog()
 	}
 	table.classes = t.names
-	clock := traceClock{start: &t.start}
 	t.rows = tableRows(table, func() Arrival {
-		atS := clock.read(table)
+		atS := t.clock.read(table)
 		row := readRow(table, t.routers)
 		row.AtS = atS
 		return row
@@ -140,7 +137,7 @@ func (t *trace) openLog() error {
 		return cmp.Or(errors.Unwrap(err), err) // without the path, which the caller gives
 	}
 	next, stop := iter.Pull2(logs.Arrivals())
-	t.start, t.release = logs.Start, func() { stop(); logs.Close() }
+	t.clock.start, t.release = logs.Start, func() { stop(); logs.Close() }
 	t.rows = func() (Arrival, bool, error) {
 		row, err, ok := next()
 		return row, ok && err == nil, err
@@ -172,6 +169,9 @@ func (t *trace) close() error {
 func (t *trace) next() (Arrival, bool, error) {
 	for t.copies == 0 {
 		row, ok, err := t.rows()
+		if !ok && err == nil {
+			err = t.clock.check()
+		}
 		if err != nil {
 			return Arrival{}, false, fmt.Errorf("trace %s: %w", t.path, err)
 		}

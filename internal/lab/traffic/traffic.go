@@ -90,7 +90,7 @@ func (s *Stream) Next() (Arrival, bool) {
 // Start is when the first arrival came, once it has been read. It is zero unless the traffic is a file with dates.
 func (s *Stream) Start() time.Time {
 	if file, ok := s.main.(*trace); ok {
-		return file.start
+		return file.clock.start
 	}
 	return time.Time{}
 }

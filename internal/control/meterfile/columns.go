@@ -1,0 +1,188 @@
+package meterfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+func words(list string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(^|[^\pL])(` + list + `)($|[^\pL])`)
+}
+
+var (
+	camelHump    = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
+	startWord    = words(`start|starting|begin|beginning|from`)
+	endWord      = words(`end|ending|to|until|he`)
+	dateWord     = words(`date|day`)
+	timeWord     = words(`time|timestamp|datetime|interval|period|hour|hr|he`)
+	utcWord      = words(`utc`)
+	valueWord    = words(`usage|consumption|import|demand|energy|power|load|value|reading|baseline|cbl|[km]?w(h|hrs?)?`)
+	baselineWord = words(`baseline|cbl`)
+	unitWord     = words(`units?|uom`)
+	otherWord    = words(`export|exported|received|generation|generated|reactive|apparent|kvarh?|kvah?|factor|` +
+		`cost|price|rate|type|status|quality|flag|zone|offset|length|duration|revision|repeated`)
+	// asideWord marks a time that is not the interval's.
+	asideWord = words(`read|bill|billed|billing|created|updated|modified|posted|published|week`)
+	// plainEnergy is a heading that can only mean what the site used.
+	plainEnergy = regexp.MustCompile(`(?i)^(?:usage|use|used|consumption|import|imported|delivered|energy|total|interval|metered|` +
+		`actual|active|site|load|value|reading|baseline|cbl|[km]?[ _-]?w[ _·-]?(?:h|hrs?|hours?)|\PL)+$`)
+)
+
+func (t *table) is(column int, pattern *regexp.Regexp) bool {
+	return pattern.MatchString(camelHump.ReplaceAllString(t.headings[column], "$1 $2"))
+}
+
+func (t *table) columns(patterns ...*regexp.Regexp) (found []int) {
+	for column := range t.headings {
+		if !t.is(column, otherWord) && slices.ContainsFunc(patterns, func(p *regexp.Regexp) bool { return t.is(column, p) }) {
+			found = append(found, column)
+		}
+	}
+	return found
+}
+
+func keep(columns []int, wanted func(column int) bool) []int {
+	return slices.DeleteFunc(slices.Clone(columns), func(column int) bool { return !wanted(column) })
+}
+
+// prefer keeps the wanted columns, or all if none is.
+func prefer(columns []int, wanted func(column int) bool) []int {
+	if kept := keep(columns, wanted); len(kept) > 0 {
+		return kept
+	}
+	return columns
+}
+
+func (t *table) timeColumns() []int {
+	return keep(t.columns(startWord, endWord, dateWord, timeWord, utcWord), func(column int) bool { return unitIn(t.headings[column]) == "" })
+}
+
+func (t *table) valueColumns(options Options) []int {
+	if options.Column != "" {
+		if column := slices.IndexFunc(t.headings, func(h string) bool { return strings.EqualFold(h, options.Column) }); column >= 0 {
+			return []int{column}
+		}
+		return nil
+	}
+	return keep(t.columns(valueWord), func(column int) bool { return !slices.Contains(t.timeColumns(), column) && !t.is(column, unitWord) })
+}
+
+func (t *table) holdsDates(column int) bool { return t.is(column, dateWord) && !t.is(column, timeWord) }
+func (t *table) holdsTimes(column int) bool { return !t.holdsDates(column) }
+
+func first(columns []int) int { return append(slices.Clone(columns), -1)[0] }
+
+// chooseDate takes one of the columns of dates, or -1 if there are none.
+func (t *table) chooseDate(columns []int) (int, error) {
+	columns = prefer(keep(columns, t.holdsDates), func(column int) bool { return !t.is(column, asideWord) })
+	columns = prefer(columns, func(column int) bool { return !strings.EqualFold(t.headings[column], "day") })
+	if len(columns) > 1 {
+		return -1, fmt.Errorf("both %q and %q could be the dates: keep one", t.headings[columns[0]], t.headings[columns[1]])
+	}
+	return first(columns), nil
+}
+
+func (t *table) chooseTimes(options Options) (err error) {
+	var starts, ends, plain []int
+	for _, column := range t.timeColumns() {
+		switch {
+		case t.is(column, startWord):
+			starts = append(starts, column)
+		case t.is(column, endWord):
+			ends = append(ends, column)
+		default:
+			plain = append(plain, column)
+		}
+	}
+	chosen := plain
+	t.end = -1
+	switch {
+	case len(starts) > 0 && (options.Stamps != "end" || len(ends) > 0):
+		chosen, t.end = starts, first(keep(ends, t.holdsTimes))
+	case len(ends) > 0 && options.Stamps != "start":
+		chosen, t.stampsEnd = ends, true
+	case len(starts)+len(ends) > 0:
+		return fmt.Errorf("the heading %q goes against --stamps %s: leave out --stamps, or correct the heading",
+			t.headings[slices.Concat(starts, ends)[0]], options.Stamps)
+	case options.Stamps == "":
+		return fmt.Errorf("%q does not say whether a time starts or ends its interval: give --stamps start or --stamps end", t.headings[plain[0]])
+	default:
+		t.stampsEnd = options.Stamps == "end"
+	}
+	times := prefer(keep(chosen, t.holdsTimes), func(column int) bool { return !t.is(column, asideWord) })
+	// Of a UTC and a local column, --zone means the local.
+	t.stamp = first(prefer(times, func(column int) bool { return (t.zoneIn(column) == "") == (options.Zone != "") }))
+	t.clock = first(keep(plain, t.holdsTimes))
+	dates := prefer(slices.Concat(chosen, plain), func(column int) bool { return slices.Contains(chosen, column) && t.holdsDates(column) })
+	dates = slices.Compact(slices.Sorted(slices.Values(dates)))
+	if t.stamp >= 0 {
+		dates = prefer(dates, func(column int) bool { return t.holdsDates(column) && t.zoneIn(column) == t.zoneIn(t.stamp) })
+	}
+	t.date, t.dateDoubt = t.chooseDate(dates)
+	if t.stamp < 0 {
+		t.date, t.stamp, err = -1, t.date, t.dateDoubt
+	}
+	return err
+}
+
+// settleTimes finishes the choice by what the rows hold.
+func (t *table) settleTimes() error {
+	sample := t.rows[0]
+	// As under "Start Date,Time".
+	if t.date < 0 && t.holdsDates(t.stamp) && !strings.Contains(sample.cell(t.stamp), ":") && clockLabel.MatchString(sample.cell(t.clock)) {
+		t.date, t.stamp = t.stamp, t.clock
+	}
+	t.spaceRanges()
+	if rangeEnd.MatchString(sample.cell(t.stamp)) {
+		t.stampsEnd = false // Its first half is what is read.
+	}
+	if dated.MatchString(sample.cell(t.stamp)) {
+		t.date = -1
+		return nil
+	}
+	return t.dateDoubt
+}
+
+var tightRange = regexp.MustCompile(`(\d:\d\d)[-–](\d{1,2}:\d\d)$`)
+
+// spaceRanges marks cells such as 09:00-09:15 as ranges, where one row starts as another ends. A single one could be a time and its offset.
+func (t *table) spaceRanges() {
+	if len(t.rows) < 2 {
+		return
+	}
+	a, b := t.rows[0].cell(t.stamp), t.rows[1].cell(t.stamp)
+	ofA, ofB := tightRange.FindStringSubmatch(a), tightRange.FindStringSubmatch(b)
+	if ofA == nil || ofB == nil || ofA[2] == ofB[2] || !strings.HasSuffix(ofA[2], ofB[1]) && !strings.HasSuffix(ofB[2], ofA[1]) {
+		return
+	}
+	for _, r := range t.rows {
+		r.cells[t.stamp] = tightRange.ReplaceAllString(r.cells[t.stamp], "$1 - $2")
+	}
+}
+
+// chooseValue prefers energy, on which bills rest, to demand, which may be a peak. Any other choice is the user's.
+func (t *table) chooseValue(options Options) error {
+	candidates := t.valueColumns(options)
+	isBaseline := func(column int) bool { return t.is(column, baselineWord) }
+	if options.Column == "" {
+		candidates = prefer(candidates, func(column int) bool { return isBaseline(column) == options.Baseline })
+		if !options.Baseline && isBaseline(candidates[0]) {
+			return fmt.Errorf("%q looks like a baseline, and not a meter's readings: name the readings with --column", t.headings[candidates[0]])
+		}
+	}
+	others := keep(candidates, func(column int) bool { return !strings.HasSuffix(unitIn(t.headings[column]), "w") })
+	if len(others) == 1 && strings.HasSuffix(unitIn(t.headings[others[0]]), "wh") && plainEnergy.MatchString(t.headings[others[0]]) {
+		candidates = others
+	}
+	if len(candidates) > 1 {
+		return fmt.Errorf("both %q and %q could be the readings: name one with %s",
+			t.headings[candidates[0]], t.headings[candidates[1]], options.columnFlag())
+	}
+	t.value, t.unit = candidates[0], -1
+	if units := t.columns(unitWord); len(units) > 0 && units[0] != t.value {
+		t.unit = units[0]
+	}
+	return nil
+}

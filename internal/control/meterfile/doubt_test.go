@@ -1,0 +1,113 @@
+package meterfile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// twoRows is a file whose rows have 11:00 and 11:15 in place of CLOCK, and the times that follow in place of NEXT.
+func twoRows(headings, cells string) string {
+	return headings + "\n" + strings.NewReplacer("CLOCK", "11:00", "NEXT", "11:15").Replace(cells) +
+		"\n" + strings.NewReplacer("CLOCK", "11:15", "NEXT", "11:30").Replace(cells)
+}
+
+func TestHeadingsAreReadAsTheyAreMeant(t *testing.T) {
+	const stamp, apart = "2027-01-15 CLOCK,", "2027-01-15,CLOCK,"
+	chicago := Options{Zone: "America/Chicago"}
+	for text, options := range map[string]Options{
+		twoRows("Start (UTC -06:00),kW", stamp+"8"):                                      {},
+		twoRows("Start (GMT -6),kW", stamp+"8"):                                          chicago,
+		twoRows("Start (UTC−06:00),kW", stamp+"8"):                                       {},
+		twoRows("Start (GMT/BST),kW", stamp+"8"):                                         {Zone: "-06:00"},
+		twoRows("Start (CST),kW", stamp+"8"):                                             chicago,
+		twoRows("Start,kW", "2027-01-15 CLOCK CST,8"):                                    chicago,
+		twoRows("Start,Time zone,kW", stamp+"America/Chicago,8"):                         {},
+		twoRows("Date (UTC-6),Start time,kW", apart+"8"):                                 {},
+		twoRows("Start Date,Time,kW", apart+"8"):                                         chicago,
+		twoRows("Day,Date,Start time,kW", "Fri,"+apart+"8"):                              chicago,
+		twoRows("Read Date,Usage Date,Start time,kW", "2027-01-20,"+apart+"8"):           chicago,
+		twoRows("Date,Interval ending,kW", "2027-01-15,CLOCK - NEXT,8"):                  chicago,
+		twoRows("Date,Interval ending,kW", "2027-01-15,CLOCK-NEXT,8"):                    chicago,
+		twoRows("Start,kW-hr", stamp+"2"):                                                chicago,
+		twoRows("Start,kW Hours", stamp+"2"):                                             chicago,
+		twoRows("Start,Load w/ losses (kW)", stamp+"8"):                                  chicago,
+		twoRows("Start,Demand (kW),kWh Received", stamp+"8,1"):                           chicago,
+		twoRows("Start,Usage,Baseline (kW)", stamp+"8,9"):                                {Zone: "-06:00", Unit: "kW"},
+		twoRows("Start,Baseline (kW),Usage (kWh)", stamp+"8,1"):                          {Zone: "-06:00", Baseline: true},
+		twoRows("Start (UTC),Start (local),kW", "2027-01-15 00:00,"+stamp+"8"):           chicago,
+		twoRows("Start,Value,Unit", stamp+"3,kVAr\n"+"2027-01-15 CLOCK,8,kW"):            chicago,
+		twoRows("Start date,Start time,End date,End time,kW", apart+"2027-01-15,NEXT,8"): chicago,
+	} {
+		s, err := Read(strings.NewReader(text), options)
+		if assert.NoError(t, err, text) {
+			assert.Equal(t, time.Date(2027, 1, 15, 17, 0, 0, 0, time.UTC), s.Readings[0].From.UTC(), text)
+			assert.Equal(t, 8.0, s.Readings[0].KW, text)
+		}
+	}
+}
+
+func TestAHeadingNeverOutranksAFlagOrHidesADoubt(t *testing.T) {
+	const stamp = "2027-07-15 CLOCK,"
+	for _, c := range []struct {
+		text    string
+		options Options
+		cause   string
+	}{
+		{twoRows("Start (UTC),kW", stamp+"8"), Options{Zone: "America/Chicago"}, "says UTC, but --zone"},
+		{twoRows("Start (CST),kW", stamp+"8"), Options{Zone: "America/Chicago"}, "was then on CDT"},
+		{twoRows("Start (GMT/BST),kW", stamp+"8"), Options{}, "give --zone"},
+		{twoRows("Start (UTC+5.5),kW", stamp+"8"), Options{}, "give --zone"},
+		{twoRows("Start,Time zone,kW", stamp+"UTC,8"), Options{Zone: "-06:00"}, "says UTC, but --zone"},
+		{twoRows("Start,kW", stamp+"8"), Options{Zone: "UTC", Unit: "kWh"}, "but --unit"},
+		{twoRows("Start,kW", stamp+"8"), Options{Zone: "UTC", Stamps: "end"}, "against --stamps"},
+		{twoRows("Start,Demand (kW),Shed kWh", stamp+"8,1"), Options{Zone: "UTC"}, "with --column"},
+		{twoRows("Start,Usage,Demand (kW)", stamp+"8,1"), Options{Zone: "UTC"}, "with --column"},
+		{twoRows("Start,Actual,Baseline (kW)", stamp+"8,1"), Options{Zone: "UTC"}, "with --column"},
+		{twoRows("Start,A kW,B kW", stamp+"8,1"), Options{Zone: "UTC", Baseline: true}, "with --baseline-column"},
+		{twoRows("Trade date,Flow date,Start time,kW", "2027-07-14,2027-07-15,CLOCK,8"), Options{Zone: "UTC"}, "could be the dates"},
+		{"Date,Hour Ending (GMT),kW\n2027-07-15,22,1\n2027-07-15,23,1\n2027-07-15,24,1\n2027-07-15,1,1", Options{}, "on one clock"},
+	} {
+		_, err := Read(strings.NewReader(c.text), c.options)
+		assert.ErrorContains(t, err, c.cause, c.text)
+	}
+}
+
+// assertCounts reads rows, oldest first and newest first, that must be intervals without a gap from a time. Each is given its number as its reading.
+func assertCounts(t *testing.T, headings string, from time.Time, stamps ...string) {
+	rows := make([]string, len(stamps))
+	for i, stamp := range stamps {
+		rows[i] = fmt.Sprint(stamp, ",", i+1)
+	}
+	for range 2 {
+		s, err := Read(strings.NewReader(headings+"\n"+strings.Join(rows, "\n")), Options{Zone: "America/Chicago"})
+		require.NoError(t, err, rows)
+		require.Len(t, s.Readings, len(rows))
+		for i, r := range s.Readings {
+			assert.Equal(t, from.Add(time.Duration(i)*s.Length), r.From.UTC(), rows)
+			assert.Equal(t, float64(i+1), r.KW, rows)
+		}
+		slices.Reverse(rows)
+	}
+}
+
+func TestADaysLastRowStaysOnItsDay(t *testing.T) {
+	from := time.Date(2027, 1, 16, 5, 30, 0, 0, time.UTC)
+	for _, midnight := range []string{"2027-01-15,00:00", "2027-01-15,12:00 AM", "2027-01-15,24:00", "2027-01-16,00:00"} {
+		assertCounts(t, "Date,Interval end,kW", from, "2027-01-15,23:45", midnight, "2027-01-16,00:15", "2027-01-16,00:30")
+	}
+}
+
+func TestEndsAcrossAChangeOfClocks(t *testing.T) {
+	const fall, spring = "2026-11-01,", "2026-03-08,"
+	for _, change := range []string{"02:00", "01:00"} {
+		assertCounts(t, "Date,Interval end,kW", time.Date(2026, 11, 1, 5, 30, 0, 0, time.UTC),
+			fall+"01:00", fall+"01:30", fall+change, fall+"01:30", fall+"02:00", fall+"02:30")
+	}
+	assertCounts(t, "Date,Hour Ending,kW", time.Date(2026, 3, 8, 6, 0, 0, 0, time.UTC), spring+"1", spring+"3", spring+"4")
+}
