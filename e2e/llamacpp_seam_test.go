@@ -39,9 +39,10 @@ func TestLlamaCppProvesWhatItContinues(t *testing.T) {
 			_, err = engine.Models(t.Context())
 			require.NoError(t, err)
 
-			seam, err := engine.Seam(t.Context(), "tiny")
+			seams, err := engine.Seams(t.Context(), "tiny")
 			require.NoError(t, err)
-			assert.Equal(t, test.want, seam)
+			assert.Equal(t, test.want, seams.Default)
+			assert.Equal(t, test.want, seams.On)
 			naming, err := engine.AdapterNaming(t.Context(), "tiny", "sql")
 			require.NoError(t, err)
 			assert.Equal(t, chat.AdapterUnproved, naming, "it serves its one model under any name")

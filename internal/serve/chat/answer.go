@@ -70,6 +70,8 @@ type Answer struct {
 	head, encodedOrigin []byte
 
 	call
+	// overlaps counts the calls that went on from before the end of the client's text.
+	overlaps int
 	sent
 	tally
 	// whole gathers an answer that is not streamed, and body is its result.
@@ -127,6 +129,9 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 		a.cutShort(a.request.Choices)
 		return Output{}, io.EOF
 	}
+	if a.over {
+		return Output{}, io.EOF
+	}
 	if a.failure == nil {
 		a.failure = a.take(data)
 	}
@@ -168,16 +173,26 @@ func (a *Answer) take(data []byte) error {
 			c.choices, _ = sjson.Set(c.choices, strconv.Itoa(place)+".index", c.items[place].index) // the path is well formed
 		}
 	}
+	if err := a.join(c); err != nil {
+		return err
+	}
+	if a.stoppedAt != "" && c.items[0].finishes {
+		c.setFinish(&c.items[0], nil)
+	}
+	a.pass(c)
+	a.endEarly()
+	return nil
+}
+
+// pass adds a chunk to the answer.
+func (a *Answer) pass(c *chunk) {
 	for _, item := range c.items {
 		if item.finishes {
 			a.finish(item.index)
 		}
 	}
-	if err := a.join(c); err != nil {
-		return err
-	}
 	if a.request.hidesReasoning && c.hideReasoning() {
-		return nil
+		return
 	}
 	a.mendToolCalls(c)
 	if a.request.Stream {
@@ -185,7 +200,18 @@ func (a *Answer) take(data []byte) error {
 	} else {
 		a.gatherChunk(c)
 	}
-	return nil
+}
+
+// endEarly ends a continuation that has reached an end which its engine cannot know of.
+func (a *Answer) endEarly() {
+	switch {
+	case a.stoppedAt != "":
+		a.endAtStop(a.stoppedAt)
+		a.over = true
+	case a.pastOverlapAtCap() && !a.finished[0]:
+		a.cutShort(1)
+		a.over = true
+	}
 }
 
 // Finished reports whether every choice has its finish reason.
@@ -201,16 +227,20 @@ func (a *Answer) finish(index int) {
 // cutShort ends those of the first so many choices that are still open, for their length.
 func (a *Answer) cutShort(choices int) {
 	for index, finished := range a.finished[:choices] {
-		if finished {
-			continue
+		if !finished {
+			a.endChoice(index, `"finish_reason":"length"`)
 		}
-		a.finish(index)
-		data := a.compose(fmt.Sprintf(`[{"index":%d,%s,"finish_reason":"length"}]`, index, a.output("")), nil)
-		if a.request.Stream {
-			a.hold(data, a.tailStage())
-		} else {
-			a.gather(data, 0)
-		}
+	}
+}
+
+// endChoice finishes a choice in its engine's place, with members that say why.
+func (a *Answer) endChoice(index int, members string) {
+	a.finish(index)
+	data := a.compose(fmt.Sprintf(`[{"index":%d,%s,%s}]`, index, a.output(""), members), nil)
+	if a.request.Stream {
+		a.hold(data, a.tailStage())
+	} else {
+		a.gather(data, 0)
 	}
 }
 

@@ -236,13 +236,23 @@ func TestWhatVLLMSaysOnlyBesideItsUsageIsKept(t *testing.T) {
 }
 
 func TestAnEchoedPrefixIsDroppedButARepeatIsNot(t *testing.T) {
-	for tokens, want := range map[int]string{1: "ha ha ha!", 4: "ha ha haha ha ha!"} {
+	long := strings.Repeat("ha ", 20)
+	for _, test := range []struct {
+		echoes     bool
+		sent, want string
+		tokens     int
+	}{
+		{true, "ha ha ha", "ha ha ha!", 1},
+		{false, "ha ha ha", "ha ha haha ha ha!", 4},
+		{false, "--", "----!", 1},
+		{false, long, long + "!", 1},
+		{false, long, long + long + "!", 21},
+	} {
 		request, c := parse(t, body(streamed)), &client{t: t}
-		c.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), counted(text("ha ha ha"), 5, 3))
-		rest := start(t, request, c.progress())
-		c.feed(rest, role, counted(text("ha ha ha!"), 8, tokens), delta(0, "", "stop"))
-		c.take(rest.End())
-		c.requireText(want, 5, int64(3+tokens))
+		c.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), counted(text(test.sent), 5, 3))
+		rest := startOn(t, chat.Seam{Text: true, Echoes: test.echoes}, request, c.progress())
+		c.finish(rest, role, counted(text(test.sent+"!"), 8, test.tokens))
+		c.requireText(test.want, 5, int64(3+test.tokens))
 	}
 }
 

@@ -3,7 +3,6 @@ package chat
 import (
 	"errors"
 	"net/http"
-	"strings"
 )
 
 // callKind says what one request to the engine is for. Most answers take one call.
@@ -29,77 +28,117 @@ type call struct {
 	joint
 	// toolCalls are each choice's, once any has begun.
 	toolCalls []toolCalls
-	failure   error
+	// over is set once the rest of the engine's output is not wanted.
+	over    bool
+	failure error
 }
 
 func (a *Answer) beginFirstCall() {
 	from := a.from
-	thinking := from.ReasoningBytes > 0 && strings.TrimSpace(from.content()) == ""
+	thinking := from.thought() && blank(from.content())
 	switch {
 	case a.request.Endpoint == Embeddings:
-		a.begin(callUnstreamed, 0)
+		a.begin(callUnstreamed, 0, 0)
 	case a.request.detailed && !a.request.Stream: // a stream leaves out the details of tokens whose text was held back
-		a.begin(callUnstreamed, 0)
+		a.begin(callUnstreamed, 0, 0)
 	case from.Finished():
-		a.tokensBefore, a.unfinished = from.Tokens, 0
+		a.tokensBefore, a.reasoningBefore, a.unfinished = from.Tokens, from.ReasoningTokens, 0
 		return
 	case thinking && a.settings.Seam.Reasoning && from.reasoning() != "" && a.request.Continuable && !a.request.prefilled:
-		a.begin(callReasoning, from.Tokens)
+		a.begin(callReasoning, from.Tokens, from.ReasoningTokens)
 	case from.TextBytes > 0 && !thinking && !a.settings.Seam.Text:
-		a.begin(callRepeat, 0)
+		a.begin(callRepeat, 0, 0)
 	case from.TextBytes > 0 && !thinking:
-		a.begin(callText, from.Tokens)
+		a.beginText()
 	default:
-		a.begin(callFresh, 0)
+		a.begin(callFresh, 0, 0)
 	}
-	if a.request.MaxTokens > 0 && a.tokensBefore >= a.request.MaxTokens {
+	if stop := a.sentStop(); stop != "" {
+		a.beginText() // for its counts
+		a.endAtStop(stop)
+		a.beginOthers()
+	} else if a.request.MaxTokens > 0 && a.tokensBefore >= a.request.MaxTokens {
 		a.cutShort(1)
-		a.begin(callOthers, a.tokensBefore)
+		a.beginOthers()
 	}
 }
 
-// begin readies a call that follows so many of the answer's tokens.
-func (a *Answer) begin(kind callKind, tokensBefore int) {
-	a.call, a.tally = call{kind: kind, choices: 1}, tally{tokensBefore: tokensBefore}
+func (a *Answer) beginText() { a.begin(callText, a.at.Tokens, a.at.ReasoningTokens) }
+
+// beginRepeat gives up continuing on this engine.
+func (a *Answer) beginRepeat() {
+	a.overlaps = 0
+	a.begin(callRepeat, 0, 0)
+}
+
+func (a *Answer) beginOthers() { a.begin(callOthers, a.Tokens(), a.reasoningTokens()) }
+
+// begin readies a call that follows so many of the answer's tokens, of which so many were reasoning.
+func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
+	a.call, a.wordless = call{kind: kind, choices: 1}, nil
+	a.tally = tally{tokensBefore: tokensBefore, reasoningBefore: reasoningBefore}
 	switch kind {
 	case callFresh, callUnstreamed:
 		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0
-		a.unseen = a.from.content() // whitespace after the reasoning, if anything
+		a.unseen = string(a.text) // whitespace after the reasoning, if anything
 	case callOthers:
 		a.choices = a.request.Choices - 1
 	case callText:
-		a.joint = newJoint(a.from.content(), a.settings.Seam)
+		a.joint = a.newJoint()
 	case callRepeat:
-		a.expected = a.from.content()
+		a.expected = string(a.text)
 	case callReasoning:
-		a.unseen = a.from.content()
+		a.unseen = string(a.text)
 	}
 }
 
 // Next is told how the engine's call ended, which may be io.EOF. It returns the body of another call to the
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
 func (a *Answer) Next(cause error) ([]byte, error) {
-	told, _ := errors.AsType[*Error](cause)
-	rejected := told != nil && told.ClientFault()
+	if a.failure == nil && a.finished[0] && a.swallowed() && !a.over { // only the closing count showed it
+		a.failure = Failed("%v", errNoText)
+		return nil, a.failure
+	}
+	if told, _ := errors.AsType[*Error](cause); told != nil && told.ClientFault() {
+		return a.afterRejection(told, cause)
+	}
 	switch {
-	case !rejected && a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
-		a.begin(callOthers, a.Tokens())
-	case !rejected, told.Code == CodePastContext && a.tokensHere == 0: // a longer context may take it
+	case a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
+		a.beginOthers()
+	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall):
+		a.beginRepeat()
+	case errors.Is(a.failure, errNoText) && a.overlaps == 0, errors.Is(a.failure, errOtherText) && a.overlaps > 0:
+		a.beginOverlap()
+	case errors.Is(a.failure, errNoText), errors.Is(a.failure, errOtherText):
+		return nil, Failed("%v", a.failure)
+	default:
+		return nil, cause
+	}
+	return a.EngineBody(), nil
+}
+
+// afterRejection is Next for an engine that has blamed the request.
+func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
+	switch {
+	case told.Code == CodePastContext && a.tokensHere == 0: // a longer context may take it
 		return nil, cause
 	case told.Code == CodePastContext:
+		if a.expected != "" || a.swallowed() || len(a.unchecked) > 0 {
+			return nil, Failed("the engine's context was full before it had continued the answer")
+		}
 		a.failure = nil
 		a.cutShort(a.request.Choices)
 		return nil, cause
 	case a.tokensHere > 0:
 		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
 	case a.kind == callReasoning:
-		a.begin(callFresh, 0)
+		a.begin(callFresh, 0, 0)
 	case a.kind == callText:
-		a.begin(callRepeat, 0)
+		a.beginRepeat()
 	case a.from.Started():
 		return nil, Failed("the engine would not take over the answer: %s", told.Message)
 	case a.kind == callFresh && !a.request.Stream: // streaming was our idea, and engines do not stream everything
-		a.begin(callUnstreamed, 0)
+		a.begin(callUnstreamed, 0, 0)
 	default:
 		return nil, cause
 	}

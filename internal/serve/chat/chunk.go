@@ -35,6 +35,8 @@ type item struct {
 	// named says which of reasoningFields hold the reasoning.
 	named          [2]bool
 	role, finishes bool
+	// cutOff is set if it finishes for another reason than the model's own.
+	cutOff bool
 	// matched is the string that SGLang says it stopped at.
 	matched string
 	// bare is set for a completion, whose text has no delta around it.
@@ -137,7 +139,7 @@ func (i *item) parse(choice gjson.Result, choices int) error {
 	case reason == "abort" || reason == "error": // vLLM's words for an answer that it gave up
 		return errors.New("the engine aborted the answer")
 	}
-	i.finishes = reason != ""
+	i.finishes, i.cutOff = reason != "", CutOff(reason)
 	return nil
 }
 
@@ -204,6 +206,12 @@ func (c *chunk) hideReasoning() (emptied bool) {
 		emptied = emptied && thought && !item.produced() && !item.role && !item.finishes
 	}
 	return emptied
+}
+
+// setFinish changes a choice's finish reason, which nil takes away.
+func (c *chunk) setFinish(of *item, reason any) {
+	of.finishes = reason != nil
+	c.choices, _ = sjson.Set(c.choices, strconv.Itoa(of.place)+".finish_reason", reason) // the path is well formed
 }
 
 // setContent changes a chunk of one choice.

@@ -80,7 +80,7 @@ func (a *Answer) EngineBody() []byte {
 	if a.request.readsOnly {
 		body = appendMember(body, `"max_tokens"`, "0")
 	} else if a.request.MaxTokens > 0 {
-		body = appendMember(body, `"max_tokens"`, strconv.Itoa(a.request.MaxTokens-spent))
+		body = appendMember(body, `"max_tokens"`, strconv.Itoa(min(a.request.MaxTokens-spent+a.overlapBytes, math.MaxInt32)))
 	}
 	if continuing && a.request.MinTokens > spent {
 		body = appendMember(body, `"min_tokens"`, strconv.Itoa(a.request.MinTokens-spent))
@@ -94,12 +94,8 @@ func (a *Answer) movesSeed(top Fields) bool {
 	return a.kind == callOthers && seed.Type == gjson.Number && seed.Int() >= 0 && seed.Int() < math.MaxInt64
 }
 
-// endsThinking reports whether the engine must be told that thinking is over. Its parser may otherwise
-// wait for a closing tag that the template has dropped, and meanwhile it would see no tool call.
-func (a *Answer) endsThinking() bool {
-	thought := a.from.ReasoningBytes > 0 || a.request.hidesReasoning
-	return a.kind == callText && (a.settings.Seam.ThinkingOff || a.request.Tools && thought && !a.settings.Seam.Reasoning)
-}
+// endsThinking reports whether the engine must be told that thinking is over.
+func (a *Answer) endsThinking() bool { return a.kind == callText && a.settings.Seam.ThinkingOff }
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.
 func appendStreaming(body []byte, options gjson.Result) []byte {
@@ -113,18 +109,18 @@ func appendStreaming(body []byte, options gjson.Result) []byte {
 
 func (a *Answer) appendContinuation(body []byte, root gjson.Result) []byte {
 	if a.request.Endpoint == Completions {
-		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(root.Get("prompt")).Str+a.from.content())))
+		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(root.Get("prompt")).Str+a.given)))
 	}
 	messages := root.Get("messages").Array()
-	partial, text := []byte(`{"role":"assistant"`), a.from.content()
-	if a.kind == callReasoning {
-		text = ""
-	}
+	partial, text := []byte(`{"role":"assistant"`), a.given
 	if a.request.prefilled && (a.settings.Seam.Prefill || root.Get("continue_final_message").Bool()) { // the client began the answer itself
 		last := messages[len(messages)-1]
-		messages, text = messages[:len(messages)-1], last.Get("content").Str+text
+		messages = messages[:len(messages)-1]
+		if !a.settings.Seam.Echoes { // or the text has it already
+			text = last.Get("content").Str + text
+		}
 		partial = appendMembers([]byte("{"), last, func(name string) bool { return name != "content" })
-	} else if reasoning := a.from.reasoning(); reasoning != "" {
+	} else if reasoning := a.from.reasoning(); reasoning != "" && !a.settings.Seam.Echoes {
 		for _, name := range reasoningFields {
 			partial = appendMember(partial, string(quote(name)), string(quote(reasoning)))
 		}

@@ -46,6 +46,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Worked says that an engine gave this error in mid-answer, when it is too late to reject the request.
 	Worked bool
+	// Final says that the client has been sent something that no other run could put right.
+	Final bool `cbor:",omitempty"`
 }
 
 // Errorf returns an Error with any status and code.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
 )
 
 // wholeFinishes are the finish reasons of an answer that its model ended. The last two are Text Generation Inference's.
@@ -29,6 +27,5 @@ func (a *Answer) checkStops(c *chunk) error {
 }
 
 func (r *Request) stopsAt(text string) bool {
-	stops := view(r.Body).Get("[stop,stop_regex]|@flatten").Array()
-	return slices.ContainsFunc(stops, func(stop gjson.Result) bool { return stop.Str == text })
+	return slices.Contains(texts(view(r.Body).Get("[stop,stop_regex]|@flatten")), text)
 }

@@ -71,6 +71,9 @@ type Position struct {
 	named [2]bool
 }
 
+// thought reports whether there was reasoning before this point, shown or hidden.
+func (p Position) thought() bool { return p.ReasoningBytes > 0 || p.ReasoningTokens > 0 }
+
 // Progress is how much of an answer its client has. The zero value is none.
 // Its mark, which is also an event's id, holds all of it but the text.
 type Progress struct {

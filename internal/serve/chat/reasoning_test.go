@@ -88,7 +88,7 @@ func TestAClientMayComeBackWithoutItsReasoning(t *testing.T) {
 }
 
 func TestThinkingIsNeverAnAnswer(t *testing.T) {
-	proved := chat.Seam{Text: true}
+	proved := chat.Seam{Text: true, Mislabels: true}
 	long := func(then ...string) []string { return append(slices.Repeat([]string{thought("c")}, 40), then...) }
 	for name, test := range map[string]struct {
 		seam          chat.Seam
@@ -198,7 +198,8 @@ func TestAToolCallIsNeverPassedOffAsText(t *testing.T) {
 	request := parse(t, body(streamed+`,"tools":[{"function":{"name":"look_up"}}],"chat_template_kwargs":{"thinking":true,"x":1}`))
 	c := &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), role, thought("x"), text("a"))
-	called, said := startOn(t, chat.Seam{Text: true}, request, c.progress()), startOn(t, chat.Seam{Text: true}, request, c.progress())
+	seam := chat.Seams{On: chat.Seam{Text: true}, Off: chat.Seam{Text: true, ThinkingOff: true}}.For(request, c.progress())
+	called, said := startOn(t, seam, request, c.progress()), startOn(t, seam, request, c.progress())
 	assert.JSONEq(t, `{"enable_thinking":false,"thinking":false,"x":1}`, gjson.GetBytes(said.EngineBody(), "chat_template_kwargs").Raw)
 
 	// These engines ignore the switch.

@@ -29,8 +29,8 @@ var lengthFields = []string{"max_tokens", "max_completion_tokens", "n_predict"}
 // so a second spelling could show the engine a value that Ebbgate never checked.
 var guardedFields = append([]string{"model", "messages", "prompt", "input", "stream", "stream_options", "n"}, lengthFields...)
 
-// wholeOnlyFields ask for output that cannot be continued from its text.
-var wholeOnlyFields = []string{"use_beam_search", "audio"}
+// wholeOnlyFields ask for output that cannot be continued from its text. No engine would see a stop_regex that spans two runs.
+var wholeOnlyFields = []string{"use_beam_search", "audio", "stop_regex"}
 
 // detailFields ask for a description of each token, which cannot be replayed from the text.
 var detailFields = []string{"logprobs", "n_probs", "return_token_ids"}

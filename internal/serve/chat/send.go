@@ -85,7 +85,7 @@ func (a *Answer) sendText(data []byte, first *item) {
 	start := len(a.text)
 	a.text = append(a.text, first.content...)
 	a.out.Text = append(a.out.Text, first.content...)
-	a.at.Stage, a.at.ReasoningTokens = StageText, a.reasoningTokens()
+	a.at.Stage, a.at.ReasoningTokens = StageText, a.firstChoiceReasoning()
 	if !a.wouldBeMadeAgain(first) {
 		a.at.Tokens = a.firstChoiceTokens()
 	}

@@ -21,8 +21,11 @@ type tally struct {
 	firstHere    int // of the first choice
 	// reasoningHere is the engine's count if it gives one, and otherwise the tokens of the chunks that held reasoning.
 	reasoningHere int
-	toldPrompt    int // the last value of PromptTokensField
-	enginePrompt  int // as this run's engine counts it, so with the text that it continues
+	// reasoningBefore is the part of tokensBefore that was reasoning, and othersReasoning that of reasoningHere which is not the first choice's.
+	reasoningBefore, othersReasoning int
+
+	toldPrompt   int // the last value of PromptTokensField
+	enginePrompt int // as this run's engine counts it, so with the text that it continues
 	// usageDetails and timings are the engine's last words on the run.
 	usageDetails, timings string
 	closedTokens          int
@@ -121,6 +124,9 @@ func (a *Answer) countChoices(c *chunk, completion int, counted bool) {
 func (a *Answer) countReasoning(c *chunk, tokens int) {
 	if slices.ContainsFunc(c.items, func(i item) bool { return i.reasoning != "" }) {
 		a.reasoningHere += tokens
+		if first := c.first(); first == nil || first.reasoning == "" {
+			a.othersReasoning += tokens
+		}
 	}
 	// The engine's own count also has the tags around the reasoning. It stops changing once text has come.
 	if a.reasoningHere == 0 && a.kind != callReasoning || len(a.text) > 0 || a.choices > 1 {
@@ -138,16 +144,14 @@ func ReasoningTokens(usage gjson.Result) int {
 
 // reasoningTokens is how many of the answer's Tokens are reasoning, over all its runs.
 func (a *Answer) reasoningTokens() int {
-	switch {
-	case a.tokensBefore == 0:
-		return a.reasoningHere
-	case a.kind == callText: // what this run labels as reasoning is text, or is dropped
-		return a.from.ReasoningTokens
-	case a.kind == callOthers:
-		return a.at.ReasoningTokens + a.reasoningHere
+	if a.kind == callText { // what this run labels as reasoning is text, or is dropped
+		return a.reasoningBefore
 	}
-	return a.from.ReasoningTokens + a.reasoningHere
+	return a.reasoningBefore + a.reasoningHere
 }
+
+// firstChoiceReasoning is the part of that which another run would keep.
+func (a *Answer) firstChoiceReasoning() int { return a.reasoningTokens() - a.othersReasoning }
 
 // countPrompts returns the count of several prompts so far. A choice's chunk counts only its own prompt.
 func (a *Answer) countPrompts(c *chunk, prompt int) int {

@@ -132,7 +132,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		return nil, reply
 	}
 	// An engine that cannot continue an answer would have to write the same text again, so others are tried first.
-	if in.state.Up() && propose.Generated > 0 && !propose.LastResort && !in.proved.Load().seam.Text {
+	if in.state.Up() && propose.Generated > 0 && !propose.LastResort && !in.proved.Load().seams.Default.Text {
 		reply.Load = in.account.Load()
 		return nil, reply
 	}

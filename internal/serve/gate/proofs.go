@@ -8,7 +8,7 @@ import (
 
 // proofs are what an engine has been seen to do, on the path that serves clients.
 type proofs struct {
-	seam     chat.Seam
+	seams    chat.Seams
 	adapters chat.AdapterNaming
 	// seamOf and adaptersOf name the model that each was found for. They are empty while it is still to be found.
 	seamOf, adaptersOf string
@@ -26,11 +26,11 @@ func (in *instance) prove(ctx context.Context, model string, adapters []string) 
 	proved := *in.proved.Load()
 	var err error
 	if proved.seamOf != model {
-		proved.seam, err = in.engine.Seam(ctx, model)
+		proved.seams, err = in.engine.Seams(ctx, model)
 		if err == nil {
 			proved.seamOf = model
 		}
-		if err == nil && !proved.seam.Text {
+		if err == nil && !proved.seams.Default.Text {
 			in.gate.Log.Warn("an engine is not seen to continue a chat message, so answers that move to it start again", "engine", in.name())
 		}
 	}

@@ -103,7 +103,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
-		Seam: proved.seam, AdapterNaming: proved.adapters,
+		Seam: proved.seams.For(request, from), AdapterNaming: proved.adapters,
 	}, from)
 	return answer, from, err
 }
@@ -252,7 +252,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 	how := core.Cut
 	r.reason = told
 	switch {
-	case answered && told.ClientFault():
+	case answered && (told.ClientFault() || told.Final):
 		r.end(fleet.CauseRejected)
 		return false
 	case answered && events == 0 && told.Refusal():

@@ -20,10 +20,10 @@ import (
 
 var failoverCases = flag.Int("failover-cases", 300, "random conversations for each kind of engine")
 
-// outcome is what a client makes of a response. The first three have an entry for each choice.
+// outcome is what a client makes of a response. The first four have an entry for each choice.
 type outcome struct {
-	Text, Calls, Stop [2]string
-	Usage, Error      string
+	Text, Logprobs, Calls, Stop [2]string
+	Usage, Error                string
 }
 
 // speaker is a client of one API.
@@ -37,15 +37,18 @@ type speaker struct {
 // draw is a random conversation, with its settings.
 type draw struct {
 	*rand.Rand
-	tools, stops, calledBefore bool
+	tools, stops, calledBefore, streams bool
+	// namesStops is set if the engine can keep a stop string in the text, and says which it met.
+	namesStops bool
 	// turns alternate, from the user's to the user's.
 	system    string
 	turns     []string
 	maxTokens int
 }
 
-func newDraw(dice *rand.Rand) draw {
+func newDraw(dice *rand.Rand, kind flavour) draw {
 	d := draw{Rand: dice, tools: dice.IntN(2) == 0, stops: dice.IntN(4) == 0, maxTokens: 1 + dice.IntN(50)}
+	d.streams, d.namesStops = dice.IntN(4) > 0, kind.stopField != ""
 	d.calledBefore = d.tools && dice.IntN(2) == 0
 	d.system = fmt.Sprint("Rule ", dice.Int())
 	for range 1 + 2*dice.IntN(3) {
@@ -61,11 +64,20 @@ func (d draw) messages() (messages []object) {
 	return messages
 }
 
+func (d draw) keepStop(request object) {
+	if d.namesStops {
+		request["stop"], request["include_stop_str_in_output"] = strings.Join(closingTag, ""), true
+	}
+}
+
 var lookUp = object{"type": "object", "properties": object{"n": object{"type": "integer"}}}
 
 func chatRequest(d draw) object {
 	messages := append([]object{{"role": "system", "content": d.system}}, d.messages()...)
 	request := object{"max_tokens": d.maxTokens, "stream_options": object{"include_usage": true}, "thinks": d.IntN(2) == 0}
+	if d.IntN(3) == 0 {
+		request["chat_template_kwargs"] = object{"thinking": true}
+	}
 	if d.tools {
 		request["tools"] = []object{{"type": "function", "function": object{"name": "look_up", "parameters": lookUp}}}
 	}
@@ -77,16 +89,18 @@ func chatRequest(d draw) object {
 	if d.stops {
 		request["stop"] = []string{stopWord}
 	}
+	request["include_reasoning"], request["logprobs"] = d.IntN(3) > 0, d.streams && d.IntN(3) == 0
 	switch d.IntN(8) {
 	case 0:
 		request["n"], request["seed"] = 2, 7
 	case 1:
 		request["response_format"] = object{"type": "json_object"}
 	case 2:
-		request["include_reasoning"] = false
+		d.keepStop(request)
 	case 3:
 		messages = append(messages, object{"role": "assistant", "content": clientsOpening})
 		request["continue_final_message"], request["add_generation_prompt"], request["thinks"] = true, false, false
+		delete(request, "chat_template_kwargs")
 	}
 	request["messages"] = messages
 	return request
@@ -97,6 +111,8 @@ func completionRequest(d draw) object {
 	request["n"], request["seed"] = 1+d.IntN(4)/3, 7
 	if d.stops {
 		request["stop"] = stopWord
+	} else if d.IntN(3) == 0 {
+		d.keepStop(request)
 	}
 	return request
 }
@@ -149,6 +165,7 @@ func takeChat(o *outcome, data gjson.Result) {
 	for _, choice := range data.Get("choices").Array() {
 		index := choice.Get("index").Int()
 		o.Text[index] += joined(choice.Get("[text,delta.content,message.content]"))
+		o.Logprobs[index] += joined(choice.Get("logprobs.content.#.token"))
 		o.Calls[index] += joined(choice.Get("[delta,message].#.tool_calls.#.function.[name,arguments]"))
 		o.Stop[index] += joined(choice.Get("[finish_reason,stop_reason,matched_stop]"))
 	}
@@ -226,8 +243,9 @@ func TestAFailoverAtAnyTokenChangesNothingThatTheClientGets(t *testing.T) {
 			var withText, withCalls int
 			for seed := range *failoverCases {
 				dice, with := rand.New(rand.NewPCG(uint64(seed), 0)), speakers[seed%len(speakers)]
-				request := with.request(newDraw(dice))
-				request["model"], request["case"], request["stream"] = "large", seed, dice.IntN(4) > 0
+				drawn := newDraw(dice, kind)
+				request := with.request(drawn)
+				request["model"], request["case"], request["stream"] = "large", seed, drawn.streams
 				body, err := json.Marshal(request)
 				require.NoError(t, err)
 				want := s.converse(t, with, body)

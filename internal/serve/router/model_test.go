@@ -27,19 +27,36 @@ type flavour struct {
 	trims, keepsReasoning, newTurn bool
 	// mislabels takes all output for reasoning until a closing tag, unless thinking is switched off.
 	mislabels bool
+	// opensThinking puts the text inside the thinking block that a request has asked for.
+	opensThinking bool
+	// judgesOpening takes output that begins with a brace for a tool call, and sends nothing that is not one.
+	judgesOpening bool
+	// echoes sends the text that it continues before the rest.
+	echoes bool
 }
 
 var flavours = map[string]flavour{
-	"vLLM":            {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, trims: true, mislabels: true},
-	"gpt-oss on vLLM": {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, newTurn: true},
-	"SGLang":          {reasoningField: "reasoning_content", stopField: "matched_stop"},
-	"llama.cpp":       {reasoningField: "reasoning_content", timings: true, keepsReasoning: true},
+	"vLLM":               {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, trims: true, mislabels: true},
+	"gpt-oss on vLLM":    {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, newTurn: true},
+	"SGLang":             {reasoningField: "reasoning_content", stopField: "matched_stop"},
+	"llama.cpp":          {reasoningField: "reasoning_content", timings: true, keepsReasoning: true},
+	"Llama 3 on vLLM":    {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, trims: true, judgesOpening: true},
+	"DeepSeek on SGLang": {reasoningField: "reasoning_content", stopField: "matched_stop", opensThinking: true},
+	"older llama.cpp":    {reasoningField: "reasoning_content", timings: true, echoes: true},
 }
 
 // The model's tokens have what goes wrong in JSON, SSE and templates. It says stopWord only as a whole token.
-var vocabulary = []string{"The", " tide", " turns", ",", ".", " ", "\n", "\n\n", "  ", " é", "世", "😀", `"`, `\`, "data:", "<b>", " 1", stopWord}
+var vocabulary = []string{
+	"The", " tide", " turns", ",", ".", " ", "\n", "\n\n", "  ", " é", "世", "😀", `"`, `\`, "data:", "<b>", " 1", "1", "{", "{", record, stopWord,
+}
 
 const stopWord, clientsOpening = "END", "Well"
+
+// record is text that would pass for a call at the start of an answer.
+const record = `{"name":"Ann"}`
+
+// closingTag is a stop string of several tokens, which the model says if its request keeps the stop in the text.
+var closingTag = []string{"</", "answer", ">"}
 
 // piece is one token of an answer.
 type piece struct {
@@ -91,6 +108,14 @@ func (e *reciter) render(request gjson.Result) []string {
 	return promptToken.FindAllString(conversation+"."+thought+text, -1)
 }
 
+// thinks goes by the template's switch, or else by a field that stands for a setting which no gate knows.
+func thinks(request gjson.Result) bool {
+	if asked := request.Get("chat_template_kwargs.thinking"); asked.Exists() {
+		return asked.Bool()
+	}
+	return request.Get("thinks").Bool()
+}
+
 // answer is all that the model says to a conversation, in one choice.
 func answer(conversation string, request gjson.Result, choice int) (pieces []piece) {
 	dice := rand.New(rand.NewPCG(xxhash.Sum64String(conversation), request.Get("seed").Uint()+uint64(choice)))
@@ -100,8 +125,15 @@ func answer(conversation string, request gjson.Result, choice int) (pieces []pie
 			pieces = append(pieces, like)
 		}
 	}
-	if request.Get("thinks").Bool() {
-		say(1+dice.IntN(6), piece{thought: true})
+	say(1+dice.IntN(6), piece{thought: true})
+	if !thinks(request) {
+		pieces = nil
+	}
+	if request.Get("include_stop_str_in_output").Bool() {
+		say(dice.IntN(3), piece{})
+		for _, text := range closingTag {
+			pieces = append(pieces, piece{text: text})
+		}
 	}
 	say(dice.IntN(14), piece{})
 	for call := range min(dice.IntN(3), 2*len(request.Get("tools").Array())) {
@@ -120,12 +152,15 @@ func (e *reciter) rest(request gjson.Result, choice int) []piece {
 	if text == "" && thought == "" {
 		return pieces
 	}
+	if e.opensThinking && thinks(request) {
+		return append([]piece{{text: "[second thoughts]", thought: true}}, pieces...)
+	}
 	given, mislabelled := text, false
 	if text == "" {
 		given = thought
 	} else {
 		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.thought })
-		mislabelled = e.mislabels && request.Get("thinks").Bool() && request.Get("chat_template_kwargs.enable_thinking").Type != gjson.False
+		mislabelled = e.mislabels && thinks(request)
 	}
 	for given != "" {
 		if len(pieces) == 0 || !strings.HasPrefix(given, pieces[0].text) {
@@ -139,31 +174,56 @@ func (e *reciter) rest(request gjson.Result, choice int) []piece {
 	return pieces
 }
 
-// choices returns the choice that each of a run's events carries, and the tokens made by then.
-func (e *reciter) choices(request gjson.Result, index int) (choices []object, made []int) {
-	pieces, end := e.rest(request, index), object{"finish_reason": "stop"}
+// ending returns how many pieces a run sends, how many tokens it makes, and its last chunk's reasons.
+func (e *reciter) ending(request gjson.Result, pieces []piece) (last, tokens int, end object) {
+	last, tokens, end = len(pieces), len(pieces)+1, object{"finish_reason": "stop"} // the token that ends it has no text
 	if slices.ContainsFunc(pieces, func(p piece) bool { return p.callFrom > 0 && !p.thought }) {
 		end["finish_reason"] = "tool_calls"
 	}
-	stops := strings.Contains(request.Get("stop").Raw, stopWord)
-	last := len(pieces) // the token that ends it is counted, and has no text
-	if at := slices.IndexFunc(pieces, func(p piece) bool { return p.text == stopWord }); stops && at >= 0 {
-		last, end = at, object{"finish_reason": "stop", e.stopField: stopWord}
-		delete(end, "")
+	var output strings.Builder
+	for at, p := range pieces {
+		output.WriteString(p.text)
+		stop := request.Get("[stop]|@flatten|0").Str
+		if stop != "" && strings.HasSuffix(output.String(), stop) {
+			last, tokens, end = at, at+1, object{"finish_reason": "stop", e.stopField: stop}
+			if request.Get("include_stop_str_in_output").Bool() {
+				last++
+			}
+			break
+		}
 	}
-	tokens := last + 1
+	delete(end, "")
 	if limit := int(request.Get("max_tokens").Int()); limit > 0 && tokens > limit {
-		last, tokens, end = limit, limit, object{"finish_reason": "length"}
+		return limit, limit, object{"finish_reason": "length"}
 	}
+	return last, tokens, end
+}
+
+// choices returns the choice that each of a run's events carries, and the tokens made by then.
+func (e *reciter) choices(request gjson.Result, index int) (choices []object, made []int) {
+	pieces := e.rest(request, index)
+	last, tokens, end := e.ending(request, pieces)
 	add := func(delta object, tokens int) {
 		choice := object{"index": index, "delta": delta}
 		if request.Get("prompt").Exists() {
 			text, _ := delta["content"].(string)
 			choice = object{"index": index, "text": text}
 		}
+		if text, said := delta["content"].(string); said && tokens > 0 && request.Get("logprobs").Bool() {
+			choice["logprobs"] = object{"content": []object{{"token": text}}}
+		}
 		choices, made = append(choices, choice), append(made, tokens)
 	}
 	add(object{"role": "assistant", "content": ""}, 0)
+	if _, _, text := e.read(request); e.echoes && text != "" && !request.Get("prompt").Exists() {
+		add(object{"content": text}, 0)
+	}
+	if e.judgesOpening && request.Get("tools").Exists() && last > 0 && !pieces[0].thought && pieces[0].callFrom == 0 && pieces[0].text[0] == '{' {
+		if pieces[0].text == record {
+			add(object{"tool_calls": []object{{"index": 0, "id": "call_1", "function": object{"name": "Ann", "arguments": "{}"}}}}, 1)
+		}
+		last = 0
+	}
 	for k, p := range pieces[:last] {
 		switch call := (object{"index": p.callFrom - 1, "function": object{"arguments": p.text}}); {
 		case p.thought:

@@ -3,17 +3,28 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// Seam finds out how the engine continues a message. It goes by a few requests for one token each, and the lengths that the engine
+// Seams finds out how the engine continues a message. It goes by a few requests for one token each, and the lengths that the engine
 // gives for their prompts. What an engine renders on request counts only if it has that length: vLLM serves gpt-oss by another renderer.
 // With an error, what could not be found out is false, and asking later may tell more.
-func (e *Engine) Seam(ctx context.Context, model string) (chat.Seam, error) {
-	probe := seamProbe{engine: e, model: model}
-	seam := probe.find(ctx)
-	return seam, probe.err
+func (e *Engine) Seams(ctx context.Context, model string) (seams chat.Seams, err error) {
+	probe := seamProbe{engine: e, model: model, found: map[shape]chat.Seam{}}
+	var defaultInBlock, onInBlock bool
+	seams.Default, defaultInBlock = probe.find(ctx, nil)
+	seams.Off, _ = probe.find(ctx, new(false))
+	seams.On, onInBlock = probe.find(ctx, new(true))
+	seams.Off.ThinkingOff = seams.Off.Text
+	if defaultInBlock {
+		seams.Default = seams.TextOnly()
+	}
+	if onInBlock {
+		seams.On = seams.TextOnly()
+	}
+	return seams, probe.err
 }
 
 // seamProbe keeps the first error of its requests, and sends none after it.
@@ -21,8 +32,16 @@ type seamProbe struct {
 	engine *Engine
 	model  string
 	err    error
-	// thinkingOff adds the template's switch to each request.
-	thinkingOff bool
+	// thinking, if set, is the template's switch in each request.
+	thinking *bool
+	// found spares most requests where the switch changes nothing.
+	found map[shape]chat.Seam
+}
+
+// shape is how an engine meets a question, and the same with its answer begun.
+type shape struct {
+	questionTokens, begunTokens int
+	questionThinks, begunThinks bool
 }
 
 const (
@@ -34,35 +53,46 @@ const (
 
 func saying(content string) fields { return fields{"role": "assistant", "content": content} }
 
-func (p *seamProbe) find(ctx context.Context) (seam chat.Seam) {
+// find proves one setting of the switch. inBlock says that the text would lie in a thinking block that the prompt had opened.
+func (p *seamProbe) find(ctx context.Context, thinking *bool) (seam chat.Seam, inBlock bool) {
+	p.thinking = thinking
 	question := p.serve(ctx, nil, false)
 	if question.promptTokens == 0 {
-		return seam
+		return seam, false
 	}
 	begun := p.serve(ctx, saying(word), true)
-	if begun.promptTokens == 0 || p.serve(ctx, saying(phrase), true).promptTokens <= begun.promptTokens {
-		return seam
-	}
 	added := begun.promptTokens - question.promptTokens
 	appended := added > 0 && added <= wordTokens
-	if appended && begun.thinks { // so the text lies in a thinking block that the prompt had opened
-		if p.thinkingOff {
-			return seam
-		}
-		p.thinkingOff = true
-		return p.find(ctx)
+	if begun.promptTokens == 0 || appended && begun.thinks {
+		return seam, appended
+	}
+	seen := shape{question.promptTokens, begun.promptTokens, question.thinks, begun.thinks}
+	seam, known := p.found[seen]
+	if !known {
+		seam = p.examine(ctx, begun, appended)
+		p.found[seen] = seam
+	}
+	return seam, false
+}
+
+// examine goes on from the sample of a begun answer. appended says that its prompt was the question's and the word.
+func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (seam chat.Seam) {
+	longer := p.serve(ctx, saying(phrase), true)
+	if longer.promptTokens <= begun.promptTokens {
+		return seam
 	}
 	seam.Text = appended || p.obeys(ctx, begun) || p.endsIn(ctx, saying, begun)
 	if !seam.Text {
 		return seam
 	}
-	seam.ThinkingOff = p.thinkingOff
+	seam.Mislabels = !appended && (begun.thinks || longer.thinks)
+	seam.Echoes = strings.HasPrefix(longer.output, phrase)
 	seam.Prefill = p.serve(ctx, saying(word), false).promptTokens == begun.promptTokens
 	seam.Trims = p.serve(ctx, saying(spaced), true).promptTokens == begun.promptTokens
 	thinking := func(text string) fields {
 		return fields{"role": "assistant", "content": "", "reasoning_content": text, "reasoning": text}
 	}
-	seam.Reasoning = !p.thinkingOff && p.endsIn(ctx, thinking, p.serve(ctx, thinking(word), true))
+	seam.Reasoning = !seam.Echoes && p.endsIn(ctx, thinking, p.serve(ctx, thinking(word), true))
 	return seam
 }
 
@@ -88,8 +118,8 @@ func (p *seamProbe) request(last fields, continued bool) fields {
 	if continued {
 		request["continue_final_message"], request["add_generation_prompt"] = true, false
 	}
-	if p.thinkingOff {
-		request["chat_template_kwargs"] = fields{"enable_thinking": false, "thinking": false}
+	if p.thinking != nil { // templates differ in the switch's name
+		request["chat_template_kwargs"] = fields{"enable_thinking": *p.thinking, "thinking": *p.thinking}
 	}
 	return request
 }

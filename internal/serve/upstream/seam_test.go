@@ -113,9 +113,43 @@ func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
 		"text inside a thinking block":           {appending(false), appending(false), chat.Seam{}},
 		"a block that can be switched off":       {appending(true), nil, chat.Seam{Text: true, ThinkingOff: true}},
 	} {
-		seam, err := serve(t, rendering(test.served, test.shown)).Seam(t.Context(), "m")
+		seams, err := serve(t, rendering(test.served, test.shown)).Seams(t.Context(), "m")
 		require.NoError(t, err, name)
-		assert.Equal(t, test.want, seam, name)
+		assert.Equal(t, test.want, seams.Default, name)
+	}
+}
+
+func TestEachSettingOfThinkingHasItsOwnProof(t *testing.T) {
+	whenAsked := func(request gjson.Result) string {
+		opens := "</think>"
+		if request.Get("chat_template_kwargs.thinking").Bool() {
+			opens = "<think>"
+		}
+		if last := request.Get("messages.1"); last.Exists() && !request.Get("continue_final_message").Bool() {
+			return opening + last.Get("content").Str + "<end>" + opens
+		}
+		return opening + opens + request.Get("messages.1.content").Str
+	}
+	seams, err := serve(t, rendering(whenAsked, nil)).Seams(t.Context(), "m")
+	require.NoError(t, err)
+	off := chat.Seam{Text: true, ThinkingOff: true}
+	assert.Equal(t, chat.Seams{Default: chat.Seam{Text: true}, On: off, Off: off}, seams)
+}
+
+func TestAProofSeesHowTheRestOfTheTextComes(t *testing.T) {
+	plain := transformers("<think><nl>", func(_, content string) string { return content })
+	for want, delta := range map[chat.Seam]func(begun string) string{
+		{Text: true, Mislabels: true}: func(string) string { return `"reasoning":"x"` },
+		{Text: true, Echoes: true}:    func(begun string) string { return fmt.Sprintf(`"content":%q`, begun+"x") },
+	} {
+		seams, err := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			request := gjson.ParseBytes(body)
+			fmt.Fprintf(w, `data: {"choices":[{"delta":{%s}}],"usage":{"prompt_tokens":%d}}`+"\n\n",
+				delta(request.Get("messages.1.content").Str), len(token.FindAllString(plain(request), -1)))
+		}).Seams(t.Context(), "m")
+		require.NoError(t, err)
+		assert.Equal(t, want, seams.Default)
 	}
 }
 
@@ -128,7 +162,7 @@ func TestABrokenConnectionDoesNotEndAProof(t *testing.T) {
 		}
 		reply(http.StatusBadRequest, "no")(w, r)
 	})
-	_, err := engine.Seam(t.Context(), "m")
+	_, err := engine.Seams(t.Context(), "m")
 	assert.NoError(t, err)
 	asked.Store(-1) // the transport itself sends again once, if a kept connection breaks
 	_, err = engine.AdapterNaming(t.Context(), "m", "sql")
@@ -138,7 +172,7 @@ func TestABrokenConnectionDoesNotEndAProof(t *testing.T) {
 func TestABusyEngineHasProvedNothingYet(t *testing.T) {
 	for status, later := range map[int]bool{429: true, 500: true, 503: true, 400: false, 404: false} {
 		engine := serve(t, reply(status, "no"))
-		seam, err := engine.Seam(t.Context(), "m")
+		seam, err := engine.Seams(t.Context(), "m")
 		assert.Zero(t, seam)
 		assert.Equal(t, later, err != nil, status)
 		naming, err := engine.AdapterNaming(t.Context(), "m", "sql")

@@ -1,0 +1,56 @@
+package chat
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
+)
+
+// dropAllDetails removes a choice's description of its tokens.
+func (c *chunk) dropAllDetails(from *item) {
+	if !from.detailed {
+		return
+	}
+	for _, member := range []string{"logprobs", "token_ids"} {
+		c.choices, _ = sjson.Delete(c.choices, strconv.Itoa(from.place)+"."+member) // the path is well formed
+	}
+	from.detailed = false
+}
+
+// dropDetails removes those of the first so many bytes of a choice's text, which may be all of it. The tokens that are left spell the rest.
+func (c *chunk) dropDetails(from *item, bytes int, all bool) {
+	if bytes == 0 || !from.detailed {
+		return
+	}
+	if all {
+		c.dropAllDetails(from)
+		return
+	}
+	choice := strconv.Itoa(from.place)
+	first := choice + ".logprobs.content.0"
+	for bytes > 0 && gjson.Get(c.choices, first).Exists() {
+		token := gjson.Get(c.choices, first+".token").Str
+		if len(token) > bytes {
+			c.respell(first, strings.Clone(token[bytes:]))
+			return
+		}
+		bytes -= len(token)
+		c.choices, _ = sjson.Delete(c.choices, first) // the paths are well formed
+		c.choices, _ = sjson.Delete(c.choices, choice+".token_ids.0")
+	}
+}
+
+// respell changes the text of the token at path.
+func (c *chunk) respell(path, token string) {
+	c.choices, _ = sjson.Set(c.choices, path+".token", token) // the paths are well formed
+	if !gjson.Get(c.choices, path+".bytes").IsArray() {
+		return
+	}
+	numbers := make([]int, len(token))
+	for at := range numbers {
+		numbers[at] = int(token[at])
+	}
+	c.choices, _ = sjson.Set(c.choices, path+".bytes", numbers)
+}

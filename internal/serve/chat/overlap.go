@@ -1,0 +1,129 @@
+package chat
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+)
+
+// Some tool parsers go by how the output begins, and a continuation is new output to them. vLLM's for Llama 3 takes
+// all that follows an opening "{" for a call, and sends nothing else. So a continuation that does not open with text is
+// made again from a word earlier. That word is the overlap: the model must write it again, and it is left out.
+
+// errNoText ends a continuation that opened with a call, or whose tokens gave nothing.
+var errNoText = errors.New("the engine kept the rest of the answer's text to itself")
+
+// maxOverlaps is how often a model that samples may try for the same word.
+const maxOverlaps = 3
+
+// callOpeners are the characters that such parsers look for.
+const callOpeners = "{[<`"
+
+// opening is what is known of how a continuation begins.
+type opening struct {
+	// opened is set once it is known that the engine's parsers read it as they would the whole answer.
+	opened bool
+	// shownTokens is the call's count at its last whitespace.
+	shownTokens int
+	// overlapBytes is the length of the overlap, and overlapTokens what has been made of it so far.
+	overlapBytes, overlapTokens int
+}
+
+// checkOpening takes a continuation's chunks, each with its text.
+func (a *Answer) checkOpening(c *chunk, content string) error {
+	first := &c.items[0]
+	a.opened = a.opened || a.mislabels || !blank(content)
+	if a.opened {
+		return nil
+	}
+	if content != "" {
+		a.shownTokens = a.tokensHere
+	}
+	// When no overlap came out the same, a call of a tool on offer is believed, and so is the closing count.
+	lastTry := a.overlaps > 0
+	switch {
+	case first.beyondText:
+		name := gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str
+		a.opened = !a.request.Tools || lastTry && slices.Contains(a.request.toolNames(), name)
+		if !a.opened {
+			return errNoText
+		}
+	case !first.finishes:
+	case a.swallowed(), first.cutOff && a.tokensHere > a.shownTokens:
+		return errNoText
+	case !c.counted && !lastTry && (a.request.Tools || len(a.request.stops()) > 0):
+		return errNoText
+	}
+	return nil
+}
+
+// swallowed reports whether a continuation has no text to show for more tokens than the one that ends an answer.
+func (a *Answer) swallowed() bool {
+	return a.kind == callText && !a.opened && a.tokensHere-a.shownTokens > 1
+}
+
+// beginOverlap readies the next call of a continuation whose opening is in doubt.
+func (a *Answer) beginOverlap() {
+	a.beginText()
+	if a.overlaps == maxOverlaps {
+		return
+	}
+	a.overlaps++
+	seen := a.echo
+	cut := lastWordStart(seen)
+	if cut == 0 { // once only, since the model also thinks again
+		a.overlaps = maxOverlaps
+		a.begin(callRepeat, 0, 0)
+		return
+	}
+	a.given, a.echo, a.expected = seen[:cut], seen[:cut], seen[cut:]
+	a.opened, a.overlapBytes = true, len(a.expected)
+}
+
+// lastWordStart returns where the whitespace begins before the last word that opens no call. Tokens seldom span that place.
+func lastWordStart(text string) int {
+	for end := len(text); end > 0; {
+		at := strings.LastIndexFunc(text[:end], func(r rune) bool {
+			return r == ' ' || unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) // these have no spaces
+		})
+		end = len(trimEnd(text[:max(at, 0)]))
+		word := strings.TrimSpace(text[end:])
+		if opener, _ := utf8.DecodeRuneInString(word); word != "" && !strings.ContainsRune(callOpeners, opener) {
+			return end
+		}
+	}
+	return 0
+}
+
+// discountOverlap takes the overlap's tokens out of the earlier count, as they are made again. So many of a chunk's bytes were part of it.
+func (a *Answer) discountOverlap(bytes, chunkBytes int) {
+	if a.overlapBytes == 0 || bytes == 0 {
+		return
+	}
+	tokens := (a.tokensHere - a.overlapTokens) * bytes / chunkBytes
+	a.overlapTokens += tokens
+	a.tokensBefore = max(a.tokensBefore-tokens, 0)
+}
+
+// pastOverlapAtCap reports whether the call has used up the cap. Its engine was allowed more, since the overlap's tokens were not known.
+func (a *Answer) pastOverlapAtCap() bool {
+	return a.overlapBytes > 0 && a.expected == "" && a.request.MaxTokens > 0 && a.Tokens() >= a.request.MaxTokens
+}
+
+func (r *Request) toolNames() []string {
+	return texts(view(r.Body).Get("[tools.#.function.name,functions.#.name]|@flatten"))
+}
+
+// texts returns the strings of a list that are not empty.
+func texts(list gjson.Result) (found []string) {
+	for _, value := range list.Array() {
+		if value.Str != "" {
+			found = append(found, value.Str)
+		}
+	}
+	return found
+}

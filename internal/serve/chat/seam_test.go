@@ -1,0 +1,189 @@
+package chat_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+const offersTool = `,"tools":[{"function":{"name":"look_up"}}]`
+
+// moved returns an answer that goes on after chunks, and its client.
+func moved(t *testing.T, seam chat.Seam, members string, chunks ...string) (*chat.Answer, *client) {
+	t.Helper()
+	request, c := parse(t, body(streamed+members)), &client{t: t}
+	c.feed(start(t, request, chat.Progress{}), append([]string{counted(role, 5, 0)}, chunks...)...)
+	return startOn(t, seam, request, c.progress()), c
+}
+
+// play is one call to an engine. It returns what Next does.
+func (c *client) play(answer *chat.Answer, chunks ...string) (gjson.Result, error) {
+	c.t.Helper()
+	cause := io.EOF
+	for _, chunk := range chunks {
+		out, err := answer.Feed([]byte(chunk))
+		if err != nil {
+			cause = err
+			break
+		}
+		c.take(out, nil)
+	}
+	next, err := answer.Next(cause)
+	return gjson.ParseBytes(next), err
+}
+
+func TestTheProofIsThatOfTheRequestsOwnSettings(t *testing.T) {
+	seams := chat.Seams{Default: chat.Seam{Text: true}, On: chat.Seam{Text: true, Reasoning: true}, Off: chat.Seam{Text: true, ThinkingOff: true}}
+	thought := chat.Progress{Position: chat.Position{ReasoningTokens: 3}}
+	for _, test := range []struct {
+		members string
+		from    chat.Progress
+		want    chat.Seam
+	}{
+		{"", chat.Progress{}, seams.Default},
+		{"", thought, seams.Off},
+		{`,"chat_template_kwargs":{"thinking":true}`, thought, seams.On},
+		{`,"reasoning_effort":"high"`, chat.Progress{}, seams.On},
+		{`,"reasoning_effort":"none"`, chat.Progress{}, seams.Off},
+	} {
+		assert.Equal(t, test.want, seams.For(parse(t, body(test.members)), test.from), test.members)
+	}
+}
+
+func TestReasoningThatIsNotProvedToBeTextIsNeverSent(t *testing.T) {
+	for name, end := range map[string]string{
+		"an answer follows": text("It is"), "the block closes": text(`\n\n`), "the cap ends it": delta(0, "", "length"),
+	} {
+		answer, c := moved(t, chat.Seam{Text: true}, "", thought("x"), text("ab"))
+		next, err := c.play(answer, role, thought("SECRET"), end)
+		require.NoError(t, err, name)
+		assert.False(t, next.Get("continue_final_message").Exists(), "it is written afresh")
+		c.finish(answer, role, thought("y"), text("ab"), text("c"))
+		c.requireText("abc", 5, 3)
+		assert.NotContains(t, strings.Join(c.events, ""), "SECRET")
+	}
+}
+
+func TestThinkingThatWasSentAsTextEndsTheAnswer(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true, Mislabels: true}, "", thought("x"), text("ab"))
+	_, err := c.play(answer, role, thought("Hm"), text("Another answer"))
+	told, _ := errors.AsType[*chat.Error](err)
+	require.NotNil(t, told)
+	assert.True(t, told.Final)
+}
+
+func TestHiddenReasoningCostsNoText(t *testing.T) {
+	const hidden = `,"include_reasoning":false`
+	answer, c := moved(t, chat.Seam{Text: true}, hidden, counted(thought("x"), 5, 40), counted(text("1"), 5, 41))
+	c.finish(answer, text("1"), text("1"), text("0"))
+	c.requireText("1110", 5, 44)
+
+	answer, c = moved(t, chat.Seam{Text: true}, hidden, counted(thought("x"), 5, 40), counted(text(`\n\n`), 5, 41))
+	assert.NotContains(t, string(answer.EngineBody()), "continue_final_message")
+	c.finish(answer, thought("y"), text(`\n\n`), text("Safe"))
+	c.requireText("\n\nSafe", 5, 3)
+}
+
+func callOf(name string) string {
+	return delta(0, fmt.Sprintf(`"tool_calls":[{"index":0,"id":"a","function":{"name":%q,"arguments":"{}"}}]`, name), "")
+}
+
+func TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier(t *testing.T) {
+	for name, chunks := range map[string][]string{
+		"swallowed":           {counted(stop, 8, 6)},
+		"with no count yet":   {stop},
+		"its last token":      {counted(delta(0, "", "length"), 8, 1)},
+		"taken for a call":    {callOf("Ann")},
+		"or for one on offer": {callOf("look_up")},
+	} {
+		answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("So"), text(" $"), text("frac"))
+		next, err := c.play(answer, chunks...)
+		require.NoError(t, err, name)
+		assert.Equal(t, "So", next.Get("messages.1.content").Str)
+		_, err = c.play(answer, text(" $"), text("frac"), text("{"), text("a"), text("}"))
+		require.ErrorIs(t, err, io.EOF)
+		c.take(answer.End())
+		c.requireText("So $frac{a", 5, 5)
+		assert.NotContains(t, strings.Join(c.events, ""), "tool_calls")
+	}
+}
+
+func TestAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
+	for _, test := range []struct {
+		chunks []string
+		whole  bool
+	}{
+		{[]string{callOf("look_up"), delta(0, "", "tool_calls")}, true},
+		{[]string{stop, counted(`{"choices":[]}`, 8, 1)}, true},
+		{[]string{callOf("Ann"), delta(0, "", "tool_calls")}, false},
+		{[]string{counted(stop, 8, 6)}, false},
+		{[]string{stop, counted(`{"choices":[]}`, 8, 6)}, false},
+	} {
+		answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("I"), text(" look."))
+		next, _ := c.play(answer, test.chunks...)
+		for tries := 0; next.Get("messages.1.content").Str == "I"; tries++ {
+			require.Less(t, tries, 5)
+			next, _ = c.play(answer, text(" see"))
+		}
+		require.Equal(t, "I look.", next.Get("messages.1.content").Str)
+		next, _ = c.play(answer, test.chunks...)
+		require.False(t, next.Exists())
+		_, err := answer.End()
+		assert.Equal(t, test.whole, err == nil, test.chunks)
+	}
+}
+
+func TestAStopStringEndsAnAnswerThatMovedInsideIt(t *testing.T) {
+	const stops, kept = `,"stop":["x","</a>"]`, `,"include_stop_str_in_output":true`
+	for _, test := range []struct {
+		members, sent, want string
+		chunks              []string
+	}{
+		{stops + kept, "4</", "4</a>", []string{text("a"), text(">!"), text("more")}},
+		{stops + kept, "4<", "4</a>", []string{delta(0, `"content":"/a>!"`, "length")}},
+		{stops + kept, "4</a>", "4</a>", nil},
+		{stops, "4</", "4</", []string{text("a>"), text("more")}},
+	} {
+		answer, c := moved(t, chat.Seam{Text: true}, test.members, text(test.sent))
+		assert.Equal(t, test.chunks == nil, answer.EngineBody() == nil)
+		_, _ = c.play(answer, test.chunks...)
+		c.take(answer.End())
+		whole, _ := c.read()
+		assert.Equal(t, []string{test.want, "stop"}, []string{whole.Choices[0].Message.Content, whole.Choices[0].FinishReason})
+		assert.Equal(t, 1, strings.Count(strings.Join(c.events, ""), `"finish_reason":"`))
+	}
+	assert.False(t, parse(t, body(`,"stop_regex":"a+b"`)).Continuable)
+}
+
+func TestLogprobsSpellTheTextAcrossASeam(t *testing.T) {
+	tokens := func(texts ...string) string {
+		var entries []string
+		for _, text := range texts {
+			entries = append(entries, fmt.Sprintf(`{"token":%q}`, text))
+		}
+		return fmt.Sprintf(`{"choices":[{"delta":{"content":%q},"logprobs":{"content":[%s]}}]}`, strings.Join(texts, ""), strings.Join(entries, ","))
+	}
+	for _, chunks := range [][]string{{tokens("\n"), tokens("b")}, {tokens("\n", "b")}, {tokens("\nb")}} {
+		answer, c := moved(t, chat.Seam{Text: true, Trims: true}, `,"logprobs":true`, tokens("a"), tokens("\n"))
+		c.finish(answer, chunks...)
+		spelled := gjson.Get("["+strings.Join(c.events[:len(c.events)-1], ",")+"]", "#.choices.0.logprobs.content.#.token|@flatten")
+		assert.JSONEq(t, `["a","\n","b"]`, spelled.Raw)
+	}
+}
+
+func TestEachChoicesReasoningIsCountedOnce(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, `,"n":2`, thought("x"), delta(1, `"reasoning":"y"`, ""), text("a"))
+	_, err := c.play(answer, text("b"), stop)
+	require.NoError(t, err)
+	c.finish(answer, thought("y"), text("c"))
+	whole, _ := c.read()
+	assert.EqualValues(t, 2, whole.Usage.CompletionTokensDetails.ReasoningTokens)
+}
