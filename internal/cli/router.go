@@ -88,5 +88,14 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	rt.Register(n.Mux)
 	n.Ready(rt.Ready)
 	n.Advise, n.Streams = rt.Advise, true
-	return serveUntilDrained(ctx, n, rt.Run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
+	run := func(ctx context.Context) {
+		drainEnded, endDrain := context.WithCancel(context.WithoutCancel(ctx))
+		defer endDrain()
+		if flags.drain >= 0 {
+			context.AfterFunc(ctx, func() { time.AfterFunc(n.Clock.Real(settings.NoticeS+settings.DrainS), endDrain) })
+		}
+		rt.Run(ctx)
+		n.AwaitDelivery(drainEnded)
+	}
+	return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
 }

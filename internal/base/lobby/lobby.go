@@ -59,19 +59,43 @@ type Guest struct {
 	inQueue *list.Element
 	// authenticated counts its open requests that have shown a credential.
 	authenticated int
-	bytes         int
-	left          bool
+	// bytes is what it is charged while it waits. requestBytes is the part of that for its open requests.
+	bytes, requestBytes int
+	left                bool
 }
 
 // Enter lets a connection wait. The caller must call Leave when it is closed, or has proved who it is for good.
 func (l *Lobby) Enter(conn net.Conn) *Guest {
 	g := &Guest{lobby: l, conn: conn}
-	g.Renew()
+	g.restartWait(0)
 	return g
 }
 
-// Renew counts the wait from now, and forgets what the connection was charged.
-func (g *Guest) Renew() { g.restartWait(0) }
+// Begin charges a request until End. If no other is open, the wait counts from now, and what was read is forgotten.
+// It reports false, and End need not follow, if the connection has been closed.
+func (g *Guest) Begin(bytes int) (open bool) {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	if g.requestBytes == 0 {
+		g.requeue()
+	}
+	g.chargeRequest(bytes)
+	return !g.left
+}
+
+// End gives back what Begin charged.
+func (g *Guest) End(bytes int) {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	g.chargeRequest(-bytes)
+}
+
+func (g *Guest) chargeRequest(bytes int) {
+	g.requestBytes += bytes
+	if g.inQueue != nil {
+		g.setBytes(g.bytes + bytes)
+	}
+}
 
 // Leave may be called more than once.
 func (g *Guest) Leave() {
@@ -81,12 +105,12 @@ func (g *Guest) Leave() {
 	g.left = true
 }
 
-// Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes.
+// Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes beside its requests.
 func (g *Guest) Charge(bytes, mostBytes int) {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
 	if g.inQueue != nil {
-		g.setBytes(min(g.bytes+bytes, mostBytes))
+		g.setBytes(min(g.bytes+bytes, mostBytes+g.requestBytes))
 	}
 }
 
@@ -95,7 +119,6 @@ func (g *Guest) restartWait(change int) {
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	g.stopWaiting()
 	if g.authenticated > 0 {
 		l.served--
 	}
@@ -103,9 +126,14 @@ func (g *Guest) restartWait(change int) {
 	if g.authenticated > 0 {
 		l.served++
 	}
+	g.requeue()
+}
+
+func (g *Guest) requeue() {
+	g.stopWaiting()
 	if g.authenticated == 0 && !g.left {
-		g.inQueue = l.waiting.PushBack(g)
-		g.setBytes(ConnBytes)
+		g.inQueue = g.lobby.waiting.PushBack(g)
+		g.setBytes(ConnBytes + g.requestBytes)
 	}
 }
 

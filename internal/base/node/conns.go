@@ -10,11 +10,15 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 const (
-	// HeaderCost is the memory that a byte of headers can take once they are parsed into a map.
-	HeaderCost = 20
+	// headerCost is the memory that a byte of headers can take once they are parsed into a map.
+	headerCost = 20
+	// handlerBytes is about what a request holds while its reply is unread: a goroutine, and a part of the reply.
+	// That for /metrics holds every sample too.
+	handlerBytes, metricsBytes = 64 << 10, 1 << 20
 	// A connection with a body unread is drained for up to lingerTimeout, or until lingerPause passes in silence.
 	lingerTimeout = 30 * time.Second
 	lingerPause   = 5 * time.Second
@@ -24,6 +28,7 @@ const (
 type clients struct {
 	net.Listener
 	lobby *lobby.Lobby
+	open  *connSet
 }
 
 func (l clients) Accept() (net.Conn, error) {
@@ -31,13 +36,17 @@ func (l clients) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: accepted, guest: l.lobby.Enter(accepted)}, nil
+	socket.LimitUnsent(accepted)
+	c := &conn{Conn: accepted, guest: l.lobby.Enter(accepted), open: l.open}
+	l.open.add(c)
+	return c, nil
 }
 
 // conn is a client's connection.
 type conn struct {
 	net.Conn
 	guest *lobby.Guest
+	open  *connSet
 	// unread is set if the last request's body was not read to its end.
 	unread atomic.Bool
 }
@@ -46,7 +55,7 @@ type conn struct {
 func (c *conn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
 	if n > 0 {
-		c.guest.Charge(HeaderCost*n, lobby.ConnBytes+HeaderCost*maxHeaderBytes)
+		c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes)
 	}
 	return n, err
 }
@@ -63,8 +72,7 @@ func (c *conn) CloseWrite() error {
 // have sent everything, and would otherwise get a reset in place of the reason.
 func (c *conn) Close() error {
 	if !c.unread.Swap(false) {
-		c.guest.Leave()
-		return c.Conn.Close()
+		return c.closeOnceDelivered()
 	}
 	go func() {
 		defer c.Close()
@@ -80,16 +88,32 @@ func (c *conn) Close() error {
 // NetConn serves socket.Beneath.
 func (c *conn) NetConn() net.Conn { return c.Conn }
 
-// noteRequests renews a connection's wait at each request. A site's node leaves the vouching to its keyring. A standalone
+// HeaderBytes is about the memory that a request's headers take.
+func HeaderBytes(header http.Header) (bytes int) {
+	for name, values := range header {
+		for _, value := range values {
+			bytes += headerCost*min(len(name), 8) + len(name) + 2*len(value)
+		}
+	}
+	return bytes
+}
+
+// noteRequests charges each request to its connection, which on HTTP/2 may have hundreds. A site's node leaves the vouching to its keyring. A standalone
 // node has none, so it vouches for every request but /metrics, whose reply is long enough to be left unread.
 func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connOf(r.Context())
 		c.unread.Store(false)
-		c.guest.Renew()
-		if n.Config == nil && r.URL.Path != "/metrics" {
+		bytes := handlerBytes + HeaderBytes(r.Header) + 2*len(r.RequestURI)
+		if r.URL.Path == "/metrics" {
+			bytes += metricsBytes
+		} else if n.Config == nil {
 			lobby.Vouch(r.Context())
 		}
+		if !c.guest.Begin(bytes) {
+			panic(http.ErrAbortHandler)
+		}
+		defer c.guest.End(bytes)
 		next.ServeHTTP(w, r)
 	})
 }

@@ -45,6 +45,8 @@ type Node struct {
 	// FinishRequests makes Serve wait for open requests when it stops, however long they take.
 	FinishRequests bool
 
+	conns connSet
+
 	flags Flags
 
 	mu            sync.Mutex

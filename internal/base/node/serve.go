@@ -46,13 +46,13 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 		}
 		defer profiler.Close()
 	}
-	listener = clients{socket.Listener{Listener: listener}, lobby.Shared()}
+	listener = clients{socket.Listener{Listener: listener}, lobby.Shared(), &n.conns}
 	if n.PublicTLS != nil {
 		listener = tls.NewListener(listener, n.PublicTLS)
 	}
 	server := n.newServer(n.Mux)
 	if n.Streams {
-		h2.Configure(server, writeTimeout)
+		h2.Configure(server, WriteTimeout)
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
@@ -63,6 +63,7 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 	case <-ctx.Done():
 	}
 	if n.FinishRequests {
+		defer n.AwaitDelivery(context.WithoutCancel(ctx))
 		return server.Shutdown(context.WithoutCancel(ctx))
 	}
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
@@ -89,7 +90,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: writeTimeout},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: WriteTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		ConnContext:       connContext,
 	}
@@ -106,7 +107,9 @@ func (n *Node) startProfiler(ctx context.Context) (*http.Server, error) {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	server := n.newServer(mux)
-	go func() { n.Log.Debug("profiler stopped", "error", server.Serve(clients{listener, lobby.Shared()})) }()
+	go func() {
+		n.Log.Debug("profiler stopped", "error", server.Serve(clients{listener, lobby.Shared(), new(connSet)}))
+	}()
 	n.Log.Info("profiler serving", "address", listener.Addr().String())
 	return server, nil
 }

@@ -13,11 +13,14 @@ const (
 	leastBytesPerS = 8 << 10
 	// unreadTimeout is how long a reply waits for the rest of a body that nobody wants, in the hope of keeping the connection.
 	unreadTimeout = time.Second
-	// A client must take writeBytes of a reply within writeTimeout. A deadline is moved at most once a deadlineStep.
-	writeTimeout = 30 * time.Second
+	// Each writeBytes of a reply has a deadline, which is moved at most once a deadlineStep.
 	writeBytes   = 64 << 10
 	deadlineStep = time.Second
 )
+
+// WriteTimeout is how long a client may take nothing. One that reads the promised 64 KiB in each 30 s can look idle for
+// four minutes, since its kernel reopens a full window only once a sixteenth of its buffer is free, which may be 512 KiB.
+const WriteTimeout = 5 * time.Minute
 
 // dropStalled ends requests whose client has stopped sending or reading. The server's own
 // ReadTimeout and WriteTimeout would also end long streams and slow uploads.
@@ -90,7 +93,7 @@ type timedWriter struct {
 func (w *timedWriter) arm() {
 	if time.Since(w.armedAt) > deadlineStep {
 		w.armedAt = time.Now()
-		_ = w.control.SetWriteDeadline(w.armedAt.Add(writeTimeout))
+		_ = w.control.SetWriteDeadline(w.armedAt.Add(WriteTimeout))
 	}
 }
 

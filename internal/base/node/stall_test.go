@@ -56,7 +56,7 @@ func serveInMemory(t *testing.T, idleBytes int) (dial func() net.Conn, flooded <
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	listener := clients{network.Listen("server"), lobby.New(idleBytes, 1<<20)}
+	listener := clients{network.Listen("server"), lobby.New(idleBytes, 1<<20), &n.conns}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		server.Close()
@@ -134,7 +134,7 @@ func TestAClientThatReadsNothingIsDropped(t *testing.T) {
 		began := time.Now()
 		defer post("/flood", nil).Body.Close()
 		assert.Error(t, <-flooded)
-		assert.InDelta(t, writeTimeout.Seconds(), time.Since(began).Seconds(), 2)
+		assert.InDelta(t, WriteTimeout.Seconds(), time.Since(began).Seconds(), 2)
 	})
 }
 
@@ -208,7 +208,29 @@ func TestPastTheLimitTheLongestIdleConnectionsAreClosed(t *testing.T) {
 			all = append(all, open(""))
 		}
 		assert.Equal(t, "o....oooooooooo", survivors(), "the first is being served")
-		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 5*lobby.ConnBytes/HeaderCost-100)))
+		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 5*lobby.ConnBytes/headerCost-100)))
 		assert.Equal(t, "o..........ooooo", survivors(), "headers count")
+	})
+}
+
+func TestStreamsWithNoCredentialCountAgainstTheLobby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 8
+		dial, _ := serveInMemory(t, room*metricsBytes)
+		transport := &http.Transport{
+			Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1},
+			Dial: func(_, _ string) (net.Conn, error) { return dial(), nil },
+		}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		var open []*http.Response
+		for range room + 1 {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://server/metrics", nil)
+			if response, err := transport.RoundTrip(request); err == nil {
+				open = append(open, response)
+				defer response.Body.Close()
+			}
+		}
+		_, err := io.ReadAll(open[0].Body)
+		assert.Error(t, err, "its connection held more than the lobby may")
 	})
 }

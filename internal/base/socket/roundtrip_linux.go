@@ -38,16 +38,37 @@ func silence(conn net.Conn) time.Duration {
 	return time.Duration(info.Last_ack_recv) * time.Millisecond
 }
 
-func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
+// Undelivered reports whether a TCP connection holds data that its peer has not acknowledged, and for how long none has moved.
+func Undelivered(conn net.Conn) (holds bool, stalled time.Duration) {
+	info := tcpInfo(conn)
+	if info == nil || info.State == unix.BPF_TCP_CLOSE {
+		return false, 0
+	}
+	return info.Notsent_bytes > 0 || info.Unacked > 0, time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
+}
+
+// LimitUnsent keeps a TCP connection from holding more than about PartBytes beyond what its peer has room for. Otherwise Linux takes
+// megabytes, and wakes the writer only once a third of them has gone, so that a slow reader looks like one that has stopped.
+func LimitUnsent(conn net.Conn) {
+	control(conn, func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, PartBytes) // without it, only very slow readers suffer
+	})
+}
+
+// control calls use, unless conn is no socket or is closed.
+func control(conn net.Conn, use func(fd uintptr)) {
 	tcp, isSocket := Beneath(conn).(syscall.Conn)
 	if !isSocket {
-		return nil
+		return
 	}
 	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil
+	if err == nil {
+		_ = raw.Control(use)
 	}
-	_ = raw.Control(func(fd uintptr) { // it fails only once the connection is closed
+}
+
+func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
+	control(conn, func(fd uintptr) {
 		read, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
 		_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 			uintptr(unsafe.Pointer(read)), uintptr(unsafe.Pointer(&size)), 0)

@@ -13,4 +13,10 @@ func RoundTrip(net.Conn) (smoothed, least time.Duration, ok bool) { return 0, 0,
 // Packets has figures only on Linux.
 func Packets(net.Conn) (sent, resent uint32, ok bool) { return 0, 0, false }
 
+// Undelivered has figures only on Linux.
+func Undelivered(net.Conn) (holds bool, stalled time.Duration) { return false, 0 }
+
+// LimitUnsent matters only on Linux.
+func LimitUnsent(net.Conn) {}
+
 func silence(net.Conn) time.Duration { return 0 }

@@ -88,16 +88,10 @@ type charge struct {
 }
 
 func (rt *Router) newCharge(key *auth.Key, header http.Header) *charge {
-	c := &charge{
-		rt: rt, key: key, header: header, fixedBytes: requestBytes,
+	return &charge{
+		rt: rt, key: key, header: header, fixedBytes: requestBytes + node.HeaderBytes(header),
 		request: rt.memory.requests.Share(key.Name), piece: rt.memory.pieces.Share(key.Name), translation: rt.memory.requests.Share(key.Name),
 	}
-	for name, values := range header {
-		for _, value := range values {
-			c.fixedBytes += node.HeaderCost*min(len(name), 8) + len(name) + 2*len(value)
-		}
-	}
-	return c
 }
 
 // read parses the request's body, if there is room for it and its key is within its cap. Both are tested before any of it is read.

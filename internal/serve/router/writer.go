@@ -12,11 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
-const (
-	// A client that takes nothing for stallTimeout of real time is dropped. Its deadline is moved at most once a deadlineStep.
-	stallTimeout = 30 * time.Second
-	deadlineStep = time.Second
-)
+// A client's write deadline is moved at most once a deadlineStep of real time.
+const deadlineStep = time.Second
 
 // writer is the last stage of every response, after which nothing grows. It gives the connection one part at a time, and
 // the next only when that has been taken. After a failure it writes nothing more.
@@ -120,7 +117,7 @@ func (w *writer) drain() {
 func (w *writer) extendDeadline() {
 	if time.Since(w.extendedAt) > deadlineStep {
 		w.extendedAt = time.Now()
-		_ = w.control.SetWriteDeadline(w.extendedAt.Add(stallTimeout)) // not every writer has deadlines
+		_ = w.control.SetWriteDeadline(w.extendedAt.Add(node.WriteTimeout)) // not every writer has deadlines
 	}
 }
 
