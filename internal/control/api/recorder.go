@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,22 +53,6 @@ func (r *recorder) Meter(kw float64, verdict metering.Verdict) {
 		kw, verdict.State = 0, metering.Invalid
 	}
 	r.recent.Add(command.Record{Samples: []command.Sample{{AtMS: r.now().UnixMilli(), KW: kw, Verdict: verdict}}})
-}
-
-// Samples returns the meter's readings between two times: those that this
-// controller took, and from before it started, those in the ledger.
-func (s *Server) Samples(from, to time.Time) []command.Sample {
-	s.mu.Lock()
-	own := s.recent.Between(from, to).Samples
-	s.mu.Unlock()
-	if len(own) > 0 {
-		to = time.UnixMilli(own[0].AtMS - 1)
-	}
-	stored, _, err := s.cfg.Ledger.Record(from, to, maxPageRows)
-	if err != nil {
-		s.cfg.Log.Error("cannot read the meter's samples, so their time counts as unmetered", "error", err)
-	}
-	return slices.Concat(stored.Samples, own)
 }
 
 // Gate counts the requests in a gate's report.

@@ -88,7 +88,8 @@ func (f facts) reading(over span) (any, string) {
 // metered never falls back on the model.
 func (f facts) metered(over span) (any, string) {
 	const lead, whole, usable = time.Minute, 0.95, 0.5
-	kw, coverage := settlement.MeanKW(f.samples(over.from.Add(-lead), over.to), over.from, over.to, f.clockScale)
+	samples := f.samples(over.from.Add(-lead), over.to)
+	kw, coverage := settlement.MeanKW(samples, over.from, over.to, f.clockScale, f.status.BaselineKW)
 	switch {
 	case coverage >= whole:
 		return kw, qualityOK

@@ -53,7 +53,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.cfg.Control.Samples}
+	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.meter.Samples}
 	recorded, made := r.history(), map[seriesKey]int{}
 	events := r.events()
 	for _, e := range events {

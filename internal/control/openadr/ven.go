@@ -46,8 +46,9 @@ type Config struct {
 
 // VEN is the client. It is also a prometheus.Collector.
 type VEN struct {
-	cfg Config
-	vtn *vtn
+	cfg   Config
+	vtn   *vtn
+	meter *api.MeterLog
 	health
 
 	mu sync.Mutex
@@ -76,13 +77,19 @@ func New(cfg Config) (*VEN, error) {
 		// A redirect could carry the secret somewhere that the config does not name.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &VEN{cfg: cfg, vtn: &vtn{grid: cfg.Grid, http: client, renewing: make(chan struct{}, 1)}, health: health{log: cfg.Log}}, nil
+	return &VEN{
+		cfg: cfg, vtn: &vtn{grid: cfg.Grid, http: client, renewing: make(chan struct{}, 1)},
+		meter: api.NewMeterLog(cfg.Control), health: health{log: cfg.Log},
+	}, nil
 }
 
 // Run polls and reports whenever this controller leads, until ctx ends.
 func (v *VEN) Run(ctx context.Context) {
 	const leadCheckS = 0.1
 	wall := clock.New(1)
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	listening.Go(func() { v.meter.Run(ctx) })
 	for wall.Sleep(ctx, leadCheckS) {
 		lead, leading := v.cfg.Ledger.Leading()
 		if !leading {

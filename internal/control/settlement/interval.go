@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -62,7 +63,7 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 	c, in := r.Command, r.input
 	intervalS, origin := cmp.Or(in.IntervalS, suitableIntervalS(r.HeldS)), c.Start
 	if in.AlignIn != nil {
-		origin = midnight(c.Start.In(in.AlignIn))
+		origin = timetext.DayStart(c.Start.In(in.AlignIn), 0)
 	}
 	if file := cmp.Or(in.Utility, in.Baselines); file != nil {
 		from, _ := file.Span()
@@ -71,7 +72,7 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 		if math.Abs(math.Remainder(intervalS, fileS)) > 1e-6 {
 			return 0, 0, fmt.Errorf("an interval of %g s is not a whole number of the file's, which are %g s", intervalS, fileS)
 		}
-		origin = midnight(c.Start.In(from.Location()))
+		origin = timetext.DayStart(c.Start.In(from.Location()), 0)
 		origin = origin.Add(from.Sub(origin) % file.Length)
 	}
 	if !(intervalS > 0) || r.HeldS/intervalS > MaxIntervals {
@@ -79,10 +80,6 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 	}
 	originS := c.SinceStartS(origin)
 	return intervalS, originS + math.Floor(-originS/intervalS+1e-9)*intervalS, nil
-}
-
-func midnight(at time.Time) time.Time {
-	return time.Date(at.Year(), at.Month(), at.Day(), 0, 0, 0, 0, at.Location())
 }
 
 func suitableIntervalS(heldS float64) float64 {

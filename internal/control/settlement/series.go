@@ -30,8 +30,9 @@ type series struct {
 }
 
 // MeanKW is the mean of the good samples between two times, and the share of that time which they cover.
-func MeanKW(raw []command.Sample, from, to time.Time, clockScale float64) (kw, coverage float64) {
-	timeline := command.Command{Start: from, ClockScale: clockScale}
+// siteKW is about what the site draws, or 0. It checks the samples that no leader judged.
+func MeanKW(raw []command.Sample, from, to time.Time, clockScale, siteKW float64) (kw, coverage float64) {
+	timeline := command.Command{Start: from, ClockScale: clockScale, Baseline: command.Frozen{KW: siteKW}}
 	kw, _, coverage = newSeries(timeline, raw).mean(0, timeline.SinceStartS(to))
 	return kw, coverage
 }

@@ -164,7 +164,7 @@ func (c *Clerk) entry(call record.Call) command.Entry {
 	}
 	e.Baseline = c.baselines[call.CommandID]
 	if e.Baseline.KW == 0 {
-		kw, _ := settlement.MeanKW(c.samples, at(call.SentS-plan.DefaultBaselineS), e.At, 1)
+		kw, _ := settlement.MeanKW(c.samples, at(call.SentS-plan.DefaultBaselineS), e.At, 1, 0)
 		e.Baseline = command.Baseline{KW: kw, Measured: true}
 	}
 	return e
