@@ -118,7 +118,7 @@ func TestAnOptOutEndsWhenTheCallIsWithdrawn(t *testing.T) {
 			}
 			l.Leader()
 			time.Sleep(aPoll)
-			require.Equal(t, 800.0, l.status().TargetKW)
+			require.Len(t, l.open(), 1)
 		}
 	})
 }
