@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/node"
 )
 
 func newKeys() *cobra.Command {
@@ -19,7 +21,18 @@ func newKeys() *cobra.Command {
 		Long: `Edit a credentials file. Routers and controllers that read it take up a change
 within a second. The file holds only hashes, so a secret is shown just once.`,
 	}
-	path := cmd.PersistentFlags().String("file", "credentials.yaml", "the credentials file")
+	path := cmd.PersistentFlags().String("file", "", "the credentials file (default: the config's, or credentials.yaml if there is no config)")
+	var configPath string
+	node.RegisterConfigPath(cmd.PersistentFlags(), &configPath)
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) (err error) {
+		if *path == "" {
+			*path, err = config.CredentialsOf(configPath)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot tell which credentials file is meant, so give --file: %w", err)
+		}
+		return nil
+	}
 	cmd.AddCommand(newKeysAdd(path), newKeysList(path), newKeysRemove(path))
 	return cmd
 }

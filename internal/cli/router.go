@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
-	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
@@ -53,7 +52,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	if err != nil {
 		return err
 	}
-	keys, err := auth.Open(n.Config.Credentials)
+	keys, err := n.OpenKeys()
 	if err != nil {
 		return err
 	}

@@ -165,3 +165,21 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 		assert.NotContains(t, err.Error(), "ebb-secret")
 	}
 }
+
+func TestNoFirstPartOfAFileIsTakenForTheWhole(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials.yaml")
+	first, _ := auth.NewKey("first", auth.Chat)
+	last, _ := auth.NewKey("last", auth.Chat)
+	last.MaxConcurrent, last.NeverDowngrade = 200, true
+	require.NoError(t, auth.WriteFile(path, first, last))
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for length := range len(whole) - 1 {
+		require.NoError(t, os.WriteFile(path, whole[:length], 0o600))
+		_, err := auth.Open(path)
+		require.Error(t, err, "%s", whole[:length])
+	}
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(whole), "\n", "\r\n")), 0o600))
+	_, err = auth.Open(path)
+	assert.NoError(t, err, "as Windows saves it")
+}

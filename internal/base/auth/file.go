@@ -53,7 +53,7 @@ func WriteFile(path string, keys ...Key) error {
 	}
 	defer func() { _ = next.Cleanup() }()
 	keepOwner(path, next.File)
-	if _, err := next.Write(text); err != nil {
+	if _, err := fmt.Fprintf(next, "%s\n%s%s\n", textfile.EndPromise, text, textfile.EndMark); err != nil {
 		return err
 	}
 	return next.CloseAtomicallyReplace()
@@ -71,6 +71,9 @@ func keepOwner(path string, next *os.File) {
 // EditFile changes the keys in a credentials file, which it creates if need be.
 // Edits take turns, so that none undoes another.
 func EditFile(path string, edit func([]Key) ([]Key, error)) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil { // the nodes may read it by its own name
+		path = target
+	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

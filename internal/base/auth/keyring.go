@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -28,7 +30,10 @@ type Keyring struct {
 	reloading sync.Mutex
 	running   map[string]*atomic.Int64
 	loaded    os.FileInfo
-	problem   error
+
+	// These are read without the lock, which a hung disk may hold.
+	problem atomic.Pointer[error]
+	digest  atomic.Pointer[string]
 }
 
 // Open loads a credentials file.
@@ -53,6 +58,7 @@ func New(keys ...Key) (*Keyring, error) {
 
 func (k *Keyring) install(keys []Key) {
 	byHash, running := map[string]*Key{}, map[string]*atomic.Int64{}
+	k.digest.Store(new(digestOf(keys)))
 	rank(keys)
 	for _, key := range keys {
 		key.running = k.running[key.Name]
@@ -65,6 +71,15 @@ func (k *Keyring) install(keys []Key) {
 	k.byHash.Store(&byHash)
 }
 
+// Digest is the same for files that have the same keys, in any order.
+func (k *Keyring) Digest() string { return *k.digest.Load() }
+
+func digestOf(keys []Key) string {
+	sorted := slices.SortedFunc(slices.Values(keys), func(a, b Key) int { return strings.Compare(a.Name, b.Name) })
+	text, _ := yaml.Marshal(sorted) // what was read from YAML can be written as it
+	return Hash(string(text))[:16]
+}
+
 // Len counts the keys.
 func (k *Keyring) Len() int { return len(*k.byHash.Load()) }
 
@@ -73,14 +88,16 @@ func (k *Keyring) Reload() (changed bool, err error) {
 	k.reloading.Lock()
 	defer k.reloading.Unlock()
 	now, err := os.Stat(k.path)
-	if err == nil && k.problem == nil && sameContent(k.loaded, now) {
+	if err == nil && k.problem.Load() == nil && sameContent(k.loaded, now) {
 		return false, nil
 	}
 	keys, err := ReadFile(k.path)
-	k.loaded, k.problem = now, err
+	k.loaded = now
 	if err != nil {
+		k.problem.Store(&err)
 		return false, err
 	}
+	k.problem.Store(nil)
 	k.install(keys)
 	return true, nil
 }
@@ -91,12 +108,10 @@ func sameContent(was, now os.FileInfo) bool {
 
 // Problem is why the file on disk is not the one in force, or nil.
 func (k *Keyring) Problem() error {
-	k.reloading.Lock()
-	defer k.reloading.Unlock()
-	if k.problem == nil {
-		return nil
+	if problem := k.problem.Load(); problem != nil {
+		return fmt.Errorf("the old keys stay in force: %w", *problem)
 	}
-	return fmt.Errorf("the old keys stay in force: %w", k.problem)
+	return nil
 }
 
 // Watch reloads the file within a second of each change, until ctx ends.

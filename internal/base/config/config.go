@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -139,6 +140,19 @@ func (c *Config) complete(dir string) {
 		gate.resolveProfiles(dir)
 		gate.defaultPools(c.Models)
 	}
+}
+
+// CredentialsOf returns the credentials file that a config names. The rest of it need not be valid, nor need it exist.
+func CredentialsOf(path string) (string, error) {
+	named := struct {
+		Credentials string         `yaml:"credentials"`
+		Rest        map[string]any `yaml:",inline"`
+	}{Credentials: Default().Credentials}
+	err := textfile.ReadYAML(path, &named)
+	if errors.Is(err, fs.ErrNotExist) && path == FileName {
+		err = nil
+	}
+	return resolve(filepath.Dir(path), named.Credentials), err
 }
 
 func resolve(dir, path string) string {

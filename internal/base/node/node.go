@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
@@ -54,6 +55,7 @@ type Node struct {
 	warnings      []func() []string
 	reloaded      *config.Config
 	configProblem string
+	keys          *auth.Keyring
 }
 
 // New loads the site config and the node's certificate, which must be for role.
@@ -144,8 +146,12 @@ func NewStandalone(flags Flags, clockScale float64) (*Node, error) {
 		Dialer:  dialer,
 		flags:   flags,
 	}
-	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.Name)
+	stderr := &logQueue{out: os.Stderr}
+	n.Log = slog.New(slog.NewJSONHandler(stderr, &slog.HandlerOptions{Level: level})).With("node", n.Name)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "ebbgate_log_lines_dropped_total", Help: "Lines that were lost because standard error took no more.",
+	}, func() float64 { return float64(stderr.dropped.Load()) })
 	// The page is small, and compressing it would in time keep 1 MB for every core.
 	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })

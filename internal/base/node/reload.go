@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -36,12 +37,33 @@ func (n *Node) Warn(check func() []string) {
 	n.warnings = append(n.warnings, check)
 }
 
+// OpenKeys loads the site's credentials, and has status say if this node's are stale. The caller must Watch them.
+func (n *Node) OpenKeys() (*auth.Keyring, error) {
+	keys, err := auth.Open(n.Config.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	n.Warn(func() []string {
+		if problem := keys.Problem(); problem != nil {
+			return []string{problem.Error()}
+		}
+		return nil
+	})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.keys = keys
+	return keys, nil
+}
+
 // About is what every role tells the leader of its process.
 func (n *Node) About() report.About {
 	n.mu.Lock()
 	about, checks := report.About{Config: cmp.Or(n.reloaded, n.Config).Digest}, n.warnings
 	if n.configProblem != "" {
 		about.Problems = []string{n.configProblem}
+	}
+	if n.keys != nil {
+		about.Keys = n.keys.Digest()
 	}
 	n.mu.Unlock()
 	for _, check := range checks {

@@ -3,12 +3,18 @@ package textfile
 import (
 	"bytes"
 	"io"
+	"regexp"
 
 	"go.yaml.in/yaml/v3"
 )
 
 // EndMark is a last line that says that a file is whole.
 const EndMark = "# end"
+
+// EndPromise is a first line with which a file is never read without its EndMark, even by a node that has just started.
+const EndPromise = "# Keep the last line, which shows that this file is whole."
+
+var endMarkLine = regexp.MustCompile(`(?m)^\s*` + EndMark + `\s*$`)
 
 // CutShort reports whether a YAML file looks like the first part of a write over an earlier version. Most such
 // parts are valid YAML, so it goes by what is missing: a file that is cut loses whatever came last in it.

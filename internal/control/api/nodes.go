@@ -14,12 +14,16 @@ func (s *Status) describeNodes(nodes []report.Node) {
 	const liveS, mostProblems = 3.0, 8
 	s.ConfigDiffers = []string{}
 	having, observing := map[string][]string{}, 0
+	var otherKeys []string
 	for _, node := range nodes {
 		if node.SilentS > liveS {
 			continue
 		}
 		if node.Config != nodes[0].Config {
 			s.ConfigDiffers = append(s.ConfigDiffers, node.Name)
+		}
+		if node.Keys != "" && node.Keys != nodes[0].Keys {
+			otherKeys = append(otherKeys, node.Name)
 		}
 		for _, problem := range node.Problems {
 			having[problem] = append(having[problem], node.Name)
@@ -31,6 +35,10 @@ func (s *Status) describeNodes(nodes []report.Node) {
 	if len(s.ConfigDiffers) > 0 {
 		s.Warnings = append(s.Warnings,
 			fmt.Sprintf("the config of %s differs from that of %s, which plans", someOf(s.ConfigDiffers), nodes[0].Name))
+	}
+	if len(otherKeys) > 0 {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the keys of %s differ from those of %s, so a removed key may still work: "+
+			"copy the credentials file to every router and controller", someOf(otherKeys), nodes[0].Name))
 	}
 	for _, problem := range slices.Sorted(maps.Keys(having))[:min(len(having), mostProblems)] {
 		s.Warnings = append(s.Warnings, someOf(having[problem])+": "+problem)

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
@@ -60,7 +59,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	if dataDir == "" {
 		return errors.New("a voting controller needs --data-dir, on a disk that keeps its contents across restarts")
 	}
-	keys, err := auth.Open(n.Config.Credentials)
+	keys, err := n.OpenKeys()
 	if err != nil {
 		return err
 	}
@@ -79,7 +78,6 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
-	server.Warn(keys.Problem)
 	server.Warn(commands.Damage)
 	server.Warn(site.twins)
 	server.Warn(func() error { return n.Current().CheckRoster(site.Roster()) })

@@ -4,6 +4,8 @@ package report
 type About struct {
 	// Config is a digest of the config that it last accepted.
 	Config string `cbor:"1,keyasint,omitempty"`
+	// Keys is a digest of the API keys that it has in force, if it has any use for them.
+	Keys string `cbor:"7,keyasint,omitempty"`
 	// Problems are for an operator to mend, such as a config file that it refused.
 	Problems []string `cbor:"2,keyasint,omitempty"`
 
