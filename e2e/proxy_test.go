@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -127,6 +129,25 @@ func testBehindProxy(t *testing.T, name, shipped string, wrap func(dir, text str
 	t.Run("HTTP/1.0 is refused", func(t *testing.T) {
 		assert.Equal(t, http.StatusHTTPVersionNotSupported, streamOverHTTP10(t, address, site.APIKey, 5).StatusCode)
 	})
+	t.Run("a hung router gets no request", func(t *testing.T) {
+		// This spans several of nginx's fail_timeouts, after each of which it tries the router again.
+		askFor := func(span time.Duration) {
+			var asking sync.WaitGroup
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				asking.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), patience/3)
+					defer cancel()
+					_, err := client.New(ctx, question("large", "hello"), simTokens(40), option.WithMaxRetries(0))
+					assert.NoError(t, err)
+				})
+			}
+			asking.Wait()
+		}
+		site.Routers[0].Pause()
+		time.Sleep(2 * time.Second)
+		askFor(7 * time.Second)
+		site.Routers[0].Resume()
+	})
 	t.Run("resume outlives a router", func(t *testing.T) {
 		transport, err := resume.New(resume.Config{Routers: []string{url}})
 		require.NoError(t, err)
@@ -134,6 +155,15 @@ func testBehindProxy(t *testing.T, name, shipped string, wrap func(dir, text str
 			simTokens(200), option.WithHTTPClient(&http.Client{Transport: transport}))
 		require.NoError(t, err)
 		assert.Equal(t, simText("L", "hello", 200), whole.Choices[0].Message.Content)
+	})
+	t.Run("HTTP/2 is refused", func(t *testing.T) {
+		h2c := &http.Transport{Protocols: new(http.Protocols)}
+		h2c.Protocols.SetUnencryptedHTTP2(true)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/v1/models", nil)
+		if response, err := h2c.RoundTrip(request); err == nil { // nginx does not speak it on a plain port
+			defer response.Body.Close()
+			assert.Equal(t, http.StatusHTTPVersionNotSupported, response.StatusCode)
+		}
 	})
 	t.Run("a dead router is not a clean end", func(t *testing.T) {
 		_, err := streamWhole(t.Context(), client, question("large", "hello"), killServingRouter, simTokens(5000))
