@@ -28,18 +28,16 @@ func newCurtail() *cobra.Command {
 
 Exit codes:
   0  recorded, and 90% delivered (or scheduled, or --no-wait)
-  1  not recorded
+  1  not recorded, and it will not be
   3  recorded, and the site reports a shortfall
   4  unknown whether it was recorded: run it again with the --id that is printed
-  5  recorded, but its delivery could not be confirmed`,
+  5  recorded, but its delivery could not be confirmed, or this id has already ended`,
 		Example: `  ebbgate curtail 1.2MW --for 2h
   ebbgate curtail 5.5MW --limit --for 30m --at 2027-01-05T17:00Z --ramp-down 3MW/min`,
 		Args: func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		recorded, err := client.Curtail(cmd.Context(), request)
-		if problem, ok := errors.AsType[*api.Error](err); ok && problem.Outcome == api.Unknown {
-			problem.Detail.Message += fmt.Sprintf(" (use --id %s)", request.ID)
-		}
+		adviseIfUnknown(err, "use --id "+request.ID)
 		if err != nil {
 			return err
 		}
@@ -48,7 +46,13 @@ Exit codes:
 			progress = cmd.ErrOrStderr()
 		}
 		result := curtailResult{Command: recorded.Command, Result: "recorded"}
+		if !result.Open() {
+			return result.reportEnded(cmd, &o, progress)
+		}
 		printFact(progress, "Recorded", "%s", describeCommand(result.Command))
+		if recorded.Repeat {
+			printFact(progress, "Repeat", "it was first given at %s, and is %s", formatInstant(result.RecordedAt), result.Outcome)
+		}
 		if result.Warning != "" {
 			printFact(progress, "Warning", "%s", result.Warning)
 		}
@@ -81,6 +85,22 @@ Exit codes:
 		return err
 	})
 	return cmd
+}
+
+// adviseIfUnknown says how to repeat a change whose outcome is unknown, so that it is the same change.
+func adviseIfUnknown(err error, advice string) {
+	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Outcome == api.Unknown {
+		problem.Detail.Message += " (" + advice + ")"
+	}
+}
+
+// reportEnded answers the repeat of a command that is over.
+func (r *curtailResult) reportEnded(cmd *cobra.Command, o *operator, progress io.Writer) error {
+	r.Result = "ended"
+	printFact(progress, "Command", "%s", describeCommand(r.Command))
+	printFact(progress, "Outcome", "%s", r.Outcome)
+	ended := fmt.Errorf("%s was given before, and it is %s: an id never runs twice, so give a new one to run it again", r.ID, r.Outcome)
+	return errors.Join(exitError{ended, exitUnconfirmed}, o.print(cmd, r, func(io.Writer) {}))
 }
 
 // printReplaced says what a command does to the one that it names. It is recorded whether or not that can be read.

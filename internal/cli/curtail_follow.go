@@ -15,7 +15,7 @@ import (
 // curtailResult is what curtail --json prints.
 type curtailResult struct {
 	command.Command
-	// Result is recorded, delivered, shortfall or unconfirmed.
+	// Result is recorded, delivered, shortfall, unconfirmed or ended.
 	Result string      `json:"result"`
 	Status *api.Status `json:"status,omitempty"`
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // verb runs a command line in this process.
@@ -99,6 +100,50 @@ func TestCurtailSaysHowToSettleAnUnknownOutcome(t *testing.T) {
 		_, problem, code := verb(t, "curtail 1MW --for 1h --id a --controllers "+apitest.URL(leader))
 		assert.Equal(t, exitUnknown, code)
 		assert.Contains(t, problem, "--id a")
+	})
+}
+
+func TestReleaseWithNoIDNeverGuesses(t *testing.T) {
+	withControllers(t, func(t *testing.T, c *apitest.Cluster) {
+		run := func(line string, wantCode int, want string) {
+			stdout, problem, code := verb(t, line)
+			assert.Equal(t, wantCode, code, "%s: %s", line, problem)
+			assert.Contains(t, stdout+problem, want, line)
+		}
+		run("curtail 1MW --for 1h --id evening --alongside --at 2000-01-01T00:04Z", 0, "")
+		c.Told.Store(&[]command.Start{{ID: "evening", At: time.Now(), Baseline: command.Baseline{KW: apitest.BaselineKW}}})
+		run("release", 1, "to cancel the next one, run: ebbgate release evening")
+		run("curtail 1kW --for 1h --id test --alongside --no-wait", 0, "")
+		run("curtail 2kW --for 1h --id drill --alongside --no-wait", 0, "")
+		run("release", 1, "name the one to release: test, drill")
+		run("release drill", 0, "released")
+
+		leader, _ := c.Leader()
+		c.OnChange.Store(new(func() { c.CutOneWay(leader+".api", "operator") }))
+		run("release --controllers "+apitest.URL(leader), exitUnknown, "run: ebbgate release test")
+		c.OnChange.Store(nil)
+		c.Heal()
+		run("status --commands", 0, "active         evening")
+		run("status --commands", 0, "released       test")
+	})
+}
+
+func TestTheRepeatOfAnEndedCommandFails(t *testing.T) {
+	withControllers(t, func(t *testing.T, _ *apitest.Cluster) {
+		for id, ending := range map[string]struct{ flags, outcome string }{
+			"later": {"--at 2000-01-02T00:00Z", "cancelled"}, "now": {"--no-wait", "released"},
+		} {
+			line := "curtail 1MW --for 1h --id " + id + " " + ending.flags
+			for range 2 {
+				_, problem, code := verb(t, line)
+				require.Zero(t, code, problem)
+			}
+			verb(t, "release "+id)
+			stdout, problem, code := verb(t, line)
+			assert.Equal(t, exitUnconfirmed, code)
+			assert.Contains(t, problem, "it is "+ending.outcome)
+			assert.NotContains(t, stdout, "Recorded")
+		}
 	})
 }
 

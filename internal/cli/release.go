@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 func newRelease() *cobra.Command {
@@ -14,22 +18,18 @@ func newRelease() *cobra.Command {
 	return o.command(&cobra.Command{
 		Use:   "release [ID]",
 		Short: "End the command in force, or cancel a scheduled one",
+		Long:  "End a command, or cancel a scheduled one. With no ID, exactly one command must have reached its start.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if len(args) == 0 {
-			status, err := client.Status(cmd.Context())
-			switch {
-			case err != nil:
+			id, err := onlyInForce(cmd.Context(), client)
+			if err != nil {
 				return err
-			case status.Command != nil:
-				args = []string{status.Command.ID}
-			case status.Next != nil:
-				return errors.New("no command is in force; to cancel the next one, run: ebbgate release " + status.Next.ID)
-			default:
-				return errors.New("no command is in force")
 			}
+			args = []string{id}
 		}
 		released, err := client.Release(cmd.Context(), args[0])
+		adviseIfUnknown(err, "run: ebbgate release "+args[0])
 		if err != nil {
 			return err
 		}
@@ -46,4 +46,31 @@ func newRelease() *cobra.Command {
 			}
 		})
 	})
+}
+
+// onlyInForce names the command that an operator must mean. One that sheds ahead of its start is still a scheduled one.
+func onlyInForce(ctx context.Context, client *api.Client) (id string, err error) {
+	commands, err := client.Commands(ctx)
+	if err != nil {
+		return "", err
+	}
+	var inForce []string
+	var next *command.Command
+	for _, c := range commands {
+		switch {
+		case c.Outcome == command.Active && !c.Ahead:
+			inForce = append(inForce, c.ID)
+		case c.Open() && (next == nil || c.Start.Before(next.Start)):
+			next = &c
+		}
+	}
+	switch {
+	case len(inForce) == 1:
+		return inForce[0], nil
+	case len(inForce) > 1:
+		return "", fmt.Errorf("%d commands are in force, so name the one to release: %s", len(inForce), strings.Join(inForce, ", "))
+	case next != nil:
+		return "", errors.New("no command is in force; to cancel the next one, run: ebbgate release " + next.ID)
+	}
+	return "", errors.New("no command is in force")
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 // Curtailments is the body of GET /v1/curtailments, oldest first.
 type Curtailments struct {
 	Curtailments []command.Command `json:"curtailments"`
+	// Situation may be sent with a change, which is then refused if the open commands are no longer these.
+	Situation string `json:"situation"`
 }
 
 // Cordons is the body of GET /v1/cordons, and the reply to a change.
@@ -47,7 +50,7 @@ func createdUnless(repeat bool) int {
 
 func (s *Server) postCurtailment(r *http.Request, entry command.Entry) (int, any, error) {
 	var request command.Request
-	if err := readJSON(r.Body, &request); err != nil {
+	if err := cmp.Or(readJSON(r.Body, &request), readAssumed(r, &entry.Assumed)); err != nil {
 		return 0, nil, err
 	}
 	result, err := s.submit(r.Context(), entry, request)
@@ -55,13 +58,33 @@ func (s *Server) postCurtailment(r *http.Request, entry command.Entry) (int, any
 }
 
 func (s *Server) deleteCurtailment(r *http.Request, entry command.Entry) (int, any, error) {
+	if err := readAssumed(r, &entry.Assumed); err != nil {
+		return 0, nil, err
+	}
 	result, err := s.release(r.Context(), entry, r.PathValue("id"))
 	return http.StatusOK, result.Command, err
 }
 
+func readAssumed(r *http.Request, assumed *command.Assumed) error {
+	const situationBytes = 16
+	query := r.URL.Query()
+	assumed.Situation = query.Get("situation")
+	if query.Has("situation") && len(assumed.Situation) != situationBytes {
+		return fmt.Errorf("%w: situation must be as GET /v1/curtailments gave it", command.ErrInvalid)
+	}
+	if query.Has("before") && assumed.Before.UnmarshalText([]byte(query.Get("before"))) != nil {
+		return fmt.Errorf("%w: before must be a time with its zone, as in 2027-01-05T17:00:00Z", command.ErrInvalid)
+	}
+	return nil
+}
+
 func (s *Server) getCurtailments(*http.Request) (int, any, error) {
 	reply := Curtailments{Curtailments: []command.Command{}}
-	s.cfg.Ledger.View(func(state *command.State) { reply.Curtailments = append(reply.Curtailments, state.Commands...) })
+	now := s.now()
+	s.cfg.Ledger.View(func(state *command.State) {
+		reply.Curtailments = append(reply.Curtailments, state.Commands...)
+		reply.Situation = state.Situation(now)
+	})
 	return http.StatusOK, reply, nil
 }
 

@@ -45,6 +45,8 @@ type Entry struct {
 	By string    `json:"by,omitempty"`
 	// Ticket is set on a change that came over the network, and so may come again.
 	Ticket Ticket `json:"ticket,omitzero"`
+	// Assumed goes with Submit or Release, which is refused unless it still holds.
+	Assumed Assumed `json:"assumed,omitzero"`
 	// Refusal is set if the leader has found against the change, from what only it knows.
 	Refusal *RefusalError `json:"refusal,omitempty"`
 	// ClockScale, Vetted and Warning go with Submit.
@@ -149,7 +151,7 @@ func (s *State) submit(e Entry) (Result, error) {
 	if c.Start.Before(e.At) {
 		c.Start = e.At
 	}
-	if err := cmp.Or(s.checkBaseline(c, e), s.check(c, e)); err != nil {
+	if err := cmp.Or(s.checkAssumed(e), s.checkBaseline(c, e), s.check(c, e)); err != nil {
 		return Result{}, err
 	}
 	if named := s.cancelledBy(c, e); named != nil {
@@ -194,6 +196,9 @@ func (s *State) check(c Command, e Entry) error {
 		return invalid("start_at is more than a year ahead")
 	case c.Replaces != "" && s.find(c.Replaces) == nil:
 		return conflict("replaces names %q, but no command has that id", c.Replaces)
+	case c.Replaces != "" && !e.OldRules && !s.Replaceable(c.Replaces, e.At):
+		return conflict("replaces names %q, which is already %s; leave it out, or name one that is scheduled or in force",
+			c.Replaces, s.find(c.Replaces).Outcome)
 	case s.countOpen() >= MaxOpen && c.Start.After(e.At):
 		return conflict("%d commands are already scheduled; release some first", MaxOpen)
 	}
@@ -218,6 +223,9 @@ func (s *State) release(e Entry) (Result, error) {
 	known, err := s.Find(*e.Release)
 	if err != nil || !known.Open() {
 		return Result{Command: known, Repeat: err == nil}, err
+	}
+	if err := s.checkAssumed(e); err != nil {
+		return Result{}, err
 	}
 	c := s.find(known.ID)
 	if !c.pending() {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,7 +61,8 @@ type body struct {
 func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 	call.Op = record.Curtail
 	o.mu.Lock()
-	if call.Replaces == "" && !call.Follows(o.last, o.nowS()) {
+	guessed := call.Replaces == "" && o.last.CommandID != "" && !call.Follows(o.last, o.nowS())
+	if guessed {
 		call.Replaces = o.last.CommandID
 	}
 	o.mu.Unlock()
@@ -68,11 +70,19 @@ func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 	if call.StartS > 0 {
 		startAt = o.Clock.UTC().Add(o.Clock.Real(call.StartS - o.nowS()))
 	}
-	payload, err := json.Marshal(body{call.CommandID, call.CutKW, call.LimitKW, call.ForS, call.Replaces, call.ReleaseS, startAt})
-	if err != nil {
-		return err
+	submit := func() error {
+		payload, err := json.Marshal(body{call.CommandID, call.CutKW, call.LimitKW, call.ForS, call.Replaces, call.ReleaseS, startAt})
+		if err != nil {
+			return err
+		}
+		return o.repeat(ctx, call, http.MethodPost, commandsPath, payload)
 	}
-	if err := o.repeat(ctx, call, http.MethodPost, commandsPath, payload); err != nil {
+	err := submit()
+	if guessed && err != nil && strings.Contains(err.Error(), "replaces names") { // The last one has ended.
+		call.Replaces = ""
+		err = submit()
+	}
+	if err != nil {
 		return err
 	}
 	o.mu.Lock()

@@ -131,6 +131,9 @@ func (c *Clerk) Call(call record.Call) {
 func (c *Clerk) Reports() (reports []*settlement.Report, err error) {
 	var state command.State
 	for _, call := range c.calls {
+		if !state.Replaceable(call.Replaces, at(call.SentS)) {
+			call.Replaces = "" // The clerk's times are not quite the ledger's.
+		}
 		_, _ = state.Apply(c.entry(call)) // The scorer judges an acknowledgement that the rules would refuse.
 	}
 	end := at(float64(len(c.seconds)))

@@ -115,6 +115,9 @@ func (w *world) call() {
 		early = new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS))
 	}
 	w.after(waitS, func() {
+		if call.Replaces != "" && !w.control.log.Replaceable(call.Replaces, w.siteTime()) {
+			call.Replaces = ""
+		}
 		call.Code, call.DoneS = w.serve(call, early), w.nowS
 		w.sink.Call(call)
 		if !call.Acknowledged() {

@@ -1,0 +1,46 @@
+package command
+
+import (
+	"fmt"
+	"hash/fnv"
+	"time"
+)
+
+// Assumed is what an operator relied on in confirming a change. Either part may be zero. Its JSON form is a stored format.
+type Assumed struct {
+	// Situation is State.Situation as it was shown.
+	Situation string `json:"situation,omitempty"`
+	// Before is a time that has yet to come, such as the start of a cut that was shown at its full length.
+	Before time.Time `json:"before,omitzero"`
+}
+
+// Situation stands for which commands are scheduled and which are in force. It changes when one is given, starts or ends.
+func (s *State) Situation(now time.Time) string {
+	digest := fnv.New64a()
+	for i := range s.Commands {
+		if c := &s.Commands[i]; c.openAt(now) {
+			fmt.Fprintln(digest, c.ID, now.Before(c.Start))
+		}
+	}
+	return fmt.Sprintf("%016x", digest.Sum64())
+}
+
+// Replaceable reports whether a new command may name this id in Replaces.
+func (s *State) Replaceable(id string, now time.Time) bool {
+	c := s.find(id)
+	return c != nil && c.openAt(now)
+}
+
+// openAt is Open, for a state in which that much time may not have passed yet.
+func (c *Command) openAt(now time.Time) bool { return c.Open() && now.Before(c.End) }
+
+// checkAssumed comes after the check for a repeat, since a change itself alters the situation.
+func (s *State) checkAssumed(e Entry) error {
+	switch assumed := e.Assumed; {
+	case !assumed.Before.IsZero() && !e.At.Before(assumed.Before):
+		return conflict("this was meant for before %s, which has passed; review it again", assumed.Before.UTC().Format(time.RFC3339))
+	case assumed.Situation != "" && assumed.Situation != s.Situation(e.At):
+		return conflict("a command has been given, has started or has ended since this was reviewed; review it again")
+	}
+	return nil
+}
