@@ -78,7 +78,7 @@ type Account struct {
 	yieldFor    fleet.Refusal
 	up          bool
 	pool        fleet.Pool
-	started     []report.Started
+	arrivals    []arrival
 	finished    []report.Finished
 
 	profile model.Profile
@@ -295,7 +295,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	steps := pace{account: a}.steps(a.owed)
 	t.prefilledByS = nowS + prefillPatience*(a.observer.slowdown*a.owed.s+float64(t.missS)+(1+steps)*a.observer.slowedStepS()) + quietS
 	if !t.recovery {
-		a.started = append(a.started, t.started)
+		a.arrivals = append(a.arrivals, arrival{t, nowS})
 	}
 	return true
 }
@@ -446,7 +446,7 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.observer.measure(nowS, a.tickets)
 	state.ModelW, state.MeasuredW = float32(a.observer.meanW(nowS, a.foreign.requests)), 0
 	state.Slowdown = float32(a.observer.slowdown)
-	state.Started, a.started = a.started, state.Started[:0]
+	state.Started = a.tellArrivals(nowS, state.Started[:0])
 	state.Finished, a.finished = a.finished, state.Finished[:0]
 	state.Running = slices.Grow(state.Running[:0], len(a.tickets))[:len(a.tickets)]
 	state.Grown = state.Grown[:0]

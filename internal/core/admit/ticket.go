@@ -23,6 +23,8 @@ type Ticket struct {
 	late, recovery bool
 	// choosy is set for a recovery that may yet find an instance with less prompt work ahead of it.
 	choosy bool
+	// rejected is set once its engine has refused it as the client's mistake.
+	rejected bool
 	// doubtful is set while its prompt may be far past its estimate, and counted once its engine has given the length.
 	doubtful, counted, media bool
 	// silent is set while the engine is presumed to work on the request unseen, and wasSilent if it was before its last token too.

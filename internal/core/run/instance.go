@@ -233,6 +233,9 @@ func (in *Instance) End(now Now, r *Run, cause fleet.Cause) {
 	if r.state == Ended {
 		return
 	}
+	if cause == fleet.CauseRejected {
+		r.Ticket.Reject()
+	}
 	in.leave(now, r, Ended, cause == "" || cause == fleet.CauseAbandoned)
 	r.cause = cause
 	at := slices.Index(in.runs, r)

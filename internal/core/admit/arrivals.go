@@ -1,0 +1,38 @@
+package admit
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+const (
+	// One prompt of longPromptTokens can move a small site's forecast. An engine that will reject one does so within verdictS.
+	longPromptTokens, verdictS = 16384, 2.0
+)
+
+// arrival is a new request that the planner has yet to be told of.
+type arrival struct {
+	ticket     *Ticket
+	committedS float64
+}
+
+// Reject says that the engine has refused the request as its client's mistake, and so does no work for it.
+func (t *Ticket) Reject() { t.rejected = true }
+
+// tellArrivals appends the new requests that are work for the site. A rejected one is not, so a long
+// prompt waits for its first token, or until its engine has had time to reject it.
+func (a *Account) tellArrivals(nowS float64, started []report.Started) []report.Started {
+	a.arrivals = slices.DeleteFunc(a.arrivals, func(next arrival) bool {
+		t := next.ticket
+		long := int(t.started.PromptTokens) >= min(longPromptTokens, a.profile.ContextTokens)
+		if long && t.stage != gone && t.tokens == 0 && nowS < next.committedS+verdictS {
+			return false
+		}
+		if !t.rejected {
+			started = append(started, t.started)
+		}
+		return true
+	})
+	return started
+}
