@@ -51,6 +51,16 @@ func (s *State) Agenda() Agenda {
 // missed may have been delivered by the routers alone, or have been judged by a wrong clock.
 func (c Command) Waiting() bool { return c.Outcome == Scheduled || c.Outcome == Missed }
 
+// SkewS is how far the clocks of two nodes may differ.
+const SkewS = 2
+
+// Takes reports whether a Start would change the command. One that came clearly before the start in force outranks that:
+// a leader that had not heard of it measured a site that was already cut.
+func (c Command) Takes(start Start) bool {
+	earlier := c.Outcome == Active && start.Baseline.HeldBackS != nil && start.At.Before(c.StartedAt.Add(-c.Real(SkewS)))
+	return (c.Waiting() || earlier) && start.At.Before(c.End)
+}
+
 // Advance applies starts that are known, starts what else is due by now, and returns the starts that it added.
 func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS float64) Baseline) (added []Start) {
 	for _, start := range known {
@@ -81,8 +91,12 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 // begin puts a command in force as of its start.
 func (s *State) begin(start Start) {
 	c := s.find(start.ID)
-	if c == nil || !c.Waiting() || !start.At.Before(c.End) {
+	if c == nil || !c.Takes(start) {
 		return
+	}
+	if c.Started() {
+		c.StartedAt, c.FromKW, c.Ahead = time.Time{}, 0, false
+		s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return id == c.ID })
 	}
 	s.expire(start.At, start.Baseline.PowerKW)
 	c.Outcome = Scheduled

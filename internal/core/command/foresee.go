@@ -33,8 +33,10 @@ func (a *Agenda) Foresee(
 	started := slices.DeleteFunc(future.Commands, func(c Command) bool { return !c.Started() })
 	slices.SortStableFunc(started, func(a, b Command) int { return a.StartedAt.Compare(b.StartedAt) })
 	for _, c := range started {
-		starts = append(starts,
-			plan.Start{CommandID: c.ID, AtS: planS(c.StartedAt), BaselineKW: c.Baseline.KW, Measured: c.Baseline.Source == FromMeter})
+		own := c.Baseline.own()
+		starts = append(starts, plan.Start{
+			CommandID: c.ID, AtS: planS(c.StartedAt), AheadS: -c.SinceStartS(c.StartedAt), BaselineKW: own.KW, Measured: own.Source == FromMeter,
+		})
 	}
 	if starts == nil {
 		return nil, nil

@@ -101,17 +101,6 @@ func (s *spell) gate(atS float64, gate report.Gate) {
 	s.unfit = s.unfit || s.standsIn && gate.PlanVersion.Compare(s.version) > 0
 }
 
-func (s *spell) hearOfStarts(unled *report.Unled) {
-	if unled == nil {
-		return
-	}
-	for _, start := range unled.Starts {
-		if !slices.ContainsFunc(s.told, func(known plan.Start) bool { return known.CommandID == start.CommandID }) {
-			s.told = append(s.told, start)
-		}
-	}
-}
-
 func (s *spell) router(atS float64, router report.Router) {
 	s.planner.Router(atS, router)
 	s.routers[router.Name] = atS
@@ -179,32 +168,6 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	return decision
 }
 
-// advance brings the agenda up to now. What gates have started by their schedule stands, with the baseline that they used.
-func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
-	// Clocks differ a little, so a gate may be early.
-	const earlyS = 2
-	started := slices.Clone(s.started)
-	for _, told := range s.told {
-		c, err := agenda.Find(told.CommandID)
-		if err == nil && c.SinceStartS(now) > -earlyS && told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW &&
-			!slices.ContainsFunc(started, func(known command.Start) bool { return known.ID == c.ID }) {
-			baseline := command.Baseline{
-				KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-c.SinceStartS(now), c.WindowS()),
-				HeldBackS: new(0.0), // the schedule has allowed for ceilings already
-			}
-			started = append(started, command.Start{ID: c.ID, At: c.Start, Baseline: baseline})
-		}
-	}
-	started = slices.DeleteFunc(started, func(start command.Start) bool {
-		c, err := agenda.Find(start.ID)
-		return err != nil || !c.Waiting()
-	})
-	slices.SortStableFunc(started, func(a, b command.Start) int { return a.At.Compare(b.At) })
-	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
-	added := agenda.Advance(now, started, baseline)
-	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
-}
-
 // Baseline is a planning loop's for a command that starts now.
 func (l *Loop) Baseline(nowS, windowS float64) command.Baseline {
 	return l.spell.baseline(nowS, windowS)
@@ -231,12 +194,7 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 		kw, _ := s.planner.BaselineKW(nowS, windowS)
 		return kw
 	})
-	// A start stays in the plan until it is recorded, even if its command is over.
-	for _, start := range slices.Backward(s.started) {
-		if !slices.ContainsFunc(starts, func(listed plan.Start) bool { return listed.CommandID == start.ID }) {
-			starts = slices.Insert(starts, 0, plan.Start{CommandID: start.ID, BaselineKW: start.Baseline.KW, Measured: start.Baseline.Measured})
-		}
-	}
+	starts = s.withUnrecorded(starts, agenda)
 	s.schedule = nil
 	if starts == nil {
 		return

@@ -5,8 +5,8 @@ type Draw struct {
 	Accelerators int
 	// AcceleratorW is that of the present load. RecentW is the mean between the gates' last two reports, which misses no brief request.
 	AcceleratorW, RecentW float64
-	// Unheard counts instances that have yet to report.
-	Unheard int
+	// Guessed is set while most machines have yet to report, so that the rest is no account of the site.
+	Guessed bool
 	// IdleW is the profiles' idle power.
 	IdleW float64
 	// SilentLessW and SilentMoreW are how much less or more silent instances could draw than is assumed for them.
@@ -22,7 +22,6 @@ func (d *Draw) Add(other Draw) {
 	d.Accelerators += other.Accelerators
 	d.AcceleratorW += other.AcceleratorW
 	d.RecentW += other.RecentW
-	d.Unheard += other.Unheard
 	d.IdleW += other.IdleW
 	d.SilentLessW += other.SilentLessW
 	d.SilentMoreW += other.SilentMoreW

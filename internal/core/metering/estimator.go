@@ -84,6 +84,9 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 		e.last.AtS = max(e.last.AtS, nowS-meterLostS/2)
 		e.reportedKW = now.workKW()
 	}
+	if before.Guessed && len(e.history.known()) == 0 { // nor does power or cooling lag behind a guess
+		e.reportedKW, e.GuessingForS = now.workKW(), plan.DefaultBaselineS
+	}
 	e.followSilence(&before)
 	e.followWork(elapsedS)
 	if math.IsInf(e.believedAtS, -1) && !e.Command.Watched {

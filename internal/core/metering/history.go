@@ -24,6 +24,8 @@ type second struct {
 	Leeway            leeway
 	// Metered is set if the parts add up to a believed reading.
 	Metered bool
+	// Guessed is Draw's.
+	Guessed bool
 }
 
 // history has an entry a second, and ends at the last tick.
@@ -66,6 +68,17 @@ func (h history) window(nowS, windowS float64) history {
 	return h[max(len(h)-int(windowS), 0):]
 }
 
+// known leaves out the guesses that no reading confirms. It is empty if the fleet has never been heard.
+func (h history) known() history {
+	if !slices.ContainsFunc(h, func(s second) bool { return s.Guessed }) {
+		return h
+	}
+	if !slices.ContainsFunc(h, func(s second) bool { return !s.Guessed }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(h), func(s second) bool { return s.Guessed && !s.Metered })
+}
+
 // mean is over time, from fromS to the last entry. A plain mean of the entries would run up to a second ahead, which
 // after a jump in traffic is a thirtieth of the jump.
 func (h history) mean(fromS float64, of func(*second) float64) float64 {
@@ -106,7 +119,7 @@ func (h history) recall(past []Sample, now second) history {
 
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
-	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent()}
+	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {
 		h = h.recall(past, now)
@@ -120,10 +133,11 @@ func (e *Estimator) record(past []Sample) {
 
 // BaselineKW is mean facility power over the last windowS: by the meter, and by the estimate where
 // the meter gave no believed readings. It is measured if the meter covered half of that time, or is slow but working.
+// It is 0 until the fleet has been heard.
 func (e *Estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
-	window := e.history.window(nowS, windowS)
+	window := e.history.known().window(nowS, windowS)
 	if len(window) == 0 {
-		return e.PowerKW(), false
+		return 0, false
 	}
 	meteredS := 0.0
 	for _, s := range window.since(nowS - windowS) {

@@ -393,7 +393,7 @@ func TestARiseOutlastsTheSilentMachinesThatItWasPutDownTo(t *testing.T) {
 
 func TestALeaderThatHearsNoGateGoesByItsFirstReading(t *testing.T) {
 	e := New(model.DefaultSite())
-	takenForIdle := Draw{Accelerators: 8000, Unheard: 5000, AcceleratorW: 1000e3, RecentW: 1000e3, IdleW: 1000e3, SilentMoreW: 4500e3}
+	takenForIdle := Draw{Accelerators: 8000, Guessed: true, AcceleratorW: 1000e3, RecentW: 1000e3, IdleW: 1000e3, SilentMoreW: 4500e3}
 	e.Read(0, 6000)
 	for tick := range 30 {
 		nowS := float64(tick) * tickS

@@ -25,10 +25,13 @@ type Stage struct {
 	Moves Moves `cbor:",omitempty"`
 }
 
-// Start is the beginning of a command, with the baseline that it is held to.
+// Start is the beginning of a command, with its baseline.
 type Start struct {
-	CommandID  string
-	AtS        float64
+	CommandID string
+	AtS       float64
+	// AheadS is how long before the command's own start that is. It is under 0 for one that began late.
+	AheadS float64 `cbor:",omitempty"`
+	// BaselineKW is the site's own, whatever the command gives.
 	BaselineKW float64
 	Measured   bool
 }

@@ -29,6 +29,8 @@ type estimator struct {
 	latest  forecast.Estimate
 
 	stepped bool
+	// firstHeardS is when a machine was first heard, or the last estimate if none has been.
+	firstHeardS *float64
 	// restoredAtS is the time of a Memory that no estimate has used yet.
 	restoredAtS *float64
 	wasIdle     []bool // scratch space for Gate
@@ -100,7 +102,24 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 		e.power.Calibrate(&p.gains, readings, len(p.all), elapsedS)
 		total.Add(p.draw)
 	}
+	total.Guessed = e.guessing(nowS)
 	e.power.Advance(nowS, elapsedS, total, e.recallPast(nowS), commanded)
+}
+
+// guessing reports whether most machines have yet to be heard. Those that stay away well after the first has come are taken
+// to be dead, so that the rest of the site can still be cut.
+func (e *estimator) guessing(nowS float64) bool {
+	const stragglersS = 10
+	heard := 0
+	for _, m := range e.machines {
+		if m.heard {
+			heard++
+		}
+	}
+	if heard == 0 || e.firstHeardS == nil {
+		e.firstHeardS = &nowS
+	}
+	return 2*heard <= len(e.machines) && nowS-*e.firstHeardS < stragglersS
 }
 
 func (e *estimator) site() forecast.Site {

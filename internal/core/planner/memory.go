@@ -12,7 +12,7 @@ import (
 )
 
 // MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
-const MemoryFormat = 3
+const MemoryFormat = 4
 
 // Memory is what a planner has learned. A leader sends it to its followers,
 // so that a successor need not learn it again in the middle of a cut. Treat it as opaque.

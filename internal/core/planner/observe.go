@@ -99,7 +99,6 @@ func (p *pool) assumeLikeTheRest(unheard []*instance) {
 	if heard := len(p.all) - len(unheard); heard > len(unheard) || heard > 0 && p.MeanW == 0 {
 		p.MeanW = p.draw.AcceleratorW / float64(heard)
 	}
-	p.draw.Unheard = len(unheard)
 	for _, i := range unheard {
 		// With nothing to go by it is taken as busy, since idle would pass for a cut.
 		watts := cmp.Or(p.MeanW, p.BusyGain*i.Hardware.Profile.DecodeW(1))

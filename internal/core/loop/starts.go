@@ -1,0 +1,70 @@
+package loop
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// hearOfStarts keeps the earliest that any gate tells of for each command.
+func (s *spell) hearOfStarts(unled *report.Unled) {
+	if unled == nil {
+		return
+	}
+	for _, start := range unled.Starts {
+		at := slices.IndexFunc(s.told, func(known plan.Start) bool { return known.CommandID == start.CommandID })
+		if at < 0 {
+			s.told = append(s.told, start)
+		} else if start.AheadS > s.told[at].AheadS {
+			s.told[at] = start
+		}
+	}
+}
+
+// advance brings the agenda up to now. What gates or a stand-in have started stands, with its time and its baseline.
+func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
+	started := slices.Clone(s.started)
+	for _, told := range s.told {
+		c, err := agenda.Find(told.CommandID)
+		if err != nil || !(told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW) {
+			continue
+		}
+		agoS := c.SinceStartS(now) + told.AheadS
+		start := command.Start{ID: c.ID, At: c.Start.Add(-c.Real(told.AheadS)), Baseline: command.Baseline{
+			KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-agoS, c.WindowS()),
+			HeldBackS: new(0.0), // the schedule has allowed for ceilings already
+		}}
+		at := slices.IndexFunc(started, func(known command.Start) bool { return known.ID == c.ID })
+		switch {
+		case !(agoS > -command.SkewS) || start.At.Before(c.RecordedAt.Add(-c.Real(command.SkewS))):
+		case at < 0:
+			started = append(started, start)
+		case start.At.Before(started[at].At.Add(-c.Real(command.SkewS))):
+			started[at] = start
+		}
+	}
+	started = slices.DeleteFunc(started, func(start command.Start) bool {
+		c, err := agenda.Find(start.ID)
+		return err != nil || !c.Takes(start)
+	})
+	slices.SortStableFunc(started, func(a, b command.Start) int { return a.At.Compare(b.At) })
+	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
+	added := agenda.Advance(now, started, baseline)
+	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
+}
+
+// withUnrecorded keeps a start in the plan until it is recorded, even if its command is over.
+func (s *spell) withUnrecorded(starts []plan.Start, agenda *command.Agenda) []plan.Start {
+	for _, start := range slices.Backward(s.started) {
+		c, err := agenda.Find(start.ID)
+		if err == nil && !slices.ContainsFunc(starts, func(listed plan.Start) bool { return listed.CommandID == c.ID }) {
+			starts = slices.Insert(starts, 0, plan.Start{
+				CommandID: c.ID, AheadS: -c.SinceStartS(start.At), BaselineKW: start.Baseline.KW, Measured: start.Baseline.Measured,
+			})
+		}
+	}
+	return starts
+}
