@@ -46,6 +46,9 @@ func (s *site) tick() (waitS float64) {
 	}
 	if !s.loop.State().Planning() {
 		s.absorb()
+		if held := s.hub.View().Held; held.Plan != nil {
+			s.loop.LastPlanned(s.clock.NowS(), held.MadeAtS)
+		}
 		if !s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), s.commands.Agenda()) {
 			return tickS / 4
 		}
@@ -131,9 +134,11 @@ func (s *site) plan() {
 	}
 	_, spare := s.commands.Absent()
 	s.lead.KeepNodes(spare == 0 && len(s.config.Controllers) > 1)
-	if err := s.lead.Publish(nowS, decision.Plan, decision.Loads, decision.Kinds); err != nil {
-		s.log.Warn("not planning", "error", err)
-		return // and so the loop finds itself stalled
+	if !decision.Withheld {
+		if err := s.lead.Publish(nowS, decision.Plan, decision.Loads, decision.Kinds); err != nil {
+			s.log.Warn("not planning", "error", err)
+			return // and so the loop finds itself stalled
+		}
 	}
 	s.loop.Sent(s.clock.NowS())
 	s.planSeconds.Observe(time.Since(began).Seconds())

@@ -17,6 +17,8 @@ const (
 	gatherMostS     = 1.5 * plan.PeriodS
 	gatherMostShare = 0.95
 	gatherAllS      = StalledS + 2*plan.PeriodS
+	// unplannedS outlasts one election and its gathering, and is within the 2 s for which status may be silent.
+	unplannedS = 1.5
 	// stragglersS is how long a volunteer that hears most gates waits for another. It outlasts a node's wait between dials.
 	stragglersS = 3.0
 	// firstPlanS is the extra time that a first plan may take, with a whole fleet to learn.
@@ -30,7 +32,11 @@ type gathering struct {
 	sinceS, grewAtS float64
 	// vacantS is how long nobody had led before that. Gates have been moving meanwhile.
 	vacantS float64
-	gates   map[string]heard[report.Gate]
+	// overdue is set once the site has gone unplannedS without a plan, and so without status.
+	overdue bool
+	// withheldUntilS is when the wait would have ended, if it was cut short for that.
+	withheldUntilS float64
+	gates          map[string]heard[report.Gate]
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
 }
@@ -60,6 +66,10 @@ func (g *gathering) newest() (version plan.Version, unled *report.Unled) {
 	return version, unled
 }
 
+// LastPlanned says when the newest plan that this controller has seen was made. If that is long ago
+// and no gate at all reports, a new leader begins at once, for status, but withholds its plans for the usual wait.
+func (l *Loop) LastPlanned(nowS, atS float64) { l.gathering.overdue = nowS-atS > unplannedS }
+
 // Gathered reports whether enough gates have reported for a plan to be sound: one made from half the fleet would
 // close the other half. expected is how many the last planner heard, or 0 if none is known.
 //
@@ -71,7 +81,10 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 	count, waitedS := len(g.gates), nowS-g.sinceS
 	whole := expected > 0 && (count >= expected || waitedS >= gatherMostS && float64(count) >= gatherMostShare*float64(expected))
 	if l.state != Volunteering {
-		return l.state == Gathering && (whole || waitedS+g.vacantS >= gatherAllS)
+		if g.overdue && count == 0 && waitedS >= plan.PeriodS {
+			g.withheldUntilS = g.sinceS + gatherAllS - g.vacantS
+		}
+		return l.state == Gathering && (whole || g.withheldUntilS != 0 || waitedS+g.vacantS >= gatherAllS)
 	}
 	_, unled := g.newest()
 	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && unled.Digest == agenda.Digest
@@ -109,6 +122,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 	l.ready = nil
 	s.version, s.gateAtS = l.lead, l.gathering.sinceS
 	s.sentAtS, s.nextS, s.steppedAtS = nowS+firstPlanS, nowS, nowS
+	s.withheldUntilS = l.gathering.withheldUntilS
 	newest, unled := l.gathering.newest()
 	switch {
 	case l.state == Volunteering:

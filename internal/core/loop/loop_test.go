@@ -103,7 +103,7 @@ func (s *site) step(l *loop.Loop) {
 	if s.account = decision.Account; decision.Handover != nil {
 		s.left = decision.Handover
 	}
-	if decision.Plan.Version.Compare(s.held.Version()) > 0 {
+	if !decision.Withheld && decision.Plan.Version.Compare(s.held.Version()) > 0 {
 		s.held = plan.Held{Plan: decision.Plan, MadeAtS: s.nowS}
 	}
 	if l.State() == loop.Leading {
@@ -264,4 +264,21 @@ func TestTimeUnderTheCommitmentCountsUnderACeilingThatDoesNotBind(t *testing.T) 
 	s.run(readyLoop(0), leads(2), 200)
 	assert.Equal(t, "ceiling", s.account.CommandID)
 	assert.Greater(t, s.account.UnderCommitmentShare, 0.9)
+}
+
+func TestANewLeaderThatHearsNoGateKeepsNoOverdueStatusWaiting(t *testing.T) {
+	for _, c := range []struct {
+		heard int
+		agoS  float64
+		want  loop.State
+	}{{0, 1.6, loop.Leading}, {0, 0.5, loop.Gathering}, {3, 1.6, loop.Gathering}} {
+		s, l := newSite(t), newLoop()
+		s.heard = c.heard
+		s.run(l, leads(2), 0.1)
+		l.LastPlanned(s.nowS, s.nowS-c.agoS)
+		assert.Equal(t, c.want, s.run(l, leads(2), 0.3), "%+v", c)
+		assert.EqualValues(t, 1, s.held.Version().Term, "no plan is sent early: %+v", c)
+		s.run(l, leads(2), 1)
+		assert.EqualValues(t, 2, s.held.Version().Term, "%+v", c)
+	}
 }

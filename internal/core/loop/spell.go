@@ -32,6 +32,8 @@ type spell struct {
 
 	version        plan.Version
 	nextS, sentAtS float64
+	// withheldUntilS is how long its plans wait for gates that have yet to report.
+	withheldUntilS float64
 	roster         *plan.Roster
 	// routers has when each was last heard.
 	routers map[string]float64
@@ -68,6 +70,8 @@ type Decision struct {
 	Loads   plan.Loads
 	Kinds   *estimate.Table
 	Account Account
+	// Withheld is set if only the Account may be used. The plan would close gates that may yet report.
+	Withheld bool
 	// Handover is set when the other controllers should get a new one.
 	Handover *Handover
 }
@@ -137,6 +141,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
 	decision.Account.Week = l.week
+	decision.Withheld = nowS < s.withheldUntilS && len(decision.Account.DeadGates) > 0
 	if s.standsIn {
 		s.version.Interim++
 		s.unfit = s.unfit || 2*(len(s.roster.Members)-len(decision.Account.DeadGates)) <= s.gates
