@@ -102,7 +102,7 @@ func (s *State) begin(start Start) {
 	c.Outcome = Scheduled
 	// News of a start can come late, and must not undo those that followed it.
 	var later []string
-	i := slices.IndexFunc(s.Running, func(id string) bool { return s.find(id).StartedAt.After(start.At) })
+	i := slices.IndexFunc(s.running(), func(other *Command) bool { return other.StartedAt.After(start.At) })
 	if i >= 0 {
 		s.Running, later = s.Running[:i], slices.Clone(s.Running[i:])
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,9 +56,29 @@ func (a *Agenda) ahead() *Agenda {
 			future.Commands = append(future.Commands, c)
 		}
 	}
+	future.mergeLateEnds()
 	slices.SortStableFunc(scheduled, func(a, b Command) int { return a.Start.Compare(b.Start) })
 	future.Commands = append(future.Commands, scheduled[:min(len(scheduled), MaxAhead)]...)
 	return future
+}
+
+// mergeLateEnds bounds the work of foreseeing. Of the commands that only hold a level, the first MaxAhead to end stay as they are.
+// The deepest of the rest stands for them all until the last has ended, which errs deep.
+func (s *State) mergeLateEnds() {
+	held := slices.DeleteFunc(s.running(), func(c *Command) bool { return !c.Open() || c.Ahead || c.RampDownKWPerS > 0 })
+	if len(held) <= MaxAhead {
+		return
+	}
+	slices.SortStableFunc(held, func(a, b *Command) int { return a.End.Compare(b.End) })
+	rest := held[MaxAhead:]
+	deepest := slices.MinFunc(rest, func(a, b *Command) int { return cmp.Compare(a.levelKW(0), b.levelKW(0)) })
+	deepest.End = rest[len(rest)-1].End
+	merged := map[string]bool{}
+	for _, c := range rest {
+		merged[c.ID] = c != deepest
+	}
+	s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return merged[id] })
+	s.Commands = slices.DeleteFunc(s.Commands, func(c Command) bool { return merged[c.ID] })
 }
 
 // arrivalS is when a cut that nobody steers should be whole. It is a little inside the promise of 10 s.
@@ -81,11 +102,15 @@ func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
 			}
 		}
 	}
+	// In a crowd of ramps and releases, which cannot be merged, only those that bind get every turn.
+	crowded := len(s.Commands) > 3*MaxAhead
+	deepest, active := lowest(s.running(), after)
 	for i := range s.Commands {
 		c := &s.Commands[i]
 		switch {
 		case c.Outcome == Scheduled:
 			consider(c.Start.Add(-instant), c.Start)
+		case crowded && c != deepest && c != active:
 		case c.Outcome == Active:
 			consider(now.Add(c.Real(unsteeredS)), c.Start, c.End.Add(-instant), c.End)
 			for _, ageS := range turnsS {
@@ -103,7 +128,7 @@ func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
 
 // aim is what the commands allow at a time, which is atS to a planner for whom it is nowS.
 func (s *State) aim(at time.Time, atS, nowS float64) plan.Aim {
-	order := s.Order(at, atS)
+	order, _ := s.binding(at, func(c *Command) *plan.Order { return c.order(at, atS) })
 	if order == nil {
 		return plan.Aim{AtS: atS}
 	}

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -44,8 +43,8 @@ func (c *Command) rampDownS(byKW float64) float64 {
 
 // reachStarts lets each command that began ahead take over from others, once its start has come.
 func (s *State) reachStarts(now time.Time) {
-	for _, id := range slices.Clone(s.Running) {
-		if c := s.find(id); c.Ahead && c.Open() && !now.Before(c.Start) {
+	for _, c := range s.running() {
+		if c.Ahead && c.Open() && !now.Before(c.Start) {
 			c.Ahead = false
 			s.takeOver(c, Entry{At: c.Start})
 		}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -37,32 +38,40 @@ func (s *State) OrderAt(now time.Time, nowS float64, site Baseline) *plan.Order 
 	return order
 }
 
-// orderOf prefers a cut in force to a deeper one's release, which then only leads up to it. A ceiling
-// above the released command's baseline may never be reached, so it leaves that release alone, and only bounds it.
 func (s *State) orderOf(now time.Time, describe func(*Command) *plan.Order) *plan.Order {
-	running := s.running()
-	deepest := least(running, now, (*Command).rampedKW)
-	if deepest == nil {
-		return nil
-	}
-	inForce := slices.DeleteFunc(running, func(c *Command) bool { return !c.inForce(now) })
-	binding, active := deepest, least(inForce, now, (*Command).rampedKW)
-	if active != nil && active.rampedKW(now) < deepest.Baseline.KW {
-		binding = active
-	}
-	order := describe(binding)
-	if deepest != binding {
-		order.RampKW = deepest.allowedKW(now)
-	}
-	if active != nil && active != binding {
-		order.ReleaseToKW = active.rampedKW(now)
-	}
-	for _, c := range inForce {
-		if c != binding {
+	order, running := s.binding(now, describe)
+	for _, c := range running {
+		if c.inForce(now) && c.ID != order.CommandID {
 			order.Others = append(order.Others, describe(c))
 		}
 	}
 	return order
+}
+
+// binding prefers a cut in force to a deeper one's release, which then only leads up to it. A ceiling above
+// the released command's baseline may never be reached, so it leaves that release alone, and only bounds it.
+func (s *State) binding(now time.Time, describe func(*Command) *plan.Order) (order *plan.Order, running []*Command) {
+	running = s.running()
+	deepest, active := lowest(running, now)
+	switch {
+	case deepest == nil:
+		return nil, nil
+	case active == nil || active == deepest:
+		order = describe(deepest)
+	case active.rampedKW(now) < deepest.Baseline.KW:
+		order = describe(active)
+		order.RampKW = deepest.allowedKW(now)
+	default:
+		order = describe(deepest)
+		order.ReleaseToKW = active.rampedKW(now)
+	}
+	return order, running
+}
+
+// lowest returns the command that allows least power at a time, and that among those in force. Either may be nil.
+func lowest(running []*Command, at time.Time) (deepest, active *Command) {
+	inForce := slices.DeleteFunc(slices.Clone(running), func(c *Command) bool { return !c.inForce(at) })
+	return least(running, at, (*Command).rampedKW), least(inForce, at, (*Command).rampedKW)
 }
 
 func (c *Command) order(now time.Time, nowS float64) *plan.Order {
@@ -112,11 +121,26 @@ func (s *State) running() []*Command {
 }
 
 // least is the last of the commands with the lowest level at a time, among those whose release is not over, or nil.
-func least(commands []*Command, at time.Time, levelKW func(*Command, time.Time) float64) (lowest *Command) {
+func least(commands []*Command, at time.Time, levelKW func(*Command, time.Time) float64) (found *Command) {
+	leastKW := math.Inf(1)
 	for _, c := range commands {
-		if at.Before(c.ReleasedAt()) && (lowest == nil || levelKW(c, at) <= levelKW(lowest, at)) {
-			lowest = c
+		if !c.inForce(at) && !at.Before(c.ReleasedAt()) {
+			continue
+		}
+		if kw := levelKW(c, at); kw <= leastKW {
+			found, leastKW = c, kw
 		}
 	}
-	return lowest
+	return found
+}
+
+// dropRunning takes the commands for which over holds out of Running. It asks in order.
+func (s *State) dropRunning(over func(*Command) bool) {
+	kept := s.Running[:0]
+	for _, c := range s.running() {
+		if !over(c) {
+			kept = append(kept, c.ID)
+		}
+	}
+	s.Running = kept
 }

@@ -50,8 +50,7 @@ func (s *State) expire(now time.Time, powerKW float64) {
 			c.Outcome = Missed
 		}
 	}
-	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
-		c := s.find(id)
+	s.dropRunning(func(c *Command) bool {
 		return !c.Open() && !now.Before(c.ReleasedAt()) && now.After(c.End.Add(c.Real(lingerS)))
 	})
 }
@@ -103,8 +102,7 @@ func (s *State) takeOver(c *Command, e Entry) {
 	if c.Alongside {
 		return
 	}
-	s.Running = slices.DeleteFunc(s.Running, func(id string) bool {
-		other := s.find(id)
+	s.dropRunning(func(other *Command) bool {
 		weaker := c.weakens(*other, 0) || c.Yields && c.rampedKW(e.At) > other.rampedKW(e.At)
 		if replaceable(other) && !other.pending() && !other.Alongside && !other.End.After(c.End) && !weaker {
 			other.finish(Replaced, e, c.ID)
