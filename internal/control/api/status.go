@@ -90,7 +90,11 @@ func (s *Server) describe(account loop.Account) Status {
 	agenda := s.cfg.Ledger.Agenda()
 	_, _ = agenda.Apply(command.Entry{At: status.At, Started: account.Started}) // It only lets time pass.
 	// The command is the one that the figures are of, though another may have come to bind since they were made.
-	if current, err := agenda.Find(account.CommandID); err == nil {
+	current, err := agenda.Find(account.CommandID)
+	if err != nil && account.CommandID != "" { // it has just been replaced
+		s.cfg.Ledger.View(func(state *command.State) { current, err = state.Find(account.CommandID) })
+	}
+	if err == nil {
 		status.Command = &current
 		if dispute := current.Dispute(); dispute != "" {
 			status.Warnings = append(status.Warnings, dispute)

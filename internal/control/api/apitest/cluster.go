@@ -75,6 +75,8 @@ type Node struct {
 	// A test sets these in place of the controller's loop. Told has the starts that gates tell of.
 	StandsIn, Behind atomic.Bool
 	Told             *atomic.Pointer[[]command.Start]
+	// Stale, if set, is the account that the loop has yet to renew.
+	Stale atomic.Pointer[loop.Account]
 
 	stop    func()
 	mu      sync.Mutex
@@ -233,6 +235,9 @@ func (s site) Replan() {
 func (s site) Account() loop.Account {
 	if _, leading := s.Ledger.Leading(); !leading && !s.StandsIn.Load() {
 		return loop.Account{}
+	}
+	if stale := s.Stale.Load(); stale != nil {
+		return *stale
 	}
 	agenda := s.Ledger.Agenda()
 	now := s.Ledger.Now()
