@@ -33,6 +33,9 @@ That time was first a sum of the planner's steps. Those stop while it hears no n
 
 The offer had its own rule for its baseline, which is how the two came apart. It now asks the ledger's rule what a cut called now would get (`Order.NextBaselineKW`).
 
+Status first gave a slack ceiling's own figures from recent power too. A drill with a ceiling of 345 kW over 332 and a surge then broke `command_lost` on 3 of 3 seeds, since the baseline of a command had changed.
+The scorer was right: status no longer agreed with the report. So only steering and the verdict use recent power, and the offer's baseline has a field of its own.
+
 ## Other load
 
 Metering keeps one floor to count a fall in other load from. A baseline that is measured under another command starts it again.

@@ -63,11 +63,7 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	if s.Command != nil {
 		printFact(w, "Command", "%s, by %s", describeCommand(*s.Command), s.Command.By)
-		source := string(s.Command.Baseline.Source)
-		if s.Command.LimitKW != nil && s.BaselineKW != s.Command.Baseline.KW {
-			source = "recent power"
-		}
-		printFact(w, "Baseline", "%s (%s)", formatPower(s.BaselineKW), source)
+		printFact(w, "Baseline", "%s (%s)", formatPower(s.Command.Baseline.KW), s.Command.Baseline.Source)
 		printFact(w, "Delivered", "%s", describeDelivery(s))
 	}
 	if s.State == planner.Short {

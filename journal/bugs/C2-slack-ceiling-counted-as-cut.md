@@ -14,4 +14,4 @@ The offer counts from the baseline that the ledger would give the next cut. Mete
 
 **Tests.** `TestACeilingThatDoesNotBindChangesNothing`, `TestOtherLoadCountsFromACutsOwnBaselineUnderACeiling`, `TestTimeUnderTheCommitmentCountsUnderACeilingThatDoesNotBind`, and a case in `deploy/alerts_test.yaml`.
 
-**Cost.** Under a ceiling that the site has run free of, `baseline_kw`, `target_kw` and `delivered_kw` in status count from recent power, while its report keeps the frozen baseline. The alert rules need the new `ebbgate_slack`.
+**Cost.** Status has two baselines: `baseline_kw` is the command's own, and `offer_baseline_kw` the next cut's. The alert rules need the new `ebbgate_slack`.

@@ -149,7 +149,7 @@ func (c *Command) outdated(now time.Time, site Baseline) bool {
 	return site.HeldBackS != nil && now.Sub(c.StartedAt).Seconds()*c.ClockScale > *site.HeldBackS+plan.DefaultBaselineS
 }
 
-// standingBaselineKW is what a started command's figures count from now. That is its own baseline,
+// standingBaselineKW is what a started command is steered and judged from now. That is its own baseline,
 // but for a ceiling that has outlived it, which asks only to be kept.
 func (c *Command) standingBaselineKW(now time.Time, site Baseline) float64 {
 	if c.LimitKW == nil || site.KW <= 0 || c.rampedKW(now) > c.allowedKW(now) {

@@ -22,11 +22,12 @@ func (s *State) Order(now time.Time, nowS float64) *plan.Order {
 }
 
 // OrderAt is Order for a site with that recent power. It has the baseline that the next cut would get, and
-// counts a ceiling's figures from recent power once its own baseline no longer describes the site.
+// steers and judges a ceiling from recent power once its own baseline no longer describes the site.
 func (s *State) OrderAt(now time.Time, nowS float64, site Baseline) *plan.Order {
 	order := s.orderOf(now, func(c *Command) *plan.Order {
 		order := c.order(now, nowS)
 		if kw := c.standingBaselineKW(now, site); kw != order.BaselineKW {
+			order.MovedKW = kw - order.BaselineKW
 			order.BaselineKW, order.CutKW, order.RampDownKWPerS = kw, kw-*c.LimitKW, 0
 		}
 		return order

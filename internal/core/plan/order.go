@@ -26,6 +26,8 @@ type Order struct {
 	RampKW float64
 	// Ceiling is set if the command gives a level and not a cut. It may then hold nothing back.
 	Ceiling bool
+	// MovedKW is how far BaselineKW and CutKW have followed the site from a ceiling's frozen ones. Status gives the frozen ones, as the report does.
+	MovedKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool
 	// NextBaselineKW is the baseline that a cut would get if it were called now. 0 is BaselineKW.

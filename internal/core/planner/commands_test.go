@@ -98,6 +98,7 @@ func TestACutThatShedsAheadHidesNoShortfall(t *testing.T) {
 func TestACeilingThatDoesNotBindChangesNothing(t *testing.T) {
 	free, under := newRecorded(t), newRecorded(t)
 	under.ceiling(1000)
+	frozenKW := under.record.Commands[0].Baseline.KW
 	for _, s := range []*recorded{free, under} {
 		s.SetCommitment(20)
 		s.run(40)
@@ -108,7 +109,9 @@ func TestACeilingThatDoesNotBindChangesNothing(t *testing.T) {
 	assert.True(t, got.Slack)
 	assert.Equal(t, planner.Holding, got.State)
 	assert.InDelta(t, want.PowerKW, got.PowerKW, 2)
-	assert.InDelta(t, want.BaselineKW, got.BaselineKW, 2)
+	assert.InDelta(t, want.BaselineKW, got.OfferBaselineKW, 2)
+	assert.InDelta(t, frozenKW, got.BaselineKW, 1e-6, "the ceiling's own figures are those of its report")
+	assert.InDelta(t, frozenKW-got.PowerKW, got.DeliveredKW, 1e-6)
 	assert.InDelta(t, want.AvailableKW, got.AvailableKW, 2)
 	assert.InDelta(t, want.ReadinessKW, got.ReadinessKW, 2)
 	assert.InDelta(t, free.cut("a", 5), under.cut("a", 5), 2)

@@ -56,9 +56,10 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 			told = d
 		}
 	}
-	status.CommandID, status.BaselineKW, status.TargetKW = told.order.CommandID, told.order.BaselineKW, told.order.CutKW
-	status.State, status.Reason = told.state, told.reason
-	status.DeliveredKW, status.DeliverableKW, status.ShortfallKW = told.deliveredKW, told.deliverableKW, told.shortfallKW
+	order := told.order
+	status.CommandID, status.State, status.Reason, status.ShortfallKW = order.CommandID, told.state, told.reason, told.shortfallKW
+	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW, order.CutKW-order.MovedKW
+	status.DeliveredKW, status.DeliverableKW = told.deliveredKW-order.MovedKW, told.deliverableKW-order.MovedKW
 }
 
 // judge says how a command stands by its own baseline and deadline. It is short if the cut is forecast to miss

@@ -36,8 +36,8 @@ type Status struct {
 	Slack bool `json:"slack"`
 	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
 	HeldBackS float64 `json:"-"`
-	// OfferBaselineKW is what the offer counts from, if that is not BaselineKW.
-	OfferBaselineKW float64 `json:"-"`
+	// OfferBaselineKW is what the offer counts from. Under a standing ceiling it follows the site, while BaselineKW stays frozen.
+	OfferBaselineKW float64 `json:"offer_baseline_kw"`
 	// OthersShort has the commands that are short besides CommandID.
 	OthersShort []Shortfall `json:"-"`
 	// TargetKW is the cut asked.

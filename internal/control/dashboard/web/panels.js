@@ -25,9 +25,15 @@ export function secondsLeft(command, now) {
   return command ? ((Date.parse(command.end) - Date.parse(now)) / 1000) * command.clock_scale : 0;
 }
 
+/**
+ * Whether the site runs as it would with no command.
+ * @param {Status} status
+ */
+const uncut = (status) => status.state === "normal" || status.slack;
+
 /** @param {Status} status */
 export function showStatus(status) {
-  fill(byId("forecast-label"), status.state === "normal" ? "Deepest cut, if called now" : "Forecast");
+  fill(byId("forecast-label"), uncut(status) ? "Deepest cut, if called now" : "Forecast");
   showTiles(status);
   fill(byId("latency"), ...status.service.latency.map(latencyOf));
   showRequests(status.service);
@@ -48,10 +54,10 @@ function showTiles(status) {
   fill(byId("power-note"), `${status.estimated ? "estimated, not measured; " : ""}baseline ${kilowatts(status.baseline_kw)}`);
   showFigure("offer", fine(status.available_kw), "kW");
   const withNotice = `${kilowatts(status.available_with_notice_kw)} with 5 min notice`;
-  fill(byId("offer-note"), state === "normal" ? `firm, if called now; ${withNotice}` : "firm, from this baseline");
+  fill(byId("offer-note"), uncut(status) ? `firm, if called now; ${withNotice}` : "firm, from this baseline");
   showFigure("readiness", fine(status.readiness_kw), "kW");
   const lackKW = status.commitment_kw - status.available_kw;
-  const lack = state === "normal" && lackKW >= 0.05 ? [make("span", "warn", `; the offer is ${kilowatts(lackKW)} below it`)] : [];
+  const lack = uncut(status) && lackKW >= 0.05 ? [make("span", "warn", `; the offer is ${kilowatts(lackKW)} below it`)] : [];
   fill(
     byId("readiness-note"),
     ...(status.commitment_kw > 0 ? [`commitment ${kilowatts(status.commitment_kw)}`, ...lack] : ["no commitment is set"]),
@@ -68,7 +74,7 @@ function showTiles(status) {
   showFigure("left", inForce && command ? countdown(secondsLeft(command, status.at)) : "–");
   fill(byId("left-note"), command ? `${inForce ? "ends" : "ended"} at ${utc(command.end, status.at)}` : "no cut in force");
   showFigure("flex", figure(100 * status.flex_share), "%");
-  const ahead = state === "normal" && status.flex_share > 0;
+  const ahead = uncut(status) && status.flex_share > 0;
   fill(byId("flex-note"), ahead ? "ahead of a cut, for the commitment" : "off its first choice of pool");
   setWidth(byId("flex-bar").firstElementChild, status.flex_share);
 }

@@ -9,6 +9,7 @@ interface Status {
   delivered_kw: number;
   deliverable_kw: number;
   shortfall_kw: number;
+  slack: boolean;
   available_kw: number;
   available_with_notice_kw: number;
   reason: string;
