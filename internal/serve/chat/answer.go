@@ -160,9 +160,7 @@ func (a *Answer) take(data []byte) error {
 	}
 	a.out.Tokens = a.count(c)
 	if a.kind == callUnstreamed {
-		a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
-		a.unfinished, a.chunk = 0, chunk{}
-		return nil
+		return a.takeWhole(c, data)
 	}
 	if len(c.items) == 0 {
 		return nil
@@ -179,8 +177,25 @@ func (a *Answer) take(data []byte) error {
 	if a.stoppedAt != "" && c.items[0].finishes {
 		c.setFinish(&c.items[0], nil)
 	}
+	if err := a.mendToolCalls(c); err != nil {
+		return err
+	}
 	a.pass(c)
 	a.endEarly()
+	return nil
+}
+
+// takeWhole takes a reply that is one body.
+func (a *Answer) takeWhole(c *chunk, data []byte) error {
+	choices := c.choices
+	if err := a.mendToolCalls(c); err != nil {
+		return err
+	}
+	a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the paths are well formed, and the result a copy
+	if c.choices != choices {
+		a.body, _ = sjson.SetRawBytes(a.body, "choices", []byte(c.choices))
+	}
+	a.unfinished, a.chunk = 0, chunk{}
 	return nil
 }
 
@@ -194,7 +209,6 @@ func (a *Answer) pass(c *chunk) {
 	if a.request.hidesReasoning && c.hideReasoning() {
 		return
 	}
-	a.mendToolCalls(c)
 	if a.request.Stream {
 		a.send(c)
 	} else {

@@ -9,7 +9,7 @@ import (
 )
 
 // joinedFields are the strings that arrive in pieces. Any other is said whole.
-var joinedFields = []string{"content", "text", "reasoning", "reasoning_content", "refusal", "arguments", "transcript", "data"}
+var joinedFields = []string{"content", "text", "reasoning", "reasoning_content", "refusal", "name", "arguments", "transcript", "data"}
 
 // gather adds a chunk to an answer that is not streamed.
 func (a *Answer) gather(data []byte, addedBytes int) {

@@ -26,8 +26,9 @@ type call struct {
 	// restarting is set until the client has been told that its reasoning is void.
 	restarting bool
 	joint
-	// toolCalls are each choice's, once any has begun.
+	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
+	tools     toolOffer
 	// over is set once the rest of the engine's output is not wanted.
 	over    bool
 	failure error

@@ -125,7 +125,7 @@ func (a *Answer) relabel(c *chunk, first *item) (string, error) {
 
 // namesATool is true of every tool call, whatever its model's syntax.
 func (a *Answer) namesATool(text string) bool {
-	return a.request.Tools && slices.ContainsFunc(a.request.toolNames(), func(name string) bool { return strings.Contains(text, name) })
+	return a.request.Tools && slices.ContainsFunc(a.request.toolOffer().names, func(name string) bool { return strings.Contains(text, name) })
 }
 
 // dropExpected removes what the model must write again, and any reasoning before that.

@@ -48,7 +48,7 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	switch {
 	case first.beyondText:
 		name := gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str
-		a.opened = !a.request.Tools || lastTry && slices.Contains(a.request.toolNames(), name)
+		a.opened = !a.request.Tools || lastTry && slices.Contains(a.request.toolOffer().names, name)
 		if !a.opened {
 			return errNoText
 		}
@@ -112,10 +112,6 @@ func (a *Answer) discountOverlap(bytes, chunkBytes int) {
 // pastOverlapAtCap reports whether the call has used up the cap. Its engine was allowed more, since the overlap's tokens were not known.
 func (a *Answer) pastOverlapAtCap() bool {
 	return a.overlapBytes > 0 && a.expected == "" && a.request.MaxTokens > 0 && a.Tokens() >= a.request.MaxTokens
-}
-
-func (r *Request) toolNames() []string {
-	return texts(view(r.Body).Get("[tools.#.function.name,functions.#.name]|@flatten"))
 }
 
 // texts returns the strings of a list that are not empty.

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -208,7 +209,7 @@ func (f Fields) checkTypes() *Error {
 	case given(f[ReceivedField]) && f[ReceivedField].Type != gjson.String:
 		return Invalid(ReceivedField, "%s must be a string", ReceivedField)
 	}
-	return f.checkAdapter()
+	return cmp.Or(f.checkAdapter(), f.checkToolChoice())
 }
 
 func (r *Request) readCounts(top Fields) *Error {

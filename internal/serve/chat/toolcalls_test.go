@@ -1,6 +1,7 @@
 package chat_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -62,6 +63,99 @@ func TestACallThatTheCapCutShortEndsInLength(t *testing.T) {
 		c.take(answer.End())
 		whole, _ := c.read()
 		assert.Equal(t, want, whole.Choices[0].FinishReason)
+	}
+}
+
+// piece is a chunk with one piece of a call that has no id. Its members are its function's.
+func piece(choice int, members string) string {
+	return delta(choice, `"tool_calls":[{"index":0,"function":{`+members+`}}]`, "")
+}
+
+const fourTools = `,"tools":[{"function":{"name":"now"}},{"function":{"name":"get"}},{"function":{"name":"get_all"}},` +
+	`{"function":{"name":"delete","parameters":{"required":["path"]}}}]`
+
+// callsAndReasons returns each choice's calls and finish reason, which must be the same for a client that streams and one that does not.
+func callsAndReasons(t *testing.T, members string, chunks ...string) string {
+	t.Helper()
+	answer, c := start(t, parse(t, body(members)), chat.Progress{}), &client{t: t}
+	c.feed(answer, chunks...)
+	out, err := answer.End()
+	require.NoError(t, err)
+	const path = "choices.#.[message.tool_calls.#.[type,function.name,function.arguments],finish_reason]"
+	got := gjson.GetBytes(out.Bytes, path).Raw
+
+	answer = start(t, parse(t, body(streamed+members)), chat.Progress{})
+	c.feed(answer, chunks...)
+	c.take(answer.End())
+	whole, _ := c.read()
+	joined, err := json.Marshal(whole)
+	require.NoError(t, err)
+	assert.JSONEq(t, got, gjson.GetBytes(joined, path).Raw)
+	return strings.NewReplacer(`"function",`, "", `\"`, "'", `"`, "").Replace(got)
+}
+
+func TestNoCallIsInventedMergedOrPassedOffAsWhole(t *testing.T) {
+	for _, test := range []struct {
+		pieces []string
+		want   string
+	}{
+		{[]string{`"name":"get","arguments":"{\"a\":"`, `"name":"get","arguments":"1}"`, `"name":"get","arguments":""`}, "[[get,{'a':1}]],tool_calls"},
+		{[]string{`"name":"get","arguments":"{}"`, `"name":"get"`, `"arguments":"{ }"`}, "[[get,{}],[get,{ }]],tool_calls"},
+		{[]string{`"name":"now","arguments":""`, `"name":"delete","arguments":"{ }"`}, "[[now,{}],[delete,{ }]],tool_calls"},
+		{[]string{`"name":"get"`, `"name":"get_all"`}, "[[get,{}],[get_all,{}]],tool_calls"},
+		{[]string{`"name":"get"`, `"name":"_all"`}, "[[get_all,{}]],tool_calls"},
+		{[]string{`"name":"de"`, `"name":"delete"`, `"arguments":"{}"`}, "[[delete,{}]],tool_calls"},
+		{[]string{`"name":"get","arguments":{"a":1}`}, "[[get,{'a':1}]],tool_calls"},
+		{[]string{`"name":"get","arguments":"{\"a\":\"b"`}, "[[get,{'a':'b]],length"},
+		{[]string{`"name":"delete"`}, "[[delete,]],length"},
+		{[]string{`"name":"get","arguments":"{a}"`}, "[[get,{a}]],tool_calls"},
+	} {
+		var chunks []string
+		for _, members := range test.pieces {
+			chunks = append(chunks, piece(0, members))
+		}
+		assert.Equal(t, "[["+test.want+"]]", callsAndReasons(t, fourTools, append(chunks, delta(0, "", "tool_calls"))...))
+	}
+}
+
+func TestEachChoicesCallsAreJudgedByItsOwnCount(t *testing.T) {
+	got := callsAndReasons(t, fourTools+`,"n":2,"max_tokens":4`,
+		counted(piece(0, `"name":"now"`), 5, 3), counted(piece(1, `"name":"now"`), 5, 4), delta(0, "", "tool_calls"), delta(1, "", "tool_calls"))
+	assert.Equal(t, "[[[[now,{}]],tool_calls],[[[now,]],length]]", got)
+}
+
+func TestCallsInAReplyThatWasNotStreamedAreMendedToo(t *testing.T) {
+	answer := start(t, parse(t, body(fourTools+`,"logprobs":true`)), chat.Progress{})
+	require.True(t, answer.Unstreamed())
+	_, err := answer.Feed([]byte(`{"choices":[{"finish_reason":"tool_calls","message":{"tool_calls":[
+		{"id":"a","function":{"name":"now"}},{"id":"a","function":{"name":"get","arguments":"{\"a"}}]}}]}`))
+	require.NoError(t, err)
+	out, err := answer.End()
+	require.NoError(t, err)
+	choice := gjson.GetBytes(out.Bytes, "choices.0")
+	assert.JSONEq(t, `["length",["{}","{\"a"]]`, choice.Get("[finish_reason,message.tool_calls.#.function.arguments]").Raw)
+	assert.NotEqual(t, "a", choice.Get("message.tool_calls.1.id").Str)
+}
+
+func TestOnlyAChosenToolIsCalled(t *testing.T) {
+	const named = `{"type":"function","function":{"name":"get_all"}}`
+	for choice, mode := range map[string]string{
+		named: "required", `{"type":"allowed_tools","allowed_tools":{"mode":"auto","tools":[` + named + `]}}`: "auto",
+	} {
+		request := parse(t, body(fourTools+`,"tool_choice":`+choice))
+		for name, allowed := range map[string]bool{"get_all": true, "get": false, "now": false} {
+			answer := start(t, request, chat.Progress{})
+			_, _ = answer.Feed([]byte(callOf(name)))
+			_, _ = answer.Feed([]byte(stop))
+			_, err := answer.End()
+			assert.Equal(t, allowed, err == nil, name)
+		}
+		plain := gjson.GetBytes(chat.WithPlainToolChoice(request.Body), "[tools.#.function.name,tool_choice]")
+		assert.JSONEq(t, `[["get_all"],"`+mode+`"]`, plain.Raw)
+
+		_, problem := chat.Parse([]byte(body(offersTool + `,"tool_choice":` + choice)))
+		require.NotNil(t, problem)
+		assert.Equal(t, "tool_choice", problem.Param)
 	}
 }
 

@@ -115,7 +115,7 @@ var chatStream = chunk(`"role":"assistant"`, open) + chunk(`"reasoning":"lost"`,
 	chunk("", open+`,"ebbgate_restart":"reasoning"`) + chunk(`"reasoning_content":"hm"`, open) +
 	chunk(`"content":"a\n"`, open) + chunk(`"content":"世"`, open) +
 	chunk(`"tool_calls":[{"index":0,"id":"c","function":{"name":"f","arguments":"{\"x\""}},`+
-		`{"index":1,"id":"d","function":{"name":"g"}}]`, open) +
+		`{"index":1,"id":"d","function":{"name":"g","arguments":"{}"}}]`, open) +
 	chunk(`"tool_calls":[{"index":0,"function":{"arguments":":1}"}}]`, `,"finish_reason":"tool_calls"}]`) +
 	`data: {"choices":[],"usage":{"prompt_tokens":10,"completion_tokens":4,"total_tokens":14,"prompt_tokens_details":{"cached_tokens":8}}}` +
 	"\n\ndata: [DONE]\n\n"

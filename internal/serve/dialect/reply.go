@@ -1,7 +1,6 @@
 package dialect
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -28,6 +27,8 @@ type block struct {
 	text     []byte
 	logprobs logprobs
 	callID   string
+	// function is what the model calls the tool.
+	function string
 	tool     toolName
 	// abandoned is set on reasoning that a failover started again, and followsRestart on the block after it.
 	abandoned, followsRestart bool
@@ -163,6 +164,7 @@ func (r *reply) takeOutput(from gjson.Result, said *output) {
 	}
 }
 
+// takeCall joins the pieces of a call, which its gate has labelled and judged.
 func (r *reply) takeCall(index int64, piece gjson.Result) {
 	if given := piece.Get("index"); given.Exists() {
 		index = given.Int()
@@ -175,11 +177,11 @@ func (r *reply) takeCall(index int64, piece gjson.Result) {
 		call = &block{kind: callBlock}
 		r.callAt[index], r.calls = call, append(r.calls, call)
 	}
-	function := piece.Get("function.name").Str
 	arguments := piece.Get("function.arguments")
 	call.callID = cmp.Or(call.callID, piece.Get("id").Str)
-	call.tool = cmp.Or(call.tool, r.tools[function], toolName{name: function})
-	call.text = append(call.text, arguments.String()...) // some engines give an object in place of its text
+	call.function += piece.Get("function.name").Str
+	call.tool = cmp.Or(r.tools[call.function], toolName{name: call.function})
+	call.text = append(call.text, arguments.Str...)
 	r.keptBytes += len(arguments.Raw)
 }
 
@@ -235,14 +237,8 @@ func (r *reply) finish(d dialect) *chat.Error {
 	return nil
 }
 
-// checkCalls makes sure that no call looks sound when it is not, since a client would run it. If the answer
-// was cut off, its stop reason says so, and a call that the API cannot show as broken is left out.
+// checkCalls finds the calls that this API has no form for. If the answer was cut off, its stop reason says so, and they are left out.
 func (r *reply) checkCalls(d dialect) *chat.Error {
-	for place, call := range r.calls {
-		if len(bytes.TrimSpace(call.text)) == 0 && (!r.cutOff() || place < len(r.calls)-1) {
-			call.text = []byte("{}")
-		}
-	}
 	unfit := func(call *block) bool { return call.tool.name == "" || !d.fits(call) }
 	place := slices.IndexFunc(r.calls, unfit)
 	if place >= 0 && !r.cutOff() {

@@ -66,7 +66,7 @@ func leaves(path string, sdk reflect.Type, found func(path string, value any)) {
 
 func TestEveryFieldOfAChunkIsCarriedOrListed(t *testing.T) {
 	const chunk = `{"id":"a","choices":[{"finish_reason":"stop","logprobs":{"content":[{"token":"a"}]},
-		"delta":{"content":"a","tool_calls":[{"index":0,"id":"c","function":{"name":"f"}}]}}],"usage":{"prompt_tokens":9}}`
+		"delta":{"content":"a","tool_calls":[{"index":0,"id":"c","function":{"name":"f","arguments":"{}"}}]}}],"usage":{"prompt_tokens":9}}`
 	for _, api := range apis {
 		translate := func(chunk string) string {
 			return string(dialect.For(api).Lines(nil, asStream(strings.ReplaceAll(chunk, "\n", ""))))

@@ -43,8 +43,8 @@ type Call struct {
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
 func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	text := call.Body
-	if e.madeBy(llamaCpp) { // its only way to give running token counts
-		text, _ = sjson.SetBytes(text, "timings_per_token", true) // the path is well formed
+	if e.madeBy(llamaCpp) {
+		text, _ = sjson.SetBytes(chat.WithPlainToolChoice(text), "timings_per_token", true) // its only way to give running token counts
 	}
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {

@@ -1,0 +1,165 @@
+package chat
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
+)
+
+// Tool calls are assembled and judged here alone: for each choice, whether the engine streams or not, and before any API translates them.
+
+// mendToolCalls rewrites a chunk, or a whole reply, where its engine has mislabelled a call or the end of one.
+func (a *Answer) mendToolCalls(c *chunk) error {
+	for place := range c.items {
+		item := &c.items[place]
+		if item.beyondText || a.Unstreamed() {
+			if err := a.takeToolCalls(c, item); err != nil {
+				return err
+			}
+		}
+		if item.finishes && a.toolCalls != nil && len(a.toolCalls[item.index]) > 0 {
+			if err := a.judgeToolCalls(c, item); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// callsPath is where a choice has its calls.
+func (a *Answer) callsPath(of *item) string {
+	if a.Unstreamed() {
+		return strconv.Itoa(of.place) + ".message.tool_calls"
+	}
+	return strconv.Itoa(of.place) + ".delta.tool_calls"
+}
+
+// takeToolCalls gives each call in a choice's part of a chunk an index, an id and a name of its own.
+func (a *Answer) takeToolCalls(c *chunk, from *item) error {
+	list := gjson.Get(c.choices, a.callsPath(from))
+	if !list.IsArray() {
+		return nil
+	}
+	if a.toolCalls == nil {
+		a.toolCalls, a.tools = make([]toolCalls, a.request.Choices), a.request.toolOffer()
+	}
+	calls := &a.toolCalls[from.index]
+	pieces, changed := []string{}, false
+	for _, piece := range list.Array() {
+		var mended toolCall
+		opens := a.Unstreamed()
+		if opens {
+			mended = calls.open(readToolCall(piece))
+		} else {
+			mended, opens = calls.add(readToolCall(piece), a.tools.names)
+		}
+		if name := (*calls)[mended.index].name; !a.tools.mayAllow(name) {
+			return notChosen(name)
+		}
+		raw := a.rewritePiece(piece, mended, opens)
+		pieces, changed = append(pieces, raw), changed || raw != piece.Raw
+	}
+	if changed {
+		c.choices, _ = sjson.SetRaw(c.choices, a.callsPath(from), "["+strings.Join(pieces, ",")+"]") // the path is well formed
+	}
+	return nil
+}
+
+func notChosen(name string) error {
+	return Failed("the model called the tool %.80q, which tool_choice does not allow", name)
+}
+
+// rewritePiece changes only the members that are wrong.
+func (a *Answer) rewritePiece(piece gjson.Result, mended toolCall, opens bool) string {
+	raw := piece.Raw
+	set := func(path string, value any) { raw, _ = sjson.Set(raw, path, value) } // the paths are well formed
+	if !a.Unstreamed() && piece.Get("index").Raw != strconv.FormatInt(mended.index, 10) {
+		set("index", mended.index)
+	}
+	if piece.Get("id").Str != mended.id {
+		set("id", mended.id)
+	}
+	if opens && piece.Get("type").Str == "" {
+		set("type", "function")
+	}
+	if name := piece.Get("function.name").Str; name != "" && mended.name == "" {
+		raw, _ = sjson.Delete(raw, "function.name")
+	} else if name != mended.name {
+		set("function.name", mended.name)
+	}
+	if arguments := piece.Get("function.arguments"); arguments.Type != gjson.String && (opens || given(arguments)) {
+		set("function.arguments", string(mended.arguments))
+	}
+	return raw
+}
+
+// judgeToolCalls ends a choice's calls. vLLM may give the reason tool_calls for any answer that has begun one, even if it was cut short.
+func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
+	calls := a.toolCalls[of.index]
+	cutOff := of.cutOff
+	if !cutOff && a.endsMidway(calls, of.index) {
+		cutOff = true
+		c.setFinish(of, "length")
+	}
+	if cutOff { // the reason says that the last is not to be run
+		calls = calls[:len(calls)-1]
+	}
+	for place, call := range calls {
+		switch {
+		case call.name == "":
+			return Failed("the engine sent a tool call with no name")
+		case !a.tools.allows(call.name):
+			return notChosen(call.name)
+		case !call.hasArguments() && !(cutOff && a.tools.needsArguments(call.name)):
+			a.giveEmptyArguments(c, of, place)
+		}
+	}
+	return nil
+}
+
+// endsMidway reports whether a choice's calls were cut short: by the client's cap, the engine's, or its context.
+func (a *Answer) endsMidway(calls toolCalls, index int) bool {
+	last := &calls[len(calls)-1]
+	switch {
+	case a.atCap(index):
+		broken := func(call toolCall) bool { return call.hasArguments() && !gjson.ValidBytes(call.arguments) }
+		return !last.hasArguments() || slices.ContainsFunc(calls, broken)
+	case !last.hasArguments():
+		return a.tools.needsArguments(last.name)
+	}
+	err := json.NewDecoder(strings.NewReader(stringOf(last.arguments))).Decode(new(json.RawMessage))
+	return errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// atCap reports whether a choice is known to have made all the tokens that its client allowed.
+func (a *Answer) atCap(index int) bool {
+	tokens := a.Tokens()
+	switch {
+	case a.Unstreamed():
+		tokens /= a.choices
+	case a.kind == callOthers && a.choices == 1:
+		tokens = a.tokensHere
+	case a.choices > 1:
+		tokens = a.byChoice[index-(a.request.Choices-a.choices)]
+	}
+	return a.request.MaxTokens > 0 && tokens >= a.request.MaxTokens
+}
+
+// giveEmptyArguments completes the call of a tool that takes none. Some parsers stream only its name.
+func (a *Answer) giveEmptyArguments(c *chunk, of *item, place int) {
+	path := a.callsPath(of)
+	if a.Unstreamed() {
+		c.choices, _ = sjson.Set(c.choices, path+"."+strconv.Itoa(place)+".function.arguments", "{}") // the paths are well formed
+		return
+	}
+	if !gjson.Get(c.choices, path).IsArray() {
+		c.choices, _ = sjson.SetRaw(c.choices, path, "[]")
+	}
+	c.choices, _ = sjson.SetRaw(c.choices, path+".-1", `{"index":`+strconv.Itoa(place)+`,"function":{"arguments":"{}"}}`)
+}

@@ -1,0 +1,82 @@
+package chat
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
+)
+
+// toolOffer is what a request lets the model call.
+type toolOffer struct {
+	tools []gjson.Result
+	names []string
+	// chosen are the only ones that tool_choice allows, if it names any.
+	chosen []string
+}
+
+func (r *Request) toolOffer() toolOffer {
+	root := view(r.Body)
+	tools := root.Get("tools")
+	return toolOffer{tools: tools.Array(), names: texts(tools.Get("#.function.name")), chosen: chosenTools(root.Get("tool_choice"))}
+}
+
+func chosenTools(choice gjson.Result) []string {
+	return texts(choice.Get("[function.name,allowed_tools.tools.#.function.name]|@flatten"))
+}
+
+func (o toolOffer) allows(name string) bool {
+	return len(o.chosen) == 0 || slices.Contains(o.chosen, name)
+}
+
+// mayAllow is allows for a name that may not be whole yet.
+func (o toolOffer) mayAllow(start string) bool {
+	return len(o.chosen) == 0 || slices.ContainsFunc(o.chosen, func(name string) bool { return strings.HasPrefix(name, start) })
+}
+
+func (o toolOffer) needsArguments(name string) bool {
+	return slices.ContainsFunc(o.tools, func(tool gjson.Result) bool {
+		return tool.Get("function.name").Str == name && tool.Get("function.parameters.required.0").Exists()
+	})
+}
+
+// checkToolChoice rejects a choice that no call could meet.
+func (f Fields) checkToolChoice() *Error {
+	if !f["tool_choice"].IsObject() {
+		return nil
+	}
+	offered := map[string]bool{}
+	for _, name := range texts(f["tools"].Get("#.function.name")) {
+		offered[name] = true
+	}
+	for _, name := range chosenTools(f["tool_choice"]) {
+		if !offered[name] {
+			return Invalid("tool_choice", "tool_choice names %.80q, which is not among the tools", name)
+		}
+	}
+	return nil
+}
+
+// WithPlainToolChoice returns a request that offers only the tools that its tool_choice names, and has a word
+// in place of that. llama.cpp reads only the words, and takes any other choice for "auto".
+func WithPlainToolChoice(body []byte) []byte {
+	choice := view(body).Get("tool_choice")
+	chosen := chosenTools(choice)
+	if len(chosen) == 0 {
+		return body
+	}
+	mode := "required"
+	if choice.Get("allowed_tools.mode").Str == "auto" {
+		mode = "auto"
+	}
+	var kept []string
+	for _, tool := range view(body).Get("tools").Array() {
+		if slices.Contains(chosen, tool.Get("function.name").Str) {
+			kept = append(kept, tool.Raw)
+		}
+	}
+	body, _ = sjson.SetRawBytes(body, "tools", []byte("["+strings.Join(kept, ",")+"]")) // the paths are well formed
+	body, _ = sjson.SetBytes(body, "tool_choice", mode)
+	return body
+}
