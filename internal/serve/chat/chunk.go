@@ -78,7 +78,7 @@ func (c *chunk) parse(data []byte, choices int) error {
 	if !root.IsObject() {
 		return errors.New("the engine sent an event that is not an object")
 	}
-	var list gjson.Result
+	var list, progress gjson.Result
 	for key, value := range root.ForEach {
 		switch key.Str {
 		case "id", "created", "model", "data": // the last holds embeddings, which pass whole
@@ -96,11 +96,17 @@ func (c *chunk) parse(data []byte, choices int) error {
 			c.usage = value
 		case "timings":
 			c.timings = value
+		case "prompt_progress":
+			progress = value
+			fallthrough
 		default:
 			c.extra = append(append(append(append(c.extra, ','), key.Raw...), ':'), value.Raw...)
 		}
 	}
 	completion := c.readCounts()
+	if progress.Exists() { // llama.cpp is still reading the prompt, and its timings count only that part
+		c.promptTokens, c.completionTokens, c.counted = tokenCount(progress.Get("total")), 0, false
+	}
 	if !list.IsArray() {
 		return nil
 	}

@@ -46,6 +46,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Worked says that an engine gave this error in mid-answer, when it is too late to reject the request.
 	Worked bool
+	// InStream says that it came as an event, after a 200.
+	InStream bool `cbor:",omitempty"`
 	// Final says that the client has been sent something that no other run could put right.
 	Final bool `cbor:",omitempty"`
 }
@@ -98,6 +100,10 @@ func (e *Error) ClientFault() bool {
 	return e.Status == http.StatusBadRequest || e.Status == http.StatusRequestEntityTooLarge ||
 		e.Status == http.StatusUnprocessableEntity
 }
+
+// InDoubt reports whether the blame on the request holds only if its engine is still alive.
+// Older vLLM gives every error in a stream the code 400, even that of its own death.
+func (e *Error) InDoubt() bool { return e.ClientFault() && e.InStream && e.Code != CodePastContext }
 
 // Refusal reports whether no work was started and a later try may succeed.
 func (e *Error) Refusal() bool {
@@ -162,7 +168,7 @@ var pastContext = regexp.MustCompile(
 // status 0: engines put theirs in the code. An engine's message may quote the
 // prompt, so it is for the client and not for logs.
 func ParseError(status int, body []byte) *Error {
-	err := &Error{Status: status, Code: "engine_error", Message: "the engine reported an error"}
+	err := &Error{Status: status, InStream: status == 0, Code: "engine_error", Message: "the engine reported an error"}
 	var detail gjson.Result
 	if checkJSON(body) == nil {
 		detail = gjson.ParseBytes(body)
@@ -171,7 +177,7 @@ func ParseError(status int, body []byte) *Error {
 		detail = nested
 	}
 	if message := detail.Get("message").Str + detail.Str; message != "" {
-		err.Message = message[:min(len(message), maxMessageBytes)]
+		err.Message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "") // the cut may split a character
 	}
 	err.Param = detail.Get("param").Str
 	code := detail.Get("code")

@@ -71,7 +71,8 @@ func (a *Answer) count(c *chunk) int {
 	}
 	if prompt > 0 {
 		a.enginePrompt = prompt
-		if a.origin.PromptTokens == 0 && a.kind != callText && a.kind != callReasoning && a.request.prompts == 1 {
+		corrects := len(c.items) == 0 && !a.from.Started() // the closing count is the engine's last word
+		if (a.origin.PromptTokens == 0 || corrects && a.request.Choices == 1) && a.kind != callText && a.kind != callReasoning && a.request.prompts == 1 {
 			a.origin.PromptTokens, a.encodedOrigin = prompt, nil
 		}
 	}

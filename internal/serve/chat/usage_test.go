@@ -67,3 +67,15 @@ func TestRunningUsageIsGivenIfAsked(t *testing.T) {
 	c.feed(start(t, request, chat.Progress{}), counted(text("a"), 5, 1), counted(text("b"), 5, 2))
 	assert.Equal(t, "[6,7]", gjson.Get("["+strings.Join(c.events, ",")+"]", "#.usage.total_tokens").Raw)
 }
+
+func TestAPromptThatIsStillBeingReadIsCountedWhole(t *testing.T) {
+	const timings = `"timings":{"cache_n":0,"prompt_n":64,"predicted_n":0}`
+	answer, c := start(t, parse(t, body(streamed)), chat.Progress{}), &client{t: t}
+	c.feed(answer, `{"choices":[{"delta":{"role":"assistant"}}],"prompt_progress":{"total":385,"processed":64},`+timings+`}`)
+	assert.Equal(t, 385, c.progress().PromptTokens, "a failover would keep this")
+
+	answer, c = start(t, parse(t, body(streamed)), chat.Progress{}), &client{t: t}
+	c.feed(answer, `{"choices":[{"delta":{"role":"assistant"}}],`+timings+`}`, text("a"), stop, counted(`{"choices":[]}`, 385, 1))
+	c.take(answer.End())
+	c.requireText("a", 385, 1)
+}

@@ -85,7 +85,7 @@ func (in *instance) canary() {
 	told, answered := errors.AsType[*chat.Error](err)
 	answer := health.Error
 	switch {
-	case err == nil, answered && told.ClientFault(): // a model that wants other prompts must not stay out for good
+	case err == nil, answered && told.ClientFault() && !told.InDoubt(): // a model that wants other prompts must not stay out for good
 		answer = health.Token
 	case ctx.Err() != nil, answered && told.Refusal():
 		answer = health.NoAnswer

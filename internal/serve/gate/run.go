@@ -252,7 +252,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 	how := core.Cut
 	r.reason = told
 	switch {
-	case answered && (told.ClientFault() || told.Final):
+	case answered && (told.ClientFault() && !told.InDoubt() || told.Final):
 		r.end(fleet.CauseRejected)
 		return false
 	case answered && events == 0 && told.Refusal():
@@ -299,6 +299,9 @@ func (r *run) step(event func(core.Now)) {
 	})
 	if failure == nil {
 		return
+	}
+	if failure.Cause == fleet.CauseErrored && r.reason.ClientFault() { // the engine has survived it
+		failure.Cause = fleet.CauseRejected
 	}
 	switch failure.Cause {
 	case fleet.CauseRejected:
