@@ -163,6 +163,12 @@ func TestTranslationOnLlamaCpp(t *testing.T) {
 			assert.Equal(t, http.StatusOK, status, reply)
 		}
 	})
+	t.Run("a named tool that the model would not choose", func(t *testing.T) {
+		const tools = `"tools":[{"name":"notes__find"},{"name":"stop"}],"tool_choice":{"type":"tool","name":"stop"}`
+		status, reply := ask(t, dialect.MessagesPath, `"max_tokens":200,`+sayHi+","+tools)
+		require.Equal(t, http.StatusOK, status, reply)
+		assert.NotContains(t, reply.Get("content.#.name").Raw, "notes__find")
+	})
 	t.Run("a call that the cap cuts short", func(t *testing.T) {
 		tokens := len([]rune(tinymodel.Plan)) + 2 // up to the tool's name
 		_, reply := ask(t, dialect.MessagesPath, fmt.Sprintf(`"max_tokens":%d,%s,"tools":[{"name":"notes__find"}]`, tokens, sayHi))

@@ -135,6 +135,9 @@ func (a *Answer) dropExpected(c *chunk, content string) (string, error) {
 	}
 	first := &c.items[0]
 	c.dropReasoning(first)
+	if len(a.expected) == a.overlapBytes && content != "" && !blank(content[:1]) { // a model may put its spaces after its words
+		a.expected = strings.TrimLeft(a.expected, " ")
+	}
 	same := min(len(content), len(a.expected))
 	if content[:same] != a.expected[:same] || same < len(a.expected) && (first.finishes || first.beyondText) {
 		return "", errOtherText

@@ -116,6 +116,14 @@ func TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier(t *testing.T) {
 	}
 }
 
+func TestAnOverlapNeedNotRepeatTheSpaceBeforeItsWord(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("a "), text("b "))
+	_, err := c.play(answer, counted(stop, 8, 6))
+	require.NoError(t, err)
+	c.finish(answer, text("b "), text("{c}"))
+	c.requireText("a b {c}", 5, 3)
+}
+
 func TestAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
 	for _, test := range []struct {
 		chunks []string
