@@ -7,18 +7,19 @@ By that parser's source, prose that goes on with `{"name": ...}` would become a 
 
 **Cause.** The gate assumed that parsers read a continuation as they would the whole output. Some go by the first character.
 
-**Fix.** A continuation must open with text. If it opens with a call, or ends with tokens that gave nothing, it is made again from a word earlier, and the model must write that word again.
-The word's tokens are counted once, and the gate applies the cap, since it cannot know their number beforehand.
+**Fix.** With tools on offer, the answer goes on from a word earlier, and the model must write that word again. The word's tokens are counted once, and the gate applies the cap, since it cannot know their number beforehand.
+An engine that has been seen to find a call after text is spared this. On any engine, a continuation that opens with an unknown tool, or whose tokens give nothing, is made again in that way.
 
 | Option | |
 |---|---|
-| Always go on from a word earlier | A model that samples often writes another word, so every failover would be at risk |
 | Run again with `tool_choice: none` | A real call would come as text, and SGLang changes the prompt |
 | Only an error | Loses every answer whose engine fails inside a call that follows text |
-| **A word earlier, only when in doubt** | Chosen |
+| A word earlier, only after a continuation has opened with a call | Built first. A call that the engine withholds was then made twice: a drill on real processes, with simulated accelerators, had 4 of its 13 moved answers doubled |
+| Always a word earlier | A model that samples often writes another word, and most parsers do not need it |
+| **A word earlier, until the engine has shown that it finds calls anywhere** | Chosen |
 
-After three other words the plain continuation is tried once more, and a call of a tool on offer is believed. So one case is left: the next characters of the prose are a call of an offered tool, and the model will not repeat its last word.
+After three other words the answer goes on from its end, and a call of a tool on offer is believed. So one case is left: the next characters of the prose are a call of an offered tool, and the model will not repeat its last word.
 
 **Test.** `TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier`, `TestAModelThatNeverWritesTheSameWordAgain`, and `TestAFailoverAtAnyTokenChangesNothingThatTheClientGets` on "Llama 3 on vLLM".
 
-**Cost.** A failover inside a call that follows text takes one to four more short requests to the same engine, whose cache has the prompt. Swallowed text is made twice.
+**Cost.** On such an engine, a failover with tools takes up to three more requests of a word each, whose prompt is in the cache. If that engine sends several tokens in a chunk, `usage` may be a token or two out, and the answer may pass `max_tokens` by part of a chunk.

@@ -71,7 +71,8 @@ type Answer struct {
 
 	call
 	// overlaps counts the calls that went on from before the end of the client's text.
-	overlaps int
+	overlaps        int
+	calledAfterText bool
 	sent
 	tally
 	// whole gathers an answer that is not streamed, and body is its result.
@@ -175,7 +176,10 @@ func (a *Answer) take(data []byte) error {
 		return err
 	}
 	if a.stoppedAt != "" && c.items[0].finishes {
-		c.setFinish(&c.items[0], nil)
+		c.dropFinish(&c.items[0])
+	}
+	if a.request.Tools {
+		a.noteCalls(c)
 	}
 	if err := a.mendToolCalls(c); err != nil {
 		return err

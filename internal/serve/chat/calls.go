@@ -29,6 +29,8 @@ type call struct {
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
 	tools     toolOffer
+	// wroteText is set once the first choice of a fresh call has more than whitespace.
+	wroteText bool
 	// over is set once the rest of the engine's output is not wanted.
 	over    bool
 	failure error
@@ -50,7 +52,7 @@ func (a *Answer) beginFirstCall() {
 	case from.TextBytes > 0 && !thinking && !a.settings.Seam.Text:
 		a.begin(callRepeat, 0, 0)
 	case from.TextBytes > 0 && !thinking:
-		a.beginText()
+		a.continueText()
 	default:
 		a.begin(callFresh, 0, 0)
 	}

@@ -214,10 +214,17 @@ func (c *chunk) hideReasoning() (emptied bool) {
 	return emptied
 }
 
-// setFinish changes a choice's finish reason, which nil takes away.
-func (c *chunk) setFinish(of *item, reason any) {
-	of.finishes = reason != nil
+func (c *chunk) setFinish(of *item, reason string) {
 	c.choices, _ = sjson.Set(c.choices, strconv.Itoa(of.place)+".finish_reason", reason) // the path is well formed
+}
+
+// dropFinish takes away the engine's reasons for ending a choice.
+func (c *chunk) dropFinish(of *item) {
+	choice := strconv.Itoa(of.place)
+	of.finishes = false
+	c.choices, _ = sjson.Set(c.choices, choice+".finish_reason", nil) // the paths are well formed
+	c.choices, _ = sjson.Delete(c.choices, choice+".stop_reason")
+	c.choices, _ = sjson.Delete(c.choices, choice+".matched_stop")
 }
 
 // setContent changes a chunk of one choice.

@@ -116,7 +116,7 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 			return Failed("the engine sent a tool call with no name")
 		case !a.tools.allows(call.name):
 			return notChosen(call.name)
-		case !call.hasArguments() && !(cutOff && a.tools.needsArguments(call.name)):
+		case !call.hasArguments() && (!cutOff || !a.tools.needsArguments(call.name)):
 			a.giveEmptyArguments(c, of, place)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// Some tool parsers go by how the output begins, and a continuation is new output to them. vLLM's for Llama 3 takes
-// all that follows an opening "{" for a call, and sends nothing else. So a continuation that does not open with text is
-// made again from a word earlier. That word is the overlap: the model must write it again, and it is left out.
+// Some tool parsers go by how the output begins, and a continuation is new output to them. vLLM's for Llama 3 takes all that follows
+// an opening "{" for a call, and sends nothing else. So where an engine may have such a parser, or a continuation does not open
+// with text, the answer goes on from a word earlier. That word is the overlap: the model must write it again, and it is left out.
 
 // errNoText ends a continuation that opened with a call, or whose tokens gave nothing.
 var errNoText = errors.New("the engine kept the rest of the answer's text to itself")
@@ -43,19 +43,20 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	if content != "" {
 		a.shownTokens = a.tokensHere
 	}
-	// When no overlap came out the same, a call of a tool on offer is believed, and so is the closing count.
+	// A call of a tool on offer is believed of a parser that finds calls anywhere, or once no overlap has come out the same.
 	lastTry := a.overlaps > 0
+	believed := lastTry || a.settings.Seam.CallsAfterText
 	switch {
 	case first.beyondText:
 		name := gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str
-		a.opened = !a.request.Tools || lastTry && slices.Contains(a.request.toolOffer().names, name)
+		a.opened = !a.request.Tools || believed && slices.Contains(a.request.toolOffer().names, name)
 		if !a.opened {
 			return errNoText
 		}
 	case !first.finishes:
 	case a.swallowed(), first.cutOff && a.tokensHere > a.shownTokens:
 		return errNoText
-	case !c.counted && !lastTry && (a.request.Tools || len(a.request.stops()) > 0):
+	case !c.counted && (a.request.Tools && !believed || !lastTry && len(a.request.stops()) > 0): // the closing count would come too late
 		return errNoText
 	}
 	return nil
@@ -64,6 +65,29 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 // swallowed reports whether a continuation has no text to show for more tokens than the one that ends an answer.
 func (a *Answer) swallowed() bool {
 	return a.kind == callText && !a.opened && a.tokensHere-a.shownTokens > 1
+}
+
+// CalledAfterText reports whether the engine's parser has found a call after text, in output that it saw from the start.
+func (a *Answer) CalledAfterText() bool { return a.calledAfterText }
+
+// noteCalls takes each chunk of a call, before its tool calls are taken.
+func (a *Answer) noteCalls(c *chunk) {
+	first := c.first()
+	if a.kind != callFresh || first == nil || a.calledAfterText {
+		return
+	}
+	if first.beyondText && (a.toolCalls == nil || len(a.toolCalls[0]) == 0) && a.wroteText {
+		a.calledAfterText = gjson.Get(c.choices, a.callsPath(first)).IsArray()
+	}
+	a.wroteText = a.wroteText || !blank(first.content)
+}
+
+// continueText readies the first call that goes on from the client's text.
+func (a *Answer) continueText() {
+	a.beginText()
+	if a.request.Tools && !a.settings.Seam.CallsAfterText && lastWordStart(a.echo) > 0 {
+		a.beginOverlap()
+	}
 }
 
 // beginOverlap readies the next call of a continuation whose opening is in doubt.
@@ -104,7 +128,7 @@ func (a *Answer) discountOverlap(bytes, chunkBytes int) {
 	if a.overlapBytes == 0 || bytes == 0 {
 		return
 	}
-	tokens := (a.tokensHere - a.overlapTokens) * bytes / chunkBytes
+	tokens := ((a.tokensHere-a.overlapTokens)*bytes + chunkBytes/2) / chunkBytes // a chunk of several tokens is shared by its bytes
 	a.overlapTokens += tokens
 	a.tokensBefore = max(a.tokensBefore-tokens, 0)
 }

@@ -14,6 +14,8 @@ type Seam struct {
 	Mislabels bool
 	// Echoes says that the engine sends the text again before the rest, as some llama.cpp builds do.
 	Echoes bool
+	// CallsAfterText says that its tool parser finds a call anywhere, and not only at the start of the output. No probe can show that: see Answer.CalledAfterText.
+	CallsAfterText bool
 }
 
 // Seams are an engine's proofs with the template's thinking left as it is, switched on, and switched off.

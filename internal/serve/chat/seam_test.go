@@ -96,15 +96,32 @@ func callOf(name string) string {
 	return delta(0, fmt.Sprintf(`"tool_calls":[{"index":0,"id":"a","function":{"name":%q,"arguments":"{}"}}]`, name), "")
 }
 
+var findsCalls = chat.Seam{Text: true, CallsAfterText: true}
+
+func TestACallThatOpensAContinuationIsBelievedOnlyOfAParserThatFindsCallsAnywhere(t *testing.T) {
+	for content, seen := range map[string]bool{"I look.": true, `\n`: false} {
+		answer := start(t, parse(t, body(offersTool)), chat.Progress{})
+		(&client{t: t}).feed(answer, text(content), callOf("look_up"), text("Done"), callOf("look_up"))
+		assert.Equal(t, seen, answer.CalledAfterText())
+	}
+	answer, c := moved(t, findsCalls, offersTool, text("I"), text(" look."))
+	assert.Equal(t, "I look.", gjson.GetBytes(answer.EngineBody(), "messages.1.content").Str)
+	c.finish(answer, callOf("look_up"))
+	assert.False(t, answer.CalledAfterText(), "this parser saw no text")
+
+	answer, c = moved(t, chat.Seam{Text: true}, offersTool, text("Example:"))
+	again, err := c.play(answer, callOf("look_up"))
+	require.NoError(t, err)
+	assert.True(t, again.Exists())
+}
+
 func TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier(t *testing.T) {
 	for name, chunks := range map[string][]string{
-		"swallowed":           {counted(stop, 8, 6)},
-		"with no count yet":   {stop},
-		"its last token":      {counted(delta(0, "", "length"), 8, 1)},
-		"taken for a call":    {callOf("Ann")},
-		"or for one on offer": {callOf("look_up")},
+		"swallowed":        {counted(stop, 8, 6)},
+		"its last token":   {counted(delta(0, "", "length"), 8, 1)},
+		"taken for a call": {callOf("Ann")},
 	} {
-		answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("So"), text(" $"), text("frac"))
+		answer, c := moved(t, findsCalls, offersTool+`,"max_tokens":5`, text("So"), text(" $"), text("frac"))
 		next, err := c.play(answer, chunks...)
 		require.NoError(t, err, name)
 		assert.Equal(t, "So", next.Get("messages.1.content").Str)
@@ -118,8 +135,6 @@ func TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier(t *testing.T) {
 
 func TestAnOverlapNeedNotRepeatTheSpaceBeforeItsWord(t *testing.T) {
 	answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("a "), text("b "))
-	_, err := c.play(answer, counted(stop, 8, 6))
-	require.NoError(t, err)
 	c.finish(answer, text("b "), text("{c}"))
 	c.requireText("a b {c}", 5, 3)
 }
@@ -136,7 +151,8 @@ func TestAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
 		{[]string{stop, counted(`{"choices":[]}`, 8, 6)}, false},
 	} {
 		answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("I"), text(" look."))
-		next, _ := c.play(answer, test.chunks...)
+		next := gjson.ParseBytes(answer.EngineBody())
+		require.Equal(t, "I", next.Get("messages.1.content").Str)
 		for tries := 0; next.Get("messages.1.content").Str == "I"; tries++ {
 			require.Less(t, tries, 5)
 			next, _ = c.play(answer, text(" see"))

@@ -69,7 +69,8 @@ func (c *toolCall) restOfName(name string, offered []string) (rest string, fits 
 	case strings.HasPrefix(name, c.name) && !slices.Contains(offered, c.name) && begins(name): // all of it so far
 		return name[len(c.name):], true
 	}
-	return name, begins(c.name+name) && !(slices.Contains(offered, c.name) && slices.Contains(offered, name))
+	twoTools := slices.Contains(offered, c.name) && slices.Contains(offered, name)
+	return name, !twoTools && begins(c.name+name)
 }
 
 // add takes a piece, and returns it as the client should get it: with an id if it needs one, and no part of a name twice.

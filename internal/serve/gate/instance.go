@@ -29,6 +29,8 @@ type instance struct {
 	contextTokens int
 	// proved is what the engine has been seen to do. Only probe writes it.
 	proved atomic.Pointer[proofs]
+	// callsAfterText is the one proof that comes from serving, and so from runs.
+	callsAfterText atomic.Bool
 
 	// mu is taken after a run's, never before. It also guards the state of each run.
 	mu      sync.Mutex

@@ -26,6 +26,7 @@ func (in *instance) prove(ctx context.Context, model string, adapters []string) 
 	proved := *in.proved.Load()
 	var err error
 	if proved.seamOf != model {
+		in.callsAfterText.Store(false)
 		proved.seams, err = in.engine.Seams(ctx, model)
 		if err == nil {
 			proved.seamOf = model

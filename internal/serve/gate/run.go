@@ -100,10 +100,12 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		return nil, from, err
 	}
 	proved := r.in.proved.Load()
+	seam := proved.seams.For(request, from)
+	seam.CallsAfterText = r.in.callsAfterText.Load()
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
-		Seam: proved.seams.For(request, from), AdapterNaming: proved.adapters,
+		Seam: seam, AdapterNaming: proved.adapters,
 	}, from)
 	return answer, from, err
 }
@@ -236,6 +238,9 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 	if out, incomplete := r.answer.End(); incomplete == nil {
 		for _, rd := range r.readers {
 			rd.add(out)
+		}
+		if r.answer.CalledAfterText() {
+			r.in.callsAfterText.Store(true)
 		}
 		cachedTokens, known := r.answer.CachedTokens()
 		r.in.update(func(now core.Now) {

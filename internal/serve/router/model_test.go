@@ -53,7 +53,7 @@ var vocabulary = []string{
 const stopWord, clientsOpening = "END", "Well"
 
 // record is text that would pass for a call at the start of an answer.
-const record = `{"name":"Ann"}`
+const record = `{"name":"look_up"}`
 
 // closingTag is a stop string of several tokens, which the model says if its request keeps the stop in the text.
 var closingTag = []string{"</", "answer", ">"}
@@ -148,6 +148,9 @@ func answer(conversation string, request gjson.Result, choice int) (pieces []pie
 func (e *reciter) rest(request gjson.Result, choice int) []piece {
 	conversation, thought, text := e.read(request)
 	pieces := answer(conversation, request, choice)
+	if e.judgesOpening && slices.ContainsFunc(pieces, func(p piece) bool { return p.callFrom > 0 }) { // no text comes before its calls
+		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.callFrom == 0 && !p.thought })
+	}
 	text = strings.TrimPrefix(text, clientsOpening)
 	if text == "" && thought == "" {
 		return pieces
@@ -220,7 +223,7 @@ func (e *reciter) choices(request gjson.Result, index int) (choices []object, ma
 	}
 	if e.judgesOpening && request.Get("tools").Exists() && last > 0 && !pieces[0].thought && pieces[0].callFrom == 0 && pieces[0].text[0] == '{' {
 		if pieces[0].text == record {
-			add(object{"tool_calls": []object{{"index": 0, "id": "call_1", "function": object{"name": "Ann", "arguments": "{}"}}}}, 1)
+			add(object{"tool_calls": []object{{"index": 0, "id": "call_1", "function": object{"name": "look_up", "arguments": "{}"}}}}, 1)
 		}
 		last = 0
 	}
