@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/spf13/cobra"
 
@@ -54,7 +55,7 @@ a relay's certificate.`,
 					return err
 				}
 			}
-			return controller.Run(ctx, n, dataDir, listeners)
+			return n.WhileCertified(ctx, func(ctx context.Context) error { return controller.Run(ctx, n, dataDir, listeners) })
 		},
 	}
 	flags.Register(cmd.Flags(), "127.0.0.1:7400")

@@ -4,7 +4,9 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -113,7 +115,36 @@ func (n *Node) LoadIdentity(role pki.Role) (err error) {
 		Name: "ebbgate_certificate_expiry_timestamp_seconds",
 		Help: "When this node's certificate expires, in Unix time.",
 	}).Set(float64(n.Identity.Expires().Unix()))
+	n.Warn(func() []string {
+		if warning := n.Identity.ExpiryWarning(); warning != "" {
+			return []string{warning}
+		}
+		return nil
+	})
 	return nil
+}
+
+// WhileCertified calls run with a context that ends shortly before the node's certificate does, and then says why it did.
+// Open connections outlast a certificate, so a controller would otherwise go on leading while every node rejected its plans.
+func (n *Node) WhileCertified(ctx context.Context, run func(context.Context) error) error {
+	const handOver = 5 * time.Second
+	expires := n.Identity.Expires()
+	expired := fmt.Errorf("the certificate of %s ends at %s: issue another with `ebbgate certs`", n.Name, expires.UTC().Format(time.RFC3339))
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for ctx.Err() == nil { // by the wall clock, which may step
+			if time.Until(expires) < handOver {
+				stop(expired)
+			}
+			time.Sleep(time.Second)
+		}
+	}()
+	err := run(ctx)
+	if errors.Is(context.Cause(ctx), expired) {
+		return expired
+	}
+	return err
 }
 
 // FeedsOr returns the controllers' addresses from the flags, or else those from the config.

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -97,8 +98,32 @@ func (id *Identity) Adopt(state tls.ConnectionState, certificate []byte) error {
 	if err := site.check([]*x509.Certificate{leaf, controller}, id.Name, Gate); err != nil {
 		return fmt.Errorf("the new certificate: %w", err)
 	}
-	id.papers.Store(&papers{tls.Certificate{Certificate: [][]byte{leaf.Raw, controller.Raw}, PrivateKey: id.key, Leaf: leaf}, site})
+	chain := tls.Certificate{Certificate: [][]byte{leaf.Raw, controller.Raw}, PrivateKey: id.key, Leaf: leaf}
+	id.papers.Store(&papers{Certificate: chain, trust: site, authorityID: controller.AuthorityKeyId})
 	return nil
+}
+
+// meeting is what a handshake showed of a controller or a relay.
+type meeting struct {
+	at          time.Time
+	authorityID []byte
+	trusted     bool
+}
+
+func (id *Identity) noteMeeting(peer *x509.Certificate, trusted bool) {
+	if role := peerIn(peer).Role; role == Controller || role == Relay {
+		id.met.Store(&meeting{at: time.Now(), authorityID: peer.AuthorityKeyId, trusted: trusted})
+	}
+}
+
+// Outdated reports whether the last controller or relay that an enrolled gate met was of another authority than its
+// own certificate, or of none that it trusts, and when that was. The site's authority is then being replaced.
+func (id *Identity) Outdated() (outdated bool, metAt time.Time) {
+	met := id.met.Load()
+	if met == nil {
+		return false, time.Time{}
+	}
+	return !met.trusted || !bytes.Equal(met.authorityID, id.papers.Load().authorityID), met.at
 }
 
 // WithEnrolment lets in, beside those whom config does, anyone who asks for EnrolProtocol. Such a caller has proved only its key.

@@ -24,12 +24,16 @@ type Identity struct {
 	papers atomic.Pointer[papers]
 	// signers maps each signerClaim already checked to its signer.
 	signers sync.Map
+	// met is the last controller or relay that this node dialed.
+	met atomic.Pointer[meeting]
 }
 
 // papers are what an enrolled gate replaces when it renews.
 type papers struct {
 	tls.Certificate
 	trust
+	// authorityID names the authority at the top of an enrolled gate's chain.
+	authorityID []byte
 }
 
 // Load reads the identity of the named node from a certificate directory.
@@ -62,7 +66,7 @@ func newIdentity(own tls.Certificate, authorities []*x509.Certificate) (*Identit
 		return nil, errors.New("the key must be Ed25519")
 	}
 	id := &Identity{Peer: peerIn(own.Leaf), key: key}
-	id.papers.Store(&papers{own, newTrust(authorities)})
+	id.papers.Store(&papers{Certificate: own, trust: newTrust(authorities)})
 	return id, nil
 }
 
@@ -90,6 +94,16 @@ func LoadAll(dir string) (identities []*Identity, err error) {
 // Expires is when the certificate stops being accepted.
 func (id *Identity) Expires() time.Time { return id.papers.Load().Leaf.NotAfter }
 
+// ExpiryWarning says that the certificate will soon run out, or is empty: for its last 30 days, or the last third of a short life.
+func (id *Identity) ExpiryWarning() string {
+	leaf := id.papers.Load().Leaf
+	if time.Until(leaf.NotAfter) > min(30*24*time.Hour, leaf.NotAfter.Sub(leaf.NotBefore.Add(backdating))/3) {
+		return ""
+	}
+	return fmt.Sprintf("its certificate is valid only until %s: issue another with `ebbgate certs`, and restart it",
+		leaf.NotAfter.UTC().Format(time.DateOnly))
+}
+
 // ServerConfig accepts only the site's nodes of the given roles.
 func (id *Identity) ServerConfig(roles ...Role) *tls.Config {
 	config := id.tlsConfig("", roles...)
@@ -112,6 +126,12 @@ func (id *Identity) clientConfig(name string, roles ...Role) *tls.Config {
 	config := id.tlsConfig(name, roles...)
 	// Nodes are known by role and name, not by host: VerifyConnection does the whole check.
 	config.InsecureSkipVerify = true
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := verify(state)
+		id.noteMeeting(state.PeerCertificates[0], err == nil)
+		return err
+	}
 	return config
 }
 

@@ -21,6 +21,8 @@ const (
 	renewPeriod           = time.Hour
 	joinRetry, renewRetry = time.Second, 5 * time.Minute
 	logPeriod             = 10 * time.Second
+	// lookPeriod is how soon a gate follows a change of the site's authority.
+	lookPeriod = 2 * time.Second
 )
 
 // Client is a gate's side.
@@ -58,25 +60,45 @@ func (c *Client) Join(ctx context.Context) error {
 
 // Renew keeps the certificate fresh. It returns nil when ctx ends, or why the certificate has expired.
 func (c *Client) Renew(ctx context.Context) error {
-	for wait := renewPeriod; pause(ctx, wait); {
-		_, err := c.askAny(ctx)
+	var failure error
+	for c.awaitRenewal(ctx, failure != nil) {
+		_, failure = c.askAny(ctx)
 		expires := c.Identity.Expires()
+		// The same words from every gate make one warning.
+		day := expires.UTC().Format(time.DateOnly)
 		switch {
-		case err == nil:
-			wait = renewPeriod
-			c.problems.Store([]string(nil))
-		case time.Now().After(expires):
-			return fmt.Errorf("the certificate has expired, and cannot be renewed: %w", err)
+		case failure != nil && time.Now().After(expires):
+			return fmt.Errorf("the certificate has expired, and cannot be renewed: %w", failure)
+		case failure != nil:
+			c.problems.Store([]string{fmt.Sprintf("cannot renew its certificate, and stops on %s; its log says why", day)})
+			c.Log.Warn("cannot renew the certificate", "expires", expires, "error", failure)
+		case time.Until(expires) < Lifetime/3:
+			c.problems.Store([]string{fmt.Sprintf("its certificate ends on %s, with that of the controller that signed it", day)})
 		default:
-			wait = renewRetry
-			// The same words from every gate make one warning.
-			c.problems.Store([]string{
-				fmt.Sprintf("cannot renew its certificate, and stops on %s; its log says why", expires.UTC().Format(time.DateOnly)),
-			})
-			c.Log.Warn("cannot renew the certificate", "expires", expires, "error", err)
+			c.problems.Store([]string(nil))
 		}
 	}
 	return nil
+}
+
+// awaitRenewal returns when a renewal is due, or false if ctx ends first.
+func (c *Client) awaitRenewal(ctx context.Context, failed bool) bool {
+	period := renewPeriod
+	if failed {
+		period = renewRetry
+	}
+	// A certificate ends no later than that of the controller that signed it, which may be soon.
+	period = max(min(period, time.Until(c.Identity.Expires())/2), joinRetry)
+	askedAt := time.Now()
+	dueAt := askedAt.Add(jitter(period))
+	for pause(ctx, min(lookPeriod, period)) {
+		// While the authority changes, it asks at once, and then ever less often until it meets another controller.
+		outdated, metAt := c.Identity.Outdated()
+		if !time.Now().Before(dueAt) || outdated && time.Since(askedAt) >= askedAt.Sub(metAt) {
+			return true
+		}
+	}
+	return false
 }
 
 // Problems says why the last renewal failed, if it did.
@@ -85,10 +107,12 @@ func (c *Client) Problems() []string {
 	return problems
 }
 
-// pause waits for half to all of a period, so that a fleet does not ask at once.
+// jitter is half to all of a period, so that a fleet does not ask at once.
+func jitter(period time.Duration) time.Duration { return period - rand.N(period/2) }
+
 func pause(ctx context.Context, period time.Duration) bool {
 	select {
-	case <-time.After(period - rand.N(period/2)):
+	case <-time.After(jitter(period)):
 		return true
 	case <-ctx.Done():
 		return false

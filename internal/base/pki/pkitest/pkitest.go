@@ -3,6 +3,7 @@ package pkitest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +29,13 @@ func New(t testing.TB) *Site {
 // Identity issues and loads a node's certificate.
 func (s *Site) Identity(role pki.Role, name string) *pki.Identity {
 	s.t.Helper()
-	_, err := s.authority.Issue(pki.Peer{Role: role, Name: name}, pki.DefaultLifetime)
+	return s.IdentityFor(role, name, pki.DefaultLifetime)
+}
+
+// IdentityFor is Identity with a lifetime of its own.
+func (s *Site) IdentityFor(role pki.Role, name string, lifetime time.Duration) *pki.Identity {
+	s.t.Helper()
+	_, err := s.authority.Issue(pki.Peer{Role: role, Name: name}, lifetime)
 	require.NoError(s.t, err)
 	identity, err := pki.Load(s.Dir, name)
 	require.NoError(s.t, err)
