@@ -6,8 +6,8 @@
 
 **Cause.** Only the write of the term waited for room.
 
-**Fix.** Both wait, and the member answers nothing meanwhile.
+**Fix.** A vote is kept in memory, where neither half can fail. Only the term goes to the disk. That is enough, since a member that starts refuses every vote in the terms up to its floor, which includes its own.
 
-**Test.** `TestAVotesCandidateIsSavedThoughTheDiskFailsAfterItsTerm` in `control/ledger`.
+**Test.** `TestAVoteIsKeptWholeThoughTheDiskFailsAfterItsTerm` in `control/ledger`.
 
 **Cost.** None.

@@ -101,3 +101,39 @@ func TestASlowDiskIsFoundAndForgivenWithNoCommand(t *testing.T) {
 		assert.Empty(t, s.warnings(slow))
 	})
 }
+
+func TestSlowDisksStillElectALeader(t *testing.T) {
+	for _, takes := range []time.Duration{120 * time.Millisecond, 350 * time.Millisecond, slowWrite, 2500 * time.Millisecond} {
+		for _, count := range []int{1, 2} {
+			t.Run(fmt.Sprint(takes, count), func(t *testing.T) {
+				withSite(t, func(t *testing.T, s site) {
+					for _, name := range s.followers[:count] {
+						s.WriteTimes.Store(name, takes)
+					}
+					s.Cut(s.leader, s.followers...)
+					client := s.Client(s.followers...)
+					client.Patience = time.Minute
+					time.Sleep(time.Second)
+					s.Leader()
+					_, err := client.Curtail(t.Context(), cut("a", 1200, 7200))
+					assert.NoError(t, err)
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderStaysWhenAllDisksSlowDownTogether(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		before, _ := s.Node(s.leader).Ledger.Leading()
+		for _, name := range s.Names {
+			s.WriteTimes.Store(name, 500*time.Millisecond)
+		}
+		for i := range 5 {
+			_, err := s.Client(s.leader).Curtail(t.Context(), cut(fmt.Sprint("c", i), 1200, 7200))
+			require.NoError(t, err)
+		}
+		after, _ := s.Node(s.leader).Ledger.Leading()
+		assert.Equal(t, before, after)
+	})
+}

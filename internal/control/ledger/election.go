@@ -19,6 +19,7 @@ const turnShare = 0.25
 // watchLeader runs until ctx ends.
 func (l *Ledger) watchLeader(ctx context.Context, j *joined) {
 	for wait := l.cfg.patience(); pause(ctx, wait); {
+		l.allowForWrites(j)
 		_, leader := j.raft.LeaderWithID()
 		followers := slices.DeleteFunc(slices.Sorted(slices.Values(l.cfg.Members)), func(name string) bool { return name == string(leader) })
 		turn := slices.Index(followers, l.cfg.Name)
@@ -33,6 +34,26 @@ func (l *Ledger) watchLeader(ctx context.Context, j *joined) {
 			lookAtContact(j.raft)
 		}
 	}
+}
+
+// allowForWrites gives an election the time that the disks need. A candidate writes its term, and then each voter does.
+// If it gave up sooner it would begin the next term, for ever. As much again keeps two candidates apart.
+func (l *Ledger) allowForWrites(j *joined) {
+	const writes, longest = 4, 30 * time.Second
+	own := l.store.timer.writeTook()
+	took := []time.Duration{own}
+	for _, name := range l.cfg.others() {
+		if l.peers.clocks.heardLately(name) {
+			took = append(took, l.peers.lastPosition(name).WriteTook)
+		}
+	}
+	slices.Sort(took)
+	ofQuorum := took[min(l.cfg.quorum(), len(took))-1]
+	allowed := min(writes*max(own, ofQuorum), longest)
+	j.guard.voting.Store(int64(allowed))
+	config := j.raft.ReloadableConfig()
+	config.ElectionTimeout = config.HeartbeatTimeout + allowed
+	_ = j.raft.ReloadConfig(config) // It is valid if the one before was.
 }
 
 // lookAtContact relies on a follower's doing so whenever its timeout is shortened.

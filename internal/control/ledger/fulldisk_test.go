@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -36,19 +37,20 @@ func TestNoneIsSpareWhileNoneLeads(t *testing.T) {
 	})
 }
 
-func TestAVotesCandidateIsSavedThoughTheDiskFailsAfterItsTerm(t *testing.T) {
+func TestAVoteIsKeptWholeThoughTheDiskFailsAfterItsTerm(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		cfg := c.config("c0")
 		s, err := lockStore(&cfg)
 		require.NoError(t, err)
 		defer s.Close()
-		votes, away := patientStore{s, t.Context()}, cfg.Dir+"-away"
+		votes := voteStore{raft.NewInmemStore(), s, t.Context()}
+		require.NoError(t, votes.SetUint64([]byte(keyTerm), 7))
 		require.NoError(t, votes.SetUint64([]byte("LastVoteTerm"), 7))
-		require.NoError(t, os.Rename(cfg.Dir, away))
-		time.AfterFunc(time.Second, func() { assert.NoError(t, os.Rename(away, cfg.Dir)) })
+		require.NoError(t, os.RemoveAll(cfg.Dir))
 		require.NoError(t, votes.Set([]byte("LastVoteCand"), []byte("c1")))
-		saved, err := votes.Get([]byte("LastVoteCand"))
+		kept, err := votes.Get([]byte("LastVoteCand"))
 		require.NoError(t, err)
-		assert.Equal(t, "c1", string(saved))
+		assert.Equal(t, "c1", string(kept))
+		assert.Equal(t, uint64(7), s.position().Term, "a start takes its floor from this")
 	})
 }

@@ -11,7 +11,10 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-var errBehind = errors.New("not campaigning: this controller's log is behind its floor")
+var (
+	errBehind = errors.New("not campaigning: this controller's log is behind its floor")
+	errVoting = errors.New("not campaigning: another controller's election may still succeed")
+)
 
 // guard is the transport that Raft sees. It holds the member to its floor (see
 // join.go) and notes when each follower was last in touch. It embeds the
@@ -25,6 +28,9 @@ type guard struct {
 	node     atomic.Pointer[raft.Raft]
 	// heartbeat is the one that Raft is handling, if any.
 	heartbeat atomic.Pointer[raft.AppendEntriesRequest]
+	// voting is the time.Duration that an election takes, and askedAt is when another member last began one.
+	voting  atomic.Int64
+	askedAt atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	contacts map[string]contact
@@ -87,6 +93,7 @@ func (g *guard) refusal(request any) any {
 		if r.Term <= g.floor.Term || g.behind(r.LastLogTerm, r.LastLogIndex) {
 			return &raft.RequestVoteResponse{Term: g.floor.Term}
 		}
+		g.askedAt.Store(new(time.Now()))
 	case *raft.RequestPreVoteRequest:
 		if g.behind(r.LastLogTerm, r.LastLogIndex) {
 			return &raft.RequestPreVoteResponse{Term: g.floor.Term}
@@ -97,20 +104,23 @@ func (g *guard) refusal(request any) any {
 
 func (g *guard) behind(term, index uint64) bool { return mark{term, index}.before(g.floor.Last) }
 
-// RequestVote keeps the member from counting its own vote while it is behind.
+// RequestVote keeps the member from counting its own vote while it is behind. It waits for a voter whose disk is slow.
 func (g *guard) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
 	if g.behind(r.LastLogTerm, r.LastLogIndex) {
 		return errBehind
 	}
-	return g.NetworkTransport.RequestVote(id, to, r, reply)
+	return g.persist(raft.Candidate, r.Term, func() error { return g.NetworkTransport.RequestVote(id, to, r, reply) })
 }
 
-// RequestPreVote does as RequestVote.
+// RequestPreVote also keeps a voter with a quick disk from spoiling an election that waits for a slow one.
 func (g *guard) RequestPreVote(
 	id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse,
 ) error {
 	if g.behind(r.LastLogTerm, r.LastLogIndex) {
 		return errBehind
+	}
+	if at := g.askedAt.Load(); at != nil && time.Since(*at) < time.Duration(g.voting.Load()) {
+		return errVoting
 	}
 	return g.NetworkTransport.RequestPreVote(id, to, r, reply)
 }
@@ -121,13 +131,21 @@ func (g *guard) RequestPreVote(
 func (g *guard) AppendEntries(
 	id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse,
 ) error {
-	for {
+	return g.persist(raft.Leader, r.Term, func() error {
 		sentAt := time.Now()
 		err := g.NetworkTransport.AppendEntries(id, to, r, reply)
+		if err == nil && reply.Term == r.Term {
+			g.note(string(id), contact{r.Term, sentAt})
+		}
+		return err
+	})
+}
+
+// persist sends until there is an answer, for as long as the member keeps its state and term.
+func (g *guard) persist(state raft.RaftState, term uint64, send func() error) error {
+	for {
+		err := send()
 		if err == nil {
-			if reply.Term == r.Term {
-				g.note(string(id), contact{r.Term, sentAt})
-			}
 			return nil
 		}
 		select {
@@ -135,7 +153,7 @@ func (g *guard) AppendEntries(
 			return err
 		case <-time.After(2 * g.retry):
 		}
-		if node := g.node.Load(); node == nil || node.State() != raft.Leader || node.CurrentTerm() != r.Term {
+		if node := g.node.Load(); node == nil || node.State() != state || node.CurrentTerm() != term {
 			return err
 		}
 	}

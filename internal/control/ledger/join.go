@@ -44,8 +44,8 @@ type position struct {
 	Damage  string `json:"damage,omitempty"`
 	// WriteError is why its last write failed, if it did.
 	WriteError string `json:"write_error,omitempty"`
-	// SlowWriteS is how long its writes take, if that is slow.
-	SlowWriteS float64 `json:"slow_write_s,omitempty"`
+	// WriteTook is how long its writes take.
+	WriteTook time.Duration `json:"write_ns,omitempty"`
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
@@ -147,7 +147,8 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 		return nil, fmt.Errorf("cannot write to %s: %w", l.cfg.Dir, err)
 	}
 	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause())
-	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, patientStore{l.store, ctx}, l.store.snapshots, guard)
+	votes := voteStore{raft.NewInmemStore(), l.store, ctx}
+	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, votes, l.store.snapshots, guard)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot read %s: %w", l.cfg.Dir, err), guard.Close())
 	}
@@ -157,7 +158,7 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 
 // findFloor asks the others. If what they say is not enough, it has the leader commit an entry.
 func (l *Ledger) findFloor(ctx context.Context) (position, error) {
-	own := l.answer(ctx, false)
+	own := l.answer(ctx, kindPosition)
 	heard := l.askOthers(ctx, own)
 	floor, err := floorOf(l.cfg, heard)
 	for name, p := range heard {
@@ -200,12 +201,15 @@ func (l *Ledger) askOthers(ctx context.Context, own position) map[string]positio
 
 // answer gives this member's position. It includes the member's own floor,
 // which stands for promises that its disk may not show yet.
-func (l *Ledger) answer(ctx context.Context, commit bool) position {
+func (l *Ledger) answer(ctx context.Context, asked kind) position {
+	if asked == kindProbe {
+		l.store.probeNow()
+	}
 	j := l.joined.Load()
-	committed := commit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
+	committed := asked == kindCommit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
 	p := l.store.position()
 	p.Damage = l.store.damage()
-	p.SlowWriteS = l.store.timer.slowWriteTook().Seconds()
+	p.WriteTook = l.store.timer.writeTook()
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}

@@ -171,7 +171,14 @@ func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result
 	if err := l.checkTicket(ctx, lead, entry.Ticket); err != nil {
 		return command.Result{}, err
 	}
-	if result, answered, err := l.answerFinished(entry); answered {
+	var result command.Result
+	var answered bool
+	var err error
+	l.View(func(s *command.State) { result, answered, err = s.Recall(entry) }) // A retry need not wait for slow disks again.
+	if !answered {
+		result, answered, err = l.answerFinished(entry)
+	}
+	if answered {
 		return result, err
 	}
 	return l.apply(ctx, l.joined.Load(), entry)

@@ -30,6 +30,7 @@ const (
 	kindPosition
 	kindCommit // a position, after committing an entry
 	kindCall
+	kindProbe // a position, after timing a write
 )
 
 // greeting opens each connection.
@@ -42,7 +43,7 @@ type greeting struct {
 type peers struct {
 	ctx    context.Context
 	cfg    Config
-	answer func(ctx context.Context, commit bool) position
+	answer func(ctx context.Context, asked kind) position
 	calls  *inbox
 	clocks clocks
 	// positions has each member's last answer.
@@ -51,7 +52,7 @@ type peers struct {
 	raft atomic.Pointer[stream]
 }
 
-func newPeers(ctx context.Context, cfg Config, answer func(context.Context, bool) position) *peers {
+func newPeers(ctx context.Context, cfg Config, answer func(context.Context, kind) position) *peers {
 	return &peers{
 		ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{started: time.Now(), walls: map[string]reading{}},
 	}
@@ -87,8 +88,8 @@ func (p *peers) sort(conn net.Conn, guest *lobby.Guest) {
 	case hello.Kind == kindRaft && stream != nil && hello.Generation == stream.generation:
 		stream.deliver(conn)
 		return
-	case hello.Kind == kindPosition || hello.Kind == kindCommit:
-		_ = json.NewEncoder(conn).Encode(p.answer(p.ctx, hello.Kind == kindCommit)) // The other end asks again.
+	case hello.Kind == kindPosition || hello.Kind == kindCommit || hello.Kind == kindProbe:
+		_ = json.NewEncoder(conn).Encode(p.answer(p.ctx, hello.Kind)) // The other end asks again.
 	}
 	_ = conn.Close()
 }

@@ -69,8 +69,8 @@ func (c *cluster) runEarlierRelease(name string, entryFormat uint64) (stop func(
 	ctx, stop := context.WithCancel(c.t.Context())
 	cfg := c.config(name)
 	cfg.Listener = c.Listen(name)
-	go newPeers(ctx, cfg, func(_ context.Context, commit bool) position {
-		return position{Format: entryFormat, Members: c.names, Term: 2, Leading: true, Committed: commit, Wall: time.Now()}
+	go newPeers(ctx, cfg, func(_ context.Context, asked kind) position {
+		return position{Format: entryFormat, Members: c.names, Term: 2, Leading: true, Committed: asked == kindCommit, Wall: time.Now()}
 	}).serve()
 	return stop
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,16 +45,13 @@ func (w *writeTimer) time(write func() error) error {
 	return err
 }
 
-// slowWriteTook is how long the last write took, or one in progress has taken so far. It is 0 unless that is slow.
-func (w *writeTimer) slowWriteTook() time.Duration {
+// writeTook is how long the last write took, or one in progress has taken so far.
+func (w *writeTimer) writeTook() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	took := w.lastTook
 	if len(w.pending) > 0 {
 		took = max(took, time.Since(w.pending[0]))
-	}
-	if took < slowWrite {
-		return 0
 	}
 	return took
 }
@@ -71,10 +67,12 @@ func (w *writeTimer) idleFor(span time.Duration) bool {
 func (l *Ledger) probeDisk(ctx context.Context) {
 	for pause(ctx, l.cfg.ProbePeriod/4) {
 		if l.store.timer.idleFor(l.cfg.ProbePeriod) {
-			l.store.unprobed.Store(new(l.store.timed(l.store.probe)))
+			l.store.probeNow()
 		}
 	}
 }
+
+func (s *store) probeNow() { s.unprobed.Store(new(s.timed(s.probe))) }
 
 // probe syncs twice, as a write to the log does, in a file that has no name.
 func (s *store) probe() error {
@@ -93,12 +91,13 @@ func (s *store) probe() error {
 // yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
 func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 	for pause(ctx, slowWrite/8) {
-		took := l.store.timer.slowWriteTook()
-		if took == 0 {
+		took := l.store.timer.writeTook()
+		if _, leading := l.Leading(); took < slowWrite || !leading {
 			continue
 		}
-		successor := l.quickSuccessor(j)
+		successor := l.quickSuccessor(ctx)
 		if successor == "" {
+			pause(ctx, peerTimeout) // Probes would add to the load on slow disks.
 			continue
 		}
 		// Raft's own transfer would queue behind the write. An election is safe at any time.
@@ -110,41 +109,56 @@ func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 	}
 }
 
-// quickSuccessor names the follower with the longest log, if this member leads and the followers with quick disks make a quorum.
-// With fewer, commands would wait for a slow disk whoever led.
-func (l *Ledger) quickSuccessor(j *joined) string {
-	lead, leading := l.Leading()
-	if !leading {
-		return ""
+// quickSuccessor names the follower with the longest log, if the followers with quick disks make a quorum.
+// With fewer, commands would wait for a slow disk whoever led. Each must show it by a write: a leader
+// writes first, so when shared storage slows down, the followers have yet to notice.
+func (l *Ledger) quickSuccessor(ctx context.Context) string {
+	type proof struct {
+		name string
+		position
 	}
-	followers := j.guard.followers(lead.Term, time.Now().Add(-l.cfg.patience()))
-	quick := slices.DeleteFunc(followers, func(name string) bool { return l.peers.lastPosition(name).SlowWriteS > 0 })
-	if len(quick) < l.cfg.quorum() {
-		return ""
+	absent, _ := l.Absent()
+	present := slices.DeleteFunc(l.cfg.others(), func(name string) bool { return slices.Contains(absent, name) })
+	proofs := make(chan proof, len(present))
+	for _, name := range present {
+		go func() {
+			if p, err := l.peers.ask(ctx, name, kindProbe); err == nil && p.WriteError == "" {
+				proofs <- proof{name, p}
+			}
+		}()
 	}
-	return slices.MaxFunc(quick, func(a, b string) int {
-		return cmp.Compare(l.peers.lastPosition(a).Last.Index, l.peers.lastPosition(b).Last.Index)
-	})
+	var best proof
+	for quick, overdue := 0, time.After(slowWrite/2); quick < l.cfg.quorum(); quick++ {
+		select {
+		case next := <-proofs:
+			if next.Last.Index >= best.Last.Index {
+				best = next
+			}
+		case <-overdue:
+			return ""
+		}
+	}
+	return best.name
 }
 
 // Slow reports whether this member's disk is slow.
-func (l *Ledger) Slow() bool { return l.store.timer.slowWriteTook() > 0 }
+func (l *Ledger) Slow() bool { return l.store.timer.writeTook() >= slowWrite }
 
 // SlowDisks names the members whose disks are slow, or returns nil.
 func (l *Ledger) SlowDisks() error {
 	var found []error
 	for _, name := range l.cfg.Members {
-		tookS := l.peers.lastPosition(name).SlowWriteS
+		took := l.peers.lastPosition(name).WriteTook
 		effect := "it leaves the lead to others"
 		switch {
 		case name == l.cfg.Name:
-			tookS = l.store.timer.slowWriteTook().Seconds()
+			took = l.store.timer.writeTook()
 			effect = "commands wait for it unless most controllers have quick disks"
 		case !l.peers.clocks.heardLately(name):
 			continue
 		}
-		if tookS > 0 {
-			found = append(found, fmt.Errorf("the disk of controller %s is slow, at %.1f s for a write: %s", name, tookS, effect))
+		if took >= slowWrite {
+			found = append(found, fmt.Errorf("the disk of controller %s is slow, at %.1f s for a write: %s", name, took.Seconds(), effect))
 		}
 	}
 	return errors.Join(found...)

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -192,25 +191,32 @@ func (s *store) write(do func() error) error {
 	return err
 }
 
-// patientStore holds Raft's term and vote. On a full disk it waits for room, and the member promises nothing meanwhile.
-// Raft panics if it cannot save a term. And if it saves a vote's term but not its candidate, it takes the
-// candidate of an earlier term for the one that it has chosen, and gives that one its vote unchecked.
-type patientStore struct {
-	*store
-	ctx context.Context
+// voteStore holds Raft's term and vote. Only the term goes to the disk: a member that starts takes it that it has
+// voted in that term (see join.go). So a vote costs one write, and its term is never kept without its candidate.
+type voteStore struct {
+	*raft.InmemStore
+	disk *store
+	ctx  context.Context
 }
 
-func (s patientStore) Set(key, value []byte) error {
-	for s.write(func() error { return s.logFile.Set(key, value) }) != nil {
-		if !pause(s.ctx, s.cfg.patience()) {
+func (s voteStore) GetUint64(key []byte) (uint64, error) {
+	if string(key) == keyTerm {
+		return s.disk.GetUint64(key)
+	}
+	return s.InmemStore.GetUint64(key)
+}
+
+// SetUint64 waits for room on a full disk, and the member promises nothing meanwhile. Raft panics if it cannot save a term.
+func (s voteStore) SetUint64(key []byte, value uint64) error {
+	if string(key) != keyTerm {
+		return s.InmemStore.SetUint64(key, value)
+	}
+	for s.disk.write(func() error { return s.disk.SetUint64(key, value) }) != nil {
+		if !pause(s.ctx, s.disk.cfg.patience()) {
 			break // The member is stopping, and takes a new floor when it starts.
 		}
 	}
 	return nil
-}
-
-func (s patientStore) SetUint64(key []byte, value uint64) error {
-	return s.Set(key, binary.BigEndian.AppendUint64(nil, value))
 }
 
 // failure is why the disk takes no writes, or nil.

@@ -34,9 +34,7 @@ func (l *Ledger) checkTicket(ctx context.Context, lead Lead, ticket command.Tick
 // The rules do not know a retired command, and any finished one may be retired before the entry commits.
 // No copy of such an entry can change anything, so it needs no receipt.
 func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, answered bool, err error) {
-	var copied bool
-	l.View(func(s *command.State) { _, copied = s.Receipt(entry.Ticket) })
-	if copied || entry.CommandID() == "" {
+	if entry.CommandID() == "" {
 		return result, false, nil
 	}
 	known, err := l.Command(entry.CommandID())

@@ -102,28 +102,31 @@ func (e Entry) receipt() Receipt {
 		subject = "cordon " + string(*e.Uncordon)
 	}
 	digest := fnv.New64a()
-	_ = json.NewEncoder(digest).Encode([]any{e.Submit, e.Release, e.Cordon, e.Uncordon}) // The entry has been encoded before.
+	_ = json.NewEncoder(digest).Encode([]any{e.Submit, e.Release, e.Cordon, e.Uncordon}) // A valid request always can be.
 	// Anything may be named in a change that is then refused, so the length is bounded here.
 	return Receipt{Ticket: e.Ticket, Subject: fmt.Sprintf("%.300s", subject), Digest: digest.Sum64()}
 }
 
-// Receipt returns a ticket's receipt, if it is still kept.
-func (s *State) Receipt(ticket Ticket) (Receipt, bool) {
-	if i := slices.IndexFunc(s.Receipts, func(r Receipt) bool { return r.Ticket == ticket }); i >= 0 {
-		return s.Receipts[i], true
+// Recall answers a copy of a change whose receipt is kept, and reports whether it is.
+func (s *State) Recall(e Entry) (result Result, kept bool, err error) {
+	i := slices.IndexFunc(s.Receipts, func(r Receipt) bool { return r.Ticket == e.Ticket })
+	if i < 0 {
+		return Result{}, false, nil
 	}
-	return Receipt{}, false
+	if s.Receipts[i].Digest != e.receipt().Digest {
+		return Result{}, true, invalid("the ticket %s was already used for a different change", e.Ticket)
+	}
+	result, err = s.outcomeOf(s.Receipts[i], e.CommandID())
+	return result, true, err
 }
 
 // changeOnce makes a change that has a ticket, unless a copy of it came first.
-func (s *State) changeOnce(e Entry) (result Result, err error) {
-	receipt := e.receipt()
-	if first, found := s.Receipt(e.Ticket); found {
-		if first.Digest != receipt.Digest {
-			return Result{}, invalid("the ticket %s was already used for a different change", e.Ticket)
-		}
-		return s.outcomeOf(first, e.CommandID())
+func (s *State) changeOnce(e Entry) (Result, error) {
+	result, kept, err := s.Recall(e)
+	if kept {
+		return result, err
 	}
+	receipt := e.receipt()
 	if e.Ticket.Epoch != s.Epoch || !e.Ticket.After(s.Forgotten) {
 		return Result{}, StaleTicket(e.Ticket)
 	}
