@@ -9,49 +9,113 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
+
+// Every controller reads the meter, so what the leader missed another may have. The leader also
+// has rows that are older than the newest in the ledger, once a baseline window reaches back to them.
 
 // samplesPath is served only to other controllers.
 const samplesPath = "/samples"
 
-func (s *Server) getSamples(r *http.Request) (int, any, error) {
-	fromMS, err := strconv.ParseInt(r.URL.Query().Get("from"), 10, 64)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return http.StatusOK, command.Record{Samples: s.recent.Since(time.UnixMilli(fromMS)).Samples}, err
+const (
+	// gapS is longer than the time between two samples of a meter that answers.
+	gapS = 1.6
+	// settleS is how long a gap is left to the leader's own next sample.
+	settleS = 2.0
+)
+
+// borrower knows, for one spell of leadership, for which times each controller has given what it had.
+type borrower struct {
+	// turn is held by sending to it, so that a wait for it can be given up.
+	turn  chan struct{}
+	lead  ledger.Lead
+	given map[string]command.Spans
 }
 
-// borrowSamples fills in, from the other controllers, what a command's record lacks from before this one
-// started. While nobody led, only a controller that lived through that time has the meter's readings of it.
-func (s *Server) borrowSamples(ctx context.Context) {
-	const patience = 2 * time.Second
-	ownFrom, from := s.now(), time.Time{}
-	s.mu.Lock()
-	if len(s.recent.Samples) > 0 {
-		ownFrom = time.UnixMilli(s.recent.Samples[0].AtMS)
+func (s *Server) getSamples(r *http.Request) (int, any, error) {
+	fromMS, err := strconv.ParseInt(r.URL.Query().Get("from"), 10, 64)
+	if err != nil {
+		return 0, nil, err
 	}
-	s.mu.Unlock()
-	s.cfg.Ledger.View(func(state *command.State) { from = state.LacksFrom() })
-	if from.IsZero() || !from.Before(ownFrom) || s.borrowed.Load() {
+	toMS, err := strconv.ParseInt(r.URL.Query().Get("to"), 10, 64)
+	return http.StatusOK, command.Record{Samples: s.ownSamples(time.UnixMilli(fromMS), time.UnixMilli(toMS))}, err
+}
+
+// askSamples reports whether the other controller answered.
+func (s *Server) askSamples(ctx context.Context, name, path string) ([]command.Sample, bool) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, path, nil)
+	got, _ := s.ask(ctx, name, request, nil)
+	var theirs command.Record
+	answered := got != nil && json.Unmarshal(got.body.Bytes(), &theirs) == nil
+	return theirs.Samples, answered
+}
+
+// fillGaps stores what commands' records lack: from this controller first, and then from each other, as soon as it answers.
+func (s *Server) fillGaps(ctx context.Context) {
+	b := &s.borrower
+	select {
+	case b.turn <- struct{}{}:
+		defer func() { <-b.turn }()
+	case <-ctx.Done():
 		return
 	}
-	defer s.borrowed.Store(true)
-	absent, _ := s.cfg.Ledger.Absent()
-	for _, name := range slices.DeleteFunc(s.cfg.Ledger.Others(), func(name string) bool { return slices.Contains(absent, name) }) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?from=%d", samplesPath, from.UnixMilli()), nil)
-		got, _ := s.ask(ctx, name, request, nil)
-		cancel()
-		var theirs command.Record
-		if got == nil || json.Unmarshal(got.body.Bytes(), &theirs) != nil {
-			continue
-		}
-		s.mu.Lock()
-		if len(s.recent.Samples) > 0 {
-			theirs = theirs.Between(from, time.UnixMilli(s.recent.Samples[0].AtMS-1))
-		}
-		s.recent.Samples = slices.Concat(theirs.Samples, s.recent.Samples)
-		s.mu.Unlock()
+	lead, leading := s.cfg.Ledger.Leading()
+	if !leading {
+		return
 	}
+	if lead != b.lead {
+		b.lead, b.given = lead, map[string]command.Spans{}
+	}
+	now := s.now()
+	var wanted command.Spans
+	s.cfg.Ledger.View(func(state *command.State) {
+		wanted = state.ObservedWithin(now.Add(-s.cfg.Clock.Real(samplesKeptS)), now.Add(-s.cfg.Clock.Real(settleS)))
+	})
+	absent, _ := s.cfg.Ledger.Absent()
+	for _, name := range append([]string{s.cfg.Ledger.Name()}, s.cfg.Ledger.Others()...) {
+		failed := func(span command.Span) bool { return !s.fillFrom(ctx, name, span) }
+		if !slices.Contains(absent, name) && !slices.ContainsFunc(wanted.Without(b.given[name]), failed) {
+			b.given[name] = wanted
+		}
+	}
+}
+
+// fillFrom reports whether the ledger now has all that it needs of one controller's rows in a span.
+func (s *Server) fillFrom(ctx context.Context, name string, span command.Span) bool {
+	from, to, gap := time.UnixMilli(span.FromMS), time.UnixMilli(span.ToMS), s.cfg.Clock.Real(gapS)
+	stored, _, err := s.cfg.Ledger.Record(from.Add(-gap), to.Add(gap), maxPageRows)
+	if err != nil {
+		return false
+	}
+	var spare command.Record
+	if name == s.cfg.Ledger.Name() {
+		s.mu.Lock()
+		spare = s.recent.Between(from, to)
+		s.mu.Unlock()
+	} else if hasGap(stored.Samples, from.Add(-gap), to.Add(gap), gap) {
+		var answered bool
+		spare.Samples, answered = s.askSamples(ctx, name, fmt.Sprintf("%s?from=%d&to=%d", samplesPath, span.FromMS, span.ToMS))
+		if !answered {
+			return false
+		}
+	}
+	lacking := spare.Without(stored)
+	lacking.Samples = inGaps(stored.Samples, spare.Samples)
+	return s.store(ctx, lacking) == nil
+}
+
+func hasGap(samples []command.Sample, from, to time.Time, gap time.Duration) bool {
+	for _, sample := range samples {
+		at := time.UnixMilli(sample.AtMS)
+		if at.Sub(from) > gap {
+			return true
+		}
+		from = at
+	}
+	return to.Sub(from) > gap
 }

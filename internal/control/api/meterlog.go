@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -61,16 +60,9 @@ func (l *MeterLog) Run(ctx context.Context) {
 
 // hear reports whether the other controller answered.
 func (l *MeterLog) hear(ctx context.Context, name string, fromMS int64) bool {
-	const patience = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?from=%d", judgedPath, fromMS), nil)
-	got, _ := l.server.ask(ctx, name, request, nil)
-	var theirs command.Record
-	if got != nil && json.Unmarshal(got.body.Bytes(), &theirs) == nil {
-		l.add(theirs.Samples)
-	}
-	return got != nil
+	theirs, answered := l.server.askSamples(ctx, name, fmt.Sprintf("%s?from=%d", judgedPath, fromMS))
+	l.add(theirs)
+	return answered
 }
 
 func (l *MeterLog) takeOwn() {
@@ -136,9 +128,12 @@ func splitByVerdict(samples []command.Sample) (judged, raw []command.Sample) {
 	return judged, raw
 }
 
-// filled adds the spare samples that fall in a gap: those that are further from any other than most of their own period.
 func filled(samples, spare []command.Sample) []command.Sample {
-	var added []command.Sample
+	return inOrder(samples, inGaps(samples, spare))
+}
+
+// inGaps returns the spare samples that are further from any other than most of their own period.
+func inGaps(samples, spare []command.Sample) (added []command.Sample) {
 	for i, s := range spare {
 		periodMS := int64(1000)
 		if len(spare) > 1 {
@@ -150,5 +145,5 @@ func filled(samples, spare []command.Sample) []command.Sample {
 			added = append(added, s)
 		}
 	}
-	return inOrder(samples, added)
+	return added
 }

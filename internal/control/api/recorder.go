@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -32,9 +31,6 @@ type recorder struct {
 	period command.Period
 	// phase changes when a command starts or ends, so that no period straddles that.
 	phase phase
-
-	// borrowed is set once the other controllers have been asked for the samples from before this one started.
-	borrowed atomic.Bool
 
 	rosterVersion [2]uint64
 	instances     map[string][]plan.Instance
@@ -162,14 +158,20 @@ func (s *Server) storeRecord(ctx context.Context) {
 		return
 	}
 	s.advance(ctx)
-	s.borrowSamples(ctx)
 	s.mu.Lock()
 	recent := s.recent
 	s.mu.Unlock()
 	var batch command.Record
 	s.cfg.Ledger.View(func(state *command.State) { batch = state.Wanted(recent) })
-	if len(batch.Samples)+len(batch.Periods) > 0 {
-		entry := command.Entry{Observed: &batch, Baseline: command.Baseline{PowerKW: s.cfg.Site.Account().PowerKW}}
-		_, _ = s.cfg.Ledger.Apply(ctx, entry) // The next batch has these rows again.
+	if s.store(ctx, batch) == nil { // Otherwise the next batch has these rows again.
+		s.fillGaps(ctx)
 	}
+}
+
+func (s *Server) store(ctx context.Context, rows command.Record) error {
+	if len(rows.Samples)+len(rows.Periods) == 0 {
+		return nil
+	}
+	_, err := s.cfg.Ledger.Apply(ctx, command.Entry{Observed: &rows, Baseline: command.Baseline{PowerKW: s.cfg.Site.Account().PowerKW}})
+	return err
 }

@@ -54,6 +54,7 @@ type Server struct {
 	patterns         []string
 	peers            *http.Transport
 	warnings         []func() error
+	borrower         borrower
 	recorder
 }
 
@@ -61,6 +62,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
 	s.now = cfg.Ledger.Now
+	s.borrower.turn = make(chan struct{}, 1)
 	s.Warn(cfg.Ledger.WrongClock)
 	s.Warn(cfg.Ledger.SlowDisks)
 	s.Warn(cfg.Ledger.Unfit)

@@ -16,7 +16,7 @@ func (l *Ledger) Record(from, to time.Time, limit int) (found command.Record, ne
 	archived, newest := l.machine.archive, l.machine.state.Record
 	l.machine.mu.RUnlock()
 	add := func(rows command.Record) {
-		found.Add(rows.Between(from, to))
+		found.Merge(rows.Between(from, to)) // Rows that came late make blocks overlap.
 		if head, rest := found.Head(limit); !rest.IsZero() {
 			found, next, to = head, rest, rest.Add(-time.Millisecond)
 		}

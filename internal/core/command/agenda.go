@@ -110,25 +110,6 @@ func (s *State) begin(start Start) {
 	s.Running = append(s.Running, later...)
 }
 
-// LacksFrom is the first time that some command's record covers and that is after the last stored sample, or zero.
-func (s *State) LacksFrom() (first time.Time) {
-	var stored time.Time
-	if count := len(s.Record.Samples); count > 0 {
-		stored = time.UnixMilli(s.Record.Samples[count-1].AtMS + 1)
-	}
-	for i := range s.Commands {
-		if from, to := s.Commands[i].Observed(); s.Commands[i].Started() && to.After(stored) {
-			if from.Before(stored) {
-				from = stored
-			}
-			if first.IsZero() || from.Before(first) {
-				first = from
-			}
-		}
-	}
-	return first
-}
-
 // Next returns the first command that is scheduled.
 func (s *State) Next() (next Command, found bool) {
 	for i := range s.Commands {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -145,6 +146,34 @@ func (r *Record) Add(batch Record) {
 	r.Periods = append(r.Periods, batch.Periods...)
 }
 
+// Merge adds the rows whose times r lacks, in their places. It writes over no row, since copies of r may hold them.
+func (r *Record) Merge(batch Record) {
+	batch = batch.Without(*r)
+	r.Samples = merged(r.Samples, batch.Samples, sampleMS)
+	r.Periods = merged(r.Periods, batch.Periods, periodMS)
+}
+
+// Without returns the rows of r whose times stored lacks.
+func (r Record) Without(stored Record) Record {
+	return Record{Samples: without(r.Samples, stored.Samples, sampleMS), Periods: without(r.Periods, stored.Periods, periodMS)}
+}
+
+func without[Row any](rows, stored []Row, timeOf func(Row) int64) (rest []Row) {
+	for _, row := range rows {
+		if len(between(stored, timeOf, timeOf(row), timeOf(row))) == 0 {
+			rest = append(rest, row)
+		}
+	}
+	return rest
+}
+
+func merged[Row any](rows, more []Row, timeOf func(Row) int64) []Row {
+	if len(beyond(more, rows, timeOf)) == len(more) {
+		return append(rows, more...)
+	}
+	return slices.SortedFunc(slices.Values(slices.Concat(rows, more)), func(a, b Row) int { return cmp.Compare(timeOf(a), timeOf(b)) })
+}
+
 // Head returns the rows up to the time at which either list reaches limit rows.
 // If that leaves any out, it also returns the time from which they follow.
 func (r Record) Head(limit int) (head Record, rest time.Time) {
@@ -188,7 +217,7 @@ func (c Command) Observed() (from, to time.Time) {
 	return c.BaselineTo().Add(-c.Real(c.WindowS())), c.ReleasedAt()
 }
 
-// Wanted returns the rows of recent that the state lacks and some command's record should have.
+// Wanted returns the rows of recent that are newer than the state's, and that some command's record should have.
 func (s *State) Wanted(recent Record) Record {
 	recent = recent.Beyond(s.Record)
 	var spans [][2]int64

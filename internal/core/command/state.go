@@ -29,8 +29,8 @@ type State struct {
 	// over, in the order in which they started.
 	Running []string `json:"running"`
 	Cordons []Cordon `json:"cordons"`
-	// Record and Retired only grow here. The ledger moves their older part to disk, so no rule may
-	// read more of them than the last sample and the last period.
+	// Record and Retired only grow here. The ledger moves their older part to disk, and merges it back
+	// when it is read. So no outcome may depend on more of them than the last sample and the last period.
 	Record  Record    `json:"record"`
 	Retired []Command `json:"retired,omitempty"`
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
@@ -104,8 +104,10 @@ func (s *State) change(e Entry) (Result, error) {
 		return s.cordon(e)
 	case e.Uncordon != nil:
 		return s.uncordon(*e.Uncordon)
-	case e.Observed != nil:
+	case e.Observed != nil && e.OldRules:
 		s.Record.Add(*e.Observed)
+	case e.Observed != nil:
+		s.Record.Merge(*e.Observed)
 	case e.RaiseEpoch != nil:
 		s.Epoch = max(s.Epoch+1, *e.RaiseEpoch)
 	default:

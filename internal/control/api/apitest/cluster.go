@@ -53,6 +53,8 @@ type Cluster struct {
 	// OnChange, if set, is called as a request for a change reaches a controller.
 	OnChange atomic.Pointer[func()]
 
+	// NoMeter has the names of the controllers that cannot reach the meter.
+	NoMeter sync.Map
 	// WriteTimes has, for each controller whose disk is slow, the time.Duration that a write takes.
 	WriteTimes sync.Map
 	// ProbePeriod is that of the controllers that start from now on.
@@ -146,6 +148,9 @@ func (c *Cluster) Start(name string) {
 		wobble := 0.01
 		n.Clock.Every(ctx, 1, func() {
 			wobble = -wobble
+			if _, lost := c.NoMeter.Load(name); lost {
+				return
+			}
 			n.Server.Meter(statusUnder(n.Ledger.Order(), n.Clock.NowS()).PowerKW+wobble, metering.Verdict{})
 		})
 	})

@@ -1,0 +1,72 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/control/api"
+)
+
+func (s site) evidence(id string) api.Evidence {
+	evidence, err := s.Client(s.Names...).Evidence(s.t.Context(), id)
+	require.NoError(s.t, err)
+	return evidence
+}
+
+func TestAGapIsFilledFromWhoeverReadTheMeter(t *testing.T) {
+	for name, meanwhile := range map[string]func(s site){
+		"while all are in touch": func(site) { time.Sleep(20 * time.Second) },
+		"once it is back, long after": func(s site) {
+			s.Cut(s.followers[1], s.leader, s.followers[0])
+			time.Sleep(20 * time.Second)
+			s.NoMeter.Clear()
+			time.Sleep(2 * time.Minute)
+			s.Heal()
+		},
+		"under the next leader": func(s site) {
+			s.Cut(s.followers[1], s.leader, s.followers[0])
+			time.Sleep(20 * time.Second)
+			s.NoMeter.Clear()
+			time.Sleep(5 * time.Second)
+			s.Cut(s.leader, s.followers...)
+			s.Stop(s.leader)
+			s.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(t *testing.T, s site) {
+				time.Sleep(40 * time.Second)
+				_, err := s.Client(s.leader).Curtail(t.Context(), cut("a", 100, 30))
+				require.NoError(t, err)
+				time.Sleep(5 * time.Second)
+				s.NoMeter.Store(s.leader, true)
+				s.NoMeter.Store(s.followers[0], true)
+				meanwhile(s)
+				s.NoMeter.Clear()
+				time.Sleep(90 * time.Second)
+				assert.InDelta(t, 30+30+60, len(s.evidence("a").Samples), 1, "one a second, and none twice")
+			})
+		})
+	}
+}
+
+func TestABaselineWindowReachesBackPastAnEarlierCommand(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		test, called := cut("test", 100, 2), cut("called", 100, 10)
+		test.ReleaseS, test.BaselineWindowS = new(0.0), 5
+		called.ReleaseS, called.BaselineWindowS = new(0.0), 100
+		time.Sleep(2 * time.Minute)
+		_, err := s.Client(s.leader).Curtail(t.Context(), test)
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		_, err = s.Client(s.leader).Curtail(t.Context(), called)
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second)
+		evidence := s.evidence("called")
+		assert.InDelta(t, 100+10, len(evidence.Samples), 1)
+		assert.Less(t, evidence.Periods[0].ToMS, evidence.Samples[6].AtMS)
+	})
+}
