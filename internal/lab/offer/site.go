@@ -87,7 +87,7 @@ func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 			for left := float64(draw) / (1 << 64); len(routes) > 1 && left >= routes[0].share; routes = routes[1:] {
 				left -= routes[0].share
 			}
-			a.Class = routes[0].as
+			a.Class = a.ClassAs(routes[0].as)
 			if !yield(dealt{a, routes[0].part}, nil) {
 				return
 			}

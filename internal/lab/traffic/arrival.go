@@ -29,8 +29,18 @@ type Arrival struct {
 	Key string
 	// SystemPrompt names the request's system prompt, or is empty if it has none.
 	SystemPrompt string
+	// NeverDowngrade is set for a logged request that had to stay in its class's first pool.
+	NeverDowngrade bool
 	// Router is the one that the client tries first.
 	Router int
+}
+
+// ClassAs is the class to replay it in, if its own is known as class.
+func (a Arrival) ClassAs(class larkspur.Class) larkspur.Class {
+	if a.NeverDowngrade && class == larkspur.ClassFlex {
+		return larkspur.ClassLarge
+	}
+	return class
 }
 
 // EstimatedTokens is what the size of its text suggests, to someone who knows nothing of its sender.

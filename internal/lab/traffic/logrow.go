@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -20,10 +21,13 @@ const (
 	logTime
 	logTools
 	logEnginePrompt
+	logChoices
+	logBatch
+	logNeverDowngrade
 )
 
 var logColumns = slices.Concat(traceColumns,
-	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens"})
+	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens", "choices", "batch", "never_downgrade"})
 
 func newLogTable(raw io.Reader, classes []string) (*table, error) {
 	t, err := newTable(raw, logColumns, nil)
@@ -45,11 +49,15 @@ func newLogTable(raw io.Reader, classes []string) (*table, error) {
 	return t, t.require(columnAt, columnClass, columnPrompt, columnOutput, logIdempotency, logOutcome)
 }
 
-// readLogRow reports false for a row that is no demand, or is the header of a log that was joined on.
-func readLogRow(t *table) (Arrival, bool) {
+// maxLoggedChoices is far more than a request may have.
+const maxLoggedChoices = 1 << 16
+
+// readLogRow returns one of a request's choices, and how many it had, since a drill's requests have one each.
+// There are none for a row that is no demand, or is the header of a log that was joined on.
+func readLogRow(t *table) (row Arrival, choices int) {
 	format := t.text(logFormat)
 	if format == requestlog.FormatColumn || t.text(logOutcome) == string(requestlog.Rejected) {
-		return Arrival{}, false
+		return Arrival{}, 0
 	}
 	if strings.TrimSuffix(format, ".0") != requestlog.Format {
 		t.fail(logFormat, requestlog.Format+", the format that this release reads")
@@ -57,15 +65,33 @@ func readLogRow(t *table) (Arrival, bool) {
 	if t.text(logOutcome) == "" {
 		t.fail(logOutcome, "there: the row is cut short")
 	}
-	row := readArrival(t, 0)
+	row = readArrival(t, 0, math.MaxUint32) // A client chooses these, and its one row must not spoil the log.
 	row.AtS, row.Router = t.number(columnAt), AnyRouter
 	readTraits(t, &row, 0)
-	row.PromptTokens = max(cmp.Or(t.optional(logEnginePrompt, 0, scenario.MaxTokens), row.PromptTokens), 1)
+	row.PromptTokens = cmp.Or(t.optional(logEnginePrompt, 0, math.MaxUint32), row.PromptTokens)
+	choices = max(t.optional(logChoices, 0, maxLoggedChoices), 1)
+	each := func(total int) int { return (total + choices - 1) / choices }
+	if t.optional(logBatch, 0, 1) == 1 {
+		row.PromptTokens, row.PromptBytes = each(row.PromptTokens), each(row.PromptBytes)
+	}
+	row.PromptTokens = min(max(row.PromptTokens, 1), scenario.MaxTokens)
+	row.OutputTokens = min(each(row.OutputTokens), scenario.MaxTokens)
+	row.ToolCallTokens = min(each(row.ToolCallTokens), row.OutputTokens)
+	if row.MaxTokens > scenario.MaxTokens {
+		row.MaxTokens = 0
+	}
+	row.NeverDowngrade = t.optional(logNeverDowngrade, 0, 1) == 1
+	if t.classes == nil {
+		row.Class = row.ClassAs(row.Class)
+	}
 	if t.optional(logTools, 0, 1) == 1 {
 		row.ToolCallTokens = max(row.ToolCallTokens, 1) // That is how a trace offers tools.
 	}
 	if row.Effort == "on" {
 		row.Effort = "medium" // A trace needs a level.
 	}
-	return row, t.err == nil
+	if t.err != nil {
+		return Arrival{}, 0
+	}
+	return row, choices
 }

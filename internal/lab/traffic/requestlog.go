@@ -132,8 +132,8 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *run
 	var record []byte
 	table, err := newLogTable(file, r.Classes)
 	for err == nil && table.next() {
-		row, ok := readLogRow(table)
-		if !ok {
+		row, choices := readLogRow(table)
+		if choices == 0 {
 			continue
 		}
 		found.rows, found.anyLength = found.rows+1, cmp.Or(found.anyLength, row.OutputTokens)
@@ -141,14 +141,18 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *run
 			found.firstS = row.AtS
 			found.first, _ = Dates{}.read(table.text(logTime), time.Time{})
 		}
-		into := &plain
-		record = record[:0]
-		if key := table.text(logIdempotency); key != "" {
-			into = &repeatable
-			record = binary.BigEndian.AppendUint64(record, xxhash.Sum64String(key))
+		for choice := range uint64(choices) {
+			into := &plain
+			record = record[:0]
+			if key := table.text(logIdempotency); key != "" {
+				into = &repeatable
+				record = binary.BigEndian.AppendUint64(record, xxhash.Sum64String(key)+choice)
+			}
+			record = appendArrival(record, row)
+			err = cmp.Or(err, into.add(record))
+			row.Session = "" // only the first is a turn of its conversation
 		}
-		record = appendArrival(record, row)
-		err = cmp.Or(into.add(record), reportProgress(ctx, r.Progress, found.rows))
+		err = cmp.Or(err, reportProgress(ctx, r.Progress, found.rows))
 	}
 	if err == nil {
 		err = cmp.Or(table.err, plain.spill(), repeatable.spill())

@@ -166,3 +166,29 @@ func TestAnEffortOfNoneIsNoReasoning(t *testing.T) {
 		assert.Equal(t, want, Arrival{OutputTokens: 100, Effort: effort}.ReasoningTokens(), effort)
 	}
 }
+
+func TestALoggedRequestReplaysAsTheWorkThatItWas(t *testing.T) {
+	choice := Arrival{Router: AnyRouter, PromptTokens: 100, OutputTokens: 250, MaxTokens: 300}
+	for name, c := range map[string]struct {
+		row  requestlog.Row
+		want []Arrival
+	}{
+		"three choices": {
+			requestlog.Row{PromptTokens: 100, OutputTokens: 750, MaxTokens: 300, Choices: 3, Idempotency: 7}, []Arrival{choice, choice, choice},
+		},
+		"two prompts": {requestlog.Row{PromptTokens: 200, OutputTokens: 500, MaxTokens: 300, Choices: 2, Batch: true}, []Arrival{choice, choice}},
+		"a cap that means none": {
+			requestlog.Row{PromptTokens: 100, OutputTokens: 250, MaxTokens: 1<<31 - 1}, []Arrival{{Router: AnyRouter, PromptTokens: 100, OutputTokens: 250}},
+		},
+		"never downgraded": {
+			requestlog.Row{Class: "flex", PromptTokens: 100, OutputTokens: 250, NeverDowngrade: true},
+			[]Arrival{{Router: AnyRouter, Class: larkspur.ClassLarge, PromptTokens: 100, OutputTokens: 250, NeverDowngrade: true}},
+		},
+	} {
+		c.row.Outcome = requestlog.Completed
+		logs, err := ReadLogs(t.Context(), nil, saved(t, logged(t, "", c.row)))
+		require.NoError(t, err, name)
+		assert.Equal(t, c.want, arrivalsOf(t, logs), name)
+		logs.Close()
+	}
+}

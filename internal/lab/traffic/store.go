@@ -111,7 +111,10 @@ func keyAt(atS float64) uint64 { return uint64(math.Round(1000 * min(max(atS, 0)
 
 // appendArrival encodes a row so that the bytes sort by time.
 func appendArrival(record []byte, a Arrival) []byte {
-	record = append(binary.BigEndian.AppendUint64(record, keyAt(a.AtS)), byte(a.Class))
+	record = append(binary.BigEndian.AppendUint64(record, keyAt(a.AtS)), byte(a.Class), 0)
+	if a.NeverDowngrade {
+		record[len(record)-1] = 1
+	}
 	record = binary.AppendUvarint(record, uint64(a.Router-AnyRouter))
 	for _, count := range a.counts() {
 		record = binary.AppendUvarint(record, uint64(*count))
@@ -125,7 +128,8 @@ func appendArrival(record []byte, a Arrival) []byte {
 func parseArrival(record []byte) (a Arrival) {
 	a.AtS = float64(keyOf(record)) / 1000
 	a.Class = larkspur.Class(record[8])
-	record = record[9:]
+	a.NeverDowngrade = record[9] == 1
+	record = record[10:]
 	number := func() int {
 		value, size := binary.Uvarint(record)
 		record = record[size:]

@@ -219,14 +219,14 @@ func (t *trace) complete(row Arrival) Arrival {
 func hashDraw(text string) float64 { return math.Ldexp(float64(xxhash.Sum64String(text)>>11), -53) }
 
 // readArrival reads the columns that traces and request logs share, but for the time.
-func readArrival(table *table, leastTokens int) Arrival {
+func readArrival(table *table, leastTokens, mostTokens int) Arrival {
 	row := Arrival{
-		PromptTokens: table.whole(columnPrompt, leastTokens, scenario.MaxTokens),
-		OutputTokens: table.whole(columnOutput, leastTokens, scenario.MaxTokens),
+		PromptTokens: table.whole(columnPrompt, leastTokens, mostTokens),
+		OutputTokens: table.whole(columnOutput, leastTokens, mostTokens),
 		Session:      table.text(columnSession),
 	}
 	row.Class = readClass(table)
-	row.MaxTokens = table.optional(columnMaxTokens, 0, scenario.MaxTokens)
+	row.MaxTokens = table.optional(columnMaxTokens, 0, mostTokens)
 	return row
 }
 
@@ -249,7 +249,7 @@ func readClass(table *table) (class larkspur.Class) {
 }
 
 func readRow(table *table, routers int) Arrival {
-	row := readArrival(table, 1)
+	row := readArrival(table, 1, scenario.MaxTokens)
 	row.Router = AnyRouter
 	if table.text(columnRouter) != "" {
 		row.Router = table.whole(columnRouter, 0, routers-1)

@@ -64,6 +64,11 @@ type Row struct {
 	PromptBytes, EnginePromptTokens int
 	// SystemPrompt is a hash, or 0.
 	SystemPrompt uint64
+	// Choices is how many sequences share OutputTokens, each under MaxTokens. With Batch they share the prompt's counts too.
+	Choices int
+	Batch   bool
+	// NeverDowngrade is set if its API key kept it in its class's first pool.
+	NeverDowngrade bool
 }
 
 // Header names the columns. New ones go at the end, so that rows can follow an earlier release's in one file.
@@ -72,14 +77,11 @@ var Header = []string{
 	"prompt_tokens", "output_tokens", "max_tokens", "model", "revision", "command",
 	"first_token_s", "duration_s", "outcome", "reason", "recoveries",
 	"effort", "tools", "tool_call_tokens", "prompt_bytes", "engine_prompt_tokens", "system_prompt",
+	"choices", "batch", "never_downgrade",
 }
 
 func (r *Row) cells() []string {
 	seconds := func(s float64) string { return strconv.FormatFloat(s, 'f', 3, 64) }
-	tools := "0"
-	if r.Tools {
-		tools = "1"
-	}
 	return []string{
 		Format, r.Time.UTC().Format("2006-01-02T15:04:05.000Z"), seconds(r.AtS),
 		textfile.Cell(r.RequestID), textfile.Cell(r.KeyName), r.Class,
@@ -87,9 +89,17 @@ func (r *Row) cells() []string {
 		strconv.Itoa(r.PromptTokens), strconv.Itoa(r.OutputTokens), unlessZero(r.MaxTokens, strconv.Itoa),
 		textfile.Cell(r.Model), textfile.Cell(r.Revision), textfile.Cell(r.CommandID),
 		unlessZero(r.FirstTokenS, seconds), seconds(r.DurationS), string(r.Outcome), r.Reason, strconv.Itoa(r.Recoveries),
-		r.Effort, tools, unlessZero(r.ToolCallTokens, strconv.Itoa), strconv.Itoa(r.PromptBytes),
+		r.Effort, flag(r.Tools), unlessZero(r.ToolCallTokens, strconv.Itoa), strconv.Itoa(r.PromptBytes),
 		unlessZero(r.EnginePromptTokens, strconv.Itoa), unlessZero(r.SystemPrompt, hash),
+		strconv.Itoa(max(r.Choices, 1)), flag(r.Batch), flag(r.NeverDowngrade),
 	}
+}
+
+func flag(set bool) string {
+	if set {
+		return "1"
+	}
+	return "0"
 }
 
 // hash starts with a letter, so that a spreadsheet does not round it as a number.
