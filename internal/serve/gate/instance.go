@@ -133,8 +133,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	if in.state.Up() && !propose.Suits(&in.spec) {
 		return nil, reply
 	}
-	// An engine that cannot continue an answer would have to write the same text again, so others are tried first.
-	if in.state.Up() && propose.Generated > 0 && !propose.LastResort && !in.proved.Load().seams.Default.Text {
+	if in.state.Up() && propose.Generated > 0 && !in.proved.Load().takesMoved(propose.LastResort) {
 		reply.Load = in.account.Load()
 		return nil, reply
 	}

@@ -39,6 +39,7 @@ func (in *instance) probe(identify bool) {
 	var model upstream.Model
 	var adapters []string
 	var err error
+	identify = identify || in.gate.Observed == nil && in.proved.Load().pending()
 	if identify {
 		model, adapters, err = in.checkModel(ctx)
 	}
