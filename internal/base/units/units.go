@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	powerPattern = regexp.MustCompile(`^([+-]?[0-9.,]+)\s*([a-z]*)$`)
+	powerPattern = regexp.MustCompile(`^([+-]?[0-9.,]+)[\s\p{Zs}]*([a-z]*)$`)
 	durationPart = regexp.MustCompile(`^([0-9.]+)[\s\p{Zs}]*(\pL+)[\s\p{Zs}]*(?:and\s+)?`)
 )
 
@@ -120,9 +120,13 @@ func Share(text string) (float64, error) {
 
 // Instant reads a time with its zone. One without could be hours out.
 func Instant(text string) (time.Time, error) {
-	plain := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " UTC", "Z", 1)
+	parts := strings.Fields(strings.ToUpper(text))
+	if len(parts) > 1 && len(parts[0]) == len(time.DateOnly) {
+		parts[0] += "T"
+	}
+	plain := strings.Replace(strings.Join(parts, ""), "UTC", "Z", 1)
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00"} {
-		if at, err := time.Parse(layout, strings.Replace(plain, " ", "T", 1)); err == nil {
+		if at, err := time.Parse(layout, plain); err == nil {
 			return at.UTC(), nil
 		}
 	}

@@ -27,8 +27,15 @@ func TestDurationIsReadExactlyOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestAPowerMayHaveANoBreakSpace(t *testing.T) {
+	kw, err := PowerKW("1.2\u00a0MW")
+	require.NoError(t, err)
+	assert.Equal(t, 1200.0, kw)
+}
+
 func TestInstantNeedsItsZone(t *testing.T) {
-	for _, text := range []string{"2027-01-05T17:00Z", " 2027-01-05 17:00 UTC", "2027-01-05 17:00:00 utc", "2027-01-05T11:00-06:00"} {
+	for _, text := range []string{"2027-01-05T17:00Z", " 2027-01-05 17:00 UTC", "2027-01-05 17:00:00 utc", "2027-01-05T11:00-06:00",
+		"2027-01-05 11:00 -06:00", "2027-01-05\u00a017:00\u202fUTC"} {
 		got, err := Instant(text)
 		require.NoError(t, err, text)
 		assert.Equal(t, time.Date(2027, 1, 5, 17, 0, 0, 0, time.UTC), got, text)

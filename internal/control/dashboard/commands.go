@@ -20,11 +20,15 @@ type listing struct {
 	Open  []command.Command `json:"open"`
 	Past  []command.Command `json:"past"`
 	Older int               `json:"older"`
+	// Situation goes back with a change, which the leader refuses unless the open commands are still these.
+	Situation string `json:"situation"`
 }
 
 func (c Config) list(past int) listing {
 	list := listing{Open: []command.Command{}, Past: []command.Command{}}
+	now := c.Ledger.Now()
 	c.Ledger.View(func(state *command.State) {
+		list.Situation = state.Situation(now)
 		for _, recorded := range slices.Backward(state.Commands) {
 			if recorded.Open() {
 				list.Open = append(list.Open, recorded)

@@ -76,7 +76,8 @@ func TestEndpoints(t *testing.T) {
 		body := func(path string) string { return s.get(path, auth.View).Body.String() }
 		assert.Contains(t, body("/v1/dashboard/session"), `"can_command":false`)
 		assert.Contains(t, body("/v1/dashboard/session"), `{"name":"c0","url":"https://c0.example:7400/"}`)
-		assert.JSONEq(t, `{"roster": "ab.1", "activity": "AgQ=", "loads": "/wA=", "history": [{"at_s": -1, "power_kw": 2}], "open": [], "past": [], "older": 0}`,
+		assert.JSONEq(t, `{"roster": "ab.1", "activity": "AgQ=", "loads": "/wA=", "history": [{"at_s": -1, "power_kw": 2}], "open": [], "past": [], "older": 0,
+			"situation": "`+new(command.State).Situation(time.Now())+`"}`,
 			body("/v1/dashboard/live?window_s=60&past=1"))
 		assert.JSONEq(t, `{"tag": "ab.1", "pools": [{"pool": "large", "slots": [1], "names": ["l"]}, {"pool": "small", "slots": [0], "names": ["s"]}]}`,
 			body("/v1/dashboard/roster"))

@@ -48,11 +48,12 @@ type draft struct {
 	Preview  *forecast         `json:"preview,omitempty"`
 	// Warning is the one that it would be recorded with.
 	Warning string `json:"warning,omitempty"`
+	listing
 }
 
 func (c Config) draft(r *http.Request) (_ int, _ any, err error) {
 	request, problems := readForm(r.URL.Query(), c.Ledger.Now())
-	reply := draft{Problems: problems}
+	reply := draft{Problems: problems, listing: c.list(0)}
 	if request.Replaces != "" {
 		if named, err := c.Ledger.Command(request.Replaces); err != nil || !named.Open() {
 			problems["replaces"] = request.Replaces + " is no longer in force or scheduled"

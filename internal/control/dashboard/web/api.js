@@ -159,8 +159,14 @@ export const getReport = (id) => call("GET", `v1/dashboard/report?id=${encodeURI
 /** @type {(id: string) => Promise<Command>} */
 export const getCommand = (id) => call("GET", `v1/curtailments/${encodeURIComponent(id)}`);
 
-/** @type {(request: CutRequest) => Promise<Command>} */
-export const curtail = (request) => change("POST", "v1/curtailments", request);
+/**
+ * The leader refuses it if the commands are no longer those that were shown, or if its own start has passed.
+ * @type {(request: CutRequest, situation: string) => Promise<Command>}
+ */
+export const curtail = (request, situation) => {
+  const assumed = new URLSearchParams({ situation, ...(request.start_at && { before: request.start_at }) });
+  return change("POST", `v1/curtailments?${assumed}`, request);
+};
 
-/** @type {(id: string) => Promise<Command>} */
-export const release = (id) => change("DELETE", `v1/curtailments/${encodeURIComponent(id)}`);
+/** @type {(id: string, situation: string) => Promise<Command>} */
+export const release = (id, situation) => change("DELETE", `v1/curtailments/${encodeURIComponent(id)}?situation=${situation}`);

@@ -10,6 +10,8 @@ const form = control("call-form", HTMLFormElement);
 const when = control("when", HTMLSelectElement);
 const replaces = control("replaces", HTMLSelectElement);
 const fields = ["cut", "hold", "at", "replaces", "note"];
+// A forecast is asked for more than twice a second.
+const staleMs = 2500;
 
 /** @param {string} id */
 function field(id) {
@@ -37,12 +39,15 @@ const allowedKW = ({ limit_kw, cut_kw, baseline }) => limit_kw ?? (baseline?.kw 
 
 export class CallForm {
   /** @type {Status | undefined} unset while there is no current one */
-  status;
+  #status;
   /** @type {Command[]} */
   #open = [];
   /** The fields whose problems are shown: not one that is still being typed in for the first time. */
   #judged = new Set();
   #asking = false;
+  #readAt = 0;
+  /** The forecast in the confirmation, which is kept as current as the form's. */
+  #confirming = make("div", "preview");
 
   constructor() {
     byId("call").onclick = () => {
@@ -50,6 +55,7 @@ export class CallForm {
       this.#judged.clear();
       this.#listOpen();
       this.#showWhen();
+      this.#readAt = Date.now();
       this.#show({ problems: {} });
       dialog.showModal();
     };
@@ -66,16 +72,31 @@ export class CallForm {
   /** @param {Command[]} open */
   update(open) {
     this.#open = open;
-    if (!dialog.open) return;
-    this.#listOpen();
-    this.#forecast();
+    if (dialog.open) this.#listOpen();
+    if (this.#showing()) this.#forecast();
+  }
+
+  /** @param {Status | undefined} status unset while there is no current one */
+  setStatus(status) {
+    this.#status = status;
+    if (!this.#showing() || Date.now() - this.#readAt < staleMs) return;
+    this.#showForecast(() => this.#outage() ?? [make("p", "error", "There is no current forecast, since no leader answers.")]);
+  }
+
+  #showing() {
+    return dialog.open || this.#confirming.checkVisibility();
+  }
+
+  /** @param {() => HTMLElement[]} lines */
+  #showForecast(lines) {
+    for (const place of [byId("preview"), this.#confirming]) fill(place, ...lines());
   }
 
   #showWhen() {
     const [later, at] = [when.value === "later", field("at")];
     [at.disabled, byId("at-label").hidden] = [!later, !later];
     const hourMs = 3600e3;
-    const nextHour = new Date((Math.floor(Date.parse(this.status?.at ?? new Date().toISOString()) / hourMs) + 1) * hourMs);
+    const nextHour = new Date((Math.floor(Date.parse(this.#status?.at ?? new Date().toISOString()) / hourMs) + 1) * hourMs);
     if (later) at.value ||= `${nextHour.toISOString().slice(0, 16).replace("T", " ")} UTC`;
   }
 
@@ -89,7 +110,7 @@ export class CallForm {
 
   /** Says why no offer or forecast can be trusted, if that is so. */
   #outage() {
-    const causes = this.status ? this.status.health.outages : ["there is no current status"];
+    const causes = this.#status ? this.#status.health.outages : ["there is no current status"];
     return causes.length > 0 ? [make("p", "error", `There is no offer or forecast, since ${causes.join(", and ")}.`)] : undefined;
   }
 
@@ -107,7 +128,7 @@ export class CallForm {
    * @param {string} [warning] why a scheduled cut looks out of reach
    */
   #describe(preview, warning) {
-    const { status } = this;
+    const status = this.#status;
     const outage = this.#outage();
     if (outage || !status) return outage ?? [];
     const ifNow = when.value === "later" ? [make("p", "quiet", "This is the forecast if it were called now.")] : [];
@@ -115,19 +136,21 @@ export class CallForm {
       status.state === "normal" ? preview.baseline_kw : status.power_kw,
       preview.baseline_kw - preview.deliverable_kw,
     ];
+    const later = when.value === "later";
     const deeper = this.#deeperThan(preview.baseline_kw - preview.cut_kw);
-    if (deeper) {
+    if (deeper && !preview.reason && !later) {
       return [
+        ...(preview.firm ? [] : [verdict(preview)]),
         make("p", "warn", `This cuts nothing more while the ${named(deeper)} is in force, until ${utc(deeper.end, status.at)}.`),
         row("Site power", `stays at about ${kilowatts(fromKW)}`),
         row("If this one outlasts it", kilowatts(toKW)),
-        ...ifNow,
       ];
     }
-    if (when.value === "later" && !preview.reason) {
+    if (later && !preview.reason) {
       const begins = preview.lead_s === null ? "no notice is enough" : `about ${figure(preview.lead_s)} s before its start`;
       return [
         warning ? make("p", "error", sentence(warning)) : make("p", "good", "With this notice, it looks within reach."),
+        ...(deeper ? [make("p", "quiet", `Until ${utc(deeper.end, status.at)} the ${named(deeper)} is deeper.`)] : []),
         row("Power begins to fall", begins),
         make("p", "quiet", "This is the forecast for present traffic."),
       ];
@@ -143,23 +166,24 @@ export class CallForm {
     ];
   }
 
-  /** @param {Draft} draft */
+  /** @param {Pick<Draft, "problems" | "preview" | "warning">} draft */
   #show({ problems, preview, warning }) {
     for (const id of fields) {
       const problem = this.#judged.has(id) && problems[id];
       field(id).ariaInvalid = String(Boolean(problem));
       fill(byId(`${id}-problem`), problem ? sentence(problem) : "");
     }
-    const hint = make("p", "quiet", `Enter a cut to see its forecast. ${kilowatts(this.status?.available_kw ?? 0)} is on offer.`);
-    fill(byId("preview"), ...(preview ? this.#describe(preview, warning) : (this.#outage() ?? [hint])));
+    const hint = `Enter a cut to see its forecast. ${kilowatts(this.#status?.available_kw ?? 0)} is on offer.`;
+    this.#showForecast(() => (preview ? this.#describe(preview, warning) : (this.#outage() ?? [make("p", "quiet", hint)])));
   }
 
   /** Returns nothing if the form has changed or closed meanwhile, or if there is no answer. */
   async #read() {
     const query = typed();
     const draft = await getDraft(query).catch(problemOf);
-    if (query !== typed() || !dialog.open) return undefined;
-    if (draft instanceof Error) return fill(byId("preview"), make("p", "error", `The form cannot be checked: ${draft.message}.`));
+    if (query !== typed() || !this.#showing()) return undefined;
+    if (draft instanceof Error) return this.#showForecast(() => [make("p", "error", `The form cannot be checked: ${draft.message}.`)]);
+    [this.#open, this.#readAt] = [draft.open, Date.now()];
     this.#show(draft);
     return draft;
   }
@@ -174,8 +198,8 @@ export class CallForm {
   async #review() {
     this.#judged = new Set(fields);
     const draft = await this.#read();
-    if (!draft) return;
-    const { request, preview, problems, warning } = draft;
+    if (!draft || !dialog.open) return;
+    const { request, preview, problems, situation } = draft;
     if (!request || !preview) return field(fields.find((id) => problems[id]) ?? "cut").focus();
     dialog.close();
     const what = `${asked(request)} for ${span(request.for_s)}`;
@@ -183,15 +207,15 @@ export class CallForm {
       title: `${request.start_at ? "Schedule" : "Start"} a ${what}?`,
       verb: request.start_at ? "Schedule the cut" : "Start the cut",
       subject: `The ${what} (${request.id})`,
-      body: [...this.#consequences(request), make("div", "preview", ...this.#describe(preview, warning))],
-      act: () => send(request),
+      body: [...this.#consequences(request), this.#confirming],
+      act: () => send(request, situation),
       goBack: () => dialog.showModal(),
     });
   }
 
   /** @param {CutRequest} request */
   #consequences({ start_at, replaces, note }) {
-    const inMinutes = Math.round((Date.parse(start_at ?? "") - Date.parse(this.status?.at ?? new Date().toISOString())) / 60e3);
+    const inMinutes = Math.round((Date.parse(start_at ?? "") - Date.parse(this.#status?.at ?? new Date().toISOString())) / 60e3);
     const wait = inMinutes > 0 ? `about ${span(60 * inMinutes)}` : "under a minute";
     const lines = [make("p", "", start_at ? `It starts at ${utc(start_at)}, in ${wait}.` : "It starts at once.")];
     const ended = this.#open.find(({ id }) => id === replaces);
@@ -209,12 +233,14 @@ export class CallForm {
   }
 }
 
-/** @param {CutRequest} request */
-async function send(request) {
-  const recorded = await curtail(request);
+/**
+ * @param {CutRequest} request
+ * @param {string} situation
+ */
+async function send(request, situation) {
+  const recorded = await curtail(request, situation);
   let text = `recorded: the ${asked(recorded)} for ${span(recorded.for_s)} (${recorded.id}) ${fate(recorded)}`;
-  // The command to be replaced may have ended, or given way to another, since the review.
   const other = request.replaces && (await getCommand(request.replaces).catch(() => undefined));
   if (other) text += `. ${other.id} ${fate(other)}`;
-  return { done: true, text };
+  return { done: true, text, command: recorded };
 }

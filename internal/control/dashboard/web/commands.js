@@ -26,18 +26,16 @@ async function openReport(id) {
 /**
  * The controllers answer with the command as it stands, which may have ended in another way before.
  * @param {Command} shown
+ * @param {string} situation
  */
-async function end(shown) {
-  const command = await release(shown.id);
+async function end(shown, situation) {
+  const command = await release(shown.id, situation);
   const what = `the ${asked(command)} (${command.id})`;
   if (command.outcome !== "released" && command.outcome !== "cancelled") {
     const rest = command.outcome === "replaced" ? ". That command has not been touched" : "";
     return { done: false, text: `nothing was released: ${what} ${fate(command)}${rest}` };
   }
-  return {
-    done: true,
-    text: `${what} ${pending(shown) && command.outcome === "released" ? "had already started, and " : ""}${fate(command)}`,
-  };
+  return { done: true, text: `${what} ${fate(command)}` };
 }
 
 /** A row keeps its buttons, and so the focus, while its text changes. */
@@ -97,16 +95,16 @@ export class CommandList {
    */
   updateFromStatus(session, status) {
     const open = [status.command, status.next].flatMap((command) => (command?.outcome.match(/^(active|scheduled)$/) ? [command] : []));
-    this.update({ ...session, can_command: false }, status, { open, past: [], older: 0 });
+    this.update({ ...session, can_command: false }, status, { open, past: [], older: 0, situation: "" });
     byId("commands").classList.add("unlisted");
   }
 
   /**
    * @param {Session} session
    * @param {Status} status
-   * @param {Pick<Live, "open" | "past" | "older">} live
+   * @param {Pick<Live, "open" | "past" | "older" | "situation">} live
    */
-  update(session, status, { open, past, older }) {
+  update(session, status, { open, past, older, situation }) {
     byId("commands").classList.remove("unlisted");
     const active = open.filter((command) => command.outcome === "active");
     const groups = { active, scheduled: open.filter((command) => !active.includes(command)), past };
@@ -117,7 +115,7 @@ export class CommandList {
         const row = earlier.get(command.id) ?? new Row();
         this.#rows.set(command.id, row);
         row.update(command, status, session.can_command && name !== "past");
-        row.end.onclick = () => confirmEnd(command, active, status.at);
+        row.end.onclick = () => confirmEnd(command, active, status.at, situation);
         return row.element;
       });
       const list = byId(name);
@@ -132,7 +130,7 @@ export class CommandList {
     // With more than one in force, the operator picks from the list.
     const only = active.length === 1 ? active[0] : undefined;
     byId("release").hidden = !session.can_command || !only;
-    byId("release").onclick = () => only && confirmEnd(only, active, status.at);
+    byId("release").onclick = () => only && confirmEnd(only, active, status.at, situation);
   }
 }
 
@@ -140,8 +138,9 @@ export class CommandList {
  * @param {Command} command
  * @param {Command[]} active
  * @param {string} now
+ * @param {string} situation
  */
-function confirmEnd(command, active, now) {
+function confirmEnd(command, active, now, situation) {
   const scheduled = pending(command);
   const others = active.filter(({ id }) => id !== command.id);
   const after = others.length > 0 ? `This leaves in force the ${others.map(named).join(" and the ")}.` : "Power will ramp back up.";
@@ -156,6 +155,6 @@ function confirmEnd(command, active, now) {
       ...(command.note ? [make("p", "note", command.note)] : []),
       make("p", "quiet", `Command ${command.id}`),
     ],
-    act: () => end(command),
+    act: () => end(command, situation),
   });
 }

@@ -2,7 +2,7 @@
 
 import { problemOf } from "./api.js";
 import { byId, control, fill } from "./dom.js";
-import { sentence } from "./format.js";
+import { asked, fate, sentence } from "./format.js";
 
 const dialog = control("confirm-dialog", HTMLDialogElement);
 const [go, back, cancel] = [control("confirm", HTMLButtonElement), byId("confirm-back"), byId("confirm-cancel")];
@@ -11,6 +11,8 @@ const receipt = byId("receipt");
 const readMs = 800;
 let sending = false;
 let arming = 0;
+/** @type {Command | undefined} the command whose state the receipt tells, as it was then */
+let told;
 
 /**
  * @typedef {object} Step
@@ -19,7 +21,7 @@ let arming = 0;
  * @property {string} subject names the act in a message that outlives the dialog
  * @property {string} [leave] the label of the button that sends nothing
  * @property {HTMLElement[]} body
- * @property {() => Promise<{done: boolean, text: string}>} act must be safe to repeat
+ * @property {() => Promise<{done: boolean, text: string, command?: Command}>} act must be safe to repeat
  * @property {() => void} [goBack]
  */
 
@@ -29,8 +31,26 @@ let arming = 0;
  * @param {string} text
  */
 export function tell(tone, text) {
+  told = undefined;
   [receipt.className, receipt.hidden] = [`notice ${tone}`, false];
   fill(byId("receipt-text"), text);
+}
+
+/**
+ * Keeps the receipt true as its command starts and ends.
+ * @param {Command[]} commands
+ */
+export function followReceipt(commands) {
+  const now = commands.find(({ id }) => id === told?.id);
+  if (!now || !told || fate(now) === fate(told)) return;
+  told = now;
+  fill(byId("receipt-text"), sentence(`the ${asked(now)} (${now.id}) ${fate(now)}`));
+}
+
+/** For a sign-out, after which the next person must not read it as theirs. */
+export function dropReceipt() {
+  [told, receipt.hidden] = [undefined, true];
+  fill(byId("receipt-text"), "");
 }
 
 /** @param {boolean} value */
@@ -94,6 +114,7 @@ export function confirm({ title, verb, subject, leave = "Cancel", body, act, goB
     } else {
       progress("error", sentence(result.text));
       tell(result.done ? "good" : "error", sentence(result.text));
+      told = result.command;
       [go.hidden, back.hidden] = [true, true];
       if (result.done) dialog.close();
     }

@@ -4,6 +4,7 @@ import { getLive, getRoster, getSession, getStatus, getToken, problemOf, serving
 import { CallForm } from "./call.js";
 import { Chart } from "./chart.js";
 import { CommandList } from "./commands.js";
+import { dropReceipt, followReceipt } from "./confirm.js";
 import { byId, control, fill, markStale } from "./dom.js";
 import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
@@ -97,7 +98,7 @@ function watch(session, signal) {
     const current = status.ageS <= staleS ? status.value : undefined;
     if (current) showHealth(current);
     else if (status.ageS > staleS) showNoStatus(status.cause, status.value && status.ageS);
-    form.status = current;
+    form.setStatus(current);
     markSources(status, live);
     const link = control("via", HTMLAnchorElement);
     fill(link, serving()?.name ?? "");
@@ -120,6 +121,7 @@ function watch(session, signal) {
     if (!status.value) return;
     commands.update(session, status.value, value);
     form.update(value.open);
+    followReceipt([...value.open, ...value.past]);
     chart.draw(status.value, value.history, windowS(), secondsLeft(status.value.command, status.value.at));
     if (value.roster === map.tag) map.draw(status.value, value);
   });
@@ -129,6 +131,7 @@ function watch(session, signal) {
 function askForToken(why) {
   signedIn.abort();
   setToken("");
+  dropReceipt();
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   [byId("sign-in").hidden, byId("room").hidden] = [false, true];
   fill(byId("sign-in-error"), why && sentence(why));

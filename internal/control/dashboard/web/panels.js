@@ -67,9 +67,11 @@ function showTiles(status) {
   showFigure("delivered", state === "normal" ? "–" : fine(status.delivered_kw), state === "normal" ? "" : "kW");
   const against =
     status.target_kw > 0 ? `${percent(share)} of the ${kilowatts(status.target_kw)} asked` : "the ceiling is above the baseline";
-  fill(byId("delivered-note"), state === "normal" ? "no cut in force" : against);
+  // Of several that have ended, the one with the slowest release bounds power, and it need not be the last.
+  const ended = state === "releasing" ? `no cut in force; ramping back after ${status.command_id}` : "no cut in force";
+  fill(byId("delivered-note"), inForce ? against : ended);
   byId("delivered-bar").className = `bar ${state === "short" ? "error" : ""}`;
-  setWidth(byId("delivered-bar").firstElementChild, state === "normal" ? 0 : share);
+  setWidth(byId("delivered-bar").firstElementChild, inForce ? share : 0);
 
   showFigure("left", inForce && command ? countdown(secondsLeft(command, status.at)) : "–");
   fill(byId("left-note"), command ? `${inForce ? "ends" : "ended"} at ${utc(command.end, status.at)}` : "no cut in force");

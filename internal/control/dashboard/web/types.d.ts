@@ -103,6 +103,8 @@ interface Draft {
   problems: Record<string, string>;
   preview?: Preview;
   warning?: string;
+  open: Command[];
+  situation: string;
 }
 
 /** dashboard.forecast */
@@ -135,6 +137,7 @@ interface Live {
   open: Command[];
   past: Command[];
   older: number;
+  situation: string;
 }
 
 /** GET /v1/dashboard/roster */
