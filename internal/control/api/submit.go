@@ -68,6 +68,9 @@ func (s *Server) release(ctx context.Context, entry command.Entry, id string) (c
 
 // change records an entry, and sends the plan that follows from it before anyone is told.
 func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
+	if err := s.outranked(); err != nil && (entry.CommandID() != "" || entry.Cordon != nil || entry.Uncordon != nil) {
+		entry.Refusal = command.RefusalOf(fmt.Errorf("%w: %w", command.ErrConflict, err))
+	}
 	account := s.cfg.Site.Account()
 	entry.Started, entry.Baseline.PowerKW = account.Started, account.PowerKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
