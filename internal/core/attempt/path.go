@@ -1,6 +1,8 @@
 package attempt
 
 import (
+	"cmp"
+
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -67,7 +69,7 @@ func (l *lossyGates) settle() bool {
 	return again
 }
 
-// Deadlines judges an answer as its client sees it. A failover breaks the usual targets by design, so what follows one does not count.
+// Deadlines judges an answer as its client sees it. A failover breaks the usual targets by design, so after one only the recovery gap counts.
 type Deadlines struct {
 	// sentS is when the client first asked, and lastS when it last got tokens.
 	sentS, lastS float64
@@ -80,10 +82,19 @@ type Deadlines struct {
 // promptTokens the best count known. If held is set, the engine may have kept tokens back, which are then due with the last.
 func (r *Request) Delivered(nowS, queueS float64, tokens, promptTokens int, held bool) {
 	d := &r.Deadlines
-	if tokens <= d.tokens || r.Recoveries > 0 && !r.onTime || r.Resumed || r.Repeated {
+	atS, dueAs := nowS+queueS/2, d.tokens
+	if r.Recoveries > 0 && !r.onTime || r.Resumed || r.Repeated {
+		sinceS := cmp.Or(d.lastS, d.sentS)
+		if d.lastS == 0 && !r.Resumed {
+			sinceS += r.Class.FirstTokenS(promptTokens)
+		}
+		d.Late = d.Late || !held && atS-sinceS > fleet.RecoveryGapS // one that is held back may start again, and has no deadline
+		d.lastS = atS
 		return
 	}
-	atS, dueAs := nowS+queueS/2, d.tokens
+	if tokens <= d.tokens {
+		return
+	}
 	if held {
 		dueAs = tokens - 1
 	}

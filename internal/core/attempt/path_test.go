@@ -73,6 +73,19 @@ func TestLatenessIsJudgedAtTheClient(t *testing.T) {
 	}
 }
 
+func TestAMovedAnswerIsLateIfItsGapPassesTheRecoveryGap(t *testing.T) {
+	for gapS, late := range map[float64]uint32{fleet.RecoveryGapS - 0.1: 0, fleet.RecoveryGapS + 0.1: 1} {
+		s := newSite(2, 1)
+		r := s.begin(attempt.Spec{})
+		s.reply(r, fleet.Admitted)
+		r.Delivered(s.nowS+0.1, 0, 1, 0, false)
+		r.Failed(s.nowS+0.2, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 1})
+		r.Delivered(s.nowS+0.1+gapS, 0, 2, 0, false)
+		r.Finished()
+		assert.Equal(t, late, s.Tally.Late, "after a gap of %v s", gapS)
+	}
+}
+
 func TestANewRequestPassesOverGatesThatLosePackets(t *testing.T) {
 	lossy := &attempt.Reply{Model: big, Loss: reach.LossReport{Gate: true}}
 	proposalsUntilRun := func(s *site) (proposals int) {
