@@ -3,16 +3,15 @@ package resume
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
@@ -30,9 +29,17 @@ const (
 	stall = DefaultNotice - DefaultNotice/looksPerNotice
 	// statusStalls is over the 20 s for which a router may withhold a new stream's status, and so its heartbeats.
 	statusStalls = 18
+	// soleNotices is how long the only address may answer no probe. It is longer than a balancer takes to pass over a hung router.
+	soleNotices = 4
+	// maxWholeBytes leaves room for what a gate adds to an engine's reply.
+	maxWholeBytes = chat.MaxReplyBytes + 1<<20
 )
 
-var errSilent = errors.New("the router has gone silent")
+var (
+	errSilent   = errors.New("the router has gone silent")
+	errTooLarge = fmt.Errorf("the reply is larger than the limit of %d MiB", chat.MaxReplyBytes>>20)
+	errCutReply = errors.New("the reply ended before its JSON did")
+)
 
 // attempt is one request to one router.
 type attempt struct {
@@ -45,12 +52,12 @@ type attempt struct {
 	stop  context.CancelCauseFunc
 
 	// reads is odd while a read waits for the router. A slow caller leaves it even.
-	reads atomic.Uint64
-	// written is set once the request has left, and open once a stream has begun.
-	written, open atomic.Bool
+	reads  atomic.Uint64
+	upload upload
+	// open is set once a stream has begun.
+	open atomic.Bool
 	// held is set once a live router has had the request for a while, and sent nothing.
 	held atomic.Bool
-	conn atomic.Pointer[net.Conn]
 }
 
 func (c *call) send(target *router) (*attempt, error) {
@@ -60,15 +67,15 @@ func (c *call) send(target *router) (*attempt, error) {
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		// An error cannot tell: net/http itself sends a keyed request again when a reused connection breaks.
 		c.sent.Store(true)
-		try.conn.Store(&info.Conn)
-	}, WroteRequest: func(httptrace.WroteRequestInfo) { try.written.Store(true) }}
+		try.upload.begin(info.Conn)
+	}, WroteRequest: func(httptrace.WroteRequestInfo) { try.upload.written.Store(true) }}
 	request, err := c.build(httptrace.WithClientTrace(try.ctx, trace), target)
 	if err != nil {
 		try.stop(err)
 		return nil, err
 	}
 	try.reads.Add(1)
-	go try.watch(c, c.look())
+	go try.watch(c)
 	try.response, err = c.base.RoundTrip(request) //nolint:bodyclose // close does
 	try.reads.Add(1)
 	if err == nil {
@@ -79,17 +86,33 @@ func (c *call) send(target *router) (*attempt, error) {
 		return try, nil
 	}
 	if err == nil {
-		try.whole, err = io.ReadAll(io.LimitReader(try, 2*chat.MaxAnswerBytes))
+		try.whole, err = try.readWhole()
 	}
 	err = try.explain(err)
 	try.close()
+	// An answer that is not streamed has no heartbeats to show that it was being worked on.
+	c.search.Kept = try.held.Load() && !c.streamed() || try.upload.long.Load()
 	if err != nil {
-		// An answer that is not streamed has no heartbeats to show that it was being worked on.
-		c.search.Kept = try.held.Load() && !gjson.GetBytes(c.body, "stream").Bool()
 		return nil, err
 	}
 	try.response.Body = io.NopCloser(bytes.NewReader(try.whole))
 	return try, nil
+}
+
+// readWhole reads a body that is not a stream. It never returns part of one without an error.
+func (a *attempt) readWhole() ([]byte, error) {
+	whole, err := io.ReadAll(io.LimitReader(a, maxWholeBytes+1))
+	isJSON := a.response.StatusCode == http.StatusOK && strings.HasPrefix(a.response.Header.Get("Content-Type"), "application/json")
+	switch {
+	case err != nil:
+		return nil, err
+	case len(whole) > maxWholeBytes:
+		return nil, errTooLarge
+	// Where no length was declared, a proxy can end half a body cleanly.
+	case isJSON && a.response.ContentLength < 0 && a.response.Body != http.NoBody && !json.Valid(whole):
+		return nil, errCutReply
+	}
+	return whole, nil
 }
 
 func (a *attempt) streaming() bool {
@@ -104,15 +127,14 @@ func (a *attempt) Read(into []byte) (int, error) {
 	began := time.Now()
 	n, err := a.response.Body.Read(into)
 	// Bytes that were waiting for a slow caller say nothing of the router now.
-	if n > 0 && !a.router.heard.Load() && time.Since(began) > time.Millisecond {
-		a.router.heard.Store(true)
+	if n > 0 && a.router.listening.Load() && time.Since(began) > time.Millisecond {
+		a.router.hear()
 	}
 	return n, err
 }
 
-func (a *attempt) watch(c *call, look time.Duration) {
-	look = max(look, time.Millisecond)
-	ticker := time.NewTicker(look)
+func (a *attempt) watch(c *call) {
+	ticker := time.NewTicker(c.look())
 	defer ticker.Stop()
 	// trustedAt is when there was last no reason to leave.
 	seen := a.reads.Load()
@@ -124,31 +146,73 @@ func (a *attempt) watch(c *call, look time.Duration) {
 		}
 		reads := a.reads.Load()
 		hurried := failover.Hurried(float64(c.waited()) / float64(c.notice))
-		quiet := reads == seen && reads%2 == 1
+		uploading := a.uploading(c)
+		quiet := reads == seen && reads%2 == 1 && !uploading
 		seen = reads
-		if !quiet || !a.written.Load() && !a.open.Load() {
-			heardAt, trustedAt = time.Now(), time.Now()
+		if !quiet || !a.upload.written.Load() && !a.open.Load() {
+			heardAt = time.Now()
 		}
-		period, timeout := a.router.pace(look, hurried)
+		if !quiet {
+			trustedAt = time.Now()
+		}
+		doublings := c.doublings()
+		period, timeout := a.router.pace(c.look(), doublings, hurried)
 		ticker.Reset(period)
-		if reads%2 == 0 || !quiet && !hurried {
+		if reads%2 == 0 || uploading || !quiet && !hurried {
 			continue
 		}
-		found := a.router.check(c.base, period/2, timeout)
+		found, _ := a.router.check(c.base, doublings, period/2, timeout)
+		if a.uploading(c) { // the probe waited behind it
+			heardAt, trustedAt = time.Now(), time.Now()
+			continue
+		}
 		// Behind a balancer, another router answers the probe. Leaving a slow router would only give it, or this process, more to do.
-		stalled := found == prompt && a.overdue(c, time.Since(heardAt), look)
+		stalled := found == prompt && a.overdue(c, time.Since(heardAt), c.look()<<doublings)
 		if !stalled && found != silent {
 			trustedAt = time.Now()
-			a.held.Store(a.held.Load() || time.Since(heardAt) > c.notice)
+			a.noteLive(c, time.Since(heardAt))
 		}
+		hung := found == silent && a.blamed(c, time.Since(trustedAt))
 		excused := c.stalls.excuses(time.Since(trustedAt), c.patience)
-		if (stalled || found == silent) && !excused && a.reads.Load() == seen {
-			a.stop(errSilent)
-			if found == silent {
-				a.hangUp()
-			}
+		if (stalled || hung) && !excused && a.reads.Load() == seen {
+			a.abandon(hung)
 		}
 	}
+}
+
+// abandon ends the try, and if its router is hung its connection too.
+func (a *attempt) abandon(hung bool) {
+	a.stop(errSilent)
+	if hung {
+		a.hangUp()
+	}
+}
+
+// uploading reports whether the router has taken more of the request since the last call.
+func (a *attempt) uploading(c *call) bool {
+	moved := !a.open.Load() && a.upload.moved(c.notice)
+	if moved {
+		a.router.hear()
+	}
+	return moved
+}
+
+// noteLive records that the router has answered a probe, after this try has had nothing for so long.
+func (a *attempt) noteLive(c *call, silence time.Duration) {
+	if silence <= c.notice {
+		return
+	}
+	a.held.Store(true)
+	// An answer that is not streamed has no event to show that the network is sound again.
+	if c.doublings() > 0 && time.Duration(a.router.took.Load()) < c.look() && !c.streamed() {
+		c.silences.Store(0)
+	}
+}
+
+// blamed reports whether probes that have gone unanswered for so long speak of this try's router. The only
+// address may be a balancer, which gave them to another. A stream that has begun is cheap to resume, so it takes no such risk.
+func (a *attempt) blamed(c *call, unanswered time.Duration) bool {
+	return len(c.routers) > 1 || a.open.Load() || a.resuming || unanswered >= soleNotices*c.notice
 }
 
 // overdue reports whether a live router would have sent a heartbeat in so long a silence.
@@ -161,13 +225,13 @@ func (a *attempt) overdue(c *call, silence, look time.Duration) bool {
 	case a.resuming:
 		return silence >= max(c.stall, 4*look)
 	}
-	return silence >= statusStalls*c.stall && gjson.GetBytes(c.body, "stream").Bool()
+	return silence >= statusStalls*c.stall && c.streamed()
 }
 
 // hangUp closes the connection, which under HTTP/2 a cancel does not. Left open, it would get
 // every later try and probe, and with its send buffer full even the cancel would wait for it.
 func (a *attempt) hangUp() {
-	if conn := a.conn.Load(); conn != nil {
+	if conn := a.upload.conn.Load(); conn != nil {
 		socket.HangUp(*conn)
 	}
 }

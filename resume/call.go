@@ -2,6 +2,7 @@ package resume
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,15 +11,24 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
+	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
-// codeBusy marks, in a Failover's cause, a 429 that holds for one router only.
-const codeBusy = "router_busy"
+const (
+	// codeBusy marks, in a Failover's cause, a 429 that holds for one router only.
+	codeBusy = "router_busy"
+	// codeProxy is given to an error that is not in a router's words: a proxy's, for a router that is down.
+	codeProxy = "engine_error"
+)
 
 // call is one request of the caller's, over all the routers that it tries.
 type call struct {
@@ -38,6 +48,10 @@ type call struct {
 	began  time.Time
 	// progressed is when the answer last grew, as a duration since began.
 	progressed atomic.Int64
+	// silences counts the times that routers were found silent, since one was last heard working on the answer.
+	silences atomic.Int32
+	// streamed reports whether the request asks for a stream.
+	streamed func() bool
 
 	// What the caller has been given.
 	lastID   []byte
@@ -50,7 +64,9 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	c.header.Set("Accept-Encoding", "identity") // events must be readable here
 	_, works := chat.EndpointAt(apiPath(request.URL.Path))
 	c.search.Works = works && request.Method == http.MethodPost
-	c.repeats = c.search.Works || request.Method == http.MethodGet || request.Method == http.MethodHead
+	reads := request.Method == http.MethodGet || request.Method == http.MethodHead || apiPath(request.URL.Path) == dialect.CountPath
+	c.repeats = c.search.Works || reads
+	c.streamed = sync.OnceValue(func() bool { return gjson.GetBytes(body, "stream").Bool() })
 	if c.search.Works && c.header.Get(chat.HeaderIdempotencyKey) == "" {
 		c.header.Set(chat.HeaderIdempotencyKey, chat.PrivateKeyPrefix+rand.Text())
 	}
@@ -67,17 +83,12 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 func (c *call) connect() (*attempt, error) {
 	var refused *attempt
 	for {
-		target := c.pick()
-		try, err := c.send(target)
+		try, err := c.tryNext()
 		if err == nil {
-			err = c.judge(try)
-			if err == nil {
-				return try, nil
-			}
-			refused = try
+			return try, nil
 		}
-		c.giveUp(target, err)
-		if c.mayGoOn() {
+		refused = cmp.Or(try, refused)
+		if c.mayGoOn(err) {
 			continue
 		}
 		if c.ctx.Err() != nil {
@@ -88,6 +99,22 @@ func (c *call) connect() (*attempt, error) {
 		}
 		return nil, err
 	}
+}
+
+// tryNext asks one more router. With an error it also returns the try, if that got a response.
+func (c *call) tryNext() (*attempt, error) {
+	target, err := c.pick()
+	if err != nil {
+		return nil, err
+	}
+	try, err := c.send(target)
+	if err == nil {
+		err = c.judge(try)
+	}
+	if err != nil {
+		c.leave(target, err)
+	}
+	return try, err
 }
 
 // judge returns why another router should be asked, or nil if this response is the outcome.
@@ -104,10 +131,18 @@ func (c *call) judge(try *attempt) error {
 	if busy {
 		failure.Code = codeBusy
 	}
-	if failure.Code == "engine_error" { // not a router's words: a proxy's, for a router that is down
+	if failure.Code == codeProxy {
 		failure.Message = http.StatusText(status)
 	}
 	return fmt.Errorf("status %d: %w", status, failure)
+}
+
+// leave records the end of a try that did not serve the call.
+func (c *call) leave(target *router, cause error) {
+	if errors.Is(cause, errSilent) {
+		c.silences.Add(1)
+	}
+	c.giveUp(target, cause)
 }
 
 // giveUp records that target did not serve the call.
@@ -140,17 +175,22 @@ func (c *call) missOf(cause error) failover.Miss {
 		return failover.Full
 	case reply.Refusal():
 		return failover.Unavailable
+	case reply.Code == codeProxy:
+		return failover.Dropped
 	}
-	return failover.Erred
+	return failover.Interruption(reply.Message)
 }
 
 // mayGoOn reports whether to try another router, after any pause that is due.
-func (c *call) mayGoOn() bool {
+func (c *call) mayGoOn(cause error) bool {
+	if errors.Is(cause, errTooLarge) || errors.Is(cause, sse.ErrTooLarge) { // every router would send the same
+		return false
+	}
 	if c.stalls.starved(time.Now()) { // its tries may be failing only for their own slowness
 		c.search.PatienceS = starvedFactor * c.patience.Seconds()
 	}
 	pauseS, goOn := c.search.Next(time.Since(c.began).Seconds(), mathrand.Float64())
-	if !goOn || !c.repeats || c.ctx.Err() != nil {
+	if !goOn || !c.repeats && c.sent.Load() || c.ctx.Err() != nil {
 		return false
 	}
 	select {
@@ -163,6 +203,7 @@ func (c *call) mayGoOn() bool {
 
 func (c *call) progress() {
 	c.search.Progressed()
+	c.silences.Store(0)
 	c.progressed.Store(int64(time.Since(c.began)))
 }
 

@@ -1,6 +1,8 @@
 package resume
 
 import (
+	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -23,9 +25,25 @@ func (t *Transport) Proxy(log *slog.Logger) http.Handler {
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.Out = proxied.Out.WithContext(WithTrace(proxied.Out.Context(), observe))
 		},
+		ModifyResponse: func(response *http.Response) error {
+			response.Body = endAtErrorEvent{response.Body}
+			return nil
+		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			// Once work may have started, failures are responses.
 			dialect.WriteError(w, apiPath(r.URL.Path), chat.Unavailable(err.Error(), time.Second))
 		},
 	}
+}
+
+// endAtErrorEvent ends a body after its error event, as a router does. If the
+// connection were aborted, some clients would drop what they had not yet read, and the reason with it.
+type endAtErrorEvent struct{ io.ReadCloser }
+
+func (b endAtErrorEvent) Read(into []byte) (int, error) {
+	n, err := b.ReadCloser.Read(into)
+	if _, told := errors.AsType[toldError](err); told {
+		return n, io.EOF
+	}
+	return n, err
 }

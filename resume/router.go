@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,15 +20,28 @@ type router struct {
 	base url.URL
 	// failed is set from a failure until the router answers a probe, and distant while it says that it is.
 	failed, distant atomic.Bool
-	// heard is set when any answer gets bytes from the router.
-	heard atomic.Bool
+	// heard goes up when the router sends or takes any request's bytes, but only once each time that a probe sets listening.
+	heard     atomic.Uint64
+	listening atomic.Bool
 	// took is the duration of the last probe.
 	took atomic.Int64
 
-	probing  sync.Mutex
+	// checks has a prober for each doubling of the timeout, so that no request waits for a more patient one's probe, or takes a hastier one's verdict.
+	checks   [maxDoublings + 1]prober
+	rechecks prober
+}
+
+// prober sends one probe at a time, and keeps what the last one found.
+type prober struct {
+	// turn is a lock. Unlike a mutex, it lets fake time pass in tests.
+	turn     chan struct{}
 	probedAt time.Time
 	verdict  verdict
+	// cause is why the verdict is silent.
+	cause error
 }
+
+func (p *prober) done() { <-p.turn }
 
 // verdict is what a probe found.
 type verdict int
@@ -47,7 +59,12 @@ func newRouter(address string) (*router, error) {
 		return nil, fmt.Errorf("router %q: write it like http://127.0.0.1:8080", address)
 	}
 	base.Path = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/v1")
-	return &router{name: address, base: *base}, nil
+	r := &router{name: address, base: *base}
+	r.rechecks.turn = make(chan struct{}, 1)
+	for i := range r.checks {
+		r.checks[i].turn = make(chan struct{}, 1)
+	}
+	return r, nil
 }
 
 func (r *router) at(path, query string) *url.URL {
@@ -60,63 +77,75 @@ func (r *router) noteAdvice(response *http.Response) {
 	r.distant.Store(response.Header.Get(chat.HeaderDistant) != "")
 }
 
+func (r *router) hear() {
+	r.listening.Store(false)
+	r.heard.Add(1)
+}
+
 // pace gives the time between a watch's looks, and its probes' timeout.
-func (r *router) pace(look time.Duration, hurried bool) (period, timeout time.Duration) {
+func (r *router) pace(look time.Duration, doublings int, hurried bool) (period, timeout time.Duration) {
 	period, timeout = look, probeLooks*look
 	if hurried {
 		period = look / 2
 		timeout = min(timeout, look+hurriedTrips*cmp.Or(time.Duration(r.took.Load()), look))
 	}
-	return period, timeout
+	return period, timeout << doublings
 }
 
 // check probes the router, which tells a hung router from a slow
 // answer. Callers share a verdict that is no older than fresh, so a thousand quiet streams cost one probe.
-func (r *router) check(base http.RoundTripper, fresh, timeout time.Duration) verdict {
-	r.probing.Lock()
-	defer r.probing.Unlock()
-	if time.Since(r.probedAt) > fresh {
-		r.probe(base, timeout)
+func (r *router) check(base http.RoundTripper, doublings int, fresh, timeout time.Duration) (verdict, error) {
+	p := &r.checks[doublings]
+	p.turn <- struct{}{}
+	defer p.done()
+	if time.Since(p.probedAt) > fresh {
+		r.probe(p, base, timeout)
 	}
-	return r.verdict
+	return p.verdict, p.cause
 }
 
 // recheck probes a failed router in the background, so that no request has to find out whether it is back.
 func (r *router) recheck(base http.RoundTripper, period time.Duration) {
-	if !r.probing.TryLock() {
+	p := &r.rechecks
+	select {
+	case p.turn <- struct{}{}:
+	default:
 		return
 	}
-	if time.Since(r.probedAt) < period {
-		r.probing.Unlock()
+	if time.Since(p.probedAt) < period {
+		p.done()
 		return
 	}
 	go func() {
-		defer r.probing.Unlock()
-		r.probe(base, period)
+		defer p.done()
+		r.probe(p, base, period)
 	}()
 }
 
-func (r *router) probe(base http.RoundTripper, timeout time.Duration) {
+func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request := &http.Request{Method: http.MethodGet, URL: r.at("/readyz", ""), Header: http.Header{}}
 	began := time.Now()
-	r.heard.Store(false)
+	heard := r.heard.Load()
+	r.listening.Store(true)
 	response, err := base.RoundTrip(request.WithContext(ctx))
-	r.probedAt = time.Now()
-	took := r.probedAt.Sub(began)
+	p.probedAt, p.cause = time.Now(), nil
+	took := p.probedAt.Sub(began)
 	r.took.Store(int64(took))
 	switch {
 	case err == nil && took < timeout/2:
-		r.verdict = prompt
+		p.verdict = prompt
 	case err == nil:
-		r.verdict = slow
+		p.verdict = slow
 	// A router that still sends other answers is not hung. And a timeout that came late was this process's own stall.
-	case ctx.Err() != nil && (r.heard.Load() || took > timeout+timeout/2):
-		r.verdict = slow
+	case ctx.Err() != nil && (r.heard.Load() != heard || took > timeout+timeout/2):
+		p.verdict = slow
 		return
+	case ctx.Err() != nil:
+		p.verdict, p.cause = silent, errSilent
 	default:
-		r.verdict = silent
+		p.verdict, p.cause = silent, err
 	}
 	// A router that is draining is not ready for new requests, but will finish those it has.
 	r.failed.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)

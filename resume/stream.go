@@ -19,6 +19,11 @@ const drainTimeout = 20 * time.Millisecond
 
 var errCutShort = errors.New("the stream ended before the answer did")
 
+// toldError ends a stream whose last event has given the same error.
+type toldError struct{ error }
+
+func (e toldError) Unwrap() error { return e.error }
+
 // stream is a response body that goes on from router to router.
 type stream struct {
 	*call
@@ -75,6 +80,7 @@ func (s *stream) next() error {
 	}
 	if event.Comment { // the caller may have an idle timeout of its own
 		s.search.Kept = true
+		s.silences.Store(0)
 		s.ready.WriteString(chat.Heartbeat)
 		return nil
 	}
@@ -106,7 +112,7 @@ func (s *stream) takeError(event sse.Event) error {
 	if failure.Code == chat.CodeInterrupted {
 		return failure
 	}
-	s.stop(sse.Append(nil, nil, event.Data), failure)
+	s.stop(sse.Append(nil, nil, event.Data), toldError{failure})
 	return nil
 }
 
@@ -121,8 +127,8 @@ func (s *stream) finish(done sse.Event) {
 func (s *stream) failOver(cause error) {
 	s.try.close()
 	s.tail = s.tail[:0]
-	s.giveUp(s.try.router, cause)
-	if !s.unmarked && s.mayGoOn() {
+	s.leave(s.try.router, cause)
+	if !s.unmarked && s.mayGoOn(cause) {
 		var try *attempt
 		try, cause = s.connect()
 		if cause == nil && try.streaming() {
@@ -138,7 +144,7 @@ func (s *stream) failOver(cause error) {
 		return
 	}
 	err := fmt.Errorf("the answer could not be finished: %w", cause)
-	s.stop(chat.Failed("%v", err).Event(), err)
+	s.stop(chat.Failed("%v", err).Event(), toldError{err})
 }
 
 // stop gives the caller its last bytes, and then end.

@@ -47,6 +47,15 @@ func Undelivered(conn net.Conn) (holds bool, stalled time.Duration) {
 	return info.Notsent_bytes > 0 || info.Unacked > 0, time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
 }
 
+// AcknowledgedBytes is how much a TCP connection's peer has acknowledged in all, or 0 if that is unknown.
+func AcknowledgedBytes(conn net.Conn) uint64 {
+	info := tcpInfo(conn)
+	if info == nil {
+		return 0
+	}
+	return info.Bytes_acked
+}
+
 // LimitUnsent keeps a TCP connection from holding more than about PartBytes beyond what its peer has room for. Otherwise Linux takes
 // megabytes, and wakes the writer only once a third of them has gone, so that a slow reader looks like one that has stopped.
 func LimitUnsent(conn net.Conn) {

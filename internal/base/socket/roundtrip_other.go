@@ -16,6 +16,9 @@ func Packets(net.Conn) (sent, resent uint32, ok bool) { return 0, 0, false }
 // Undelivered has figures only on Linux.
 func Undelivered(net.Conn) (holds bool, stalled time.Duration) { return false, 0 }
 
+// AcknowledgedBytes has figures only on Linux.
+func AcknowledgedBytes(net.Conn) uint64 { return 0 }
+
 // LimitUnsent matters only on Linux.
 func LimitUnsent(net.Conn) {}
 

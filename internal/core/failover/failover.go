@@ -2,7 +2,12 @@
 // Package resume and the virtual drill's clients both use it.
 package failover
 
-import "slices"
+import (
+	"slices"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+)
 
 // maxDeclines ends a round. With a pool down every router says 503, and asking all would multiply the site's load.
 const maxDeclines = 3
@@ -40,7 +45,20 @@ const (
 	Unavailable
 	// Erred is any other error that another router may not repeat.
 	Erred
+	// Dropped is an error that is no verdict on the answer: the router stopped or was cut off, or a balancer lost it.
+	Dropped
 )
+
+// StoppedReason is what a router says of the answers that are still open when it stops.
+const StoppedReason = "the router stopped before the answer ended"
+
+// Interruption returns the miss for the reason with which a router interrupted an answer.
+func Interruption(reason string) Miss {
+	if reason == StoppedReason || strings.HasPrefix(reason, attempt.CutOffReason) {
+		return Dropped
+	}
+	return Erred
+}
 
 // Search is one request's way through the routers, since its answer last made progress.
 type Search struct {
@@ -48,7 +66,7 @@ type Search struct {
 	NoticeS, PatienceS float64
 	// Works is set for a request that starts work, and InDoubt once any try may have started it.
 	Works, InDoubt bool
-	// Kept is set when the latest try has had a heartbeat, or has waited at a live router for an answer that is not streamed.
+	// Kept is set when the latest try has had a heartbeat, has been long in sending, or has waited at a live router for an answer that is not streamed.
 	Kept bool
 
 	tried []int
@@ -58,6 +76,10 @@ type Search struct {
 	stalledS         float64
 	// metFailure is set by any miss but Busy.
 	metFailure bool
+	// gaveUp is set once a router has kept the request, and then found no way to finish it.
+	gaveUp bool
+	// unanswered is whether the latest miss was no router's reply, and overtime is set for the one try after patience.
+	unanswered, overtime bool
 }
 
 // Stalled reports whether any router has missed since the last progress.
@@ -69,9 +91,6 @@ func (s *Search) TurnedAway() bool { return s.stalled && !s.metFailure }
 
 // Tried reports whether a router has missed in this round.
 func (s *Search) Tried(router int) bool { return slices.Contains(s.tried, router) }
-
-// Rounds counts the fruitless rounds.
-func (s *Search) Rounds() int { return s.rounds }
 
 // Settles reports whether a miss is the request's outcome, with no other router asked.
 // A refusal says that no work has started, so it cannot be the outcome of a request in doubt.
@@ -86,11 +105,15 @@ func (s *Search) Missed(nowS float64, router int, miss Miss) {
 		s.declined++
 	}
 	// Patience is for a broken answer, so a refusal before it began uses none.
-	firstBreak := s.Works && !s.InDoubt && (miss == Broken || miss == Erred)
-	// Nor does the time that a router spent working on it, unless that router then gave up.
-	if firstBreak || !s.stalled || s.Kept && miss == Broken {
-		s.stalled, s.stalledS = true, nowS
+	firstBreak := s.Works && !s.InDoubt && (miss == Broken || miss >= Erred)
+	// Nor does the time that a router spent working on it. Of those that then give up only the
+	// first is taken to have worked, or an answer with no instance left would wait for ever.
+	givesUp := s.Kept && miss != Broken && miss != Dropped
+	worked := s.Kept && (!givesUp || !s.gaveUp)
+	if firstBreak || !s.stalled || worked {
+		s.stalled, s.stalledS, s.overtime = true, nowS, false
 	}
+	s.gaveUp, s.unanswered = s.gaveUp || givesUp, miss < Busy
 	s.InDoubt, s.Kept = s.InDoubt || firstBreak, false
 }
 
@@ -99,7 +122,10 @@ func (s *Search) Missed(nowS float64, router int, miss Miss) {
 func (s *Search) Next(nowS, draw float64) (pauseS float64, goOn bool) {
 	switch {
 	case nowS-s.stalledS > s.PatienceS:
-		return 0, false
+		// A router may have come back while the last one kept silent.
+		goOn, s.overtime = s.InDoubt && s.unanswered && !s.overtime, true
+		s.tried, s.declined = s.tried[:0], 0
+		return 0, goOn
 	case len(s.tried) < s.Routers && s.declined < maxDeclines:
 		return 0, true
 	case !s.InDoubt:
@@ -113,4 +139,5 @@ func (s *Search) Next(nowS, draw float64) (pauseS float64, goOn bool) {
 // Progressed says that the answer has begun, or grown, and starts the search afresh.
 func (s *Search) Progressed() {
 	s.InDoubt, s.tried, s.declined, s.rounds, s.stalled = true, s.tried[:0], 0, 0, false
+	s.gaveUp = false
 }

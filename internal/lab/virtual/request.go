@@ -131,11 +131,12 @@ func (r *request) leave(c *call) {
 // answered takes the end of a call.
 func (r *request) answered(end attempt.End) {
 	from := r.call.router
+	r.search.Kept = end.Outcome == attempt.Interrupted && r.call.Accepted()
 	if r.world.run.PlannedFaults == 0 { // so no late reply or timeout is still to come for the call
 		r.world.spareCalls = append(r.world.spareCalls, r.call)
 	}
 	r.call, r.Code, r.Error = nil, 0, ""
-	miss := failover.Erred
+	var miss failover.Miss
 	switch end.Outcome {
 	case attempt.Completed:
 		r.end(record.Completed)
@@ -153,6 +154,7 @@ func (r *request) answered(end attempt.End) {
 		r.Code = http.StatusServiceUnavailable
 		r.Error = end.Refusal.String()
 	case attempt.Interrupted:
+		miss = failover.Interruption(end.Reason)
 		r.Code, r.Error = http.StatusBadGateway, end.Reason
 	case attempt.Rejected:
 		r.Code, r.Error = http.StatusBadRequest, "context"

@@ -35,12 +35,15 @@ func (r *Received) Add(data []byte) {
 	}
 }
 
-// Body returns the request with what has been received.
+// Body returns the request with as much of what has been received as fits.
 func (r *Received) Body(request []byte) []byte {
 	body := appendMember(openWithoutReceived(request), `"`+ReceivedField+`"`, string(quote(string(r.content))))
+	if len(body) >= maxRepeatBytes { // the gate that has the answer needs no text
+		return append(openWithoutReceived(request), '}')
+	}
 	// Reasoning can start again, so it is not worth a body that is too large.
 	reasoning := quote(string(r.reasoning))
-	if len(r.reasoning) > 0 && len(body)+len(reasoning)+2*len(ReceivedReasoningField) < MaxBodyBytes {
+	if len(r.reasoning) > 0 && len(body)+len(reasoning)+2*len(ReceivedReasoningField) < maxRepeatBytes {
 		body = appendMember(body, `"`+ReceivedReasoningField+`"`, string(reasoning))
 	}
 	return append(body, '}')

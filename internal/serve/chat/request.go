@@ -97,9 +97,6 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		o = newOutline(body)
 		defer o.release()
 	}
-	if len(body) > MaxBodyBytes {
-		return nil, tooLarge()
-	}
 	request := &Request{
 		Endpoint:     e,
 		prompts:      1,
@@ -129,6 +126,9 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	request.prefilled = prompt.prefilled
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {
 		request.Body = append(openWithoutReceived(body), '}')
+	}
+	if len(request.Body) > MaxBodyBytes {
+		return nil, tooLarge()
 	}
 	return request, nil
 }
@@ -166,7 +166,7 @@ type Fields map[string]gjson.Result
 // fields checks that the text is a JSON object within the limits. The result points into the full text.
 func (o *outline) fields() (Fields, *Error) {
 	body := o.full
-	if len(body) > MaxBodyBytes {
+	if len(body) > maxRepeatBytes {
 		return nil, tooLarge()
 	}
 	if !utf8.Valid(body) {

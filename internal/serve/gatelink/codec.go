@@ -23,7 +23,7 @@ const (
 )
 
 // MaxReplyBytes is the largest answer that can be sent in one piece. It holds 2,048 embeddings of 4,096 dimensions, as floats.
-const MaxReplyBytes = 4 * chat.MaxAnswerBytes
+const MaxReplyBytes = chat.MaxReplyBytes
 
 var errMalformed = errors.New("malformed message")
 

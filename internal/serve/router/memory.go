@@ -105,7 +105,7 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 		return nil, c.refuseFor(w, fleet.RefusedBusy, "this router is near its limit of open files: use another, or raise the limit")
 	}
 	declared := int(r.ContentLength)
-	if declared < 0 || declared > chat.MaxBodyBytes {
+	if declared < 0 || r.ContentLength > chat.BodyLimit(r) {
 		declared = 0 // it is charged as it comes, or ReadBody turns it down
 	}
 	if !c.request.Try(c.fixedBytes + readingCopies*declared) {
