@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -184,6 +185,28 @@ func TestChangingTheMembersTakesARecovery(t *testing.T) {
 		c.startAll()
 		c.crash(leader, followers[0])
 		assert.Equal(t, []string{"a"}, c.ids(c.leader(five...)))
+	})
+}
+
+func TestTheDataOfAMemberThatIsRemovedCanBeReadAndKept(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		c.crash(followers[0])
+		c.submit(leader, "a")
+		c.crash(c.names...)
+		c.names = followers[:1]
+
+		seen, err := Inspect(c.config(leader))
+		require.NoError(t, err)
+		assert.Len(t, seen.State.Commands, 1)
+		_, err = Recover(c.config(leader))
+		assert.ErrorContains(t, err, "copy its directory")
+		c.wipe(followers[0])
+		require.NoError(t, os.CopyFS(c.config(followers[0]).Dir, os.DirFS(c.config(leader).Dir)))
+		_, err = Recover(c.config(followers[0]))
+		require.NoError(t, err)
+		c.startAll()
+		assert.Equal(t, []string{"a"}, c.ids(followers[0]))
 	})
 }
 

@@ -83,6 +83,9 @@ type joined struct {
 
 // Open reads the member's directory, creating it if need be, and joins the others in the background.
 func Open(cfg Config) (*Ledger, error) {
+	if err := cfg.checkVotes(); err != nil {
+		return nil, err
+	}
 	store, err := lockStore(&cfg)
 	if err != nil {
 		return nil, err
@@ -251,6 +254,13 @@ func (l *Ledger) Calls() net.Listener { return l.peers.calls }
 // Call connects to another member's Calls.
 func (l *Ledger) Call(ctx context.Context, name string) (net.Conn, error) {
 	return l.peers.dial(ctx, name, kindCall)
+}
+
+func (c Config) checkVotes() error {
+	if !slices.Contains(c.Members, c.Name) {
+		return fmt.Errorf("%q is not among the voting controllers %v", c.Name, c.Members)
+	}
+	return nil
 }
 
 func (c Config) others() []string {

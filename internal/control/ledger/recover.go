@@ -22,7 +22,7 @@ type Contents struct {
 	State      command.State
 }
 
-// Inspect reads a stopped member's data. Only cfg's Name, Members, Dir and Log are used.
+// Inspect reads a stopped member's data, even if it is no longer among the members. Only cfg's Dir and Log are used.
 func Inspect(cfg Config) (Contents, error) {
 	return withStopped(cfg, func(*store) error { return nil })
 }
@@ -32,6 +32,9 @@ func Inspect(cfg Config) (Contents, error) {
 // that the new leader's plans outrank any that the lost members sent, and the
 // generation, so that those members cannot come back with their old data.
 func Recover(cfg Config) (Contents, error) {
+	if err := cfg.checkVotes(); err != nil {
+		return Contents{}, fmt.Errorf("%w: to keep its data, copy its directory to one that is, and recover there", err)
+	}
 	return withStopped(cfg, func(s *store) error {
 		own := s.position()
 		now := cfg.Clock.UTC()

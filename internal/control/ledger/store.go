@@ -50,12 +50,9 @@ type store struct {
 	timer writeTimer
 }
 
-// lockStore returns a store that has read nothing yet. It also checks cfg, and sorts its members.
+// lockStore returns a store that has read nothing yet. It also sorts cfg's members.
 func lockStore(cfg *Config) (*store, error) {
 	cfg.Members = slices.Compact(slices.Sorted(slices.Values(cfg.Members)))
-	if !slices.Contains(cfg.Members, cfg.Name) {
-		return nil, fmt.Errorf("%q is not among the voting controllers %v", cfg.Name, cfg.Members)
-	}
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
