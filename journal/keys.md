@@ -1,5 +1,7 @@
 # Running a keyed request once
 
+This is the design up to 0.4.0. [Sealing an answer](sealing-answers.md) has what replaced its stand-ins and its guesses about readers.
+
 ## The problem
 
 Routers keep nothing, yet a repeat sent to any of them must find the first run, and two copies sent at once must not both start. The

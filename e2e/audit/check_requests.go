@@ -135,6 +135,9 @@ func (c *checker) checkOutcome(name string, request *Request, answer *Answer, fa
 	// A documented limit, which only the resume package removes. A stopping gate does not wait for a client that is away.
 	brokeInHeldOutput := request.CallTokens > 0 && request.Client != Official && len(answer.Tries) > 1 && answer.Arguments != "" &&
 		strings.HasPrefix(answer.Error, "answer_failed")
+	// A finished answer is in one gate's memory. If that is killed, an error is the only way not to give another.
+	keeperKilled := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Gate && f.Kind == kill && f.FromS < answer.ToS }) &&
+		strings.Contains(answer.Error, "has had its answer, but the machine that kept the text has lost it")
 	switch {
 	case answer.Outcome == Lost:
 		c.breach("lost", "%s: %s", name, answer.Error)
@@ -144,6 +147,8 @@ func (c *checker) checkOutcome(name string, request *Request, answer *Answer, fa
 		c.Counts["ended by a dead pool"]++
 	case answer.Outcome == Failed && machineFailed && brokeInHeldOutput:
 		c.Counts["held output, cut by a double fault"]++
+	case answer.Outcome == Failed && keeperKilled:
+		c.Counts["repeat of an answer that died with its gate"]++
 	case answer.Outcome == Failed:
 		c.breach("failed", "%s: %s", name, answer.Error)
 	case answer.Outcome == Refused && answer.Reasoning+answer.Text != "":
@@ -254,11 +259,11 @@ func (c *checker) checkWork(request *Request, starts []Start, rerunsAllowed int)
 	restarts := first.Restarts + last.Restarts
 	c.Counts["reasoning started again"] += min(restarts, 1)
 	switch {
+	case differ:
+		c.breach("two_answers", "%s: %v and %v", name, first.IDs, last.IDs)
 	case rerunsAllowed > 0 && len(starts) <= 1:
 	case len(starts) > 1 && len(starts) <= 1+rerunsAllowed:
 		c.Counts["moved by a fault"]++
-	case differ && rerunsAllowed == 0:
-		c.breach("two_answers", "%s: %v and %v", name, first.IDs, last.IDs)
 	case restarts > 0 && len(c.Starts) > 0 && len(starts) < 2:
 		c.breach("needless_restart", "%s", name)
 	case len(starts) > 1 && request.stayedAway() && request.AwayS > unreadS:

@@ -210,6 +210,12 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 			h.Faults, h.Starts[0].AtS = []Fault{{Span{-4.5, 9}, pause, Sim, 1}}, 2.6
 			a.Chunks, a.ToS = []Chunk{{2.7, 0}, {2.75, 1}, {2.8, 2}}, 2.8
 		}},
+		{"twins differ after their machine died", "two_answers", func(h *History, q *Request, a *Answer) {
+			twin := *a
+			twin.IDs = []string{"b"}
+			q.Answers = append(q.Answers, &twin)
+			h.Faults, h.Starts = []Fault{{Span{1.12, 2}, kill, Gate, 0}}, append(h.Starts, Start{1.13, 1, 1, "large"})
+		}},
 		{"twins differ", "two_answers", func(_ *History, q *Request, a *Answer) {
 			twin := *a
 			twin.IDs = []string{"b"}

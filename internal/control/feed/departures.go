@@ -58,6 +58,15 @@ func (n *names) departed(nowS, ledSinceS float64, gate string) bool {
 	return nowS-holder.heardAtS > stoppedS || holder.about.Answers == 0 && (holder.leaving() || holder.aboutAtS > retiredAtS+barredS)
 }
 
+// retiredByOrder reports whether a gate has been retired, unless it is also stopping for good.
+func (n *names) retiredByOrder(gate string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	holder := n.holders[nodeName{name: gate}]
+	_, retired := n.retiredAtS[gate]
+	return retired && (holder == nil || !holder.leaving())
+}
+
 // Claim keeps a name for the gate with this key, or says why another node may have it.
 func (l *Lead) Claim(name string, key []byte) error {
 	n, nowS := l.names, l.hub.Clock.NowS()

@@ -48,7 +48,7 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	l.heardTooFewAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate string, boot uint64) bool {
 		return !standsIn && l.names.holds(gate, boot)
-	}}
+	}, retired: l.names.retiredByOrder}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup
 	revising.Go(func() { h.Clock.Every(ctx, reviseS, l.revise) })
@@ -95,6 +95,7 @@ func (l *Lead) revise() {
 		l.members.revise(nil, 1)
 		return
 	}
+	l.members.settle(nowS)
 	patience := 1
 	if held.Plan.Cut != nil {
 		patience = cutPatience

@@ -25,13 +25,46 @@ type members struct {
 	log *slog.Logger
 	// holds says whether a process speaks for a gate's name.
 	holds func(gate string, boot uint64) bool
+	// retired, if set, says whether a gate that is gone was retired, and has not stopped for good by itself.
+	retired func(gate string) bool
 	// next is the roster for the next plan.
 	next atomic.Pointer[packedRoster]
 
 	revising sync.Mutex // held for the whole of a revision, which is slow on a large fleet
+	// seen has the roster's recent revisions, oldest first. revising guards it.
+	seen []seenRevision
 
 	mu      sync.Mutex
 	joining map[uint64]declared
+}
+
+// seenRevision is a revision of the roster that had been made by atS.
+type seenRevision struct {
+	revision uint64
+	atS      float64
+}
+
+// settle takes the changes that are older than plan.SettleS out of the roster.
+// It does so only when the last change is that old, or the first twice so, to spare revisions.
+func (m *members) settle(nowS float64) {
+	m.revising.Lock()
+	defer m.revising.Unlock()
+	current := m.next.Load()
+	if current == nil || len(current.Changes) == 0 {
+		return
+	}
+	latest := current.Changes[len(current.Changes)-1].Revision
+	if len(m.seen) == 0 || m.seen[len(m.seen)-1].revision < latest {
+		m.seen = append(m.seen, seenRevision{latest, nowS})
+	}
+	recent := slices.IndexFunc(m.seen, func(seen seenRevision) bool { return nowS < seen.atS+plan.SettleS })
+	if recent < 0 {
+		recent = len(m.seen)
+	} else if nowS < m.seen[0].atS+2*plan.SettleS {
+		return
+	}
+	m.next.Store(packRoster(current.Settle(m.seen[recent-1].revision)))
+	m.seen = m.seen[recent:]
 }
 
 func (m *members) declare(gates []declared) {
@@ -107,16 +140,22 @@ func (m *members) takeJoining(current *packedRoster) []plan.Gate {
 }
 
 func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int) plan.Roster {
-	var leaving []string
+	var leaving, retiring []string
 	var staying []plan.Gate
 	usedSlots := 0
 	for _, member := range roster.Members {
 		if gone(member.Name) {
+			if m.retired != nil && m.retired(member.Name) {
+				retiring = append(retiring, member.Name)
+			}
 			leaving = append(leaving, member.Name)
 			continue
 		}
 		staying = append(staying, member.Gate)
 		usedSlots += len(member.Instances)
+	}
+	if len(retiring) > 0 {
+		roster = roster.Retire(retiring...)
 	}
 	if len(leaving) > 0 {
 		roster = roster.Leave(leaving...)
@@ -124,7 +163,9 @@ func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int
 	}
 	if roster.SlotCount-usedSlots > patience*max(usedSlots, minUnusedSlots) {
 		m.log.Info("renumbering the fleet", "slots", roster.SlotCount, "used", usedSlots)
+		changes := roster.Changes
 		roster = plan.Roster{Numbering: newNumbering(), Revision: roster.Revision}.Join(staying...)
+		roster.Changes = changes
 	}
 	return roster
 }

@@ -34,6 +34,7 @@ type rosterBody struct {
 	SlotCount           int
 	Kinds               []plan.Instance
 	Members             []memberBody
+	Changes             []plan.Change `cbor:",omitempty"`
 }
 
 type memberBody struct {
@@ -43,7 +44,7 @@ type memberBody struct {
 }
 
 func packRoster(roster plan.Roster) *packedRoster {
-	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount}
+	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
 	kinds := kindTable{}
 	for _, member := range roster.Members {
 		entry := memberBody{Member: member}
@@ -86,7 +87,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 	if err := checkFormat(body.Format, format); err != nil {
 		return nil, err
 	}
-	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount}
+	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {

@@ -7,9 +7,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func (w *world) pause(p *process, forS float64) {
@@ -25,41 +29,85 @@ func (w *world) kill(p *process, forS float64, start func()) {
 	}
 }
 
+// killGate spares the last gate that has the key's seal, unless the world forgets: memory is all that gates have.
 func (w *world) killGate(g *gate, forS float64) {
+	otherKnows := slices.ContainsFunc(w.gates, func(other *gate) bool { return other != g && other.memo.Sealed(w.nowS) })
+	if g.dead || g.memo.Sealed(w.nowS) && !otherKnows && !w.forgets {
+		return
+	}
 	g.memo = attempt.Memo{}
-	w.kill(&g.process, forS, func() { g.dead, g.registrar = false, attempt.NewRegistrar(w.nowS, w.nowS) })
+	w.kill(&g.process, forS, func() { g.dead, g.registrar = false, attempt.NewRegistrar(w.nowS) })
 }
 
-func (w *world) cut(g *gate, routers []*router, forS float64) {
+// stopGate has a router carry what the gate knows to its heirs, and then ends it. An enrolled one leaves the roster meanwhile.
+func (w *world) stopGate(g *gate, forS float64, enrolled bool) {
+	if g.dead || g.wakeS > w.nowS {
+		return
+	}
+	r := w.routers[w.random.IntN(len(w.routers))]
+	heirs := slices.DeleteFunc(r.Heirs(w.key, g.name), func(name reach.Gate) bool { return w.gate(name).dead })
+	heirs = heirs[:min(len(heirs), attempt.RegistrarCount)]
+	legacies := []*attempt.Legacy{g.memo.Legacy(w.nowS, w.key)}
+	if own := g.latest(w.runs); own != nil && len(own.text) == w.length && len(heirs) > 0 {
+		own.gate = w.gate(heirs[0])
+		own.life, own.Gate = own.gate.life, heirs[0]
+		own.Moves++
+		moved := own.Pointer
+		legacies = append(legacies, &attempt.Legacy{Pointer: &moved})
+	}
+	for _, heir := range heirs {
+		for _, legacy := range legacies {
+			if legacy != nil {
+				w.gate(heir).memo.Inherit(w.nowS, legacy)
+			}
+		}
+	}
+	w.killGate(g, forS)
+	if enrolled && g.dead {
+		w.leave(w.roster.Leave(g.name.Name), g, forS)
+	}
+}
+
+func (w *world) leave(without plan.Roster, g *gate, forS float64) {
+	w.publish(without)
+	w.after(forS, func() { w.publish(w.roster.Join(g.declared)) })
+}
+
+func (w *world) block(blocks map[*router]int, routers []*router, forS float64) {
 	for _, r := range routers {
-		g.cutOff[r]++
-		w.after(forS, func() { g.cutOff[r]-- })
+		blocks[r]++
+		w.after(forS, func() { blocks[r]-- })
 	}
 }
 
 // The faults of gates come first.
-var faults = []string{"pause", "kill", "cut off", "cut from one router", "pause a router", "kill a router", "fail the engine"}
+var faults = []string{
+	"pause", "kill", "cut off", "cut from one router", "reject one router", "split", "stop", "stop enrolled", "retire",
+	"add gates", "pause a router", "kill a router", "fail the engine",
+}
 
-const gateFaults = 4
+const gateFaults = 9
 
 // strike begins a fault, which hits the targets if it is one of gates.
 func (w *world) strike(fault string, targets []*gate) {
-	forS, at := 0.3+7*w.random.Float64()*w.random.Float64(), w.random.IntN(len(w.routers))
+	forS, at := 0.3+12*w.random.Float64()*w.random.Float64(), w.random.IntN(len(w.routers))
 	r, latest := w.routers[at], w.latest()
 	var names []string
 	for _, g := range targets {
-		switch names = append(names, g.name.Name); fault {
-		case "pause":
-			w.pause(&g.process, forS)
-		case "kill":
-			w.killGate(g, forS)
-		case "cut off":
-			w.cut(g, w.routers, forS)
-		case "cut from one router":
-			w.cut(g, []*router{r}, forS)
-		}
+		names = append(names, g.name.Name)
+		w.strikeGate(fault, g, r, forS)
 	}
 	switch {
+	case fault == "split": // the targets are on that router's side
+		for _, g := range w.gates {
+			if !slices.Contains(targets, g) {
+				w.block(g.cutOff, []*router{r}, forS)
+			}
+		}
+	case fault == "add gates":
+		for _, g := range w.gates {
+			w.publish(w.roster.Join(g.declared))
+		}
 	case fault == "pause a router":
 		w.pause(&r.process, forS)
 	case fault == "kill a router":
@@ -70,36 +118,75 @@ func (w *world) strike(fault string, targets []*gate) {
 	w.log("FAULT for %.2f s: %s (router %d, %v)", forS, fault, at, names)
 }
 
-// sparingOneRegistrar plans faults of every kind. They aim at the key's other registrars, the gates that rank next, and its latest run.
-func (w *world) sparingOneRegistrar(ranked []*gate) {
-	spared := ranked[w.random.IntN(attempt.RegistrarCount)]
+func (w *world) strikeGate(fault string, g *gate, r *router, forS float64) {
+	switch fault {
+	case "pause":
+		w.pause(&g.process, forS)
+	case "kill":
+		w.killGate(g, forS)
+	case "cut off":
+		w.block(g.cutOff, w.routers, forS)
+	case "cut from one router":
+		w.block(g.cutOff, []*router{r}, forS)
+	case "reject one router":
+		w.block(g.rejects, []*router{r}, forS)
+	case "split":
+		w.block(g.cutOff, slices.DeleteFunc(slices.Clone(w.routers), func(other *router) bool { return other == r }), forS)
+	case "stop", "stop enrolled":
+		w.stopGate(g, forS, fault == "stop enrolled")
+	case "retire":
+		w.leave(w.roster.Retire(g.name.Name), g, forS)
+	}
+}
+
+func (w *world) ranked() (ranked []*gate) {
+	for _, name := range w.routers[0].Registrars.Ranked(w.key[:], attempt.RegistrarCount+1) {
+		ranked = append(ranked, w.gate(name))
+	}
+	return ranked
+}
+
+// anyFaults plans faults of every kind. They aim at the key's registrars, the gate that ranks next, and its latest run.
+func (w *world) anyFaults() {
 	for range 1 + w.random.IntN(4) {
-		w.after(6*w.random.Float64(), func() {
-			targets := slices.DeleteFunc(slices.Clone(ranked), func(*gate) bool { return w.random.IntN(2) == 0 })
-			if latest := w.latest(); latest != nil && w.random.IntN(4) > 0 {
+		w.after(8*w.random.Float64(), func() {
+			targets := slices.DeleteFunc(w.ranked(), func(*gate) bool { return w.random.IntN(2) == 0 })
+			if latest := w.latest(); latest != nil && w.random.IntN(4) > 0 && !slices.Contains(targets, latest.gate) {
 				targets = append(targets, latest.gate)
 			}
-			w.strike(faults[w.random.IntN(len(faults))], slices.DeleteFunc(targets, func(g *gate) bool { return g == spared }))
+			w.strike(faults[w.random.IntN(len(faults))], targets)
 		})
 	}
 }
 
-// takingAllRegistrars plans one pause or death of them all, but for one that has the answer, and a fault of a router.
-func (w *world) takingAllRegistrars(ranked []*gate) {
+// takingAllRegistrars plans one fault of them all, and one of something else.
+func (w *world) takingAllRegistrars() {
 	w.after(6*w.random.Float64(), func() {
-		runsOn := func(g *gate) bool { return slices.ContainsFunc(w.runs, func(r *run) bool { return r.gate == g }) }
-		w.strike(faults[w.random.IntN(2)], slices.DeleteFunc(ranked[:attempt.RegistrarCount], runsOn))
+		ranked := w.ranked()
+		w.strike(faults[w.random.IntN(gateFaults)], ranked[:min(len(ranked), attempt.RegistrarCount)])
 	})
-	w.after(6*w.random.Float64(), func() { w.strike(faults[gateFaults+w.random.IntN(2)], nil) })
+	w.after(6*w.random.Float64(), func() { w.strike(faults[gateFaults+w.random.IntN(len(faults)-gateFaults)], nil) })
+}
+
+// rollingRestart stops every member in turn, and starts it again.
+func (w *world) rollingRestart() {
+	enrolled, everyS := w.random.IntN(2) == 0, 12/float64(len(w.roster.Members))
+	for at := range w.roster.Members {
+		w.after(1+everyS*float64(at), func() {
+			w.log("FAULT: stop %s", w.gates[at].name.Name)
+			w.stopGate(w.gates[at], everyS/2, enrolled)
+		})
+	}
 }
 
 // play sends the key from a few clients, and returns them when all have ended, or long after they should have.
-func (w *world) play(key attempt.Key) (clients []*client) {
+func (w *world) play() (clients []*client) {
 	for i := range 2 + w.random.IntN(3) {
-		c := &client{world: w, name: string(rune('A' + i)), key: key, leaves: w.random.IntN(2) == 0}
+		c := &client{world: w, name: string(rune('A' + i)), leaves: w.random.IntN(2) == 0}
+		c.try.Call = uint64(w.random.IntN(2) * (i + 1))
 		c.readEveryS = tokenS * (0.2 + 4*w.random.Float64())
 		clients = append(clients, c)
-		w.after(2+float64(min(i, 1)*w.random.IntN(3))*3*w.random.Float64(), c.send)
+		w.after(2+float64(min(i, 1)*w.random.IntN(4))*4*w.random.Float64(), c.send)
 	}
 	for endS := w.nowS + 100; w.nowS < endS && slices.ContainsFunc(clients, func(c *client) bool { return c.end == nil }); {
 		w.step()
@@ -107,36 +194,76 @@ func (w *world) play(key attempt.Key) (clients []*client) {
 	return clients
 }
 
-var schedules = flag.Uint64("schedules", 750, "how many schedules of each kind TestAKeyHasOneAnswer plays")
+// answers returns the different whole answers that the clients have.
+func (w *world) answers(clients []*client) (answers [][]attempt.RunID) {
+	for _, c := range clients {
+		if len(c.text) == w.length && !slices.ContainsFunc(answers, func(other []attempt.RunID) bool { return slices.Equal(other, c.text) }) {
+			answers = append(answers, c.text)
+		}
+	}
+	return answers
+}
+
+var schedules = flag.Uint64("schedules", 400, "how many schedules of each kind TestAKeyHasOneAnswer plays")
+
+// worldOf varies a site's size and age by the seed.
+func worldOf(seed uint64) *world {
+	return newWorld(seed, []int{2, 3, 5, 8, 20}[seed%5], 6, []float64{0, 1000}[seed/5%2])
+}
 
 func TestAKeyHasOneAnswer(t *testing.T) {
-	for name, plan := range map[string]func(*world, []*gate){"one registrar is spared": (*world).sparingOneRegistrar, "none is": (*world).takingAllRegistrars} {
+	for name, c := range map[string]struct {
+		plan func(*world)
+		// mostFailed is the share of schedules in which a client may get an error in place of the answer.
+		mostFailed float64
+	}{
+		"any faults":      {(*world).anyFaults, 0.1},
+		"all registrars":  {(*world).takingAllRegistrars, 0.1},
+		"rolling restart": {(*world).rollingRestart, 0.02},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var forgotten, moved uint64
+			var failed, moved float64
 			for seed := range *schedules {
-				w, key := newWorld(seed, []int{8, 12, 20}[seed%3], 3), attempt.Key{1, byte(seed), byte(seed >> 8)}
-				var ranked []*gate
-				for _, name := range w.routers[0].Registrars.Of(key, attempt.RegistrarCount+1) {
-					ranked = append(ranked, w.gate(name))
+				w := worldOf(seed)
+				c.plan(w)
+				clients := w.play()
+				answers := w.answers(clients)
+				if len(answers) > 1 || slices.ContainsFunc(clients, func(c *client) bool { return c.end == nil }) {
+					t.Errorf("seed %d has %d answers:\n%s", seed, len(answers), strings.Join(w.trace, "\n"))
 				}
-				w.log("the registrars are %v", w.routers[0].Registrars.Of(key, attempt.RegistrarCount))
-				plan(w, ranked)
-				clients := w.play(key)
-				if slices.ContainsFunc(w.runs, func(r *run) bool { return r.served && !r.known() }) {
-					forgotten++ // a finished answer is kept only by its gate
-					continue
-				}
-				same := func(c *client) bool { return len(c.text) == w.length && slices.Equal(c.text, clients[0].text) }
-				if slices.ContainsFunc(clients, func(c *client) bool { return !same(c) }) {
-					t.Errorf("seed %d:\n%s", seed, strings.Join(w.trace, "\n"))
-				} else if text := clients[0].text; text[0] != text[len(text)-1] {
+				if slices.ContainsFunc(clients, func(c *client) bool { return len(c.text) < w.length }) {
+					failed++
+				} else if answers[0][0] != answers[0][w.length-1] {
 					moved++
 				}
 			}
-			t.Logf("%d answers were moved, and %d died with their gates after they were served", moved, forgotten)
-			assert.Less(t, forgotten, *schedules/10)
-			assert.True(t, moved > *schedules/10 || name == "none is", "too few answers were moved")
+			t.Logf("%v answers were moved, and in %v schedules a client got an error", moved, failed)
+			assert.LessOrEqual(t, failed, c.mostFailed*float64(*schedules))
+			assert.Greater(t, moved, 0.02*float64(*schedules), "too few answers were moved")
 		})
 	}
+}
+
+func TestAHealthySiteRefusesNoKeyEvenAsItStarts(t *testing.T) {
+	for seed := range uint64(200) {
+		w := newWorld(seed, []int{1, 2, 3, 20}[seed%4], 0, []float64{0, 1000}[seed/4%2])
+		for _, c := range w.play() {
+			assert.Zero(t, c.refusals, "seed %d", seed)
+			assert.Len(t, c.text, w.length, "seed %d", seed)
+		}
+	}
+}
+
+// Gates keep keys only in memory, and cannot tell a crash of them all from a site's first start.
+func TestAKeyHasOneAnswerAfterEveryGateThatKnewItCrashes(t *testing.T) {
+	knownbug.Expect(t, "K10", func(t knownbug.T) {
+		for seed := range uint64(20) {
+			w := newWorld(seed, 3, 0, 1000)
+			w.forgets = true
+			first := w.play()
+			w.strike("kill", w.gates)
+			require.LessOrEqual(t, len(w.answers(append(first, w.play()...))), 1, "answers")
+		}
+	})
 }

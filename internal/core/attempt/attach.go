@@ -5,18 +5,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// A run is of no use only if its gate says so, or is gone. A late reply or a broken connection shows neither.
-//
-// A client that says it is the answer's reader, and lacks the rest, waits as any stream does: until the link is given up.
-// A new run carries on from its text, so it sees one answer. Any other repeat may be of an answer that somebody already has.
-// It waits for a silent gate much longer, since a new run would give the key a second answer.
+// A client that says it is the answer's reader, and lacks the rest, waits for a run's gate as any stream does: until the link
+// is given up. Whether a new run may then take over is for the key's registrars to say.
 
-const (
-	// goneS is how long a gate must have been silent before a key that it may have answered runs again.
-	goneS = 30.0
-	// maxRedials connections in a row that break at once show that no gate is behind the address, as when a proxy is in front of it.
-	maxRedials = 3
-)
+// maxRedials connections in a row that break at once show that the gate cannot be reached, as when a proxy is in front of it.
+const maxRedials = 3
 
 // attaching is a request's wait for one run's gate.
 type attaching struct {
@@ -59,10 +52,10 @@ func (r *Request) Attached(nowS float64, fate Fate) {
 		r.State = Streaming
 	case r.goal == reattaching: // the gate lives, so only the connection failed
 		r.replace(fleet.CauseReservationLost, fate)
+	case r.Source.Digest != r.Digest && (fate == Joined || fate == Diverged):
+		r.end(KeyReused, "")
 	case fate != Joined:
 		r.ruleOut(fate)
-	case r.Source.Digest != r.Digest:
-		r.end(KeyReused, "")
 	default:
 		r.raise(committed)
 		r.dropReservation()
@@ -70,17 +63,13 @@ func (r *Request) Attached(nowS float64, fate Fate) {
 	}
 }
 
-// giveUp records what became of the request's Source, and reports whether the request can go on.
-func (r *Request) giveUp(fate Fate) bool {
+// giveUp records what became of the request's Source.
+func (r *Request) giveUp(fate Fate) {
 	run := r.runs.note(r.Source)
 	run.fate = fate
 	if fate == Silent && run.silentFromS == 0 {
 		run.silentFromS = r.nowS
 	}
-	if fate == Diverged && r.reader.Shared { // otherwise that run is an earlier try's, which nobody reads
-		r.end(Failed, "another request with this idempotency key is getting an answer that this one cannot join")
-	}
-	return r.State != Ended
 }
 
 // ruleOut goes on from a run that is of no use.
@@ -88,12 +77,16 @@ func (r *Request) ruleOut(fate Fate) {
 	if !r.Reserved() {
 		r.raise(committed)
 	}
-	if r.giveUp(fate) {
-		r.heldBack = false // the votes were cast when it had not left that run
-		r.tryNext()
+	r.giveUp(fate)
+	if r.seal != nil { // its gate may have passed the answer on since the votes were cast
+		r.lookUp(finding, claimS)
+		return
 	}
+	r.heldBack = false // they were cast when it had not left that run
+	r.tryNext()
 }
 
+// attachUnanswered takes no run for lost: a firewall or a proxy can refuse one router while its gate serves the others.
 func (r *Request) attachUnanswered(found reach.Symptom) {
 	if found == reach.LinkBroken && r.redials < maxRedials {
 		r.redials++
@@ -102,14 +95,13 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 	}
 	r.redials = 0
 	r.router.Avoid(r.nowS, r.Gate, found)
+	r.runs.note(r.Source).refused = found != reach.NoReply
 	switch {
-	case r.goal == reattaching && found != reach.NoReply:
-		r.brokeDown(fleet.CauseLinkBroken, Lost)
-	case r.goal == reattaching:
-		r.replace(fleet.CauseLinkSilent, Silent)
-	case found != reach.NoReply:
-		r.ruleOut(Lost)
-	default:
+	case r.goal != reattaching:
 		r.ruleOut(Silent)
+	case found == reach.NoReply:
+		r.replace(fleet.CauseLinkSilent, Silent)
+	default:
+		r.brokeDown(fleet.CauseLinkBroken, Silent)
 	}
 }

@@ -139,6 +139,9 @@ func vote(r *attempt.Request, nowS float64, choose func(claim *attempt.Claim) *a
 		}
 	}
 	r.Polled(nowS)
+	if r.State == attempt.Polling && r.Poll.Claim.Verb == attempt.Count {
+		vote(r, nowS, func(*attempt.Claim) *attempt.Claimed { return &attempt.Claimed{} })
+	}
 }
 
 func TestAReservationGivesWayToTheRunThatItsRegistrarsKnowAndReplacesItOnceItIsDead(t *testing.T) {
@@ -194,7 +197,7 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 	case attempt.Polling:
 		vote(r, s.nowS, func(claim *attempt.Claim) *attempt.Claimed {
 			rival := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1<<40 + attempt.RunID(random.IntN(4)), Turn: 1 + random.IntN(2)}
-			return []*attempt.Claimed{nil, {Pointer: rival, Unsure: heads}, {Pointer: claim.Pointer}, {Pointer: claim.Pointer}}[random.IntN(4)]
+			return []*attempt.Claimed{nil, {Pointer: rival, UpS: 1000 * random.Float64()}, {Pointer: claim.Pointer}, {Pointer: claim.Pointer}}[random.IntN(4)]
 		})
 	case attempt.Attaching:
 		r.Attached(s.nowS, attempt.Joined+attempt.Fate(random.IntN(2)*random.IntN(int(attempt.Lost))))

@@ -3,15 +3,16 @@ package attempt
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// Registrars know only the claims that they have heard since they started. If every registrar of a key has restarted, left or is
-// silent, the router takes a census: it asks the gates themselves whether they run the key. Each reply lists all of that
-// gate's keys, so the router need not ask the gate again about any key that is older than the list and not on it.
+// A registrar that has lately started or taken its seat may have missed a seal. If a quorum cannot be had without such
+// registrars, the router takes a census, and every gate must answer. Each reply lists the keys that the gate knows to have an
+// answer. Later seals reach the registrars, so a list that is younger than they are stands in for its gate, for any other key.
 
 // Mark is a short hash of a Key. Two keys that share one cost a needless question, and nothing else.
 type Mark uint32
@@ -19,21 +20,54 @@ type Mark uint32
 // Mark returns the key's mark.
 func (k Key) Mark() Mark { return Mark(binary.BigEndian.Uint32(k[:]) ^ binary.BigEndian.Uint32(k[4:])) }
 
-// MostListedKeys bounds the size of a reply. A gate with more keys lists none, and is asked every time.
-const MostListedKeys = 100_000
+const (
+	// MostListedKeys bounds the size of a reply. A gate with more keys lists none, and is asked every time.
+	MostListedKeys = 100_000
+	// mostDownAsked gates that are known to be down are asked in a census, since they may be back. With more it is hopeless.
+	mostDownAsked = 4
+	// A survey asks surveyedGates at a time.
+	surveyedGates = 16
+)
 
-// keyList is the sorted keys that a gate had at atS.
+// keyList is the sorted keys that a gate had at atS. A suspect one's gate has been down since, and may have restarted.
 type keyList struct {
-	atS   float64
-	marks []Mark
+	atS     float64
+	marks   []Mark
+	suspect bool
 }
 
 // census is a router's latest list from each gate.
-type census map[reach.Gate]keyList
+type census struct {
+	lists  map[reach.Gate]keyList
+	starts map[reach.Gate]start
+	// startedS is the latest of those.
+	startedS float64
+}
 
-// mayRun reports whether the gate may have a run of the key that began before untilS.
-func (c census) mayRun(gate reach.Gate, key Key, untilS float64) bool {
-	list, known := c[gate]
+// start is a time by which a gate's process had started. ownS tells that process from others.
+type start struct{ byS, ownS float64 }
+
+// started returns such a time for a gate that has just voted. A slow vote dates it late, so the earliest is kept.
+func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
+	known, found := c.starts[gate]
+	if byS := nowS - vote.UpS; !found || known.ownS != vote.StartedS || byS < known.byS {
+		known = start{byS: byS, ownS: vote.StartedS}
+		c.starts[gate] = known
+	}
+	c.startedS = max(c.startedS, known.byS)
+	return known.byS
+}
+
+func (c *census) suspect(gate reach.Gate) {
+	if list, known := c.lists[gate]; known {
+		list.suspect = true
+		c.lists[gate] = list
+	}
+}
+
+// mayKnow reports whether a gate may know of an answer to the key from before untilS.
+func (c *census) mayKnow(gate reach.Gate, key Key, untilS float64) bool {
+	list, known := c.lists[gate]
 	if !known || list.atS < untilS {
 		return true
 	}
@@ -41,93 +75,102 @@ func (c census) mayRun(gate reach.Gate, key Key, untilS float64) bool {
 	return listed
 }
 
-// departures is what a router keeps while gates that have left the roster may have been the registrars of keys still in use.
-type departures struct {
-	// before is the ranking until the first of them left. The last did at lastS, on the awake clock.
-	before Registrars
-	lastS  float64
-}
-
-func (d *departures) recent(awakeS float64) bool {
-	return len(d.before.gates) > 0 && awakeS < d.lastS+RememberS
-}
-
-// noteDepartures takes the ranking that a new roster has replaced.
-func (rt *Router) noteDepartures(replaced Registrars) {
-	if !slices.ContainsFunc(replaced.gates, func(gate reach.Gate) bool { return !rt.Reach.Lists(gate) }) {
-		return
-	}
-	awakeS := rt.Senses.AwakeS()
-	if !rt.departures.recent(awakeS) {
-		rt.departures.before = replaced
-	}
-	rt.departures.lastS = awakeS
-}
-
-// forgottenS returns how long ago a key's registrars may have lost its claim. ok is false if one of them is sure that it has not.
-func (rt *Router) forgottenS(registrars *Poll) (agoS float64, ok bool) {
-	awakeS, left := rt.Senses.AwakeS(), &rt.departures
-	if left.recent(awakeS) && !slices.ContainsFunc(left.before.Of(registrars.Claim.Key, RegistrarCount), rt.Reach.Lists) {
-		return awakeS - left.lastS, true
-	}
-	knownS := 0.0
-	silentS := math.Inf(1)
-	for _, registrar := range registrars.best(RegistrarCount) {
-		vote := registrar.vote
-		switch {
-		case vote == nil:
-			silentS = min(silentS, rt.Reach.DownS(registrar.gate))
-		case !vote.Unsure:
-			return 0, false
-		default:
-			knownS, silentS = max(knownS, vote.UpS), 0
+// blindUntilS returns the time from which a quorum of the voters has heard every claim of the key. The poll must be quorate.
+func (rt *Router) blindUntilS(nowS float64, p *Poll) float64 {
+	fromS := rt.tenure.seatedS(nowS, p.Claim.Key, p.Registrars)
+	for at, s := range p.seats {
+		if s.vote != nil {
+			fromS[at] = max(fromS[at], rt.census.started(nowS, p.Registrars[at], s.vote))
 		}
 	}
-	return max(knownS, silentS), true
-}
-
-// newCensus returns the poll of the gates that may have a run which the registrars would not know of. It is nil if there are none.
-func (rt *Router) newCensus(nowS float64, registrars *Poll) *Poll {
-	agoS, forgotten := rt.forgottenS(registrars)
-	if !forgotten {
-		return nil
-	}
-	// Claims made since then went to the registrars, or to the gates that rank next, so the lists need be no newer.
-	untilS := nowS - agoS
-	p := &Poll{Claim: Claim{Key: registrars.Claim.Key, Census: true}, sentS: nowS}
-	for _, gate := range rt.Registrars.gates {
-		if rt.census.mayRun(gate, p.Claim.Key, untilS) && !rt.Reach.IsDown(gate) {
-			p.ask(seat{gate: gate}, rt.Reach.PatienceS(gate, 0))
+	untilS := math.Inf(1)
+	for _, candidateS := range fromS {
+		if p.quorum(func(at int, _ *Claimed) bool { return fromS[at] <= candidateS }) {
+			untilS = min(untilS, candidateS)
 		}
 	}
-	if len(p.Registrars) == 0 {
+	return untilS
+}
+
+// censusGates are the members, and the gates that have lately left.
+func (rt *Router) censusGates(nowS float64) []reach.Gate {
+	left := slices.SortedFunc(maps.Keys(rt.tenure.left), func(a, b reach.Gate) int { return cmp.Compare(a.Name, b.Name) })
+	left = slices.DeleteFunc(left, func(gate reach.Gate) bool { return nowS > rt.tenure.seenS[rt.tenure.changes[gate.Name]]+KeepS })
+	return slices.Concat(rt.Registrars.gates, left)
+}
+
+func (rt *Router) newCount(nowS float64, key Key) *Poll {
+	return &Poll{Claim: Claim{Verb: Count, Key: key, Membership: rt.tenure.membership}, sentS: nowS}
+}
+
+// newCensus returns the poll of the gates that may know what the registrars missed before untilS.
+func (rt *Router) newCensus(nowS, untilS float64, registrars *Poll) *Poll {
+	p, down := rt.newCount(nowS, registrars.Claim.Key), 0
+	for _, gate := range rt.censusGates(nowS) {
+		at := slices.Index(registrars.Registrars, gate)
+		if at >= 0 && registrars.seats[at].vote != nil || !rt.census.mayKnow(gate, p.Claim.Key, untilS) {
+			continue
+		}
+		if rt.Reach.IsDown(gate) {
+			down++
+			if down > mostDownAsked {
+				p.partial = true
+				continue
+			}
+		}
+		rt.askToCount(p, gate)
+	}
+	return p
+}
+
+func (rt *Router) askToCount(p *Poll, gate reach.Gate) {
+	if rt.tenure.excuses(gate) {
+		rt.ask(p, gate, claimS)
+	} else {
+		rt.ask(p, gate, reach.LongestWaitS)
+	}
+}
+
+// Survey returns a poll for lists that a census would soon need, or nil. A gate can then fail without holding up other keys.
+// The shell calls it each reach.TickS, and then Counted, before the next.
+func (rt *Router) Survey(nowS float64) *Poll {
+	rt.tenure.date(nowS)
+	rt.witnessed.Age(nowS)
+	untilS := max(rt.census.startedS, rt.tenure.latestS)
+	if nowS > untilS+KeepS {
+		untilS = math.Inf(-1)
+	}
+	p, gates := rt.newCount(nowS, Key{}), rt.censusGates(nowS)
+	first := rt.random.IntN(len(gates) + 1)
+	for i := 0; i < len(gates) && len(p.seats) < surveyedGates; i++ {
+		gate := gates[(first+i)%len(gates)]
+		list, known := rt.census.lists[gate]
+		if (!known || list.suspect || list.atS < untilS) && !rt.Reach.IsDown(gate) {
+			rt.askToCount(p, gate)
+		}
+	}
+	if len(p.seats) == 0 {
 		return nil
 	}
 	return p
 }
 
-// counted keeps a census's lists, and returns the runs that it found. The latest is first, since it replaced the others.
-func (rt *Router) counted(p *Poll) (runs []Pointer) {
-	var found []*Claimed
-	for _, s := range p.seats {
-		gate, vote := s.gate, s.vote
-		if vote == nil {
-			rt.Avoid(p.sentS, gate, reach.NoReply) // or every new request would wait for it
-			continue
-		}
-		if vote.Listed {
-			slices.Sort(vote.Keys)
-			rt.census[gate] = keyList{p.sentS, vote.Keys}
-		}
-		if vote.Pointer != nil {
-			vote.Pointer.Gate = gate
-			found = append(found, vote)
+// Counted keeps the lists of a census or a survey, and reports whether every gate that was needed has answered.
+func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
+	whole = !p.partial
+	for at, gate := range p.Registrars {
+		switch vote := p.seats[at].vote; {
+		case vote == nil && rt.tenure.excuses(gate):
+			rt.census.lists[gate] = keyList{atS: p.sentS}
+		case vote == nil:
+			whole = false
+		default:
+			rt.census.started(nowS, gate, vote)
+			if vote.Listed {
+				slices.Sort(vote.Keys)
+				rt.census.lists[gate] = keyList{atS: p.sentS, marks: vote.Keys}
+			}
 		}
 	}
-	slices.SortStableFunc(found, func(a, b *Claimed) int { return cmp.Compare(a.RunAgeS, b.RunAgeS) })
-	for at, vote := range found {
-		vote.Pointer.Turn = len(found) - at
-		runs = append(runs, *vote.Pointer)
-	}
-	return runs
+	return whole
 }

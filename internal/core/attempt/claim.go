@@ -8,15 +8,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// A key has one answer because of two rules, and any two polls share a gate that enforces them.
+// No router commits a reservation until every vote of a poll points at it. A registrar keeps its pointer until a router that has
+// found that run to be of no use replaces it. Of rival reservations, the one that the best-ranked registrar has leads and revokes the others.
 //
-//  1. No router commits a reservation until every vote of a poll points at it. A registrar keeps its pointer until a router that has
-//     found that run to be of no use replaces it. Of rival reservations, the one that the best-ranked registrar has leads
-//     and revokes the others.
-//  2. No request reads from a run before it has told the registrars that it may. So they know whom a new run must wait for.
+// The votes must be proof: a quorum of the key's registrars, and a census if they may have missed its answer. Without that a
+// request starts nothing. Only a private key needs none, since a second run of it could reach no second client.
 
 const (
-	// claimS is the wait for a poll's votes.
+	// claimS is the wait for a poll's votes, if the request can go on without them.
 	claimS = 0.2
 	// lastLookS is that wait before a refusal, which would be untrue of a repeat and is in no hurry.
 	lastLookS = 2.0
@@ -24,84 +23,111 @@ const (
 	maxClaims = 8
 	// lookAgainS is the pause before a request that may start no run asks the registrars again.
 	lookAgainS = 0.1
+	// A new request waits proofS for proof, which is long enough for a new roster to arrive.
+	// An accepted one whose client can go to another router waits handBackS.
+	proofS, handBackS = 0.2, 1.0
+)
+
+const (
+	divergedReason = "another request with this idempotency key has got an answer that this one cannot join"
+	unprovenReason = "too few of the gates that remember this idempotency key answer, so it may have an answer already"
 )
 
 // claiming is what a keyed request knows of its key.
 type claiming struct {
 	runs lineage
-	// reader is what the last poll said of the request, and told has the gates that were asked in the widest.
+	// reader is what the last poll said of the request, and told has the gates that were asked in it.
 	reader Reader
-	told   []seat
-	// heldBack is set if a vote of the last poll forbade a new run.
-	heldBack bool
-	// claims counts the present reservation's rounds, and is 0 in a look-up. askedAgain is set in a round's second poll.
-	claims     int
-	askedAgain bool
+	told   []reach.Gate
+	// The last votes were proof if proven is set. heldBack is set if one forbade a new run for now, and seal if for good.
+	proven, heldBack bool
+	seal             *Seal
+	// doubtedS is when the votes first were no proof, and divergedS when a run that it cannot join first held it back. Both may be 0.
+	doubtedS, divergedS float64
+	// sealing is set while it asks for a seal, and sealed once it has one.
+	sealing, sealed bool
+	// claims counts the present reservation's rounds, and is 0 in a look-up.
+	claims int
 	// patienceS is the least wait for registrars and gates, if only the original run could serve the client.
 	patienceS float64
-	// registrars is the registrars' poll, kept while a census is taken. counted is set once one has been.
+	// registrars is the registrars' poll, kept while a census is taken.
 	registrars *Poll
-	counted    bool
+	// paused is the goal to which a request goes back after waiting, and waited is set once it has.
+	paused goal
+	waited bool
 }
 
 // newClaim says what the request knows, and asks for the pointer to be stored unless that is nil.
 func (r *Request) newClaim(pointer *Pointer) Claim {
 	last := r.runs.last()
-	r.reader.Events, r.reader.LeftTurn = r.progress.events(), last.Turn
-	if next := r.runs.next(); next != nil {
+	r.reader.Events, r.reader.Returning, r.reader.LeftTurn = r.progress.events(), r.reads(), last.Turn
+	if next := r.runs.next(r.Digest); next != nil {
 		r.reader.LeftTurn = min(last.Turn, next.Turn-1)
-	} else if pointer == nil && last.Turn > 0 { // others may have left later turns, and must not wait for it
+	} else if pointer == nil && (last.Turn > 0 || r.waited) { // others may have left later turns, and must not wait for it
 		r.reader.LeftTurn = math.MaxInt32
 	}
-	claim := Claim{Key: r.Key, Reader: r.reader, Pointer: pointer, Replaces: r.runs.useless(), LastTurn: last.Turn, Last: last.fate}
-	if last.fate == Silent && r.silentS(&last) >= goneS {
-		claim.Last = Lost
+	return Claim{
+		Key: r.Key, Reader: r.reader, Pointer: pointer,
+		Replaces: r.runs.useless(), Void: r.runs.void(), LastTurn: last.Turn, Last: last.fate,
 	}
-	return claim
 }
 
 // lookUp asks for the run that serves the request's key.
 func (r *Request) lookUp(why goal, waitS float64) {
 	r.goal, r.claims = why, 0
-	r.poll(r.router.newPoll(r.newClaim(nil), waitS))
+	r.poll(r.router.newPoll(r.newClaim(nil), waitS, false))
 }
 
 func (r *Request) claim() {
-	r.claims, r.askedAgain = r.claims+1, false
+	r.claims++
 	next, last := *r.reservation, r.runs.last().Pointer
 	next.Turn = last.Turn + 1
 	if last.Turn > 0 {
 		next.Prior = &last
 	}
 	r.reservation = &next // earlier claims may still be on their way with the old one
-	r.poll(r.router.newPoll(r.newClaim(r.reservation), claimS))
+	r.poll(r.router.newPoll(r.newClaim(r.reservation), claimS, false))
 }
 
-// Reclaim returns the claim that keeps the registrars from forgetting the answer that is being streamed. It is due each ReclaimS.
-func (r *Request) Reclaim() Claim {
+// readersClaim says that the request is reading its Source.
+func (r *Request) readersClaim() Claim {
 	source, reader := r.Source, r.reader
 	reader.LeftTurn = source.Turn - 1
-	return Claim{Key: r.Key, Reader: reader, Pointer: &source, Replaces: r.runs.useless()}
+	return Claim{Verb: Note, Key: r.Key, Reader: reader, Pointer: &source, Replaces: r.runs.useless(), Void: r.runs.void()}
+}
+
+// Reclaim returns the claim which tells the key's registrars that the answer is being read. It is due after firstS, and then each everyS.
+func (r *Request) Reclaim() (claim Claim, firstS, everyS float64) {
+	everyS = pulseS
+	if r.Key.Private() {
+		everyS = reclaimS
+	}
+	if r.Reserved() { // it has just claimed
+		firstS = everyS
+	}
+	return r.readersClaim(), firstS, everyS
 }
 
 // Farewell returns the last claim of a request that has ended with so much of its answer sent, and the gates to send it to.
 func (r *Request) Farewell(progress Progress) (claim Claim, gates []reach.Gate) {
-	claim = Claim{Key: r.Key, Reader: r.reader}
+	if r.sealed { // the run's gate is one more that knows
+		claim = r.readersClaim()
+		claim.Verb = Uphold
+		if !slices.Contains(r.told, r.Source.Gate) {
+			gates = append(gates, r.Source.Gate)
+		}
+		return claim, append(gates, r.told...)
+	}
+	claim = Claim{Verb: Note, Key: r.Key, Reader: r.reader, Void: r.runs.void()}
 	claim.Reader.Events = progress.events()
 	claim.Reader.Gone = true
-	claim.Reader.Served = r.End.Outcome == Completed
-	for at := range r.told {
-		gates = append(gates, r.told[at].gate)
+	if r.Key.Private() && len(claim.Void) == 0 {
+		return claim, nil
 	}
-	return claim, gates
+	return claim, r.told
 }
 
 func (r *Request) poll(p *Poll) {
-	// Gates fail together, so after one has, another's silence is no surprise. The client's next token is still due.
-	failing := r.timedOut || r.Recoveries > 0 || r.router.Reach.Silent() > 1
-	if failing && r.Reserved() && !r.Repeated && !r.askedAgain && !p.Claim.Census {
-		r.router.hurry(p)
-	}
 	r.State, r.Poll = Polling, p
 	if len(p.Registrars) == 0 || r.claims == 0 && r.router.Reach.Position() == reach.CutOff {
 		r.Polled(r.nowS)
@@ -110,51 +136,68 @@ func (r *Request) poll(p *Poll) {
 
 // Polled says that the poll has closed.
 func (r *Request) Polled(nowS float64) {
-	p, rt := r.Poll, r.router
+	p := r.Poll
 	r.nowS, r.Poll = nowS, nil
-	switch {
-	case p.Claim.Census:
-		r.censusTaken(p)
-	case !p.wide && !enough(p.seats):
-		r.poll(rt.widen(p, p.waitS-rt.Reach.ShortestWaitS()))
-	default:
+	if p.Claim.Verb == Count {
+		r.proven = r.router.Counted(nowS, p)
 		r.learn(p)
-		// A census comes before a second wait, since it shows which registrars are silent. On a slow network all would seem so.
-		if rt.secondWaitS(p) == lastLookS && r.asksAgain(p) {
-			return
-		}
-		if !r.takesCensus(p) && !r.asksAgain(p) {
-			r.decide(p)
-		}
+		r.learnEverySeal(p)
+		r.decide(r.registrars)
+		return
+	}
+	if waitS := r.secondWaitS(p); waitS > 0 {
+		r.poll(r.router.newPoll(p.Claim, waitS, true))
+		return
+	}
+	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate()
+	r.learn(p)
+	r.learnSeals(p)
+	if r.Reserved() || len(r.runs) > 0 {
+		r.told = p.Registrars
+	}
+	if !r.takesCensus(p) {
+		r.decide(p)
 	}
 }
 
-// asksAgain gives the registrars one more wait, if a claim would go on without any and they may only be slow.
-func (r *Request) asksAgain(p *Poll) bool {
-	waitS := r.router.secondWaitS(p)
-	if r.claims == 0 || r.askedAgain || waitS == 0 {
-		return false
+// secondWaitS is how much longer to wait for registrars that may only be slow, or 0.
+func (r *Request) secondWaitS(p *Poll) float64 {
+	switch {
+	case p.second || !p.missesOneUp():
+		return 0
+	case r.Key.Private() && r.goal == finding && r.claims == 0 && !p.points(): // one registrar alone may know its run
+		return p.waitS
+	case p.quorate():
+		return 0
+	case !r.Key.Private():
+		return max(p.waitS, reach.LongestWaitS)
+	case len(p.votes()) == 0 && r.router.Reach.WaitS() > reach.PromptS: // its network is slow, so its client may try another router
+		return lastLookS
+	case r.claims == 0 && r.goal != recovering:
+		return max(p.waitS, r.router.Reach.WaitS())
 	}
-	r.askedAgain = true
-	r.poll(r.router.widen(p, waitS))
-	return true
+	return 0 // the client's next token is due
 }
 
-// learn takes what a poll's votes say of the key.
+// learn takes the runs that a poll's votes name.
 func (r *Request) learn(p *Poll) {
-	r.heldBack = false
-	for _, vote := range votesOf(p.seats) {
-		r.heldBack, r.reader.Shared = r.heldBack || vote.Wait, r.reader.Shared || vote.Shared
-		if vote.Pointer == nil || r.owns(vote) {
+	for at, s := range p.seats {
+		if s.vote == nil {
 			continue
 		}
-		r.runs.note(*vote.Pointer)
-		if prior := vote.Pointer.Prior; prior != nil { // it is the answer still, if the other never started
+		r.heldBack = r.heldBack || s.vote.Wait
+		if s.vote.Own != nil {
+			own := *s.vote.Own
+			own.Gate = p.Registrars[at]
+			r.runs.note(own)
+		}
+		if s.vote.Pointer == nil || r.owns(s.vote) {
+			continue
+		}
+		r.runs.note(*s.vote.Pointer)
+		if prior := s.vote.Pointer.Prior; prior != nil { // it is the answer still, if the other never started
 			r.runs.note(*prior)
 		}
-	}
-	if len(p.seats) > len(r.told) && (r.Reserved() || len(r.runs) > 0) {
-		r.told = p.seats
 	}
 }
 
@@ -162,68 +205,61 @@ func (r *Request) owns(vote *Claimed) bool {
 	return r.Reserved() && vote.Pointer != nil && vote.Pointer.Run == r.reservation.Run
 }
 
-// takesCensus asks the other gates, if the registrars know of no run but may have missed one.
+// takesCensus asks the other gates, if the registrars may have missed the key's answer.
 func (r *Request) takesCensus(registrars *Poll) bool {
-	if r.counted || slices.ContainsFunc(r.runs, func(run knownRun) bool { return run.fate != Void }) {
+	rt := r.router
+	if r.Key.Private() || !r.proven || r.seal != nil && (!r.sealing || registrars.upholds(r.Source.Run)) {
 		return false
 	}
-	census := r.router.newCensus(r.nowS, registrars)
-	if census == nil {
+	untilS := rt.blindUntilS(r.nowS, registrars)
+	if untilS < r.nowS-KeepS {
 		return false
 	}
-	r.registrars, r.counted = registrars, true
-	r.poll(census)
+	r.learnEverySeal(registrars) // a quorum of them may have forgotten what one still knows
+	r.learnSeal(rt.witnessed.Get(r.Key).at(r.nowS))
+	r.registrars = registrars
+	r.poll(rt.newCensus(r.nowS, untilS, registrars))
 	return true
-}
-
-// censusTaken tells the registrars of a run that the census has found, in place of the request's own reservation.
-func (r *Request) censusTaken(census *Poll) {
-	found := r.router.counted(census)
-	if len(found) == 0 {
-		if !r.asksAgain(r.registrars) {
-			r.decide(r.registrars)
-		}
-		return
-	}
-	for _, run := range found {
-		r.runs.note(run)
-	}
-	r.dropReservation()
-	r.claims = 0
-	r.poll(r.router.newPoll(r.newClaim(&found[0]), claimS))
 }
 
 // decide acts on the registrars' votes.
 func (r *Request) decide(p *Poll) {
-	votes, rival := votesOf(p.seats), r.runs.next()
+	if r.sealing {
+		r.decideSeal(p)
+		return
+	}
+	if r.proven {
+		r.doubtedS = 0
+	}
+	votes, rival := p.votes(), r.runs.next(r.Digest)
 	switch {
 	case r.claims == 0:
 		if r.progress.Model != nil && !p.denies() {
 			r.raise(committed) // the client has part of an answer, and the registrars cannot deny it
 		}
-	case rival == nil && !r.mustWait() && !slices.ContainsFunc(votes, func(vote *Claimed) bool { return !r.owns(vote) }):
-		r.router.owe(r.nowS, p)
-		r.commit() // even with no vote at all, since then no repeat can be told from a new request
+	case r.seal != nil:
+	case rival == nil && !r.proven:
+		r.awaitProof()
+		return
+	case rival == nil && !r.heldBack && !slices.ContainsFunc(votes, func(vote *Claimed) bool { return !r.owns(vote) }):
+		r.commit()
 		return
 	case rival != nil && (rival.Turn > r.reservation.Turn || rival.Turn == r.reservation.Turn && (len(votes) == 0 || !r.owns(votes[0]))):
 		r.dropReservation()
 	}
-	rival = r.runs.next()
-	if rival != nil && rival.Digest != r.Digest && !r.Reserved() {
-		r.end(KeyReused, "")
-	} else {
-		r.tryNext()
-	}
+	r.tryNext()
 }
 
 // tryNext goes through the key's runs for one that can serve the client. A request that still has its reservation leads them.
 func (r *Request) tryNext() {
-	next := r.runs.next()
+	next := r.runs.next(r.Digest)
 	switch {
+	case r.seal != nil:
+		r.trySealed()
 	case next != nil && next.Turn > r.reader.LeftTurn:
 		r.attach(next.Pointer)
-	case next == nil && r.mustWait():
-		r.wait()
+	case next == nil && r.heldBack:
+		r.awaitReaders()
 	case r.Reserved() && r.claims < maxClaims:
 		r.claim()
 	case next != nil: // it has told the registrars that it had left this turn
@@ -236,31 +272,80 @@ func (r *Request) tryNext() {
 	}
 }
 
-// mustWait reports whether a new run could give the key a second answer.
-func (r *Request) mustWait() bool {
+// awaitReaders waits for the key's other readers to finish the answer, move it or go.
+func (r *Request) awaitReaders() {
 	last := r.runs.last()
-	return r.heldBack || last.fate == Silent && !r.reads() && r.silentS(&last) < goneS
+	if last.fate == Diverged && r.divergedS == 0 {
+		r.divergedS = r.nowS
+	}
+	switch {
+	case last.Turn > 0 && last.Digest != r.Digest:
+		r.end(KeyReused, "")
+	case last.fate == Diverged && r.nowS > r.divergedS+2*liveS: // that run's reader is alive
+		r.end(Failed, divergedReason)
+	case r.reachedElsewhere(&last):
+		r.end(Interrupted, "this router cannot reach the machine on which others are reading this answer: repeat the request at another")
+	default:
+		r.wait()
+	}
 }
 
-// wait pauses until it is time to lookAgain.
-func (r *Request) wait() {
-	if r.handBack() {
-		return
+// retries reports whether the client has shown that it repeats a request which a router gives up.
+func (r *Request) retries() bool { return r.Resumed || r.Repeated || r.Try.Call != 0 }
+
+// awaitProof goes on from votes that do not show whether the key has an answer.
+func (r *Request) awaitProof() {
+	if r.doubtedS == 0 {
+		r.doubtedS = r.nowS
 	}
+	limitS := giveUpS
+	if r.retries() {
+		limitS = handBackS
+	}
+	switch waitedS := r.nowS - r.doubtedS; {
+	case r.Accepted() && waitedS > limitS:
+		r.dropReservation()
+		r.end(Interrupted, unprovenReason+": repeat the request")
+	case r.Accepted():
+		r.wait()
+	case waitedS < proofS:
+		r.pauseClaim()
+	default:
+		r.dropReservation()
+		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: unprovenReason, RetryAfterS: r.retryAfterS()})
+	}
+}
+
+// wait pauses an accepted request until it is time to lookAgain.
+func (r *Request) wait() {
 	r.dropReservation()
-	r.raise(committed)
-	r.goal = waiting
+	if !r.handBack() {
+		r.raise(committed)
+		r.pauseClaim()
+	}
+}
+
+func (r *Request) pauseClaim() {
+	r.paused, r.goal, r.waited = r.goal, waiting, true
 	r.sleep(lookAgainS)
 }
 
 // lookAgain asks whether the answer has moved meanwhile, and goes back to a run whose gate has woken.
 func (r *Request) lookAgain() {
+	r.goal = r.paused
 	for at := range r.runs {
-		if run := &r.runs[at]; run.fate == Silent && !r.router.Reach.IsDown(run.Gate) && r.silentS(run) < goneS {
+		if run := &r.runs[at]; run.fate == Silent && !r.router.Reach.IsDown(run.Gate) {
 			run.fate = Untried
 		}
 	}
-	r.lookUp(finding, claimS)
+	switch {
+	case r.sealing:
+		r.askToSeal()
+	case r.Reserved():
+		r.claim()
+	default:
+		r.lookUp(finding, claimS)
+	}
 }
 
 func (r *Request) dropReservation() {

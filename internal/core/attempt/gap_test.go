@@ -96,7 +96,6 @@ func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
 
 func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
 	k := newKeeper(5)
-	k.kept = nil
 	r := k.serve(attempt.Spec{Key: attempt.Key{2}})
 	for i := range 5 {
 		if gate := (reach.Gate{Name: fmt.Sprint("gate-", i)}); gate == r.Gate || k.Reach.Down() < 3 {

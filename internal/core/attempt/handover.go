@@ -1,65 +1,64 @@
 package attempt
 
-import "github.com/ebbgate/ebbgate/internal/core/reach"
+import (
+	"slices"
 
-// A router that has noticed nothing asks only a key's registrars. So when a run starts without most of them, its router
-// keeps the claim, and hands it over as soon as they answer a ping. Until then only the gates that stood in know of it.
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
 
-// maxOwed bounds the claims that are kept for one gate. The oldest go first.
-const maxOwed = 1024
+// A gate that stops passes on what it knows of each key that is not private, through a router, to the key's other registrars
+// and the gate that ranks next. The first of them also takes the finished answer, if the stopping gate has it.
 
-// absence is what a router keeps of a gate that has been down. Times are on the awake clock.
-type absence struct {
-	// untilS is when no key that it may have missed is remembered any more.
-	untilS float64
-	owed   []owedClaim
+// heirChoices is how far down its ranking a key looks for heirs.
+const heirChoices = 3 * RegistrarCount
+
+// contestedRun is no run's ID.
+const contestedRun = ^RunID(0)
+
+// Legacy is what a stopping gate knows of a key.
+type Legacy struct {
+	Key     Key
+	Pointer *Pointer `cbor:",omitempty"`
+	Seal    *Seal    `cbor:",omitempty"`
+	// IdleS is the time since the key's last claim.
+	IdleS float64
 }
 
-type owedClaim struct {
-	Claim
-	untilS float64
+// Legacy returns what is worth passing on of a memo, or nil.
+func (m *Memo) Legacy(nowS float64, key Key) *Legacy {
+	legacy := &Legacy{Key: key, Pointer: m.Pointer, Seal: m.seal.at(nowS), IdleS: nowS - m.heardS}
+	if key.Private() || legacy.Seal == nil && (m.Pointer == nil || legacy.IdleS > KeepS) {
+		return nil
+	}
+	return legacy
 }
 
-// owe keeps a winning claim for the registrars that have not voted, if they are the most.
-func (rt *Router) owe(nowS float64, p *Poll) {
-	registrars := p.best(RegistrarCount)
-	if 2*len(votesOf(registrars)) > len(registrars) {
+// Inherit adds a legacy to a memo.
+func (m *Memo) Inherit(nowS float64, legacy *Legacy) {
+	m.heardS = max(m.heardS, nowS-legacy.IdleS)
+	if legacy.Seal != nil {
+		m.seal.add(nowS, *legacy.Seal)
+		// Either may have won, and the vote that could tell is going. Until one is upheld, this gate votes for neither.
+		if m.seal.Run != legacy.Seal.Run && !m.seal.Upheld && !m.seal.Try.replaces(legacy.Seal.Try) {
+			m.seal.Run, m.seal.Try = contestedRun, Try{}
+		}
+	}
+	run := legacy.Pointer
+	if run == nil {
 		return
 	}
-	for _, registrar := range registrars {
-		if registrar.vote != nil {
-			continue
-		}
-		if !registrar.open {
-			rt.Avoid(nowS, registrar.gate, reach.NoReply)
-		}
-		untilS, owed := rt.Senses.AwakeS()+RememberS, rt.absences[registrar.gate].owed
-		owed = owed[max(len(owed)+1-maxOwed, 0):]
-		rt.absences[registrar.gate] = absence{untilS, append(owed, owedClaim{p.Claim, untilS})}
+	m.seal.follow(run)
+	if m.Pointer == nil || run.Turn > m.Pointer.Turn || run.Run == m.Pointer.Run && run.Moves > m.Pointer.Moves {
+		m.Pointer = run
 	}
 }
 
-// handOver returns the claims that a gate is owed, now that it has answered. back says that it was down until now.
-func (rt *Router) handOver(gate reach.Gate, back bool) (claims []Claim) {
-	awakeS, gone := rt.Senses.AwakeS(), rt.absences[gate]
-	if back {
-		gone.untilS = awakeS + RememberS
-	}
-	for _, owed := range gone.owed {
-		if owed.untilS > awakeS {
-			claims = append(claims, owed.Claim)
+// Heirs returns the gates that should get a legacy, best first. RegistrarCount of them are enough.
+func (rt *Router) Heirs(key Key, stopping reach.Gate) (heirs []reach.Gate) {
+	for _, gate := range append(rt.Registrars.Of(key), rt.Registrars.Ranked(key[:], heirChoices)...) {
+		if gate.Name != stopping.Name && !rt.Reach.IsDown(gate) && !slices.Contains(heirs, gate) {
+			heirs = append(heirs, gate)
 		}
 	}
-	if gone.untilS > awakeS {
-		rt.absences[gate] = absence{untilS: gone.untilS}
-	} else {
-		delete(rt.absences, gate)
-	}
-	return claims
-}
-
-// wasAway reports whether routers may have passed over a gate within the time that a key is remembered.
-func (rt *Router) wasAway(gate reach.Gate) bool {
-	gone, known := rt.absences[gate]
-	return known && rt.Senses.AwakeS() < gone.untilS
+	return heirs
 }

@@ -2,6 +2,7 @@ package attempt_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -14,39 +15,76 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// keeper plays a key's registrars, and the gate that has its first run.
+var theKey = attempt.Key{1}
+
+// keeper plays the gates of a site that has run for long. One of them has theKey's first run, which has been sealed.
 type keeper struct {
 	*site
-	first attempt.Pointer
-	kept  *attempt.Pointer
-	// upS is the age of every registrar, and the first run's gate is silent until silentUntilS.
-	upS, silentUntilS float64
-	censusAsks        int
+	first      attempt.Pointer
+	registrars map[reach.Gate]*attempt.Registrar
+	memos      map[reach.Gate]map[attempt.Key]*attempt.Memo
+	// silentUntilS has the gates that do not answer. If lost is set, the first run's gate has restarted.
+	silentUntilS map[reach.Gate]float64
+	lost         bool
+	counts       int
 }
 
 func newKeeper(gates int) *keeper {
-	k := &keeper{site: newSite(gates, 1), upS: attempt.RememberS}
-	k.first = attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1 << 40, Model: big, Turn: 1}
-	k.kept = &k.first
+	k := &keeper{
+		site: newSite(gates, 1), registrars: map[reach.Gate]*attempt.Registrar{},
+		memos: map[reach.Gate]map[attempt.Key]*attempt.Memo{}, silentUntilS: map[reach.Gate]float64{},
+	}
+	k.roster = k.roster.Settle(k.roster.Revision)
+	k.SetRoster(k.roster)
+	for _, gate := range k.Registrars.Ranked(theKey[:], gates) {
+		k.restart(gate)
+		k.first = attempt.Pointer{Gate: gate, Run: 1 << 40, Model: big, Turn: 1}
+	}
+	k.nowS += 1000
+	for _, gate := range append(k.Registrars.Of(theKey), k.first.Gate) {
+		k.vote(gate, &attempt.Claim{Verb: attempt.Close, Key: theKey, Pointer: &k.first, Reader: attempt.Reader{Try: attempt.Try{Call: 7, Number: 1}}})
+	}
 	return k
 }
 
-func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
-	if !claim.Census {
-		registrar, memo := attempt.NewRegistrar(k.nowS-k.upS, 0), attempt.Memo{Pointer: k.kept}
-		vote := registrar.Vote(k.nowS, &memo, claim)
-		k.kept = memo.Pointer
-		return vote
+func (k *keeper) restart(gates ...reach.Gate) {
+	for _, gate := range gates {
+		registrar := attempt.NewRegistrar(k.nowS)
+		k.registrars[gate], k.memos[gate] = &registrar, map[attempt.Key]*attempt.Memo{}
 	}
-	k.censusAsks++
-	reply := &attempt.Claimed{Listed: true}
-	if gate == k.first.Gate {
-		reply.Keys = []attempt.Mark{attempt.Key{1}.Mark()}
-		if claim.Key == (attempt.Key{1}) {
-			reply.Pointer = &attempt.Pointer{Run: k.first.Run, Model: big}
+	k.nowS += 0.1
+}
+
+func (k *keeper) silence(forS float64, gates ...reach.Gate) {
+	for _, gate := range gates {
+		k.silentUntilS[gate] = k.nowS + forS
+	}
+}
+
+func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
+	if k.nowS < k.silentUntilS[gate] {
+		return nil
+	}
+	memos := k.memos[gate]
+	if memos[claim.Key] == nil {
+		memos[claim.Key] = new(attempt.Memo)
+	}
+	vote := k.registrars[gate].Vote(k.nowS, memos[claim.Key], claim)
+	if claim.Verb == attempt.Count {
+		k.counts, vote.Listed = k.counts+1, true
+		for key, memo := range memos {
+			if memo.Sealed(k.nowS) {
+				vote.Keys = append(vote.Keys, key.Mark())
+			}
 		}
 	}
-	return reply
+	return vote
+}
+
+func (k *keeper) hold(p *attempt.Poll) {
+	for at, gate := range p.Registrars {
+		p.Hear(at, k.vote(gate, &p.Claim))
+	}
 }
 
 func joinedIf(known bool) attempt.Fate {
@@ -64,105 +102,181 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 		case attempt.Proposing:
 			k.reply(r, fleet.Admitted)
 		case attempt.Polling:
-			for at, gate := range r.Poll.Registrars {
-				r.Poll.Hear(at, k.vote(gate, &r.Poll.Claim))
-			}
+			k.hold(r.Poll)
 			r.Polled(k.nowS)
 		case attempt.Attaching:
-			if k.nowS+r.Wait.MostS < k.silentUntilS {
-				k.nowS += r.Wait.MostS
-				r.Unanswered(k.nowS, reach.NoReply)
-			} else {
-				k.nowS = max(k.nowS, k.silentUntilS)
-				r.Attached(k.nowS, joinedIf(r.Source.Run == k.first.Run))
-			}
+			k.attach(r)
 		default:
 			k.nowS += r.Wait.LeastS
-			if k.nowS >= k.silentUntilS {
+			if k.nowS >= k.silentUntilS[k.first.Gate] {
 				k.Ponged(k.first.Gate, 0)
 			}
 			r.Woke(k.nowS)
 		}
 	}
+	claim, gates := r.Farewell(attempt.Progress{})
+	for _, gate := range gates {
+		if r.State == attempt.Ended {
+			k.vote(gate, &claim)
+		}
+	}
 	return r
 }
 
-func TestARepeatWaitsForASilentGateUnlessItIsTheAnswersReader(t *testing.T) {
-	for _, c := range []struct {
-		reader  bool
-		silentS float64
-		same    bool
-	}{{true, 0.8, true}, {true, 5, false}, {false, 0.8, true}, {false, 5, true}, {false, 25, true}, {false, 600, false}} {
-		k := newKeeper(5)
-		k.silentUntilS = k.nowS + c.silentS
-		r := k.serve(attempt.Spec{Key: attempt.Key{1}, Repeated: c.reader})
-		require.Equal(t, attempt.Streaming, r.State, "%+v", c)
-		assert.Equal(t, c.same, r.Source == k.first, "%+v", c)
-		assert.Less(t, k.nowS-r.ArrivedS, map[bool]float64{true: 1.5, false: 31}[c.reader], "%+v", c)
+func (k *keeper) attach(r *attempt.Request) {
+	switch {
+	case k.nowS+r.Wait.MostS < k.silentUntilS[r.Gate]:
+		k.nowS += r.Wait.MostS
+		r.Unanswered(k.nowS, reach.NoReply)
+	case k.lost:
+		r.Attached(k.nowS, attempt.Lost)
+	default:
+		k.nowS = max(k.nowS, k.silentUntilS[r.Gate])
+		r.Attached(k.nowS, joinedIf(r.Source.Run == k.first.Run))
 	}
 }
 
-func TestARunIsFoundAfterAllItsRegistrarsRestartAndTheyAreToldOfIt(t *testing.T) {
+func TestARepeatWaitsForTheSilentGateOfAFinishedAnswerAndNeverRunsAnew(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		for _, silentS := range []float64{0.8, 5, 25, 600} {
+			k := newKeeper(5)
+			k.silence(silentS, k.first.Gate)
+			r := k.serve(attempt.Spec{Key: theKey, Repeated: repeated})
+			assert.Less(t, k.nowS-r.ArrivedS, min(silentS, 30)+1.5)
+			assert.Equal(t, k.first, r.Source)
+			if silentS < 30 {
+				assert.Equal(t, attempt.Streaming, r.State)
+			} else {
+				assert.Equal(t, attempt.Interrupted, r.End.Outcome, "another router may reach it")
+			}
+		}
+	}
+}
+
+func TestOnlyItsOwnClientGetsALostAnswerMadeAgain(t *testing.T) {
+	for try, again := range map[attempt.Try]bool{{}: false, {Call: 8, Number: 2}: false, {Call: 7, Number: 1}: false, {Call: 7, Number: 2}: true} {
+		k := newKeeper(5)
+		k.lost = true
+		r := k.serve(attempt.Spec{Key: theKey, Repeated: true, Try: try})
+		assert.Equal(t, again, r.Reserved(), try)
+		assert.Equal(t, again, r.End.Outcome != attempt.Failed, try)
+	}
+}
+
+func TestAKeyIsFreeOnceItsAnswerHasExpired(t *testing.T) {
+	k := newKeeper(5)
+	k.lost = true
+	k.nowS += attempt.KeepS + 1
+	assert.True(t, k.serve(attempt.Spec{Key: theKey}).Reserved())
+}
+
+func TestAnAnswerIsFoundAfterAllItsRegistrarsRestart(t *testing.T) {
 	for _, repeated := range []bool{false, true} {
 		k := newKeeper(50)
-		k.kept, k.upS = nil, 0.5
-		r := k.serve(attempt.Spec{Key: attempt.Key{1}, Repeated: repeated})
+		k.restart(k.Registrars.Of(theKey)...)
+		r := k.serve(attempt.Spec{Key: theKey, Repeated: repeated})
 		assert.Equal(t, k.first, r.Source)
 		assert.False(t, r.Reserved())
-		assert.Equal(t, k.first, *k.kept)
 	}
 }
 
-func TestARunIsFoundAfterAllItsRegistrarsLeaveTheRoster(t *testing.T) {
-	k := newKeeper(50)
-	for _, registrar := range k.Registrars.Of(attempt.Key{1}, attempt.RegistrarCount) {
-		k.roster = k.roster.Leave(registrar.Name)
-		k.SetRoster(k.roster)
-	}
-	k.kept = nil
-	require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: attempt.Key{2}}).State)
-	assert.Zero(t, k.censusAsks, "this key has kept a registrar")
-	k.kept = nil
-	assert.Equal(t, k.first, k.serve(attempt.Spec{Key: attempt.Key{1}}).Source)
-}
-
-func TestRegistrarsThatMissedAClaimGetItWhenTheyAnswerAgain(t *testing.T) {
-	s := newSite(20, 1)
-	registrars := s.Registrars.Of(attempt.Key{1}, attempt.RegistrarCount)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
-	s.reply(r, fleet.Admitted)
-	for r.State == attempt.Polling {
-		for at, gate := range r.Poll.Registrars {
-			vote := &attempt.Claimed{Pointer: r.Poll.Claim.Pointer}
-			if slices.Contains(registrars, gate) {
-				vote = nil
-			}
-			r.Poll.Hear(at, vote)
+func TestAnAnswerIsFoundAfterItsRegistrarsLeaveOrRestartEvenByANewRouter(t *testing.T) {
+	for leaving := 1; leaving <= attempt.RegistrarCount; leaving++ {
+		k := newKeeper(50)
+		registrars := k.Registrars.Of(theKey)
+		k.restart(registrars...)
+		for _, registrar := range registrars[:leaving] {
+			k.roster = k.roster.Leave(registrar.Name)
+			k.silence(600, registrar)
 		}
-		r.Polled(s.nowS)
+		k.Router = newSite(0, 2).Router
+		k.SetRoster(k.roster)
+		assert.Equal(t, k.first, k.serve(attempt.Spec{Key: theKey}).Source)
 	}
-	require.Equal(t, attempt.Streaming, r.State)
-	owed := s.Ponged(registrars[0], 0)
-	require.Len(t, owed, 1)
-	assert.Equal(t, r.Source, *owed[0].Pointer)
-	assert.Empty(t, s.Ponged(registrars[0], 0), "it is sent once")
-	s.nowS += attempt.RememberS
-	assert.Empty(t, s.Ponged(registrars[1], 0), "the key is too old to matter")
+}
+
+func TestAKeyIsRefusedWithoutProofUnlessItIsPrivate(t *testing.T) {
+	for name, fault := range map[string]func(k *keeper, registrars []reach.Gate){
+		"two registrars are silent": func(k *keeper, registrars []reach.Gate) { k.silence(600, registrars[1:]...) },
+		"two have restarted, and another gate is silent": func(k *keeper, registrars []reach.Gate) {
+			k.restart(registrars[1:]...)
+			others := slices.DeleteFunc(k.Registrars.Ranked(nil, 9), func(gate reach.Gate) bool { return slices.Contains(registrars, gate) })
+			k.silence(600, others[0])
+		},
+	} {
+		for _, private := range []bool{false, true} {
+			k, key := newKeeper(20), attempt.Key{2}.WithPrivate(private)
+			fault(k, k.Registrars.Of(key))
+			r := k.serve(attempt.Spec{Key: key})
+			assert.Equal(t, private, r.Reserved(), name)
+			assert.Equal(t, private, r.End.Outcome != attempt.Unavailable, name)
+			assert.Less(t, k.nowS-r.ArrivedS, 0.5, name)
+		}
+	}
+}
+
+func TestARouterThatHasMissedAChangeOfTheGatesGetsNoVotes(t *testing.T) {
+	k := newKeeper(20)
+	before := k.roster
+	k.SetRoster(before.Leave(k.first.Gate.Name))
+	k.hold(k.Survey(k.nowS))
+	require.True(t, k.serve(attempt.Spec{Key: attempt.Key{2}}).Reserved())
+	k.SetRoster(before)
+	assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: attempt.Key{2}}).End.Outcome)
 }
 
 func TestOneCensusServesEveryLaterKey(t *testing.T) {
 	k := newKeeper(50)
-	asks := func(key byte, upS float64) int {
-		k.kept, k.upS, k.censusAsks = nil, upS, 0
+	asks := func(key attempt.Key) int {
+		k.counts = 0
 		k.nowS += 0.1
-		require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: attempt.Key{key}}).State)
-		return k.censusAsks
+		require.Equal(t, attempt.Streaming, k.serve(attempt.Spec{Key: key}).State)
+		return k.counts
 	}
-	assert.Zero(t, asks(2, attempt.RememberS), "the registrars are sure")
-	assert.Equal(t, 50, asks(3, 10))
-	assert.Zero(t, asks(4, 10))
-	assert.Equal(t, 1, asks(1, 10), "only the gate that listed it")
-	assert.Equal(t, 50, asks(5, 0.01), "these registrars restarted after the lists were made")
+	restartAll := func() { k.restart(k.Registrars.Ranked(theKey[:], 49)...) }
+	assert.Zero(t, asks(attempt.Key{2}), "the registrars are sure")
+	restartAll()
+	assert.Equal(t, 47, asks(attempt.Key{3}), "all but the voters")
+	assert.LessOrEqual(t, asks(attempt.Key{4}), 3, "only those")
+	assert.Zero(t, asks(attempt.Key{5}))
+	assert.Equal(t, 1, asks(theKey), "only the gate that listed it")
+	restartAll()
+	assert.GreaterOrEqual(t, asks(attempt.Key{6}), 46, "these registrars restarted after the lists were made")
+}
+
+func TestAGateThatFailsJustAfterASiteStartsHoldsUpNoNewKey(t *testing.T) {
+	k := newKeeper(10)
+	k.restart(k.Registrars.Ranked(nil, 10)...)
+	p := k.Survey(k.nowS)
+	k.hold(p)
+	k.Counted(k.nowS, p)
+	k.silence(600, k.first.Gate)
+	for key := range byte(50) {
+		assert.True(t, k.serve(attempt.Spec{Key: attempt.Key{2 + key}}).Reserved())
+	}
+}
+
+func TestAnotherBodyLeavesNothingBehindAtARegistrarThatHasRestarted(t *testing.T) {
+	k := newKeeper(5)
+	first := k.Registrars.Of(theKey)[0]
+	k.restart(first)
+	assert.Equal(t, attempt.KeyReused, k.serve(attempt.Spec{Key: theKey, Digest: 1}).End.Outcome)
+	assert.Nil(t, k.memos[first][theKey].Pointer)
+	assert.Equal(t, k.first, k.serve(attempt.Spec{Key: theKey}).Source)
+}
+
+func TestARouterThatAllGatesRefuseHandsItsClientsBackIfThePlanHasThemAtWork(t *testing.T) {
+	for role, position := range map[plan.Role]reach.Position{plan.Open: reach.CutOff, plan.Out: reach.Mainland} {
+		s := newSite(4, 1)
+		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{role}, 4)}, MadeAtS: s.nowS})
+		for range 20 {
+			for _, gate := range s.Reach.Tick() {
+				s.Avoid(s.nowS, gate, reach.DialRefused)
+			}
+		}
+		s.Reach.Tick()
+		assert.Equal(t, position, s.Reach.Position())
+	}
 }
 
 func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *testing.T) {
@@ -173,13 +287,12 @@ func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *test
 		streams int
 		outcome attempt.Outcome
 	}{
-		"keyed":    {attempt.Key{1}, 0.5, false, 100, attempt.Cancelled},
+		"keyed":    {attempt.Key{2}, 0.5, false, 100, attempt.Cancelled},
 		"no key":   {attempt.Key{}, 0.5, false, 100, attempt.Cancelled},
-		"at once":  {attempt.Key{1}, 0.01, false, 33, attempt.Interrupted},
+		"at once":  {attempt.Key{2}, 0.01, false, 33, attempt.Interrupted},
 		"it kills": {attempt.Key{}, 0.5, true, 6, attempt.Failed},
 	} {
 		k := newKeeper(20)
-		k.kept = nil
 		r, runs, streams := k.serve(attempt.Spec{Key: c.key}), []attempt.RunID{}, 0
 		for r.State != attempt.Ended && streams < 100 {
 			switch {
@@ -214,29 +327,79 @@ func TestAProposalWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
 	assert.Zero(t, s.Reach.Down())
 }
 
-func TestNoRackHasAllOfAKeysRegistrars(t *testing.T) {
-	var roster plan.Roster
-	for i := range 12 {
-		roster = roster.Join(plan.Gate{Name: fmt.Sprint(i%2, "-", i), Labels: map[string]string{plan.RackLabel: fmt.Sprint(i % 2)}})
-	}
-	s := newSite(0, 1)
-	s.SetRoster(roster)
-	for key := range byte(200) {
-		registrars := s.Registrars.Of(attempt.Key{key}, attempt.RegistrarCount)
-		assert.True(t, slices.ContainsFunc(registrars, func(registrar reach.Gate) bool { return registrar.Name[0] != registrars[0].Name[0] }), registrars)
-		assert.Equal(t, registrars, s.Registrars.Of(attempt.Key{key}, 9)[:attempt.RegistrarCount], "a wide poll has the same registrars")
+func TestAKeysRegistrarsAreInAsManyRacksAsTheyCanBe(t *testing.T) {
+	for racks := 1; racks <= 4; racks++ {
+		var roster plan.Roster
+		for i := range 12 {
+			roster = roster.Join(plan.Gate{Name: fmt.Sprint(i%racks, "-", i), Labels: map[string]string{plan.RackLabel: fmt.Sprint(i % racks)}})
+		}
+		s := newSite(0, 1)
+		s.SetRoster(roster)
+		for key := range byte(200) {
+			names, used := map[string]bool{}, map[byte]bool{}
+			for _, registrar := range s.Registrars.Of(attempt.Key{key}) {
+				names[registrar.Name], used[registrar.Name[0]] = true, true
+			}
+			assert.Len(t, names, attempt.RegistrarCount)
+			assert.Len(t, used, min(racks, attempt.RegistrarCount))
+		}
 	}
 }
 
-func TestASharedAnswerDoesNotWaitForAReaderWhoseClientIsBack(t *testing.T) {
-	registrar, memo := attempt.NewRegistrar(0, 0), attempt.Memo{}
-	registrar.Vote(1, &memo, &attempt.Claim{Reader: attempt.Reader{ID: 1}, Pointer: &attempt.Pointer{Run: 1, Turn: 1}})
-	registrar.Vote(1, &memo, &attempt.Claim{Reader: attempt.Reader{ID: 2}})
-	waits := func(reader attempt.Reader) bool {
-		reader.Events, reader.LeftTurn = 5, 1
-		return registrar.Vote(2, &memo, &attempt.Claim{Reader: reader, LastTurn: 1, Last: attempt.Lost}).Wait
+func TestAMoveWaitsForEveryOtherLiveReaderAndOnlyBrieflyForADeadOne(t *testing.T) {
+	registrar, memo := attempt.NewRegistrar(0), attempt.Memo{}
+	reads := func(atS float64) {
+		reader := attempt.Reader{ID: 1, Try: attempt.Try{Call: 7, Number: 1}}
+		registrar.Vote(atS, &memo, &attempt.Claim{Verb: attempt.Note, Reader: reader, Pointer: &attempt.Pointer{Run: 1, Turn: 1}})
 	}
-	assert.True(t, waits(attempt.Reader{ID: 3, Returning: true}), "the other client may have more")
-	assert.False(t, waits(attempt.Reader{ID: 2}))
-	assert.False(t, waits(attempt.Reader{ID: 3, Returning: true}))
+	waits := func(atS float64, try attempt.Try) bool {
+		reader := attempt.Reader{ID: 2, Try: try, Returning: true, Events: 5, LeftTurn: 1}
+		return registrar.Vote(atS, &memo, &attempt.Claim{Reader: reader, LastTurn: 1, Last: attempt.Silent}).Wait
+	}
+	reads(1)
+	assert.True(t, waits(2, attempt.Try{}))
+	assert.False(t, waits(2, attempt.Try{Call: 7, Number: 2}), "that reader is its own earlier try")
+	reads(60)
+	assert.True(t, waits(61, attempt.Try{}))
+	assert.False(t, waits(62, attempt.Try{}))
+}
+
+func TestARequestThatJoinsARunRenewsItsKeyAtOnce(t *testing.T) {
+	k := newKeeper(5)
+	claim, firstS, everyS := k.serve(attempt.Spec{Key: theKey, Repeated: true}).Reclaim()
+	assert.Equal(t, &k.first, claim.Pointer)
+	assert.Zero(t, firstS, "or a client that resumes often would never renew it")
+	assert.LessOrEqual(t, everyS+attempt.KeepS, attempt.RememberS)
+}
+
+// Two of three registrars are down for 3p² - 2p³ of the keys when a share p of the gates is.
+func TestTheShareOfNewKeysThatIsRefusedWhileGatesAreCutOff(t *testing.T) {
+	const gates, racks, keys = 200, 10, 3000
+	for name, c := range map[string]struct {
+		cutOff func(gate int) bool
+		most   float64
+	}{
+		"one rack":              {func(gate int) bool { return gate%racks == 0 }, 0},
+		"two racks":             {func(gate int) bool { return gate%racks < 2 }, 0.08},
+		"a tenth of every rack": {func(gate int) bool { return gate < gates/10 }, 0.04},
+		"a fifth of every rack": {func(gate int) bool { return gate < gates/5 }, 0.12},
+	} {
+		k := newKeeper(gates)
+		for at := range k.roster.Members {
+			member := &k.roster.Members[at]
+			member.Labels = map[string]string{plan.RackLabel: fmt.Sprint(at % racks)}
+			if c.cutOff(at) {
+				k.silence(math.Inf(1), attempt.GateOf(member))
+			}
+		}
+		k.SetRoster(k.roster)
+		refused := 0.0
+		for key := range keys {
+			if !k.serve(attempt.Spec{Key: attempt.Key{2, byte(key), byte(key >> 8)}}).Reserved() {
+				refused++
+			}
+		}
+		t.Logf("%s: %.1f%% refused", name, 100*refused/keys)
+		assert.LessOrEqual(t, refused, c.most*keys, name)
+	}
 }

@@ -11,6 +11,8 @@ type knownRun struct {
 	fate Fate
 	// silentFromS is when its gate was first waited for in vain, or 0.
 	silentFromS float64
+	// refused is set if its gate's address last refused or reset connections.
+	refused bool
 }
 
 // note returns a run's entry, which is new and Untried if there was none. It is valid until the next call.
@@ -21,6 +23,9 @@ func (l *lineage) note(run Pointer) *knownRun {
 		at, *l = len(*l), append(*l, knownRun{Pointer: run})
 	}
 	known := &(*l)[at]
+	if run.Moves > known.Moves {
+		*known = knownRun{Pointer: run}
+	}
 	known.Turn = max(known.Turn, run.Turn)
 	return known
 }
@@ -35,15 +40,29 @@ func (l lineage) last() (last knownRun) {
 	return last
 }
 
-// next returns the latest run that is still worth trying, or nil.
-func (l lineage) next() (next *knownRun) {
+// next returns the latest run that is still worth trying, or nil. Of two that are as late, it prefers one with the given digest.
+func (l lineage) next(digest uint64) (next *knownRun) {
 	lastTurn := l.last().Turn
 	for at := range l {
-		if run := &l[at]; run.fate == Untried && run.Turn >= lastTurn && (next == nil || run.Turn > next.Turn) {
+		run := &l[at]
+		if run.fate != Untried || run.Turn < lastTurn {
+			continue
+		}
+		if next == nil || run.Turn > next.Turn || run.Turn == next.Turn && next.Digest != digest {
 			next = run
 		}
 	}
 	return next
+}
+
+// void lists the runs that have been found to have no text.
+func (l lineage) void() (runs []RunID) {
+	for _, run := range l {
+		if run.fate == Void {
+			runs = append(runs, run.Run)
+		}
+	}
+	return runs
 }
 
 // useless lists the runs that have been tried, or taken over from.

@@ -12,6 +12,21 @@ import (
 // Key is a hash of an idempotency key and the API key that sent it. The zero Key is none.
 type Key [16]byte
 
+// The lowest bit of privateByte is set in a private key.
+const privateByte = 11
+
+// Private reports whether the key has only one client, which made it for one call.
+func (k Key) Private() bool { return k[privateByte]&1 != 0 }
+
+// WithPrivate returns the key with that set or cleared.
+func (k Key) WithPrivate(private bool) Key {
+	k[privateByte] &^= 1
+	if private {
+		k[privateByte] |= 1
+	}
+	return k
+}
+
 // RunID names one attempt at an answer, from its reservation to its end. It is random.
 type RunID uint64
 
@@ -71,6 +86,8 @@ type Pointer struct {
 	// Turn is 1 for a key's first run, and one more for each that takes over from another. Prior is that other.
 	Turn  int      `cbor:",omitempty"`
 	Prior *Pointer `cbor:",omitempty"`
+	// Moves counts the times that a stopping gate has passed the finished answer on to another.
+	Moves int `cbor:",omitempty"`
 }
 
 // Fate is what a request has found of a run.
@@ -87,54 +104,93 @@ const (
 	Spent
 	// Diverged is for one that has written other text than the client has.
 	Diverged
-	// Lost is for one whose gate has died or restarted, and Silent for one whose gate may yet answer.
+	// Lost is for one whose gate has said that it has restarted since, and Silent for one whose gate cannot be reached.
 	Lost
 	Silent
 )
 
+// Try names one try of a client's call. It is zero if the client does not say.
+type Try struct {
+	Call   uint64
+	Number int
+}
+
+// replaces reports whether the client has given up an earlier try for this one.
+func (t Try) replaces(earlier Try) bool {
+	return t.Call != 0 && t.Call == earlier.Call && t.Number > earlier.Number
+}
+
 // Reader is what a request tells its key's registrars about itself.
 type Reader struct {
-	ID uint64
-	// Returning is set if its client says that it has tried before.
+	ID  uint64
+	Try Try `cbor:",omitzero"`
+	// Returning is set if its client has been reading the answer, or says that it has.
 	Returning bool `cbor:",omitempty"`
-	// Shared is set once a registrar has told it that the key has other clients.
-	Shared bool `cbor:",omitempty"`
 	// Events grows with what its client has of the answer, and is 0 for nothing.
 	Events int `cbor:",omitempty"`
 	// LeftTurn promises that it will read no more from runs up to that turn, until it says otherwise.
 	LeftTurn int `cbor:",omitempty"`
-	// Gone is set when the request has ended, and Served if that was with a whole answer. It then wants no vote.
-	Gone   bool `cbor:",omitempty"`
-	Served bool `cbor:",omitempty"`
+	// Gone is set when the request has ended.
+	Gone bool `cbor:",omitempty"`
 }
 
-// Claim stores Pointer under Key, unless another is there that is not among
-// Replaces, or another reader must be waited for. Without a Pointer it only asks.
+// Verb says what a Claim asks of a gate.
+type Verb uint8
+
+// The verbs.
+const (
+	// Ask stores the claim's Pointer, unless another is there that is not among
+	// Replaces, or another reader must be waited for. Without a Pointer it only asks.
+	Ask Verb = iota
+	// Note says that the reader is reading the Pointer's run or, without one, has gone. It gets no vote.
+	Note
+	// Close seals the Pointer's run, unless another has been sealed.
+	Close
+	// Uphold is Close from a reader that has won the seal. It gets no vote.
+	Uphold
+	// Count asks any gate what it knows of the key, and for a list of the keys that it knows to have an answer.
+	Count
+)
+
+// Claim is what a router sends to a gate about a key.
 type Claim struct {
+	Verb     Verb `cbor:",omitempty"`
 	Key      Key
 	Reader   Reader
 	Pointer  *Pointer `cbor:",omitempty"`
 	Replaces []RunID  `cbor:",omitempty"`
+	// Void lists runs that have no text and never will. A registrar forgets them.
+	Void []RunID `cbor:",omitempty"`
 	// LastTurn and Last are the turn and the fate of the run that a new one would take over from.
 	LastTurn int  `cbor:",omitempty"`
 	Last     Fate `cbor:",omitempty"`
-	// Census asks instead for the gate's own latest run of the key, and for a list of all the keys that it has runs of.
-	Census bool `cbor:",omitempty"`
+	// Membership is that by which the router chose the registrars. A claim of a private key has none.
+	Membership Membership `cbor:",omitzero"`
 }
 
-// Claimed is a registrar's vote. It gives the pointer that the key has after a Claim, if any.
+// Seal says that a run is its key's answer, since a client may have had all of it.
+type Seal struct {
+	Pointer
+	// Try is the one client that may have had it. It is zero if there are several, or if that one gave no name.
+	Try  Try     `cbor:",omitzero"`
+	AgeS float64 `cbor:",omitempty"`
+	// Upheld is set once a reader has won it. Until then a census may yet find an earlier one.
+	Upheld bool `cbor:",omitempty"`
+}
+
+// Claimed is a gate's vote. It gives what the gate knows of the key after a Claim.
 type Claimed struct {
+	// Stale says that another router has a later roster, with other gates. It is then no vote.
+	Stale   bool     `cbor:",omitempty"`
 	Pointer *Pointer `cbor:",omitempty"`
-	// Wait forbids a new run for now. Shared says that more than one client has sent the key.
-	Wait   bool `cbor:",omitempty"`
-	Shared bool `cbor:",omitempty"`
-	// Away is set by a gate that routers may have passed over within RememberS.
-	Away bool `cbor:",omitempty"`
-	// Unsure is set by a gate that started within RememberS, and so may have lost an earlier pointer for the key. UpS is its age.
-	Unsure bool    `cbor:",omitempty"`
-	UpS    float64 `cbor:",omitempty"`
-	// In a census, RunAgeS is the time since Pointer's run began, and Keys has all of the gate's if Listed is set.
-	RunAgeS float64 `cbor:",omitempty"`
-	Listed  bool    `cbor:",omitempty"`
-	Keys    []Mark  `cbor:",omitempty"`
+	Seal    *Seal    `cbor:",omitempty"`
+	// Own is the gate's own latest run of the key. Its Gate is not filled in.
+	Own *Pointer `cbor:",omitempty"`
+	// Wait forbids a new run for now.
+	Wait bool `cbor:",omitempty"`
+	// UpS is the gate's age, and StartedS its start by its own clock. It knows nothing of claims before that.
+	UpS, StartedS float64
+	// Keys is the list that Count asks for, if Listed is set.
+	Listed bool   `cbor:",omitempty"`
+	Keys   []Mark `cbor:",omitempty"`
 }

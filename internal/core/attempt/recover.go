@@ -157,9 +157,7 @@ func (r *Request) brokeDown(cause fleet.Cause, fate Fate) {
 
 // replace gives up the run for another.
 func (r *Request) replace(cause fleet.Cause, fate Fate) {
-	if !r.giveUp(fate) {
-		return
-	}
+	r.giveUp(fate)
 	afterS := 0.0
 	switch cause {
 	case fleet.CauseErrored:

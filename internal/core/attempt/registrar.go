@@ -2,149 +2,168 @@ package attempt
 
 import "slices"
 
-// A registrar keeps a key's pointer, and a line on each request that may be reading its answer. It lets a new run replace
-// the pointer only if that run can serve them all: the others have stopped reading the old one, and none has more of its text.
+// A registrar keeps a key's pointer, its seal, and a line on each request that may be reading its answer. The seal keeps the
+// key to one answer. The lines spare other clients an error: a new run waits for those that still read the old one, or have more of its text.
 
 const (
-	// ReclaimS is how often a router repeats the claim of an answer that is still running.
-	ReclaimS = 60.0
+	// KeepS is how long a gate keeps a finished answer, and a registrar its seal. The key is then free.
+	KeepS = 120.0
 	// RememberS is how long a registrar keeps a memo after its last claim.
 	RememberS = 180.0
-	// readerS is how long a new run waits for a reader that says nothing. One whose router works speaks within the recovery gap.
-	readerS = 10.0
-	// maxReaders bounds a memo. Past it, the reader that came first is forgotten.
+	// A reader repeats its claim each pulseS, and is taken for dead after liveS. That of a private key holds nobody back, and takes reclaimS.
+	pulseS, liveS = 1.0, 1.7
+	reclaimS      = RememberS - KeepS
+	// returnS is how long a run that would start afresh waits for a dead reader's client to come back with its text.
+	returnS = 10.0
+	// maxReaders bounds a memo. Past it, the reader that was heard longest ago is forgotten.
 	maxReaders = 32
-	// missedS is the shortest pause in which a router may have given up on a registrar. The awake clock loses all but 0.1 s of one.
-	missedS = 0.02
-	// newcomerS is how long routers may go on passing over a gate that has just started.
-	newcomerS = 3.0
 )
 
 // Memo is what a registrar keeps of one key. The zero value knows nothing.
 type Memo struct {
 	Pointer *Pointer
+	seal    sealed
 	readers []heardReader
-	// shared is set once a second client has sent the key, and served once any has had a whole answer.
-	shared, served bool
+	heardS  float64
+}
+
+// sealed is a Seal as a node keeps it. It lapses KeepS after atS.
+type sealed struct {
+	Seal
+	atS float64
+	set bool
+}
+
+// at returns the seal, or nil if there is none.
+func (s *sealed) at(nowS float64) *Seal {
+	if s == nil || !s.set || nowS > s.atS+KeepS {
+		return nil
+	}
+	seal := s.Seal
+	seal.AgeS = nowS - s.atS
+	return &seal
+}
+
+// add takes a seal, unless it has one of another run that some client may still have.
+func (s *sealed) add(nowS float64, seal Seal) {
+	switch {
+	case s.at(nowS) == nil, s.Run != seal.Run && seal.overrules(&s.Seal):
+		*s = sealed{Seal: seal, atS: nowS - seal.AgeS, set: true}
+	case s.Run != seal.Run:
+		return
+	case s.Try.Call != seal.Try.Call:
+		s.Try = Try{}
+	default:
+		s.Try.Number = max(s.Try.Number, seal.Try.Number)
+	}
+	s.Upheld = s.Upheld || seal.Upheld
+	s.follow(&seal.Pointer)
+}
+
+// overrules reports whether another run's seal has lost to this one, or was had only by a try that this one's client has given up.
+func (s *Seal) overrules(other *Seal) bool {
+	return s.Try.replaces(other.Try) || s.Upheld && !other.Upheld && !other.Try.replaces(s.Try)
+}
+
+// follow takes note if the sealed answer has been passed on.
+func (s *sealed) follow(run *Pointer) {
+	if s.Run == run.Run && run.Moves > s.Moves {
+		s.Pointer = *run
+	}
 }
 
 // Empty reports whether there is nothing to keep.
-func (m *Memo) Empty() bool { return m.Pointer == nil && len(m.readers) == 0 }
+func (m *Memo) Empty() bool { return m.Pointer == nil && !m.seal.set && len(m.readers) == 0 }
+
+// Sealed reports whether the key has its answer.
+func (m *Memo) Sealed(nowS float64) bool { return m.seal.at(nowS) != nil }
 
 type heardReader struct {
 	Reader
-	// heardS is when it last spoke, and awaitedS when a new run first waited for it since, or 0.
-	heardS, awaitedS float64
-	// resumed is set if it came with text, which an earlier reader must have given its client.
-	resumed bool
+	heardS float64
 }
 
 // apply takes a claim, and reports whether a new run must wait.
 func (m *Memo) apply(nowS float64, c *Claim) (wait bool) {
-	if m.Pointer == nil && c.Pointer == nil && !c.Reader.Shared && c.LastTurn == 0 { // there is no answer to read
+	if m.Pointer != nil && slices.Contains(c.Void, m.Pointer.Run) {
+		m.Pointer = m.Pointer.Prior
+	}
+	if m.Empty() && c.Pointer == nil && c.LastTurn == 0 { // there is no answer to read
 		return false
 	}
-	m.note(nowS, c.Reader)
+	m.heardS = nowS
+	if !c.Key.Private() && !m.note(nowS, c.Reader) {
+		return true
+	}
+	if c.Verb == Close || c.Verb == Uphold {
+		m.seal.add(nowS, Seal{Pointer: *c.Pointer, Try: c.Reader.Try, Upheld: c.Verb == Uphold})
+	}
 	again := c.Pointer != nil && m.Pointer != nil && c.Pointer.Run == m.Pointer.Run
 	won := again && c.Pointer.Turn <= m.Pointer.Turn
-	wait = !won && m.holdsBack(nowS, c)
-	if c.Pointer != nil && !wait && (m.Pointer == nil || again || slices.Contains(c.Replaces, m.Pointer.Run)) {
+	wait = c.Verb == Ask && !won && m.holdsBack(nowS, c)
+	if c.Pointer != nil && !wait && !won && (m.Pointer == nil || again || slices.Contains(c.Replaces, m.Pointer.Run)) {
 		m.Pointer = c.Pointer
 	}
 	return wait
 }
 
-func (m *Memo) note(nowS float64, reader Reader) {
+// note keeps what a reader says. It reports false for a claim that the reader's farewell has overtaken.
+func (m *Memo) note(nowS float64, reader Reader) bool {
 	at := slices.IndexFunc(m.readers, func(heard heardReader) bool { return heard.ID == reader.ID })
-	if at < 0 {
-		m.shared = m.shared || !reader.Returning && !reader.Gone && (m.served || len(m.readers) > 0)
-		if len(m.readers) == maxReaders {
-			m.readers = slices.Delete(m.readers, 0, 1)
-		}
-		at, m.readers = len(m.readers), append(m.readers, heardReader{resumed: reader.Returning && reader.Events > 0})
-	} else if m.readers[at].Gone { // a claim that its farewell has overtaken
-		return
+	switch {
+	case at >= 0 && m.readers[at].Gone:
+		return false
+	case at >= 0:
+		m.readers = slices.Delete(m.readers, at, at+1)
+	case len(m.readers) == maxReaders:
+		m.readers = slices.Delete(m.readers, 0, 1)
 	}
-	m.readers[at] = heardReader{Reader: reader, heardS: nowS, resumed: m.readers[at].resumed}
-	if reader.Gone {
-		m.readers[at].awaitedS = nowS // its client may be back soon, with its text
-	}
-	m.shared, m.served = m.shared || reader.Shared, m.served || reader.Served
+	m.readers = append(m.readers, heardReader{reader, nowS})
+	return true
 }
 
 // holdsBack reports whether a run from the claimant's text could differ from what another client has.
-// Unless the key is shared, the other readers are earlier tries of the claimant's own client.
-func (m *Memo) holdsBack(nowS float64, c *Claim) (wait bool) {
+func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
+	if seal := m.seal.at(nowS); seal != nil && !c.Reader.Try.replaces(seal.Try) {
+		return true
+	}
 	if c.Last == Spent { // the claimant has all that was written
 		return false
 	}
-	awaited := 0
-	for at := range m.readers {
-		other := &m.readers[at]
-		if other.ID == c.Reader.ID || other.Served || other.stale(nowS) {
-			continue
+	return slices.ContainsFunc(m.readers, func(other heardReader) bool {
+		if other.ID == c.Reader.ID || c.Reader.Try.replaces(other.Try) {
+			return false
 		}
-		reading := m.shared && !other.Gone && other.LeftTurn < c.LastTurn
-		ahead := other.Events > c.Reader.Events && (m.shared || c.Reader.Events == 0)
-		if !reading && !ahead {
-			continue
+		reading := !other.Gone && other.LeftTurn < c.LastTurn
+		ahead := other.Events > c.Reader.Events
+		patienceS := liveS
+		if c.Reader.Events == 0 && (ahead || !c.Reader.Returning) {
+			patienceS = returnS
 		}
-		if other.awaitedS == 0 {
-			other.awaitedS = nowS
-		}
-		due := nowS < other.awaitedS+readerS
-		wait = wait || ahead && due
-		if reading && (due || c.Last == Silent) {
-			awaited++
-		}
-	}
-	return wait || awaited > m.abandoned(nowS, c.LastTurn) || m.shared && m.served && c.Last == Silent
+		return (reading || ahead) && nowS < other.heardS+patienceS
+	})
 }
 
-func (r *heardReader) stale(nowS float64) bool { return nowS > r.heardS+ReclaimS+goneS }
-
-// abandoned counts the readers of a turn that will never speak, since their clients have come back through others.
-// A registrar cannot tell which they are. So any that has ended is taken to be one of them.
-func (m *Memo) abandoned(nowS float64, turn int) (count int) {
-	for at := range m.readers {
-		reader := &m.readers[at]
-		if reader.resumed && reader.LeftTurn >= turn && !reader.Gone {
-			count++
-		}
-		if reader.Gone && !reader.Served || reader.stale(nowS) {
-			count--
-		}
-	}
-	return max(count, 0)
-}
-
-// Registrar is what a gate knows of the gaps in its own memory of keys.
+// Registrar is what a gate knows beside its memos.
 type Registrar struct {
 	startedS float64
-	// asleepS is how far the awake clock was behind at the last look. Until awayS, the gate may have been passed over lately.
-	asleepS, awayS float64
+	// membership is the latest that a router has named, which was last at namedS.
+	membership Membership
+	namedS     float64
 }
 
-// NewRegistrar returns the registrar of a gate that starts at nowS. awakeS is its awake clock.
-func NewRegistrar(nowS, awakeS float64) Registrar {
-	return Registrar{startedS: nowS, asleepS: nowS - awakeS, awayS: nowS + newcomerS}
-}
-
-// Notice looks for a pause. It is due before each Vote, and often enough that small delays do not add up to one.
-func (h *Registrar) Notice(nowS, awakeS float64) {
-	asleepS := nowS - awakeS
-	if asleepS > h.asleepS+missedS {
-		h.awayS = nowS + RememberS
-	}
-	h.asleepS = asleepS
-}
+// NewRegistrar returns the registrar of a gate that starts at nowS.
+func NewRegistrar(nowS float64) Registrar { return Registrar{startedS: nowS} }
 
 // Vote applies a claim to its key's memo.
 func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
-	wait := memo.apply(nowS, claim)
-	vote := &Claimed{Pointer: memo.Pointer, Wait: wait, Shared: memo.shared, Away: nowS < h.awayS}
-	if upS := nowS - h.startedS; upS < RememberS {
-		vote.Unsure, vote.UpS = true, upS
+	if claim.Membership != (Membership{}) {
+		// Otherwise a router that has missed a change could make a quorum which the others' do not meet.
+		if claim.Membership.precedes(h.membership) && nowS < h.namedS+RememberS {
+			return &Claimed{Stale: true}
+		}
+		h.membership, h.namedS = claim.Membership, nowS
 	}
-	return vote
+	wait := claim.Verb != Count && memo.apply(nowS, claim)
+	return &Claimed{Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, UpS: nowS - h.startedS, StartedS: h.startedS}
 }

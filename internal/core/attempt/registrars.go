@@ -11,52 +11,99 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// nearRanks is how far down a key looks for another rack. Of two equal racks, one has them all for a key in 2^31.
-const nearRanks = 32
+const (
+	// RegistrarCount gates keep each key.
+	RegistrarCount = 3
+	// nearRanks is how far down a key looks for other racks. Of two equal racks, one has them all for a key in 2^31.
+	nearRanks = 32
+)
 
 // Registrars maps a key to the same few gates on every router, by rendezvous hashing: a
 // gate that joins or leaves changes at most one of a key's registrars. It never changes.
 type Registrars struct {
+	// These are in the same order.
 	gates  []reach.Gate
 	hashes []uint64
-	racks  map[reach.Gate]string
+	racks  []string
+	slots  map[reach.Gate]plan.Slot
+}
+
+// Membership identifies the gates from which a router chooses registrars.
+type Membership struct {
+	// Digest is of their names and racks. The others are the roster's.
+	Digest, Numbering, Revision uint64
+}
+
+// precedes reports whether a later roster has other gates.
+func (m Membership) precedes(other Membership) bool {
+	return m.Digest != other.Digest && m.Numbering == other.Numbering && m.Revision < other.Revision
 }
 
 func newRegistrars(roster *plan.Roster) (rs Registrars) {
-	rs.racks = map[reach.Gate]string{}
-	for i := range roster.Members {
-		gate := GateOf(&roster.Members[i])
-		rs.gates, rs.racks[gate] = append(rs.gates, gate), roster.Members[i].Labels[plan.RackLabel]
+	members := make([]*plan.Member, len(roster.Members))
+	for i := range members {
+		members[i] = &roster.Members[i]
 	}
 	// Bounded like placement, so that a router's links do not grow with the fleet.
-	slices.SortFunc(rs.gates, func(a, b reach.Gate) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
-	rs.gates = rs.gates[:min(len(rs.gates), place.MaxGates)]
-	for _, gate := range rs.gates {
-		rs.hashes = append(rs.hashes, hash([]byte(gate.Name)))
+	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
+	rs.slots = map[reach.Gate]plan.Slot{}
+	for _, member := range members[:min(len(members), place.MaxGates)] {
+		rs.add(GateOf(member), member.Labels[plan.RackLabel])
+		rs.slots[GateOf(member)] = member.FirstSlot
 	}
 	return rs
 }
 
-// Of is Ranked for an idempotency key, except that one rack never has all of its registrars if a gate of another ranks near them.
-func (rs Registrars) Of(key Key, count int) []reach.Gate {
-	ranked := rs.Ranked(key[:], count)
-	if len(ranked) < RegistrarCount {
-		return ranked
+func (rs *Registrars) add(gate reach.Gate, rack string) {
+	rs.gates = append(rs.gates, gate)
+	rs.hashes = append(rs.hashes, hash([]byte(gate.Name)))
+	rs.racks = append(rs.racks, rack)
+}
+
+// Of returns a key's registrars: its best-ranked gates, each from another rack as far as the ranks near them allow.
+// So a gate that is a registrar stays one when other gates leave.
+func (rs Registrars) Of(key Key) []reach.Gate { return rs.named(rs.seats(key)) }
+
+func (rs Registrars) seats(key Key) []int {
+	best := rs.rank(key[:], RegistrarCount)
+	if len(rs.spread(best)) == len(best) {
+		return best
 	}
-	rack := rs.racks[ranked[0]]
-	elsewhere := func(gate reach.Gate) bool { return rs.racks[gate] != rack }
-	if rack == "" || slices.ContainsFunc(ranked[:RegistrarCount], elsewhere) {
-		return ranked
+	near := rs.rank(key[:], nearRanks)
+	seats := rs.spread(near)
+	for _, index := range near {
+		if len(seats) < len(best) && !slices.Contains(seats, index) {
+			seats = append(seats, index)
+		}
 	}
-	near := rs.Ranked(key[:], max(count, nearRanks))
-	if at := slices.IndexFunc(near, elsewhere); at >= 0 {
-		near[RegistrarCount-1], near[at] = near[at], near[RegistrarCount-1]
+	return seats
+}
+
+// spread picks the first gate of each of the first few racks. A gate with no rack is one of its own.
+func (rs Registrars) spread(ranked []int) []int {
+	picked := make([]int, 0, RegistrarCount)
+	for _, index := range ranked {
+		rack := rs.racks[index]
+		taken := rack != "" && slices.ContainsFunc(picked, func(other int) bool { return rs.racks[other] == rack })
+		if !taken && len(picked) < RegistrarCount {
+			picked = append(picked, index)
+		}
 	}
-	return near[:len(ranked)]
+	return picked
 }
 
 // Ranked returns the count gates that rank best for a key, in that order.
-func (rs Registrars) Ranked(key []byte, count int) []reach.Gate {
+func (rs Registrars) Ranked(key []byte, count int) []reach.Gate { return rs.named(rs.rank(key, count)) }
+
+func (rs Registrars) named(indexes []int) []reach.Gate {
+	gates := make([]reach.Gate, len(indexes))
+	for at, index := range indexes {
+		gates[at] = rs.gates[index]
+	}
+	return gates
+}
+
+func (rs Registrars) rank(key []byte, count int) []int {
 	keyHash := hash(key)
 	type ranked struct {
 		weight uint64
@@ -78,11 +125,11 @@ func (rs Registrars) Ranked(key []byte, count int) []reach.Gate {
 			best, worst = best[:count], best[count-1].weight
 		}
 	}
-	gates := make([]reach.Gate, len(best))
+	indexes := make([]int, len(best))
 	for rank, gate := range best {
-		gates[rank] = rs.gates[gate.index]
+		indexes[rank] = gate.index
 	}
-	return gates
+	return indexes
 }
 
 func hash(data []byte) uint64 {

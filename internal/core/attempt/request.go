@@ -50,7 +50,7 @@ const (
 	leaving                 // an engine that never started it
 	reattaching             // to its run, after the link broke
 	recovering              // a new run of an accepted request
-	waiting                 // until a new run could not give its key a second answer
+	waiting                 // to ask its key's registrars again
 )
 
 // A request that only says that it was accepted cannot be refused, nor always be disproved. Honest
@@ -78,6 +78,8 @@ type Spec struct {
 	// Key is zero for a request with no idempotency key. Digest identifies its body.
 	Key    Key
 	Digest uint64
+	// Try is what its client calls it.
+	Try Try
 	// Repeated is set if the client says that an earlier try may have started work.
 	Repeated bool
 	// WaitedS is how long the client says that it has gone without a token: for a repeat, or at routers that were busy.
@@ -157,7 +159,7 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
 	router.requests++
-	r.reader = Reader{ID: scramble(router.Seed) + router.requests, Returning: r.Resumed || r.Repeated}
+	r.reader = Reader{ID: scramble(router.Seed) + router.requests, Try: r.Try}
 	r.Deadlines.sentS = nowS - r.WaitedS - router.Reach.SiteS(r.queue())/2
 	if progress.Stranded {
 		r.patienceS = lastLookS
@@ -242,6 +244,8 @@ func (r *Request) noRun() {
 		r.pause()
 	case r.goal == checking && !r.Accepted():
 		r.refuse()
+	case !r.proven:
+		r.awaitProof()
 	default:
 		r.admit()
 	}

@@ -76,20 +76,30 @@ type Router struct {
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
-	pausing    map[string]int
-	census     census
-	absences   map[reach.Gate]absence
-	departures departures
-	requests   uint64
+	pausing map[string]int
+	census  census
+	tenure  tenure
+	// witnessed has the seals that this router's own requests have made.
+	witnessed Generations[sealed]
+	requests  uint64
 }
 
 // NewRouter returns a router that knows no gate yet.
 func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
-	return &Router{
+	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{}, census: census{}, absences: map[reach.Gate]absence{},
+		random: random, pausing: map[string]int{},
+		census: census{lists: map[reach.Gate]keyList{}, starts: map[reach.Gate]start{}},
 	}
+	rt.Reach.Vouched = rt.vouched
+	return rt
+}
+
+// vouched reports whether the last plan has a gate at work. With none, nothing is vouched for.
+func (rt *Router) vouched(gate reach.Gate) bool {
+	slot, listed := rt.Registrars.slots[gate]
+	return listed && rt.held.Plan != nil && rt.held.Role(rt.held.MadeAtS, rt.numbering, slot) != plan.Out
 }
 
 // GateOf says how to reach a member of the roster.
@@ -100,14 +110,13 @@ func GateOf(member *plan.Member) reach.Gate {
 // SetRoster replaces the gates.
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
-	replaced := rt.Registrars
 	rt.Registrars = newRegistrars(&roster)
 	rt.contexts = newContexts(&roster)
 	rt.numbering = roster.Numbering
 	rt.Reach.SetGates(rt.Registrars.gates)
-	rt.noteDepartures(replaced)
-	maps.DeleteFunc(rt.census, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) })
-	maps.DeleteFunc(rt.absences, func(gate reach.Gate, _ absence) bool { return !rt.Reach.Lists(gate) })
+	rt.tenure.setRoster(&roster)
+	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) && !rt.tenure.left[gate] })
+	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return !rt.Reach.Lists(gate) })
 }
 
 // Report returns the tally, and starts a new one.
@@ -136,13 +145,12 @@ func (rt *Router) PingWait(gate reach.Gate) reach.Wait {
 	return reach.Wait{LeastS: rt.Reach.PatienceS(gate, 0), MostS: rt.Reach.PatienceS(gate, max(reach.LongestWaitS, rt.patientWaitS()))}
 }
 
-// Ponged takes the reply to a ping, and returns claims for the shell to send to that gate. Nobody waits for their votes.
-func (rt *Router) Ponged(gate reach.Gate, roundTripS float64) []Claim {
-	back := rt.Reach.Ponged(gate, roundTripS)
-	if back {
+// Ponged takes the reply to a ping.
+func (rt *Router) Ponged(gate reach.Gate, roundTripS float64) {
+	if rt.Reach.Ponged(gate, roundTripS) {
 		rt.Placer.Trust(gate.Name)
+		rt.census.suspect(gate)
 	}
-	return rt.handOver(gate, back)
 }
 
 func (rt *Router) patientWaitS() float64 { return patientS * max(rt.ClockScale, 1) }

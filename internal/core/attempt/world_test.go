@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -25,7 +26,11 @@ type world struct {
 	runs    []*run
 	// length is that of a whole answer.
 	length int
-	trace  []string
+	key    attempt.Key
+	roster plan.Roster
+	// forgets lets a fault take the last gate that knows of the key's answer.
+	forgets bool
+	trace   []string
 }
 
 type appointment struct {
@@ -45,8 +50,9 @@ type gate struct {
 	name      reach.Gate
 	registrar attempt.Registrar
 	memo      attempt.Memo
-	// cutOff counts the partitions between it and each router.
-	cutOff map[*router]int
+	// cutOff counts the partitions between it and each router, and rejects the firewalls.
+	cutOff, rejects map[*router]int
+	declared        plan.Gate
 }
 
 type router struct {
@@ -59,26 +65,53 @@ func (r *router) AwakeS() float64 { return r.world.nowS - r.asleepS }
 
 type run struct {
 	attempt.Pointer
-	gate                     *gate
-	life                     int
-	text                     []attempt.RunID
-	started, revoked, served bool
-	cause                    fleet.Cause
-	startedS, readS          float64
+	gate             *gate
+	life             int
+	text             []attempt.RunID
+	started, revoked bool
+	cause            fleet.Cause
+	startedS, readS  float64
 }
 
-func newWorld(seed uint64, gates, routers int) *world {
-	w := &world{nowS: 1000, random: rand.New(rand.NewPCG(seed, 2))}
+// newWorld returns a site that has run for ageS. Spare gates are running, and not in its roster.
+func newWorld(seed uint64, gates, spares int, ageS float64) *world {
+	w := &world{nowS: 1000, random: rand.New(rand.NewPCG(seed, 2)), key: attempt.Key{1, byte(seed), byte(seed >> 8)}}
 	w.length = 10 + w.random.IntN(100)
-	for i := range gates {
-		name := reach.Gate{Name: fmt.Sprint("gate-", i)}
-		w.gates = append(w.gates, &gate{name: name, registrar: attempt.NewRegistrar(0, 0), cutOff: map[*router]int{}})
+	w.roster = newSite(gates+spares, 0).roster
+	for i, member := range w.roster.Members {
+		w.gates = append(w.gates, &gate{
+			name: attempt.GateOf(&member), declared: member.Gate, registrar: attempt.NewRegistrar(w.nowS - ageS),
+			cutOff: map[*router]int{}, rejects: map[*router]int{},
+		})
+		if i >= gates {
+			w.roster = w.roster.Leave(member.Name)
+		}
 	}
-	for range routers {
+	if ageS > plan.SettleS {
+		w.roster = w.roster.Settle(w.roster.Revision)
+	}
+	for range 3 {
 		w.routers = append(w.routers, &router{world: w})
 		w.routers[len(w.routers)-1].start()
 	}
 	return w
+}
+
+// publish gives each router a new roster, and one in five only seconds later.
+func (w *world) publish(roster plan.Roster) {
+	w.roster = roster
+	for _, r := range w.routers {
+		lagS := 0.05 * w.random.Float64()
+		if w.random.IntN(5) == 0 {
+			lagS *= 100
+		}
+		w.on(&r.process, lagS, func() {
+			if !r.dead && r.roster.Revision < roster.Revision {
+				r.roster = roster
+				r.SetRoster(roster)
+			}
+		})
+	}
 }
 
 func (w *world) log(format string, args ...any) {
@@ -125,8 +158,10 @@ func (w *world) gate(name reach.Gate) *gate {
 
 func (r *router) start() {
 	w := r.world
-	r.dead, r.site = false, newSite(len(w.gates), w.random.Uint64())
-	r.Senses = r
+	r.dead, r.site = false, newSite(0, w.random.Uint64())
+	r.Senses, r.roster = r, w.roster
+	r.SetRoster(w.roster)
+	r.survey()
 	var tick func()
 	tick = func() {
 		for _, gate := range r.Reach.Tick() {
@@ -137,13 +172,46 @@ func (r *router) start() {
 	tick()
 }
 
+func (r *router) survey() {
+	again := func() { r.world.on(&r.process, reach.TickS, r.survey) }
+	p := r.Survey(r.world.nowS)
+	if p == nil {
+		again()
+		return
+	}
+	r.poll(p, func() {
+		r.Counted(r.world.nowS, p)
+		again()
+	})
+}
+
+func (r *router) poll(p *attempt.Poll, closed func()) {
+	open := true
+	for at, registrar := range p.Registrars {
+		var vote *attempt.Claimed
+		r.ask(registrar, p.Waits[at].MostS, func(g *gate) { vote = r.world.vote(g, &p.Claim) }, func(ok bool, _ reach.Symptom) {
+			if !ok {
+				vote = nil
+			}
+			if open && p.Hear(at, vote) {
+				open = false
+				closed()
+			}
+		})
+	}
+}
+
+func (r *router) tell(to []reach.Gate, claim attempt.Claim) {
+	for _, registrar := range to {
+		r.ask(registrar, 0, func(g *gate) { r.world.vote(g, &claim) }, func(bool, reach.Symptom) {})
+	}
+}
+
 func (r *router) ping(to reach.Gate) {
 	sentS := r.AwakeS()
 	r.ask(to, r.PingWait(to).LeastS, func(*gate) {}, func(ok bool, found reach.Symptom) {
 		if ok {
-			for _, claim := range r.Ponged(to, r.AwakeS()-sentS) {
-				r.ask(to, 0, func(g *gate) { r.world.vote(g, &claim) }, func(bool, reach.Symptom) {})
-			}
+			r.Ponged(to, r.AwakeS()-sentS)
 		} else {
 			r.Avoid(r.world.nowS, to, found)
 		}
@@ -174,7 +242,7 @@ func (r *router) ask(to reach.Gate, waitS float64, serve func(*gate), done func(
 	w.after(w.hopS(), func() {
 		switch {
 		case g.cutOff[r] > 0, g.wakeS > w.nowS+reach.SilenceS && w.random.IntN(2) == 0:
-		case g.dead:
+		case g.dead, g.rejects[r] > 0:
 			finish(w.hopS(), false, reach.DialRefused)
 		default:
 			w.on(&g.process, 0, func() {
@@ -186,22 +254,34 @@ func (r *router) ask(to reach.Gate, waitS float64, serve func(*gate), done func(
 }
 
 func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
-	if !claim.Census {
-		g.registrar.Notice(w.nowS, w.nowS-g.asleepS)
-		return g.registrar.Vote(w.nowS, &g.memo, claim)
+	memo := &g.memo
+	if claim.Key != w.key {
+		memo = new(attempt.Memo)
 	}
-	vote := &attempt.Claimed{Listed: true}
-	for _, run := range w.runs {
-		if run.gate == g && run.known() && run.started {
-			vote.Pointer, vote.RunAgeS = &attempt.Pointer{Run: run.Run, Model: big}, w.nowS-run.startedS
-			vote.Keys = []attempt.Mark{claim.Key.Mark()}
-		}
+	vote := g.registrar.Vote(w.nowS, memo, claim)
+	own := g.latest(w.runs)
+	if own != nil && claim.Key == w.key {
+		pointer := own.Pointer
+		vote.Own = &pointer
+	}
+	vote.Listed = claim.Verb == attempt.Count
+	if g.memo.Sealed(w.nowS) || own != nil && len(own.text) == w.length {
+		vote.Keys = []attempt.Mark{w.key.Mark()}
 	}
 	return vote
 }
 
+func (g *gate) latest(runs []*run) (latest *run) {
+	for _, run := range runs {
+		if run.gate == g && run.known() && run.started {
+			latest = run
+		}
+	}
+	return latest
+}
+
 func (w *world) reserve(g *gate) *run {
-	held := &run{Pointer: attempt.Pointer{Gate: g.name, Run: attempt.RunID(len(w.runs))}, gate: g, life: g.life}
+	held := &run{Pointer: attempt.Pointer{Gate: g.name, Run: attempt.RunID(len(w.runs)), Model: big}, gate: g, life: g.life}
 	w.runs = append(w.runs, held)
 	w.on(&g.process, 3, held.revoke)
 	return held
@@ -211,12 +291,13 @@ func (r *run) known() bool { return r.life == r.gate.life }
 func (r *run) revoke()     { r.revoked = !r.started }
 
 // commit starts a run from a client's text. It stops if nobody has read it for 3 s.
-func (w *world) commit(r *run, text []attempt.RunID) {
+func (w *world) commit(r *run, turn int, text []attempt.RunID) {
 	if r.revoked || !r.known() {
 		return
 	}
 	w.log("run %d starts on %s from %d tokens", r.Run, r.Gate.Name, len(text))
 	awakeS := func() float64 { return w.nowS - r.gate.asleepS }
+	r.Turn = turn
 	r.started, r.startedS, r.readS, r.text = true, w.nowS, awakeS(), slices.Clone(text)
 	var write func()
 	write = func() {
@@ -235,12 +316,12 @@ func (r *run) continues(text []attempt.RunID) bool {
 	return !r.started || len(text) <= len(r.text) && slices.Equal(text, r.text[:len(text)])
 }
 
-func (r *run) attach(text []attempt.RunID, revoke bool) attempt.Fate {
+func (r *run) attach(at *gate, text []attempt.RunID, revoke bool) attempt.Fate {
 	if revoke {
 		r.revoke()
 	}
 	switch {
-	case !r.known():
+	case !r.known() || r.gate != at:
 		return attempt.Lost
 	case r.revoked:
 		return attempt.Void
@@ -254,12 +335,14 @@ func (r *run) attach(text []attempt.RunID, revoke bool) attempt.Fate {
 type client struct {
 	*world
 	name string
-	key  attempt.Key
+	// try stays zero if the client does not name its tries.
+	try  attempt.Try
 	text []attempt.RunID
 	// readEveryS sets how far it is behind the run, and leaves whether it gives up a paused router.
 	readEveryS float64
 	leaves     bool
 	inDoubt    bool
+	refusals   int
 	current    *call
 	end        *attempt.End
 }
@@ -272,6 +355,9 @@ type call struct {
 	life   int
 	text   []attempt.RunID
 	held   *run
+	// stream counts the runs that it has read, and rest is the text whose end waits for a seal.
+	stream int
+	rest   []attempt.RunID
 }
 
 func (c *client) send() {
@@ -281,7 +367,10 @@ func (c *client) send() {
 		return
 	}
 	next := &call{client: c, router: r, life: r.life, text: slices.Clone(c.text)}
-	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Repeated: c.inDoubt}
+	if c.try.Call != 0 {
+		c.try.Number++
+	}
+	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Try: c.try, Repeated: c.inDoubt}
 	c.current = next
 	c.log("%s asks router %d with %d tokens", c.name, slices.Index(c.routers, r), len(c.text))
 	next.Begin(c.nowS, r.Router, next.progress())
@@ -319,6 +408,9 @@ func (c *call) act() {
 		c.held = nil
 		r.ask(held.Gate, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
 	}
+	if c.State != attempt.Streaming && !c.Sealing() {
+		c.rest = nil
+	}
 	switch c.State {
 	case attempt.Proposing:
 		var held *run
@@ -327,21 +419,24 @@ func (c *call) act() {
 			c.Replied(w.nowS, &attempt.Reply{Run: held.Run, Model: big})
 		})
 	case attempt.Polling:
-		c.poll(c.Poll)
+		r.poll(c.Poll, func() {
+			c.Polled(w.nowS)
+			c.act()
+		})
 	case attempt.Attaching:
 		var fate attempt.Fate
-		wanted, revoke := w.runs[c.Source.Run], c.Revoke
-		c.ask(func(*gate) { fate = wanted.attach(c.text, revoke) }, func() {
+		wanted, revoke := w.runs[min(c.Source.Run, attempt.RunID(len(w.runs)-1))], c.Revoke
+		c.ask(func(g *gate) {
+			fate = attempt.Lost
+			if wanted.Run == c.Source.Run {
+				fate = wanted.attach(g, c.text, revoke)
+			}
+		}, func() {
 			w.log("%s finds run %d of turn %d to have fate %d", c.name, wanted.Run, c.Source.Turn, fate)
 			c.Attached(w.nowS, fate)
 		})
 	case attempt.Streaming:
-		source, text := w.runs[c.Source.Run], c.text
-		if c.Reserved() {
-			r.ask(c.Gate, 0, func(*gate) { w.commit(source, text) }, func(bool, reach.Symptom) {})
-		}
-		c.held = nil
-		c.follow(source, 0.6+0.5*w.random.Float64(), 0)
+		c.relay()
 	case attempt.Pausing:
 		w.on(&r.process, c.Wait.LeastS, func() {
 			c.Woke(w.nowS)
@@ -376,25 +471,36 @@ func (w *world) latest() (latest *run) {
 	return latest
 }
 
-func (c *call) poll(p *attempt.Poll) {
-	for at, registrar := range p.Registrars {
-		var vote *attempt.Claimed
-		c.router.ask(registrar, p.Waits[at].MostS, func(g *gate) { vote = c.vote(g, &p.Claim) }, func(ok bool, _ reach.Symptom) {
-			if !ok {
-				vote = nil
-			}
-			if c.Poll == p && p.Hear(at, vote) {
-				c.Polled(c.nowS)
-				c.act()
-			}
-		})
+func (c *call) relay() {
+	if c.rest != nil {
+		c.take(c.rest)
+		c.Finished()
+		c.act()
+		return
 	}
+	source, turn, text := c.runs[c.Source.Run], c.Source.Turn, c.text
+	if c.Reserved() {
+		c.router.ask(c.Gate, 0, func(*gate) { c.commit(source, turn, text) }, func(bool, reach.Symptom) {})
+	}
+	c.held = nil
+	c.stream++
+	claim, firstS, everyS := c.Reclaim()
+	stream := c.stream
+	var reclaim func()
+	reclaim = func() {
+		if c.stream == stream && (c.State == attempt.Streaming || c.Sealing()) {
+			c.router.tell(c.router.Registrars.Of(c.key), claim)
+			c.on(&c.router.process, everyS, reclaim)
+		}
+	}
+	c.on(&c.router.process, firstS, reclaim)
+	c.follow(source, 0.6+0.5*c.random.Float64(), 0)
 }
 
 // follow reads a run, whose gate has been silent for silentS of the limitS that it is allowed.
 func (c *call) follow(source *run, limitS, silentS float64) {
 	c.on(&c.router.process, c.readEveryS, func() {
-		g := source.gate
+		g := c.gate(c.Gate)
 		var failure attempt.Failure
 		switch {
 		case c.current != c && c.random.IntN(3) == 0:
@@ -403,6 +509,8 @@ func (c *call) follow(source *run, limitS, silentS float64) {
 			if silentS += c.readEveryS; silentS > limitS {
 				failure.Cause = fleet.CauseLinkSilent
 			}
+		case g.rejects[c.router] > 0 || g != source.gate:
+			failure.Cause = fleet.CauseLinkBroken
 		default:
 			silentS, failure = 0, c.read(source)
 		}
@@ -426,26 +534,35 @@ func (c *call) read(source *run) attempt.Failure {
 	case !source.continues(c.text):
 		return attempt.Failure{Cause: fleet.CauseAbandoned, Diverged: true}
 	}
-	if source.readS = c.nowS - source.gate.asleepS; len(source.text) > len(c.text) {
-		c.text = slices.Clone(source.text)
+	source.readS = c.nowS - source.gate.asleepS
+	switch {
+	case len(source.text) < c.length:
+		c.take(source.text)
+		return attempt.Failure{Cause: source.cause}
+	case c.Seals():
+		c.log("%s asks to seal run %d", c.name, source.Run)
+		c.rest = source.text
+		c.Seal(c.nowS, c.progress())
+	default:
+		c.take(source.text)
+		c.Finished()
+	}
+	return attempt.Failure{}
+}
+
+func (c *call) take(text []attempt.RunID) {
+	if len(text) > len(c.text) {
+		c.text = slices.Clone(text)
 		c.Advanced(c.nowS)
 	}
 	if c.current == c {
 		c.client.text = c.text
 	}
-	if len(c.text) == c.length {
-		source.served = source.served || c.current == c
-		c.Finished()
-		return attempt.Failure{}
-	}
-	return attempt.Failure{Cause: source.cause}
 }
 
 func (c *call) finish() {
 	claim, gates := c.Farewell(c.progress())
-	for _, registrar := range gates {
-		c.router.ask(registrar, 0, func(g *gate) { c.vote(g, &claim) }, func(bool, reach.Symptom) {})
-	}
+	c.router.tell(gates, claim)
 	if c.current != c {
 		return
 	}
@@ -455,6 +572,7 @@ func (c *call) finish() {
 		c.end = &c.End
 	default:
 		c.inDoubt = c.inDoubt || c.End.Outcome == attempt.Interrupted
+		c.refusals++
 		c.after(0.2, c.send)
 	}
 }

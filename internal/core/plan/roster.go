@@ -60,12 +60,44 @@ type Roster struct {
 	Revision  uint64
 	SlotCount int
 	Members   []Member
+	// Changes has the gates that have lately joined or left. The leader takes them out with Settle.
+	Changes []Change
+}
+
+// Change says that a gate joined or left a rack in some revision of the roster.
+type Change struct {
+	Name, Address string
+	Rack          string `cbor:",omitempty"`
+	Revision      uint64
+	// Retired is set if it left by an operator's order, and so has passed on nothing that it knew.
+	Retired bool `cbor:",omitempty"`
+}
+
+// SettleS is the least time for which a change is listed. It outlasts what gates remember of idempotency keys' answers.
+const SettleS = 180.0
+
+// note lists a change. Changes must be the roster's own copy.
+func (r *Roster) note(gate *Gate) {
+	r.Changes = append(r.Changes, Change{Name: gate.Name, Address: gate.Address, Rack: gate.Labels[RackLabel], Revision: r.Revision})
+}
+
+// Settle takes out the changes up to a revision. If there are none, it returns the same roster.
+func (r Roster) Settle(revision uint64) Roster {
+	recent := slices.IndexFunc(r.Changes, func(change Change) bool { return change.Revision > revision })
+	if recent < 0 {
+		recent = len(r.Changes)
+	}
+	if recent > 0 {
+		r.Revision++
+		r.Changes = append([]Change(nil), r.Changes[recent:]...)
+	}
+	return r
 }
 
 // Join adds or updates gates. A gate keeps its slots unless its pools changed.
 func (r Roster) Join(gates ...Gate) Roster {
 	r.Revision++
-	r.Members = slices.Clone(r.Members)
+	r.Members, r.Changes = slices.Clone(r.Members), slices.Clone(r.Changes)
 	position := make(map[string]int, len(r.Members))
 	for i, member := range r.Members {
 		position[member.Name] = i
@@ -73,6 +105,11 @@ func (r Roster) Join(gates ...Gate) Roster {
 	samePool := func(a, b Instance) bool { return a.Pool == b.Pool }
 	for _, gate := range gates {
 		i, known := position[gate.Name]
+		if !known {
+			r.note(&gate)
+		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] {
+			r.note(before)
+		}
 		if known && slices.EqualFunc(r.Members[i].Instances, gate.Instances, samePool) {
 			r.Members[i].Gate = gate
 			continue
@@ -91,9 +128,24 @@ func (r Roster) Join(gates ...Gate) Roster {
 // Leave removes gates. Their slots stay unused.
 func (r Roster) Leave(names ...string) Roster {
 	r.Revision++
+	r.Changes = slices.Clone(r.Changes)
 	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(member Member) bool {
-		return slices.Contains(names, member.Name)
+		leaves := slices.Contains(names, member.Name)
+		if leaves {
+			r.note(&member.Gate)
+		}
+		return leaves
 	})
+	return r
+}
+
+// Retire is Leave for gates that have not stopped by themselves.
+func (r Roster) Retire(names ...string) Roster {
+	before := len(r.Changes)
+	r = r.Leave(names...)
+	for at := before; at < len(r.Changes); at++ {
+		r.Changes[at].Retired = true
+	}
 	return r
 }
 

@@ -21,6 +21,8 @@ const (
 	retryTicks   = 5
 	// cutOffTicks without a reply from any gate mean that the router is cut off.
 	cutOffTicks = 8
+	// Within vouchedS of a gate's death, the controllers' plan says that it is down.
+	vouchedS = 1.7
 )
 
 const (
@@ -49,7 +51,7 @@ type Symptom uint8
 // The symptoms.
 const (
 	NoReply Symptom = iota
-	// DialRefused shows that the network works.
+	// DialRefused shows that the network works, unless a firewall has refused.
 	DialRefused
 	// LinkBroken does not: a gate that cannot hear this router also closes its link.
 	LinkBroken
@@ -89,6 +91,9 @@ type failure struct {
 
 // Reach is one router's knowledge.
 type Reach struct {
+	// Vouched, if set, reports whether the last plan has a gate at work. If that one goes on refusing, it refuses only this router.
+	Vouched func(Gate) bool
+
 	senses            Senses
 	random            *rand.Rand
 	stretch           float64
@@ -206,7 +211,7 @@ func (r *Reach) DownS(gate Gate) float64 {
 	return float64(r.ticks-failed.tick) * TickS
 }
 
-// Silent counts those of them that gave no reply, as of the last Tick.
+// Silent counts those of them that gave no reply, or that refuse only this router, as of the last Tick.
 func (r *Reach) Silent() int { return r.silent }
 
 // Answered records a reply's round trip.
@@ -281,8 +286,8 @@ func (r *Reach) Tick() (pings []Gate) {
 		count++
 	}
 	r.newlyDown, r.silent = 0, 0
-	for _, failed := range r.down {
-		if failed.silent {
+	for gate, failed := range r.down {
+		if failed.silent || r.Vouched != nil && r.DownS(gate) > vouchedS && r.Vouched(gate) {
 			r.silent++
 		}
 	}

@@ -169,7 +169,7 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		w.startRouter(w.routers[n.Index])
 	case scenario.Machine:
 		m := w.machines[n.Index]
-		m.startedS, m.registrar = w.nowS, attempt.NewRegistrar(w.nowS, m.now(w.nowS).AwakeS)
+		m.startedS, m.registrar = w.nowS, attempt.NewRegistrar(w.nowS)
 		m.forget()
 		m.contexts = prefix.Directory{}
 		for _, in := range m.instances {

@@ -33,7 +33,7 @@ type machine struct {
 }
 
 // longAgo is the registrar of a gate that was running well before the drill began.
-var longAgo = attempt.NewRegistrar(-attempt.RememberS, -attempt.RememberS)
+var longAgo = attempt.NewRegistrar(-attempt.RememberS)
 
 // now must also be called just before a pause begins or ends. A virtual gate has all the CPU it wants, so it is never strained.
 func (m *machine) now(nowS float64) run.Now {

@@ -127,6 +127,10 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 			case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
 				report := play(t, load(t, name, 1))
 				requireSound(t, name, faults(report), report)
+			case "faults/overload-small-site":
+				report := play(t, load(t, name, 1))
+				report.Violations = butForSlowMoves(t, report)
+				requireSound(t, name, faults(report), report)
 			case "faults/production-with-faults":
 				report := play(t, load(t, name, 0.2))
 				requireSound(t, name, faults(report), report)

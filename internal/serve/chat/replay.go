@@ -31,10 +31,8 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 		}
 	case !a.request.detailed:
 		err = a.replayText(from.Position)
-	case from.Position == a.from.Position:
-		missed = slices.Concat(a.events, missed)
 	default:
-		missed, err = after(slices.Concat(a.events, missed), from.Position)
+		missed, err = a.replayEvents(from.Position, slices.Concat(a.events, missed))
 	}
 	if err != nil {
 		return Output{}, err
@@ -49,6 +47,26 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 
 // KeepsEvents reports whether the answer holds every event for a replay, and not only its text.
 func (a *Answer) KeepsEvents() bool { return a.request.detailed }
+
+// replayEvents returns those of this run's events that a client lacks. The events of earlier runs
+// were lost with them, so a client that lacks some of those is first sent their text.
+func (a *Answer) replayEvents(from Position, events []event) ([]event, error) {
+	if from == a.from.Position {
+		return events, nil
+	}
+	missed, err := after(events, from)
+	if err == nil || a.from.Stage != StageText {
+		return missed, err
+	}
+	earlier := *a
+	earlier.sent = sent{at: a.from.Position, text: a.text[:a.from.TextBytes]}
+	if a.at.Restarts == a.from.Restarts && len(a.reasoning) == a.at.ReasoningBytes {
+		earlier.reasoning = a.reasoning[:a.from.ReasoningBytes]
+	}
+	err = earlier.replayText(from)
+	a.out = earlier.out
+	return events, err
+}
 
 func after(events []event, at Position) ([]event, error) {
 	last := slices.IndexFunc(events, func(event event) bool { return event.at == at })

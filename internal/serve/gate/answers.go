@@ -2,6 +2,7 @@ package gate
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,10 +11,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// An ended answer with a key is kept for keepS, or until newer ones fill maxKeptBytes or a quarter of the gate's memory.
+// An ended answer with a key is kept for attempt.KeepS, or until newer ones fill maxKeptBytes or a quarter of the gate's memory.
 // The tenant that holds the most then loses its oldest.
 const (
-	keepS        = 120.0
 	maxKeptBytes = 256 << 20
 	// runBytes is about what a kept run costs beyond its request and its output.
 	runBytes = 4 << 10
@@ -26,15 +26,25 @@ type answers struct {
 	latest                map[attempt.Key]begunRun
 	kept                  map[gatelink.Tenant]*keptRuns
 	keptBytes, limitBytes int
+	// closed is set once a stopping gate has begun to pass its answers on.
+	closed bool
 	// This process numbers its runs from firstID, which is random. made counts them.
 	firstID attempt.RunID
 	made    atomic.Uint64
 }
 
-// begunRun is a run that was committed at atS.
+// begunRun is a run that has been committed. whole is set once it has the whole answer.
 type begunRun struct {
-	run *run
-	atS float64
+	run     *run
+	pointer attempt.Pointer
+	whole   bool
+}
+
+// finishedRun is a whole answer that is kept.
+type finishedRun struct {
+	begunRun
+	untilS float64
+	bytes  int
 }
 
 // keptRuns are one tenant's, oldest first.
@@ -73,27 +83,62 @@ func (a *answers) add(r *run) {
 }
 
 // begin makes a committed run its key's latest.
-func (a *answers) begin(nowS float64, r *run) {
+func (a *answers) begin(r *run, turn int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.latest[r.key] = begunRun{r, nowS}
+	a.latest[r.key] = begunRun{run: r, pointer: attempt.Pointer{Run: r.id, Model: r.model, Digest: r.digest, Turn: turn}}
 }
 
-// census gives the key's latest run, if there is one, and lists every key that has one.
-func (a *answers) census(nowS float64, key attempt.Key) *attempt.Claimed {
+// latestOf returns the key's latest run, or nil.
+func (a *answers) latestOf(key attempt.Key) *attempt.Pointer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	reply := &attempt.Claimed{Listed: len(a.latest) <= attempt.MostListedKeys}
 	if begun, found := a.latest[key]; found {
-		reply.Pointer = &attempt.Pointer{Run: begun.run.id, Model: begun.run.model, Digest: begun.run.digest}
-		reply.RunAgeS = nowS - begun.atS
+		return &begun.pointer
 	}
-	if reply.Listed {
-		for known := range a.latest {
-			reply.Keys = append(reply.Keys, known.Mark())
+	return nil
+}
+
+// finished lists the keys whose whole answer is here, but for private ones.
+func (a *answers) finished() (marks []attempt.Mark) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key, begun := range a.latest {
+		if begun.whole && !key.Private() {
+			marks = append(marks, key.Mark())
 		}
 	}
-	return reply
+	return marks
+}
+
+// close returns the answers to those keys.
+func (a *answers) close() (finished []finishedRun) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closed = true
+	for _, own := range a.kept {
+		for _, kept := range own.runs {
+			r := a.byID[kept.id]
+			if r == nil || r.key.Private() {
+				continue
+			}
+			if begun := a.latest[r.key]; begun.run == r && begun.whole {
+				finished = append(finished, finishedRun{begun, kept.untilS, kept.bytes})
+			}
+		}
+	}
+	return finished
+}
+
+// inherit keeps another gate's whole answer until untilS, and reports whether it is kept.
+func (a *answers) inherit(r *run, pointer attempt.Pointer, untilS float64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.closed && a.byID[r.id] == nil {
+		a.byID[r.id], a.latest[r.key] = r, begunRun{run: r, pointer: pointer, whole: true}
+		a.keepUntil(r, untilS)
+	}
+	return !a.closed && a.byID[r.id] != nil
 }
 
 func (a *answers) forget(r *run) {
@@ -112,17 +157,29 @@ func (a *answers) find(id attempt.RunID, key attempt.Key) *run {
 	return nil
 }
 
-// keep holds a run that has ended for keepS, so that a repeat can still read it.
+// keep holds a run that has ended, so that a repeat can still read it.
 func (a *answers) keep(nowS float64, r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	entry := keptRun{id: r.id, untilS: nowS + keepS, bytes: runBytes + r.keptBytes}
+	if begun := a.latest[r.key]; begun.run == r {
+		begun.whole = r.failure == nil
+		a.latest[r.key] = begun
+	}
+	a.keepUntil(r, nowS+attempt.KeepS)
+}
+
+func (a *answers) keepUntil(r *run, untilS float64) {
+	entry := keptRun{id: r.id, untilS: untilS, bytes: runBytes + r.keptBytes}
 	tenant := gatelink.TenantOf(r.key)
 	if a.kept[tenant] == nil {
 		a.kept[tenant] = &keptRuns{}
 	}
 	own := a.kept[tenant]
-	own.runs, own.bytes = append(own.runs, entry), own.bytes+entry.bytes
+	at := len(own.runs)
+	for at > 0 && own.runs[at-1].untilS > untilS { // an inherited answer is older than the latest
+		at--
+	}
+	own.runs, own.bytes = slices.Insert(own.runs, at, entry), own.bytes+entry.bytes
 	for a.keptBytes += entry.bytes; a.keptBytes > a.limitBytes; {
 		largest := own
 		for _, other := range a.kept {

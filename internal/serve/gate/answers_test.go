@@ -25,7 +25,7 @@ func TestATenantsKeptAnswersPushOutOnlyItsOwn(t *testing.T) {
 	assert.NotNil(t, kept.find(0, modest), "the oldest of all")
 	assert.Nil(t, kept.find(80, greedy))
 	assert.NotNil(t, kept.find(90, greedy))
-	kept.expire(keepS + 1)
+	kept.expire(attempt.KeepS + 1)
 	assert.Zero(t, kept.bytes())
 	assert.Empty(t, kept.byID)
 }

@@ -1,74 +1,99 @@
 package gate
 
 import (
-	"cmp"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
-	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
-)
-
-// Memos are forgotten a generation at a time, so each lasts at least
-// generationS from its last claim, unless a generation fills up sooner.
-const (
-	generationS     = attempt.RememberS
-	generationMemos = 250_000
 )
 
 // directory holds the memos of the idempotency keys that this gate has been told of.
 type directory struct {
-	mu         sync.Mutex
-	registrar  attempt.Registrar
-	young, old map[attempt.Key]*attempt.Memo
-	bornS      float64
+	mu        sync.Mutex
+	registrar attempt.Registrar
+	// Those of private keys are apart, since no list has them, and their number must not push out a seal.
+	memos, private attempt.Generations[attempt.Memo]
+	// closed is set once a stopping gate has begun to pass its memos on.
+	closed bool
 }
 
-func newDirectory(now core.Now) *directory {
-	return &directory{registrar: attempt.NewRegistrar(now.S, now.AwakeS), young: map[attempt.Key]*attempt.Memo{}}
-}
-
-// notice looks for a pause of the gate.
-func (d *directory) notice(now core.Now) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.registrar.Notice(now.S, now.AwakeS)
-}
-
-// claim applies a Claim, and returns the gate's vote.
-func (d *directory) claim(nowS float64, claim *attempt.Claim) *attempt.Claimed {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	ageS := nowS - d.bornS
-	if ageS > generationS || len(d.young) >= generationMemos {
-		d.young, d.old, d.bornS = map[attempt.Key]*attempt.Memo{}, d.young, nowS
-		if ageS > 2*generationS {
-			d.old = nil
-		}
+// update brings a change to a key's memo. The caller holds mu.
+func (d *directory) update(nowS float64, key attempt.Key, prolongs bool, change func(*attempt.Memo)) {
+	memos := &d.memos
+	if key.Private() {
+		memos = &d.private
 	}
-	memo := cmp.Or(d.young[claim.Key], d.old[claim.Key])
+	memos.Age(nowS)
+	memo := memos.Get(key)
 	if memo == nil {
-		memo = new(attempt.Memo)
+		memo, prolongs = new(attempt.Memo), true
 	}
-	vote := d.registrar.Vote(nowS, memo, claim)
-	if claim.Pointer != nil || memo != d.old[claim.Key] && !memo.Empty() { // a look-up does not prolong its life
-		d.young[claim.Key] = memo
+	change(memo)
+	if prolongs && !memo.Empty() {
+		memos.Put(nowS, key, memo)
 	}
+}
+
+// claim applies a Claim, and returns the gate's vote. That is nil if the gate would take the claim with it.
+func (d *directory) claim(nowS float64, claim *attempt.Claim) (vote *attempt.Claimed) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed && claim.Verb != attempt.Count {
+		return nil
+	}
+	d.update(nowS, claim.Key, claim.Pointer != nil, func(memo *attempt.Memo) { vote = d.registrar.Vote(nowS, memo, claim) })
 	return vote
 }
 
-// serveClaim answers as one of the key's registrars or, in a census, from the gate's own runs.
+// sealed lists the keys that have their answer.
+func (d *directory) sealed(nowS float64) (marks []attempt.Mark) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for key, memo := range d.memos.All() {
+		if memo.Sealed(nowS) {
+			marks = append(marks, key.Mark())
+		}
+	}
+	return marks
+}
+
+// close returns what is worth passing on.
+func (d *directory) close(nowS float64) (legacies []*attempt.Legacy) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	for key, memo := range d.memos.All() {
+		if legacy := memo.Legacy(nowS, key); legacy != nil {
+			legacies = append(legacies, legacy)
+		}
+	}
+	return legacies
+}
+
+func (d *directory) inherit(nowS float64, legacy *attempt.Legacy) (taken bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.closed {
+		d.update(nowS, legacy.Key, true, func(memo *attempt.Memo) { memo.Inherit(nowS, legacy) })
+	}
+	return !d.closed
+}
+
+// serveClaim answers from the gate's memos and from its own runs.
 func (g *Gate) serveClaim(stream *gatelink.Stream, claim *attempt.Claim) {
-	now := g.now()
-	if claim.Census {
-		_ = stream.Send(g.answers.census(now.S, claim.Key))
+	nowS := g.Clock.NowS()
+	vote := g.directory.claim(nowS, claim)
+	if vote == nil || claim.Verb == attempt.Note || claim.Verb == attempt.Uphold {
 		return
 	}
-	g.directory.notice(now)
-	vote := g.directory.claim(now.S, claim)
-	if !claim.Reader.Gone {
-		_ = stream.Send(vote) // the router asks others in its place
+	vote.Own = g.answers.latestOf(claim.Key)
+	if claim.Verb == attempt.Count {
+		keys := append(g.directory.sealed(nowS), g.answers.finished()...)
+		if len(keys) <= attempt.MostListedKeys {
+			vote.Listed, vote.Keys = true, keys
+		}
 	}
+	_ = stream.Send(vote) // the router does without it
 }
 
 // leases counts the open requests of the capped API keys that hash to this gate.

@@ -86,6 +86,8 @@ type Gate struct {
 	// life ends when the gate has stopped serving. Runs and checks end with it.
 	life     context.Context //nolint:containedctx // they outlive the calls that start them
 	draining atomic.Bool
+	// estate is set while a stopping gate passes on what it knows of idempotency keys.
+	estate atomic.Pointer[estate]
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -95,7 +97,7 @@ type Gate struct {
 // New returns a gate that has asked each engine once what it serves and how busy it is.
 func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(budget.MemoryBytes())}
-	g.directory = newDirectory(g.now())
+	g.directory = &directory{registrar: attempt.NewRegistrar(g.Clock.NowS())}
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
@@ -172,7 +174,7 @@ func (g *Gate) Ready() error {
 }
 
 // Serve takes routers' links on listener. When ctx ends it refuses new work,
-// lets accepted answers finish for up to DrainS, and returns.
+// lets accepted answers finish for up to DrainS, passes on those that it keeps, and returns.
 func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Feed) {
 	g.declaring.Lock()
 	g.feed = controllers
@@ -191,6 +193,8 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	}
 	<-ctx.Done()
 	g.drain(life)
+	g.handOver(life, server.Neighbours)
+	g.takeLeave(life)
 	stop()
 	running.Wait()
 	for _, in := range g.instances {
@@ -211,6 +215,10 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		g.serveAttach(stream, message)
 	case *attempt.Claim:
 		g.serveClaim(stream, message)
+	case *gatelink.Collect:
+		g.serveCollect(stream)
+	case *gatelink.Bequest:
+		g.serveBequest(stream, message)
 	case *prefix.Query:
 		_ = stream.Send(g.contexts.find(g.Clock.NowS(), message)) // the router goes on without it
 	case *prefix.Entry:
@@ -230,9 +238,7 @@ func (g *Gate) tick() {
 	for _, in := range g.instances {
 		in.tick()
 	}
-	now := g.now()
-	g.answers.expire(now.S)
-	g.directory.notice(now)
+	g.answers.expire(g.Clock.NowS())
 }
 
 func (g *Gate) drain(ctx context.Context) {
@@ -246,7 +252,11 @@ func (g *Gate) drain(ctx context.Context) {
 		g.Clock.Sleep(ctx, core.TickS)
 	}
 	g.Log.Info("drained", "unfinished", g.active())
-	if g.Enrolled { // its last word takes it off the roster
+}
+
+// takeLeave lets an enrolled gate's last word take it off the roster.
+func (g *Gate) takeLeave(ctx context.Context) {
+	if g.Enrolled {
 		g.feed.ReportNow()
 		g.Clock.Sleep(ctx, plan.PeriodS)
 	}

@@ -84,7 +84,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	ctx, r.stopEngine = context.WithCancel(r.in.gate.life)
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
 	if r.keyed() {
-		r.in.gate.answers.begin(r.in.gate.Clock.NowS(), r)
+		r.in.gate.answers.begin(r, commit.Turn)
 	}
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	call.MaxReplyBytes = r.in.gate.memory.maxReplyBytes

@@ -17,7 +17,7 @@ import (
 // The gate as a whole is tested with routers, on real sockets, in package router.
 
 func TestARegistrarKeepsTheFirstPointerUntilItIsNamedAsDead(t *testing.T) {
-	d, key := newDirectory(core.Now{}), attempt.Key{1}
+	d, key := new(directory), attempt.Key{1}
 	first, second := &attempt.Pointer{Run: 1}, &attempt.Pointer{Run: 2}
 	assert.Nil(t, d.claim(0, &attempt.Claim{Key: key}).Pointer)
 	assert.Equal(t, first, d.claim(0, &attempt.Claim{Key: key, Pointer: first}).Pointer)
@@ -27,10 +27,10 @@ func TestARegistrarKeepsTheFirstPointerUntilItIsNamedAsDead(t *testing.T) {
 }
 
 func TestAPointerOutlastsItsKeptAnswerAndIsThenForgotten(t *testing.T) {
-	for claimedS := 0.0; claimedS < 2*generationS; claimedS += 7 {
-		d, key := newDirectory(core.Now{}), attempt.Key{1}
+	for claimedS := 0.0; claimedS < 2*attempt.RememberS; claimedS += 7 {
+		d, key := new(directory), attempt.Key{1}
 		lastSeenS := 0.0
-		for nowS := 0.0; nowS < claimedS+3*generationS; nowS++ {
+		for nowS := 0.0; nowS < claimedS+3*attempt.RememberS; nowS++ {
 			claim := &attempt.Claim{Key: key}
 			if nowS == claimedS {
 				claim.Pointer = &attempt.Pointer{Run: 1}
@@ -39,8 +39,8 @@ func TestAPointerOutlastsItsKeptAnswerAndIsThenForgotten(t *testing.T) {
 				lastSeenS = nowS
 			}
 		}
-		assert.GreaterOrEqual(t, lastSeenS-claimedS, attempt.ReclaimS+keepS)
-		assert.LessOrEqual(t, lastSeenS-claimedS, 2*generationS+2)
+		assert.GreaterOrEqual(t, lastSeenS-claimedS, attempt.RememberS)
+		assert.LessOrEqual(t, lastSeenS-claimedS, 2*attempt.RememberS+2)
 	}
 }
 
@@ -55,7 +55,7 @@ func TestKeptAnswersAreBoundedInTimeAndMemory(t *testing.T) {
 	kept.expire(3)
 	assert.Nil(t, kept.find(0, key))
 	assert.NotNil(t, kept.find(1, key))
-	kept.expire(keepS + 1.5)
+	kept.expire(attempt.KeepS + 1.5)
 	assert.Nil(t, kept.find(1, key))
 	assert.NotNil(t, kept.find(2, key))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"sync"
@@ -32,6 +33,8 @@ type Client struct {
 	GaveUp func(reach.Gate)
 	// Noted, if set before any link is made, takes the gates' notes.
 	Noted NoteHandler
+	// Beckoned, if set before any link is made, is called on a goroutine of its own for each Beckon.
+	Beckoned func(reach.Gate)
 
 	identity *pki.Identity
 	dialer   *net.Dialer
@@ -195,7 +198,14 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 		tcp.Close()
 		return nil, err
 	}
-	l := newLink(conn, nil, c.Noted)
+	l := newLink(conn, nil, func(from io.Writer, note []byte) {
+		switch {
+		case len(note) == 0 && c.Beckoned != nil:
+			go c.Beckoned(gate)
+		case len(note) > 0 && c.Noted != nil:
+			c.Noted(from, note)
+		}
+	})
 	go func() {
 		l.read()
 		if l.silenced.Load() && c.GaveUp != nil {

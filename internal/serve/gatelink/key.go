@@ -2,8 +2,10 @@ package gatelink
 
 import (
 	"crypto/sha256"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // Tenant stands for an API key at a gate.
@@ -16,7 +18,7 @@ func NewKey(apiKeyName, idempotencyKey string) attempt.Key {
 	tenant := sha256.Sum256([]byte(apiKeyName))
 	key := attempt.Key(sum[:])
 	copy(key[len(key)-len(Tenant{}):], tenant[:])
-	return key
+	return key.WithPrivate(strings.HasPrefix(idempotencyKey, chat.PrivateKeyPrefix))
 }
 
 // TenantOf says whose a key is.

@@ -4,11 +4,13 @@
 //
 //	Proposal → Reply, then Commit → Events... (the last is Final) or Failure
 //	Attach   → Attached, then Events... or Failure
-//	Claim    → Claimed, unless its reader has gone
+//	Claim    → Claimed, unless its verb gets no vote
 //	Lease    → Leased
 //	Ping     → Ping
 //	Query    → Found
 //	Entry
+//	Collect  → Bequest, then Inherited
+//	Bequest  → Inherited
 //
 // Either end may also send notes, which belong to no stream.
 package gatelink
@@ -33,6 +35,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
+	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](),
 }
 
 type kind byte
@@ -56,6 +59,8 @@ type Commit struct {
 	// Mark and Text are how much of the answer the client already has.
 	Mark string `cbor:",omitempty"`
 	Text []byte `cbor:",omitempty"`
+	// Turn is the run's among its key's.
+	Turn int `cbor:",omitempty"`
 	// StreamUnsafe streams output that could not be continued, instead of holding it back.
 	StreamUnsafe bool `cbor:",omitempty"`
 	// Silences counts earlier runs that were ended for silence and gave nothing. Each doubles the gate's patience.
@@ -112,3 +117,17 @@ type Leased struct{ OK bool }
 
 // Ping shows that a gate answers.
 type Ping struct{}
+
+// Collect asks a gate that has beckoned for one thing to pass on. With nothing to give, it closes the stream.
+type Collect struct{}
+
+// Bequest is what a stopping gate knows of one key.
+type Bequest struct {
+	attempt.Legacy
+	// Answer, if set, is that of the Pointer's run, to be kept for LeftS more.
+	Answer *chat.Packed `cbor:",omitempty"`
+	LeftS  float64      `cbor:",omitempty"`
+}
+
+// Inherited says that a bequest has been taken.
+type Inherited struct{}

@@ -21,6 +21,11 @@ var errNoteDropped = errors.New("the note is too long, or its link is backed up"
 // NoteHandler takes a note, and must not wait. Each Write to from sends one back.
 type NoteHandler func(from io.Writer, note []byte)
 
+// Beckon asks a router to Collect, by an empty note.
+func Beckon(router io.Writer) {
+	_, _ = router.Write(nil) // it is sent again
+}
+
 // noteWriter is equal to any other for the same link.
 type noteWriter struct{ link *link }
 

@@ -146,11 +146,7 @@ func (rt *Router) ping(ctx context.Context, gate reach.Gate, wait reach.Wait) {
 	switch {
 	case err == nil:
 		stream.Close()
-		var owed []attempt.Claim
-		rt.decide(func(nowS float64) { owed = rt.core.Ponged(gate, nowS-sentS) })
-		for at := range owed {
-			rt.tell(gate, &owed[at])
-		}
+		rt.decide(func(nowS float64) { rt.core.Ponged(gate, nowS-sentS) })
 	case prompt && symptomOf(err) == reach.DialRefused:
 		avoid(reach.DialRefused)
 	case prompt:

@@ -283,7 +283,7 @@ func TestARouterOnAnIslandServesFromItWithoutTryingTheRest(t *testing.T) {
 	}
 	s.await("the pings", func() bool { return total(island.metrics, "ebbgate_router_unreachable_gates") == 7 })
 	release := s.holdAll()
-	first, second := s.send(ask{}), s.send(ask{key: "k"})
+	first, second := s.send(ask{}), s.send(ask{key: chat.PrivateKeyPrefix + "k"})
 	s.send(ask{}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable) // another router may have room
 	release()
 	first.requireWhole(t, answerTokens)

@@ -9,7 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -59,7 +63,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 
 	err = c.serve()
 	if err == errCancelled && rt.life.Err() != nil {
-		err = chat.Interrupted("the router stopped before the answer ended")
+		err = chat.Interrupted(failover.StoppedReason)
 	}
 	rt.heartbeats.stop(c.client)
 	c.client.finish(err)
@@ -142,9 +146,14 @@ func (c *call) readResume(header http.Header) *chat.Error {
 	}
 	c.mark, c.text = []byte(mark), []byte(from.Text)
 	c.unvouchedTokens = from.Tokens - from.VouchedTokens()
-	if key != "" {
-		c.Key, c.Digest = gatelink.NewKey(c.apiKey.Name, key), c.request.Digest()
-		c.Repeated = header.Get(chat.HeaderRepeat) != ""
+	if key == "" {
+		return nil
 	}
-	return nil
+	c.Key, c.Digest = gatelink.NewKey(c.apiKey.Name, key), c.request.Digest()
+	c.Repeated = header.Get(chat.HeaderRepeat) != ""
+	try, err := chat.ParseTry(header.Get(chat.HeaderTry))
+	if try.Call != "" {
+		c.Try = attempt.Try{Call: xxhash.Sum64String(try.Call) | 1, Number: try.Number}
+	}
+	return err
 }

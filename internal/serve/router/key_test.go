@@ -2,11 +2,16 @@ package router_test
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 func TestARepeatFindsItsAnswerAfterEveryOtherGateRestarts(t *testing.T) {
@@ -41,32 +46,110 @@ func TestARepeatWaitsForAGateThatIsSilentForLongerThanItsLinkLasts(t *testing.T)
 	assert.EqualValues(t, 1, s.runs.Load())
 }
 
-func TestARepeatFindsAnAnswerThatBeganWhileItsRegistrarsWereSilent(t *testing.T) {
-	const keys = 40 // some have all three registrars among the silent
-	s := newSite(t, layout{machines: 8, routers: 2, clockScale: 1})
-	for at, f := range s.routers {
-		f.feed.hold(s.onlyLargeOn(at, 0))
-		s.send(ask{router: at, key: f.name}).readAll() // so that it has taken its census
+// idsOf sends each key through a router, and returns the ids of the answers. They are empty for a key that got none.
+func (s *site) idsOf(router int, keys []string) (ids []string) {
+	ids = make([]string, len(keys))
+	var running sync.WaitGroup
+	for at, key := range keys {
+		running.Go(func() {
+			r := s.send(ask{router: router, key: key}).readAll()
+			if r.done {
+				ids[at] = fmt.Sprint(r.ids)
+			} else if r.StatusCode == http.StatusServiceUnavailable {
+				assert.Equal(s.t, "true", r.Header.Get("X-Should-Retry"))
+			}
+		})
 	}
-	var heals []func()
-	for _, registrar := range s.machines[4:] {
-		heals = append(heals, registrar.isolate())
+	running.Wait()
+	return ids
+}
+
+func numbered(prefix string, count int) (keys []string) {
+	for key := range count {
+		keys = append(keys, fmt.Sprint(prefix, key))
 	}
+	return keys
+}
+
+func TestOnlyOneSideOfASplitAnswersAKeyAndBothAnswerPrivateOnes(t *testing.T) {
+	s := newSite(t, layout{machines: 6, routers: 2, clockScale: 1})
+	keys := numbered("order-", 20)
+	for at := range s.routers {
+		s.idsOf(at, []string{"so that it has taken its census", "and knows every gate"})
+	}
+	var rules []*netfault.Rule
+	for at, m := range s.machines {
+		far := []string{s.routers[at%2].name}
+		rules = append(rules, &netfault.Rule{From: far, To: []string{m.name}, Block: true}, &netfault.Rule{From: []string{m.name}, To: far, Block: true})
+	}
+	heal := s.network.Apply(rules...)
 	s.clock.Sleep(t.Context(), 2.5)
-	everyKey := func(router int) (ids []string) {
-		replies := s.sendAll(keys, func(key int) ask { return ask{router: router, key: fmt.Sprint(key)} })
-		for range keys {
-			ids = append(ids, fmt.Sprint((<-replies).readAll().ids))
-		}
-		return ids
+	sides := [][]string{s.idsOf(0, keys), s.idsOf(1, keys)}
+	for at := range s.routers {
+		s.await("a private key to be served", func() bool { return s.idsOf(at, []string{fmt.Sprint(chat.PrivateKeyPrefix, at)})[0] != "" })
 	}
-	firsts := everyKey(0)
-	for _, heal := range heals {
-		heal()
+	heal()
+	var healed []string
+	s.await("every key to be served", func() bool {
+		healed = s.idsOf(1, keys)
+		return !slices.Contains(healed, "")
+	})
+	for at, key := range keys {
+		assert.False(t, sides[0][at] != "" && sides[1][at] != "", key)
+		assert.Contains(t, []string{"", healed[at]}, sides[0][at]+sides[1][at], key)
 	}
-	s.clock.Sleep(t.Context(), 1.5)
-	assert.ElementsMatch(t, firsts, everyKey(1))
-	assert.EqualValues(t, keys+len(s.routers), s.runs.Load())
+}
+
+func TestEveryAnswerOutlivesARollingRestartOfEveryGate(t *testing.T) {
+	for _, machines := range []int{2, 5} {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			s := newSite(t, layout{machines: machines, routers: 2, clockScale: 1})
+			keys := numbered("order-", 20)
+			served := func(router int) (ids []string) {
+				s.await("every key to be served", func() bool {
+					ids = s.idsOf(router, keys)
+					return !slices.Contains(ids, "")
+				})
+				return ids
+			}
+			firsts := served(0)
+			whole := s.send(ask{key: "whole", whole: true})
+			part := s.send(ask{key: "part"}).readTo(3)
+			partAgain := *part
+			part.readAll()
+			runs := s.runs.Load()
+			for _, m := range s.machines {
+				m.drain()
+				<-m.stopped
+				m.start()
+				assert.Equal(t, firsts, served(1))
+			}
+			assert.Equal(t, whole.text, s.send(ask{key: "whole", whole: true, router: 1}).text)
+			s.send(ask{key: "part", after: &partAgain, withoutText: true, router: 1}).requireWhole(t, answerTokens)
+			assert.Equal(t, runs, s.runs.Load())
+		})
+	}
+}
+
+func TestARepeatOfAnAnswerThatDiedWithItsGateGetsAnErrorThatIsNotRetried(t *testing.T) {
+	for _, machines := range []int{1, 5} {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			s := newSite(t, layout{machines: machines, clockScale: 1})
+			first, serving, release := s.midAnswer(ask{key: "k"})
+			release()
+			first.requireWhole(t, answerTokens)
+			serving.kill()
+			<-serving.stopped
+			serving.start()
+			for _, repeat := range []bool{false, true} {
+				again := s.send(ask{key: "k", repeat: repeat}).readAll()
+				require.NotNil(t, again.failure)
+				assert.Equal(t, chat.CodeFailed, again.failure.Code)
+				assert.NotEqual(t, "true", again.Header.Get("X-Should-Retry"))
+			}
+			assert.EqualValues(t, 1, s.runs.Load())
+		})
+	}
 }
 
 func TestATwinThatComesWhileAnAnswerIsBeingMovedSharesIt(t *testing.T) {

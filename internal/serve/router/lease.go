@@ -2,9 +2,9 @@ package router
 
 import (
 	"context"
+	"slices"
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -75,9 +75,11 @@ type lease struct {
 // rank, so that two requests for the last place cannot each win at one of them.
 func (l *lease) take(ctx context.Context, limit int) (counted, full bool) {
 	count := 0
-	var registrars attempt.Registrars
-	l.rt.decide(func(float64) { registrars = l.rt.core.Registrars })
-	for _, gate := range registrars.Ranked([]byte(l.name), candidateCounters) {
+	var candidates []reach.Gate
+	l.rt.decide(func(float64) {
+		candidates = slices.DeleteFunc(l.rt.core.Registrars.Ranked([]byte(l.name), candidateCounters), l.rt.core.Reach.IsDown)
+	})
+	for _, gate := range candidates {
 		granted, err := l.takeAt(ctx, gate, limit)
 		if err == nil && !granted && l.rt.Clock.Sleep(ctx, settleS) {
 			granted, err = l.takeAt(ctx, gate, limit)

@@ -22,12 +22,12 @@ func (c *call) relay() func(nowS float64) {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
 		_ = to.stream.Commit(&gatelink.Commit{
 			RequestID: c.id, Endpoint: c.request.Endpoint, Trace: traceHeaders(c.client.request.Header),
-			Body: c.request.Body, Mark: string(c.mark), Text: c.text,
+			Body: c.request.Body, Mark: string(c.mark), Text: c.text, Turn: c.Source.Turn,
 			StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences,
 		})
 	}
 	if c.Keyed() {
-		defer c.rt.keepClaim(c.Reclaim())()
+		defer c.keepClaim()()
 	}
 	c.model = c.Source.Model
 	c.enter(0)
@@ -39,6 +39,8 @@ func (c *call) relay() func(nowS float64) {
 	}
 	failure := to.stream.Follow(to)
 	switch {
+	case c.State != attempt.Streaming: // it got no seal, and has gone on
+		return func(float64) {}
 	case failure == nil && to.delivered:
 		return func(float64) { c.Finished() }
 	case failure == nil || c.ctx.Err() != nil || c.client.gone():
@@ -55,16 +57,6 @@ func (c *call) relay() func(nowS float64) {
 		failed.PastContext = c.reason.Code == chat.CodePastContext
 	}
 	return func(nowS float64) { c.Failed(nowS, failed, progress) }
-}
-
-// keepClaim repeats a long answer's claim until stop is called.
-func (rt *Router) keepClaim(claim attempt.Claim) (stop func()) {
-	return rt.Clock.Repeat(attempt.ReclaimS, func() float64 {
-		var p *attempt.Poll
-		rt.decide(func(float64) { p = rt.core.NewPoll(claim) })
-		rt.poll(p)
-		return attempt.ReclaimS
-	})
 }
 
 // delivery takes one stream's events for a call.
@@ -93,6 +85,9 @@ func (d *delivery) AwaitRoom(bytes int) bool { return d.charge.piece.Await(d.ctx
 
 func (d *delivery) Take(events *gatelink.Events) bool {
 	defer d.charge.piece.Set(0)
+	if events.Final && !d.seal() {
+		return false
+	}
 	d.note(events)
 	if events.Final {
 		d.leave() // first, so that the client's next request finds the place free

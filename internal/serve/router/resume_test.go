@@ -170,8 +170,14 @@ func TestAClientBehindAContinuationAttachesToIt(t *testing.T) {
 func TestAClientOfAnotherRunIsNeverSplicedIntoThisOne(t *testing.T) {
 	s := newSite(t, layout{machines: 3})
 	other := s.send(ask{key: "other"}).readTo(3)
+	s.send(ask{key: chat.PrivateKeyPrefix + "k"}).readAll()
+	s.send(ask{key: chat.PrivateKeyPrefix + "k", after: other}).requireWhole(t, answerTokens)
+
 	s.send(ask{key: "k"}).readAll()
-	s.send(ask{key: "k", after: other}).requireWhole(t, answerTokens)
+	shared := s.send(ask{key: "k", after: other}).readAll()
+	require.NotNil(t, shared.failure, "the key has had its answer")
+	assert.Equal(t, chat.CodeFailed, shared.failure.Code)
+	assert.Equal(t, other.text, shared.text)
 }
 
 func TestAnOrphanIsStoppedAndCanStillBeResumed(t *testing.T) {

@@ -78,6 +78,8 @@ type Router struct {
 	metrics    *metrics
 	memory     *memory
 	heartbeats heartbeats
+	// collecting has the stopping gates whose bequests are being carried.
+	collecting sync.Map
 
 	// life ends when a stopping router gives up on its answers.
 	life     context.Context
@@ -117,6 +119,7 @@ func New(options Options) *Router {
 		rt.metrics.linksGivenUp.Inc()
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
 	}
+	rt.links.Beckoned = rt.collect
 	rt.SetClasses(options.Classes)
 	rt.memory = newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()), options.Keys, options.Metrics)
 	return rt
@@ -167,6 +170,7 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.links.Run(linked) })
 	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
+	running.Go(func() { rt.survey(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	<-ctx.Done()
 

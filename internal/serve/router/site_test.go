@@ -126,6 +126,9 @@ func newSite(t *testing.T, l layout) *site {
 	for i := range max(l.routers, 1) {
 		s.addRouter(fmt.Sprint("router-", i), &roster)
 	}
+	for _, f := range s.routers {
+		s.await("the routers to hear from every gate", f.Surveyed)
+	}
 	return s
 }
 

@@ -1,0 +1,134 @@
+package attempt
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// No client is sent the end of an answer until a quorum of its key's registrars has sealed that run, and each seals only one.
+// So however many runs a key has had, and whatever was taken for dead, only one of them becomes a whole answer.
+
+// goneS is how long a repeat waits for the silent gate of a sealed answer.
+const goneS = 30.0
+
+// Seal says that the rest of the answer has come. The client has so much, and may be sent the rest if the request is Streaming once
+// it is no longer Sealing.
+func (r *Request) Seal(nowS float64, progress Progress) {
+	r.nowS, r.progress, r.reservation = nowS, progress, nil
+	r.sealing, r.claims, r.doubtedS = true, 0, 0
+	r.askToSeal()
+}
+
+// Seals reports whether the request must call Seal.
+func (r *Request) Seals() bool { return r.Keyed() && !r.Key.Private() }
+
+// Sealing reports whether the answer's end still waits for the registrars.
+func (r *Request) Sealing() bool { return r.sealing && r.State != Ended }
+
+func (r *Request) askToSeal() {
+	claim := r.readersClaim()
+	claim.Verb = Close
+	r.poll(r.router.newPoll(claim, claimS, false))
+}
+
+// decideSeal acts on the votes for a seal.
+func (r *Request) decideSeal(p *Poll) {
+	own := func(_ int, vote *Claimed) bool { return vote.Seal != nil && vote.Seal.Run == r.Source.Run }
+	switch {
+	case r.seal != nil && r.seal.Run != r.Source.Run:
+		r.sealing, r.goal = false, finding
+		r.giveUp(Diverged)
+		r.tryNext()
+	case r.proven && p.quorum(own):
+		r.sealing, r.sealed, r.State = false, true, Streaming
+		r.router.witness(r.nowS, r.Key, r.Source.Run, p)
+	default:
+		r.awaitProof()
+	}
+}
+
+// upholds reports whether a vote says that a reader has won the seal for a run, and so has taken any census that it needed.
+func (p *Poll) upholds(run RunID) bool {
+	return slices.ContainsFunc(p.votes(), func(vote *Claimed) bool { return vote.Seal != nil && vote.Seal.Run == run && vote.Seal.Upheld })
+}
+
+// witness keeps a seal, for a census that finds all gates restarted.
+func (rt *Router) witness(nowS float64, key Key, run RunID, p *Poll) {
+	kept := new(sealed)
+	for _, vote := range p.votes() {
+		if vote.Seal != nil && vote.Seal.Run == run {
+			kept.add(nowS, *vote.Seal)
+		}
+	}
+	rt.witnessed.Put(nowS, key, kept)
+}
+
+// learnSeal takes a seal that forbids a new run, if it is one. When sealing, one of another run comes first.
+func (r *Request) learnSeal(seal *Seal) {
+	if seal == nil {
+		return
+	}
+	r.runs.note(seal.Pointer)
+	if !r.Try.replaces(seal.Try) && (r.seal == nil || r.sealing && seal.Run != r.Source.Run) {
+		r.seal = seal
+	}
+}
+
+// learnSeals takes the registrars' seals. One that is upheld, or else one that a quorum has, outweighs another, whose reader has lost.
+func (r *Request) learnSeals(p *Poll) {
+	var winner *Seal
+	for _, vote := range p.votes() {
+		seal := vote.Seal
+		if seal == nil || r.Try.replaces(seal.Try) {
+			continue
+		}
+		same := func(_ int, other *Claimed) bool { return other.Seal != nil && other.Seal.Run == seal.Run }
+		if winner == nil && (seal.Upheld || p.quorum(same)) || winner != nil && seal.overrules(winner) {
+			winner = seal
+		}
+	}
+	if winner == nil {
+		r.learnEverySeal(p)
+	} else {
+		r.learnSeal(winner)
+	}
+}
+
+func (r *Request) learnEverySeal(p *Poll) {
+	for _, vote := range p.votes() {
+		r.learnSeal(vote.Seal)
+	}
+}
+
+// trySealed goes to the one run that can serve a key which has its answer.
+func (r *Request) trySealed() {
+	r.dropReservation()
+	run := r.runs.note(r.seal.Pointer)
+	silentLong := run.fate == Silent && r.silentS(run) >= goneS
+	switch {
+	case run.Digest != r.Digest:
+		r.end(KeyReused, "")
+	case run.fate == Untried:
+		r.attach(run.Pointer)
+	case run.fate == Diverged || run.fate == Spent:
+		r.end(Failed, divergedReason)
+	case run.fate != Silent, (run.refused || silentLong) && r.router.reportedDown(r.nowS, run.Gate):
+		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
+	case silentLong || r.reachedElsewhere(run):
+		r.end(Interrupted, "this idempotency key has had its answer, but this router cannot reach the machine that keeps it: repeat the request")
+	default:
+		r.wait()
+	}
+}
+
+// reachedElsewhere reports whether the client should go to another router, since this one alone seems unable to reach a run's gate.
+func (r *Request) reachedElsewhere(run *knownRun) bool {
+	rt := r.router
+	return r.retries() && run.fate == Silent && r.silentS(run) > handBackS && !rt.held.Stale(r.nowS) && rt.vouched(run.Gate)
+}
+
+// reportedDown reports whether the controllers, too, do without a gate.
+func (rt *Router) reportedDown(nowS float64, gate reach.Gate) bool {
+	return !rt.Reach.Lists(gate) || !rt.held.Stale(nowS) && !rt.vouched(gate)
+}

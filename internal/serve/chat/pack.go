@@ -1,0 +1,77 @@
+package chat
+
+import "fmt"
+
+// Packed is a finished answer, with all that Replay needs, on its way from one gate to another.
+type Packed struct {
+	Endpoint                   Endpoint
+	Stream, Detailed, EventIDs bool
+	Origin                     Origin
+	Tokens                     int
+	// From and At are the marks of where its last run began, and of its last event before the tail. Either may be empty.
+	From, At                    []byte
+	Head, Reasoning, Text, Body []byte
+	Events, Tail                []PackedEvent
+}
+
+// PackedEvent is an event with its mark.
+type PackedEvent struct{ Data, Mark []byte }
+
+// Pack is for an answer that has ended. The result shares its memory, which no longer changes.
+func (a *Answer) Pack() *Packed {
+	origin := a.origin.encode()
+	mark := func(at Position) []byte {
+		if at.Stage == 0 {
+			return nil
+		}
+		return appendMark(nil, at, origin)
+	}
+	pack := func(events []event) (packed []PackedEvent) {
+		for _, event := range events {
+			packed = append(packed, PackedEvent{Data: event.data, Mark: mark(event.at)})
+		}
+		return packed
+	}
+	return &Packed{
+		Endpoint: a.request.Endpoint, Stream: a.request.Stream, Detailed: a.request.detailed, EventIDs: a.settings.EventIDs,
+		Origin: a.origin, Tokens: a.Tokens(), From: mark(a.from.Position), At: mark(a.at),
+		Head: a.head, Reasoning: a.reasoning, Text: a.text, Body: a.body, Events: pack(a.events), Tail: pack(a.tail[:a.released]),
+	}
+}
+
+// Bytes is about the size of the answer.
+func (p *Packed) Bytes() int {
+	bytes := len(p.Reasoning) + len(p.Text) + len(p.Body)
+	for _, events := range [][]PackedEvent{p.Events, p.Tail} {
+		for _, event := range events {
+			bytes += len(event.Data) + len(event.Mark)
+		}
+	}
+	return bytes
+}
+
+// Unpack returns an answer that can only be replayed.
+func (p *Packed) Unpack() (a *Answer, err error) {
+	position := func(mark []byte) Position {
+		progress, problem := ParseProgress(string(mark), "")
+		if problem != nil {
+			err = fmt.Errorf("unpacking an answer: %w", problem)
+		}
+		return progress.Position
+	}
+	unpack := func(packed []PackedEvent) (events []event) {
+		for _, one := range packed {
+			events = append(events, event{data: one.Data, at: position(one.Mark)})
+		}
+		return events
+	}
+	a = &Answer{
+		request:  &Request{Endpoint: p.Endpoint, Stream: p.Stream, detailed: p.Detailed},
+		settings: Settings{EventIDs: p.EventIDs},
+		from:     Progress{Origin: p.Origin, Position: position(p.From)},
+		origin:   p.Origin, head: p.Head, body: p.Body, ended: true,
+		sent:  sent{reasoning: p.Reasoning, text: p.Text, at: position(p.At), events: unpack(p.Events), tail: unpack(p.Tail), released: len(p.Tail)},
+		tally: tally{tokensBefore: p.Tokens},
+	}
+	return a, err
+}

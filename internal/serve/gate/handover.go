@@ -1,0 +1,158 @@
+package gate
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// Gates have no links to each other. So one that stops asks routers to carry its finished answers and its memos to other gates.
+
+const (
+	// A stopping gate gives up after handOverS, or when nothing has been passed on for stalledS.
+	handOverS, stalledS = 15.0, 2.0
+	// carriedBytes bounds the answers that routers hold for it at once, unless one alone is larger.
+	carriedBytes = 8 << 20
+	// bequestTries lets another router try, if one could reach no heir.
+	bequestTries = 2
+)
+
+// bequest is one thing to pass on: a finished answer, or a memo.
+type bequest struct {
+	legacy *attempt.Legacy
+	kept   *finishedRun
+	tries  int
+}
+
+func (b *bequest) bytes() int {
+	if b.kept == nil {
+		return 0
+	}
+	return b.kept.bytes
+}
+
+// estate is what a stopping gate has yet to pass on.
+type estate struct {
+	mu      sync.Mutex
+	waiting []bequest
+	// carried counts the bequests that routers have, and lost those that nobody took.
+	carried, bytes, passed, lost int
+}
+
+func (e *estate) take() (next bequest, found bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.waiting) == 0 || e.bytes > 0 && e.bytes+e.waiting[0].bytes() > carriedBytes {
+		return next, false
+	}
+	next, e.waiting = e.waiting[0], e.waiting[1:]
+	e.carried, e.bytes = e.carried+1, e.bytes+next.bytes()
+	return next, true
+}
+
+func (e *estate) settle(taken bequest, passed bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.carried, e.bytes = e.carried-1, e.bytes-taken.bytes()
+	taken.tries++
+	switch {
+	case passed:
+		e.passed++
+	case taken.tries < bequestTries:
+		e.waiting = append(e.waiting, taken)
+	default:
+		e.lost++
+	}
+}
+
+func (e *estate) count() (open, passed, lost int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.waiting) + e.carried, e.passed, e.lost
+}
+
+// handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
+func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
+	nowS := g.Clock.NowS()
+	legacies := g.directory.close(nowS)
+	var bequests []bequest
+	for _, kept := range g.answers.close() {
+		bequests = append(bequests, bequest{legacy: &attempt.Legacy{Key: kept.run.key, Pointer: &kept.pointer}, kept: &kept})
+	}
+	for _, legacy := range legacies {
+		bequests = append(bequests, bequest{legacy: legacy})
+	}
+	e := &estate{waiting: bequests}
+	g.estate.Store(e)
+	endS, progressS := nowS+handOverS, nowS
+	open, passed, lost := e.count()
+	for open > 0 && nowS < min(endS, progressS+stalledS) {
+		linked := routers()
+		if len(linked) == 0 {
+			break
+		}
+		gatelink.Beckon(linked[rand.IntN(len(linked))])
+		g.Clock.Sleep(ctx, core.TickS/2)
+		before := passed
+		open, passed, lost = e.count()
+		nowS = g.Clock.NowS()
+		if passed > before {
+			progressS = nowS
+		}
+	}
+	if open+lost > 0 {
+		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open+lost)
+	}
+}
+
+// serveCollect gives a router one bequest, if there is any.
+func (g *Gate) serveCollect(stream *gatelink.Stream) {
+	e := g.estate.Load()
+	if e == nil {
+		return
+	}
+	next, found := e.take()
+	if !found {
+		return
+	}
+	message := &gatelink.Bequest{Legacy: *next.legacy}
+	if kept := next.kept; kept != nil {
+		kept.run.mu.Lock()
+		message.Answer, message.LeftS = kept.run.answer.Pack(), kept.untilS-g.Clock.NowS()
+		kept.run.mu.Unlock()
+	}
+	var inherited gatelink.Inherited
+	passed := stream.Send(message) == nil && stream.Expect(&inherited) == nil
+	e.settle(next, passed)
+}
+
+// serveBequest takes over from a stopping gate: its answer if the bequest has one, and otherwise its memo.
+func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
+	var taken bool
+	if b.Answer == nil {
+		taken = g.directory.inherit(g.Clock.NowS(), &b.Legacy)
+	} else {
+		taken = g.inheritAnswer(b)
+	}
+	if taken {
+		_ = stream.Send(&gatelink.Inherited{}) // the router then gives it to one more gate
+	}
+}
+
+func (g *Gate) inheritAnswer(b *gatelink.Bequest) bool {
+	answer, err := b.Answer.Unpack()
+	if err != nil || b.Pointer == nil || len(g.instances) == 0 {
+		return false
+	}
+	bytes := b.Answer.Bytes()
+	r := &run{
+		id: b.Pointer.Run, key: b.Key, digest: b.Pointer.Digest, model: b.Pointer.Model, in: g.instances[0],
+		state: core.Inherited(), answer: answer, keptBytes: bytes, outputBytes: bytes, ended: true,
+	}
+	return g.answers.inherit(r, *b.Pointer, g.Clock.NowS()+b.LeftS)
+}

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// carriers bequests of one stopping gate are on their way at once.
+const carriers = 16
+
+// bequestWait is for a gate that is sent a bequest, or asked for one.
+var bequestWait = reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS}
+
+// collect carries what a stopping gate knows of idempotency keys to other gates, until it has no more to give.
+func (rt *Router) collect(from reach.Gate) {
+	if _, busy := rt.collecting.LoadOrStore(from, true); busy {
+		return
+	}
+	defer rt.collecting.Delete(from)
+	var running sync.WaitGroup
+	for range carriers {
+		running.Go(func() {
+			for more := true; more; {
+				more = rt.carry(from)
+			}
+		})
+	}
+	running.Wait()
+}
+
+// carry reports whether it has passed on one bequest.
+func (rt *Router) carry(from reach.Gate) bool {
+	var bequest gatelink.Bequest
+	stream, err := rt.ask(rt.life, from, bequestWait, &gatelink.Collect{}, &bequest)
+	if err != nil {
+		return false
+	}
+	defer stream.Close()
+	var heirs []reach.Gate
+	rt.decide(func(float64) { heirs = rt.core.Heirs(bequest.Key, from) })
+	if bequest.Answer != nil {
+		bequest.Pointer.Moves++
+		keepers := rt.bequeath(&bequest, heirs, 1)
+		if len(keepers) == 0 {
+			return false
+		}
+		bequest.Answer, bequest.Pointer.Gate = nil, keepers[0]
+	}
+	return len(rt.bequeath(&bequest, heirs, attempt.RegistrarCount)) > 0 && stream.Send(&gatelink.Inherited{}) == nil
+}
+
+// bequeath returns the first few heirs that take a bequest.
+func (rt *Router) bequeath(bequest *gatelink.Bequest, heirs []reach.Gate, count int) (takers []reach.Gate) {
+	for _, heir := range heirs {
+		if len(takers) == count {
+			break
+		}
+		stream, err := rt.ask(rt.life, heir, bequestWait, bequest, &gatelink.Inherited{})
+		if err == nil {
+			stream.Close()
+			takers = append(takers, heir)
+		}
+	}
+	return takers
+}

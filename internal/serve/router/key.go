@@ -1,0 +1,51 @@
+package router
+
+import (
+	"context"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// seal reports whether the client may be sent the end of the answer. If not, the request has gone on to something else.
+func (c *call) seal() bool {
+	if !c.Seals() {
+		return true
+	}
+	progress := c.progress()
+	c.rt.decide(func(nowS float64) { c.Seal(nowS, progress) })
+	for c.Sealing() {
+		report := c.act()
+		if c.ctx.Err() != nil {
+			report = func(float64) { c.Cancel() }
+		}
+		c.rt.decide(report)
+	}
+	return c.State == attempt.Streaming
+}
+
+// keepClaim tells the key's registrars that the answer is being read, until stop is called.
+func (c *call) keepClaim() (stop func()) {
+	rt := c.rt
+	claim, firstS, everyS := c.Reclaim()
+	return rt.Clock.Repeat(firstS, func() float64 {
+		var registrars attempt.Registrars
+		rt.decide(func(float64) { registrars = rt.core.Registrars })
+		for _, gate := range registrars.Of(claim.Key) {
+			rt.tell(gate, &claim)
+		}
+		return everyS
+	})
+}
+
+// survey keeps the lists fresh that stand in for gates in a census.
+func (rt *Router) survey(ctx context.Context) {
+	for going := true; going; going = rt.Clock.Sleep(ctx, reach.TickS*min(rt.Clock.Scale(), 1)) {
+		var p *attempt.Poll
+		rt.decide(func(nowS float64) { p = rt.core.Survey(nowS) })
+		if p != nil {
+			rt.poll(p)
+			rt.decide(func(nowS float64) { rt.core.Counted(nowS, p) })
+		}
+	}
+}
