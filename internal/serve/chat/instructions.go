@@ -20,7 +20,8 @@ func withPlainMessages(body []byte, top Fields) []byte {
 	messages := top["messages"]
 	w := messageWriter{out: make([]byte, 0, len(body)+256)}
 	w.out = append(w.out, body[:messages.Index+len("[")]...)
-	for _, message := range messages.ForEach {
+	ordered, _ := withResultsInOrder(messages)
+	for _, message := range ordered {
 		w.add(message)
 	}
 	w.placeInstructions()
@@ -31,8 +32,10 @@ func withPlainMessages(body []byte, top Fields) []byte {
 }
 
 func needsRewriting(messages gjson.Result) bool {
+	hasResults := false
 	for index, message := range messages.ForEach {
 		role := message.Get("role").Str
+		hasResults = hasResults || role == "tool"
 		switch {
 		case role == "developer", role == "system" && index.Num > 0:
 			if isBare(message) {
@@ -42,7 +45,11 @@ func needsRewriting(messages gjson.Result) bool {
 			return true
 		}
 	}
-	return false
+	if !hasResults {
+		return false
+	}
+	_, misplaced := withResultsInOrder(messages)
+	return misplaced
 }
 
 // isBare reports whether a message has only members that text can stand for. Any other is for the engine to read.

@@ -11,11 +11,13 @@ import (
 type conversation struct {
 	turns []turn
 	// forUserTurn has the parts of tool results that templates show only in a user's turn. It is added after the last result.
-	forUserTurn chat.Content
-	// callTurns has the turn that made each call, by the call's id, or -1 once it has a result.
-	callTurns         map[string]int
+	forUserTurn       chat.Content
+	callsByID         map[string]callsOfID
 	lastAssistantTurn int
 }
+
+// callsOfID are the calls with one id in the last turn that has any. Some engines give several calls the same.
+type callsOfID struct{ turn, unanswered int }
 
 // turn is one chat message. The other APIs may give it in several pieces.
 type turn struct {
@@ -65,26 +67,37 @@ func (c *conversation) think(reasoning chat.Content) {
 // call adds a tool call. arguments is the text of a JSON object.
 func (c *conversation) call(id, function, arguments string) {
 	turn := c.turn("assistant")
-	if c.callTurns == nil {
-		c.callTurns = map[string]int{}
+	if c.callsByID == nil {
+		c.callsByID = map[string]callsOfID{}
 	}
-	c.callTurns[id] = c.lastAssistantTurn
+	same := c.callsByID[id]
+	if same.turn != c.lastAssistantTurn {
+		same = callsOfID{turn: c.lastAssistantTurn}
+	}
+	same.unanswered++
+	c.callsByID[id] = same
 	called := members("name", quote(function), "arguments", quote(arguments))
 	turn.calls = append(turn.calls, members("id", `"`+id+`"`, "type", `"function"`, "function", called))
 }
 
 // statusNotes open a tool's result by its status, for which chat has no field.
 var statusNotes = map[string]string{
-	"failed": "Error: the tool call failed.", "running": "The tool is still running, and more of its result will follow.",
+	"failed": "Error: the tool call failed.", "incomplete": "The tool did not finish, so this result is not whole.",
+	"running": stillRunning, "in_progress": stillRunning,
 }
+
+const (
+	stillRunning  = "The tool is still running, and more of its result will follow."
+	attachedLater = "is in the next message from the user.]"
+)
 
 func (c *conversation) result(callID string, content chat.Content, status string) {
 	if note := statusNotes[status]; note != "" {
 		content = append(text(note), content...)
 	}
-	if asked, known := c.callTurns[callID]; known {
-		c.callTurns[callID] = -1
-		if asked != c.lastAssistantTurn { // templates match results to the calls just before them, one each
+	if asked, known := c.callsByID[callID]; known {
+		c.callsByID[callID] = callsOfID{turn: asked.turn, unanswered: max(asked.unanswered-1, 0)}
+		if asked.turn != c.lastAssistantTurn || asked.unanswered == 0 { // templates match results to the calls just before them, one each
 			c.forUserTurn = append(append(c.forUserTurn, chat.Part{Text: "A later result of tool call " + callID + ":"}), content...)
 			return
 		}
@@ -95,10 +108,22 @@ func (c *conversation) result(callID string, content chat.Content, status string
 			result.content = append(result.content, part)
 			continue
 		}
-		result.content = append(result.content, chat.Part{Text: "[An attachment of this result is in the next message from the user.]"})
+		result.content = append(result.content, chat.Part{Text: "[An attachment of this result, of tool call " + callID + ", " + attachedLater})
 		c.forUserTurn = append(c.forUserTurn, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
 	}
 	c.turns = append(c.turns, result)
+}
+
+// dropEmptyAnswer drops a last turn of the assistant's that says nothing. Templates cannot continue one.
+func (c *conversation) dropEmptyAnswer() {
+	if c.lastRole() != "assistant" {
+		return
+	}
+	last := c.turns[len(c.turns)-1]
+	says := slices.ContainsFunc(last.content, func(part chat.Part) bool { return part.Text != "" })
+	if !says && len(last.reasoning)+len(last.calls) == 0 {
+		c.turns = c.turns[:len(c.turns)-1]
+	}
 }
 
 // keepReasoning drops all reasoning but that of the last answers. An answer runs from one turn of the user's to the next.

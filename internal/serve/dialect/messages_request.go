@@ -49,6 +49,7 @@ func (d *messages) request(top chat.Fields, to *request) *fields.Problem {
 }
 
 func readTurns(top chat.Fields, to *request) *fields.Problem {
+	to.mayRedefine = true
 	if system := withoutBillingLine(readBlocks(top["system"], to)); len(system) > 0 {
 		to.say("system", system)
 	}
@@ -65,7 +66,8 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 			readAssistant(message["content"], to)
 		case "user":
 			usersLeft--
-			if said := readBlocks(message["content"], to); len(said) > 0 {
+			said := readBlocks(message["content"], to)
+			if len(said) > 0 || to.lastRole() == "assistant" { // even an empty turn ends the assistant's
 				to.say("user", said)
 			}
 		default:
@@ -79,6 +81,7 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 		}
 		return nil
 	})
+	to.dropEmptyAnswer()
 	if problem == nil && len(to.turns) == 0 {
 		problem = fields.Problemf("", "must hold at least one message")
 	}

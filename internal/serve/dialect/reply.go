@@ -53,6 +53,8 @@ type reply struct {
 	restarted bool
 	// pendingLogprobs are the scores of tokens whose text has not come yet.
 	pendingLogprobs logprobs
+	// space is whitespace after reasoning. It waits for other text, since until then a failover may make that reasoning void.
+	space block
 
 	finishReason, stopSequence string
 	promptTokens               int64
@@ -189,10 +191,27 @@ func (r *reply) add(d dialect, kind blockKind, text string, scores logprobs) {
 	if text == "" {
 		return
 	}
+	thinking := r.opened != nil && r.opened.kind == reasoningBlock
+	if thinking && kind == textBlock && strings.TrimSpace(text) == "" {
+		r.space.text = append(r.space.text, text...)
+		r.space.logprobs = append(r.space.logprobs, scores...)
+		return
+	}
+	if kind != reasoningBlock {
+		r.releaseSpace(d)
+	}
 	if r.opened == nil || r.opened.kind != kind {
 		r.open(d, &block{kind: kind})
 	}
 	r.extend(d, text, scores)
+}
+
+func (r *reply) releaseSpace(d dialect) {
+	if len(r.space.text) > 0 {
+		r.open(d, &block{kind: textBlock})
+		r.extend(d, string(r.space.text), r.space.logprobs)
+		r.space = block{}
+	}
 }
 
 func (r *reply) extend(d dialect, text string, scores logprobs) {
@@ -225,6 +244,7 @@ func (r *reply) finish(d dialect) *chat.Error {
 		return err
 	}
 	r.begin(d)
+	r.releaseSpace(d)
 	if len(r.pendingLogprobs) > 0 && r.opened != nil && r.opened.kind == textBlock {
 		r.extend(d, "", r.pendingLogprobs)
 	}

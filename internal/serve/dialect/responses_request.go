@@ -68,6 +68,7 @@ func configure(from chat.Fields, to *request) {
 }
 
 func (d *responses) readInput(top chat.Fields, to *request) *fields.Problem {
+	to.mayRedefine = true
 	if given(top["instructions"]) {
 		to.say("system", text(chat.Escaped(top["instructions"])))
 	}

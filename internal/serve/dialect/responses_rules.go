@@ -77,6 +77,7 @@ var (
 		"id": fields.Ignore("it names a stored item"), "created_by": billing, "agent": hostedAgent,
 		"status": fields.Ignore("the item's content shows how far it got"),
 	}
+	anyResult    = fields.Members{"status": fields.Word("completed", "in_progress", "incomplete", "failed")}
 	hostedAgent  = fields.Ignore("it tells apart agents that the server runs")
 	anyCall      = fields.Members{"call_id": requiredString, "caller": directCaller}
 	namedCall    = fields.Members{"name": requiredString, "namespace": fields.String, "async": waitsForResult}
@@ -100,7 +101,7 @@ var (
 			"mcp_list_tools", "mcp_approval_request", "mcp_approval_response", "mcp_call", "program", "program_output",
 			"multi_agent_call", "multi_agent_call_output"),
 		fields.Each(noCompacts, "compaction", "compaction_trigger"),
-		fields.Each(fields.Object(anyItem, anyCall, namedResult, fields.Members{"output": inputContent}),
+		fields.Each(fields.Object(anyItem, anyCall, anyResult, namedResult, fields.Members{"output": inputContent}),
 			"function_call_output", "custom_tool_call_output"),
 		fields.Variants{
 			// With no type, an item is a message or a reference.
@@ -122,13 +123,13 @@ var (
 			"function_call":    fields.Object(anyItem, anyCall, namedCall, madeBySDK, fields.Members{"arguments": requiredString}),
 			"custom_tool_call": fields.Object(anyItem, anyCall, namedCall, fields.Members{"input": requiredString}),
 			"local_shell_call": fields.Object(anyItem, anyCall, fields.Members{"action": fields.AnyObject.Needed()}),
-			"local_shell_call_output": fields.Object(anyItem, fields.Members{
+			"local_shell_call_output": fields.Object(anyItem, anyResult, fields.Members{
 				"id": fields.String, "call_id": fields.String, "output": requiredString,
 			}),
 			"shell_call": fields.Object(anyItem, anyCall, fields.Members{
 				"action": fields.AnyObject.Needed(), "environment": fields.Ignore("the tool's definition says where it runs"),
 			}),
-			"shell_call_output": fields.Object(anyItem, anyCall, fields.Members{
+			"shell_call_output": fields.Object(anyItem, anyCall, anyResult, fields.Members{
 				"output": fields.AnyArray.Needed(), "max_output_length": fields.Ignore("it repeats the call's"),
 			}),
 			"apply_patch_call": fields.Object(anyItem, anyCall, fields.Members{"operation": fields.AnyObject.Needed()}),
@@ -138,14 +139,14 @@ var (
 			"computer_call": fields.Object(anyItem, anyCall, fields.Members{
 				"action": fields.AnyObject, "actions": fields.AnyArray, "pending_safety_checks": safetyChecks,
 			}),
-			"computer_call_output": fields.Object(anyItem, anyCall, fields.Members{
+			"computer_call_output": fields.Object(anyItem, anyCall, anyResult, fields.Members{
 				"output": fields.OneOf("type", fields.Variants{
 					"computer_screenshot": inputParts["input_image"], "input_image": inputParts["input_image"],
 				}).Needed(),
 				"acknowledged_safety_checks": safetyChecks,
 			}),
 			"tool_search_call":   fields.Object(anyItem, clientSearch, fields.Members{"arguments": fields.AnyObject.Needed()}),
-			"tool_search_output": fields.Object(anyItem, clientSearch, fields.Members{"tools": responsesTools.Needed()}),
+			"tool_search_output": fields.Object(anyItem, anyResult, clientSearch, fields.Members{"tools": responsesTools.Needed()}),
 			"additional_tools": fields.Object(anyItem, fields.Members{
 				"tools": responsesTools.Needed(), "role": fields.Ignore("it is always developer"),
 			}),

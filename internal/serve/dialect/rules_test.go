@@ -40,7 +40,7 @@ var (
 		".include[]":          {`"reasoning.encrypted_content"`},
 		"{item_reference}.id": {`"rs_1"`},
 	}
-	definesATool = regexp.MustCompile(`^\.(tools|input|messages).*\{(custom|function)\}\.name$`)
+	definesATool = regexp.MustCompile(`^\.(tools|input|messages).*\{(custom|function)\}\.name$|^\.tools\[\]\{\w*\}\.name$`)
 	// company has the members that an object needs for its others to act, by the end of its path.
 	company = map[string]string{
 		".input[]{}": `{"role":"user","content":"f"}`, "{system}": `{"content":"f"}`, "{tool_search}": `{"execution":"client"}`,

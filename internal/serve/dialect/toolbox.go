@@ -74,14 +74,16 @@ type toolbox struct {
 	defined    int
 	// searchIsHosted is set if deferred tools wait for a search that the server would run. They are then all offered at once.
 	searchIsHosted bool
-	choice         struct {
+	// mayRedefine is set once the request's own list has been read. The conversation may then change a tool.
+	mayRedefine bool
+	choice      struct {
 		// mode is chat's word for the choice, if no one tool is named.
 		mode string
 		tool *tool
 	}
 }
 
-// add defines a tool, in place of any earlier definition of it.
+// add defines a tool, or defines it again.
 func (b *toolbox) add(t tool) *fields.Problem {
 	b.defined++
 	switch {
@@ -100,6 +102,9 @@ func (b *toolbox) add(t tool) *fields.Problem {
 	}
 	if earlier.toolName != t.toolName {
 		return fields.Problemf("", "would be offered to the model as %q, and so would another tool", t.function())
+	}
+	if !b.mayRedefine && earlier.definition() != t.definition() {
+		return fields.Problemf("name", "is %.80q, which an earlier tool has with another definition", t.name)
 	}
 	*earlier = t
 	return nil
