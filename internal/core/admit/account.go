@@ -80,6 +80,8 @@ type Account struct {
 	pool        fleet.Pool
 	arrivals    []arrival
 	finished    []report.Finished
+	// finishedSequences goes with finished.
+	finishedSequences report.Sequences
 
 	profile model.Profile
 	classes fleet.Classes
@@ -385,6 +387,7 @@ func (a *Account) Finish(nowS float64, t *Ticket) {
 			finished.PerTokenS = float32((t.lastS - t.firstS) / float64(max(t.steps()-1, 1)))
 			finished.StepS = float32(numeric.Ratio(t.lastS-t.firstS, t.seen.steps-t.firstStep))
 		}
+		a.finishedSequences = a.finishedSequences.With(len(a.finished), int(t.sequences))
 		a.finished = append(a.finished, finished)
 	}
 	a.Abandon(nowS, t)
@@ -446,13 +449,17 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.observer.measure(nowS, a.tickets)
 	state.ModelW, state.MeasuredW = float32(a.observer.meanW(nowS, a.foreign.requests)), 0
 	state.Slowdown = float32(a.observer.slowdown)
-	state.Started = a.tellArrivals(nowS, state.Started[:0])
+	a.tellArrivals(nowS, state)
 	state.Finished, a.finished = a.finished, state.Finished[:0]
-	state.Running = slices.Grow(state.Running[:0], len(a.tickets))[:len(a.tickets)]
+	state.FinishedSequences, a.finishedSequences = a.finishedSequences, nil
+	state.Running = slices.Grow(state.Running[:0], a.sequences)
+	state.ExtraRunning = uint32(a.sequences - len(a.tickets))
 	state.Grown = state.Grown[:0]
-	for i, t := range a.tickets {
+	for _, t := range a.tickets {
 		generated := t.generated()
-		state.Running[i] = report.AnswerOf(t.flow, generated)
+		for range t.sequences {
+			state.Running = append(state.Running, report.AnswerOf(t.flow, generated))
+		}
 		if estimate.WorthTelling(int(t.toldTokens), generated) {
 			state.Grown = append(state.Grown, t.growth())
 		}

@@ -20,9 +20,10 @@ type arrival struct {
 // Reject says that the engine has refused the request as its client's mistake, and so does no work for it.
 func (t *Ticket) Reject() { t.rejected = true }
 
-// tellArrivals appends the new requests that are work for the site. A rejected one is not, so a long
+// tellArrivals reports the new requests that are work for the site. A rejected one is not, so a long
 // prompt waits for its first token, or until its engine has had time to reject it.
-func (a *Account) tellArrivals(nowS float64, started []report.Started) []report.Started {
+func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
+	state.Started, state.StartedSequences = state.Started[:0], nil
 	a.arrivals = slices.DeleteFunc(a.arrivals, func(next arrival) bool {
 		t := next.ticket
 		long := int(t.started.PromptTokens) >= min(longPromptTokens, a.profile.ContextTokens)
@@ -30,9 +31,9 @@ func (a *Account) tellArrivals(nowS float64, started []report.Started) []report.
 			return false
 		}
 		if !t.rejected {
-			started = append(started, t.started)
+			state.StartedSequences = state.StartedSequences.With(len(state.Started), int(t.sequences))
+			state.Started = append(state.Started, t.started)
 		}
 		return true
 	})
-	return started
 }

@@ -38,7 +38,9 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		uncut = numeric.Clamp(numeric.Ratio(float64(busy-fewest), float64(a.normal.Busy[p.ID]-fewest)), 0, 1)
 	}
 	s := a.shape(p, busy, uncut)
-	limited := uncut < 1 || a.Readiness.Ease > 0
+	saving := uncut < 1 || a.Readiness.Ease > 0
+	// Work that has moved here would wake every open instance, though the pool has no fewer busy than it normally does.
+	limited := saving || takesMovedWork(p, a.chosen.Moves) && busy < len(p.Instances)
 	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances))
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
@@ -53,7 +55,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
-	l.Free = result.Lanes != nil && !limited && !commanded
+	l.Free = result.Lanes != nil && !saving && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]
@@ -65,6 +67,10 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		}
 	}
 	return result
+}
+
+func takesMovedWork(p *forecast.Pool, moves forecast.Moves) bool {
+	return slices.ContainsFunc(p.Flows, func(f *forecast.Flow) bool { return f.FirstPool != p.ID && p.Share(f, moves) > 0 })
 }
 
 // lanesPay reports whether lanes would do better than spreading. At each of its bounds the two do about the same.

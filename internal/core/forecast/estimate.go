@@ -94,7 +94,7 @@ type Instance struct {
 	Hardware *Hardware
 }
 
-// Running counts its requests.
+// Running counts its sequences.
 func (i *Instance) Running() int { return len(i.Answers) + int(i.Foreign) }
 
 // Hardware is what instances with one profile share.
@@ -114,6 +114,8 @@ type Flow struct {
 	FixedShare float64
 	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
 	Arriving Load
+	// ExtraSequences counts, each second, the choices that its requests have beyond their first.
+	ExtraSequences float64
 	// PromptTokens counts whole prompts each second. HomeTokens of them are cached only because conversations
 	// return to their instances, and MissedTokens are prefilled only because some do not.
 	PromptTokens, HomeTokens, MissedTokens float64
@@ -132,6 +134,8 @@ type Sampled struct {
 	plan.Job
 	// Weight is how many requests it stands for, relative to the others of its flow.
 	Weight float32
+	// ExtraSequences counts its choices beyond the first.
+	ExtraSequences float32
 	// Home is the role of the instance that it returned to for its cached context, or Out if it went by its lane.
 	Home plan.Role
 }

@@ -58,11 +58,12 @@ func (p *Pool) WorkW(l Load, busy, running float64) float64 {
 func (p *Pool) LoadOf(job *Sampled) Load {
 	prompt := float64(job.PromptTokens)
 	prefill := float64(job.PrefillTokens)
-	tokens := float64(job.Answer.Tokens)
+	sequences := 1 + float64(job.ExtraSequences)
+	tokens := sequences * float64(job.Answer.Tokens)
 	return Load{
 		Requests: 1, PrefillTokens: prefill, Positions: prefill * (prompt - prefill/2),
 		StallTokens: max(prefill-p.StallS()/p.Typical.PrefillS(1), 0),
-		Tokens:      tokens, KVReads: tokens * (prompt + float64(job.Answer.AgeTokens)),
+		Tokens:      tokens, KVReads: tokens * (prompt/sequences + float64(job.Answer.AgeTokens)),
 	}.Times(float64(job.Weight))
 }
 
@@ -93,10 +94,13 @@ func (f *Flow) Load(withinTokens float64) (load Load) {
 	return load
 }
 
+// sequences is how many begin each second. Those of one request share its prompt.
+func (f *Flow) sequences() float64 { return f.Arriving.Requests + f.ExtraSequences }
+
 func (f *Flow) addComing(total *Load, withinTokens, share float64) {
 	load := f.Arriving
-	load.Tokens = load.Requests * min(f.Coming.Lived(withinTokens), f.Coming.MeanTokens)
-	load.KVReads = load.Tokens * (numeric.Ratio(f.PromptTokens, load.Requests) + min(f.Coming.MeanAgeTokens, withinTokens/2))
+	load.Tokens = f.sequences() * min(f.Coming.Lived(withinTokens), f.Coming.MeanTokens)
+	load.KVReads = load.Tokens * (numeric.Ratio(f.PromptTokens, f.sequences()) + min(f.Coming.MeanAgeTokens, withinTokens/2))
 	total.Add(&load, share)
 }
 
@@ -104,7 +108,7 @@ func (f *Flow) addComing(total *Load, withinTokens, share float64) {
 func (p *Pool) AnswerS() float64 {
 	var tokens, ages float64
 	for _, f := range p.Flows {
-		made := p.Share(f, nil) * f.Arriving.Requests * f.Coming.MeanTokens
+		made := p.Share(f, nil) * f.sequences() * f.Coming.MeanTokens
 		tokens, ages = tokens+made, ages+made*f.Coming.MeanAgeTokens
 	}
 	return 2 * numeric.Ratio(ages, tokens) * p.Profile.DecodeS(1)

@@ -21,12 +21,13 @@ const staleS = 0.3
 func (p *Pool) Spread() Spreading {
 	count := float64(len(p.Instances))
 	load := p.Present(nil)
-	var returningTokens, promptTokens float64
+	var returningTokens, promptTokens, extraSequences float64
 	for _, f := range p.Flows { // other routers send every turn back
 		share := p.Share(f, nil)
 		load.PrefillTokens -= share * f.MissedTokens
 		returningTokens += share * (f.HomeTokens + f.MissedTokens)
 		promptTokens += share * f.PromptTokens
+		extraSequences += share * f.ExtraSequences
 	}
 	if count == 0 || load.Tokens <= 0 {
 		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
@@ -36,11 +37,12 @@ func (p *Pool) Spread() Spreading {
 	// A turn that is sent back has no choice, though it mostly finds the instance that its last turn has left.
 	const blindShare = 0.3
 	heardShare *= 1 - blindShare*numeric.Ratio(returningTokens, promptTokens)
+	together := 1 + numeric.Ratio(extraSequences, load.Requests) // a request's choices go to one instance
 	var s Spreading
 	tokenS, running := p.Profile.DecodeS(1), 0.0
 	for range 3 { // the pace and the number running depend on each other, but weakly
 		running = load.Running(&p.Profile, tokenS)
-		s.Busy = count * busyShare(running/count, heardShare)
+		s.Busy = count * busyShare(running/together/count, heardShare)
 		batch := max(running/s.Busy, 1)
 		s.StepS = p.Profile.DecodeS(batch) + p.Profile.ReadKVS(batch*load.KVReads/load.Tokens)
 		met := numeric.Between(1, s.Busy/count, heardShare) / count

@@ -70,12 +70,12 @@ func (w *contextWork) workS(profile *model.Profile) float64 {
 
 // learn takes the report of any of the pool's instances.
 func (k *keepers) learn(state *report.Instance) {
-	for _, started := range state.Started {
+	for at, started := range state.Started {
 		work := &k.rest
 		if started.Kept {
 			work = &k.kept
 		}
-		work.answerTokens += float64(started.Answer.Tokens)
+		work.answerTokens += float64(state.StartedSequences.Of(at)) * float64(started.Answer.Tokens)
 		work.kvReads += float64(started.Answer.Tokens) * float64(started.PromptTokens)
 		work.prefillTokens += float64(started.PromptTokens - min(started.CachedTokens, started.PromptTokens))
 	}

@@ -42,15 +42,19 @@ type rates struct {
 	PromptTokens, HomeTokens, MissedTokens float64
 	// Fixed of those requests may not leave their first pool.
 	Fixed float64
+	// ExtraSequences counts their choices beyond the first.
+	ExtraSequences float64
 	// MadeTokens are those that its answers have made. Reports have listed Listed of its answers, which held HeldTokens of KV memory.
 	MadeTokens, Listed, HeldTokens float64
 	// For LengthenedS more, LengthenedShare of its answers are taken to outlast the deadline.
 	LengthenedShare, LengthenedS float64
 }
 
+func (r *rates) sequences() float64 { return r.Arrived.Requests + r.ExtraSequences }
+
 // likelyKV is what an answer would hold if its prompt were like those that now arrive.
 func (f *flow) likelyKV(answer report.Answer) float64 {
-	return numeric.Ratio(f.PromptTokens, f.Arrived.Requests) + float64(answer.Tokens())
+	return numeric.Ratio(f.PromptTokens, f.sequences()) + float64(answer.Tokens())
 }
 
 func (f *flow) fade(keep, keepMade float64) {
@@ -59,6 +63,7 @@ func (f *flow) fade(keep, keepMade float64) {
 	}
 	f.Arrived = f.Arrived.Times(keep)
 	f.Fixed *= keep
+	f.ExtraSequences *= keep
 	f.PromptTokens *= keep
 	f.HomeTokens *= keep
 	f.MissedTokens *= keep
@@ -96,6 +101,7 @@ func (f *flow) takeFrom(other *flow, requests float64) {
 	share := min(numeric.Ratio(requests, other.Arrived.Requests), 1)
 	f.Arrived.Add(&other.Arrived, share)
 	f.Fixed += share * other.Fixed
+	f.ExtraSequences += share * other.ExtraSequences
 	f.PromptTokens += share * other.PromptTokens
 	f.HomeTokens += share * other.HomeTokens
 	f.MissedTokens += share * other.MissedTokens
@@ -124,7 +130,7 @@ func (f *flow) renew(spanS float64) {
 	d := &f.described
 	d.Coming = f.kinds.Survival()
 	d.Running = f.Lives.Survival(d.Coming)
-	if d.Coming == nil || 2*f.kinds.Weight*spanS < f.Arrived.Requests {
+	if d.Coming == nil || 2*f.kinds.Weight*spanS < f.sequences() {
 		d.Coming = d.Running
 	}
 	for bin := range f.backlogs {
@@ -139,6 +145,7 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d.ID = f.ID
 	d.LengthenedShare = f.LengthenedShare
 	d.FixedShare = numeric.Ratio(f.Fixed, f.Arrived.Requests)
+	d.ExtraSequences = perS * f.ExtraSequences
 	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
 	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
 	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)

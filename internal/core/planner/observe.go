@@ -36,7 +36,7 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 		if started.Kept && p.keepers != nil && !p.keepers.capped { // it came before its keeper, and its like will not come again
 			continue
 		}
-		p.traffic.learnStart(started, &p.Pool, i.Role)
+		p.traffic.learnStart(started, next.StartedSequences.Of(at), &p.Pool, i.Role)
 		if !started.Moved {
 			p.paces.started(&p.Pool, started)
 		}

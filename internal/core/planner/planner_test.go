@@ -38,8 +38,10 @@ type site struct {
 	next    int
 	last    planner.Decision
 
-	order    *plan.Order
-	perTick  int
+	order   *plan.Order
+	perTick int
+	// choices is each request's n, or 0 for one.
+	choices  int
 	silent   map[int]bool
 	foreign  map[int]int
 	meter    func(trueKW float64) (kw float64, ok bool)
@@ -72,7 +74,7 @@ func newSite() *site {
 }
 
 func (s *site) watts(m int) float64 {
-	if running := len(s.ages[m]) + s.foreign[m]; running > 0 {
+	if running := len(s.running(m)) + s.foreign[m]; running > 0 {
 		return s.profile.DecodeW(float64(running))
 	}
 	return s.profile.IdleW
@@ -122,6 +124,7 @@ func (s *site) serve() {
 			} else if age += tokensPerReport; age < answerTokens {
 				ages = append(ages, age)
 			} else {
+				states[m].FinishedSequences = states[m].FinishedSequences.With(len(states[m].Finished), max(s.choices, 1))
 				states[m].Finished = append(states[m].Finished, report.Finished{Growth: estimate.Growth{ToTokens: answerTokens}})
 			}
 		}
@@ -147,6 +150,7 @@ func (s *site) place(states []report.Instance) {
 	start := func(m int) {
 		s.ages[m], left = append(s.ages[m], 0), left-1
 		answer := estimate.Means{Tokens: answerTokens, AgeTokens: answerTokens / 2}
+		states[m].StartedSequences = states[m].StartedSequences.With(len(states[m].Started), max(s.choices, 1))
 		states[m].Started = append(states[m].Started, report.Started{PromptTokens: 10, Answer: answer})
 	}
 	for m := range machines {
@@ -163,7 +167,9 @@ func (s *site) place(states []report.Instance) {
 
 func (s *site) running(m int) (answers []report.Answer) {
 	for _, age := range s.ages[m] {
-		answers = append(answers, report.AnswerOf(0, int(age)))
+		for range max(s.choices, 1) {
+			answers = append(answers, report.AnswerOf(0, int(age)))
+		}
 	}
 	return answers
 }
@@ -211,6 +217,16 @@ func TestAnImpossibleCutIsShortAtOnceWithTheRightFigure(t *testing.T) {
 	assert.InDelta(t, 500-promised.DeliverableKW, promised.ShortfallKW, 1e-6)
 	assert.LessOrEqual(t, offeredKW, cutKW())
 	assert.Greater(t, offeredKW, 0.9*cutKW())
+}
+
+func TestTheOfferCountsEveryChoiceOfARequest(t *testing.T) {
+	offerKW := func(perTick, choices int) float64 {
+		s := newSite()
+		s.perTick, s.choices = perTick, choices
+		s.run(120)
+		return s.last.Status.AvailableKW
+	}
+	assert.InEpsilon(t, offerKW(160, 1), offerKW(20, 8), 0.1)
 }
 
 func TestARampLimitIsKept(t *testing.T) {

@@ -101,12 +101,14 @@ func (t *traffic) learnFlows(before []report.Answer, state *report.Instance, mos
 			likelyKV += f.likelyKV(answer)
 		}
 	}
+	sequences := len(state.Running)
 	for at := range state.Finished {
-		made += float64(state.Finished[at].Growth.ToTokens)
+		sequences += state.FinishedSequences.Of(at)
+		made += float64(state.FinishedSequences.Of(at)) * float64(state.Finished[at].Growth.ToTokens)
 	}
 	// An answer that moved here, or away, took its tokens with it.
 	weight := 0.0
-	if 0 <= made && made <= mostSteps*float64(len(state.Running)+len(state.Finished)) {
+	if 0 <= made && made <= mostSteps*float64(sequences) {
 		weight = 1
 	}
 	for _, answer := range before {
@@ -127,20 +129,22 @@ func (t *traffic) learnFlows(before []report.Answer, state *report.Instance, mos
 	for at := range state.Finished {
 		finished := &state.Finished[at]
 		if f := t.flow(finished.Flow); f != nil {
-			f.census.End(finished.Growth.ToTokens)
-			f.MadeTokens += weight * float64(finished.Growth.ToTokens)
+			for range state.FinishedSequences.Of(at) {
+				f.census.End(finished.Growth.ToTokens)
+				f.MadeTokens += weight * float64(finished.Growth.ToTokens)
+			}
 		}
 	}
 }
 
 // learnStart takes a new request, which began on an instance with that role.
-func (t *traffic) learnStart(started *report.Started, p *forecast.Pool, role plan.Role) {
+func (t *traffic) learnStart(started *report.Started, sequences int, p *forecast.Pool, role plan.Role) {
 	f := t.flow(started.Flow)
 	if f == nil {
 		return
 	}
 	cached := min(started.CachedTokens, started.PromptTokens)
-	job := forecast.Sampled{Weight: 1, Job: plan.Job{
+	job := forecast.Sampled{Weight: 1, ExtraSequences: float32(sequences - 1), Job: plan.Job{
 		PromptTokens: float32(started.PromptTokens), PrefillTokens: float32(started.PromptTokens - cached), Answer: started.Answer,
 	}}
 	if started.Home {
@@ -152,6 +156,7 @@ func (t *traffic) learnStart(started *report.Started, p *forecast.Pool, role pla
 	}
 	load := p.LoadOf(&job)
 	f.Arrived.Add(&load, 1)
+	f.ExtraSequences += float64(job.ExtraSequences)
 	f.PromptTokens += float64(started.PromptTokens)
 	f.MissedTokens += min(float64(started.MissedTokens), load.PrefillTokens)
 	f.sample(job)

@@ -34,9 +34,10 @@ type Unled struct {
 // Instance is one engine's state, and what happened on it since the last report.
 type Instance struct {
 	// Up is false when the engine is unhealthy, serves the wrong model, or its gate is stopping.
-	Up      bool      `cbor:"1,keyasint,omitempty"`
-	Load    plan.Load `cbor:"2,keyasint,omitempty"`
-	Running []Answer  `cbor:"3,keyasint,omitempty"`
+	Up   bool      `cbor:"1,keyasint,omitempty"`
+	Load plan.Load `cbor:"2,keyasint,omitempty"`
+	// Running has an entry for each sequence, so a request with several choices has several.
+	Running []Answer `cbor:"3,keyasint,omitempty"`
 	// Foreign counts requests that reached the engine around its gate.
 	Foreign int `cbor:"4,keyasint,omitempty"`
 	// ModelW is the profile's power for the load since the last report.
@@ -55,6 +56,36 @@ type Instance struct {
 	// HotTokens sums those that do, each weighed by its chance of being used soon.
 	KeptTokens uint32 `cbor:"20,keyasint,omitempty"`
 	HotTokens  uint32 `cbor:"21,keyasint,omitempty"`
+	// ExtraRunning counts the entries of Running that are not their request's first.
+	ExtraRunning uint32 `cbor:"22,keyasint,omitempty"`
+	// StartedSequences and FinishedSequences go with the entries of Started and Finished.
+	StartedSequences  Sequences `cbor:"23,keyasint,omitempty"`
+	FinishedSequences Sequences `cbor:"24,keyasint,omitempty"`
+}
+
+// Requests counts those that are running.
+func (i *Instance) Requests() int { return len(i.Running) - int(i.ExtraRunning) }
+
+// Sequences says how many each request of a list has. Those past its end have one, so it is usually empty.
+type Sequences []uint32
+
+// With adds the count of a request that comes after all that it has.
+func (s Sequences) With(at, count int) Sequences {
+	if count == 1 {
+		return s
+	}
+	for len(s) < at {
+		s = append(s, 1)
+	}
+	return append(s, uint32(count))
+}
+
+// Of is one request's count.
+func (s Sequences) Of(at int) int {
+	if at < len(s) {
+		return int(s[at])
+	}
+	return 1
 }
 
 // Flow is a class and a tier: requests that are placed alike and drain alike.
@@ -71,12 +102,12 @@ func (f Flow) Class() fleet.ClassID { return fleet.ClassID(f >> 4) }
 // Tier is the flow's tier.
 func (f Flow) Tier() estimate.Tier { return min(estimate.Tier(f&15), estimate.TierCount-1) }
 
-// Answer is a running request: its flow, and its tokens so far.
+// Answer is a running sequence: its flow, and its tokens so far.
 type Answer uint32
 
 const answerTokenBits = 20
 
-// AnswerOf packs a running request.
+// AnswerOf packs a running sequence.
 func AnswerOf(flow Flow, tokens int) Answer {
 	return Answer(flow)<<answerTokenBits | Answer(min(tokens, 1<<answerTokenBits-1))
 }

@@ -77,7 +77,7 @@ func (m *metrics) reported(index int, state report.Instance) {
 		up = 1
 	}
 	gauges.up.Set(up)
-	gauges.requests.Set(float64(len(state.Running)))
+	gauges.requests.Set(float64(state.Requests()))
 	gauges.foreign.Set(float64(state.Foreign))
 	gauges.load.Set(float64(state.Load) / float64(plan.FullLoad))
 	gauges.slowdown.Set(float64(state.Slowdown))

@@ -1,0 +1,14 @@
+# With `n` over 1, the offer was two to three times too high
+
+**Found by** the check of clients and connectors. All figures are from simulated accelerators.
+
+**How it showed.** Under steady requests with `n: 8`, status offered 11.1 kW. A call for that delivered 3.4.
+
+**Cause.** A gate's report had one entry a request, so the planner learned an eighth of the load. Admission counted every sequence, so the work did not fit the instances that the plan kept open.
+
+**Fix.** A report lists each running sequence, and gives the sequences of each request that starts or ends. The forecast multiplies tokens by them. The prompt counts once, and so does the request in what spreading would keep busy.
+The new fields have numbers of their own, so nodes of both releases still read each other. The kinds' learner still sees one answer a request, since eight copies of one length are not eight pieces of evidence.
+
+**Tests.** `TestReportsCountEveryChoice` and `TestTheOfferCountsEveryChoiceOfARequest`.
+
+**Cost.** Every choice is taken to run until its request's longest ends, so the offer errs low where their lengths differ. A report grows by about 4 bytes for each further sequence.
