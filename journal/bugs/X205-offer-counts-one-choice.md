@@ -6,7 +6,8 @@
 
 **Cause.** A gate's report had one entry a request, so the planner learned an eighth of the load. Admission counted every sequence, so the work did not fit the instances that the plan kept open.
 
-**Fix.** A report lists each running sequence, and gives the sequences of each request that starts or ends. The forecast multiplies tokens by them. The prompt counts once, and so does the request in what spreading would keep busy.
+**Fix.** A report lists each running sequence, and gives the sequences of each request that starts or ends. The forecast multiplies tokens by them. A request still counts once in what spreading would keep busy.
+With that alone, 4.2 of 5.3 kW was delivered: an engine with no prefix cache reads the prompt for each choice. So the prompt counts for each too, less the share that the engine has been seen to cache.
 The new fields have numbers of their own, so nodes of both releases still read each other. The kinds' learner still sees one answer a request, since eight copies of one length are not eight pieces of evidence.
 
 **Tests.** `TestReportsCountEveryChoice` and `TestTheOfferCountsEveryChoiceOfARequest`.

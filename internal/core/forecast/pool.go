@@ -94,7 +94,7 @@ func (f *Flow) Load(withinTokens float64) (load Load) {
 	return load
 }
 
-// sequences is how many begin each second. Those of one request share its prompt.
+// sequences is how many begin each second. PromptTokens is the sum of their prompts.
 func (f *Flow) sequences() float64 { return f.Arriving.Requests + f.ExtraSequences }
 
 func (f *Flow) addComing(total *Load, withinTokens, share float64) {

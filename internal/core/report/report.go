@@ -29,6 +29,9 @@ type Unled struct {
 	Digest  uint64       `cbor:"2,keyasint,omitempty"`
 	// Starts are those in that plan's schedule whose time has come.
 	Starts []plan.Start `cbor:"3,keyasint,omitempty"`
+	// MadeAtMS is the site's time when that plan was made, in Unix milliseconds, and AgeS the time since.
+	MadeAtMS int64   `cbor:"4,keyasint,omitempty"`
+	AgeS     float64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Instance is one engine's state, and what happened on it since the last report.
@@ -122,7 +125,7 @@ func (a Answer) Tokens() uint32 { return uint32(a) & (1<<answerTokenBits - 1) }
 type Started struct {
 	_    struct{} `cbor:",toarray"`
 	Flow Flow
-	// PromptTokens is the likely count, of which CachedTokens are likely to come from the engine's cache.
+	// PromptTokens is the likely count over all its sequences, of which CachedTokens are likely to come from the engine's cache.
 	PromptTokens, CachedTokens uint32
 	// MissedTokens more were lately on another instance. A balancer that always sends turns back would not prefill them.
 	MissedTokens uint32
