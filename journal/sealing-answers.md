@@ -19,6 +19,7 @@ The worst result is then an explicit error for the clients of the run that loses
 | The roster lists who joined and left | Any router can tell who has been a registrar all along, with no shared clock |
 | Gates refuse an older roster than one that they have seen | Or a router that missed a change would have a quorum of its own |
 | A stopping gate passes on answers and memos, through a router | Gates have no links to each other, and no disk |
+| A router reminds a restarted registrar of the seals that it has won | Gates that crash one after another would otherwise wear a seal away |
 | Readers repeat their claim each second | A live reader holds a move back, and a dead one only for 1.7 s. This also keeps the key alive |
 | `Ebbgate-Try` | A later try need not wait for its own earlier one, and may replace a seal that only that one had |
 | Private keys | One client cannot get two whole answers, so its key needs none of this |
@@ -61,7 +62,10 @@ The model test found each of these. It now plays pauses, kills, stops, retiremen
 
 On real sockets, a gate that died just after a site started blocked every key, because a slow vote made a registrar look younger than the lists. Routers now keep the earliest date for each start.
 
-After these, 30,000 schedules of each of three kinds had no second answer (`go test ./internal/core/attempt -run 'OneAnswer$' -schedules 30000`). Some client got an error in 4.8% of those with any faults,
+The record of clients then found 1 second answer in 5,233 pairs. The key was sealed while one gate was down, and two more were killed within 6 s. We had thought that losing every copy would take
+a crash of the whole site. The routers' reminders came from that.
+
+Before the reminders, 30,000 schedules of each of three kinds had no second answer (`go test ./internal/core/attempt -run 'OneAnswer$' -schedules 30000`). Some client got an error in 4.8% of those with any faults,
 4.5% of those that strike all registrars, and 0.4% of rolling restarts, which there cut running answers short.
 
 ## What it costs
@@ -78,12 +82,12 @@ New keys that callers choose, refused with a 503. Private keys and requests with
 | Rolling restart of 6 gates | 0 of 951; enrolled, 0 of 2,016 | The same |
 | Rolling restart of 2 gates | 5 of 224 | The same |
 
-The same shares of running answers cannot move or end while their registrars are away. Such a key also costs a round trip at its answer's end, and three small messages a second while it streams.
+The same shares of running answers cannot move or end while their registrars are away, and so pass the 3 s gap. Such a key also costs a round trip at its answer's end, and three small messages a second while it streams.
 A client that does not name its tries waits up to 1.7 s longer when its router and its gate fail together.
 
 ## What is left
 
-- If the answer's gate and the registrars that had its seal all crash within 2 minutes, or a site's only gate restarts, only the router that served the key still knows. Another runs it again. A fix needs a disk.
-  `TestAKeyHasOneAnswerAfterEveryGateThatKnewItCrashes` is expected to fail.
+- If every gate that had a seal crashes within 2 minutes, or a site's only gate restarts, only the router that served the key still knows. If that has restarted too, or its reminder has not yet come, the key runs again. A fix needs a disk.
+  `TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes` is expected to fail.
 - After 15 minutes of a split, the controllers drop the other side's gates, and each side then has a quorum by its own roster. Controllers that start with no data also forget who has left. Neither was tested.
 - A router that starts while a gate is down has no list from it. Keys with two young registrars are refused there until that gate is back, or for up to 2 minutes.

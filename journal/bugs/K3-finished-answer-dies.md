@@ -10,4 +10,4 @@
 
 **Tests.** `TestARepeatOfAnAnswerThatDiedWithItsGateGetsAnErrorThatIsNotRetried`, `TestEveryAnswerOutlivesARollingRestartOfEveryGate` and `TestOnlyItsOwnClientGetsALostAnswerMadeAgain`.
 
-**Cost.** A repeat that 0.4.0 served with a new answer now gets an error, for 2 minutes. The key is still forgotten if every gate that knew it crashes.
+**Cost.** A repeat that 0.4.0 served with a new answer now gets an error, for 2 minutes. The key is still forgotten if every node that knew it crashes.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -255,15 +254,29 @@ func TestAHealthySiteRefusesNoKeyEvenAsItStarts(t *testing.T) {
 	}
 }
 
-// Gates keep keys only in memory, and cannot tell a crash of them all from a site's first start.
-func TestAKeyHasOneAnswerAfterEveryGateThatKnewItCrashes(t *testing.T) {
-	knownbug.Expect(t, "K10", func(t knownbug.T) {
-		for seed := range uint64(20) {
-			w := newWorld(seed, 3, 0, 1000)
-			w.forgets = true
-			first := w.play()
-			w.strike("kill", w.gates)
-			require.LessOrEqual(t, len(w.answers(append(first, w.play()...))), 1, "answers")
+// answersAround counts a key's answers, from before every gate crashes and from a while after.
+func answersAround(seed uint64, routersToo bool) int {
+	w := newWorld(seed, 1+int(seed%4), 0, 1000)
+	w.forgets = true
+	first := w.play()
+	for _, g := range w.gates {
+		w.killGate(g, 1)
+	}
+	for _, r := range w.routers {
+		if routersToo {
+			w.kill(&r.process, 1, r.start)
 		}
-	})
+	}
+	return len(w.answers(append(first, w.play()...)))
+}
+
+func TestRoutersRemindGatesThatHaveAllCrashed(t *testing.T) {
+	for seed := range uint64(40) {
+		assert.Equal(t, 1, answersAround(seed, false), "seed %d", seed)
+	}
+}
+
+// Nodes keep keys only in memory.
+func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes(t *testing.T) {
+	knownbug.Expect(t, "K10", func(t knownbug.T) { assert.Equal(t, 1, answersAround(2, true)) })
 }

@@ -25,8 +25,8 @@ const (
 	MostListedKeys = 100_000
 	// mostDownAsked gates that are known to be down are asked in a census, since they may be back. With more it is hopeless.
 	mostDownAsked = 4
-	// A survey asks surveyedGates at a time.
-	surveyedGates = 16
+	// A survey asks surveyedGates at a time. Once in checkTicks it asks one for no reason, since a quick restart can pass unseen.
+	surveyedGates, checkTicks = 16, 10
 )
 
 // keyList is the sorted keys that a gate had at atS. A suspect one's gate has been down since, and may have restarted.
@@ -42,6 +42,8 @@ type census struct {
 	starts map[reach.Gate]start
 	// startedS is the latest of those.
 	startedS float64
+	// restarted has the gates whose new process has yet to get its Reminder.
+	restarted []reach.Gate
 }
 
 // start is a time by which a gate's process had started. ownS tells that process from others.
@@ -50,6 +52,9 @@ type start struct{ byS, ownS float64 }
 // started returns such a time for a gate that has just voted. A slow vote dates it late, so the earliest is kept.
 func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
 	known, found := c.starts[gate]
+	if (!found || known.ownS != vote.StartedS) && vote.UpS < KeepS && !slices.Contains(c.restarted, gate) {
+		c.restarted = append(c.restarted, gate)
+	}
 	if byS := nowS - vote.UpS; !found || known.ownS != vote.StartedS || byS < known.byS {
 		known = start{byS: byS, ownS: vote.StartedS}
 		c.starts[gate] = known
@@ -142,10 +147,11 @@ func (rt *Router) Survey(nowS float64) *Poll {
 	}
 	p, gates := rt.newCount(nowS, Key{}), rt.censusGates(nowS)
 	first := rt.random.IntN(len(gates) + 1)
+	checks := rt.random.IntN(checkTicks) == 0
 	for i := 0; i < len(gates) && len(p.seats) < surveyedGates; i++ {
 		gate := gates[(first+i)%len(gates)]
 		list, known := rt.census.lists[gate]
-		if (!known || list.suspect || list.atS < untilS) && !rt.Reach.IsDown(gate) {
+		if (!known || list.suspect || list.atS < untilS || checks && i == 0) && !rt.Reach.IsDown(gate) {
 			rt.askToCount(p, gate)
 		}
 	}

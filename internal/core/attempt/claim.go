@@ -216,7 +216,7 @@ func (r *Request) takesCensus(registrars *Poll) bool {
 		return false
 	}
 	r.learnEverySeal(registrars) // a quorum of them may have forgotten what one still knows
-	r.learnSeal(rt.witnessed.Get(r.Key).at(r.nowS))
+	r.learnSeal(rt.witnessedSeal(r.nowS, r.Key))
 	r.registrars = registrars
 	r.poll(rt.newCensus(r.nowS, untilS, registrars))
 	return true

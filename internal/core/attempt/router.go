@@ -80,7 +80,7 @@ type Router struct {
 	census  census
 	tenure  tenure
 	// witnessed has the seals that this router's own requests have made.
-	witnessed Generations[sealed]
+	witnessed Generations[witnessed]
 	requests  uint64
 }
 

@@ -42,7 +42,7 @@ func (r *Request) decideSeal(p *Poll) {
 		r.tryNext()
 	case r.proven && p.quorum(own):
 		r.sealing, r.sealed, r.State = false, true, Streaming
-		r.router.witness(r.nowS, r.Key, r.Source.Run, p)
+		r.router.witness(r.nowS, r.Source.Run, p)
 	default:
 		r.awaitProof()
 	}
@@ -51,17 +51,6 @@ func (r *Request) decideSeal(p *Poll) {
 // upholds reports whether a vote says that a reader has won the seal for a run, and so has taken any census that it needed.
 func (p *Poll) upholds(run RunID) bool {
 	return slices.ContainsFunc(p.votes(), func(vote *Claimed) bool { return vote.Seal != nil && vote.Seal.Run == run && vote.Seal.Upheld })
-}
-
-// witness keeps a seal, for a census that finds all gates restarted.
-func (rt *Router) witness(nowS float64, key Key, run RunID, p *Poll) {
-	kept := new(sealed)
-	for _, vote := range p.votes() {
-		if vote.Seal != nil && vote.Seal.Run == run {
-			kept.add(nowS, *vote.Seal)
-		}
-	}
-	rt.witnessed.Put(nowS, key, kept)
 }
 
 // learnSeal takes a seal that forbids a new run, if it is one. When sealing, one of another run comes first.

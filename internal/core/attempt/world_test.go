@@ -174,6 +174,10 @@ func (r *router) start() {
 
 func (r *router) survey() {
 	again := func() { r.world.on(&r.process, reach.TickS, r.survey) }
+	restarted, legacies := r.Reminder(r.world.nowS)
+	for _, legacy := range legacies {
+		r.ask(restarted, 0, func(g *gate) { g.memo.Inherit(r.world.nowS, &legacy) }, func(bool, reach.Symptom) {})
+	}
 	p := r.Survey(r.world.nowS)
 	if p == nil {
 		again()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // seal reports whether the client may be sent the end of the answer. If not, the request has gone on to something else.
@@ -43,9 +44,27 @@ func (rt *Router) survey(ctx context.Context) {
 	for going := true; going; going = rt.Clock.Sleep(ctx, reach.TickS*min(rt.Clock.Scale(), 1)) {
 		var p *attempt.Poll
 		rt.decide(func(nowS float64) { p = rt.core.Survey(nowS) })
+		rt.remind()
 		if p != nil {
 			rt.poll(p)
 			rt.decide(func(nowS float64) { rt.core.Counted(nowS, p) })
 		}
 	}
+}
+
+// remind tells gates that have restarted of the seals that this router has won.
+func (rt *Router) remind() {
+	var gate reach.Gate
+	var legacies []attempt.Legacy
+	rt.decide(func(nowS float64) { gate, legacies = rt.core.Reminder(nowS) })
+	if len(legacies) == 0 {
+		return
+	}
+	go func() {
+		for _, legacy := range legacies {
+			if len(rt.bequeath(&gatelink.Bequest{Legacy: legacy}, []reach.Gate{gate}, 1)) == 0 {
+				return
+			}
+		}
+	}()
 }

@@ -1,0 +1,57 @@
+package attempt
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// Gates keep seals only in memory, and cannot tell a crash of them all from a site's first start.
+// So a router remembers the seals that it has won, and reminds a registrar of them when that has restarted.
+
+// witnessed is a seal that one of the router's requests has won, and the gates that were asked for it.
+type witnessed struct {
+	seal       sealed
+	registrars []reach.Gate
+}
+
+func (rt *Router) witness(nowS float64, run RunID, p *Poll) {
+	kept := &witnessed{registrars: p.Registrars}
+	for _, vote := range p.votes() {
+		if vote.Seal != nil && vote.Seal.Run == run {
+			kept.seal.add(nowS, *vote.Seal)
+		}
+	}
+	kept.seal.Upheld = true
+	rt.witnessed.Put(nowS, p.Claim.Key, kept)
+}
+
+// witnessedSeal returns nil if the router knows of none.
+func (rt *Router) witnessedSeal(nowS float64, key Key) *Seal {
+	if kept := rt.witnessed.Get(key); kept != nil {
+		return kept.seal.at(nowS)
+	}
+	return nil
+}
+
+// Reminder returns a gate that has restarted, and what the shell should bequeath to it. The shell calls it with each Survey.
+func (rt *Router) Reminder(nowS float64) (gate reach.Gate, legacies []Legacy) {
+	for len(legacies) == 0 && len(rt.census.restarted) > 0 {
+		gate, rt.census.restarted = rt.census.restarted[0], rt.census.restarted[1:]
+		legacies = rt.witnessedAt(nowS, gate)
+	}
+	return gate, legacies
+}
+
+func (rt *Router) witnessedAt(nowS float64, gate reach.Gate) (legacies []Legacy) {
+	named := func(registrar reach.Gate) bool { return registrar.Name == gate.Name }
+	for key, kept := range rt.witnessed.All() {
+		if !slices.ContainsFunc(kept.registrars, named) {
+			continue
+		}
+		if seal := kept.seal.at(nowS); seal != nil {
+			legacies = append(legacies, Legacy{Key: key, Seal: seal, IdleS: seal.AgeS})
+		}
+	}
+	return legacies
+}
