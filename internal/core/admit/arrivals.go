@@ -32,8 +32,20 @@ func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
 		}
 		if !t.rejected {
 			state.StartedSequences = state.StartedSequences.With(len(state.Started), int(t.sequences))
-			state.Started = append(state.Started, t.started)
+			state.Started = append(state.Started, a.withEveryChoice(t))
 		}
 		return true
 	})
+}
+
+// withEveryChoice counts a prompt once for each choice. An engine reads it again for each, as far as its cache does not supply it.
+func (a *Account) withEveryChoice(t *Ticket) report.Started {
+	started := t.started
+	if t.batch || t.sequences == 1 {
+		return started
+	}
+	againTokens := uint32(narrow(int(t.sequences-1) * int(started.PromptTokens)))
+	started.PromptTokens += againTokens
+	started.CachedTokens += uint32(min(a.prefixes.share(), 1) * float32(againTokens))
+	return started
 }

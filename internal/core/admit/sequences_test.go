@@ -20,6 +20,7 @@ func TestReportsCountEveryChoice(t *testing.T) {
 	assert.Len(t, state.Running, 10)
 	assert.Equal(t, 3, state.Requests())
 	assert.Equal(t, []int{1, 8, 1}, counts(state.StartedSequences))
+	assert.Equal(t, 8*state.Started[0].PromptTokens, state.Started[1].PromptTokens, "the engine has shown no cache")
 
 	for _, ticket := range r.running {
 		r.Finish(r.nowS, ticket)

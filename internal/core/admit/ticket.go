@@ -25,6 +25,8 @@ type Ticket struct {
 	choosy bool
 	// rejected is set once its engine has refused it as the client's mistake.
 	rejected bool
+	// batch is set if its prompt is several, which its sequences share out.
+	batch bool
 	// doubtful is set while its prompt may be far past its estimate, and counted once its engine has given the length.
 	doubtful, counted, media bool
 	// silent is set while the engine is presumed to work on the request unseen, and wasSilent if it was before its last token too.
@@ -100,7 +102,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		firstDueS: nowS + proposal.FirstLeftS, perTokenS: target.PerTokenS(), proposedS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage,
 		reuse: a.lookUp(nowS, proposal), returnedTokens: narrow(int(expect.ReturnedTokens)),
-		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, tenant: proposal.Tenant,
+		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, batch: proposal.Batch, tenant: proposal.Tenant,
 		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank,
 	}
 	if proposal.MaxTokens > 0 {
