@@ -37,3 +37,18 @@ func TestALeaderWhosePlansAreOutrankedTakesNoChange(t *testing.T) {
 		assert.NoError(t, err)
 	})
 }
+
+func TestACutIsAcknowledgedOnlyOnceAPlanHasGoneOut(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		leader := s.Node(s.leader)
+		leader.Stalled.Store(true)
+		code, reply := s.call(s.followers[0], "POST /v1/curtailments", cutA)
+		assert.Equal(t, []any{503, "unknown"}, []any{code, reply["outcome"]})
+		require.Nil(t, leader.Planned())
+
+		time.AfterFunc(3*time.Second, func() { leader.Stalled.Store(false) })
+		_, err := s.Client(s.Names...).Curtail(t.Context(), cut("a", 1200, 7200))
+		require.NoError(t, err)
+		assert.NotNil(t, leader.Planned())
+	})
+}

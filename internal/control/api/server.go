@@ -22,8 +22,8 @@ import (
 type Site interface {
 	// Baseline is the mean power over the last windowS.
 	Baseline(windowS float64) command.Baseline
-	// Replan plans from the ledger's present state, and sends the plan before it returns.
-	Replan()
+	// Replan plans from the ledger's present state, and reports whether the plan has been sent.
+	Replan() bool
 	// Account has no State unless this controller leads or stands in.
 	Account() loop.Account
 	// Preview forecasts a cut. It reports false if this controller no longer plans.

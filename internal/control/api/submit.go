@@ -68,14 +68,15 @@ func (s *Server) release(ctx context.Context, entry command.Entry, id string) (c
 
 // change records an entry, and sends the plan that follows from it before anyone is told.
 func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
-	if err := s.outranked(); err != nil && (entry.CommandID() != "" || entry.Cordon != nil || entry.Uncordon != nil) {
+	if err := s.outranked(); err != nil && entry.FromOperator() {
 		entry.Refusal = command.RefusalOf(fmt.Errorf("%w: %w", command.ErrConflict, err))
 	}
 	account := s.cfg.Site.Account()
 	entry.Started, entry.Baseline.PowerKW = account.Started, account.PowerKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
-	if err == nil {
-		s.cfg.Site.Replan()
+	if err == nil && !s.cfg.Site.Replan() {
+		// No node may ever hear of it. The caller's repeat is acknowledged by whoever plans next.
+		return result, fmt.Errorf("%w: it is recorded, but %s has not sent it to the site", ledger.ErrUnknown, s.cfg.Ledger.Name())
 	}
 	return result, err
 }

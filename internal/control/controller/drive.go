@@ -49,7 +49,10 @@ func (s *site) tick() (waitS float64) {
 		if held := s.hub.View().Held; held.Plan != nil {
 			s.loop.LastPlanned(s.clock.NowS(), held.MadeAtS)
 		}
-		if !s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), s.commands.Agenda()) {
+		agenda := s.commands.Agenda()
+		gathered := s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), agenda)
+		s.hub.SetBehind(!gathered && s.loop.Behind(agenda))
+		if !gathered {
 			return tickS / 4
 		}
 		s.begin()
@@ -121,8 +124,8 @@ func (s *site) begin() {
 	s.log.Info("planning", "state", s.loop.State(), "first_plan_s", s.clock.NowS()-s.gatherFromS, "warm", inherited != nil)
 }
 
-// plan makes and sends one plan, unless the loop has to start over meanwhile.
-func (s *site) plan() {
+// plan makes and sends one plan, unless the loop has to start over meanwhile. It reports whether the plan went out.
+func (s *site) plan() (sent bool) {
 	began, roster := time.Now(), s.lead.Roster()
 	s.loop.SetRoster(roster)
 	s.absorb()
@@ -130,14 +133,14 @@ func (s *site) plan() {
 	s.lead.Retire(agenda.RetiredMachines())
 	decision := s.loop.Step(nowS, s.commands.Now(), agenda)
 	if s.review() {
-		return
+		return false
 	}
 	_, spare := s.commands.Absent()
 	s.lead.KeepNodes(spare == 0 && len(s.config.Controllers) > 1)
 	if !decision.Withheld {
 		if err := s.lead.Publish(nowS, decision.Plan, decision.Loads, decision.Kinds); err != nil {
 			s.log.Warn("not planning", "error", err)
-			return // and so the loop finds itself stalled
+			return false // and so the loop finds itself stalled
 		}
 	}
 	s.loop.Sent(s.clock.NowS())
@@ -158,6 +161,7 @@ func (s *site) plan() {
 		s.log.Info("state changed", "state", status.State, "command", status.CommandID,
 			"target_kw", status.TargetKW, "delivered_kw", status.DeliveredKW, "reason", status.Reason)
 	}
+	return !decision.Withheld
 }
 
 // absorbAhead leaves the next plan few reports to take in. While the roster is

@@ -167,7 +167,10 @@ func (s *site) Baseline(windowS float64) (baseline command.Baseline) {
 }
 
 // Replan implements api.Site.
-func (s *site) Replan() { s.whilePlanning(s.plan) }
+func (s *site) Replan() (sent bool) {
+	s.whilePlanning(func() { sent = s.plan() })
+	return sent
+}
 
 // CaughtUp implements api.Site.
 func (s *site) CaughtUp() bool { return s.caughtUp.Load() }

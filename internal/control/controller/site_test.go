@@ -45,6 +45,8 @@ type rig struct {
 	clock   clock.Clock
 	elected atomic.Pointer[election]
 	record  atomic.Pointer[command.State]
+	// stale names a controller whose record is empty.
+	stale   atomic.Pointer[string]
 	sites   map[string]*site
 	metrics map[string]*prometheus.Registry
 	gate    *feed.Node
@@ -57,6 +59,13 @@ type member struct {
 	name string
 }
 
+func (m member) Agenda() command.Agenda {
+	if stale := m.stale.Load(); stale != nil && *stale == m.name {
+		return new(command.State).Agenda()
+	}
+	return m.record.Load().Agenda()
+}
+
 func (m member) Leading() (ledger.Lead, bool) {
 	now := m.elected.Load()
 	if now.leader != m.name {
@@ -65,7 +74,6 @@ func (m member) Leading() (ledger.Lead, bool) {
 	return ledger.Lead{Epoch: 1, Term: now.term}, true
 }
 func (r *rig) Leader() string                { return r.elected.Load().leader }
-func (r *rig) Agenda() command.Agenda        { return r.record.Load().Agenda() }
 func (r *rig) Now() time.Time                { return r.clock.UTC() }
 func (*rig) Ready() error                    { return nil }
 func (*rig) Absent() ([]string, int)         { return nil, 1 }
@@ -129,7 +137,8 @@ func TestCommandIsInThePlanWhenReplanReturns(t *testing.T) {
 	_, err := record.Apply(command.Entry{At: r.Now(), ClockScale: 1, Submit: &command.Request{ID: "cut", CutKW: new(1.0), ForS: 600}, Baseline: command.Baseline{KW: 2}})
 	require.NoError(t, err)
 	r.record.Store(&record)
-	r.sites["a"].Replan()
+	assert.False(t, r.sites["b"].Replan(), "it does not plan")
+	require.True(t, r.sites["a"].Replan())
 	cut := r.sites["a"].hub.View().Held.Plan.Cut
 	require.NotNil(t, cut)
 	assert.Equal(t, "cut", cut.CommandID)
@@ -186,6 +195,26 @@ func TestOneControllerStandsInUntilThereIsALeader(t *testing.T) {
 	r.eventually("the leader resumes in the same term", func() bool { return r.gate.View().Held.Version().Seq > last.Seq })
 	assert.Zero(t, r.gate.View().Held.Version().Interim)
 	assert.Empty(t, r.sites["b"].Account().State)
+}
+
+func TestAVolunteerThatIsBehindLeavesTheGatesToAnother(t *testing.T) {
+	r := newRig(t)
+	stale, whole := "a", "b"
+	if feeds := r.sites["a"].config.Feeds(); feeds[1] < feeds[0] { // Gates prefer the lowest address.
+		stale, whole = whole, stale
+	}
+	r.elected.Store(&election{whole, 2})
+	r.awaitOpenIn(2)
+	r.stale.Store(&stale)
+	var record command.State
+	_, err := record.Apply(command.Entry{Cordon: &command.Cordon{Selector: "other"}})
+	require.NoError(t, err)
+	r.record.Store(&record)
+	r.eventually("the gate has the change", func() bool { return r.gate.View().Held.Plan.Digest == record.Agenda().Digest })
+
+	r.elected.Store(&election{"", 2})
+	r.eventually("the one that has it stands in", func() bool { return r.sites[whole].Account().Leaderless })
+	assert.Empty(t, r.sites[stale].Account().State)
 }
 
 func TestAControllerIsReadyOnlyWhilePlansCome(t *testing.T) {

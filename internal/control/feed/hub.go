@@ -36,6 +36,7 @@ type Hub struct {
 	wokeAtS atomic.Pointer[float64]
 
 	sentBytes atomic.Uint64
+	behind    atomic.Bool
 }
 
 // NewHub returns a hub that relays to and from options.Controllers, if any.
@@ -58,6 +59,9 @@ func (h *Hub) Follow(address string) {
 	}
 	h.uplink.aim(address)
 }
+
+// SetBehind says whether this controller lacks what it would need to stand in, so that nodes gather on another.
+func (h *Hub) SetBehind(behind bool) { h.behind.Store(behind) }
 
 // Serve accepts gates, routers and other hubs on a plain TCP listener, which it
 // closes, until ctx ends.
@@ -135,7 +139,7 @@ func (h *Hub) eachPeer(visit func(*peer)) {
 func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
 	p := heartbeat{Format: protocol, Plan: view.Held.Version(), UnheardS: float32(max(unheardS, h.uplink.current.Load().unheardS()))}
 	if lead := h.batcher.lead.Load(); lead != nil {
-		p.Leading, p.StandIn = !lead.keepsNodes.Load(), lead.standsIn
+		p.Leading, p.StandIn = !lead.keepsNodes.Load(), lead.standsIn && !h.behind.Load()
 	}
 	if view.sealed != nil {
 		p.PlanAgeS = h.Clock.NowS() - view.Held.MadeAtS

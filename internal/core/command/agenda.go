@@ -20,12 +20,20 @@ type Start struct {
 type Agenda struct {
 	State
 	// Digest is the same for two states that have taken the same from operators: commands, releases and cordons.
+	// It is the count of Changes, and then hashBits of a hash.
 	Digest uint64
+}
+
+const hashBits = 32
+
+// Includes reports whether the agenda has every change that one with this Digest had.
+func (a Agenda) Includes(digest uint64) bool {
+	return a.Digest == digest || a.Digest>>hashBits > digest>>hashBits
 }
 
 // Agenda copies the commands that may still matter, and the cordons.
 func (s *State) Agenda() Agenda {
-	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons)}}
+	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons), Changes: s.Changes}}
 	var acts []byte
 	lenders := s.lenders()
 	for i := range s.Commands {
@@ -41,9 +49,9 @@ func (s *State) Agenda() Agenda {
 	for _, cordon := range s.Cordons {
 		acts = append(append(acts, cordon.Selector...), 1)
 	}
-	digest := fnv.New64a()
+	digest := fnv.New32a()
 	digest.Write(acts)
-	a.Digest = digest.Sum64()
+	a.Digest = s.Changes<<hashBits | uint64(digest.Sum32())
 	return a
 }
 

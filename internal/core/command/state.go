@@ -33,6 +33,8 @@ type State struct {
 	// when it is read. So no outcome may depend on more of them than the last sample and the last period.
 	Record  Record    `json:"record"`
 	Retired []Command `json:"retired,omitempty"`
+	// Changes counts those that operators have made. Earlier releases' are left out, since their snapshots have no count.
+	Changes uint64 `json:"changes,omitempty"`
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
 	Receipts  []Receipt `json:"receipts,omitempty"`
 	Forgotten Ticket    `json:"forgotten,omitzero"`
@@ -92,7 +94,20 @@ func (s *State) Apply(e Entry) (Result, error) {
 	return s.change(e)
 }
 
+// FromOperator reports whether the entry is a command, a release, a cordon or an uncordon.
+func (e Entry) FromOperator() bool {
+	return e.Submit != nil || e.Release != nil || e.Cordon != nil || e.Uncordon != nil
+}
+
 func (s *State) change(e Entry) (Result, error) {
+	result, err := s.follow(e)
+	if err == nil && !result.Repeat && e.FromOperator() && !e.OldRules {
+		s.Changes++
+	}
+	return result, err
+}
+
+func (s *State) follow(e Entry) (Result, error) {
 	switch {
 	case e.Refusal != nil:
 		return Result{}, e.Refusal

@@ -37,6 +37,8 @@ type gathering struct {
 	// withheldUntilS is when the wait would have ended, if it was cut short for that.
 	withheldUntilS float64
 	gates          map[string]heard[report.Gate]
+	// lacks is the digest of a plan that has a change which this controller has not. It outlasts the gates that told of it.
+	lacks uint64
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
 }
@@ -74,7 +76,7 @@ func (l *Loop) LastPlanned(nowS, atS float64) { l.gathering.overdue = nowS-atS >
 // close the other half. expected is how many the last planner heard, or 0 if none is known.
 //
 // A volunteer needs a majority, so that there is only one. The newest plan among them must be no live leader's,
-// and be made from the commands that the volunteer has, so that it undoes nothing that was acknowledged.
+// and be made from no change that the volunteer lacks, so that it undoes nothing that was acknowledged.
 func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool {
 	g := &l.gathering
 	maps.DeleteFunc(g.gates, func(_ string, gate heard[report.Gate]) bool { return nowS-gate.atS > gatherAllS })
@@ -87,7 +89,15 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 		return l.state == Gathering && (whole || g.withheldUntilS != 0 || waitedS+g.vacantS >= gatherAllS)
 	}
 	_, unled := g.newest()
-	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && unled.Digest == agenda.Digest
+	if unled != nil && !agenda.Includes(unled.Digest) {
+		g.lacks = unled.Digest
+	}
+	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && agenda.Includes(unled.Digest)
+}
+
+// Behind reports whether a volunteer has learned that it lacks a change which nodes have, and so must leave the gates to another.
+func (l *Loop) Behind(agenda command.Agenda) bool {
+	return l.gathering.lacks != 0 && !agenda.Includes(l.gathering.lacks)
 }
 
 // Handover is what a planning controller leaves to its successor. It is stored, so its fields keep their names.

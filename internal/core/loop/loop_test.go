@@ -237,6 +237,14 @@ func TestWhoMayNotStandIn(t *testing.T) {
 	})
 }
 
+func TestAVolunteerWhoseRecordIsAheadOfThePlanStandsIn(t *testing.T) {
+	s := newSite(t)
+	l := s.follower()
+	s.apply(command.Entry{Cordon: &command.Cordon{Selector: "g1"}})
+	assert.Equal(t, loop.StandingIn, s.run(l, alone, 5))
+	assert.Equal(t, s.record.Agenda().Digest, s.held.Plan.Digest)
+}
+
 func TestDeadNodesAreRememberedAcrossAnElection(t *testing.T) {
 	s := newSite(t)
 	s.routers, s.heard = []string{"r1"}, gates-1

@@ -75,8 +75,8 @@ type Node struct {
 	Clock  clock.Clock
 	Log    *slog.Logger
 	// A test sets these in place of the controller's loop. Told has the starts that gates tell of.
-	StandsIn, Behind atomic.Bool
-	Told             *atomic.Pointer[[]command.Start]
+	StandsIn, Behind, Stalled atomic.Bool
+	Told                      *atomic.Pointer[[]command.Start]
 	// Stale, if set, is the account that the loop has yet to renew.
 	Stale atomic.Pointer[loop.Account]
 
@@ -231,10 +231,14 @@ func (s site) Baseline(float64) command.Baseline {
 	return command.Baseline{KW: statusUnder(s.Ledger.Order(), s.Clock.NowS()).PowerKW, Measured: true}
 }
 
-func (s site) Replan() {
+func (s site) Replan() bool {
+	if _, leading := s.Ledger.Leading(); !leading || s.Stalled.Load() {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.planned = s.Ledger.Order()
+	return true
 }
 
 func (s site) Account() loop.Account {
