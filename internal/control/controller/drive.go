@@ -85,6 +85,7 @@ func (s *site) review() bool {
 	s.resign()
 	if state != loop.Following {
 		s.lead, s.following, s.gatherFromS = s.hub.Lead(state.Leaderless()), "", s.clock.NowS()
+		s.witnesses = witnesses{}
 		agenda := s.commands.Agenda()
 		s.lead.Retire(agenda.RetiredMachines())
 	}
@@ -110,6 +111,9 @@ func (s *site) follow() {
 }
 
 func (s *site) begin() {
+	if now, known := s.witnesses.now(s.clock); known {
+		s.commands.RecallTime(now)
+	}
 	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
 	s.history = left.History.Shifted(leftAtS - left.AtS)
@@ -131,7 +135,9 @@ func (s *site) plan() (sent bool) {
 	s.absorb()
 	nowS, agenda := s.clock.NowS(), s.commands.Agenda()
 	s.lead.Retire(agenda.RetiredMachines())
-	decision := s.loop.Step(nowS, s.commands.Now(), agenda)
+	now := s.commands.Now()
+	decision := s.loop.Step(nowS, now, agenda)
+	decision.Plan.MadeAtMS = now.UnixMilli()
 	if s.review() {
 		return false
 	}
@@ -184,6 +190,7 @@ func (s *site) absorb() {
 	}()
 	for _, heard := range reports.Gates {
 		s.loop.Gate(heard.AtS, heard.Report)
+		s.witnesses.note(s.clock, heard.AtS, heard.Report)
 	}
 	for _, heard := range reports.Routers {
 		s.loop.Router(heard.AtS, heard.Report)

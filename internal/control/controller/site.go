@@ -36,6 +36,7 @@ type commands interface {
 	Ready() error
 	Absent() (names []string, spare int)
 	Now() time.Time
+	RecallTime(now time.Time)
 	Agenda() command.Agenda
 }
 
@@ -70,6 +71,7 @@ type site struct {
 	week     *commitment.Week
 	// lead is nil while the loop follows.
 	lead                             *feed.Lead
+	witnesses                        witnesses
 	following                        string
 	history                          dashboard.History
 	meterKW, chartedAtS, gatherFromS float64

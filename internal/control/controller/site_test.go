@@ -45,8 +45,12 @@ type rig struct {
 	clock   clock.Clock
 	elected atomic.Pointer[election]
 	record  atomic.Pointer[command.State]
-	// stale names a controller whose record is empty.
-	stale   atomic.Pointer[string]
+	// stale names a controller whose record is empty, and that is the first to miss a leader which has gone.
+	stale atomic.Pointer[string]
+	// recalled is the last time that gates gave.
+	recalled atomic.Pointer[time.Time]
+	// step is the time.Duration by which the controllers' clocks are ahead.
+	step    atomic.Int64
 	sites   map[string]*site
 	metrics map[string]*prometheus.Registry
 	gate    *feed.Node
@@ -59,8 +63,20 @@ type member struct {
 	name string
 }
 
+func (m member) isStale() bool {
+	stale := m.stale.Load()
+	return stale != nil && *stale == m.name
+}
+
+func (m member) Leader() string {
+	if leader := m.elected.Load().leader; leader != "gone" || !m.isStale() {
+		return leader
+	}
+	return ""
+}
+
 func (m member) Agenda() command.Agenda {
-	if stale := m.stale.Load(); stale != nil && *stale == m.name {
+	if m.isStale() {
 		return new(command.State).Agenda()
 	}
 	return m.record.Load().Agenda()
@@ -73,8 +89,8 @@ func (m member) Leading() (ledger.Lead, bool) {
 	}
 	return ledger.Lead{Epoch: 1, Term: now.term}, true
 }
-func (r *rig) Leader() string                { return r.elected.Load().leader }
-func (r *rig) Now() time.Time                { return r.clock.UTC() }
+func (r *rig) Now() time.Time                { return r.clock.UTC().Add(time.Duration(r.step.Load())) }
+func (r *rig) RecallTime(now time.Time)      { r.recalled.Store(&now) }
 func (*rig) Ready() error                    { return nil }
 func (*rig) Absent() ([]string, int)         { return nil, 1 }
 func (*rig) Changed() <-chan struct{}        { return nil }
@@ -212,9 +228,24 @@ func TestAVolunteerThatIsBehindLeavesTheGatesToAnother(t *testing.T) {
 	r.record.Store(&record)
 	r.eventually("the gate has the change", func() bool { return r.gate.View().Held.Plan.Digest == record.Agenda().Digest })
 
+	r.eventually("the gate streams to the follower", func() bool { return r.sites[stale].hub.Stats().Streams[pki.Gate] == 1 })
+	r.elected.Store(&election{"gone", 2})
+	r.clock.Sleep(t.Context(), 3) // The stale one volunteers first, so that no report reaches the other by way of it.
 	r.elected.Store(&election{"", 2})
 	r.eventually("the one that has it stands in", func() bool { return r.sites[whole].Account().Leaderless })
 	assert.Empty(t, r.sites[stale].Account().State)
+}
+
+func TestGatesKeepTheSitesTimeWhileNobodyPlans(t *testing.T) {
+	r := newRig(t)
+	r.elected.Store(&election{"gone", 2})
+	r.eventually("the plan is stale", func() bool { return r.gate.View().Held.Stale(r.clock.NowS()) })
+	r.step.Store(int64(3 * time.Hour))
+	r.recalled.Store(nil)
+	began := r.clock.UTC()
+	r.elected.Store(&election{"b", 3})
+	r.eventually("the new leader is told the time", func() bool { return r.recalled.Load() != nil })
+	assert.WithinRange(t, *r.recalled.Load(), began.Add(-time.Second), r.clock.UTC().Add(time.Second))
 }
 
 func TestAControllerIsReadyOnlyWhilePlansCome(t *testing.T) {

@@ -29,6 +29,19 @@ func (l *Ledger) recallTime() {
 	if err == nil && json.Unmarshal(data, &saved) == nil && saved.Format == bootClockFormat && id != "" && saved.BootID == id {
 		c := &l.peers.clocks
 		c.site.Set(time.Since(c.started), saved.Booted.Add(uptime))
+		c.recalled = true
+	}
+}
+
+// RecallTime takes the site's time from nodes that have kept it, unless this host has. Call it before the first plan.
+func (l *Ledger) RecallTime(now time.Time) {
+	const tolerance = 5 * time.Second // for the drift of their clocks in a long outage
+	off, c := l.Now().Sub(now), &l.peers.clocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.recalled && off.Abs() > tolerance {
+		c.site.Set(time.Since(c.started), now)
+		l.cfg.Log.Warn("the controllers' clocks have stepped, so the site's time is taken from the gates", "step_s", off.Seconds())
 	}
 }
 

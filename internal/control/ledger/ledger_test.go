@@ -224,6 +224,13 @@ func TestAStepOfEveryClockIsNotFollowedThroughARestartOfAll(t *testing.T) {
 		id, booted = "second", time.Now()
 		leader, _ = c.startAll()
 		assert.Equal(t, 3*time.Hour, time.Until(c.member(leader).Now()).Round(time.Second), "another boot's uptime says nothing")
+
+		c.member(leader).RecallTime(time.Now())
+		time.Sleep(3 * time.Second)
+		assert.Equal(t, command.Active, c.submit(leader, "a").Outcome)
+		for _, name := range c.names {
+			assert.Zero(t, time.Until(c.member(name).Now()).Round(time.Second), "%s has the time that gates kept", name)
+		}
 	})
 }
 

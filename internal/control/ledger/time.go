@@ -32,6 +32,8 @@ type clocks struct {
 	// site is unset until this member has recalled it, has led, or has heard from one whose is set.
 	site    command.Clock
 	started time.Time
+	// recalled is set if site began from this host's own record.
+	recalled bool
 }
 
 func (c *clocks) note(name string, p position, askedAt time.Time) {

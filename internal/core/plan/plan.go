@@ -69,6 +69,8 @@ type Plan struct {
 	Cut *Cut
 	// Digest names the commands and cordons that the plan was made from.
 	Digest uint64
+	// MadeAtMS is the site's time when it was made, in Unix milliseconds.
+	MadeAtMS int64 `cbor:",omitempty"`
 	// Schedule is nil if no command is in force or scheduled.
 	Schedule *Schedule
 }

@@ -1,0 +1,14 @@
+# A cut ended early if the controllers' clocks stepped and their hosts rebooted
+
+**Found by** the project's own journal.
+
+**How it showed.** With all controllers killed in a one-hour cut, their clocks put 3 hours ahead and their records of the time removed, they came back and marked the cut `completed`.
+
+**Cause.** The site's time was kept against each host's uptime, which a reboot voids. That left only the wall clocks.
+
+**Fix.** Each plan carries the site's time, and a gate that lacks plans reports that with the plan's age. Before its first plan, a controller with no record of its own takes the gates' median, if that is over 5 s from its time. In the same trial the cut then stays active, and status names the wrong clock.
+It is still open if no gate that kept the time reports within the second or so before that first plan, as when the whole site lost power.
+
+**Test.** `TestGatesKeepTheSitesTimeWhileNobodyPlans` in `control/controller`, and the end of `TestAStepOfEveryClockIsNotFollowedThroughARestartOfAll` in `control/ledger`.
+
+**Cost.** About 18 bytes in each plan, before packing.
