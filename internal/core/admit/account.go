@@ -174,8 +174,8 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	a.sharing.meet(nowS, proposal.Tenant)
 	a.memory.blind = current.Stale(nowS) && current.CommandID(nowS) != ""
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
-	class := a.classes.ID(proposal.Class)
-	if class == fleet.NoClass || !a.classes[class].Allows(a.pool) || a.classes[class].Superseded && !proposal.Recovery {
+	class := a.classOf(&proposal)
+	if class == fleet.NoClass {
 		return nil, fleet.RefusedModel
 	}
 	switch {

@@ -30,6 +30,7 @@ func (g *Gate) SetClasses(next fleet.Classes) error {
 		in.account.SetClasses(table)
 		in.state.SetClasses(table)
 		in.mu.Unlock()
+		in.classesChanged.Store(true)
 	}
 	g.declare()
 	return nil

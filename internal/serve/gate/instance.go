@@ -31,6 +31,8 @@ type instance struct {
 	proved atomic.Pointer[proofs]
 	// callsAfterText is the one proof that comes from serving, and so from runs.
 	callsAfterText atomic.Bool
+	// classesChanged has the next probe look for their adapters.
+	classesChanged atomic.Bool
 
 	// mu is taken after a run's, never before. It also guards the state of each run.
 	mu      sync.Mutex

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -39,7 +40,7 @@ func (in *instance) probe(identify bool) {
 	var model upstream.Model
 	var adapters []string
 	var err error
-	identify = identify || in.gate.Observed == nil && in.proved.Load().pending()
+	identify = in.classesChanged.Swap(false) || identify || in.gate.Observed == nil && in.proved.Load().pending()
 	if identify {
 		model, adapters, err = in.checkModel(ctx)
 	}
@@ -113,10 +114,18 @@ func (in *instance) checkModel(ctx context.Context) (base upstream.Model, adapte
 		return base, nil, fmt.Errorf("the config puts it in the %s pool, but it serves the %s model %q", want, pool, base.Name)
 	}
 	for _, model := range models {
-		if _, adapter := in.gate.Classes.Resolve(model.Name); model.Adapter && adapter != "" {
-			adapters = append(adapters, adapter)
+		if model.Adapter && in.wantsAdapter(model.Name) {
+			adapters = append(adapters, model.Name)
 		}
 	}
 	slices.Sort(adapters)
 	return base, adapters, nil
+}
+
+// wantsAdapter is also true of one that an edit has taken out of its class, since its answers may still have to move.
+func (in *instance) wantsAdapter(name string) bool {
+	lists := func(class fleet.Class) bool { return slices.Contains(class.Adapters, name) }
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Contains(in.spec.Adapters, name) || slices.ContainsFunc(*in.gate.classes.Load(), lists)
 }
