@@ -169,6 +169,23 @@ func TestTranslationOnLlamaCpp(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, reply)
 		assert.NotContains(t, reply.Get("content.#.name").Raw, "notes__find")
 	})
+	t.Run("a stop sequence", func(t *testing.T) {
+		stop := string([]rune(tinymodel.Plan)[3:6])
+		members := messageSaysHi + `,"stop_sequences":["never","` + stop + `"]`
+		_, reply := ask(t, dialect.MessagesPath, members)
+		assert.Equal(t, `["stop_sequence","`+stop+`"]`, reply.Get("[stop_reason,stop_sequence]").Raw, reply)
+		assert.Equal(t, `["`+string([]rune(tinymodel.Plan)[:3])+`",6]`, reply.Get("[content.0.text,usage.output_tokens]").Raw)
+		_, reply = ask(t, dialect.MessagesPath, members+`,"stream":true`)
+		assert.Equal(t, `["stop_sequence","`+stop+`"]`, reply.Get(`#(type=="message_delta").delta.[stop_reason,stop_sequence]`).Raw, reply)
+		_, reply = ask(t, dialect.MessagesPath, messageSaysHi+`,"stop_sequences":["never"]`)
+		assert.Equal(t, "end_turn", reply.Get("stop_reason").Str, reply)
+	})
+	t.Run("a last item from the assistant", func(t *testing.T) {
+		last := string([]rune(tinymodel.Plan)[:5])
+		_, reply := ask(t, dialect.ResponsesPath, `"max_output_tokens":5,"input":[{"role":"user","content":"hi"},
+			{"role":"assistant","content":"`+last+`"}]`)
+		assert.Equal(t, last, reply.Get("output.0.content.0.text").Str, "the model begins again: %s", reply)
+	})
 	t.Run("a call that the cap cuts short", func(t *testing.T) {
 		tokens := len([]rune(tinymodel.Plan)) + 2 // up to the tool's name
 		_, reply := ask(t, dialect.MessagesPath, fmt.Sprintf(`"max_tokens":%d,%s,"tools":[{"name":"notes__find"}]`, tokens, sayHi))

@@ -24,32 +24,15 @@ func (a *Answer) EngineBody() []byte {
 		}
 		return body
 	}
-	root, continuing := view(a.request.Body), a.kind == callText || a.kind == callReasoning
+	root, continuing := view(a.request.Body), a.continues()
 	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
 	// Each lookup in root would walk through the whole prompt again.
 	top, keys := Fields{}, []gjson.Result{}
 	for key, value := range root.ForEach {
 		top[key.Str], keys = value, append(keys, key)
 	}
-	passes := func(name string) bool {
-		switch name {
-		case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl":
-			return false
-		case "include_reasoning": // hidden here, so that the engine's progress shows
-			return a.Unstreamed()
-		case "seed":
-			return !a.movesSeed(top)
-		case "chat_template_kwargs":
-			return !a.endsThinking()
-		case "prompt":
-			return !continuing || a.request.Endpoint != Completions
-		case "messages", "continue_final_message", "add_generation_prompt", "min_tokens", "echo":
-			return !continuing
-		}
-		return !slices.Contains(lengthFields, name)
-	}
 	for _, key := range keys {
-		if passes(key.Str) {
+		if a.passes(key.Str, top) {
 			body = appendMember(body, key.Raw, top[key.Str].Raw)
 		}
 	}
@@ -66,16 +49,14 @@ func (a *Answer) EngineBody() []byte {
 	if a.movesSeed(top) {
 		body = appendMember(body, `"seed"`, strconv.FormatInt(top["seed"].Int()+1, 10))
 	}
-	if a.endsThinking() { // templates differ in the switch's name
-		body = appendMember(body, `"chat_template_kwargs"`, `{"enable_thinking":false,"thinking":false`)
-		body = appendMembers(body, root.Get("chat_template_kwargs"), func(name string) bool {
-			return name != "enable_thinking" && name != "thinking"
-		})
-		body = append(body, '}')
+	if a.endsThinking() {
+		body = appendThinkingOff(body, top["chat_template_kwargs"])
 	}
 	spent := 0
 	if continuing {
-		body, spent = a.appendContinuation(body, root), a.tokensBefore
+		body, spent = a.appendContinuation(body, top), a.tokensBefore
+	} else if a.needsUserTurn(top) {
+		body = appendMember(body, `"messages"`, strings.TrimSuffix(top["messages"].Raw, "]")+","+emptyUserTurn+"]")
 	}
 	if a.request.readsOnly {
 		body = appendMember(body, `"max_tokens"`, "0")
@@ -88,6 +69,44 @@ func (a *Answer) EngineBody() []byte {
 	return append(body, '}')
 }
 
+// passes reports whether a field of the request goes to the engine as it came.
+func (a *Answer) passes(name string, top Fields) bool {
+	switch name {
+	case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl":
+		return false
+	case "include_reasoning": // hidden here, so that the engine's progress shows
+		return a.Unstreamed()
+	case "seed":
+		return !a.movesSeed(top)
+	case "chat_template_kwargs":
+		return !a.endsThinking() && (!a.settings.Seam.NoSwitch || !onlySwitchesThinking(top[name]))
+	case "prompt":
+		return !a.continues() || a.request.Endpoint != Completions
+	case "messages":
+		return !a.continues() && !a.needsUserTurn(top)
+	case "continue_final_message", "add_generation_prompt", "min_tokens", "echo":
+		return !a.continues()
+	}
+	return !slices.Contains(lengthFields, name)
+}
+
+func (a *Answer) continues() bool { return a.kind == callText || a.kind == callReasoning }
+
+// appendThinkingOff adds the template's arguments, with the switch under both of the names that templates have for it.
+func appendThinkingOff(body []byte, arguments gjson.Result) []byte {
+	body = appendMember(body, `"chat_template_kwargs"`, `{"enable_thinking":false,"thinking":false`)
+	body = appendMembers(body, arguments, func(name string) bool { return name != "enable_thinking" && name != "thinking" })
+	return append(body, '}')
+}
+
+const emptyUserTurn = `{"role":"user","content":""}`
+
+// needsUserTurn reports whether the client asks for a new turn after the assistant's, which this engine would continue whatever it is told.
+func (a *Answer) needsUserTurn(top Fields) bool {
+	return a.request.prefilled && a.settings.Seam.Prefill &&
+		top["add_generation_prompt"].Bool() && !top["continue_final_message"].Bool()
+}
+
 // movesSeed reports whether the call needs the next seed. Engines add a choice's index to it, so the second would copy the first.
 func (a *Answer) movesSeed(top Fields) bool {
 	seed := top["seed"]
@@ -96,6 +115,14 @@ func (a *Answer) movesSeed(top Fields) bool {
 
 // endsThinking reports whether the engine must be told that thinking is over.
 func (a *Answer) endsThinking() bool { return a.kind == callText && a.settings.Seam.ThinkingOff }
+
+// onlySwitchesThinking reports whether a template's arguments are just those that a translated request
+// is given: the switch under both its names, and a budget. A client's own are left for the engine to judge.
+func onlySwitchesThinking(arguments gjson.Result) bool {
+	members := arguments.Map()
+	delete(members, "thinking_budget")
+	return len(members) == 2 && members["thinking"].IsBool() && members["thinking"].Type == members["enable_thinking"].Type
+}
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.
 func appendStreaming(body []byte, options gjson.Result) []byte {
@@ -107,13 +134,17 @@ func appendStreaming(body []byte, options gjson.Result) []byte {
 	return append(body, '}')
 }
 
-func (a *Answer) appendContinuation(body []byte, root gjson.Result) []byte {
+func (a *Answer) appendContinuation(body []byte, top Fields) []byte {
 	if a.request.Endpoint == Completions {
-		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(root.Get("prompt")).Str+a.given)))
+		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(top["prompt"]).Str+a.given)))
 	}
-	messages := root.Get("messages").Array()
+	messages := top["messages"].Array()
 	partial, text := []byte(`{"role":"assistant"`), a.given
-	if a.request.prefilled && (a.settings.Seam.Prefill || root.Get("continue_final_message").Bool()) { // the client began the answer itself
+	prefilled := a.request.prefilled
+	if a.needsUserTurn(top) {
+		messages, prefilled = append(messages, gjson.Parse(emptyUserTurn)), false
+	}
+	if prefilled && (a.settings.Seam.Prefill || top["continue_final_message"].Bool()) { // the client began the answer itself
 		last := messages[len(messages)-1]
 		messages = messages[:len(messages)-1]
 		if !a.settings.Seam.Echoes { // or the text has it already

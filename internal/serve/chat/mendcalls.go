@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -23,11 +24,32 @@ func (a *Answer) mendToolCalls(c *chunk) error {
 				return err
 			}
 		}
-		if item.finishes && a.toolCalls != nil && len(a.toolCalls[item.index]) > 0 {
-			if err := a.judgeToolCalls(c, item); err != nil {
-				return err
-			}
+		if !item.finishes {
+			continue
 		}
+		judge := a.judgeNoCall
+		if a.toolCalls != nil && len(a.toolCalls[item.index]) > 0 {
+			judge = a.judgeToolCalls
+		}
+		if err := judge(c, item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// judgeNoCall ends a choice that has made no call. If tool_choice requires one, only a limit or a stop string excuses that.
+func (a *Answer) judgeNoCall(c *chunk, of *item) error {
+	if of.cutOff || !a.request.Constrained || !a.request.Tools || !a.request.requiresCall() {
+		return nil
+	}
+	choice := gjson.Get(c.choices, strconv.Itoa(of.place))
+	switch {
+	case a.request.stopsAt(cmp.Or(choice.Get("stop_reason").Str, of.matched)):
+	case a.atCap(of.index):
+		c.setFinish(of, "length")
+	default:
+		return Failed("the model called no tool, and tool_choice requires a call")
 	}
 	return nil
 }

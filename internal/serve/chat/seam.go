@@ -16,6 +16,8 @@ type Seam struct {
 	Echoes bool
 	// CallsAfterText says that its tool parser finds a call anywhere, and not only at the start of the output. No probe can show that: see Answer.CalledAfterText.
 	CallsAfterText bool
+	// NoSwitch says that it rejects a request with a switch for thinking, as vLLM does for a Mistral tokenizer.
+	NoSwitch bool
 }
 
 // Seams are an engine's proofs with the template's thinking left as it is, switched on, and switched off.
@@ -25,6 +27,8 @@ type Seams struct{ Default, On, Off Seam }
 func (s Seams) For(request *Request, from Progress) Seam {
 	asked := s.Default
 	switch {
+	case asked.NoSwitch:
+		return asked
 	case request.Effort > EffortNone:
 		asked = s.On
 	case request.Effort == EffortNone && s.Off.Text:

@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// NameStopField asks for the stop string that ends an answer to be named, even on an engine that would not. Messages needs that.
+const NameStopField = "ebbgate_name_stop"
+
 // seamStops finds a stop string that began before a continuation. An engine looks only in its own output.
 type seamStops struct {
 	// stops are those that may still end after the seam, which lies at seamBytes of the text.

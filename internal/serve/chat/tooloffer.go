@@ -26,6 +26,11 @@ func chosenTools(choice gjson.Result) []string {
 	return texts(choice.Get("[function.name,allowed_tools.tools.#.function.name]|@flatten"))
 }
 
+func (r *Request) requiresCall() bool {
+	choice := view(r.Body).Get("tool_choice")
+	return choice.Str == "required" || choice.Get("function.name").Exists() || choice.Get("allowed_tools.mode").Str == "required"
+}
+
 func (o toolOffer) allows(name string) bool {
 	return len(o.chosen) == 0 || slices.Contains(o.chosen, name)
 }

@@ -119,6 +119,11 @@ func (d *messages) addStop(r *reply, to object) {
 		to["stop_reason"] = "tool_use"
 	case r.stopSequence != "" && slices.ContainsFunc(d.stopSequences.Array(), asked):
 		to["stop_reason"], to["stop_sequence"] = "stop_sequence", r.stopSequence
+	case r.finishReason == "stop_sequence" && d.stopSequences.Exists(): // the engine does not say which
+		to["stop_reason"] = "stop_sequence"
+		if sequences := d.stopSequences.Array(); len(sequences) == 1 {
+			to["stop_sequence"] = sequences[0].Str
+		}
 	}
 }
 

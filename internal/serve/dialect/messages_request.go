@@ -29,6 +29,7 @@ func (d *messages) request(top chat.Fields, to *request) *fields.Problem {
 	if top["stop_sequences"].Get("0").Exists() {
 		d.stopSequences = gjson.Parse(strings.Clone(top["stop_sequences"].Raw))
 		to.set("stop", d.stopSequences.Raw)
+		to.set(chat.NameStopField, "true")
 	}
 	to.copy("top_k")
 	to.set("user", top["metadata"].Get("user_id").Raw)

@@ -79,6 +79,10 @@ func (d *responses) readInput(top chat.Fields, to *request) *fields.Problem {
 	if problem == nil && len(to.turns) == 0 {
 		return fields.Problemf("", "must hold at least one message")
 	}
+	// A last message from the assistant is answered, which some engines must be told.
+	if to.lastRole() == "assistant" && !given(top["add_generation_prompt"]) && !given(top["continue_final_message"]) {
+		to.set("add_generation_prompt", "true")
+	}
 	if top["reasoning"].Get("context").Str == "current_turn" {
 		answers := 1
 		if to.lastRole() == "user" {

@@ -45,6 +45,8 @@ type engine struct {
 	machine *machine
 
 	model atomic.Value
+	// adapter, if set, names one that it has loaded.
+	adapter atomic.Value
 	// serves, if set, answers in place of the script.
 	serves atomic.Pointer[reciter]
 	// answers, if set, is an http.Handler that takes every request for tokens.
@@ -63,7 +65,11 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"data":[{"id":%q,"max_model_len":%d}]}`, e.model.Load(), e.contextTokens.Load())
+		adapters := ""
+		if name := e.adapter.Load(); name != nil {
+			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q}`, name, e.model.Load())
+		}
+		fmt.Fprintf(w, `{"data":[{"id":%q,"max_model_len":%d}%s]}`, e.model.Load(), e.contextTokens.Load(), adapters)
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())

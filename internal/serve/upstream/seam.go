@@ -15,7 +15,12 @@ func (e *Engine) Seams(ctx context.Context, model string) (seams chat.Seams, err
 	probe := seamProbe{engine: e, model: model, found: map[shape]chat.Seam{}}
 	var defaultInBlock, onInBlock bool
 	seams.Default, defaultInBlock = probe.find(ctx, nil)
+	answered := probe.accepted
 	seams.Off, _ = probe.find(ctx, new(false))
+	if answered && !probe.accepted && probe.err == nil {
+		seams.Default.NoSwitch = true
+		return seams, nil
+	}
 	seams.On, onInBlock = probe.find(ctx, new(true))
 	seams.Off.ThinkingOff = seams.Off.Text
 	if defaultInBlock {
@@ -34,6 +39,8 @@ type seamProbe struct {
 	err    error
 	// thinking, if set, is the template's switch in each request.
 	thinking *bool
+	// accepted is whether the engine took the plain question with that switch.
+	accepted bool
 	// found spares most requests where the switch changes nothing.
 	found map[shape]chat.Seam
 }
@@ -57,6 +64,7 @@ func saying(content string) fields { return fields{"role": "assistant", "content
 func (p *seamProbe) find(ctx context.Context, thinking *bool) (seam chat.Seam, inBlock bool) {
 	p.thinking = thinking
 	question := p.serve(ctx, nil, false)
+	p.accepted = question.accepted
 	if question.promptTokens == 0 {
 		return seam, false
 	}

@@ -24,6 +24,7 @@ type Stream struct {
 	// bodyBytes is the length that the engine declared, or -1.
 	bodyBytes, maxBodyBytes int
 	done, muted             bool
+	stops                   *stopFinder
 }
 
 // Call is one request to an engine.
@@ -42,10 +43,7 @@ type Call struct {
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
 func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
-	text := call.Body
-	if e.madeBy(llamaCpp) {
-		text, _ = sjson.SetBytes(chat.WithPlainToolChoice(text), "timings_per_token", true) // its only way to give running token counts
-	}
+	text, stops := e.inEnginesTerms(call.Body)
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {
 		header.Set(name, value)
@@ -63,6 +61,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	}
 	stream := &Stream{
 		body: response.Body.(*body), bodyBytes: int(response.ContentLength), maxBodyBytes: cmp.Or(call.MaxReplyBytes, chat.MaxAnswerBytes),
+		stops: stops,
 	}
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		stream.events = sse.NewReader(stream.body)
@@ -111,6 +110,20 @@ func (e *Engine) embeds(ctx context.Context, model string) bool {
 // Next returns the next event's data, which is valid until the next call. It returns io.EOF at
 // [DONE] or a clean close. No kind of end says that the answer is whole: chat.Answer's End does.
 func (s *Stream) Next() ([]byte, error) {
+	if s.stops == nil || s.events == nil {
+		return s.next()
+	}
+	if s.stops.found != "" {
+		return nil, io.EOF
+	}
+	data, err := s.next()
+	if err != nil {
+		return nil, err
+	}
+	return s.stops.rewrite(data), nil
+}
+
+func (s *Stream) next() ([]byte, error) {
 	if s.done {
 		return nil, io.EOF
 	}

@@ -1,0 +1,51 @@
+package upstream_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+func TestAStopStringIsFoundAndNamedForLlamaCpp(t *testing.T) {
+	// Bars divide the events' texts. The prefill is "END".
+	for made, want := range map[string]string{
+		"a|bE|N|Dc|d": "a|||b END", "a|E|Nb|!": "a||ENb| !", "aE|N": "||aEN ", "a!END": "a !", "END": " END", "ENDa|b": "ENDa|b| ",
+	} {
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+				return
+			}
+			body, _ := io.ReadAll(r.Body)
+			assert.NotContains(t, string(body), "stop")
+			w.Header().Set("Content-Type", "text/event-stream")
+			for text := range strings.SplitSeq(made, "|") {
+				fmt.Fprintf(w, "data: {\"choices\":[{\"finish_reason\":null,\"delta\":{\"content\":%q}}]}\n\n", text)
+			}
+			fmt.Fprint(w, "data: {\"choices\":[{\"finish_reason\":\"stop\",\"delta\":{}}]}\n\n")
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		body := `{"stream":true,"stop":["END","!"],"` + chat.NameStopField + `":true,"messages":[{"role":"assistant","content":"END"}]}`
+		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(body)})
+		require.NoError(t, err)
+		var texts []string
+		var last gjson.Result
+		for data, err := stream.Next(); err == nil; data, err = stream.Next() {
+			last = gjson.GetBytes(data, "choices.0")
+			texts = append(texts, last.Get("delta.content").Str)
+		}
+		stream.Close()
+		assert.Equal(t, "stop", last.Get("finish_reason").Str, made)
+		assert.Equal(t, want, strings.Join(texts, "|")+" "+last.Get("stop_reason").Str, made)
+	}
+}
