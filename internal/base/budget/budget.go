@@ -4,7 +4,11 @@ package budget
 import (
 	"context"
 	"sync"
+	"time"
 )
+
+// spareWait is how often AwaitEither looks for room in its second budget.
+const spareWait = 100 * time.Millisecond
 
 // Budget is a number of bytes. A quarter is set aside, in equal parts, so that no keys can shut another out.
 // Beyond its part, a key may hold as much as it leaves free: half of the budget if it is alone, and less as others
@@ -62,6 +66,9 @@ type Share struct {
 // Share returns an empty share, charged to key.
 func (b *Budget) Share(key string) Share { return Share{budget: b, key: key} }
 
+// Key is whose the share is.
+func (s *Share) Key() string { return s.key }
+
 // Bytes is what the share holds.
 func (s *Share) Bytes() int { return s.bytes }
 
@@ -114,4 +121,22 @@ func (s *Share) Await(ctx context.Context, bytes int) bool {
 			return false
 		}
 	}
+}
+
+// AwaitEither waits for a share of so many bytes, and reports false if ctx ends first. It is for memory that is held until
+// a client has read it, which can take minutes. So what a slow client leaves no room for in first takes its own key's part of spare.
+func AwaitEither(ctx context.Context, key string, bytes int, first, spare *Budget) (share Share, fits bool) {
+	share, overflow := first.Share(key), spare.Share(key)
+	for !fits && ctx.Err() == nil {
+		if share.Try(bytes) {
+			return share, true
+		}
+		if overflow.Try(bytes) {
+			return overflow, true
+		}
+		brief, cancel := context.WithTimeout(ctx, spareWait)
+		fits = share.Await(brief, bytes)
+		cancel()
+	}
+	return share, fits
 }

@@ -41,12 +41,10 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 		a.emit(event.data, event.at)
 	}
 	out := a.out
+	a.out = Output{} // it may be as large as the answer
 	out.Text = slices.Concat(a.reasoning, a.text)
 	return out, nil
 }
-
-// KeepsEvents reports whether the answer holds every event for a replay, and not only its text.
-func (a *Answer) KeepsEvents() bool { return a.request.detailed }
 
 // replayEvents returns those of this run's events that a client lacks. The events of earlier runs
 // were lost with them, so a client that lacks some of those is first sent their text.

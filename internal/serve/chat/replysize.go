@@ -3,6 +3,8 @@ package chat
 import (
 	"cmp"
 	"net/http"
+
+	"github.com/tidwall/gjson"
 )
 
 // An embedding is taken to have as many dimensions as the largest common models give, unless the request says otherwise.
@@ -12,11 +14,59 @@ const (
 	base64Bytes       = 6
 )
 
-// ReplyBytes is about the most that the engine's reply will hold, if the request alone tells. Otherwise it is 0.
-func (r *Request) ReplyBytes() int {
-	if r.Endpoint != Embeddings {
-		return 0
+const (
+	// assumedTokens stands for the length of an answer that has no cap.
+	assumedTokens = 8192
+	// eventBytes is about what a kept event costs without scores, and recordBytes the part of that which is not its data.
+	eventBytes, recordBytes = 384, 128
+	// scoreBytes is about one token's text, bytes and logprob.
+	scoreBytes = 100
+	// vocabularyTokens is about the most that a model has.
+	vocabularyTokens = 1 << 18
+)
+
+// scores counts the logprobs that a request asks for with each token of its answer, and of its prompt.
+type scores struct{ answer, prompt int }
+
+func readScores(top Fields, detailed bool) (asked scores) {
+	alternatives := func(value gjson.Result) int {
+		if value.Num < 0 { // vLLM's "all"
+			return vocabularyTokens
+		}
+		return min(tokenCount(value), vocabularyTokens)
 	}
+	if detailed {
+		asked.answer = 1 + max(alternatives(top["top_logprobs"]), alternatives(top["logprobs"]), alternatives(top["n_probs"]))
+	}
+	if top["echo"].Bool() {
+		asked.prompt = asked.answer
+	}
+	if given(top["prompt_logprobs"]) {
+		asked.prompt += 1 + alternatives(top["prompt_logprobs"])
+	}
+	return asked
+}
+
+// ReplyBytes is about the most that the answer will hold beyond its text, if the request alone tells. Otherwise it is 0.
+// Text needs no estimate: it takes far more of its engine's memory than of a gate's or a router's.
+func (r *Request) ReplyBytes() int {
+	if r.Endpoint == Embeddings {
+		return r.embeddingBytes()
+	}
+	events := 0
+	switch {
+	case r.Stream && r.detailed:
+		events = r.Choices
+	case r.Stream: // all but the first choice are held back
+		events = r.Choices - 1
+	}
+	tokens := min(cmp.Or(r.MaxTokens, assumedTokens), MaxAnswerBytes)
+	answerBytes := tokens * (events*eventBytes + r.Choices*r.scores.answer*scoreBytes)
+	promptBytes := r.PromptTokens * r.Choices * r.scores.prompt * scoreBytes
+	return min(answerBytes+promptBytes, MaxAnswerBytes)
+}
+
+func (r *Request) embeddingBytes() int {
 	root := view(r.Body)
 	_, inputs, _ := readTexts(root.Get("input"), "input") // Parse has checked it
 	dimensions := min(cmp.Or(tokenCount(root.Get("dimensions")), assumedDimensions), 16*assumedDimensions)
@@ -24,6 +74,19 @@ func (r *Request) ReplyBytes() int {
 		return inputs * dimensions * base64Bytes
 	}
 	return inputs * dimensions * floatBytes
+}
+
+// KeptBytes is about what the answer holds.
+func (a *Answer) KeptBytes() int {
+	return a.keptBytes + len(a.body) + recordBytes*(len(a.events)+len(a.wordless)+len(a.tail))
+}
+
+// CutShort ends the answer where it is, as at max_tokens, unless its engine gives it in one piece. The next Feed returns io.EOF.
+func (a *Answer) CutShort() {
+	if !a.Unstreamed() {
+		a.cutShort(a.request.Choices)
+		a.over = true
+	}
 }
 
 // ReplyTooLarge returns the error for a request whose reply cannot be held. Another instance would give the same.

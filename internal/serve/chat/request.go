@@ -68,6 +68,7 @@ type Request struct {
 	Received string
 
 	detailed, hidesReasoning bool
+	scores                   scores
 	// runningUsage is whether each chunk should have the counts so far.
 	runningUsage bool
 	// prefilled is whether the last message is the assistant's.
@@ -124,6 +125,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.prefilled = prompt.prefilled
+	request.scores = readScores(top, request.detailed)
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {
 		request.Body = append(openWithoutReceived(body), '}')
 	}
@@ -178,6 +180,9 @@ func (o *outline) fields() (Fields, *Error) {
 	root := o.root()
 	if !root.IsObject() {
 		return nil, Invalid("", "the request body must be a JSON object")
+	}
+	if err := checkItems(o.short); err != nil {
+		return nil, err
 	}
 	top := Fields{}
 	for key, value := range root.ForEach {

@@ -92,7 +92,9 @@ func (t *Translator) Whole(body []byte) ([]byte, *chat.Error) {
 	if err := r.finish(noEvents{t.dialect}); err != nil {
 		return nil, err
 	}
-	return append(encode(nil, t.dialect.whole(r)), '\n'), nil
+	r.out = make([]byte, 0, r.scoreBytes+r.keptBytes)
+	r.write(t.dialect.whole(r))
+	return append(r.out, '\n'), nil
 }
 
 // ErrorBody is the body of a response that is an error.
@@ -120,6 +122,3 @@ func (noEvents) open(*reply, *block)                  {}
 func (noEvents) add(*reply, *block, string, logprobs) {}
 func (noEvents) shut(*reply, *block)                  {}
 func (noEvents) end(*reply)                           {}
-
-// KeptBytes is about what the Translator holds of the answer.
-func (t *Translator) KeptBytes() int { return t.reply.keptBytes }

@@ -2,23 +2,26 @@ package dialect
 
 import (
 	"bytes"
-	"encoding/json"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
 
 // logprobs are the entries of chat's logprobs.content, one for each token.
-type logprobs []json.RawMessage
+type logprobs []string
 
 func readLogprobs(content gjson.Result) (entries logprobs) {
 	for _, entry := range content.Array() {
-		entries = append(entries, json.RawMessage(entry.Raw))
+		entries = append(entries, entry.Raw)
 	}
 	return entries
 }
 
-// list is the entries as a JSON array, even if there are none.
-func (l logprobs) list() logprobs { return append(logprobs{}, l...) }
+// String is the entries as a JSON array, even if there are none.
+func (l logprobs) String() string { return "[" + strings.Join(l, ",") + "]" }
+
+// MarshalJSON is String.
+func (l logprobs) MarshalJSON() ([]byte, error) { return []byte(l.String()), nil }
 
 // within returns the entries of the tokens that spell text. If they cannot be found, it returns them all.
 func (l logprobs) within(text string) logprobs {
@@ -28,7 +31,7 @@ func (l logprobs) within(text string) logprobs {
 	var spelled []byte
 	starts := make([]int, len(l)+1)
 	for place, entry := range l {
-		spelled = appendToken(spelled, gjson.ParseBytes(entry))
+		spelled = appendToken(spelled, gjson.Parse(entry))
 		starts[place+1] = len(spelled)
 	}
 	start := bytes.LastIndex(spelled, []byte(text)) // reasoning comes first, and may quote the text

@@ -60,8 +60,11 @@ type reply struct {
 	promptTokens               int64
 	usage                      gjson.Result
 
-	keptBytes    int
-	out, scratch []byte
+	// scoreBytes is about the size of the logprobs that are held, and keptBytes that of all else.
+	scoreBytes, keptBytes int
+	out, scratch          []byte
+	// spill, if set, may be given what is in out.
+	spill func([]byte)
 }
 
 // output is what one chunk, or a whole response, says.
@@ -131,7 +134,7 @@ func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) {
 		case "logprobs":
 			if given(value) {
 				said.logprobs = readLogprobs(value.Get("content"))
-				r.keptBytes += len(value.Raw)
+				r.scoreBytes += len(choice.Raw) // they point into it
 			}
 		}
 	}
@@ -294,13 +297,16 @@ func (r *reply) counts() counts {
 // emit writes an event, named by its type.
 func (r *reply) emit(kind string, fields object) {
 	fields["type"] = kind
+	r.makeRoom()
 	r.out = appendAll(r.out, "event: ", kind, "\ndata: ")
-	r.out = append(encode(r.out, fields), "\n\n"...)
+	r.write(fields)
+	r.out = append(r.out, "\n\n"...)
 }
 
 // emitText writes an event that holds a piece of text, from its members before and after that. There is one
 // for each token, and building it from a map would take most of a stream's time.
 func (r *reply) emitText(kind string, before []byte, text, after string) {
+	r.makeRoom()
 	r.out = appendAll(r.out, "event: ", kind, "\ndata: {\"type\":\"", kind, `",`)
 	r.out = gjson.AppendJSONString(append(r.out, before...), text)
 	r.out = appendAll(r.out, after, "}\n\n")

@@ -207,7 +207,7 @@ func addCall(item object, call *block, done bool) {
 func part(form *form, b *block, text string) object {
 	part := object{"type": form.part, form.member: text}
 	if form == textForm {
-		part["annotations"], part["logprobs"] = []object{}, b.logprobs.list()
+		part["annotations"], part["logprobs"] = []object{}, b.logprobs
 	}
 	return part
 }
@@ -248,7 +248,7 @@ func (d *responses) add(r *reply, b *block, text string, scores logprobs) {
 	case b.kind == callBlock:
 		text = shown(b)
 	case len(scores) > 0:
-		after = `,"logprobs":` + string(encode(nil, scores))
+		after = `,"logprobs":` + scores.String()
 	case b.kind == textBlock:
 		after = `,"logprobs":[]`
 	}
@@ -262,7 +262,7 @@ func (d *responses) shut(r *reply, b *block) {
 	form, text := d.form(b), shown(b)
 	fields := object{form.member: text}
 	if b.kind == textBlock {
-		fields["logprobs"] = b.logprobs.list()
+		fields["logprobs"] = b.logprobs
 	}
 	if b.kind == callBlock {
 		fields["name"] = b.tool.name

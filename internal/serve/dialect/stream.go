@@ -39,7 +39,7 @@ func (t *Translator) event(data []byte) {
 		t.dialect.fail(r, err)
 	}
 	switch {
-	case len(r.out) > before:
+	case len(r.out) != before: // it is shorter after a spill
 		t.quietSince = time.Time{}
 	case t.quietSince.IsZero():
 		t.quietSince, t.beatAt = time.Now(), time.Now()

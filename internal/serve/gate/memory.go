@@ -2,8 +2,10 @@ package gate
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -17,10 +19,11 @@ const (
 	runCopies, replayCopies = 2, 4
 	// sharingTenants have a part of each budget set aside. A gate does not know how many API keys there are.
 	sharingTenants = 4
+	// An answer of up to longBytes is never cut short for want of memory.
+	longBytes = 256 << 10
 )
 
 // memory bounds what a gate holds for requests, from their proposals until their answers have been read.
-// Those with no idempotency key count as one tenant's.
 type memory struct {
 	runs, replays *budget.Budget
 	// maxReplyBytes bounds an engine's reply that comes in one piece.
@@ -38,15 +41,14 @@ func newMemory(totalBytes int) memory {
 	}
 }
 
-func tenantName(key attempt.Key) string {
-	tenant := gatelink.TenantOf(key)
-	return string(tenant[:])
+func tenantName(tenant admit.Tenant) string {
+	return strconv.FormatUint(uint64(tenant.ID)<<8|uint64(tenant.Rank), 16)
 }
 
 // reserve reports false if there is no room for what a proposal is known to bring. What nobody
 // could foresee is charged as it comes, and once that has filled the budget even a small proposal is refused.
 func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bool) {
-	share = m.runs.Share(tenantName(proposal.Key))
+	share = m.runs.Share(tenantName(proposal.Tenant))
 	if proposal.BodyBytes <= smallBytes {
 		return share, m.runs.Used() <= m.runs.Limit()
 	}
@@ -54,11 +56,15 @@ func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bo
 	return share, fits
 }
 
-// chargeKept charges what the run has come to hold, a step at a time. The caller holds mu.
-func (r *run) chargeKept() {
-	if r.keptBytes > smallBytes && runCopies*r.keptBytes > r.body.Bytes() {
-		r.body.Set(runCopies * (r.keptBytes + smallBytes))
+// chargeKept charges what the run has come to hold, a step at a time. It reports whether the run must grow no further:
+// it is long, it is past what was set aside for it, and single copies of what runs hold would fill their budget. The caller holds mu.
+func (r *run) chargeKept() (overgrown bool) {
+	if r.keptBytes <= smallBytes || runCopies*r.keptBytes <= r.body.Bytes() {
+		return false
 	}
+	r.body.Set(runCopies * (r.keptBytes + smallBytes))
+	runs := r.in.gate.memory.runs
+	return r.outputBytes > longBytes && runs.Used() > runCopies*runs.Limit()
 }
 
 // awaitReply leaves a reply with its engine until there is room for it, if too little was set aside for it.
@@ -76,7 +82,7 @@ func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
 	if reserved {
 		return nil
 	}
-	room := r.in.gate.memory.runs.Share(tenantName(r.key))
+	room := r.in.gate.memory.runs.Share(r.body.Key())
 	defer room.Set(0)
 	if !room.Await(ctx, needed) {
 		return ctx.Err()
@@ -97,11 +103,11 @@ func (r *run) releaseIfRead() {
 }
 
 // awaitReplay waits for room to replay so many bytes. It reports false if ended returns first.
-func (m memory) awaitReplay(key attempt.Key, bytes int, ended func()) (share budget.Share, fits bool) {
+func (m memory) awaitReplay(tenant string, bytes int, ended func()) (share budget.Share, fits bool) {
 	if bytes <= smallBytes {
 		return share, true
 	}
-	share = m.replays.Share(tenantName(key))
+	share = m.replays.Share(tenant)
 	if share.Try(replayCopies * bytes) {
 		return share, true
 	}
@@ -110,6 +116,5 @@ func (m memory) awaitReplay(key attempt.Key, bytes int, ended func()) (share bud
 		ended()
 		cancel()
 	}()
-	fits = share.Await(ctx, replayCopies*bytes)
-	return share, fits
+	return budget.AwaitEither(ctx, tenant, replayCopies*bytes, m.replays, m.runs)
 }

@@ -1,36 +1,44 @@
 package gate
 
 import (
+	"io"
+	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 func TestOneKeysBodiesLeaveRoomForOthers(t *testing.T) {
+	const greedy, other = 1, 2
 	m := newMemory(512 << 20)
-	fits := func(apiKey string, bytes int) bool {
-		_, fits := m.reserve(&attempt.Proposal{Key: gatelink.NewKey(apiKey, "k"), BodyBytes: bytes})
+	fits := func(apiKey uint32, bytes int) bool {
+		_, fits := m.reserve(&attempt.Proposal{Proposal: admit.Proposal{Tenant: admit.Tenant{ID: apiKey}}, BodyBytes: bytes})
 		return fits
 	}
-	for fits("greedy", 1<<20) {
+	for fits(greedy, 1<<20) {
 		assert.LessOrEqual(t, m.runs.Used(), 128<<20)
 	}
-	assert.True(t, fits("greedy", smallBytes))
-	assert.True(t, fits("other", chat.MaxBodyBytes))
+	assert.True(t, fits(greedy, smallBytes))
+	assert.True(t, fits(other, chat.MaxBodyBytes))
 
 	m = newMemory(16 << 20)
-	assert.True(t, fits("any", chat.MaxBodyBytes), "however small the gate")
+	assert.True(t, fits(other, chat.MaxBodyBytes), "however small the gate")
 }
 
 func TestLargeReplaysTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, key := newMemory(64<<20), gatelink.NewKey("shop", "k")
+		m, key := newMemory(64<<20), "shop"
 		first, _ := m.awaitReplay(key, 1<<20, nil)
+		full := m.runs.Share(key)
+		full.Set(m.runs.Limit() / 2)
 		gone, staying, got := make(chan struct{}), make(chan struct{}), make(chan bool, 2)
 		defer close(staying)
 		for _, stream := range []chan struct{}{gone, staying} {
@@ -46,6 +54,47 @@ func TestLargeReplaysTakeTurns(t *testing.T) {
 		first.Set(0)
 		assert.True(t, <-got)
 	})
+}
+
+func TestAReplayThatNobodyReadsHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMemory(512 << 20)
+		for _, tenant := range []string{"slow", "slow", "other"} {
+			_, fits := m.awaitReplay(tenant, 8<<20, func() { time.Sleep(time.Second) })
+			assert.True(t, fits, tenant)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAnAnswerThatOutgrowsAFullGateEndsWithLength(t *testing.T) {
+	request, problem := chat.Parse([]byte(`{"model":"large","stream":true,"logprobs":true,"messages":[{"role":"user","content":"hi"}]}`))
+	require.Nil(t, problem)
+	event := []byte(`{"model":"m","choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":["` + strings.Repeat("x", 1000) + `"]}}]}`)
+	for _, full := range []bool{false, true} {
+		g := &Gate{Options: Options{Log: slog.New(slog.DiscardHandler)}, memory: newMemory(512 << 20)}
+		others := g.memory.runs.Share("others")
+		others.Set(g.memory.runs.Limit())
+		if full {
+			others.Set(runCopies * g.memory.runs.Limit())
+		}
+		r := &run{in: &instance{gate: g}, body: g.memory.runs.Share("one")}
+		r.answer, problem = chat.NewAnswer(request, chat.Settings{Model: "m"}, chat.Progress{})
+		require.Nil(t, problem)
+		var err error
+		for err == nil && r.tokens < 2000 {
+			err = r.feed(event)
+		}
+		if !full {
+			require.NoError(t, err)
+			continue
+		}
+		require.ErrorIs(t, err, io.EOF)
+		assert.Less(t, r.keptBytes, 2*longBytes)
+		out, err := r.answer.End()
+		require.NoError(t, err)
+		assert.Contains(t, string(out.Bytes), `"finish_reason":"length"`)
+	}
 }
 
 func TestAnswersAreChargedFromTheProposalUntilTheyHaveBeenRead(t *testing.T) {

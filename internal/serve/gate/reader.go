@@ -125,7 +125,7 @@ func (r *run) stamp(events *gatelink.Events) *gatelink.Events {
 // send returns when a busy reader has been sent all that it is owed.
 func (r *run) send(rd *reader) {
 	for more := true; more; {
-		share, fits := r.in.gate.memory.awaitReplay(r.key, r.replayBytes(rd), rd.stream.Wait)
+		share, fits := r.in.gate.memory.awaitReplay(r.body.Key(), r.replayBytes(rd), rd.stream.Wait)
 		more = fits && r.sendNext(rd)
 		share.Set(0)
 	}

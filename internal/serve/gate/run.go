@@ -166,14 +166,14 @@ func (r *run) feed(data []byte) error {
 		return err
 	}
 	r.tokens, r.unheard = r.tokens+out.Tokens, true
-	added := len(out.Text)
-	if len(out.Bytes) == 0 || r.answer.KeepsEvents() {
-		added += len(data)
-	}
+	added := r.answer.KeptBytes() - r.outputBytes
 	r.keptBytes, r.outputBytes = r.keptBytes+added, r.outputBytes+added
-	r.chargeKept()
 	for _, rd := range r.readers {
 		rd.add(out)
+	}
+	if overgrown := r.chargeKept(); overgrown && !r.answer.Finished() {
+		r.in.gate.Log.Warn("an answer was cut short, since the gate's memory is full", "tokens", r.tokens)
+		r.answer.CutShort()
 	}
 	return nil
 }

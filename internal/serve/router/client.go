@@ -15,9 +15,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
-// answerCopies of an answer are live at the end of a Responses stream, whose last four events each repeat it.
-const answerCopies = 9
-
 // client is the response to one request. All that it sends takes one path: chat's events or body, then
 // the form of the API that was asked, then the writer.
 //
@@ -87,12 +84,12 @@ func (c *client) writeNow(events []byte) bool {
 	if len(events) == 0 || len(events) > socket.PartBytes || !c.mu.TryLock() {
 		return false
 	}
-	if c.ended || !c.out.ready() {
+	if c.ended || !c.out.ready() || c.translator != nil && c.translator.Large() {
 		c.mu.Unlock()
 		return false
 	}
 	c.quietBeats.Store(0)
-	data, _ := c.translate(events) // a stream holds its own errors
+	data, _ := c.translate(events, nil) // a stream holds its own errors
 	if len(data) <= socket.PartBytes {
 		c.out.writePart(data, true)
 		c.mu.Unlock()
@@ -110,12 +107,16 @@ func (c *client) send(data []byte, flush bool) {
 	if c.ended || c.out.failed {
 		return
 	}
-	data, err := c.translate(data)
+	data, err := c.translate(data, func(part []byte) { c.sendTranslated(part, flush) })
 	if err != nil {
 		c.started = true
 		dialect.WriteError(c.w, c.request.URL.Path, err)
 		return
 	}
+	c.sendTranslated(data, flush)
+}
+
+func (c *client) sendTranslated(data []byte, flush bool) {
 	if !c.started {
 		c.start(len(data))
 	}
@@ -124,23 +125,22 @@ func (c *client) send(data []byte, flush bool) {
 }
 
 // translate puts chat's events or body in the API's own form. The result is valid until the next call.
-// The error is for a body that the API cannot give.
-func (c *client) translate(data []byte) (_ []byte, err *chat.Error) {
+// The start of a long stream may go to spill, if that is set. The error is for a body that the API cannot give.
+func (c *client) translate(data []byte, spill func([]byte)) ([]byte, *chat.Error) {
 	if c.translator == nil {
 		return data, nil
 	}
-	if c.stream {
-		data = c.translator.Lines(c.translated[:0], data)
-		if cap(data) <= socket.PartBytes {
-			c.translated = data
-		}
-	} else {
-		data, err = c.translator.Whole(data)
+	if !c.stream {
+		return c.translator.Whole(data)
+	}
+	data = c.translator.SpillLines(c.translated[:0], data, spill)
+	if cap(data) <= socket.PartBytes {
+		c.translated = data
 	}
 	if c.chargeMemory != nil {
-		c.chargeMemory(answerCopies * c.translator.KeptBytes())
+		c.chargeMemory(c.translator.PeakBytes())
 	}
-	return data, err
+	return data, nil
 }
 
 func (c *client) start(firstBytes int) {

@@ -45,7 +45,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	}
 	charge := rt.newCharge(apiKey, r.Header)
 	defer charge.release()
-	client.chargeMemory = charge.translation.Set
+	client.chargeMemory = charge.keepTranslation
 	c, err := rt.newCall(client, id, charge)
 	if err != nil {
 		rt.turnDown(client, err)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
 const (
@@ -36,7 +38,7 @@ const (
 // memory is what a router may hold for its clients.
 type memory struct {
 	// requests has half of the router's memory, and refuses what does not fit. pieces has an eighth,
-	// for large pieces of answers on their way to clients, and leaves what does not fit at its gate.
+	// for large pieces of answers on their way to clients. A piece that fits neither waits at its gate.
 	requests, pieces *budget.Budget
 
 	mu sync.Mutex
@@ -122,10 +124,10 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	if charged.refused {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}
+	if err == nil && !c.request.Try(c.parsingBytes(body, client.translator != nil)) {
+		return nil, c.refuse(w, fleet.RefusedBusy)
+	}
 	if client.translator != nil && err == nil {
-		if !c.request.Try(c.fixedBytes + (readingCopies+translationCopies)*len(body)) {
-			return nil, c.refuse(w, fleet.RefusedBusy)
-		}
 		body, err = client.translator.Request(body)
 	}
 	if err != nil {
@@ -143,7 +145,28 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	if !c.request.Try(c.fixedBytes) {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}
+	if client.translator != nil && request.Stream && !c.reserveTranslation(request) {
+		return nil, c.refuse(w, fleet.RefusedBusy)
+	}
 	return request, nil
+}
+
+// reserveTranslation sets aside room for the logprobs that a translated stream keeps until its end.
+// The estimate may be too high, so a key always has room for one such request.
+func (c *charge) reserveTranslation(request *chat.Request) bool {
+	return c.translation.Try(min(dialect.ScoreCopies*request.ReplyBytes(), c.rt.memory.requests.Limit()/2-c.fixedBytes))
+}
+
+// keepTranslation charges what a translator holds, once that is more than was set aside.
+func (c *charge) keepTranslation(bytes int) { c.translation.Set(max(bytes, c.translation.Bytes())) }
+
+// parsingBytes is what the request holds while its body is parsed. Its lists are only estimated, so they alone never make it too large for a key.
+func (c *charge) parsingBytes(body []byte, translated bool) int {
+	bytes := c.fixedBytes + readingCopies*len(body)
+	if translated {
+		bytes += translationCopies * len(body)
+	}
+	return max(bytes, min(bytes+chat.ItemBytes(body), c.rt.memory.requests.Limit()/2))
 }
 
 // enter applies the key's cap to this router's requests alone; the site's count comes later. A request that
@@ -191,6 +214,13 @@ func (c *charge) refuseFor(w http.ResponseWriter, refusal fleet.Refusal, reason 
 
 // keepText charges the text of the answer so far. That cannot be refused, but the key's next request can.
 func (c *charge) keepText(bytes int) { c.request.Set(c.fixedBytes + bytes) }
+
+// awaitPiece waits for room for a large piece of the answer, and reports false if ctx ends first.
+func (c *charge) awaitPiece(ctx context.Context, bytes int) (fits bool) {
+	c.piece.Set(0)
+	c.piece, fits = budget.AwaitEither(ctx, c.key.Name, bytes, c.rt.memory.pieces, c.rt.memory.requests)
+	return fits
+}
 
 func (c *charge) release() {
 	c.request.Set(0)

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -79,11 +80,29 @@ func TestRepeatsThatWaitForRoomAreBounded(t *testing.T) {
 	running.requireWhole(t, answerTokens)
 }
 
-func TestAnswersThatNobodyReadsWaitAtTheirGate(t *testing.T) {
+func TestAnAnswerThatNobodyReadsHoldsUpNoOther(t *testing.T) {
+	const tokens, answerBytes = 100, 10 << 20
+	s := newSite(t, layout{machines: 1, memoryBytes: 16 * answerBytes})
+	large := ask{tenant: 1, whole: true, extra: map[string]any{"length": tokens, "padding": answerBytes / tokens}}
+	unread, err := http.DefaultClient.Do(s.request(large))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for tenant := range 2 {
+		large.tenant, large.ctx = tenant, ctx
+		s.send(large).requireWhole(t, tokens)
+	}
+	unread.Body.Close()
+	s.await("the budget to empty", func() bool { return s.budgetUsed() == 0 })
+}
+
+func TestAnswersWaitAtTheirGateOnceTheirKeysShareIsFull(t *testing.T) {
 	const tokens, answerBytes = 100, 10 << 20
 	s := newSite(t, layout{machines: 1, memoryBytes: 16 * answerBytes})
 	large := ask{tenant: 1, whole: true, extra: map[string]any{"length": tokens, "padding": answerBytes / tokens}}
 	held := func() float64 { return total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "answers") }
+	_, firstUpload := s.announce(1, 12<<20, "")
+	_, secondUpload := s.announce(1, 12<<20, "")
 	unread, err := http.DefaultClient.Do(s.request(large))
 	require.NoError(t, err)
 	waiting := s.sendAll(2, func(int) ask { return large })
@@ -92,11 +111,40 @@ func TestAnswersThatNobodyReadsWaitAtTheirGate(t *testing.T) {
 	assert.Empty(t, waiting)
 	assert.Less(t, held(), 1.5*answerBytes)
 
-	unread.Body.Close()
+	firstUpload.Close()
+	secondUpload.Close()
 	for range 2 {
 		(<-waiting).requireWhole(t, tokens)
 	}
+	unread.Body.Close()
 	s.await("the budget to empty", func() bool { return s.budgetUsed() == 0 })
+}
+
+func TestAResponsesStreamReservesRoomForItsLogprobs(t *testing.T) {
+	s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20})
+	s.holdAll()
+	post := func(tenant int, fields string) int {
+		body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"length":2,` + fields + `}`)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
+		request.Header.Set("Authorization", "Bearer "+s.secrets[tenant])
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		return response.StatusCode
+	}
+	assert.Equal(t, http.StatusOK, post(1, `"top_logprobs":20,"max_output_tokens":10000`))
+	assert.Equal(t, http.StatusTooManyRequests, post(1, `"top_logprobs":20,"max_output_tokens":10000`))
+	assert.Equal(t, http.StatusTooManyRequests, post(1, `"top_logprobs":20`))
+	assert.Equal(t, http.StatusOK, post(1, `"top_logprobs":20,"max_output_tokens":100`))
+	assert.Equal(t, http.StatusOK, post(0, `"top_logprobs":20,"max_output_tokens":5000`))
+}
+
+func TestABodysListsAreChargedBeforeItIsParsed(t *testing.T) {
+	s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20})
+	many := ask{tenant: 1, extra: map[string]any{"list": make([]int, chat.MaxItems-1)}}
+	s.send(many).requireWhole(t, answerTokens)
+	s.announce(1, chat.MaxBodyBytes, "")
+	s.send(many).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
 }
 
 func TestALargeEmbeddingIsWholeAndOneTooLargeIsRejectedAfterOneRun(t *testing.T) {

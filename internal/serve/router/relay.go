@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -17,6 +18,7 @@ func (c *call) relay() func(nowS float64) {
 	to := &delivery{call: c, stream: cmp.Or(c.attached, c.reservation), gate: c.Gate}
 	c.attached = nil
 	defer to.stream.Close()
+	defer c.charge.piece.Set(0) // the link may break inside one
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
 	if c.Reserved() {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
@@ -81,7 +83,12 @@ func (d *delivery) leaveIfUnheard() (againS float64) {
 	return reach.TickS
 }
 
-func (d *delivery) AwaitRoom(bytes int) bool { return d.charge.piece.Await(d.ctx, bytes) }
+func (d *delivery) AwaitRoom(bytes int) bool {
+	if d.client.translator != nil && !d.request.Stream {
+		bytes *= dialect.WholeCopies
+	}
+	return d.charge.awaitPiece(d.ctx, bytes)
+}
 
 func (d *delivery) Take(events *gatelink.Events) bool {
 	defer d.charge.piece.Set(0)

@@ -1,0 +1,45 @@
+package chat_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
+)
+
+func listOf(item string, count int) string {
+	return "[" + strings.Repeat(item+",", count-1) + item + "]"
+}
+
+func TestARequestsListItemsAreLimited(t *testing.T) {
+	parts := func(count int) string { return `{"role":"developer","content":` + listOf("0", count) + `}` }
+	parse(t, withMessages(parts(chat.MaxItems-1)))
+	for name, text := range map[string]string{
+		"one list":       withMessages(parts(chat.MaxItems)),
+		"lists together": withMessages(parts(chat.MaxItems/2) + "," + parts(chat.MaxItems/2)),
+		"stop strings":   body(`,"stop":` + listOf(`"a"`, chat.MaxItems)),
+		"a tool result":  withMessages(`{"role":"user","content":[{"content":` + listOf("{}", chat.MaxItems) + `}]}`),
+		"turns as input": `{"input":` + listOf("{}", chat.MaxItems+1) + `}`,
+	} {
+		_, asChat := chat.Parse([]byte(text))
+		_, asDocument := chat.ReadDocument([]byte(text), &fields.Any)
+		for _, err := range []*chat.Error{asChat, asDocument} {
+			require.NotNil(t, err, name)
+			assert.Equal(t, http.StatusRequestEntityTooLarge, err.Status, name)
+			assert.Contains(t, err.Message, "100000 items", name)
+		}
+	}
+}
+
+func TestTokenIDsAndCommasInTextAreNoItems(t *testing.T) {
+	parse(t, withMessages(`{"role":"user","content":"`+listOf("0", 2*chat.MaxItems)+`"}`))
+	_, err := chat.Embeddings.Parse([]byte(`{"model":"large","input":` + listOf(listOf("7", 1000), 500) + `}`))
+	assert.Nil(t, err)
+	_, err = chat.Completions.Parse([]byte(`{"model":"large","prompt":` + listOf("7", 2*chat.MaxItems) + `}`))
+	assert.Nil(t, err)
+}
