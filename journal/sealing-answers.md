@@ -65,6 +65,9 @@ On real sockets, a gate that died just after a site started blocked every key, b
 The record of clients then found 1 second answer in 5,233 pairs. The key was sealed while one gate was down, and two more were killed within 6 s. We had thought that losing every copy would take
 a crash of the whole site. The routers' reminders came from that.
 
+With them, two more records of 5 minutes had none in 21,750 pairs that both completed, under 133 kills, pauses, splits, resets and restarts, two at a time, on 8 gates.
+Of their 49,804 clients, 553 were refused or interrupted for want of registrars, 311 were told that their answer was lost, and 46 that they could not join the one that was sealed.
+
 Before the reminders, 30,000 schedules of each of three kinds had no second answer (`go test ./internal/core/attempt -run 'OneAnswer$' -schedules 30000`). Some client got an error in 4.8% of those with any faults,
 4.5% of those that strike all registrars, and 0.4% of rolling restarts, which there cut running answers short.
 

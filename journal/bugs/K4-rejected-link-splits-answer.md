@@ -10,4 +10,4 @@
 
 **Tests.** The fault "reject one router" in `TestAKeyHasOneAnswer`.
 
-**Cost.** A repeat of a killed gate's answer waits about a second for the controllers' word before it gets its error.
+**Cost.** A repeat of a killed gate's answer gets its error only when that gate is back, or has been down for 10 s. At first the controllers' word was enough, and 18 repeats in the record of clients were told that a gate behind a firewall had lost their answer (`TestAnAnswerIsNotCalledLostAsSoonAsItsGateRefusesEveryone`).

@@ -26,7 +26,9 @@ type keeper struct {
 	// silentUntilS has the gates that do not answer. If lost is set, the first run's gate has restarted.
 	silentUntilS map[reach.Gate]float64
 	lost         bool
-	counts       int
+	// refuses is set if the first run's gate is not silent, but refuses connections for as long.
+	refuses bool
+	counts  int
 }
 
 func newKeeper(gates int) *keeper {
@@ -125,6 +127,8 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 
 func (k *keeper) attach(r *attempt.Request) {
 	switch {
+	case k.refuses && k.nowS < k.silentUntilS[r.Gate]:
+		r.Unanswered(k.nowS, reach.DialRefused)
 	case k.nowS+r.Wait.MostS < k.silentUntilS[r.Gate]:
 		k.nowS += r.Wait.MostS
 		r.Unanswered(k.nowS, reach.NoReply)
@@ -401,5 +405,20 @@ func TestTheShareOfNewKeysThatIsRefusedWhileGatesAreCutOff(t *testing.T) {
 		}
 		t.Logf("%s: %.1f%% refused", name, 100*refused/keys)
 		assert.LessOrEqual(t, refused, c.most*keys, name)
+	}
+}
+
+// A firewall can reject a gate's packets for a while, to the controllers too.
+func TestAnAnswerIsNotCalledLostAsSoonAsItsGateRefusesEveryone(t *testing.T) {
+	for refusedS, want := range map[float64]attempt.State{5: attempt.Streaming, 600: attempt.Ended} {
+		k := newKeeper(5)
+		out := &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{plan.Out}, 5)}
+		k.SetPlan(plan.Held{Plan: out, MadeAtS: math.Inf(1)})
+		k.silence(refusedS, k.first.Gate)
+		k.refuses = true
+		r := k.serve(attempt.Spec{Key: theKey, Repeated: true})
+		assert.Equal(t, want, r.State)
+		assert.Equal(t, want == attempt.Ended, r.End.Outcome == attempt.Failed)
+		assert.Less(t, k.nowS-r.ArrivedS, 11.0)
 	}
 }

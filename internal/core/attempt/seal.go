@@ -9,8 +9,9 @@ import (
 // No client is sent the end of an answer until a quorum of its key's registrars has sealed that run, and each seals only one.
 // So however many runs a key has had, and whatever was taken for dead, only one of them becomes a whole answer.
 
-// goneS is how long a repeat waits for the silent gate of a sealed answer.
-const goneS = 30.0
+// goneS is how long a repeat waits for the silent gate of a sealed answer, and refusedS for one that refuses connections.
+// That one is probably dead, but a firewall refuses too.
+const goneS, refusedS = 30.0, 10.0
 
 // Seal says that the rest of the answer has come. The client has so much, and may be sent the rest if the request is Streaming once
 // it is no longer Sealing.
@@ -95,6 +96,7 @@ func (r *Request) trySealed() {
 	r.dropReservation()
 	run := r.runs.note(r.seal.Pointer)
 	silentLong := run.fate == Silent && r.silentS(run) >= goneS
+	refusedLong := run.refused && r.silentS(run) >= refusedS
 	switch {
 	case run.Digest != r.Digest:
 		r.end(KeyReused, "")
@@ -102,7 +104,7 @@ func (r *Request) trySealed() {
 		r.attach(run.Pointer)
 	case run.fate == Diverged || run.fate == Spent:
 		r.end(Failed, divergedReason)
-	case run.fate != Silent, (run.refused || silentLong) && r.router.reportedDown(r.nowS, run.Gate):
+	case run.fate != Silent, (refusedLong || silentLong) && r.router.reportedDown(r.nowS, run.Gate):
 		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
 	case silentLong || r.reachedElsewhere(run):
 		r.end(Interrupted, "this idempotency key has had its answer, but this router cannot reach the machine that keeps it: repeat the request")
