@@ -6,8 +6,9 @@ import "fmt"
 type Packed struct {
 	Endpoint                   Endpoint
 	Stream, Detailed, EventIDs bool
+	IncludeUsage, RunningUsage bool
 	Origin                     Origin
-	Tokens                     int
+	Tokens, PromptTokens       int
 	// From and At are the marks of where its last run began, and of its last event before the tail. Either may be empty.
 	From, At                    []byte
 	Head, Reasoning, Text, Body []byte
@@ -34,6 +35,7 @@ func (a *Answer) Pack() *Packed {
 	}
 	return &Packed{
 		Endpoint: a.request.Endpoint, Stream: a.request.Stream, Detailed: a.request.detailed, EventIDs: a.settings.EventIDs,
+		IncludeUsage: a.request.IncludeUsage, RunningUsage: a.request.runningUsage, PromptTokens: a.PromptTokens(),
 		Origin: a.origin, Tokens: a.Tokens(), From: mark(a.from.Position), At: mark(a.at),
 		Head: a.head, Reasoning: a.reasoning, Text: a.text, Body: a.body, Events: pack(a.events), Tail: pack(a.tail[:a.released]),
 	}
@@ -66,7 +68,10 @@ func (p *Packed) Unpack() (a *Answer, err error) {
 		return events
 	}
 	a = &Answer{
-		request:  &Request{Endpoint: p.Endpoint, Stream: p.Stream, detailed: p.Detailed},
+		request: &Request{
+			Endpoint: p.Endpoint, Stream: p.Stream, detailed: p.Detailed,
+			IncludeUsage: p.IncludeUsage, runningUsage: p.RunningUsage, PromptTokens: p.PromptTokens,
+		},
 		settings: Settings{EventIDs: p.EventIDs},
 		from:     Progress{Origin: p.Origin, Position: position(p.From)},
 		origin:   p.Origin, head: p.Head, body: p.Body, ended: true,

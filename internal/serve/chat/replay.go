@@ -80,7 +80,7 @@ func (a *Answer) replayText(from Position) error {
 		return ErrDiverged
 	}
 	if from.Stage == 0 && a.at.Stage != 0 {
-		a.emit(a.composeDelta(`"role":"assistant","content":""`, nil), Position{Stage: StageText})
+		a.emit(a.composeDelta(`"role":"assistant","content":""`, a.replayedCounts(from, 0)), Position{Stage: StageText})
 	}
 	missed := []byte("{")
 	if reasoning := a.replayReasoning(from); reasoning != "" {
@@ -96,7 +96,7 @@ func (a *Answer) replayText(from Position) error {
 		missed = appendMember(missed, `"content"`, string(quote(string(text))))
 	}
 	if len(missed) > 1 {
-		a.emit(a.composeDelta(string(missed[1:]), nil), a.at)
+		a.emit(a.composeDelta(string(missed[1:]), a.replayedCounts(from, a.at.Tokens)), a.at)
 	}
 	return nil
 }

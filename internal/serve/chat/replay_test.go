@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -72,4 +74,31 @@ func TestProgressIsChecked(t *testing.T) {
 	upgraded.Revision = "r2"
 	_, err = chat.NewAnswer(request, upgraded, c.progress())
 	assert.Contains(t, err.Message, "revision")
+}
+
+func TestAReplayHasTheCountsOfALiveStream(t *testing.T) {
+	request := parse(t, body(`,"stream":true,"stream_options":{"include_usage":true,"continuous_usage_stats":true}`))
+	answer, live := start(t, request, chat.Progress{}), &client{t: t}
+	live.feed(answer, role, counted(text("a"), 43, 1), counted(text("b"), 43, 2))
+	// After one event, the client has only an estimate of the prompt.
+	for had, want := range [][]string{{"[43,0]", "[43,2]"}, {"[43,2]"}, {"[2]"}} {
+		c := live.upTo(had)
+		c.take(answer.Replay(c.progress()))
+		var got []string
+		for _, event := range c.events[had:] {
+			got = append(got, gjson.Get(event, "["+chat.PromptTokensField+",usage.completion_tokens]").Raw)
+		}
+		assert.Equal(t, want, got)
+	}
+}
+
+// llama.cpp counts the tokens of a stop string only in the event after its finish reason.
+func TestUsageIsWholeIfAnEngineDiesBeforeGivingIt(t *testing.T) {
+	answer := start(t, parse(t, body(`,"stop":"cde"`)), chat.Progress{})
+	(&client{t: t}).feed(answer, text("a"), text("b"), stop)
+	knownbug.Expect(t, "R8", func(t knownbug.T) {
+		if out, err := answer.End(); err == nil {
+			assert.EqualValues(t, 5, gjson.GetBytes(out.Bytes, "usage.completion_tokens").Int())
+		}
+	})
 }

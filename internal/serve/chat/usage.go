@@ -171,25 +171,41 @@ func (a *Answer) appendCounts(c *chunk) []byte {
 	opening := len(a.text)+len(a.reasoning)+len(a.tail) == 0
 	if opening && a.request.IncludeUsage && a.toldPrompt != a.PromptTokens() {
 		a.toldPrompt = a.PromptTokens()
-		extra = strconv.AppendInt(append(extra, `,"`+PromptTokensField+`":`...), int64(a.toldPrompt), 10)
+		extra = a.appendPromptTokens(extra)
 	}
-	if a.request.runningUsage {
-		extra = append(a.appendTotals(append(extra, `,"usage":{`...)), '}')
-	}
-	return extra
+	return a.appendRunningUsage(extra, a.Tokens())
 }
 
-func (a *Answer) appendTotals(usage []byte) []byte {
+// replayedCounts returns the same counts for a replayed chunk, which takes its client from some point to so many tokens.
+func (a *Answer) replayedCounts(from Position, tokens int) (extra []byte) {
+	if a.request.IncludeUsage && from.TextBytes+from.ReasoningBytes == 0 {
+		extra = a.appendPromptTokens(extra)
+	}
+	return a.appendRunningUsage(extra, tokens)
+}
+
+func (a *Answer) appendPromptTokens(extra []byte) []byte {
+	return strconv.AppendInt(append(extra, `,"`+PromptTokensField+`":`...), int64(a.PromptTokens()), 10)
+}
+
+func (a *Answer) appendRunningUsage(extra []byte, tokens int) []byte {
+	if !a.request.runningUsage {
+		return extra
+	}
+	return append(a.appendTotals(append(extra, `,"usage":{`...), tokens), '}')
+}
+
+func (a *Answer) appendTotals(usage []byte, tokens int) []byte {
 	usage = appendMember(usage, `"prompt_tokens"`, strconv.Itoa(a.PromptTokens()))
-	usage = appendMember(usage, `"completion_tokens"`, strconv.Itoa(a.Tokens()))
-	return appendMember(usage, `"total_tokens"`, strconv.Itoa(a.PromptTokens()+a.Tokens()))
+	usage = appendMember(usage, `"completion_tokens"`, strconv.Itoa(tokens))
+	return appendMember(usage, `"total_tokens"`, strconv.Itoa(a.PromptTokens()+tokens))
 }
 
 // appendUsage appends the usage member of the whole answer, after a comma. Its details are the last
 // engine's, corrected for the earlier runs that the engine took for part of its prompt.
 func (a *Answer) appendUsage(extra []byte) []byte {
 	details := gjson.Parse(a.usageDetails)
-	usage := appendMembers(a.appendTotals([]byte("{")), details, func(name string) bool {
+	usage := appendMembers(a.appendTotals([]byte("{"), a.Tokens()), details, func(name string) bool {
 		return name != "prompt_tokens" && name != "completion_tokens" && name != "total_tokens"
 	})
 	usage = append(usage, '}')

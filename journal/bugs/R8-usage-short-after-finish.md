@@ -1,0 +1,11 @@
+# `usage` is short if llama.cpp dies between its finish reason and its usage (open)
+
+**Found by** the request-path check, on real llama.cpp with its last events cut.
+
+**How it showed.** `completion_tokens` was 28 for 32, and 4 for 7. The text was whole.
+
+**Cause.** The tokens of a stop string, and the end-of-turn token, are counted only in the usage event. llama.cpp makes the two events together, so the window is very short.
+
+**Tried.** Its `verbose` account has the count, but the build that the tests use ignores that field in a request. Without `include_usage` the count does come with the finish reason. That was not adopted: the usage event is what corrects the prompt's count where `timings` lack `cache_n`, so it would risk a common error to mend a rare one. Messages is no longer affected at a stop sequence, since the gate finds those itself.
+
+**Test.** `TestUsageIsWholeIfAnEngineDiesBeforeGivingIt`, which is expected to fail.
