@@ -24,7 +24,7 @@ type Options struct {
 	// it empty and calls Hub.Follow.
 	Controllers []string
 	// StateDir, if set, is where the roster is kept, so that a router that
-	// restarts while every controller is down can still find the gates. A hub
+	// restarts while every controller is down can still find the gates, and its plan. A hub
 	// also keeps the leader's memory there. Losing it costs only time.
 	StateDir string
 	Log      *slog.Logger

@@ -59,8 +59,10 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
 	n.notes = make(chan heardNote, routerNotes)
+	var recalled recalledStarts
 	n.body = func(nowS float64) any {
 		body := tally(nowS)
+		body.Starts = recalled.at(nowS, n.View())
 		body.Name, body.PlanVersion = "", n.View().Held.Version()
 		return body
 	}
@@ -85,6 +87,7 @@ func (n *Node) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { n.uplink.run(ctx) })
 	running.Go(func() { n.saveRosters(ctx) })
+	running.Go(func() { n.keepPlans(ctx) })
 	running.Go(func() { n.readNotes(ctx) })
 	n.reportAll(ctx)
 	running.Wait()

@@ -41,6 +41,8 @@ type gathering struct {
 	lacks uint64
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
+	// routerStarts are the last that any router has told of.
+	routerStarts []plan.Start
 }
 
 func (g *gathering) add(atS float64, gate report.Gate) {
@@ -147,6 +149,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 		s.planner.Meter(l.reading.atS, l.reading.news)
 	}
 	s.hearOfStarts(unled)
+	s.hearOfStarts(&report.Unled{Starts: l.gathering.routerStarts})
 	for _, name := range slices.Sorted(maps.Keys(l.gathering.gates)) {
 		s.gate(l.gathering.gates[name].atS, l.gathering.gates[name].news)
 	}

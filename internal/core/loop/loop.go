@@ -147,8 +147,13 @@ func (l *Loop) Gate(atS float64, gate report.Gate) {
 func (l *Loop) Router(atS float64, router report.Router) {
 	if l.spell != nil {
 		l.spell.router(atS, router)
-	} else if router.PlanVersion.Compare(l.gathering.routersHold) > 0 {
+		return
+	}
+	if router.PlanVersion.Compare(l.gathering.routersHold) > 0 {
 		l.gathering.routersHold = router.PlanVersion
+	}
+	if len(router.Starts) > 0 {
+		l.gathering.routerStarts = router.Starts
 	}
 }
 

@@ -149,6 +149,18 @@ func TestWhatNobodyDeliveredIsMissed(t *testing.T) {
 	assert.Equal(t, command.Missed, s.record.Commands[0].Outcome)
 }
 
+func TestWhatARouterDeliveredFromItsDiskIsRecorded(t *testing.T) {
+	s := newSite(t)
+	saved := s.held
+	s.held = plan.Held{} // every node restarts
+	s.run(newLoop(), alone, 100)
+	l := newLoop()
+	l.Review(s.nowS, leads(2))
+	l.Router(s.nowS, report.Router{Name: "r1", Starts: saved.Started(s.nowS)})
+	s.run(l, leads(2), 1)
+	assert.Equal(t, s.record.Commands[0].Start, s.record.Commands[0].StartedAt)
+}
+
 func TestAStandInStartsACommandAndALeaderRecordsIt(t *testing.T) {
 	s := newSite(t)
 	last := s.held.Version()

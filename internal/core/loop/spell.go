@@ -108,6 +108,7 @@ func (s *spell) gate(atS float64, gate report.Gate) {
 func (s *spell) router(atS float64, router report.Router) {
 	s.planner.Router(atS, router)
 	s.routers[router.Name] = atS
+	s.hearOfStarts(&report.Unled{Starts: router.Starts})
 	delete(s.queuesS, router.Name)
 	if router.QueueS > 0 {
 		s.queuesS[router.Name] = float64(router.QueueS)

@@ -167,4 +167,6 @@ type Router struct {
 	Late uint32 `cbor:"6,keyasint,omitempty"`
 	// QueueS is the longest wait in the router's own network while it is congested, and otherwise 0.
 	QueueS float32 `cbor:"7,keyasint,omitempty"`
+	// Starts are those whose time has come in a plan that it read from its disk.
+	Starts []plan.Start `cbor:"15,keyasint,omitempty"`
 }

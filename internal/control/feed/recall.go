@@ -1,0 +1,100 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Only plans carry the schedule and the cordons to nodes, and gates keep nothing on disk. So a router saves its
+// plan, for the day that all nodes restart while no controller is up.
+
+const (
+	planFile       = "plan.bin"
+	planFileFormat = 1
+	// resaveS keeps a saved schedule close to the traffic that it was sized for.
+	resaveS = 10.0
+	// retellS is how long a router goes on telling of a saved plan's starts once plans return.
+	retellS = 2.0
+)
+
+type savedPlan struct {
+	Format int
+	// MadeAtMS is by the router's own wall clock, which is all that it has after a reboot.
+	MadeAtMS int64
+	Plan     *plan.Plan
+}
+
+// keepPlans takes up the saved plan if no controller or gate has a plan to give, and saves those that come, until ctx ends.
+func (n *Node) keepPlans(ctx context.Context) {
+	if n.StateDir == "" {
+		return
+	}
+	startedAtS := n.Clock.NowS()
+	recall := sync.OnceFunc(n.recallPlan)
+	var last plan.Held
+	n.Clock.Every(ctx, plan.PeriodS, func() {
+		switch view := n.View(); {
+		case view.sealed == nil && n.Clock.NowS()-startedAtS > plan.StaleS:
+			recall()
+		case view.sealed != nil && worthSaving(view.Held, last):
+			last = view.Held
+			n.savePlan(last)
+		}
+	})
+}
+
+func worthSaving(held, last plan.Held) bool {
+	if last.Plan == nil || held.Plan.Digest != last.Plan.Digest || held.Plan.Numbering != last.Plan.Numbering {
+		return true
+	}
+	return (held.Plan.Schedule != nil || last.Plan.Schedule != nil) && held.MadeAtS-last.MadeAtS > resaveS
+}
+
+func (n *Node) savePlan(held plan.Held) {
+	madeAt := n.Clock.UTC().Add(n.Clock.Real(held.MadeAtS - n.Clock.NowS()))
+	if err := n.save(planFile, encode(savedPlan{planFileFormat, madeAt.UnixMilli(), held.Plan})); err != nil {
+		n.Log.Warn("cannot save the plan; after a restart, commands will need a controller", "error", err)
+	}
+}
+
+func (n *Node) recallPlan() {
+	n.load(planFile, func(data []byte) error {
+		saved, err := decode[savedPlan](data)
+		if err == nil {
+			err = checkFormat(saved.Format, planFileFormat)
+		}
+		if err != nil {
+			return err
+		}
+		saved.Plan.Version = plan.Version{} // Any plan that comes is newer.
+		ageS := max(n.Clock.Seconds(n.Clock.UTC().Sub(time.UnixMilli(saved.MadeAtMS))), plan.StaleS)
+		n.change(func(view *View) bool {
+			if view.Held.Plan != nil {
+				return false
+			}
+			view.Held, view.slotCount = plan.Held{Plan: saved.Plan, MadeAtS: n.Clock.NowS() - ageS}, len(saved.Plan.Roles)
+			n.Log.Warn("no node has a plan, so following the one that was saved", "age_s", ageS)
+			return true
+		})
+		return nil
+	})
+}
+
+// recalledStarts is what a router has started by its saved plan. No gate knows of that.
+type recalledStarts struct {
+	starts []plan.Start
+	untilS float64
+}
+
+func (r *recalledStarts) at(nowS float64, view *View) []plan.Start {
+	if view.Held.Plan != nil && view.sealed == nil {
+		r.starts, r.untilS = view.Held.Started(nowS), nowS+retellS
+	}
+	if nowS > r.untilS {
+		return nil
+	}
+	return r.starts
+}
