@@ -254,7 +254,7 @@ func (a *Answer) cutShort(choices int) {
 // endChoice finishes a choice in its engine's place, with members that say why.
 func (a *Answer) endChoice(index int, members string) {
 	a.finish(index)
-	data := a.compose(fmt.Sprintf(`[{"index":%d,%s,%s}]`, index, a.output(""), members), nil)
+	data := a.composeFinish(index, members)
 	if a.request.Stream {
 		a.hold(data, a.tailStage())
 	} else {
@@ -297,6 +297,11 @@ func (a *Answer) compose(choices string, extra []byte) []byte {
 // composeDelta builds a chunk of the first choice from the members of its delta.
 func (a *Answer) composeDelta(members string, extra []byte) []byte {
 	return a.compose(`[{"index":0,`+a.output(members)+`,"finish_reason":null}]`, extra)
+}
+
+// composeFinish builds a chunk that ends a choice, from the members that say why.
+func (a *Answer) composeFinish(index int, members string) []byte {
+	return a.compose(fmt.Sprintf(`[{"index":%d,%s,%s}]`, index, a.output(""), members), nil)
 }
 
 // output is the member of a choice that holds a delta, of which a completion has only the text.

@@ -117,7 +117,7 @@ func TestOutputThatCannotBeContinuedRunsAgainUnseen(t *testing.T) {
 	}{
 		"tool calls": {`,"tools":[{}]`, append([]string{role}, toolCalls...)},
 		"schema":     {`,"response_format":{"type":"json_object"}`, []string{role, text("{"), text("}"), delta(0, "", "stop")}},
-		"n=2":        {`,"n":2`, []string{role, delta(1, `"role":"assistant"`, ""), delta(0, `"content":"a"`, "stop"), delta(1, `"content":"b"`, "stop")}},
+		"n=2":        {`,"n":2`, []string{role, delta(1, `"role":"assistant"`, ""), delta(1, `"content":"b"`, "stop"), delta(0, `"content":"a"`, "stop")}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			request := parse(t, body(streamed+test.more))

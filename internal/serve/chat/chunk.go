@@ -218,6 +218,12 @@ func (c *chunk) setFinish(of *item, reason string) {
 	c.choices, _ = sjson.Set(c.choices, strconv.Itoa(of.place)+".finish_reason", reason) // the path is well formed
 }
 
+// finishMembers returns the engine's reasons for ending a choice.
+func (c *chunk) finishMembers(of *item) string {
+	object := gjson.Get(c.choices, strconv.Itoa(of.place)+".{finish_reason,stop_reason,matched_stop}").Raw
+	return object[1 : len(object)-1]
+}
+
 // dropFinish takes away the engine's reasons for ending a choice.
 func (c *chunk) dropFinish(of *item) {
 	choice := strconv.Itoa(of.place)

@@ -169,6 +169,29 @@ func TestTheFirstOfSeveralChoicesStreams(t *testing.T) {
 	assert.EqualValues(t, 4, whole.Usage.CompletionTokens)
 }
 
+func TestTheFirstChoicesLastTextDoesNotWaitForTheOthers(t *testing.T) {
+	request, c := parse(t, body(streamed+`,"n":2,"max_tokens":2`)), &client{t: t}
+	answer := start(t, request, chat.Progress{})
+	last := strings.Replace(delta(0, `"content":"b"`, "length"), `"logprobs"`, `"stop_reason":7,"logprobs"`, 1)
+	c.feed(answer, role, text("a"), delta(1, `"content":"c"`, ""), last)
+	require.Len(t, c.events, 3)
+	assert.Contains(t, c.events[2], `"content":"b"`)
+	assert.NotContains(t, c.events[2], "length", "the answer is not whole yet")
+
+	moved := c.upTo(3)
+	moved.finish(start(t, request, moved.progress()), text("cd"))
+	c.feed(answer, delta(1, `"content":"d"`, "stop"))
+	c.take(answer.End())
+	assert.Contains(t, strings.Join(c.events, ""), `"finish_reason":"length","stop_reason":7`)
+	for _, reader := range []*client{c, moved} {
+		whole, _ := reader.read()
+		require.Len(t, whole.Choices, 2)
+		assert.Equal(t, "ab", whole.Choices[0].Message.Content)
+		assert.Equal(t, "length", whole.Choices[0].FinishReason)
+		assert.Equal(t, "cd", whole.Choices[1].Message.Content)
+	}
+}
+
 func TestLogprobsStreamAndComeOnce(t *testing.T) {
 	token := func(content string, count int) string {
 		return counted(fmt.Sprintf(`{"choices":[{"index":0,"delta":{"content":%q},"logprobs":{"content":[{"token":"%d"}]}}]}`, content, count), 1, count)

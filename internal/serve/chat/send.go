@@ -42,11 +42,20 @@ func (a *Answer) send(c *chunk) {
 	if a.restarting && (first == nil || first.produced() || first.finishes) {
 		a.restartReasoning()
 	}
+	if first != nil && first.finishes && first.produced() && a.unfinished > 0 && a.streams(c, first) {
+		// The finish waits for the other choices, but its text need not.
+		members := c.finishMembers(first)
+		c.dropFinish(first)
+		a.send(c)
+		a.inTail = true
+		a.hold(a.composeFinish(0, members), a.tailStage())
+		return
+	}
 	data := a.compose(c.choices, a.appendCounts(c))
 	switch {
 	case first == nil:
 		a.hold(data, a.tailStage())
-	case a.inTail || len(c.items) > 1 || first.finishes || first.beyondText || first.content != "" && !a.request.Continuable:
+	case first.finishes || !a.streams(c, first):
 		for _, wordless := range a.wordless {
 			a.hold(wordless.data, a.openStage())
 		}
@@ -57,6 +66,11 @@ func (a *Answer) send(c *chunk) {
 	case first.detailed:
 		a.wordless = append(a.wordless, a.keep(data, Position{Tokens: a.firstChoiceTokens()}))
 	}
+}
+
+// streams reports whether another engine could go on from the first choice's output in a chunk.
+func (a *Answer) streams(c *chunk, first *item) bool {
+	return !a.inTail && len(c.items) == 1 && !first.beyondText && (first.content == "" || a.request.Continuable)
 }
 
 func (a *Answer) restartReasoning() {
