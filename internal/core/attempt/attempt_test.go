@@ -100,7 +100,6 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 		"it crashes them after a token":     {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, attempt.Failed},
 		"it crashes them after more tokens": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 50, 6, attempt.Failed},
 		"it hangs them after more tokens":   {attempt.Failure{Cause: fleet.CauseEngineSilent}, 50, 6, attempt.Failed},
-		"a 429":                             {attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, 0, 2, attempt.Overloaded},
 		"it crashes them":                   {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, attempt.Failed},
 		"they were dead beforehand":         {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, attempt.Unavailable},
 	} {

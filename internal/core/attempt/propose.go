@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -134,13 +135,18 @@ func (r *Request) proposeNext() {
 		if !ok {
 			break
 		}
+		// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
+		if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
+			continue
+		}
 		if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
 			r.downProposals++
 			if r.downProposals > maxDownProposals {
 				continue
 			}
 		}
-		if !r.passOver || r.ranOn != &candidate.Member.Instances[candidate.Index] {
+		instance := &candidate.Member.Instances[candidate.Index]
+		if (!r.passOver || r.ranOn != instance) && !slices.Contains(r.full, instance) {
 			r.proposeTo(candidate)
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -19,9 +20,10 @@ const (
 	urgentPauseS  = 0.1
 	longestPauseS = 0.4
 	maxSearches   = 32
-	// maxTurnDowns is how often working engines may answer a request with an error, or with a refusal of their own.
-	// The first may have been chance.
+	// maxTurnDowns is how often working engines may answer a request with an error. The first may have been chance.
 	maxTurnDowns = 2
+	// A new request goes on past engines that say they are full for fullShare of its first token's time, and past one in any case.
+	fullShare = 0.5
 	// maxStrikes stops a request that crashes engines or gates from going round the fleet. A strike is a run that it may have
 	// brought down. A run that gives stubTokens clears the earlier ones, but if its engine dies it must also have lasted soundRunS.
 	maxStrikes, stubTokens, soundRunS = 6, 4, 60.0
@@ -69,6 +71,8 @@ type recovery struct {
 	brokeS      float64
 	// passOver keeps one search from the instance of the last such run.
 	passOver bool
+	// full lists the instances whose engines have said that they are full, since a search last found no room. Searches leave them out.
+	full []*plan.Instance
 	// onTime is set from leaving a slowed engine until the next failure. The answer's own targets then still hold.
 	onTime bool
 	// hailed is set once the client has been heard from since the last failure.
@@ -192,16 +196,16 @@ func (r *Request) leave(cause fleet.Cause) {
 	r.passOver = true
 	if cause == fleet.CauseOverloaded {
 		r.overloads++
+		r.full = append(r.full, r.ranOn)
 	}
 	owed := r.standing == worked || r.progress.Model != nil
 	switch {
-	case owed && cause != fleet.CauseOverloaded:
-		r.restart(0)
-	case owed && r.overloads > maxTurnDowns && r.nowS-r.progressS > longestSearchS:
+	case owed && cause == fleet.CauseOverloaded && r.overloads > maxTurnDowns && r.nowS-r.progressS > longestSearchS:
 		r.end(Interrupted, fmt.Sprintf("the instance serving the request failed, and the others were full for %.0f s", r.nowS-r.progressS))
 	case owed:
-		r.restart(min(backOffS(r.overloads), longestPauseS))
-	case r.Recoveries < maxDeadEngines && r.overloads < maxTurnDowns:
+		r.restart(0)
+	case r.Recoveries-r.overloads < maxDeadEngines && (r.overloads <= 1 || r.waitedS() < fullShare*r.Class.FirstTokenS(r.PromptTokens)):
+		r.onTime = r.overloads > 0 && !r.Resumed && !r.Repeated
 		r.start(leaving)
 	default:
 		r.State = Withdrawing

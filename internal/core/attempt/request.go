@@ -215,7 +215,7 @@ func (r *Request) Entered(nowS float64, entered bool) {
 // noRoom goes on from a try that has started no run.
 func (r *Request) noRoom(refusal fleet.Refusal) {
 	r.dropReservation()
-	r.refusal, r.passOver = refusal, false
+	r.refusal, r.passOver, r.full = refusal, false, nil
 	if r.Repeated && refusal.Overload() {
 		r.raise(doubted)
 	}

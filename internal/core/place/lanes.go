@@ -42,12 +42,16 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	if !unsteered && l.plan.Numbering == p.roster.Numbering {
 		planned = l.plan.Roles
 	}
+	var absent []int32
 	for at, slot := range pool.slots {
 		var role plan.Role
 		if int(slot) < len(planned) {
 			role = planned[slot]
 		} else {
 			role = p.unplannedRole(nowS, slot, l.terms != nil)
+		}
+		if role == plan.Out || role == plan.Barred {
+			absent = append(absent, int32(at))
 		}
 		if role == plan.Solo {
 			l.byRole[plan.Quick] = append(l.byRole[plan.Quick], int32(at))
@@ -60,6 +64,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 			l.byRole[role] = append(l.byRole[role], int32(at))
 		}
 	}
+	pool.heirs.setAbsent(absent)
 	return l
 }
 

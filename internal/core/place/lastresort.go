@@ -19,6 +19,8 @@ const (
 	refusedS = 0.1
 	// lastResortS bounds the time that a refusal takes.
 	lastResortS = 0.25
+	// mostAvoided bounds the proposals to gates that failed a moment ago.
+	mostAvoided = 4
 )
 
 // The first proposals are drawn from so many of the emptiest, however full they seem. Answers that began together may have just ended.
@@ -30,6 +32,8 @@ type lastResorts struct {
 	fromS     float64
 	// suspectsToo is set once the gates that have probably failed may be asked.
 	suspectsToo bool
+	// avoided counts the draws among the gates that did fail. Once they have begun, no other gate is usable.
+	avoided int
 }
 
 // refused is an instance's latest refusal of a last resort.
@@ -87,6 +91,16 @@ func (s *Search) roomy(nowS float64, order []*instance) (chosen *instance) {
 		}
 	}
 	return chosen
+}
+
+// avoided draws a gate that failed a moment ago, since it may have restarted. Those that the plan has at work come first.
+func (s *Search) avoided(nowS float64) *instance {
+	if nowS >= s.placer.avoidsUntilS || s.last.avoided == mostAvoided {
+		return nil
+	}
+	s.last.avoided++
+	s.last.suspectsToo = true
+	return s.fromWindow(nowS, s.placer.emptiestOf(nowS, s.pool), emptiestWindow)
 }
 
 // emptiestOf lists every instance that may take work, the emptiest first and the doubtful last. Each router breaks ties its own way.

@@ -159,7 +159,7 @@ func TestRoutersOnTheSameStaleViewDoNotHerd(t *testing.T) {
 	assert.Greater(t, placed[0], routers*each/machines)
 }
 
-func TestARecoveryStaysOnItsRevisionAndOffTheFailedGate(t *testing.T) {
+func TestARecoveryStaysOnItsRevisionAndAsksTheFailedGateLast(t *testing.T) {
 	placer, _ := site(1, 50, plan.Closed)
 	placer.Avoid(nowS, "gate-3")
 	request := Request{Class: flex, Recovery: &Recovery{Pool: fleet.Large, Model: "big", Revision: "r3"}}
@@ -168,8 +168,11 @@ func TestARecoveryStaysOnItsRevisionAndOffTheFailedGate(t *testing.T) {
 	var names []string
 	for _, proposal := range proposals {
 		names = append(names, proposal.Member.Name)
+		assert.Equal(t, proposal.Member.Name == "gate-3", proposal.Avoided)
 	}
-	assert.ElementsMatch(t, []string{"gate-13", "gate-23", "gate-33", "gate-43"}, names)
+	require.Len(t, names, 5)
+	assert.ElementsMatch(t, []string{"gate-13", "gate-23", "gate-33", "gate-43"}, names[:4])
+	assert.Equal(t, "gate-3", names[4], "it may be back")
 }
 
 func TestRefusalsNameTheirCause(t *testing.T) {

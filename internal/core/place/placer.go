@@ -53,18 +53,9 @@ type pool struct {
 	// caches says whether any of its engines has a prefix cache.
 	caches           bool
 	overloadedUntilS float64
-	// mostOnAGate is the most instances that one machine takes with it.
-	mostOnAGate int
+	heirs            heirs
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
-}
-
-// inheritShare is how much of an instance's work each of the others gets when the largest machine fails. It is 0 if none would be left.
-func (p *pool) inheritShare() float32 {
-	if p.mostOnAGate == len(p.instances) {
-		return 0
-	}
-	return float32(p.mostOnAGate) / float32(len(p.instances)-p.mostOnAGate)
 }
 
 // poolNamed returns an empty pool if the roster has none of that name.
@@ -120,15 +111,13 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 		known.slots = nil
 		known.lanes = lanes{}
 		known.caches = false
-		known.mostOnAGate = 0
+		known.heirs = heirs{}
 	}
 	p.bySlot = make([]*instance, roster.SlotCount)
 	gates := make(map[string]*gate, len(p.members))
-	onGate := map[*pool]int{}
 	for _, member := range p.members {
 		gates[member.Name] = cmp.Or(p.gates[member.Name], &gate{})
 		gates[member.Name].instances = p.bySlot[member.FirstSlot:][:len(member.Instances)]
-		clear(onGate)
 		for index := range member.Instances {
 			slot, spec := member.FirstSlot+plan.Slot(index), &member.Instances[index]
 			p.bySlot[slot] = &instance{slot: slot, member: member, index: index, gate: gates[member.Name], spec: spec, heardAtS: -forgetS}
@@ -144,8 +133,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 			own.slots = append(own.slots, slot)
 			own.caches = own.caches || !spec.Profile.NoPrefixCache
 			own.prefillW = spec.Profile.PrefillW
-			onGate[own]++
-			own.mostOnAGate = max(own.mostOnAGate, onGate[own])
+			own.heirs.addContext(spec.Profile.ContextTokens)
 		}
 	}
 	p.gates = gates

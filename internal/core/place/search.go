@@ -67,6 +67,8 @@ type Candidate struct {
 	Home, Keep bool
 	// LastResort says that the request may be refused altogether if this proposal is.
 	LastResort bool
+	// Avoided says that its gate failed a moment ago.
+	Avoided bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
 	// These go in the proposal.
@@ -85,15 +87,16 @@ const (
 	fromOtherLane
 	fromOverflow
 	fromLastResort
+	fromAvoided
 )
 
-// sources is the order in which a pool is searched. The last two are drawn from until they have no more.
+// sources is the order in which a pool is searched. The last three are drawn from until they have no more.
 var sources = slices.Concat(
 	[]source{fromHome},
 	slices.Repeat([]source{fromNewHome}, 4),
 	[]source{fromSolo, fromSolo},
 	slices.Repeat([]source{fromOwnLane}, 6),
-	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort},
+	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAvoided},
 )
 
 // guestLoad is the most that flexible work may fill a pool to when it overflows
@@ -193,7 +196,8 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			candidate := s.candidate(nowS, chosen, from >= fromOverflow)
 			candidate.Solo = from == fromSolo
 			candidate.Home = from == fromHome
-			candidate.LastResort = from == fromLastResort
+			candidate.LastResort = from >= fromLastResort
+			candidate.Avoided = from == fromAvoided
 			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
 			return candidate, true
 		}
@@ -240,7 +244,7 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	return Candidate{
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect,
-		InheritShare: s.pool.inheritShare(), InheritRank: chosen.rank,
+		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank,
 	}
 }
 
@@ -264,8 +268,10 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.betterOfTwo(nowS, l.byRole[other])
 	case fromOverflow:
 		return s.overflow(nowS)
-	default:
+	case fromLastResort:
 		return s.lastResort(nowS)
+	default:
+		return s.avoided(nowS)
 	}
 }
 
@@ -331,8 +337,11 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if suspect && !s.last.suspectsToo {
 		return false
 	}
-	return (nowS >= s.placer.avoidsUntilS || nowS >= i.gate.avoidUntilS) && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) &&
-		!slices.Contains(s.busy, i.gate)
+	avoided := nowS < s.placer.avoidsUntilS && nowS < i.gate.avoidUntilS
+	if s.last.avoided > 0 {
+		return avoided && s.serves(i) && !slices.ContainsFunc(s.tried, func(tried *instance) bool { return tried.gate == i.gate })
+	}
+	return !avoided && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
 }
 
 func (s *Search) serves(i *instance) bool {
@@ -356,6 +365,9 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	asked.heard, asked.heardAtS = load, nowS
 	if candidate.LastResort && refusal.Overload() {
 		asked.refused = refused{s.request.contextTokens(), nowS + refusedS}
+	}
+	if candidate.Avoided && refusal == fleet.Admitted {
+		asked.gate.avoidUntilS = 0
 	}
 	switch {
 	case candidate.Home && s.awaitsHome(refusal):

@@ -202,6 +202,9 @@ func (r *Reach) IsDown(gate Gate) bool {
 	return down
 }
 
+// IsSilent reports whether a gate is down for giving no reply, so that asking it would cost a whole wait.
+func (r *Reach) IsSilent(gate Gate) bool { return r.down[gate].silent }
+
 // DownS is how long a gate has been down with no reply at all. It is 0 for one that is up.
 func (r *Reach) DownS(gate Gate) float64 {
 	failed, down := r.down[gate]

@@ -1,0 +1,89 @@
+package attempt_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+var engineFull = attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}
+
+func TestARequestIsRefusedOnceEveryEngineHasSaidThatItIsFull(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSite(1+int(seed%8), seed)
+		r := s.begin(attempt.Spec{PromptTokens: 100})
+		gates := s.failAlways(r, engineFull, 0)
+		assert.Equal(t, attempt.Overloaded, r.End.Outcome)
+		assert.Zero(t, s.Reach.Down(), "no gate is shunned")
+		slices.Sort(gates)
+		assert.Len(t, gates, len(s.roster.Members))
+		assert.Equal(t, gates, slices.Compact(slices.Clone(gates)), "each is asked once")
+	}
+}
+
+func TestARequestFindsTheOneEngineThatIsNotFull(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newSite(32, seed)
+		r := s.begin(attempt.Spec{PromptTokens: 100})
+		var progress attempt.Progress
+		if moved := seed%2 == 1; moved {
+			progress = attempt.Progress{Model: &big, Tokens: 50}
+			s.reply(r, fleet.Admitted)
+			r.Advanced(s.nowS)
+			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, progress)
+		}
+		for r.State == attempt.Proposing && r.Gate.Name != "gate-5" {
+			s.reply(r, fleet.Admitted)
+			s.nowS += 0.003
+			r.Failed(s.nowS, engineFull, progress)
+		}
+		assert.Equal(t, attempt.Proposing, r.State, "seed %d", seed)
+	}
+}
+
+func TestFullEnginesDoNotUseUpTheTimeForAFirstToken(t *testing.T) {
+	s := newSite(32, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	for r.State == attempt.Proposing {
+		assert.LessOrEqual(t, s.nowS+r.Proposal.FirstLeftS, r.ArrivedS+r.Class.FirstTokenS(100), "its target still holds")
+		s.reply(r, fleet.Admitted)
+		s.nowS += 0.1
+		r.Failed(s.nowS, engineFull, attempt.Progress{})
+	}
+	assert.Equal(t, attempt.Withdrawing, r.State)
+	assert.Less(t, s.nowS-r.ArrivedS, 0.7)
+}
+
+// One gate of two was found stopping or stopped a moment ago, and is back. Now the other is stopping, or full.
+func TestAGateThatHasRestartedIsAskedBeforeARefusal(t *testing.T) {
+	stopping := attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
+	for name, c := range map[string]struct {
+		fail   func(s *site, r *attempt.Request)
+		silent bool
+	}{
+		"it was stopping": {func(s *site, r *attempt.Request) { r.Replied(s.nowS, &stopping) }, false},
+		"it had stopped":  {func(s *site, r *attempt.Request) { r.Unanswered(s.nowS, reach.DialRefused) }, false},
+		"it was silent":   {func(s *site, r *attempt.Request) { r.Unanswered(s.nowS, reach.NoReply) }, true},
+	} {
+		for _, other := range []attempt.Reply{stopping, {Refusal: fleet.RefusedBatch}} {
+			s := newSite(2, 1)
+			earlier := s.begin(attempt.Spec{PromptTokens: 100})
+			restarted := earlier.Gate
+			c.fail(s, earlier)
+			s.nowS += 0.3
+
+			r := s.begin(attempt.Spec{PromptTokens: 100})
+			require.NotEqual(t, restarted, r.Gate, name)
+			for r.State == attempt.Proposing && r.Gate != restarted {
+				r.Replied(s.nowS, &other)
+			}
+			assert.Equal(t, !c.silent || other.Draining, r.State == attempt.Proposing, name)
+		}
+	}
+}
