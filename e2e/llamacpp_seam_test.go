@@ -39,7 +39,7 @@ func TestLlamaCppProvesWhatItContinues(t *testing.T) {
 			_, err = engine.Models(t.Context())
 			require.NoError(t, err)
 
-			seams, err := engine.Seams(t.Context(), "tiny")
+			seams, err := engine.SeamProof("tiny").Try(t.Context())
 			require.NoError(t, err)
 			assert.Equal(t, test.want, seams.Default)
 			assert.Equal(t, test.want, seams.On)

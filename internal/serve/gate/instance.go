@@ -29,6 +29,7 @@ type instance struct {
 	contextTokens int
 	// proved is what the engine has been seen to do. Only probe writes it.
 	proved atomic.Pointer[proofs]
+	prover prover
 	// callsAfterText is the one proof that comes from serving, and so from runs.
 	callsAfterText atomic.Bool
 	// classesChanged has the next probe look for their adapters.
@@ -135,7 +136,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	if in.state.Up() && !propose.Suits(&in.spec) {
 		return nil, reply
 	}
-	if in.state.Up() && propose.Generated > 0 && !in.proved.Load().takesMoved(propose.LastResort) {
+	if in.state.Up() && propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort) {
 		reply.Load = in.account.Load()
 		return nil, reply
 	}

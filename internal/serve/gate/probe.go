@@ -40,7 +40,7 @@ func (in *instance) probe(identify bool) {
 	var model upstream.Model
 	var adapters []string
 	var err error
-	identify = in.classesChanged.Swap(false) || identify || in.gate.Observed == nil && in.proved.Load().pending()
+	identify = in.classesChanged.Swap(false) || identify || in.gate.Observed == nil && in.proving()
 	if identify {
 		model, adapters, err = in.checkModel(ctx)
 	}
@@ -48,7 +48,7 @@ func (in *instance) probe(identify bool) {
 		err = in.engine.Health(ctx)
 	}
 	if err != nil {
-		in.forgetProofs()
+		in.forgetProofs("")
 	} else if identify && in.gate.Observed == nil {
 		adapters = in.prove(ctx, model.Name, adapters)
 	}

@@ -5,66 +5,129 @@ import (
 	"errors"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
-// proofs are what an engine has been seen to do, on the path that serves clients.
+// proofs are what an engine has been seen to do with one model, on the path that serves clients.
 type proofs struct {
+	model    string
 	seams    chat.Seams
 	adapters chat.AdapterNaming
-	// seamOf and adaptersOf name the model that each was found for. They are empty while it is still to be found.
-	seamOf, adaptersOf string
+	// seamsKnown and adaptersKnown are set once there is nothing more to find.
+	seamsKnown, adaptersKnown bool
 	// failures counts the proofs of the seam that the engine has answered with an error other than a refusal.
 	failures int
+	// begunS is when they were first asked for, on the awake clock.
+	begunS float64
 }
 
-// maxProofFailures are taken for an engine's last word. Some give a 500 for a message that their template cannot continue.
-const maxProofFailures = 3
+const (
+	// maxProofFailures are taken for an engine's last word. Some give a 500 for a message that their template cannot continue.
+	maxProofFailures = 3
+	// proofTryS ends one try, in case a request was lost. The next goes on from there.
+	proofTryS = 30.0
+	// proofWaitS is how long moved answers wait for a proof. It leaves a router time to use a last resort before it gives up.
+	proofWaitS = 15.0
+)
 
 // pending reports whether it is not yet known if the engine continues a message, and asking again soon should tell.
-func (p *proofs) pending() bool { return p.seamOf == "" && p.failures < maxProofFailures }
+func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofFailures }
 
 // takesMoved reports whether the engine should get an answer that has begun. One that cannot continue it would
-// have to write the same text again, so others are tried first. While that is unknown, the answer had better wait.
-func (p *proofs) takesMoved(lastResort bool) bool {
-	return !p.pending() && (lastResort || p.seams.Default.Text)
+// have to write the same text again, so others are tried first. While that is unknown, the answer had better wait a little.
+func (p *proofs) takesMoved(nowS float64, lastResort bool) bool {
+	waits := p.pending() && nowS-p.begunS < proofWaitS
+	return !waits && (lastResort || p.seams.Default.Text)
+}
+
+// prover runs an engine's proofs beside its probes, since on a slow engine they outlast one. Only probe uses it.
+type prover struct {
+	seams *upstream.SeamProof
+	// result is that of the try under way, which stop ends. It is nil between tries.
+	result chan proofs
+	stop   context.CancelFunc
 }
 
 // forgetProofs has them found again, since an engine that has failed may come back with another template or build.
-func (in *instance) forgetProofs() {
-	proved := *in.proved.Load()
-	proved.seamOf, proved.adaptersOf, proved.failures = "", "", 0
-	in.proved.Store(&proved)
+func (in *instance) forgetProofs(model string) {
+	if in.prover.result != nil {
+		in.prover.stop()
+	}
+	in.prover = prover{seams: in.engine.SeamProof(model)}
+	in.callsAfterText.Store(false)
+	// A run that was already accepted still needs its adapter's name.
+	in.proved.Store(&proofs{model: model, adapters: in.proved.Load().adapters, begunS: in.gate.Strain.AwakeS()})
 }
 
+// proving reports whether the next probe has a proof to start or to collect.
+func (in *instance) proving() bool { return in.proved.Load().pending() || in.prover.result != nil }
+
 // prove finds out what is not yet known, and returns those of the listed adapters that the engine may be given.
+// It waits for a try that it starts, until ctx ends, so that a quick engine comes up with its proofs.
 func (in *instance) prove(ctx context.Context, model string, adapters []string) []string {
-	proved := *in.proved.Load()
-	var err error
-	if proved.seamOf != model {
-		in.callsAfterText.Store(false)
-		proved.seams, err = in.engine.Seams(ctx, model)
-		proved.seamOf = ""
-		if err == nil {
-			proved.seamOf, proved.failures = model, 0
-		} else if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() {
-			proved.failures++
-		}
-		if err == nil && !proved.seams.Default.Text {
-			in.gate.Log.Warn("an engine is not seen to continue a chat message, so answers that move to it start again", "engine", in.name())
+	if in.proved.Load().model != model {
+		in.forgetProofs(model)
+	}
+	select {
+	case found := <-in.prover.result:
+		in.adopt(found)
+	default:
+	}
+	known := in.proved.Load()
+	if in.prover.result == nil && (!known.seamsKnown || len(adapters) > 0 && !known.adaptersKnown) {
+		in.startTry(*known, adapters)
+		select {
+		case found := <-in.prover.result:
+			in.adopt(found)
+		case <-ctx.Done():
 		}
 	}
-	if len(adapters) > 0 && proved.adaptersOf != model {
-		proved.adapters, err = in.engine.AdapterNaming(ctx, model, adapters[0])
-		if err == nil {
-			proved.adaptersOf = model
-		}
-		if err == nil && proved.adapters == chat.AdapterUnproved {
-			in.gate.Log.Warn("an engine lists adapters but is not seen to apply them, so it gets none of their requests", "engine", in.name())
-		}
-	}
-	in.proved.Store(&proved)
-	if proved.adapters == chat.AdapterUnproved {
+	if known = in.proved.Load(); !known.adaptersKnown || known.adapters == chat.AdapterUnproved {
 		return nil
 	}
 	return adapters
+}
+
+func (in *instance) adopt(found proofs) {
+	in.prover.result = nil
+	in.proved.Store(&found)
+}
+
+func (in *instance) startTry(known proofs, adapters []string) {
+	ctx, stop := in.gate.Strain.WithTimeout(in.gate.life, proofTryS)
+	seams, result := in.prover.seams, make(chan proofs, 1)
+	in.prover.result, in.prover.stop = result, stop
+	go func() {
+		defer stop()
+		if !known.seamsKnown {
+			in.proveSeams(ctx, &known, seams)
+		}
+		if len(adapters) > 0 && !known.adaptersKnown {
+			in.proveAdapter(ctx, &known, adapters[0])
+		}
+		result <- known
+	}()
+}
+
+func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstream.SeamProof) {
+	var err error
+	known.seams, err = proof.Try(ctx)
+	known.seamsKnown = err == nil
+	if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() {
+		known.failures++
+	}
+	if err == nil && !known.seams.Default.Text {
+		in.gate.Log.Warn("an engine is not seen to continue a chat message, so answers that move to it start again", "engine", in.name())
+	}
+}
+
+func (in *instance) proveAdapter(ctx context.Context, known *proofs, adapter string) {
+	naming, err := in.engine.AdapterNaming(ctx, known.model, adapter)
+	if err != nil {
+		return
+	}
+	known.adapters, known.adaptersKnown = naming, true
+	if naming == chat.AdapterUnproved {
+		in.gate.Log.Warn("an engine lists adapters but is not seen to apply them, so it gets none of their requests", "engine", in.name())
+	}
 }

@@ -4,8 +4,11 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/health"
 )
 
 func TestAMovedAnswerWaitsForAnEngineThatIsNotYetProved(t *testing.T) {
@@ -25,6 +28,26 @@ func TestAMovedAnswerWaitsForAnEngineThatIsNotYetProved(t *testing.T) {
 		}
 		r.engine.down.Store(true)
 		ready.Store(true)
+		return reset
+	})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	assert.EqualValues(t, 2, s.runs.Load(), "no run wrote the answer afresh")
+}
+
+func TestAnEngineWhoseProofOutlastsAProbeStillTakesMovedAnswers(t *testing.T) {
+	const firstToken = time.Duration(health.CheckTimeoutS*float64(time.Second)) / 6 // a proof has more requests than that
+	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
+		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("X-Request-Id") == "" {
+				time.Sleep(firstToken)
+			}
+			m.large.chat(w, r)
+		}))
+	}})
+	s.setScript(func(r run, k int) step {
+		if r.number > 1 || k < 5 {
+			return emit
+		}
 		return reset
 	})
 	s.send(ask{}).requireWhole(t, answerTokens)

@@ -3,16 +3,29 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// Seams finds out how the engine continues a message. It goes by a few requests for one token each, and the lengths that the engine
+// SeamProof finds out how an engine continues a message. It goes by a few requests for one token each, and the lengths that the engine
 // gives for their prompts. What an engine renders on request counts only if it has that length: vLLM serves gpt-oss by another renderer.
-// With an error, what could not be found out is false, and asking later may tell more.
-func (e *Engine) Seams(ctx context.Context, model string) (seams chat.Seams, err error) {
-	probe := seamProbe{engine: e, model: model, found: map[shape]chat.Seam{}}
+type SeamProof struct {
+	engine *Engine
+	model  string
+	// answered holds each request's sample, so that a slow or busy engine is not asked twice.
+	answered map[string]sample
+}
+
+// SeamProof returns a proof that has asked nothing yet. It is not safe for concurrent use.
+func (e *Engine) SeamProof(model string) *SeamProof {
+	return &SeamProof{engine: e, model: model, answered: map[string]sample{}}
+}
+
+// Try goes on with the proof. With an error, what could not be found out is false, and a later try may tell more.
+func (s *SeamProof) Try(ctx context.Context) (seams chat.Seams, err error) {
+	probe := seamProbe{SeamProof: s, found: map[shape]chat.Seam{}}
 	var defaultInBlock, onInBlock bool
 	seams.Default, defaultInBlock = probe.find(ctx, nil)
 	answered := probe.accepted
@@ -32,11 +45,10 @@ func (e *Engine) Seams(ctx context.Context, model string) (seams chat.Seams, err
 	return seams, probe.err
 }
 
-// seamProbe keeps the first error of its requests, and sends none after it.
+// seamProbe is one try. It keeps the first error of its requests, and sends none after it.
 type seamProbe struct {
-	engine *Engine
-	model  string
-	err    error
+	*SeamProof
+	err error
 	// thinking, if set, is the template's switch in each request.
 	thinking *bool
 	// accepted is whether the engine took the plain question with that switch.
@@ -136,10 +148,16 @@ func (p *seamProbe) serve(ctx context.Context, last fields, continued bool) samp
 	return p.send(ctx, p.request(last, continued))
 }
 
-func (p *seamProbe) send(ctx context.Context, request fields) (got sample) {
+func (p *seamProbe) send(ctx context.Context, request fields) sample {
+	key := fmt.Sprint(request) // maps print in the order of their keys
+	got, known := p.answered[key]
+	if known || p.err != nil {
+		return got
+	}
+	request["max_tokens"] = 1
+	got, p.err = p.engine.sample(ctx, chat.Chat, request)
 	if p.err == nil {
-		request["max_tokens"] = 1
-		got, p.err = p.engine.sample(ctx, chat.Chat, request)
+		p.answered[key] = got
 	}
 	return got
 }

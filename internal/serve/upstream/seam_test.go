@@ -113,7 +113,7 @@ func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
 		"text inside a thinking block":           {appending(false), appending(false), chat.Seam{}},
 		"a block that can be switched off":       {appending(true), nil, chat.Seam{Text: true, ThinkingOff: true}},
 	} {
-		seams, err := serve(t, rendering(test.served, test.shown)).Seams(t.Context(), "m")
+		seams, err := serve(t, rendering(test.served, test.shown)).SeamProof("m").Try(t.Context())
 		require.NoError(t, err, name)
 		assert.Equal(t, test.want, seams.Default, name)
 	}
@@ -130,7 +130,7 @@ func TestEachSettingOfThinkingHasItsOwnProof(t *testing.T) {
 		}
 		return opening + opens + request.Get("messages.1.content").Str
 	}
-	seams, err := serve(t, rendering(whenAsked, nil)).Seams(t.Context(), "m")
+	seams, err := serve(t, rendering(whenAsked, nil)).SeamProof("m").Try(t.Context())
 	require.NoError(t, err)
 	off := chat.Seam{Text: true, ThinkingOff: true}
 	assert.Equal(t, chat.Seams{Default: chat.Seam{Text: true}, On: off, Off: off}, seams)
@@ -147,7 +147,7 @@ func TestAProofSeesHowTheRestOfTheTextComes(t *testing.T) {
 			request := gjson.ParseBytes(body)
 			fmt.Fprintf(w, `data: {"choices":[{"delta":{%s}}],"usage":{"prompt_tokens":%d}}`+"\n\n",
 				delta(request.Get("messages.1.content").Str), len(token.FindAllString(plain(request), -1)))
-		}).Seams(t.Context(), "m")
+		}).SeamProof("m").Try(t.Context())
 		require.NoError(t, err)
 		assert.Equal(t, want, seams.Default)
 	}
@@ -162,7 +162,7 @@ func TestABrokenConnectionDoesNotEndAProof(t *testing.T) {
 		}
 		reply(http.StatusBadRequest, "no")(w, r)
 	})
-	_, err := engine.Seams(t.Context(), "m")
+	_, err := engine.SeamProof("m").Try(t.Context())
 	assert.NoError(t, err)
 	asked.Store(-1) // the transport itself sends again once, if a kept connection breaks
 	_, err = engine.AdapterNaming(t.Context(), "m", "sql")
@@ -172,7 +172,7 @@ func TestABrokenConnectionDoesNotEndAProof(t *testing.T) {
 func TestABusyEngineHasProvedNothingYet(t *testing.T) {
 	for status, later := range map[int]bool{429: true, 500: true, 503: true, 400: false, 404: false} {
 		engine := serve(t, reply(status, "no"))
-		seam, err := engine.Seams(t.Context(), "m")
+		seam, err := engine.SeamProof("m").Try(t.Context())
 		assert.Zero(t, seam)
 		assert.Equal(t, later, err != nil, status)
 		naming, err := engine.AdapterNaming(t.Context(), "m", "sql")
@@ -218,4 +218,26 @@ func TestAnAdapterIsUsedOnlyByANameThatTheEngineHeeds(t *testing.T) {
 		require.NoError(t, err, name)
 		assert.Equal(t, test.want, naming, name)
 	}
+}
+
+func TestAProofGoesOnFromWhereABusyEngineStoppedIt(t *testing.T) {
+	template := rendering(transformers("", func(_, content string) string { return content }), nil)
+	want, err := serve(t, template).SeamProof("m").Try(t.Context())
+	require.NoError(t, err)
+	require.True(t, want.Default.Text)
+
+	var asked atomic.Int32
+	proof := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/tokenize" && asked.Add(1)%3 == 0 {
+			reply(http.StatusTooManyRequests, "busy")(w, r)
+			return
+		}
+		template(w, r)
+	}).SeamProof("m")
+	got, err := proof.Try(t.Context())
+	for tries := 1; err != nil && tries < 24; tries++ {
+		got, err = proof.Try(t.Context())
+	}
+	require.NoError(t, err)
+	assert.Equal(t, want, got)
 }
