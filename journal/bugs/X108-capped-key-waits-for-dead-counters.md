@@ -8,6 +8,6 @@
 
 **Fix.** It passes over them.
 
-**Tests.** `TestACappedKeyAsksNoGateThatIsKnownToBeDown` (`serve/router`).
+**Tests.** `TestACappedKeyDoesNotWaitForCountersThatAreKnownToBeDown` (`serve/router`).
 
 **Cost.** None.

@@ -5,3 +5,13 @@ func (rt *Router) Surveyed() (surveyed bool) {
 	rt.decide(func(nowS float64) { surveyed = rt.core.Survey(nowS) == nil })
 	return surveyed
 }
+
+// Counters names the gates that rank best for counting an API key's places.
+func (rt *Router) Counters(apiKeyName string, count int) (names []string) {
+	rt.decide(func(float64) {
+		for _, gate := range rt.core.Registrars.Ranked([]byte(apiKeyName), count) {
+			names = append(names, gate.Name)
+		}
+	})
+	return names
+}
