@@ -34,6 +34,7 @@ func newRoot() *cobra.Command {
 		&cobra.Group{ID: groupSimulate, Title: "Simulate:"},
 	)
 	root.AddCommand(commands()...)
+	readDecimals(root)
 	return root
 }
 

@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -45,6 +46,8 @@ type Key struct {
 	// running is shared by every version of the key, so that a reload does not reset it.
 	running  *atomic.Int64
 	standing Standing
+	// uncapped is set if the key has no cap, and is shared by its versions until one has.
+	uncapped *spell
 }
 
 // NewKey makes a key and its secret, which is not kept anywhere.
@@ -58,6 +61,15 @@ func Hash(secret string) string {
 	sum := sha256.Sum256([]byte(secret))
 	return hex.EncodeToString(sum[:])
 }
+
+// spell is a time that comes to an end.
+type spell struct {
+	ctx context.Context
+	end context.CancelFunc
+}
+
+// AfterCapped calls do, in its own goroutine, once a reload has given a cap to this key. It must have none, and come from a Keyring.
+func (k *Key) AfterCapped(do func()) (stop func() bool) { return context.AfterFunc(k.uncapped.ctx, do) }
 
 // Acquire counts a request against the cap, in this process only, and reports
 // false if there is no room. The key must come from a Keyring. After true, call Release.

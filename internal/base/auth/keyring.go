@@ -29,6 +29,7 @@ type Keyring struct {
 
 	reloading sync.Mutex
 	running   map[string]*atomic.Int64
+	uncapped  map[string]*spell
 	loaded    os.FileInfo
 
 	// These are read without the lock, which a hung disk may hold.
@@ -38,7 +39,7 @@ type Keyring struct {
 
 // Open loads a credentials file.
 func Open(path string) (*Keyring, error) {
-	ring := &Keyring{path: path}
+	ring := &Keyring{path: path, uncapped: map[string]*spell{}}
 	if _, err := ring.Reload(); err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func New(keys ...Key) (*Keyring, error) {
 	if err := normalizeAll(keys); err != nil {
 		return nil, err
 	}
-	ring := &Keyring{}
+	ring := &Keyring{uncapped: map[string]*spell{}}
 	ring.install(keys)
 	return ring, nil
 }
@@ -65,10 +66,27 @@ func (k *Keyring) install(keys []Key) {
 		if key.running == nil {
 			key.running = new(atomic.Int64)
 		}
+		key.uncapped = k.spellOf(&key)
 		byHash[key.SHA256], running[key.Name] = &key, key.running
 	}
 	k.running = running
 	k.byHash.Store(&byHash)
+}
+
+// spellOf begins, goes on with or ends a key's time without a cap. A key that is removed keeps its own, since it may come back.
+func (k *Keyring) spellOf(key *Key) *spell {
+	current := k.uncapped[key.Name]
+	switch {
+	case key.MaxConcurrent == 0 && current == nil:
+		current = new(spell)
+		current.ctx, current.end = context.WithCancel(context.Background())
+		k.uncapped[key.Name] = current
+	case key.MaxConcurrent > 0 && current != nil:
+		current.end()
+		delete(k.uncapped, key.Name)
+		return nil
+	}
+	return current
 }
 
 // Digest is the same for files that have the same keys, in any order.

@@ -212,6 +212,19 @@ func TestWhatEachKindOfRequestGets(t *testing.T) {
 	}
 }
 
+func TestAnUnfinishedHeaderBlockHasTenSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := connect(t, false, readThenAnswer)
+		p.ask(1, true)
+		time.Sleep(time.Minute)
+		assert.Equal(t, "200 end", p.heard())
+		require.NoError(t, p.WriteHeaders(http2.HeadersFrameParam{StreamID: 3, BlockFragment: []byte{0x83}}))
+		began := time.Now()
+		<-p.ended
+		assert.InDelta(t, 10, time.Since(began).Seconds(), 2)
+	})
+}
+
 func TestAnEarlyAnswerIsNotResetWhileItsBodyArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := connect(t, false, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", http.StatusUnauthorized) })

@@ -34,13 +34,28 @@ func (c *conn) readAll() error {
 	reader.SetMaxReadFrameSize(frameBytes)
 	reader.SetReuseFrames()
 	for first := true; err == nil; first = false {
-		frame, readErr := reader.ReadFrame()
+		frame, readErr := c.readFrame(reader)
 		if _, isSettings := frame.(*http2.SettingsFrame); first && !isSettings {
 			return errProtocol
 		}
 		err = c.handleFrame(frame, readErr, first)
 	}
 	return err
+}
+
+// readFrame gives a request's headers the time that they have on HTTP/1. Until their end, nothing else can be read.
+func (c *conn) readFrame(reader *http2.Framer) (http2.Frame, error) {
+	header, err := reader.ReadFrameHeader()
+	if err != nil {
+		return nil, err
+	}
+	if header.Type == http2.FrameHeaders {
+		late := time.AfterFunc(c.server.ReadHeaderTimeout, func() {
+			_ = c.socket.SetReadDeadline(time.Now()) // the read reports a closed connection
+		})
+		defer late.Stop()
+	}
+	return reader.ReadFrameForHeader(header)
 }
 
 // handleFrame takes a frame, or the error that reading it gave. It returns only errors that end the connection.

@@ -32,6 +32,9 @@ func DecodeYAML(raw io.Reader, into any) error {
 	if err := decoder.Decode(into); err != nil {
 		return explain(err, text)
 	}
+	if err := checkNumbers(text, into); err != nil {
+		return err
+	}
 	for {
 		var more any
 		if err := decoder.Decode(&more); errors.Is(err, io.EOF) {

@@ -45,3 +45,22 @@ func TestDocumentMarkersAroundOneDocumentAreFine(t *testing.T) {
 	require.NoError(t, DecodeYAML(strings.NewReader("---\nrate: 2.5\n---\n"), &got))
 	assert.Equal(t, 2.5, got.Rate)
 }
+
+func TestNoNumberIsSilentlyMisread(t *testing.T) {
+	type numbers struct {
+		Name   string         `yaml:"name"`
+		Rate   float64        `yaml:"rate"`
+		Counts map[string]int `yaml:"counts"`
+	}
+	for text, want := range map[string]string{
+		"name: a\nrate: 01200":       "line 2: a number that begins with 0",
+		"counts: {a: -0_10}":         "line 1: a number that begins with 0",
+		"rate: 0.5\ncounts: {a: .5}": "line 2: expected a whole number",
+		"counts: {a: 5e-1}":          "line 1: expected a whole number",
+	} {
+		assert.ErrorContains(t, DecodeYAML(strings.NewReader(text), &numbers{}), want, text)
+	}
+	var got numbers
+	require.NoError(t, DecodeYAML(strings.NewReader("name: 010\nrate: 0.5\ncounts: {010: 2.0, b: 007, c: 1e3, d: 09}"), &got))
+	assert.Equal(t, numbers{Name: "010", Rate: 0.5, Counts: map[string]int{"010": 2, "b": 7, "c": 1000, "d": 9}}, got)
+}

@@ -65,6 +65,10 @@ func readLogRow(t *table) (row Arrival, choices int) {
 	if t.text(logOutcome) == "" {
 		t.fail(logOutcome, "there: the row is cut short")
 	}
+	outcome := requestlog.Outcome(t.text(logOutcome))
+	if t.text(columnClass) == "" && (outcome == requestlog.Refused || outcome == requestlog.Failed) { // its body was never read
+		return Arrival{}, 0
+	}
 	row = readArrival(t, 0, math.MaxUint32) // A client chooses these, and its one row must not spoil the log.
 	row.AtS, row.Router = t.number(columnAt), AnyRouter
 	readTraits(t, &row, 0)

@@ -85,6 +85,14 @@ func TestALogThatAnUpgradedRouterGoesOnWithIsReadWhole(t *testing.T) {
 	}, arrivalsOf(t, logs))
 }
 
+func TestARequestThatWasNeverReadIsNotReplayed(t *testing.T) {
+	unread := "1,2027-01-15T08:00:01.000Z,1800000001.000,b,shop,,,,0,0,,,,,,0.000,"
+	logs, err := ReadLogs(t.Context(), nil, saved(t, []byte(firstColumns+unread+"refused,busy,0\n"+unread+"failed,interrupted,0\n")))
+	require.NoError(t, err)
+	defer logs.Close()
+	assert.Len(t, arrivalsOf(t, logs), 1)
+}
+
 func TestShuffledLogsGiveEachRequestOnceAndInOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var want []Arrival

@@ -225,6 +225,8 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		g.contexts.add(g.Clock.NowS(), message)
 	case *gatelink.Lease:
 		g.leases.serve(stream, message)
+	case *gatelink.Watch:
+		g.serveWatch(stream, message)
 	case *gatelink.Ping:
 		_ = stream.Send(message)
 	}

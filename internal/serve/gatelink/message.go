@@ -6,6 +6,7 @@
 //	Attach   → Attached, then Events... or Failure
 //	Claim    → Claimed, unless its verb gets no vote
 //	Lease    → Leased
+//	Watch    → Watch, then the stream's end
 //	Ping     → Ping
 //	Query    → Found
 //	Entry
@@ -35,7 +36,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
-	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](),
+	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
 }
 
 type kind byte
@@ -114,6 +115,12 @@ type Lease struct {
 
 // Leased answers a Lease.
 type Leased struct{ OK bool }
+
+// Watch asks a gate to keep the stream open for as long as a run goes on with no reader.
+type Watch struct {
+	Run attempt.RunID
+	Key attempt.Key
+}
 
 // Ping shows that a gate answers.
 type Ping struct{}

@@ -49,6 +49,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	c, err := rt.newCall(client, id, charge)
 	if err != nil {
 		rt.turnDown(client, err)
+		rt.recordUnread(id, charge, err)
 		return
 	}
 	if r.URL.Path == dialect.CountPath { // by the router's estimate, since no instance should be woken for a count

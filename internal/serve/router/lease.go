@@ -20,18 +20,24 @@ const (
 	renewS = 0.5
 	// settleS lets a place that a request has just given back reach the gates that count it.
 	settleS = 0.02
+	// longestOrphanS is longer than any gate keeps a run that nobody reads. It frees the place if the gate falls silent.
+	longestOrphanS = 15.0
 )
 
 // enter takes a place under the API key's cap, if it has one, and reports
 // whether there was room. A limit of 0 takes a place regardless.
 // If no gate answers, this router counts alone until one does.
 func (c *call) enter(limit int) bool {
-	if c.apiKey.MaxConcurrent == 0 || c.releasePlace != nil {
+	if c.releasePlace != nil {
 		return true
 	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	l := &lease{rt: c.rt, name: c.apiKey.Name, streams: map[reach.Gate]*gatelink.Stream{}}
-	counted, full := l.take(ctx, limit)
+	if c.apiKey.MaxConcurrent == 0 {
+		c.enterOnceCapped()
+		return true
+	}
+	ctx, cancel := context.WithCancel(c.rt.life) // the place may outlast the request
+	l := c.newLease()
+	counted, full := l.take(c.ctx, limit)
 	alone := !counted && !full && c.apiKey.Acquire()
 	release := func() {
 		cancel()
@@ -45,13 +51,39 @@ func (c *call) enter(limit int) bool {
 		return false
 	}
 	c.releasePlace = release
-	go func() {
-		defer l.close()
-		for l.rt.Clock.Sleep(ctx, renewS) {
-			l.take(ctx, 0)
-		}
-	}()
+	go l.renew(ctx)
 	return true
+}
+
+// enterOnceCapped takes a place if the API key is given a cap while the request runs.
+func (c *call) enterOnceCapped() {
+	stop := c.apiKey.AfterCapped(func() {
+		l := c.newLease()
+		l.take(c.ctx, 0)
+		l.renew(c.ctx)
+	})
+	c.releasePlace = func() { stop() }
+}
+
+// leaveWithRun is leave for a request whose client has gone. A run with an idempotency key goes on for a while, in case
+// the client comes back. So its place is kept until the run has stopped, or a repeat reads it and has a place of its own.
+func (c *call) leaveWithRun(gate reach.Gate) {
+	if !c.Keyed() || c.apiKey.MaxConcurrent == 0 || c.releasePlace == nil {
+		return
+	}
+	rt, release, watch := c.rt, c.releasePlace, &gatelink.Watch{Run: c.Source.Run, Key: c.Key}
+	c.releasePlace = nil
+	go func() {
+		defer release()
+		ctx, cancel := rt.Strain.WithTimeout(rt.life, longestOrphanS)
+		defer cancel()
+		stream, err := rt.links.Call(ctx, gate, watch, new(gatelink.Watch))
+		if err != nil {
+			return
+		}
+		context.AfterFunc(ctx, stream.Close)
+		stream.Wait()
+	}()
 }
 
 // leave gives the place back.
@@ -69,6 +101,18 @@ type lease struct {
 
 	mu      sync.Mutex
 	streams map[reach.Gate]*gatelink.Stream
+}
+
+func (c *call) newLease() *lease {
+	return &lease{rt: c.rt, name: c.apiKey.Name, streams: map[reach.Gate]*gatelink.Stream{}}
+}
+
+// renew keeps the place counted until ctx ends.
+func (l *lease) renew(ctx context.Context) {
+	defer l.close()
+	for l.rt.Clock.Sleep(ctx, renewS) {
+		l.take(ctx, 0)
+	}
 }
 
 // take has the place counted at the present counters. It asks in their order of

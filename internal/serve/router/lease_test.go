@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
+	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
 
 // Every gate dies and comes back empty, in turn, while one request holds the key's only place.
@@ -59,4 +62,64 @@ func TestACappedKeyAsksNoGateThatIsKnownToBeDown(t *testing.T) {
 	sentS := s.clock.NowS()
 	s.send(ask{tenant: 1}).requireWhole(t, answerTokens)
 	assert.Less(t, s.clock.NowS()-sentS, 4*reach.PromptS, "it would wait for at least five")
+}
+
+func TestAnAbandonedRunKeepsItsPlaceUntilItStops(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 0.5, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	s.setScript(func(r run, _ int) step {
+		s.clock.Sleep(r.Context(), 0.02)
+		return emit
+	})
+	s.send(ask{tenant: 1, key: "left", extra: map[string]any{"length": 1_000_000}}).readTo(1).Body.Close()
+	<-s.routers[0].rows
+	s.await("a place", func() bool { return s.send(ask{tenant: 1, router: 1}).readAll().done })
+	assert.EqualValues(t, 1, s.machines[0].large.peak.Load(), "runs at once")
+}
+
+func TestARepeatTakesOverTheAbandonedPlace(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	release := s.holdAll()
+	s.send(ask{tenant: 1, key: "left"}).readTo(1).Body.Close()
+	<-s.routers[0].rows
+	leftS := s.clock.NowS()
+	repeat := s.send(ask{tenant: 1, key: "left"})
+	release()
+	repeat.requireWhole(t, answerTokens)
+	s.await("a place", func() bool { return s.send(ask{tenant: 1}).readAll().done })
+	assert.Less(t, s.clock.NowS()-leftS, 2.0, "an abandoned run has 3 s")
+}
+
+func TestANewCapCountsTheRequestsThatAreRunning(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2})
+	release := make(chan struct{})
+	s.setScript(func(r run, k int) step {
+		if r.number == 1 && k == 1 {
+			r.await(release)
+		}
+		return emit
+	})
+	running := s.send(ask{tenant: 1})
+	s.keys[1].MaxConcurrent = 1
+	for _, f := range s.routers {
+		require.NoError(t, auth.WriteFile(f.keysPath, s.keys...))
+		_, err := f.Keys.Reload()
+		require.NoError(t, err)
+	}
+	status := func() int { return s.send(ask{tenant: 1, router: 1}).readAll().StatusCode }
+	s.await("a refusal", func() bool { return status() == http.StatusTooManyRequests })
+	assert.Equal(t, http.StatusTooManyRequests, status())
+	close(release)
+	running.requireWhole(t, answerTokens)
+	s.await("the place", func() bool { return status() == http.StatusOK })
+}
+
+func TestARequestThatIsRefusedUnreadHasARow(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	s.announce(1, 1000, "")
+	refused := s.send(ask{tenant: 1})
+	require.Equal(t, http.StatusTooManyRequests, refused.StatusCode)
+	s.await("its row", func() bool { return len(s.routers[0].rows) > 0 })
+	row := <-s.routers[0].rows
+	assert.Equal(t, []any{refused.Header.Get(router.HeaderRequestID), "tenant-1", "", requestlog.Refused, fleet.RefusedKeyCap.String()},
+		[]any{row.RequestID, row.KeyName, row.Class, row.Outcome, row.Reason})
 }

@@ -87,6 +87,8 @@ type charge struct {
 	// fixedBytes is what the request holds besides the text of its answer.
 	fixedBytes int
 	counted    bool
+	// refusal is set if the request was turned away for want of room.
+	refusal fleet.Refusal
 }
 
 func (rt *Router) newCharge(key *auth.Key, header http.Header) *charge {
@@ -201,6 +203,7 @@ func (c *charge) refuse(w http.ResponseWriter, refusal fleet.Refusal) *chat.Erro
 }
 
 func (c *charge) refuseFor(w http.ResponseWriter, refusal fleet.Refusal, reason string) *chat.Error {
+	c.refusal = refusal
 	if c.header.Get(chat.HeaderLastEventID) != "" { // a refusal would say that no work has started
 		return chat.Interrupted("%s; repeat this one later", reason)
 	}

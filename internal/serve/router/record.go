@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 )
@@ -68,4 +69,20 @@ func (c *call) record(err *chat.Error) {
 	if rt.Finished != nil {
 		rt.Finished(row)
 	}
+}
+
+// recordUnread logs a request that had no room, and so was never read. Its row has no class and no lengths.
+func (rt *Router) recordUnread(id string, charge *charge, err *chat.Error) {
+	if charge.refusal == fleet.Admitted || rt.Finished == nil {
+		return
+	}
+	nowS := rt.Clock.NowS()
+	row := requestlog.Row{
+		Time: rt.Clock.UTC(), AtS: nowS, RequestID: id, KeyName: charge.key.Name, CommandID: rt.commandInForce(nowS),
+		Outcome: requestlog.Refused, Reason: charge.refusal.String(), NeverDowngrade: charge.key.NeverDowngrade,
+	}
+	if !err.Refusal() { // it resumes an answer
+		row.Outcome, row.Reason = requestlog.Failed, err.Code
+	}
+	rt.Finished(row)
 }

@@ -46,6 +46,7 @@ func (c *call) relay() func(nowS float64) {
 	case failure == nil && to.delivered:
 		return func(float64) { c.Finished() }
 	case failure == nil || c.ctx.Err() != nil || c.client.gone():
+		c.leaveWithRun(to.gate)
 		return nil
 	}
 	if failure.Cause != fleet.CauseRejected {

@@ -96,6 +96,7 @@ type machine struct {
 type front struct {
 	*router.Router
 	name, url string
+	keysPath  string
 	lag       *straintest.Lag
 	feed      *fakeFeed
 	metrics   *prometheus.Registry
@@ -214,10 +215,12 @@ func (m *machine) isolate() (heal func()) {
 func (s *site) addRouter(name string, roster *plan.Roster) {
 	n, err := node.NewStandalone(node.Flags{SourceAddress: s.network.Join(name).String(), LogLevel: "error"}, s.clock.Scale())
 	require.NoError(s.t, err)
-	keys, err := auth.New(s.keys...)
+	keysPath := filepath.Join(s.t.TempDir(), "credentials.yaml")
+	require.NoError(s.t, auth.WriteFile(keysPath, s.keys...))
+	keys, err := auth.Open(keysPath)
 	require.NoError(s.t, err)
 	f := &front{
-		name: name, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
+		name: name, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
 		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.clock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
