@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -255,6 +256,21 @@ func TestAVolunteerWhoseRecordIsAheadOfThePlanStandsIn(t *testing.T) {
 	s.apply(command.Entry{Cordon: &command.Cordon{Selector: "g1"}})
 	assert.Equal(t, loop.StandingIn, s.run(l, alone, 5))
 	assert.Equal(t, s.record.Agenda().Digest, s.held.Plan.Digest)
+}
+
+func TestALeaderThatWasRestoredInTheSameTermUndoesNothing(t *testing.T) {
+	s := newSite(t)
+	backup := s.record.Agenda().State
+	s.apply(command.Entry{Cordon: &command.Cordon{Selector: "g1"}})
+	s.run(newLoop(), leads(2), 1)
+	acknowledged := s.held.Plan.Digest
+	require.Equal(t, s.record.Agenda().Digest, acknowledged)
+	s.record = backup
+	s.run(newLoop(), alone, 5)
+	s.run(newLoop(), leads(3), 3)
+	knownbug.Expect(t, "D6", func(t knownbug.T) {
+		assert.Equal(t, acknowledged, s.held.Plan.Digest, "the cordon stays until a person decides")
+	})
 }
 
 func TestDeadNodesAreRememberedAcrossAnElection(t *testing.T) {
