@@ -35,6 +35,8 @@ type Proposal struct {
 	MaxTokens int
 	// Choices is the request's n. 0 means 1.
 	Choices int
+	// Prompts is how many a batch has. They share out the choices.
+	Prompts int `cbor:",omitempty"`
 	// Generated counts the tokens of a recovered answer that were already sent.
 	// They are prefilled again, on top of PromptTokens.
 	Generated int
@@ -332,7 +334,7 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 		a.presume(nowS)
 	}
 	a.observer.advance(nowS)
-	if t.stage == prefilling {
+	if t.stage == prefilling && !a.readsCopies(nowS, t) {
 		a.noteRead(nowS, t)
 		a.noteFirstToken(nowS, t)
 		a.beginDecoding(nowS, t)
@@ -363,7 +365,7 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 	if t.stage == prefilling {
 		a.recount(t, counted)
 	}
-	a.kvTokens += int(counted - t.promptTokens)
+	a.kvTokens += int(t.copies) * int(counted-t.promptTokens)
 	t.promptTokens, t.dueTokens, t.counted = counted, counted, true
 	if t.reuse != nil && t.reuse.context != nil {
 		t.reuse.context.Count(int(counted))
@@ -378,6 +380,9 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 
 // Finish frees the room of an answer that ended, or that its client stopped.
 func (a *Account) Finish(nowS float64, t *Ticket) {
+	if t.stage == prefilling && t.tokens > 0 { // its copies were read sooner than expected
+		a.beginDecoding(nowS, t)
+	}
 	if t.stage == decoding {
 		a.memory.finished(t)
 		a.observer.finished(t)

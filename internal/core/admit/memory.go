@@ -180,7 +180,7 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 		if span > 0 && (to == from || runs < unlikely && from >= doubtedTokens) {
 			return
 		}
-		tokens := float32(int(t.promptTokens) + int(t.sequences)*min(to, a.profile.ContextTokens))
+		tokens := float32(t.promptKVTokens() + int(t.sequences)*min(to, a.profile.ContextTokens))
 		f.mean[span] += runs * tokens
 		f.variance[span] += runs * (1 - runs) * tokens * tokens
 		f.most[span] += tokens

@@ -136,7 +136,7 @@ func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (
 // too long, a prompt that also had to queue would make the engine seem faster than it is.
 func (a *Account) recount(t *Ticket, counted int32) {
 	cached := min(int32(t.started.CachedTokens), counted)
-	likelyS := min(a.profile.PrefillSpanS(float64(cached), float64(counted+t.resumedAt)), float64(t.likelyS))
+	likelyS := min(a.profile.PrefillSpanS(float64(cached), float64(counted+t.resumedAt))+float64(t.copiesS), float64(t.likelyS))
 	a.add(t, -1)
 	a.observer.owedS += likelyS - float64(t.likelyS)
 	t.likelyS = float32(likelyS)

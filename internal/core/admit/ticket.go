@@ -31,7 +31,8 @@ type Ticket struct {
 	doubtful, counted, media bool
 	// silent is set while the engine is presumed to work on the request unseen, and wasSilent if it was before its last token too.
 	silent, wasSilent bool
-	sequences         int32
+	// copies is how many times the engine holds its prompt.
+	sequences, copies int32
 	// tokens counts those received, over all sequences. resumedAt is how many an earlier engine made.
 	tokens, resumedAt int32
 	// unseenSteps are presumed beyond the tokens received.
@@ -72,6 +73,8 @@ type Ticket struct {
 	serial uint64
 	// By prefilledByS its prompt is presumed done, even if no token shows it.
 	proposedS, prefilledByS float64
+	// copiesS is the part of likelyS that comes after its first token.
+	copiesS float32
 }
 
 // prefill is prompt work, by the profile.
@@ -129,6 +132,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		t.riskS = t.missS
 	}
 	t.likelyS = float32(a.profile.PrefillSpanS(float64(likelyCached), float64(likely+int(t.resumedAt))))
+	a.addCopies(&t, proposal, likely)
 	if proposal.Recovery && proposal.LastResort {
 		t.firstDueS = max(t.firstDueS, nowS+a.leastWaitS(&t))
 	}
@@ -166,7 +170,9 @@ func (t *Ticket) steps() int {
 }
 
 // kvTokens is the memory that the request holds now, or will once its prompt is done.
-func (t *Ticket) kvTokens() int { return int(t.promptTokens) + int(t.sequences)*t.generated() }
+func (t *Ticket) kvTokens() int { return t.promptKVTokens() + int(t.sequences)*t.generated() }
+
+func (t *Ticket) promptKVTokens() int { return int(t.copies) * int(t.promptTokens) }
 
 // slab hands out tickets that lie side by side in memory. None is ever reused.
 type slab []Ticket

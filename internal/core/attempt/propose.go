@@ -69,6 +69,9 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 	}
 	proposal.CountedTokens = r.progress.PromptTokens
 	proposal.Media, proposal.Tenant, proposal.Batch = r.Traits.Media, r.Tenant, r.Batch
+	if r.Batch {
+		proposal.Prompts = r.Prompts
+	}
 	if r.PromptTokens > proposal.PromptTokens {
 		proposal.WholeTokens = r.PromptTokens
 	}

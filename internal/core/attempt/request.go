@@ -66,6 +66,8 @@ type Spec struct {
 	PromptTokens, MaxTokens, Choices int
 	// Batch is set if PromptTokens is the sum of several prompts.
 	Batch bool
+	// Prompts is how many of them share out the choices.
+	Prompts int
 	// Chain names the prompt's prefixes.
 	Chain prefix.Chain
 	// Traits, Conversation, Returning and NeverDowngrade are place.Request's.

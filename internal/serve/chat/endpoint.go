@@ -133,3 +133,6 @@ func readTexts(value gjson.Result, name string) (read prompt, texts int, err *Er
 	}
 	return read, len(items), err
 }
+
+// Prompts counts the prompts that share out the choices.
+func (r *Request) Prompts() int { return max(r.prompts, 1) }

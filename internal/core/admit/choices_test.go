@@ -1,0 +1,59 @@
+package admit_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+var eightChoices = admit.Proposal{PromptTokens: 8000, MaxTokens: 50, Choices: 8}
+
+func TestEachChoicesPromptMustFitBesideTheRunningAnswers(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.start(shortPrompt, 20)
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(eightChoices))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 8000, MaxTokens: 50}))
+	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 200, MaxTokens: 50, Choices: 8}))
+
+	batch := eightChoices
+	batch.Batch, batch.Prompts = true, 8
+	assert.Equal(t, fleet.Admitted, r.refusal(batch), "its tokens are those of all eight prompts")
+	batch.Prompts = 2
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(batch))
+
+	cached := eightChoices
+	cached.Expect = r.expect
+	cached.Expect.Profile.CachedShare = 1
+	assert.Equal(t, fleet.Admitted, r.refusal(cached))
+}
+
+func TestAFirstTokenDoesNotShowThatEveryChoiceIsRead(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	ticket, _ := r.proposal(eightChoices)
+	require.True(t, r.Commit(r.nowS, ticket))
+	assert.GreaterOrEqual(t, r.Report(r.nowS).KVTokens, uint32(8*8000))
+	// The engine reads a copy in 0.65 s.
+	for read := 1; read < 8; read++ {
+		r.nowS += 0.65
+		r.Tokens(r.nowS, ticket, 4*read)
+		assert.Equal(t, fleet.RefusedPrefill, r.refusal(shortPrompt), "%d copies are read", read)
+	}
+	r.nowS++
+	r.Tokens(r.nowS, ticket, 8*90)
+	assert.Equal(t, fleet.Admitted, r.refusal(shortPrompt))
+	r.Counted(ticket, 7000)
+	r.Finish(r.nowS, ticket)
+	assert.Zero(t, r.Report(r.nowS).KVTokens)
+}
+
+func TestChoicesThatEndSoonerThanTheirCopiesWereExpectedToBeReadAreReported(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.start(eightChoices, 8*50)
+	r.Finish(r.nowS, r.running[0])
+	assert.Len(t, r.Report(r.nowS).Finished, 1)
+}
