@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -25,7 +26,7 @@ const (
 	// A new request goes on past engines that say they are full for fullShare of its first token's time, and past one in any case.
 	fullShare = 0.5
 	// maxStrikes stops a request that crashes engines or gates from going round the fleet. A strike is a run that it may have
-	// brought down. A run that gives stubTokens clears the earlier ones, but if its engine dies it must also have lasted soundRunS.
+	// brought down. A run that gives stubTokens clears the earlier ones, but those that left something dead only if it lasts soundRunS.
 	maxStrikes, stubTokens, soundRunS = 6, 4, 60.0
 	// maxQuickBreaks, each within quickBreakS of the last, stop a request that itself breaks the link, which others share.
 	maxQuickBreaks, quickBreakS = 32, 0.1
@@ -61,8 +62,10 @@ func (f *Failure) fate() Fate {
 type recovery struct {
 	// setbacks counts the runs since the last token.
 	setbacks int
-	// strikes counts toward maxStrikes, and deadEngines is how many of them left an engine dead.
+	// strikes and deadEngines count toward maxStrikes.
 	strikes, deadEngines int
+	// lostGates are those whose links failed under it. Only one that is still down counts: a network does the same to any request.
+	lostGates []reach.Gate
 	// errors and overloads count the runs that working engines turned down, and drops those since the
 	// last token that they broke off without a word.
 	errors, overloads, drops int
@@ -100,8 +103,11 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	cause := failure.Cause
 	stub := progress.Tokens-r.progress.Tokens < stubTokens
 	engineDied := cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent
-	if !stub && (!engineDied || nowS-r.nowS >= soundRunS) {
-		r.strikes, r.deadEngines = 0, 0
+	if !stub {
+		r.strikes = 0
+	}
+	if !stub && nowS-r.nowS >= soundRunS {
+		r.deadEngines, r.lostGates = 0, nil
 	}
 	r.nowS, r.progress, r.reservation, r.onTime, r.hailed = nowS, progress, nil, false, false
 	if cause == fleet.CauseErrored && failure.Explained {
@@ -182,7 +188,26 @@ func (r *Request) replace(cause fleet.Cause, fate Fate) {
 	default: // so that one broken engine does not use up every run while its gate probes it, and lost reservations do not spin
 		afterS = backOffS(r.setbacks)
 	}
+	lost := cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent
+	if lost && !slices.Contains(r.lostGates, r.Source.Gate) {
+		r.lostGates = append(r.lostGates, r.Source.Gate)
+	}
+	if dead := r.leftDead(); dead >= maxStrikes {
+		r.end(Failed, fmt.Sprintf("%d instances in a row died under the request (the last: %s)", dead, cause))
+		return
+	}
 	r.restart(max(afterS, r.yieldS()))
+}
+
+// leftDead counts the engines and machines that have died under the request.
+func (r *Request) leftDead() int {
+	dead := r.deadEngines
+	for _, gate := range r.lostGates {
+		if r.router.Reach.IsDown(gate) {
+			dead++
+		}
+	}
+	return dead
 }
 
 // backOffS is 0 after the first try, and then doubles.
