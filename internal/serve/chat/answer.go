@@ -42,6 +42,8 @@ type Settings struct {
 	// StreamUnsafe streams the tail instead of holding it back.
 	StreamUnsafe bool
 	Seam         Seam
+	// ContextTokens is the longest context by the engine's own word, or 0.
+	ContextTokens int
 }
 
 func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }

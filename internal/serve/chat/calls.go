@@ -29,6 +29,8 @@ type call struct {
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
 	tools     toolOffer
+	// cutChoices are those whose finish reason was changed to length.
+	cutChoices []int
 	// wroteText is set once the first choice of a fresh call has more than whitespace.
 	wroteText bool
 	// over is set once the rest of the engine's output is not wanted.
@@ -38,7 +40,8 @@ type call struct {
 
 func (a *Answer) beginFirstCall() {
 	from := a.from
-	thinking := from.thought() && blank(from.content())
+	// Whitespace alone is not continued. Nothing would show whether the reasoning that follows it is text.
+	thinking := a.request.Endpoint != Completions && blank(from.content())
 	switch {
 	case a.request.Endpoint == Embeddings:
 		a.begin(callUnstreamed, 0, 0)
@@ -106,6 +109,9 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		return a.afterRejection(told, cause)
 	}
 	switch {
+	case a.failure == nil && a.shortOfCap:
+		a.overlaps = maxOverlaps
+		a.beginText()
 	case a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
 		a.beginOthers()
 	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall):
@@ -123,6 +129,8 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 // afterRejection is Next for an engine that has blamed the request.
 func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 	switch {
+	case told.Code == CodePastContext && a.tokensHere == 0 && a.spareTokens > 0 && a.request.MaxTokens > 0: // the client's own cap may fit
+		a.spareTokens, a.failure = 0, nil
 	case told.Code == CodePastContext && a.tokensHere == 0: // a longer context may take it
 		return nil, cause
 	case told.Code == CodePastContext:

@@ -61,7 +61,7 @@ func (a *Answer) EngineBody() []byte {
 	if a.request.readsOnly {
 		body = appendMember(body, `"max_tokens"`, "0")
 	} else if a.request.MaxTokens > 0 {
-		body = appendMember(body, `"max_tokens"`, strconv.Itoa(min(a.request.MaxTokens-spent+a.overlapBytes, math.MaxInt32)))
+		body = appendMember(body, `"max_tokens"`, strconv.Itoa(min(a.request.MaxTokens-spent+a.spareTokens, math.MaxInt32)))
 	}
 	if continuing && a.request.MinTokens > spent {
 		body = appendMember(body, `"min_tokens"`, strconv.Itoa(a.request.MinTokens-spent))

@@ -48,8 +48,8 @@ func blank(text string) bool { return strings.TrimSpace(text) == "" }
 // newJoint is for a call that goes on from the end of the client's text.
 func (a *Answer) newJoint() joint {
 	text := string(a.text)
-	j := joint{given: text, echo: text, labels: blank(text)}
-	j.opened = blank(text) || a.request.Endpoint == Completions
+	j := joint{given: text, echo: text}
+	j.opened = a.request.Endpoint == Completions
 	j.seamStops = seamStops{stops: a.request.stops(), seamBytes: len(text)}
 	if a.settings.Seam.Trims {
 		j.echo = trimEnd(text)
@@ -89,6 +89,7 @@ func (a *Answer) join(c *chunk) (err error) {
 	if rest != first.content {
 		c.setContent(rest)
 	}
+	a.dropEarlyLength(c)
 	return nil
 }
 
@@ -104,14 +105,21 @@ func (a *Answer) relabel(c *chunk, first *item) (string, error) {
 	c.dropReasoning(first)
 	doubted := a.mislabels && !a.settings.Seam.Mislabels
 	answers := !blank(first.content) || first.beyondText
+	holds := doubted || a.request.Tools // a call would be in it as raw text
+	if holds && !answers && !first.finishes {
+		if err := a.dropHeldOverlap(c); err != nil {
+			return "", err
+		}
+	}
+	capped := a.pastOverlapAtCap()
 	switch {
 	case answers && a.relabelled:
 		failure := Failed("%v, so the end of the text is not part of it", errThoughtAgain)
 		failure.Final = true
 		return "", failure
-	case answers, doubted && (first.content != "" || first.cutOff || first.finishes && len(a.request.stops()) > 0):
+	case answers, doubted && (first.content != "" || first.cutOff || capped || first.finishes && len(a.request.stops()) > 0):
 		return "", errThoughtAgain
-	case (doubted || a.request.Tools) && !first.finishes: // a call would be in it as raw text
+	case holds && !first.finishes && !capped:
 		return "", nil
 	}
 	text := string(a.unchecked)
@@ -121,6 +129,19 @@ func (a *Answer) relabel(c *chunk, first *item) (string, error) {
 	}
 	a.relabelled = a.relabelled || text != ""
 	return text, nil
+}
+
+// dropHeldOverlap matches the overlap in text that is held back. Another word, or the cap, must end the call as it comes.
+func (a *Answer) dropHeldOverlap(c *chunk) error {
+	if a.expected == "" || len(a.unchecked) == 0 {
+		return nil
+	}
+	rest, err := a.dropExpected(c, a.dropEcho(string(a.unchecked)))
+	a.unchecked = append(a.unchecked[:0], rest...)
+	if rest == "" {
+		c.dropAllDetails(&c.items[0])
+	}
+	return err
 }
 
 // namesATool is true of every tool call, whatever its model's syntax.

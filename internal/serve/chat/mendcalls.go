@@ -24,7 +24,10 @@ func (a *Answer) mendToolCalls(c *chunk) error {
 				return err
 			}
 		}
-		if !item.finishes {
+		if item.finishes && slices.Contains(a.cutChoices, item.index) { // a repeated reason must not undo the verdict
+			c.setFinish(item, "length")
+		}
+		if !item.finishes || a.finished[item.index] {
 			continue
 		}
 		judge := a.judgeNoCall
@@ -47,11 +50,17 @@ func (a *Answer) judgeNoCall(c *chunk, of *item) error {
 	switch {
 	case a.request.stopsAt(cmp.Or(choice.Get("stop_reason").Str, of.matched)):
 	case a.atCap(of.index):
-		c.setFinish(of, "length")
+		a.finishCut(c, of)
 	default:
 		return Failed("the model called no tool, and tool_choice requires a call")
 	}
 	return nil
+}
+
+// finishCut says that a choice was cut short, where its engine has not.
+func (a *Answer) finishCut(c *chunk, of *item) {
+	c.setFinish(of, "length")
+	a.cutChoices = append(a.cutChoices, of.index)
 }
 
 // callsPath is where a choice has its calls.
@@ -79,7 +88,7 @@ func (a *Answer) takeToolCalls(c *chunk, from *item) error {
 		if opens {
 			mended = calls.open(readToolCall(piece))
 		} else {
-			mended, opens = calls.add(readToolCall(piece), a.tools.names)
+			mended, opens = calls.add(readToolCall(piece), a.tools)
 		}
 		if name := (*calls)[mended.index].name; !a.tools.mayAllow(name) {
 			return notChosen(name)
@@ -127,7 +136,7 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 	cutOff := of.cutOff
 	if !cutOff && a.endsMidway(calls, of.index) {
 		cutOff = true
-		c.setFinish(of, "length")
+		a.finishCut(c, of)
 	}
 	if cutOff { // the reason says that the last is not to be run
 		calls = calls[:len(calls)-1]
@@ -138,8 +147,11 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 			return Failed("the engine sent a tool call with no name")
 		case !a.tools.allows(call.name):
 			return notChosen(call.name)
-		case !call.hasArguments() && (!cutOff || !a.tools.needsArguments(call.name)):
+		case call.hasArguments():
+		case !a.tools.needsArguments(call.name):
 			a.giveEmptyArguments(c, of, place)
+		case !cutOff:
+			return Failed("the engine sent a call of the tool %.80q without the arguments that it requires", call.name)
 		}
 	}
 	return nil
@@ -149,9 +161,8 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 func (a *Answer) endsMidway(calls toolCalls, index int) bool {
 	last := &calls[len(calls)-1]
 	switch {
-	case a.atCap(index):
-		broken := func(call toolCall) bool { return call.hasArguments() && !gjson.ValidBytes(call.arguments) }
-		return !last.hasArguments() || slices.ContainsFunc(calls, broken)
+	case a.atCap(index): // even after a whole call, since the next may have begun, or the engine may have closed its JSON
+		return true
 	case !last.hasArguments():
 		return a.tools.needsArguments(last.name)
 	}
@@ -159,18 +170,22 @@ func (a *Answer) endsMidway(calls toolCalls, index int) bool {
 	return errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// atCap reports whether a choice is known to have made all the tokens that its client allowed.
+// atCap reports whether a choice is known to have made all the tokens that its client allowed, or that its context holds.
 func (a *Answer) atCap(index int) bool {
-	tokens := a.Tokens()
+	const keptBackTokens = 2 // SGLang stops so far short of its context
+	before, tokens := a.tokensBefore, a.tokensHere
+	if a.kind == callOthers {
+		before = 0
+	}
 	switch {
 	case a.Unstreamed():
 		tokens /= a.choices
-	case a.kind == callOthers && a.choices == 1:
-		tokens = a.tokensHere
 	case a.choices > 1:
 		tokens = a.byChoice[index-(a.request.Choices-a.choices)]
 	}
-	return a.request.MaxTokens > 0 && tokens >= a.request.MaxTokens
+	room := a.settings.ContextTokens - a.enginePrompt - tokens // below 0 if the engine shifts its context
+	full := a.settings.ContextTokens > 0 && room >= 0 && room <= keptBackTokens
+	return full || a.request.MaxTokens > 0 && before+tokens >= a.request.MaxTokens
 }
 
 // giveEmptyArguments completes the call of a tool that takes none. Some parsers stream only its name.

@@ -20,6 +20,9 @@ var errNoText = errors.New("the engine kept the rest of the answer's text to its
 // maxOverlaps is how often a model that samples may try for the same word.
 const maxOverlaps = 3
 
+// longWordBytes keeps the client's wait short, since it gets nothing while an overlap is written.
+const longWordBytes = 32
+
 // callOpeners are the characters that such parsers look for.
 const callOpeners = "{[<`"
 
@@ -31,6 +34,10 @@ type opening struct {
 	shownTokens int
 	// overlapBytes is the length of the overlap, and overlapTokens what has been made of it so far.
 	overlapBytes, overlapTokens int
+	// spareTokens is what the engine's cap is raised by for the overlap, whose tokens are not yet known.
+	spareTokens int
+	// shortOfCap is set if the overlap took tokens that the client is still owed.
+	shortOfCap bool
 }
 
 // checkOpening takes a continuation's chunks, each with its text.
@@ -56,15 +63,28 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	case !first.finishes:
 	case a.swallowed(), first.cutOff && a.tokensHere > a.shownTokens:
 		return errNoText
-	case !c.counted && (a.request.Tools && !believed || !lastTry && len(a.request.stops()) > 0): // the closing count would come too late
+	case !c.counted && a.request.Tools && !believed: // the closing count would come too late
 		return errNoText
 	}
 	return nil
 }
 
-// swallowed reports whether a continuation has no text to show for more tokens than the one that ends an answer.
+// swallowed reports whether a continuation has no text to show for more tokens than it takes to end an answer.
 func (a *Answer) swallowed() bool {
-	return a.kind == callText && !a.opened && a.tokensHere-a.shownTokens > 1
+	return a.kind == callText && !a.opened && a.tokensHere-a.shownTokens > a.endingTokens()
+}
+
+// endingTokens is the most that may end an answer unseen: the model's last token, or a stop string.
+// A parser that goes by the opening could hide as much text, so where there may be one, no stop string is allowed for.
+func (a *Answer) endingTokens() int {
+	most := 1
+	if a.request.Tools && !a.settings.Seam.CallsAfterText {
+		return most
+	}
+	for _, stop := range a.request.stops() {
+		most = max(most, len(stop))
+	}
+	return most
 }
 
 // CalledAfterText reports whether the engine's parser has found a call after text, in output that it saw from the start.
@@ -85,7 +105,7 @@ func (a *Answer) noteCalls(c *chunk) {
 // continueText readies the first call that goes on from the client's text.
 func (a *Answer) continueText() {
 	a.beginText()
-	if a.request.Tools && !a.settings.Seam.CallsAfterText && lastWordStart(a.echo) > 0 {
+	if a.request.Tools && !a.settings.Seam.CallsAfterText && overlapStart(a.echo, 0) > 0 {
 		a.beginOverlap()
 	}
 }
@@ -96,29 +116,53 @@ func (a *Answer) beginOverlap() {
 	if a.overlaps == maxOverlaps {
 		return
 	}
-	a.overlaps++
 	seen := a.echo
-	cut := lastWordStart(seen)
+	cut := overlapStart(seen, a.overlaps)
+	a.overlaps++
 	if cut == 0 { // once only, since the model also thinks again
 		a.overlaps = maxOverlaps
 		a.begin(callRepeat, 0, 0)
 		return
 	}
 	a.given, a.echo, a.expected = seen[:cut], seen[:cut], seen[cut:]
-	a.opened, a.overlapBytes = true, len(a.expected)
+	a.opened, a.overlapBytes, a.spareTokens = true, len(a.expected), len(a.expected)
 }
 
-// lastWordStart returns where the whitespace begins before the last word that opens no call. Tokens seldom span that place.
-func lastWordStart(text string) int {
-	for end := len(text); end > 0; {
-		at := strings.LastIndexFunc(text[:end], func(r rune) bool {
-			return r == ' ' || unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) // these have no spaces
-		})
-		end = len(trimEnd(text[:max(at, 0)]))
-		word := strings.TrimSpace(text[end:])
-		if opener, _ := utf8.DecodeRuneInString(word); word != "" && !strings.ContainsRune(callOpeners, opener) {
-			return end
+// overlapStart returns where an overlap begins: at the last word that opens no call, or inside one that is too long to write again.
+// That may split a token, so each try that has failed doubles the length.
+func overlapStart(text string, failed int) int {
+	end := len(trimEnd(text))
+	from := max(end-longWordBytes<<failed, 0)
+	if cut := lastCut(text, from, beforeWord); cut > 0 || end <= longWordBytes {
+		return cut
+	}
+	if cut := lastCut(text, from, beforeSign); cut > 0 {
+		return cut
+	}
+	return lastCut(text, 0, func(_, _ rune) bool { return true })
+}
+
+// beforeWord and beforeSign say whether a place between two characters is one that tokens seldom span. The first is the safer.
+func beforeWord(_, next rune) bool {
+	return unicode.IsSpace(next) || unicode.In(next, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) // these have no spaces
+}
+
+func beforeSign(last, next rune) bool {
+	return unicode.IsLetter(last) && !unicode.In(next, unicode.Letter, unicode.Mark) || unicode.IsDigit(last) && !unicode.IsDigit(next)
+}
+
+// lastCut returns the last place after from that suits, or 0. No whitespace comes before it, and what follows opens no call.
+func lastCut(text string, from int, suits func(last, next rune) bool) int {
+	for at := len(trimEnd(text)); at > from; {
+		last, size := utf8.DecodeLastRuneInString(text[:at])
+		next, _ := utf8.DecodeRuneInString(text[at:])
+		if !unicode.IsSpace(last) && suits(last, next) {
+			rest := strings.TrimLeftFunc(text[at:], unicode.IsSpace)
+			if rest != "" && !strings.Contains(callOpeners, rest[:1]) {
+				return at
+			}
 		}
+		at -= size
 	}
 	return 0
 }
@@ -136,6 +180,16 @@ func (a *Answer) discountOverlap(bytes, chunkBytes int) {
 // pastOverlapAtCap reports whether the call has used up the cap. Its engine was allowed more, since the overlap's tokens were not known.
 func (a *Answer) pastOverlapAtCap() bool {
 	return a.overlapBytes > 0 && a.expected == "" && a.request.MaxTokens > 0 && a.Tokens() >= a.request.MaxTokens
+}
+
+// dropEarlyLength takes away the finish of a call that had no spare tokens, and so met its engine's cap before the client's.
+func (a *Answer) dropEarlyLength(c *chunk) {
+	first := &c.items[0]
+	unspared := a.overlapBytes > 0 && a.spareTokens == 0
+	if unspared && first.cutOff && !first.beyondText && !a.inTail && a.stoppedAt == "" && a.Tokens() < a.request.MaxTokens {
+		c.dropFinish(first)
+		a.shortOfCap = true
+	}
 }
 
 // texts returns the strings of a list that are not empty.

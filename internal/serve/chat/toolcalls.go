@@ -55,7 +55,8 @@ func (calls toolCalls) find(piece toolCall) int {
 }
 
 // restOfName returns what a piece adds to the call's name. fits is false if it names another tool.
-func (c *toolCall) restOfName(name string, offered []string) (rest string, fits bool) {
+func (c *toolCall) restOfName(piece toolCall, tools toolOffer) (rest string, fits bool) {
+	name, offered := piece.name, tools.names
 	begins := func(start string) bool {
 		return slices.ContainsFunc(offered, func(tool string) bool { return strings.HasPrefix(tool, start) })
 	}
@@ -66,21 +67,24 @@ func (c *toolCall) restOfName(name string, offered []string) (rest string, fits 
 		return name, true
 	case c.hasArguments():
 		return "", false
-	case strings.HasPrefix(name, c.name) && !slices.Contains(offered, c.name) && begins(name): // all of it so far
+	}
+	complete := slices.Contains(offered, c.name) && !tools.needsArguments(c.name)
+	sameID := piece.id != "" && piece.id == c.id
+	if strings.HasPrefix(name, c.name) && begins(name) && (!complete || sameID) { // all of it so far
 		return name[len(c.name):], true
 	}
-	twoTools := slices.Contains(offered, c.name) && slices.Contains(offered, name)
+	twoTools := complete && slices.Contains(offered, name)
 	return name, !twoTools && begins(c.name+name)
 }
 
 // add takes a piece, and returns it as the client should get it: with an id if it needs one, and no part of a name twice.
-func (calls *toolCalls) add(piece toolCall, offered []string) (mended toolCall, opens bool) {
+func (calls *toolCalls) add(piece toolCall, tools toolOffer) (mended toolCall, opens bool) {
 	place := calls.find(piece)
 	if place < 0 {
 		return calls.open(piece), true
 	}
 	call := &(*calls)[place]
-	rest, fits := call.restOfName(piece.name, offered)
+	rest, fits := call.restOfName(piece, tools)
 	if !fits {
 		return calls.open(piece), true
 	}

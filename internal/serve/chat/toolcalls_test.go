@@ -56,13 +56,27 @@ func TestCallsStayApartHoweverAnEngineLabelsThem(t *testing.T) {
 }
 
 func TestACallThatTheCapCutShortEndsInLength(t *testing.T) {
-	for arguments, want := range map[string]string{`{"x`: "length", `{}`: "tool_calls"} {
-		answer, c := start(t, parse(t, body(streamed+`,"max_tokens":4`)), chat.Progress{}), &client{t: t}
-		call := fmt.Sprintf(`"tool_calls":[{"index":0,"id":"a","function":{"name":"f","arguments":%q}}]`, arguments)
-		c.feed(answer, counted(delta(0, call, ""), 5, 4), delta(0, "", "tool_calls"))
+	for _, test := range []struct {
+		arguments             string
+		prompt, before, total int
+		want                  string
+	}{
+		{`{"x`, 5, 8, 8, "length"},
+		{`{}`, 5, 4, 7, "tool_calls"},
+		{`{}`, 5, 4, 8, "length"},      // the next call had begun
+		{`{"x":1}`, 5, 8, 8, "length"}, // the engine may have closed it
+		{``, 96, 4, 4, "length"},       // the context is full
+		{``, 90, 4, 4, "tool_calls"},
+	} {
+		settings := settings
+		settings.ContextTokens = 100
+		answer, problem := chat.NewAnswer(parse(t, body(streamed+`,"max_tokens":8`)), settings, chat.Progress{})
+		require.Nil(t, problem)
+		c, call := &client{t: t}, piece(0, fmt.Sprintf(`"name":"f","arguments":%q`, test.arguments))
+		c.feed(answer, counted(call, test.prompt, test.before), counted(delta(0, "", "tool_calls"), test.prompt, test.total))
 		c.take(answer.End())
 		whole, _ := c.read()
-		assert.Equal(t, want, whole.Choices[0].FinishReason)
+		assert.Equal(t, test.want, whole.Choices[0].FinishReason, test)
 	}
 }
 
@@ -116,6 +130,31 @@ func TestNoCallIsInventedMergedOrPassedOffAsWhole(t *testing.T) {
 		}
 		assert.Equal(t, "[["+test.want+"]]", callsAndReasons(t, fourTools, append(chunks, delta(0, "", "tool_calls"))...))
 	}
+}
+
+func TestANameThatGrowsIsOneCall(t *testing.T) {
+	const tools = `,"tools":[{"function":{"name":"read"%s}},{"function":{"name":"read_file"}}]`
+	for id, parameters := range map[string]string{"": `,"parameters":{"required":["path"]}`, "a": ""} {
+		named := func(name string) string {
+			return delta(0, fmt.Sprintf(`"tool_calls":[{"index":0,"id":%q,"function":{"name":%q}}]`, id, name), "")
+		}
+		got := callsAndReasons(t, fmt.Sprintf(tools, parameters),
+			named("read"), named("read_file"), piece(0, `"arguments":"{ }"`), delta(0, "", "tool_calls"))
+		assert.Equal(t, "[[[[read_file,{ }]],tool_calls]]", got)
+	}
+}
+
+func TestAToolThatNeedsArgumentsIsNeverGivenEmptyOnes(t *testing.T) {
+	answer := start(t, parse(t, body(fourTools)), chat.Progress{})
+	(&client{t: t}).feed(answer, piece(0, `"name":"delete"`), piece(0, `"name":"now","arguments":"{}"`))
+	_, err := answer.Feed([]byte(delta(0, "", "tool_calls")))
+	assert.ErrorContains(t, err, "without the arguments")
+}
+
+func TestARepeatedFinishReasonChangesNothing(t *testing.T) {
+	end := delta(0, "", "tool_calls")
+	assert.Equal(t, "[[[[now,{}]],tool_calls]]", callsAndReasons(t, fourTools, piece(0, `"name":"now"`), end, end))
+	assert.Equal(t, "[[[[delete,]],length]]", callsAndReasons(t, fourTools, piece(0, `"name":"delete"`), end, end))
 }
 
 func TestEachChoicesCallsAreJudgedByItsOwnCount(t *testing.T) {

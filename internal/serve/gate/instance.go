@@ -27,6 +27,8 @@ type instance struct {
 	engine *upstream.Engine
 	// contextTokens is the profile's limit. spec has the engine's own, if that is lower.
 	contextTokens int
+	// engineContextTokens is the engine's own, or 0 if it does not say.
+	engineContextTokens atomic.Int64
 	// proved is what the engine has been seen to do. Only probe writes it.
 	proved atomic.Pointer[proofs]
 	prover prover

@@ -60,6 +60,7 @@ func (in *instance) probe(identify bool) {
 		in.state.Probed(err == nil)
 		in.probeErr = err
 		if err == nil && identify {
+			in.engineContextTokens.Store(int64(model.ContextTokens))
 			limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
 			changed = model.Name != in.spec.Model || !slices.Equal(adapters, in.spec.Adapters) || limit != in.spec.Profile.ContextTokens
 			in.spec.Model, in.spec.Adapters, in.spec.Profile.ContextTokens = model.Name, adapters, limit

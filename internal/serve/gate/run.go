@@ -105,7 +105,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
-		Seam: seam, AdapterNaming: proved.adapters,
+		Seam: seam, AdapterNaming: proved.adapters, ContextTokens: int(r.in.engineContextTokens.Load()),
 	}, from)
 	return answer, from, err
 }

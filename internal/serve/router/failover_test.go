@@ -70,6 +70,16 @@ func (d draw) keepStop(request object) {
 	}
 }
 
+// strain gives some requests a long row of text, and some a cap that just fits the context.
+func (d draw) strain(request object) {
+	if d.IntN(3) == 0 {
+		request["cells"] = d.IntN(30)
+	}
+	if d.IntN(3) == 0 {
+		request["room"] = d.maxTokens
+	}
+}
+
 var lookUp = object{"type": "object", "properties": object{"n": object{"type": "integer"}}}
 
 func chatRequest(d draw) object {
@@ -246,6 +256,7 @@ func TestAFailoverAtAnyTokenChangesNothingThatTheClientGets(t *testing.T) {
 				drawn := newDraw(dice, kind)
 				request := with.request(drawn)
 				request["model"], request["case"], request["stream"] = "large", seed, drawn.streams
+				drawn.strain(request)
 				body, err := json.Marshal(request)
 				require.NoError(t, err)
 				want := s.converse(t, with, body)

@@ -27,6 +27,8 @@ type flavour struct {
 	trims, keepsReasoning, newTurn bool
 	// mislabels takes all output for reasoning until a closing tag, unless thinking is switched off.
 	mislabels bool
+	// alwaysThinks has no switch for that, and its template drops the thinking block from a message that it continues.
+	alwaysThinks bool
 	// opensThinking puts the text inside the thinking block that a request has asked for.
 	opensThinking bool
 	// judgesOpening takes output that begins with a brace for a tool call, and sends nothing that is not one.
@@ -42,6 +44,7 @@ var flavours = map[string]flavour{
 	"llama.cpp":          {reasoningField: "reasoning_content", timings: true, keepsReasoning: true},
 	"Llama 3 on vLLM":    {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, trims: true, judgesOpening: true},
 	"DeepSeek on SGLang": {reasoningField: "reasoning_content", stopField: "matched_stop", opensThinking: true},
+	"R1 on vLLM":         {reasoningField: "reasoning", stopField: "stop_reason", joinsFinish: true, mislabels: true, alwaysThinks: true},
 	"older llama.cpp":    {reasoningField: "reasoning_content", timings: true, echoes: true},
 }
 
@@ -60,9 +63,9 @@ var closingTag = []string{"</", "answer", ">"}
 
 // piece is one token of an answer.
 type piece struct {
-	text     string
-	thought  bool
-	callFrom int // 1 for the first call, and 0 outside any
+	text                 string
+	thought, mislabelled bool
+	callFrom             int // 1 for the first call, and 0 outside any
 }
 
 // reciter is a model that always gives one conversation the same answer, and an engine that can fail once in it.
@@ -105,6 +108,9 @@ func (e *reciter) read(request gjson.Result) (conversation, thought, text string
 
 func (e *reciter) render(request gjson.Result) []string {
 	conversation, thought, text := e.read(request)
+	if e.alwaysThinks && text == "" && !request.Get("prompt").Exists() {
+		text = "<think>"
+	}
 	return promptToken.FindAllString(conversation+"."+thought+text, -1)
 }
 
@@ -136,6 +142,9 @@ func answer(conversation string, request gjson.Result, choice int) (pieces []pie
 		}
 	}
 	say(dice.IntN(14), piece{})
+	for range request.Get("cells").Int() { // a row with no whitespace
+		pieces = append(pieces, piece{text: []string{",alphabetical", ",bureaucratic"}[dice.IntN(2)]})
+	}
 	for call := range min(dice.IntN(3), 2*len(request.Get("tools").Array())) {
 		for _, text := range []string{`{"n":`, fmt.Sprint(dice.IntN(100)), `}`} {
 			pieces = append(pieces, piece{text: text, callFrom: call + 1})
@@ -163,7 +172,7 @@ func (e *reciter) rest(request gjson.Result, choice int) []piece {
 		given = thought
 	} else {
 		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.thought })
-		mislabelled = e.mislabels && thinks(request)
+		mislabelled = e.mislabels && thinks(request) || e.alwaysThinks && !request.Get("prompt").Exists()
 	}
 	for given != "" {
 		if len(pieces) == 0 || !strings.HasPrefix(given, pieces[0].text) {
@@ -172,7 +181,10 @@ func (e *reciter) rest(request gjson.Result, choice int) []piece {
 		given, pieces = given[len(pieces[0].text):], pieces[1:]
 	}
 	for i := range pieces {
-		pieces[i].thought = pieces[i].thought || mislabelled
+		pieces[i].thought, pieces[i].mislabelled = pieces[i].thought || mislabelled, mislabelled
+		if mislabelled && pieces[i].callFrom > 0 { // no parser reads it
+			pieces[i].text = "look_up" + pieces[i].text
+		}
 	}
 	return pieces
 }
@@ -229,6 +241,11 @@ func (e *reciter) choices(request gjson.Result, index int) (choices []object, ma
 	}
 	for k, p := range pieces[:last] {
 		switch call := (object{"index": p.callFrom - 1, "function": object{"arguments": p.text}}); {
+		case p.mislabelled:
+			add(object{e.reasoningField: p.text}, k+1)
+			if request.Get("logprobs").Bool() {
+				choices[len(choices)-1]["logprobs"] = object{"content": []object{{"token": p.text}}}
+			}
 		case p.thought:
 			add(object{e.reasoningField: p.text}, k+1)
 		case p.callFrom == 0:
@@ -271,11 +288,29 @@ func (e *reciter) events(request gjson.Result) (events []object) {
 	return append(events, object{"choices": []object{}, "usage": closing})
 }
 
+// overflows reports whether the text so far and the cap need more than the room that the request's prompt leaves in the context.
+func (e *reciter) overflows(request gjson.Result) bool {
+	conversation, _, text := e.read(request)
+	tokens := request.Get("max_tokens").Int()
+	for _, p := range answer(conversation, request, 0) {
+		if rest, given := strings.CutPrefix(text, p.text); given && !p.thought {
+			text, tokens = rest, tokens+1
+		} else if !p.thought {
+			break
+		}
+	}
+	return request.Get("room").Exists() && tokens > request.Get("room").Int()
+}
+
 func (e *reciter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	raw, _ := io.ReadAll(r.Body)
 	request := gjson.ParseBytes(raw)
 	if r.URL.Path == "/tokenize" {
 		_ = json.NewEncoder(w).Encode(object{"tokens": e.render(request)})
+		return
+	}
+	if e.overflows(request) {
+		http.Error(w, `{"error":{"message":"This model's maximum context length is less","code":400}}`, http.StatusBadRequest)
 		return
 	}
 	w.Header().Set("Content-Type", "text/event-stream")

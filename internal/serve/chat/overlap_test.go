@@ -1,0 +1,86 @@
+package chat_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+func TestAnOverlapIsShortInAnyText(t *testing.T) {
+	for unit, want := range map[string]string{`12,144\n`: "\n12,144\n", `{\"a\":[12]},`: "]},", "deadbeef": "f", `\tx`: "\tx", "é": "é"} {
+		answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("It is "), text(strings.Repeat(unit, 200)))
+		sent := c.progress().Text
+		next := gjson.ParseBytes(answer.EngineBody())
+		for range 3 {
+			assert.Equal(t, want, strings.TrimPrefix(sent, next.Get("messages.1.content").Str))
+			next, _ = c.play(answer, text("?"))
+		}
+	}
+}
+
+func TestAnOverlapInMislabelledTextIsMatchedAsItComes(t *testing.T) {
+	mislabels := chat.Seam{Text: true, Mislabels: true}
+	answer, c := moved(t, mislabels, offersTool+`,"max_tokens":4`, text("See"), text(" documentation"))
+	_, err := answer.Feed([]byte(thought(" other")))
+	require.Error(t, err, "another word ends the call at once")
+	_, err = answer.Next(err)
+	require.NoError(t, err)
+
+	_, err = c.play(answer, thought(" documentation"), thought(" a"), thought(" b"), thought(" c"), delta(0, "", "length"))
+	require.ErrorIs(t, err, io.EOF)
+	c.take(answer.End())
+	c.requireText("See documentation a b", 5, 4)
+}
+
+func TestAnOverlapNeedsNoMoreContextThanTheRequest(t *testing.T) {
+	pastContext := chat.Errorf(http.StatusBadRequest, chat.CodePastContext, "too long")
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("See"), text(" documentation"))
+	tight, err := answer.Next(pastContext)
+	require.NoError(t, err)
+	assert.JSONEq(t, `["See",3]`, gjson.GetBytes(tight, "[messages.1.content,max_tokens]").Raw)
+	_, err = answer.Next(pastContext)
+	require.ErrorIs(t, err, pastContext, "this one is the request's own")
+
+	last, err := c.play(answer, text(" documentation"), text(" a"), delta(0, `"content":" b"`, "length"))
+	require.NoError(t, err)
+	assert.JSONEq(t, `["See documentation a b",1]`, last.Get("[messages.1.content,max_tokens]").Raw)
+	c.feed(answer, delta(0, `"content":" c"`, "length"))
+	c.take(answer.End())
+	c.requireText("See documentation a b c", 5, 5)
+}
+
+func TestAStopStringsTokensAreNotTakenForLostText(t *testing.T) {
+	const stops = `,"stop":["</score>"]`
+	for _, test := range []struct {
+		seam    chat.Seam
+		members string
+		tokens  int
+		whole   bool
+	}{
+		{chat.Seam{Text: true}, stops, 3, true},
+		{findsCalls, stops + offersTool, 3, true},
+		{chat.Seam{Text: true}, stops + offersTool, 3, false},
+		{chat.Seam{Text: true}, stops, 9, false},
+	} {
+		for _, chunks := range [][]string{{counted(stop, 6, test.tokens)}, {stop, counted(`{"choices":[]}`, 6, test.tokens)}} {
+			answer, c := moved(t, test.seam, test.members, text("0.71"))
+			_, _ = c.play(answer, chunks...)
+			_, err := answer.End()
+			assert.Equal(t, test.whole, err == nil, test)
+		}
+	}
+}
+
+func TestAnAnswerOfOnlyWhitespaceIsWrittenAfresh(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true, Mislabels: true}, "", text(`\n`))
+	assert.NotContains(t, string(answer.EngineBody()), "continue_final_message")
+	c.finish(answer, text(`\n`), text("Hello"))
+	c.requireText("\nHello", 5, 2)
+}
