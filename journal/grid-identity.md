@@ -20,5 +20,20 @@ with a counter. Pieces are matched to commands by their times, and not by id.
 **Ids of 0.4.0** lack the interval's end. Such a command belongs to an interval of its event with the same type and value that holds its
 end. Its opt-out covers its own time, as it did.
 
-**What stays unknowable.** A poller cannot see a withdrawal that is undone between two polls. An event that says "now", is written again
-unchanged after its end, and was not seen in any other form by this leader, is taken as no new call.
+## The ledger remembers the last version
+
+The first design kept an event's last version in the leader's memory, and let a new leader guess it from the commands. Four bugs came of
+that within the hour: commands cannot show a version that asked nothing after the run, or tell a cancellation from a shortening.
+
+| Tried on paper | Why not |
+|---|---|
+| Keep old events in the leader's memory for longer | A server that honours `active` does not list them, and the next edit may come during an election |
+| Judge by the commands alone | A call released after 50 minutes and written again for 30 looks the same as one shortened to 30 and renamed |
+| A cancelled command for each such version, as for withdrawals | Every cancellation would show twice in lists |
+
+So the state has memos: texts by key, which no rule reads, 2,000 at most. A poll saves its verdict before it submits commands. One function
+judges an edit from the memo and the commands, whoever leads. A version whose unit is not known yet is not judged. The same memos say why
+a command was released, which had been guessed from the time of the last edit.
+
+**What stays unknowable.** A poller cannot see a withdrawal that is undone between two polls. An event that says "now", and is written again
+unchanged after its end with no other version seen in between, is taken as no new call.

@@ -29,8 +29,9 @@ type event struct {
 	// unreadable is why the rest could not be decoded. One bad event must not hide the others.
 	unreadable error
 	program    program
-	// called is what a start of "now" stands for: see poller.calledAt.
-	called time.Time
+	// called is what a start of "now" stands for: see memos.calledAt. unjudged is why that cannot be told yet.
+	called   time.Time
+	unjudged error
 }
 
 // changed is when the VTN last wrote the event.

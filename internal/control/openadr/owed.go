@@ -3,6 +3,7 @@ package openadr
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -84,9 +85,19 @@ func (o outbox) strikeStored(ctx context.Context, v *vtn) {
 	}
 }
 
-// send tries each report by itself, and says why any that were tried are still owed.
+// hasDeleted asks for the list too, since a proxy with no VTN behind it may answer "not found" to anything.
+func (v *vtn) hasDeleted(ctx context.Context, eventID string) bool {
+	if _, err := v.event(ctx, eventID); !hasStatus(err, http.StatusNotFound) {
+		return false
+	}
+	_, err := pageAt[json.RawMessage](ctx, v, "/events", listingsOf(v.grid.ProgramID, nil)[0].query, 0)
+	return err == nil
+}
+
+// send tries each report by itself, and says why any that were tried are still owed. One that is refused for a deleted event is not.
 func (o outbox) send(ctx context.Context, v *vtn, now time.Time) error {
 	failures := 0
+	refused := map[string]bool{}
 	for _, r := range o.inTurn() {
 		if failures == failuresPerRound {
 			break
@@ -100,8 +111,14 @@ func (o outbox) send(ctx context.Context, v *vtn, now time.Time) error {
 			delete(o, r.ReportName)
 		case isRefusal(r.failure):
 			r.refusals++
+			refused[r.EventID] = true
 		default:
 			failures++
+		}
+	}
+	for eventID := range refused {
+		if v.hasDeleted(ctx, eventID) {
+			maps.DeleteFunc(o, func(_ string, r *owed) bool { return r.EventID == eventID && isRefusal(r.failure) })
 		}
 	}
 	for _, r := range slices.Backward(o.inTurn()) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +96,35 @@ func TestAReportOfVeryManyIntervalsGoesInParts(t *testing.T) {
 		time.Sleep(aPoll)
 		assert.Len(t, slices.Compact(l.reportedIDs()), 1200)
 	})
+}
+
+func TestNoReportIsOwedForADeletedEvent(t *testing.T) {
+	for name, deleted := range map[string]bool{"deleted": true, "nothing is found": false} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				notFound := func(path string) {
+					l.interfere = func(w http.ResponseWriter, r *http.Request) bool {
+						fails := strings.Contains(r.URL.Path, path)
+						if fails {
+							w.WriteHeader(http.StatusNotFound)
+						}
+						return fails
+					}
+				}
+				l.publish("e", asks(in(0), "PT10S", simpleLevel, 1, 1)+eachInterval)
+				l.with(func() { notFound("/") })
+				time.Sleep(10 * time.Second)
+				l.with(func() {
+					l.interfere = nil
+					if deleted {
+						delete(l.events, "e")
+						notFound("/reports")
+					}
+				})
+				time.Sleep(refusalPause + aPoll)
+				assert.NoError(t, l.ven().Problem())
+				assert.Equal(t, !deleted, slices.Contains(l.reportedIDs(), 10))
+			})
+		})
+	}
 }

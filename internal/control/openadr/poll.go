@@ -1,6 +1,7 @@
 package openadr
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,13 +21,11 @@ type poller struct {
 
 	programLookups lookups[program]
 	eventLookups   lookups[event]
-	// lastNow has the last version of each event that said "now" and has commands, however long it has been over.
-	lastNow map[string]event
 }
 
 func newPoller(v *VEN) *poller {
 	return &poller{
-		VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets), lastNow: map[string]event{},
+		VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets),
 		programLookups: lookups[program]{fetch: v.vtn.program}, eventLookups: lookups[event]{fetch: v.vtn.event},
 	}
 }
@@ -40,7 +39,8 @@ func (p *poller) pollOnce(ctx context.Context) {
 
 // poll returns the problems with single events, by id, or why it could not finish.
 func (p *poller) poll(ctx context.Context) (map[string]error, error) {
-	events, err := p.gather(ctx)
+	noted := p.memos()
+	events, err := p.gather(ctx, noted)
 	if err != nil {
 		return nil, err
 	}
@@ -48,20 +48,26 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 
 	now := p.cfg.Ledger.Now()
 	problems := map[string]error{}
-	asked := demands{inDoubt: map[string]bool{}}
+	asked := demands{inDoubt: map[string]bool{}, noted: noted}
+	recorded := p.history()
 	for id, e := range events {
 		intervals, err := p.read(e, now)
 		asked.intervals = append(asked.intervals, intervals...)
 		if err != nil {
 			problems[id], asked.inDoubt[id] = err, true
+			asked.masks = append(asked.masks, p.masksOf(e, err, recorded[id], now)...)
 		}
 	}
-	asked.pieces = chop(resolve(asked.intervals, now, now.Add(horizon)), now, p.cfg.Clock.Scale())
-	recorded, err := p.recall(asked.pieces, now)
+	asked.pieces = chop(resolve(slices.Concat(asked.intervals, asked.masks), now, now.Add(horizon)), now, p.cfg.Clock.Scale())
+	recorded, err = p.recall(asked.pieces, now)
 	if err != nil {
 		return nil, err
 	}
 	todo := reconcile(asked, recorded, p.cfg.Grid, now, p.cfg.Clock.Scale())
+	asked.notePauses(recorded, todo.release, now)
+	if err := p.save(ctx, noted); err != nil {
+		return nil, err
+	}
 	for _, request := range todo.submit {
 		_, err := p.cfg.Control.Submit(ctx, Sender, request)
 		if errors.Is(err, command.ErrInvalid) || errors.Is(err, command.ErrConflict) {
@@ -79,7 +85,7 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 }
 
 // gather returns the events for this site that are not long over.
-func (p *poller) gather(ctx context.Context) (map[string]event, error) {
+func (p *poller) gather(ctx context.Context, noted memos) (map[string]event, error) {
 	now := p.cfg.Ledger.Now()
 	isLive := func(e event) bool {
 		t, err := timetableOf(e, p.cfg.Grid.ClientName)
@@ -94,20 +100,16 @@ func (p *poller) gather(ctx context.Context) (map[string]event, error) {
 		return nil, err
 	}
 	p.addPrograms(ctx, events)
-	recorded := p.history()
+	recorded, polled := p.history(), p.events()
 	for id, e := range events {
-		if t, _ := timetableOf(e, p.cfg.Grid.ClientName); !t.immediate.IsZero() {
-			e.called = p.calledAt(e, recorded[id])
-			p.lastNow[id] = e
-		} else if e.unreadable == nil {
-			delete(p.lastNow, id)
-		}
+		anew := e
+		anew.called = time.Time{}
+		e.called, e.unjudged = noted.calledAt(e, polled[id], recorded[id], p.cfg.Grid)
 		events[id] = e
-		if !isLive(e) {
+		if mayBeNewCall := e.unjudged != nil && isLive(anew); !isLive(e) && !mayBeNewCall {
 			delete(events, id)
 		}
 	}
-	maps.DeleteFunc(p.lastNow, func(id string, _ event) bool { return recorded[id] == nil && events[id].ID == "" })
 	return events, ctx.Err()
 }
 
@@ -129,8 +131,8 @@ func (v *VEN) list(ctx context.Context, listings []*listing, wanted func(event) 
 }
 
 func (v *VEN) read(e event, now time.Time) ([]directive, error) {
-	if e.unreadable != nil {
-		return nil, e.unreadable
+	if err := cmp.Or(e.unreadable, e.unjudged); err != nil {
+		return nil, err
 	}
 	t, err := timetableOf(e, v.cfg.Grid.ClientName)
 	if err != nil {

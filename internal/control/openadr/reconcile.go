@@ -21,6 +21,9 @@ type demands struct {
 	intervals, pieces []directive
 	// inDoubt has the events that could not be read. Nothing of theirs is released.
 	inDoubt map[string]bool
+	// masks are the times at which those outrank others.
+	masks []directive
+	noted memos
 }
 
 // changes bring the ledger into line with the VTN. Submissions go first, so
@@ -45,7 +48,7 @@ func reconcile(asked demands, h history, grid config.Grid, now time.Time, clockS
 		}
 		request := d.request(nextID(d.identity()), grid, now, clockScale)
 		if d.fresh {
-			request.BaselineOf = cmp.Or(groups[d.identity()], h.baselineGroup(d, now), request.ID)
+			request.BaselineOf = cmp.Or(groups[d.identity()], h.baselineGroup(d, asked.noted, now), request.ID)
 			groups[d.identity()] = request.BaselineOf
 		}
 		todo.submit = append(todo.submit, request)
@@ -55,7 +58,7 @@ func reconcile(asked demands, h history, grid config.Grid, now time.Time, clockS
 			continue
 		}
 		for _, r := range h[eventID] {
-			if r.Open() && now.Before(r.End) && !wanted[r.ID] {
+			if r.Open() && now.Before(r.End) && !wanted[r.ID] && !asked.awaitsDoubt(r) {
 				todo.release = append(todo.release, r.ID)
 			}
 		}
@@ -100,29 +103,6 @@ func (h history) commandFor(d directive, now time.Time) (id string, found bool) 
 		}
 	}
 	return "", false
-}
-
-// baselineGroup finds the baseline of an interval that is counted from present power, or returns "".
-// An interval goes on, with its baseline, if another event splits it or the utility only moves its end.
-func (h history) baselineGroup(d directive, now time.Time) (group string) {
-	for _, r := range slices.Backward(h[d.eventID]) {
-		sameRun := r.Start.Before(d.whole.to) && r.until.After(d.whole.from.Add(rounding)) && !d.whole.from.After(later(r.Start, now))
-		if r.what != d.what || !sameRun || r.isWithdrawal() {
-			continue
-		}
-		// If the event was written after the command was released, the utility has called again.
-		masked := r.EndedBy == Sender && d.changed.Before(r.End)
-		recovered := later(r.until, r.ReleasedAt().Add(r.Real(r.WindowS())))
-		switch {
-		case !r.Open() && !masked && r.Outcome != command.Completed, now.After(recovered):
-			return group
-		case r.Started():
-			return cmp.Or(group, r.BaselineGroup())
-		case r.Open():
-			group = cmp.Or(group, r.BaselineGroup())
-		}
-	}
-	return group
 }
 
 // chop ends very long directives at fixed dates, since a command must have an end.

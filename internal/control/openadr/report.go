@@ -1,6 +1,7 @@
 package openadr
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -115,7 +116,7 @@ func (r *reporter) lookBack(ctx context.Context) {
 	if r.lookedBack || r.events() == nil {
 		return
 	}
-	now, recorded := r.cfg.Ledger.Now(), historyOf(r.commands())
+	now, recorded, noted := r.cfg.Ledger.Now(), historyOf(r.commands()), r.memos()
 	mayBeOwed := func(e event) bool {
 		t, err := timetableOf(e, r.cfg.Grid.ClientName)
 		return err == nil && len(e.ReportDescriptors) > 0 && now.Sub(t.end) >= afterlife && now.Sub(t.end) < owedFor
@@ -135,7 +136,8 @@ func (r *reporter) lookBack(ctx context.Context) {
 		if _, read := programs[e.ProgramID]; !read && e.leavesUnitsToProgram() {
 			programs[e.ProgramID], _ = r.vtn.program(ctx, e.ProgramID) // A report states its own units.
 		}
-		e.program, e.called = programs[e.ProgramID], lastCalled(recorded[id])
+		last, _ := noted.version(id)
+		e.program, e.called = programs[e.ProgramID], cmp.Or(last.Called, lastCalled(recorded[id]))
 		ended = append(ended, e)
 	}
 	r.lookedBack = true

@@ -2,45 +2,93 @@ package openadr
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
 )
 
-// calledAt is when an event that says "now" was called, on the VTN's clock.
-// An edit keeps that time, unless it is what made the event say "now", or it is a new call.
-// The event as last polled tells which; a new leader goes by its commands, whose ids hold the time.
-func (p *poller) calledAt(e event, records []record) time.Time {
+// version is what one version of an event asked, counted from its call. The ledger keeps the last one
+// of each event that has said "now", so every leader judges the next edit alike. Its JSON form is a stored format.
+type version struct {
+	Edited time.Time `json:"edited"`
+	// Called is what "now" stood for, on the VTN's clock. It is zero if the version gave its start.
+	Called time.Time `json:"called,omitzero"`
+	End    time.Time `json:"end,omitzero"`
+	// Asks has the first maxDirectives of its intervals that ask something.
+	Asks []ask `json:"asks,omitempty"`
+	// Idle is set if it is known to have asked nothing.
+	Idle bool `json:"idle,omitempty"`
+}
+
+// ask is an interval's value and end.
+type ask struct {
+	What  string `json:"what"`
+	EndMS int64  `json:"end_ms"`
+}
+
+func (m memos) version(eventID string) (v version, found bool) {
+	err := json.Unmarshal([]byte(m.get(versionKey+eventID)), &v)
+	return v, err == nil
+}
+
+func (m memos) setVersion(eventID string, v version) {
+	text, _ := json.Marshal(v) // Its times were read from JSON, or lie before forever.
+	m.set(versionKey+eventID, string(text))
+}
+
+// calledAt is what "now" stands for in an event, or zero if it does not say that. An edit keeps that time,
+// unless it is what made the event say "now", or it is a new call. polled is the event at the last poll, if there was one.
+// A version that cannot be used is not judged, and the error says why.
+func (m memos) calledAt(e, polled event, records []record, grid config.Grid) (time.Time, error) {
+	was, remembered := m.version(e.ID)
 	edited := e.changed()
-	records = slices.DeleteFunc(slices.Clone(records), record.isWithdrawal)
-	var was run
-	before, known := p.events()[e.ID]
-	if !known || before.unreadable != nil {
-		before = p.lastNow[e.ID]
-	}
-	switch {
-	case !before.called.IsZero() && before.changed().Equal(edited):
-		return before.called
-	case before.ID != "":
-		was = p.runOf(before)
-		e.called = was.called
-	case len(records) > 0:
-		e.called = lastCalled(records)
-	default:
-		e.called = cmp.Or(e.Created, e.Modified).Truncate(time.Millisecond)
-		was = p.runOf(e)
-		if !edited.Before(was.end) {
-			return edited
+	if !e.saysNow() {
+		if !was.Called.IsZero() && e.unreadable == nil {
+			m.setVersion(e.ID, version{Edited: edited})
 		}
-		return e.called
+		return time.Time{}, nil
 	}
-	if e.called.IsZero() {
-		return edited
+	judged := was.Edited.Equal(edited)
+	records = slices.DeleteFunc(slices.Clone(records), record.isWithdrawal)
+	gaveStart := polled.ID != "" && polled.unreadable == nil && !polled.saysNow()
+	if !remembered && !gaveStart {
+		was = presumed(e, records, grid)
 	}
-	records = slices.DeleteFunc(records, func(r record) bool { return r.interval.calledMS != e.called.UnixMilli() })
-	if p.runOf(e).isNewCall(edited, was, records) {
-		return edited
+	called := cmp.Or(was.Called, edited)
+	r, err := runOf(e, called, grid)
+	if err != nil && judged {
+		return called, nil
+	} else if err != nil {
+		return called, err
 	}
-	return e.called
+	records = slices.DeleteFunc(records, func(c record) bool { return c.interval.calledMS != called.UnixMilli() })
+	if !judged && r.isNewCall(was, records) {
+		if r, err = runOf(e, edited, grid); err != nil {
+			return called, err
+		}
+	}
+	m.setVersion(e.ID, r.version)
+	return r.Called, nil
+}
+
+func (e event) saysNow() bool {
+	t, _ := timetableOf(e, "")
+	return !t.immediate.IsZero()
+}
+
+// presumed stands in for an earlier version that the ledger lacks. Commands hold the time of the call in their ids.
+// With none, the event is taken to have been the same since its creation, unless it would have been over by its edit.
+func presumed(e event, records []record, grid config.Grid) version {
+	if len(records) > 0 {
+		return version{Called: lastCalled(records)}
+	}
+	first, _ := runOf(e, cmp.Or(e.Created, e.Modified).Truncate(time.Millisecond), grid) // The caller meets the same error.
+	if !e.changed().Before(first.End) {
+		return version{}
+	}
+	return first.version
 }
 
 // lastCalled is zero if the last of an event's commands was given its start.
@@ -51,47 +99,64 @@ func lastCalled(records []record) time.Time {
 	return time.UnixMilli(records[len(records)-1].interval.calledMS)
 }
 
-// run is all that one version of an event asks, from the time at which it was called.
+// run is a version with all that it asks.
 type run struct {
-	called, end time.Time
-	asks        []directive
-	// idle is set if the event is known to ask nothing.
-	idle bool
+	version
+	intervals []directive
 }
 
-func (p *poller) runOf(e event) run {
-	t, _ := timetableOf(e, p.cfg.Grid.ClientName)
-	if t.immediate.IsZero() {
-		return run{}
+func runOf(e event, called time.Time, grid config.Grid) (run, error) {
+	e.called = called
+	t, err := timetableOf(e, grid.ClientName)
+	r := run{version: version{Edited: e.changed(), Called: called, End: t.end}}
+	if err != nil {
+		return r, err
 	}
-	from := t.immediate
-	asks, err := directivesOf(e, t, p.cfg.Grid, from, from.Add(horizon))
+	asks, err := directivesOf(e, t, grid, called, called.Add(horizon))
+	if err != nil {
+		return r, err
+	}
 	asks = slices.DeleteFunc(asks, directive.asksNothing)
-	return run{called: from, end: t.end, asks: asks, idle: err == nil && len(asks) == 0}
+	slices.SortStableFunc(asks, byStart)
+	r.intervals, r.Idle = asks[:min(len(asks), maxDirectives)], len(asks) == 0
+	for _, d := range r.intervals {
+		r.Asks = append(r.Asks, d.ask())
+	}
+	return r, nil
 }
+
+func (d directive) ask() ask { return ask{d.what, d.whole.to.UnixMilli()} }
 
 // isNewCall judges an edit. r is the edited event, still counted from the earlier call, which had the given commands.
-func (r run) isNewCall(edited time.Time, was run, records []record) bool {
-	ranUntil := was.end
+func (r run) isNewCall(was version, records []record) bool {
+	if r.Idle {
+		return false
+	}
+	hasTimeLeft := r.Edited.Before(r.End)
+	if was.Idle {
+		fillsInLaterInterval := hasTimeLeft && r.End.Equal(was.End) && r.intervals[0].whole.from.After(r.Called)
+		return !fillsInLaterInterval
+	}
+	ranUntil := was.End
 	for _, c := range records {
 		if c.EndedBy != Sender {
 			ranUntil = later(ranUntil, c.until)
 		}
 	}
 	newValue, newInterval := false, false
-	for _, d := range r.asks {
-		newValue = newValue || !slices.ContainsFunc(was.asks, func(old directive) bool { return old.what == d.what }) &&
+	for _, d := range r.intervals {
+		newValue = newValue || !slices.ContainsFunc(was.Asks, func(old ask) bool { return old.What == d.what }) &&
 			!slices.ContainsFunc(records, func(c record) bool { return c.what == d.what })
-		newInterval = newInterval || !slices.ContainsFunc(was.asks, func(old directive) bool { return old.identity() == d.identity() }) &&
-			!slices.ContainsFunc(records, func(c record) bool { return c.isOf(d) && c.until.Sub(d.whole.to).Abs() < rounding })
+		newInterval = newInterval || !slices.Contains(was.Asks, d.ask()) && !slices.ContainsFunc(records, func(c record) bool {
+			// What was asked before is new again if the last version had taken it back.
+			takenBack := c.EndedBy == Sender && !was.Edited.IsZero()
+			return !takenBack && c.isOf(d) && c.until.Sub(d.whole.to).Abs() < rounding
+		})
 	}
-	hasTimeLeft := edited.Before(r.end)
 	switch {
-	case was.idle && len(r.asks) > 0 && !r.asks[0].whole.from.After(r.called):
-		return true
 	case newValue && !hasTimeLeft:
 		return true // Nobody changes the value of a time that has passed.
-	case edited.Before(ranUntil), !newValue && justEnded(records, edited):
+	case r.Edited.Before(ranUntil), !newValue && justEnded(records, r.Edited):
 		return false
 	default:
 		return newInterval

@@ -18,6 +18,8 @@ const (
 // kwPer has the units of power. The standard lists only KW, and allows private ones.
 var kwPer = map[string]float64{"KW": 1, "W": 1e-3, "MW": 1e3}
 
+var errNoUnitYet = errors.New("its unit is left to its program")
+
 // program holds the defaults for its events.
 type program struct {
 	ID          string              `json:"id"`
@@ -41,7 +43,7 @@ func unitsIn(descriptors []payloadDescriptor, objectType, payloadType string) st
 func (e event) kwPerUnit(payloadType string) (float64, error) {
 	units := unitsIn(e.PayloadDescriptors, eventDescriptor, payloadType)
 	if units == "" && e.program.unknown != nil {
-		return 0, fmt.Errorf("its unit is left to its program: %w", e.program.unknown)
+		return 0, fmt.Errorf("%w: %w", errNoUnitYet, e.program.unknown)
 	}
 	units = cmp.Or(units, unitsIn(e.program.Descriptors, eventDescriptor, payloadType), "KW")
 	if kwPer[units] == 0 {

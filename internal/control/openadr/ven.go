@@ -2,8 +2,8 @@
 // polls the utility's server, keeps the ledger's commands in line with the
 // events there, and sends the reports that they ask for.
 //
-// It stores nothing of its own. Each poll derives the wanted commands afresh
-// and compares them with the ledger, so a new leader just carries on.
+// Each poll derives the wanted commands afresh and compares them with the ledger. What
+// it must remember besides is in the ledger's memos, so a new leader just carries on.
 package openadr
 
 import (

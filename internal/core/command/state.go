@@ -38,6 +38,8 @@ type State struct {
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
 	Receipts  []Receipt `json:"receipts,omitempty"`
 	Forgotten Ticket    `json:"forgotten,omitzero"`
+	// Memos is replaced, never changed.
+	Memos map[string]Memo `json:"memos,omitempty"`
 }
 
 // Entry is one change, with at most one of its pointers set. An entry with
@@ -72,6 +74,8 @@ type Entry struct {
 	Observed *Record   `json:"observed,omitempty"`
 	// RaiseEpoch sets the epoch to at least this, and above what it was.
 	RaiseEpoch *uint64 `json:"raise_epoch,omitempty"`
+	// Memos has texts by key. An empty one drops its memo.
+	Memos map[string]string `json:"memos,omitempty"`
 }
 
 // Result is what an entry did.
@@ -123,6 +127,8 @@ func (s *State) follow(e Entry) (Result, error) {
 		s.Record.Add(*e.Observed)
 	case e.Observed != nil:
 		s.Record.Merge(*e.Observed)
+	case e.Memos != nil:
+		s.remember(e.Memos, e.At)
 	case e.RaiseEpoch != nil:
 		s.Epoch = max(s.Epoch+1, *e.RaiseEpoch)
 	default:

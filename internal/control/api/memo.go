@@ -1,0 +1,13 @@
+package api
+
+import (
+	"context"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// Remember records memos for later leaders, by key. An empty text drops one.
+func (s *Server) Remember(ctx context.Context, texts map[string]string) error {
+	_, err := s.change(ctx, command.Entry{Memos: texts})
+	return err
+}
