@@ -3,6 +3,7 @@ package chat
 import (
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
@@ -39,6 +40,27 @@ func (c *chunk) dropDetails(from *item, bytes int, all bool) {
 		bytes -= len(token)
 		c.choices, _ = sjson.Delete(c.choices, first) // the paths are well formed
 		c.choices, _ = sjson.Delete(c.choices, choice+".token_ids.0")
+	}
+}
+
+// shiftOffsets makes a completion's text offsets go on from the text that is continued, if its engine counts from its own output.
+func (j *joint) shiftOffsets(c *chunk, of *item) {
+	if !of.bare || !of.detailed {
+		return
+	}
+	path := strconv.Itoa(of.place) + ".logprobs.text_offset"
+	var offsets []int64
+	for _, offset := range gjson.Get(c.choices, path).Array() {
+		if j.offsetShift == nil {
+			j.offsetShift = new(int64)
+			if offset.Int() == 0 {
+				*j.offsetShift = int64(utf8.RuneCountInString(j.given))
+			}
+		}
+		offsets = append(offsets, offset.Int()+*j.offsetShift)
+	}
+	if len(offsets) > 0 {
+		c.choices, _ = sjson.Set(c.choices, path, offsets) // the path is well formed
 	}
 }
 

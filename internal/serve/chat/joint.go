@@ -37,6 +37,9 @@ type joint struct {
 	unchecked  []byte
 	relabelled bool
 
+	// offsetShift is added to the engine's text offsets. It is set by the first of them.
+	offsetShift *int64
+
 	opening
 	seamStops
 }
@@ -72,6 +75,7 @@ func (a *Answer) join(c *chunk) (err error) {
 			return err
 		}
 		content = a.dropEcho(content)
+		a.shiftOffsets(c, first)
 		if err = a.checkOpening(c, content); err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -27,10 +26,6 @@ func TestTextOffsetsGoOnAcrossASeam(t *testing.T) {
 		require.Nil(t, err)
 		c.feed(start(t, request, from), token("b", offsets[1]), token("c", offsets[2]))
 		got := gjson.Get("["+strings.Join(c.events, ",")+"]", "#.choices.0.logprobs.text_offset|@flatten").Raw
-		if offsets[1] == 0 {
-			knownbug.Expect(t, "R8", func(t knownbug.T) { assert.Equal(t, want, got) })
-			continue
-		}
 		assert.Equal(t, want, got)
 	}
 }
