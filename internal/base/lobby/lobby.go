@@ -106,12 +106,14 @@ func (g *Guest) Leave() {
 }
 
 // Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes beside its requests.
-func (g *Guest) Charge(bytes, mostBytes int) {
+// It reports false if the connection has been closed, or is about to be.
+func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
 	if g.inQueue != nil {
 		g.setBytes(min(g.bytes+bytes, mostBytes+g.requestBytes))
 	}
+	return !g.left
 }
 
 // restartWait adds to the count of authenticated requests. With none left, the connection goes to the back of the queue.

@@ -54,8 +54,9 @@ type conn struct {
 // Read takes what a waiting connection sends for headers.
 func (c *conn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
-	if n > 0 {
-		c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes)
+	if n > 0 && !c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes) {
+		socket.HangUp(c.Conn) // on a busy node, the lobby's own close can be long in coming
+		return 0, net.ErrClosed
 	}
 	return n, err
 }

@@ -234,3 +234,18 @@ func TestStreamsWithNoCredentialCountAgainstTheLobby(t *testing.T) {
 		assert.Error(t, err, "its connection held more than the lobby may")
 	})
 }
+
+// slowToClose has always more to read, and has not noticed its close yet.
+type slowToClose struct{ net.Conn }
+
+func (slowToClose) Read(into []byte) (int, error) { return len(into), nil }
+func (slowToClose) Close() error                  { return nil }
+
+func TestNoMoreIsReadFromAConnectionThatTheLobbyHasGivenUp(t *testing.T) {
+	c := &conn{Conn: slowToClose{}, guest: lobby.New(2*lobby.ConnBytes, 100).Enter(slowToClose{})}
+	n, err := io.ReadFull(c, make([]byte, 100))
+	assert.NoError(t, err)
+	assert.Equal(t, 100, n)
+	_, err = c.Read(make([]byte, lobby.ConnBytes))
+	assert.ErrorIs(t, err, net.ErrClosed)
+}

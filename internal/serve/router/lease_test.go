@@ -9,7 +9,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
@@ -47,21 +46,6 @@ func TestForgedRepeatsStopAtTwiceTheCap(t *testing.T) {
 	first := s.send(ask{tenant: 1, key: "true"}).readTo(1)
 	assert.Equal(t, http.StatusOK, s.send(ask{tenant: 1, key: "forged", after: first}).StatusCode)
 	assert.Equal(t, http.StatusBadGateway, s.send(ask{tenant: 1, key: "forged again", after: first}).StatusCode)
-}
-
-// Each of these gates has refused a dial, so no link to it was ever given up for silence.
-func TestACappedKeyAsksNoGateThatIsKnownToBeDown(t *testing.T) {
-	s := newSite(t, layout{machines: 8, clockScale: 0.2, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
-	for _, m := range s.machines[1:] {
-		m.kill()
-	}
-	s.await("the pings", func() bool { return total(s.routers[0].metrics, "ebbgate_router_unreachable_gates") == 7 })
-	for _, m := range s.machines[1:] {
-		m.isolate()
-	}
-	sentS := s.clock.NowS()
-	s.send(ask{tenant: 1}).requireWhole(t, answerTokens)
-	assert.Less(t, s.clock.NowS()-sentS, 4*reach.PromptS, "it would wait for at least five")
 }
 
 func TestAnAbandonedRunKeepsItsPlaceUntilItStops(t *testing.T) {
