@@ -49,6 +49,19 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	}
 }
 
+// ReachedKW is facility power to claim a cut by: NowKW, but for what has yet to come or is in doubt.
+func (e *Estimator) ReachedKW() float64 { return e.NowKW() + e.aheadKW + e.DoubtKW() }
+
+// DoubtKW is a rise that the last reading shows, beyond NowKW. It comes off whatever is claimed at once.
+// It is not steered by, since it may be a spike or a late meter, and a cut that goes deeper moves flexible work for a minute.
+func (e *Estimator) DoubtKW() float64 {
+	c, m := &e.Command, &e.Meter
+	if !c.InForce || m.State != OK && m.State != Suspect {
+		return 0
+	}
+	return max(m.ExcessKW-c.RiseKW-c.UnconfirmedKW, 0)
+}
+
 // baselineFloorKW is the floor in a baseline that ends now.
 func (e *Estimator) baselineFloorKW() float64 {
 	window := e.history.window(e.nowS, plan.DefaultBaselineS)

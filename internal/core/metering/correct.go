@@ -35,9 +35,10 @@ func (e *Estimator) check(readS, kw, spanS float64) check {
 	fromS, toS := c.AtS-e.Meter.periodS()-timingS, c.AtS+timingS
 	first, _ := e.history.at(fromS)
 	last, _ := e.history.at(toS)
+	c.then.Leeway = c.then.Leeway.widest(last.Leeway) // a machine is found to be silent only a second after it has died
 	for _, s := range append(history{first, last}, e.history.since(fromS).before(toS)...) {
 		movedKW := e.workKW(s.Work) - workKW
-		c.timing = leeway{LessKW: max(c.timing.LessKW, -movedKW), MoreKW: max(c.timing.MoreKW, movedKW)}
+		c.timing = c.timing.widest(leeway{LessKW: -movedKW, MoreKW: movedKW})
 	}
 	c.driftKW = e.workKW(last.Work.minus(first.Work)) / 2
 	return c
@@ -63,6 +64,11 @@ func (e *Estimator) correct(c *check) {
 	smallKW := c.missKW - silentKW - largeKW
 	correctionKW := weight(c.spanS, promptS)*largeKW + steadiness*weight(c.spanS, calmS)*smallKW
 	e.FloorKW += correctionKW
+	// A rise in other load hides in the meter's timing while power falls.
+	usualKW := e.Meter.bandKW(c.KW)/2 + math.Abs(c.driftKW)*2*pollS/timingS
+	if leftKW := c.missKW - silentKW - correctionKW; leftKW > usualKW && e.Meter.periodS() == 0 {
+		e.Meter.ExcessKW = leftKW
+	}
 	e.history.backdate(e.nowS, c.spanS, func(s *second, share float64) { s.FloorKW += share * correctionKW })
 	if then.MoreKW < noiseKW {
 		e.Meter.noteMiss(math.Abs(smallKW+largeKW)/c.KW, steadiness)

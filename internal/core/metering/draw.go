@@ -47,6 +47,10 @@ type leeway struct {
 func (l leeway) clamp(kw float64) float64  { return min(max(kw, -l.LessKW), l.MoreKW) }
 func (l leeway) beyond(kw float64) float64 { return kw - l.clamp(kw) }
 
+func (l leeway) widest(other leeway) leeway {
+	return leeway{LessKW: max(l.LessKW, other.LessKW), MoreKW: max(l.MoreKW, other.MoreKW)}
+}
+
 // shareOf is how much of another leeway this one covers, as machines fall silent or report again.
 func (l leeway) shareOf(other leeway) float64 {
 	spanKW, otherKW := l.LessKW+l.MoreKW, other.LessKW+other.MoreKW

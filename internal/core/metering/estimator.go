@@ -59,6 +59,8 @@ type Estimator struct {
 	history history
 	// reportedKW is what work drew when the gates last reported.
 	reportedKW float64
+	// aheadKW is the fall in Work that is still to come at the tick itself, beyond what is lost in noise.
+	aheadKW float64
 
 	last    Sample  // the last reading
 	changed Sample  // when the reading last changed, and what work drew then
@@ -123,6 +125,9 @@ func (e *Estimator) followWork(elapsedS float64) {
 	numeric.Approach(&e.reportedKW, e.draw.recentKW(), elapsedS, model.PowerLagS)
 	e.Work.NowKW = e.reportedKW
 	numeric.Approach(&e.Work.NowKW, e.draw.workKW(), reportAgeS, model.PowerLagS)
+	atTickKW := e.reportedKW
+	numeric.Approach(&atTickKW, e.draw.workKW(), reportAgeS/2, model.PowerLagS)
+	e.aheadKW = max(atTickKW-e.Work.NowKW-noiseShare/2*e.PowerKW(), 0)
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
@@ -165,7 +170,7 @@ func (e *Estimator) errorKW(change work) float64 {
 // PowerKW is facility power now, to show.
 func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.FloorKW }
 
-// NowKW is facility power now, to steer and claim by: PowerKW, and any fall that is not confirmed.
+// NowKW is facility power now, to steer by: PowerKW, and any fall that is not confirmed.
 func (e *Estimator) NowKW() float64 { return e.PowerKW() + e.Command.unprovenKW() }
 
 // KWIf is where facility power would head at once, before cooling moves, were the accelerators

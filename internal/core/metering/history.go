@@ -48,7 +48,7 @@ func (h history) at(atS float64) (then second, watched bool) {
 	spanS := then.AtS - from.AtS
 	change, share := then.Work.minus(from.Work), (then.AtS-atS)/spanS
 	then.Work = then.Work.minus(work{share * change.NowKW, share * change.CooledKW})
-	then.Leeway = leeway{LessKW: max(from.Leeway.LessKW, then.Leeway.LessKW), MoreKW: max(from.Leeway.MoreKW, then.Leeway.MoreKW)}
+	then.Leeway = from.Leeway.widest(then.Leeway)
 	return then, spanS < gapS
 }
 

@@ -50,6 +50,9 @@ func (e *Estimator) judgeJump(c *check) State {
 			covered[i].FloorKW = e.FloorKW + missKW
 		}
 	}
+	if likely {
+		e.Meter.ExcessKW = max(missKW, 0)
+	}
 	if likely && (j.MissKW > 0 || e.blind()) { // one reading may be a spike, unless the rise has had time to hide
 		j.RiseKW = max(missKW, 0)
 	}
@@ -101,6 +104,7 @@ func (e *Estimator) likelyStep(c *check) bool {
 func (e *Estimator) followStep(c *check) {
 	stepKW, fromS := e.Meter.Jump.MissKW, c.AtS-e.Meter.Jump.ForS-0.5
 	e.FloorKW += stepKW
+	e.Meter.ExcessKW = 0
 	for i := range e.history {
 		if s := &e.history[i]; s.AtS >= fromS {
 			s.FloorKW, s.Metered = e.FloorKW, s.AtS < c.AtS

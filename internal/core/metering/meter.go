@@ -57,6 +57,8 @@ type meterRecord struct {
 	// AsideKW is the last reading that was set aside.
 	AsideKW float64
 	Jump    jump
+	// ExcessKW is what the last reading showed over the estimate, if other load could explain it.
+	ExcessKW float64
 }
 
 // periodS is how often a slow meter refreshes, or 0. One long interval among short ones is a freeze.
@@ -118,6 +120,7 @@ func (e *Estimator) Read(nowS, kw float64) {
 			e.Meter.RestS = max(spanS, e.Meter.RestS*(1-1.0/scatterReadings))
 		}
 		c := e.check(nowS, kw, spanS)
+		e.Meter.ExcessKW = 0
 		e.changed = Sample{AtS: nowS, KW: e.workKW(c.then.Work)}
 		state = e.judge(&c, previous.KW != 0)
 	}

@@ -41,7 +41,7 @@ type Status struct {
 // Status describes the last Advance.
 func (e *Estimator) Status() Status {
 	c, m := &e.Command, &e.Meter
-	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: c.unprovenKW()}
+	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: c.unprovenKW() + e.DoubtKW()}
 	if c.InForce && e.blind() {
 		status.UncertaintyKW += e.draw.silent().LessKW + e.SilentKW // silent machines may have gone idle unseen
 	}

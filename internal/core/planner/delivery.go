@@ -22,6 +22,8 @@ const (
 	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
 	// figure costs an operator more than too low a one.
 	cautionDeviations = 0.5
+	// It also leaves out lateDoubt of the fall after the deadline. That rests on the longest answers, of which least is known.
+	lateDoubt = 0.1
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -65,7 +67,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 // judge says how a command stands by its own baseline and deadline. It is short if the cut is forecast to miss
 // 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
 func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
-	d := delivery{order: order, deliveredKW: order.BaselineKW - p.power.NowKW()}
+	d := delivery{order: order, deliveredKW: order.BaselineKW - p.power.ReachedKW()}
 	if nowS >= order.EndS {
 		d.state, d.deliverableKW = Releasing, d.deliveredKW
 		return d
@@ -83,7 +85,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
 	aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order)
-	d.deliverableKW = min(p.cutAhead(order, toHoldS).Above(-cautionDeviations), max(aimKW, order.CutKW))
+	d.deliverableKW = min(p.surelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
 		heldKW = min(heldKW, d.deliveredKW)
@@ -118,11 +120,22 @@ func promisedKW(cutKW float64) float64 {
 // cutAhead is the deepest cut that there can be at a time ahead.
 func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
 	if !p.followed(order) {
-		return forecast.Normal{Mean: order.BaselineKW - p.power.NowKW()}
+		return forecast.Normal{Mean: order.BaselineKW - p.power.ReachedKW()}
 	}
 	cut := p.allocator.Deepest().At(aheadS + p.forecaster.AgeS).Times(-1)
-	cut.Mean += order.BaselineKW
+	cut.Mean += order.BaselineKW - p.power.DoubtKW()
 	return cut
+}
+
+// surelyHeldKW is the deepest cut that can be promised for a time ahead, sinceS into a command.
+func (p *Planner) surelyHeldKW(order *plan.Order, sinceS, aheadS float64) float64 {
+	cut := p.cutAhead(order, aheadS)
+	keptKW := cut.Above(-cautionDeviations)
+	if sinceS >= forecast.HeldFromS {
+		return keptKW
+	}
+	lateKW := cut.Mean - p.cutAhead(order, max(forecast.DeadlineS-sinceS, 0)).Mean
+	return min(keptKW, cut.Mean-lateDoubt*lateKW)
 }
 
 // followed reports whether nodes act on the command. Those that had it when they were last heard follow its schedule.

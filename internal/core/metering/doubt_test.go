@@ -1,0 +1,70 @@
+package metering
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestARiseCountsAgainstACutFromItsFirstReading(t *testing.T) {
+	const riseKW = 250
+	for _, afterS := range []float64{0, 1, 2, 4, 30} {
+		s := newSite(nil)
+		s.command()
+		s.run(afterS)
+		s.otherKW = riseKW
+		s.run(3.3) // the meter's delay and period
+		for range 50 {
+			require.Less(t, s.baselineKW-s.ReachedKW(), s.trueCutKW()+0.3*riseKW, "a rise %v s into the cut", afterS)
+			s.run(tickS)
+		}
+	}
+}
+
+func TestOneSpikeIsNotSteeredBy(t *testing.T) {
+	s := newSite(nil)
+	s.command()
+	s.run(30)
+	s.meter = times(1.1, 0)
+	s.run(1)
+	assert.Greater(t, s.DoubtKW(), 0.4*cutKW)
+	assert.InDelta(t, s.trueKW(), s.NowKW(), 30)
+	s.meter = healthy
+	s.run(1)
+	assert.Zero(t, s.DoubtKW())
+}
+
+func TestAFallIsNotClaimedBeforeItHasCome(t *testing.T) {
+	s := newSite(nil)
+	s.command()
+	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 2400e3, RecentW: 3400e3}, nil, true)
+	assert.Greater(t, s.ReachedKW(), s.NowKW()+100)
+}
+
+func TestAMeterThatShowsDeadMachinesBeforeTheyAreMissedIsBelieved(t *testing.T) {
+	for ticks := range 5 {
+		s := newSite(nil)
+		s.run(0.01 + float64(ticks)*tickS)
+		const deadKW = 600
+		diedS := s.nowS
+		for range 100 {
+			s.tick++
+			nowS := float64(s.tick) * tickS
+			draw := Draw{Accelerators: 8000, AcceleratorW: 3400e3, RecentW: 3400e3}
+			if nowS > diedS+1.2 {
+				draw.SilentLessW = 1000 * deadKW
+			}
+			kw := s.trueKW() + nowS/100
+			if nowS > diedS+2.2 {
+				kw -= deadKW
+			}
+			if s.tick%5 == 0 {
+				s.Read(nowS, kw)
+			}
+			s.Advance(nowS, tickS, draw, nil, false)
+		}
+		assert.Equal(t, OK, s.Status().Meter, ticks)
+		assert.InDelta(t, s.trueKW()-deadKW, s.PowerKW(), 40, ticks)
+	}
+}

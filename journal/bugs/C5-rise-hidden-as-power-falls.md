@@ -1,0 +1,17 @@
+# Status said `holding` while other load had risen
+
+**Found by** the random fault schedules. All figures are from simulated accelerators.
+
+**How it showed.** 13 kW of other load came on 2 s into a cut. Status said `holding` at a true 34.5 of 48 kW, and was 13 kW high for 8 s.
+
+**Cause.** While power falls, a reading above the estimate may only be late, so it was believed and hardly used. In a hold, a rise waited for a second reading.
+
+**Fix.** What the last reading shows over the estimate comes off every claim at once. Steering still waits, since one spike would move flexible work for a minute.
+A first version used half the meter's band as the threshold, and fired on ordinary falls. It now also allows 0.4 s of the slope.
+
+**Tests.** `TestARiseCountsAgainstACutFromItsFirstReading`, `TestOneSpikeIsNotSteeredBy` and `TestLoadThatComesOnAsPowerFallsIsNotClaimed`.
+
+**Cost.** A spike lowers status for one reading. A meter that is later than `meter_delay_s` makes status low while power falls.
+
+**Still open.** Load that comes on in the 2 to 3 s before `holding` is announced has reached no sensor (fault schedules 300375 and 820190).
+Waiting longer only moves that window. `TestHoldingIsNotAnnouncedBeforeTheMeterShowsARise` is expected to fail.
