@@ -59,8 +59,12 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	elapsedS := plan.PeriodS
 	if e.stepped {
 		elapsedS = min(max(nowS-e.latest.NowS, 0), silentS)
+		if pausedS := nowS - e.latest.NowS; pausedS > silentS {
+			e.contact.beganS, e.contact.leaderlessS = nowS, pausedS
+		}
 	} else if e.restoredAtS != nil {
-		e.contact.beganS, e.contact.leaderlessS = nowS, nowS-*e.restoredAtS
+		e.contact.beganS = nowS
+		e.contact.leaderlessS += nowS - *e.restoredAtS
 	}
 	e.stepped, e.latest.NowS = true, nowS
 	e.contact.cutOff = len(e.routers) > 0 && nowS-e.contact.lastS > silentS/2

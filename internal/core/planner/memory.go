@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
@@ -9,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
@@ -20,6 +22,8 @@ type Memory struct {
 	Format int
 	// AtS is when it was taken, on the clock of its samples.
 	AtS float64
+	// LeaderlessS is how long the site may have had no leader by then.
+	LeaderlessS float64
 	// Classes are what the rest is numbered by.
 	Classes   fleet.Classes
 	Traffic   traffic
@@ -44,7 +48,7 @@ func (p *Planner) Memory() Memory {
 	memory := Memory{
 		Format: MemoryFormat, AtS: p.latest.NowS, Classes: p.classes, Traffic: p.traffic.clone(), Kinds: p.traffic.learner.Evidence(),
 		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
-		Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
+		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
 	for _, pool := range p.pools {
 		memory.Pools = append(memory.Pools, poolMemory{pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread})
@@ -61,18 +65,21 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	if memory.Format != MemoryFormat {
 		return
 	}
-	p.restoredAtS = &receivedS
+	p.restoredAtS, p.contact.leaderlessS = &receivedS, memory.LeaderlessS
 	p.power.Restore(receivedS-memory.AtS, memory.Power)
-	same := func(a, b fleet.Class) bool { return a.Name == b.Name && slices.Equal(a.Pools, b.Pools) }
-	if !slices.EqualFunc(memory.Classes, p.classes, same) || len(memory.Pools) != len(p.pools) ||
-		len(memory.Allocator.Lanes) != len(p.pools) || len(memory.Traffic.Bursts) != len(p.classes) {
-		return // it describes other pools or classes
+	wasPools := append(memory.Classes.Pools(), unlisted)
+	if len(memory.Pools) != len(wasPools) || len(memory.Allocator.Lanes) != len(wasPools) || len(memory.Traffic.Bursts) != len(memory.Classes) {
+		return
 	}
-	p.traffic = memory.Traffic.clone()
-	p.allocator.State = memory.Allocator.Clone()
+	if !p.restoreTraffic(&memory) {
+		return
+	}
+	lanes := p.allocator.Lanes
+	p.allocator.State = memory.Allocator
+	p.allocator.Lanes = lanes
 	p.allocator.Hold = p.allocator.Hold.Shifted(receivedS - memory.AtS)
 	p.forecaster.Errors = memory.Errors.Clone()
-	p.traffic.learner.Restore(memory.Kinds)
+	p.forecaster.Errors.BiasW = make([]float64, len(p.pools))
 	quickTokens := p.quickTokens()
 	for _, f := range p.traffic.Flows {
 		f.renew(p.traffic.SpanS)
@@ -80,7 +87,15 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	}
 	p.traffic.describe(&p.latest) // silent machines' answers are forecast before traffic first advances
 	for id, pool := range p.pools {
-		was := &memory.Pools[id]
+		wasID := slices.Index(wasPools, pool.name)
+		if wasID < 0 {
+			continue
+		}
+		lanes[id] = memory.Allocator.Lanes[wasID]
+		if wasID < len(memory.Errors.BiasW) {
+			p.forecaster.Errors.BiasW[id] = memory.Errors.BiasW[wasID]
+		}
+		was := &memory.Pools[wasID]
 		pool.gains = was.Gains
 		pool.MeanW = was.MeanW
 		pool.Vacant = was.Vacant
@@ -92,6 +107,42 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 			}
 		}
 	}
+}
+
+// restoreTraffic takes each class's by its name, since the config may have been edited. It takes none if a class that has gone had
+// requests: they may go on under another name, and the rest alone would pass for the whole load.
+func (p *Planner) restoreTraffic(memory *Memory) bool {
+	idOf := func(was fleet.ClassID) fleet.ClassID {
+		if int(was) >= len(memory.Classes) {
+			return fleet.NoClass
+		}
+		return p.classes.ID(memory.Classes[was].Name)
+	}
+	learned := memory.Traffic.clone()
+	gone := func(f *flow) bool { return idOf(f.ID.Class()) == fleet.NoClass }
+	if slices.ContainsFunc(learned.Flows, func(f *flow) bool { return gone(f) && f.Arrived.Requests >= 1 }) {
+		return false
+	}
+	learned.Flows = slices.DeleteFunc(learned.Flows, gone)
+	for _, f := range learned.Flows {
+		f.ID = report.FlowOf(idOf(f.ID.Class()), f.ID.Tier())
+	}
+	slices.SortFunc(learned.Flows, func(a, b *flow) int { return cmp.Compare(a.ID, b.ID) })
+	learned.Bursts = make([]bursts, len(p.classes))
+	for id := range p.classes {
+		if was := memory.Classes.ID(p.classes[id].Name); was != fleet.NoClass {
+			learned.Bursts[id] = memory.Traffic.Bursts[was]
+		}
+	}
+	var kinds []estimate.Kind
+	for _, kind := range memory.Kinds {
+		if kind.Class = idOf(kind.Class); kind.Class != fleet.NoClass {
+			kinds = append(kinds, kind)
+		}
+	}
+	p.traffic = learned
+	p.traffic.learner.Restore(kinds)
+	return true
 }
 
 // oldMemoryS is the age at which a memory's traffic and cooling no longer describe the site.

@@ -27,7 +27,7 @@ func (e *estimator) obeyed(nowS float64) bool {
 type contact struct {
 	lastS  float64
 	cutOff bool
-	// beganS is the planner's first step, and leaderlessS how long nobody had planned before that.
+	// beganS is the planner's first step, or its first after a pause, and leaderlessS how long nobody had led before that.
 	beganS, leaderlessS float64
 }
 
@@ -38,6 +38,14 @@ func (c *contact) waitedS(order *plan.Order) float64 {
 		return 0
 	}
 	return min(c.leaderlessS, forecast.DeadlineS/2)
+}
+
+// unsettledS is how long the site may have had no leader, if this planner hands over now. One that has only just begun may be a stand-in.
+func (c *contact) unsettledS(nowS float64) float64 {
+	if c.leaderlessS == 0 || nowS-c.beganS > forecast.DeadlineS/2 {
+		return 0
+	}
+	return c.leaderlessS + nowS - c.beganS
 }
 
 // stranding says whether a silent machine may be on an island with routers, which would wake it unseen.
