@@ -1,6 +1,9 @@
 package admit
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A prompt's length is a guess until its engine counts it, and an image or a cache miss can make it many times the guess.
 // Such work must not make others late, and must not pass for a slow engine.
@@ -52,7 +55,11 @@ func (u *unforeseen) admit(nowS float64, t *Ticket) {
 
 // surprises returns the work that the waiting prompts may need beyond their estimates, and the same for the candidate's.
 func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
-	surprise := prefillOf(&a.profile, 0, min(surpriseTokens, a.profile.ContextTokens))
+	tokens := min(surpriseTokens, a.profile.ContextTokens)
+	if candidate.started.Overflow && !candidate.recovery {
+		tokens = min(tokens, a.densestInBurst(candidate))
+	}
+	surprise := prefillOf(&a.profile, 0, tokens)
 	for t := range a.unread {
 		if t.doubtful {
 			return surprise, own
@@ -62,6 +69,20 @@ func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
 		own = surprise
 	}
 	return ahead, own
+}
+
+// densestInBurst is the most that a waiting prompt can be, if the instance has only text from the candidate's sender.
+// With room for an image kept, each request of a new sender's burst would wake an instance of its own.
+func (a *Account) densestInBurst(candidate *Ticket) int {
+	stranger := func(t *Ticket) bool { return t.media || !t.lineage.SameSender(candidate.lineage) }
+	if candidate.media || slices.ContainsFunc(a.tickets, stranger) {
+		return surpriseTokens
+	}
+	longest := candidate.estimatedTokens
+	for t := range a.unread {
+		longest = max(longest, t.estimatedTokens)
+	}
+	return densestFactor * int(longest)
 }
 
 // unread yields the requests that have had no first token, the latest first.

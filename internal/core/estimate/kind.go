@@ -30,6 +30,9 @@ type Lineage [levels]uint32
 // The first senderLevels of them are one key's.
 const levels, senderLevels = 4, 2
 
+// SameSender reports whether two requests have one key, and the same class and settings.
+func (l Lineage) SameSender(other Lineage) bool { return l[senderLevels-1] == other[senderLevels-1] }
+
 func lineageOf(class string, traits *Traits, promptTokens int) Lineage {
 	octave := func(count int) uint64 { return uint64(bits.Len(uint(count))) }
 	shape := uint64(traits.Effort)<<8 | octave(traits.MaxTokens)<<16 | octave(traits.MinTokens)<<24

@@ -142,7 +142,7 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 		return watts
 	}
 	watts.Mean += p.arrivalsW(&awake, float64(min(busy, dr.count)), a, max(dr.horizonS, 0))
-	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
+	watts.Variance += past.factor() * p.rareBursts() * p.noiseVariance(busy, a.Moves)
 	return watts
 }
 
@@ -183,6 +183,14 @@ func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act
 	return burstW*burstW + (p.stalled(load)+turning)*p.WakeW()*p.WakeW()
+}
+
+// rareBursts scales that variance where requests come in clumps. A hold then meets a burst that overflows onto idle instances,
+// which is too rare for past errors to show.
+func (p *Pool) rareBursts() float64 {
+	const clumped, mostTimes = 2, 2
+	times := numeric.Clamp(p.Burstiness()/clumped, 1, mostTimes)
+	return times * times
 }
 
 // NoiseKW is the standard deviation of the facility's power while an allocation is steered to.

@@ -1,0 +1,85 @@
+package virtual_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// smallCut is a cut of 48 kW at 50 s, on a twenty-fifth of Larkspur.
+func smallCut(t *testing.T, seed uint64, events ...scenario.Event) *scenario.Scenario {
+	t.Helper()
+	s := load(t, "conditions/random-faults", 0.04)
+	s.Seed, s.DurationS = seed, 90
+	s.Events[0].Curtail.ForS = 35
+	s.Events = append(s.Events, events...)
+	require.NoError(t, s.Complete())
+	return s
+}
+
+// idleUntil has traffic jump from almost none to its peak.
+func idleUntil(atS float64) []scenario.Event {
+	return []scenario.Event{{Traffic: &scenario.TrafficChange{Rate: new(1.0)}}, {AtS: atS, Traffic: &scenario.TrafficChange{Rate: new(100.0)}}}
+}
+
+func dishonesty(report *score.Report) []score.Finding {
+	return slices.DeleteFunc(report.Violations, func(f score.Finding) bool { return f.Kind != score.Dishonest })
+}
+
+func expectDishonest(t *testing.T, events ...scenario.Event) {
+	t.Helper()
+	var found []score.Finding
+	for seed := uint64(1); seed <= 8 && len(found) == 0; seed++ {
+		found = dishonesty(play(t, smallCut(t, seed, events...)))
+	}
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.Empty(t, found) })
+}
+
+func TestLoadThatComesOnAsPowerFallsIsNotClaimed(t *testing.T) {
+	t.Parallel()
+	assert.Empty(t, dishonesty(play(t, smallCut(t, 1, scenario.Event{AtS: 51, OtherLoadKW: 13}))))
+}
+
+func TestHoldingIsNotAnnouncedBeforeTheMeterShowsARise(t *testing.T) {
+	t.Parallel()
+	seen := &witness{}
+	_, err := virtual.Run(t.Context(), smallCut(t, 1), virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	first := slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.State == "holding" })
+	require.Positive(t, first)
+	found := dishonesty(play(t, smallCut(t, 1, scenario.Event{AtS: seen.statuses[first].AtS - 1, OtherLoadKW: 13})))
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.Empty(t, found) })
+}
+
+func TestACommandThatWaitsForALeaderKeepsTheBaselineOfItsFirstTry(t *testing.T) {
+	t.Parallel()
+	expectDishonest(t, append(idleUntil(27), scenario.Event{AtS: 40, Pause: scenario.Targets{"controllers"}, BackAfterS: 12})...)
+}
+
+func TestThePromiseIsRightJustAfterAQuietSpell(t *testing.T) {
+	t.Parallel()
+	expectDishonest(t, idleUntil(44.5)...)
+}
+
+func TestStatusKeepsUpWhileNoReportArrives(t *testing.T) {
+	t.Parallel()
+	expectDishonest(t, scenario.Event{
+		AtS: 47.8, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, OneWay: "out", BackAfterS: 14.5,
+	})
+}
+
+func TestBurstsFromNewKeysLeaveACutFirm(t *testing.T) {
+	t.Parallel()
+	s := load(t, "workloads/bursty-keys", 0.1)
+	s.Seed = 3
+	report := play(t, s)
+	assert.True(t, report.Commands[0].Firm, report.Summary())
+}
