@@ -162,6 +162,7 @@ func (a *Answer) take(data []byte) error {
 		return err
 	}
 	a.out.Tokens = a.count(c)
+	a.noteCount(c)
 	if a.kind == callUnstreamed {
 		return a.takeWhole(c, data)
 	}

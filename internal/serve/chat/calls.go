@@ -2,7 +2,9 @@ package chat
 
 import (
 	"errors"
+	"io"
 	"net/http"
+	"slices"
 )
 
 // callKind says what one request to the engine is for. Most answers take one call.
@@ -33,6 +35,8 @@ type call struct {
 	cutChoices []int
 	// wroteText is set once the first choice of a fresh call has more than whitespace.
 	wroteText bool
+	// counts is set if the engine gives running counts, and owesCount while its last came before a finish, as llama.cpp's does.
+	counts, owesCount bool
 	// over is set once the rest of the engine's output is not wanted.
 	over    bool
 	failure error
@@ -108,6 +112,9 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 	if told, _ := errors.AsType[*Error](cause); told != nil && told.ClientFault() {
 		return a.afterRejection(told, cause)
 	}
+	if a.failure == nil && a.lostCount(cause) {
+		a.failure = cause
+	}
 	switch {
 	case a.failure == nil && a.shortOfCap:
 		a.overlaps = maxOverlaps
@@ -124,6 +131,21 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		return nil, cause
 	}
 	return a.EngineBody(), nil
+}
+
+// noteCount takes each chunk of a call.
+func (a *Answer) noteCount(c *chunk) {
+	if c.counted {
+		a.counts, a.owesCount = true, false
+	} else if a.counts && slices.ContainsFunc(c.items, func(i item) bool { return i.finishes }) {
+		a.owesCount = true
+	}
+}
+
+// lostCount reports whether the stream broke just before a count that the client is to get. The end is still held back, so it can be made again.
+func (a *Answer) lostCount(cause error) bool {
+	told := a.request.IncludeUsage || !a.request.Stream
+	return a.owesCount && told && !a.streamsTail() && !errors.Is(cause, io.EOF)
 }
 
 // afterRejection is Next for an engine that has blamed the request.
