@@ -53,19 +53,26 @@ func (c *checker) breach(rule, format string, args ...any) {
 
 // delay reports that something in the span was overS late, unless the audit was itself stalled for that long.
 func (c *checker) delay(span Span, overS float64, rule, format string, args ...any) {
-	c.unlessStalled(&c.Delays, span, overS, Breach{rule, fmt.Sprintf(format, args...)})
+	totalS, _ := c.stalledS(span)
+	c.unlessStalled(&c.Delays, span, totalS, overS, Breach{rule, fmt.Sprintf(format, args...)})
 }
 
 // wrong is delay for what no shortage of CPU should cause, and so fails a run on any machine.
+// Only one stall that is long enough excuses it: short ones add up to a delay, but never look like a failure.
 func (c *checker) wrong(span Span, overS float64, rule, format string, args ...any) {
-	c.unlessStalled(&c.Breaches, span, overS, Breach{rule, fmt.Sprintf(format, args...)})
+	_, longestS := c.stalledS(span)
+	c.unlessStalled(&c.Breaches, span, longestS, overS, Breach{rule, fmt.Sprintf(format, args...)})
 }
 
-func (c *checker) unlessStalled(into *[]Breach, span Span, overS float64, breach Breach) {
-	stalledS := 0.0
+func (c *checker) stalledS(span Span) (totalS, longestS float64) {
 	for _, stall := range c.Stalls {
-		stalledS += max(0, stall.overlapS(span))
+		overlapS := max(0, stall.overlapS(span))
+		totalS, longestS = totalS+overlapS, max(longestS, overlapS)
 	}
+	return totalS, longestS
+}
+
+func (c *checker) unlessStalled(into *[]Breach, span Span, stalledS, overS float64, breach Breach) {
 	breach.Detail += fmt.Sprintf("; meanwhile the audit stalled for %.2f s%s", stalledS, c.worstWait(span))
 	if stalledS >= overS {
 		into = &c.Excused

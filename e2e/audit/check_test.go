@@ -181,6 +181,12 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		}},
 		{"a bare 429", "no_retry_after", func(_ *History, _ *Request, a *Answer) { a.Tries[0].Status = http.StatusTooManyRequests }},
 		{"run twice", "ran_twice", func(h *History, _ *Request, _ *Answer) { h.Starts = append(h.Starts, h.Starts[0]) }},
+		{"run twice while the audit has many short stalls", "ran_twice", func(h *History, _ *Request, a *Answer) {
+			h.Starts = append(h.Starts, h.Starts[0])
+			for range 7 {
+				h.Stalls = append(h.Stalls, Span{a.FromS, a.FromS + 0.025})
+			}
+		}},
 		{"run twice while another machine restarts", "ran_twice", func(h *History, _ *Request, _ *Answer) {
 			h.Faults, h.Starts = []Fault{{Span{1, 2}, restart, Gate, 1}}, append(h.Starts, h.Starts[0])
 		}},
