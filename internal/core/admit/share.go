@@ -12,6 +12,8 @@ const (
 	keptS = 0.25
 	// Of two keys with one priority, one comes first if it holds leadShare of the instance's work less.
 	leadShare = 0.1
+	// Room need not be kept on an instance that could take ampleShare more answers.
+	ampleShare = 0.2
 	// holdingsS is how long the keys' holdings are relied on.
 	holdingsS = 0.1
 	// An instance of up to fewPlaces keeps its last in an overload, and for mixedS after a request of another key's.
@@ -52,6 +54,7 @@ type sharing struct {
 	keptFor    standing
 	keptUntilS float64
 	keptBy     fleet.Refusal
+	claims     claims
 }
 
 // standingOf weighs each request by its place in the batch and by its memory. A key's first is free, since one request crowds nobody out.
@@ -80,14 +83,32 @@ func (a *Account) standingOf(nowS float64, tenant Tenant) standing {
 	return standing{tenant.Rank, s.shares[tenant]}
 }
 
-// Awaits is told of a request that was refused, and reports whether room will now be kept for it, so that it is worth proposing again.
+// Awaits is told of a request that was refused, and reports whether it is worth proposing again shortly:
+// room will now be kept for it, or is about to come.
 func (a *Account) Awaits(nowS float64, proposal *Proposal, refusal fleet.Refusal) bool {
-	if !proposal.LastResort || proposal.Recovery || !refusal.Overload() || refusal == fleet.RefusedBusy || !a.sharing.several {
+	if !proposal.LastResort || proposal.Recovery || !refusal.Overload() || refusal == fleet.RefusedBusy {
 		return false
 	}
+	kept := a.sharing.several && a.keepsFor(nowS, proposal, refusal)
+	return kept || refusal == fleet.RefusedPrefill && a.halfEmptyWith(proposal)
+}
+
+// halfEmptyWith reports whether the instance would be far from its limits for prompts with this one added. If it has no slack
+// all the same, that is because its newest answers have only just begun, and they soon get ahead.
+func (a *Account) halfEmptyWith(proposal *Proposal) bool {
+	_, likely, _ := proposal.Expect.Profile.PromptTokens(proposal.estimatedTokens())
+	backlogS := a.observer.backlogS + a.profile.PrefillS(float64(likely))
+	return backlogS < busyPromptLoad*a.home.FirstS && a.promptLoad() < roomyShare
+}
+
+// keepsFor keeps the next room for a refused request, if its key comes before another here.
+func (a *Account) keepsFor(nowS float64, proposal *Proposal, refusal fleet.Refusal) bool {
 	s, own := &a.sharing, a.standingOf(nowS, proposal.Tenant)
 	if !own.before(s.last) {
 		return false
+	}
+	if own.rank < s.last.rank {
+		a.raiseClaim(nowS, own.rank, refusal)
 	}
 	if nowS >= s.keptUntilS || !s.keptFor.before(own) {
 		s.keptFor, s.keptUntilS, s.keptBy = own, nowS+keptS, refusal
@@ -100,6 +121,7 @@ func (s *sharing) meet(nowS float64, tenant Tenant) {
 	if tenant != s.latest && s.latestS > 0 {
 		s.mixedUntilS = s.latestS + mixedS
 	}
+	s.claims.asked(nowS, tenant.Rank)
 	s.latest, s.latestS, s.several = tenant, nowS, s.several || tenant != Tenant{}
 }
 
@@ -109,7 +131,11 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 	kept := nowS < s.keptUntilS
 	// An instance with few places may free none in time, so its last stays free for a key that would come first.
 	keepsLast := a.profile.MaxRunning <= fewPlaces && (proposal.Overloaded || nowS < s.mixedUntilS)
-	if proposal.Tenant == (Tenant{}) || proposal.Recovery || !kept && !keepsLast {
+	if proposal.Tenant == (Tenant{}) || proposal.Recovery {
+		return fleet.Admitted
+	}
+	claimed := a.claimedFrom(nowS, proposal.Tenant.Rank)
+	if !kept && !keepsLast && claimed == 0 {
 		return fleet.Admitted
 	}
 	// Nobody is turned away from a half-empty instance. Load would not do, since it counts what answers may grow to.
@@ -119,7 +145,15 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 	}
 	own := a.standingOf(nowS, proposal.Tenant)
 	if kept && s.keptFor.before(own) {
-		return s.keptBy
+		ample := int32(max(ampleShare*float64(a.sequences), fewPlaces/2))
+		if s.keptBy == fleet.RefusedPrefill || a.fitBeside(nowS, candidate, ample, proposal.LastResort) != fleet.Admitted {
+			return s.keptBy
+		}
+	}
+	if claimed > 0 && held >= claimedShare {
+		if refusal := a.fitBeside(nowS, candidate, claimed, proposal.LastResort); refusal != fleet.Admitted && refusal != fleet.RefusedPrefill {
+			return refusal
+		}
 	}
 	padded := *candidate
 	padded.sequences++

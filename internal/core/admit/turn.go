@@ -44,7 +44,8 @@ func (a *Account) outOfTurn(nowS float64, candidate *Ticket, lastResort bool) bo
 	if turn.nextS == 0 || nowS > turn.nextS+overloadS || candidate.recovery || len(a.tickets) < leastSaving || !a.up {
 		return false
 	}
-	short := a.firstShare(candidate) <= fairShare
+	// One that only might be longer counts as short: the instance would be half empty with it.
+	short := float64(candidate.likelyS) <= fairShare*a.classes[candidate.flow.Class()].FirstS
 	if short && lastResort { // Nobody is turned away from an engine that is resting.
 		turn.shortOnlyUntilS = nowS + turnS
 		turn.breaks++

@@ -78,3 +78,28 @@ func TestNothingIsSavedWithoutAnOverload(t *testing.T) {
 		assert.Equal(t, fleet.Admitted, r.refusal(middlingPrompt))
 	}
 }
+
+func TestATurnRefusesNoLastResortThatIsProbablyShort(t *testing.T) {
+	r := busyWithPrompts()
+	r.refusal(asLastResort(hugePrompt))
+	r.decode(3.5)
+	uneven := admit.Proposal{PromptTokens: 5000, Expect: r.expect}
+	uneven.Expect.Profile.Most = 2
+	assert.Equal(t, fleet.Admitted, r.refusal(asLastResort(uneven)))
+}
+
+func TestAHalfEmptyInstanceWithNoSlackIsWorthAskingAgain(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	for {
+		ticket, _ := r.proposal(asLastResort(shortPrompt))
+		if ticket == nil {
+			break
+		}
+		r.Commit(r.nowS, ticket)
+	}
+	next := asLastResort(admit.Proposal{PromptTokens: 2000})
+	assert.False(t, r.Awaits(r.nowS, &next, r.refusal(next)), "it is full of prompts")
+	r.nowS += 0.35
+	require.Equal(t, fleet.RefusedPrefill, r.refusal(next))
+	assert.True(t, r.Awaits(r.nowS, &next, fleet.RefusedPrefill))
+}

@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -43,7 +45,14 @@ func (a *admissions) Request(r record.Request) {
 func (a *admissions) share(at int) float64 { return a.admitted[at] / a.sent[at] }
 
 // share plays the tenants on so many large instances.
-func share(t *testing.T, instances, promptTokens int, outputTokens float64, tenants ...tenant) *admissions {
+func share(t *testing.T, instances, promptTokens int, answers scenario.Burst, tenants ...tenant) *admissions {
+	counts, report := playTenants(t, instances, promptTokens, answers, tenants...)
+	assert.True(t, report.Passed, report.Summary())
+	return counts
+}
+
+// playTenants takes the answers' lengths and cap from a burst.
+func playTenants(t *testing.T, instances, promptTokens int, answers scenario.Burst, tenants ...tenant) (*admissions, *score.Report) {
 	s := load(t, "overload", float64(instances)/1000)
 	s.DurationS, s.Traffic.Rate, s.Traffic.Classes = sharedS, 1, &scenario.Classes{Small: 1}
 	counts, ranks := &admissions{promptTokens: promptTokens}, map[string]uint8{}
@@ -52,14 +61,13 @@ func share(t *testing.T, instances, promptTokens int, outputTokens float64, tena
 		s.Events = append(s.Events, scenario.Event{AtS: 0.01 * float64(at), Burst: &scenario.Burst{
 			Requests: tenant.perS * (sharedS - 1), OverS: sharedS - 1, Class: new(larkspur.ClassLarge), Key: tenant.key,
 			PromptTokens: scenario.Lognormal{Mean: float64(promptTokens + at)},
-			OutputTokens: scenario.Lognormal{Mean: outputTokens, Sigma: 0.5, Max: 1024},
+			OutputTokens: answers.OutputTokens, MaxTokens: answers.MaxTokens,
 		}})
 	}
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Ranks: ranks, Sink: counts})
 	require.NoError(t, err)
-	assert.True(t, report.Passed, report.Summary())
 	t.Logf("admitted %v of %v", counts.admitted[:len(tenants)], counts.sent[:len(tenants)])
-	return counts
+	return counts, report
 }
 
 func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T) {
@@ -76,7 +84,8 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			play := func(tenants ...tenant) *admissions {
-				return share(t, c.instances, c.promptTokens, c.outputTokens, tenants...)
+				answers := scenario.Burst{OutputTokens: scenario.Lognormal{Mean: c.outputTokens, Sigma: 0.5, Max: 1024}}
+				return share(t, c.instances, c.promptTokens, answers, tenants...)
 			}
 			tenth, whole := max(c.capacity/10, 1), c.capacity
 			alone := play(tenant{perS: 3 * whole}).admitted[0]
@@ -91,4 +100,27 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 			assert.Greater(t, equal.admitted[0]+equal.admitted[1]+equal.admitted[2], 0.9*alone)
 		})
 	}
+}
+
+func exactly(tokens int) scenario.Burst {
+	return scenario.Burst{OutputTokens: scenario.Lognormal{Mean: float64(tokens)}, MaxTokens: tokens}
+}
+
+// Answers of one length fill six instances together, and no room comes free until they all end.
+func TestTheHighestPriorityIsServedWhileAnswersEndInWaves(t *testing.T) {
+	t.Parallel()
+	const capacity = 106
+	counts, report := playTenants(t, 6, 20, exactly(400), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
+	assert.Greater(t, counts.share(0), 0.97)
+	assert.Greater(t, counts.share(1), 0.75)
+	assert.Greater(t, counts.admitted[0]+counts.admitted[1]+counts.admitted[2], 0.75*capacity*(sharedS-settledS))
+	assert.Zero(t, report.Requests.Late)
+}
+
+func TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds(t *testing.T) {
+	t.Parallel()
+	const capacity = 323
+	_, report := playTenants(t, 6, 50, exactly(100), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
+	assert.Less(t, report.Requests.RefusedNeedlessly, 100)
+	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }

@@ -1,0 +1,30 @@
+# T5: a high-priority key was refused while a low one was served
+
+**Found by** the project's own drills; see [key priorities](../key-priorities.md). All figures are from simulated accelerators.
+
+**How it showed.** Six instances served 400-token answers for three keys, which asked for a sixth, a third and three times the capacity. Half of the highest key's requests were refused.
+
+**Cause.** Answers of one length fill an instance together and end together. A key came first only in getting the next room, and for seconds none came. When it did, the low key took it all.
+
+**Fix.** A priority that is refused gets a claim to some places, which each further refusal raises (`core/admit/ranks.go`). Lower ones leave free only the part that it does not hold. The earlier reserve, which was dropped,
+kept all of the need free, whatever the key held.
+
+A key's room is also no longer kept on an instance that could take a fifth more answers. That had refused requests as a wave ended. This seed was not used while the rules were chosen:
+
+| Instances, tokens | High key admitted | After | Normal key | After | Served, over one key's | After | Needless refusals | After |
+|---|---|---|---|---|---|---|---|---|
+| 6, 400 | 52% | 100% | 46% | 90% | 100% | 84% | 4 | 0 |
+| 6, 100 | 100% | 100% | 80% | 100% | 98% | 94% | 250 | 2 |
+| 2, 200 | 100% | 100% | 80% | 98% | 96% | 98% | 0 | 0 |
+| 2, 100 | 100% | 100% | 91% | 72% | 99% | 98% | 0 | 0 |
+
+Eight other loads changed by at most 2 points. We did not trace why the normal key lost in the last row; it did on both seeds.
+
+**Tried.** Keeping no room under 70% of the limits, in place of 60%, cut the needless refusals too. But many full instances never reach 70% by that measure, and the high key fell to 59%.
+
+**Tests.** `TestTheHighestPriorityIsServedWhileAnswersEndInWaves` (`lab/virtual`). `TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds` marks the 2 to 14 needless refusals a minute that are left as a known bug.
+
+**Cost.** Up to 16% of the pool's output while such waves last.
+
+**What is left.** A claim begins with refusals, so the first wave still has some. Only the four highest priorities have claims.
+Six instances that end three answers a second still refuse up to 8% of the high key's requests.
