@@ -57,7 +57,7 @@ func (c *call) describe() {
 		MaxTokens: c.request.MaxTokens, MinTokens: c.request.MinTokens, LastAnswerBytes: c.request.LastAnswerBytes,
 		Media: c.request.MediaTokens > 0,
 	}
-	c.Batch = c.request.Batch
+	c.Batch, c.Prompts = c.request.Batch, c.request.Prompts()
 	c.Tenant.ID, c.Tenant.Rank = c.apiKey.Standing().Among, c.apiKey.Standing().Rank
 	c.Conversation = c.request.Conversation
 	c.Returning = c.request.Returning
