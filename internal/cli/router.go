@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
@@ -82,6 +83,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	rt := router.New(settings)
 	options := feedOptions(n)
 	options.StateDir = flags.dataDir
+	options.About = func() report.About { return rt.About(n.About()) }
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)
 	rt.Register(n.Mux)

@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // Condition sums up Health in a word.
@@ -40,7 +41,8 @@ type Health struct {
 }
 
 // healthOf expects no service of a trial, in which every gate only observes.
-func healthOf(account loop.Account, deadControllers []string, spareControllers int, warned, trial bool) Health {
+func healthOf(account loop.Account, deadControllers []string, spareControllers int, warned bool, nodes []report.Node) Health {
+	trial, routers := isTrial(nodes), liveRoutersOf(nodes)
 	h := Health{
 		Condition: Healthy, Outages: []string{}, ReportAgeS: account.ReportAgeS,
 		DeadControllers: append([]string{}, deadControllers...), SpareControllers: spareControllers,
@@ -50,10 +52,16 @@ func healthOf(account loop.Account, deadControllers []string, spareControllers i
 	if h.LiveRouters == 0 && !trial {
 		h.Outages = append(h.Outages, "no router is reporting")
 	}
+	if stranded := routers.stranded(); len(stranded) > 0 && !trial {
+		h.SpareRouters = max(h.SpareRouters-len(stranded), 0)
+		if len(stranded) == len(routers) {
+			h.Outages = append(h.Outages, "no router reaches a gate")
+		}
+	}
 	if h.LiveGates == 0 {
 		h.Outages = append(h.Outages, "no gate is reporting")
 	} else if !trial {
-		serving := gatesServing(account)
+		serving := gatesServing(account, routers)
 		h.SpareGates = h.LiveGates - 1
 		for _, pool := range slices.Sorted(maps.Keys(serving)) {
 			h.SpareGates = min(h.SpareGates, max(serving[pool]-1, 0))
@@ -71,16 +79,17 @@ func healthOf(account loop.Account, deadControllers []string, spareControllers i
 	return h
 }
 
-// gatesServing counts, for each pool in the roster, the gates that have an instance of it in service.
-func gatesServing(account loop.Account) map[fleet.Pool]int {
+// gatesServing counts, for each pool in the roster, the gates that have an instance of it in service and that a router reaches.
+func gatesServing(account loop.Account, routers liveRouters) map[fleet.Pool]int {
 	gates := map[fleet.Pool]int{}
 	for _, member := range account.Roster.Members {
 		var counted []fleet.Pool
+		reached := !routers.miss(member.Name)
 		for i, instance := range member.Instances {
 			count := gates[instance.Pool]
 			activity := account.Activity[int(member.FirstSlot)+i]
 			inService := activity == planner.Open || activity == planner.Idle || activity == planner.Draining
-			if inService && !slices.Contains(counted, instance.Pool) {
+			if inService && reached && !slices.Contains(counted, instance.Pool) {
 				counted, count = append(counted, instance.Pool), count+1
 			}
 			gates[instance.Pool] = count

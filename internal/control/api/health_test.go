@@ -38,11 +38,11 @@ func TestHealth(t *testing.T) {
 		"every gate":      {deadGates: []string{"a", "b", "c"}, routers: 1, want: Outage, outages: []string{"no gate is reporting"}},
 	} {
 		account := loop.Account{Status: planner.Status{Activity: c.activity, Silent: c.deadGates}, Roster: &roster, DeadGates: c.deadGates, LiveRouters: c.routers}
-		got := healthOf(account, c.deadControllers, 0, c.warned, false)
+		got := healthOf(account, c.deadControllers, 0, c.warned, nil)
 		assert.Equal(t, c.want, got.Condition, name)
 		assert.Equal(t, c.spareGates, got.SpareGates, name)
 		assert.ElementsMatch(t, c.outages, got.Outages, name)
 	}
-	assert.Equal(t, Outage, healthOf(loop.Account{Roster: &plan.Roster{}, LiveRouters: 1}, nil, 1, false, false).Condition,
+	assert.Equal(t, Outage, healthOf(loop.Account{Roster: &plan.Roster{}, LiveRouters: 1}, nil, 1, false, nil).Condition,
 		"dead gates are forgotten in time")
 }

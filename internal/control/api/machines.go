@@ -32,7 +32,7 @@ type Machines struct {
 type Machine struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// State is the first that holds of retiring, silent, stopping, observing, cordoned, down and serving.
+	// State is the first that holds of retiring, silent, stopping, observing, cordoned, down, unreachable and serving.
 	State  string            `json:"state"`
 	Labels map[string]string `json:"labels,omitempty"`
 	// Instances counts its engines by model. Down counts those that take no work.
@@ -58,7 +58,9 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 		return 0, nil, refusal(http.StatusServiceUnavailable, "no_leader", "the leader has not planned yet")
 	}
 	about := map[string]report.About{}
-	for _, node := range s.cfg.Site.Nodes() {
+	nodes := s.cfg.Site.Nodes()
+	routers := liveRoutersOf(nodes)
+	for _, node := range nodes {
 		if node.Gate {
 			about[node.Name] = node.About
 		}
@@ -68,6 +70,9 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 	cordoned := setOf(command.Selected(account.Roster.Members, agenda.Cordons...))
 	for _, member := range account.Roster.Members {
 		machine := machineOf(member, about[member.Name], account.Activity, cordoned[member.Name])
+		if machine.State == "serving" && routers.miss(member.Name) {
+			machine.State = "unreachable"
+		}
 		if retired[member.Name] {
 			machine.State = "retiring"
 		}

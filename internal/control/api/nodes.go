@@ -9,9 +9,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
+// liveS is how long a node's word on itself counts.
+const liveS = 3.0
+
 // describeNodes adds what live nodes say of themselves. The first is this controller.
 func (s *Status) describeNodes(nodes []report.Node) {
-	const liveS, mostProblems = 3.0, 8
+	const mostProblems = 8
 	s.ConfigDiffers = []string{}
 	having, observing := map[string][]string{}, 0
 	var otherKeys []string
@@ -42,6 +45,9 @@ func (s *Status) describeNodes(nodes []report.Node) {
 	}
 	for _, problem := range slices.Sorted(maps.Keys(having))[:min(len(having), mostProblems)] {
 		s.Warnings = append(s.Warnings, someOf(having[problem])+": "+problem)
+	}
+	if warning := liveRoutersOf(nodes).warning(); warning != "" {
+		s.Warnings = append(s.Warnings, warning)
 	}
 	if s.Uncut() {
 		s.explainOffer(observing)

@@ -116,7 +116,7 @@ func (s *Server) describe(account loop.Account) Status {
 		}
 	}
 	absent, spare := s.cfg.Ledger.Absent()
-	status.Health = healthOf(account, absent, spare, len(status.Warnings) > 0, isTrial(nodes))
+	status.Health = healthOf(account, absent, spare, len(status.Warnings) > 0, nodes)
 	return status
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/node"
@@ -41,4 +42,20 @@ func (s *site) Nodes() []report.Node {
 		nodes = append(nodes, last.lead.Nodes()...)
 	}
 	return nodes
+}
+
+// silentRelays warns of the config's relays that are not heard.
+func (s *site) silentRelays() error {
+	last := s.current()
+	if last == nil {
+		return nil
+	}
+	var relays []string
+	for _, relay := range s.config.Relays {
+		relays = append(relays, relay.Name)
+	}
+	if silent := last.lead.SilentRelays(relays); len(silent) > 0 {
+		return fmt.Errorf("relays are silent, so their nodes load the other controllers: %s", strings.Join(silent, ", "))
+	}
+	return nil
 }

@@ -97,8 +97,27 @@ func (l *Lead) Nodes() (nodes []report.Node) {
 	defer n.mu.Unlock()
 	for name, holder := range n.holders {
 		if holder.about.Config != "" && (!name.gate() || roster.address(name.name) != "") {
-			nodes = append(nodes, report.Node{About: holder.about, Name: name.name, Gate: name.gate(), SilentS: nowS - holder.heardAtS})
+			nodes = append(nodes, report.Node{
+				About: holder.about, Name: name.name, Gate: name.gate(), Router: name.router, SilentS: nowS - holder.heardAtS,
+			})
 		}
 	}
 	return nodes
+}
+
+// SilentRelays returns those of some relays that have not been heard lately. A new leader gives them time.
+func (l *Lead) SilentRelays(relays []string) (silent []string) {
+	n, nowS := l.names, l.hub.Clock.NowS()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, relay := range relays {
+		heardAtS := l.sinceS
+		if holder := n.holders[nodeName{name: relay, hub: true}]; holder != nil {
+			heardAtS = holder.heardAtS
+		}
+		if nowS-heardAtS > stoppedS {
+			silent = append(silent, relay)
+		}
+	}
+	return silent
 }

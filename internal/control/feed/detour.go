@@ -232,6 +232,8 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 	answered.Unlisted = member == nil || view.roster.declared(member) != asked.Declared
 	if !answered.Unlisted {
 		note = appendFrame(note, kindSeat, encode(view.roster.Seat(*member)))
+	} else if member == nil && asked.Gate != "" && view.confirmedRoster() != nil {
+		note = appendFrame(note, kindSeat, encode(plan.Seat{}))
 	}
 	switch {
 	case view.sealed == nil || view.wholeVersion().Compare(asked.Holds) <= 0:

@@ -35,6 +35,8 @@ func (b *preamble) applyTo(view *View, version plan.Version, madeAtS float64) (c
 	}
 	newest := version == view.Held.Version()
 	if b.seat != nil && *b.seat != view.Seat && (newest || b.seat.Numbering == view.Held.Plan.Numbering) {
+		// A leader that has lost the roster starts another numbering, and has sent nobody away.
+		view.Left = *b.seat == plan.Seat{} && view.Seat.Numbering == view.Held.Plan.Numbering
 		view.Seat, changed = *b.seat, true
 	}
 	if b.freshLoads && newest && view.confirmedRoster() != nil {

@@ -11,6 +11,8 @@ type View struct {
 	Held plan.Held
 	// Seat is set on gates, once the roster lists them.
 	Seat plan.Seat
+	// Left is set on a gate that the roster has listed, and no longer does.
+	Left bool
 	// Roster is set on routers and hubs. The pointer changes when the roster does.
 	Roster *plan.Roster
 	// Loads belongs to Roster's numbering, and was current at LoadsAtS.

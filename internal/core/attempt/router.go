@@ -99,7 +99,8 @@ func NewRouter(settings Settings) *Router {
 // vouched reports whether the last plan has a gate at work. With none, nothing is vouched for.
 func (rt *Router) vouched(gate reach.Gate) bool {
 	slot, listed := rt.Registrars.slots[gate]
-	return listed && rt.held.Plan != nil && rt.held.Role(rt.held.MadeAtS, rt.numbering, slot) != plan.Out
+	role := rt.held.Role(rt.held.MadeAtS, rt.numbering, slot)
+	return listed && rt.held.Plan != nil && role != plan.Out && role != plan.Barred
 }
 
 // GateOf says how to reach a member of the roster.

@@ -45,7 +45,7 @@ type Role uint8
 // The roles.
 const (
 	Out    Role = iota // down, silent or unknown: nothing is sent to it unless all else is full
-	Barred             // cordoned: takes nothing
+	Barred             // cordoned, or no longer in the roster: takes nothing
 	Closed             // takes only overflow and recoveries
 	Open               // takes any request that fits; in a prepared pool, those that would linger
 	Cohort             // takes short prompts for a few seconds, then closes until they are all done

@@ -101,6 +101,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		next.Cut = &plan.Cut{CommandID: order.CommandID, LeftS: order.EndS - nowS, ReleaseS: order.ReleaseS}
 	}
 	loads := p.gave(next.Roles)
+	p.barUnusedSlots(next.Roles)
 	if p.forecaster.Fresh {
 		p.renewOffer(nowS)
 	}

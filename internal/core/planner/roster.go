@@ -83,3 +83,18 @@ func (e *estimator) markCordons() {
 		}
 	}
 }
+
+// barUnusedSlots keeps work from the gates that have left, which a router with an older roster still lists.
+func (e *estimator) barUnusedSlots(roles []plan.Role) {
+	used := make([]bool, len(roles))
+	for _, m := range e.machines {
+		for index := range m.instances {
+			used[int(m.firstSlot)+index] = true
+		}
+	}
+	for slot := range roles {
+		if !used[slot] {
+			roles[slot] = plan.Barred
+		}
+	}
+}

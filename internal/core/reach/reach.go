@@ -5,6 +5,7 @@ package reach
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 )
 
 // A router finds out with pings, not with requests, which gates it can reach.
@@ -23,6 +24,8 @@ const (
 	cutOffTicks = 8
 	// Within vouchedS of a gate's death, the controllers' plan says that it is down.
 	vouchedS = 1.7
+	// unreachedTicks outlast the plan's news of a death, and the ping that finds a gate back.
+	unreachedTicks = 25
 )
 
 const (
@@ -87,6 +90,8 @@ type failure struct {
 	silent bool
 	// tick is when it failed, or last gave a late reply.
 	tick int
+	// vouchedTicks counts the ticks in a row in which the plan has had it at work.
+	vouchedTicks int
 }
 
 // Reach is one router's knowledge.
@@ -217,6 +222,20 @@ func (r *Reach) DownS(gate Gate) float64 {
 // Silent counts those of them that gave no reply, or that refuse only this router, as of the last Tick.
 func (r *Reach) Silent() int { return r.silent }
 
+// Unreached names, in order, the gates that stay down for this router though the plan has them at work.
+func (r *Reach) Unreached() (names []string) {
+	for gate, failed := range r.down {
+		if failed.vouchedTicks >= unreachedTicks {
+			names = append(names, gate.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// AllDown reports whether every gate has failed.
+func (r *Reach) AllDown() bool { return len(r.down) == len(r.gates) }
+
 // Answered records a reply's round trip.
 func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	if !r.senses.GateStrained(gate) { // or it is slow for a reason of its own
@@ -225,7 +244,8 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	const newestShare = 0.25
 	r.quietTicks = 0
 	if failed, down := r.down[gate]; down {
-		r.down[gate] = failure{failed.silent, r.ticks}
+		failed.tick = r.ticks
+		r.down[gate] = failed
 	}
 	r.roundTripS += newestShare * (min(roundTripS, LongestWaitS) - r.roundTripS)
 	late := roundTripS > PromptS*r.stretch
@@ -290,9 +310,15 @@ func (r *Reach) Tick() (pings []Gate) {
 	}
 	r.newlyDown, r.silent = 0, 0
 	for gate, failed := range r.down {
-		if failed.silent || r.Vouched != nil && r.DownS(gate) > vouchedS && r.Vouched(gate) {
+		vouched := r.Vouched != nil && r.Vouched(gate)
+		if failed.silent || vouched && r.DownS(gate) > vouchedS {
 			r.silent++
 		}
+		failed.vouchedTicks++
+		if !vouched {
+			failed.vouchedTicks = 0
+		}
+		r.down[gate] = failed
 	}
 	retry := r.ticks%retryTicks == 0 && len(r.down) > 0
 	first := r.random.IntN(len(r.gates) + 1)

@@ -1,5 +1,8 @@
 package report
 
+// MostUnreached keeps a router's report small.
+const MostUnreached = 256
+
 // About is what a node says of its own process, about once a second.
 type About struct {
 	// Config is a digest of the config that it last accepted.
@@ -8,6 +11,10 @@ type About struct {
 	Keys string `cbor:"7,keyasint,omitempty"`
 	// Problems are for an operator to mend, such as a config file that it refused.
 	Problems []string `cbor:"2,keyasint,omitempty"`
+
+	// Unreached names up to MostUnreached working gates that a router cannot reach. ReachesNone is set if it reaches no other either.
+	Unreached   []string `cbor:"20,keyasint,omitempty"`
+	ReachesNone bool     `cbor:"21,keyasint,omitempty"`
 
 	// The rest are a gate's. Answers counts those that it is running or sending.
 	Answers int `cbor:"3,keyasint,omitempty"`
@@ -22,5 +29,6 @@ type Node struct {
 	About
 	Name    string
 	Gate    bool
+	Router  bool
 	SilentS float64
 }

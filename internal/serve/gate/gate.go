@@ -86,6 +86,7 @@ type Gate struct {
 	// life ends when the gate has stopped serving. Runs and checks end with it.
 	life     context.Context //nolint:containedctx // they outlive the calls that start them
 	draining atomic.Bool
+	stopped  atomic.Bool
 	// estate is set while a stopping gate passes on what it knows of idempotency keys.
 	estate atomic.Pointer[estate]
 	// readers counts the streams that carry an answer.
@@ -154,7 +155,9 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 func (g *Gate) About(about report.About) report.About {
 	about.Enrolled = g.Enrolled
 	about.Stopping = g.draining.Load()
-	about.Answers = g.active()
+	if !g.stopped.Load() {
+		about.Answers = g.active()
+	}
 	about.Observing = g.Observed != nil
 	return about
 }
@@ -194,12 +197,13 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	<-ctx.Done()
 	g.drain(life)
 	g.handOver(life, server.Neighbours)
-	g.takeLeave(life)
 	stop()
 	running.Wait()
 	for _, in := range g.instances {
 		in.engine.Close()
 	}
+	g.stopped.Store(true)
+	g.takeLeave(context.WithoutCancel(ctx))
 }
 
 func (g *Gate) handle(stream *gatelink.Stream) {
@@ -256,11 +260,16 @@ func (g *Gate) drain(ctx context.Context) {
 	g.Log.Info("drained", "unfinished", g.active())
 }
 
-// takeLeave lets an enrolled gate's last word take it off the roster.
+// takeLeave repeats an enrolled gate's last word until it is off the roster, since the leader that heard it may have gone.
 func (g *Gate) takeLeave(ctx context.Context) {
-	if g.Enrolled {
+	const patienceS = 5.0 // outlasts an election
+	seated := func() bool { return g.feed.View().Seat != plan.Seat{} }
+	for endS := g.Clock.NowS() + patienceS; g.Enrolled && g.Clock.NowS() < endS; {
 		g.feed.ReportNow()
 		g.Clock.Sleep(ctx, plan.PeriodS)
+		if !seated() {
+			return
+		}
 	}
 }
 

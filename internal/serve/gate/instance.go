@@ -142,6 +142,10 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Load = in.account.Load()
 		return nil, reply
 	}
+	if view.Left { // only a router with an old roster asks
+		reply.Refusal, reply.Load = fleet.RefusedClosed, in.account.Load()
+		return nil, reply
+	}
 	body, fits := in.gate.memory.reserve(propose)
 	if !fits {
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.

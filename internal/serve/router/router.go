@@ -162,6 +162,16 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 	return tally
 }
 
+// About adds a router's own facts to those of any node.
+func (rt *Router) About(about report.About) report.About {
+	rt.decide(func(float64) {
+		unreached := rt.core.Reach.Unreached()
+		about.Unreached = unreached[:min(len(unreached), report.MostUnreached)]
+		about.ReachesNone = len(unreached) > 0 && rt.core.Reach.AllDown()
+	})
+	return about
+}
+
 // Run keeps the links to the gates. When ctx ends it lets accepted answers
 // finish, and returns; the HTTP server must stay up until then.
 func (rt *Router) Run(ctx context.Context) {

@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
+	for name, detoured := range map[string]bool{"on its own stream": false, "on a detour": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			root := s.hub("root")
+			s.lead(root, 1)
+			router, _ := s.router(s.options(pki.Router, "router", root))
+			options := s.options(pki.Gate, "a", root)
+			if detoured {
+				options.Controllers = nil
+			}
+			options.About = func() report.About { return report.About{Config: "same"} }
+			gate := NewGate(options, declaration(t, "a", 1), func(float64) []report.Instance { return []report.Instance{{}} })
+			linkTo(gate, router)
+			s.start(gate.Run)
+			s.eventually("it joins", func() bool { return seated(gate) })
+			assert.False(t, gate.View().Left)
+
+			lead := root.batcher.lead.Load()
+			lead.Retire([]string{"a"})
+			s.eventually("it leaves", func() bool { return gate.View().Left })
+			lead.Retire(nil)
+			s.eventually("it joins again", func() bool { return seated(gate) && !gate.View().Left })
+		})
+	}
+}
+
+func TestARelayThatIsNotHeardIsNamed(t *testing.T) {
+	s := newSite(t)
+	lead := NewHub(s.options(pki.Controller, "c")).Lead(false)
+	lead.Resign()
+	relays, nowS := []string{"live", "dead", "unstarted"}, s.clock.NowS()
+	lead.sinceS = nowS + 60
+	assert.Empty(t, lead.SilentRelays(relays), "a new leader has heard nobody")
+
+	lead.sinceS = nowS - 60
+	lead.receive(nowS-10, []envelope{{Name: "dead", Hub: true, Boot: 1, Seq: 1}})
+	lead.receive(nowS+60, []envelope{{Name: "live", Hub: true, Boot: 2, Seq: 1}})
+	assert.Equal(t, []string{"dead", "unstarted"}, lead.SilentRelays(relays))
+}
