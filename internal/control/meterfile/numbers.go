@@ -12,6 +12,8 @@ import (
 
 var (
 	unitName = regexp.MustCompile(`(?i)(?:^|[^\pL])(?:([km])[ _-]?)?w([ _·*.-]?(?:h|hrs?|hours?))?($|[^\pL])`)
+	// perHour makes energy a power, as in kWh/h.
+	perHour = regexp.MustCompile(`(?i)wh ?(?:/|per) ?h(?:r|our)?\b`)
 	// grouped could be a whole number with its thousands marked, or have three decimals.
 	grouped     = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
 	trailing    = regexp.MustCompile(`(?i)[km]?wh?$`)
@@ -27,7 +29,7 @@ var (
 
 // unitIn is the unit that a text names, in lower case, if any. "w/" is "with", and "kW/h" could be either kind.
 func unitIn(text string) (unit string) {
-	for _, found := range unitName.FindAllStringSubmatch(text, -1) {
+	for _, found := range unitName.FindAllStringSubmatch(perHour.ReplaceAllString(text, "w"), -1) {
 		named := strings.ToLower(found[1]) + "w"
 		if found[2] != "" {
 			named += "h"

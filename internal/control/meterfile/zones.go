@@ -16,8 +16,10 @@ var (
 	headingZone = regexp.MustCompile(`(?:^|[^\pL])((?:\pL+ ?/ ?)?(?i:UTC|GMT)(?: ?(?:[-+−–±/]|(?i:minus|plus)) ?[\pL\d:.,]+| ?\d[\d:.]*)*` +
 		`|(?:Africa|America|Asia|Australia|Europe|Pacific|US)/[\w/]+|[-+−]\d\d:\d\d` +
 		`|[ACEMP][SD]T|[CEW]ES?T|BST|A[CEW][SD]T)(?:$|[^\pL])`)
-	zoneWord  = words(`time ?zone|tz|utc offset`)
-	localWord = words(`local|prevailing`)
+	// unclearOffset is such as -300, which may be minutes, or hours and minutes.
+	unclearOffset = regexp.MustCompile(`^\D ?\d{3}$`)
+	zoneWord      = words(`time ?zone|tz|utc offset`)
+	localWord     = words(`local|prevailing`)
 )
 
 // zones settles the zone of times that give no offset themselves.
@@ -76,6 +78,10 @@ func (z zones) instant(s timetext.Stamp, r row, later bool) (time.Time, error) {
 	name := cmp.Or(z.heading, r.cell(z.column))
 	stated := z.named(name)
 	switch {
+	case s.Zone == "" && unclearOffset.MatchString(name) && z.flag == nil:
+		return time.Time{}, fmt.Errorf("the offset %s may be in minutes, or in hours and minutes: give --zone", name)
+	case unclearOffset.MatchString(name):
+		return s.In(z.flag, later)
 	case s.Zone != "" || name == "":
 		return s.In(cmp.Or(z.flag, stated), later)
 	case stated == nil && (z.flag == nil || letters.MatchString(name)):
