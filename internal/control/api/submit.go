@@ -72,7 +72,7 @@ func (s *Server) change(ctx context.Context, entry command.Entry) (command.Resul
 		entry.Refusal = command.RefusalOf(fmt.Errorf("%w: %w", command.ErrConflict, err))
 	}
 	account := s.cfg.Site.Account()
-	entry.Started, entry.Baseline.PowerKW = account.Started, account.PowerKW
+	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
 	if err == nil && !s.cfg.Site.Replan() {
 		// No node may ever hear of it. The caller's repeat is acknowledged by whoever plans next.

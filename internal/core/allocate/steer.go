@@ -92,6 +92,9 @@ func (a *Allocator) heldKW(atS float64, order *plan.Order) float64 {
 	return order.BaselineKW - AskedKW(atS, order) - a.f.Site.UnconfirmedKW - marginKW(math.Abs(order.CutKW), order.Margin, a.Steering.NoiseKW)
 }
 
+// UncutKW is the facility power that the present traffic would settle at with no command.
+func (a *Allocator) UncutKW() float64 { return a.f.Power(a.normal, forecast.Settled).Mean }
+
 // TargetKW is the facility power to aim for at a moment: the least that any command allows.
 // A release climbs in a straight line to normal operation.
 func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
@@ -104,7 +107,7 @@ func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 		}
 	} else {
 		share := min((atS-order.EndS)/order.ReleaseS, 1)
-		normalKW := max(a.f.Power(a.normal, forecast.Settled).Mean, s.ReleaseFromKW)
+		normalKW := max(a.UncutKW(), s.ReleaseFromKW)
 		targetKW = numeric.Between(s.ReleaseFromKW, normalKW, numeric.Ratio(share-s.ReleasedShare, 1-s.ReleasedShare))
 		if order.ReleaseToKW > 0 {
 			targetKW = min(targetKW, order.ReleaseToKW-s.NoiseKW)

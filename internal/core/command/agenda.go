@@ -79,11 +79,11 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 			c.Outcome = Scheduled
 		}
 	}
-	powerKW := 0.0
+	var site Baseline
 	if a.Lapsed(now) {
-		powerKW = baseline(plan.DefaultBaselineS).PowerKW
+		site = baseline(plan.DefaultBaselineS)
 	}
-	a.expire(now, powerKW)
+	a.expire(now, site)
 	for due, windowS := a.Due(now); due; due, windowS = a.Due(now) {
 		next := a.nextToStart(now)
 		start := Start{ID: next.ID, At: now, Baseline: baseline(windowS)}
@@ -106,7 +106,7 @@ func (s *State) begin(start Start) {
 		c.StartedAt, c.FromKW, c.Ahead = time.Time{}, 0, false
 		s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return id == c.ID })
 	}
-	s.expire(start.At, start.Baseline.PowerKW)
+	s.expire(start.At, start.Baseline)
 	c.Outcome = Scheduled
 	// News of a start can come late, and must not undo those that followed it.
 	var later []string

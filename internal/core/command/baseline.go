@@ -27,6 +27,8 @@ type Baseline struct {
 	Readiness Readiness `json:"readiness,omitzero"`
 	// PowerKW is what the site draws at this moment, or 0 if that is not known. Ramps start from it.
 	PowerKW float64 `json:"power_kw,omitempty"`
+	// UncutKW is what it would draw with no command, or 0 if that is not known or nothing is held back.
+	UncutKW float64 `json:"uncut_kw,omitempty"`
 	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
 	// An entry that lacks it must replay as it first ran.
 	HeldBackS *float64 `json:"held_back_s,omitempty"`

@@ -44,10 +44,12 @@ type Command struct {
 	Vetted bool `json:"vetted,omitempty"`
 	// FromKW is the cut that was already in force when it started. A ramp down goes on from there.
 	FromKW float64 `json:"from_kw,omitempty"`
-	// Yields is set on a scheduled command with a limited ramp. Unless it names one, it replaces no command that its ramp has yet to reach.
+	// Yields is set on a command with a limited ramp. Unless it names one, it replaces no command that its ramp has yet to reach.
 	Yields bool `json:"yields,omitempty"`
 	// EndCutKW is how much of its cut was really there when it ended, if that is known. Its release starts from there.
 	EndCutKW *float64 `json:"end_cut_kw,omitempty"`
+	// RiseKW is how much it held back of the traffic at its end, if its rise is limited. Traffic may have grown since its baseline.
+	RiseKW float64 `json:"rise_kw,omitempty"`
 	// Warning says why it looked out of reach when it was scheduled.
 	Warning string `json:"warning,omitempty"`
 	// EndedBy is the credential that released it, or the command that replaced it.
@@ -91,7 +93,7 @@ func (r Request) WindowS() float64 { return cmp.Or(r.BaselineWindowS, plan.Defau
 func (c Command) ReleaseSpanS() float64 {
 	spanS := valueOr(c.ReleaseS, plan.DefaultReleaseS)
 	if c.RampUpKWPerS > 0 {
-		spanS = max(spanS, c.releasedKW()*(1+c.margin())/c.RampUpKWPerS)
+		spanS = max(spanS, max(c.releasedKW(), c.RiseKW)*(1+c.margin())/c.RampUpKWPerS)
 	}
 	return min(spanS, MaxReleaseS)
 }
@@ -109,14 +111,22 @@ func (c Command) unreleasedShare(at time.Time) float64 {
 
 // measureEnd notes the cut that a command which has just ended leaves, given the site's power at a time.
 // An end may be noticed late, so the ramp is laid through that power.
-func (c *Command) measureEnd(at time.Time, powerKW float64) {
+func (c *Command) measureEnd(at time.Time, site Baseline) {
 	share := c.unreleasedShare(at)
-	if powerKW <= 0 || !c.Started() || c.TargetKW() <= 0 || share == 0 {
+	if site.PowerKW <= 0 || !c.Started() || share == 0 {
 		return
 	}
-	cutKW := (c.Baseline.KW - powerKW) / share
-	c.EndCutKW = new(min(max(cutKW, 0), c.TargetKW()))
+	if c.RampUpKWPerS > 0 {
+		c.RiseKW = max(0, site.UncutKW-max(site.PowerKW, c.levelKW(0)))
+	}
+	if c.TargetKW() > 0 {
+		cutKW := (c.Baseline.KW - site.PowerKW) / share
+		c.EndCutKW = new(min(max(cutKW, 0), c.TargetKW()))
+	}
 }
+
+// outgrown reports whether the command is a ceiling over its own baseline that traffic had reached by its end.
+func (c Command) outgrown() bool { return c.RiseKW > 0 && c.TargetKW() <= 0 }
 
 // ReleasedAt is when the ramp back up is over. A replaced or cancelled command has none, unless its rise is limited.
 func (c Command) ReleasedAt() time.Time {
@@ -149,6 +159,8 @@ func (c Command) allowedKW(at time.Time) float64 {
 	switch {
 	case c.EndCutKW == nil && !at.After(c.End):
 		return c.Baseline.KW - c.TargetKW()
+	case c.outgrown():
+		return c.levelKW(0) + c.RiseKW*(1-c.unreleasedShare(at))
 	case c.TargetKW() <= 0:
 		return math.Inf(1)
 	default:

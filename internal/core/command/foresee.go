@@ -20,6 +20,7 @@ func (a *Agenda) Foresee(
 	if len(future.Commands) == 0 {
 		return nil, nil
 	}
+	onlyLend := future.addLenders(a)
 	planS := func(at time.Time) float64 { return nowS + at.Sub(now).Seconds()*future.Commands[0].ClockScale }
 	for at, more := now, true; more; at, more = future.nextTurn(at, now) {
 		future.Advance(at, nil, func(windowS float64) Baseline {
@@ -31,7 +32,7 @@ func (a *Agenda) Foresee(
 		})
 		aims = append(aims, future.aim(at, planS(at), nowS))
 	}
-	started := slices.DeleteFunc(future.Commands, func(c Command) bool { return !c.Started() })
+	started := slices.DeleteFunc(future.Commands, func(c Command) bool { return !c.Started() || onlyLend[c.ID] })
 	slices.SortStableFunc(started, func(a, b Command) int { return a.StartedAt.Compare(b.StartedAt) })
 	for _, c := range started {
 		own := c.Baseline.own()
@@ -60,6 +61,23 @@ func (a *Agenda) ahead() *Agenda {
 	slices.SortStableFunc(scheduled, func(a, b Command) int { return a.Start.Compare(b.Start) })
 	future.Commands = append(future.Commands, scheduled[:min(len(scheduled), MaxAhead)]...)
 	return future
+}
+
+// addLenders copies from a whole agenda the commands whose baselines these will take, and names them.
+func (a *Agenda) addLenders(whole *Agenda) map[string]bool {
+	added := map[string]bool{}
+	var lenders []Command
+	for i := range a.Commands {
+		if a.Commands[i].Started() {
+			continue
+		}
+		if lender := whole.lender(&a.Commands[i]); lender != nil && !added[lender.ID] && a.find(lender.ID) == nil {
+			added[lender.ID] = true
+			lenders = append(lenders, *lender)
+		}
+	}
+	a.Commands = append(lenders, a.Commands...)
+	return added
 }
 
 // mergeLateEnds bounds the work of foreseeing. Of the commands that only hold a level, the first MaxAhead to end stay as they are.
@@ -138,6 +156,9 @@ func (s *State) aim(at time.Time, atS, nowS float64) plan.Aim {
 	}
 	if atS > order.EndS {
 		cutKW = min(cutKW, c.releasedKW()) * c.unreleasedShare(at)
+	}
+	if c.outgrown() {
+		cutKW = order.BaselineKW - c.allowedKW(at)
 	}
 	if order.RampKW > 0 {
 		cutKW = max(cutKW, order.BaselineKW-order.RampKW)

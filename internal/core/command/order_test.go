@@ -20,3 +20,24 @@ func TestARampThatIsLateReplacesNoDeeperCut(t *testing.T) {
 		assert.Equal(t, want, s.outcome("urgent"), "at %g kW/s", rampKWPerS)
 	}
 }
+
+func TestASlowRampGivenForNowLeavesAnUrgentCutInForce(t *testing.T) {
+	s := siteAt(t, 7000)
+	s.submit(0, cut("urgent", 500, 300))
+	site := s.baseline()
+	site.HeldBackS = new(1.0)
+	evening := cut("evening", 600, 3600, func(r *Request) { r.RampDownKWPerS = 0.5 })
+	_, err := s.Apply(Entry{At: at(1), ClockScale: 1, Vetted: true, Submit: &evening, Baseline: site})
+	require.NoError(t, err)
+	assert.Equal(t, "urgent", s.order(10).CommandID)
+	assert.Equal(t, "evening", s.order(301).CommandID)
+}
+
+func TestNodesAloneLetPowerRiseFromACeilingThatTrafficHadReached(t *testing.T) {
+	s := siteAt(t, 5000)
+	s.submit(0, cut("c", 6000, 3600, ceiling, func(r *Request) { r.RampUpKWPerS, r.Margin = 1, new(0.0) }))
+	_, err := s.Apply(Entry{At: at(100), Release: new("c"), Baseline: Baseline{PowerKW: 6000, UncutKW: 7000}})
+	require.NoError(t, err)
+	assert.Equal(t, at(1100), s.find("c").ReleasedAt())
+	assert.InDelta(t, 6500, s.aim(at(600), 600, 600).KW, 1)
+}

@@ -35,8 +35,8 @@ func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 	return expected
 }
 
-// expire closes the commands whose end has come. powerKW is the site's now, or 0.
-func (s *State) expire(now time.Time, powerKW float64) {
+// expire closes the commands whose end has come.
+func (s *State) expire(now time.Time, site Baseline) {
 	// A command that follows another back to back is started a moment late, and must still find its baseline.
 	const lingerS = 5
 	s.reachStarts(now)
@@ -45,7 +45,7 @@ func (s *State) expire(now time.Time, powerKW float64) {
 		case now.Before(c.End):
 		case c.Outcome == Active:
 			c.Outcome = Completed
-			c.measureEnd(now, powerKW)
+			c.measureEnd(now, site)
 		case c.Outcome == Scheduled:
 			c.Outcome = Missed
 		}
@@ -85,7 +85,7 @@ func (s *State) start(c *Command, e Entry) {
 	if earlier := least(s.running(), e.At, levelKW); earlier != nil {
 		c.FromKW = max(0, c.Baseline.KW-max(levelKW(earlier, e.At), e.Baseline.PowerKW))
 	}
-	c.Yields = e.Baseline.HeldBackS != nil && c.RampDownKWPerS > 0 && c.Start.After(c.RecordedAt)
+	c.Yields = e.Baseline.HeldBackS != nil && c.RampDownKWPerS > 0
 	c.Outcome, c.StartedAt, c.Ahead = Active, e.At, e.At.Before(c.Start)
 	if !c.Ahead {
 		s.takeOver(c, e)

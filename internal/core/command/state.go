@@ -91,7 +91,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 	for _, start := range e.Started {
 		s.begin(start)
 	}
-	s.expire(e.At, e.Baseline.PowerKW)
+	s.expire(e.At, e.Baseline)
 	if e.Ticket != (Ticket{}) {
 		return s.changeOnce(e)
 	}
@@ -264,7 +264,7 @@ func (c *Command) pending() bool { return c.Outcome == Scheduled || c.Open() && 
 
 func (c *Command) finish(outcome Outcome, e Entry, by string) {
 	c.Outcome, c.End, c.EndedBy, c.Ahead = outcome, e.At, by, false
-	c.measureEnd(e.At, e.Baseline.PowerKW)
+	c.measureEnd(e.At, e.Baseline)
 }
 
 func (s *State) countOpen() int {

@@ -183,7 +183,7 @@ func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	kw, measured := s.planner.BaselineKW(nowS, windowS)
 	baseline := command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
 	if s.status.State != "" {
-		baseline.HeldBackS = new(s.status.HeldBackS)
+		baseline.HeldBackS, baseline.UncutKW = new(s.status.HeldBackS), s.status.UncutKW
 	}
 	return baseline
 }

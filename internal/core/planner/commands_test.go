@@ -36,7 +36,8 @@ func (s *recorded) in(aheadS float64) time.Time {
 
 func (s *recorded) baseline() command.Baseline {
 	kw, measured := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
-	return command.Baseline{KW: kw, Measured: measured, PowerKW: s.last.Status.PowerKW, HeldBackS: new(s.last.Status.HeldBackS)}
+	status := s.last.Status
+	return command.Baseline{KW: kw, Measured: measured, PowerKW: status.PowerKW, UncutKW: status.UncutKW, HeldBackS: new(status.HeldBackS)}
 }
 
 func (s *recorded) apply(entry command.Entry) command.Command {
@@ -179,5 +180,25 @@ func TestOtherLoadCountsFromACutsOwnBaselineUnderACeiling(t *testing.T) {
 		s.otherKW = 0
 		s.run(40)
 		assert.InDelta(t, beforeKW-s.trueKW(), s.last.Status.DeliveredKW, 4, name)
+	}
+}
+
+func TestPowerComesBackAtItsLimitThoughTrafficHasGrown(t *testing.T) {
+	const rampKWPerS = 0.2
+	for name, overBaselineKW := range map[string]float64{"a ceiling over its baseline": 40, "a ceiling under it": -1} {
+		s := newRecorded(t)
+		busyKW := s.trueKW()
+		s.perTick = 2
+		s.run(60)
+		limitKW := min(s.trueKW()+overBaselineKW, busyKW-30)
+		s.submit(command.Request{ID: "c", LimitKW: &limitKW, ForS: 86400, RampUpKWPerS: rampKWPerS, ReleaseS: new(10.0)})
+		s.perTick = 20
+		s.run(60)
+		heldKW := s.trueKW()
+		s.apply(command.Entry{Release: new("c")})
+		s.run(50)
+		assert.InDelta(t, 50*rampKWPerS, s.trueKW()-heldKW, 5, name)
+		s.run((busyKW - heldKW) / rampKWPerS)
+		assert.InDelta(t, busyKW, s.trueKW(), 5, name)
 	}
 }

@@ -36,6 +36,8 @@ type Status struct {
 	Slack bool `json:"slack"`
 	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
 	HeldBackS float64 `json:"-"`
+	// UncutKW is what the site would draw with no command, or 0 while none holds it back.
+	UncutKW float64 `json:"-"`
 	// OfferBaselineKW is what the offer counts from. Under a standing ceiling it follows the site, while BaselineKW stays frozen.
 	OfferBaselineKW float64 `json:"offer_baseline_kw"`
 	// OthersShort has the commands that are short besides CommandID.
@@ -124,6 +126,9 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		CommitmentKW:             p.allocator.CommitmentKW,
 		ReadinessKW:              p.allocator.Readiness.KW,
 		Service:                  p.service.summary(p.classes),
+	}
+	if !p.allocator.Hold.Free {
+		status.UncutKW = p.allocator.UncutKW()
 	}
 	p.describeFleet(choice, &status)
 	p.describeNodes(nowS, &status)
