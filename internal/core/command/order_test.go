@@ -34,10 +34,20 @@ func TestASlowRampGivenForNowLeavesAnUrgentCutInForce(t *testing.T) {
 }
 
 func TestNodesAloneLetPowerRiseFromACeilingThatTrafficHadReached(t *testing.T) {
-	s := siteAt(t, 5000)
+	s := newSite(t)
+	s.meterKW = 5000
 	s.submit(0, cut("c", 6000, 3600, ceiling, func(r *Request) { r.RampUpKWPerS, r.Margin = 1, new(0.0) }))
 	_, err := s.Apply(Entry{At: at(100), Release: new("c"), Baseline: Baseline{PowerKW: 6000, UncutKW: 7000}})
 	require.NoError(t, err)
 	assert.Equal(t, at(1100), s.find("c").ReleasedAt())
 	assert.InDelta(t, 6500, s.aim(at(600), 600, 600).KW, 1)
+}
+
+func TestACutIsComparedWithAStandingCeilingByItsOwnBaseline(t *testing.T) {
+	s := siteAt(t, 7000)
+	s.submit(0, cut("standing", 6000, 3600, ceiling))
+	night := cut("night", 100, 3600)
+	result, err := s.Apply(Entry{At: at(1800), ClockScale: 1, Vetted: true, Submit: &night, Baseline: Baseline{KW: 4000, HeldBackS: new(0.0)}})
+	require.NoError(t, err)
+	assert.Equal(t, 4000.0, result.Command.Baseline.KW)
 }

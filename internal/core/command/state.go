@@ -230,6 +230,9 @@ func (s *State) check(c Command, e Entry) error {
 		cancelled = s.cancelledBy(c, e)
 	}
 	other := s.expectedAt(c.Start, e.At, cancelled)
+	if other != nil && other.LimitKW != nil && c.due(e.At) && !e.OldRules {
+		c.Baseline = s.freeze(&c, e) // A ceiling may have outlived its own.
+	}
 	switch {
 	case other == nil || other.ID == c.Replaces || c.Alongside:
 		return nil
