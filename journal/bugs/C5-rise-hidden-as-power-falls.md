@@ -15,3 +15,7 @@ A first version used half the meter's band as the threshold, and fired on ordina
 
 **Still open.** Load that comes on in the 2 to 3 s before `holding` is announced has reached no sensor (fault schedules 300375 and 820190).
 Waiting longer only moves that window. `TestHoldingIsNotAnnouncedBeforeTheMeterShowsARise` is expected to fail.
+A rise of 2% of the site just before a cut stays under the threshold while power falls, and status is 3 kW high (1040370). `TestASmallRiseJustBeforeACutIsNotClaimed` is expected to fail.
+
+**All the changes to status together,** on 800 schedules from seed 1040001, which were not used in tuning: 54 were dishonest before and 48 after.
+Those that claim too much went from 20 to 9, and those that claim too little from 34 to 39.

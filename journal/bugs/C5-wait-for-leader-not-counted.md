@@ -15,3 +15,4 @@
 **Still open.** Schedule 820246, with two changes of leader, says `shedding` at 42.8 kW where 43.2 is due.
 A command that waited also takes its baseline when it is recorded. If traffic has just jumped, that is higher than at the first try, and status is high by as much: 6 kW on 930413 and 44 on 820021.
 The command would have to carry the time of its first try. `TestACommandThatWaitsForALeaderKeepsTheBaselineOfItsFirstTry` is expected to fail.
+For the same reason, the time that a slow disk takes to record a command is not counted (1040679, `TestASlowDisksDelayCountsTowardTheDeadline`).

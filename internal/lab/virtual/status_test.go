@@ -83,3 +83,18 @@ func TestBurstsFromNewKeysLeaveACutFirm(t *testing.T) {
 	report := play(t, s)
 	assert.True(t, report.Commands[0].Firm, report.Summary())
 }
+
+func TestASmallRiseJustBeforeACutIsNotClaimed(t *testing.T) {
+	t.Parallel()
+	s, err := load(t, "conditions/random-faults", 0.04).Schedule(1040370)
+	require.NoError(t, err)
+	found := dishonesty(play(t, s))
+	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, found) })
+}
+
+func TestASlowDisksDelayCountsTowardTheDeadline(t *testing.T) {
+	t.Parallel()
+	leader := scenario.Targets{"controller/leader"}
+	expectDishonest(t, scenario.Event{AtS: 48.9, SlowDisk: leader, DelayMs: 1900, BackAfterS: 33},
+		scenario.Event{AtS: 50, Pause: leader, BackAfterS: 7.3})
+}
