@@ -83,8 +83,12 @@ func TestGatesEnrolAndLeave(t *testing.T) {
 	await := func(what string, holds func() bool) { require.Eventually(t, holds, patience, poll, what) }
 	pods := newPods(t, cluster, "gate-1")
 
-	// A dead machine that is retired no longer counts as silent.
 	cluster.Machines[1].Gate.Kill()
+	heir, heirLog := pods.start("gate-1")
+	await("a certificate file's name is refused", func() bool { return strings.Contains(heirLog(), "belongs to a silent gate") })
+	require.NoError(t, heir.Process.Kill())
+
+	// A dead machine that is retired no longer counts as silent.
 	output, code := ebbgate(t, "retire", "gate-1", "--dir", cluster.Dir)
 	require.Zero(t, code, output)
 	output, code = ebbgate(t, "retire", "gate-9", "--dir", cluster.Dir)

@@ -125,7 +125,11 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) {
 		node.SpareThreads(ctx, n.Clock)
 	})
+	if enrolment != nil {
+		enrolment.Granted = g.SetEnrolledBy
+	}
 	return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {
+		controllers.Declare(g.Declaration()) // enrolment has added to it
 		return serveUntilDrained(ctx, n, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
 	})
 }

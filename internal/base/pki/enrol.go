@@ -153,6 +153,8 @@ type Application struct {
 	Name    string
 	Key     ed25519.PublicKey
 	Renewal bool
+	// Token names its join token, once that has been checked.
+	Token string
 }
 
 // Application reads the caller's side of an enrolment's handshake.
@@ -163,7 +165,8 @@ func (id *Identity) Application(state tls.ConnectionState) (Application, error) 
 		return Application{}, errors.New("only a gate can enrol, with an Ed25519 key")
 	}
 	name := leaf.Subject.CommonName
-	return Application{name, key, id.papers.Load().check(state.PeerCertificates, name, Gate) == nil}, CheckName(name)
+	renewal := id.papers.Load().check(state.PeerCertificates, name, Gate) == nil
+	return Application{Name: name, Key: key, Renewal: renewal}, CheckName(name)
 }
 
 // Vouch signs a gate's certificate with this controller's own key, so that the authority's can stay offline.

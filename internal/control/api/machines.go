@@ -183,7 +183,7 @@ func (s *Server) postClaim(r *http.Request) (int, any, error) {
 	if err := s.checkNotRetired(gate.Name); err != nil {
 		return 0, nil, err
 	}
-	if err := s.cfg.Site.Claim(gate.Name, gate.Key); err != nil {
+	if err := s.cfg.Site.Claim(gate); err != nil {
 		return 0, nil, refusal(http.StatusConflict, "conflict", err.Error())
 	}
 	return http.StatusOK, nil, nil

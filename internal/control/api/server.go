@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
@@ -33,8 +34,8 @@ type Site interface {
 	Roster() plan.Roster
 	// Nodes has this controller, and then those that report to it.
 	Nodes() []report.Node
-	// Claim keeps a name for the gate with this key, or says why another node may have it.
-	Claim(name string, key []byte) error
+	// Claim keeps a name for a gate that enrols, or says why another node may have it.
+	Claim(gate pki.Application) error
 }
 
 // Config is what a Server is made of.

@@ -28,9 +28,9 @@ func newEnrolment(n *node.Node, keys *auth.Keyring, server *api.Server) *enrol.S
 }
 
 // Claim implements api.Site.
-func (s *site) Claim(name string, key []byte) error {
+func (s *site) Claim(gate pki.Application) error {
 	if last := s.planned(); last != nil {
-		return last.lead.Claim(name, key)
+		return last.lead.Claim(gate)
 	}
 	return ledger.ErrNotLeader
 }

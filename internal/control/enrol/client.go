@@ -32,6 +32,8 @@ type Client struct {
 	Pin      pki.Pin
 	// Token is called for each request, so that a token in a file can be replaced.
 	Token func() (string, error)
+	// Granted, if set, gets the token's name with each certificate.
+	Granted func(tokenName string)
 	// Controllers are voters' feed addresses.
 	Controllers []string
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error)
@@ -164,5 +166,9 @@ func (c *Client) ask(ctx context.Context, address, token string) error {
 	case answer.Refusal != "":
 		return errors.New(answer.Refusal)
 	}
-	return c.Identity.Adopt(conn.ConnectionState(), answer.Certificate)
+	err = c.Identity.Adopt(conn.ConnectionState(), answer.Certificate)
+	if err == nil && c.Granted != nil {
+		c.Granted(answer.TokenName)
+	}
+	return err
 }

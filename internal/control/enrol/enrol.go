@@ -31,7 +31,9 @@ type request struct {
 
 type reply struct {
 	Certificate []byte
-	Refusal     string
+	// TokenName is what the credentials call the token.
+	TokenName string
+	Refusal   string
 	// Final is set if asking again cannot help.
 	Final bool
 }
@@ -56,8 +58,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn) {
 	if conn.SetDeadline(time.Now().Add(patience)) != nil || json.NewDecoder(io.LimitReader(conn, maxMessageBytes)).Decode(&asked) != nil {
 		return
 	}
-	certificate, err := s.grant(ctx, conn.ConnectionState(), asked.Token)
-	answer := reply{Certificate: certificate}
+	answer, err := s.grant(ctx, conn.ConnectionState(), asked.Token)
 	if err != nil {
 		s.Log.Warn("refused to enrol a gate", "address", conn.RemoteAddr().String(), "error", err)
 		_, answer.Final = errors.AsType[FinalError](err)
@@ -66,21 +67,23 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn) {
 	_ = json.NewEncoder(conn).Encode(answer) // the gate asks again
 }
 
-func (s *Server) grant(ctx context.Context, state tls.ConnectionState, token string) ([]byte, error) {
+func (s *Server) grant(ctx context.Context, state tls.ConnectionState, token string) (reply, error) {
 	_, _ = s.Keys.Reload() // a token may be a moment old; status reports a bad file
 	key := s.Keys.Find(token)
 	if key == nil || key.Role != auth.Join {
-		return nil, FinalError("the token is not a join token in this controller's credentials")
+		return reply{}, FinalError("the token is not a join token in this controller's credentials")
 	}
 	gate, err := s.Identity.Application(state)
 	if err != nil {
-		return nil, FinalError(err.Error())
+		return reply{}, FinalError(err.Error())
 	}
+	gate.Token = key.Name
 	if err := s.Claim(ctx, gate); err != nil {
-		return nil, err
+		return reply{}, err
 	}
 	if !gate.Renewal {
 		s.Log.Info("enrolled a gate", "gate", gate.Name, "token", key.Name)
 	}
-	return s.Identity.Vouch(gate, Lifetime)
+	certificate, err := s.Identity.Vouch(gate, Lifetime)
+	return reply{Certificate: certificate, TokenName: key.Name}, err
 }

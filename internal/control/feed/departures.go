@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -67,8 +68,9 @@ func (n *names) retiredByOrder(gate string) bool {
 	return retired && (holder == nil || !holder.leaving())
 }
 
-// Claim keeps a name for the gate with this key, or says why another node may have it.
-func (l *Lead) Claim(name string, key []byte) error {
+// Claim keeps a name for a gate that enrols, or says why another node may have it.
+func (l *Lead) Claim(gate pki.Application) error {
+	name, key := gate.Name, gate.Key
 	n, nowS := l.names, l.hub.Clock.NowS()
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -80,6 +82,10 @@ func (l *Lead) Claim(name string, key []byte) error {
 		if holder != nil && nowS-holder.heardAtS < stoppedS {
 			return fmt.Errorf("a live node has the name %s", name)
 		}
+	}
+	if member := l.members.next.Load().member(name); member != nil && member.EnrolledBy != gate.Token {
+		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
+			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
 	}
 	if earlier, claimed := n.claims[name]; claimed && earlier.key != string(key) && nowS-earlier.atS < claimS {
 		return fmt.Errorf("another gate has just enrolled as %s", name)

@@ -4,9 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -48,4 +51,32 @@ func TestARelayThatIsNotHeardIsNamed(t *testing.T) {
 	lead.receive(nowS-10, []envelope{{Name: "dead", Hub: true, Boot: 1, Seq: 1}})
 	lead.receive(nowS+60, []envelope{{Name: "live", Hub: true, Boot: 2, Seq: 1}})
 	assert.Equal(t, []string{"dead", "unstarted"}, lead.SilentRelays(relays))
+}
+
+// leadOfSilentGates has taken over a roster, and has heard none of its gates.
+func (s *site) leadOfSilentGates(gates ...plan.Gate) *Lead {
+	lead := NewHub(s.options(pki.Controller, "c")).Lead(false)
+	lead.Resign()
+	lead.sinceS -= 60
+	roster, err := unpackRoster(packRoster(plan.Roster{Numbering: 1}.Join(gates...)).bytes)
+	require.NoError(s.t, err)
+	lead.members.inherit(roster)
+	return lead
+}
+
+func TestATokenTakesOnlyTheNameOfItsOwnSilentGate(t *testing.T) {
+	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"}, plan.Gate{Name: "pod", EnrolledBy: "pods"})
+	require.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
+	require.ErrorContains(t, lead.Claim(pki.Application{Name: "pod", Token: "others"}), "belongs to a silent gate")
+	assert.NoError(t, lead.Claim(pki.Application{Name: "pod", Token: "pods"}))
+	assert.NoError(t, lead.Claim(pki.Application{Name: "new", Token: "others"}))
+}
+
+func TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile(t *testing.T) {
+	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"})
+	lead.members.revise(func(string) bool { return true }, 1)
+	require.Empty(t, lead.Roster().Members)
+	knownbug.Expect(t, "S10", func(t knownbug.T) {
+		assert.Error(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}))
+	})
 }

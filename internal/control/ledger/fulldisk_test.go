@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"os"
+	"regexp"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,4 +56,37 @@ func TestAVoteIsKeptWholeThoughTheDiskFailsAfterItsTerm(t *testing.T) {
 		assert.Equal(t, "c1", string(kept))
 		assert.Equal(t, uint64(7), s.position().Term, "a start takes its floor from this")
 	})
+}
+
+func TestAFollowerThatCannotSaveATermHoldsNoMoreConnections(t *testing.T) {
+	withCluster(t, 5, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		full := c.member(followers[0])
+		c.fullDisks.Store(followers[0], true)
+		c.crash(leader)
+		leader = c.leader(followers[1:]...)
+		c.submit(leader, "a")
+		time.Sleep(10 * time.Second)
+		before := raftConnections()
+		time.Sleep(time.Minute)
+		assert.LessOrEqual(t, raftConnections(), before+6)
+
+		c.fullDisks.Clear()
+		time.Sleep(15 * time.Second)
+		assert.Equal(t, []string{"a"}, c.ids(followers[0]))
+		assert.Equal(t, c.member(leader).store.position().Term, full.store.position().Term)
+	})
+}
+
+// raftConnections counts those that are being served in the caller's bubble.
+func raftConnections() (count int) {
+	dump := make([]byte, 64<<20)
+	stacks := strings.Split(string(dump[:runtime.Stack(dump, true)]), "\n\n")
+	bubble := regexp.MustCompile(`synctest bubble \d+\b[^\d]`).FindString(stacks[0])
+	for _, stack := range stacks {
+		if strings.Contains(stack, bubble) && strings.Contains(stack, "NetworkTransport).handleConn(") {
+			count++
+		}
+	}
+	return count
 }

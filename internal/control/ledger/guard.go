@@ -13,6 +13,7 @@ import (
 
 var (
 	errBehind = errors.New("not campaigning: this controller's log is behind its floor")
+	errStuck  = errors.New("this controller cannot save its term")
 	errVoting = errors.New("not campaigning: another controller's election may still succeed")
 )
 
@@ -26,6 +27,8 @@ type guard struct {
 	done     <-chan struct{}
 	incoming chan raft.RPC
 	node     atomic.Pointer[raft.Raft]
+	// stuck reports whether Raft waits for the disk. A message given to it then would hold its connection open meanwhile.
+	stuck func() bool
 	// heartbeat is the one that Raft is handling, if any.
 	heartbeat atomic.Pointer[raft.AppendEntriesRequest]
 	// voting is the time.Duration that an election takes, and askedAt is when another member last began one.
@@ -43,9 +46,9 @@ type contact struct {
 	sentAt time.Time
 }
 
-func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position, retry time.Duration) *guard {
+func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position, retry time.Duration, stuck func() bool) *guard {
 	g := &guard{
-		NetworkTransport: inner, floor: floor, retry: retry, done: ctx.Done(),
+		NetworkTransport: inner, floor: floor, retry: retry, stuck: stuck, done: ctx.Done(),
 		incoming: make(chan raft.RPC), contacts: map[string]contact{},
 	}
 	go g.filter()
@@ -58,6 +61,10 @@ func (g *guard) Consumer() <-chan raft.RPC { return g.incoming }
 // SetHeartbeatHandler notes each heartbeat for as long as Raft takes over it.
 func (g *guard) SetHeartbeatHandler(handle func(raft.RPC)) {
 	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
+		if g.stuck() {
+			rpc.Respond(nil, errStuck)
+			return
+		}
 		beat, _ := rpc.Command.(*raft.AppendEntriesRequest)
 		if pending := g.heartbeat.Load(); pending == nil || beat.Term > pending.Term {
 			g.heartbeat.Store(beat)
@@ -77,12 +84,23 @@ func (g *guard) filter() {
 				rpc.Respond(refusal, nil)
 				continue
 			}
-			select {
-			case g.incoming <- rpc:
-			case <-g.done:
-			}
+			g.deliver(rpc)
 		}
 	}
+}
+
+// deliver gives a message to Raft, or refuses it once Raft is stuck.
+func (g *guard) deliver(rpc raft.RPC) {
+	for !g.stuck() {
+		select {
+		case g.incoming <- rpc:
+			return
+		case <-g.done:
+			return
+		case <-time.After(peerTimeout):
+		}
+	}
+	rpc.Respond(nil, errStuck)
 }
 
 // refusal is the reply to a request for a vote that the member might not have

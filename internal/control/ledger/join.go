@@ -146,7 +146,7 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 	if err := l.store.adopt(floor, l.cfg.Members); err != nil {
 		return nil, fmt.Errorf("cannot write to %s: %w", l.cfg.Dir, err)
 	}
-	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause())
+	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause(), l.store.stuck)
 	votes := voteStore{raft.NewInmemStore(), l.store, ctx}
 	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, votes, l.store.snapshots, guard)
 	if err != nil {

@@ -48,6 +48,8 @@ type store struct {
 	// aside is the newest directory of damaged files. It is kept here so that nobody who asks waits for the disk.
 	aside atomic.Pointer[string]
 	timer writeTimer
+	// unsavedTerms counts the terms that wait for the disk to take writes again.
+	unsavedTerms atomic.Int32
 }
 
 // lockStore returns a store that has read nothing yet. It also sorts cfg's members.
@@ -208,13 +210,23 @@ func (s voteStore) SetUint64(key []byte, value uint64) error {
 	if string(key) != keyTerm {
 		return s.InmemStore.SetUint64(key, value)
 	}
-	for s.disk.write(func() error { return s.disk.SetUint64(key, value) }) != nil {
-		if !pause(s.ctx, s.disk.cfg.patience()) {
-			break // The member is stopping, and takes a new floor when it starts.
+	saved := func() bool { return s.disk.write(func() error { return s.disk.SetUint64(key, value) }) == nil }
+	if saved() {
+		return nil
+	}
+	s.disk.unsavedTerms.Add(1)
+	defer s.disk.unsavedTerms.Add(-1)
+	// A member that is stopping gives up, and takes a new floor when it starts.
+	for pause(s.ctx, s.disk.cfg.patience()) {
+		if saved() {
+			break
 		}
 	}
 	return nil
 }
+
+// stuck reports whether Raft is waiting for the disk to take a term.
+func (s *store) stuck() bool { return s.unsavedTerms.Load() > 0 }
 
 // failure is why the disk takes no writes, or nil.
 func (s *store) failure() error {

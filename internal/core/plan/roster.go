@@ -35,6 +35,8 @@ type Gate struct {
 	Instances []Instance
 	// Classes names the classes that its reports give by number.
 	Classes []string `cbor:",omitempty"`
+	// EnrolledBy names its join token, and is empty if it has a certificate file.
+	EnrolledBy string `cbor:",omitempty"`
 }
 
 // RackLabel is the label that says which machines fail together.

@@ -92,7 +92,8 @@ type Gate struct {
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
-	declaring sync.Mutex
+	declaring  sync.Mutex
+	enrolledBy atomic.Value
 }
 
 // New returns a gate that has asked each engine once what it serves and how busy it is.
@@ -120,12 +121,20 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 // Declaration is what the gate says about itself in the roster.
 func (g *Gate) Declaration() plan.Gate {
 	declared := plan.Gate{Name: g.Identity.Name, Address: g.Advertise, Labels: g.Machine.Labels, Classes: g.classes.Load().Names()}
+	declared.EnrolledBy, _ = g.enrolledBy.Load().(string)
 	for _, in := range g.instances {
 		in.mu.Lock()
 		declared.Instances = append(declared.Instances, in.spec)
 		in.mu.Unlock()
 	}
 	return declared
+}
+
+// SetEnrolledBy names the join token that may have the gate's name if the gate dies.
+func (g *Gate) SetEnrolledBy(tokenName string) {
+	if g.enrolledBy.Swap(tokenName) != tokenName {
+		g.declare()
+	}
 }
 
 func (g *Gate) declare() {

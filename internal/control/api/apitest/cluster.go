@@ -18,6 +18,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
@@ -277,7 +278,7 @@ func (s site) CaughtUp() bool { return !s.Behind.Load() }
 
 func (site) Nodes() []report.Node { return nil }
 
-func (site) Claim(string, []byte) error { return nil }
+func (site) Claim(pki.Application) error { return nil }
 
 func (site) Roster() plan.Roster {
 	gate := func(name, rack string) plan.Gate {
