@@ -50,6 +50,7 @@ func newUncordon() *cobra.Command {
 
 func (o *operator) printCordons(cmd *cobra.Command, cordons api.Cordons, err error) error {
 	if err != nil {
+		api.Doubt(err)
 		return err
 	}
 	return o.printRecorded(cmd, cordons, describeCordons(cordons))

@@ -37,6 +37,9 @@ Exit codes:
 		Args: func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		recorded, err := client.Curtail(cmd.Context(), request)
+		if cmd.Flags().Changed("id") {
+			api.Doubt(err)
+		}
 		adviseIfUnknown(err, "use --id "+request.ID)
 		if err != nil {
 			return err

@@ -57,6 +57,7 @@ switched off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`."
 		const poll = 250 * time.Millisecond
 		name := args[0]
 		list, err := client.Retire(cmd.Context(), name)
+		api.Doubt(err)
 		if err != nil {
 			return err
 		}

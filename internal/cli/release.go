@@ -29,6 +29,7 @@ func newRelease() *cobra.Command {
 			args = []string{id}
 		}
 		released, err := client.Release(cmd.Context(), args[0])
+		api.Doubt(err)
 		adviseIfUnknown(err, "run: ebbgate release "+args[0])
 		if err != nil {
 			return err

@@ -63,7 +63,7 @@ func (s *Server) askLeader(ctx context.Context, r *http.Request, body []byte) *r
 		cause = err.Error()
 	}
 	cause = fmt.Sprintf("%s has no leader (%s)", s.cfg.Ledger.Name(), cause)
-	problem := refusal(http.StatusServiceUnavailable, "no_leader", cause)
+	problem := refusal(http.StatusServiceUnavailable, codeNoLeader, cause)
 	if unknown && r.Method != http.MethodGet {
 		problem = unknownOutcome(cause)
 	}

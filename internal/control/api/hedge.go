@@ -178,7 +178,7 @@ func (f *failures) problem(method string) *Error {
 	}
 	switch {
 	case !f.unknown || method == http.MethodGet:
-		return refusal(http.StatusServiceUnavailable, "no_leader", "no controller could answer: "+cause)
+		return refusal(http.StatusServiceUnavailable, codeNoLeader, "no controller could answer: "+cause)
 	case f.telling.Detail.Code == "outcome_unknown":
 		return f.telling
 	default:

@@ -20,6 +20,8 @@ const (
 	Unknown Outcome = "unknown"
 )
 
+const codeNoLeader = "no_leader"
+
 // Error is the body of every failed request.
 type Error struct {
 	Status  int     `json:"-"`
@@ -34,6 +36,16 @@ type Detail struct {
 }
 
 func (p *Error) Error() string { return p.Detail.Message }
+
+// Doubt makes the outcome Unknown if the call was refused for lack of a record to look in.
+// It is for a call that may repeat an earlier one, of which such a refusal says nothing.
+func Doubt(err error) {
+	problem, failed := errors.AsType[*Error](err)
+	if failed && problem.Outcome == Refused && problem.Detail.Code == codeNoLeader {
+		problem.Outcome = Unknown
+		problem.Detail.Message = "this call changed nothing, but if it repeats an earlier one, that may be in force: " + problem.Detail.Message
+	}
+}
 
 func refusal(status int, code, message string) *Error {
 	return &Error{Status: status, Detail: Detail{code, message}, Outcome: Refused}
@@ -60,7 +72,7 @@ func problemOf(err error) *Error {
 	case errors.Is(err, command.ErrStale):
 		return &Error{Status: http.StatusConflict, Detail: Detail{"stale_ticket", err.Error()}, Outcome: Unknown}
 	case errors.Is(err, ledger.ErrNotLeader):
-		return refusal(http.StatusServiceUnavailable, "no_leader", err.Error())
+		return refusal(http.StatusServiceUnavailable, codeNoLeader, err.Error())
 	default:
 		return unknownOutcome(err.Error())
 	}
