@@ -1,0 +1,66 @@
+package run_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+)
+
+// expectLeftLate expects that finding the fault alone takes longer than the whole recovery may.
+func expectLeftLate(r *rig, j *job, cause fleet.Cause) {
+	r.t.Helper()
+	tookS := r.endsWithin(700, j, cause)
+	knownbug.Expect(r.t, "T6", func(t knownbug.T) { assert.Less(t, tookS, fleet.RecoveryGapS) })
+}
+
+func TestAnImageLeavesAFrozenEngineInTime(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.frozen = true
+	expectLeftLate(r, r.start(image, streaming), fleet.CauseEngineSilent)
+}
+
+func TestAStalledStreamLeavesAWorkingEngineInTime(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.start(plain, streaming)
+	expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
+}
+
+func TestAStalledStreamWithToolsLeavesAnEngineWithNoMetricsInTime(t *testing.T) {
+	r := newRig(t, noMetrics)
+	expectLeftLate(r, r.midAnswer(tools, nothing), fleet.CauseStalled)
+}
+
+func TestAnAnswerLeavesAFrozenEngineInTimeAtAGateThatIsShortOfCPU(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.midAnswer(plain, streaming)
+	r.frozen, r.now.Strained = true, true
+	expectLeftLate(r, j, fleet.CauseEngineSilent)
+}
+
+func TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain(t *testing.T) {
+	for name, work := range map[string]run.Work{"a prompt far past its estimate": plain, "an image": image} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, noMetrics)
+			r.slots = 1 // so a canary waits behind it
+			j := r.start(work, reading)
+			r.pass(20)
+			knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Empty(t, j.Cause()) })
+		})
+	}
+}
+
+func TestOneSilentRequestDoesNotShutAWorkingEngineWithNoMetrics(t *testing.T) {
+	r := newRig(t, noMetrics)
+	working := r.midAnswer(plain, streaming)
+	r.start(plain, nothing)
+	r.pass(5)
+	require.Equal(t, run.Decoding, working.State())
+	_, refusal := r.proposal(admit.Proposal{})
+	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Equal(t, fleet.Admitted, refusal) })
+}

@@ -1,0 +1,102 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+// expectBreach plays a scenario of testdata/open, and expects a figure to pass its limit.
+// It takes the worst of several seeds, so that a change of timing elsewhere does not hide the bug.
+func expectBreach(t *testing.T, id, name string, figure func(*score.Report) float64, limit float64) {
+	t.Helper()
+	t.Parallel()
+	const seeds = 3
+	var figures []float64
+	for seed := range uint64(seeds) {
+		s, err := scenario.Load("testdata/open/" + name + ".yaml")
+		require.NoError(t, err)
+		s.Seed = 1 + seed
+		report := play(t, s)
+		require.Positive(t, report.Requests.Completed)
+		figures = append(figures, figure(report))
+	}
+	t.Logf("by seed: %.3g, for a limit of %g", figures, limit)
+	knownbug.Expect(t, id, func(t knownbug.T) {
+		for _, got := range figures {
+			assert.LessOrEqual(t, got, limit)
+		}
+	})
+}
+
+func lateRequests(r *score.Report) float64 { return float64(r.Requests.Late) }
+
+func gapAfterFailureS(r *score.Report) float64 { return r.Requests.OnFailedMaxGapS }
+
+func movedAnswers(r *score.Report) float64 {
+	if r.Moves == nil {
+		return 0
+	}
+	return float64(r.Moves.Answers)
+}
+
+func deliveredShare(r *score.Report) float64 { return r.Commands[0].MeanKW / r.Commands[0].CutKW }
+
+func TestALongContextGoesOnInTimeAfterAFailure(t *testing.T) {
+	expectBreach(t, "T6", "long-contexts", gapAfterFailureS, fleet.RecoveryGapS)
+}
+
+func TestAFullPoolOfLongAnswersTakesOverAMachineInTime(t *testing.T) {
+	expectBreach(t, "T6", "full-pool", gapAfterFailureS, fleet.RecoveryGapS)
+}
+
+func TestAFullPoolTakesOverTwoMachinesInTime(t *testing.T) {
+	expectBreach(t, "T6", "half-of-full-pool", gapAfterFailureS, fleet.RecoveryGapS)
+}
+
+func TestVeryLongAnswersWithNoCapDoNotStall(t *testing.T) {
+	expectBreach(t, "T6", "very-long-answers", lateRequests, 0)
+}
+
+func TestAnOverloadOfTenTimesLongerAnswersMakesNobodyLate(t *testing.T) {
+	expectBreach(t, "T6", "tenfold-overload", lateRequests, 0)
+}
+
+func TestNewRequestsAreOnTimeAsAPartitionBegins(t *testing.T) {
+	expectBreach(t, "T6", "partitions", lateRequests, 0)
+}
+
+func TestAnAnswerGoesOnInTimeThroughFailuresInARow(t *testing.T) {
+	expectBreach(t, "T6", "engines-in-a-row", gapAfterFailureS, fleet.RecoveryGapS)
+}
+
+func TestABriefStallDoesNotRunLongContextsTwice(t *testing.T) {
+	expectBreach(t, "T6", "brief-stalls", movedAnswers, 0)
+}
+
+func TestARouterWithAFullNetworkAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
+	expectBreach(t, "T6", "full-network", lateRequests, 0)
+}
+
+func TestPacketLossAtEveryRouterMakesNobodyLate(t *testing.T) {
+	expectBreach(t, "T6", "packet-loss", lateRequests, 0)
+}
+
+func TestDelayedRacksMakeNobodyLate(t *testing.T) {
+	expectBreach(t, "T6", "delayed-racks", lateRequests, 0)
+}
+
+func TestWithNoControllerACutIsNotShortAfterTrafficFalls(t *testing.T) {
+	shortShare := func(r *score.Report) float64 { return 1 - deliveredShare(r) }
+	expectBreach(t, "C5", "traffic-falls", shortShare, 0.1)
+}
+
+func TestWithNoControllerACutIsNotTooDeepAfterTrafficRises(t *testing.T) {
+	expectBreach(t, "C5", "traffic-rises", deliveredShare, 1.1)
+}
