@@ -221,7 +221,8 @@ func (o *observer) measure(nowS float64, tickets []*Ticket) {
 		return
 	}
 	sample := min(max(o.busyS/(o.modelS+owedS/2), minSlowdown), maxSlowdown)
-	if o.atS < o.measuredAtS+trustedS {
+	recent := o.atS < o.measuredAtS+trustedS
+	if recent {
 		o.sample, o.sampledAtS = sample, o.atS
 	}
 	o.measuredAtS = o.atS
@@ -229,7 +230,10 @@ func (o *observer) measure(nowS float64, tickets []*Ticket) {
 		o.slowdown += slowerWeight * (sample - o.slowdown)
 	} else {
 		o.slowdown += fasterWeight * (sample - o.slowdown)
-		o.confirmed, o.confirmedAtS = o.slowdown, o.atS
+		o.confirmed = o.slowdown
+		if recent { // work from before an idle spell says nothing of the engine now
+			o.confirmedAtS = o.atS
+		}
 	}
 	o.busyS, o.modelS, o.blurS = 0, 0, owedS
 }
