@@ -25,4 +25,17 @@
 
 Any delay makes it much worse, and earlier notice hardly helps. So the limit seems to be the survivors' slack, which new prompts go on using while the engine hangs unnoticed.
 
+On seed 65 the hung instance also held 66,000 tokens where its peers held 40,000. An instance under 70% of its prompt load waives the room that it keeps for a loss, so that it refuses nobody needlessly.
+Narrowing that waiver only traded one broken promise for the other, and was not shipped:
+
+| Change | Seeds | Runs with a late answer | With a needless refusal |
+|---|---|---|---|
+| None | 1 to 200 | 12 | 2 |
+| Waived only under 62% | 1 to 200 | 3 | 43 |
+| Not waived for a prompt that would fill half of the instance | 1 to 200 | 8 | 0 |
+| That, and only under 60% where the instance already holds too much | 1 to 200 | 11 | 19 |
+| None | 1,001 to 1,400 | 26 | 5 |
+| Not waived for a prompt that would fill half of the instance | 1,001 to 1,400 | 32 | 3 |
+| Waived only under 62%, and refused requests ask again | 1,001 to 1,400 | 53 | 22 |
+
 **Tests.** `TestAnOverloadedSmallSiteTakesOverAMachineInTime` and that scenario's row of `TestEveryShippedScenarioKeepsEveryPromise` mark this gap, and nothing else, as a known bug.

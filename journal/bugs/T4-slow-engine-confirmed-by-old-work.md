@@ -1,0 +1,26 @@
+# T4 (partly fixed): answers are late on an engine that slowed while it was idle
+
+**Found by** the project's own drills. The engines are simulated.
+
+**How it showed.** `ebbgate lab check scenarios/admission/slow-engines.yaml --alone --scale 0.02 --seed 18` had one small request 0.17 s late.
+
+**Cause.** An answer may leave a slow engine only if it began on trial, while the engine's speed was in doubt. A measurement made mostly of work from before an idle spell counted as confirming that speed,
+so the second answer after the spell was not on trial, and stayed.
+
+**Fix.** Only a measurement of recent work ends trials (`core/admit/observer.go`). It has no cost that we measured.
+
+**Test.** `TestWorkFromBeforeAnIdleSpellEndsNoTrial` (`core/admit`).
+
+**What is left.** That was not the commonest cause. Seeds 101 to 160 had a late request in 3 runs before and in 4 after. Seeds 201 to 300 had 6 before, of up to 0.23 s, and kept them under both changes below.
+We traced one. The answer left its slow engine with 0.19 s to spare, and every busy instance refused it, since 0.15 s is kept for delivery. An empty one took it, and had slowed too.
+
+| Tried | Runs with a late request, of those 160 |
+|---|---|
+| A moved answer's last resort passes over an engine that is known to be too slow | 10 |
+| An answer on trial leaves with 0.8 of its first token's time to spare, not 0.5 | 9 |
+
+`faults/peak-with-faults` at the same scale kills half of the machines, and seeds 18 and 20 still have gaps of up to 3.3 s. We did not work on that.
+`TestNobodyIsLateInASmallFleetThatSlowsOrLosesHalfOfItsMachines` marks both as known bugs.
+
+Late answers also show in a surge whose prompts vary in density by 20% or more: up to 4 in 13,000, by at most 0.15 s. We suspect prompts that are past their kind's bound, and did not trace it.
+`TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` marks that.
