@@ -19,10 +19,17 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // enrolAt keeps a gate enrolled with whichever controller is current, until the test ends.
 func enrolAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin) *enrol.Client {
+	client := joinAt(t, controller, pin)
+	go func() { assert.NoError(t, client.Renew(t.Context())) }()
+	return client
+}
+
+func joinAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin) *enrol.Client {
 	key, token := auth.NewKey("pods", auth.Join)
 	credentials := filepath.Join(t.TempDir(), "credentials.yaml")
 	require.NoError(t, auth.WriteFile(credentials, key))
@@ -42,7 +49,6 @@ func enrolAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin
 		},
 	}
 	require.NoError(t, client.Join(t.Context()))
-	go func() { assert.NoError(t, client.Renew(t.Context())) }()
 	return client
 }
 
@@ -92,5 +98,21 @@ func TestAGateFollowsAChangeOfAuthorityWithinSeconds(t *testing.T) {
 		near.Close()
 		time.Sleep(3 * time.Second)
 		assert.NoError(t, handshake(t, router, client.Identity))
+	})
+}
+
+// A detour has no way to carry a renewal, so to the client it is only a dial that fails. A fix must give this test its neighbours.
+func TestAGateOnADetourKeepsItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := pkitest.New(t)
+		var controller atomic.Pointer[pki.Identity]
+		controller.Store(site.Identity(pki.Controller, "c"))
+		pin, err := pki.ReadPin(site.Dir)
+		require.NoError(t, err)
+		client := joinAt(t, &controller, pin)
+		client.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		ctx, cancel := context.WithTimeout(t.Context(), enrol.Lifetime+time.Hour)
+		defer cancel()
+		knownbug.Expect(t, "S10", func(t knownbug.T) { assert.NoError(t, client.Renew(ctx)) })
 	})
 }
