@@ -35,6 +35,8 @@ type Gate struct {
 	Instances []Instance
 	// Classes names the classes that its reports give by number.
 	Classes []string `cbor:",omitempty"`
+	// Link is the protocol in which routers can talk to it. A gate of 0.4.0 does not say.
+	Link string `cbor:",omitempty"`
 	// EnrolledBy names its join token, and is empty if it has a certificate file.
 	EnrolledBy string `cbor:",omitempty"`
 }
@@ -66,7 +68,7 @@ type Roster struct {
 	Changes []Change
 }
 
-// Change says that a gate joined or left a rack in some revision of the roster.
+// Change says that a gate joined or left a rack, or those that speak a protocol, in some revision of the roster.
 type Change struct {
 	Name, Address string
 	Rack          string `cbor:",omitempty"`
@@ -109,7 +111,7 @@ func (r Roster) Join(gates ...Gate) Roster {
 		i, known := position[gate.Name]
 		if !known {
 			r.note(&gate)
-		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] {
+		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] || before.Link != gate.Link {
 			r.note(before)
 		}
 		if known && slices.EqualFunc(r.Members[i].Instances, gate.Instances, samePool) {
@@ -147,6 +149,16 @@ func (r Roster) Retire(names ...string) Roster {
 	r = r.Leave(names...)
 	for at := before; at < len(r.Changes); at++ {
 		r.Changes[at].Retired = true
+	}
+	return r
+}
+
+// Speaking returns the roster without the gates that have another link protocol, as some do during an upgrade.
+// If no gate names this one, all are kept: controllers of 0.4.0 drop the name.
+func (r Roster) Speaking(link string) Roster {
+	speaking := slices.DeleteFunc(slices.Clone(r.Members), func(member Member) bool { return member.Link != link })
+	if len(speaking) > 0 {
+		r.Members = speaking
 	}
 	return r
 }

@@ -120,7 +120,9 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 
 // Declaration is what the gate says about itself in the roster.
 func (g *Gate) Declaration() plan.Gate {
-	declared := plan.Gate{Name: g.Identity.Name, Address: g.Advertise, Labels: g.Machine.Labels, Classes: g.classes.Load().Names()}
+	declared := plan.Gate{
+		Name: g.Identity.Name, Address: g.Advertise, Labels: g.Machine.Labels, Classes: g.classes.Load().Names(), Link: gatelink.Protocol,
+	}
 	declared.EnrolledBy, _ = g.enrolledBy.Load().(string)
 	for _, in := range g.instances {
 		in.mu.Lock()

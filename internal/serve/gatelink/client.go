@@ -185,7 +185,7 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	config := c.identity.ClientConfig(pki.Gate, gate.Name)
-	config.NextProtos = []string{protocolName}
+	config.NextProtos = []string{Protocol}
 	config.DynamicRecordSizingDisabled = true
 	dialer := *c.dialer
 	dialer.Timeout = dialTimeout

@@ -12,7 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
-const protocolName = "ebbgate-link/4"
+// Protocol names the link's protocol. Nodes that have different ones cannot link.
+const Protocol = "ebbgate-link/4"
 
 // A link carries frames: an operation, a stream's number and a count, and after opData that many bytes.
 // All that is queued when the socket is free leaves in one write, whichever streams it belongs to.

@@ -32,7 +32,7 @@ type Server struct {
 // Serve accepts links until ctx ends, and then closes them and the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	config := s.Identity.ServerConfig(pki.Router)
-	config.NextProtos = []string{protocolName}
+	config.NextProtos = []string{Protocol}
 	config.DynamicRecordSizingDisabled = true
 	go func() {
 		for {

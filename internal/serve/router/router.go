@@ -247,7 +247,7 @@ func (rt *Router) refresh() {
 	}
 	changed := view.Roster != nil && view.Roster != rt.view.Roster
 	if changed {
-		rt.core.SetRoster(*view.Roster)
+		rt.core.SetRoster(view.Roster.Speaking(gatelink.Protocol))
 	}
 	rt.core.SetPlan(view.Held)
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {
