@@ -276,6 +276,26 @@ func TestRoutersRemindGatesThatHaveAllCrashed(t *testing.T) {
 	}
 }
 
+func TestRoutersRemindGatesThatHaveReplacedAllOthers(t *testing.T) {
+	for seed := range uint64(40) {
+		count := 1 + int(seed%4)
+		w := newWorld(seed, count, count, 1000)
+		w.forgets = true
+		first := w.play()
+		for _, g := range w.gates[:count] {
+			w.killGate(g, 1000)
+			w.publish(w.roster.Leave(g.name.Name))
+		}
+		for _, g := range w.gates[count:] {
+			w.publish(w.roster.Join(g.declared))
+		}
+		for untilS := w.nowS + 6; w.nowS < untilS; { // every router has the roster by then
+			w.step()
+		}
+		assert.Len(t, w.answers(append(first, w.play()...)), 1, "seed %d", seed)
+	}
+}
+
 // Nodes keep keys only in memory.
 func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes(t *testing.T) {
 	knownbug.Expect(t, "K10", func(t knownbug.T) { assert.Equal(t, 1, answersAround(2, true)) })

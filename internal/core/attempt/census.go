@@ -42,8 +42,14 @@ type census struct {
 	starts map[reach.Gate]start
 	// startedS is the latest of those.
 	startedS float64
-	// restarted has the gates whose new process has yet to get its Reminder.
-	restarted []reach.Gate
+	// owed has the gates that have yet to get their Reminder.
+	owed []reach.Gate
+}
+
+func (c *census) owe(gate reach.Gate) {
+	if !slices.Contains(c.owed, gate) {
+		c.owed = append(c.owed, gate)
+	}
 }
 
 // start is a time by which a gate's process had started. ownS tells that process from others.
@@ -52,8 +58,8 @@ type start struct{ byS, ownS float64 }
 // started returns such a time for a gate that has just voted. A slow vote dates it late, so the earliest is kept.
 func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
 	known, found := c.starts[gate]
-	if (!found || known.ownS != vote.StartedS) && vote.UpS < KeepS && !slices.Contains(c.restarted, gate) {
-		c.restarted = append(c.restarted, gate)
+	if (!found || known.ownS != vote.StartedS) && vote.UpS < KeepS {
+		c.owe(gate)
 	}
 	if byS := nowS - vote.UpS; !found || known.ownS != vote.StartedS || byS < known.byS {
 		known = start{byS: byS, ownS: vote.StartedS}

@@ -9,8 +9,8 @@ import (
 // A gate that stops passes on what it knows of each key that is not private, through a router, to the key's other registrars
 // and the gate that ranks next. The first of them also takes the finished answer, if the stopping gate has it.
 
-// heirChoices is how far down its ranking a key looks for heirs.
-const heirChoices = 3 * RegistrarCount
+// heirChoices is how far down its ranking a key looks for heirs. If all of those are stopping too, it tries spareHeirs others.
+const heirChoices, spareHeirs = 3 * RegistrarCount, 64
 
 // contestedRun is no run's ID.
 const contestedRun = ^RunID(0)
@@ -61,4 +61,23 @@ func (rt *Router) Heirs(key Key, stopping reach.Gate) (heirs []reach.Gate) {
 		}
 	}
 	return heirs
+}
+
+// SpareHeirs returns other gates, for a legacy that none of its Heirs has taken. A census finds it there.
+// Those that the plan has at work come first, since they are the least likely to be stopping.
+func (rt *Router) SpareHeirs(stopping reach.Gate, heirs []reach.Gate) []reach.Gate {
+	var working, others []reach.Gate
+	gates := rt.Registrars.gates
+	first := rt.random.IntN(len(gates) + 1)
+	for i := range gates {
+		switch gate := gates[(first+i)%len(gates)]; {
+		case gate.Name == stopping.Name || rt.Reach.IsDown(gate) || slices.Contains(heirs, gate):
+		case rt.vouched(gate):
+			working = append(working, gate)
+		default:
+			others = append(others, gate)
+		}
+	}
+	spares := slices.Concat(working, others)
+	return spares[:min(len(spares), spareHeirs)]
 }

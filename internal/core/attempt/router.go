@@ -115,7 +115,11 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.contexts = newContexts(&roster)
 	rt.numbering = roster.Numbering
 	rt.Reach.SetGates(rt.Registrars.gates)
+	before := rt.tenure.membership.Digest
 	rt.tenure.setRoster(&roster)
+	if rt.tenure.membership.Digest != before {
+		rt.findSuccessors()
+	}
 	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) && !rt.tenure.left[gate] })
 	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return !rt.Reach.Lists(gate) })
 }

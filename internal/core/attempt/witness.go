@@ -7,12 +7,14 @@ import (
 )
 
 // Gates keep seals only in memory, and cannot tell a crash of them all from a site's first start.
-// So a router remembers the seals that it has won, and reminds a registrar of them when that has restarted.
+// So a router remembers the seals that it has won, and reminds a registrar of them when that has restarted or is new.
 
 // witnessed is a seal that one of the router's requests has won, and the gates that were asked for it.
 type witnessed struct {
 	seal       sealed
 	registrars []reach.Gate
+	// successors are the key's registrars now, if most of those have left.
+	successors []reach.Gate
 }
 
 func (rt *Router) witness(nowS float64, run RunID, p *Poll) {
@@ -34,10 +36,36 @@ func (rt *Router) witnessedSeal(nowS float64, key Key) *Seal {
 	return nil
 }
 
-// Reminder returns a gate that has restarted, and what the shell should bequeath to it. The shell calls it with each Survey.
+// findSuccessors owes a Reminder to the new registrars of keys that have lost most of theirs, which may have found no heir.
+func (rt *Router) findSuccessors() {
+	members := make(map[string]bool, len(rt.Registrars.gates))
+	for _, gate := range rt.Registrars.gates {
+		members[gate.Name] = true
+	}
+	for key, kept := range rt.witnessed.All() {
+		staying := 0
+		for _, gate := range kept.registrars {
+			if members[gate.Name] {
+				staying++
+			}
+		}
+		if 2*staying > len(kept.registrars) && kept.successors == nil {
+			continue
+		}
+		successors := rt.Registrars.Of(key)
+		for _, gate := range successors {
+			if !slices.Contains(kept.successors, gate) {
+				rt.census.owe(gate)
+			}
+		}
+		kept.successors = successors
+	}
+}
+
+// Reminder returns a gate that has restarted or succeeded others, and what the shell should bequeath to it. The shell calls it with each Survey.
 func (rt *Router) Reminder(nowS float64) (gate reach.Gate, legacies []Legacy) {
-	for len(legacies) == 0 && len(rt.census.restarted) > 0 {
-		gate, rt.census.restarted = rt.census.restarted[0], rt.census.restarted[1:]
+	for len(legacies) == 0 && len(rt.census.owed) > 0 {
+		gate, rt.census.owed = rt.census.owed[0], rt.census.owed[1:]
 		legacies = rt.witnessedAt(nowS, gate)
 	}
 	return gate, legacies
@@ -46,7 +74,7 @@ func (rt *Router) Reminder(nowS float64) (gate reach.Gate, legacies []Legacy) {
 func (rt *Router) witnessedAt(nowS float64, gate reach.Gate) (legacies []Legacy) {
 	named := func(registrar reach.Gate) bool { return registrar.Name == gate.Name }
 	for key, kept := range rt.witnessed.All() {
-		if !slices.ContainsFunc(kept.registrars, named) {
+		if !slices.ContainsFunc(kept.registrars, named) && !slices.ContainsFunc(kept.successors, named) {
 			continue
 		}
 		if seal := kept.seal.at(nowS); seal != nil {

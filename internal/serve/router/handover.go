@@ -39,17 +39,26 @@ func (rt *Router) carry(from reach.Gate) bool {
 		return false
 	}
 	defer stream.Close()
-	var heirs []reach.Gate
-	rt.decide(func(float64) { heirs = rt.core.Heirs(bequest.Key, from) })
 	if bequest.Answer != nil {
 		bequest.Pointer.Moves++
-		keepers := rt.bequeath(&bequest, heirs, 1)
+		keepers := rt.passOn(&bequest, from, 1)
 		if len(keepers) == 0 {
 			return false
 		}
 		bequest.Answer, bequest.Pointer.Gate = nil, keepers[0]
 	}
-	return len(rt.bequeath(&bequest, heirs, attempt.RegistrarCount)) > 0 && stream.Send(&gatelink.Inherited{}) == nil
+	return len(rt.passOn(&bequest, from, attempt.RegistrarCount)) > 0 && stream.Send(&gatelink.Inherited{}) == nil
+}
+
+// passOn returns the few gates that have taken a stopping one's bequest.
+func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate, count int) []reach.Gate {
+	var heirs []reach.Gate
+	rt.decide(func(float64) { heirs = rt.core.Heirs(bequest.Key, from) })
+	if takers := rt.bequeath(bequest, heirs, count); len(takers) > 0 {
+		return takers
+	}
+	rt.decide(func(float64) { heirs = rt.core.SpareHeirs(from, heirs) })
+	return rt.bequeath(bequest, heirs, count)
 }
 
 // bequeath returns the first few heirs that take a bequest.

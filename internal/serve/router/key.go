@@ -52,7 +52,7 @@ func (rt *Router) survey(ctx context.Context) {
 	}
 }
 
-// remind tells gates that have restarted of the seals that this router has won.
+// remind tells gates that have restarted or succeeded others of the seals that this router has won.
 func (rt *Router) remind() {
 	var gate reach.Gate
 	var legacies []attempt.Legacy

@@ -1,0 +1,66 @@
+package router_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/control/feed"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// revise gives every router a changed roster.
+func (s *site) revise(change func(plan.Roster) plan.Roster) {
+	roster := change(*s.routers[0].feed.View().Roster)
+	for _, f := range s.routers {
+		f.feed.change(func(view *feed.View) { view.Roster = &roster })
+	}
+}
+
+// awaitIDs returns the ids of the keys' answers, once a router serves them all.
+func (s *site) awaitIDs(router int, keys []string) (ids []string) {
+	s.t.Helper()
+	s.await("every key to be served", func() bool {
+		ids = s.idsOf(router, keys)
+		return !slices.Contains(ids, "")
+	})
+	return ids
+}
+
+func TestKeysAreServedWhileHalfOfTheGatesSpeakAnOlderProtocol(t *testing.T) {
+	s := newSite(t, layout{machines: 6, routers: 2, clockScale: 1})
+	old := s.machines[3:]
+	for _, m := range old {
+		m.kill() // no link can be made to it
+		<-m.stopped
+		declared := m.gate.Declaration()
+		declared.Link = ""
+		s.revise(func(roster plan.Roster) plan.Roster { return roster.Join(declared) })
+	}
+	keys := numbered("order-", 20)
+	firsts := s.awaitIDs(0, keys)
+	for _, m := range old {
+		m.start()
+		s.revise(func(roster plan.Roster) plan.Roster { return roster.Join(m.gate.Declaration()) })
+	}
+	assert.Equal(t, firsts, s.awaitIDs(1, keys), "upgraded gates have become registrars")
+}
+
+func TestAnswersOutliveTheLossOfAllGatesButOne(t *testing.T) {
+	s := newSite(t, layout{machines: 20, routers: 2})
+	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
+	keys, firsts := numbered("order-", 12), []string{}
+	for _, key := range keys {
+		firsts = append(firsts, s.awaitIDs(0, []string{key})...)
+	}
+	leaving := []string{s.machines[0].name}
+	for _, m := range s.machines[2:] {
+		m.kill()
+		leaving = append(leaving, m.name)
+	}
+	s.machines[0].drain()
+	<-s.machines[0].stopped
+	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(leaving...) })
+	assert.Equal(t, firsts, s.awaitIDs(1, keys))
+}
