@@ -103,6 +103,19 @@ func (rt *Router) blindUntilS(nowS float64, p *Poll) float64 {
 	return untilS
 }
 
+// jointlyBlindUntilS returns the time from which one or another of the voters has heard of each seal that won. It is
+// earlier than blindUntilS if a site has shrunk to fewer than RegistrarCount gates, and all of those have voted.
+func (rt *Router) jointlyBlindUntilS(nowS float64, p *Poll) float64 {
+	if len(p.votes()) < len(p.seats) || !rt.tenure.inEveryQuorum(p.Claim.Key, p.Registrars) {
+		return math.Inf(1)
+	}
+	untilS := math.Inf(-1)
+	for at, s := range p.seats {
+		untilS = max(untilS, rt.census.started(nowS, p.Registrars[at], s.vote))
+	}
+	return untilS
+}
+
 // censusGates are the members, and the gates that have lately left.
 func (rt *Router) censusGates(nowS float64) []reach.Gate {
 	left := slices.SortedFunc(maps.Keys(rt.tenure.left), func(a, b reach.Gate) int { return cmp.Compare(a.Name, b.Name) })
@@ -169,6 +182,7 @@ func (rt *Router) Survey(nowS float64) *Poll {
 
 // Counted keeps the lists of a census or a survey, and reports whether every gate that was needed has answered.
 func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
+	rt.tenure.heard(nowS, p)
 	whole = !p.partial
 	for at, gate := range p.Registrars {
 		switch vote := p.seats[at].vote; {

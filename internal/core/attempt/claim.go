@@ -145,6 +145,7 @@ func (r *Request) Polled(nowS float64) {
 		r.decide(r.registrars)
 		return
 	}
+	r.router.tenure.heard(nowS, p)
 	if waitS := r.secondWaitS(p); waitS > 0 {
 		r.poll(r.router.newPoll(p.Claim, waitS, true))
 		return
@@ -217,6 +218,10 @@ func (r *Request) takesCensus(registrars *Poll) bool {
 	}
 	r.learnEverySeal(registrars) // a quorum of them may have forgotten what one still knows
 	r.learnSeal(rt.witnessedSeal(r.nowS, r.Key))
+	untilS = min(untilS, rt.jointlyBlindUntilS(r.nowS, registrars))
+	if untilS < r.nowS-KeepS {
+		return false
+	}
 	r.registrars = registrars
 	r.poll(rt.newCensus(r.nowS, untilS, registrars))
 	return true

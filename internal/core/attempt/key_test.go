@@ -229,6 +229,22 @@ func TestARouterThatHasMissedAChangeOfTheGatesGetsNoVotes(t *testing.T) {
 	assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: attempt.Key{2}}).End.Outcome)
 }
 
+func TestRetiringADeadGateOfThreeRefusesNoKeyAndForgetsNone(t *testing.T) {
+	for dead := range attempt.RegistrarCount {
+		k := newKeeper(attempt.RegistrarCount)
+		retired := k.Registrars.Of(theKey)[dead]
+		k.silence(600, retired)
+		k.SetRoster(k.roster.Retire(retired.Name))
+		for key := range byte(50) {
+			assert.True(t, k.serve(attempt.Spec{Key: attempt.Key{2 + key}}).Reserved())
+		}
+		assert.Equal(t, k.first, k.serve(attempt.Spec{Key: theKey}).Source)
+
+		k.restart(k.Registrars.Of(theKey)[1])
+		assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: attempt.Key{99}}).End.Outcome, "the retired gate alone may know it")
+	}
+}
+
 func TestOneCensusServesEveryLaterKey(t *testing.T) {
 	k := newKeeper(50)
 	asks := func(key attempt.Key) int {

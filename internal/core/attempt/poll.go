@@ -21,6 +21,8 @@ type Poll struct {
 	// sentS is when a census began. A partial one has left out gates that it needs.
 	sentS   float64
 	partial bool
+	// stale is set if a gate knows of a later roster.
+	stale bool
 }
 
 // seat is one gate's place in a poll.
@@ -70,7 +72,7 @@ func (rt *Router) briefS(gate reach.Gate) float64 {
 // It may not be called after that.
 func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 	if vote != nil && vote.Stale {
-		vote = nil
+		vote, p.stale = nil, true
 	}
 	p.seats[at].vote, p.seats[at].open = vote, false
 	switch {
@@ -88,17 +90,21 @@ func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 // quorum reports whether the votes that count are from most of the registrars, or of two from the first.
 // So any two quorums share a gate.
 func (p *Poll) quorum(counts func(at int, vote *Claimed) bool) bool {
+	return isQuorum(len(p.seats), func(at int) bool { return p.seats[at].vote != nil && counts(at, p.seats[at].vote) })
+}
+
+func isQuorum(seats int, counts func(at int) bool) bool {
 	halves := 0
-	for at, s := range p.seats {
-		if s.vote == nil || !counts(at, s.vote) {
+	for at := range seats {
+		if !counts(at) {
 			continue
 		}
 		halves += 2
-		if at == 0 && len(p.seats)%2 == 0 {
+		if at == 0 && seats%2 == 0 {
 			halves++
 		}
 	}
-	return halves > len(p.seats)
+	return halves > seats
 }
 
 func (p *Poll) quorate() bool { return p.quorum(func(int, *Claimed) bool { return true }) }

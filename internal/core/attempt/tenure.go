@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -23,6 +24,23 @@ type tenure struct {
 	seenS   map[plan.Change]float64
 	undated []plan.Change
 	latestS float64
+	// Gates have refused this roster from firstStaleS to lastStaleS, if those are set.
+	firstStaleS, lastStaleS float64
+}
+
+// A new roster reaches every router within rosterLagS. A survey asks some gate well within staleS.
+const rosterLagS, staleS = 1.0, 10.0
+
+func (t *tenure) heard(nowS float64, p *Poll) {
+	if p.stale && p.Claim.Membership == t.membership {
+		t.firstStaleS, t.lastStaleS = cmp.Or(t.firstStaleS, nowS), nowS
+	}
+}
+
+// Outdated reports whether gates refuse the router their votes, because it has missed a change of the roster.
+func (rt *Router) Outdated(nowS float64) bool {
+	t := &rt.tenure
+	return t.firstStaleS != 0 && nowS > t.firstStaleS+rosterLagS && nowS < t.lastStaleS+staleS*max(rt.ClockScale, 1)
 }
 
 func (t *tenure) setRoster(roster *plan.Roster) {
@@ -93,4 +111,15 @@ func (t *tenure) seatedS(nowS float64, key Key, registrars []reach.Gate) []float
 		}
 	}
 	return seatedS
+}
+
+// inEveryQuorum reports whether a key's registrars, though fewer than they were, have a gate in every quorum that it has lately had.
+func (t *tenure) inEveryQuorum(key Key, registrars []reach.Gate) bool {
+	always := t.all.Of(key)
+	for _, gate := range registrars {
+		if _, changed := t.changes[gate.Name]; changed || !slices.Contains(always, gate) {
+			return false
+		}
+	}
+	return isQuorum(len(always), func(at int) bool { return slices.Contains(registrars, always[at]) })
 }
