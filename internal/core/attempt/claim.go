@@ -317,8 +317,15 @@ func (r *Request) awaitProof() {
 		r.pauseClaim()
 	default:
 		r.dropReservation()
+		r.router.unprovenS = r.nowS
 		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: unprovenReason, RetryAfterS: r.retryAfterS()})
 	}
+}
+
+// RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate is still away.
+func (rt *Router) RefusesKeys(nowS float64) bool {
+	const latelyS = 10.0
+	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsRetired())
 }
 
 // wait pauses an accepted request until it is time to lookAgain.

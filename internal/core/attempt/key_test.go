@@ -215,6 +215,9 @@ func TestAKeyIsRefusedWithoutProofUnlessItIsPrivate(t *testing.T) {
 			assert.Equal(t, private, r.Reserved(), name)
 			assert.Equal(t, private, r.End.Outcome != attempt.Unavailable, name)
 			assert.Less(t, k.nowS-r.ArrivedS, 0.5, name)
+			k.Avoid(k.nowS, k.first.Gate, reach.NoReply)
+			assert.Equal(t, !private, k.RefusesKeys(k.nowS), name)
+			assert.False(t, k.RefusesKeys(k.nowS+60), name)
 		}
 	}
 }
@@ -437,4 +440,14 @@ func TestAnAnswerIsNotCalledLostAsSoonAsItsGateRefusesEveryone(t *testing.T) {
 		assert.Equal(t, want == attempt.Ended, r.End.Outcome == attempt.Failed)
 		assert.Less(t, k.nowS-r.ArrivedS, 11.0)
 	}
+}
+
+func TestARepeatDoesNotWaitForAGateThatHasLeftByItself(t *testing.T) {
+	k := newKeeper(5)
+	k.SetRoster(k.roster.Leave(k.first.Gate.Name))
+	k.silence(600, k.first.Gate)
+	k.refuses = true
+	r := k.serve(attempt.Spec{Key: theKey})
+	assert.Equal(t, attempt.Failed, r.End.Outcome)
+	assert.Less(t, k.nowS-r.ArrivedS, 1.0)
 }

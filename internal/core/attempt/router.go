@@ -81,6 +81,8 @@ type Router struct {
 	tenure  tenure
 	// witnessed has the seals that this router's own requests have made.
 	witnessed Generations[witnessed]
+	// unprovenS is when a key was last refused for want of proof, or 0.
+	unprovenS float64
 	requests  uint64
 }
 

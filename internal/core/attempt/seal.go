@@ -10,7 +10,7 @@ import (
 // So however many runs a key has had, and whatever was taken for dead, only one of them becomes a whole answer.
 
 // goneS is how long a repeat waits for the silent gate of a sealed answer, and refusedS for one that refuses connections.
-// That one is probably dead, but a firewall refuses too.
+// That one is probably dead, but a firewall refuses too. One that has left the roster by itself is not waited for.
 const goneS, refusedS = 30.0, 10.0
 
 // Seal says that the rest of the answer has come. The client has so much, and may be sent the rest if the request is Streaming once
@@ -96,7 +96,7 @@ func (r *Request) trySealed() {
 	r.dropReservation()
 	run := r.runs.note(r.seal.Pointer)
 	silentLong := run.fate == Silent && r.silentS(run) >= goneS
-	refusedLong := run.refused && r.silentS(run) >= refusedS
+	refusedLong := run.refused && (r.silentS(run) >= refusedS || r.router.tenure.excuses(run.Gate))
 	switch {
 	case run.Digest != r.Digest:
 		r.end(KeyReused, "")

@@ -84,6 +84,15 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 // retired has passed on what it knew, or has been silent for longer than any key is kept.
 func (t *tenure) excuses(gate reach.Gate) bool { return t.left[gate] && !t.changes[gate.Name].Retired }
 
+func (t *tenure) awaitsRetired() bool {
+	for gate := range t.left {
+		if !t.excuses(gate) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *tenure) date(nowS float64) {
 	for _, change := range t.undated {
 		t.seenS[change], t.latestS = nowS, nowS

@@ -88,7 +88,8 @@ type Gate struct {
 	draining atomic.Bool
 	stopped  atomic.Bool
 	// estate is set while a stopping gate passes on what it knows of idempotency keys.
-	estate atomic.Pointer[estate]
+	estate     atomic.Pointer[estate]
+	handedOver atomic.Bool
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -169,12 +170,19 @@ func (g *Gate) About(about report.About) report.About {
 	if !g.stopped.Load() {
 		about.Answers = g.active()
 	}
+	// With none it would leave the roster, and routers would take it that it had passed on what it keeps.
+	if about.Stopping && !g.handedOver.Load() {
+		about.Answers = max(about.Answers, 1)
+	}
 	about.Observing = g.Observed != nil
 	return about
 }
 
 // Ready says why the gate takes no work, or returns nil.
 func (g *Gate) Ready() error {
+	if g.Enrolled && !g.seated() { // or a rolling update would stop the next gate before routers know of this one
+		return errors.New("it is not in the roster")
+	}
 	var faults []error
 	for _, in := range g.instances {
 		in.mu.Lock()
@@ -208,6 +216,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	<-ctx.Done()
 	g.drain(life)
 	g.handOver(life, server.Neighbours)
+	g.handedOver.Store(true)
 	stop()
 	running.Wait()
 	for _, in := range g.instances {
@@ -271,14 +280,19 @@ func (g *Gate) drain(ctx context.Context) {
 	g.Log.Info("drained", "unfinished", g.active())
 }
 
+func (g *Gate) seated() bool {
+	g.declaring.Lock()
+	defer g.declaring.Unlock()
+	return g.feed != nil && g.feed.View().Seat != plan.Seat{}
+}
+
 // takeLeave repeats an enrolled gate's last word until it is off the roster, since the leader that heard it may have gone.
 func (g *Gate) takeLeave(ctx context.Context) {
 	const patienceS = 5.0 // outlasts an election
-	seated := func() bool { return g.feed.View().Seat != plan.Seat{} }
 	for endS := g.Clock.NowS() + patienceS; g.Enrolled && g.Clock.NowS() < endS; {
 		g.feed.ReportNow()
 		g.Clock.Sleep(ctx, plan.PeriodS)
-		if !seated() {
+		if !g.seated() {
 			return
 		}
 	}

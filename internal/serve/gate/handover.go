@@ -18,15 +18,12 @@ const (
 	handOverS, stalledS = 15.0, 2.0
 	// carriedBytes bounds the answers that routers hold for it at once, unless one alone is larger.
 	carriedBytes = 8 << 20
-	// bequestTries lets another router try, if one could reach no heir.
-	bequestTries = 2
 )
 
 // bequest is one thing to pass on: a finished answer, or a memo.
 type bequest struct {
 	legacy *attempt.Legacy
 	kept   *finishedRun
-	tries  int
 }
 
 func (b *bequest) bytes() int {
@@ -40,8 +37,8 @@ func (b *bequest) bytes() int {
 type estate struct {
 	mu      sync.Mutex
 	waiting []bequest
-	// carried counts the bequests that routers have, and lost those that nobody took.
-	carried, bytes, passed, lost int
+	// carried counts the bequests that routers have.
+	carried, bytes, passed int
 }
 
 func (e *estate) take() (next bequest, found bool) {
@@ -59,21 +56,17 @@ func (e *estate) settle(taken bequest, passed bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.carried, e.bytes = e.carried-1, e.bytes-taken.bytes()
-	taken.tries++
-	switch {
-	case passed:
+	if passed {
 		e.passed++
-	case taken.tries < bequestTries:
+	} else { // another router may reach an heir, or a new gate be about to join
 		e.waiting = append(e.waiting, taken)
-	default:
-		e.lost++
 	}
 }
 
-func (e *estate) count() (open, passed, lost int) {
+func (e *estate) count() (open, passed int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return len(e.waiting) + e.carried, e.passed, e.lost
+	return len(e.waiting) + e.carried, e.passed
 }
 
 // handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
@@ -90,7 +83,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 	e := &estate{waiting: bequests}
 	g.estate.Store(e)
 	endS, progressS := nowS+handOverS, nowS
-	open, passed, lost := e.count()
+	open, passed := e.count()
 	for open > 0 && nowS < min(endS, progressS+stalledS) {
 		linked := routers()
 		if len(linked) == 0 {
@@ -99,14 +92,14 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 		gatelink.Beckon(linked[rand.IntN(len(linked))])
 		g.Clock.Sleep(ctx, core.TickS/2)
 		before := passed
-		open, passed, lost = e.count()
+		open, passed = e.count()
 		nowS = g.Clock.NowS()
 		if passed > before {
 			progressS = nowS
 		}
 	}
-	if open+lost > 0 {
-		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open+lost)
+	if open > 0 {
+		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // revise gives every router a changed roster.
@@ -83,4 +84,29 @@ func TestARouterThatHasMissedAChangeOfTheGatesIsNotPreferred(t *testing.T) {
 	s.await("the router to say that it is out of date", saysSo)
 	s.routers[1].feed.change(func(view *feed.View) { view.Roster = &later })
 	assert.False(t, saysSo())
+}
+
+func TestAStoppingGateWaitsForAnHeirAndStaysInTheRosterMeanwhile(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 2, clockScale: 0.25})
+	old, heir := s.machines[0], s.machines[1]
+	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(heir.name) })
+	keys := numbered("order-", 3)
+	firsts := s.awaitIDs(0, keys)
+	old.drain()
+	s.clock.Sleep(t.Context(), 0.4)
+	assert.NotZero(t, old.gate.About(report.About{}).Answers, "controllers drop a stopping gate that has none")
+	s.revise(func(roster plan.Roster) plan.Roster { return roster.Join(heir.gate.Declaration()) })
+	<-old.stopped
+	assert.Zero(t, old.gate.About(report.About{}).Answers)
+	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(old.name) })
+	assert.Equal(t, firsts, s.awaitIDs(1, keys))
+}
+
+func TestAnEnrolledGateIsReadyOnlyOnceItIsInTheRoster(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	m := s.machines[0]
+	m.gate.Enrolled = true
+	assert.NoError(t, m.gate.Ready())
+	m.feed.change(func(view *feed.View) { view.Seat = plan.Seat{} })
+	assert.ErrorContains(t, m.gate.Ready(), "roster")
 }

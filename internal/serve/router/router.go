@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -164,7 +165,11 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 
 // About adds a router's own facts to those of any node.
 func (rt *Router) About(about report.About) report.About {
-	rt.decide(func(float64) {
+	rt.decide(func(nowS float64) {
+		if rt.core.RefusesKeys(nowS) {
+			about.Problems = append(slices.Clip(about.Problems), "some idempotency keys are refused, because gates that may know of their answers are away: "+
+				"bring those back, or retire them and wait 2 minutes")
+		}
 		unreached := rt.core.Reach.Unreached()
 		about.Unreached = unreached[:min(len(unreached), report.MostUnreached)]
 		about.ReachesNone = len(unreached) > 0 && rt.core.Reach.AllDown()
