@@ -186,7 +186,7 @@ func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
 	whole = !p.partial
 	for at, gate := range p.Registrars {
 		switch vote := p.seats[at].vote; {
-		case vote == nil && rt.tenure.excuses(gate):
+		case vote == nil && rt.tenure.excuses(gate) && !p.stale: // or it may have joined again
 			rt.census.lists[gate] = keyList{atS: p.sentS}
 		case vote == nil:
 			whole = false

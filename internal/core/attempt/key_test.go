@@ -451,3 +451,14 @@ func TestARepeatDoesNotWaitForAGateThatHasLeftByItself(t *testing.T) {
 	assert.Equal(t, attempt.Failed, r.End.Outcome)
 	assert.Less(t, k.nowS-r.ArrivedS, 1.0)
 }
+
+func TestAGateThatHasLeftIsNotExcusedIfItKnowsALaterRoster(t *testing.T) {
+	k := newKeeper(5)
+	without := k.roster.Leave(k.first.Gate.Name)
+	k.SetRoster(without.Join(plan.Gate{Name: k.first.Gate.Name}))
+	k.hold(k.Survey(k.nowS))
+	k.Router = newSite(0, 2).Router
+	k.SetRoster(without)
+	k.restart(k.Registrars.Ranked(nil, 4)...)
+	assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: theKey}).End.Outcome)
+}
