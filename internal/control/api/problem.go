@@ -20,7 +20,10 @@ const (
 	Unknown Outcome = "unknown"
 )
 
-const codeNoLeader = "no_leader"
+const (
+	codeNoLeader = "no_leader"
+	codeRestored = "needs_recovery"
+)
 
 // Error is the body of every failed request.
 type Error struct {
@@ -37,11 +40,11 @@ type Detail struct {
 
 func (p *Error) Error() string { return p.Detail.Message }
 
-// Doubt makes the outcome Unknown if the call was refused for lack of a record to look in.
+// Doubt makes the outcome Unknown if the call was refused for lack of a whole record to look in.
 // It is for a call that may repeat an earlier one, of which such a refusal says nothing.
 func Doubt(err error) {
 	problem, failed := errors.AsType[*Error](err)
-	if failed && problem.Outcome == Refused && problem.Detail.Code == codeNoLeader {
+	if failed && problem.Outcome == Refused && (problem.Detail.Code == codeNoLeader || problem.Detail.Code == codeRestored) {
 		problem.Outcome = Unknown
 		problem.Detail.Message = "this call changed nothing, but if it repeats an earlier one, that may be in force: " + problem.Detail.Message
 	}
@@ -65,6 +68,8 @@ func problemOf(err error) *Error {
 		return refusal(http.StatusBadRequest, "invalid_request", err.Error())
 	case errors.Is(err, command.ErrConflict):
 		return refusal(http.StatusConflict, "conflict", err.Error())
+	case errors.Is(err, command.ErrRestored):
+		return refusal(http.StatusConflict, codeRestored, err.Error())
 	case errors.Is(err, command.ErrNotFound):
 		return refusal(http.StatusNotFound, "not_found", err.Error())
 	case errors.Is(err, command.ErrOvertaken):

@@ -24,8 +24,7 @@ const (
 // recorder keeps what this controller saw lately. Only the part that some
 // command's settlement needs goes into the ledger.
 type recorder struct {
-	now  func() time.Time
-	held heldPlan
+	now func() time.Time
 
 	mu     sync.Mutex
 	recent command.Record
@@ -54,7 +53,6 @@ func (r *recorder) Meter(kw float64, verdict metering.Verdict) {
 
 // Gate counts the requests in a gate's report.
 func (r *recorder) Gate(gate report.Gate) {
-	r.held.note(gate.Name, gate.PlanVersion)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	users, declared := &r.period.Users, r.instances[gate.Name]
@@ -81,7 +79,6 @@ func (r *recorder) Gate(gate report.Gate) {
 
 // Router counts the requests in a router's report.
 func (r *recorder) Router(router report.Router) {
-	r.held.note(router.Name, router.PlanVersion)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.period.Users.Accepted += int(router.Accepted)

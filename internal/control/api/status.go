@@ -81,8 +81,8 @@ func (s *Server) describe(account loop.Account) Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(
 			"the network of the router %s is congested, by up to %.0f ms: it refuses some new requests", name, 1000*account.QueuesS[name]))
 	}
-	if err := s.outranked(); err != nil {
-		status.Warnings = append(status.Warnings, err.Error())
+	if account.Restored != "" {
+		status.Warnings = append(status.Warnings, command.RestoredError(account.Restored).Error())
 		status.AvailableKW, status.AvailableWithNoticeKW, status.AvailableAfterRackLossKW = 0, 0, 0
 	}
 	for _, check := range s.warnings {

@@ -68,10 +68,8 @@ func (s *Server) release(ctx context.Context, entry command.Entry, id string) (c
 
 // change records an entry, and sends the plan that follows from it before anyone is told.
 func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
-	if err := s.outranked(); err != nil && entry.FromOperator() {
-		entry.Refusal = command.RefusalOf(fmt.Errorf("%w: %w", command.ErrConflict, err))
-	}
 	account := s.cfg.Site.Account()
+	entry.Restored = account.Restored
 	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
 	if err == nil && !s.cfg.Site.Replan() {
@@ -87,9 +85,15 @@ func (s *Server) advance(ctx context.Context) {
 		return
 	}
 	s.cfg.Ledger.FollowClockStep()
-	account, lapsed := s.cfg.Site.Account(), false
-	s.cfg.Ledger.View(func(state *command.State) { lapsed = state.Lapsed(s.cfg.Ledger.Now()) })
-	if account.State != "" && (lapsed || len(account.Started) > 0) {
+	account, due := s.cfg.Site.Account(), false
+	s.cfg.Ledger.View(func(state *command.State) {
+		if account.Restored != "" {
+			due = state.Restored == "" // so that it outlasts this leader
+		} else {
+			due = state.Lapsed(s.cfg.Ledger.Now()) || len(account.Started) > 0
+		}
+	})
+	if account.State != "" && due {
 		_, _ = s.change(ctx, command.Entry{}) // Whoever leads next tries again.
 	}
 }

@@ -102,7 +102,14 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 	return s
 }
 
-func (s *site) ready() error { return plansFlow(s.hub, s.clock.NowS()) }
+// ready does not wait for the plans that restored controllers withhold, since operators must reach them to learn why.
+func (s *site) ready() error {
+	err := plansFlow(s.hub, s.clock.NowS())
+	if err != nil && s.commands.Agenda().Restored != "" {
+		return nil
+	}
+	return err
+}
 
 // current is the last plan's outcome, if that still describes the site.
 func (s *site) current() *outcome {

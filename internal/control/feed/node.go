@@ -38,6 +38,8 @@ type Node struct {
 	urgent   signal
 	detours  detours
 	notes    chan heardNote
+	// saved is the plan that a router found on its disk.
+	saved atomic.Pointer[savedPlan]
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -60,9 +62,11 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
 	n.notes = make(chan heardNote, routerNotes)
 	var recalled recalledStarts
+	var last lastPlan
 	n.body = func(nowS float64) any {
 		body := tally(nowS)
 		body.Starts = recalled.at(nowS, n.View())
+		body.Unled = last.at(nowS, n.View(), n.saved.Load())
 		body.Name, body.PlanVersion = "", n.View().Held.Version()
 		return body
 	}

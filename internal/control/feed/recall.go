@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // Only plans carry the schedule and the cordons to nodes, and gates keep nothing on disk. So a router saves its
@@ -32,6 +33,7 @@ func (n *Node) keepPlans(ctx context.Context) {
 	if n.StateDir == "" {
 		return
 	}
+	n.loadPlan()
 	startedAtS := n.Clock.NowS()
 	recall := sync.OnceFunc(n.recallPlan)
 	var last plan.Held
@@ -60,27 +62,59 @@ func (n *Node) savePlan(held plan.Held) {
 	}
 }
 
-func (n *Node) recallPlan() {
+func (n *Node) loadPlan() {
 	n.load(planFile, func(data []byte) error {
 		saved, err := decode[savedPlan](data)
 		if err == nil {
 			err = checkFormat(saved.Format, planFileFormat)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			n.saved.Store(&saved)
 		}
-		saved.Plan.Version = plan.Version{} // Any plan that comes is newer.
-		ageS := max(n.Clock.Seconds(n.Clock.UTC().Sub(time.UnixMilli(saved.MadeAtMS))), plan.StaleS)
-		n.change(func(view *View) bool {
-			if view.Held.Plan != nil {
-				return false
-			}
-			view.Held, view.slotCount = plan.Held{Plan: saved.Plan, MadeAtS: n.Clock.NowS() - ageS}, len(saved.Plan.Roles)
-			n.Log.Warn("no node has a plan, so following the one that was saved", "age_s", ageS)
-			return true
-		})
-		return nil
+		return err
 	})
+}
+
+func (n *Node) recallPlan() {
+	saved := n.saved.Load()
+	if saved == nil {
+		return
+	}
+	recalled := *saved.Plan
+	recalled.Version = plan.Version{} // Any plan that comes is newer.
+	ageS := max(n.Clock.Seconds(n.Clock.UTC().Sub(time.UnixMilli(saved.MadeAtMS))), plan.StaleS)
+	n.change(func(view *View) bool {
+		if view.Held.Plan != nil {
+			return false
+		}
+		view.Held, view.slotCount = plan.Held{Plan: &recalled, MadeAtS: n.Clock.NowS() - ageS}, len(recalled.Roles)
+		n.Log.Warn("no node has a plan, so following the one that was saved", "age_s", ageS)
+		return true
+	})
+}
+
+// lastPlan is what a router tells of the plan that it had before a gap. It may be all that shows a restored leader what it lacks.
+type lastPlan struct {
+	told   *report.Unled
+	untilS float64
+}
+
+func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled {
+	var last *plan.Plan
+	switch {
+	case saved != nil && (view.sealed == nil || l.told == nil): // A plan may come before the first report.
+		last = saved.Plan
+	case view.sealed != nil && nowS-view.Held.MadeAtS > plan.OverdueS:
+		last = view.Held.Plan
+	}
+	if last != nil {
+		l.told = &report.Unled{Version: last.Version, Digest: last.Digest, MadeAtMS: last.MadeAtMS}
+		l.untilS = nowS + retellS
+	}
+	if nowS > l.untilS {
+		return nil
+	}
+	return l.told
 }
 
 // recalledStarts is what a router has started by its saved plan. No gate knows of that.

@@ -57,6 +57,8 @@ func TestARouterFollowsItsSavedScheduleWhenEveryNodeHasRestarted(t *testing.T) {
 	})
 	lead.Resign()
 	require.Equal(t, []plan.Start{start}, told.Starts)
+	require.NotNil(t, told.Unled)
+	assert.EqualValues(t, 9, told.Unled.Version.Term, "it names the saved plan")
 	s.lead(successor, 1)
 	s.eventually("any plan replaces the saved one", func() bool { return router.View().Held.Version().Term == 1 })
 }

@@ -28,12 +28,16 @@ const hashBits = 32
 
 // Includes reports whether the agenda has every change that one with this Digest had.
 func (a Agenda) Includes(digest uint64) bool {
-	return a.Digest == digest || a.Digest>>hashBits > digest>>hashBits
+	return a.Digest == digest || ChangesIn(a.Digest) > ChangesIn(digest)
 }
+
+// ChangesIn is the count of Changes in a Digest.
+func ChangesIn(digest uint64) uint64 { return digest >> hashBits }
 
 // Agenda copies the commands that may still matter, and the cordons.
 func (s *State) Agenda() Agenda {
 	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons), Changes: s.Changes}}
+	a.Restored = s.Restored
 	var acts []byte
 	lenders := s.lenders()
 	for i := range s.Commands {

@@ -35,6 +35,8 @@ type State struct {
 	Retired []Command `json:"retired,omitempty"`
 	// Changes counts those that operators have made. Earlier releases' are left out, since their snapshots have no count.
 	Changes uint64 `json:"changes,omitempty"`
+	// Restored names a node that showed this state to be an old copy. No operator's change is taken until the epoch is raised.
+	Restored string `json:"restored,omitempty"`
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
 	Receipts  []Receipt `json:"receipts,omitempty"`
 	Forgotten Ticket    `json:"forgotten,omitzero"`
@@ -64,8 +66,9 @@ type Entry struct {
 	KeepsPostponed bool `json:"-"`
 	// OldRules is set on an entry that 0.4.0 or earlier wrote. Rules that came later do not apply to it.
 	OldRules bool `json:"-"`
-	// Started may go with any change, and comes before it.
-	Started []Start `json:"started,omitempty"`
+	// Started and Restored may go with any change, and come before it.
+	Started  []Start `json:"started,omitempty"`
+	Restored string  `json:"restored,omitempty"`
 
 	Submit   *Request  `json:"submit,omitempty"`
 	Release  *string   `json:"release,omitempty"`
@@ -88,6 +91,7 @@ type Result struct {
 
 // Apply makes one change. After an error the entry has done nothing but let time pass, and leave a receipt.
 func (s *State) Apply(e Entry) (Result, error) {
+	s.Restored = cmp.Or(s.Restored, e.Restored)
 	for _, start := range e.Started {
 		s.begin(start)
 	}
@@ -113,6 +117,8 @@ func (s *State) change(e Entry) (Result, error) {
 
 func (s *State) follow(e Entry) (Result, error) {
 	switch {
+	case s.Restored != "" && e.FromOperator():
+		return Result{}, RestoredError(s.Restored)
 	case e.Refusal != nil:
 		return Result{}, e.Refusal
 	case e.Submit != nil:
@@ -131,6 +137,7 @@ func (s *State) follow(e Entry) (Result, error) {
 		s.remember(e.Memos, e.At)
 	case e.RaiseEpoch != nil:
 		s.Epoch = max(s.Epoch+1, *e.RaiseEpoch)
+		s.Restored = ""
 	default:
 		if next := s.nextToStart(e.At); next != nil {
 			s.start(next, e)

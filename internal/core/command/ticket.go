@@ -24,7 +24,7 @@ var (
 )
 
 // refusals are the errors that a receipt can hold, by their own text.
-var refusals = []error{ErrInvalid, ErrConflict, ErrNotFound, ErrOvertaken}
+var refusals = []error{ErrInvalid, ErrConflict, ErrNotFound, ErrOvertaken, ErrRestored}
 
 // Ticket names one call for a change. Its text form is a stored format.
 type Ticket struct {

@@ -41,6 +41,8 @@ type gathering struct {
 	lacks uint64
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
+	// routers has each one's last report.
+	routers map[string]report.Router
 	// routerStarts are the last that any router has told of.
 	routerStarts []plan.Start
 }
@@ -53,6 +55,19 @@ func (g *gathering) add(atS float64, gate report.Gate) {
 		g.grewAtS = atS
 	}
 	g.gates[gate.Name] = heard[report.Gate]{atS, gate}
+}
+
+func (g *gathering) addRouter(router report.Router) {
+	if g.routers == nil {
+		g.routers = map[string]report.Router{}
+	}
+	g.routers[router.Name] = router
+	if router.PlanVersion.Compare(g.routersHold) > 0 {
+		g.routersHold = router.PlanVersion
+	}
+	if len(router.Starts) > 0 {
+		g.routerStarts = router.Starts
+	}
 }
 
 // newest is the newest plan that any node holds, and what gates say of it if they lack a leader's.
@@ -152,6 +167,9 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 	s.hearOfStarts(&report.Unled{Starts: l.gathering.routerStarts})
 	for _, name := range slices.Sorted(maps.Keys(l.gathering.gates)) {
 		s.gate(l.gathering.gates[name].atS, l.gathering.gates[name].news)
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.gathering.routers)) {
+		s.compare(name, l.gathering.routers[name].PlanVersion, l.gathering.routers[name].Unled)
 	}
 	l.state, l.spell, l.gathering = Leading, s, (gathering{})
 	if s.standsIn {

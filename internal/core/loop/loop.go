@@ -149,12 +149,7 @@ func (l *Loop) Router(atS float64, router report.Router) {
 		l.spell.router(atS, router)
 		return
 	}
-	if router.PlanVersion.Compare(l.gathering.routersHold) > 0 {
-		l.gathering.routersHold = router.PlanVersion
-	}
-	if len(router.Starts) > 0 {
-		l.gathering.routerStarts = router.Starts
-	}
+	l.gathering.addRouter(router)
 }
 
 // Meter takes a reading of the facility meter. Only a loop that plans has a verdict on it.

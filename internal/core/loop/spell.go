@@ -34,6 +34,7 @@ type spell struct {
 	nextS, sentAtS float64
 	// withheldUntilS is how long its plans wait for gates that have yet to report.
 	withheldUntilS float64
+	ahead          ahead
 	roster         *plan.Roster
 	// routers has when each was last heard.
 	routers map[string]float64
@@ -70,7 +71,7 @@ type Decision struct {
 	Loads   plan.Loads
 	Kinds   *estimate.Table
 	Account Account
-	// Withheld is set if only the Account may be used. The plan would close gates that may yet report.
+	// Withheld is set if only the Account may be used. The plan would close gates that may yet report, or undo what the record has lost.
 	Withheld bool
 	// Handover is set when the other controllers should get a new one.
 	Handover *Handover
@@ -93,6 +94,8 @@ type Account struct {
 	Week *commitment.Week
 	// Started are the starts that the record lacks. A leader puts them in its next entry.
 	Started []command.Start
+	// Restored names a node that has shown the record to be an old copy. A leader puts that in its next entry too.
+	Restored string
 	// Leaderless is set on a stand-in, which last knew of a leader RecordAgeS ago.
 	Leaderless bool
 	RecordAgeS float64
@@ -102,6 +105,7 @@ func (s *spell) gate(atS float64, gate report.Gate) {
 	s.planner.Gate(atS, gate)
 	s.gateAtS = max(s.gateAtS, atS)
 	s.hearOfStarts(gate.Unled)
+	s.compare(gate.Name, gate.PlanVersion, gate.Unled)
 	s.unfit = s.unfit || s.standsIn && gate.PlanVersion.Compare(s.version) > 0
 }
 
@@ -109,6 +113,7 @@ func (s *spell) router(atS float64, router report.Router) {
 	s.planner.Router(atS, router)
 	s.routers[router.Name] = atS
 	s.hearOfStarts(&report.Unled{Starts: router.Starts})
+	s.compare(router.Name, router.PlanVersion, router.Unled)
 	delete(s.queuesS, router.Name)
 	if router.QueueS > 0 {
 		s.queuesS[router.Name] = float64(router.QueueS)
@@ -143,6 +148,10 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
 	decision.Account.Week = l.week
 	decision.Withheld = nowS < s.withheldUntilS && len(decision.Account.DeadGates) > 0
+	if node := s.restored(&agenda); node != "" {
+		decision.Account.Restored, decision.Withheld = node, true
+		decision.Account.Started = nil // With no plan sent, it starts nothing.
+	}
 	if s.standsIn {
 		s.version.Interim++
 		s.unfit = s.unfit || 2*(len(s.roster.Members)-len(decision.Account.DeadGates)) <= s.gates

@@ -169,4 +169,6 @@ type Router struct {
 	QueueS float32 `cbor:"7,keyasint,omitempty"`
 	// Starts are those whose time has come in a plan that it read from its disk.
 	Starts []plan.Start `cbor:"15,keyasint,omitempty"`
+	// Unled names its last plan, be that only on its disk, while it lacks plans and for a moment after.
+	Unled *Unled `cbor:"16,keyasint,omitempty"`
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,32 +10,34 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 )
 
-func TestALeaderWhosePlansAreOutrankedTakesNoChange(t *testing.T) {
+func TestRestoredControllersTakeNoChangeWhoeverLeads(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		leader, client := s.Node(s.leader), s.Client(s.Names...)
-		lead, _ := leader.Ledger.Leading()
-		leader.Server.Gate(report.Gate{Name: "m2", PlanVersion: plan.Version{Epoch: lead.Epoch, Term: lead.Term, Seq: 99}})
-		assert.Empty(t, s.warnings(s.leader))
-
-		leader.Server.Gate(report.Gate{Name: "m1", PlanVersion: plan.Version{Epoch: lead.Epoch, Term: lead.Term + 5}})
-		leader.Server.Router(report.Router{Name: "restarted"})
+		offering := planner.Status{State: planner.Normal, AvailableKW: 100}
+		leader.Stale.Store(&loop.Account{Status: offering, Roster: &plan.Roster{}, Restored: "m1"})
 		status, err := client.Status(t.Context())
 		require.NoError(t, err)
+		assert.Contains(t, strings.Join(status.Warnings, ""), "ebbgate recover")
 		assert.Equal(t, api.Degraded, status.Health.Condition)
 		assert.Zero(t, status.AvailableKW)
+
+		time.Sleep(6 * time.Second)
+		s.Stop(s.leader) // The next one never hears of that node.
+		s.Leader()
 		_, err = client.Curtail(t.Context(), cut("a", 100, 100))
 		assert.ErrorContains(t, err, "ebbgate recover")
 		_, err = client.Cordon(t.Context(), command.Cordon{Selector: "m1"}, false)
 		assert.Equal(t, api.Refused, outcomeOf(t, err))
-		assert.Empty(t, s.taken())
-
-		time.Sleep(6 * time.Second) // That node has stopped.
-		_, err = client.Curtail(t.Context(), cut("a", 100, 100))
-		assert.NoError(t, err)
+		api.Doubt(err)
+		assert.Equal(t, api.Unknown, outcomeOf(t, err), "an earlier call may be among what was lost")
+		commands, err := client.Commands(t.Context())
+		require.NoError(t, err)
+		assert.Empty(t, commands)
 	})
 }
 

@@ -1,0 +1,92 @@
+package loop_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+)
+
+// restoredSite has nodes that hold a plan of term 3 with a cordon, and a record from before that.
+func restoredSite(t *testing.T) *site {
+	s := newSite(t)
+	backup := s.record.Agenda().State
+	s.apply(command.Entry{Cordon: &command.Cordon{Selector: "g1"}})
+	s.run(newLoop(), leads(3), 1)
+	require.Equal(t, s.record.Agenda().Digest, s.held.Plan.Digest)
+	s.record = backup
+	s.run(newLoop(), alone, 5)
+	return s
+}
+
+func TestARestoredLeaderUndoesNothingInAnyTerm(t *testing.T) {
+	for term := uint64(2); term <= 4; term++ {
+		s := restoredSite(t)
+		acknowledged := s.held
+		s.run(newLoop(), leads(term), 3)
+		assert.Equal(t, acknowledged, s.held, "the cordon stays until a person decides")
+		assert.NotEmpty(t, s.account.Restored)
+
+		s.heard = 0
+		s.run(newLoop(), leads(9), 30)
+		assert.Equal(t, acknowledged, s.held, "and so it does under a leader that no node has told")
+		assert.Equal(t, command.Scheduled, s.record.Commands[0].Outcome, "which records no start that it has not sent")
+
+		recovered := leads(10)
+		_, err := s.record.Apply(command.Entry{At: s.now(), RaiseEpoch: new(uint64(2))})
+		require.NoError(t, err)
+		s.heard, recovered.Lead.Epoch = gates, 2
+		s.run(newLoop(), recovered, 1)
+		assert.Empty(t, s.account.Restored)
+		assert.Equal(t, s.record.Agenda().Digest, s.held.Plan.Digest)
+	}
+}
+
+func TestALeaderKnowsAPlanOfItsOwnTermThatItNeverMade(t *testing.T) {
+	s := newSite(t)
+	last := s.held.Version()
+	s.held = plan.Held{}
+	l := newLoop()
+	l.Review(s.nowS, leads(last.Term))
+	l.Gate(s.nowS, report.Gate{Name: "away", PlanVersion: last})
+	s.run(l, leads(last.Term), 1)
+	assert.Equal(t, "away", s.account.Restored)
+}
+
+func TestARoutersSavedPlanShowsARestore(t *testing.T) {
+	s := restoredSite(t)
+	saved := s.held.Plan
+	s.held, s.reporters = plan.Held{}, [gates]report.Reporter{} // every node restarts
+	l := newLoop()
+	l.Review(s.nowS, leads(4))
+	l.Router(s.nowS, report.Router{Name: "r3", Unled: &report.Unled{Version: saved.Version, Digest: saved.Digest, MadeAtMS: saved.MadeAtMS}})
+	s.run(l, leads(4), 1)
+	assert.Equal(t, "r3", s.account.Restored)
+	assert.Nil(t, s.held.Plan)
+}
+
+func TestAPlanOfAnEarlierReleaseShowsNoRestore(t *testing.T) {
+	s := newSite(t)
+	s.held.Plan.Digest, s.held.Plan.MadeAtMS = 1<<63, 0
+	s.run(newLoop(), alone, 5)
+	s.run(newLoop(), leads(2), 1)
+	assert.Empty(t, s.account.Restored)
+}
+
+func TestARestoredLeaderUndoesNothingAtNodesThatReportLate(t *testing.T) {
+	s := restoredSite(t)
+	acknowledged := s.held.Plan.Digest
+	s.heard = 0
+	l := newLoop()
+	s.run(l, leads(4), 3)
+	s.heard = gates
+	s.run(l, leads(4), 1)
+	knownbug.Expect(t, "D6", func(t knownbug.T) {
+		assert.Equal(t, acknowledged, s.held.Plan.Digest, "the cordon stays until a person decides")
+	})
+}
