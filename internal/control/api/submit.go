@@ -68,7 +68,12 @@ func (s *Server) release(ctx context.Context, entry command.Entry, id string) (c
 
 // change records an entry, and sends the plan that follows from it before anyone is told.
 func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
+	lead, _ := s.cfg.Ledger.Leading()
 	account := s.cfg.Site.Account()
+	// A deposed leader sees later plans too, and may lead again by the time that its entry is written.
+	if account.Restored != "" && !s.stillLeads(ctx, lead) {
+		return command.Result{}, ledger.ErrNotLeader
+	}
 	entry.Restored = account.Restored
 	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
@@ -77,6 +82,12 @@ func (s *Server) change(ctx context.Context, entry command.Entry) (command.Resul
 		return result, fmt.Errorf("%w: it is recorded, but %s has not sent it to the site", ledger.ErrUnknown, s.cfg.Ledger.Name())
 	}
 	return result, err
+}
+
+func (s *Server) stillLeads(ctx context.Context, lead ledger.Lead) bool {
+	err := s.cfg.Ledger.Confirm(ctx)
+	now, _ := s.cfg.Ledger.Leading()
+	return err == nil && now == lead
 }
 
 // advance records the starts that the loop has made or heard of, and the ends that have come.

@@ -35,7 +35,7 @@ func TestARestoredLeaderUndoesNothingInAnyTerm(t *testing.T) {
 		s.heard = 0
 		s.run(newLoop(), leads(9), 30)
 		assert.Equal(t, acknowledged, s.held, "and so it does under a leader that no node has told")
-		assert.Equal(t, command.Scheduled, s.record.Commands[0].Outcome, "which records no start that it has not sent")
+		assert.Zero(t, s.record.Commands[0].StartedAt, "which records no start that it has not sent")
 
 		recovered := leads(10)
 		_, err := s.record.Apply(command.Entry{At: s.now(), RaiseEpoch: new(uint64(2))})
