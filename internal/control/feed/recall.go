@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +52,10 @@ func (n *Node) keepPlans(ctx context.Context) {
 
 func worthSaving(held, last plan.Held) bool {
 	if last.Plan == nil || held.Plan.Digest != last.Plan.Digest || held.Plan.Numbering != last.Plan.Numbering {
+		return true
+	}
+	// The roster too decides which slots are barred.
+	if !slices.EqualFunc(held.Plan.Roles, last.Plan.Roles, func(a, b plan.Role) bool { return (a == plan.Barred) == (b == plan.Barred) }) {
 		return true
 	}
 	return (held.Plan.Schedule != nil || last.Plan.Schedule != nil) && held.MadeAtS-last.MadeAtS > resaveS
@@ -120,12 +126,14 @@ func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled 
 // recalledStarts is what a router has started by its saved plan. No gate knows of that.
 type recalledStarts struct {
 	starts []plan.Start
-	untilS float64
+	// sinceS is when the router was first seen to follow that plan.
+	sinceS, untilS float64
 }
 
 func (r *recalledStarts) at(nowS float64, view *View) []plan.Start {
 	if view.Held.Plan != nil && view.sealed == nil {
-		r.starts, r.untilS = view.Held.Started(nowS), nowS+retellS
+		r.sinceS = cmp.Or(r.sinceS, nowS)
+		r.starts, r.untilS = view.Held.StartedSince(r.sinceS, nowS), nowS+retellS
 	}
 	if nowS > r.untilS {
 		return nil

@@ -56,9 +56,32 @@ func TestARouterFollowsItsSavedScheduleWhenEveryNodeHasRestarted(t *testing.T) {
 		return len(told.Starts) > 0
 	})
 	lead.Resign()
-	require.Equal(t, []plan.Start{start}, told.Starts)
+	require.Len(t, told.Starts, 1)
+	lateS := told.Starts[0].AtS - start.AtS
+	assert.Positive(t, lateS, "no node ran when it fell due")
+	assert.Equal(t, plan.Start{CommandID: "cut", AtS: told.Starts[0].AtS, AheadS: -lateS, BaselineKW: 70}, told.Starts[0])
 	require.NotNil(t, told.Unled)
 	assert.EqualValues(t, 9, told.Unled.Version.Term, "it names the saved plan")
 	s.lead(successor, 1)
 	s.eventually("any plan replaces the saved one", func() bool { return router.View().Held.Version().Term == 1 })
+}
+
+func TestARouterTellsOnlyOfWhatItHasDelivered(t *testing.T) {
+	view := &View{Held: plan.Held{Plan: &plan.Plan{Schedule: &plan.Schedule{
+		Stages: []plan.Stage{
+			{CommandID: "begun"}, {AtS: 10, CommandID: "over"}, {AtS: 20}, {AtS: 30, CommandID: "late"}, {AtS: 60, CommandID: "due"},
+		},
+		Starts: []plan.Start{{CommandID: "begun", AtS: -5}, {CommandID: "over", AtS: 10}, {CommandID: "late", AtS: 30}, {CommandID: "due", AtS: 60}},
+	}}}}
+	var recalled recalledStarts
+	recalled.at(50, view)
+	assert.Equal(t,
+		[]plan.Start{{CommandID: "begun", AtS: -5}, {CommandID: "late", AtS: 50, AheadS: -20}, {CommandID: "due", AtS: 60}}, recalled.at(70, view))
+}
+
+func TestAPlanIsSavedWhenOtherSlotsAreBarred(t *testing.T) {
+	held := func(roles ...plan.Role) plan.Held { return plan.Held{Plan: &plan.Plan{Roles: roles}} }
+	assert.True(t, worthSaving(held(plan.Open, plan.Barred), held(plan.Open)), "a cordoned machine joins")
+	assert.True(t, worthSaving(held(plan.Open, plan.Open), held(plan.Open, plan.Barred)), "a machine takes a free slot")
+	assert.False(t, worthSaving(held(plan.Closed, plan.Barred), held(plan.Open, plan.Barred)))
 }

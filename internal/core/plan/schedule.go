@@ -1,6 +1,9 @@
 package plan
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // Schedule is what nodes do if no newer plan comes: it starts, holds and releases the recorded commands.
 // Its times are on the planner's clock.
@@ -68,6 +71,29 @@ func (s *Schedule) open(atS float64, slot Slot, group uint8) bool {
 // started lists the commands that have started by a time.
 func (s *Schedule) started(atS float64) []Start {
 	return s.Starts[:sort.Search(len(s.Starts), func(i int) bool { return s.Starts[i].AtS > atS })]
+}
+
+// StartedSince is Started for a holder that has followed the plan only from sinceS.
+// A command that fell due between the plan's making and then started then, or never if it was no longer in force.
+func (h Held) StartedSince(sinceS, nowS float64) (starts []Start) {
+	for _, start := range h.Started(nowS) {
+		schedule, fromS := h.Plan.Schedule, h.scheduleS(sinceS)
+		if start.AtS > schedule.NowS && start.AtS < fromS {
+			if !schedule.bindsFrom(fromS, start.CommandID) {
+				continue
+			}
+			start.AheadS -= fromS - start.AtS
+			start.AtS = fromS
+		}
+		starts = append(starts, start)
+	}
+	return starts
+}
+
+// bindsFrom reports whether a command limits power at a time, or at any later one.
+func (s *Schedule) bindsFrom(atS float64, commandID string) bool {
+	present, _, _ := s.at(atS)
+	return slices.ContainsFunc(s.Stages, func(stage Stage) bool { return stage.AtS >= present.AtS && stage.CommandID == commandID })
 }
 
 func between(from, to float32, share float64) float64 { return float64(from) + share*float64(to-from) }
