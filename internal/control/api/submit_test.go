@@ -18,8 +18,9 @@ import (
 func TestRestoredControllersTakeNoChangeWhoeverLeads(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		leader, client := s.Node(s.leader), s.Client(s.Names...)
-		offering := planner.Status{State: planner.Normal, AvailableKW: 100}
-		leader.Stale.Store(&loop.Account{Status: offering, Roster: &plan.Roster{}, Restored: "m1"})
+		offering := planner.Status{State: planner.Normal, AvailableKW: 100, Activity: []planner.Activity{planner.Open}}
+		roster := plan.Roster{}.Join(plan.Gate{Name: "m1", Instances: make([]plan.Instance, 1)})
+		leader.Stale.Store(&loop.Account{Status: offering, Roster: &roster, LiveRouters: 2, Restored: "m1"})
 		status, err := client.Status(t.Context())
 		require.NoError(t, err)
 		assert.Contains(t, strings.Join(status.Warnings, ""), "ebbgate recover")
