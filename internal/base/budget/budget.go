@@ -32,6 +32,10 @@ func New(limitBytes int, keys func() int) *Budget {
 // Limit is the whole budget.
 func (b *Budget) Limit() int { return b.limit }
 
+// Largest is the most to ask for at once. A key can have it while others hold a quarter of the budget.
+// It could have half only while nobody held anything, which on a node in service is never.
+func (b *Budget) Largest() int { return b.limit / 8 * 3 }
+
 // Used is what all keys hold.
 func (b *Budget) Used() int {
 	b.mu.Lock()
@@ -83,6 +87,17 @@ func (s *Share) Try(bytes int) bool {
 	return true
 }
 
+// TryWithin is Try for work that is already owed. It ignores the keys' parts and the limit, and keeps only the total within totalBytes.
+func (s *Share) TryWithin(bytes, totalBytes int) bool {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	if s.budget.used+bytes-s.bytes > totalBytes {
+		return false
+	}
+	s.set(bytes)
+	return true
+}
+
 // Set makes the share this large whether or not there is room. It is for memory that is already in use, and for giving back.
 func (s *Share) Set(bytes int) {
 	if bytes != s.bytes {
@@ -98,14 +113,14 @@ func (s *Share) set(bytes int) {
 }
 
 // Await gives back what the share holds, so that waiters cannot block each other, and waits for room for bytes.
-// More than a key could ever hold counts as the most that it can. It reports false if ctx ends first.
+// It needs room for Largest at most, and takes no more than half. It reports false if ctx ends first.
 func (s *Share) Await(ctx context.Context, bytes int) bool {
 	b := s.budget
 	bytes = min(bytes, b.limit/2)
 	s.Set(0)
 	for {
 		b.mu.Lock()
-		if b.fits(s.key, bytes) {
+		if b.fits(s.key, min(bytes, b.Largest())) {
 			s.set(bytes)
 			b.mu.Unlock()
 			return true

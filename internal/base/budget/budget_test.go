@@ -61,3 +61,12 @@ func TestWaitersTakeTurnsWhateverTheirSize(t *testing.T) {
 		assert.Equal(t, 500, b.Used())
 	})
 }
+
+func TestALargeWaiterDoesNotNeedAnEmptyBudget(t *testing.T) {
+	b := New(1000, func() int { return 2 })
+	small, large := b.Share("a"), b.Share("b")
+	small.Set(1)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	assert.True(t, large.Await(ended, 5000))
+}

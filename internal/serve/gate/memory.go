@@ -26,15 +26,18 @@ const (
 // memory bounds what a gate holds for requests, from their proposals until their answers have been read.
 type memory struct {
 	runs, replays *budget.Budget
+	// recoveryBytes is how full runs may get with recovered answers. New requests fill only its limit, which leaves room for a loss.
+	recoveryBytes int
 	// maxReplyBytes bounds an engine's reply that comes in one piece.
 	maxReplyBytes int
 }
 
 func newMemory(totalBytes int) memory {
 	tenants := func() int { return sharingTenants }
+	// One tenant may hold half of a budget, which must fit the largest body.
+	runBytes := max(totalBytes/2, 2*runCopies*chat.MaxBodyBytes)
 	return memory{
-		// One tenant may hold half of a budget, which must fit the largest body.
-		runs:    budget.New(max(totalBytes/2, 2*runCopies*chat.MaxBodyBytes), tenants),
+		runs: budget.New(runBytes, tenants), recoveryBytes: runBytes / 2 * 3,
 		replays: budget.New(totalBytes/8, tenants),
 		// Its copies may take three quarters of the memory, while the gate refuses all else.
 		maxReplyBytes: min(totalBytes/4*3/runCopies, gatelink.MaxReplyBytes),
@@ -46,13 +49,20 @@ func tenantName(tenant admit.Tenant) string {
 }
 
 // reserve reports false if there is no room for what a proposal is known to bring. What nobody
-// could foresee is charged as it comes, and once that has filled the budget even a small proposal is refused.
+// could foresee is charged as it comes, and once that has filled the budget even a small new request is refused.
 func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bool) {
 	share = m.runs.Share(tenantName(proposal.Tenant))
-	if proposal.BodyBytes <= smallBytes {
-		return share, m.runs.Used() <= m.runs.Limit()
+	small, bytes := proposal.BodyBytes <= smallBytes, min(runCopies*proposal.BodyBytes, m.runs.Largest())
+	switch {
+	case small && proposal.Recovery:
+		fits = m.runs.Used() <= runCopies*m.runs.Limit()
+	case small:
+		fits = m.runs.Used() <= m.runs.Limit()
+	case proposal.Recovery:
+		fits = share.TryWithin(bytes, m.recoveryBytes)
+	default:
+		fits = share.Try(bytes)
 	}
-	fits = share.Try(min(runCopies*proposal.BodyBytes, m.runs.Limit()/2))
 	return share, fits
 }
 

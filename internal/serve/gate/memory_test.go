@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -127,4 +128,44 @@ func TestAnswersAreChargedFromTheProposalUntilTheyHaveBeenRead(t *testing.T) {
 		_, fits = proposal(100)
 		assert.False(t, fits, "the gate is full")
 	})
+}
+
+// fill reserves for proposals until one is refused, and counts them.
+func fill(m memory, proposal attempt.Proposal) (count int) {
+	for ; count < 1000; count++ {
+		if _, fits := m.reserve(&proposal); !fits {
+			break
+		}
+	}
+	return count
+}
+
+func TestAFullGateHasRoomForTheAnswersOfALostOne(t *testing.T) {
+	const totalBytes = 512 << 20
+	m, fresh, moved := newMemory(totalBytes), attempt.Proposal{BodyBytes: 20 << 20}, attempt.Proposal{BodyBytes: 20 << 20}
+	moved.Recovery = true
+	own := fill(m, fresh)
+	require.Positive(t, own)
+	assert.GreaterOrEqual(t, fill(m, moved), 2*own)
+	assert.LessOrEqual(t, m.runs.Used(), totalBytes/4*3)
+
+	moved.BodyBytes = 100
+	assert.Positive(t, fill(m, moved), "a small answer moves too")
+}
+
+func TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved(t *testing.T) {
+	m, moved := newMemory(512<<20), attempt.Proposal{BodyBytes: 20 << 20}
+	own := fill(m, moved)
+	require.Positive(t, own)
+	moved.Recovery = true
+	knownbug.Expect(t, "X801", func(t knownbug.T) {
+		assert.GreaterOrEqual(t, fill(m, moved), 3*own, "three lost gates' answers, which hold nothing yet")
+	})
+}
+
+func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {
+	m := newMemory(512 << 20)
+	other := m.runs.Share("other")
+	other.Set(40 << 20)
+	assert.Equal(t, 1, fill(m, attempt.Proposal{BodyBytes: chat.MaxAnswerBytes}))
 }

@@ -154,9 +154,9 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 }
 
 // reserveTranslation sets aside room for the logprobs that a translated stream keeps until its end.
-// The estimate may be too high, so a key always has room for one such request.
+// The estimate may be too high, so it alone never makes the request too large for a key.
 func (c *charge) reserveTranslation(request *chat.Request) bool {
-	return c.translation.Try(min(dialect.ScoreCopies*request.ReplyBytes(), c.rt.memory.requests.Limit()/2-c.fixedBytes))
+	return c.translation.Try(min(dialect.ScoreCopies*request.ReplyBytes(), c.rt.memory.requests.Largest()-c.fixedBytes))
 }
 
 // keepTranslation charges what a translator holds, once that is more than was set aside.
@@ -168,7 +168,7 @@ func (c *charge) parsingBytes(body []byte, translated bool) int {
 	if translated {
 		bytes += translationCopies * len(body)
 	}
-	return max(bytes, min(bytes+chat.ItemBytes(body), c.rt.memory.requests.Limit()/2))
+	return max(bytes, min(bytes+chat.ItemBytes(body), c.rt.memory.requests.Largest()))
 }
 
 // enter applies the key's cap to this router's requests alone; the site's count comes later. A request that

@@ -139,6 +139,18 @@ func TestAResponsesStreamReservesRoomForItsLogprobs(t *testing.T) {
 	assert.Equal(t, http.StatusOK, post(0, `"top_logprobs":20,"max_output_tokens":5000`))
 }
 
+func TestALargeEstimateOfLogprobsFitsBesideAnotherKeysRequest(t *testing.T) {
+	s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20})
+	s.announce(0, 1<<20, "")
+	body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"length":2,"top_logprobs":20,"max_output_tokens":32000}`)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
+	request.Header.Set("Authorization", "Bearer "+s.secrets[1])
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	assert.Equal(t, http.StatusOK, response.StatusCode)
+}
+
 func TestABodysListsAreChargedBeforeItIsParsed(t *testing.T) {
 	s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20})
 	many := ask{tenant: 1, extra: map[string]any{"list": make([]int, chat.MaxItems-1)}}
