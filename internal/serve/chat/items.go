@@ -17,14 +17,25 @@ const (
 	itemLevels = 6
 	// itemBytes is about the most that one item costs while a request is read.
 	itemBytes = 512
+	// fewItems cost so little that a bound on their number will do.
+	fewItems = MaxItems / 10
 )
 
-// tokenFields may hold long lists of token ids, of which no record is made.
-var tokenFields = []string{"prompt", "input", "input_ids"}
+// holdsTokenIDs reports whether a top-level field is a list of token ids or texts, of which no record is made.
+func holdsTokenIDs(name string, value gjson.Result) bool {
+	named := slices.Contains([]string{"prompt", "input", "input_ids", "logit_bias"}, name) || strings.Contains(name, "token_ids")
+	return named && !strings.Contains(value.Raw, "{")
+}
 
 // ItemBytes is about the most that reading a body's lists will cost, beside copies of the body.
 func ItemBytes(body []byte) int {
-	return itemBytes * min(mostItems(body), MaxItems)
+	items := mostItems(body)
+	if items > fewItems { // they may be token ids, or commas in text
+		o := newOutline(body)
+		defer o.release()
+		items = countBodyItems(o.short)
+	}
+	return itemBytes * min(items, MaxItems)
 }
 
 // mostItems is far quicker than a count, and never less.
@@ -34,20 +45,20 @@ func mostItems(text []byte) int {
 
 // checkItems takes a valid JSON object.
 func checkItems(text []byte) *Error {
-	if mostItems(text) <= MaxItems {
-		return nil
-	}
-	items := 0
-	for name, value := range view(text).ForEach {
-		if !slices.Contains(tokenFields, name.Str) || strings.Contains(value.Raw, "{") {
-			items += countItems(value, itemLevels-1)
-		}
-	}
-	if items <= MaxItems {
+	if mostItems(text) <= MaxItems || countBodyItems(text) <= MaxItems {
 		return nil
 	}
 	return Errorf(http.StatusRequestEntityTooLarge, "request_too_large",
 		"the request's lists, such as its messages, their parts and its tools, hold more than the limit of %d items", MaxItems)
+}
+
+func countBodyItems(text []byte) (items int) {
+	for name, value := range view(text).ForEach {
+		if !holdsTokenIDs(name.Str, value) {
+			items += countItems(value, itemLevels-1)
+		}
+	}
+	return items
 }
 
 // countItems stops soon after MaxItems.

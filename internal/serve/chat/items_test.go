@@ -43,3 +43,22 @@ func TestTokenIDsAndCommasInTextAreNoItems(t *testing.T) {
 	_, err = chat.Completions.Parse([]byte(`{"model":"large","prompt":` + listOf("7", 2*chat.MaxItems) + `}`))
 	assert.Nil(t, err)
 }
+
+func TestOnlyTrueItemsAreCharged(t *testing.T) {
+	many := listOf("7", chat.MaxItems)
+	for name, text := range map[string]string{
+		"token ids":      `{"input":` + listOf(listOf("12345", 500), 200) + `}`,
+		"commas in text": withMessages(`{"role":"user","content":"` + many + `"}`),
+		"broken JSON":    `{"input":` + many[:len(many)-1] + `,"`,
+	} {
+		assert.Less(t, chat.ItemBytes([]byte(text)), 1<<20, name)
+	}
+	assert.Greater(t, chat.ItemBytes([]byte(withMessages(`{"role":"user","content":`+many+`}`))), 40<<20)
+}
+
+func TestAnEnginesListsOfTokenIDsAreNoItems(t *testing.T) {
+	for name, item := range map[string]string{"allowed_token_ids": "7", "token_ids_logprob": "7", "logit_bias": "[7,false]"} {
+		_, err := chat.Parse([]byte(body(`,"` + name + `":` + listOf(item, 125_000))))
+		assert.Nil(t, err, name)
+	}
+}

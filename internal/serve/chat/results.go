@@ -14,21 +14,47 @@ const noResultYet = "This tool call has no result yet."
 func withResultsInOrder(list gjson.Result) (ordered []gjson.Result, changed bool) {
 	messages := list.Array()
 	ordered = make([]gjson.Result, 0, len(messages))
+	overdue := map[string]int{} // counts the earlier turns' calls that have no result
 	for len(messages) > 0 {
-		first, rest := messages[0], messages[1:]
-		end := slices.IndexFunc(rest, func(message gjson.Result) bool { return message.Get("role").Str == "assistant" })
-		if end < 0 {
-			end = len(rest)
+		turn := leading(messages, true)
+		following := leading(messages[len(turn):], false)
+		messages = messages[len(turn)+len(following):]
+		var callIDs []gjson.Result
+		for _, message := range turn {
+			callIDs = append(callIDs, message.Get("tool_calls.#.id").Array()...)
 		}
-		following, moved := placeResults(first.Get("tool_calls.#.id").Array(), rest[:end])
-		ordered = append(append(ordered, first), following...)
-		messages, changed = rest[end:], changed || moved
+		placed, moved := placeResults(callIDs, following, overdue)
+		ordered, changed = append(append(ordered, turn...), placed...), changed || moved
+		countOverdue(overdue, callIDs, following)
 	}
 	return ordered, changed
 }
 
+// leading returns the first messages that are the assistant's, or that are not.
+func leading(messages []gjson.Result, assistants bool) []gjson.Result {
+	end := slices.IndexFunc(messages, func(message gjson.Result) bool { return (message.Get("role").Str == "assistant") != assistants })
+	if end < 0 {
+		return messages
+	}
+	return messages[:end]
+}
+
+func countOverdue(overdue map[string]int, callIDs, following []gjson.Result) {
+	for _, id := range callIDs {
+		overdue[id.Str]++
+	}
+	for _, message := range following {
+		id := message.Get("tool_call_id").Str
+		overdue[id]--
+		if overdue[id] <= 0 {
+			delete(overdue, id)
+		}
+	}
+}
+
 // placeResults orders the messages that follow some calls. A call that has no result gets a note, if a later one has a result.
-func placeResults(callIDs, following []gjson.Result) (placed []gjson.Result, moved bool) {
+// The results of overdue calls come first, as those calls did.
+func placeResults(callIDs, following []gjson.Result, overdue map[string]int) (placed []gjson.Result, moved bool) {
 	if len(callIDs) < 2 {
 		return following, false
 	}
@@ -37,7 +63,7 @@ func placeResults(callIDs, following []gjson.Result) (placed []gjson.Result, mov
 		unanswered[id.Str] = append(unanswered[id.Str], place)
 	}
 	results, seen := make([]gjson.Result, len(callIDs)), 0
-	var others []gjson.Result
+	var late, others []gjson.Result
 	for _, message := range following {
 		if message.Get("role").Str != "tool" {
 			others = append(others, message)
@@ -47,13 +73,17 @@ func placeResults(callIDs, following []gjson.Result) (placed []gjson.Result, mov
 		if id == "" { // the client goes by position too
 			return following, false
 		}
-		if places := unanswered[id]; len(places) > 0 {
+		switch places := unanswered[id]; {
+		case len(places) > 0:
 			results[places[0]], unanswered[id] = message, places[1:]
 			moved = moved || places[0] != seen
-		} else {
+			seen++
+		case overdue[id] > 0:
+			late = append(late, message)
+		default:
 			others = append(others, message)
+			seen++
 		}
-		seen++
 	}
 	if !moved {
 		return following, false
@@ -66,5 +96,5 @@ func placeResults(callIDs, following []gjson.Result) (placed []gjson.Result, mov
 			results[place] = gjson.Parse(`{"role":"tool","tool_call_id":` + callIDs[place].Raw + `,"content":"` + noResultYet + `"}`)
 		}
 	}
-	return append(results, others...), true
+	return slices.Concat(late, results, others), true
 }

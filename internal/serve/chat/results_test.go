@@ -12,11 +12,13 @@ import (
 )
 
 // In each conversation, ! is a turn with the calls a, b and c, ? is the user's, _ is a result with no id, and a letter is that call's result.
+// A capital is an assistant's message with that one call, and a dot is one with none.
 func TestEachResultStandsInThePlaceOfItsCall(t *testing.T) {
 	long := strings.Repeat("x", 5000)
 	for _, padding := range []string{"", long} {
 		for sent, want := range map[string]string{
 			"?!abc": "?!abc", "?!cab?!bac?": "?!abc?!abc?", "?!c": "?!--c", "?!b?a": "?!ab?", "?!zba": "?!abz", "?!ab": "?!ab", "?!_a": "?!_a",
+			"?D!dabc": "?D!dabc", "?ABba": "?ABab", "?!.cba": "?!.abc", "?D?!dabc": "?D?!dabc", "?D?!cdba": "?D?!dabc", "?Dd!dabc": "?Dd!abcd",
 		} {
 			var messages []string
 			for letter := range strings.SplitSeq(sent, "") {
@@ -24,6 +26,10 @@ func TestEachResultStandsInThePlaceOfItsCall(t *testing.T) {
 				switch letter {
 				case "!":
 					members = `"role":"assistant","tool_calls":[{"id":"a@"},{"id":"b@"},{"id":"c@"}]`
+				case "A", "B", "D":
+					members = `"role":"assistant","tool_calls":[{"id":"` + strings.ToLower(letter) + `@"}]`
+				case ".":
+					members = `"role":"assistant"`
 				case "?":
 					members = `"role":"user"`
 				case "_":
