@@ -10,4 +10,4 @@
 
 **Test.** `TestTheModelIsToldOfAnUnfinishedResult`.
 
-**Cost.** A result's `status` that the API does not have gets a 400.
+**Cost.** A result's `status` that the API does not have got a 400, until [X808](X808-result-status-refused.md).

@@ -82,17 +82,29 @@ func (c *conversation) call(id, function, arguments string) {
 
 // statusNotes open a tool's result by its status, for which chat has no field.
 var statusNotes = map[string]string{
-	"failed": "Error: the tool call failed.", "incomplete": "The tool did not finish, so this result is not whole.",
-	"running": stillRunning, "in_progress": stillRunning,
+	"": "", "completed": "", "complete": "", "success": "", "succeeded": "", "ok": "", "done": "",
+	"failed": callFailed, "failure": callFailed, "error": callFailed,
+	"incomplete": "The tool did not finish, so this result is not whole.",
+	"running":    stillRunning, "in_progress": stillRunning,
+}
+
+// statusNote passes on a word that it does not know, since clients make up their own.
+func statusNote(status string) string {
+	if note, known := statusNotes[strings.ToLower(status)]; known {
+		return note
+	}
+	return "The status of the tool call is: " + escape(status)
 }
 
 const (
+	callFailed    = "Error: the tool call failed."
 	stillRunning  = "The tool is still running, and more of its result will follow."
 	attachedLater = "is in the next message from the user.]"
 )
 
 func (c *conversation) result(callID string, content chat.Content, status string) {
-	if note := statusNotes[status]; note != "" {
+	c.dropIfEmpty("user") // it would part the result from its call
+	if note := statusNote(status); note != "" {
 		content = append(text(note), content...)
 	}
 	if asked, known := c.callsByID[callID]; known {
@@ -114,13 +126,13 @@ func (c *conversation) result(callID string, content chat.Content, status string
 	c.turns = append(c.turns, result)
 }
 
-// dropEmptyAnswer drops a last turn of the assistant's that says nothing. Templates cannot continue one.
-func (c *conversation) dropEmptyAnswer() {
-	if c.lastRole() != "assistant" {
+// dropIfEmpty drops the last turn if it has the role and says nothing.
+func (c *conversation) dropIfEmpty(role string) {
+	if c.lastRole() != role {
 		return
 	}
 	last := c.turns[len(c.turns)-1]
-	says := slices.ContainsFunc(last.content, func(part chat.Part) bool { return part.Text != "" })
+	says := slices.ContainsFunc(last.content, func(part chat.Part) bool { return part.Text != "" || part.Other != "" })
 	if !says && len(last.reasoning)+len(last.calls) == 0 {
 		c.turns = c.turns[:len(c.turns)-1]
 	}

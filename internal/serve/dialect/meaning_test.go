@@ -75,3 +75,24 @@ func TestTwoToolsOfOneNameAreRejected(t *testing.T) {
 		assert.Equal(t, "tools[1].name", err.Param)
 	}
 }
+
+func TestAnEmptyTurnDoesNotPartAResultFromItsCall(t *testing.T) {
+	for content, want := range map[string]string{
+		`[]`: `["assistant","tool"]`, `""`: `["assistant","tool"]`, `[` + picture + `]`: `["assistant","user","tool"]`,
+	} {
+		_, request := ask(t, dialect.MessagesPath, `"messages":[
+			{"role":"assistant","content":[{"type":"tool_use","id":"a","name":"f","input":{}}]},{"role":"user","content":`+content+`},
+			{"role":"user","content":[{"type":"tool_result","tool_use_id":"a","content":"7"}]}]`)
+		assert.Equal(t, want, request.Get("messages.#.role").Raw, content)
+	}
+}
+
+func TestAResultMayHaveAStatusOfItsClientsOwn(t *testing.T) {
+	for status, want := range map[string]string{
+		"": "7", "success": "7", "OK": "7", "error": "Error: the tool call failed.\n\n7",
+		`timed \"out\"`: "The status of the tool call is: timed \"out\"\n\n7",
+	} {
+		_, request := ask(t, dialect.ResponsesPath, `"input":[`+functionCall("a")+`,`+functionOutput("a", `"output":"7","status":"`+status+`"`)+`]`)
+		assert.Equal(t, want, request.Get("messages.1.content").Str, status)
+	}
+}

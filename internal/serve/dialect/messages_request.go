@@ -82,7 +82,7 @@ func readTurns(top chat.Fields, to *request) *fields.Problem {
 		}
 		return nil
 	})
-	to.dropEmptyAnswer()
+	to.dropIfEmpty("assistant") // templates cannot continue it
 	if problem == nil && len(to.turns) == 0 {
 		problem = fields.Problemf("", "must hold at least one message")
 	}

@@ -77,7 +77,7 @@ var (
 		"id": fields.Ignore("it names a stored item"), "created_by": billing, "agent": hostedAgent,
 		"status": fields.Ignore("the item's content shows how far it got"),
 	}
-	anyResult    = fields.Members{"status": fields.Word("completed", "in_progress", "incomplete", "failed")}
+	anyResult    = fields.Members{"status": fields.String}
 	hostedAgent  = fields.Ignore("it tells apart agents that the server runs")
 	anyCall      = fields.Members{"call_id": requiredString, "caller": directCaller}
 	namedCall    = fields.Members{"name": requiredString, "namespace": fields.String, "async": waitsForResult}

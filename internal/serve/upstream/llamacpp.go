@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,6 +12,11 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
+
+// markup matches a stop string that may be in a tag around reasoning or a tool call. llama.cpp takes those out of the text that it sends.
+var markup = regexp.MustCompile(`(?i)[<\[]/?$|<[|｜]|[|｜]>|` + markupWord + `[\w ]*[>\]]|[<\[][\w/: ]*` + markupWord)
+
+const markupWord = `(think|thought|reason|tool|function|call|invoke|param|\barg|response)`
 
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
 func (e *Engine) inEnginesTerms(body []byte) (_ []byte, stops *stopFinder) {
@@ -29,8 +35,13 @@ func (e *Engine) inEnginesTerms(body []byte) (_ []byte, stops *stopFinder) {
 	if !request.Get("stream").Bool() || request.Get("n").Int() > 1 || request.Get("logprobs").Bool() {
 		return body, nil
 	}
-	body, _ = sjson.DeleteBytes(body, "stop")
-	return body, newStopFinder(request)
+	stops = newStopFinder(request)
+	if unseen := slices.DeleteFunc(slices.Clone(stops.stops), func(stop string) bool { return !markup.MatchString(stop) }); len(unseen) > 0 {
+		body, _ = sjson.SetBytes(body, "stop", unseen)
+	} else {
+		body, _ = sjson.DeleteBytes(body, "stop")
+	}
+	return body, stops
 }
 
 // stopFinder ends an answer at a stop string in llama.cpp's place, which would not say that it had met one, or which.

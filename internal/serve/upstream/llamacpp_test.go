@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -48,4 +49,39 @@ func TestAStopStringIsFoundAndNamedForLlamaCpp(t *testing.T) {
 		assert.Equal(t, "stop", last.Get("finish_reason").Str, made)
 		assert.Equal(t, want, strings.Join(texts, "|")+" "+last.Get("stop_reason").Str, made)
 	}
+}
+
+// askWithStops returns the stop strings that llama.cpp is sent, and the last event of an answer that it ends at once.
+func askWithStops(t *testing.T, stops string) (sent string, last gjson.Result) {
+	t.Helper()
+	bodies := make(chan []byte, 1)
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		bodies <- body
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, "data: {\"choices\":[{\"finish_reason\":\"stop\",\"delta\":{}}]}\n\n")
+	})
+	_, err := engine.Models(t.Context())
+	require.NoError(t, err)
+	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":` + stops + `,"` + chat.NameStopField + `":true}`)})
+	require.NoError(t, err)
+	defer stream.Close()
+	data, err := stream.Next()
+	require.NoError(t, err)
+	return gjson.GetBytes(<-bodies, "stop").Raw, gjson.Parse(string(data))
+}
+
+func TestLlamaCppKeepsTheStopStringsThatItsParserWouldHide(t *testing.T) {
+	const tags = `"<tool_call>","\n</think>","[TOOL_CALLS]","<|channel|>","<function=","</arg_value>","think>","<"`
+	sent, _ := askWithStops(t, `["END","</answer>","I think","<target>",`+tags+`]`)
+	assert.JSONEq(t, `[`+tags+`]`, sent)
+}
+
+func TestAStopStringInMarkupIsNamed(t *testing.T) {
+	_, last := askWithStops(t, `["</think>"]`)
+	knownbug.Expect(t, "X804", func(t knownbug.T) { assert.Equal(t, "</think>", last.Get("choices.0.stop_reason").Str) })
 }
