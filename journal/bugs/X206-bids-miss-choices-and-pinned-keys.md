@@ -6,7 +6,7 @@
 
 **Cause.** The log had neither fact. The replay ran one choice of the eight, and moved the pinned requests to the small pool.
 
-**Fix.** The log has `choices`, `batch` and `never_downgrade`. A replay runs each choice as a request, and keeps a pinned request in its class's first pool.
+**Fix.** The log has `choices`, `prompts` and `never_downgrade`. A replay runs each choice as a request, and keeps a pinned request in its class's first pool.
 
 **Test.** `TestALoggedRequestReplaysAsTheWorkThatItWas` (`lab/traffic`).
 

@@ -22,12 +22,12 @@ const (
 	logTools
 	logEnginePrompt
 	logChoices
-	logBatch
+	logPrompts
 	logNeverDowngrade
 )
 
 var logColumns = slices.Concat(traceColumns,
-	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens", "choices", "batch", "never_downgrade"})
+	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens", "choices", "prompts", "never_downgrade"})
 
 func newLogTable(raw io.Reader, classes []string) (*table, error) {
 	t, err := newTable(raw, logColumns, nil)
@@ -74,13 +74,12 @@ func readLogRow(t *table) (row Arrival, choices int) {
 	readTraits(t, &row, 0)
 	row.PromptTokens = cmp.Or(t.optional(logEnginePrompt, 0, math.MaxUint32), row.PromptTokens)
 	choices = max(t.optional(logChoices, 0, maxLoggedChoices), 1)
-	each := func(total int) int { return (total + choices - 1) / choices }
-	if t.optional(logBatch, 0, 1) == 1 {
-		row.PromptTokens, row.PromptBytes = each(row.PromptTokens), each(row.PromptBytes)
-	}
+	prompts := max(t.optional(logPrompts, 0, maxLoggedChoices), 1)
+	each := func(total, parts int) int { return (total + parts - 1) / parts }
+	row.PromptTokens, row.PromptBytes = each(row.PromptTokens, prompts), each(row.PromptBytes, prompts)
 	row.PromptTokens = min(max(row.PromptTokens, 1), scenario.MaxTokens)
-	row.OutputTokens = min(each(row.OutputTokens), scenario.MaxTokens)
-	row.ToolCallTokens = min(each(row.ToolCallTokens), row.OutputTokens)
+	row.OutputTokens = min(each(row.OutputTokens, choices), scenario.MaxTokens)
+	row.ToolCallTokens = min(each(row.ToolCallTokens, choices), row.OutputTokens)
 	if row.MaxTokens > scenario.MaxTokens {
 		row.MaxTokens = 0
 	}

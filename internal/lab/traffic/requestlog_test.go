@@ -184,7 +184,10 @@ func TestALoggedRequestReplaysAsTheWorkThatItWas(t *testing.T) {
 		"three choices": {
 			requestlog.Row{PromptTokens: 100, OutputTokens: 750, MaxTokens: 300, Choices: 3, Idempotency: 7}, []Arrival{choice, choice, choice},
 		},
-		"two prompts": {requestlog.Row{PromptTokens: 200, OutputTokens: 500, MaxTokens: 300, Choices: 2, Batch: true}, []Arrival{choice, choice}},
+		"two prompts": {requestlog.Row{PromptTokens: 200, OutputTokens: 500, MaxTokens: 300, Choices: 2, Prompts: 2}, []Arrival{choice, choice}},
+		"two prompts with two choices each": {
+			requestlog.Row{PromptTokens: 200, OutputTokens: 1000, MaxTokens: 300, Choices: 4, Prompts: 2}, []Arrival{choice, choice, choice, choice},
+		},
 		"a cap that means none": {
 			requestlog.Row{PromptTokens: 100, OutputTokens: 250, MaxTokens: 1<<31 - 1}, []Arrival{{Router: AnyRouter, PromptTokens: 100, OutputTokens: 250}},
 		},

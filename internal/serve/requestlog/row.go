@@ -64,9 +64,8 @@ type Row struct {
 	PromptBytes, EnginePromptTokens int
 	// SystemPrompt is a hash, or 0.
 	SystemPrompt uint64
-	// Choices is how many sequences share OutputTokens, each under MaxTokens. With Batch they share the prompt's counts too.
-	Choices int
-	Batch   bool
+	// Choices is how many sequences share OutputTokens, each under MaxTokens. They continue so many Prompts, which share the prompt's counts.
+	Choices, Prompts int
 	// NeverDowngrade is set if its API key kept it in its class's first pool.
 	NeverDowngrade bool
 }
@@ -77,7 +76,7 @@ var Header = []string{
 	"prompt_tokens", "output_tokens", "max_tokens", "model", "revision", "command",
 	"first_token_s", "duration_s", "outcome", "reason", "recoveries",
 	"effort", "tools", "tool_call_tokens", "prompt_bytes", "engine_prompt_tokens", "system_prompt",
-	"choices", "batch", "never_downgrade",
+	"choices", "prompts", "never_downgrade",
 }
 
 func (r *Row) cells() []string {
@@ -91,7 +90,7 @@ func (r *Row) cells() []string {
 		unlessZero(r.FirstTokenS, seconds), seconds(r.DurationS), string(r.Outcome), r.Reason, strconv.Itoa(r.Recoveries),
 		r.Effort, flag(r.Tools), unlessZero(r.ToolCallTokens, strconv.Itoa), strconv.Itoa(r.PromptBytes),
 		unlessZero(r.EnginePromptTokens, strconv.Itoa), unlessZero(r.SystemPrompt, hash),
-		strconv.Itoa(max(r.Choices, 1)), flag(r.Batch), flag(r.NeverDowngrade),
+		strconv.Itoa(max(r.Choices, 1)), strconv.Itoa(max(r.Prompts, 1)), flag(r.NeverDowngrade),
 	}
 }
 
