@@ -46,8 +46,8 @@ type Lead struct {
 func (h *Hub) Lead(standsIn bool) *Lead {
 	l := &Lead{hub: h, names: newNames(), standsIn: standsIn, sinceS: h.Clock.NowS()}
 	l.heardTooFewAtS = l.sinceS
-	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate string, boot uint64) bool {
-		return !standsIn && l.names.holds(gate, boot)
+	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
+		return !standsIn && l.names.holds(gate, listed)
 	}, retired: l.names.retiredByOrder}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup

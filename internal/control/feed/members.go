@@ -23,8 +23,8 @@ const (
 // members is the leader's roster and the changes that wait to enter it.
 type members struct {
 	log *slog.Logger
-	// holds says whether a process speaks for a gate's name.
-	holds func(gate string, boot uint64) bool
+	// holds says whether a process speaks for a gate's name, given the address that the roster lists for it.
+	holds func(gate *declared, listed string) bool
 	// retired, if set, says whether a gate that is gone was retired, and has not stopped for good by itself.
 	retired func(gate string) bool
 	// next is the roster for the next plan.
@@ -128,7 +128,7 @@ func (m *members) takeJoining(current *packedRoster) []plan.Gate {
 	m.mu.Unlock()
 	var gates []plan.Gate
 	for _, gate := range waiting {
-		if _, listed := current.seat(&gate.Gate); !listed && m.holds(gate.Name, gate.Boot) {
+		if _, listed := current.seat(&gate.Gate); !listed && m.holds(&gate, current.address(gate.Name)) {
 			gates = append(gates, gate.Gate)
 		}
 	}

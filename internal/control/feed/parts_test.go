@@ -127,7 +127,7 @@ func TestRosterStatesEachProfileOnce(t *testing.T) {
 }
 
 func openMembers() *members {
-	return &members{log: slog.New(slog.DiscardHandler), joining: map[uint64]declared{}, holds: func(string, uint64) bool { return true }}
+	return &members{log: slog.New(slog.DiscardHandler), joining: map[uint64]declared{}, holds: func(*declared, string) bool { return true }}
 }
 
 func booted(gates ...plan.Gate) (all []declared) {

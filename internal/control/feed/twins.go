@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -23,6 +24,8 @@ type process struct {
 	sinceS, heardAtS float64
 	about            report.About
 	aboutAtS         float64
+	// heldS is how long it has reported while it held its name. A pause, which may be the leader's own, counts as one period.
+	heldS float64
 }
 
 func (p *process) hear(nowS float64, cover *envelope) {
@@ -62,6 +65,7 @@ func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 	name := nodeName{cover.Name, cover.Router, cover.Hub}
 	holder := n.holders[name]
 	if holder != nil && holder.boot == cover.Boot {
+		holder.heldS += min(nowS-holder.heardAtS, plan.PeriodS)
 		holder.hear(nowS, cover)
 		return true
 	}
@@ -80,13 +84,17 @@ func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 	return true
 }
 
-// holds reports whether a process may declare a gate.
-func (n *names) holds(gate string, boot uint64) bool {
+// holds reports whether a process may declare a gate. To move the gate from its listed address, it must have held the name
+// for a while: a leader that is new, or has stalled, may just not have heard the one at that address yet.
+func (n *names) holds(gate *declared, listed string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	holder := n.holders[nodeName{name: gate}]
-	_, retired := n.retiredAtS[gate]
-	return holder != nil && holder.boot == boot && !holder.leaving() && !retired
+	holder := n.holders[nodeName{name: gate.Name}]
+	_, retired := n.retiredAtS[gate.Name]
+	if holder == nil || holder.boot != gate.Boot || holder.leaving() || retired {
+		return false
+	}
+	return listed == "" || listed == gate.Address || holder.heldS >= vacantS
 }
 
 func (n *names) forget(beforeS float64) {
