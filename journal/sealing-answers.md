@@ -19,7 +19,7 @@ The worst result is then an explicit error for the clients of the run that loses
 | The roster lists who joined and left | Any router can tell who has been a registrar all along, with no shared clock |
 | Gates refuse an older roster than one that they have seen | Or a router that missed a change would have a quorum of its own |
 | A stopping gate passes on answers and memos, through a router | Gates have no links to each other, and no disk |
-| A router reminds a restarted registrar of the seals that it has won | Gates that crash one after another would otherwise wear a seal away |
+| A router reminds a restarted or succeeding registrar of the seals that it has won | Gates that crash or are replaced would otherwise wear a seal away |
 | Readers repeat their claim each second | A live reader holds a move back, and a dead one only for 1.7 s. This also keeps the key alive |
 | `Ebbgate-Try` | A later try need not wait for its own earlier one, and may replace a seal that only that one had |
 | Private keys | One client cannot get two whole answers, so its key needs none of this |
@@ -94,3 +94,4 @@ A client that does not name its tries waits up to 1.7 s longer when its router a
   `TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes` is expected to fail.
 - After 15 minutes of a split, the controllers drop the other side's gates, and each side then has a quorum by its own roster. Controllers that start with no data also forget who has left. Neither was tested.
 - A router that starts while a gate is down has no list from it. Keys with two young registrars are refused there until that gate is back, or for up to 2 minutes.
+  So are those with one registrar down and one young. [X705](bugs/X705-one-down-one-restarted.md) has the options.

@@ -42,6 +42,8 @@ type claiming struct {
 	// The last votes were proof if proven is set. heldBack is set if one forbade a new run for now, and seal if for good.
 	proven, heldBack bool
 	seal             *Seal
+	// won is an upheld seal that it has seen. A repeat must not seal that run anew, for longer than its text is kept.
+	won sealed
 	// doubtedS is when the votes first were no proof, and divergedS when a run that it cannot join first held it back. Both may be 0.
 	doubtedS, divergedS float64
 	// sealing is set while it asks for a seal, and sealed once it has one.
@@ -112,7 +114,7 @@ func (r *Request) Reclaim() (claim Claim, firstS, everyS float64) {
 func (r *Request) Farewell(progress Progress) (claim Claim, gates []reach.Gate) {
 	if r.sealed { // the run's gate is one more that knows
 		claim = r.readersClaim()
-		claim.Verb = Uphold
+		claim.Verb, claim.SealAgeS = Uphold, r.sealAgeS()
 		if !slices.Contains(r.told, r.Source.Gate) {
 			gates = append(gates, r.Source.Gate)
 		}

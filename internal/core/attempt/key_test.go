@@ -125,6 +125,21 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 	return r
 }
 
+// seals reports whether a streaming request's client is sent the end of its answer.
+func (k *keeper) seals(r *attempt.Request) bool {
+	r.Seal(k.nowS, attempt.Progress{Model: &big, Tokens: 1})
+	for r.Sealing() {
+		if r.State == attempt.Polling {
+			k.hold(r.Poll)
+			r.Polled(k.nowS)
+		} else {
+			k.nowS += r.Wait.LeastS
+			r.Woke(k.nowS)
+		}
+	}
+	return r.State == attempt.Streaming
+}
+
 func (k *keeper) attach(r *attempt.Request) {
 	switch {
 	case k.refuses && k.nowS < k.silentUntilS[r.Gate]:
@@ -172,6 +187,29 @@ func TestAKeyIsFreeOnceItsAnswerHasExpired(t *testing.T) {
 	k.lost = true
 	k.nowS += attempt.KeepS + 1
 	assert.True(t, k.serve(attempt.Spec{Key: theKey}).Reserved())
+}
+
+func TestARepeatAsAnAnswerExpiresDoesNotLockItsKeyAgain(t *testing.T) {
+	for _, readS := range []float64{0, 2} {
+		k := newKeeper(5)
+		registrars := k.Registrars.Of(theKey)
+		for _, gate := range registrars {
+			k.vote(gate, &attempt.Claim{Verb: attempt.Uphold, Key: theKey, Pointer: &k.first})
+		}
+		k.nowS += attempt.KeepS - 1
+		k.restart(registrars[0])
+		r := k.serve(attempt.Spec{Key: theKey})
+		require.Equal(t, k.first, r.Source)
+		k.nowS += readS
+		require.True(t, k.seals(r))
+		claim, gates := r.Farewell(attempt.Progress{})
+		for _, gate := range gates {
+			k.vote(gate, &claim)
+		}
+		k.lost = true
+		k.nowS += 5
+		assert.True(t, k.serve(attempt.Spec{Key: theKey}).Reserved(), readS)
+	}
 }
 
 func TestAnAnswerIsFoundAfterAllItsRegistrarsRestart(t *testing.T) {

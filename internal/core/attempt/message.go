@@ -164,6 +164,8 @@ type Claim struct {
 	// LastTurn and Last are the turn and the fate of the run that a new one would take over from.
 	LastTurn int  `cbor:",omitempty"`
 	Last     Fate `cbor:",omitempty"`
+	// SealAgeS is the age of the seal, if a Close or an Uphold is of a run that has already won one.
+	SealAgeS float64 `cbor:",omitempty"`
 	// Membership is that by which the router chose the registrars. A claim of a private key has none.
 	Membership Membership `cbor:",omitzero"`
 }

@@ -95,8 +95,8 @@ func (m *Memo) apply(nowS float64, c *Claim) (wait bool) {
 	if !c.Key.Private() && !m.note(nowS, c.Reader) {
 		return true
 	}
-	if c.Verb == Close || c.Verb == Uphold {
-		m.seal.add(nowS, Seal{Pointer: *c.Pointer, Try: c.Reader.Try, Upheld: c.Verb == Uphold})
+	if (c.Verb == Close || c.Verb == Uphold) && c.SealAgeS <= KeepS {
+		m.seal.add(nowS, Seal{Pointer: *c.Pointer, Try: c.Reader.Try, AgeS: c.SealAgeS, Upheld: c.Verb == Uphold})
 	}
 	again := c.Pointer != nil && m.Pointer != nil && c.Pointer.Run == m.Pointer.Run
 	won := again && c.Pointer.Turn <= m.Pointer.Turn

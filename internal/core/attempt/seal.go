@@ -29,8 +29,16 @@ func (r *Request) Sealing() bool { return r.sealing && r.State != Ended }
 
 func (r *Request) askToSeal() {
 	claim := r.readersClaim()
-	claim.Verb = Close
+	claim.Verb, claim.SealAgeS = Close, r.sealAgeS()
 	r.poll(r.router.newPoll(claim, claimS, false))
+}
+
+// sealAgeS is the time since the request's Source won its seal, or 0 if it is not known to have.
+func (r *Request) sealAgeS() float64 {
+	if !r.won.set || r.won.Run != r.Source.Run {
+		return 0
+	}
+	return r.nowS - r.won.atS
 }
 
 // decideSeal acts on the votes for a seal.
@@ -41,6 +49,8 @@ func (r *Request) decideSeal(p *Poll) {
 		r.sealing, r.goal = false, finding
 		r.giveUp(Diverged)
 		r.tryNext()
+	case r.sealAgeS() > KeepS: // it was the key's answer when the request came, and the key is now free
+		r.sealing, r.sealed, r.State = false, true, Streaming
 	case r.proven && p.quorum(own):
 		r.sealing, r.sealed, r.State = false, true, Streaming
 		r.router.witness(r.nowS, r.Source.Run, p)
@@ -94,6 +104,9 @@ func (r *Request) learnEverySeal(p *Poll) {
 // trySealed goes to the one run that can serve a key which has its answer.
 func (r *Request) trySealed() {
 	r.dropReservation()
+	if r.seal.Upheld {
+		r.won = sealed{Seal: *r.seal, atS: r.nowS - r.seal.AgeS, set: true}
+	}
 	run := r.runs.note(r.seal.Pointer)
 	silentLong := run.fate == Silent && r.silentS(run) >= goneS
 	refusedLong := run.refused && (r.silentS(run) >= refusedS || r.router.tenure.excuses(run.Gate))

@@ -15,21 +15,6 @@ import (
 
 var newKey = attempt.Key{2}
 
-// seals reports whether a streaming request's client is sent the end of its answer.
-func (k *keeper) seals(r *attempt.Request) bool {
-	r.Seal(k.nowS, attempt.Progress{Model: &big, Tokens: 1})
-	for r.Sealing() {
-		if r.State == attempt.Polling {
-			k.hold(r.Poll)
-			r.Polled(k.nowS)
-		} else {
-			k.nowS += r.Wait.LeastS
-			r.Woke(k.nowS)
-		}
-	}
-	return r.State == attempt.Streaming
-}
-
 func TestKeysAreServedWithOneGateDownAndOneRestarted(t *testing.T) {
 	k := newKeeper(3)
 	gates := k.Registrars.Of(newKey)

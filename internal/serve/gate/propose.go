@@ -44,6 +44,7 @@ func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 
 // serveAttach sends the rest of an answer that another stream started.
 func (g *Gate) serveAttach(stream *gatelink.Stream, attach *gatelink.Attach) {
+	g.answers.expire(g.Clock.NowS()) // or one whose seal has just lapsed would be sealed anew
 	var joined *reader
 	fate := g.answers.fateOfUnknown(attach.Run)
 	r := g.answers.find(attach.Run, attach.Key)
