@@ -33,7 +33,7 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 			c.checkTooLong(name, request, answer, faults, starts)
 			continue
 		}
-		c.checkOutcome(name, request, answer, faults)
+		c.checkOutcome(name, request, answer, faults, starts)
 		c.checkRefusals(name, request, answer, faults)
 		c.checkText(name, request, answer)
 		if answer.Outcome == Completed {
@@ -98,6 +98,15 @@ func (f Fault) under(start Start) bool {
 	return f.Role != Router && f.Index == start.Machine && start.AtS <= f.ToS+wakingS
 }
 
+// killsKeeper reports whether the fault killed the gate of the last run to have started. Only that one can have finished the answer.
+func (f Fault) killsKeeper(starts []Start) bool {
+	if f.Role != Gate || f.Kind != kill || len(starts) == 0 {
+		return false
+	}
+	last := slices.MaxFunc(starts, func(a, b Start) int { return cmp.Compare(a.AtS, b.AtS) })
+	return last.Machine == f.Index && last.AtS <= f.FromS
+}
+
 func isOutage(fault Fault) bool { return fault.Kind == outage }
 
 func (q *Request) stayedAway() bool { return q.Client == Hopper && q.AwayS > 0 }
@@ -126,7 +135,10 @@ func (c *checker) faultsUnder(request *Request, starts []Start) []Fault {
 	})
 }
 
-func (c *checker) checkOutcome(name string, request *Request, answer *Answer, faults []Fault) {
+// textLost is in the error for a repeat whose finished answer is gone.
+const textLost = "has had its answer, but the machine that kept the text has lost it"
+
+func (c *checker) checkOutcome(name string, request *Request, answer *Answer, faults []Fault, starts []Start) {
 	machineFailed := slices.ContainsFunc(faults, func(f Fault) bool {
 		return f.Role != Router && (f.breaks() || f.Kind == restart && request.stayedAway())
 	})
@@ -136,8 +148,8 @@ func (c *checker) checkOutcome(name string, request *Request, answer *Answer, fa
 	brokeInHeldOutput := request.CallTokens > 0 && request.Client != Official && len(answer.Tries) > 1 && answer.Arguments != "" &&
 		strings.HasPrefix(answer.Error, "answer_failed")
 	// A finished answer is in one gate's memory. If that is killed, an error is the only way not to give another.
-	keeperKilled := slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Gate && f.Kind == kill && f.FromS < answer.ToS }) &&
-		strings.Contains(answer.Error, "has had its answer, but the machine that kept the text has lost it")
+	keeperKilled := slices.ContainsFunc(faults, func(f Fault) bool { return f.killsKeeper(starts) && f.FromS < answer.ToS }) &&
+		strings.Contains(answer.Error, textLost)
 	switch {
 	case answer.Outcome == Lost:
 		c.breach("lost", "%s: %s", name, answer.Error)

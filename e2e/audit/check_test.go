@@ -175,6 +175,15 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		{"a keyless one dies with a gate", "failed", func(h *History, q *Request, a *Answer) {
 			h.Faults, q.Client, a.Outcome = []Fault{{Span{1.12, 2}, kill, Gate, 0}}, Keyless, Failed
 		}},
+		{"an answer is lost with its gate", "", func(h *History, _ *Request, a *Answer) {
+			h.Faults, a.Outcome, a.Error = []Fault{{Span{1.12, 2}, kill, Gate, 0}}, Failed, textLost
+		}},
+		{"it is lost, though it had left that gate", "failed", func(h *History, _ *Request, a *Answer) {
+			h.Faults, a.Outcome, a.Error = []Fault{{Span{1.12, 2}, kill, Gate, 0}}, Failed, textLost
+			moved := h.Starts[0]
+			moved.AtS, moved.Machine = 1.13, 1
+			h.Starts = append(h.Starts, moved)
+		}},
 		{"refused, but run", "refused_but_started", func(_ *History, _ *Request, a *Answer) { a.Outcome, a.Text = Refused, "" }},
 		{"a repeat is refused", "refused_after_accepted", func(_ *History, _ *Request, a *Answer) {
 			a.Tries = append(a.Tries, Try{Status: http.StatusTooManyRequests, RetryAfter: true, Resumed: true})
