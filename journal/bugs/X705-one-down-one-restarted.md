@@ -9,7 +9,7 @@
 **Fix.** None: the refusal is kept, and status now warns of it. These were thought through and not built:
 
 - Excuse a gate that refuses connections and that the controllers have lost. A firewall looks the same, and the key would then run again.
-- Let a finished hand-over vouch for the next process. With no disk, that cannot show that no other process ran and crashed in between. It is the most promising, if gates may keep a small file.
+- Let a finished hand-over vouch for the next process. With no disk, that cannot show that no other process ran and crashed in between. It is the most promising: such a process can have sealed only after a census, which could tell the other gates of it.
 - Drop silent gates from the roster sooner. Both sides of a split would then answer a key after that time, and not after 15 minutes.
 
 **Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted` (`core/attempt`) is expected to fail.
