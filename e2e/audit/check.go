@@ -38,7 +38,7 @@ func Check(history *History, accelerators int) Verdict {
 		starts[start.Request] = append(starts[start.Request], start)
 	}
 	for _, request := range history.Requests {
-		c.checkRequest(request, starts[request.ID])
+		c.checkRequest(request, request.runs(starts[request.ID]))
 	}
 	c.checkCap()
 	c.checkCommands()
