@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/hashicorp/raft"
 )
 
 // Raft's terms and indexes can be compared only within one history. A site begins another whenever it starts
@@ -22,7 +24,7 @@ func inheritedGeneration(recoveredAtS, epoch uint64) uint64 {
 	return epoch * perSecond
 }
 
-// siteGeneration is that of the member that leads or, if none does, the latest. It is 0 if none has begun.
+// siteGeneration is that of the member that leads or, if none does, the latest that is not outlived. It is 0 if none has begun.
 func siteGeneration(cfg Config, heard map[string]position) (generation uint64) {
 	for _, p := range heard {
 		if p.mismatch(cfg) != "" {
@@ -31,9 +33,34 @@ func siteGeneration(cfg Config, heard map[string]position) (generation uint64) {
 		if p.Leading {
 			return p.Generation
 		}
-		generation = max(generation, p.Generation)
+		if !p.outlived(heard) {
+			generation = max(generation, p.Generation)
+		}
 	}
 	return generation
+}
+
+// outlived reports whether a member has a recovery that never led, while the ledger that it was to replace went on.
+// That one had not lost its quorum, and has changes that the recovery lacks.
+func (p position) outlived(heard map[string]position) bool {
+	for _, other := range heard {
+		if p.Recovered && other.Generation < p.Generation && generationAt(other.RecordedAt) > p.Generation {
+			return true
+		}
+	}
+	return false
+}
+
+// recordedAt is the time of the last entry in the log that has one, or zero.
+func (s *store) recordedAt() time.Time {
+	var log raft.Log
+	for index := s.lastEntry().Index; s.GetLog(index, &log) == nil; index-- {
+		if log.Type == raft.LogCommand {
+			entry, _ := decodeEntry(log.Data) // One that cannot be read is reported when it is applied.
+			return entry.At
+		}
+	}
+	return time.Time{}
 }
 
 // foreign says why a member's data is of another generation, or is empty.

@@ -139,3 +139,30 @@ func TestAMemberThatHasOnlyASnapshotWithTheFormerMembersStartsAgain(t *testing.T
 		assert.Equal(t, []string{"a"}, c.ids("c2"))
 	})
 }
+
+func TestARecoveryThatTheOthersHaveOutlivedKeepsNoneOfThemOut(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		c.submit(leader, "before")
+		time.Sleep(time.Second)
+		mistaken := followers[0]
+		c.crash(mistaken)
+		_, err := Recover(c.config(mistaken))
+		require.NoError(t, err)
+		c.start(mistaken)
+		time.Sleep(time.Second)
+		c.submit(leader, "after")
+
+		c.crash(c.names...)
+		c.start(c.names...)
+		leader = c.leaderWithin(10*time.Second, c.names...)
+		require.NotEmpty(t, leader)
+		assert.Equal(t, []string{"before", "after"}, c.ids(leader))
+		assert.ErrorContains(t, c.member(mistaken).Ready(), mistaken+" holds another ledger")
+
+		c.crash(c.names...)
+		c.wipe(followers[1])
+		c.start(c.names...)
+		assert.Empty(t, c.leaderWithin(5*time.Second, c.names...), "nor does it make a quorum with one that has lost its disk")
+	})
+}

@@ -39,6 +39,8 @@ type position struct {
 	Term      uint64 `json:"term"`
 	Last      mark   `json:"last"`
 	Leading   bool   `json:"leading"`
+	// RecordedAt is the time of the last entry in its log that has one.
+	RecordedAt time.Time `json:"recorded_at,omitzero"`
 	// Mending is set while the member has yet to replace data that it found damaged. Damage is what it tells operators.
 	Mending bool   `json:"mending"`
 	Damage  string `json:"damage,omitempty"`
@@ -208,6 +210,7 @@ func (l *Ledger) answer(ctx context.Context, asked kind) position {
 	j := l.joined.Load()
 	committed := asked == kindCommit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
 	p := l.store.position()
+	p.RecordedAt = l.store.recordedAt()
 	p.Damage = l.store.damage()
 	p.WriteTook = l.store.timer.writeTook()
 	if j != nil {
