@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARepeatThatFindsNoLeaderDeniesNothing(t *testing.T) {
@@ -28,5 +31,18 @@ func TestARepeatThatFindsNoLeaderDeniesNothing(t *testing.T) {
 			_, _, code := verb(t, "curtail 1MW --for 1h")
 			assert.Equal(t, 1, code, "a new id repeats nothing")
 		}
+	})
+}
+
+func TestARepeatWhoseKeyIsRefusedDeniesNothing(t *testing.T) {
+	withControllers(t, func(t *testing.T, _ *apitest.Cluster) {
+		const line = "curtail 1MW --for 1h --id a --no-wait"
+		_, problem, code := verb(t, line)
+		require.Zero(t, code, problem)
+		revoked := filepath.Join(t.TempDir(), "token")
+		require.NoError(t, os.WriteFile(revoked, []byte("revoked"), 0o600))
+		_, _, code = verb(t, line+" --token-file "+revoked)
+		require.NotZero(t, code)
+		knownbug.Expect(t, "X604", func(t knownbug.T) { assert.NotEqual(t, 1, code, "the cut is in force") })
 	})
 }
