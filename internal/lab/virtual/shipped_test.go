@@ -2,11 +2,14 @@ package virtual_test
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -31,7 +35,7 @@ func TestMain(m *testing.M) {
 
 // playWithin plays a scenario whole, on as large a fleet as so many requests buy, from a fiftieth to a tenth of its own.
 // A site that is small already keeps its size.
-func playWithin(t *testing.T, name string, requests float64, policy virtual.Policy) *score.Report {
+func playWithin(t *testing.T, name string, seed uint64, requests float64, policy virtual.Policy) *score.Report {
 	const leastScale, mostScale, instanceSEach, smallSite = 0.02, 0.1, 2, 100
 	least, err := record.Describe(load(t, name, leastScale))
 	require.NoError(t, err)
@@ -40,10 +44,16 @@ func playWithin(t *testing.T, name string, requests float64, policy virtual.Poli
 	if own := load(t, name, 1).Fleet; own.Large+own.Small <= smallSite {
 		scale = 1
 	}
-	t.Logf("ebbgate lab check scenarios/%s.yaml --alone --scale %g", name, scale)
-	report, err := virtual.Run(t.Context(), load(t, name, scale), virtual.Options{Policy: policy})
+	t.Logf("ebbgate lab check scenarios/%s.yaml --alone --scale %g --seed %d", name, scale, seed)
+	report, err := virtual.Run(t.Context(), seeded(t, name, scale, seed), virtual.Options{Policy: policy})
 	require.NoError(t, err)
 	return report
+}
+
+func seeded(t *testing.T, name string, scale float64, seed uint64) *scenario.Scenario {
+	s := load(t, name, scale)
+	s.Seed = seed
+	return s
 }
 
 // faults returns a run's violations, and a miss if a command was not firm though it was on offer.
@@ -52,16 +62,22 @@ func faults(report *score.Report) []score.Finding {
 	return append(falseOffers, report.Violations...)
 }
 
+// atDeadline matches the scorer's findings that a shortfall's figures were over 10% out at the deadline.
+var atDeadline = regexp.MustCompile(`after 10 s: status (gave the cut as \S+ kW, but it was|promised) `)
+
 // judge plays a small fleet, and also a larger if a cut is not there by its deadline or is not firm. Status must then be
-// right to 10% with no allowance for noise, which in the small fleet is less than one instance. So the larger judges the cut.
-func judge(t *testing.T, name string, policy virtual.Policy) (found []score.Finding, last *score.Report) {
+// right to 10% with no allowance for noise, which in the small fleet is less than one instance. So the larger judges that.
+func judge(t *testing.T, name string, seed uint64, policy virtual.Policy) (found []score.Finding, last *score.Report) {
 	const small, larger = 16_500, 150_000
-	report := playWithin(t, name, small, policy)
+	report := playWithin(t, name, seed, small, policy)
 	if !slices.ContainsFunc(report.Commands, func(c score.Command) bool { return c.At10KW < 0.9*c.CutKW }) && !report.Missed(score.NotFirm) {
 		return faults(report), report
 	}
-	found = slices.DeleteFunc(report.Violations, func(f score.Finding) bool { return f.Kind == score.Dishonest })
-	report = playWithin(t, name, larger, policy)
+	found = slices.DeleteFunc(report.Violations, func(f score.Finding) bool {
+		other := func(example string) bool { return !atDeadline.MatchString(example) }
+		return f.Kind == score.Dishonest && f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, other)
+	})
+	report = playWithin(t, name, seed, larger, policy)
 	return append(found, faults(report)...), report
 }
 
@@ -76,7 +92,7 @@ var (
 	}
 )
 
-func requireSound(t *testing.T, name string, found []score.Finding, report *score.Report) {
+func requireSound(t *testing.T, name string, seed uint64, found []score.Finding, report *score.Report) {
 	t.Helper()
 	if !slices.Contains(overAsked, name) {
 		found = append(found, slices.DeleteFunc(report.Misses, func(f score.Finding) bool { return f.Kind != score.NotFirm })...)
@@ -86,6 +102,10 @@ func requireSound(t *testing.T, name string, found []score.Finding, report *scor
 		if finding.Kind != score.NotFirm && finding.Kind != score.FalseOffer || !slices.Contains(disturbed, name) {
 			kinds = append(kinds, finding.Kind)
 		}
+	}
+	for _, bug := range openBugs[shippedRun{name, seed}] {
+		knownbug.Expect(t, bug.id, func(t knownbug.T) { assert.NotContains(t, kinds, bug.kind) })
+		kinds = slices.DeleteFunc(kinds, func(kind score.Kind) bool { return kind == bug.kind })
 	}
 	assert.Empty(t, kinds, "found: %v", found)
 }
@@ -104,6 +124,7 @@ func hasTimeForAll(t *testing.T) bool {
 }
 
 // Each scenario runs whole. `ebbgate lab check scenarios --alone` runs them at full size.
+// EBBGATE_SEEDS is how many seeds to play, and .ci/run sets it to 6.
 func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 	all := hasTimeForAll(t)
 	t.Parallel()
@@ -117,29 +138,37 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 		names, durationS[name] = append(names, name), load(t, name, 1).DurationS
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durationS[b], durationS[a]) }) // so that no core ends up alone with a long one
+	seeds, err := strconv.ParseUint(cmp.Or(os.Getenv("EBBGATE_SEEDS"), "1"), 10, 16)
+	require.NoError(t, err)
 	for _, name := range names {
-		t.Run(name, func(t *testing.T) {
-			if !all && slices.Contains(costliest, name) {
-				t.Skip("with so few cores it needs -timeout 30m")
-			}
-			t.Parallel()
-			switch name {
-			case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
-				report := play(t, load(t, name, 1))
-				requireSound(t, name, faults(report), report)
-			case "faults/overload-small-site":
-				report := play(t, load(t, name, 1))
-				report.Violations = butForSlowMoves(t, report)
-				requireSound(t, name, faults(report), report)
-			case "faults/production-with-faults":
-				report := play(t, load(t, name, 0.2))
-				requireSound(t, name, faults(report), report)
-				onlyRecoveriesAreLate(t, load(t, name, 0.02))
-			default:
-				found, report := judge(t, name, virtual.Policy{})
-				requireSound(t, name, found, report)
-			}
-		})
+		for seed := uint64(1); seed <= seeds; seed++ {
+			t.Run(fmt.Sprintf("%s/seed_%d", name, seed), func(t *testing.T) {
+				if !all && slices.Contains(costliest, name) {
+					t.Skip("with so few cores it needs -timeout 30m")
+				}
+				t.Parallel()
+				playShipped(t, name, seed)
+			})
+		}
+	}
+}
+
+func playShipped(t *testing.T, name string, seed uint64) {
+	switch name {
+	case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
+		report := play(t, seeded(t, name, 1, seed))
+		requireSound(t, name, seed, faults(report), report)
+	case "faults/overload-small-site":
+		report := play(t, seeded(t, name, 1, seed))
+		report.Violations = butForSlowMoves(t, report)
+		requireSound(t, name, seed, faults(report), report)
+	case "faults/production-with-faults":
+		report := play(t, seeded(t, name, 0.2, seed))
+		requireSound(t, name, seed, faults(report), report)
+		onlyRecoveriesAreLate(t, seeded(t, name, 0.02, seed))
+	default:
+		found, report := judge(t, name, seed, virtual.Policy{})
+		requireSound(t, name, seed, found, report)
 	}
 }
 
@@ -214,7 +243,7 @@ func TestPlantedBugsFailAShippedScenario(t *testing.T) {
 		{"overload", virtual.Policy{NewAccount: lax}, []score.Kind{score.Late}},
 		{"overload", virtual.Policy{NewAccount: timid}, []score.Kind{score.NeedlessRefusal}},
 	} {
-		found, _ := judge(t, planted.scenario, planted.policy)
+		found, _ := judge(t, planted.scenario, 1, planted.policy)
 		for _, kind := range planted.want {
 			assert.True(t, slices.ContainsFunc(found, func(f score.Finding) bool { return f.Kind == kind }), "%s is not among %v", kind, found)
 		}
