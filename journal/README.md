@@ -3,6 +3,12 @@
 Each file records one design decision: the problem, the options with their numbers, and what went wrong. Figures are from simulated accelerators and
 from the build of their time. The [docs](../README.md#documentation) describe the product as it is now.
 
+## Bugs
+
+- [bugs/](bugs): one file for each bug since 0.4.0: how it showed, its cause, the fix, its test and its cost. Ids that begin with X were found while others were being fixed.
+- [cost-of-the-fixes](cost-of-the-fixes.md): the relay path and the planner, beside 0.4.0.
+- [open-leads](open-leads.md): what has not been shown or tried, and checks that are still too lenient.
+
 ## The job
 
 - [job-and-target](job-and-target.md): why firm kW is the number, and how its target was set.
@@ -42,7 +48,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [relay](relay.md): what a token costs in CPU and memory.
 - [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
 - [waking-up](waking-up.md): why what is left of a token's cost is waking threads.
-- [keys](keys.md): running a request once for each idempotency key.
+- [keys](keys.md): running a request once for each idempotency key, up to 0.4.0.
+- [sealing-answers](sealing-answers.md): one answer for a key, whatever fails.
 - [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.
 - [proof-on-the-serving-path](proof-on-the-serving-path.md): finding out that an engine continues answers and applies adapters.
 - [unforeseen-work](unforeseen-work.md): a slow engine, or only a longer prompt than it looked.
@@ -62,6 +69,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 - [raft-for-commands](raft-for-commands.md): what goes through Raft, and what does not.
 - [what-a-command-means](what-a-command-means.md): postponing, releasing and notice.
+- [several-commands](several-commands.md): keeping every command in force, and ceilings that do not bind.
+- [tickets](tickets.md): why a late copy of a change does nothing.
 - [slow-disk](slow-disk.md): a leader whose disk hangs.
 - [rejoin-guard](rejoin-guard.md): why a controller does not trust its own disk.
 - [checksums](checksums.md): finding and mending damage in the ledger.
@@ -79,6 +88,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [config-in-mid-write](config-in-mid-write.md): telling a stalled write from an edit.
 - [on-call-page](on-call-page.md): the dashboard.
 - [grid-events](grid-events.md): following OpenADR events.
+- [grid-identity](grid-identity.md): what makes a grid call the same call.
 - [bidding](bidding.md): a day's bids from short drills.
 - [observe-only](observe-only.md): a trial from engines' counters.
 - [evidence](evidence.md): where settlement evidence lives.

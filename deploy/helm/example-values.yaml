@@ -1,5 +1,5 @@
 # helm install ebbgate deploy/helm/ebbgate --values deploy/helm/example-values.yaml
-image: registry.example/ebbgate:0.4.0
+image: registry.example/ebbgate:0.5.0
 controller: {replicas: 3}
 router: {requestLog: true}
 machines:

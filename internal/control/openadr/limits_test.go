@@ -18,7 +18,7 @@ func TestTheSameCallOfNowWrittenAgainRunsAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		l.publish("e", asks(startNow, "PT10S", simpleLevel, 1))
 		open := l.open()
-		knownbug.Expect(t, "D6", func(t knownbug.T) { assert.Len(t, open, 1) })
+		knownbug.Expect(t, "G2", func(t knownbug.T) { assert.Len(t, open, 1) })
 	})
 }
 

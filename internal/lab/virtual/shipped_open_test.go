@@ -1,6 +1,16 @@
 package virtual_test
 
-import "github.com/ebbgate/ebbgate/internal/lab/score"
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+const halvedFleet = "faults/production-with-faults at 0.02"
 
 // shippedRun is one seed of a shipped scenario.
 type shippedRun struct {
@@ -16,4 +26,17 @@ type openBug struct {
 
 // openBugs are the runs that still fail. Every other finding of theirs is judged as usual.
 // A change that shifts the seeds moves them: trace each new one before it goes in here.
-var openBugs = map[shippedRun][]openBug{}
+var openBugs = map[shippedRun][]openBug{
+	{"predictions/new-keys", 3}: {{"C6", score.FalseOffer}, {"C6", score.NotFirm}}, // 90 kW of an offer of 93 take 11.7 s
+	{halvedFleet, 4}:            {{"C5", score.Dishonest}},                         // 21.7 kW are promised, and 19.2 come
+}
+
+// butForOpenBugs returns the kinds of finding that a run is not expected to have.
+func butForOpenBugs(t *testing.T, played shippedRun, kinds []score.Kind) []score.Kind {
+	t.Helper()
+	for _, bug := range openBugs[played] {
+		knownbug.Expect(t, bug.id, func(t knownbug.T) { assert.NotContains(t, kinds, bug.kind) })
+		kinds = slices.DeleteFunc(kinds, func(kind score.Kind) bool { return kind == bug.kind })
+	}
+	return kinds
+}

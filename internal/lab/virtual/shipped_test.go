@@ -21,7 +21,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -103,11 +102,7 @@ func requireSound(t *testing.T, name string, seed uint64, found []score.Finding,
 			kinds = append(kinds, finding.Kind)
 		}
 	}
-	for _, bug := range openBugs[shippedRun{name, seed}] {
-		knownbug.Expect(t, bug.id, func(t knownbug.T) { assert.NotContains(t, kinds, bug.kind) })
-		kinds = slices.DeleteFunc(kinds, func(kind score.Kind) bool { return kind == bug.kind })
-	}
-	assert.Empty(t, kinds, "found: %v", found)
+	assert.Empty(t, butForOpenBugs(t, shippedRun{name, seed}, kinds), "found: %v", found)
 }
 
 // costliest are the scenarios that take half of this package's CPU.
@@ -199,9 +194,13 @@ func onlyRecoveriesAreLate(t *testing.T, s *scenario.Scenario) {
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: slow})
 	require.NoError(t, err)
 	assert.Equal(t, slow.count, report.Requests.Late)
-	assert.Empty(t, slices.DeleteFunc(report.Violations, func(f score.Finding) bool {
-		return f.Kind == score.Late || f.Kind == score.UnavoidableGap || f.Kind == score.NeedlessRefusal
-	}))
+	var kinds []score.Kind
+	for _, f := range report.Violations {
+		if f.Kind != score.Late && f.Kind != score.UnavoidableGap && f.Kind != score.NeedlessRefusal {
+			kinds = append(kinds, f.Kind)
+		}
+	}
+	assert.Empty(t, butForOpenBugs(t, shippedRun{halvedFleet, s.Seed}, kinds), "found: %v", report.Violations)
 }
 
 // boaster promises a fifth more than it will deliver, and offers ten times as much.

@@ -1,0 +1,43 @@
+# Open leads
+
+[Known issues](../docs/known-issues.md) has the bugs that have been shown. These have not, or were seen once and not traced. `FAULTS(N)` is `ebbgate lab faults conditions/random-faults --scale 0.04 --seeds 1 --seed N`.
+
+## Checks that are still too lenient
+
+- The drills on real processes in `e2e/drill_test.go` accept any number of late answers, needless refusals, and wrong or silent statuses. They should excuse one only for a stall that was measured then.
+- The tests' client in `e2e/harness_test.go` repeats a `busy` refusal for 60 s, and counts nothing.
+- The audit's rules for status never run in CI, whose plan has no late command. With `-timing`, the audit flags a keyed answer that waits for its registrars.
+- The test of every scenario plays a larger fleet when a small one misses its deadline, and drops the small one's error of over 10% at that deadline. It never asserts `too_deep` or `not_steady`.
+- `TestAKeyHasOneAnswer` lets some client get an explicit error in 10% of schedules, where 0.4.0's let none, and its hand-overs take no time. The router's tests wait for the first survey, which could hide a refusal.
+- No test bounds how long a silent engine with no gauge stays shut, or covers a new request with a long prompt whose gate goes silent before its first token.
+- The linearizability of operators' calls was checked on real processes with only operators' links delayed, by a checker that was not tried on a planted fault.
+- After most fixes the case that showed the bug was run again, but not its control.
+
+## Seen once, or not traced
+
+- `FAULTS(1040679)` has no status for 2.7 s, and `FAULTS(820415)` two late answers. `FAULTS` 1040017, 1040062, 1040390, 1040461 and 1040699 have a status that is 0.4 to 3.5 kW high. Most statuses that are too low are untraced.
+- With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
+- `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
+- With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
+- The overload of long prompts was run again on 100 instances, but not on 1,000.
+- Shortening a "now" event that has completed runs its cut again, as in 0.4.0. After an outage of the controllers, status says for a second that a dead gate still reports.
+- An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
+- llama.cpp without `--parallel` failed answers when its shared KV memory filled. It ignores an embedding's `dimensions`. The Vercel SDK sends a request that ends in `answer_failed` three times.
+- These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
+
+## From reading alone
+
+- A gate's `/readyz` and a router's do not say whether routers can reach gates. A follower's disk that hangs with no error still leaks a connection a second.
+- A slack ceiling can lend an ended cut's baseline for 30 s. The dashboard words a slack ceiling as a cut in force.
+- A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
+- An unstreamed request whose one connection is dropped, while probes pass, is left to TCP's keepalive.
+- An answer that nobody read to its end is sealed by its first repeat, so its key can get `answer_failed` after the text expires. `recover` does not check that the other controllers are stopped.
+- On llama.cpp a stop sequence is still run past in markup that the gate does not know. Real memory at a gate's ceiling for moved answers was not measured.
+- The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
+- Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
+- The Helm chart gives no way to run `recover`, and `helm upgrade` cannot follow the changelog's order. A bad `public_tls` file is only logged.
+- The simulator starts an adapter's continued completion again from its first token.
+
+## Not yet tried from outside
+
+Prometheus and Modbus meters, and faulty sensors; the dashboard, evidence, slow disks and certificates since their fixes; `resume` on TLS, HTTP/2 and slow uplinks; HAProxy with TLS, or newer than 2.6; real vLLM and SGLang.
