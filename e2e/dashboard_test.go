@@ -70,9 +70,15 @@ func (b tab) sees(selector, pattern string) {
 	}, patience, poll, selector)
 }
 
+// click waits until a pointer could reach a button, and presses it by its key. The page is live, so a
+// notice or a forecast can move the button between the measuring of its place and a click there.
 func (b tab) click(selector string) {
 	b.t.Helper()
-	require.NoError(b.t, b.find(selector).Click(proto.InputMouseButtonLeft, 1), selector)
+	button := b.find(selector)
+	_, err := button.WaitInteractable()
+	require.NoError(b.t, err, selector)
+	require.NoError(b.t, button.WaitEnabled(), selector)
+	require.NoError(b.t, button.Type(input.Enter), selector)
 }
 
 func (b tab) enter(selector, text string) {
