@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -74,9 +76,10 @@ func TestARequestThatBringsDownASmallPoolIsNotToBeRepeated(t *testing.T) {
 }
 
 func TestAnEnginesWordsStayOutOfTheRoutersLog(t *testing.T) {
-	s := newSite(t, layout{machines: 2, clockScale: 1})
-	var log bytes.Buffer
-	s.routers[0].Log = slog.New(slog.NewTextHandler(&log, nil))
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	s := newSite(t, layout{machines: 2, clockScale: 1, log: slog.New(slog.NewTextHandler(file, nil))})
 	s.setScript(func(r run, k int) step {
 		if k == r.from+1 {
 			return errorEvent
@@ -87,6 +90,8 @@ func TestAnEnginesWordsStayOutOfTheRoutersLog(t *testing.T) {
 	require.NotNil(t, r.failure)
 	assert.Equal(t, "the engine died", r.failure.Message)
 	<-s.routers[0].rows
-	assert.Contains(t, log.String(), chat.CodeFailed)
-	assert.NotContains(t, log.String(), "the engine died")
+	log, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	assert.Contains(t, string(log), chat.CodeFailed)
+	assert.NotContains(t, string(log), "the engine died")
 }

@@ -56,6 +56,8 @@ type layout struct {
 	prepare func(*machine)
 	// adjust may change the second API key.
 	adjust func(*auth.Key)
+	// log, if set, takes the routers' logs.
+	log *slog.Logger
 }
 
 // site is real routers and gates on real sockets, with scripted engines and no controller.
@@ -71,6 +73,7 @@ type site struct {
 	routers  []*front
 
 	memoryBytes int
+	log         *slog.Logger
 
 	script atomic.Value
 	// runs counts the answers that engines began, and errors the requests that they gave a status.
@@ -109,6 +112,7 @@ type front struct {
 func newSite(t *testing.T, l layout) *site {
 	t.Parallel()
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0), memoryBytes: l.memoryBytes}
+	s.log = l.log
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l.maxRunning)
 	for i := range s.secrets {
@@ -227,7 +231,8 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
 	f.Router = router.New(router.Options{
 		Identity: s.pki.Identity(pki.Router, name), Dialer: n.Dialer, Classes: fleet.DefaultClasses(), Keys: keys, MemoryBytes: s.memoryBytes,
-		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor, Log: n.Log, Metrics: n.Metrics,
+		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor,
+		Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics,
 	})
 	f.Follow(f.feed)
 	f.Register(n.Mux)
