@@ -103,8 +103,27 @@ func (f Fault) killsKeeper(starts []Start) bool {
 	if f.Role != Gate || f.Kind != kill || len(starts) == 0 {
 		return false
 	}
-	last := slices.MaxFunc(starts, func(a, b Start) int { return cmp.Compare(a.AtS, b.AtS) })
+	last := lastStart(starts)
 	return last.Machine == f.Index && last.AtS <= f.FromS
+}
+
+// killsHeir reports whether a gate was killed after the last run's gate had begun to stop, and so to pass its finished answers on.
+// A key's heir follows from a hash that the docs do not give, so it may be any gate.
+func (c *checker) killsHeir(starts []Start, untilS float64) bool {
+	if len(starts) == 0 {
+		return false
+	}
+	last := lastStart(starts)
+	return slices.ContainsFunc(c.faultsIn(Span{last.AtS, untilS}, Gate), func(stop Fault) bool {
+		kills := func(f Fault) bool {
+			return f.Role == Gate && f.Kind == kill && stop.FromS <= f.FromS && f.FromS < untilS
+		}
+		return stop.Kind == restart && stop.Index == last.Machine && slices.ContainsFunc(c.Faults, kills)
+	})
+}
+
+func lastStart(starts []Start) Start {
+	return slices.MaxFunc(starts, func(a, b Start) int { return cmp.Compare(a.AtS, b.AtS) })
 }
 
 func isOutage(fault Fault) bool { return fault.Kind == outage }
@@ -148,8 +167,8 @@ func (c *checker) checkOutcome(name string, request *Request, answer *Answer, fa
 	brokeInHeldOutput := request.CallTokens > 0 && request.Client != Official && len(answer.Tries) > 1 && answer.Arguments != "" &&
 		strings.HasPrefix(answer.Error, "answer_failed")
 	// A finished answer is in one gate's memory. If that is killed, an error is the only way not to give another.
-	keeperKilled := slices.ContainsFunc(faults, func(f Fault) bool { return f.killsKeeper(starts) && f.FromS < answer.ToS }) &&
-		strings.Contains(answer.Error, textLost)
+	keeperKilled := slices.ContainsFunc(faults, func(f Fault) bool { return f.killsKeeper(starts) && f.FromS < answer.ToS })
+	lostText := strings.Contains(answer.Error, textLost)
 	switch {
 	case answer.Outcome == Lost:
 		c.breach("lost", "%s: %s", name, answer.Error)
@@ -159,8 +178,10 @@ func (c *checker) checkOutcome(name string, request *Request, answer *Answer, fa
 		c.Counts["ended by a dead pool"]++
 	case answer.Outcome == Failed && machineFailed && brokeInHeldOutput:
 		c.Counts["held output, cut by a double fault"]++
-	case answer.Outcome == Failed && keeperKilled:
+	case answer.Outcome == Failed && lostText && keeperKilled:
 		c.Counts["repeat of an answer that died with its gate"]++
+	case answer.Outcome == Failed && lostText && c.killsHeir(starts, answer.ToS):
+		c.Counts["repeat of an answer that may have died with its heir"]++
 	case answer.Outcome == Failed:
 		c.breach("failed", "%s: %s", name, answer.Error)
 	case answer.Outcome == Refused && answer.Reasoning+answer.Text != "":
