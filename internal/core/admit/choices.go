@@ -29,3 +29,12 @@ func (a *Account) readsCopies(nowS float64, t *Ticket) bool {
 	readingS := a.observer.slowdown*copiesS + copiesS/a.fullStepS()*a.observer.slowedStepS()
 	return t.tokens == 0 || nowS < t.firstS+readingS
 }
+
+// ChoicesBegun records that each of a request's choices has had a token. If that came too soon for the copies
+// to have been read, the engine's cache works. Requests that share no prefix with each other can show it in no other way.
+func (a *Account) ChoicesBegun(nowS float64, t *Ticket) {
+	if t.copiesS > 0 && t.reuse != nil {
+		eachS := a.profile.PrefillS(float64(min(int32(t.started.PromptTokens), t.promptTokens)))
+		a.prefixes.noteWait(nowS-t.proposedS, float64(t.copies)*eachS)
+	}
+}

@@ -57,3 +57,18 @@ func TestChoicesThatEndSoonerThanTheirCopiesWereExpectedToBeReadAreReported(t *t
 	r.Finish(r.nowS, r.running[0])
 	assert.Len(t, r.Report(r.nowS).Finished, 1)
 }
+
+func TestChoicesThatAllBeginSoonShowThatTheCacheWorks(t *testing.T) {
+	// The engine reads a copy in 0.65 s.
+	for begunS, want := range map[float64]fleet.Refusal{0.7: fleet.Admitted, 8 * 0.65: fleet.RefusedPrefill} {
+		r := newRig(plan.Open, 500)
+		ticket, _ := r.proposal(eightChoices)
+		require.True(t, r.Commit(r.nowS, ticket))
+		r.nowS += begunS
+		r.Tokens(r.nowS, ticket, 8)
+		r.ChoicesBegun(r.nowS, ticket)
+		r.Finish(r.nowS, ticket)
+		r.start(shortPrompt, 20)
+		assert.Equal(t, want, r.refusal(eightChoices), "all had begun after %v s", begunS)
+	}
+}

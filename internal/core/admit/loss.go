@@ -17,7 +17,7 @@ const (
 	noticeS = 1.6
 	// readS is what that leaves of the recovery gap.
 	readS = fleet.RecoveryGapS - noticeS - deliveryS
-	// No places or memory are kept if that would hold the instance under worthShare of them.
+	// Keeping places and memory never holds an instance under worthShare of them.
 	worthShare = 0.6
 	// No time for reading is kept if that would leave the instance using under worthUse of a token's spare time.
 	worthUse = 1.0 / 3
@@ -38,7 +38,7 @@ func (a *Account) leastWaitS(t *Ticket) float64 {
 // growthInLoss is how many times its load the instance would carry after inheriting its share, in whole answers.
 func growthInLoss(candidate *Ticket, answers int) float64 {
 	share := float64(candidate.inheritShare)
-	if candidate.recovery || 1/(1+share) < worthShare {
+	if candidate.recovery || share >= 1 { // one machine is half of the pool, or more
 		return 1
 	}
 	const rounding = 1e-3 // a third of three is one

@@ -75,3 +75,15 @@ func TestAPoolOfTwoMachinesKeepsNoRoomForALoss(t *testing.T) {
 	}
 	assert.Equal(t, held(0), held(1))
 }
+
+func TestAnUnevenPoolOfThreeMachinesKeepsAsMuchRoomAsItMay(t *testing.T) {
+	const places = 256
+	held := func(share float32) int {
+		r := newRig(plan.Open, 0)
+		r.fill(admit.Proposal{PromptTokens: 10, MaxTokens: 100, LastResort: true, InheritShare: share}, 50)
+		return r.Len()
+	}
+	for _, share := range []float32{2.0 / 3, 4.0 / 5} { // machines of 2, 2 and 1 engines, and of 4, 4 and 1
+		assert.InDelta(t, 0.6*places, held(share), 1, "share %v", share)
+	}
+}

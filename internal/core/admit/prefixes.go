@@ -162,9 +162,13 @@ func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
 	if t.reuse == nil {
 		return
 	}
-	missS := a.profile.PrefillS(float64(t.reuse.match.WarmTokens))
-	if missS > tellingS && nowS-t.proposedS < missS/2 {
-		a.prefixes.hitsSeen = true
+	a.prefixes.noteWait(nowS-t.proposedS, a.profile.PrefillS(float64(t.reuse.match.WarmTokens)))
+}
+
+// noteWait takes a wait that would have been at least missS without the cache.
+func (p *prefixes) noteWait(waitS, missS float64) {
+	if missS > tellingS && waitS < missS/2 {
+		p.hitsSeen = true
 	}
 }
 

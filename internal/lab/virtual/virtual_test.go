@@ -163,6 +163,7 @@ func TestAnOverloadedSmallSiteTakesOverAMachineInTime(t *testing.T) {
 // It shows on about one seed in twenty, and any change of timing may move it to another.
 func butForSlowMoves(t *testing.T, report *score.Report) []score.Finding {
 	t.Helper()
+	assert.LessOrEqual(t, report.Requests.OnFailedMaxGapS, 3.5, "the known bug's gaps are shorter")
 	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.LessOrEqual(t, report.Requests.OnFailedMaxGapS, fleet.RecoveryGapS) })
 	healthy := func(example string) bool { return !strings.Contains(example, "on a failing component") }
 	return slices.DeleteFunc(slices.Clone(report.Violations), func(f score.Finding) bool {

@@ -60,6 +60,11 @@ func (a *Answer) CachedTokens() (tokens int, known bool) {
 	return tokenCount(cached), given(cached)
 }
 
+// ChoicesBegun reports whether one call is making all of several choices, and each has had a token.
+func (a *Answer) ChoicesBegun() bool {
+	return len(a.byChoice) > 1 && len(a.byChoice) == a.request.Choices && !slices.Contains(a.byChoice, 0)
+}
+
 func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.firstHere }
 
 // count takes a chunk's tokens into the tally and returns how many they are.

@@ -79,3 +79,11 @@ func TestAPromptThatIsStillBeingReadIsCountedWhole(t *testing.T) {
 	c.take(answer.End())
 	c.requireText("a", 385, 1)
 }
+
+func TestChoicesHaveBegunOnceEachHasAToken(t *testing.T) {
+	answer, c := start(t, parse(t, body(streamed+`,"n":2`)), chat.Progress{}), &client{t: t}
+	c.feed(answer, role, delta(1, `"role":"assistant","content":""`, ""), text("a"), text("b"))
+	assert.False(t, answer.ChoicesBegun())
+	c.feed(answer, delta(1, `"content":"c"`, ""))
+	assert.True(t, answer.ChoicesBegun())
+}

@@ -41,6 +41,8 @@ type run struct {
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
+	// choicesBegun is set once the account knows that each of several choices has had a token.
+	choicesBegun bool
 	// keptBytes is about what the run holds in memory, and outputBytes the part of that which a replay may copy.
 	keptBytes, outputBytes int
 	// body is its part of the gate's memory.
@@ -208,6 +210,10 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 	}
 	if r.unheard {
 		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens)
+	}
+	if !r.choicesBegun && r.answer.ChoicesBegun() {
+		r.choicesBegun = true
+		in.account.ChoicesBegun(nowS, r.state.Ticket)
 	}
 	if r.heardTokens == 0 && r.tokens > 0 {
 		r.state.SetMovable(r.answer.Continuable())
