@@ -58,25 +58,34 @@ type directive struct {
 // directivesOf reads what an event asks from now on.
 func directivesOf(e event, t timetable, grid config.Grid, now, horizon time.Time) (directives []directive, err error) {
 	for _, s := range t.upcoming(now, horizon) {
-		for _, p := range s.payloads {
-			for i, value := range p.Values {
-				d := directive{
-					eventID: e.ID, eventName: e.Name, payloadType: standardName(p.Type), changed: e.changed(), called: t.immediate, priority: e.rank(),
-				}
-				moves, err := d.read(value, e, grid)
-				if err != nil {
-					return nil, fmt.Errorf("%.40s in interval %d: %w", p.Type, s.id, err)
-				}
-				d.span = s.part(i, len(p.Values))
-				d.to = earlier(d.to, t.end)
-				d.whole = d.span
-				if d.from.Equal(t.immediate) {
-					d.from = earlier(d.from, now) // The VTN's clock may be ahead.
-				}
-				if moves && !d.empty() && d.to.After(now) {
-					d.what = whatOf(d.payloadType, d.kw, d.isCeiling)
-					directives = append(directives, d)
-				}
+		more, err := s.directives(e, t, grid, now)
+		if err != nil {
+			return nil, err
+		}
+		directives = append(directives, more...)
+	}
+	return directives, nil
+}
+
+func (s slot) directives(e event, t timetable, grid config.Grid, now time.Time) (directives []directive, err error) {
+	for _, p := range s.payloads {
+		for i, value := range p.Values {
+			d := directive{
+				eventID: e.ID, eventName: e.Name, payloadType: standardName(p.Type), changed: e.changed(), called: t.immediate, priority: e.rank(),
+			}
+			moves, err := d.read(value, e, grid)
+			if err != nil {
+				return nil, fmt.Errorf("%.40s in interval %d: %w", p.Type, s.id, err)
+			}
+			d.span = s.part(i, len(p.Values))
+			d.to = earlier(d.to, t.end)
+			d.whole = d.span
+			if d.from.Equal(t.immediate) {
+				d.from = earlier(d.from, now) // The VTN's clock may be ahead.
+			}
+			if moves && !d.empty() && d.to.After(now) {
+				d.what = whatOf(d.payloadType, d.kw, d.isCeiling)
+				directives = append(directives, d)
 			}
 		}
 	}

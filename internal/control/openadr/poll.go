@@ -104,7 +104,7 @@ func (p *poller) gather(ctx context.Context, noted memos) (map[string]event, err
 	for id, e := range events {
 		anew := e
 		anew.called = time.Time{}
-		e.called, e.unjudged = noted.calledAt(e, polled[id], recorded[id], p.cfg.Grid)
+		e.called, e.unjudged = noted.calledAt(e, polled[id], recorded[id], p.cfg.Grid, now)
 		events[id] = e
 		if mayBeNewCall := e.unjudged != nil && isLive(anew); !isLive(e) && !mayBeNewCall {
 			delete(events, id)

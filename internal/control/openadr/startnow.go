@@ -3,6 +3,7 @@ package openadr
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (m memos) setVersion(eventID string, v version) {
 // calledAt is what "now" stands for in an event, or zero if it does not say that. An edit keeps that time,
 // unless it is what made the event say "now", or it is a new call. polled is the event at the last poll, if there was one.
 // A version that cannot be used is not judged, and the error says why.
-func (m memos) calledAt(e, polled event, records []record, grid config.Grid) (time.Time, error) {
+func (m memos) calledAt(e, polled event, records []record, grid config.Grid, now time.Time) (time.Time, error) {
 	was, remembered := m.version(e.ID)
 	edited := e.changed()
 	if !e.saysNow() {
@@ -54,10 +55,10 @@ func (m memos) calledAt(e, polled event, records []record, grid config.Grid) (ti
 	records = slices.DeleteFunc(slices.Clone(records), record.isWithdrawal)
 	gaveStart := polled.ID != "" && polled.unreadable == nil && !polled.saysNow()
 	if !remembered && !gaveStart {
-		was = presumed(e, records, grid)
+		was = presumed(e, records, grid, now)
 	}
 	called := cmp.Or(was.Called, edited)
-	r, err := runOf(e, called, grid)
+	r, err := runOf(e, called, grid, now)
 	if err != nil && judged {
 		return called, nil
 	} else if err != nil {
@@ -65,7 +66,7 @@ func (m memos) calledAt(e, polled event, records []record, grid config.Grid) (ti
 	}
 	records = slices.DeleteFunc(records, func(c record) bool { return c.interval.calledMS != called.UnixMilli() })
 	if !judged && r.isNewCall(was, records) {
-		if r, err = runOf(e, edited, grid); err != nil {
+		if r, err = runOf(e, edited, grid, now); err != nil {
 			return called, err
 		}
 	}
@@ -80,11 +81,11 @@ func (e event) saysNow() bool {
 
 // presumed stands in for an earlier version that the ledger lacks. Commands hold the time of the call in their ids.
 // With none, the event is taken to have been the same since its creation, unless it would have been over by its edit.
-func presumed(e event, records []record, grid config.Grid) version {
+func presumed(e event, records []record, grid config.Grid, now time.Time) version {
 	if len(records) > 0 {
 		return version{Called: lastCalled(records)}
 	}
-	first, _ := runOf(e, cmp.Or(e.Created, e.Modified).Truncate(time.Millisecond), grid) // The caller meets the same error.
+	first, _ := runOf(e, cmp.Or(e.Created, e.Modified).Truncate(time.Millisecond), grid, now) // The caller meets the same error.
 	if !e.changed().Before(first.End) {
 		return version{}
 	}
@@ -105,18 +106,27 @@ type run struct {
 	intervals []directive
 }
 
-func runOf(e event, called time.Time, grid config.Grid) (run, error) {
+func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, error) {
 	e.called = called
 	t, err := timetableOf(e, grid.ClientName)
 	r := run{version: version{Edited: e.changed(), Called: called, End: t.end}}
 	if err != nil {
 		return r, err
 	}
-	asks, err := directivesOf(e, t, grid, called, called.Add(horizon))
-	if err != nil {
-		return r, err
+	var asks []directive
+	var skipped error
+	for _, s := range t.upcoming(called, called.Add(horizon)) {
+		more, err := s.directives(e, t, grid, called)
+		// An unusable interval that is over does not hold up the others.
+		if err != nil && (s.to.After(now) || errors.Is(err, errNoUnitYet)) {
+			return r, err
+		}
+		asks, skipped = append(asks, more...), cmp.Or(skipped, err)
 	}
 	asks = slices.DeleteFunc(asks, directive.asksNothing)
+	if len(asks) == 0 && skipped != nil { // It may be a new call, so it is not known to ask nothing.
+		return r, skipped
+	}
 	slices.SortStableFunc(asks, byStart)
 	r.intervals, r.Idle = asks[:min(len(asks), maxDirectives)], len(asks) == 0
 	for _, d := range r.intervals {
@@ -134,8 +144,10 @@ func (r run) isNewCall(was version, records []record) bool {
 	}
 	hasTimeLeft := r.Edited.Before(r.End)
 	if was.Idle {
-		fillsInLaterInterval := hasTimeLeft && r.End.Equal(was.End) && r.intervals[0].whole.from.After(r.Called)
-		return !fillsInLaterInterval
+		firstAsk := r.intervals[0].whole.from
+		fillsInLaterInterval := hasTimeLeft && r.End.Equal(was.End) && firstAsk.After(r.Called)
+		extendsTimetable := r.Edited.Before(was.End) && r.End.After(was.End) && firstAsk.After(r.Edited)
+		return !fillsInLaterInterval && !extendsTimetable
 	}
 	ranUntil := was.End
 	for _, c := range records {

@@ -95,6 +95,26 @@ func TestANewLeaderDoesNotRunAnEndedCallOfNowAgain(t *testing.T) {
 	})
 }
 
+func TestACutAppendedToAnIdleTimetableOfNowKeepsItsClock(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.publish("e", asks(startNow, "PT1M", simpleLevel, 0, 0))
+		time.Sleep(80 * time.Second)
+		l.publish("e", asks(startNow, "PT1M", simpleLevel, 0, 0, 2))
+		assert.Equal(t, []string{"e 800 scheduled"}, l.ledger())
+		time.Sleep(45 * time.Second)
+		assert.Equal(t, []string{"e 800 active"}, l.ledger())
+	})
+}
+
+func TestACallOfNowRunsOnceItsUnusableIntervalIsOver(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.publish("e", asks(startNow, "PT1M", simpleLevel, 99, 2))
+		assert.Empty(t, l.ledger())
+		time.Sleep(time.Minute + aPoll)
+		assert.Equal(t, []string{"e 800 active"}, l.ledger())
+	})
+}
+
 // nowCall is the model of an event that says "now", in minutes from noon. Its level follows a lead-in of the same length, if it has one.
 type nowCall struct {
 	called, length, level int
@@ -166,7 +186,7 @@ func TestRandomEditsOfANowEventLeaveTheLedgerAsAModelHasIt(t *testing.T) {
 
 			asked, recorded := demands{noted: memosOf(&state)}, historyOf(state.Commands)
 			var err error
-			e.called, err = asked.noted.calledAt(e, event{}, recorded["e"], grid)
+			e.called, err = asked.noted.calledAt(e, event{}, recorded["e"], grid, now)
 			require.NoError(t, err)
 			asked.intervals, err = v.read(e, now)
 			require.NoError(t, err)
