@@ -178,6 +178,9 @@ func (a *Answer) take(data []byte) error {
 	if err := a.join(c); err != nil {
 		return err
 	}
+	if a.overshootsCap(c) {
+		return errPastCap
+	}
 	if a.stoppedAt != "" && c.items[0].finishes {
 		c.dropFinish(&c.items[0])
 	}

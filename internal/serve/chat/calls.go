@@ -116,7 +116,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		a.failure = cause
 	}
 	switch {
-	case a.failure == nil && a.shortOfCap:
+	case a.failure == nil && a.shortOfCap, errors.Is(a.failure, errPastCap):
 		a.overlaps = maxOverlaps
 		a.beginText()
 	case a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:

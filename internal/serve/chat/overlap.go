@@ -17,6 +17,9 @@ import (
 // errNoText ends a continuation that opened with a call, or whose tokens gave nothing.
 var errNoText = errors.New("the engine kept the rest of the answer's text to itself")
 
+// errPastCap ends a call whose spare tokens let a chunk pass the cap. Another call, with no overlap, makes just the tokens that are left.
+var errPastCap = errors.New("the engine's chunk passed the answer's cap")
+
 // maxOverlaps is how often a model that samples may try for the same word.
 const maxOverlaps = 3
 
@@ -180,6 +183,12 @@ func (a *Answer) discountOverlap(bytes, chunkBytes int) {
 // pastOverlapAtCap reports whether the call has used up the cap. Its engine was allowed more, since the overlap's tokens were not known.
 func (a *Answer) pastOverlapAtCap() bool {
 	return a.overlapBytes > 0 && a.expected == "" && a.request.MaxTokens > 0 && a.Tokens() >= a.request.MaxTokens
+}
+
+// overshootsCap reports whether a chunk of text has more tokens than were left. Where they part in its text is not known.
+func (a *Answer) overshootsCap(c *chunk) bool {
+	onlyText := !c.items[0].beyondText && !a.inTail
+	return onlyText && a.spareTokens > 0 && a.pastOverlapAtCap() && a.Tokens() > a.request.MaxTokens && a.at.Tokens < a.request.MaxTokens
 }
 
 // dropEarlyLength takes away the finish of a call that had no spare tokens, and so met its engine's cap before the client's.

@@ -84,3 +84,13 @@ func TestAnAnswerOfOnlyWhitespaceIsWrittenAfresh(t *testing.T) {
 	c.finish(answer, text(`\n`), text("Hello"))
 	c.requireText("\nHello", 5, 2)
 }
+
+func TestAnOverlapKeepsTheCapWhenAChunkHasSeveralTokens(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("See"), text(" documentation"))
+	last, err := c.play(answer, counted(text(" documentation"), 6, 1), counted(text(" a"), 6, 2), counted(text(" b c d e"), 6, 6))
+	require.NoError(t, err)
+	assert.JSONEq(t, `["See documentation a",2]`, last.Get("[messages.1.content,max_tokens]").Raw)
+	c.feed(answer, counted(delta(0, `"content":" b c"`, "length"), 8, 2))
+	c.take(answer.End())
+	c.requireText("See documentation a b c", 5, 5)
+}
