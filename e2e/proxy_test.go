@@ -36,10 +36,10 @@ func needProgram(t *testing.T, name string) string {
 }
 
 func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := local.ReserveAddress()
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 // startServer runs a program until the test ends, and waits for readyURL to answer 200.

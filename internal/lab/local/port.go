@@ -35,6 +35,14 @@ func (p *ports) reserve(use string) (string, error) {
 	return netip.AddrPortFrom(loopback, uint16(port)).String(), nil
 }
 
+// ReserveAddress holds a loopback port for a program outside any cluster, until release is called.
+func ReserveAddress() (address string, release func(), err error) {
+	p := &ports{byUse: map[string]int{}}
+	address, err = p.reserve("a program")
+	p.handOver()
+	return address, p.release, err
+}
+
 // handOver lets the nodes listen, on systems where a held port would stop them.
 func (p *ports) handOver() {
 	if runtime.GOOS != "linux" {
