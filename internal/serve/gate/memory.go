@@ -56,8 +56,8 @@ func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bo
 	switch {
 	case small && proposal.Recovery:
 		fits = m.runs.Used() <= runCopies*m.runs.Limit()
-	case small:
-		fits = m.runs.Used() <= m.runs.Limit()
+	case small: // moved answers may have reserved up to recoveryBytes, of which they use little
+		fits = m.runs.Used() <= m.recoveryBytes
 	case proposal.Recovery:
 		fits = share.TryWithin(bytes, m.recoveryBytes)
 	default:

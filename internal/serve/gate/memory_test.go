@@ -163,6 +163,14 @@ func TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved(t *testing.T) {
 	})
 }
 
+func TestWhatMovedAnswersReserveShutsOutNoSmallRequest(t *testing.T) {
+	m := newMemory(512 << 20)
+	fill(m, attempt.Proposal{BodyBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true}})
+	require.Greater(t, m.runs.Used(), m.runs.Limit())
+	_, fits := m.reserve(&attempt.Proposal{BodyBytes: 100})
+	assert.True(t, fits)
+}
+
 func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {
 	m := newMemory(512 << 20)
 	other := m.runs.Share("other")

@@ -156,7 +156,7 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 // reserveTranslation sets aside room for the logprobs that a translated stream keeps until its end.
 // The estimate may be too high, so it alone never makes the request too large for a key.
 func (c *charge) reserveTranslation(request *chat.Request) bool {
-	return c.translation.Try(min(dialect.ScoreCopies*request.ReplyBytes(), c.rt.memory.requests.Largest()-c.fixedBytes))
+	return c.translation.Try(min(dialect.ScoreCopies*request.ReplyBytes(), max(c.rt.memory.requests.Largest()-c.fixedBytes, 0)))
 }
 
 // keepTranslation charges what a translator holds, once that is more than was set aside.
