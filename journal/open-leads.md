@@ -10,12 +10,15 @@
 - The test of every scenario plays a larger fleet when a small one misses its deadline, and drops the small one's error of over 10% at that deadline. It never asserts `too_deep` or `not_steady`.
 - `TestAKeyHasOneAnswer` lets some client get an explicit error in 10% of schedules, where 0.4.0's let none, and its hand-overs take no time. The router's tests wait for the first survey, which could hide a refusal.
 - No test bounds how long a silent engine with no gauge stays shut, or covers a new request with a long prompt whose gate goes silent before its first token.
+- The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
+- No test shows that an ordinary report raises no warning of a restore, or pins what becomes of a scheduled command under one. The dashboard's tests press buttons by key, and no longer by mouse.
 - The linearizability of operators' calls was checked on real processes with only operators' links delayed, by a checker that was not tried on a planted fault.
 - After most fixes the case that showed the bug was run again, but not its control.
 
 ## Seen once, or not traced
 
 - `FAULTS(1040679)` has no status for 2.7 s, and `FAULTS(820415)` two late answers. `FAULTS` 1040017, 1040062, 1040390, 1040461 and 1040699 have a status that is 0.4 to 3.5 kW high. Most statuses that are too low are untraced.
+- One reader of a shared key got `answer_failed` at token 299 of 300, in a split of 1.6 s. A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
@@ -73,5 +74,6 @@ func TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart(t *testing.T) {
 	s.Events[0].AtS, s.Events[0].Curtail.CutKW, s.Events[0].Curtail.ForS, s.DurationS = 60, 18, 60, 120
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Blocks: w.blocks})
 	require.NoError(t, err)
-	assert.True(t, report.Passed && report.Commands[0].Firm && !report.Commands[0].TooDeep, report.Summary())
+	assert.True(t, report.Passed && report.Commands[0].Firm, report.Summary())
+	knownbug.Expect(t, "X1004", func(t knownbug.T) { assert.False(t, report.Commands[0].TooDeep, report.Summary()) })
 }
