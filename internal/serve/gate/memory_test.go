@@ -171,6 +171,13 @@ func TestWhatMovedAnswersReserveShutsOutNoSmallRequest(t *testing.T) {
 	assert.True(t, fits)
 }
 
+func TestOneKeysMovedAnswersLeaveRoomForAnothersLargeRequest(t *testing.T) {
+	m := newMemory(512 << 20)
+	fill(m, attempt.Proposal{BodyBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true, Tenant: admit.Tenant{ID: 1}}})
+	_, fits := m.reserve(&attempt.Proposal{BodyBytes: 1 << 20, Proposal: admit.Proposal{Tenant: admit.Tenant{ID: 2}}})
+	knownbug.Expect(t, "X1003", func(t knownbug.T) { assert.True(t, fits) })
+}
+
 func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {
 	m := newMemory(512 << 20)
 	other := m.runs.Share("other")
