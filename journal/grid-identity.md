@@ -36,4 +36,4 @@ judges an edit from the memo and the commands, whoever leads. A version whose un
 a command was released, which had been guessed from the time of the last edit.
 
 **What stays unknowable.** A poller cannot see a withdrawal that is undone between two polls. An event that says "now", and is written again
-unchanged after its end with no other version seen in between, is taken as no new call.
+unchanged after its end, could be a new call or a server's housekeeping. It is [taken as a call](bugs/G2-same-call-of-now.md), which is what it says.

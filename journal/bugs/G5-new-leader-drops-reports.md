@@ -5,4 +5,4 @@
 - **Cause:** A new leader began each series at the latest report due.
 - **Fix:** It makes the last 20 that came due since the event was created, strikes those that `GET /reports` lists, and sends the rest.
 - **Test:** `TestANewLeaderSendsTheReportsThatFailedAndNoOthers`.
-- **Cost:** One listing of reports for each event at a change of leader. A server that lists none gets up to 20 again.
+- **Cost:** One listing of reports for each event at a change of leader.

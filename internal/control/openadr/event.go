@@ -28,7 +28,9 @@ type event struct {
 
 	// unreadable is why the rest could not be decoded. One bad event must not hide the others.
 	unreadable error
-	program    program
+	// digest stands for all of the event but the time at which it was written.
+	digest  string
+	program program
 	// called is what a start of "now" stands for: see memos.calledAt. unjudged is why that cannot be told yet.
 	called   time.Time
 	unjudged error
@@ -59,6 +61,10 @@ func readEvent(raw json.RawMessage) (event, error) {
 	if err := json.Unmarshal(raw, &e); err != nil {
 		return event{ID: head.ID, unreadable: err}, nil //nolint:nilerr // It is reported with the event.
 	}
+	var members map[string]any
+	_ = json.Unmarshal(raw, &members) // It has just been read as an object.
+	delete(members, "modificationDateTime")
+	e.digest = digestOf(members)
 	return e, nil
 }
 

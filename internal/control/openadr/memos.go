@@ -13,6 +13,8 @@ const (
 	versionKey = "oadr.version."
 	// pausedKey and a command's id say that the command was released though its interval has been asked for ever since.
 	pausedKey = "oadr.paused."
+	// sentKey and a series' digest hold the digests of its latest reports that the VTN has taken.
+	sentKey = "oadr.sent."
 )
 
 // memos is the ledger's memos as one poll found them, and what the poll changes in them.

@@ -26,13 +26,14 @@ const (
 // owed is a report that the VTN has yet to take.
 type owed struct {
 	report
+	series         seriesKey
 	dueAt, triedAt time.Time
 	// number counts the reports made, so that they go in that order.
 	number, refusals int
 	failure          error
 	// unsure is set while an earlier leader may have sent it.
 	unsure bool
-	// ifMissing is set if it is so old that only the VTN's own list can show that it is owed.
+	// ifMissing is set if it is so old that only a list of those sent can show that it is owed.
 	ifMissing bool
 }
 
@@ -63,11 +64,14 @@ func (o outbox) trim(now time.Time) (lost []*owed) {
 	return lost
 }
 
-// strikeStored asks the VTN which of the doubtful reports it has. If it will not say, the recent ones go again: better twice than never.
-func (o outbox) strikeStored(ctx context.Context, v *vtn) {
+// strikeStored drops the doubtful reports that the ledger or the VTN shows to be sent. If the VTN will not say,
+// the rest go: better twice than never. Only the old ones of a series that no leader has noted do not.
+func (o outbox) strikeStored(ctx context.Context, v *vtn, noted memos) {
 	doubtful := map[string][]*owed{}
-	for _, r := range o {
-		if r.unsure {
+	for name, r := range o {
+		if r.unsure && noted.wasSent(r) {
+			delete(o, name)
+		} else if r.unsure {
 			doubtful[r.EventID] = append(doubtful[r.EventID], r)
 		}
 	}
@@ -78,7 +82,7 @@ func (o outbox) strikeStored(ctx context.Context, v *vtn) {
 		}
 		for _, r := range reports {
 			r.unsure = false
-			if err != nil && r.ifMissing || r.isAmong(names) {
+			if err != nil && r.ifMissing && len(noted.sent(r)) == 0 || r.isAmong(names) {
 				delete(o, r.ReportName)
 			}
 		}
@@ -95,7 +99,7 @@ func (v *vtn) hasDeleted(ctx context.Context, eventID string) bool {
 }
 
 // send tries each report by itself, and says why any that were tried are still owed. One that is refused for a deleted event is not.
-func (o outbox) send(ctx context.Context, v *vtn, now time.Time) error {
+func (o outbox) send(ctx context.Context, v *vtn, noted memos, now time.Time) error {
 	failures := 0
 	refused := map[string]bool{}
 	for _, r := range o.inTurn() {
@@ -108,6 +112,7 @@ func (o outbox) send(ctx context.Context, v *vtn, now time.Time) error {
 		r.triedAt, r.failure = now, v.report(ctx, r.report)
 		switch {
 		case r.failure == nil:
+			noted.noteSent(r)
 			delete(o, r.ReportName)
 		case isRefusal(r.failure):
 			r.refusals++

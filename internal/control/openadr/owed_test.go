@@ -128,3 +128,42 @@ func TestNoReportIsOwedForADeletedEvent(t *testing.T) {
 		})
 	}
 }
+
+// hideReports makes the server refuse to list reports, and fail to take them while down says so.
+func (l *link) hideReports(down func() bool) {
+	l.with(func() {
+		l.interfere = func(w http.ResponseWriter, r *http.Request) bool {
+			switch {
+			case !strings.HasSuffix(r.URL.Path, "/reports"):
+				return false
+			case r.Method == http.MethodGet:
+				w.WriteHeader(http.StatusForbidden)
+			case down():
+				w.WriteHeader(http.StatusServiceUnavailable)
+			default:
+				return false
+			}
+			return true
+		}
+	})
+}
+
+func TestAServerThatListsNoReportsGetsEachOnce(t *testing.T) {
+	for name, c := range map[string]struct{ downFrom, leaderLostAt time.Duration }{
+		"all were sent":             {time.Hour, 25 * time.Second},
+		"the last failed":           {15 * time.Second, 25 * time.Second},
+		"the last failed, long ago": {15 * time.Second, afterlife + time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				began := time.Now()
+				l.hideReports(func() bool { return time.Since(began) > c.downFrom && time.Since(began) <= c.leaderLostAt })
+				l.put("e", asks(in(0), "PT10S", simpleLevel, 1, 1)+eachInterval)
+				time.Sleep(c.leaderLostAt)
+				l.failOver()
+				time.Sleep(2 * aPoll)
+				assert.Equal(t, []int{10, 11}, l.reportedIDs())
+			})
+		})
+	}
+}

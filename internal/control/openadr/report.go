@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -33,6 +34,8 @@ type reporter struct {
 	made   map[seriesKey]int
 	outbox outbox
 	count  int
+	// unsaved has the notes of sent reports that the ledger has yet to take.
+	unsaved map[string]string
 	// ended brings, once, the events that ended before this spell and may still be owed reports.
 	ended      chan []event
 	lookedBack bool
@@ -75,9 +78,15 @@ func (r *reporter) sendDue(ctx context.Context) {
 	for _, lost := range r.outbox.trim(f.now) {
 		r.cfg.Log.Error("a report to the grid is given up", "report", lost.ReportName, "event", lost.EventID, "error", lost.failure)
 	}
-	r.outbox.strikeStored(ctx, r.vtn)
-	if err := r.outbox.send(ctx, r.vtn, f.now); ctx.Err() == nil {
+	noted := r.memos()
+	maps.Copy(noted.changed, r.unsaved)
+	r.outbox.strikeStored(ctx, r.vtn, noted)
+	if err := r.outbox.send(ctx, r.vtn, noted, f.now); ctx.Err() == nil {
 		r.reported(err)
+	}
+	noted.forgetSent(made, f.now)
+	if r.unsaved = noted.changed; r.save(ctx, noted) == nil {
+		r.unsaved = nil
 	}
 }
 
@@ -99,7 +108,9 @@ func (r *reporter) makeDue(e event, f facts, made map[seriesKey]int, longOver bo
 		}
 		for k := max(next, due-maxOwed, made[key]); k < due; k++ {
 			for slots := range slices.Chunk(s.covers(k), maxReportIntervals) {
-				o := &owed{report: r.compose(e, d, slots, f), dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver}
+				o := &owed{
+					report: r.compose(e, d, slots, f), series: key, dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver,
+				}
 				isBacklog := !begun && k < due-1 || longOver
 				if r.outbox[o.ReportName] == nil && (!isBacklog || o.hasValues()) {
 					r.count++

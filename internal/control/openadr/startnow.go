@@ -14,6 +14,7 @@ import (
 // of each event that has said "now", so every leader judges the next edit alike. Its JSON form is a stored format.
 type version struct {
 	Edited time.Time `json:"edited"`
+	Digest string    `json:"digest,omitempty"`
 	// Called is what "now" stood for, on the VTN's clock. It is zero if the version gave its start.
 	Called time.Time `json:"called,omitzero"`
 	End    time.Time `json:"end,omitzero"`
@@ -109,7 +110,7 @@ type run struct {
 func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, error) {
 	e.called = called
 	t, err := timetableOf(e, grid.ClientName)
-	r := run{version: version{Edited: e.changed(), Called: called, End: t.end}}
+	r := run{version: version{Edited: e.changed(), Digest: e.digest, Called: called, End: t.end}}
 	if err != nil {
 		return r, err
 	}
@@ -171,7 +172,8 @@ func (r run) isNewCall(was version, records []record) bool {
 	case r.Edited.Before(ranUntil), !newValue && justEnded(records, r.Edited):
 		return false
 	default:
-		return newInterval
+		// A write that changes nothing can only mean "now" again.
+		return newInterval || r.Digest == was.Digest
 	}
 }
 

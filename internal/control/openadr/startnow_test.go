@@ -72,6 +72,21 @@ func TestASecondCallOfNowWaitsForItsProgram(t *testing.T) {
 	}
 }
 
+func TestTheSameCallOfNowWrittenAgainRunsAgainOnceItIsOver(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		call := asks(startNow, "PT10S", simpleLevel, 1)
+		l.publish("e", call)
+		l.publish("e", call)
+		time.Sleep(time.Minute)
+		assert.Equal(t, []string{"e 400 completed"}, l.ledger())
+		l.publish("e", call)
+		assert.Equal(t, []string{"e 400 completed", "e 400 active"}, l.ledger())
+		time.Sleep(time.Minute)
+		l.handOver("e", call)
+		assert.Equal(t, []string{"e 400 completed", "e 400 completed", "e 400 active"}, l.ledger())
+	})
+}
+
 func TestANewLeaderKnowsThatTheLastVersionAskedNothing(t *testing.T) {
 	withLink(t, func(t *testing.T, l *link) {
 		l.publish("e", asks(startNow, "PT10S", simpleLevel, 2))
@@ -119,6 +134,8 @@ func TestACallOfNowRunsOnceItsUnusableIntervalIsOver(t *testing.T) {
 type nowCall struct {
 	called, length, level int
 	leadIn                bool
+	// name counts the edits that only renamed it.
+	name int
 }
 
 func (c nowCall) levels() []any {
@@ -143,7 +160,8 @@ func (c nowCall) levelAt(minute int) int {
 func (c nowCall) edited(random *rand.Rand, minute int) (next nowCall, written bool) {
 	running := !c.idle() && minute < c.end()
 	switch action := random.IntN(8); {
-	case action == 0: // renamed
+	case action == 0:
+		c.name++
 	case action == 1:
 		c.length = 0
 	case action == 2:
@@ -153,9 +171,11 @@ func (c nowCall) edited(random *rand.Rand, minute int) (next nowCall, written bo
 	case action == 4 && running:
 		c.length = 1 + random.IntN(8)
 	case action == 5 && c.idle() && (!c.leadIn || minute >= c.end()):
-		c = nowCall{minute, 4, 1 + random.IntN(2), c.leadIn}
+		c = nowCall{minute, 4, 1 + random.IntN(2), c.leadIn, c.name}
 	case action == 6 && !c.idle() && minute > c.called+20:
 		c.called, c.length = minute, 1+c.length%8
+	case action == 7 && !c.idle() && minute > c.called+20:
+		c.called = minute
 	default:
 		return c, false
 	}
@@ -168,7 +188,7 @@ func TestRandomEditsOfANowEventLeaveTheLedgerAsAModelHasIt(t *testing.T) {
 	v := &VEN{cfg: Config{Grid: grid}}
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		call, editedMin := nowCall{0, 4, 1, seed%2 == 0}, 0
+		call, editedMin := nowCall{0, 4, 1, seed%2 == 0, 0}, 0
 		var state command.State
 		for minute := 0; minute < 300; minute += 1 + random.IntN(4) {
 			now := at(minute)
@@ -181,7 +201,7 @@ func TestRandomEditsOfANowEventLeaveTheLedgerAsAModelHasIt(t *testing.T) {
 			if next, written := call.edited(random, minute); written && minute > 0 {
 				call, editedMin = next, minute
 			}
-			e := parse(t, "e", asks(startNow, fmt.Sprintf("PT%dM", call.length), simpleLevel, call.levels()...))
+			e := parse(t, "e", asks(startNow, fmt.Sprintf("PT%dM", call.length), simpleLevel, call.levels()...)+fmt.Sprintf(`, "eventName": "%d"`, call.name))
 			e.Created, e.Modified = instant{at(0)}, instant{at(editedMin)}
 
 			asked, recorded := demands{noted: memosOf(&state)}, historyOf(state.Commands)

@@ -1,0 +1,39 @@
+package openadr
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// keptSent covers a new leader's backlog of one series, though reports go out of order or in parts.
+const keptSent = 2 * maxBacklog
+
+func digestOf(value any) string { return fmt.Sprintf("%.6x", sha256.Sum256(fmt.Append(nil, value))) }
+
+func sentKeyOf(series seriesKey) string { return sentKey + digestOf(series) }
+
+// sent lists the latest reports of r's series that any leader is known to have sent.
+func (m memos) sent(r *owed) []string { return strings.Fields(m.get(sentKeyOf(r.series))) }
+
+func (m memos) wasSent(r *owed) bool { return slices.Contains(m.sent(r), digestOf(r.ReportName)) }
+
+func (m memos) noteSent(r *owed) {
+	sent := append(m.sent(r), digestOf(r.ReportName))
+	m.set(sentKeyOf(r.series), strings.Join(sent[max(0, len(sent)-keptSent):], " "))
+}
+
+// forgetSent drops the notes on series that nobody looks back to, so that they push out no other memo.
+func (m memos) forgetSent(live map[seriesKey]int, now time.Time) {
+	kept := map[string]bool{}
+	for series := range live {
+		kept[sentKeyOf(series)] = true
+	}
+	for key, memo := range m.stored {
+		if _, changed := m.changed[key]; !changed && !kept[key] && strings.HasPrefix(key, sentKey) && now.Sub(memo.At) > owedFor {
+			m.set(key, "")
+		}
+	}
+}
