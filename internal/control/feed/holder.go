@@ -43,6 +43,8 @@ type holder struct {
 	// changed tells the holder's owner of a new view.
 	changed func(*View)
 	unsaved signal
+	// saved is the plan that a router found on its disk.
+	saved atomic.Pointer[savedPlan]
 
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
@@ -132,7 +134,7 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 		}
 		return version.Compare(view.wholeVersion()) > 0
 	}
-	var install func(*View)
+	var install func(*View) bool
 	if isNews(h.View()) {
 		install, err = h.open(aged[ageBytes:], madeAtS, ahead, excerpt)
 		if err != nil {
@@ -144,31 +146,48 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 	}
 	h.change(func(view *View) bool {
 		taken := install != nil && isNews(view)
-		if taken {
-			install(view)
+		if taken && !install(view) {
+			return false
 		}
 		return view.Held.Plan != nil && ahead.applyTo(view, version, madeAtS) || taken
 	})
 	return nil
 }
 
-// open checks and decodes a plan, and returns the change that it makes to a view.
-func (h *holder) open(data []byte, madeAtS float64, ahead *preamble, excerpt *plan.Excerpt) (func(*View), error) {
+// open checks and decodes a plan, and returns the change that it makes to a view, which reports whether the view took it.
+func (h *holder) open(data []byte, madeAtS float64, ahead *preamble, excerpt *plan.Excerpt) (func(*View) bool, error) {
 	signed, err := h.Shared.unseal(h.trust, data)
 	if err != nil {
 		return nil, err
 	}
+	unlessItForgets := func(install func(*View)) func(*View) bool {
+		return func(view *View) bool {
+			if h.forgets(view, signed.Plan) {
+				return false
+			}
+			install(view)
+			return true
+		}
+	}
 	if excerpt != nil {
 		brief, err := signed.withExcerpt(excerpt)
-		return func(view *View) {
+		return unlessItForgets(func(view *View) {
 			view.Held, view.slotCount = plan.Held{Plan: brief, MadeAtS: madeAtS}, signed.SlotCount
-		}, err
+		}), err
 	}
 	if err := ahead.applyPatch(h.Shared); err != nil {
 		return nil, err
 	}
 	whole, err := h.Shared.whole(signed, ahead.detail)
-	return func(view *View) { view.setPlan(whole, madeAtS) }, err
+	return unlessItForgets(func(view *View) { view.setPlan(whole, madeAtS) }), err
+}
+
+// forgets reports whether a plan would replace the one held, or the one saved before a restart, and lose a change that it had.
+func (h *holder) forgets(view *View, next *plan.Plan) bool {
+	if saved := h.saved.Load(); saved != nil && view.sealed == nil {
+		return next.Forgets(saved.Plan)
+	}
+	return next.Version.Compare(view.Held.Version()) > 0 && next.Forgets(view.Held.Plan)
 }
 
 // appendWhole appends a view's whole plan, for a peer that holds the detail base, or none.

@@ -38,8 +38,6 @@ type Node struct {
 	urgent   signal
 	detours  detours
 	notes    chan heardNote
-	// saved is the plan that a router found on its disk.
-	saved atomic.Pointer[savedPlan]
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -88,6 +86,7 @@ func newNode(options Options) *Node {
 // Run streams until ctx ends.
 func (n *Node) Run(ctx context.Context) {
 	n.loadRoster()
+	n.loadPlan()
 	var running sync.WaitGroup
 	running.Go(func() { n.uplink.run(ctx) })
 	running.Go(func() { n.saveRosters(ctx) })

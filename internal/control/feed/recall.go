@@ -35,7 +35,6 @@ func (n *Node) keepPlans(ctx context.Context) {
 	if n.StateDir == "" {
 		return
 	}
-	n.loadPlan()
 	startedAtS := n.Clock.NowS()
 	recall := sync.OnceFunc(n.recallPlan)
 	var last plan.Held
@@ -114,7 +113,7 @@ func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled 
 		last = view.Held.Plan
 	}
 	if last != nil {
-		l.told = &report.Unled{Version: last.Version, Digest: last.Digest, MadeAtMS: last.MadeAtMS}
+		l.told = &report.Unled{Version: last.Version, Digest: last.Digest, Marks: last.Marks, MadeAtMS: last.MadeAtMS}
 		l.untilS = nowS + retellS
 	}
 	if nowS > l.untilS {

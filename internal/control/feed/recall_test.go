@@ -85,3 +85,51 @@ func TestAPlanIsSavedWhenOtherSlotsAreBarred(t *testing.T) {
 	assert.True(t, worthSaving(held(plan.Open, plan.Open), held(plan.Open, plan.Barred)), "a machine takes a free slot")
 	assert.False(t, worthSaving(held(plan.Closed, plan.Barred), held(plan.Open, plan.Barred)))
 }
+
+func TestNodesKeepTheirPlanFromALeaderThatLacksAChange(t *testing.T) {
+	s := newSite(t)
+	lead := func(hub *testHub, version plan.Version, marks ...uint32) (stop func()) {
+		return s.start(func(ctx context.Context) {
+			lead := hub.Lead(false)
+			defer lead.Resign()
+			lead.Begin()
+			for version.Seq = 1; s.clock.Sleep(ctx, plan.PeriodS); version.Seq++ {
+				roster := lead.Roster()
+				p := plan.Plan{
+					Version: version, Numbering: roster.Numbering, Roles: make([]plan.Role, roster.SlotCount),
+					MadeAtMS: 1, Digest: uint64(len(marks)) << plan.HashBits, Marks: marks,
+				}
+				assert.NoError(t, lead.Publish(s.clock.NowS(), &p, nil, nil))
+			}
+		})
+	}
+	root, restored := s.hub("root"), s.hub("restored")
+	stopLeader := lead(root, plan.Version{Epoch: 1, Term: 1}, 7, 8)
+	options := s.options(pki.Router, "router", root, restored)
+	options.StateDir = t.TempDir()
+	gate := s.gate("gate", root, restored)
+	_, stop := s.router(options)
+	s.eventually("the plan is held and saved", func() bool {
+		_, err := os.Stat(filepath.Join(options.StateDir, planFile))
+		return err == nil && seated(gate)
+	})
+	stop()
+	stopLeader()
+	root.stop()
+
+	stopLeader = lead(restored, plan.Version{Epoch: 1, Term: 2}, 7, 5, 6)
+	router, _ := s.router(options)
+	s.eventually("both hear the restored leader", func() bool {
+		return router.View().Held.Plan != nil && streamsTo(gate, restored) && streamsTo(router, restored)
+	})
+	s.clock.Sleep(t.Context(), 2*plan.PeriodS)
+	for _, node := range []*Node{gate, router} {
+		assert.Equal(t, plan.Marks{7, 8}, node.View().Held.Plan.Marks)
+	}
+
+	stopLeader()
+	lead(restored, plan.Version{Epoch: 2, Term: 3}, 7)
+	s.eventually("a recovery is followed", func() bool {
+		return gate.View().Held.Version().Epoch == 2 && router.View().Held.Version().Epoch == 2
+	})
+}

@@ -20,24 +20,19 @@ type Start struct {
 type Agenda struct {
 	State
 	// Digest is the same for two states that have taken the same from operators: commands, releases and cordons.
-	// It is the count of Changes, and then hashBits of a hash.
+	// It is the count of Changes, and then plan.HashBits of a hash.
 	Digest uint64
 }
 
-const hashBits = 32
-
 // Includes reports whether the agenda has every change that one with this Digest had.
 func (a Agenda) Includes(digest uint64) bool {
-	return a.Digest == digest || ChangesIn(a.Digest) > ChangesIn(digest)
+	return a.Digest == digest || plan.ChangesIn(a.Digest) > plan.ChangesIn(digest)
 }
-
-// ChangesIn is the count of Changes in a Digest.
-func ChangesIn(digest uint64) uint64 { return digest >> hashBits }
 
 // Agenda copies the commands that may still matter, and the cordons.
 func (s *State) Agenda() Agenda {
 	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons), Changes: s.Changes}}
-	a.Restored = s.Restored
+	a.Restored, a.Marks = s.Restored, s.Marks
 	var acts []byte
 	lenders := s.lenders()
 	for i := range s.Commands {
@@ -55,7 +50,7 @@ func (s *State) Agenda() Agenda {
 	}
 	digest := fnv.New32a()
 	digest.Write(acts)
-	a.Digest = s.Changes<<hashBits | uint64(digest.Sum32())
+	a.Digest = s.Changes<<plan.HashBits | uint64(digest.Sum32())
 	return a
 }
 

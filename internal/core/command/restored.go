@@ -3,6 +3,8 @@ package command
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
+	"slices"
 )
 
 // ErrRestored refuses a change to a State that is known to be an old copy.
@@ -12,4 +14,13 @@ var ErrRestored = errors.New("the controllers' data is out of date, as after a r
 func RestoredError(node string) error {
 	return fmt.Errorf("%w: %s had a newer plan, so commands may be missing; "+
 		"no change is taken and no plan is sent until you run `ebbgate recover`", ErrRestored, node)
+}
+
+// count notes a change that an operator has made.
+func (s *State) count(e Entry) {
+	const mostMarks = 256
+	mark := fnv.New32a()
+	fmt.Fprint(mark, e.At.UnixNano())
+	s.Changes++
+	s.Marks = append(slices.Clone(s.Marks[max(len(s.Marks)+1-mostMarks, 0):]), mark.Sum32())
 }

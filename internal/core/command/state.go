@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // The bounds on a State.
@@ -35,6 +37,8 @@ type State struct {
 	Retired []Command `json:"retired,omitempty"`
 	// Changes counts those that operators have made. Earlier releases' are left out, since their snapshots have no count.
 	Changes uint64 `json:"changes,omitempty"`
+	// Marks is replaced, never changed.
+	Marks plan.Marks `json:"marks,omitempty"`
 	// Restored names a node that showed this state to be an old copy. No operator's change is taken until the epoch is raised.
 	Restored string `json:"restored,omitempty"`
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
@@ -110,7 +114,7 @@ func (e Entry) FromOperator() bool {
 func (s *State) change(e Entry) (Result, error) {
 	result, err := s.follow(e)
 	if err == nil && !result.Repeat && e.FromOperator() && !e.OldRules {
-		s.Changes++
+		s.count(e)
 	}
 	return result, err
 }

@@ -104,7 +104,7 @@ func (s *site) step(l *loop.Loop) {
 	if s.account = decision.Account; decision.Handover != nil {
 		s.left = decision.Handover
 	}
-	if !decision.Withheld && decision.Plan.Version.Compare(s.held.Version()) > 0 {
+	if !decision.Withheld && decision.Plan.Version.Compare(s.held.Version()) > 0 && !decision.Plan.Forgets(s.held.Plan) {
 		s.held = plan.Held{Plan: decision.Plan, MadeAtS: s.nowS}
 	}
 	if l.State() == loop.Leading {

@@ -16,9 +16,13 @@ import (
 type ahead struct {
 	// outranking holds a plan with a later version than any that the leader has made.
 	outranking string
-	// changes is the most that any node's plan of this epoch was made from, and changed is that node.
-	changes uint64
-	changed string
+	// histories has what nodes' plans of this epoch were made from, until that is found in the record.
+	histories map[holder]plan.History
+}
+
+type holder struct {
+	node   string
+	digest uint64
 }
 
 // compare takes what a node says of its plan. unled may be nil.
@@ -34,15 +38,21 @@ func (s *spell) compare(node string, held plan.Version, unled *report.Unled) {
 	if unled == nil || unled.MadeAtMS == 0 || unled.Version.Epoch != s.version.Epoch {
 		return
 	}
-	if changes := command.ChangesIn(unled.Digest); changes > s.ahead.changes {
-		s.ahead.changes, s.ahead.changed = changes, node
+	if s.ahead.histories == nil {
+		s.ahead.histories = map[holder]plan.History{}
 	}
+	s.ahead.histories[holder{node, unled.Digest}] = plan.History{Changes: plan.ChangesIn(unled.Digest), Marks: unled.Marks}
 }
 
 // restored names a node that has shown the record to be an old copy, or is empty.
-func (s *spell) restored(agenda *command.Agenda) string {
-	if agenda.Restored == "" && s.ahead.changes > command.ChangesIn(agenda.Digest) {
-		return s.ahead.changed
+func (s *spell) restored(agenda *command.Agenda) (node string) {
+	own := plan.History{Changes: agenda.Changes, Marks: agenda.Marks}
+	for of, history := range s.ahead.histories {
+		if own.Lacks(history) {
+			node = min(cmp.Or(node, of.node), of.node)
+		} else {
+			delete(s.ahead.histories, of)
+		}
 	}
-	return cmp.Or(agenda.Restored, s.ahead.outranking)
+	return cmp.Or(agenda.Restored, node, s.ahead.outranking)
 }

@@ -1,7 +1,9 @@
 package loop_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,7 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // restoredSite has nodes that hold a plan of term 3 with a cordon, and a record from before that.
@@ -79,14 +80,48 @@ func TestAPlanOfAnEarlierReleaseShowsNoRestore(t *testing.T) {
 }
 
 func TestARestoredLeaderUndoesNothingAtNodesThatReportLate(t *testing.T) {
-	s := restoredSite(t)
-	acknowledged := s.held.Plan.Digest
-	s.heard = 0
-	l := newLoop()
-	s.run(l, leads(4), 3)
-	s.heard = gates
-	s.run(l, leads(4), 1)
-	knownbug.Expect(t, "D6", func(t knownbug.T) {
+	for changesMeanwhile := range 4 {
+		s := restoredSite(t)
+		acknowledged := s.held.Plan.Digest
+		s.heard = 0
+		l := newLoop()
+		s.run(l, leads(4), 3)
+		for i := range changesMeanwhile {
+			s.apply(command.Entry{Cordon: &command.Cordon{Selector: command.Selector(s.roster.Members[5+i].Name)}})
+			s.run(l, leads(4), 1)
+		}
+		s.heard = gates
+		s.run(l, leads(4), 1)
 		assert.Equal(t, acknowledged, s.held.Plan.Digest, "the cordon stays until a person decides")
-	})
+		assert.NotEmpty(t, s.account.Restored)
+	}
+}
+
+func TestANodeThatHasOnlyMissedChangesShowsNoRestore(t *testing.T) {
+	for _, missed := range []int{0, 1, 7, 8, 9, 255, 256, 300} {
+		s := newSite(t)
+		s.run(newLoop(), alone, 1)
+		for i := range missed {
+			s.apply(command.Entry{Cordon: &command.Cordon{Selector: command.Selector(fmt.Sprint("absent", i))}})
+		}
+		s.run(newLoop(), leads(2), 1)
+		assert.Empty(t, s.account.Restored, missed)
+		assert.Equal(t, s.record.Agenda().Digest, s.held.Plan.Digest, missed)
+	}
+}
+
+func TestNodesStartAScheduledCommandUnderARestoredLeaderAndARecoveryRecordsIt(t *testing.T) {
+	s := restoredSite(t)
+	s.run(newLoop(), leads(4), 24-s.nowS)
+	require.Equal(t, "a", s.held.CommandID(s.nowS))
+	require.Equal(t, command.Scheduled, s.record.Commands[0].Outcome)
+
+	_, err := s.record.Apply(command.Entry{At: s.now(), RaiseEpoch: new(uint64(2))})
+	require.NoError(t, err)
+	recovered := leads(5)
+	recovered.Lead.Epoch = 2
+	s.run(newLoop(), recovered, 1)
+	c := s.record.Commands[0]
+	assert.Equal(t, command.Active, c.Outcome)
+	assert.WithinDuration(t, c.Start, c.StartedAt, time.Second)
 }

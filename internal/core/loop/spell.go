@@ -159,7 +159,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	} else {
 		s.version.Seq++
 	}
-	made.Plan.Version, made.Plan.Digest = s.version, agenda.Digest
+	made.Plan.Version, made.Plan.Digest, made.Plan.Marks = s.version, agenda.Digest, agenda.Marks.Latest()
 
 	current := basis{digest: agenda.Digest, roster: s.roster}
 	if order != nil {

@@ -67,8 +67,9 @@ type Plan struct {
 	Moves     Moves `cbor:",omitempty"`
 	// Cut is nil in normal operation.
 	Cut *Cut
-	// Digest names the commands and cordons that the plan was made from.
+	// Digest and Marks name the commands and cordons that the plan was made from.
 	Digest uint64
+	Marks  Marks `cbor:",omitempty"`
 	// MadeAtMS is the site's time when it was made, in Unix milliseconds.
 	MadeAtMS int64 `cbor:",omitempty"`
 	// Schedule is nil if no command is in force or scheduled.

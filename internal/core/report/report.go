@@ -32,6 +32,8 @@ type Unled struct {
 	// MadeAtMS is the site's time when that plan was made, in Unix milliseconds, and AgeS the time since.
 	MadeAtMS int64   `cbor:"4,keyasint,omitempty"`
 	AgeS     float64 `cbor:"5,keyasint,omitempty"`
+	// Marks are that plan's.
+	Marks plan.Marks `cbor:"6,keyasint,omitempty"`
 }
 
 // Instance is one engine's state, and what happened on it since the last report.

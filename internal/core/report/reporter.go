@@ -45,7 +45,7 @@ func (r *Reporter) Report(nowS float64, held plan.Held, instances []Instance) Ga
 		gate.PastW = slices.Clone(r.pastW)
 	}
 	if held.Plan != nil && (nowS-held.MadeAtS > plan.OverdueS || held.Plan.Version.Interim > 0) {
-		r.unled = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Starts: held.Started(nowS)}
+		r.unled = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Marks: held.Plan.Marks, Starts: held.Started(nowS)}
 		r.unled.MadeAtMS, r.unled.AgeS = held.Plan.MadeAtMS, nowS-held.MadeAtS
 		r.unledUntilS = nowS + retellS
 	}

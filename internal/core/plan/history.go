@@ -1,0 +1,39 @@
+package plan
+
+// HashBits is how much of a Digest is a hash. The rest is the count of operators' changes.
+const HashBits = 32
+
+// ChangesIn is the count of changes in a Digest.
+func ChangesIn(digest uint64) uint64 { return digest >> HashBits }
+
+// Marks has a hash of the time of each of a record's latest changes, in order. They tell a record from an old copy
+// of it, even one that has since taken as many changes of its own.
+type Marks []uint32
+
+// Latest is the part that a plan carries.
+func (m Marks) Latest() Marks {
+	const most = 8
+	return m[max(len(m)-most, 0):]
+}
+
+// History is how many changes a record has taken, with as many of their marks as are known.
+type History struct {
+	Changes uint64
+	Marks   Marks
+}
+
+// Lacks reports whether h is known to lack the last change of another.
+func (h History) Lacks(other History) bool {
+	if h.Changes < other.Changes {
+		return true
+	}
+	since := h.Changes - other.Changes
+	return len(other.Marks) > 0 && since < uint64(len(h.Marks)) && h.Marks[len(h.Marks)-1-int(since)] != other.Marks[len(other.Marks)-1]
+}
+
+// Forgets reports whether a plan was made without a change that an earlier one had, as by controllers that were restored.
+// A node then keeps the earlier one. A recovery begins another epoch. Plans of 0.4.0 have no time, and count no changes.
+func (p *Plan) Forgets(earlier *Plan) bool {
+	return earlier != nil && p.MadeAtMS != 0 && earlier.MadeAtMS != 0 && p.Version.Epoch == earlier.Version.Epoch &&
+		History{ChangesIn(p.Digest), p.Marks}.Lacks(History{ChangesIn(earlier.Digest), earlier.Marks})
+}
