@@ -110,15 +110,20 @@ func TestLostQuorum(t *testing.T) {
 		before, err = operator.Evidence(t.Context(), "a")
 		return err == nil && len(before.Samples) > 2
 	}, patience, poll)
-	for _, p := range cluster.Controllers {
-		p.Kill()
+	recovery := []string{
+		"recover", "--yes", "--name", survivor.Name, "--data-dir", cluster.DataDir(survivor),
+		"--config", filepath.Join(cluster.Dir, config.FileName),
 	}
+	survivor.Kill()
+	output, code := ebbgate(t, recovery...)
+	require.Equal(t, 1, code, output)
+	require.Contains(t, output, lost[0].Name+" is still running")
 	for _, p := range lost {
+		p.Kill()
 		require.NoError(t, os.RemoveAll(cluster.DataDir(p)))
 	}
 
-	output, code := ebbgate(t, "recover", "--yes", "--name", survivor.Name, "--data-dir", cluster.DataDir(survivor),
-		"--config", filepath.Join(cluster.Dir, config.FileName))
+	output, code = ebbgate(t, recovery...)
 	require.Zero(t, code, output)
 	for _, p := range cluster.Controllers {
 		require.NoError(t, p.Start())

@@ -1,9 +1,15 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"os"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +43,9 @@ received are lost. The others must start with empty data directories.`,
 			}
 			open, next := ledger.Inspect, "Nothing was changed. To recover from this data, add --yes."
 			if confirmed {
+				if err := checkStopped(cmd.Context(), site.Controllers, member.Name); err != nil {
+					return err
+				}
 				open = ledger.Recover
 				next = "Recovered. Start this controller, and the others with empty data directories."
 			}
@@ -64,4 +73,33 @@ received are lost. The others must start with empty data directories.`,
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	cobra.CheckErr(cmd.MarkFlagRequired("data-dir"))
 	return cmd
+}
+
+// checkStopped refuses a recovery beside other controllers, which could go on acknowledging changes that it lacks.
+// The lock on its data shows whether this one is stopped.
+func checkStopped(ctx context.Context, controllers []config.Controller, own string) error {
+	running := make([]error, len(controllers))
+	var asking sync.WaitGroup
+	for i, other := range controllers {
+		asking.Go(func() {
+			if other.Name != own && holdsConnection(ctx, other.Raft) {
+				running[i] = fmt.Errorf("%s is still running at %s, so nothing was changed: stop every controller first", other.Name, other.Raft)
+			}
+		})
+	}
+	asking.Wait()
+	return errors.Join(running...)
+}
+
+// holdsConnection is true of a controller, even a paused one. A proxy with nothing behind it hangs up.
+func holdsConnection(ctx context.Context, address string) bool {
+	const dialPatience, hangUpPatience = 2 * time.Second, 500 * time.Millisecond
+	conn, err := (&net.Dialer{Timeout: dialPatience}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetReadDeadline(time.Now().Add(hangUpPatience)) // It fails only on a closed connection, as the read then does.
+	_, err = conn.Read(make([]byte, 1))
+	return errors.Is(err, os.ErrDeadlineExceeded)
 }
