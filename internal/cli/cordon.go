@@ -20,6 +20,7 @@ func newCordon() *cobra.Command {
 			"Running answers finish.\nWith no argument, list the cordons.",
 		Example: "  ebbgate cordon machine-12 --note 'fan swap'\n  ebbgate cordon rack=r7",
 		Args:    cobra.MaximumNArgs(1),
+		PreRun:  o.namesItsSubject,
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if len(args) == 0 {
 			cordons, err := client.Cordons(cmd.Context())
@@ -39,9 +40,10 @@ func newCordon() *cobra.Command {
 func newUncordon() *cobra.Command {
 	var o operator
 	return o.command(&cobra.Command{
-		Use:   "uncordon MACHINE | LABEL=VALUE",
-		Short: "Remove a cordon",
-		Args:  cobra.ExactArgs(1),
+		Use:    "uncordon MACHINE | LABEL=VALUE",
+		Short:  "Remove a cordon",
+		Args:   cobra.ExactArgs(1),
+		PreRun: o.namesItsSubject,
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		cordons, err := client.Uncordon(cmd.Context(), command.Selector(args[0]))
 		return o.printCordons(cmd, cordons, err)
@@ -50,8 +52,7 @@ func newUncordon() *cobra.Command {
 
 func (o *operator) printCordons(cmd *cobra.Command, cordons api.Cordons, err error) error {
 	if err != nil {
-		api.Doubt(err)
-		return err
+		return api.Doubt(err)
 	}
 	return o.printRecorded(cmd, cordons, describeCordons(cordons))
 }

@@ -34,12 +34,11 @@ Exit codes:
   5  recorded, but its delivery could not be confirmed, or this id has already ended`,
 		Example: `  ebbgate curtail 1.2MW --for 2h
   ebbgate curtail 5.5MW --limit --for 30m --at 2027-01-05T17:00Z --ramp-down 3MW/min`,
-		Args: func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
+		Args:   func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
+		PreRun: func(cmd *cobra.Command, _ []string) { o.mayRepeat = cmd.Flags().Changed("id") },
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		recorded, err := client.Curtail(cmd.Context(), request)
-		if cmd.Flags().Changed("id") {
-			api.Doubt(err)
-		}
+		err = o.doubt(err)
 		adviseIfUnknown(err, "use --id "+request.ID)
 		if err != nil {
 			return err

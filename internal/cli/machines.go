@@ -52,14 +52,14 @@ func newRetire() *cobra.Command {
 		Long: `Take a machine out for good. It gets no new work, and leaves the roster and status
 when its answers have ended. The command returns then, and the machine can be
 switched off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`.",
-		Args: cobra.ExactArgs(1),
+		Args:   cobra.ExactArgs(1),
+		PreRun: o.namesItsSubject,
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		const poll = 250 * time.Millisecond
 		name := args[0]
 		list, err := client.Retire(cmd.Context(), name)
-		api.Doubt(err)
 		if err != nil {
-			return err
+			return api.Doubt(err)
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Recorded. Waiting for the answers on %s to end.\n", name)
 		for slices.ContainsFunc(list.Machines, func(m api.Machine) bool { return m.Name == name }) {

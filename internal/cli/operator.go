@@ -35,6 +35,8 @@ type operator struct {
 	dir, configPath, tokenFile, caFile string
 	controllers                        []string
 	json                               bool
+	// mayRepeat is set for a call that names what it changes, and so may repeat one whose outcome was unknown.
+	mayRepeat bool
 }
 
 // command completes an operator's verb.
@@ -53,6 +55,8 @@ func (o *operator) command(cmd *cobra.Command, run func(*cobra.Command, *api.Cli
 		client, err := o.client(cmd.Flags().Changed("config"))
 		if err == nil {
 			err = run(cmd, client, args)
+		} else {
+			err = o.doubt(err)
 		}
 		problem, failed := errors.AsType[*api.Error](err)
 		if _, hasCode := errors.AsType[exitError](err); !failed || hasCode {
@@ -68,6 +72,17 @@ func (o *operator) command(cmd *cobra.Command, run func(*cobra.Command, *api.Cli
 	}
 	return cmd
 }
+
+// doubt keeps a failed call from denying an earlier one.
+func (o *operator) doubt(err error) error {
+	if o.mayRepeat {
+		return api.Doubt(err)
+	}
+	return err
+}
+
+// namesItsSubject is the PreRun of a verb whose argument, if it has one, is what it changes.
+func (o *operator) namesItsSubject(_ *cobra.Command, args []string) { o.mayRepeat = len(args) > 0 }
 
 func (o *operator) client(configGiven bool) (*api.Client, error) {
 	urls, token, err := o.find(configGiven)

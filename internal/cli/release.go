@@ -16,10 +16,11 @@ import (
 func newRelease() *cobra.Command {
 	var o operator
 	return o.command(&cobra.Command{
-		Use:   "release [ID]",
-		Short: "End the command in force, or cancel a scheduled one",
-		Long:  "End a command, or cancel a scheduled one. With no ID, exactly one command must have reached its start.",
-		Args:  cobra.MaximumNArgs(1),
+		Use:    "release [ID]",
+		Short:  "End the command in force, or cancel a scheduled one",
+		Long:   "End a command, or cancel a scheduled one. With no ID, exactly one command must have reached its start.",
+		Args:   cobra.MaximumNArgs(1),
+		PreRun: o.namesItsSubject,
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if len(args) == 0 {
 			id, err := onlyInForce(cmd.Context(), client)
@@ -29,7 +30,7 @@ func newRelease() *cobra.Command {
 			args = []string{id}
 		}
 		released, err := client.Release(cmd.Context(), args[0])
-		api.Doubt(err)
+		err = api.Doubt(err)
 		adviseIfUnknown(err, "run: ebbgate release "+args[0])
 		if err != nil {
 			return err

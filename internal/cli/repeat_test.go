@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARepeatThatFindsNoLeaderDeniesNothing(t *testing.T) {
@@ -36,13 +35,18 @@ func TestARepeatThatFindsNoLeaderDeniesNothing(t *testing.T) {
 
 func TestARepeatWhoseKeyIsRefusedDeniesNothing(t *testing.T) {
 	withControllers(t, func(t *testing.T, _ *apitest.Cluster) {
-		const line = "curtail 1MW --for 1h --id a --no-wait"
-		_, problem, code := verb(t, line)
-		require.Zero(t, code, problem)
 		revoked := filepath.Join(t.TempDir(), "token")
 		require.NoError(t, os.WriteFile(revoked, []byte("revoked"), 0o600))
-		_, _, code = verb(t, line+" --token-file "+revoked)
-		require.NotZero(t, code)
-		knownbug.Expect(t, "X604", func(t knownbug.T) { assert.NotEqual(t, 1, code, "the cut is in force") })
+		for _, line := range []string{"curtail 1MW --for 1h --id a --no-wait", "release a", "cordon m1", "uncordon m1"} {
+			_, problem, code := verb(t, line)
+			require.Zero(t, code, problem)
+			for _, token := range []string{revoked, revoked + ".gone"} {
+				_, problem, code = verb(t, line+" --token-file "+token)
+				assert.Equal(t, exitUnknown, code, "%s is in force", line)
+				assert.Contains(t, problem, "this call changed nothing")
+			}
+		}
+		_, _, code := verb(t, "curtail 1MW --for 1h --token-file "+revoked)
+		assert.Equal(t, 1, code, "a new id repeats nothing")
 	})
 }

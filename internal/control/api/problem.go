@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -40,15 +41,25 @@ type Detail struct {
 
 func (p *Error) Error() string { return p.Detail.Message }
 
-// Doubt makes the outcome Unknown if the call was refused for lack of a whole record to look in.
-// It is for a call that may repeat an earlier one, of which such a refusal says nothing.
-func Doubt(err error) {
+// Doubt is for a call that may repeat an earlier one. Unless the change itself was judged, its failure says nothing
+// of that earlier call, and so the outcome is Unknown.
+func Doubt(err error) error {
+	if err == nil {
+		return nil
+	}
 	problem, failed := errors.AsType[*Error](err)
-	if failed && problem.Outcome == Refused && (problem.Detail.Code == codeNoLeader || problem.Detail.Code == codeRestored) {
+	if !failed {
+		problem = refusal(0, "not_sent", err.Error())
+	}
+	if problem.Outcome == Refused && !slices.Contains(verdicts, problem.Detail.Code) {
 		problem.Outcome = Unknown
 		problem.Detail.Message = "this call changed nothing, but if it repeats an earlier one, that may be in force: " + problem.Detail.Message
 	}
+	return problem
 }
+
+// verdicts are the codes that speak of a change itself, and not of the caller or the way to the leader.
+var verdicts = []string{"invalid_request", "too_large", "conflict", "not_found"}
 
 func refusal(status int, code, message string) *Error {
 	return &Error{Status: status, Detail: Detail{code, message}, Outcome: Refused}
