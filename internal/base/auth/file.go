@@ -53,7 +53,7 @@ func WriteFile(path string, keys ...Key) error {
 	}
 	defer func() { _ = next.Cleanup() }()
 	keepOwner(path, next.File)
-	if _, err := fmt.Fprintf(next, "%s\n%s%s\n", textfile.EndPromise, text, textfile.EndMark); err != nil {
+	if _, err := next.Write(textfile.Marked(text)); err != nil {
 		return err
 	}
 	return next.CloseAtomicallyReplace()

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // savedConfig is a small config as Ebbgate itself writes it, with more settings if given.
@@ -38,7 +37,7 @@ func TestAConfigThatStopsInsideANewLastSettingIsNotTakenUp(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, append(text, "commitment_kw: 12"...), 0o600)) // of 1200
 	require.True(t, file.reread())
 	_, err = file.load()
-	knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Error(t, err) })
+	assert.Error(t, err)
 }
 
 func TestANodeDoesNotStartOnTheFirstPartOfAConfig(t *testing.T) {
@@ -51,5 +50,12 @@ func TestANodeDoesNotStartOnTheFirstPartOfAConfig(t *testing.T) {
 			takenBytes = append(takenBytes, size)
 		}
 	}
-	knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Empty(t, takenBytes) })
+	assert.Empty(t, takenBytes)
+}
+
+func TestSettingsMayBeAddedAfterAConfigsLastLine(t *testing.T) {
+	path, text := savedConfig(t, "")
+	require.NoError(t, os.WriteFile(path, append(text, "commitment_kw: 1200"...), 0o600))
+	_, err := config.Load(path)
+	assert.NoError(t, err)
 }

@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"regexp"
 
@@ -15,6 +16,15 @@ const EndMark = "# end"
 const EndPromise = "# Keep the last line, which shows that this file is whole."
 
 var endMarkLine = regexp.MustCompile(`(?m)^\s*` + EndMark + `\s*$`)
+
+// Marked puts text between an EndPromise and an EndMark.
+func Marked(text []byte) []byte { return fmt.Appendf(nil, "%s\n%s%s\n", EndPromise, text, EndMark) }
+
+// stopsInSetting reports whether text ends with no line feed, in a line that is not a comment.
+func stopsInSetting(text []byte) bool {
+	line := bytes.TrimSpace(text[bytes.LastIndexByte(text, '\n')+1:])
+	return len(line) > 0 && line[0] != '#'
+}
 
 // CutShort reports whether a YAML file looks like the first part of a write over an earlier version. Most such
 // parts are valid YAML, so it goes by what is missing: a file that is cut loses whatever came last in it.
@@ -30,7 +40,15 @@ func CutShort(earlier, later []byte, renamed bool) bool {
 		return true
 	}
 	before, after := root(earlier), root(later)
-	return (midLine || !renamed) && before != nil && after != nil && lacksEnd(before, after, true)
+	if before == nil || after == nil {
+		return false
+	}
+	// A writer that ended its last line before would have done so again, and so the new last setting may be only a part.
+	lastLine := later[bytes.LastIndexByte(later, '\n')+1:]
+	if !renamed && stopsInSetting(later) && !stopsInSetting(earlier) && !bytes.HasSuffix(bytes.TrimSpace(earlier), bytes.TrimSpace(lastLine)) {
+		return true
+	}
+	return (midLine || !renamed) && lacksEnd(before, after, true)
 }
 
 func decoded(raw []byte) []byte {

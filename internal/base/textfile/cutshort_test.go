@@ -31,6 +31,8 @@ func TestEveryValidFirstPartOfAWriteIsCutShort(t *testing.T) {
 		}
 	}
 	assert.True(t, CutShort([]byte("a: 1200\n"), []byte("a: 12"), true))
+	assert.True(t, CutShort([]byte("a: 1\n"), []byte("a: 1\nb: 12"), false), "inside a new last setting")
+	assert.False(t, CutShort([]byte("a: 1"), []byte("a: 1\nb: 12"), false), "an editor that never ends its last line")
 }
 
 func TestEditsAreNotCutShort(t *testing.T) {

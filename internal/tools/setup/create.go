@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/textfile"
 )
 
 // The ports that a new site's controllers use.
@@ -76,7 +77,7 @@ func (s Site) Create() (operatorToken string, err error) {
 	if err := auth.WriteFile(filepath.Join(s.Dir, site.Credentials), key); err != nil {
 		return "", err
 	}
-	return operatorToken, renameio.WriteFile(filepath.Join(s.Dir, config.FileName), text.Bytes(), 0o644)
+	return operatorToken, renameio.WriteFile(filepath.Join(s.Dir, config.FileName), textfile.Marked(text.Bytes()), 0o644)
 }
 
 func (s Site) config() *config.Config {
