@@ -17,4 +17,4 @@ Most first parts of a YAML file are valid YAML. A copy that stalled for over hal
 The cost is that removing the last setting on purpose looks the same. Three things tell it apart: the file was renamed into place, it is a version that the node had before, or it ends in `# end`.
 The warning names the last.
 
-It cannot see a cut inside text that is new at the file's end, or any cut when a node starts. The credentials file is not guarded this way, since holding back the removal of its last key would keep that key valid.
+It cannot see a cut between lines that are new at the file's end, or any cut when a node starts. [Marks at both ends](bugs/D9-config-cut-short-at-a-start.md) can, in a file that has them. The credentials file is not guarded this way, since holding back the removal of its last key would keep that key valid.

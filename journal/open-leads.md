@@ -11,7 +11,7 @@
 - `TestAKeyHasOneAnswer` lets some client get an explicit error in 10% of schedules, where 0.4.0's let none, and its hand-overs take no time. The router's tests wait for the first survey, which could hide a refusal.
 - No test bounds how long a silent engine with no gauge stays shut, or covers a new request with a long prompt whose gate goes silent before its first token.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
-- No test shows that an ordinary report raises no warning of a restore, or pins what becomes of a scheduled command under one. The dashboard's tests press buttons by key, and no longer by mouse.
+- The dashboard's tests press buttons by key, and no longer by mouse.
 - The linearizability of operators' calls was checked on real processes with only operators' links delayed, by a checker that was not tried on a planted fault.
 - After most fixes the case that showed the bug was run again, but not its control.
 
@@ -34,7 +34,7 @@
 - A slack ceiling can lend an ended cut's baseline for 30 s. The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
 - An unstreamed request whose one connection is dropped, while probes pass, is left to TCP's keepalive.
-- An answer that nobody read to its end is sealed by its first repeat, so its key can get `answer_failed` after the text expires. `recover` does not check that the other controllers are stopped.
+- An answer that nobody read to its end is sealed by its first repeat, so its key can get `answer_failed` after the text expires.
 - On llama.cpp a stop sequence is still run past in markup that the gate does not know. Real memory at a gate's ceiling for moved answers was not measured.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.

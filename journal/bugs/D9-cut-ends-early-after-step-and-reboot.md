@@ -12,3 +12,7 @@ It is still open if no gate that kept the time reports within the second or so b
 **Test.** `TestGatesKeepTheSitesTimeWhileNobodyPlans` in `control/controller`, and the end of `TestAStepOfEveryClockIsNotFollowedThroughARestartOfAll` in `control/ledger`.
 
 **Cost.** About 18 bytes in each plan, before packing.
+
+**Why the rest has no fix.** If no node lives through it, a reboot with clocks 3 hours ahead leaves the same disks and the same clock readings as a true outage of 3 hours. So the controllers must treat both alike.
+Counting an outage as no time would pass `TestACutOutlastsAClockStepThatNoNodeLivesThrough`. But after every true outage, which is far likelier, a cut would then run on past its UTC end, and each scheduled command would start late by as much.
+Only a clock from outside could tell the two apart, and that is the time server which was wrong.

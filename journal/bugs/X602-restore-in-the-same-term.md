@@ -11,4 +11,4 @@ Hashes are not compared at equal counts: a false alarm would stop the site until
 
 **Test.** `restored_test.go` in `core/loop`. The earlier test asserted the bug, by asking for no warning at the same term and a higher sequence number. It is replaced.
 
-**Cost.** About 30 bytes in the report of a router that lacks plans. Still open: a node that is first heard after the leader's first plan may take that plan, though the restore is then noticed (`TestARestoredLeaderUndoesNothingAtNodesThatReportLate`). Nodes would have to refuse a plan with a lower count.
+**Cost.** About 30 bytes in the report of a router that lacks plans. For a node that is heard late, see D6.

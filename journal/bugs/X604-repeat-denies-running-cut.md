@@ -6,8 +6,8 @@
 
 **Cause.** A failure to get a ticket is a refusal of that call alone, but the exit code speaks of the command. `release`, `cordon`, `uncordon` and a machine's retirement had the same mistake.
 
-**Fix.** If the caller named the subject, and no leader answers, the verb exits 4 and says that this call changed nothing. Over HTTP, `refused` still speaks of one request.
+**Fix.** If the caller named the subject, and the call fails before the leader has judged the change, the verb exits 4 and says that this call changed nothing. The first fix listed the failures to doubt, and missed a refused key and a token file that had gone. Now the verdicts are listed, and all else is doubted. Over HTTP, `refused` still speaks of one request.
 
-**Test.** `TestARepeatThatFindsNoLeaderDeniesNothing` in `cli`.
+**Test.** `TestARepeatThatFindsNoLeaderDeniesNothing` and `TestARepeatWhoseKeyIsRefusedDeniesNothing` in `cli`.
 
-**Cost.** A first call with `--id` that finds no leader exits 4 too, since nothing tells it from a repeat. A refused key or a bad flag still exits 1, and says nothing of an earlier call.
+**Cost.** A first call with `--id` that finds no leader, or has a wrong key, exits 4 too, since nothing tells it from a repeat. A flag that cannot be parsed still exits 1: the same line could never have been recorded.
