@@ -34,7 +34,7 @@ func TestRestoredControllersTakeNoChangeWhoeverLeads(t *testing.T) {
 		assert.ErrorContains(t, err, "ebbgate recover")
 		_, err = client.Cordon(t.Context(), command.Cordon{Selector: "m1"}, false)
 		assert.Equal(t, api.Refused, outcomeOf(t, err))
-		api.Doubt(err)
+		err = api.Doubt(err)
 		assert.Equal(t, api.Unknown, outcomeOf(t, err), "an earlier call may be among what was lost")
 		commands, err := client.Commands(t.Context())
 		require.NoError(t, err)
