@@ -180,6 +180,14 @@ func TestTranslationOnLlamaCpp(t *testing.T) {
 		_, reply = ask(t, dialect.MessagesPath, messageSaysHi+`,"stop_sequences":["never"]`)
 		assert.Equal(t, "end_turn", reply.Get("stop_reason").Str, reply)
 	})
+	t.Run("a stop sequence at a call's tag", func(t *testing.T) {
+		for _, tools := range []string{"", `,"tools":[{"name":"notes__find"}]`} {
+			_, reply := ask(t, dialect.MessagesPath, messageSaysHi+`,"stop_sequences":["<tool_call>"]`+tools)
+			assert.Equal(t, []string{"stop_sequence", "<tool_call>"}, []string{reply.Get("stop_reason").Str, reply.Get("stop_sequence").Str}, reply)
+			assert.Equal(t, `["`+tinymodel.Plan+`"]`, reply.Get("content.#.text").Raw)
+			assert.Equal(t, `["text"]`, reply.Get("content.#.type").Raw)
+		}
+	})
 	t.Run("a last item from the assistant", func(t *testing.T) {
 		last := string([]rune(tinymodel.Plan)[:5])
 		_, reply := ask(t, dialect.ResponsesPath, `"max_output_tokens":5,"input":[{"role":"user","content":"hi"},

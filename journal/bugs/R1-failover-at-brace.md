@@ -18,8 +18,8 @@ An engine that has been seen to find a call after text is spared this. On any en
 | Always a word earlier | A model that samples often writes another word, and most parsers do not need it |
 | **A word earlier, until the engine has shown that it finds calls anywhere** | Chosen |
 
-After three other words the answer goes on from its end, and a call of a tool on offer is believed. So one case is left: the next characters of the prose are a call of an offered tool, and the model will not repeat its last word.
+After three other words the answer goes on from its end. [A call that opens it then](R1-quoted-call-believed.md) is believed only after a trial of the parser.
 
 **Test.** `TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier`, `TestAModelThatNeverWritesTheSameWordAgain`, and `TestAFailoverAtAnyTokenChangesNothingThatTheClientGets` on "Llama 3 on vLLM".
 
-**Cost.** On such an engine, a failover with tools takes up to three more requests of a word each, whose prompt is in the cache. If that engine sends several tokens in a chunk, `usage` may be a token or two out, and the answer may pass `max_tokens` by part of a chunk.
+**Cost.** On such an engine, a failover with tools takes up to three more requests of a word each, whose prompt is in the cache. If that engine sends several tokens in a chunk, `usage` may be a token or two out.

@@ -11,5 +11,3 @@
 **Test.** `TestACallThatTheCapCutShortEndsInLength`. Its case of a whole call at the cap expected `tool_calls`, which was the bug.
 
 **Cost.** Calls that end by themselves on the very last token of the cap, or within two of the context's end, also get `length`.
-
-**Left open.** A call that an engine cuts at a default cap of its own, and closes, looks exactly like a sound one: `TestACallThatItsEngineCutAndClosedEndsInLength` is expected to fail.

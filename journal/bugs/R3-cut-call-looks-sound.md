@@ -10,4 +10,4 @@
 
 **Test.** `TestEachChoicesCallsAreJudgedByItsOwnCount`, `TestCallsInAReplyThatWasNotStreamedAreMendedToo`, `TestNoCallIsInventedMergedOrPassedOffAsWhole`.
 
-**Cost.** A model that itself stops before its last brace now gives `length`. An engine that closes a cut call's JSON itself, and says `tool_calls`, still cannot be told from one that finished.
+**Cost.** A model that itself stops before its last brace now gives `length`.

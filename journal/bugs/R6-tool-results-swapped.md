@@ -10,4 +10,4 @@
 
 **Test.** `TestEachResultStandsInThePlaceOfItsCall`, `TestResultsStandInTheOrderOfTheirCalls`.
 
-**Cost.** One more walk through the messages of a request that has tool results. Ids of over 256 bytes that share their first 64 look alike to that walk.
+**Cost.** One more walk through the messages of a request that has tool results. With ids of over 62 bytes it goes through the full text, since the outline cuts long strings: `TestResultsWithLongIDsThatBeginAlikeStandInTheOrderOfTheirCalls`.

@@ -8,6 +8,8 @@
 
 **Fix.** The proof of continuation notes an engine that takes its question, but not with the switch. That engine is not sent the switch, and its one proof holds for every request.
 
-**Test.** `TestAnEngineThatTakesNoSwitchForThinkingIsSentNone`. No real vLLM was run.
+At first the switch was known by its form, so a chat client's own pair was dropped too. The translation now marks its own with `ebbgate_implied_switch`, which no engine is sent.
 
-**Cost.** A chat client that sends just the same two switches has them left out too. Any other arguments reach the engine, which rejects them.
+**Test.** `TestAnEngineThatTakesNoSwitchForThinkingIsSentNone`, which now sends real Messages requests, and `TestAClientsOwnSwitchForThinkingIsNotSilentlyDropped`. No real vLLM was run.
+
+**Cost.** None.

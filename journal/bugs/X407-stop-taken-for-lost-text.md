@@ -10,4 +10,5 @@
 
 **Test.** `TestAStopStringsTokensAreNotTakenForLostText`.
 
-**Left open.** With tools and any other parser, the same count could be a short swallowed text, even if the engine names the stop. Longer answers go on from their last word, but one of a single word still fails if the model samples another: `TestAOneWordAnswerWithToolsSurvivesAFailoverInItsStopString` is expected to fail.
+**With tools and any other parser,** the same count could be a short swallowed text, even if the engine names the stop. Once overlaps have failed, the gate asks from the end with no stop strings.
+If one then comes as text, the answer ends there, and otherwise it is continued again, four times at most. `TestAOneWordAnswerWithToolsSurvivesAFailoverInItsStopString` shows both; its engine now heeds `stop`.

@@ -9,7 +9,13 @@
 **Fix.** The engine keeps the strings that look like a tag around reasoning or a call: a bracket with a word such as think, tool or function, or a special token's bars.
 Leaving it every tag was rejected, since `</answer>` and the like are common stop sequences, and would lose their names again.
 
-**Test.** `TestLlamaCppKeepsTheStopStringsThatItsParserWouldHide`.
+Those were then reported as `end_turn`. llama.cpp's events are the same for a stop string and for the model's own end, also with `logprobs` or `verbose`, and `/slots` does not tell. So they are named by their place:
 
-**Cost.** A model whose markup has none of those words would still run past it.
-Still open: a stop that the engine keeps is reported as `end_turn`, as in 0.4.0. `TestAStopStringInMarkupIsNamed` is expected to fail.
+- A tag that the engine's template (`/props`) lacks, such as `</response>`, comes as text, and the gate finds it.
+- A tag that opens a call is taken from the engine, and is met when a call begins.
+- A tag of thinking stays with the engine, and is met if the answer stops before any text.
+
+**Test.** `TestLlamaCppKeepsTheStopStringsThatItsParserWouldHide`, `TestAStopStringInMarkupIsNamed`, `TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace`, and on the real engine `TestLlamaCppsStopAtTheEndOfThinkingIsNamed` and `TestTranslationOnLlamaCpp`.
+
+**Cost.** One more request, for a stop sequence that looks like markup. A model that ends its turn inside its thinking is said to have met the tag. A model whose markup has none of those words would still run past it.
+The template's other tags, such as `</tool_call>`, stop the answer but are not named.

@@ -27,6 +27,9 @@ const idPrefix = "chatcmpl-"
 // ErrIncomplete reports an engine stream that ended before every choice had a finish reason.
 var ErrIncomplete = errors.New("the engine's stream ended before the answer did")
 
+// ErrNoDone is the io.EOF of a stream that closed without its Done. A proxy may end one so when its engine dies.
+var ErrNoDone = fmt.Errorf("the engine's stream has no %s: %w", Done, io.EOF)
+
 // Settings says who serves an answer and how its client wants it.
 type Settings struct {
 	Pool     fleet.Pool
@@ -44,6 +47,10 @@ type Settings struct {
 	Seam         Seam
 	// ContextTokens is the longest context by the engine's own word, or 0.
 	ContextTokens int
+	// CapTokens is where the engine ends a choice of its own accord, or 0.
+	CapTokens int
+	// GrammarField is the path at which the engine takes a grammar, if it does.
+	GrammarField string
 }
 
 func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }
@@ -74,6 +81,7 @@ type Answer struct {
 	call
 	// overlaps counts the calls that went on from before the end of the client's text.
 	overlaps        int
+	trials          int
 	calledAfterText bool
 	sent
 	tally
@@ -120,6 +128,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		object = "text_completion"
 		a.settings.Seam = Seam{Text: true} // it has no template
 	}
+	if request.ownPrompt {
+		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
+	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	a.beginFirstCall()
 	return a, nil
@@ -141,7 +152,7 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 	if a.failure != nil {
 		return Output{}, a.failure
 	}
-	if a.streamsTail() {
+	if a.streamsTail() && (a.unfinished > 0 || !a.owesCount) { // the closing count may be lost, or show lost text
 		a.release()
 	}
 	return a.out, nil
@@ -161,13 +172,24 @@ func (a *Answer) take(data []byte) error {
 	if err := a.checkStops(c); err != nil {
 		return err
 	}
+	if a.request.Endpoint == Embeddings {
+		if err := a.request.checkDimensions(data); err != nil {
+			return err
+		}
+	}
 	a.out.Tokens = a.count(c)
 	a.noteCount(c)
 	if a.kind == callUnstreamed {
 		return a.takeWhole(c, data)
 	}
 	if len(c.items) == 0 {
-		return nil
+		return a.checkClosing()
+	}
+	if a.request.Tools {
+		a.noteCalls(c)
+	}
+	if a.onTrial() {
+		return a.try(&c.items[0])
 	}
 	if a.kind == callOthers {
 		for place := range c.items {
@@ -178,14 +200,11 @@ func (a *Answer) take(data []byte) error {
 	if err := a.join(c); err != nil {
 		return err
 	}
-	if a.overshootsCap(c) {
-		return errPastCap
+	if a.overshootsCap() {
+		return a.dropPastCap()
 	}
 	if a.stoppedAt != "" && c.items[0].finishes {
 		c.dropFinish(&c.items[0])
-	}
-	if a.request.Tools {
-		a.noteCalls(c)
 	}
 	if err := a.mendToolCalls(c); err != nil {
 		return err

@@ -11,12 +11,14 @@ import (
 type callKind int
 
 const (
-	callFresh      callKind = iota // the whole answer, from its start
-	callReasoning                  // the first choice, from the end of its reasoning
-	callText                       // the first choice, from the end of its text
-	callRepeat                     // the first choice from its start, on an engine that is not proved to continue it
-	callOthers                     // the other choices, once the first has been continued
-	callUnstreamed                 // the whole answer in one piece
+	callFresh       callKind = iota // the whole answer, from its start
+	callReasoning                   // the first choice, from the end of its reasoning
+	callText                        // the first choice, from the end of its text
+	callRepeat                      // the first choice from its start, on an engine that is not proved to continue it
+	callParserTrial                 // to see whether the parser finds a call after text
+	callStopTrial                   // to see whether a stop string follows the text
+	callOthers                      // the other choices, once the first has been continued
+	callUnstreamed                  // the whole answer in one piece
 )
 
 // call is the request that the engine is working on.
@@ -28,14 +30,18 @@ type call struct {
 	// restarting is set until the client has been told that its reasoning is void.
 	restarting bool
 	joint
+	// bound is set if a grammar holds a repeat to the client's text.
+	bound bool
+	// tried is the text of a trial.
+	tried string
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
 	tools     toolOffer
 	// cutChoices are those whose finish reason was changed to length.
 	cutChoices []int
-	// wroteText is set once the first choice of a fresh call has more than whitespace.
+	// wroteText is set once the first choice has more than whitespace.
 	wroteText bool
-	// counts is set if the engine gives running counts, and owesCount while its last came before a finish, as llama.cpp's does.
+	// counts is set if the engine gives running counts, and owesCount while no count has followed a finish.
 	counts, owesCount bool
 	// over is set once the rest of the engine's output is not wanted.
 	over    bool
@@ -93,7 +99,7 @@ func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
 		a.unseen = string(a.text) // whitespace after the reasoning, if anything
 	case callOthers:
 		a.choices = a.request.Choices - 1
-	case callText:
+	case callText, callParserTrial, callStopTrial:
 		a.joint = a.newJoint()
 	case callRepeat:
 		a.expected = string(a.text)
@@ -105,10 +111,6 @@ func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
 // Next is told how the engine's call ended, which may be io.EOF. It returns the body of another call to the
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
 func (a *Answer) Next(cause error) ([]byte, error) {
-	if a.failure == nil && a.finished[0] && a.swallowed() && !a.over { // only the closing count showed it
-		a.failure = Failed("%v", errNoText)
-		return nil, a.failure
-	}
 	if told, _ := errors.AsType[*Error](cause); told != nil && told.ClientFault() {
 		return a.afterRejection(told, cause)
 	}
@@ -125,6 +127,28 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		a.beginRepeat()
 	case errors.Is(a.failure, errNoText) && a.overlaps == 0, errors.Is(a.failure, errOtherText) && a.overlaps > 0:
 		a.beginOverlap()
+	default:
+		return a.afterDoubt(cause)
+	}
+	return a.EngineBody(), nil
+}
+
+// afterDoubt is Next once overlaps and a plain repeat are of no more use.
+func (a *Answer) afterDoubt(cause error) ([]byte, error) {
+	tried := errors.Is(a.failure, errTried)
+	doubted := errors.Is(a.failure, errDoubtedCall) || tried && a.kind == callParserTrial && !a.calledAfterText
+	switch {
+	case doubted && a.trials < maxTrials:
+		a.beginParserTrial()
+	case doubted:
+		return nil, Failed("%v", errDoubtedCall)
+	case tried:
+		a.beginText()
+	case errors.Is(a.failure, errNoText) && a.mayHaveStopped() && a.trials < maxTrials:
+		a.beginStopTrial()
+	case errors.Is(a.failure, errOtherText) && a.mayBind():
+		a.beginRepeat()
+		a.bound = true
 	case errors.Is(a.failure, errNoText), errors.Is(a.failure, errOtherText):
 		return nil, Failed("%v", a.failure)
 	default:
@@ -137,15 +161,17 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 func (a *Answer) noteCount(c *chunk) {
 	if c.counted {
 		a.counts, a.owesCount = true, false
-	} else if a.counts && slices.ContainsFunc(c.items, func(i item) bool { return i.finishes }) {
+	} else if slices.ContainsFunc(c.items, func(i item) bool { return i.finishes }) {
 		a.owesCount = true
 	}
 }
 
-// lostCount reports whether the stream broke just before a count that the client is to get. The end is still held back, so it can be made again.
+// lostCount reports whether the stream ended just before a count that the client is to get. llama.cpp sends
+// that after the finish, which is still held back and so can be made again.
 func (a *Answer) lostCount(cause error) bool {
 	told := a.request.IncludeUsage || !a.request.Stream
-	return a.owesCount && told && !a.streamsTail() && !errors.Is(cause, io.EOF)
+	broke := !errors.Is(cause, io.EOF) || a.counts && errors.Is(cause, ErrNoDone)
+	return a.owesCount && !a.over && told && broke
 }
 
 // afterRejection is Next for an engine that has blamed the request.
@@ -156,7 +182,7 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 	case told.Code == CodePastContext && a.tokensHere == 0: // a longer context may take it
 		return nil, cause
 	case told.Code == CodePastContext:
-		if a.expected != "" || a.swallowed() || len(a.unchecked) > 0 {
+		if a.expected != "" || a.onTrial() || a.swallowed() || len(a.unchecked) > 0 {
 			return nil, Failed("the engine's context was full before it had continued the answer")
 		}
 		a.failure = nil

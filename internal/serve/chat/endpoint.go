@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"encoding/base64"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -102,6 +103,26 @@ func (r *Request) readEmbedding(top Fields) (prompt, *Error) {
 	r.Choices, r.MaxTokens = 1, 1 // it is all prefill
 	r.Batch = inputs > 1
 	return read, err
+}
+
+// checkDimensions rejects a request whose engine has ignored its dimensions, as llama.cpp does.
+// Cutting the vector here would be right only for a model that was trained for that.
+func (r *Request) checkDimensions(reply []byte) error {
+	const float32Bytes = 4
+	request := view(r.Body)
+	asked := request.Get("dimensions")
+	if !given(asked) {
+		return nil
+	}
+	vector := view(reply).Get("data.0.embedding")
+	got := int(vector.Get("#").Int())
+	if vector.Type == gjson.String && !given(request.Get("embed_dtype")) { // vLLM's choice of a narrower number
+		got = base64.RawStdEncoding.DecodedLen(len(strings.TrimRight(vector.Str, "="))) / float32Bytes
+	}
+	if got == 0 || float64(got) == asked.Float() {
+		return nil
+	}
+	return Invalid("dimensions", "dimensions is %.20s, but this model gives %d: leave it out", asked.Raw, got)
 }
 
 // readTexts measures a string, an array of token ids, or an array of either, and counts the texts.

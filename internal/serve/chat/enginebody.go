@@ -10,6 +10,9 @@ import (
 	"github.com/tidwall/sjson"
 )
 
+// ImpliedSwitchField says that a translation wrote chat_template_kwargs, and not the client. An engine that takes none is then sent none.
+const ImpliedSwitchField = "ebbgate_implied_switch"
+
 // EngineBody returns the request that makes an engine produce the rest of the
 // answer. It returns nil if nothing is left to produce: call End at once.
 func (a *Answer) EngineBody() []byte {
@@ -66,20 +69,25 @@ func (a *Answer) EngineBody() []byte {
 	if continuing && a.request.MinTokens > spent {
 		body = appendMember(body, `"min_tokens"`, strconv.Itoa(a.request.MinTokens-spent))
 	}
+	if a.bound {
+		return a.withGrammar(append(body, '}'))
+	}
 	return append(body, '}')
 }
 
 // passes reports whether a field of the request goes to the engine as it came.
 func (a *Answer) passes(name string, top Fields) bool {
 	switch name {
-	case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl":
+	case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl", ImpliedSwitchField:
 		return false
 	case "include_reasoning": // hidden here, so that the engine's progress shows
 		return a.Unstreamed()
+	case "stop":
+		return a.kind != callStopTrial
 	case "seed":
 		return !a.movesSeed(top)
 	case "chat_template_kwargs":
-		return !a.endsThinking() && (!a.settings.Seam.NoSwitch || !onlySwitchesThinking(top[name]))
+		return !a.endsThinking() && (!a.settings.Seam.NoSwitch || !top[ImpliedSwitchField].Bool())
 	case "prompt":
 		return !a.continues() || a.request.Endpoint != Completions
 	case "messages":
@@ -90,7 +98,9 @@ func (a *Answer) passes(name string, top Fields) bool {
 	return !slices.Contains(lengthFields, name)
 }
 
-func (a *Answer) continues() bool { return a.kind == callText || a.kind == callReasoning }
+func (a *Answer) continues() bool { return a.continuesText() || a.kind == callReasoning }
+
+func (a *Answer) continuesText() bool { return a.kind == callText || a.onTrial() && a.given != "" }
 
 // appendThinkingOff adds the template's arguments, with the switch under both of the names that templates have for it.
 func appendThinkingOff(body []byte, arguments gjson.Result) []byte {
@@ -114,15 +124,7 @@ func (a *Answer) movesSeed(top Fields) bool {
 }
 
 // endsThinking reports whether the engine must be told that thinking is over.
-func (a *Answer) endsThinking() bool { return a.kind == callText && a.settings.Seam.ThinkingOff }
-
-// onlySwitchesThinking reports whether a template's arguments are just those that a translated request
-// is given: the switch under both its names, and a budget. A client's own are left for the engine to judge.
-func onlySwitchesThinking(arguments gjson.Result) bool {
-	members := arguments.Map()
-	delete(members, "thinking_budget")
-	return len(members) == 2 && members["thinking"].IsBool() && members["thinking"].Type == members["enable_thinking"].Type
-}
+func (a *Answer) endsThinking() bool { return a.continuesText() && a.settings.Seam.ThinkingOff }
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.
 func appendStreaming(body []byte, options gjson.Result) []byte {

@@ -31,12 +31,13 @@ func withPlainMessages(body []byte, top Fields) []byte {
 	return append(w.out, body[messages.Index+len(messages.Raw):]...)
 }
 
-func needsRewriting(messages gjson.Result) bool {
-	hasResults := false
+func needsRewriting(o *outline) bool {
+	messages, hasResults, cutIDs := o.member("messages"), false, false
 	for index, message := range messages.ForEach {
 		role := message.Get("role").Str
-		hasResults = hasResults || role == "tool"
 		switch {
+		case role == "tool":
+			hasResults, cutIDs = true, cutIDs || mayBeCut(message.Get("tool_call_id"))
 		case role == "developer", role == "system" && index.Num > 0:
 			if isBare(message) {
 				return true
@@ -47,6 +48,9 @@ func needsRewriting(messages gjson.Result) bool {
 	}
 	if !hasResults {
 		return false
+	}
+	if cutIDs {
+		messages = o.expand(messages)
 	}
 	_, misplaced := withResultsInOrder(messages)
 	return misplaced

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -21,6 +20,5 @@ func TestResultsWithLongIDsThatBeginAlikeStandInTheOrderOfTheirCalls(t *testing.
 		return gjson.GetBytes(request.Body, "messages.1.content").Str
 	}
 	require.Equal(t, "first", firstResult(100))
-	got := firstResult(1000)
-	knownbug.Expect(t, "R6", func(t knownbug.T) { assert.Equal(t, "first", got) })
+	assert.Equal(t, "first", firstResult(1000))
 }

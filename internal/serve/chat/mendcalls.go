@@ -170,7 +170,7 @@ func (a *Answer) endsMidway(calls toolCalls, index int) bool {
 	return errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// atCap reports whether a choice is known to have made all the tokens that its client allowed, or that its context holds.
+// atCap reports whether a choice is known to have made all the tokens that its client or its engine allows, or that its context holds.
 func (a *Answer) atCap(index int) bool {
 	const keptBackTokens = 2 // SGLang stops so far short of its context
 	before, tokens := a.tokensBefore, a.tokensHere
@@ -185,7 +185,7 @@ func (a *Answer) atCap(index int) bool {
 	}
 	room := a.settings.ContextTokens - a.enginePrompt - tokens // below 0 if the engine shifts its context
 	full := a.settings.ContextTokens > 0 && room >= 0 && room <= keptBackTokens
-	return full || a.request.MaxTokens > 0 && before+tokens >= a.request.MaxTokens
+	return full || tokens > 0 && tokens == a.settings.CapTokens || a.request.MaxTokens > 0 && before+tokens >= a.request.MaxTokens
 }
 
 // giveEmptyArguments completes the call of a tool that takes none. Some parsers stream only its name.

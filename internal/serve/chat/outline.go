@@ -73,6 +73,9 @@ func (o *outline) release() {
 	}
 }
 
+// mayBeCut reports whether a string of an outline may be only the start of the text's.
+func mayBeCut(value gjson.Result) bool { return len(value.Raw) > keptBytes }
+
 // keptEnd finds a place between two characters, near the start of the long string at text[at].
 func keptEnd(text []byte, at int) int {
 	end := at + 1

@@ -53,23 +53,37 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	if content != "" {
 		a.shownTokens = a.tokensHere
 	}
-	// A call of a tool on offer is believed of a parser that finds calls anywhere, or once no overlap has come out the same.
 	lastTry := a.overlaps > 0
-	believed := lastTry || a.settings.Seam.CallsAfterText
 	switch {
 	case first.beyondText:
-		name := gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str
-		a.opened = !a.request.Tools || believed && slices.Contains(a.request.toolOffer().names, name)
+		offered := slices.Contains(a.request.toolOffer().names, gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str)
+		a.opened = !a.request.Tools || offered && a.findsCallsAnywhere()
+		if !a.opened && offered && lastTry {
+			return errDoubtedCall
+		}
 		if !a.opened {
 			return errNoText
 		}
 	case !first.finishes:
 	case a.swallowed(), first.cutOff && a.tokensHere > a.shownTokens:
 		return errNoText
-	case !c.counted && a.request.Tools && !believed: // the closing count would come too late
+	case !c.counted && a.request.Tools && !lastTry && !a.findsCallsAnywhere(): // the closing count would come too late
 		return errNoText
 	}
 	return nil
+}
+
+// checkClosing takes a count that follows the finish, and may be the first to show that text was swallowed.
+func (a *Answer) checkClosing() error {
+	switch {
+	case !a.finished[0] || !a.swallowed():
+		return nil
+	case a.released > 0:
+		return Failed("%v", errNoText)
+	}
+	a.tail, a.inTail = nil, false
+	a.finished[0], a.unfinished = false, a.unfinished+1
+	return errNoText
 }
 
 // swallowed reports whether a continuation has no text to show for more tokens than it takes to end an answer.
@@ -81,7 +95,7 @@ func (a *Answer) swallowed() bool {
 // A parser that goes by the opening could hide as much text, so where there may be one, no stop string is allowed for.
 func (a *Answer) endingTokens() int {
 	most := 1
-	if a.request.Tools && !a.settings.Seam.CallsAfterText {
+	if a.request.Tools && !a.findsCallsAnywhere() {
 		return most
 	}
 	for _, stop := range a.request.stops() {
@@ -90,13 +104,17 @@ func (a *Answer) endingTokens() int {
 	return most
 }
 
-// CalledAfterText reports whether the engine's parser has found a call after text, in output that it saw from the start.
+// CalledAfterText reports whether the engine's parser has found a call after text.
 func (a *Answer) CalledAfterText() bool { return a.calledAfterText }
 
-// noteCalls takes each chunk of a call, before its tool calls are taken.
+func (a *Answer) findsCallsAnywhere() bool {
+	return a.calledAfterText || a.settings.Seam.CallsAfterText
+}
+
+// noteCalls takes each chunk of a call, as its engine sent it.
 func (a *Answer) noteCalls(c *chunk) {
 	first := c.first()
-	if a.kind != callFresh || first == nil || a.calledAfterText {
+	if a.kind == callOthers || first == nil || a.calledAfterText {
 		return
 	}
 	if first.beyondText && (a.toolCalls == nil || len(a.toolCalls[0]) == 0) && a.wroteText {
@@ -142,8 +160,10 @@ func overlapStart(text string, failed int) int {
 	if cut := lastCut(text, from, beforeSign); cut > 0 {
 		return cut
 	}
-	return lastCut(text, 0, func(_, _ rune) bool { return true })
+	return lastCut(text, 0, anywhere)
 }
+
+func anywhere(_, _ rune) bool { return true }
 
 // beforeWord and beforeSign say whether a place between two characters is one that tokens seldom span. The first is the safer.
 func beforeWord(_, next rune) bool {
@@ -185,10 +205,19 @@ func (a *Answer) pastOverlapAtCap() bool {
 	return a.overlapBytes > 0 && a.expected == "" && a.request.MaxTokens > 0 && a.Tokens() >= a.request.MaxTokens
 }
 
-// overshootsCap reports whether a chunk of text has more tokens than were left. Where they part in its text is not known.
-func (a *Answer) overshootsCap(c *chunk) bool {
-	onlyText := !c.items[0].beyondText && !a.inTail
-	return onlyText && a.spareTokens > 0 && a.pastOverlapAtCap() && a.Tokens() > a.request.MaxTokens && a.at.Tokens < a.request.MaxTokens
+// overshootsCap reports whether the last chunk had more tokens than were left. Where they part in it is not known.
+func (a *Answer) overshootsCap() bool {
+	return a.spareTokens > 0 && a.pastOverlapAtCap() && a.Tokens() > a.request.MaxTokens && a.at.Tokens < a.request.MaxTokens
+}
+
+// dropPastCap leaves out such a chunk. Another call makes just the tokens that are left, unless a tool call has begun: it ends here.
+func (a *Answer) dropPastCap() error {
+	if !a.inTail {
+		return errPastCap
+	}
+	a.tokensHere = a.request.MaxTokens - a.tokensBefore
+	a.endEarly()
+	return nil
 }
 
 // dropEarlyLength takes away the finish of a call that had no spare tokens, and so met its engine's cap before the client's.

@@ -94,3 +94,14 @@ func TestAnOverlapKeepsTheCapWhenAChunkHasSeveralTokens(t *testing.T) {
 	c.take(answer.End())
 	c.requireText("See documentation a b c", 5, 5)
 }
+
+func TestAnOverlapKeepsTheCapInAToolCall(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("I"), text(" look."))
+	_, _ = c.play(answer, counted(text(" look."), 6, 1), counted(piece(0, `"name":"look_up","arguments":"{"`), 6, 3),
+		counted(piece(0, `"arguments":"\"late\":1}"`), 6, 7))
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.Equal(t, "length", whole.Choices[0].FinishReason)
+	assert.EqualValues(t, 5, whole.Usage.CompletionTokens)
+	assert.NotContains(t, strings.Join(c.events, ""), "late")
+}

@@ -1,13 +1,13 @@
 package chat_test
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -94,11 +94,29 @@ func TestAReplayHasTheCountsOfALiveStream(t *testing.T) {
 
 // llama.cpp counts the tokens of a stop string only in the event after its finish reason.
 func TestUsageIsWholeIfAnEngineDiesBeforeGivingIt(t *testing.T) {
-	answer := start(t, parse(t, body(`,"stop":"cde"`)), chat.Progress{})
-	(&client{t: t}).feed(answer, text("a"), text("b"), stop)
-	knownbug.Expect(t, "R8", func(t knownbug.T) {
-		if out, err := answer.End(); err == nil {
-			assert.EqualValues(t, 5, gjson.GetBytes(out.Bytes, "usage.completion_tokens").Int())
-		}
-	})
+	for _, test := range []struct {
+		last   string
+		end    error
+		unsafe bool
+	}{
+		{text("b"), io.ErrUnexpectedEOF, false},
+		{counted(text("b"), 5, 2), chat.ErrNoDone, false},
+		{counted(text("b"), 5, 2), io.ErrUnexpectedEOF, true},
+	} {
+		request, c, own := parse(t, body(streamed+`,"stop":"cde"`)), &client{t: t}, settings
+		own.StreamUnsafe = test.unsafe
+		answer, rejection := chat.NewAnswer(request, own, chat.Progress{})
+		require.Nil(t, rejection)
+		c.feed(answer, text("a"), test.last, stop)
+		_, _ = answer.Next(test.end)
+		_, err := answer.End()
+		require.Error(t, err, test)
+
+		answer = start(t, request, c.progress())
+		c.feed(answer, stop, counted(`{"choices":[]}`, 7, 3))
+		c.take(answer.End())
+		whole, _ := c.read()
+		assert.Equal(t, "ab", whole.Choices[0].Message.Content)
+		assert.EqualValues(t, 5, whole.Usage.CompletionTokens)
+	}
 }

@@ -33,6 +33,9 @@ var guardedFields = append([]string{"model", "messages", "prompt", "input", "str
 // wholeOnlyFields ask for output that cannot be continued from its text. No engine would see a stop_regex that spans two runs.
 var wholeOnlyFields = []string{"use_beam_search", "audio", "stop_regex"}
 
+// ownPromptFields replace the prompt, its template or its end, so no proof shows that a continuation would reach the model.
+var ownPromptFields = []string{"input_ids", "prompt_embeds", "chat_template", "truncation_side"}
+
 // detailFields ask for a description of each token, which cannot be replayed from the text.
 var detailFields = []string{"logprobs", "n_probs", "return_token_ids"}
 
@@ -71,6 +74,8 @@ type Request struct {
 	scores                   scores
 	// runningUsage is whether each chunk should have the counts so far.
 	runningUsage bool
+	// ownPrompt is whether the request has its prompt made or cut in its own way.
+	ownPrompt bool
 	// prefilled is whether the last message is the assistant's.
 	prefilled bool
 	// prompts share the Choices. readsOnly is set for a completion that asks for no token.
@@ -93,7 +98,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	if err := Rejection(e.Rule().Check(o.root())); err != nil {
 		return nil, err
 	}
-	if e == Chat && needsRewriting(o.member("messages")) {
+	if e == Chat && needsRewriting(o) {
 		body = withPlainMessages(body, top)
 		o = newOutline(body)
 		defer o.release()
@@ -125,6 +130,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.prefilled = prompt.prefilled
+	request.ownPrompt = top.asksFor(ownPromptFields) || top["truncate_prompt_tokens"].Num > 0
 	request.scores = readScores(top, request.detailed)
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {
 		request.Body = append(openWithoutReceived(body), '}')

@@ -144,7 +144,6 @@ func TestAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
 		chunks []string
 		whole  bool
 	}{
-		{[]string{callOf("look_up"), delta(0, "", "tool_calls")}, true},
 		{[]string{stop, counted(`{"choices":[]}`, 8, 1)}, true},
 		{[]string{callOf("Ann"), delta(0, "", "tool_calls")}, false},
 		{[]string{counted(stop, 8, 6)}, false},
@@ -210,4 +209,13 @@ func TestEachChoicesReasoningIsCountedOnce(t *testing.T) {
 	c.finish(answer, thought("y"), text("c"))
 	whole, _ := c.read()
 	assert.EqualValues(t, 2, whole.Usage.CompletionTokensDetails.ReasoningTokens)
+}
+
+func TestAnAnswerWhoseRequestMakesItsOwnPromptIsWrittenAfresh(t *testing.T) {
+	for _, members := range []string{`,"input_ids":[1,2]`, `,"chat_template":"{{ messages[0].content }}"`, `,"truncate_prompt_tokens":4`} {
+		answer, c := moved(t, chat.Seam{Text: true}, members, text("a"), text("b"))
+		assert.NotContains(t, string(answer.EngineBody()), "continue_final_message")
+		c.finish(answer, text("a"), text("b"), text("c"))
+		c.requireText("abc", 5, 3)
+	}
 }

@@ -77,7 +77,7 @@ func (a *Answer) count(c *chunk) int {
 	if prompt > 0 {
 		a.enginePrompt = prompt
 		corrects := len(c.items) == 0 && !a.from.Started() // the closing count is the engine's last word
-		if (a.origin.PromptTokens == 0 || corrects && a.request.Choices == 1) && a.kind != callText && a.kind != callReasoning && a.request.prompts == 1 {
+		if (a.origin.PromptTokens == 0 || corrects && a.request.Choices == 1) && !a.continues() && a.request.prompts == 1 {
 			a.origin.PromptTokens, a.encodedOrigin = prompt, nil
 		}
 	}
@@ -150,7 +150,7 @@ func ReasoningTokens(usage gjson.Result) int {
 
 // reasoningTokens is how many of the answer's Tokens are reasoning, over all its runs.
 func (a *Answer) reasoningTokens() int {
-	if a.kind == callText { // what this run labels as reasoning is text, or is dropped
+	if a.continuesText() { // what this run labels as reasoning is text, or is dropped
 		return a.reasoningBefore
 	}
 	return a.reasoningBefore + a.reasoningHere

@@ -50,6 +50,7 @@ func TestAConversationBecomesChat(t *testing.T) {
 		got, err := dialect.For(path).Request([]byte("\ufeff" + body))
 		require.Nil(t, err)
 		got, _ = sjson.DeleteBytes(got, "chat_template_kwargs") // Messages switches thinking off
+		got, _ = sjson.DeleteBytes(got, chat.ImpliedSwitchField)
 		assert.JSONEq(t, chatRequest, strings.Replace(string(got), `"name":"output"`, `"name":"x"`, 1), path)
 		assert.Contains(t, string(got), "18446744073709551615")
 	}

@@ -215,6 +215,9 @@ func readThinking(top chat.Fields, to *request) {
 		pairs = append(pairs, escape(name), switches[name].Raw)
 	}
 	to.set("chat_template_kwargs", members(pairs...))
+	if len(arguments.Map()) == 0 {
+		to.set(chat.ImpliedSwitchField, "true")
+	}
 }
 
 // clearThinking applies the edits of context_management, all of which clear earlier thinking.

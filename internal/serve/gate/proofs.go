@@ -13,6 +13,8 @@ type proofs struct {
 	model    string
 	seams    chat.Seams
 	adapters chat.AdapterNaming
+	// capTokens is the engine's own cap on an answer, or 0. It is found with the seams.
+	capTokens int
 	// seamsKnown and adaptersKnown are set once there is nothing more to find.
 	seamsKnown, adaptersKnown bool
 	// failures counts the proofs of the seam that the engine has answered with an error other than a refusal.
@@ -112,6 +114,9 @@ func (in *instance) startTry(known proofs, adapters []string) {
 func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstream.SeamProof) {
 	var err error
 	known.seams, err = proof.Try(ctx)
+	if err == nil {
+		known.capTokens, err = in.engine.OwnCap(ctx, known.model)
+	}
 	known.seamsKnown = err == nil
 	if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() {
 		known.failures++

@@ -107,7 +107,8 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
-		Seam: seam, AdapterNaming: proved.adapters, ContextTokens: int(r.in.engineContextTokens.Load()),
+		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
+		GrammarField: r.in.engine.GrammarField(),
 	}, from)
 	return answer, from, err
 }
@@ -144,6 +145,10 @@ func (r *run) next(cause error) ([]byte, error) {
 
 // read makes one call to the engine. It returns how many events were taken, and the error or io.EOF that ended them.
 func (r *run) read(ctx context.Context, call upstream.Call) (events int, err error) {
+	err = r.in.engine.Confirm(ctx, r.model.Name, r.adapter)
+	if err != nil {
+		return 0, err
+	}
 	stream, err := r.in.engine.Start(ctx, call)
 	if err != nil {
 		return 0, err
@@ -268,7 +273,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 		return false
 	case answered && events == 0 && told.Refusal():
 		how = core.Full
-	case calls == 1 && errors.Is(err, syscall.ECONNREFUSED):
+	case calls == 1 && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, upstream.ErrUnconfirmed)):
 		how = core.Unreached
 	}
 	if answered { // its message may quote the prompt

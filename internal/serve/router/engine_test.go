@@ -44,7 +44,9 @@ type engine struct {
 	site    *site
 	machine *machine
 
-	model atomic.Value
+	model, maker atomic.Value
+	// grammarField, if set, is where it takes a grammar that begins its answer.
+	grammarField atomic.Value
 	// adapter, if set, names one that it has loaded.
 	adapter atomic.Value
 	// serves, if set, answers in place of the script.
@@ -62,6 +64,7 @@ type engine struct {
 func newEngine(t *testing.T, m *machine, model string) *engine {
 	e := &engine{site: m.site, machine: m}
 	e.model.Store(model)
+	e.maker.Store("")
 	mux := http.NewServeMux()
 	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, _ *http.Request) {
@@ -69,7 +72,7 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 		if name := e.adapter.Load(); name != nil {
 			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q}`, name, e.model.Load())
 		}
-		fmt.Fprintf(w, `{"data":[{"id":%q,"max_model_len":%d}%s]}`, e.model.Load(), e.contextTokens.Load(), adapters)
+		fmt.Fprintf(w, `{"data":[{"id":%q,"owned_by":%q,"max_model_len":%d}%s]}`, e.model.Load(), e.maker.Load(), e.contextTokens.Load(), adapters)
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
@@ -164,6 +167,9 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(e.seen(body), " ") {
 			delta(`{"content":" "}`, "null")
 		}
+	}
+	if field, takes := e.grammarField.Load().(string); takes && body.Get(field).Exists() {
+		tag = strings.TrimPrefix(body.Get(field).Str, `root ::= "0.`)[:len(tag)]
 	}
 	padding := strings.Repeat(" ", int(body.Get("padding").Int()))
 	for k := current.from; k < int(body.Get("length").Int()); k++ {

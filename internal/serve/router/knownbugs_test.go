@@ -35,18 +35,6 @@ func TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt(t *testin
 	knownbug.Expect(t, "R1", func(t knownbug.T) { assert.Nil(t, got.failure) })
 }
 
-func TestAClientsOwnSwitchForThinkingIsNotSilentlyDropped(t *testing.T) {
-	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
-		rejecting(m.large, func(body gjson.Result) bool { return body.Get("chat_template_kwargs").Exists() })
-	}})
-	status := func(arguments map[string]any) int {
-		return s.send(ask{extra: map[string]any{"chat_template_kwargs": arguments}}).readAll().StatusCode
-	}
-	require.Equal(t, http.StatusBadRequest, status(map[string]any{"enable_thinking": true}))
-	got := status(map[string]any{"enable_thinking": true, "thinking": true})
-	knownbug.Expect(t, "R7", func(t knownbug.T) { assert.Equal(t, http.StatusBadRequest, got) })
-}
-
 func TestADeadRoutersRunKeepsItsPlaceUnderACap(t *testing.T) {
 	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 0.15, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
 	orphans := make(chan context.Context, 1)

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/tidwall/gjson"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestASwappedEngineThatRepeatsTheRequestedNameServesNothing(t *testing.T) {
@@ -26,6 +24,5 @@ func TestASwappedEngineThatRepeatsTheRequestedNameServesNothing(t *testing.T) {
 			gjson.GetBytes(body, "model").Str, swapped)
 	}))
 	got := s.converse(t, speakers[0], []byte(`{"model":"large","messages":[{"role":"user","content":"Who are you?"}]}`))
-	// The gate's routine look at the engine's models may come first.
-	knownbug.Sometimes(t, "R2", func(t knownbug.T) { assert.NotEqual(t, swapped, got.Text[0]) })
+	assert.NotEqual(t, swapped, got.Text[0])
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -63,6 +64,19 @@ func (e *Engine) madeBy(maker string) bool {
 	return known != nil && *known == maker
 }
 
+// GrammarField is the path at which a request gives this engine a grammar in GBNF. It is empty for an engine that is not known.
+func (e *Engine) GrammarField() string {
+	switch {
+	case e.madeBy(vLLM):
+		return "structured_outputs.grammar"
+	case e.madeBy(sgLang):
+		return "ebnf"
+	case e.madeBy(llamaCpp):
+		return "grammar"
+	}
+	return ""
+}
+
 // Health returns nil if the engine says that it can serve. A hung engine may still say so. Call Models first.
 func (e *Engine) Health(ctx context.Context) error {
 	if !e.madeBy(sgLang) {
@@ -113,6 +127,27 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 	}
 	e.maker.Store(new(gjson.GetBytes(body, "data.0.owned_by").Str))
 	return models, nil
+}
+
+// ErrUnconfirmed is the failure of Confirm.
+var ErrUnconfirmed = errors.New("the engine did not confirm its model")
+
+// Confirm returns nil if the engine serves a model now, and its adapter if one is named. An answer's own
+// name for its model proves nothing, since SGLang repeats the request's.
+func (e *Engine) Confirm(ctx context.Context, model, adapter string) error {
+	models, err := retryBroken(ctx, func() ([]Model, error) { return e.Models(ctx) })
+	told, answered := errors.AsType[*chat.Error](err)
+	switch {
+	case answered && !told.Refusal(): // it must not pass for a verdict on the client's request
+		return fmt.Errorf("%w: status %d", ErrUnconfirmed, told.Status)
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	case models[0].Name != model:
+		return fmt.Errorf("%w: it serves %.200q, not %q", ErrUnconfirmed, models[0].Name, model)
+	case adapter != "" && !slices.ContainsFunc(models, func(m Model) bool { return m.Name == adapter }):
+		return fmt.Errorf("%w: it no longer lists the adapter %q", ErrUnconfirmed, adapter)
+	}
+	return nil
 }
 
 func (e *Engine) get(ctx context.Context, path string) ([]byte, error) {

@@ -2,7 +2,7 @@ package upstream
 
 import (
 	"bytes"
-	"regexp"
+	"context"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,13 +13,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// markup matches a stop string that may be in a tag around reasoning or a tool call. llama.cpp takes those out of the text that it sends.
-var markup = regexp.MustCompile(`(?i)[<\[]/?$|<[|｜]|[|｜]>|` + markupWord + `[\w ]*[>\]]|[<\[][\w/: ]*` + markupWord)
-
-const markupWord = `(think|thought|reason|tool|function|call|invoke|param|\barg|response)`
-
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
-func (e *Engine) inEnginesTerms(body []byte) (_ []byte, stops *stopFinder) {
+func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder) {
 	namesStop := bytes.Contains(body, []byte(chat.NameStopField)) && gjson.GetBytes(body, chat.NameStopField).Bool()
 	if namesStop {
 		body, _ = sjson.DeleteBytes(body, chat.NameStopField) // the paths are well formed
@@ -36,8 +31,9 @@ func (e *Engine) inEnginesTerms(body []byte) (_ []byte, stops *stopFinder) {
 		return body, nil
 	}
 	stops = newStopFinder(request)
-	if unseen := slices.DeleteFunc(slices.Clone(stops.stops), func(stop string) bool { return !markup.MatchString(stop) }); len(unseen) > 0 {
-		body, _ = sjson.SetBytes(body, "stop", unseen)
+	stops.markupStops = e.sortMarkup(ctx, stops.stops)
+	if len(stops.kept) > 0 {
+		body, _ = sjson.SetBytes(body, "stop", stops.kept)
 	} else {
 		body, _ = sjson.DeleteBytes(body, "stop")
 	}
@@ -47,21 +43,27 @@ func (e *Engine) inEnginesTerms(body []byte) (_ []byte, stops *stopFinder) {
 // stopFinder ends an answer at a stop string in llama.cpp's place, which would not say that it had met one, or which.
 type stopFinder struct {
 	stops []string
+	markupStops
+	// mayThink is set unless thinking is switched off, thought once reasoning has come, and answered once text or a call has.
+	mayThink, thought, answered bool
 	// prefill is the start of the answer, which some builds send again before their first token.
 	prefill string
 	// reasoning and content are held back while they end in the start of a stop string.
 	reasoning, content string
 	found              string
+	// finished is set once the engine has ended the answer itself. Its count is then still to come.
+	finished bool
 }
 
 func newStopFinder(request gjson.Result) *stopFinder {
-	f := &stopFinder{}
+	f := &stopFinder{mayThink: request.Get("chat_template_kwargs.enable_thinking").Type != gjson.False}
 	for _, stop := range request.Get("stop").Array() {
 		if stop.Str != "" {
 			f.stops = append(f.stops, stop.Str)
 		}
 	}
 	if last := request.Get("messages.@reverse.0"); last.Get("role").Str == "assistant" {
+		f.answered = last.Get("content").Str != ""
 		f.prefill = strings.TrimRightFunc(last.Get("content").Str, unicode.IsSpace)
 	}
 	return f
@@ -69,9 +71,15 @@ func newStopFinder(request gjson.Result) *stopFinder {
 
 // rewrite returns an event with only the text that is known to come before any stop string. It names one as vLLM does.
 func (f *stopFinder) rewrite(data []byte) []byte {
+	if f.finished {
+		return data
+	}
 	choice := gjson.GetBytes(data, "choices.0")
 	reasoning, content := choice.Get("delta.reasoning_content").Str, choice.Get("delta.content").Str
-	textEnds := choice.Get("finish_reason").Str != "" || choice.Get("delta.tool_calls.0").Exists()
+	finish, calls := choice.Get("finish_reason").Str, choice.Get("delta.tool_calls.0").Exists()
+	f.finished = finish != ""
+	textEnds := f.finished || calls
+	f.thought, f.answered = f.thought || reasoning != "", f.answered || content != "" || calls
 	set := func(path string, value string) { data, _ = sjson.SetBytes(data, "choices.0."+path, value) } // the paths are well formed
 
 	if passed := f.pass(&f.reasoning, reasoning, textEnds || content != ""); passed != reasoning {
@@ -84,6 +92,13 @@ func (f *stopFinder) rewrite(data []byte) []byte {
 	}
 	if passed != content {
 		set("delta.content", passed)
+	}
+	switch {
+	case f.found != "":
+	case calls:
+		f.found = f.opensCall
+	case finish == "stop" && (f.mayThink || f.thought) && !f.answered: // no model ends its turn before its answer
+		f.found = f.atThinking(f.thought)
 	}
 	if f.found != "" {
 		data, _ = sjson.DeleteBytes(data, "choices.0.delta.tool_calls")

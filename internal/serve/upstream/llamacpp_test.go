@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -83,5 +82,49 @@ func TestLlamaCppKeepsTheStopStringsThatItsParserWouldHide(t *testing.T) {
 
 func TestAStopStringInMarkupIsNamed(t *testing.T) {
 	_, last := askWithStops(t, `["</think>"]`)
-	knownbug.Expect(t, "X804", func(t knownbug.T) { assert.Equal(t, "</think>", last.Get("choices.0.stop_reason").Str) })
+	assert.Equal(t, "</think>", last.Get("choices.0.stop_reason").Str)
+}
+
+func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
+	const thought, text, call = `"reasoning_content":"hm"`, `"content":"a</response>"`, `"tool_calls":[{"function":{"name":"f"}}]`
+	for _, test := range []struct {
+		stops       string
+		deltas      []string
+		kept, named string
+	}{
+		{`"<think>","</think>"`, []string{thought}, `["<think>","</think>"]`, "</think>"},
+		{`"<think>"`, []string{thought}, `["<think>"]`, ""},
+		{`"</think>"`, []string{text}, `["</think>"]`, ""},
+		{`"</think>"`, nil, `["</think>"]`, ""}, // thinking is off
+		{`"<tool_call>"`, []string{text, call}, "", "<tool_call>"},
+		{`"<tool_call>"`, []string{text}, "", ""},
+		{`"</tool_call>","<tool_response>","[TOOL_CALLS]"`, []string{call}, `["</tool_call>","<tool_response>"]`, ""},
+		{`"</response>"`, []string{text}, "", "</response>"},
+	} {
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"chat_template":"<tool_call></tool_call><tool_response></tool_response>"}`)
+				return
+			}
+			body, _ := io.ReadAll(r.Body)
+			assert.Equal(t, test.kept, strings.NewReplacer(`\u003c`, "<", `\u003e`, ">").Replace(gjson.GetBytes(body, "stop").Raw))
+			w.Header().Set("Content-Type", "text/event-stream")
+			for _, delta := range test.deltas {
+				fmt.Fprintf(w, "data: {\"choices\":[{\"delta\":{%s}}]}\n\n", delta)
+			}
+			fmt.Fprint(w, "data: {\"choices\":[{\"finish_reason\":\"stop\",\"delta\":{}}]}\n\n")
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		body := `{"stream":true,"chat_template_kwargs":{"enable_thinking":false},"stop":[` + test.stops + `],"` + chat.NameStopField + `":true}`
+		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(body)})
+		require.NoError(t, err)
+		var last gjson.Result
+		for data, err := stream.Next(); err == nil; data, err = stream.Next() {
+			last = gjson.Parse(string(data))
+		}
+		stream.Close()
+		assert.Equal(t, test.named, last.Get("choices.0.stop_reason").Str, test)
+		assert.False(t, last.Get("choices.0.delta.tool_calls").Exists())
+	}
 }

@@ -43,7 +43,7 @@ type Call struct {
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
 func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
-	text, stops := e.inEnginesTerms(call.Body)
+	text, stops := e.inEnginesTerms(ctx, call.Body)
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {
 		header.Set(name, value)
@@ -107,13 +107,13 @@ func (e *Engine) embeds(ctx context.Context, model string) bool {
 	return err == nil && misnamed == nil && gjson.GetBytes(reply, "data.0.embedding").Exists()
 }
 
-// Next returns the next event's data, which is valid until the next call. It returns io.EOF at
-// [DONE] or a clean close. No kind of end says that the answer is whole: chat.Answer's End does.
+// Next returns the next event's data, which is valid until the next call. It returns io.EOF at [DONE], and
+// chat.ErrNoDone at a clean close. No kind of end says that the answer is whole: chat.Answer's End does.
 func (s *Stream) Next() ([]byte, error) {
 	if s.stops == nil || s.events == nil {
 		return s.next()
 	}
-	if s.stops.found != "" {
+	if s.stops.found != "" && !s.stops.finished {
 		return nil, io.EOF
 	}
 	data, err := s.next()
@@ -134,6 +134,9 @@ func (s *Stream) next() ([]byte, error) {
 	if err == nil && string(event.Data) == chat.Done {
 		s.done = true
 		return nil, io.EOF
+	}
+	if errors.Is(err, io.EOF) {
+		return nil, chat.ErrNoDone
 	}
 	if errors.Is(err, sse.ErrTooLarge) {
 		return nil, chat.ReplyTooLarge(sse.MaxEventBytes)

@@ -104,6 +104,9 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 		return nil, fmt.Errorf("this model's maximum context length is %d tokens, but the request has %d in its messages and asks for %d more",
 			context, a.promptTokens, max(limit, 1))
 	}
+	if r.MinTokens > limit {
+		return nil, fmt.Errorf("min_tokens must be less than or equal to max_tokens=%d, got %d", limit, r.MinTokens)
+	}
 	length := min(wantedTokens(r, seed), context)
 	if r.IgnoreEOS {
 		length = said + limit

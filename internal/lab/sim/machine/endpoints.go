@@ -21,7 +21,7 @@ const (
 )
 
 // answerSoFar is the simulator's own tokens at the end of a prompt, which it goes on from.
-var answerSoFar = regexp.MustCompile(`[LS]0\.[0-9a-f]{4} (?:[LS]\d+\.[0-9a-f]{4} )*$`)
+var answerSoFar = regexp.MustCompile(`[LSA]0\.[0-9a-f]{4} (?:[LSA]\d+\.[0-9a-f]{4} )*$`)
 
 // texts reads a string, a list of token ids, or a list of either.
 func texts(raw []byte) (all []string) {

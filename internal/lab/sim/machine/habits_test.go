@@ -169,3 +169,10 @@ func TestWhetherReasoningContinuesDependsOnTheTemplate(t *testing.T) {
 		assert.Equal(t, "<|im_start|>user\nhello<|im_end|>\n<|im_start|>"+want.rendered, rendered.String())
 	}
 }
+
+func TestAnAdaptersCompletionIsContinued(t *testing.T) {
+	request, err := parseRequest("/v1/completions", []byte(`{"prompt":"Hi A0.beef A1.beef "}`))
+	require.NoError(t, err)
+	_, given := request.split()
+	assert.EqualValues(t, "A0.beef A1.beef ", given.Text)
+}

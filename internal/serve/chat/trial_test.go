@@ -1,0 +1,86 @@
+package chat_test
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// answerWith plays each of an answer's calls with what the engine makes of its request, and returns the last error.
+func (c *client) answerWith(answer *chat.Answer, engine func(request gjson.Result, given string) []string) (err error) {
+	c.t.Helper()
+	for next, calls := gjson.ParseBytes(answer.EngineBody()), 0; next.Exists(); calls++ {
+		require.Less(c.t, calls, 15)
+		next, err = c.play(answer, engine(next, next.Get("messages.1.content").Str)...)
+	}
+	return err
+}
+
+// The model samples another last word in each overlap, and its parser takes any output that opens with a call's JSON for one.
+func TestProseThatQuotesACallStaysProseAfterAFailover(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("An"), text(" example:"))
+	err := c.answerWith(answer, func(_ gjson.Result, given string) []string {
+		if given == "An example:" {
+			return []string{callOf("look_up"), delta(0, "", "tool_calls")}
+		}
+		return []string{text(" instance:"), text(`{\"name\":\"look_up\"}`), stop}
+	})
+	told, _ := errors.AsType[*chat.Error](err)
+	require.NotNil(t, told)
+	assert.Equal(t, chat.CodeFailed, told.Code)
+	_, err = answer.End()
+	require.Error(t, err)
+	assert.NotContains(t, strings.Join(c.events, ""), "look_up")
+}
+
+func TestACallAfterTextSurvivesAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
+	for _, sent := range []string{"I look.", "Looking", "I"} {
+		answer, c := moved(t, chat.Seam{Text: true}, offersTool, text(sent))
+		err := c.answerWith(answer, func(_ gjson.Result, given string) []string {
+			call := []string{callOf("look_up"), delta(0, "", "tool_calls")}
+			if given == sent {
+				return call
+			}
+			return append([]string{text(" see")}, call...)
+		})
+		require.ErrorIs(t, err, io.EOF, sent)
+		c.take(answer.End())
+		whole, _ := c.read()
+		assert.Equal(t, sent, whole.Choices[0].Message.Content)
+		assert.Len(t, whole.Choices[0].Message.ToolCalls, 1)
+		assert.EqualValues(t, 2, whole.Usage.CompletionTokens)
+		assert.True(t, answer.CalledAfterText())
+	}
+}
+
+// The engine fails inside the stop string after one word, and the model samples another word when asked afresh.
+func TestAOneWordAnswerWithToolsSurvivesAFailoverInItsStopString(t *testing.T) {
+	for _, hidden := range [][]string{{counted(stop, 6, 3)}, {stop, counted(`{"choices":[]}`, 6, 3)}} {
+		for _, swallows := range []bool{false, true} { // or the same count is text that its parser keeps
+			answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"stop":"</score>"`, text("0.71"))
+			_ = c.answerWith(answer, func(request gjson.Result, given string) []string {
+				switch {
+				case given == "":
+					return []string{text("0.72")}
+				case swallows || request.Get("stop").Exists():
+					return hidden
+				}
+				return []string{text("</"), text("score"), text(">"), text(" and more"), stop}
+			})
+			out, err := answer.End()
+			require.Equal(t, swallows, err != nil)
+			if !swallows {
+				c.take(out, nil)
+				c.requireText("0.71", 5, 4)
+				assert.Equal(t, 1, strings.Count(strings.Join(c.events, ""), `"finish_reason":"stop"`))
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package upstream
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// llama.cpp takes the tags around reasoning and tool calls out of the text that it sends, so a stop string there cannot be found in it.
+
+const (
+	thinkingWord = `think|thought|reason`
+	markupWord   = `(` + thinkingWord + `|tool|function|call|invoke|param|\barg|response)`
+)
+
+var (
+	// markup matches a stop string that may be in such a tag, and tags the parts of it that a template would have.
+	markup = regexp.MustCompile(`(?i)[<\[]/?$|<[|｜]|[|｜]>|` + markupWord + `[\w ]*[>\]]|[<\[][\w/: ]*` + markupWord)
+	tags   = regexp.MustCompile(`[<\[][^<>\[\]\s]*[>\]]?|[^<>\[\]\s]*[>\]]`)
+
+	thinkingTag = regexp.MustCompile(`(?i)` + thinkingWord)
+	callTag     = regexp.MustCompile(`(?i)^\s*[<\[][^<>\[\]\s]*(call|invoke|function=)[^<>\[\]\s]*[>\]]?\s*$`)
+	closingTag  = regexp.MustCompile(`(?i)/|end|<\w+\|>`)
+)
+
+// markupStops are those of a request's stop strings that may be in such tags.
+type markupStops struct {
+	// kept are left to the engine, which does not say when it has met one.
+	kept []string
+	// opensCall, if set, comes before every call, so it has been met once one begins.
+	opensCall string
+}
+
+// sortMarkup goes by the engine's chat template. Without that, the engine keeps all that looks like markup.
+func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupStops) {
+	if !slices.ContainsFunc(stops, markup.MatchString) {
+		return sorted
+	}
+	props, _ := e.get(ctx, "/props") // a proxy may hide it
+	template := gjson.GetBytes(props, "chat_template").Str + gjson.GetBytes(props, "chat_template_tool_use").Str
+	inTemplate := func(tag string) bool { return strings.Contains(template, tag) }
+	for _, stop := range stops {
+		switch {
+		case !markup.MatchString(stop):
+		case template == "" || thinkingTag.MatchString(stop):
+			sorted.kept = append(sorted.kept, stop)
+		case !slices.ContainsFunc(tags.FindAllString(stop, -1), inTemplate): // this model's parser takes it for text
+		case sorted.opensCall == "" && callTag.MatchString(stop) && !closingTag.MatchString(stop):
+			sorted.opensCall = stop
+		default:
+			sorted.kept = append(sorted.kept, stop)
+		}
+	}
+	return sorted
+}
+
+// atThinking returns the kept stop string that ends an answer before its text, if any. After reasoning, that is no opening tag.
+func (m markupStops) atThinking(thought bool) (met string) {
+	for _, stop := range m.kept {
+		switch {
+		case !thinkingTag.MatchString(stop):
+		case !thought && !closingTag.MatchString(stop):
+			return stop
+		case met == "" && !strings.HasPrefix(strings.TrimSpace(stop), "<"+thinkingTag.FindString(stop)):
+			met = stop
+		}
+	}
+	return met
+}

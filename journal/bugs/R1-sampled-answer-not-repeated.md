@@ -1,0 +1,20 @@
+# A sampled answer failed on an engine that cannot continue it (partly open)
+
+**Found by** the request-path check, on a mock.
+
+**How it showed.** Such an engine, as vLLM is for gpt-oss, writes the answer afresh. A model that samples wrote other text, and the client got `answer_failed`.
+
+**Fix.** After other text, the gate asks once more with a grammar: the client's text, and then anything. vLLM, SGLang and llama.cpp each take one. The output is still compared, so an engine that ignores it gives the same error as before.
+
+| Option | |
+|---|---|
+| Hold every answer back on such an engine | Nothing would stream there |
+| A user's turn that says to go on | The model answers another prompt, and may apologise or start again |
+| `/v1/completions` with the rendered prompt | The proof failed because that rendering is not the one that is served, and no parser would read the output |
+
+**Test.** `TestASampledAnswerIsWrittenAgainUnderAGrammar`, and `TestLlamaCppIsHeldToTextThatItCannotContinue` on the real engine. No real vLLM or SGLang was run.
+
+**Cost.** One more request, and the time to compile the grammar and write the text again.
+
+**Left open.** A grammar masks special tokens, so with tools on offer it could silently prevent a call, and llama.cpp rejects the pair. Those requests, and engines that take no grammar, still fail:
+`TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt` is expected to fail.
