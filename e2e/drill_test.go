@@ -23,15 +23,9 @@ traffic:
   output_tokens: {mean: 150, sigma: 0.3, max: 250}
 `
 
-// requireRightAnswers fails on every violation that a starved test machine
-// cannot cause. Lateness, and the retries that follow from it, are judged by
-// the drills in scenarios/, on a machine with room.
 func requireRightAnswers(t *testing.T, report *score.Report, output string) {
 	t.Helper()
-	ofTiming := []string{"late", "needless_refusal", "invalid_run", "dishonest_status", "no_status", "moved_without_fault"}
-	for _, violation := range report.Violations {
-		assert.Contains(t, ofTiming, string(violation.Kind), output)
-	}
+	assert.Empty(t, unexplained(t, report), output)
 	require.Greater(t, report.Requests.Completed, report.Requests.Sent*3/4, output)
 	require.Len(t, report.Faults, report.Run.PlannedFaults, output)
 }

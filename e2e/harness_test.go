@@ -54,6 +54,7 @@ func takeTurn(t *testing.T) {
 	t.Parallel()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
+	watchStalls(t)
 }
 
 // command prepares a run of ebbgate that ends with the test.
@@ -114,14 +115,14 @@ func runDrill(t *testing.T, text string, flags ...string) (report *score.Report,
 }
 
 // call makes an HTTP request with a bearer token. The code is 0 if no whole answer came.
-// Nodes rightly refuse work while the test's machine is short of CPU, so after that refusal, and no other, it asks again.
+// Nodes rightly refuse work while the test's machine is short of CPU, so it asks again after that refusal, if the shortage was measured.
 func call(t *testing.T, method, url, token, body string) (code int, reply string) {
 	t.Helper()
 	giveUpAt := time.Now().Add(patience)
 	for {
 		code, reply = callOnce(t, method, url, token, body)
 		shortOfCPU := code == http.StatusTooManyRequests && strings.Contains(reply, "(limit: "+fleet.RefusedBusy.String()+")")
-		if !shortOfCPU || time.Now().After(giveUpAt) {
+		if !shortOfCPU || time.Now().After(giveUpAt) || !mayBeStrained(t, time.Now()) {
 			return code, reply
 		}
 		time.Sleep(10 * poll)

@@ -2,10 +2,13 @@ package e2e_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
 // First the routers and then the machines run for only a twentieth of the time, as under a
@@ -19,9 +22,8 @@ func TestStarvedNodesRefuseNewWorkAndFinishWhatTheyAccepted(t *testing.T) {
 		}
 	}
 	report, output, _ := runDrill(t, text.String())
-	for _, violation := range report.Violations {
-		assert.Contains(t, []string{"late", "needless_refusal", "invalid_run"}, string(violation.Kind), output)
-	}
+	report.Violations = slices.DeleteFunc(report.Violations, func(f score.Finding) bool { return f.Kind == score.Late || f.Kind == score.NeedlessRefusal })
+	assert.Empty(t, unexplained(t, report), output)
 	assert.Positive(t, report.Requests.Completed, output)
 	assert.Positive(t, report.Requests.Refused, output)
 }

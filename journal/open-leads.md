@@ -4,12 +4,10 @@
 
 ## Checks that are still too lenient
 
-- The drills on real processes in `e2e/drill_test.go` accept any number of late answers, needless refusals, and wrong or silent statuses. They should excuse one only for a stall that was measured then.
-- The tests' client in `e2e/harness_test.go` repeats a `busy` refusal for 60 s, and counts nothing.
-- The audit's rules for status never run in CI, whose plan has no late command. With `-timing`, the audit flags a keyed answer that waits for its registrars.
+- CI's audits that fail on lateness have no faults of routers or gates. With `-timing`, the audit flags a keyed answer that waits for its registrars.
 - The test of every scenario plays a larger fleet when a small one misses its deadline, and drops the small one's error of over 10% at that deadline. It never asserts `too_deep` or `not_steady`.
 - `TestAKeyHasOneAnswer` lets some client get an explicit error in 10% of schedules, where 0.4.0's let none, and its hand-overs take no time. The router's tests wait for the first survey, which could hide a refusal.
-- No test bounds how long a silent engine with no gauge stays shut, or covers a new request with a long prompt whose gate goes silent before its first token.
+- No test bounds how long a silent engine with no gauge stays shut.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - The dashboard's tests press buttons by key, and no longer by mouse.
 - The linearizability of operators' calls was checked on real processes with only operators' links delayed, by a checker that was not tried on a planted fault.

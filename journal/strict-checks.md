@@ -91,3 +91,18 @@ Earlier batches found three faults that were mended. A baseline was a plain mean
 The gates' account of a leaderless spell replaced metered seconds, and left a baseline 14 kW high. And the cut promised for 30 s could not be negative.
 
 Forgetting the traffic's rates when they jump threefold seemed the cure for idle starts. Of 35 such schedules, 13 failed without it and 15 with it, since the forecasts then erred low. It was dropped.
+
+## Drills on real processes
+
+CI's drills accepted any number of late answers, needless refusals, and wrong or silent statuses, since a busy host can cause them all. The tests' client repeated a `busy` refusal for a minute.
+Now each such finding carries its span and its excess, and the test samples how long the kernel kept the drill's own processes from a core.
+
+| Breach | Is set aside only if, in its span |
+|---|---|
+| Late, or no status | The waits add up to the excess |
+| A wrong status | One unbroken stall lasted a second of site time |
+| A refusal, or `busy` | One process's threads waited 0.2 s in the last 3, which is the least that can strain a node |
+
+A sleeping witness alone was rejected: the scheduler wakes it ahead of busy nodes, so it sees too little. The host's pressure figure was too, since it counts other tests' cores.
+Lateness was expected at once. In 14 runs of each drill, on 32 cores at a load of 35 to 75, there was no violation at all, so the old excuses had been hiding nothing in these two schedules.
+CI also plays the audit's `calm` and `short` plans, in which its rules for status run.

@@ -14,8 +14,8 @@ import (
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
-// breakOff fails an answer 0.5 s after its 3,000th token, on a site of Larkspur's engines.
-func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
+// admitOnLarkspur starts a request on a site of Larkspur's engines.
+func admitOnLarkspur(promptTokens int) (*site, *attempt.Request) {
 	s, roster := newSite(0, 1), plan.Roster{Numbering: 1}
 	for i := range 5 {
 		instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: profiles.Larkspur(fleet.Large)}
@@ -24,6 +24,12 @@ func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
 	s.SetRoster(roster)
 	r := s.begin(attempt.Spec{PromptTokens: promptTokens})
 	s.reply(r, fleet.Admitted)
+	return s, r
+}
+
+// breakOff fails an answer 0.5 s after its 3,000th token.
+func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
+	s, r := admitOnLarkspur(promptTokens)
 	r.Advanced(s.nowS)
 	if inCut {
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}}, MadeAtS: s.nowS})
@@ -67,6 +73,11 @@ func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
 	assert.InDelta(t, 2.9, need.S(s.nowS, 30_000), 0.05, "it has grown")
 	assert.InDelta(t, 1.15, need.S(s.nowS, 0), 0.05, "it has had no token for 0.5 s")
 	assert.InDelta(t, 0.65, need.S(s.nowS+5, 0), 0.05, "it thinks unseen")
+}
+
+func TestANewRequestNeedsTimeForItsPromptBeforeItsFirstToken(t *testing.T) {
+	s, r := admitOnLarkspur(30_000)
+	assert.InDelta(t, 2.9, r.Need().S(s.nowS, 0), 0.05)
 }
 
 func TestAStreamInAnOverloadedPoolNeedsTimeToFindRoom(t *testing.T) {

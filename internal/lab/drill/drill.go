@@ -155,7 +155,7 @@ func (d *drill) record(ctx context.Context, options Options, run record.Run, pat
 	if err != nil {
 		return err
 	}
-	d.originS = d.clock.At(start)
+	d.originS, run.Start = d.clock.At(start), start
 	d.sleepUntil(ctx, 0)
 	if err := meter.Settle(ctx, d.cluster.Meter.URL); err != nil {
 		return err

@@ -8,6 +8,7 @@ package record
 import (
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"time"
 )
 
 // Sink takes a run's records in the order of the times at which they are
@@ -29,6 +30,8 @@ type Run struct {
 	Seed       uint64  `json:"seed"`
 	Virtual    bool    `json:"virtual"`
 	ClockScale float64 `json:"clock_scale"`
+	// Start is the run's time 0, in a drill on one host.
+	Start time.Time `json:"start,omitzero"`
 	// FleetScale is the fleet's size as a share of Larkspur's; it sets the margin for traffic noise.
 	FleetScale float64 `json:"fleet_scale"`
 	// DurationS is when arrivals stop.

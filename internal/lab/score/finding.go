@@ -36,7 +36,10 @@ const (
 	ShallowCut     Kind = "shallow_shortfall"
 )
 
-const maxExamples = 8
+const (
+	maxExamples = 8
+	maxTimings  = 1000
+)
 
 // Finding is every breach of one rule.
 type Finding struct {
@@ -44,13 +47,22 @@ type Finding struct {
 	Count int  `json:"count"`
 	// Examples describes the first few.
 	Examples []string `json:"examples"`
+	// Timings has one for each of the first maxTimings breaches that a stall of the host can cause.
+	Timings []Timing `json:"timings,omitempty"`
+}
+
+// Timing says when a breach came about, and how long the host must have stalled in that span to be its cause.
+type Timing struct {
+	FromS float64 `json:"from_s"`
+	ToS   float64 `json:"to_s"`
+	OverS float64 `json:"over_s"`
 }
 
 func (f Finding) String() string { return fmt.Sprintf("%s (%d): %s", f.Kind, f.Count, f.Examples[0]) }
 
 type findings []Finding
 
-func (f *findings) add(kind Kind, format string, args ...any) {
+func (f *findings) add(kind Kind, format string, args ...any) *Finding {
 	index := slices.IndexFunc(*f, func(found Finding) bool { return found.Kind == kind })
 	if index < 0 {
 		index = len(*f)
@@ -60,6 +72,13 @@ func (f *findings) add(kind Kind, format string, args ...any) {
 	found.Count++
 	if found.Count <= maxExamples {
 		found.Examples = append(found.Examples, fmt.Sprintf(format, args...))
+	}
+	return found
+}
+
+func (f *Finding) timed(fromS, toS, overS float64) {
+	if len(f.Timings) < maxTimings {
+		f.Timings = append(f.Timings, Timing{fromS, toS, overS})
 	}
 }
 

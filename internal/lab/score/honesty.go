@@ -50,7 +50,8 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 	check := func(afterS float64, wrong string) {
 		if wrong != "" {
 			honest = false
-			s.found.add(Dishonest, "command %s after %.0f s: %s", o.CommandID, afterS, wrong)
+			const staleS = 1 // status is judged against means of a second
+			s.found.add(Dishonest, "command %s after %.0f s: %s", o.CommandID, afterS, wrong).timed(c.atS+afterS-deadlineS, c.atS+afterS, staleS)
 		}
 	}
 	check(c.claimedTooMuch(s.statusesIn(c.atS-(o.SentS-o.beganS), c.atS+c.forS)))

@@ -89,8 +89,8 @@ func (o quorumLosses) longestWithQuorum(fromS, toS float64) (longestS float64) {
 func (s *Scorer) checkAnswered() {
 	lastS := 0.0
 	answered := func(atS float64) {
-		if s.quorumLosses.longestWithQuorum(lastS, atS) > longestSilenceS {
-			s.found.add(NoStatus, "status did not answer from %.1f to %.1f s, though a quorum could be reached", lastS, atS)
+		if overS := s.quorumLosses.longestWithQuorum(lastS, atS) - longestSilenceS; overS > 0 {
+			s.found.add(NoStatus, "status did not answer from %.1f to %.1f s, though a quorum could be reached", lastS, atS).timed(lastS, atS, overS)
 		}
 		lastS = atS
 	}

@@ -90,14 +90,15 @@ func (q *requests) ended(r *record.Request) {
 // checkRefusal cannot wait with the rest, since it needs the engines' load at this moment.
 func (q *requests) checkRefusal(r *record.Request) {
 	// A failing router may have used up the time for its first token, and then it would be late anywhere.
-	delayed := r.EndS-r.SentS > q.run.Targets[r.Class].FirstTokenS(r.PromptTokens)/2
+	patienceS := q.run.Targets[r.Class].FirstTokenS(r.PromptTokens) / 2
+	delayed := r.EndS-r.SentS > patienceS
 	if q.faults.onLastRouter(r) || delayed && q.faults.onRouters(r) {
 		return
 	}
 	if instance, ok := q.room.find(r); ok {
 		q.counts.RefusedNeedlessly++
 		q.found.add(NeedlessRefusal, "%s request %d got %d at %.2f s, while %s instance %d was under half its limits",
-			r.Class, r.ID, r.Code, r.EndS, instance.Pool, instance.Index)
+			r.Class, r.ID, r.Code, r.EndS, instance.Pool, instance.Index).timed(r.SentS, r.EndS, patienceS)
 	}
 }
 
@@ -205,7 +206,7 @@ func eligible(class larkspur.Class, pool larkspur.Pool) bool {
 const onFailedGapS = 3.0
 
 func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing bool) {
-	by, how := q.limitBroken(r, onFailing)
+	by, overS, how := q.limitBroken(r, onFailing)
 	q.lateness.add(r, runs, by)
 	kind := Late
 	if len(runs) > 1 {
@@ -217,12 +218,12 @@ func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing b
 	}
 	if by != onTime {
 		q.counts.Late++
-		q.found.add(kind, "%s request %d sent to router %d at %.2f s: %s", r.Class, r.ID, r.Router, r.SentS, how)
+		q.found.add(kind, "%s request %d sent to router %d at %.2f s: %s", r.Class, r.ID, r.Router, r.SentS, how).timed(r.SentS, r.EndS, overS)
 	}
 }
 
-// limitBroken returns the first limit that the request broke, and its times in words.
-func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, how string) {
+// limitBroken returns the first limit that the request broke, by how much, and its times in words.
+func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, overS float64, how string) {
 	if r.Outcome == record.Unfinished {
 		// The next token can have come no sooner than the end.
 		hopeful := *r
@@ -230,7 +231,7 @@ func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, ho
 		r = &hopeful
 	}
 	if r.Tokens == 0 && r.Restarts == 0 {
-		return onTime, ""
+		return onTime, 0, ""
 	}
 	target := &q.run.Targets[r.Class]
 	firstDueS := target.FirstS + target.PerPromptTokenMs*float64(r.PromptTokens)/1000
@@ -255,9 +256,10 @@ func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, ho
 	case r.PaceS > mostPaceS:
 		by = latePace
 	default:
-		return onTime, ""
+		return onTime, 0, ""
 	}
-	return by, fmt.Sprintf("first token after %.2f s (due %.2f), longest gap %.2f s, worst token %+.2f s on its due time%s",
+	overS = max(firstS-mostFirstS, r.MaxGapS-mostGapS, r.PaceS-mostPaceS)
+	return by, overS, fmt.Sprintf("first token after %.2f s (due %.2f), longest gap %.2f s, worst token %+.2f s on its due time%s",
 		r.FirstS, firstDueS, r.MaxGapS, r.PaceS-firstDueS, note)
 }
 

@@ -140,7 +140,7 @@ func (s *Scorer) checkGenerators(r *Report) {
 	}
 	if float64(r.Generators.SentBehind) > maxBehindShare*float64(sent) {
 		s.found.add(InvalidRun, "the load generators sent %d of %d requests late: give them more cores or slow the clock",
-			r.Generators.SentBehind, sent)
+			r.Generators.SentBehind, sent).timed(0, s.run.DurationS, r.Generators.MaxStallS)
 	}
 }
 
@@ -160,6 +160,6 @@ func (s *Scorer) checkCoverage(r *Report) {
 		s.found.add(InvalidRun, "%d of %d planned commands were acknowledged", got, s.run.PlannedCommands)
 	}
 	if fromS, toS := s.power.longestHole(s.run.DurationS); toS-fromS > 1 {
-		s.found.add(InvalidRun, "true power was not recorded from %.1f to %.1f s", fromS, toS)
+		s.found.add(InvalidRun, "true power was not recorded from %.1f to %.1f s", fromS, toS).timed(fromS, toS, toS-fromS-1)
 	}
 }
