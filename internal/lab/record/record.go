@@ -6,9 +6,10 @@
 package record
 
 import (
+	"time"
+
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
-	"time"
 )
 
 // Sink takes a run's records in the order of the times at which they are
