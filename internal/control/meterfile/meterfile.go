@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -152,25 +151,6 @@ func (o Options) validate() error {
 	}
 	return cmp.Or(unitErr, oneOf("--stamps", o.Stamps, "start", "end"),
 		oneOf("--date-order", o.DateOrder, timetext.DayFirst, timetext.MonthFirst), oneOf("--decimal", o.Decimal, ".", ","))
-}
-
-// length is the commonest time between rows. Every other must be a whole number of those, so a gap.
-func (t *table) length(times []time.Time, options Options) (time.Duration, error) {
-	sorted := slices.CompactFunc(slices.SortedFunc(slices.Values(times), time.Time.Compare), time.Time.Equal)
-	counts := map[time.Duration]int{}
-	for i := range sorted[1:] {
-		counts[sorted[i+1].Sub(sorted[i])]++
-	}
-	if len(counts) == 0 {
-		return t.statedLength(times[0], options)
-	}
-	length := slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b time.Duration) int { return counts[a] - counts[b] })
-	for i := range sorted[1:] {
-		if gap := sorted[i+1].Sub(sorted[i]); gap%length != 0 {
-			return 0, fmt.Errorf("rows are %s apart, but %s after %s: every interval must be as long", length, gap, sorted[i].Format(time.RFC3339))
-		}
-	}
-	return length, nil
 }
 
 // tidy sorts the readings. It drops those that are not above zero, which is how exports fill a gap.

@@ -53,6 +53,21 @@ func TestTheHourThatComesTwice(t *testing.T) {
 	assert.Equal(t, []float64{2.5, 1}, []float64{kw, coverage})
 }
 
+func TestRowsFarApartLastOnlyAsLongAsTheySay(t *testing.T) {
+	for name, text := range map[string]string{
+		"two columns": "start,end,kW\n2027-01-15 23:45,2027-01-16 00:00,1\n2027-01-16 23:45,2027-01-17 00:00,1\n",
+		"times apart": "date,start,end,kW\n1/15/2027,11:45 PM,12:00 AM,1\n1/16/2027,11:45 PM,11:59 PM,1\n",
+		"one cell":    "date,interval start,kW\n2027-01-15,17:00 - 17:15,1\n2027-01-16,17:00 - 17:15,1\n",
+	} {
+		s, err := Read(strings.NewReader(text), Options{Zone: "UTC"})
+		require.NoError(t, err, name)
+		assert.Equal(t, 15*time.Minute, s.Length, name)
+	}
+	uneven := "start,end,kW\n2027-01-15 17:00,2027-01-15 17:15,1\n2027-01-16 17:00,2027-01-16 18:00,1\n"
+	_, err := Read(strings.NewReader(uneven), Options{Zone: "UTC"})
+	assert.ErrorContains(t, err, "line 3 lasts 1h")
+}
+
 func TestWhatIsUnclearIsNamed(t *testing.T) {
 	const rows = "2027-01-15T17:00Z,1\n2027-01-15T17:15Z,1\n"
 	for text, cause := range map[string]string{

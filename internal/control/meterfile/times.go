@@ -1,7 +1,6 @@
 package meterfile
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,7 +13,7 @@ import (
 var (
 	dated = regexp.MustCompile(`^\d{1,4}[-/.]\d{1,2}[-/.]\d{1,4}`)
 	// rangeEnd is the second half of a cell that gives both ends.
-	rangeEnd = regexp.MustCompile(` (to|-|–) .*$`)
+	rangeEnd = regexp.MustCompile(` (to|-|–) (.*)$`)
 )
 
 func integer(digits string) int {
@@ -146,20 +145,4 @@ func (t *table) placeMidnights(stamps []timetext.Stamp, newestFirst bool) error 
 		last, seen[stamps[i].Wall] = stamps[i].Wall, true
 	}
 	return nil
-}
-
-// statedLength is for a file of one interval, which must give both its ends. Some end it a minute or a second early.
-func (t *table) statedLength(from time.Time, options Options) (time.Duration, error) {
-	for _, order := range []string{options.DateOrder, timetext.DayFirst, timetext.MonthFirst} {
-		start, _ := timetext.Parse(t.stampText(t.rows[0], t.stamp), order)
-		end, ok := timetext.Parse(t.stampText(t.rows[0], t.end), order)
-		if ok && start.Wall.Day() == from.Day() && end.Wall.After(start.Wall) {
-			length := end.Wall.Sub(start.Wall)
-			if whole := length.Round(5 * time.Minute); whole > length && whole-length <= time.Minute {
-				return whole, nil
-			}
-			return length, nil
-		}
-	}
-	return 0, errors.New("every row has the same time, so the length of an interval is unknown: give at least two")
 }

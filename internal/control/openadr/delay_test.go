@@ -38,6 +38,28 @@ func TestASlowProgramOrEventDelaysNoCall(t *testing.T) {
 	})
 }
 
+func TestALongTimetableOnSlowDisksDelaysNoCallOrCancellation(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		for _, name := range l.Names {
+			l.WriteTimes.Store(name, 60*time.Millisecond)
+		}
+		start := in(time.Hour)
+		timetable := func(kw int) string { return asks(start, "PT15M", capacityLimit, slices.Repeat([]any{kw}, 190)...) }
+		l.publish("running", asks(in(0), "PT1H", simpleLevel, 1))
+		l.put("timetable", timetable(9000))
+		time.Sleep(2 * time.Minute)
+		l.publish("timetable", timetable(8000))
+		l.with(func() { delete(l.events, "running") })
+		l.publish("urgent", asks(in(0), "PT1H", simpleLevel, 3))
+		time.Sleep(time.Second)
+		assert.Subset(t, l.ledger(), []string{"urgent 1200 active", "running 400 released"})
+
+		time.Sleep(3 * time.Minute)
+		assert.Len(t, l.open(), 191)
+		assert.NotContains(t, l.ledger(), "timetable 9000 scheduled")
+	})
+}
+
 func TestANewEventIsSeenAtOnceThoughAnOldOneIsPurged(t *testing.T) {
 	for name, test := range map[string]struct {
 		count     int

@@ -84,7 +84,7 @@ func (s slot) directives(e event, t timetable, grid config.Grid, now time.Time) 
 				d.from = earlier(d.from, now) // The VTN's clock may be ahead.
 			}
 			if moves && !d.empty() && d.to.After(now) {
-				d.what = whatOf(d.payloadType, d.kw, d.isCeiling)
+				d.what = cmp.Or(d.what, whatOf(d.payloadType, d.kw, d.isCeiling))
 				directives = append(directives, d)
 			}
 		}
@@ -141,7 +141,8 @@ func (d *directive) readLevel(value any, grid config.Grid) error {
 	case level > len(grid.SimpleKW):
 		return fmt.Errorf("no cut is agreed for level %d: set grid.simple_kw", level)
 	case level > 0:
-		d.kw = grid.SimpleKW[level-1]
+		// The level is what the utility asks. An edit of simple_kw makes no new call.
+		d.kw, d.what = grid.SimpleKW[level-1], whatOf(d.payloadType, float64(level), false, " level")
 	}
 	return nil
 }

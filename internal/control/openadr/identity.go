@@ -117,7 +117,12 @@ func (r record) isOf(d directive) bool {
 		return r.interval == d.identity()
 	}
 	within := r.until.After(d.whole.from.Add(rounding)) && r.until.Before(d.whole.to.Add(rounding))
-	return r.interval.eventID == d.eventID && within && (r.what == d.what || r.what == whatOf(d.payloadType, d.kw, d.isCeiling))
+	return r.interval.eventID == d.eventID && within && r.asksAs(d)
+}
+
+// asksAs reports whether the command was made for d's value. A former id shows only its own kW.
+func (r record) asksAs(d directive) bool {
+	return r.what == d.what || r.isFormer() && r.what == whatOf(d.payloadType, d.kw, d.isCeiling)
 }
 
 // rounding is how far apart two times may be after a trip through a command's seconds.

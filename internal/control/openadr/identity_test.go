@@ -102,6 +102,18 @@ func TestAnOptOutOutlastsOtherEvents(t *testing.T) {
 	})
 }
 
+func TestAnOptOutOutlastsAnEditOfWhatItsLevelCuts(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.publish("declined", asks(in(0), "PT2H", simpleLevel, 1))
+		l.optOut(l.open()[0])
+		l.publish("taken", asks(in(0), "PT2H", simpleLevel, 2))
+		l.Stop(l.Names...)
+		l.grid.SimpleKW = []float64{300, 700, 1100}
+		l.handOver("idle", asks(in(0), "PT2H", simpleLevel, 0))
+		assert.Equal(t, []string{"declined 400 released", "taken 800 released", "taken 700 active"}, l.ledger())
+	})
+}
+
 func TestAnOptOutEndsWhenTheCallIsWithdrawn(t *testing.T) {
 	withLink(t, func(t *testing.T, l *link) {
 		start := in(0)

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"time"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // poller keeps the ledger in line with the VTN during one spell of leadership.
@@ -18,6 +16,8 @@ type poller struct {
 	*VEN
 	listings []*listing
 	programs map[string]program
+	// behind is set if the last poll left changes unwritten.
+	behind bool
 
 	programLookups lookups[program]
 	eventLookups   lookups[event]
@@ -30,10 +30,14 @@ func newPoller(v *VEN) *poller {
 	}
 }
 
-func (p *poller) pollOnce(ctx context.Context) {
-	problems, err := p.poll(ctx)
-	if ctx.Err() == nil {
-		p.polled(err, problems)
+// catchUp polls until the ledger has all that is asked, or a poll fails.
+func (p *poller) catchUp(ctx context.Context) {
+	for p.behind = true; p.behind && ctx.Err() == nil; {
+		p.behind = false
+		problems, err := p.poll(ctx)
+		if ctx.Err() == nil {
+			p.polled(err, problems)
+		}
 	}
 }
 
@@ -68,20 +72,7 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 	if err := p.save(ctx, noted); err != nil {
 		return nil, err
 	}
-	for _, request := range todo.submit {
-		_, err := p.cfg.Control.Submit(ctx, Sender, request)
-		if errors.Is(err, command.ErrInvalid) || errors.Is(err, command.ErrConflict) {
-			problems[eventOf(command.Command{Request: request, By: Sender})] = err
-		} else if err != nil {
-			return nil, fmt.Errorf("cannot record a command: %w", err)
-		}
-	}
-	for _, id := range todo.release {
-		if _, err := p.cfg.Control.Release(ctx, Sender, id); err != nil && !errors.Is(err, command.ErrNotFound) {
-			return nil, fmt.Errorf("cannot release a command: %w", err)
-		}
-	}
-	return problems, nil
+	return problems, p.apply(ctx, todo.inTurn(recorded, now), problems)
 }
 
 // gather returns the events for this site that are not long over.

@@ -159,7 +159,7 @@ func (r run) isNewCall(was version, records []record) bool {
 	newValue, newInterval := false, false
 	for _, d := range r.intervals {
 		newValue = newValue || !slices.ContainsFunc(was.Asks, func(old ask) bool { return old.What == d.what }) &&
-			!slices.ContainsFunc(records, func(c record) bool { return c.what == d.what })
+			!slices.ContainsFunc(records, func(c record) bool { return c.asksAs(d) })
 		newInterval = newInterval || !slices.Contains(was.Asks, d.ask()) && !slices.ContainsFunc(records, func(c record) bool {
 			// What was asked before is new again if the last version had taken it back.
 			takenBack := c.EndedBy == Sender && !was.Edited.IsZero()

@@ -25,6 +25,8 @@ import (
 
 // link is three controllers, each with a VEN, and a VTN.
 type link struct {
+	// grid is what a controller reads when it starts.
+	grid *config.Grid
 	*apitest.Cluster
 	*mockVTN
 	client     *api.Client
@@ -43,6 +45,7 @@ func withLink(t *testing.T, test func(t *testing.T, l *link)) {
 			URL: vtnURL, ClientID: "larkspur", SecretFile: l.secretFile, ProgramID: "p1", Targets: []string{"north", "big"},
 			SimpleKW: []float64{400, 800, 1200}, ReportS: 10, ControlSetpoint: config.NegativeCuts, RelativeToPresent: true,
 		}
+		l.grid = &grid
 		l.Cluster = apitest.New(t, func(ctx context.Context, n *apitest.Node) {
 			ven, err := New(Config{Grid: grid, Ledger: n.Ledger, Control: n.Server, Clock: n.Clock, Log: n.Log, Transport: l.mockVTN})
 			if assert.NoError(t, err) {
