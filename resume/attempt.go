@@ -134,6 +134,8 @@ func (a *attempt) Read(into []byte) (int, error) {
 }
 
 func (a *attempt) watch(c *call) {
+	a.router.tries.Store(a, nil)
+	defer a.router.tries.Delete(a)
 	ticker := time.NewTicker(c.look())
 	defer ticker.Stop()
 	// trustedAt is when there was last no reason to leave.
@@ -161,7 +163,7 @@ func (a *attempt) watch(c *call) {
 		if reads%2 == 0 || uploading || !quiet && !hurried {
 			continue
 		}
-		found, _ := a.router.check(c.base, doublings, period/2, timeout)
+		found, unreachable := a.probe(c, doublings, period/2, timeout)
 		if a.uploading(c) { // the probe waited behind it
 			heardAt, trustedAt = time.Now(), time.Now()
 			continue
@@ -175,15 +177,25 @@ func (a *attempt) watch(c *call) {
 		hung := found == silent && a.blamed(c, time.Since(trustedAt))
 		excused := c.stalls.excuses(time.Since(trustedAt), c.patience)
 		if (stalled || hung) && !excused && a.reads.Load() == seen {
-			a.abandon(hung)
+			a.abandon(hung, unreachable)
 		}
 	}
 }
 
-// abandon ends the try, and if its router is hung its connection too.
-func (a *attempt) abandon(hung bool) {
+// probe checks the try's router. If no new connection can be made anywhere, as when a balancer
+// stops, the try's own is the best that there is, and only its heartbeats can speak against it.
+func (a *attempt) probe(c *call, doublings int, fresh, timeout time.Duration) (found verdict, unreachable bool) {
+	found, cause := a.router.check(c.base, doublings, fresh, timeout)
+	if found == silent && !errors.Is(cause, errSilent) && !c.reachesOtherThan(a.router) {
+		return prompt, true
+	}
+	return found, false
+}
+
+// abandon ends the try, and if its router is hung or out of reach its connection too.
+func (a *attempt) abandon(hung, unreachable bool) {
 	a.stop(errSilent)
-	if hung {
+	if hung || unreachable {
 		a.hangUp()
 	}
 }

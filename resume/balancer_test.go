@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -70,10 +69,7 @@ func rescuedAfter(t *testing.T, hangsIn time.Duration, requests, probes int32) (
 type traced struct{ http.RoundTripper }
 
 func (t traced) RoundTrip(request *http.Request) (*http.Response, error) {
-	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil {
-		trace.GotConn(httptrace.GotConnInfo{})
-		trace.WroteRequest(httptrace.WroteRequestInfo{})
-	}
+	arrive(request)
 	return t.RoundTripper.RoundTrip(request)
 }
 
@@ -83,4 +79,26 @@ func TestAHungRouterBehindABalancerIsLeftInTime(t *testing.T) {
 		assert.Less(t, rescuedAfter(t, hangsIn, 2, 0), 2900*time.Millisecond, "at %v, with the repeat sent there too", hangsIn)
 	}
 	assert.InDelta(t, 22, rescuedAfter(t, 0, 1, 0).Seconds(), 1.5, "before the status, which may take 20 s")
+}
+
+// As when a balancer stops gently: it closes its listener, and finishes what it has.
+func TestAQuietAnswerIsKeptWhileNoNewConnectionCanBeMade(t *testing.T) {
+	for addresses := 1; addresses <= 2; addresses++ {
+		const notice = 250 * time.Millisecond
+		var routers []*fakeRouter
+		for range addresses {
+			router := newRouter(t, 0, nil)
+			router.before = func(http.ResponseWriter) {
+				for _, each := range routers {
+					each.dead.Store(true)
+				}
+				time.Sleep(10 * notice)
+			}
+			routers = append(routers, router)
+		}
+		transport := newTransport(t, resume.Config{Notice: notice, Patience: 20 * notice}, routers...)
+		reply, err := official(routers[0].URL, transport).Chat.Completions.New(t.Context(), question)
+		require.NoError(t, err)
+		assert.Equal(t, wholeText(), reply.Choices[0].Message.Content)
+	}
 }

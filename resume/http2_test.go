@@ -78,3 +78,44 @@ func TestADeadHTTP2ConnectionIsLeft(t *testing.T) {
 		})
 	}
 }
+
+// As when a firewall forgets its state. Only probes have used the connection to the spare router.
+func TestAProbeLeavesADeadHTTP2Connection(t *testing.T) {
+	var dark atomic.Bool
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var routers []*fakeRouter
+	var urls []string
+	for _, router := range []*fakeRouter{{fault: hang, faultAfter: 3}, {}, {}} {
+		router.Server = httptest.NewUnstartedServer(router)
+		router.EnableHTTP2 = true
+		router.StartTLS()
+		defer router.Close()
+		defer router.CloseClientConnections()
+		routers, urls = append(routers, router), append(urls, router.URL)
+	}
+	base := routers[0].Client().Transport.(*http.Transport)
+	base.DialContext = func(dialling context.Context, kind, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(dialling, kind, address)
+		if err != nil || dark.Load() {
+			return conn, err
+		}
+		old := doomed{Conn: conn, dark: &dark}
+		old.closed, old.close = context.WithCancel(ctx)
+		return old, nil
+	}
+	for _, spare := range routers[1:] {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, spare.URL, nil)
+		require.NoError(t, err)
+		response, err := base.RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+	dark.Store(true)
+	transport, err := resume.New(resume.Config{Routers: urls, Base: base, Notice: 300 * time.Millisecond, Patience: 10 * time.Second})
+	require.NoError(t, err)
+
+	text, err := ask(ctx, official(urls[0], transport), question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+}

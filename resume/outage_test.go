@@ -37,12 +37,13 @@ func (s scripted) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // arrive says that a request has reached its router, and reports false for a probe.
 func arrive(request *http.Request) bool {
-	trace := httptrace.ContextClientTrace(request.Context())
-	if trace != nil {
-		trace.GotConn(httptrace.GotConnInfo{})
-		trace.WroteRequest(httptrace.WroteRequestInfo{})
+	if request.URL.Path == "/readyz" {
+		return false
 	}
-	return trace != nil
+	trace := httptrace.ContextClientTrace(request.Context())
+	trace.GotConn(httptrace.GotConnInfo{})
+	trace.WroteRequest(httptrace.WroteRequestInfo{})
+	return true
 }
 
 func reply(status int, body string) *http.Response {

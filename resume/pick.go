@@ -123,6 +123,12 @@ func (c *call) race(candidates []*router) (live *router, silent []finding) {
 	return nil, silent
 }
 
+// reachesOtherThan reports whether any other router answers a probe.
+func (c *call) reachesOtherThan(this *router) bool {
+	live, _ := c.race(slices.DeleteFunc(slices.Clone(c.routers), func(r *router) bool { return r == this }))
+	return live != nil
+}
+
 // keepProbing goes on until ctx ends, since a router may come back while a race waits for hung ones.
 func (c *call) keepProbing(ctx context.Context, candidate *router, findings chan<- finding) {
 	look, doublings := c.look(), c.doublings()

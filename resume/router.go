@@ -5,12 +5,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -25,6 +29,8 @@ type router struct {
 	listening atomic.Bool
 	// took is the duration of the last probe.
 	took atomic.Int64
+	// tries has each *attempt that is under way as a key.
+	tries sync.Map
 
 	// checks has a prober for each doubling of the timeout, so that no request waits for a more patient one's probe, or takes a hastier one's verdict.
 	checks   [maxDoublings + 1]prober
@@ -77,6 +83,20 @@ func (r *router) noteAdvice(response *http.Response) {
 	r.distant.Store(response.Header.Get(chat.HeaderDistant) != "")
 }
 
+// hangUpUnused closes a connection on which a probe had no answer, since under HTTP/2 it would get every later one.
+// A try that shares it knows more, and closes it itself.
+func (r *router) hangUpUnused(conn *net.Conn) {
+	if conn == nil || *conn == nil {
+		return
+	}
+	for try := range r.tries.Range {
+		if used := try.(*attempt).upload.conn.Load(); used != nil && *used == *conn {
+			return
+		}
+	}
+	socket.HangUp(*conn)
+}
+
 func (r *router) hear() {
 	r.listening.Store(false)
 	r.heard.Add(1)
@@ -125,6 +145,8 @@ func (r *router) recheck(base http.RoundTripper, period time.Duration) {
 func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	var conn atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn.Store(&info.Conn) }})
 	request := &http.Request{Method: http.MethodGet, URL: r.at("/readyz", ""), Header: http.Header{}}
 	began := time.Now()
 	heard := r.heard.Load()
@@ -144,6 +166,7 @@ func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration)
 		return
 	case ctx.Err() != nil:
 		p.verdict, p.cause = silent, errSilent
+		r.hangUpUnused(conn.Load())
 	default:
 		p.verdict, p.cause = silent, err
 	}

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 // Trusting returns a transport that trusts the PEM certificates in caFile or, if that is empty, the system's.
 func Trusting(caFile string) (http.RoundTripper, error) {
+	transport := socket.PollingTransport()
 	if caFile == "" {
-		return http.DefaultTransport, nil
+		return transport, nil
 	}
 	text, err := os.ReadFile(caFile)
 	if err != nil {
@@ -21,5 +24,6 @@ func Trusting(caFile string) (http.RoundTripper, error) {
 	if !roots.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
 	}
-	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}, nil
+	transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
+	return transport, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 const (
@@ -63,7 +64,9 @@ func (a *Accelerators) Run(ctx context.Context) {
 	if a == nil {
 		return
 	}
-	client := &http.Client{Timeout: readTimeout, Transport: &http.Transport{DisableCompression: true}}
+	transport := socket.PollingTransport()
+	transport.Proxy, transport.DisableCompression = nil, true
+	client := &http.Client{Timeout: readTimeout, Transport: transport}
 	defer client.CloseIdleConnections()
 	trouble := outage{log: a.log, source: "accelerator power"}
 	a.clock.Every(ctx, acceleratorPollS, func() {

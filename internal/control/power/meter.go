@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 // A meter's values carry no timestamp, and polling once a second would add up to
@@ -43,7 +44,7 @@ type Meter struct {
 
 // NewMeter connects to nothing until the first Read. The settings must be valid and enabled.
 func NewMeter(settings config.Meter) (*Meter, error) {
-	client := &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}}
+	client := &http.Client{Transport: socket.PollingTransport()}
 	m := &Meter{kwPerCount: settings.KWPerCount(), close: client.CloseIdleConnections}
 	var err error
 	switch {
