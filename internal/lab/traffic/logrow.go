@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -24,10 +25,22 @@ const (
 	logChoices
 	logPrompts
 	logNeverDowngrade
+	logRequestID
+	logDuration
 )
 
 var logColumns = slices.Concat(traceColumns,
-	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens", "choices", "prompts", "never_downgrade"})
+	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens", "choices", "prompts", "never_downgrade"},
+	[]string{"request_id", "duration_s"})
+
+// identityOf is the same for a request's repeats, and for copies of its row, as in a log and its compressed form. It is "" if there is no telling.
+func identityOf(t *table, row Arrival) string {
+	if key := t.text(logIdempotency); key != "" || t.text(logRequestID) == "" {
+		return key
+	}
+	// A client may give many requests one id.
+	return fmt.Sprintln(t.text(logRequestID), row.Key, row.AtS, t.text(logDuration), row.PromptTokens, row.OutputTokens)
+}
 
 func newLogTable(raw io.Reader, classes []string) (*table, error) {
 	t, err := newTable(raw, logColumns, nil)

@@ -141,12 +141,13 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *run
 			found.firstS = row.AtS
 			found.first, _ = Dates{}.read(table.text(logTime), time.Time{})
 		}
+		identity := identityOf(table, row)
 		for choice := range uint64(choices) {
 			into := &plain
 			record = record[:0]
-			if key := table.text(logIdempotency); key != "" {
+			if identity != "" {
 				into = &repeatable
-				record = binary.BigEndian.AppendUint64(record, xxhash.Sum64String(key)+choice)
+				record = binary.BigEndian.AppendUint64(record, xxhash.Sum64String(identity)+choice)
 			}
 			record = appendArrival(record, row)
 			err = cmp.Or(err, into.add(record))
@@ -167,7 +168,7 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *run
 // It takes the keys from firstKey to lastKey.
 func mergeRepeats(ctx context.Context, keyed *runFile, firstKey, lastKey uint64, byTime *runFile) error {
 	into := sorter{to: byTime}
-	// held is the request being merged: the hash of its Idempotency-Key, and then its arrival, which starts with its time.
+	// held is the request being merged: the hash of its identity, and then its arrival, which starts with its time.
 	var held []byte
 	flush := func() error {
 		if len(held) == 0 {

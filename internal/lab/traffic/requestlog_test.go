@@ -119,6 +119,19 @@ func TestShuffledLogsGiveEachRequestOnceAndInOrder(t *testing.T) {
 	assert.Greater(t, len(logs.byTime.runs), 50, "runs on disk")
 }
 
+func TestARowThatIsInTwoFilesCountsOnce(t *testing.T) {
+	var rows []requestlog.Row
+	for i := range 6 {
+		rows = append(rows, requestlog.Row{
+			AtS: 1.8e9 + float64(i/2), DurationS: float64(1 + i%2), RequestID: "same", PromptTokens: 9, OutputTokens: 9, Outcome: requestlog.Completed,
+		})
+	}
+	logs, err := ReadLogs(t.Context(), nil, saved(t, logged(t, "", rows[:4]...)), saved(t, gzipped(t, logged(t, "", rows...))))
+	require.NoError(t, err)
+	defer logs.Close()
+	assert.Len(t, arrivalsOf(t, logs), len(rows))
+}
+
 func TestADamagedLogIsNamed(t *testing.T) {
 	packed := gzipped(t, []byte(firstColumns))
 	for cause, content := range map[string]string{
