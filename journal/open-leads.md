@@ -6,7 +6,7 @@
 
 - CI's audits that fail on lateness have no faults of routers or gates. With `-timing`, the audit flags a keyed answer that waits for its registrars.
 - The test of every scenario plays a larger fleet when a small one misses its deadline, and drops the small one's error of over 10% at that deadline. It never asserts `too_deep` or `not_steady`.
-- `TestAKeyHasOneAnswer` lets some client get an explicit error in 10% of schedules, where 0.4.0's let none, and its hand-overs take no time. The router's tests wait for the first survey, which could hide a refusal.
+- The router's tests wait for the first survey, which could hide a refusal.
 - No test bounds how long a silent engine with no gauge stays shut.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - The dashboard's tests press buttons by key, and no longer by mouse.
@@ -16,7 +16,7 @@
 ## Seen once, or not traced
 
 - `FAULTS(1040679)` has no status for 2.7 s, and `FAULTS(820415)` two late answers. `FAULTS` 1040017, 1040062, 1040390, 1040461 and 1040699 have a status that is 0.4 to 3.5 kW high. Most statuses that are too low are untraced.
-- One reader of a shared key got `answer_failed` at token 299 of 300, in a split of 1.6 s. A private key ran twice, with one whole answer, after all three of its registrars had been down.
+- A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
@@ -32,7 +32,6 @@
 - A slack ceiling can lend an ended cut's baseline for 30 s. The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
 - An unstreamed request whose one connection is dropped, while probes pass, is left to TCP's keepalive.
-- An answer that nobody read to its end is sealed by its first repeat, so its key can get `answer_failed` after the text expires.
 - On llama.cpp a stop sequence is still run past in markup that the gate does not know. Real memory at a gate's ceiling for moved answers was not measured.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.

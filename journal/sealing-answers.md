@@ -88,10 +88,6 @@ New keys that callers choose, refused with a 503. Private keys and requests with
 The same shares of running answers cannot move or end while their registrars are away, and so pass the 3 s gap. Such a key also costs a round trip at its answer's end, and three small messages a second while it streams.
 A client that does not name its tries waits up to 1.7 s longer when its router and its gate fail together.
 
-## What is left
+## What was left
 
-- If every gate that had a seal crashes within 2 minutes, or a site's only gate restarts, only the router that served the key still knows. If that has restarted too, or its reminder has not yet come, the key runs again. A fix needs a disk.
-  `TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes` is expected to fail.
-- After 15 minutes of a split, the controllers drop the other side's gates, and each side then has a quorum by its own roster. Controllers that start with no data also forget who has left. Neither was tested.
-- A router that starts while a gate is down has no list from it. Keys with two young registrars are refused there until that gate is back, or for up to 2 minutes.
-  So are those with one registrar down and one young. [X705](bugs/X705-one-down-one-restarted.md) has the options.
+Sites of two gates, restarts beside a dead gate, a crash of every node and very long splits. [Arbiters and diaries](arbiters-and-diaries.md) takes those up.

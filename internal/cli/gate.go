@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -28,6 +29,7 @@ type gateFlags struct {
 	node.Flags
 	join                                        joinFlags
 	linkListen, advertise, machineType, observe string
+	dataDir                                     string
 	drain                                       time.Duration
 }
 
@@ -57,6 +59,8 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	set.StringVar(&flags.machineType, "machine-type", os.Getenv("EBBGATE_MACHINE_TYPE"),
 		"the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
+	set.StringVar(&flags.dataDir, "data-dir", "",
+		"where to keep hashes of idempotency keys across restarts (default: $STATE_DIRECTORY, or ebbgate in the user's cache directory)")
 	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }
@@ -100,7 +104,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		observed, helpers = log.Add, append(helpers, func(ctx context.Context) { log.Run(ctx, n.Log) })
 	}
 	g, err := gate.New(ctx, gate.Options{
-		Observed: observed,
+		Observed: observed, DataDir: gateDataDir(flags.dataDir),
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
@@ -132,6 +136,15 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		controllers.Declare(g.Declaration()) // enrolment has added to it
 		return serveUntilDrained(ctx, n, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
 	})
+}
+
+// gateDataDir is empty if the gate has nowhere to write.
+func gateDataDir(given string) string {
+	dir, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	if cache, err := os.UserCacheDir(); dir == "" && err == nil {
+		dir = filepath.Join(cache, "ebbgate")
+	}
+	return cmp.Or(given, dir)
 }
 
 // advertised takes the listener's port for a bare host, since that is all that a pod is told of its address.

@@ -66,6 +66,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
+		Feeds: flags.Feeds,
 	}
 	droppedRows := func() float64 { return 0 }
 	if flags.requestLog != "" {

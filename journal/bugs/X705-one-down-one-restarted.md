@@ -1,17 +1,17 @@
-# X705: one gate down and one restarted refuses keys for 2 minutes (open)
+# X705: one gate down and one restarted refuses keys for 2 minutes (partly fixed)
 
 **Found by** the check of the fixes to keys.
 
-**How it showed.** Of three gates, one was dead and one was restarted with SIGTERM. Every key was refused for 116 s. A router that starts while one gate is down and others are young does the same.
+**How it showed.** Of three gates, one was dead and one was restarted with SIGTERM. Every key was refused for 116 s. A router that started while one gate was down and others were young did the same.
 
-**Cause.** A seal may be at just the silent gate and the restarted one. A router cannot tell a dead gate from one beyond a split, nor a clean restart from a crash.
+**Cause.** A seal may be at just the silent gate and the restarted one, which had forgotten it.
 
-**Fix.** None: the refusal is kept, and status now warns of it. These were thought through and not built:
+**Fix.** A gate keeps [a diary](../arbiters-and-diaries.md), and votes after a restart as if there had been none. A router that has had every gate's list tells the gates, so that a later router needs none.
 
-- Excuse a gate that refuses connections and that the controllers have lost. A firewall looks the same, and the key would then run again.
-- Let a finished hand-over vouch for the next process. With no disk, that cannot show that no other process ran and crashed in between. It is the most promising: such a process can have sealed only after a census, which could tell the other gates of it.
-- Drop silent gates from the roster sooner. Both sides of a split would then answer a key after that time, and not after 15 minutes.
+It remains for a gate that comes back with no diary that it can trust, as after a reboot, and for an enrolled one that is replaced. After a reboot or a crash, the silent gate alone may have a seal, and only a guess could serve the key.
+A clean replacement could be excused if its heirs, and every other gate's memory, were proved whole. That was not built.
 
-**Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted` (`core/attempt`) is expected to fail.
+**Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted` and `TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown` (`core/attempt`), and those of `serve/registrar`.
+`TestKeysAreServedWithOneGateDownAndOneReplaced` is expected to fail.
 
-**Cost.** Keys that callers choose get a 503, and their running answers are interrupted. Retiring the dead gate 2 minutes before the restart avoids it.
+**Cost.** In what remains, keys that callers choose get a 503, and their running answers are interrupted. Retiring the dead gate 2 minutes before avoids it.

@@ -1,13 +1,13 @@
-# X707: with two gates, the death of one interrupts half of the keyed answers (open)
+# X707: with two gates, the death of one interrupted half of the keyed answers
 
 **Found by** the check of the fixes to keys.
 
 **How it showed.** 6 of 12 streams ended in `answer_interrupted` after 20 s, some of them on the healthy gate.
 
-**Cause.** The key's first registrar decides alone. If the other could too, both sides of a split would answer.
+**Cause.** The key's first registrar decided alone. If the other could too, both sides of a split would answer.
 
-**Fix.** None. It needs a third voter, such as a controller, which would put controllers on the path of a request. A site should have three gates.
+**Fix.** On such a site, most of the controllers together are [the third registrar](../arbiters-and-diaries.md).
 
-**Tests.** `TestAnAnswerEndsWhenOneGateOfTwoDies` (`core/attempt`) is expected to fail.
+**Tests.** `TestAnAnswerEndsWhenOneGateOfTwoDies`, `TestTwoGatesNeedNoController` and `TestTwoGatesThatAnswerInTurnGiveAKeyOneAnswer` (`core/attempt`), and `TestKeyedAnswersEndWholeWhenOneMachineOfTwoDies` (`e2e`).
 
-**Cost.** Only keys that callers choose are affected.
+**Cost.** With one gate and most controllers down together, all of callers' own keys are refused, where half were.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -102,6 +103,16 @@ func (id *Identity) ExpiryWarning() string {
 	}
 	return fmt.Sprintf("its certificate is valid only until %s: issue another with `ebbgate certs`, and restart it",
 		leaf.NotAfter.UTC().Format(time.DateOnly))
+}
+
+// Site is a short name for the authority that vouches for the node, and so for its site.
+func (id *Identity) Site() string {
+	own := id.papers.Load()
+	sum := sha256.Sum256(own.Leaf.AuthorityKeyId)
+	if own.authorityID != nil {
+		sum = sha256.Sum256(own.authorityID)
+	}
+	return hex.EncodeToString(sum[:8])
 }
 
 // ServerConfig accepts only the site's nodes of the given roles.

@@ -68,6 +68,16 @@ func (n *names) retiredByOrder(gate string) bool {
 	return retired && (holder == nil || !holder.leaving())
 }
 
+// unpassed is what a stopping gate has said that it could not pass on.
+func (n *names) unpassed(gate string) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if holder := n.holders[nodeName{name: gate}]; holder != nil {
+		return holder.about.Unpassed
+	}
+	return ""
+}
+
 // Claim keeps a name for a gate that enrols, or says why another node may have it.
 func (l *Lead) Claim(gate pki.Application) error {
 	name, key := gate.Name, gate.Key

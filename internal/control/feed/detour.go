@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"sync"
@@ -32,6 +33,8 @@ type ask struct {
 	// Gate is a gate's name, and Declared the digest of its declaration, for a router to find its seat by.
 	Gate     string `cbor:",omitempty"`
 	Declared digest
+	// Roster names the one that it holds, if it is a router or serves one.
+	Roster *digest `cbor:",omitempty"`
 }
 
 // answer comes back, behind any newer plan.
@@ -104,7 +107,7 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 	}
 	asked, enclosed := ask{Holds: n.View().Held.Version(), Whole: whole}, letter{Report: *cover}
 	if whole {
-		asked.Holds = n.View().wholeVersion()
+		asked.Holds, asked.Roster = n.View().wholeVersion(), new(n.View().roster.name())
 	}
 	if gate := n.declared.Load(); gate != nil {
 		asked.Gate, asked.Declared = gate.Name, gate.digest
@@ -185,11 +188,33 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 			n.takeAnswer(from, answered)
 		}
 		return err
+	case kindRoster:
+		return n.takeRoster(payload)
 	case kindSeat, kindDetail, kindExcerpt, kindPlan:
 		return n.take(k, payload, ahead)
 	default: // a frame from a later release
 	}
 	return nil
+}
+
+// takeRoster takes a neighbour's roster if it is the one that the plan names, and so a controller's.
+func (n *Node) takeRoster(packed []byte) error {
+	name := digest(sha256.Sum256(packed))
+	lacks := func(view *View) bool {
+		return view.sealed != nil && view.sealed.Roster == name && view.roster.name() != name
+	}
+	if !lacks(n.View()) {
+		return nil
+	}
+	roster, err := n.Shared.unpackRoster(packed)
+	n.change(func(view *View) bool {
+		if err != nil || !lacks(view) {
+			return false
+		}
+		view.setRoster(roster)
+		return true
+	})
+	return err
 }
 
 // passOn sends another node's letter toward the leader. Its first byte is the hops that it has left.
@@ -245,6 +270,10 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 		note = n.appendExcerpt(note, view, member)
 	}
 	sendNote(to, appendFrame(note, kindAnswer, encode(answered)))
+	// Gates give no vote on a key to a router that has missed a join. The roster goes apart, since it may be too long for a note.
+	if roster := view.confirmedRoster(); roster != nil && asked.Roster != nil && *asked.Roster != roster.digest && follows {
+		sendNote(to, appendFrame(nil, kindRoster, roster.bytes))
+	}
 }
 
 func (n *Node) takeAnswer(from io.Writer, answered answer) {

@@ -90,6 +90,51 @@ func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
 	assert.Len(t, router.View().Held.Plan.Roles, 4)
 }
 
+func TestACutOffRouterLearnsOfANewGate(t *testing.T) {
+	s := newSite(t)
+	root := s.hub("root")
+	s.lead(root, 1)
+	near := s.gate("near", root)
+	router, _ := s.router(s.options(pki.Router, "router", root))
+	linkTo(router, near)
+	lists := func(gates int) func() bool {
+		return func() bool { return router.View().Roster != nil && len(router.View().Roster.Members) == gates }
+	}
+	s.eventually("it has the roster", lists(1))
+	router.uplink.aim()
+	s.eventually("its stream has ended", func() bool { return !router.uplink.current.Load().open() })
+	s.gate("new", root)
+	s.eventually("it has the next", lists(2))
+
+	require.NoError(t, router.takeRoster(packRoster(router.View().Roster.Leave("new")).bytes))
+	assert.True(t, lists(2)(), "no plan names that roster")
+}
+
+func TestALeaderDropsMostGatesOnlyIfNoRouterCanBeUsingThem(t *testing.T) {
+	roster := packRoster(plan.Roster{}.Join(plan.Gate{Name: "a"}, plan.Gate{Name: "b"}, plan.Gate{Name: "c"}))
+	gate := func(name string) nodeName { return nodeName{name: name} }
+	router := func(name string) nodeName { return nodeName{name: name, router: true} }
+	for name, c := range map[string]struct {
+		silent []nodeName
+		drops  bool
+	}{
+		"it hears every router":      {[]nodeName{gate("b"), gate("c")}, true},
+		"a router is silent too":     {[]nodeName{gate("b"), gate("c"), router("z")}, false},
+		"it has led only since then": {nil, false},
+	} {
+		lead := NewHub((&site{t: t, authority: pkitest.New(t), clock: clock.New(1)}).options(pki.Controller, "c")).Lead(false)
+		lead.Resign()
+		hear := func(atS float64, nodes ...nodeName) {
+			for _, node := range nodes {
+				lead.receive(atS, []envelope{{Name: node.name, Router: node.router, Body: encode(report.Router{})}})
+			}
+		}
+		hear(1, c.silent...)
+		hear(100, gate("a"), router("x"), router("y"))
+		assert.Equal(t, c.drops, lead.names.hearsSite(50, roster), name)
+	}
+}
+
 func TestARouterCannotSpeakForAGate(t *testing.T) {
 	s := newSite(t)
 	hub := NewHub(s.options(pki.Controller, "root"))

@@ -48,7 +48,10 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	l.heardTooFewAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
-	}, retired: l.names.retiredByOrder}
+	}, retired: l.names.retiredByOrder, unpassed: l.names.unpassed}
+	if !standsIn {
+		l.members.arbiters = h.Arbitration.Arbiters
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup
 	revising.Go(func() { h.Clock.Every(ctx, reviseS, l.revise) })

@@ -15,7 +15,7 @@ import (
 const (
 	// ForgetS is how long a gate may be silent before it leaves the roster. It
 	// outlasts a reboot, so that the gate keeps its slots. One that comes back later joins anew.
-	ForgetS = 15 * 60.0
+	ForgetS = plan.TrustS + plan.SettleS + 120
 	// minUnusedSlots keeps a small site from being renumbered for next to no gain.
 	minUnusedSlots = 1024
 )
@@ -27,6 +27,10 @@ type members struct {
 	holds func(gate *declared, listed string) bool
 	// retired, if set, says whether a gate that is gone was retired, and has not stopped for good by itself.
 	retired func(gate string) bool
+	// unpassed, if set, gives the Unpassed of one that has stopped.
+	unpassed func(gate string) string
+	// arbiters, if set, replace the roster's.
+	arbiters []plan.Arbiter
 	// next is the roster for the next plan.
 	next atomic.Pointer[packedRoster]
 
@@ -109,6 +113,9 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 		return
 	}
 	roster := *current.Roster
+	if m.arbiters != nil {
+		roster = roster.WithArbiters(m.arbiters)
+	}
 	if gone != nil {
 		roster = m.prune(roster, gone, patience)
 	}
@@ -147,6 +154,8 @@ func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int
 		if gone(member.Name) {
 			if m.retired != nil && m.retired(member.Name) {
 				retiring = append(retiring, member.Name)
+			} else if m.unpassed != nil && m.unpassed(member.Name) != "" {
+				roster = roster.LeaveWith(member.Name, m.unpassed(member.Name))
 			}
 			leaving = append(leaving, member.Name)
 			continue
@@ -164,7 +173,7 @@ func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int
 	if roster.SlotCount-usedSlots > patience*max(usedSlots, minUnusedSlots) {
 		m.log.Info("renumbering the fleet", "slots", roster.SlotCount, "used", usedSlots)
 		changes := roster.Changes
-		roster = plan.Roster{Numbering: newNumbering(), Revision: roster.Revision}.Join(staying...)
+		roster = plan.Roster{Numbering: newNumbering(), Revision: roster.Revision, Arbiters: roster.Arbiters}.Join(staying...)
 		roster.Changes = changes
 	}
 	return roster

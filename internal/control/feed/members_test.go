@@ -12,6 +12,7 @@ import (
 func TestARosterListsWhoHasJoinedOrLeftUntilThatIsOld(t *testing.T) {
 	m := openMembers()
 	m.retired = func(name string) bool { return name == "a" }
+	m.unpassed = func(name string) string { return name + "'s" }
 	m.inherit(packRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "a"}, plan.Gate{Name: "b"}, plan.Gate{Name: "c"})))
 	sent := func(nowS float64) []plan.Change {
 		m.settle(nowS)
@@ -28,6 +29,7 @@ func TestARosterListsWhoHasJoinedOrLeftUntilThatIsOld(t *testing.T) {
 	require.Len(t, left, 2)
 	for _, change := range left {
 		assert.Equal(t, change.Name == "a", change.Retired, change.Name)
+		assert.Equal(t, change.Name == "b", change.Unpassed == "b's", change.Name)
 	}
 	assert.Empty(t, sent(1000+plan.SettleS))
 }

@@ -34,7 +34,8 @@ type rosterBody struct {
 	SlotCount           int
 	Kinds               []plan.Instance
 	Members             []memberBody
-	Changes             []plan.Change `cbor:",omitempty"`
+	Changes             []plan.Change  `cbor:",omitempty"`
+	Arbiters            []plan.Arbiter `cbor:",omitempty"`
 }
 
 type memberBody struct {
@@ -45,6 +46,7 @@ type memberBody struct {
 
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
+	body.Arbiters = roster.Arbiters
 	kinds := kindTable{}
 	for _, member := range roster.Members {
 		entry := memberBody{Member: member}
@@ -88,6 +90,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 		return nil, err
 	}
 	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
+	roster.Arbiters = body.Arbiters
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {

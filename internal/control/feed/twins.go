@@ -118,9 +118,10 @@ func (n *names) heardSince(sinceS float64) (count int) {
 	return count
 }
 
-// hearsSite reports whether most of a roster's gates, or most routers, have reported since a time.
+// hearsSite reports whether most of a roster's gates, or else enough routers, have reported since a time.
 func (n *names) hearsSite(sinceS float64, roster *packedRoster) bool {
-	if roster != nil && 2*n.heardSince(sinceS) > len(roster.Members) {
+	gatesHeard := n.heardSince(sinceS)
+	if roster != nil && 2*gatesHeard > len(roster.Members) {
 		return true
 	}
 	n.mu.Lock()
@@ -135,7 +136,17 @@ func (n *names) hearsSite(sinceS float64, roster *packedRoster) bool {
 			silent++
 		}
 	}
-	return heard > silent
+	if roster == nil || 2*gatesHeard == len(roster.Members) {
+		return heard > silent
+	}
+	// Routers beyond a split that reach most gates go on sealing keys. A leader knows of them only if it has led the whole site.
+	known := 0
+	for name := range n.holders {
+		if name.gate() {
+			known++
+		}
+	}
+	return heard > 0 && silent == 0 && 2*known > len(roster.Members)
 }
 
 func (n *names) known(gate string) bool {

@@ -13,7 +13,7 @@ type View struct {
 	Seat plan.Seat
 	// Left is set on a gate that the roster has listed, and no longer does.
 	Left bool
-	// Roster is set on routers and hubs. The pointer changes when the roster does.
+	// Roster is set on routers and hubs, and on a gate that has carried one to a router. The pointer changes when the roster does.
 	Roster *plan.Roster
 	// Loads belongs to Roster's numbering, and was current at LoadsAtS.
 	Loads    plan.Loads

@@ -107,6 +107,9 @@ func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
 	wantedAtS := p.wantedAtS.Load()
 	wanted := wantedAtS != nil && p.hub.Clock.NowS()-*wantedAtS < wantS && given.whole != view.sealed
 	given.plan = view.sealed
+	if wanted && roster != nil && given.roster != roster.digest { // the router needs it too
+		frames, given.roster = appendFrame(frames, kindRoster, roster.bytes), roster.digest
+	}
 	switch {
 	case wanted, news && (roster == nil || given.turn >= 1):
 		given.whole = view.sealed

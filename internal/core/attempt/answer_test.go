@@ -28,43 +28,123 @@ func (w *world) kill(p *process, forS float64, start func()) {
 	}
 }
 
-// killGate spares the last gate that has the key's seal, unless the world forgets: memory is all that gates have.
+// killGate spares the last gate that has the key's seal and would not keep it, unless the world forgets.
 func (w *world) killGate(g *gate, forS float64) {
-	otherKnows := slices.ContainsFunc(w.gates, func(other *gate) bool { return other != g && other.memo.Sealed(w.nowS) })
-	if g.dead || g.memo.Sealed(w.nowS) && !otherKnows && !w.forgets {
+	knows := func(other *gate) bool { return other != g && other.memo.Sealed(w.nowS) }
+	keeps := w.random.Float64() < w.keeps
+	if g.dead || g.memo.Sealed(w.nowS) && !slices.ContainsFunc(w.gates, knows) && !keeps && !w.forgets {
+		g.resigned = g.dead
 		return
 	}
+	legacy, standing := g.memo.Legacy(w.nowS, w.key), g.registrar.Standing
+	w.forgotMove = w.forgotMove || !keeps && g.memo.Pointer != nil && g.memo.Pointer.Turn > 1
 	g.memo = attempt.Memo{}
-	w.kill(&g.process, forS, func() { g.dead, g.registrar = false, attempt.NewRegistrar(w.nowS) })
+	if keeps && legacy != nil {
+		g.memo.Inherit(w.nowS, legacy)
+	}
+	clear(g.heardS)
+	w.kill(&g.process, forS, func() {
+		g.dead, g.resigned, g.registrar = false, false, attempt.NewRegistrar(w.nowS)
+		if keeps {
+			g.registrar.Succeed(g.sinceS, standing)
+		} else {
+			g.sinceS = w.nowS
+		}
+	})
 }
 
-// stopGate has a router carry what the gate knows to its heirs, and then ends it. An enrolled one leaves the roster meanwhile.
+// stopGate has routers carry what the gate knows to its heirs, for up to 2 s, and then ends it. An enrolled one leaves the roster meanwhile.
 func (w *world) stopGate(g *gate, forS float64, enrolled bool) {
-	if g.dead || g.wakeS > w.nowS {
+	if g.dead || g.resigned || g.wakeS > w.nowS {
 		return
 	}
-	r := w.routers[w.random.IntN(len(w.routers))]
-	heirs := slices.DeleteFunc(r.Heirs(w.key, g.name), func(name reach.Gate) bool { return w.gate(name).dead })
-	heirs = heirs[:min(len(heirs), attempt.RegistrarCount)]
-	legacies := []*attempt.Legacy{g.memo.Legacy(w.nowS, w.key)}
-	if own := g.latest(w.runs); own != nil && len(own.text) == w.length && len(heirs) > 0 {
-		own.gate = w.gate(heirs[0])
-		own.life, own.Gate = own.gate.life, heirs[0]
-		own.Moves++
-		moved := own.Pointer
-		legacies = append(legacies, &attempt.Legacy{Pointer: &moved})
+	g.resigned = true
+	life, legacy, own := g.life, g.memo.Legacy(w.nowS, w.key), g.latest(w.runs)
+	if own != nil && own.cause == "" && len(own.text) < w.length { // its time to drain has run out
+		own.cause = fleet.CauseAbandoned
 	}
-	for _, heir := range heirs {
-		for _, legacy := range legacies {
-			if legacy != nil {
-				w.gate(heir).memo.Inherit(w.nowS, legacy)
+	if own != nil && len(own.text) < w.length {
+		own = nil
+	}
+	endS := w.nowS + 2
+	var beckon func()
+	beckon = func() {
+		r := w.routers[w.random.IntN(len(w.routers))]
+		switch {
+		case g.life != life:
+		case own == nil && legacy == nil || w.nowS > endS:
+			if w.killGate(g, forS); enrolled && g.dead {
+				var unpassed []attempt.Key
+				if legacy != nil && legacy.Seal != nil {
+					unpassed = append(unpassed, w.key)
+				}
+				w.leave(w.roster.LeaveWith(g.name.Name, attempt.PackUnpassed(unpassed)), g, forS)
+			}
+		case r.dead || r.wakeS > w.nowS || g.cutOff[r]+g.rejects[r] > 0:
+			w.on(&g.process, 0.025, beckon)
+		default:
+			next := func() { w.on(&g.process, 0.025, beckon) }
+			if own != nil {
+				w.carryAnswer(r, g, own, func() { own = nil }, next)
+			} else {
+				carried := legacy
+				r.bequeath(g, attempt.RegistrarCount, func(heir *gate) bool { return w.inherit(heir, carried) }, func() { legacy = nil }, next)
 			}
 		}
 	}
-	w.killGate(g, forS)
-	if enrolled && g.dead {
-		w.leave(w.roster.Leave(g.name.Name), g, forS)
+	beckon()
+}
+
+// carryAnswer takes a finished answer to one heir, and its new place to three.
+func (w *world) carryAnswer(r *router, from *gate, own *run, passed, done func()) {
+	moved := own.Pointer
+	moved.Moves++
+	keep := func(heir *gate) bool {
+		if !heir.resigned && own.gate == from {
+			w.log("run %d is passed to %s", own.Run, heir.name.Name)
+			own.gate, own.life, own.Gate, own.Moves = heir, heir.life, heir.name, moved.Moves
+		}
+		moved.Gate = own.Gate
+		return own.gate != from
 	}
+	r.bequeath(from, 1, keep, func() {}, func() {
+		if own.gate == from {
+			done()
+			return
+		}
+		r.bequeath(from, attempt.RegistrarCount, func(heir *gate) bool { return w.inherit(heir, &attempt.Legacy{Pointer: &moved}) }, passed, done)
+	})
+}
+
+// bequeath offers something to a gate's heirs in turn until enough take it. It calls passed if any did, and then done, unless the router dies.
+func (r *router) bequeath(from *gate, count int, take func(*gate) bool, passed, done func()) {
+	heirs, takers, over := r.Heirs(r.world.key, from.name), 0, false
+	finish := func() {
+		if !over {
+			over = true
+			done()
+		}
+	}
+	r.world.after(2, finish)
+	var next func()
+	next = func() {
+		if takers == count || len(heirs) == 0 {
+			if takers > 0 && !over {
+				passed()
+			}
+			finish()
+			return
+		}
+		heir, taken := heirs[0], false
+		heirs = heirs[1:]
+		r.ask(heir, reach.LongestWaitS, func(g *gate) { taken = take(g) }, func(ok bool, _ reach.Symptom) {
+			if ok && taken {
+				takers++
+			}
+			next()
+		})
+	}
+	next()
 }
 
 func (w *world) leave(without plan.Roster, g *gate, forS float64) {
@@ -98,7 +178,7 @@ func (w *world) strike(fault string, targets []*gate) {
 	}
 	switch {
 	case fault == "split": // the targets are on that router's side
-		for _, g := range w.gates {
+		for _, g := range slices.Concat(w.gates, w.arbiters) {
 			if !slices.Contains(targets, g) {
 				w.block(g.cutOff, []*router{r}, forS)
 			}
@@ -118,6 +198,9 @@ func (w *world) strike(fault string, targets []*gate) {
 }
 
 func (w *world) strikeGate(fault string, g *gate, r *router, forS float64) {
+	if g.name.Arbiter && (fault == "retire" || strings.HasPrefix(fault, "stop")) {
+		fault = "kill"
+	}
 	switch fault {
 	case "pause":
 		w.pause(&g.process, forS)
@@ -141,6 +224,9 @@ func (w *world) strikeGate(fault string, g *gate, r *router, forS float64) {
 func (w *world) ranked() (ranked []*gate) {
 	for _, name := range w.routers[0].Registrars.Ranked(w.key[:], attempt.RegistrarCount+1) {
 		ranked = append(ranked, w.gate(name))
+	}
+	if len(ranked) == 2 {
+		ranked = append(ranked, w.arbiters...)
 	}
 	return ranked
 }
@@ -184,7 +270,7 @@ func (w *world) play() (clients []*client) {
 		c := &client{world: w, name: string(rune('A' + i)), leaves: w.random.IntN(2) == 0}
 		c.try.Call = uint64(w.random.IntN(2) * (i + 1))
 		c.readEveryS = tokenS * (0.2 + 4*w.random.Float64())
-		clients = append(clients, c)
+		clients, w.clients = append(clients, c), append(w.clients, c)
 		w.after(2+float64(min(i, 1)*w.random.IntN(4))*4*w.random.Float64(), c.send)
 	}
 	for endS := w.nowS + 100; w.nowS < endS && slices.ContainsFunc(clients, func(c *client) bool { return c.end == nil }); {
@@ -213,7 +299,7 @@ func worldOf(seed uint64) *world {
 func TestAKeyHasOneAnswer(t *testing.T) {
 	for name, c := range map[string]struct {
 		plan func(*world)
-		// mostFailed is the share of schedules in which a client may get an error in place of the answer.
+		// mostFailed is the share of schedules in which the exceptions may cost a client the answer.
 		mostFailed float64
 	}{
 		"any faults":      {(*world).anyFaults, 0.1},
@@ -223,6 +309,7 @@ func TestAKeyHasOneAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var failed, moved float64
+			excuses := map[string]int{}
 			for seed := range *schedules {
 				w := worldOf(seed)
 				c.plan(w)
@@ -231,13 +318,19 @@ func TestAKeyHasOneAnswer(t *testing.T) {
 				if len(answers) > 1 || slices.ContainsFunc(clients, func(c *client) bool { return c.end == nil }) {
 					t.Errorf("seed %d has %d answers:\n%s", seed, len(answers), strings.Join(w.trace, "\n"))
 				}
+				for _, c := range clients {
+					if len(c.text) < w.length {
+						excuses[c.excuse]++
+						assert.NotEmpty(t, c.excuse, "seed %d: %s got an error:\n%s", seed, c.name, strings.Join(w.trace, "\n"))
+					}
+				}
 				if slices.ContainsFunc(clients, func(c *client) bool { return len(c.text) < w.length }) {
 					failed++
 				} else if answers[0][0] != answers[0][w.length-1] {
 					moved++
 				}
 			}
-			t.Logf("%v answers were moved, and in %v schedules a client got an error", moved, failed)
+			t.Logf("%v answers were moved, and in %v schedules a client got an error: %v", moved, failed, excuses)
 			assert.LessOrEqual(t, failed, c.mostFailed*float64(*schedules))
 			assert.Greater(t, moved, 0.02*float64(*schedules), "too few answers were moved")
 		})
@@ -254,12 +347,12 @@ func TestAHealthySiteRefusesNoKeyEvenAsItStarts(t *testing.T) {
 	}
 }
 
-// answersAround counts a key's answers, from before every gate crashes and from a while after.
-func answersAround(seed uint64, routersToo bool) int {
+// answersAround counts a key's answers, from before every registrar crashes and from a while after.
+func answersAround(seed uint64, routersToo bool, keeps float64) int {
 	w := newWorld(seed, 1+int(seed%4), 0, 1000)
-	w.forgets = true
+	w.forgets, w.keeps = true, keeps
 	first := w.play()
-	for _, g := range w.gates {
+	for _, g := range slices.Concat(w.gates, w.arbiters) {
 		w.killGate(g, 1)
 	}
 	for _, r := range w.routers {
@@ -272,7 +365,7 @@ func answersAround(seed uint64, routersToo bool) int {
 
 func TestRoutersRemindGatesThatHaveAllCrashed(t *testing.T) {
 	for seed := range uint64(40) {
-		assert.Equal(t, 1, answersAround(seed, false), "seed %d", seed)
+		assert.Equal(t, 1, answersAround(seed, false, 0), "seed %d", seed)
 	}
 }
 
@@ -280,7 +373,7 @@ func TestRoutersRemindGatesThatHaveReplacedAllOthers(t *testing.T) {
 	for seed := range uint64(40) {
 		count := 1 + int(seed%4)
 		w := newWorld(seed, count, count, 1000)
-		w.forgets = true
+		w.forgets, w.keeps = true, 0
 		first := w.play()
 		for _, g := range w.gates[:count] {
 			w.killGate(g, 1000)
@@ -296,7 +389,12 @@ func TestRoutersRemindGatesThatHaveReplacedAllOthers(t *testing.T) {
 	}
 }
 
-// Nodes keep keys only in memory.
 func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes(t *testing.T) {
-	knownbug.Expect(t, "K10", func(t knownbug.T) { assert.Equal(t, 1, answersAround(2, true)) })
+	for seed := range uint64(40) {
+		assert.Equal(t, 1, answersAround(seed, true, 1), "seed %d", seed)
+	}
+}
+
+func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItLosesItsDisk(t *testing.T) {
+	knownbug.Expect(t, "K10", func(t knownbug.T) { assert.Equal(t, 1, answersAround(2, true, 0)) })
 }

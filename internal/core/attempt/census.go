@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -27,13 +28,15 @@ const (
 	mostDownAsked = 4
 	// A survey asks surveyedGates at a time. Once in checkTicks it asks one for no reason, since a quick restart can pass unseen.
 	surveyedGates, checkTicks = 16, 10
+	// It asks arbiters at most each arbitersEveryS.
+	arbitersEveryS = 0.3
 )
 
 // keyList is the sorted keys that a gate had at atS. A suspect one's gate has been down since, and may have restarted.
 type keyList struct {
-	atS     float64
-	marks   []Mark
-	suspect bool
+	atS            float64
+	marks, running []Mark
+	suspect        bool
 }
 
 // census is a router's latest list from each gate.
@@ -44,6 +47,8 @@ type census struct {
 	startedS float64
 	// owed has the gates that have yet to get their Reminder.
 	owed []reach.Gate
+	// arbitersDueS is when a survey may next ask arbiters.
+	arbitersDueS float64
 }
 
 func (c *census) owe(gate reach.Gate) {
@@ -53,18 +58,20 @@ func (c *census) owe(gate reach.Gate) {
 }
 
 // start is a time by which a gate's process had started. ownS tells that process from others.
-type start struct{ byS, ownS float64 }
+// It has been sent the Clearance for the changes up to clearedS.
+type start struct{ byS, ownS, clearedS float64 }
 
 // started returns such a time for a gate that has just voted. A slow vote dates it late, so the earliest is kept.
 func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
 	known, found := c.starts[gate]
-	if (!found || known.ownS != vote.StartedS) && vote.UpS < KeepS {
+	if found && known.ownS != vote.StartedS || !found && vote.UpS < KeepS {
 		c.owe(gate)
 	}
-	if byS := nowS - vote.UpS; !found || known.ownS != vote.StartedS || byS < known.byS {
-		known = start{byS: byS, ownS: vote.StartedS}
-		c.starts[gate] = known
+	if !found || known.ownS != vote.StartedS {
+		known = start{byS: math.Inf(1), ownS: vote.StartedS, clearedS: math.Inf(-1)}
 	}
+	known.byS = min(known.byS, nowS-vote.UpS)
+	c.starts[gate] = known
 	c.startedS = max(c.startedS, known.byS)
 	return known.byS
 }
@@ -104,23 +111,42 @@ func (rt *Router) blindUntilS(nowS float64, p *Poll) float64 {
 }
 
 // jointlyBlindUntilS returns the time from which one or another of the voters has heard of each seal that won. It is
-// earlier than blindUntilS if a site has shrunk to fewer than RegistrarCount gates, and all of those have voted.
+// earlier than blindUntilS if a site has shrunk to fewer than RegistrarCount gates.
 func (rt *Router) jointlyBlindUntilS(nowS float64, p *Poll) float64 {
-	if len(p.votes()) < len(p.seats) || !rt.tenure.inEveryQuorum(p.Claim.Key, p.Registrars) {
-		return math.Inf(1)
-	}
 	untilS := math.Inf(-1)
+	var voted []reach.Gate
 	for at, s := range p.seats {
-		untilS = max(untilS, rt.census.started(nowS, p.Registrars[at], s.vote))
+		if s.vote != nil {
+			voted = append(voted, p.Registrars[at])
+			untilS = max(untilS, rt.census.started(nowS, p.Registrars[at], s.vote))
+		}
+	}
+	if !rt.tenure.inEveryQuorum(p.Claim.Key, voted, rt.Registrars.arbiters) {
+		return math.Inf(1)
 	}
 	return untilS
 }
 
-// censusGates are the members, and the gates that have lately left.
+// lapsed reports whether the controllers may have dropped the gates that this router reaches, to go on with the others.
+// They do so only after a long silence, and not to most of the gates while a router may be using those.
+func (rt *Router) lapsed(nowS float64) bool {
+	if !rt.followsPlans || rt.held.Plan != nil && nowS < rt.held.MadeAtS+plan.TrustS {
+		return false
+	}
+	reached := 0
+	for gate := range rt.census.starts {
+		if !gate.Arbiter && !rt.Reach.IsDown(gate) {
+			reached++
+		}
+	}
+	return 2*reached <= len(rt.Registrars.gates)
+}
+
+// censusGates are the members, the gates that have lately left, and any arbiters.
 func (rt *Router) censusGates(nowS float64) []reach.Gate {
 	left := slices.SortedFunc(maps.Keys(rt.tenure.left), func(a, b reach.Gate) int { return cmp.Compare(a.Name, b.Name) })
 	left = slices.DeleteFunc(left, func(gate reach.Gate) bool { return nowS > rt.tenure.seenS[rt.tenure.changes[gate.Name]]+KeepS })
-	return slices.Concat(rt.Registrars.gates, left)
+	return slices.Concat(rt.Registrars.gates, left, rt.Registrars.arbiters)
 }
 
 func (rt *Router) newCount(nowS float64, key Key) *Poll {
@@ -132,7 +158,14 @@ func (rt *Router) newCensus(nowS, untilS float64, registrars *Poll) *Poll {
 	p, down := rt.newCount(nowS, registrars.Claim.Key), 0
 	for _, gate := range rt.censusGates(nowS) {
 		at := slices.Index(registrars.Registrars, gate)
-		if at >= 0 && registrars.seats[at].vote != nil || !rt.census.mayKnow(gate, p.Claim.Key, untilS) {
+		if at >= 0 && registrars.seats[at].vote != nil {
+			continue
+		}
+		if !rt.census.mayKnow(gate, p.Claim.Key, untilS) {
+			// A second run could not be sealed beside one that goes on there, so its client would get an error.
+			if _, runs := slices.BinarySearch(rt.census.lists[gate].running, p.Claim.Key.Mark()); runs && registrars.Claim.Verb == Ask {
+				rt.askIfUp(p, gate)
+			}
 			continue
 		}
 		if rt.Reach.IsDown(gate) {
@@ -144,7 +177,19 @@ func (rt *Router) newCensus(nowS, untilS float64, registrars *Poll) *Poll {
 		}
 		rt.askToCount(p, gate)
 	}
+	p.spareArbiters = rt.Registrars.spareArbiters()
+	if asked := p.missingArbiters(); asked <= p.spareArbiters {
+		gates := len(p.seats) - asked
+		p.Registrars, p.Waits, p.seats = p.Registrars[:gates], p.Waits[:gates], p.seats[:gates]
+	}
 	return p
+}
+
+func (rt *Router) askIfUp(p *Poll, gate reach.Gate) {
+	if !rt.Reach.IsDown(gate) {
+		rt.ask(p, gate, claimS)
+		p.seats[len(p.seats)-1].optional = true
+	}
 }
 
 func (rt *Router) askToCount(p *Poll, gate reach.Gate) {
@@ -165,14 +210,24 @@ func (rt *Router) Survey(nowS float64) *Poll {
 		untilS = math.Inf(-1)
 	}
 	p, gates := rt.newCount(nowS, Key{}), rt.censusGates(nowS)
+	if clearing := rt.newClearance(nowS, untilS, gates); clearing != nil {
+		return clearing
+	}
 	first := rt.random.IntN(len(gates) + 1)
 	checks := rt.random.IntN(checkTicks) == 0
 	for i := 0; i < len(gates) && len(p.seats) < surveyedGates; i++ {
 		gate := gates[(first+i)%len(gates)]
 		list, known := rt.census.lists[gate]
-		if (!known || list.suspect || list.atS < untilS || checks && i == 0) && !rt.Reach.IsDown(gate) {
+		switch {
+		case known && !list.suspect && list.atS >= untilS && (!checks || i > 0), rt.Reach.IsDown(gate):
+		case !gate.Arbiter:
 			rt.askToCount(p, gate)
+		case nowS >= rt.census.arbitersDueS: // nothing else shows which are down, and those must not hold up the gates' lists
+			rt.ask(p, gate, claimS*max(rt.ClockScale, 1))
 		}
+	}
+	if p.missingArbiters() > 0 {
+		rt.census.arbitersDueS = nowS + arbitersEveryS
 	}
 	if len(p.seats) == 0 {
 		return nil
@@ -183,18 +238,20 @@ func (rt *Router) Survey(nowS float64) *Poll {
 // Counted keeps the lists of a census or a survey, and reports whether every gate that was needed has answered.
 func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
 	rt.tenure.heard(nowS, p)
-	whole = !p.partial
+	whole = !p.partial && p.missingArbiters() <= p.spareArbiters
 	for at, gate := range p.Registrars {
 		switch vote := p.seats[at].vote; {
 		case vote == nil && rt.tenure.excuses(gate) && !p.stale: // or it may have joined again
-			rt.census.lists[gate] = keyList{atS: p.sentS}
+			rt.census.lists[gate] = keyList{atS: p.sentS, marks: rt.tenure.unpassed(gate)}
+			whole = whole && !slices.Contains(rt.census.lists[gate].marks, p.Claim.Key.Mark())
 		case vote == nil:
-			whole = false
+			whole = whole && (gate.Arbiter || p.seats[at].optional)
 		default:
 			rt.census.started(nowS, gate, vote)
 			if vote.Listed {
 				slices.Sort(vote.Keys)
-				rt.census.lists[gate] = keyList{atS: p.sentS, marks: vote.Keys}
+				slices.Sort(vote.Running)
+				rt.census.lists[gate] = keyList{atS: p.sentS, marks: vote.Keys, running: vote.Running}
 			}
 		}
 	}

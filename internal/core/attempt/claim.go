@@ -26,6 +26,8 @@ const (
 	// A new request waits proofS for proof, which is long enough for a new roster to arrive.
 	// An accepted one whose client can go to another router waits handBackS.
 	proofS, handBackS = 0.2, 1.0
+	// movingS of the recovery gap are kept for a move, beside the time to read the context again.
+	movingS = 0.9
 )
 
 const (
@@ -52,7 +54,7 @@ type claiming struct {
 	claims int
 	// patienceS is the least wait for registrars and gates, if only the original run could serve the client.
 	patienceS float64
-	// registrars is the registrars' poll, kept while a census is taken.
+	// registrars is the registrars' last poll, kept for after a census.
 	registrars *Poll
 	// paused is the goal to which a request goes back after waiting, and waited is set once it has.
 	paused goal
@@ -71,7 +73,13 @@ func (r *Request) newClaim(pointer *Pointer) Claim {
 	return Claim{
 		Key: r.Key, Reader: r.reader, Pointer: pointer,
 		Replaces: r.runs.useless(), Void: r.runs.void(), LastTurn: last.Turn, Last: last.fate,
+		Patient: last.fate == Silent && !last.refused && r.gapLeftS() > movingS,
 	}
+}
+
+// gapLeftS is what would be left of the recovery gap if the context were read again now.
+func (r *Request) gapLeftS() float64 {
+	return fleet.RecoveryGapS - r.waitedS() - (r.Class.FirstTokenS(r.PromptTokens+r.progress.Tokens) - r.Class.FirstS)
 }
 
 // lookUp asks for the run that serves the request's key.
@@ -141,7 +149,7 @@ func (r *Request) Polled(nowS float64) {
 	p := r.Poll
 	r.nowS, r.Poll = nowS, nil
 	if p.Claim.Verb == Count {
-		r.proven = r.router.Counted(nowS, p)
+		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars)
 		r.learn(p)
 		r.learnEverySeal(p)
 		r.decide(r.registrars)
@@ -152,9 +160,13 @@ func (r *Request) Polled(nowS float64) {
 		r.poll(r.router.newPoll(p.Claim, waitS, true))
 		return
 	}
-	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate()
+	r.registrars = p
+	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate() && !r.router.lapsed(nowS)
 	r.learn(p)
 	r.learnSeals(p)
+	if !r.Key.Private() && p.quorate() && !p.quorum(func(_ int, vote *Claimed) bool { return !vote.Fresh }) {
+		r.heldBack = true
+	}
 	if r.Reserved() || len(r.runs) > 0 {
 		r.told = p.Registrars
 	}
@@ -224,7 +236,6 @@ func (r *Request) takesCensus(registrars *Poll) bool {
 	if untilS < r.nowS-KeepS {
 		return false
 	}
-	r.registrars = registrars
 	r.poll(rt.newCensus(r.nowS, untilS, registrars))
 	return true
 }
@@ -245,7 +256,7 @@ func (r *Request) decide(p *Poll) {
 			r.raise(committed) // the client has part of an answer, and the registrars cannot deny it
 		}
 	case r.seal != nil:
-	case rival == nil && !r.proven:
+	case !r.proven:
 		r.awaitProof()
 		return
 	case rival == nil && !r.heldBack && !slices.ContainsFunc(votes, func(vote *Claimed) bool { return !r.owns(vote) }):
@@ -263,6 +274,8 @@ func (r *Request) tryNext() {
 	switch {
 	case r.seal != nil:
 		r.trySealed()
+	case next != nil && !r.proven: // another run may have taken over from it
+		r.awaitProof()
 	case next != nil && next.Turn > r.reader.LeftTurn:
 		r.attach(next.Pointer)
 	case next == nil && r.heldBack:

@@ -1,6 +1,8 @@
 package attempt
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -80,4 +82,30 @@ func (rt *Router) SpareHeirs(stopping reach.Gate, heirs []reach.Gate) []reach.Ga
 	}
 	spares := slices.Concat(working, others)
 	return spares[:min(len(spares), spareHeirs)]
+}
+
+// A gate that leaves with seals that no heir took has the roster name their keys, which a census then cannot clear.
+// Past mostUnpassed it says anyUnpassed, and counts as retired.
+const mostUnpassed, anyUnpassed = 1000, "*"
+
+// PackUnpassed makes a plan.Change's Unpassed.
+func PackUnpassed(keys []Key) string {
+	if len(keys) > mostUnpassed {
+		return anyUnpassed
+	}
+	var packed []byte
+	for _, key := range keys {
+		packed = binary.BigEndian.AppendUint32(packed, uint32(key.Mark()))
+	}
+	return hex.EncodeToString(packed)
+}
+
+// unpassed returns the sorted keys that a gate has left with.
+func (t *tenure) unpassed(gate reach.Gate) (marks []Mark) {
+	packed, _ := hex.DecodeString(t.changes[gate.Name].Unpassed) // a gate that says anyUnpassed is not excused
+	for ; len(packed) >= 4; packed = packed[4:] {
+		marks = append(marks, Mark(binary.BigEndian.Uint32(packed)))
+	}
+	slices.Sort(marks)
+	return marks
 }

@@ -57,6 +57,43 @@ func (k *keeper) restart(gates ...reach.Gate) {
 	k.nowS += 0.1
 }
 
+// restartWithDiary restarts a gate that finds what its last process knew.
+func (k *keeper) restartWithDiary(gate reach.Gate) {
+	before, memos := k.registrars[gate], k.memos[gate]
+	upS := before.Vote(k.nowS, new(attempt.Memo), &attempt.Claim{}).UpS
+	sinceS := k.nowS - upS
+	k.restart(gate)
+	k.registrars[gate].Succeed(sinceS, before.Standing)
+	k.memos[gate] = memos
+}
+
+// withArbiters gives the site controllers that have run for as long as its gates.
+func (k *keeper) withArbiters(count int) (all []reach.Gate) {
+	k.roster = k.roster.WithArbiters(arbiters(count))
+	k.roster = k.roster.Settle(k.roster.Revision)
+	k.SetRoster(k.roster)
+	all = k.Registrars.Voters(theKey)[2:]
+	k.restart(all...)
+	k.nowS += 1000
+	return all
+}
+
+// survey plays a second of the router's surveys.
+func (k *keeper) survey() {
+	for range 10 {
+		if p := k.Survey(k.nowS); p != nil {
+			k.hold(p)
+			k.Counted(k.nowS, p)
+		}
+		k.nowS += reach.TickS
+	}
+}
+
+func (k *keeper) restartRouter() {
+	k.Router = newSite(0, uint64(k.nowS)).Router
+	k.SetRoster(k.roster)
+}
+
 func (k *keeper) silence(forS float64, gates ...reach.Gate) {
 	for _, gate := range gates {
 		k.silentUntilS[gate] = k.nowS + forS

@@ -168,6 +168,10 @@ type Claim struct {
 	SealAgeS float64 `cbor:",omitempty"`
 	// Membership is that by which the router chose the registrars. A claim of a private key has none.
 	Membership Membership `cbor:",omitzero"`
+	// Clearance may come with a Count.
+	Clearance *Clearance `cbor:",omitempty"`
+	// Patient says that a new run's client can wait a little longer for other readers.
+	Patient bool `cbor:",omitempty"`
 }
 
 // Seal says that a run is its key's answer, since a client may have had all of it.
@@ -190,9 +194,14 @@ type Claimed struct {
 	Own *Pointer `cbor:",omitempty"`
 	// Wait forbids a new run for now.
 	Wait bool `cbor:",omitempty"`
-	// UpS is the gate's age, and StartedS its start by its own clock. It knows nothing of claims before that.
+	// Fresh says that the gate has only just heard of the key's answer, so that some readers may have yet to tell it of themselves.
+	Fresh bool `cbor:",omitempty"`
+	// UpS is how far back the gate's knowledge of claims goes. StartedS is its process's start, by its own clock.
 	UpS, StartedS float64
-	// Keys is the list that Count asks for, if Listed is set.
-	Listed bool   `cbor:",omitempty"`
-	Keys   []Mark `cbor:",omitempty"`
+	// Cleared, unless it is 0, is a revision of the roster since which the gate has missed nothing of this key.
+	Cleared uint64 `cbor:",omitempty"`
+	// Keys is the list that Count asks for, if Listed is set. Running has the keys whose answer has begun at the gate, and is not whole.
+	Listed  bool   `cbor:",omitempty"`
+	Keys    []Mark `cbor:",omitempty"`
+	Running []Mark `cbor:",omitempty"`
 }

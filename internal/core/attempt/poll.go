@@ -21,6 +21,8 @@ type Poll struct {
 	// sentS is when a census began. A partial one has left out gates that it needs.
 	sentS   float64
 	partial bool
+	// spareArbiters is how many of those that a census asks it can do without.
+	spareArbiters int
 	// stale is set if a gate knows of a later roster.
 	stale bool
 }
@@ -30,6 +32,8 @@ type seat struct {
 	vote *Claimed
 	// open is set until it votes or its wait ends. down is set if it was known to be when it was asked.
 	open, down bool
+	// optional is set if a census is whole without it.
+	optional bool
 }
 
 func (rt *Router) ask(p *Poll, gate reach.Gate, waitS float64) {
@@ -54,7 +58,7 @@ func (rt *Router) newPoll(claim Claim, waitS float64, second bool) *Poll {
 	if !second {
 		waitS = 0
 	}
-	for _, registrar := range rt.Registrars.Of(claim.Key) {
+	for _, registrar := range rt.Registrars.Voters(claim.Key) {
 		rt.ask(p, registrar, waitS)
 	}
 	return p
@@ -79,35 +83,54 @@ func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 	case !slices.ContainsFunc(p.seats, func(s seat) bool { return s.open }):
 		return true
 	case p.Claim.Verb == Count:
-		return false
+		return !p.anyOpen(func(at int) bool { return !p.Registrars[at].Arbiter }) && p.missingArbiters() <= p.spareArbiters
 	case p.second && (!p.Claim.Key.Private() || p.points()):
 		return p.quorate()
 	}
 	// Rivals find their leader by the best-ranked vote, so the first round hears all that are up.
-	return (p.quorate() || p.Claim.Key.Private()) && !slices.ContainsFunc(p.seats, func(s seat) bool { return s.open && !s.down })
+	return (p.quorate() || p.Claim.Key.Private()) && !p.anyOpen(p.awaits)
 }
 
-// quorum reports whether the votes that count are from most of the registrars, or of two from the first.
-// So any two quorums share a gate.
-func (p *Poll) quorum(counts func(at int, vote *Claimed) bool) bool {
-	return isQuorum(len(p.seats), func(at int) bool { return p.seats[at].vote != nil && counts(at, p.seats[at].vote) })
+// awaits reports whether the first round still needs a voter. Arbiters are waited for only if they could decide.
+func (p *Poll) awaits(at int) bool {
+	if !p.Registrars[at].Arbiter {
+		return !p.seats[at].down
+	}
+	votes := p.votes()
+	return slices.ContainsFunc(votes, func(vote *Claimed) bool { return vote.sealedRun() != votes[0].sealedRun() })
 }
 
-func isQuorum(seats int, counts func(at int) bool) bool {
-	halves := 0
-	for at := range seats {
-		if !counts(at) {
-			continue
-		}
-		halves += 2
-		if at == 0 && seats%2 == 0 {
-			halves++
+func (c *Claimed) sealedRun() RunID {
+	if c.Seal == nil {
+		return 0
+	}
+	return c.Seal.Run
+}
+
+func (p *Poll) anyOpen(needed func(at int) bool) bool {
+	for at := range p.seats {
+		if p.seats[at].open && needed(at) {
+			return true
 		}
 	}
-	return halves > seats
+	return false
+}
+
+// quorum reports whether the votes that count make one.
+func (p *Poll) quorum(counts func(at int, vote *Claimed) bool) bool {
+	return isQuorum(p.Registrars, func(at int) bool { return p.seats[at].vote != nil && counts(at, p.seats[at].vote) })
 }
 
 func (p *Poll) quorate() bool { return p.quorum(func(int, *Claimed) bool { return true }) }
+
+func (p *Poll) missingArbiters() (missing int) {
+	for at, voter := range p.Registrars {
+		if voter.Arbiter && p.seats[at].vote == nil {
+			missing++
+		}
+	}
+	return missing
+}
 
 // missesOneUp reports whether a gate gave no vote although it was not known to be down.
 func (p *Poll) missesOneUp() bool {

@@ -13,6 +13,7 @@ const (
 	// A reader repeats its claim each pulseS, and is taken for dead after liveS. That of a private key holds nobody back, and takes reclaimS.
 	pulseS, liveS = 1.0, 1.7
 	reclaimS      = RememberS - KeepS
+	freshS        = pulseS + 0.2
 	// returnS is how long a run that would start afresh waits for a dead reader's client to come back with its text.
 	returnS = 10.0
 	// maxReaders bounds a memo. Past it, the reader that was heard longest ago is forgotten.
@@ -25,6 +26,9 @@ type Memo struct {
 	seal    sealed
 	readers []heardReader
 	heardS  float64
+	// It has heard readers since listensS. first is the key's first run, if it saw that begin.
+	listensS float64
+	first    *Pointer
 }
 
 // sealed is a Seal as a node keeps it. It lapses KeepS after atS.
@@ -75,12 +79,18 @@ func (s *sealed) follow(run *Pointer) {
 // Empty reports whether there is nothing to keep.
 func (m *Memo) Empty() bool { return m.Pointer == nil && !m.seal.set && len(m.readers) == 0 }
 
+// Differs reports whether a memo's pointer or seal is not that of an earlier copy.
+func (m *Memo) Differs(earlier *Memo) bool {
+	return m.Pointer != earlier.Pointer || m.seal != earlier.seal
+}
+
 // Sealed reports whether the key has its answer.
 func (m *Memo) Sealed(nowS float64) bool { return m.seal.at(nowS) != nil }
 
 type heardReader struct {
 	Reader
-	heardS float64
+	// It was first heard at firstS, and last at heardS.
+	firstS, heardS float64
 }
 
 // apply takes a claim, and reports whether a new run must wait.
@@ -88,10 +98,13 @@ func (m *Memo) apply(nowS float64, c *Claim) (wait bool) {
 	if m.Pointer != nil && slices.Contains(c.Void, m.Pointer.Run) {
 		m.Pointer = m.Pointer.Prior
 	}
-	if m.Empty() && c.Pointer == nil && c.LastTurn == 0 { // there is no answer to read
+	if m.Empty() && c.Pointer == nil && c.LastTurn == 0 && (c.Reader.Events == 0 || c.Key.Private()) { // there is no answer to read
 		return false
 	}
 	m.heardS = nowS
+	if len(m.readers) == 0 {
+		m.listensS = nowS
+	}
 	if !c.Key.Private() && !m.note(nowS, c.Reader) {
 		return true
 	}
@@ -103,26 +116,36 @@ func (m *Memo) apply(nowS float64, c *Claim) (wait bool) {
 	wait = c.Verb == Ask && !won && m.holdsBack(nowS, c)
 	if c.Pointer != nil && !wait && !won && (m.Pointer == nil || again || slices.Contains(c.Replaces, m.Pointer.Run)) {
 		m.Pointer = c.Pointer
+		if c.Verb == Ask && c.Pointer.Turn == 1 {
+			m.first = c.Pointer
+		}
 	}
 	return wait
 }
 
+// fresh reports whether a claimant would take over from a run whose other readers have not had time to be heard.
+func (m *Memo) fresh(nowS float64, c *Claim) bool {
+	sawItBegin := m.first != nil && slices.Contains(c.Replaces, m.first.Run) && !slices.Contains(c.Void, m.first.Run)
+	return c.LastTurn > 0 && c.Last != Spent && nowS < m.listensS+freshS && !sawItBegin
+}
+
 // note keeps what a reader says. It reports false for a claim that the reader's farewell has overtaken.
 func (m *Memo) note(nowS float64, reader Reader) bool {
-	at := slices.IndexFunc(m.readers, func(heard heardReader) bool { return heard.ID == reader.ID })
+	at, firstS := slices.IndexFunc(m.readers, func(heard heardReader) bool { return heard.ID == reader.ID }), nowS
 	switch {
 	case at >= 0 && m.readers[at].Gone:
 		return false
 	case at >= 0:
+		firstS = m.readers[at].firstS
 		m.readers = slices.Delete(m.readers, at, at+1)
 	case len(m.readers) == maxReaders:
 		m.readers = slices.Delete(m.readers, 0, 1)
 	}
-	m.readers = append(m.readers, heardReader{reader, nowS})
+	m.readers = append(m.readers, heardReader{reader, firstS, nowS})
 	return true
 }
 
-// holdsBack reports whether a run from the claimant's text could differ from what another client has.
+// holdsBack reports whether a run from the claimant's text could differ from what another client has. The claimant has just been noted.
 func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
 	if seal := m.seal.at(nowS); seal != nil && !c.Reader.Try.replaces(seal.Try) {
 		return true
@@ -137,7 +160,9 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
 		reading := !other.Gone && other.LeftTurn < c.LastTurn
 		ahead := other.Events > c.Reader.Events
 		patienceS := liveS
-		if c.Reader.Events == 0 && (ahead || !c.Reader.Returning) {
+		// One that was heard beside the claimant is no earlier try of its client, and may be reading on beyond a split.
+		beside := c.Patient && !other.Gone && other.heardS >= m.readers[len(m.readers)-1].firstS
+		if beside || c.Reader.Events == 0 && (ahead || !c.Reader.Returning) {
 			patienceS = returnS
 		}
 		return (reading || ahead) && nowS < other.heardS+patienceS
@@ -146,24 +171,46 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
 
 // Registrar is what a gate knows beside its memos.
 type Registrar struct {
-	startedS float64
-	// membership is the latest that a router has named, which was last at namedS.
-	membership Membership
-	namedS     float64
+	// It knows of the claims since sinceS, which is before its process's start if an earlier one left them on disk.
+	startedS, sinceS float64
+	Standing
+	// namedS is when a router last named that Membership.
+	namedS float64
+}
+
+// Standing is what a registrar has been told of the site.
+type Standing struct {
+	// Membership is the latest that a router has named.
+	Membership Membership
+	Clearance  *Clearance `cbor:",omitempty"`
 }
 
 // NewRegistrar returns the registrar of a gate that starts at nowS.
-func NewRegistrar(nowS float64) Registrar { return Registrar{startedS: nowS} }
+func NewRegistrar(nowS float64) Registrar { return Registrar{startedS: nowS, sinceS: nowS} }
+
+// Succeed says that the memos have every seal that earlier processes gave since sinceS, and what those were last told.
+func (h *Registrar) Succeed(sinceS float64, standing Standing) {
+	h.sinceS, h.Standing, h.namedS = sinceS, standing, h.startedS
+}
 
 // Vote applies a claim to its key's memo.
 func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	if claim.Membership != (Membership{}) {
 		// Otherwise a router that has missed a change could make a quorum which the others' do not meet.
-		if claim.Membership.precedes(h.membership) && nowS < h.namedS+RememberS {
+		if claim.Membership.precedes(h.Membership) && nowS < h.namedS+RememberS {
+			if claim.Verb != Count { // its client must still be waited for
+				memo.apply(nowS, &Claim{Verb: Note, Key: claim.Key, Reader: claim.Reader})
+			}
 			return &Claimed{Stale: true}
 		}
-		h.membership, h.namedS = claim.Membership, nowS
+		h.Membership, h.namedS = claim.Membership, nowS
+	}
+	if claim.Clearance != nil && slices.Contains(claim.Clearance.Starts, h.startedS) {
+		h.Clearance = claim.Clearance
 	}
 	wait := claim.Verb != Count && memo.apply(nowS, claim)
-	return &Claimed{Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, UpS: nowS - h.startedS, StartedS: h.startedS}
+	return &Claimed{
+		Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, Fresh: memo.fresh(nowS, claim),
+		UpS: nowS - h.sinceS, StartedS: h.startedS, Cleared: h.Clearance.clears(claim),
+	}
 }

@@ -26,11 +26,13 @@ type Registrars struct {
 	hashes []uint64
 	racks  []string
 	slots  map[reach.Gate]plan.Slot
+	// arbiters are set if the site has two gates, or has lately had. Most of them together count as a third registrar.
+	arbiters []reach.Gate
 }
 
 // Membership identifies the gates from which a router chooses registrars.
 type Membership struct {
-	// Digest is of their names and racks. The others are the roster's.
+	// Digest is of their names and racks, and of the arbiters. The others are the roster's.
 	Digest, Numbering, Revision uint64
 }
 
@@ -63,6 +65,54 @@ func (rs *Registrars) add(gate reach.Gate, rack string) {
 // Of returns a key's registrars: its best-ranked gates, each from another rack as far as the ranks near them allow.
 // So a gate that is a registrar stays one when other gates leave.
 func (rs Registrars) Of(key Key) []reach.Gate { return rs.named(rs.seats(key)) }
+
+// Voters returns a key's registrars, and then any arbiters. A private key needs no quorum, and so no arbiter.
+func (rs Registrars) Voters(key Key) []reach.Gate {
+	if key.Private() {
+		return rs.Of(key)
+	}
+	return append(rs.Of(key), rs.arbiters...)
+}
+
+// spareArbiters is how many a census can do without: the rest meet any that have won a seal.
+func (rs Registrars) spareArbiters() int { return max(len(rs.arbiters)-1, 0) / 2 }
+
+// arbitersOf returns the arbiters of a site that has so many gates, and has lately had at most so many.
+// When it has shrunk from two to one they have no vote, but may know of seals that the other gate won.
+func arbitersOf(roster *plan.Roster, gates, lately int) (arbiters []reach.Gate) {
+	if gates == 2 || gates == 1 && lately == 2 {
+		for _, arbiter := range roster.Arbiters {
+			arbiters = append(arbiters, reach.Gate{Name: arbiter.Name, HostPort: arbiter.Address, Arbiter: true})
+		}
+	}
+	return arbiters
+}
+
+// isQuorum reports whether the voters that count are most of a key's registrars, so that any two quorums meet.
+// Two gates have most of the arbiters as their third. Controllers of 0.4.0 name none, and the first gate then decides.
+func isQuorum(voters []reach.Gate, counts func(at int) bool) bool {
+	var gates, ayes, arbiterAyes int
+	for at, voter := range voters {
+		if !voter.Arbiter {
+			gates++
+		}
+		switch {
+		case !counts(at):
+		case voter.Arbiter:
+			arbiterAyes++
+		default:
+			ayes++
+		}
+	}
+	switch arbiters := len(voters) - gates; {
+	case gates != 2 || ayes != 1:
+		return 2*ayes > gates
+	case arbiters == 0:
+		return counts(0)
+	default:
+		return 2*arbiterAyes > arbiters
+	}
+}
 
 func (rs Registrars) seats(key Key) []int {
 	best := rs.rank(key[:], RegistrarCount)

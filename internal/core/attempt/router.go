@@ -3,6 +3,7 @@ package attempt
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -70,9 +71,11 @@ type Router struct {
 	// Tally counts requests since the last Report.
 	Tally report.Router
 
-	random    *rand.Rand
-	held      plan.Held
-	numbering uint64
+	random *rand.Rand
+	// held is the last plan. followsPlans is set once the shell has said what that is, even if it is none.
+	held         plan.Held
+	followsPlans bool
+	numbering    uint64
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
@@ -119,11 +122,16 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Reach.SetGates(rt.Registrars.gates)
 	before := rt.tenure.membership.Digest
 	rt.tenure.setRoster(&roster)
+	rt.Registrars.arbiters = arbitersOf(&roster, len(rt.Registrars.gates), len(rt.tenure.all.gates))
 	if rt.tenure.membership.Digest != before {
 		rt.findSuccessors()
 	}
-	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return !rt.Reach.Lists(gate) && !rt.tenure.left[gate] })
-	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return !rt.Reach.Lists(gate) })
+	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return !rt.votes(gate) && !rt.tenure.left[gate] })
+	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return !rt.votes(gate) })
+}
+
+func (rt *Router) votes(gate reach.Gate) bool {
+	return rt.Reach.Lists(gate) || slices.Contains(rt.Registrars.arbiters, gate)
 }
 
 // Report returns the tally, and starts a new one.
@@ -135,7 +143,7 @@ func (rt *Router) Report() report.Router {
 
 // SetPlan replaces the plan.
 func (rt *Router) SetPlan(held plan.Held) {
-	rt.held = held
+	rt.held, rt.followsPlans = held, true
 	rt.Placer.SetPlan(held)
 }
 

@@ -117,6 +117,10 @@ func (r *Request) trySealed() {
 		r.attach(run.Pointer)
 	case run.fate == Diverged || run.fate == Spent:
 		r.end(Failed, divergedReason)
+	case r.registrars.stale && !r.registrars.quorate(): // those that know where it was passed give this router no word
+		r.awaitProof()
+	case !run.sought && (run.fate != Silent || run.refused):
+		r.seekHeirs(run)
 	case run.fate != Silent, (refusedLong || silentLong) && r.router.reportedDown(r.nowS, run.Gate):
 		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
 	case silentLong || r.reachedElsewhere(run):
@@ -124,6 +128,16 @@ func (r *Request) trySealed() {
 	default:
 		r.wait()
 	}
+}
+
+// seekHeirs asks the gates to which a sealed answer may have been passed while its registrars were away.
+func (r *Request) seekHeirs(run *knownRun) {
+	run.sought = true
+	p := r.router.newCount(r.nowS, r.Key)
+	for _, heir := range r.router.Heirs(r.Key, run.Gate) {
+		r.router.askIfUp(p, heir)
+	}
+	r.poll(p)
 }
 
 // reachedElsewhere reports whether the client should go to another router, since this one alone seems unable to reach a run's gate.

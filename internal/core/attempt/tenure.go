@@ -19,7 +19,9 @@ type tenure struct {
 	all Registrars
 	// changes has the latest change of each gate, by name.
 	changes map[string]plan.Change
-	left    map[reach.Gate]bool
+	// changedRevision is that of the last of them.
+	changedRevision uint64
+	left            map[reach.Gate]bool
 	// seenS is when this router first knew of each change, which is later than it happened. undated are those that it has just been given.
 	seenS   map[plan.Change]float64
 	undated []plan.Change
@@ -56,11 +58,16 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 		t.membership.Digest += hash([]byte(name + "\x00" + rack))
 		ranked[[2]string{name, rack}], members[name] = true, true
 	}
+	for _, arbiter := range roster.Arbiters {
+		t.membership.Digest += hash([]byte(arbiter.Name))
+	}
+	ranked[[2]string{}], members[""] = true, true // a change of the arbiters has no gate
 	if len(roster.Changes) > 0 {
 		t.all = newRegistrars(roster)
 	}
 	for _, change := range slices.Backward(roster.Changes) {
 		gate := reach.Gate{Name: change.Name, HostPort: change.Address}
+		t.changedRevision = max(t.changedRevision, change.Revision)
 		if !ranked[[2]string{change.Name, change.Rack}] {
 			ranked[[2]string{change.Name, change.Rack}] = true
 			t.all.add(gate, change.Rack)
@@ -81,8 +88,11 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 }
 
 // excuses reports whether a census can do without a gate. One that has left without being
-// retired has passed on what it knew, or has been silent for longer than any key is kept.
-func (t *tenure) excuses(gate reach.Gate) bool { return t.left[gate] && !t.changes[gate.Name].Retired }
+// retired has passed on what it knew or named the rest, or has been silent for longer than any key is kept.
+func (t *tenure) excuses(gate reach.Gate) bool {
+	change := t.changes[gate.Name]
+	return t.left[gate] && !change.Retired && change.Unpassed != anyUnpassed
+}
 
 func (t *tenure) awaitsRetired() bool {
 	for gate := range t.left {
@@ -100,8 +110,8 @@ func (t *tenure) date(nowS float64) {
 	t.undated = nil
 }
 
-// seatedS returns, for each of a key's registrars, a time by which it had become one for good.
-func (t *tenure) seatedS(nowS float64, key Key, registrars []reach.Gate) []float64 {
+// seatedS returns, for each of a key's voters, a time by which it had become one for good.
+func (t *tenure) seatedS(nowS float64, key Key, voters []reach.Gate) []float64 {
 	t.date(nowS)
 	changedS := math.Inf(-1)
 	for _, gate := range t.all.Ranked(key[:], nearRanks) {
@@ -109,26 +119,38 @@ func (t *tenure) seatedS(nowS float64, key Key, registrars []reach.Gate) []float
 			changedS = max(changedS, t.seenS[change])
 		}
 	}
-	always := t.all.Of(key)
-	seatedS := make([]float64, len(registrars))
-	for at, gate := range registrars {
+	always, gates := t.all.Of(key), len(voters)
+	if first := slices.IndexFunc(voters, func(voter reach.Gate) bool { return voter.Arbiter }); first >= 0 {
+		gates = first
+	}
+	arbitersChange, arbitersChanged := t.changes[""]
+	if arbitersChanged && gates < len(voters) {
+		changedS = max(changedS, t.seenS[arbitersChange])
+	}
+	seatedS := make([]float64, len(voters))
+	for at, gate := range voters {
 		seatedS[at] = changedS
 		_, changed := t.changes[gate.Name]
 		// With fewer registrars than there were, a quorum of them need not meet an earlier one.
-		if !changed && slices.Contains(always, gate) && len(always) == len(registrars) {
+		if !changed && slices.Contains(always, gate) && len(always) == gates {
 			seatedS[at] = math.Inf(-1)
 		}
 	}
 	return seatedS
 }
 
-// inEveryQuorum reports whether a key's registrars, though fewer than they were, have a gate in every quorum that it has lately had.
-func (t *tenure) inEveryQuorum(key Key, registrars []reach.Gate) bool {
+// inEveryQuorum reports whether some voters have a member in every quorum that a key has lately had, though it has fewer registrars now.
+func (t *tenure) inEveryQuorum(key Key, voted, arbiters []reach.Gate) bool {
 	always := t.all.Of(key)
-	for _, gate := range registrars {
-		if _, changed := t.changes[gate.Name]; changed || !slices.Contains(always, gate) {
-			return false
-		}
+	if len(always) == 2 {
+		always = append(always, arbiters...)
 	}
-	return isQuorum(len(always), func(at int) bool { return slices.Contains(registrars, always[at]) })
+	return isQuorum(always, func(at int) bool {
+		name := always[at].Name
+		if always[at].Arbiter {
+			name = ""
+		}
+		_, changed := t.changes[name]
+		return !changed && slices.Contains(voted, always[at])
+	})
 }

@@ -43,13 +43,15 @@ func (rt *Router) findSuccessors() {
 		members[gate.Name] = true
 	}
 	for key, kept := range rt.witnessed.All() {
-		staying := 0
+		staying, left := 0, 0
 		for _, gate := range kept.registrars {
 			if members[gate.Name] {
 				staying++
+			} else if !gate.Arbiter {
+				left++
 			}
 		}
-		if 2*staying > len(kept.registrars) && kept.successors == nil {
+		if staying > left && kept.successors == nil {
 			continue
 		}
 		successors := rt.Registrars.Of(key)
@@ -64,11 +66,23 @@ func (rt *Router) findSuccessors() {
 
 // Reminder returns a gate that has restarted or succeeded others, and what the shell should bequeath to it. The shell calls it with each Survey.
 func (rt *Router) Reminder(nowS float64) (gate reach.Gate, legacies []Legacy) {
-	for len(legacies) == 0 && len(rt.census.owed) > 0 {
-		gate, rt.census.owed = rt.census.owed[0], rt.census.owed[1:]
+	for len(legacies) == 0 {
+		at := slices.IndexFunc(rt.census.owed, func(gate reach.Gate) bool { return !rt.Reach.IsDown(gate) })
+		if at < 0 {
+			break
+		}
+		gate = rt.census.owed[at]
+		rt.census.owed = slices.Delete(rt.census.owed, at, at+1)
 		legacies = rt.witnessedAt(nowS, gate)
 	}
 	return gate, legacies
+}
+
+// Unreminded says that a gate has not taken its Reminder. It is owed again for as long as it is a voter.
+func (rt *Router) Unreminded(gate reach.Gate) {
+	if rt.votes(gate) {
+		rt.census.owe(gate)
+	}
 }
 
 func (rt *Router) witnessedAt(nowS float64, gate reach.Gate) (legacies []Legacy) {

@@ -15,22 +15,34 @@ import (
 // A world is a few routers and gates that serve one key, in virtual time. The routers' decisions and the registrars are the product's.
 // Each token is the number of the run that wrote it, so no two runs write the same text.
 
-const tokenS = 0.05
+const tokenS, longestHopS = 0.05, 0.06
 
 type world struct {
-	nowS    float64
-	random  *rand.Rand
-	agenda  []appointment
-	gates   []*gate
-	routers []*router
-	runs    []*run
+	nowS   float64
+	random *rand.Rand
+	agenda []appointment
+	gates  []*gate
+	// arbiters are the controllers' registrars.
+	arbiters []*gate
+	clients  []*client
+	routers  []*router
+	runs     []*run
 	// length is that of a whole answer.
 	length int
 	key    attempt.Key
 	roster plan.Roster
+	// Every process finds its predecessor's seals with the chance keeps.
+	keeps float64
 	// forgets lets a fault take the last gate that knows of the key's answer.
 	forgets bool
-	trace   []string
+	readers map[uint64]*call
+	// forked is set once a run has begun while another client was silent.
+	forked bool
+	// forgotMove is set once a registrar has lost its record of a move.
+	forgotMove bool
+	// closed has the runs that a reader has asked to seal.
+	closed map[attempt.RunID]bool
+	trace  []string
 }
 
 type appointment struct {
@@ -50,6 +62,12 @@ type gate struct {
 	name      reach.Gate
 	registrar attempt.Registrar
 	memo      attempt.Memo
+	// resigned is set while it hands over. sinceS is when its memory began.
+	resigned bool
+	sinceS   float64
+	// heardS is when this process last had a claim from each call, and listensS when it first had any.
+	listensS float64
+	heardS   map[*call]float64
 	// cutOff counts the partitions between it and each router, and rejects the firewalls.
 	cutOff, rejects map[*router]int
 	declared        plan.Gate
@@ -76,13 +94,20 @@ type run struct {
 // newWorld returns a site that has run for ageS. Spare gates are running, and not in its roster.
 func newWorld(seed uint64, gates, spares int, ageS float64) *world {
 	w := &world{nowS: 1000, random: rand.New(rand.NewPCG(seed, 2)), key: attempt.Key{1, byte(seed), byte(seed >> 8)}}
+	w.readers, w.closed = map[uint64]*call{}, map[attempt.RunID]bool{}
 	w.length = 10 + w.random.IntN(100)
-	w.roster = newSite(gates+spares, 0).roster
+	w.roster, w.keeps = newSite(gates+spares, 0).roster.WithArbiters(arbiters(1+2*w.random.IntN(2))), float64(w.random.IntN(3))/2
+	newGate := func(name reach.Gate, declared plan.Gate) *gate {
+		return &gate{
+			name: name, declared: declared, registrar: attempt.NewRegistrar(w.nowS - ageS), sinceS: w.nowS - ageS,
+			cutOff: map[*router]int{}, rejects: map[*router]int{}, heardS: map[*call]float64{},
+		}
+	}
+	for _, arbiter := range w.roster.Arbiters {
+		w.arbiters = append(w.arbiters, newGate(reach.Gate{Name: arbiter.Name, Arbiter: true}, plan.Gate{}))
+	}
 	for i, member := range w.roster.Members {
-		w.gates = append(w.gates, &gate{
-			name: attempt.GateOf(&member), declared: member.Gate, registrar: attempt.NewRegistrar(w.nowS - ageS),
-			cutOff: map[*router]int{}, rejects: map[*router]int{},
-		})
+		w.gates = append(w.gates, newGate(attempt.GateOf(&member), member.Gate))
 		if i >= gates {
 			w.roster = w.roster.Leave(member.Name)
 		}
@@ -95,6 +120,13 @@ func newWorld(seed uint64, gates, spares int, ageS float64) *world {
 		w.routers[len(w.routers)-1].start()
 	}
 	return w
+}
+
+func arbiters(count int) (all []plan.Arbiter) {
+	for i := range count {
+		all = append(all, plan.Arbiter{Name: fmt.Sprint("controller-", i)})
+	}
+	return all
 }
 
 // publish gives each router a new roster, and one in five only seconds later.
@@ -147,13 +179,17 @@ func (w *world) step() {
 // hopS is mostly short, and now and then longer than a first round's wait.
 func (w *world) hopS() float64 {
 	if w.random.IntN(50) == 0 {
-		return 0.06 * w.random.Float64()
+		return longestHopS * w.random.Float64()
 	}
 	return 0.002 * w.random.Float64()
 }
 
 func (w *world) gate(name reach.Gate) *gate {
-	return w.gates[slices.IndexFunc(w.gates, func(g *gate) bool { return g.name == name })]
+	among := w.gates
+	if name.Arbiter {
+		among = w.arbiters
+	}
+	return among[slices.IndexFunc(among, func(g *gate) bool { return g.name == name })]
 }
 
 func (r *router) start() {
@@ -176,7 +212,11 @@ func (r *router) survey() {
 	again := func() { r.world.on(&r.process, reach.TickS, r.survey) }
 	restarted, legacies := r.Reminder(r.world.nowS)
 	for _, legacy := range legacies {
-		r.ask(restarted, 0, func(g *gate) { g.memo.Inherit(r.world.nowS, &legacy) }, func(bool, reach.Symptom) {})
+		r.ask(restarted, reach.LongestWaitS, func(g *gate) { r.world.inherit(g, &legacy) }, func(ok bool, _ reach.Symptom) {
+			if !ok {
+				r.Unreminded(restarted)
+			}
+		})
 	}
 	p := r.Survey(r.world.nowS)
 	if p == nil {
@@ -257,7 +297,23 @@ func (r *router) ask(to reach.Gate, waitS float64, serve func(*gate), done func(
 	})
 }
 
+func (w *world) inherit(g *gate, legacy *attempt.Legacy) (taken bool) {
+	if !g.resigned {
+		g.memo.Inherit(w.nowS, legacy)
+	}
+	return !g.resigned
+}
+
 func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
+	if g.resigned && claim.Verb != attempt.Count {
+		return nil
+	}
+	if c := w.readers[claim.Reader.ID]; c != nil {
+		if len(g.heardS) == 0 {
+			g.listensS = w.nowS
+		}
+		g.heardS[c] = w.nowS
+	}
 	memo := &g.memo
 	if claim.Key != w.key {
 		memo = new(attempt.Memo)
@@ -271,6 +327,8 @@ func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
 	vote.Listed = claim.Verb == attempt.Count
 	if g.memo.Sealed(w.nowS) || own != nil && len(own.text) == w.length {
 		vote.Keys = []attempt.Mark{w.key.Mark()}
+	} else if own != nil {
+		vote.Running = []attempt.Mark{w.key.Mark()}
 	}
 	return vote
 }
@@ -349,6 +407,9 @@ type client struct {
 	refusals   int
 	current    *call
 	end        *attempt.End
+	// calls are all that it has made. excuse says why it may get an error, and is empty if nothing allows one.
+	calls  []*call
+	excuse string
 }
 
 // call is a client's request at one router. It goes on until that router sees that the client has left.
@@ -360,8 +421,9 @@ type call struct {
 	text   []attempt.RunID
 	held   *run
 	// stream counts the runs that it has read, and rest is the text whose end waits for a seal.
-	stream int
-	rest   []attempt.RunID
+	stream  int
+	joinedS float64
+	rest    []attempt.RunID
 }
 
 func (c *client) send() {
@@ -375,7 +437,7 @@ func (c *client) send() {
 		c.try.Number++
 	}
 	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Try: c.try, Repeated: c.inDoubt}
-	c.current = next
+	c.current, c.calls = next, append(c.calls, next)
 	c.log("%s asks router %d with %d tokens", c.name, slices.Index(c.routers, r), len(c.text))
 	next.Begin(c.nowS, r.Router, next.progress())
 	next.act()
@@ -418,11 +480,19 @@ func (c *call) act() {
 	switch c.State {
 	case attempt.Proposing:
 		var held *run
-		c.ask(func(g *gate) { held = w.reserve(g) }, func() {
+		reply := &attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
+		c.ask(func(g *gate) {
+			if !g.resigned {
+				held = w.reserve(g)
+				reply = &attempt.Reply{Run: held.Run, Model: big}
+			}
+		}, func() {
 			c.held = held
-			c.Replied(w.nowS, &attempt.Reply{Run: held.Run, Model: big})
+			c.Replied(w.nowS, reply)
 		})
 	case attempt.Polling:
+		w.readers[c.Poll.Claim.Reader.ID] = c
+		delete(w.readers, 0)
 		r.poll(c.Poll, func() {
 			c.Polled(w.nowS)
 			c.act()
@@ -484,16 +554,17 @@ func (c *call) relay() {
 	}
 	source, turn, text := c.runs[c.Source.Run], c.Source.Turn, c.text
 	if c.Reserved() {
+		c.noteOvertaken()
 		c.router.ask(c.Gate, 0, func(*gate) { c.commit(source, turn, text) }, func(bool, reach.Symptom) {})
 	}
-	c.held = nil
+	c.held, c.joinedS = nil, c.nowS
 	c.stream++
 	claim, firstS, everyS := c.Reclaim()
 	stream := c.stream
 	var reclaim func()
 	reclaim = func() {
 		if c.stream == stream && (c.State == attempt.Streaming || c.Sealing()) {
-			c.router.tell(c.router.Registrars.Of(c.key), claim)
+			c.router.tell(c.router.Registrars.Voters(c.key), claim)
 			c.on(&c.router.process, everyS, reclaim)
 		}
 	}
@@ -545,7 +616,7 @@ func (c *call) read(source *run) attempt.Failure {
 		return attempt.Failure{Cause: source.cause}
 	case c.Seals():
 		c.log("%s asks to seal run %d", c.name, source.Run)
-		c.rest = source.text
+		c.rest, c.closed[source.Run] = source.text, true
 		c.Seal(c.nowS, c.progress())
 	default:
 		c.take(source.text)
@@ -574,6 +645,9 @@ func (c *call) finish() {
 	switch c.current = nil; c.End.Outcome {
 	case attempt.Completed, attempt.Failed:
 		c.end = &c.End
+		if c.End.Outcome == attempt.Failed {
+			c.noteFailure()
+		}
 	default:
 		c.inDoubt = c.inDoubt || c.End.Outcome == attempt.Interrupted
 		c.refusals++

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -66,19 +67,31 @@ type Roster struct {
 	Members   []Member
 	// Changes has the gates that have lately joined or left. The leader takes them out with Settle.
 	Changes []Change
+	// Arbiters are the controllers. On a site of two gates they are each idempotency key's third registrar.
+	Arbiters []Arbiter
 }
 
-// Change says that a gate joined or left a rack, or those that speak a protocol, in some revision of the roster.
+// Arbiter is a controller and its feed address.
+type Arbiter struct{ Name, Address string }
+
+// Change says that a gate joined or left a rack, a host, or those that speak a protocol, in some revision of the roster.
+// One with no name says that the arbiters changed.
 type Change struct {
 	Name, Address string
 	Rack          string `cbor:",omitempty"`
 	Revision      uint64
 	// Retired is set if it left by an operator's order, and so has passed on nothing that it knew.
 	Retired bool `cbor:",omitempty"`
+	// Unpassed has the hashes of the idempotency keys whose seals no other gate took when it stopped. Package attempt packs it.
+	Unpassed string `cbor:",omitempty"`
 }
 
 // SettleS is the least time for which a change is listed. It outlasts what gates remember of idempotency keys' answers.
 const SettleS = 180.0
+
+// TrustS is how long after its last plan a router that reaches at most half of the gates still seals idempotency keys.
+// The leader waits for more than this and SettleS before it drops a silent gate.
+const TrustS = 600.0
 
 // note lists a change. Changes must be the roster's own copy.
 func (r *Roster) note(gate *Gate) {
@@ -111,7 +124,8 @@ func (r Roster) Join(gates ...Gate) Roster {
 		i, known := position[gate.Name]
 		if !known {
 			r.note(&gate)
-		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] || before.Link != gate.Link {
+		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] || before.Link != gate.Link ||
+			hostOf(before.Address) != hostOf(gate.Address) { // a gate that goes back to a host must not trust what it left there
 			r.note(before)
 		}
 		if known && slices.EqualFunc(r.Members[i].Instances, gate.Instances, samePool) {
@@ -128,6 +142,8 @@ func (r Roster) Join(gates ...Gate) Roster {
 	}
 	return r
 }
+
+func hostOf(address string) string { return address[:strings.LastIndexByte(address, ':')+1] }
 
 // Leave removes gates. Their slots stay unused.
 func (r Roster) Leave(names ...string) Roster {
@@ -149,6 +165,26 @@ func (r Roster) Retire(names ...string) Roster {
 	r = r.Leave(names...)
 	for at := before; at < len(r.Changes); at++ {
 		r.Changes[at].Retired = true
+	}
+	return r
+}
+
+// LeaveWith is Leave for a gate that could not pass everything on.
+func (r Roster) LeaveWith(name, unpassed string) Roster {
+	before := len(r.Changes)
+	r = r.Leave(name)
+	for at := before; at < len(r.Changes); at++ {
+		r.Changes[at].Unpassed = unpassed
+	}
+	return r
+}
+
+// WithArbiters replaces the arbiters. If they are the same, so is the roster.
+func (r Roster) WithArbiters(arbiters []Arbiter) Roster {
+	if !slices.Equal(r.Arbiters, arbiters) {
+		r.Revision++
+		r.Arbiters, r.Changes = arbiters, slices.Clone(r.Changes)
+		r.note(&Gate{})
 	}
 	return r
 }

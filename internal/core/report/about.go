@@ -22,6 +22,8 @@ type About struct {
 	Enrolled  bool `cbor:"4,keyasint,omitempty"`
 	Stopping  bool `cbor:"5,keyasint,omitempty"`
 	Observing bool `cbor:"6,keyasint,omitempty"`
+	// Unpassed is what its plan.Change will say, once it has handed over.
+	Unpassed string `cbor:"30,keyasint,omitempty"`
 }
 
 // Node is what the leader last heard from a gate, a router or another controller.

@@ -217,6 +217,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 
 	gate := l.siteNode(pki.Gate, index, l.options.Fleet.Machines)
 	link := l.port(gate.Name + "/link")
+	gate.flag("data-dir", l.DataDir(gate))
 	gate.flag("link-listen", ListenAt(link))
 	if l.options.ProxyGates {
 		link = l.front(gate, "link", link)

@@ -89,8 +89,8 @@ func (a *answers) begin(r *run, turn int) {
 	a.latest[r.key] = begunRun{run: r, pointer: attempt.Pointer{Run: r.id, Model: r.model, Digest: r.digest, Turn: turn}}
 }
 
-// latestOf returns the key's latest run, or nil.
-func (a *answers) latestOf(key attempt.Key) *attempt.Pointer {
+// LatestOf implements registrar.Runs.
+func (a *answers) LatestOf(key attempt.Key) *attempt.Pointer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if begun, found := a.latest[key]; found {
@@ -99,16 +99,48 @@ func (a *answers) latestOf(key attempt.Key) *attempt.Pointer {
 	return nil
 }
 
-// finished lists the keys whose whole answer is here, but for private ones.
-func (a *answers) finished() (marks []attempt.Mark) {
+// Keys implements registrar.Runs.
+func (a *answers) Keys() (finished, running []attempt.Mark) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for key, begun := range a.latest {
-		if begun.whole && !key.Private() {
-			marks = append(marks, key.Mark())
+		switch {
+		case key.Private():
+		case begun.whole:
+			finished = append(finished, key.Mark())
+		default:
+			running = append(running, key.Mark())
 		}
 	}
-	return marks
+	return finished, running
+}
+
+// Prolong implements registrar.Runs.
+func (a *answers) Prolong(key attempt.Key, id attempt.RunID, untilS float64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r, own := a.byID[id], a.kept[gatelink.TenantOf(key)]
+	if r == nil || r.key != key || own == nil {
+		return
+	}
+	for at, kept := range slices.Backward(own.runs) {
+		if kept.id == id {
+			if kept.untilS < untilS {
+				own.runs = slices.Delete(own.runs, at, at+1)
+				kept.untilS = untilS
+				own.insert(kept)
+			}
+			return
+		}
+	}
+}
+
+func (k *keptRuns) insert(entry keptRun) {
+	at := len(k.runs)
+	for at > 0 && k.runs[at-1].untilS > entry.untilS { // an inherited answer is older than the latest
+		at--
+	}
+	k.runs = slices.Insert(k.runs, at, entry)
 }
 
 // close returns the answers to those keys.
@@ -175,11 +207,8 @@ func (a *answers) keepUntil(r *run, untilS float64) {
 		a.kept[tenant] = &keptRuns{}
 	}
 	own := a.kept[tenant]
-	at := len(own.runs)
-	for at > 0 && own.runs[at-1].untilS > untilS { // an inherited answer is older than the latest
-		at--
-	}
-	own.runs, own.bytes = slices.Insert(own.runs, at, entry), own.bytes+entry.bytes
+	own.insert(entry)
+	own.bytes += entry.bytes
 	for a.keptBytes += entry.bytes; a.keptBytes > a.limitBytes; {
 		largest := own
 		for _, other := range a.kept {

@@ -29,3 +29,20 @@ func TestATenantsKeptAnswersPushOutOnlyItsOwn(t *testing.T) {
 	assert.Zero(t, kept.bytes())
 	assert.Empty(t, kept.byID)
 }
+
+// The first reader of an answer's end may come long after it. Its seal would otherwise outlast the text, and fail every repeat.
+func TestAnAnswerIsKeptForAsLongAsItsSeal(t *testing.T) {
+	kept, key := newAnswers(), gatelink.NewKey("tenant", "k")
+	for id := range attempt.RunID(2) {
+		r := &run{id: id, key: key}
+		kept.add(r)
+		kept.keep(float64(id), r)
+	}
+	kept.Prolong(key, 0, 100+attempt.KeepS)
+	kept.Prolong(key, 0, 50)
+	kept.expire(99 + attempt.KeepS)
+	assert.NotNil(t, kept.find(0, key))
+	assert.Nil(t, kept.find(1, key))
+	kept.expire(101 + attempt.KeepS)
+	assert.Zero(t, kept.bytes())
+}

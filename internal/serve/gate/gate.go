@@ -27,6 +27,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/registrar"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	Classes fleet.Classes
 	// EngineKey, if set, is the API key that the engines want.
 	EngineKey string
+	// DataDir, if set, is where the gate keeps what it knows of idempotency keys, for its next process.
+	DataDir string
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.
 	Enrolled bool
 	// Observed, if set, makes the gate take no work. It gets a row for each request that others send to the engines.
@@ -77,7 +80,7 @@ type Gate struct {
 	instances []*instance
 	answers   *answers
 	memory    memory
-	directory *directory
+	registrar *registrar.Registrar
 	contexts  contexts
 	leases    leases
 	sweepers  sweepers
@@ -88,8 +91,9 @@ type Gate struct {
 	draining atomic.Bool
 	stopped  atomic.Bool
 	// estate is set while a stopping gate passes on what it knows of idempotency keys.
-	estate     atomic.Pointer[estate]
-	handedOver atomic.Bool
+	estate atomic.Pointer[estate]
+	// unpassed is set once it has done so.
+	unpassed atomic.Pointer[string]
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -100,7 +104,6 @@ type Gate struct {
 // New returns a gate that has asked each engine once what it serves and how busy it is.
 func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(budget.MemoryBytes())}
-	g.directory = &directory{registrar: attempt.NewRegistrar(g.Clock.NowS())}
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
@@ -171,7 +174,9 @@ func (g *Gate) About(about report.About) report.About {
 		about.Answers = g.active()
 	}
 	// With none it would leave the roster, and routers would take it that it had passed on what it keeps.
-	if about.Stopping && !g.handedOver.Load() {
+	if unpassed := g.unpassed.Load(); unpassed != nil {
+		about.Unpassed = *unpassed
+	} else if about.Stopping {
 		about.Answers = max(about.Answers, 1)
 	}
 	about.Observing = g.Observed != nil
@@ -203,6 +208,8 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	g.declaring.Unlock()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g.life = life
+	g.registrar = registrar.Open(registrar.Options{Dir: g.DataDir, Identity: g.Identity, Clock: g.Clock, Log: g.Log})
+	defer g.registrar.Close()
 	var running sync.WaitGroup
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
 	controllers.Neighbours(server.Neighbours)
@@ -215,8 +222,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	}
 	<-ctx.Done()
 	g.drain(life)
-	g.handOver(life, server.Neighbours)
-	g.handedOver.Store(true)
+	g.unpassed.Store(new(g.handOver(life, server.Neighbours)))
 	stop()
 	running.Wait()
 	for _, in := range g.instances {
@@ -238,7 +244,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *gatelink.Attach:
 		g.serveAttach(stream, message)
 	case *attempt.Claim:
-		g.serveClaim(stream, message)
+		g.registrar.Serve(stream, message, g.answers)
 	case *gatelink.Collect:
 		g.serveCollect(stream)
 	case *gatelink.Bequest:

@@ -3,7 +3,9 @@ package gate
 import (
 	"context"
 	"io"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -39,6 +41,8 @@ type estate struct {
 	waiting []bequest
 	// carried counts the bequests that routers have.
 	carried, bytes, passed int
+	// seals has the keys whose seal is among all that.
+	seals map[attempt.Key]bool
 }
 
 func (e *estate) take() (next bequest, found bool) {
@@ -58,6 +62,9 @@ func (e *estate) settle(taken bequest, passed bool) {
 	e.carried, e.bytes = e.carried-1, e.bytes-taken.bytes()
 	if passed {
 		e.passed++
+		if taken.kept == nil {
+			delete(e.seals, taken.legacy.Key)
+		}
 	} else { // another router may reach an heir, or a new gate be about to join
 		e.waiting = append(e.waiting, taken)
 	}
@@ -69,18 +76,28 @@ func (e *estate) count() (open, passed int) {
 	return len(e.waiting) + e.carried, e.passed
 }
 
-// handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
-func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
+func (e *estate) unpassed() string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return attempt.PackUnpassed(slices.Collect(maps.Keys(e.seals)))
+}
+
+// handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be. It names the seals that were not.
+func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) (unpassed string) {
 	nowS := g.Clock.NowS()
-	legacies := g.directory.close(nowS)
+	legacies := g.registrar.Resign()
 	var bequests []bequest
 	for _, kept := range g.answers.close() {
 		bequests = append(bequests, bequest{legacy: &attempt.Legacy{Key: kept.run.key, Pointer: &kept.pointer}, kept: &kept})
 	}
+	seals := map[attempt.Key]bool{}
 	for _, legacy := range legacies {
 		bequests = append(bequests, bequest{legacy: legacy})
+		if legacy.Seal != nil {
+			seals[legacy.Key] = true
+		}
 	}
-	e := &estate{waiting: bequests}
+	e := &estate{waiting: bequests, seals: seals}
 	g.estate.Store(e)
 	endS, progressS := nowS+handOverS, nowS
 	open, passed := e.count()
@@ -101,6 +118,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 	if open > 0 {
 		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open)
 	}
+	return e.unpassed()
 }
 
 // serveCollect gives a router one bequest, if there is any.
@@ -128,7 +146,7 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
 	var taken bool
 	if b.Answer == nil {
-		taken = g.directory.inherit(g.Clock.NowS(), &b.Legacy)
+		taken = g.registrar.Inherit(&b.Legacy)
 	} else {
 		taken = g.inheritAnswer(b)
 	}

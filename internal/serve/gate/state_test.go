@@ -16,34 +16,6 @@ import (
 
 // The gate as a whole is tested with routers, on real sockets, in package router.
 
-func TestARegistrarKeepsTheFirstPointerUntilItIsNamedAsDead(t *testing.T) {
-	d, key := new(directory), attempt.Key{1}
-	first, second := &attempt.Pointer{Run: 1}, &attempt.Pointer{Run: 2}
-	assert.Nil(t, d.claim(0, &attempt.Claim{Key: key}).Pointer)
-	assert.Equal(t, first, d.claim(0, &attempt.Claim{Key: key, Pointer: first}).Pointer)
-	assert.Equal(t, first, d.claim(0, &attempt.Claim{Key: key, Pointer: second, Replaces: []attempt.RunID{3}}).Pointer)
-	assert.Equal(t, second, d.claim(0, &attempt.Claim{Key: key, Pointer: second, Replaces: []attempt.RunID{1}}).Pointer)
-	assert.Equal(t, second, d.claim(0, &attempt.Claim{Key: key, Pointer: first}).Pointer, "a late claim for the dead run")
-}
-
-func TestAPointerOutlastsItsKeptAnswerAndIsThenForgotten(t *testing.T) {
-	for claimedS := 0.0; claimedS < 2*attempt.RememberS; claimedS += 7 {
-		d, key := new(directory), attempt.Key{1}
-		lastSeenS := 0.0
-		for nowS := 0.0; nowS < claimedS+3*attempt.RememberS; nowS++ {
-			claim := &attempt.Claim{Key: key}
-			if nowS == claimedS {
-				claim.Pointer = &attempt.Pointer{Run: 1}
-			}
-			if d.claim(nowS, claim).Pointer != nil {
-				lastSeenS = nowS
-			}
-		}
-		assert.GreaterOrEqual(t, lastSeenS-claimedS, attempt.RememberS)
-		assert.LessOrEqual(t, lastSeenS-claimedS, 2*attempt.RememberS+2)
-	}
-}
-
 func TestKeptAnswersAreBoundedInTimeAndMemory(t *testing.T) {
 	kept, key := newAnswers(), attempt.Key{1}
 	for id := range attempt.RunID(3) {

@@ -49,23 +49,31 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		}
 	}()
 	defer listener.Close()
-	s.links.watch(ctx, s.Clock, s.Strain)
+	s.Watch(ctx)
 }
 
 func (s *Server) serveLink(ctx context.Context, conn *tls.Conn) {
-	l := newLink(conn, s.Handle, s.Noted)
-	defer l.close()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	guest := lobby.Shared().Enter(conn)
 	err := conn.HandshakeContext(ctx)
 	guest.Leave()
 	cancel()
-	if err == nil {
-		err = s.links.add(l)
-	}
 	if err != nil {
 		s.Log.Warn("a link did not start", "from", conn.RemoteAddr().String(), "error", err)
+		socket.HangUp(conn)
 		return
 	}
-	l.read()
+	s.Adopt(conn)
 }
+
+// Adopt serves a connection that has been shown to be a router's, until it ends. Watch or Serve must be running.
+func (s *Server) Adopt(conn *tls.Conn) {
+	l := newLink(conn, s.Handle, s.Noted)
+	defer l.close()
+	if s.links.add(l) == nil {
+		l.read()
+	}
+}
+
+// Watch closes links to silent routers until ctx ends, and then all links. Serve calls it.
+func (s *Server) Watch(ctx context.Context) { s.links.watch(ctx, s.Clock, s.Strain) }

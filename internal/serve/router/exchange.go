@@ -18,7 +18,14 @@ func (rt *Router) ask(parent context.Context, gate reach.Gate, wait reach.Wait, 
 	}
 	ctx, cancel := within(parent, rt.Options, wait, hopeless)
 	defer cancel()
-	return rt.links.Call(ctx, gate, request, reply)
+	return rt.linksTo(gate).Call(ctx, gate, request, reply)
+}
+
+func (rt *Router) linksTo(gate reach.Gate) *gatelink.Client {
+	if gate.Arbiter {
+		return rt.arbiters
+	}
+	return rt.links
 }
 
 // within returns a context that ends when a wait does, with context.DeadlineExceeded as its cause.
@@ -112,7 +119,7 @@ func (rt *Router) tell(gate reach.Gate, message gatelink.Message) {
 	go func() {
 		ctx, cancel := rt.Strain.WithTimeout(rt.life, reach.LongestWaitS)
 		defer cancel()
-		stream, err := rt.links.Open(ctx, gate)
+		stream, err := rt.linksTo(gate).Open(ctx, gate)
 		if err == nil {
 			_ = stream.Send(message) // its loss costs only time
 			stream.Close()

@@ -32,7 +32,7 @@ func (c *call) keepClaim() (stop func()) {
 	return rt.Clock.Repeat(firstS, func() float64 {
 		var registrars attempt.Registrars
 		rt.decide(func(float64) { registrars = rt.core.Registrars })
-		for _, gate := range registrars.Of(claim.Key) {
+		for _, gate := range registrars.Voters(claim.Key) {
 			rt.tell(gate, &claim)
 		}
 		return everyS
@@ -63,6 +63,8 @@ func (rt *Router) remind() {
 	go func() {
 		for _, legacy := range legacies {
 			if len(rt.bequeath(&gatelink.Bequest{Legacy: legacy}, []reach.Gate{gate}, 1)) == 0 {
+				rt.Clock.Sleep(rt.life, reach.LongestWaitS)
+				rt.decide(func(float64) { rt.core.Unreminded(gate) })
 				return
 			}
 		}

@@ -43,6 +43,8 @@ const (
 type Options struct {
 	Identity *pki.Identity
 	Dialer   *net.Dialer
+	// Feeds are the controllers' addresses, if they differ from those in the controllers' own config.
+	Feeds []string
 	// Classes are those to start with.
 	Classes fleet.Classes
 	Keys    *auth.Keyring
@@ -73,12 +75,13 @@ type Feed interface {
 // Router is the HTTP side of a site.
 type Router struct {
 	Options
-	feed       Feed
-	classes    atomic.Pointer[fleet.Classes]
-	links      *gatelink.Client
-	metrics    *metrics
-	memory     *memory
-	heartbeats heartbeats
+	feed    Feed
+	classes atomic.Pointer[fleet.Classes]
+	// Links to arbiters are kept apart from those to gates, which carry detours and tell of the network.
+	links, arbiters *gatelink.Client
+	metrics         *metrics
+	memory          *memory
+	heartbeats      heartbeats
 	// collecting has the stopping gates whose bequests are being carried.
 	collecting sync.Map
 
@@ -105,10 +108,11 @@ type senses struct {
 // New returns a router. Follow must be called before it serves.
 func New(options Options) *Router {
 	rt := &Router{
-		Options: options,
-		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
-		placer:  place.New(rand.Uint64()),
-		view:    &feed.View{},
+		Options:  options,
+		links:    gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
+		arbiters: gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
+		placer:   place.New(rand.Uint64()),
+		view:     &feed.View{},
 	}
 	rt.core = attempt.NewRouter(attempt.Settings{
 		Placer: attempt.ShippedPlacer{Placer: rt.placer},
@@ -120,7 +124,7 @@ func New(options Options) *Router {
 		rt.metrics.linksGivenUp.Inc()
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
 	}
-	rt.links.Beckoned = rt.collect
+	rt.links.Beckoned, rt.arbiters.Feeds = rt.collect, options.Feeds
 	rt.SetClasses(options.Classes)
 	rt.memory = newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()), options.Keys, options.Metrics)
 	return rt
@@ -183,6 +187,7 @@ func (rt *Router) Run(ctx context.Context) {
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { rt.links.Run(linked) })
+	running.Go(func() { rt.arbiters.Run(linked) })
 	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.survey(linked) })

@@ -27,7 +27,7 @@ spec:
         - {{ toJson (merge (dict "name" "engine" "restartPolicy" "Always") (required "each of machines needs an engine" $machine.engine)) }}
       containers:
         - {{- include "ebbgate.container" $node | nindent 10 }}
-          args: [gate, --machine-type, {{ quote $type }}, --listen, ":7410", --link-listen, ":7411"]
+          args: [gate, --machine-type, {{ quote $type }}, --listen, ":7410", --link-listen, ":7411", --data-dir, /data]
           env:
             - name: EBBGATE_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -37,9 +37,11 @@ spec:
             - secretRef: {name: {{ $.Values.joinSecret | quote }}}
           volumeMounts:
             - {name: site, mountPath: /etc/ebbgate, readOnly: true}
+            - {name: ebbgate-keys, mountPath: /data}
       volumes:
         - name: site
           configMap: {name: {{ $.Values.configMap | quote }}}
+        - {name: ebbgate-keys, emptyDir: {}}
         {{- range $machine.volumes }}
         - {{ toJson . }}
         {{- end }}

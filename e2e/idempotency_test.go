@@ -1,0 +1,65 @@
+package e2e_test
+
+import (
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/openai/openai-go/v3/option"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+)
+
+func withKey(key string) option.RequestOption { return option.WithHeader("Idempotency-Key", key) }
+
+func TestKeyedAnswersEndWholeWhenOneMachineOfTwoDies(t *testing.T) {
+	const streams, tokens = 12, 100
+	cluster := startCluster(t)
+	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
+	var begun, ended sync.WaitGroup
+	for i := range streams {
+		begun.Add(1)
+		ended.Go(func() {
+			key, begin := fmt.Sprint("order-", i), sync.OnceFunc(begun.Done)
+			defer begin()
+			whole, err := streamWhole(t.Context(), client, question("large", key), func(int) { begin() }, simTokens(tokens), withKey(key))
+			if assert.NoError(t, err) {
+				assert.Equal(t, simText("L", key, tokens), whole.Choices[0].Message.Content)
+			}
+		})
+	}
+	begun.Wait()
+	cluster.Gates()[0].Kill()
+	cluster.Controllers[0].Kill()
+	ended.Wait()
+	for i := range streams {
+		_, err := client.New(t.Context(), question("large", "new"), simTokens(2), withKey(fmt.Sprint("later-", i)))
+		assert.NoError(t, err)
+	}
+}
+
+func TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a reboot cannot be told from a restart")
+	}
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
+	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
+	ask := func(key string) error {
+		_, err := client.New(t.Context(), question("large", key), simTokens(2), withKey(key))
+		return err
+	}
+	require.NoError(t, ask("first"))
+	nodes := append(cluster.Gates(), cluster.Routers[0], cluster.Controllers[0])
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+	}
+	require.Eventually(t, func() bool { return ask("second") == nil }, patience, poll)
+	assert.Equal(t, "answer_failed", requireStatus(t, ask("first"), http.StatusBadGateway).Code)
+}

@@ -1,0 +1,149 @@
+package attempt_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+)
+
+var newKey = attempt.Key{2}
+
+func (k *keeper) answers(key attempt.Key) bool {
+	r := k.serve(attempt.Spec{Key: key})
+	return r.Reserved() && k.seals(r)
+}
+
+func TestKeysAreServedWithOneGateDownAndOneRestarted(t *testing.T) {
+	k := newKeeper(3)
+	gates := k.Registrars.Of(newKey)
+	k.silence(600, gates[0])
+	require.True(t, k.answers(attempt.Key{3}))
+	k.restartWithDiary(gates[1])
+	assert.True(t, k.answers(newKey))
+	k.restart(gates[1])
+	assert.False(t, k.answers(attempt.Key{4}), "it may have lost a seal that only the silent gate has")
+}
+
+func TestKeysAreServedWithOneGateDownAndOneReplaced(t *testing.T) {
+	k := newKeeper(3)
+	gates := k.Registrars.Of(newKey)
+	k.silence(600, gates[:2]...)
+	k.roster = k.roster.Leave(gates[1].Name).Join(plan.Gate{Name: "new"})
+	k.restart(reach.Gate{Name: "new"})
+	k.SetRoster(k.roster)
+	knownbug.Expect(t, "X705", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
+}
+
+func TestAnAnswerEndsWhenOneGateOfTwoDies(t *testing.T) {
+	for dead := range 2 {
+		k := newKeeper(2)
+		controllers := k.withArbiters(3)
+		r := k.serve(attempt.Spec{Key: newKey})
+		k.silence(600, k.Registrars.Of(newKey)[dead], controllers[dead]) // they may share a machine
+		assert.True(t, k.seals(r))
+		assert.True(t, k.answers(attempt.Key{3}))
+		k.silence(600, controllers[2])
+		assert.False(t, k.answers(attempt.Key{4}), "the other gate may be going on with most controllers")
+	}
+}
+
+func TestTwoGatesNeedNoController(t *testing.T) {
+	k := newKeeper(2)
+	k.silence(600, k.withArbiters(3)...)
+	assert.True(t, k.answers(newKey))
+}
+
+func TestTwoGatesThatAnswerInTurnGiveAKeyOneAnswer(t *testing.T) {
+	for _, retire := range []bool{false, true} {
+		k := newKeeper(2)
+		k.withArbiters(3)
+		gates := k.Registrars.Of(newKey)
+		k.silence(1, gates[0])
+		first := k.serve(attempt.Spec{Key: newKey})
+		require.True(t, k.seals(first))
+		k.nowS += 2
+		k.silence(600, gates[1])
+		if retire {
+			k.roster = k.roster.Retire(gates[1].Name)
+		}
+		k.restartRouter()
+		assert.False(t, k.serve(attempt.Spec{Key: newKey}).Reserved())
+		assert.True(t, k.answers(attempt.Key{3}))
+	}
+}
+
+func TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown(t *testing.T) {
+	k := newKeeper(3)
+	gates := k.Registrars.Of(newKey)
+	k.restart(gates...)
+	k.vote(gates[0], &attempt.Claim{Verb: attempt.Uphold, Key: theKey, Pointer: &k.first})
+	k.serve(attempt.Spec{Key: attempt.Key{3}})
+	k.survey()
+	k.silence(600, gates[0])
+	k.restartWithDiary(gates[1])
+	k.restartRouter()
+	assert.True(t, k.answers(newKey))
+	assert.False(t, k.answers(theKey), "the silent gate listed it")
+
+	k.roster = k.roster.Leave(gates[2].Name).Join(k.roster.Members[slices.IndexFunc(k.roster.Members,
+		func(member plan.Member) bool { return member.Name == gates[2].Name })].Gate)
+	k.restartRouter()
+	assert.False(t, k.answers(attempt.Key{4}), "the roster has changed since the census")
+}
+
+func TestAKeyWhoseSealLeftWithItsGatesIsRefused(t *testing.T) {
+	k := newKeeper(8)
+	registrars := k.Registrars.Of(theKey)
+	k.restart(k.first.Gate)
+	for _, gate := range registrars {
+		k.silence(600, gate)
+		k.roster = k.roster.LeaveWith(gate.Name, attempt.PackUnpassed([]attempt.Key{theKey}))
+	}
+	k.restartRouter()
+	assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: theKey}).End.Outcome)
+	assert.True(t, k.answers(newKey))
+}
+
+func TestTheLesserSideOfALongSplitStopsSealingBeforeItsGatesAreDropped(t *testing.T) {
+	for reached, goesOn := range map[int]bool{3: false, 4: true} {
+		k := newKeeper(6)
+		k.SetPlan(plan.Held{Plan: &plan.Plan{}, MadeAtS: k.nowS})
+		k.survey()
+		near := k.Registrars.Ranked(nil, reached)
+		for _, gate := range k.Registrars.Ranked(nil, 6)[reached:] {
+			k.silence(10*plan.TrustS, gate)
+			k.Avoid(k.nowS, gate, reach.DialRefused)
+		}
+		key := newKey
+		nextKey := func() attempt.Key {
+			for key[1]++; slices.ContainsFunc(k.Registrars.Of(key), func(gate reach.Gate) bool { return !slices.Contains(near, gate) }); {
+				key[1]++
+			}
+			return key
+		}
+		assert.True(t, k.answers(nextKey()))
+		k.nowS += plan.TrustS
+		assert.Equal(t, goesOn, k.answers(nextKey()))
+	}
+}
+
+func TestAMoveWaitsForAnotherClientForAsLongAsTheRecoveryGapAllows(t *testing.T) {
+	registrar, memo := attempt.NewRegistrar(0), attempt.Memo{}
+	for id := range uint64(2) {
+		registrar.Vote(1, &memo, &attempt.Claim{Verb: attempt.Note, Reader: attempt.Reader{ID: id}, Pointer: &attempt.Pointer{Run: 1, Turn: 1}})
+	}
+	waits := func(id uint64, patient bool) bool {
+		reader := attempt.Reader{ID: id, Returning: true, Events: 5, LeftTurn: 1}
+		return registrar.Vote(3, &memo, &attempt.Claim{Reader: reader, LastTurn: 1, Last: attempt.Silent, Patient: patient}).Wait
+	}
+	assert.True(t, waits(1, true))
+	assert.False(t, waits(1, false))
+	assert.False(t, waits(2, true), "it came later, so the silent reader may be its own earlier try")
+}

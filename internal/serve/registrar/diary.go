@@ -1,0 +1,241 @@
+package registrar
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+)
+
+// A diary has a line for each change of a memo: hashes and names of gates, and no text. A seal is written before it is voted for,
+// so it outlives the process. It is synced just after, so it nearly always outlives the host. The next process takes up whatever
+// it finds, but votes as if there had been no restart only if it can tell that no line is missing: see read.
+//
+// So a process that cannot write must remove the diary before it votes. Lines go to one page for attempt.RememberS, and two are kept.
+
+const (
+	// syncPause spares the disk. It is real time, as is abandonedAge, after which another site's diary is removed.
+	syncPause    = 50 * time.Millisecond
+	abandonedAge = 24 * time.Hour
+	earlierPage  = ".old"
+)
+
+var errReplaced = errors.New("the file has been removed or replaced")
+
+type diary struct {
+	Options
+	// path is empty if the node has no directory.
+	path          string
+	due, stop     chan struct{}
+	writer        sync.WaitGroup
+	added, stored atomic.Uint64
+
+	// waiting has the lines that have yet to be written. Its mutex is never held while the disk is used.
+	waitingMu sync.Mutex
+	waiting   []line
+
+	mu sync.Mutex
+	// file is nil while the diary cannot be written. It was begun, or failed, at begunS.
+	file     *os.File
+	heading  heading
+	begunS   float64
+	standing attempt.Standing
+	closed   bool
+}
+
+func openDiary(options Options) (*diary, past) {
+	nowS := options.Clock.NowS()
+	d := &diary{Options: options, due: make(chan struct{}, 1), stop: make(chan struct{}), begunS: nowS}
+	if options.Dir == "" {
+		return d, past{sinceS: nowS}
+	}
+	dir, site := filepath.Join(options.Dir, "keys"), options.Identity.Site()
+	removeAbandoned(dir, site)
+	d.path = filepath.Join(dir, site+"-"+options.Identity.Name+".bin")
+	found := read(d.path, options.Clock)
+	d.standing = found.standing
+	var lines []line
+	for _, line := range found.memos {
+		lines = append(lines, line)
+	}
+	if err := d.begin(found.sinceS, 0, lines); err != nil {
+		d.fail(err)
+	}
+	d.writer.Go(d.keepUp)
+	return d, found
+}
+
+func removeAbandoned(dir, site string) {
+	entries, _ := os.ReadDir(dir) // they only take room
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), site) && time.Since(info.ModTime()) > abandonedAge {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+}
+
+// add returns the line's number. The caller orders the calls.
+func (d *diary) add(next line) uint64 {
+	if d.path == "" {
+		return 0
+	}
+	d.waitingMu.Lock()
+	defer d.waitingMu.Unlock()
+	d.waiting = append(d.waiting, next)
+	select {
+	case d.due <- struct{}{}:
+	default:
+	}
+	return d.added.Add(1)
+}
+
+// flush reports whether the next process will either have the lines up to a number, or know that it lacks some.
+func (d *diary) flush(number uint64) bool {
+	if d.stored.Load() >= number {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed || d.stored.Load() >= number {
+		return d.stored.Load() >= number
+	}
+	d.waitingMu.Lock()
+	lines, last := d.waiting, d.added.Load()
+	d.waiting = nil
+	d.waitingMu.Unlock()
+	if err := d.write(lines); err != nil {
+		d.fail(err)
+	}
+	if d.file == nil && !d.remove() {
+		return false
+	}
+	d.stored.Store(last)
+	return true
+}
+
+func (d *diary) write(lines []line) error {
+	for _, next := range lines {
+		if next.Standing != nil {
+			d.standing = *next.Standing
+		}
+	}
+	nowS := d.Clock.NowS()
+	if d.file == nil {
+		if nowS < d.begunS+attempt.RememberS {
+			return nil
+		}
+		return d.begin(nowS, 0, lines)
+	}
+	if _, err := d.file.Write(d.heading.encode(nil, lines, d.Clock)); err != nil {
+		return err
+	}
+	// Checked after the write, since another process of this name may take the diary at any time.
+	if there, err := os.Stat(d.path); err != nil || fileIDOf(there) != d.heading.File {
+		return errReplaced
+	}
+	if nowS < d.begunS+attempt.RememberS {
+		return nil
+	}
+	if err := os.Rename(d.path, d.path+earlierPage); err != nil {
+		return err
+	}
+	return d.begin(d.heading.sinceS, d.heading.Page, nil)
+}
+
+// begin starts a page. It and the page that it follows, unless that is 0, have every seal since sinceS.
+func (d *diary) begin(sinceS float64, follows uint64, lines []line) error {
+	if err := os.MkdirAll(filepath.Dir(d.path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(d.path), "new-")
+	if err != nil {
+		return err
+	}
+	d.release()
+	d.file, d.begunS = file, d.Clock.NowS()
+	info, err := file.Stat()
+	if err == nil {
+		d.heading = newHeading(d.Clock, sinceS, rand.Uint64()|1, follows, fileIDOf(info))
+		lines = append(lines, line{atS: d.begunS, Standing: &d.standing})
+		_, err = file.Write(d.heading.encode(appendRecord(nil, d.heading), lines, d.Clock))
+	}
+	if err == nil {
+		err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
+	}
+	if err == nil {
+		err = os.Rename(file.Name(), d.path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // it only takes room
+	}
+	return err
+}
+
+func (d *diary) fail(err error) {
+	d.Log.Warn("cannot keep idempotency keys on disk, so a restart will forget them", "path", d.path, "error", err)
+	d.release()
+	d.begunS = d.Clock.NowS()
+}
+
+func (d *diary) release() {
+	if d.file != nil {
+		d.file.Close()
+		d.file = nil
+	}
+}
+
+// remove reports whether there is no diary left for a later process to trust.
+func (d *diary) remove() bool {
+	if os.Remove(d.path) == nil {
+		return true
+	}
+	_, err := os.Stat(d.path)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, fs.ErrPermission)
+}
+
+// keepUp writes the lines that nobody waits for, and syncs them all.
+func (d *diary) keepUp() {
+	var synced *os.File
+	for {
+		select {
+		case <-d.due:
+		case <-d.stop:
+			return
+		}
+		d.flush(d.added.Load())
+		d.mu.Lock()
+		file := d.file
+		d.mu.Unlock()
+		// Nothing rests on these: after a reboot the diary is taken to have gaps.
+		if file != nil {
+			_ = file.Sync()
+		}
+		if dir, err := os.Open(filepath.Dir(d.path)); err == nil {
+			if file != synced {
+				_ = dir.Sync()
+			}
+			synced = file
+			dir.Close()
+		}
+		time.Sleep(syncPause)
+	}
+}
+
+func (d *diary) close() {
+	close(d.stop)
+	d.writer.Wait()
+	d.flush(d.added.Load())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	d.release()
+}

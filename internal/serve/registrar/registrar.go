@@ -1,0 +1,181 @@
+// Package registrar keeps the memos of idempotency keys, for a gate or for a controller that arbitrates, and votes on routers' claims.
+// Package attempt has the rules.
+package registrar
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// Options are a registrar's settings.
+type Options struct {
+	// Dir, if set, is the node's data directory.
+	Dir      string
+	Identity *pki.Identity
+	Clock    clock.Clock
+	Log      *slog.Logger
+}
+
+// Runs are a gate's own.
+type Runs interface {
+	// LatestOf returns the key's latest run, or nil.
+	LatestOf(attempt.Key) *attempt.Pointer
+	// Keys lists those whose latest run here has the whole answer, and the others, but for private ones.
+	Keys() (finished, running []attempt.Mark)
+	// Prolong keeps a finished run at least until untilS.
+	Prolong(key attempt.Key, id attempt.RunID, untilS float64)
+}
+
+// Registrar is safe for concurrent use.
+type Registrar struct {
+	clock clock.Clock
+	diary *diary
+
+	mu   sync.Mutex
+	core attempt.Registrar
+	// Those of private keys are apart, since no list or diary has them, and their number must not push out a seal.
+	memos, private attempt.Generations[attempt.Memo]
+	// fence is the diary's line for the latest Standing.
+	fence uint64
+	// resigned is set once a stopping gate has begun to pass its memos on.
+	resigned bool
+}
+
+// Open returns a registrar that knows what the node's earlier processes have left in its directory.
+func Open(options Options) *Registrar {
+	nowS := options.Clock.NowS()
+	r := &Registrar{clock: options.Clock, core: attempt.NewRegistrar(nowS)}
+	var past past
+	r.diary, past = openDiary(options)
+	for key, line := range past.memos {
+		memo := new(attempt.Memo)
+		memo.Inherit(line.atS, line.Legacy)
+		if !memo.Empty() {
+			r.memos.Put(nowS, key, memo)
+		}
+	}
+	r.core.Succeed(min(past.sinceS, nowS), past.standing)
+	return r
+}
+
+// Close lets the next process take over.
+func (r *Registrar) Close() {
+	r.Resign()
+	r.diary.close()
+}
+
+// update brings a change to a key's memo. The caller holds mu.
+func (r *Registrar) update(nowS float64, key attempt.Key, prolongs bool, change func(*attempt.Memo)) {
+	memos := &r.memos
+	if key.Private() {
+		memos = &r.private
+	}
+	memos.Age(nowS)
+	memo := memos.Get(key)
+	if memo == nil {
+		memo, prolongs = new(attempt.Memo), true
+	}
+	before := *memo
+	change(memo)
+	if prolongs && !memo.Empty() {
+		memos.Put(nowS, key, memo)
+	}
+	if !key.Private() && memo.Differs(&before) {
+		legacy := memo.Legacy(nowS, key)
+		if legacy == nil {
+			legacy = &attempt.Legacy{Key: key}
+		}
+		r.diary.add(line{atS: nowS, Legacy: legacy})
+	}
+}
+
+// Vote applies a claim. It returns nil if the node could forget it, and so must not vote.
+func (r *Registrar) Vote(claim *attempt.Claim) *attempt.Claimed {
+	vote, fence := r.apply(claim)
+	// Only these two make promises that a key's one answer rests on, so no other waits for the disk.
+	if claim.Verb == attempt.Close && !r.diary.flush(r.diary.added.Load()) || claim.Verb == attempt.Count && !r.diary.flush(fence) {
+		return nil
+	}
+	return vote
+}
+
+func (r *Registrar) apply(claim *attempt.Claim) (vote *attempt.Claimed, fence uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.resigned && claim.Verb != attempt.Count {
+		return nil, 0
+	}
+	nowS, before := r.clock.NowS(), r.core.Standing
+	r.update(nowS, claim.Key, claim.Pointer != nil, func(memo *attempt.Memo) { vote = r.core.Vote(nowS, memo, claim) })
+	if now := r.core.Standing; now != before {
+		r.fence = r.diary.add(line{atS: nowS, Standing: &now})
+	}
+	return vote, r.fence
+}
+
+// sealed lists the keys that have their answer.
+func (r *Registrar) sealed() (marks []attempt.Mark) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nowS := r.clock.NowS()
+	for key, memo := range r.memos.All() {
+		if memo.Sealed(nowS) {
+			marks = append(marks, key.Mark())
+		}
+	}
+	return marks
+}
+
+// Resign ends the votes, and returns what is worth passing on.
+func (r *Registrar) Resign() (legacies []*attempt.Legacy) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.resigned = true
+	nowS := r.clock.NowS()
+	for key, memo := range r.memos.All() {
+		if legacy := memo.Legacy(nowS, key); legacy != nil {
+			legacies = append(legacies, legacy)
+		}
+	}
+	return legacies
+}
+
+// Inherit takes what another node knows of a key, unless this one has resigned.
+func (r *Registrar) Inherit(legacy *attempt.Legacy) (taken bool) {
+	r.mu.Lock()
+	nowS := r.clock.NowS()
+	if taken = !r.resigned; taken {
+		r.update(nowS, legacy.Key, true, func(memo *attempt.Memo) { memo.Inherit(nowS, legacy) })
+	}
+	r.mu.Unlock()
+	return taken && r.diary.flush(r.diary.added.Load())
+}
+
+// Serve answers a claim from the memos, and from the node's own runs unless those are nil.
+func (r *Registrar) Serve(stream *gatelink.Stream, claim *attempt.Claim, runs Runs) {
+	vote := r.Vote(claim)
+	if claim.Verb == attempt.Uphold && claim.Pointer != nil && runs != nil { // a seal may come long after its answer's end
+		runs.Prolong(claim.Key, claim.Pointer.Run, r.clock.NowS()+attempt.KeepS-claim.SealAgeS)
+	}
+	if vote == nil || claim.Verb == attempt.Note || claim.Verb == attempt.Uphold {
+		return
+	}
+	if runs != nil {
+		vote.Own = runs.LatestOf(claim.Key)
+	}
+	if claim.Verb == attempt.Count {
+		var keys, running []attempt.Mark
+		if runs != nil {
+			keys, running = runs.Keys()
+		}
+		if keys = append(keys, r.sealed()...); len(keys)+len(running) <= attempt.MostListedKeys {
+			vote.Listed, vote.Keys, vote.Running = true, keys, running
+		}
+	}
+	_ = stream.Send(vote) // the router does without it
+}

@@ -1,0 +1,192 @@
+package registrar
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+)
+
+var theKey = attempt.Key{1}
+
+func TestARegistrarKeepsTheFirstPointerUntilItIsNamedAsDead(t *testing.T) {
+	r := Open(Options{Clock: clock.New(1)})
+	first, second := &attempt.Pointer{Run: 1}, &attempt.Pointer{Run: 2}
+	assert.Nil(t, r.Vote(&attempt.Claim{Key: theKey}).Pointer)
+	assert.Equal(t, first, r.Vote(&attempt.Claim{Key: theKey, Pointer: first}).Pointer)
+	assert.Equal(t, first, r.Vote(&attempt.Claim{Key: theKey, Pointer: second, Replaces: []attempt.RunID{3}}).Pointer)
+	assert.Equal(t, second, r.Vote(&attempt.Claim{Key: theKey, Pointer: second, Replaces: []attempt.RunID{1}}).Pointer)
+	assert.Equal(t, second, r.Vote(&attempt.Claim{Key: theKey, Pointer: first}).Pointer, "a late claim for the dead run")
+}
+
+func TestAPointerOutlastsItsKeptAnswerAndIsThenForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for claimedS := 0.0; claimedS < 2*attempt.RememberS; claimedS += 7 {
+			r, lastSeenS := Open(Options{Clock: clock.New(1)}), 0.0
+			for nowS := 0.0; nowS < claimedS+3*attempt.RememberS; nowS++ {
+				claim := &attempt.Claim{Key: theKey}
+				if nowS == claimedS {
+					claim.Pointer = &attempt.Pointer{Run: 1}
+				}
+				if r.Vote(claim).Pointer != nil {
+					lastSeenS = nowS
+				}
+				time.Sleep(time.Second)
+			}
+			assert.GreaterOrEqual(t, lastSeenS-claimedS, attempt.RememberS)
+			assert.LessOrEqual(t, lastSeenS-claimedS, 2*attempt.RememberS+2)
+		}
+	})
+}
+
+func onDisk(t *testing.T) Options {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("a reboot cannot be told from a restart")
+	}
+	certs := t.TempDir()
+	authority, err := pki.CreateAuthority(certs)
+	require.NoError(t, err)
+	_, err = authority.Issue(pki.Peer{Role: pki.Gate, Name: "g"}, time.Hour)
+	require.NoError(t, err)
+	identity, err := pki.Load(certs, "g")
+	require.NoError(t, err)
+	return Options{Dir: t.TempDir(), Identity: identity, Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)}
+}
+
+func seal(r *Registrar, key attempt.Key) *attempt.Claimed {
+	return r.Vote(&attempt.Claim{
+		Verb: attempt.Close, Key: key, Pointer: &attempt.Pointer{Run: 7}, Membership: attempt.Membership{Digest: 2, Numbering: 1, Revision: 2},
+	})
+}
+
+// crash ends a registrar with no last word, so that lines which are not yet written never are.
+func crash(r *Registrar) {
+	r.diary.mu.Lock()
+	r.diary.closed = true
+	r.diary.release()
+	r.diary.mu.Unlock()
+	r.Close()
+}
+
+// recall returns what the next process knows of theKey, and whether it takes its knowledge to go back before its start.
+func recall(options Options) (sealed, unbroken bool) {
+	beforeS := options.Clock.NowS()
+	r := Open(options)
+	defer r.Close()
+	vote := r.Vote(&attempt.Claim{Key: theKey})
+	return vote.Seal != nil && vote.Seal.Run == 7, vote.UpS > options.Clock.NowS()-beforeS
+}
+
+// aged has run for long enough that its age cannot be taken for a new one's.
+func aged(options Options) *Registrar {
+	r := Open(options)
+	time.Sleep(50 * time.Millisecond)
+	return r
+}
+
+func TestSealsAndTheLatestRosterOutliveCrashes(t *testing.T) {
+	options := onDisk(t)
+	r := aged(options)
+	require.NotNil(t, seal(r, theKey))
+	crash(r)
+	for range 2 {
+		sealed, unbroken := recall(options)
+		assert.True(t, sealed)
+		assert.True(t, unbroken)
+	}
+	r = Open(options)
+	defer r.Close()
+	assert.True(t, r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Digest: 1, Numbering: 1, Revision: 1}}).Stale)
+}
+
+func TestADiaryThatMayHaveAGapIsUsedButNotTrusted(t *testing.T) {
+	for name, spoil := range map[string]func(t *testing.T, path string, data []byte){
+		"a reboot": func(t *testing.T, _ string, _ []byte) {
+			t.Helper()
+			boot = func() (string, time.Duration) { return "another", 0 }
+			t.Cleanup(func() { boot = clock.Boot })
+		},
+		"a torn line": func(t *testing.T, path string, data []byte) {
+			t.Helper()
+			require.NoError(t, os.WriteFile(path, append(data, 0, 0, 1), 0o600))
+		},
+		"a copy": func(t *testing.T, path string, data []byte) {
+			t.Helper()
+			require.NoError(t, os.WriteFile(path+"2", data, 0o600))
+			require.NoError(t, os.Rename(path+"2", path))
+		},
+		"a backup written over it": func(t *testing.T, path string, data []byte) {
+			t.Helper()
+			time.Sleep(touchSlack + 50*time.Millisecond)
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := onDisk(t)
+			r := aged(options)
+			seal(r, theKey)
+			crash(r)
+			data, err := os.ReadFile(r.diary.path)
+			require.NoError(t, err)
+			spoil(t, r.diary.path, data)
+			sealed, unbroken := recall(options)
+			assert.True(t, sealed)
+			assert.False(t, unbroken)
+		})
+	}
+}
+
+func TestAProcessWhoseDiaryWasTakenLeavesNoneToTrust(t *testing.T) {
+	options := onDisk(t)
+	first := aged(options)
+	_, unbroken := recall(options)
+	assert.False(t, unbroken, "the first may still write")
+	time.Sleep(50 * time.Millisecond)
+	require.NotNil(t, seal(first, theKey))
+	crash(first)
+	_, unbroken = recall(options)
+	assert.False(t, unbroken)
+}
+
+func TestARegistrarWithNowhereToWriteStillVotes(t *testing.T) {
+	options := onDisk(t)
+	require.NoError(t, os.WriteFile(filepath.Join(options.Dir, "keys"), nil, 0o600))
+	r := Open(options)
+	defer r.Close()
+	assert.NotNil(t, seal(r, theKey))
+}
+
+func TestADiaryKeepsTwoPages(t *testing.T) {
+	options := onDisk(t)
+	r := aged(options)
+	turn := func(key attempt.Key) {
+		r.diary.mu.Lock()
+		r.diary.begunS -= attempt.RememberS
+		r.diary.mu.Unlock()
+		seal(r, key)
+	}
+	turn(attempt.Key{2})
+	turn(theKey)
+	seal(r, attempt.Key{3})
+	crash(r)
+	found := read(r.diary.path, options.Clock)
+	assert.NotContains(t, found.memos, attempt.Key{2})
+	assert.Contains(t, found.memos, theKey)
+	assert.Contains(t, found.memos, attempt.Key{3})
+	assert.Less(t, found.sinceS, r.diary.heading.begunS)
+
+	require.NoError(t, os.Remove(r.diary.path+earlierPage))
+	_, unbroken := recall(options)
+	assert.False(t, unbroken)
+}
