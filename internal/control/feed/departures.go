@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -66,6 +67,18 @@ func (n *names) retiredByOrder(gate string) bool {
 	holder := n.holders[nodeName{name: gate}]
 	_, retired := n.retiredAtS[gate]
 	return retired && (holder == nil || !holder.leaving())
+}
+
+// lost returns the latest of the rosters that routers say the leader has lost, or nil.
+func (n *names) lost() (latest *plan.Lost) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for name, holder := range n.holders {
+		if lost := holder.about.Lost; name.router && lost != nil && (latest == nil || lost.Revision > latest.Revision) {
+			latest = lost
+		}
+	}
+	return latest
 }
 
 // unpassed is what a stopping gate has said that it could not pass on.

@@ -98,6 +98,9 @@ func (l *Lead) revise() {
 		l.members.revise(nil, 1)
 		return
 	}
+	if lost := l.names.lost(); lost != nil {
+		l.members.regain(lost, l.names.known)
+	}
 	l.members.settle(nowS)
 	patience := 1
 	if held.Plan.Cut != nil {

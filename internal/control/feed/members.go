@@ -71,6 +71,19 @@ func (m *members) settle(nowS float64) {
 	m.seen = m.seen[recent:]
 }
 
+func (m *members) regain(lost *plan.Lost, heard func(gate string) bool) {
+	m.revising.Lock()
+	defer m.revising.Unlock()
+	current := m.next.Load()
+	if current == nil {
+		return
+	}
+	if roster := current.Regain(lost, heard); roster.Revision != current.Revision {
+		m.log.Info("a router has had a later roster, so this one now follows it", "gates", len(roster.Members))
+		m.next.Store(packRoster(roster))
+	}
+}
+
 func (m *members) declare(gates []declared) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

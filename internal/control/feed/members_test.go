@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 func TestARosterListsWhoHasJoinedOrLeftUntilThatIsOld(t *testing.T) {
@@ -32,4 +34,34 @@ func TestARosterListsWhoHasJoinedOrLeftUntilThatIsOld(t *testing.T) {
 		assert.Equal(t, change.Name == "b", change.Unpassed == "b's", change.Name)
 	}
 	assert.Empty(t, sent(1000+plan.SettleS))
+}
+
+func TestALeaderThatStartsFromAnOldRosterRegainsWhatRoutersHad(t *testing.T) {
+	s := newSite(t)
+	old := plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "stays"}, plan.Gate{Name: "retired"})
+	later := old.Retire("retired").Join(plan.Gate{Name: "joined"})
+	holds := func(h *holder, roster plan.Roster) {
+		h.change(func(view *View) bool {
+			view.setRoster(packRoster(roster))
+			return true
+		})
+	}
+	root := s.hub("root")
+	holds(root.holder, old)
+	options := s.options(pki.Router, "router", root)
+	options.About = func() report.About { return report.About{Config: "same"} }
+	router, _ := s.router(options)
+	holds(router.holder, later)
+	s.lead(root, 1)
+	s.eventually("gates would vote for it", func() bool { return router.View().Roster.Revision > later.Revision })
+
+	roster, changes := router.View().Roster, map[string]plan.Change{}
+	for _, change := range roster.Changes {
+		changes[change.Name] = change
+	}
+	require.Len(t, roster.Members, 1)
+	assert.Equal(t, "stays", roster.Members[0].Name)
+	assert.True(t, changes["retired"].Retired)
+	assert.Contains(t, changes, "joined")
+	assert.Nil(t, router.View().later)
 }

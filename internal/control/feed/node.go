@@ -145,7 +145,7 @@ func (n *Node) reportAll(ctx context.Context) {
 			cover.Address = n.declared.Load().Address
 		}
 		cover.About = nil
-		if n.About != nil && lastS >= aboutDueS {
+		if n.About != nil && (lastS >= aboutDueS || cover.Router && n.View().later != nil) {
 			cover.About, aboutDueS = n.about(lastS), lastS+aboutS
 		}
 		cover.Body = encode(n.body(lastS))
@@ -158,6 +158,9 @@ func (n *Node) reportAll(ctx context.Context) {
 
 func (n *Node) about(nowS float64) *report.About {
 	about := n.About()
+	if view := n.View(); view.later != nil && n.declared.Load() == nil {
+		about.Lost = view.Roster.Lacks(view.later)
+	}
 	if n.detours.detoured(nowS) {
 		about.Problems = append(slices.Clip(about.Problems), detourProblem)
 	}

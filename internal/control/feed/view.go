@@ -27,6 +27,8 @@ type View struct {
 	// slotCount is that of the whole of Held.
 	slotCount int
 	roster    *packedRoster
+	// later is a later roster that the node held before this one, or nil.
+	later *plan.Roster
 	// loads is Loads as it is sent.
 	loads *table
 	kinds *packedKinds
@@ -45,6 +47,12 @@ func (v *View) confirmedRoster() *packedRoster {
 func (v *View) setRoster(roster *packedRoster) {
 	if v.roster != nil && v.roster.Numbering != roster.Numbering {
 		v.Loads, v.loads = nil, nil
+	}
+	if v.later == nil {
+		v.later = v.Roster
+	}
+	if v.later != nil && (v.later.Numbering != roster.Numbering || v.later.Revision <= roster.Revision) {
+		v.later = nil
 	}
 	v.roster, v.Roster = roster, roster.Roster
 }

@@ -161,7 +161,7 @@ func (rt *Router) newCensus(nowS, untilS float64, registrars *Poll) *Poll {
 		if at >= 0 && registrars.seats[at].vote != nil {
 			continue
 		}
-		if !rt.census.mayKnow(gate, p.Claim.Key, untilS) {
+		if !rt.census.mayKnow(gate, p.Claim.Key, rt.tenure.listDueS(gate, untilS)) {
 			// A second run could not be sealed beside one that goes on there, so its client would get an error.
 			if _, runs := slices.BinarySearch(rt.census.lists[gate].running, p.Claim.Key.Mark()); runs && registrars.Claim.Verb == Ask {
 				rt.askIfUp(p, gate)
@@ -219,7 +219,7 @@ func (rt *Router) Survey(nowS float64) *Poll {
 		gate := gates[(first+i)%len(gates)]
 		list, known := rt.census.lists[gate]
 		switch {
-		case known && !list.suspect && list.atS >= untilS && (!checks || i > 0), rt.Reach.IsDown(gate):
+		case known && !list.suspect && list.atS >= rt.tenure.listDueS(gate, untilS) && (!checks || i > 0), rt.Reach.IsDown(gate):
 		case !gate.Arbiter:
 			rt.askToCount(p, gate)
 		case nowS >= rt.census.arbitersDueS: // nothing else shows which are down, and those must not hold up the gates' lists

@@ -50,7 +50,7 @@ func (rt *Router) newClearance(nowS, untilS float64, gates []reach.Gate) *Poll {
 	spareArbiters := rt.Registrars.spareArbiters()
 	for _, gate := range gates {
 		switch list, known := rt.census.lists[gate]; {
-		case known && list.atS >= untilS:
+		case known && list.atS >= rt.tenure.listDueS(gate, untilS):
 			if start, votes := rt.census.starts[gate]; votes && start.clearedS < untilS && !rt.Reach.IsDown(gate) {
 				clearance.Starts = append(clearance.Starts, start.ownS)
 				rt.ask(p, gate, claimS*max(rt.ClockScale, 1))

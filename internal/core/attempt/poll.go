@@ -32,6 +32,8 @@ type seat struct {
 	vote *Claimed
 	// open is set until it votes or its wait ends. down is set if it was known to be when it was asked.
 	open, down bool
+	// strained is set if it has said that it is short of CPU, so that its wait is long.
+	strained bool
 	// optional is set if a census is whole without it.
 	optional bool
 }
@@ -43,7 +45,7 @@ func (rt *Router) ask(p *Poll, gate reach.Gate, waitS float64) {
 	}
 	p.Registrars = append(p.Registrars, gate)
 	p.Waits = append(p.Waits, reach.Wait{MostS: max(waitS, rt.briefS(gate))})
-	p.seats = append(p.seats, seat{open: true, down: down})
+	p.seats = append(p.seats, seat{open: true, down: down, strained: rt.Senses.GateStrained(gate)})
 }
 
 // newPoll returns a round of a claim, which asks the key's registrars.
@@ -91,13 +93,13 @@ func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 	return (p.quorate() || p.Claim.Key.Private()) && !p.anyOpen(p.awaits)
 }
 
-// awaits reports whether the first round still needs a voter. Arbiters are waited for only if they could decide.
+// awaits reports whether the first round still needs a voter. Arbiters and strained gates are waited for only if they could decide.
 func (p *Poll) awaits(at int) bool {
-	if !p.Registrars[at].Arbiter {
-		return !p.seats[at].down
+	if s := p.seats[at]; s.down || !s.strained && !p.Registrars[at].Arbiter {
+		return !s.down
 	}
 	votes := p.votes()
-	return slices.ContainsFunc(votes, func(vote *Claimed) bool { return vote.sealedRun() != votes[0].sealedRun() })
+	return !p.quorate() || slices.ContainsFunc(votes, func(vote *Claimed) bool { return vote.sealedRun() != votes[0].sealedRun() })
 }
 
 func (c *Claimed) sealedRun() RunID {

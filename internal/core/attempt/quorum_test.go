@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -146,4 +147,53 @@ func TestAMoveWaitsForAnotherClientForAsLongAsTheRecoveryGapAllows(t *testing.T)
 	assert.True(t, waits(1, true))
 	assert.False(t, waits(1, false))
 	assert.False(t, waits(2, true), "it came later, so the silent reader may be its own earlier try")
+}
+
+// strainedGate says that one gate is short of CPU.
+type strainedGate struct {
+	*site
+	gate reach.Gate
+}
+
+func (s strainedGate) GateStrained(gate reach.Gate) bool { return gate == s.gate }
+
+func TestAClaimDoesNotWaitForAStrainedRegistrarOnceItHasAQuorum(t *testing.T) {
+	for _, private := range []bool{false, true} {
+		k, key := newKeeper(6), newKey.WithPrivate(private)
+		k.Senses = strainedGate{k.site, k.Registrars.Of(key)[0]}
+		r := k.begin(attempt.Spec{Key: key})
+		k.reply(r, fleet.Admitted)
+		p := r.Poll
+		assert.False(t, p.Hear(1, k.vote(p.Registrars[1], &p.Claim)))
+		require.True(t, p.Hear(2, k.vote(p.Registrars[2], &p.Claim)))
+		r.Polled(k.nowS)
+		assert.Equal(t, attempt.Streaming, r.State)
+	}
+}
+
+func TestRetiringHealthyGatesInTurnRefusesNoKey(t *testing.T) {
+	k := newKeeper(8)
+	for _, gate := range k.Registrars.Of(newKey)[:2] {
+		k.roster = k.roster.Retire(gate.Name)
+		k.SetRoster(k.roster)
+		k.survey()
+		k.silence(600, gate)
+		k.nowS += 10
+	}
+	for key := range byte(50) {
+		assert.True(t, k.answers(attempt.Key{2 + key}))
+	}
+}
+
+func TestOldJoinsThatAreStillListedUnseatNobody(t *testing.T) {
+	k := newKeeper(8)
+	k.roster = newSite(8, 1).roster
+	k.SetRoster(k.roster)
+	k.survey()
+	k.nowS += attempt.KeepS + 5
+	k.silence(600, k.first.Gate)
+	k.SetRoster(k.roster.Retire(k.first.Gate.Name))
+	for key := range byte(50) {
+		assert.True(t, k.answers(attempt.Key{2 + key}))
+	}
 }

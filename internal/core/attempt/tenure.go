@@ -10,7 +10,7 @@ import (
 )
 
 // A gate knows of a key's claims only for as long as it has been the key's registrar. The roster lists who has lately joined or
-// left. A gate that is not listed, and would be a registrar even if all of those were members, has been one all along.
+// left. A gate that would be a registrar even if all of those were members has been one since it joined.
 
 // tenure is what a router knows of the roster's recent past.
 type tenure struct {
@@ -94,6 +94,14 @@ func (t *tenure) excuses(gate reach.Gate) bool {
 	return t.left[gate] && !change.Retired && change.Unpassed != anyUnpassed
 }
 
+// listDueS is how young a gate's list must be to cover the time before untilS. One that has left learns of no more seals.
+func (t *tenure) listDueS(gate reach.Gate, untilS float64) float64 {
+	if leftS, dated := t.seenS[t.changes[gate.Name]]; dated && t.left[gate] {
+		return min(untilS, leftS)
+	}
+	return untilS
+}
+
 func (t *tenure) awaitsRetired() bool {
 	for gate := range t.left {
 		if !t.excuses(gate) {
@@ -130,10 +138,13 @@ func (t *tenure) seatedS(nowS float64, key Key, voters []reach.Gate) []float64 {
 	seatedS := make([]float64, len(voters))
 	for at, gate := range voters {
 		seatedS[at] = changedS
-		_, changed := t.changes[gate.Name]
 		// With fewer registrars than there were, a quorum of them need not meet an earlier one.
-		if !changed && slices.Contains(always, gate) && len(always) == gates {
-			seatedS[at] = math.Inf(-1)
+		if !slices.Contains(always, gate) || len(always) != gates {
+			continue
+		}
+		seatedS[at] = math.Inf(-1)
+		if change, changed := t.changes[gate.Name]; changed {
+			seatedS[at] = t.seenS[change]
 		}
 	}
 	return seatedS

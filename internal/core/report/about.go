@@ -1,5 +1,7 @@
 package report
 
+import "github.com/ebbgate/ebbgate/internal/core/plan"
+
 // MostUnreached keeps a router's report small.
 const MostUnreached = 256
 
@@ -15,6 +17,9 @@ type About struct {
 	// Unreached names up to MostUnreached working gates that a router cannot reach. ReachesNone is set if it reaches no other either.
 	Unreached   []string `cbor:"20,keyasint,omitempty"`
 	ReachesNone bool     `cbor:"21,keyasint,omitempty"`
+
+	// Lost is set while a router follows an older roster than one that it has had.
+	Lost *plan.Lost `cbor:"31,keyasint,omitempty"`
 
 	// The rest are a gate's. Answers counts those that it is running or sending.
 	Answers int `cbor:"3,keyasint,omitempty"`

@@ -1,6 +1,6 @@
-# X708: a late seal outlasted its text
+# X1104: a late seal outlasted its text
 
-**Found by** reading the fix of X708.
+**Found by** reading the fix of X708, and the check of the core.
 
 **How it showed.** An answer that nobody read to its end was sealed by its first repeat. From 2 minutes after its end until 2 minutes after that repeat, its key got `answer_failed`. A slow reader did the same.
 
