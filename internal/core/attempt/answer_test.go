@@ -135,10 +135,10 @@ func (r *router) bequeath(from *gate, count int, take func(*gate) bool, passed, 
 			finish()
 			return
 		}
-		heir, taken := heirs[0], false
+		heir := heirs[0]
 		heirs = heirs[1:]
-		r.ask(heir, reach.LongestWaitS, func(g *gate) { taken = take(g) }, func(ok bool, _ reach.Symptom) {
-			if ok && taken {
+		r.offer(heir, take, func(taken bool) {
+			if taken {
 				takers++
 			}
 			next()

@@ -24,6 +24,8 @@ type Legacy struct {
 	Seal    *Seal    `cbor:",omitempty"`
 	// IdleS is the time since the key's last claim.
 	IdleS float64
+	// Membership is that by which its carrier chose the heir.
+	Membership Membership `cbor:",omitzero"`
 }
 
 // Legacy returns what is worth passing on of a memo, or nil.
@@ -54,6 +56,9 @@ func (m *Memo) Inherit(nowS float64, legacy *Legacy) {
 		m.Pointer = run
 	}
 }
+
+// Membership is for a Legacy that the router carries.
+func (rt *Router) Membership() Membership { return rt.tenure.membership }
 
 // Heirs returns the gates that should get a legacy, best first. RegistrarCount of them are enough.
 func (rt *Router) Heirs(key Key, stopping reach.Gate) (heirs []reach.Gate) {

@@ -168,7 +168,8 @@ type Claim struct {
 	SealAgeS float64 `cbor:",omitempty"`
 	// Membership is that by which the router chose the registrars. A claim of a private key has none.
 	Membership Membership `cbor:",omitzero"`
-	// Clearance may come with a Count.
+	// A Count may say that it wants no list, and may bring a Clearance.
+	NoList    bool       `cbor:",omitempty"`
 	Clearance *Clearance `cbor:",omitempty"`
 	// Patient says that a new run's client can wait a little longer for other readers.
 	Patient bool `cbor:",omitempty"`

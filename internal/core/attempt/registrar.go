@@ -193,11 +193,16 @@ func (h *Registrar) Succeed(sinceS float64, standing Standing) {
 	h.sinceS, h.Standing, h.namedS = sinceS, standing, h.startedS
 }
 
+// Outdates reports whether the registrar knows of a later roster, with other gates. It then takes no claim or legacy. Otherwise a router
+// that has missed a change could make a quorum which the others' do not meet, or leave a seal at a gate that they no longer ask.
+func (h *Registrar) Outdates(nowS float64, membership Membership) bool {
+	return membership.precedes(h.Membership) && nowS < h.namedS+RememberS
+}
+
 // Vote applies a claim to its key's memo.
 func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	if claim.Membership != (Membership{}) {
-		// Otherwise a router that has missed a change could make a quorum which the others' do not meet.
-		if claim.Membership.precedes(h.Membership) && nowS < h.namedS+RememberS {
+		if h.Outdates(nowS, claim.Membership) {
 			if claim.Verb != Count { // its client must still be waited for
 				memo.apply(nowS, &Claim{Verb: Note, Key: claim.Key, Reader: claim.Reader})
 			}

@@ -134,8 +134,9 @@ func (r *Request) trySealed() {
 func (r *Request) seekHeirs(run *knownRun) {
 	run.sought = true
 	p := r.router.newCount(r.nowS, r.Key)
-	for _, heir := range r.router.Heirs(r.Key, run.Gate) {
-		r.router.askIfUp(p, heir)
+	p.Claim.NoList = true
+	for _, heir := range r.router.Registrars.Ranked(r.Key[:], spareHeirs) { // others may have joined ahead of it since
+		r.router.ask(p, heir, claimS)
 	}
 	r.poll(p)
 }

@@ -92,7 +92,7 @@ func (rt *Router) witnessedAt(nowS float64, gate reach.Gate) (legacies []Legacy)
 			continue
 		}
 		if seal := kept.seal.at(nowS); seal != nil {
-			legacies = append(legacies, Legacy{Key: key, Seal: seal, IdleS: seal.AgeS})
+			legacies = append(legacies, Legacy{Key: key, Seal: seal, IdleS: seal.AgeS, Membership: rt.Membership()})
 		}
 	}
 	return legacies

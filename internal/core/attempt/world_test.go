@@ -212,8 +212,8 @@ func (r *router) survey() {
 	again := func() { r.world.on(&r.process, reach.TickS, r.survey) }
 	restarted, legacies := r.Reminder(r.world.nowS)
 	for _, legacy := range legacies {
-		r.ask(restarted, reach.LongestWaitS, func(g *gate) { r.world.inherit(g, &legacy) }, func(ok bool, _ reach.Symptom) {
-			if !ok {
+		r.offer(restarted, func(g *gate) bool { return r.world.inherit(g, &legacy) }, func(taken bool) {
+			if !taken {
 				r.Unreminded(restarted)
 			}
 		})
@@ -227,6 +227,13 @@ func (r *router) survey() {
 		r.Counted(r.world.nowS, p)
 		again()
 	})
+}
+
+// offer has a gate take a bequest, unless it knows of a later roster.
+func (r *router) offer(to reach.Gate, take func(*gate) bool, done func(taken bool)) {
+	membership, taken := r.Membership(), false
+	r.ask(to, reach.LongestWaitS, func(g *gate) { taken = !g.registrar.Outdates(r.world.nowS, membership) && take(g) },
+		func(ok bool, _ reach.Symptom) { done(ok && taken) })
 }
 
 func (r *router) poll(p *attempt.Poll, closed func()) {
@@ -298,10 +305,10 @@ func (r *router) ask(to reach.Gate, waitS float64, serve func(*gate), done func(
 }
 
 func (w *world) inherit(g *gate, legacy *attempt.Legacy) (taken bool) {
-	if !g.resigned {
+	if taken = !g.resigned; taken {
 		g.memo.Inherit(w.nowS, legacy)
 	}
-	return !g.resigned
+	return taken
 }
 
 func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
@@ -324,7 +331,7 @@ func (w *world) vote(g *gate, claim *attempt.Claim) *attempt.Claimed {
 		pointer := own.Pointer
 		vote.Own = &pointer
 	}
-	vote.Listed = claim.Verb == attempt.Count
+	vote.Listed = claim.Verb == attempt.Count && !claim.NoList
 	if g.memo.Sealed(w.nowS) || own != nil && len(own.text) == w.length {
 		vote.Keys = []attempt.Mark{w.key.Mark()}
 	} else if own != nil {

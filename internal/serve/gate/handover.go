@@ -157,7 +157,7 @@ func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
 
 func (g *Gate) inheritAnswer(b *gatelink.Bequest) bool {
 	answer, err := b.Answer.Unpack()
-	if err != nil || b.Pointer == nil || len(g.instances) == 0 {
+	if err != nil || b.Pointer == nil || len(g.instances) == 0 || g.registrar.Outdates(b.Membership) {
 		return false
 	}
 	bytes := b.Answer.Bytes()

@@ -145,11 +145,18 @@ func (r *Registrar) Resign() (legacies []*attempt.Legacy) {
 	return legacies
 }
 
-// Inherit takes what another node knows of a key, unless this one has resigned.
+// Outdates reports whether the registrar knows of a later roster.
+func (r *Registrar) Outdates(membership attempt.Membership) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Outdates(r.clock.NowS(), membership)
+}
+
+// Inherit takes what another node knows of a key, unless this one has resigned or knows of a later roster.
 func (r *Registrar) Inherit(legacy *attempt.Legacy) (taken bool) {
 	r.mu.Lock()
 	nowS := r.clock.NowS()
-	if taken = !r.resigned; taken {
+	if taken = !r.resigned && !r.core.Outdates(nowS, legacy.Membership); taken {
 		r.update(nowS, legacy.Key, true, func(memo *attempt.Memo) { memo.Inherit(nowS, legacy) })
 	}
 	r.mu.Unlock()
@@ -168,7 +175,7 @@ func (r *Registrar) Serve(stream *gatelink.Stream, claim *attempt.Claim, runs Ru
 	if runs != nil {
 		vote.Own = runs.LatestOf(claim.Key)
 	}
-	if claim.Verb == attempt.Count {
+	if claim.Verb == attempt.Count && !claim.NoList {
 		var keys, running []attempt.Mark
 		if runs != nil {
 			keys, running = runs.Keys()

@@ -190,3 +190,13 @@ func TestADiaryKeepsTwoPages(t *testing.T) {
 	_, unbroken := recall(options)
 	assert.False(t, unbroken)
 }
+
+// A gate that has left would otherwise get a seal after its last list.
+func TestALegacyThatComesByAnOldRosterIsNotTaken(t *testing.T) {
+	r := Open(Options{Clock: clock.New(1)})
+	seal(r, attempt.Key{2})
+	legacy := &attempt.Legacy{Key: theKey, Seal: &attempt.Seal{}, Membership: attempt.Membership{Digest: 1, Numbering: 1, Revision: 1}}
+	assert.False(t, r.Inherit(legacy))
+	legacy.Membership.Revision = 3
+	assert.True(t, r.Inherit(legacy))
+}

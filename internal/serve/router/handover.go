@@ -53,7 +53,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 // passOn returns the few gates that have taken a stopping one's bequest.
 func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate, count int) []reach.Gate {
 	var heirs []reach.Gate
-	rt.decide(func(float64) { heirs = rt.core.Heirs(bequest.Key, from) })
+	rt.decide(func(float64) { heirs, bequest.Membership = rt.core.Heirs(bequest.Key, from), rt.core.Membership() })
 	if takers := rt.bequeath(bequest, heirs, count); len(takers) > 0 {
 		return takers
 	}
