@@ -36,7 +36,7 @@ func (r *Roster) Lacks(later *Roster) *Lost {
 			only.note(&later.Members[i].Gate)
 		}
 	}
-	lost.Changes = append(only.Changes, slices.DeleteFunc(slices.Clone(later.Changes), func(c Change) bool { return c.Revision <= r.Revision })...)
+	lost.Changes = slices.Concat(only.Changes, slices.DeleteFunc(slices.Clone(later.Changes), func(c Change) bool { return c.Revision <= r.Revision }))
 	return lost
 }
 
