@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -38,6 +39,8 @@ type llamaSite struct {
 	write          func(io.Writer) error
 	addresses      [2]string
 	servers        [2]*exec.Cmd
+	// flags are for both servers.
+	flags []string
 }
 
 func (s *llamaSite) serve(t *testing.T, address, name string, more ...string) *exec.Cmd {
@@ -47,7 +50,7 @@ func (s *llamaSite) serve(t *testing.T, address, name string, more ...string) *e
 }
 
 func (s *llamaSite) startEngine(t *testing.T, index int) {
-	s.servers[index] = s.serve(t, s.addresses[index], "tiny")
+	s.servers[index] = s.serve(t, s.addresses[index], "tiny", s.flags...)
 }
 
 func (s *llamaSite) configure(t *testing.T, site *config.Config) {
@@ -227,4 +230,24 @@ func TestLlamaCpp(t *testing.T) {
 			site.startEngine(t, killed)
 		}
 	}
+}
+
+// Each server has memory for one of these answers and a half. When that fills, it ends all that it is running.
+func TestAnswersSurviveLlamaCppsSharedMemoryFilling(t *testing.T) {
+	site := &llamaSite{program: needProgram(t, "llama-server"), write: tinymodel.Write, flags: []string{"--kv-unified", "--ctx-size", "512"}}
+	site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), func(options *local.Options) {
+		options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
+	})
+	const tokens = 320
+	client := officialClient(site.Routers[0].URL, site.APIKey) // it repeats only refusals
+	var answers sync.WaitGroup
+	for range 8 {
+		answers.Go(func() {
+			if whole, err := client.New(t.Context(), recitation(tokens)); assert.NoError(t, err) {
+				requireRecited(t, whole, tokens)
+			}
+		})
+	}
+	answers.Wait()
+	assert.Positive(t, gateRuns(t, site.Cluster, fleet.CauseOverloaded), "the memory never filled")
 }

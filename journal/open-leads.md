@@ -23,7 +23,6 @@
 - The overload of long prompts was run again on 100 instances, but not on 1,000.
 - Shortening a "now" event that has completed runs its cut again, as in 0.4.0. After an outage of the controllers, status says for a second that a dead gate still reports.
 - An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
-- llama.cpp without `--parallel` failed answers when its shared KV memory filled. The Vercel SDK sends a request that ends in `answer_failed` three times.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 
 ## From reading alone

@@ -104,7 +104,7 @@ func (t *Transport) exchange(request *http.Request, body []byte) (*http.Response
 		case request.Context().Err() != nil:
 			return nil, err
 		case call.search.InDoubt:
-			return failure(chat.Failed("no router gave the answer, which may have started: %v", err)), nil
+			return failure(chat.Failed("no router gave the answer, which may have started: %v", err).For(request.Header)), nil
 		}
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}

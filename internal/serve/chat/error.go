@@ -110,6 +110,17 @@ func (e *Error) Refusal() bool {
 	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
 }
 
+// For returns the error as a request's client must get it. The Vercel AI SDK ignores X-Should-Retry and repeats
+// every 5xx, so a request that crashes engines would do so three times.
+func (e *Error) For(request http.Header) *Error {
+	if e.Code != CodeFailed || !strings.Contains(request.Get("User-Agent"), "ai-sdk/") {
+		return e
+	}
+	final := *e
+	final.Status = http.StatusFailedDependency
+	return &final
+}
+
 // Write sends the error as the whole response.
 func (e *Error) Write(w http.ResponseWriter) {
 	e.SetHeaders(w.Header())

@@ -44,6 +44,7 @@ type instance struct {
 	state   core.Instance
 	// probeErr and canaryErr are why those checks last failed.
 	probeErr, canaryErr error
+	shortage            shortage
 	// uncounted is set if the engine lacks the metrics that observing needs.
 	uncounted bool
 }
@@ -146,6 +147,10 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Refusal, reply.Load = fleet.RefusedClosed, in.account.Load()
 		return nil, reply
 	}
+	if in.state.Up() && in.shortage.full(in.account.Len()) {
+		reply.Refusal, reply.Load = fleet.RefusedBatch, in.account.Load()
+		return nil, reply
+	}
 	body, fits := in.gate.memory.reserve(propose)
 	if !fits {
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.
@@ -161,7 +166,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	}
 	reply.Run = in.gate.answers.newID()
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.state.Owner, r.generated = r, propose.Generated
+	r.state.Owner, r.generated, r.shortages = r, propose.Generated, in.shortage.count
 	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {
 		in.gate.answers.add(r)

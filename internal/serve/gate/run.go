@@ -27,6 +27,8 @@ type run struct {
 	adapter string
 	// generated is how many tokens of earlier runs the account holds beside the prompt.
 	generated int
+	// shortages is its instance's count of them when it was reserved.
+	shortages int
 	// state is guarded by the instance's mutex.
 	state core.Run
 
@@ -43,6 +45,8 @@ type run struct {
 	heardTokens int
 	// choicesBegun is set once the account knows that each of several choices has had a token.
 	choicesBegun bool
+	// evicted is set if its engine was found to be full only after it had started.
+	evicted bool
 	// keptBytes is about what the run holds in memory, and outputBytes the part of that which a replay may copy.
 	keptBytes, outputBytes int
 	// body is its part of the gate's memory.
@@ -259,6 +263,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 			if known {
 				r.in.account.Cached(now.S, r.state.Ticket, cachedTokens)
 			}
+			r.in.shortage.wholeAnswers++
 			r.in.state.End(now, &r.state, "")
 		})
 		r.close(nil)
@@ -273,6 +278,8 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 		return false
 	case answered && events == 0 && told.Refusal():
 		how = core.Full
+	case answered && upstream.OutOfMemory(told) && r.in.ranOutOfMemory(r):
+		how, r.evicted = core.Full, true
 	case calls == 1 && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, upstream.ErrUnconfirmed)):
 		how = core.Unreached
 	}
@@ -310,7 +317,7 @@ func (r *run) step(event func(core.Now)) {
 	r.in.update(func(now core.Now) {
 		event(now)
 		if !r.ended && r.state.State() == core.Ended {
-			failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted()}
+			failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted() && !r.evicted}
 		}
 	})
 	if failure == nil {

@@ -28,6 +28,8 @@ type client struct {
 	chargeMemory func(bytes int)
 	// stream is set once the request has been read.
 	stream bool
+	// cancel ends the request, as its client's leaving does.
+	cancel context.CancelFunc
 	// quietBeats counts the router's looks since the last write.
 	quietBeats atomic.Int32
 
@@ -110,7 +112,7 @@ func (c *client) send(data []byte, flush bool) {
 	data, err := c.translate(data, func(part []byte) { c.sendTranslated(part, flush) })
 	if err != nil {
 		c.started = true
-		dialect.WriteError(c.w, c.request.URL.Path, err)
+		dialect.WriteError(c.w, c.request.URL.Path, err.For(c.request.Header))
 		return
 	}
 	c.sendTranslated(data, flush)
@@ -182,7 +184,7 @@ func (c *client) finish(err *chat.Error) {
 	case c.started:
 		c.send(err.Event(), false)
 	default:
-		dialect.WriteError(c.w, c.request.URL.Path, err)
+		dialect.WriteError(c.w, c.request.URL.Path, err.For(c.request.Header))
 	}
 	if c.started && c.stream {
 		c.out.endStream()

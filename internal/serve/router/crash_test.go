@@ -95,3 +95,16 @@ func TestAnEnginesWordsStayOutOfTheRoutersLog(t *testing.T) {
 	assert.Contains(t, string(log), chat.CodeFailed)
 	assert.NotContains(t, string(log), "the engine died")
 }
+
+func TestTheVercelSDKIsGivenAStatusThatItDoesNotRepeat(t *testing.T) {
+	s := newSite(t, layout{machines: 8, clockScale: 1})
+	s.crashOn(func(_ int64, w http.ResponseWriter) { crashes["an error event"](w) })
+	request := s.request(ask{whole: true})
+	request.Header.Set("User-Agent", "ai/6.0.357 ai-sdk/provider-utils/4.0.0 runtime/node.js/22")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	assert.Equal(t, http.StatusFailedDependency, response.StatusCode)
+	assert.Contains(t, string(body), chat.CodeFailed)
+}

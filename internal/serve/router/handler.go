@@ -60,6 +60,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithCancel(r.Context())
 	defer cancel()
+	client.cancel = cancel
 	defer context.AfterFunc(rt.life, cancel)()
 
 	err = c.serve()

@@ -13,6 +13,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
+// OutOfMemory reports whether an error is llama.cpp's for a full KV memory. Where its slots share one, it ends all of their answers.
+func OutOfMemory(err *chat.Error) bool { return err.Message == "Context size has been exceeded." }
+
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
 func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder) {
 	namesStop := bytes.Contains(body, []byte(chat.NameStopField)) && gjson.GetBytes(body, chat.NameStopField).Bool()
