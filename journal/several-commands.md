@@ -38,5 +38,4 @@ The scorer was right: status no longer agreed with the report. So only steering 
 
 ## Other load
 
-Metering keeps one floor to count a fall in other load from. A baseline that is measured under another command starts it again.
-If an older cut with another baseline stays in force, the higher floor serves both. One of the two may then be told too little, but neither claims other load. A floor for each baseline would be exact, and would need a verdict for each in every stored sample.
+Metering keeps a floor for each command, to count a fall in other load from. One floor for all, the highest, was simpler, and [cut 54 kW for 30](bugs/C2-two-baselines-share-a-floor.md).

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
@@ -75,5 +74,5 @@ func TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart(t *testing.T) {
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Blocks: w.blocks})
 	require.NoError(t, err)
 	assert.True(t, report.Passed && report.Commands[0].Firm, report.Summary())
-	knownbug.Expect(t, "X1004", func(t knownbug.T) { assert.False(t, report.Commands[0].TooDeep, report.Summary()) })
+	assert.False(t, report.Commands[0].TooDeep, report.Summary())
 }

@@ -8,14 +8,14 @@
 
 **Fix.** What the last reading shows over the estimate comes off every claim at once. Steering still waits, since one spike would move flexible work for a minute.
 A first version used half the meter's band as the threshold, and fired on ordinary falls. It now also allows 0.4 s of the slope.
+A rise of 2% of the site stayed under that threshold, and status was 3 kW high (1040370). So a smaller excess counts too, once it has lasted about 2 s.
 
-**Tests.** `TestARiseCountsAgainstACutFromItsFirstReading`, `TestOneSpikeIsNotSteeredBy` and `TestLoadThatComesOnAsPowerFallsIsNotClaimed`.
+**Tests.** `TestARiseCountsAgainstACutFromItsFirstReading`, `TestOneSpikeIsNotSteeredBy`, `TestASmallRiseJustBeforeACutIsNotClaimed` and `TestLoadThatComesOnAsPowerFallsIsNotClaimed`.
 
 **Cost.** A spike lowers status for one reading. A meter that is later than `meter_delay_s` makes status low while power falls.
 
-**Still open.** Load that comes on in the 2 to 3 s before `holding` is announced has reached no sensor (fault schedules 300375 and 820190).
-Waiting longer only moves that window. `TestHoldingIsNotAnnouncedBeforeTheMeterShowsARise` is expected to fail.
-A rise of 2% of the site just before a cut stays under the threshold while power falls, and status is 3 kW high (1040370). `TestASmallRiseJustBeforeACutIsNotClaimed` is expected to fail.
+**Still open, and no fix is possible.** Load that comes on in the 2 to 3 s before `holding` is announced has reached no sensor (fault schedules 300375 and 820190).
+Until the meter shows it, the run with that load and the run without give Ebbgate the same inputs, so it must say the same in both. Waiting longer only moves that window. `TestHoldingIsNotAnnouncedBeforeTheMeterShowsARise` is expected to fail.
 
 **All the changes to status together,** on 800 schedules from seed 1040001, which were not used in tuning: 54 were dishonest before and 48 after.
 Those that claim too much went from 20 to 9, and those that claim too little from 34 to 39.

@@ -1,22 +1,23 @@
-# X1004: under clumped traffic a small cut is too deep (open)
+# X1004: under clumped traffic a small cut was too deep
 
-**Found by** `TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart`, in CI. C6's fix caused it. All figures are from simulated accelerators.
+**Found by** `TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart`, in CI. C6's first fix caused it. All figures are from simulated accelerators.
 
-**How it shows.** A minute after 100 agents start on a tenth of Larkspur, a cut of 18 kW is held at 47. It is firm, and status is honest.
+**How it showed.** A minute after 100 agents started on a tenth of Larkspur, a cut of 18 kW was held at 47. It was firm, and status was honest.
 
-**Cause.** To stop false offers under bursts from new keys, the forecast's noise is scaled up when prompts come in clumps. Agents' long prompts look as clumped, but wake far fewer instances.
+**Cause.** The forecast's noise was scaled up when prefill came in clumps. Agents' long prompts look as clumped as bursts from new keys, but wake far fewer instances.
+Scaling only some terms of the noise traded one fault for the other: from 1 too deep of 8 with 2 false offers of 30, to 5 with none.
 
-**Tried.** Scaling only some terms of the noise, judged on seeds 1 to 8 of this case and seeds 101 to 130 of `bursty-keys` at a tenth:
+**Fix.** Clumps count only where both the count of requests and their prefill are uneven. Each figure is a second's standard deviation over that of independent arrivals:
 
-| Scaled | Too deep, of 8 | Mean cut on seed 1, kW | False offers, of 30 |
-|---|---|---|---|
-| Nothing, in 0.4.0 | 0 | 38.5 | 6 |
-| Nothing, just before C6's fix | 0 | 39.9 | 3, with only its change to admission |
-| Only instances that empty and fill | 1 | 41.2 | 2 |
-| Only prefill power | 3 | 44.3 | 1 |
-| Both of those | 3 | 45.3 | 1 |
-| **All of it, as shipped** | 5 | 47.4 | 0 |
+| Traffic | Prefill | Requests |
+|---|---|---|
+| Larkspur's peak | 1.0 to 1.3 | 0.9 to 1.3 |
+| Agents that have just started | 1.8 to 3.5 | 1.2 to 1.3 |
+| The production mix | 1.0 to 1.6 | 1.7 to 3.2 |
+| `bursty-keys` | 3.8 to 5.4 | 5.2 to 7.8 |
 
-Each trades one fault for the other. A false offer breaks a promise, and a deep cut only misses a target, so C6's fix stays. The next thing to try is a measure of clumping that counts requests, and not tokens.
+Counts alone would have deepened the production mix's cuts. What is then allowed for is in [C6's file](C6-burst-wakes-an-instance-a-request.md).
 
-**Test.** The same test still requires a firm cut and every promise. Its check of depth is expected to fail.
+**Tests.** The same test, and `TestOnlyClumpsOfBothRequestsAndPrefillLowerTheOffer`.
+
+**Cost.** One more count for each class in the planner's memory.

@@ -28,7 +28,7 @@ var qualityOf = map[metering.State]Quality{
 
 // judge goes by the leader's verdicts, which had the accelerators to compare with.
 // A sample that no leader saw has only siteKW, which may be 0, and its neighbours.
-func (s *series) judge(raw []command.Sample, siteKW float64) {
+func (s *series) judge(raw []command.Sample, commandID string, siteKW float64) {
 	const around, spikeShare = 7, 0.1
 	for i, sample := range raw {
 		quality, judged := qualityOf[sample.State]
@@ -46,7 +46,7 @@ func (s *series) judge(raw []command.Sample, siteKW float64) {
 				quality = Good
 			}
 		}
-		s.samples[i].Quality, s.samples[i].UnconfirmedKW = quality, sample.UnconfirmedKW
+		s.samples[i].Quality, s.samples[i].UnconfirmedKW = quality, sample.UnconfirmedFor(commandID)
 	}
 	s.carryVerdicts(slices.All(raw))
 	s.carryVerdicts(slices.Backward(raw))

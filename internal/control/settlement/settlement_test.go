@@ -322,3 +322,11 @@ func TestIntervalsAlignedToTheClock(t *testing.T) {
 	assert.Equal(t, []time.Time{at(0), at(2400)}, []time.Time{r.Intervals[0].From, r.Intervals[1].From})
 	assert.InDelta(t, *settle(t, hour(nil)).DeliveredKWh, *r.DeliveredKWh, 1e-9)
 }
+
+func TestAFallBeforeACommandsOwnBaselineIsNotTakenOffIt(t *testing.T) {
+	in := hour(nil)
+	for i := range in.Record.Samples[40:] {
+		in.Record.Samples[40+i].Verdict = metering.Verdict{State: metering.OK, UnconfirmedKW: 600, ByCommand: map[string]float64{in.Command.ID: 0}}
+	}
+	assert.InDelta(t, 1000, *settle(t, in).Intervals[1].CutKW, 1)
+}

@@ -15,7 +15,7 @@ import (
 
 func (s *site) foresee(nowS float64) ([]plan.Aim, []plan.Start) {
 	agenda := s.Agenda()
-	return agenda.Foresee(at(nowS), nowS, 0, func(float64) float64 { return s.meterKW })
+	return agenda.Foresee(at(nowS), nowS, Baseline{}, func(float64) float64 { return s.meterKW })
 }
 
 func randomCommands(t *testing.T, seed uint64) *site {
@@ -144,5 +144,19 @@ func TestAClockStepIsFollowedOnlyIfItLastsAndSkipsNoCommand(t *testing.T) {
 		assert.Equal(t, c.followed, now.Equal(origin.Add(c.lasts+c.step)), name)
 		assert.Equal(t, !c.followed, now.Equal(origin.Add(c.lasts)), name)
 		assert.NotEqual(t, Missed, s.outcome("a"), name)
+	}
+}
+
+func TestNodesAloneKeepTheRampUpOfACeilingFromAQuietHour(t *testing.T) {
+	for name, c := range map[string]struct{ limitKW, recentKW float64 }{
+		"over its baseline": {6000, 6000}, "over it, and only just reached": {6000, 7000}, "under it": {4900, 5000},
+	} {
+		s := newSite(t)
+		s.meterKW = 5000
+		s.submit(0, cut("c", c.limitKW, 3600, ceiling, func(r *Request) { r.RampUpKWPerS = 1 }))
+		agenda := s.Agenda()
+		aims, _ := agenda.Foresee(at(3000), 3000, Baseline{HeldBackS: new(600.0), UncutKW: 7000}, func(float64) float64 { return c.recentKW })
+		require.NotEmpty(t, aims, name)
+		assert.GreaterOrEqual(t, aims[len(aims)-1].AtS, 3600+7000-c.limitKW, name)
 	}
 }

@@ -12,9 +12,10 @@ import (
 const MaxAhead = 16
 
 // Foresee plays the commands out, were nobody to change them and the site to draw normalKW without them.
-// nowS is the planner's reading of now, and heldBackS is Baseline's. It returns nothing if no command will limit power.
+// nowS is the planner's reading of now, and present has the site's HeldBackS and UncutKW.
+// It returns nothing if no command will limit power.
 func (a *Agenda) Foresee(
-	now time.Time, nowS, heldBackS float64, normalKW func(windowS float64) float64,
+	now time.Time, nowS float64, present Baseline, normalKW func(windowS float64) float64,
 ) (aims []plan.Aim, starts []plan.Start) {
 	future := a.ahead()
 	if len(future.Commands) == 0 {
@@ -26,7 +27,10 @@ func (a *Agenda) Foresee(
 		future.Advance(at, nil, func(windowS float64) Baseline {
 			site := Baseline{KW: normalKW(windowS), HeldBackS: new(0.0)}
 			if before := future.aim(at, planS(at), nowS); before.CommandID != "" && before.KW < site.KW {
-				site.KW, site.HeldBackS = before.KW, new(heldBackS+planS(at)-nowS)
+				site.KW, site.HeldBackS = before.KW, new(valueOr(present.HeldBackS, 0)+planS(at)-nowS)
+			}
+			if present.UncutKW > site.KW { // a limited rise needs the time to climb that far
+				site.PowerKW, site.UncutKW = site.KW, present.UncutKW
 			}
 			return site
 		})

@@ -21,13 +21,3 @@ func TestACorrectedBaselineReachesTheCommandThatKeptIt(t *testing.T) {
 	require.Equal(t, 7000.0, s.find("evening").Baseline.KW)
 	knownbug.Expect(t, "C3", func(t knownbug.T) { assert.Equal(t, 7000.0, s.find("deeper").Baseline.KW) })
 }
-
-func TestNodesAloneKeepTheRampUpOfACeilingFromAQuietHour(t *testing.T) {
-	s := newSite(t)
-	s.meterKW = 5000
-	s.submit(0, cut("c", 6000, 3600, ceiling, func(r *Request) { r.RampUpKWPerS = 1 }))
-	agenda := s.Agenda()
-	aims, _ := agenda.Foresee(at(3000), 3000, 600, func(float64) float64 { return 7000 })
-	require.NotEmpty(t, aims)
-	knownbug.Expect(t, "X511", func(t knownbug.T) { assert.GreaterOrEqual(t, aims[len(aims)-1].AtS, 3600+1000.0) })
-}

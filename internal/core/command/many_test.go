@@ -29,7 +29,7 @@ func TestHundredsOfCommandsMakeAShortScheduleThatKeepsThemAll(t *testing.T) {
 	for _, nested := range []bool{false, true} {
 		s := crowd(t, nested)
 		agenda := s.Agenda()
-		aims, _ := agenda.Foresee(at(20), 20, 20, func(float64) float64 { return 7000 })
+		aims, _ := agenda.Foresee(at(20), 20, Baseline{HeldBackS: new(20.0)}, func(float64) float64 { return 7000 })
 		require.Less(t, len(aims), 250)
 		assert.InDelta(t, 7000-549, aims[0].KW, 1e-6)
 		assert.Empty(t, aims[len(aims)-1].CommandID)
@@ -46,6 +46,6 @@ func TestHundredsOfRampsMakeAShortSchedule(t *testing.T) {
 		s.submit(float64(n)/30, cut(fmt.Sprint("share-", n), 100+float64(n), 3600, alongside, func(r *Request) { r.RampDownKWPerS = 50 }))
 	}
 	agenda := s.Agenda()
-	aims, _ := agenda.Foresee(at(20), 20, 20, func(float64) float64 { return 7000 })
+	aims, _ := agenda.Foresee(at(20), 20, Baseline{HeldBackS: new(20.0)}, func(float64) float64 { return 7000 })
 	assert.Less(t, len(aims), 250)
 }

@@ -23,7 +23,7 @@ func TestAContinuedCommandKeepsItsBaselineAcrossAGap(t *testing.T) {
 	require.NoError(t, err)
 	lower := Baseline{KW: 80, Measured: true}
 	agenda := s.Agenda()
-	aims, starts := agenda.Foresee(resumes, 0, 0, func(float64) float64 { return lower.KW })
+	aims, starts := agenda.Foresee(resumes, 0, Baseline{}, func(float64) float64 { return lower.KW })
 	assert.Equal(t, 90.0, aims[0].KW, "for nodes with no controller")
 	assert.Len(t, starts, 1)
 	agenda.Advance(resumes, nil, func(float64) Baseline { return lower })

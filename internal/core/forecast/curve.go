@@ -26,6 +26,8 @@ type Curve struct {
 	Noise [Settled]float64
 	// RackLossKW is what losing a rack would add for a few seconds.
 	RackLossKW float64
+	// clumpKW is what the largest clump of requests would wake.
+	clumpKW float64
 	// These two are the Site's.
 	credit, unconfirmedKW float64
 }
@@ -43,7 +45,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 			noiseKW = f.unsteeredNoiseKW(fewest)
 		}
 		if h == HorizonAt(HeldFromS) {
-			c.RackLossKW = f.RackLossKW(fewest)
+			c.RackLossKW, c.clumpKW = f.RackLossKW(fewest), f.clumpKW(fewest)
 		}
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
@@ -82,7 +84,8 @@ func (c *Curve) meanHeld() (meanHeld Normal) {
 // FirmKW is the largest cut from a baseline that would surely be at its share by a deadline, stay there, and be held whole.
 // surgeKW may be added for a few seconds at any time.
 func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
-	highestKW := c.At(deadlineS).Above(MomentDeviations)
+	// A clump at any time in the drain still shows at the deadline.
+	highestKW := max(c.At(deadlineS).Above(MomentDeviations), c.At(deadlineS).Mean+c.clumpKW)
 	for h := HorizonAt(DeadlineS) + 1; h <= HorizonAt(HeldForS); h++ {
 		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), HoldDeviations*math.Sqrt(c.Noise[h]))
 		highestKW = max(highestKW, c.Power[h].Mean+marginKW)

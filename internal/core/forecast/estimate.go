@@ -119,8 +119,8 @@ type Flow struct {
 	// PromptTokens counts whole prompts each second. HomeTokens of them are cached only because conversations
 	// return to their instances, and MissedTokens are prefilled only because some do not.
 	PromptTokens, HomeTokens, MissedTokens float64
-	// PrefillVariance is its share of the variance of one second's prefill tokens.
-	PrefillVariance float64
+	// PrefillVariance is its share of the variance of one second's prefill tokens, and RequestsVariance of one second's requests.
+	PrefillVariance, RequestsVariance float64
 	// Running is the distribution of the answers that it has, and Coming of those to come. They differ once a kind has changed its tier.
 	Running, Coming *lengths.Survival
 	// LengthenedShare of its running answers are of a kind that has just turned longer, and are taken to outlast the deadline.

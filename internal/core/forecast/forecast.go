@@ -27,6 +27,8 @@ const (
 	leastSoonS, soonShare = 2 * actS, 0.17
 	// burstDeviations is how many standard deviations of a second's prompts the fewest instances have room for.
 	burstDeviations = 2
+	// A pool is taken for the same while it keeps sameFleetShare of its instances.
+	sameFleetShare = 0.8
 )
 
 // Horizon is one of the times ahead for which the drain is worked out.
@@ -68,6 +70,10 @@ func (f *Forecaster) Update(e *Estimate, anew, hurried bool) {
 	f.Errors.check(e)
 	if f.drains == nil {
 		f.drains, anew = make([][Soon + 1]drain, len(e.Pools)), true
+	}
+	for id, p := range e.Pools { // drains of another fleet would mislead until the next renewal
+		was, is := f.drains[id][0].count, len(p.Instances)
+		anew = anew || float64(min(was, is)) < sameFleetShare*float64(max(was, is))
 	}
 	from := Soon
 	f.Fresh = anew
@@ -142,7 +148,8 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 		return watts
 	}
 	watts.Mean += p.arrivalsW(&awake, float64(min(busy, dr.count)), a, max(dr.horizonS, 0))
-	watts.Variance += past.factor() * p.rareBursts() * p.noiseVariance(busy, a.Moves)
+	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
+	watts.Variance += math.Pow(p.clumpW(busy, a.Moves)/HoldDeviations, 2)
 	return watts
 }
 
@@ -183,14 +190,6 @@ func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act
 	return burstW*burstW + (p.stalled(load)+turning)*p.WakeW()*p.WakeW()
-}
-
-// rareBursts scales that variance where requests come in clumps. A hold then meets a burst that overflows onto idle instances,
-// which is too rare for past errors to show.
-func (p *Pool) rareBursts() float64 {
-	const clumped, mostTimes = 2, 2
-	times := numeric.Clamp(p.Burstiness()/clumped, 1, mostTimes)
-	return times * times
 }
 
 // NoiseKW is the standard deviation of the facility's power while an allocation is steered to.

@@ -96,3 +96,14 @@ func TestSteeringMakesUpForASlowWanderAndTheDeepestCutCannot(t *testing.T) {
 	assert.Less(t, forecaster(e).NoiseKW(closed), 0.7*quickKW)
 	assert.InDelta(t, firmKW, forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.2)
 }
+
+func TestOnlyClumpsOfBothRequestsAndPrefillLowerTheOffer(t *testing.T) {
+	firmKW := func(requestsTimes, prefillTimes float64) float64 {
+		e := draining(200)
+		flow := forecasttest.AddFlow(e, forecasttest.Fixed, 0, 20, 1000, 100)
+		flow.RequestsVariance, flow.PrefillVariance = requestsTimes*flow.Arriving.Requests, prefillTimes*2*flow.Arriving.Positions
+		return forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
+	}
+	assert.Equal(t, firmKW(1, 1), firmKW(30, 1))
+	assert.Less(t, firmKW(30, 30), firmKW(1, 30)-10)
+}

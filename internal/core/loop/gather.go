@@ -131,6 +131,8 @@ type Handover struct {
 	Routers map[string]float64
 	// ReportAgeS is the time since any gate reported.
 	ReportAgeS float64
+	// Digest is that of its maker's last plan.
+	Digest uint64
 }
 
 // Prepare gives the next spell's planner its roster. That takes longer than a plan, and the fleet would wait for it at a change of leader.
@@ -188,4 +190,5 @@ func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 		}
 		s.router(heardAtS, report.Router{Name: name})
 	}
+	s.heard, s.foundDigest = false, left.Digest
 }

@@ -34,8 +34,11 @@ type spell struct {
 	nextS, sentAtS float64
 	// withheldUntilS is how long its plans wait for gates that have yet to report.
 	withheldUntilS float64
-	ahead          ahead
-	roster         *plan.Roster
+	// heard is set once any node has reported. foundDigest is that of the plan which nodes had before, if it is known.
+	heard       bool
+	foundDigest uint64
+	ahead       ahead
+	roster      *plan.Roster
 	// routers has when each was last heard.
 	routers map[string]float64
 	// queuesS has the routers whose networks are congested.
@@ -103,7 +106,7 @@ type Account struct {
 
 func (s *spell) gate(atS float64, gate report.Gate) {
 	s.planner.Gate(atS, gate)
-	s.gateAtS = max(s.gateAtS, atS)
+	s.gateAtS, s.heard = max(s.gateAtS, atS), true
 	s.hearOfStarts(gate.Unled)
 	s.compare(gate.Name, gate.PlanVersion, gate.Unled)
 	s.unfit = s.unfit || s.standsIn && gate.PlanVersion.Compare(s.version) > 0
@@ -111,7 +114,7 @@ func (s *spell) gate(atS float64, gate report.Gate) {
 
 func (s *spell) router(atS float64, router report.Router) {
 	s.planner.Router(atS, router)
-	s.routers[router.Name] = atS
+	s.routers[router.Name], s.heard = atS, true
 	s.hearOfStarts(&report.Unled{Starts: router.Starts})
 	s.compare(router.Name, router.PlanVersion, router.Unled)
 	delete(s.queuesS, router.Name)
@@ -147,6 +150,9 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
 	decision.Account.Week = l.week
+	if !s.heard && order != nil && agenda.Digest == s.foundDigest {
+		s.withheldUntilS = nowS + gatherAllS // Nodes hold the cut by their schedule, and a plan with every instance out would undo it.
+	}
 	decision.Withheld = nowS < s.withheldUntilS && len(decision.Account.DeadGates) > 0
 	if node := s.restored(&agenda); node != "" {
 		decision.Account.Restored, decision.Withheld = node, true
@@ -169,6 +175,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 		s.refreshedFor, s.refreshedAtS = current, nowS
 		s.refreshSchedule(nowS, now, &agenda, order)
 		decision.Handover = s.handover(nowS)
+		decision.Handover.Digest = agenda.Digest
 	}
 	if s.schedule != nil {
 		made.Plan.Schedule = new(*s.schedule)
@@ -202,7 +209,8 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 	if !cutting {
 		s.normalKW, _ = s.planner.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
-	aims, starts := agenda.Foresee(now, nowS, s.status.HeldBackS, func(windowS float64) float64 {
+	present := command.Baseline{HeldBackS: new(s.status.HeldBackS), UncutKW: s.status.UncutKW}
+	aims, starts := agenda.Foresee(now, nowS, present, func(windowS float64) float64 {
 		if cutting {
 			return cmp.Or(s.normalKW, order.BaselineKW)
 		}

@@ -1,7 +1,9 @@
 package metering
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -12,14 +14,29 @@ type commandRecord struct {
 	// Idle is set by a tick with no command. Watched is false if the command was found in force.
 	Idle, InForce, Watched bool
 	Work                   work
-	// FloorKW is the floor that the cut is counted from: at first, the baseline's.
+	// FloorKW is the floor that the cut is counted from: at first, the baseline's. With several commands it is the highest of Floors.
 	FloorKW float64
+	Floors  []ownFloor
 	// CooledKW is the work that cooling had followed at the last tick.
 	CooledKW float64
-	// UnconfirmedKW is the fall that only the meter shows. BlindKW is one standard deviation of the fall that only the model does.
+	// UnconfirmedKW is the fall that only the meter shows. BlindKW is one standard deviation of what only the model does.
 	UnconfirmedKW, BlindKW float64
 	// RiseKW is a rise that the meter shows, and that may yet prove real.
 	RiseKW float64
+}
+
+// ownFloor is the floor that one command is counted from.
+type ownFloor struct {
+	CommandID      string
+	BaselineKW, KW float64
+}
+
+// moveFloors changes every floor that a cut is counted from. A Memory may share the old list.
+func (c *commandRecord) moveFloors(move func(kw float64) float64) {
+	c.FloorKW, c.Floors = move(c.FloorKW), slices.Clone(c.Floors)
+	for at := range c.Floors {
+		c.Floors[at].KW = move(c.Floors[at].KW)
+	}
 }
 
 func (c *commandRecord) unprovenKW() float64 { return c.UnconfirmedKW + c.BlindKW + c.RiseKW }
@@ -38,7 +55,7 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 		e.Confirmed, e.GuessingForS = e.Work, 0
 	}
 	e.creditFall(elapsedS)
-	c.UnconfirmedKW = e.unconfirmedKW()
+	c.UnconfirmedKW = e.unconfirmedKW(c.FloorKW)
 	c.BlindKW = 0
 	c.RiseKW = 0
 	if e.Meter.State == Suspect { // as far as it undoes an unconfirmed fall, it is allowed for already
@@ -47,6 +64,15 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	if change := e.Work.minus(e.Confirmed); e.blind() && e.workKW(change) < 0 {
 		c.BlindKW = e.distrust() * e.errorKW(change)
 	}
+	if e.blind() {
+		c.BlindKW = math.Hypot(c.BlindKW, e.draw.wanderKW())
+	}
+}
+
+// ErrorKW is one standard deviation of the error in a claim: the meter's usual miss, and what silent machines do between readings.
+func (e *Estimator) ErrorKW() float64 {
+	const deviationPerMiss = 1.25
+	return math.Hypot(deviationPerMiss*e.Meter.Scatter*e.PowerKW(), e.draw.wanderKW())
 }
 
 // ReachedKW is facility power to claim a cut by: NowKW, but for what has yet to come or is in doubt.
@@ -68,16 +94,44 @@ func (e *Estimator) baselineFloorKW() float64 {
 	return window.mean(e.nowS-plan.DefaultBaselineS, func(s *second) float64 { return s.FloorKW })
 }
 
-// NewBaseline says that a command has taken a baseline of its own while another was in force. Other load is then counted
-// from that one. If an older cut stays, the higher of the two floors is used, so that neither claims a fall in other load.
-func (e *Estimator) NewBaseline(olderCutStays bool) {
-	switch c := &e.Command; {
-	case !c.InForce:
-	case olderCutStays:
-		c.FloorKW = max(c.FloorKW, e.baselineFloorKW())
-	default:
-		*c = commandRecord{Idle: true}
+// FollowBaselines takes the commands in force, before Advance, so that each counts other load from its own baseline.
+func (e *Estimator) FollowBaselines(order *plan.Order) {
+	c := &e.Command
+	if !c.InForce || order == nil {
+		return
 	}
+	var floors []ownFloor
+	fresh, olderCut := false, false
+	for _, each := range order.All() {
+		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW, KW: c.FloorKW}
+		if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.CommandID == each.CommandID }); at >= 0 {
+			own.KW, olderCut = c.Floors[at].KW, olderCut || !each.Ceiling
+		} else if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.BaselineKW == each.BaselineKW }); at >= 0 {
+			own.KW = c.Floors[at].KW // it has kept that one's baseline
+		} else if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
+			own.KW, fresh = e.baselineFloorKW(), true
+			if e.nowS-each.StartS > plan.DefaultBaselineS { // its window has passed unseen
+				own.KW = max(own.KW, c.FloorKW)
+			}
+		}
+		floors = append(floors, own)
+	}
+	if fresh && !olderCut {
+		*c = commandRecord{Idle: true}
+		return
+	}
+	c.Floors = floors
+	c.FloorKW = slices.MaxFunc(floors, func(a, b ownFloor) int { return cmp.Compare(a.KW, b.KW) }).KW
+}
+
+// EarlierFallKW is the unconfirmed fall in NowKW that came before a command's baseline, and so does not count against it.
+func (e *Estimator) EarlierFallKW(commandID string) float64 {
+	for _, own := range e.Command.Floors {
+		if own.CommandID == commandID {
+			return max(e.Command.UnconfirmedKW-e.unconfirmedKW(own.KW), 0)
+		}
+	}
+	return 0
 }
 
 // creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a
@@ -90,15 +144,18 @@ func (e *Estimator) creditFall(elapsedS float64) {
 	if e.Incidents.StepForS > 0 {
 		return
 	}
-	if fallKW := c.FloorKW - e.FloorKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
-		c.FloorKW -= min(fallKW, mostCoolingTimes*cooledKW)
-	}
-	numeric.Approach(&c.FloorKW, e.FloorKW, elapsedS, driftS)
+	c.moveFloors(func(kw float64) float64 {
+		if fallKW := kw - e.FloorKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
+			kw -= min(fallKW, mostCoolingTimes*cooledKW)
+		}
+		numeric.Approach(&kw, e.FloorKW, elapsedS, driftS)
+		return kw
+	})
 }
 
-// unconfirmedKW is how much further the meter has fallen since the command began than the accelerators explain,
+// unconfirmedKW is how much further the meter has fallen since a baseline with that floor than the accelerators explain,
 // beyond its noise. Whether other load went off or the meter went wrong, Ebbgate did not cut it.
-func (e *Estimator) unconfirmedKW() float64 {
+func (e *Estimator) unconfirmedKW(floorKW float64) float64 {
 	if !e.Command.InForce {
 		return 0
 	}
@@ -106,7 +163,7 @@ func (e *Estimator) unconfirmedKW() float64 {
 	if e.Incidents.StepForS > 0 {
 		noiseKW = 0 // the step may have been one of scale, which shows only as power falls
 	}
-	return max(e.Command.FloorKW-e.FloorKW-noiseKW, 0)
+	return max(floorKW-e.FloorKW-noiseKW, 0)
 }
 
 // distrust scales the doubt in the model. It is less if a meter has shown the config to be right about the site as a whole.

@@ -56,7 +56,9 @@ func (e *Estimator) correct(c *check) {
 	noiseKW := noiseShare * c.KW
 	then, now := c.then.Leeway, e.draw.silent()
 	silentKW := then.clamp(c.missKW)
-	e.SilentKW = now.clamp(e.SilentKW + then.shareOf(now)*weight(c.spanS, promptS)*(now.shareOf(then)*silentKW-e.SilentKW))
+	shownKW := then.shareOf(now) * (now.shareOf(then)*silentKW - e.SilentKW)
+	followedKW := weight(c.spanS, promptS) * shownKW
+	e.SilentKW = now.clamp(e.SilentKW + followedKW)
 
 	// While work moves fast, a small miss says more of the meter's delay than of the floor.
 	steadiness := 1 / (1 + c.driftKW*c.driftKW/(noiseKW*noiseKW))
@@ -64,10 +66,8 @@ func (e *Estimator) correct(c *check) {
 	smallKW := c.missKW - silentKW - largeKW
 	correctionKW := weight(c.spanS, promptS)*largeKW + steadiness*weight(c.spanS, calmS)*smallKW
 	e.FloorKW += correctionKW
-	// A rise in other load hides in the meter's timing while power falls.
-	usualKW := e.Meter.bandKW(c.KW)/2 + math.Abs(c.driftKW)*2*pollS/timingS
-	if leftKW := c.missKW - silentKW - correctionKW; leftKW > usualKW && e.Meter.periodS() == 0 {
-		e.Meter.ExcessKW = leftKW
+	if e.Meter.periodS() == 0 {
+		e.Meter.noteExcess(c, c.missKW-silentKW-correctionKW, shownKW-followedKW)
 	}
 	e.history.backdate(e.nowS, c.spanS, func(s *second, share float64) { s.FloorKW += share * correctionKW })
 	if then.MoreKW < noiseKW {
@@ -75,6 +75,20 @@ func (e *Estimator) correct(c *check) {
 	}
 	c.KW -= (1 - steadiness) * smallKW // a baseline must not keep that part of the miss either
 	e.believe(c, min(c.spanS, slowS))
+}
+
+// noteExcess takes what a believed reading still shows over the estimate, and over what silent machines are taken to draw.
+// A rise in other load hides in the meter's timing while power falls. A large one shows in one reading, and a small one by lasting.
+func (m *meterRecord) noteExcess(c *check, leftKW, silentKW float64) {
+	const lastingS = 2
+	lateKW := math.Abs(c.driftKW) * pollS / timingS
+	m.LastingKW += weight(c.spanS, lastingS) * (leftKW - lateKW - m.LastingKW)
+	if leftKW > m.bandKW(c.KW)/2+2*lateKW {
+		m.ExcessKW = leftKW
+	} else if m.LastingKW > m.Scatter*c.KW {
+		m.ExcessKW = min(m.LastingKW, max(leftKW, 0))
+	}
+	m.ExcessKW += max(silentKW, 0)
 }
 
 // believe writes a reading into the seconds that it stands for.

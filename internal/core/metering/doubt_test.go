@@ -68,3 +68,35 @@ func TestAMeterThatShowsDeadMachinesBeforeTheyAreMissedIsBelieved(t *testing.T) 
 		assert.InDelta(t, s.trueKW()-deadKW, s.PowerKW(), 40, ticks)
 	}
 }
+
+func TestARiseAmongSilentMachinesCountsInFullFromItsFirstReading(t *testing.T) {
+	const riseKW = 400
+	s := newSite(func(s *site) { s.silentMoreW = 2000e3 })
+	s.command()
+	s.run(40)
+	s.otherKW = riseKW
+	s.run(3.1)
+	assert.InDelta(t, s.trueCutKW(), s.baselineKW-s.ReachedKW(), 0.15*riseKW)
+}
+
+func TestANewLeaderDoubtsACutThatItsFirstReadingDenies(t *testing.T) {
+	const riseKW = 400
+	s := newSite(nil)
+	s.command()
+	s.run(40)
+	next := New(s.site)
+	next.Restore(0, s.Memory())
+	next.Read(s.nowS+10, s.trueKW()+riseKW)
+	next.Advance(s.nowS+10, tickS, s.draw, nil, true)
+	assert.InDelta(t, riseKW, next.DoubtKW(), 0.15*riseKW)
+}
+
+func TestWithNoMeterWhatSilentMachinesMayDoIsNotClaimed(t *testing.T) {
+	const wanderKW = 50
+	s := newSite(nil)
+	s.meter = missing
+	s.run(10)
+	s.command()
+	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 3400e3, RecentW: 3400e3, SilentVariance: 1e6 * wanderKW * wanderKW}, nil, true)
+	assert.InDelta(t, s.PowerKW()+wanderKW, s.ReachedKW(), 1)
+}

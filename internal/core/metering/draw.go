@@ -1,5 +1,7 @@
 package metering
 
+import "math"
+
 // Draw is the accelerators' power by the model, as the gates' reports give it.
 type Draw struct {
 	Accelerators int
@@ -11,6 +13,8 @@ type Draw struct {
 	IdleW float64
 	// SilentLessW and SilentMoreW are how much less or more silent instances could draw than is assumed for them.
 	SilentLessW, SilentMoreW float64
+	// SilentVariance is that of their draw, in watts, as they empty and fill unseen.
+	SilentVariance float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.
@@ -25,6 +29,7 @@ func (d *Draw) Add(other Draw) {
 	d.IdleW += other.IdleW
 	d.SilentLessW += other.SilentLessW
 	d.SilentMoreW += other.SilentMoreW
+	d.SilentVariance += other.SilentVariance
 	d.StrandedW += other.StrandedW
 	d.ReturnedW += other.ReturnedW
 	d.ReturnedAfterS = max(d.ReturnedAfterS, other.ReturnedAfterS)
@@ -33,6 +38,8 @@ func (d *Draw) Add(other Draw) {
 func (d *Draw) workKW() float64 { return (d.AcceleratorW - d.IdleW) / 1000 }
 
 func (d *Draw) recentKW() float64 { return (d.RecentW - d.IdleW) / 1000 }
+
+func (d *Draw) wanderKW() float64 { return math.Sqrt(d.SilentVariance) / 1000 }
 
 func (d *Draw) silent() leeway {
 	return leeway{LessKW: d.SilentLessW / 1000, MoreKW: d.SilentMoreW / 1000}

@@ -155,7 +155,7 @@ func (e *Estimator) setFloor(kw float64) {
 		e.history[i].FloorKW = kw
 	}
 	if !e.Command.Watched {
-		e.Command.FloorKW = kw
+		e.Command.moveFloors(func(float64) float64 { return kw })
 	}
 }
 

@@ -62,8 +62,9 @@ func (e *Estimator) judgeJump(c *check) State {
 	j.MissKW = (j.MissKW + missKW) / 2
 
 	lasted := j.ForS >= stepS-pollS
+	distinct := e.steady(c) || math.Abs(c.driftKW) < math.Abs(j.MissKW)/3
 	switch {
-	case likely && lasted && e.steady(c), possible && j.ForS >= strangeStepS && !e.Command.InForce:
+	case likely && lasted && distinct, possible && j.ForS >= strangeStepS && !e.Command.InForce:
 		e.followStep(c)
 		return OK
 	case !possible || !likely && lasted:

@@ -29,7 +29,8 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 	e.last.AtS, e.changed.AtS = e.last.AtS+shiftS, e.changed.AtS+shiftS
 	// An edit of the config does not change what the site draws, only how much of it is put down to cooling.
 	editKW := (memory.CoolingShare - e.site.CoolingShare) * e.Work.CooledKW
-	e.FloorKW, e.Command.FloorKW = e.FloorKW+editKW, e.Command.FloorKW+editKW
+	e.FloorKW += editKW
+	e.Command.moveFloors(func(kw float64) float64 { return kw + editKW })
 	for i := range e.history {
 		s := &e.history[i]
 		s.AtS, s.FloorKW = s.AtS+shiftS, s.FloorKW+editKW

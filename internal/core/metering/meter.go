@@ -32,6 +32,16 @@ type Verdict struct {
 	State State `json:"state,omitempty"`
 	// UnconfirmedKW is the part of the meter's fall since the command began that the accelerators do not bear out.
 	UnconfirmedKW float64 `json:"unconfirmed_kw,omitempty"`
+	// ByCommand has that figure for each command whose own baseline makes it less.
+	ByCommand map[string]float64 `json:"by_command,omitempty"`
+}
+
+// UnconfirmedFor is the unconfirmed fall since one command's baseline.
+func (v Verdict) UnconfirmedFor(commandID string) float64 {
+	if kw, own := v.ByCommand[commandID]; own {
+		return kw
+	}
+	return v.UnconfirmedKW
 }
 
 const (
@@ -59,6 +69,8 @@ type meterRecord struct {
 	Jump    jump
 	// ExcessKW is what the last reading showed over the estimate, if other load could explain it.
 	ExcessKW float64
+	// LastingKW is the mean by which the last few were over it, beyond what timing explains.
+	LastingKW float64
 }
 
 // periodS is how often a slow meter refreshes, or 0. One long interval among short ones is a freeze.
@@ -131,7 +143,21 @@ func (e *Estimator) Read(nowS, kw float64) {
 		e.Incidents.SetAside, e.Incidents.SetAsideForS = state, incidentS
 		e.Meter.AsideKW = kw
 	}
-	e.Meter.State, e.verdict = state, Verdict{state, math.Round(e.unconfirmedKW()*1000) / 1000}
+	e.Meter.State, e.verdict = state, e.verdictOf(state)
+}
+
+func (e *Estimator) verdictOf(state State) Verdict {
+	since := func(floorKW float64) float64 { return math.Round(e.unconfirmedKW(floorKW)*1000) / 1000 }
+	verdict := Verdict{State: state, UnconfirmedKW: since(e.Command.FloorKW)}
+	for _, own := range e.Command.Floors {
+		if kw := since(own.KW); kw < verdict.UnconfirmedKW {
+			if verdict.ByCommand == nil {
+				verdict.ByCommand = map[string]float64{}
+			}
+			verdict.ByCommand[own.CommandID] = kw
+		}
+	}
+	return verdict
 }
 
 // judgeRepeat allows for a coarse meter on a quiet site, which repeats too, but seldom for much longer than it has before.
@@ -164,6 +190,9 @@ func (e *Estimator) judge(c *check, live bool) State {
 		e.Metered = live && c.watched && e.steady(c) && agrees            // one reading may be a spike
 		e.believe(c, 1)
 	case !c.watched && !agrees && !goesOn:
+		if e.possible(c) && e.likelyStep(c) {
+			e.Meter.ExcessKW = max(c.unexplainedKW(), 0)
+		}
 		return "" // the fleet may have moved while nobody led
 	case !agrees, goesOn:
 		return e.judgeJump(c)

@@ -28,6 +28,8 @@ type Order struct {
 	Ceiling bool
 	// MovedKW is how far BaselineKW and CutKW have followed the site from a ceiling's frozen ones. Status gives the frozen ones, as the report does.
 	MovedKW float64
+	// EarlierFallKW is what the planner has added to BaselineKW, for other load that went off between an older command's baseline and this.
+	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool
 	// NextBaselineKW is the baseline that a cut would get if it were called now. 0 is BaselineKW.

@@ -202,3 +202,40 @@ func TestPowerComesBackAtItsLimitThoughTrafficHasGrown(t *testing.T) {
 		assert.InDelta(t, busyKW, s.trueKW(), 5, name)
 	}
 }
+
+func TestOtherLoadCountsFromEachCutsOwnBaseline(t *testing.T) {
+	type story struct {
+		olderKW, betweenKW, afterKW, olderForS float64
+		newLeader                              bool
+	}
+	play := func(c story) (s *recorded, cutKW float64) {
+		s = newRecorded(t)
+		s.otherKW = c.olderKW
+		s.run(60)
+		s.submit(command.Request{ID: "older", CutKW: new(10.0), ForS: c.olderForS, Alongside: true})
+		s.run(2)
+		s.otherKW = c.betweenKW
+		s.run(60)
+		beforeKW := s.trueKW()
+		newer := s.submit(command.Request{ID: "newer", CutKW: new(30.0), ForS: 600, Alongside: true, FreshBaseline: true})
+		s.run(2)
+		if c.newLeader {
+			s.outage(func() { s.run(1) })
+		}
+		s.otherKW = c.afterKW
+		s.run(40)
+		assert.InDelta(t, newer.Baseline.KW, s.last.Status.BaselineKW, 1e-6, "%+v", c)
+		return s, beforeKW - s.trueKW()
+	}
+	for _, c := range []story{{20, 0, 0, 600, false}, {40, 20, 0, 600, false}, {0, 20, 0, 600, false}, {20, 0, 0, 80, false}, {20, 0, 0, 600, true}} {
+		s, cutKW := play(c)
+		_, withNoFallKW := play(story{min(c.olderKW, c.betweenKW), c.betweenKW, c.betweenKW, c.olderForS, c.newLeader})
+		assert.InDelta(t, withNoFallKW, cutKW, 2, "%+v", c)
+		assert.GreaterOrEqual(t, cutKW, 30.0, "%+v", c)
+		assert.InDelta(t, cutKW, s.last.Status.DeliveredKW, 4, "%+v", c)
+		assert.InDelta(t, c.betweenKW-c.afterKW, s.MeterVerdict().UnconfirmedFor("newer"), 3, "%+v", c)
+		if c.olderForS == 600 {
+			assert.InDelta(t, c.olderKW-c.afterKW, s.MeterVerdict().UnconfirmedFor("older"), 3, "%+v", c)
+		}
+	}
+}

@@ -15,8 +15,8 @@ const (
 	lastWordS = forecast.DeadlineS - 0.7
 	// wholeShare of a cut counts as holding it.
 	wholeShare = 0.97
-	// estimateError is how far the estimate must clear the promised share before it claims to have.
-	estimateError = 0.015
+	// The estimate must clear the promised share by estimateError of the cut, and, to announce a hold, by errorDeviations of its own error.
+	estimateError, errorDeviations = 0.015, 2.5
 	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
 	confirmS = 0.7
 	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
@@ -46,8 +46,12 @@ type delivery struct {
 // describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
 func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var told delivery
+	var holding []string
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order)
+		if d.state == Holding {
+			holding = append(holding, order.CommandID)
+		}
 		if d.state == Short {
 			d.reason += outOfHand(status.Pools)
 		}
@@ -58,9 +62,10 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 			told = d
 		}
 	}
+	p.holding = holding
 	order := told.order
 	status.CommandID, status.State, status.Reason, status.ShortfallKW = order.CommandID, told.state, told.reason, told.shortfallKW
-	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW, order.CutKW-order.MovedKW
+	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW-order.EarlierFallKW, order.CutKW-order.MovedKW
 	status.DeliveredKW, status.DeliverableKW = told.deliveredKW-order.MovedKW, told.deliverableKW-order.MovedKW
 }
 
@@ -92,16 +97,16 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	}
 	wholeKW := dueKW(toHoldS) - max((1-wholeShare)*math.Abs(dueKW(toHoldS)), noiseKW)
 
-	if order == p.order && d.deliveredKW < promisedKW(order.CutKW) {
+	if order == p.order && d.deliveredKW < p.promisedKW(order, order.CutKW) {
 		p.lackedAtS = nowS
 	}
 	reachedKW, exposedKW := p.reachedKW(order, nowS, d.deliveredKW)
 	switch {
 	case heldKW < wholeKW:
 		d.state, d.shortfallKW = Short, dueKW(toHoldS)-heldKW
-	case reachedKW-exposedKW < promisedKW(dueKW(0)):
+	case reachedKW-exposedKW < p.promisedKW(order, dueKW(0)):
 		d.state, d.shortfallKW = Short, dueKW(0)-reachedKW+exposedKW
-	case d.deliveredKW < promisedKW(order.CutKW) || sinceS < forecast.DeadlineS && nowS-max(p.lackedAtS, order.StartS) < confirmS:
+	case d.deliveredKW < p.promisedKW(order, order.CutKW) || sinceS < forecast.DeadlineS && nowS-max(p.lackedAtS, order.StartS) < confirmS:
 		d.state = Shedding
 	default:
 		d.state = Holding
@@ -113,8 +118,12 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 }
 
 // promisedKW is the least that counts as a cut's promised share. A ceiling above the baseline asks only to be kept.
-func promisedKW(cutKW float64) float64 {
-	return min((forecast.DeadlineShare+estimateError)*cutKW, cutKW)
+func (p *Planner) promisedKW(order *plan.Order, cutKW float64) float64 {
+	marginKW := estimateError * cutKW
+	if !slices.Contains(p.holding, order.CommandID) {
+		marginKW = max(marginKW, errorDeviations*p.power.ErrorKW())
+	}
+	return min(forecast.DeadlineShare*cutKW+marginKW, wholeShare*cutKW, cutKW)
 }
 
 // cutAhead is the deepest cut that there can be at a time ahead.
@@ -131,7 +140,10 @@ func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
 func (p *Planner) surelyHeldKW(order *plan.Order, sinceS, aheadS float64) float64 {
 	cut := p.cutAhead(order, aheadS)
 	keptKW := cut.Above(-cautionDeviations)
-	if sinceS >= forecast.HeldFromS {
+	switch {
+	case sinceS >= forecast.HeldFromS && p.contact.cutOff: // the meter is newer than the reports that a forecast starts from
+		return order.BaselineKW - p.power.ReachedKW()
+	case sinceS >= forecast.HeldFromS:
 		return keptKW
 	}
 	lateKW := cut.Mean - p.cutAhead(order, max(forecast.DeadlineS-sinceS, 0)).Mean

@@ -154,6 +154,8 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 	p.draw.RecentW += watts
 	p.draw.SilentLessW += watts - p.IdleGain*profile.IdleW
 	p.draw.SilentMoreW += max(p.BusyGain*profile.PrefillW-watts, 0)
+	wakeW := p.BusyGain*profile.DecodeW(1) - p.IdleGain*profile.IdleW
+	p.draw.SilentVariance += wakeW * wakeW / 4
 	if i.machine.stranding == newlyStranded {
 		p.draw.StrandedW += max(p.BusyGain*profile.DecodeW(1)-watts, 0)
 	}

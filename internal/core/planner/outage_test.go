@@ -203,3 +203,19 @@ func TestASuccessorOnAnotherMachineGetsTheWholeMemory(t *testing.T) {
 	require.NoError(t, cbor.Unmarshal(encoded, &received))
 	assert.Equal(t, sent, received)
 }
+
+func TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		s := newSite()
+		cutKW := s.command(40, 100)
+		s.run(12)
+		s.beforeStep = func() { s.order.CutKW = cutKW() / map[bool]float64{true: 1, false: 0.8}[held] }
+		for m := range 4 {
+			s.silent[m] = true
+		}
+		s.run(1.2)
+		s.beforeStep = func() { s.order.CutKW = s.last.Status.DeliveredKW / 0.94 }
+		s.run(plan.PeriodS)
+		assert.Equal(t, held, s.last.Status.State == planner.Holding)
+	}
+}

@@ -46,6 +46,8 @@ type Planner struct {
 	offer offer
 	// lackedAtS is when a cut was last under its promised share.
 	lackedAtS float64
+	// holding names the commands that the last status found to be held.
+	holding []string
 }
 
 // New returns a planner that has learned nothing yet.
@@ -82,9 +84,10 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	if order != nil && nowS >= order.EndS+order.ReleaseS {
 		order = nil
 	}
-	p.followBaselines(order)
+	p.power.FollowBaselines(order)
 	cutting := p.allocator.Hold.Cutting(order)
 	e := p.estimate(nowS, cutting != nil)
+	order = p.withEarlierFalls(order)
 	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
 	p.order = order
 
@@ -108,23 +111,18 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	return Decision{Plan: next, Loads: loads, Status: p.status(nowS, &choice), Kinds: p.traffic.kinds}
 }
 
-// followBaselines tells metering of each baseline that is measured while the site is already held back.
-func (p *Planner) followBaselines(order *plan.Order) {
-	if p.order == nil {
-		return
+// withEarlierFalls copies an order into the terms of the estimate, which adds back other load that has gone off since the highest baseline.
+func (p *Planner) withEarlierFalls(order *plan.Order) *plan.Order {
+	if order == nil {
+		return nil
 	}
-	known := map[string]bool{}
-	for _, each := range p.order.All() {
-		known[each.CommandID] = true
+	raised := *order
+	raised.EarlierFallKW = p.power.EarlierFallKW(order.CommandID)
+	raised.BaselineKW, raised.Others = order.BaselineKW+raised.EarlierFallKW, nil
+	for _, other := range order.Others {
+		raised.Others = append(raised.Others, p.withEarlierFalls(other))
 	}
-	fresh, olderCut := false, false
-	for _, each := range order.All() {
-		fresh = fresh || !known[each.CommandID] && each.FreshBaseline && (!each.Ceiling || each == order)
-		olderCut = olderCut || known[each.CommandID] && !each.Ceiling
-	}
-	if fresh {
-		p.power.NewBaseline(olderCut)
-	}
+	return &raised
 }
 
 func commandID(order *plan.Order) string {

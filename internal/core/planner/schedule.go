@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -8,6 +10,10 @@ import (
 // Schedule lays out a stage for each aim, for nodes to follow with nobody steering. The first aim is now.
 // Call it after Step.
 func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
+	aims = slices.Clone(aims)
+	for at := range aims {
+		aims[at].KW += p.power.EarlierFallKW(aims[at].CommandID)
+	}
 	kept, allocations := p.allocator.Schedule(aims, p.allocator.Hold.Cutting(p.order))
 	schedule := plan.Schedule{Groups: make([]uint8, p.roster.SlotCount)}
 	places := p.wakeOrder(kept, schedule.Groups)

@@ -42,20 +42,23 @@ type traffic struct {
 	sinceS  float64
 }
 
-// bursts follows how unevenly a class's prompt tokens come, second by second.
-type bursts struct {
+// bursts follows how unevenly a class's requests come, and their prompt tokens.
+type bursts struct{ Requests, Prefill unevenness }
+
+// unevenness follows a count second by second.
+type unevenness struct {
 	Mean, Variance float64
-	// Tokens have come in the present second.
-	Tokens float64
+	// Count has come in the present second.
+	Count float64
 }
 
-func (b *bursts) follow(spanS, memoryS float64) {
+func (b *unevenness) follow(spanS, memoryS float64) {
 	if spanS < renewS/2 {
 		return
 	}
 	// The mean follows within seconds, so that a change of rate is not taken for a burst.
-	perS := b.Tokens / spanS
-	b.Mean, b.Tokens = cmp.Or(b.Mean, perS), 0
+	perS := b.Count / spanS
+	b.Mean, b.Count = cmp.Or(b.Mean, perS), 0
 	numeric.Approach(&b.Variance, (perS-b.Mean)*(perS-b.Mean)*spanS, spanS, memoryS)
 	numeric.Approach(&b.Mean, perS, spanS, leastRateS)
 }
@@ -160,7 +163,8 @@ func (t *traffic) learnStart(started *report.Started, sequences int, p *forecast
 	f.PromptTokens += float64(started.PromptTokens)
 	f.MissedTokens += min(float64(started.MissedTokens), load.PrefillTokens)
 	f.sample(job)
-	t.Bursts[started.Flow.Class()].Tokens += load.PrefillTokens
+	t.Bursts[started.Flow.Class()].Requests.Count++
+	t.Bursts[started.Flow.Class()].Prefill.Count += load.PrefillTokens
 }
 
 // advance fades the rates. Once a second it also renews the lengths and the kinds, and reports that it has.
@@ -189,7 +193,8 @@ func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renew
 	equalPerS := numeric.Ratio(all.PrefillTokens*all.PrefillTokens, 2*all.Positions*t.SpanS)
 	t.RateMemoryS = numeric.Clamp(rateSamples/equalPerS, leastRateS, mostRateS)
 	for class := range t.Bursts {
-		t.Bursts[class].follow(t.sinceS, min(t.AgeS, burstsS))
+		t.Bursts[class].Requests.follow(t.sinceS, min(t.AgeS, burstsS))
+		t.Bursts[class].Prefill.follow(t.sinceS, min(t.AgeS, burstsS))
 	}
 	t.sinceS = 0
 	return true
@@ -215,9 +220,9 @@ func (t *traffic) renewKinds(quickTokens []float32) {
 
 // describe gives every flow to an estimate, and to the pools that may serve it.
 func (t *traffic) describe(e *forecast.Estimate) {
-	positions := make([]float64, len(t.Bursts))
+	arrived := make([]forecast.Load, len(t.Bursts))
 	for _, f := range t.Flows {
-		positions[f.ID.Class()] += f.Arrived.Positions
+		arrived[f.ID.Class()].Add(&f.Arrived, 1)
 	}
 	for _, p := range e.Pools {
 		p.Flows = p.Flows[:0]
@@ -226,7 +231,8 @@ func (t *traffic) describe(e *forecast.Estimate) {
 		class := f.ID.Class()
 		described := f.describe(t.SpanS, t.MadeSpanS)
 		described.FirstPool = e.Classes[class][0]
-		described.PrefillVariance = t.Bursts[class].Variance * numeric.Ratio(f.Arrived.Positions, positions[class])
+		described.PrefillVariance = t.Bursts[class].Prefill.Variance * numeric.Ratio(f.Arrived.Positions, arrived[class].Positions)
+		described.RequestsVariance = t.Bursts[class].Requests.Variance * numeric.Ratio(f.Arrived.Requests, arrived[class].Requests)
 		e.Flows = append(e.Flows, make([]*forecast.Flow, max(int(f.ID)+1-len(e.Flows), 0))...)
 		e.Flows[f.ID] = described
 		for _, id := range e.Classes[class] {

@@ -281,12 +281,16 @@ func (w *world) replan(by *controller) {
 	agenda.Digest = by.agenda.Digest
 	decision := by.loop.Step(w.nowS, w.siteTime(), agenda)
 	by.loop.Sent(w.nowS)
-	by.account, by.held = &decision.Account, decision.Plan.Version
+	by.account = &decision.Account
 	for _, member := range w.control.members {
 		if decision.Handover != nil && w.carries(&by.node, &member.node) {
 			w.keep(member, &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates)})
 		}
 	}
+	if decision.Withheld {
+		return
+	}
+	by.held = decision.Plan.Version
 	held := plan.Held{Plan: decision.Plan, MadeAtS: w.nowS}
 	w.after(planningS, func() {
 		feed := func(to *node, deliver func()) {

@@ -84,12 +84,42 @@ func TestBurstsFromNewKeysLeaveACutFirm(t *testing.T) {
 	assert.True(t, report.Commands[0].Firm, report.Summary())
 }
 
+func TestTheOfferAllowsForTheLargestClumpOfAHold(t *testing.T) {
+	t.Parallel()
+	s := load(t, "workloads/bursty-keys", 0.1)
+	s.Seed, s.DurationS = 226, 135
+	*s.Events[0].Curtail = scenario.Command{OfferShare: 1, ForS: 45}
+	require.NoError(t, s.Complete())
+	report := play(t, s)
+	assert.True(t, report.Commands[0].Firm, report.Summary())
+	assert.Greater(t, report.Commands[0].CutKW, 90.0)
+}
+
 func TestASmallRiseJustBeforeACutIsNotClaimed(t *testing.T) {
 	t.Parallel()
 	s, err := load(t, "conditions/random-faults", 0.04).Schedule(1040370)
 	require.NoError(t, err)
-	found := dishonesty(play(t, s))
-	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, found) })
+	assert.Empty(t, dishonesty(play(t, s)))
+}
+
+func TestANewLeaderThatHearsNobodyLeavesACutAsItIs(t *testing.T) {
+	t.Parallel()
+	report := play(t, smallCut(t, 1,
+		scenario.Event{AtS: 66, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, OneWay: "out", BackAfterS: 12},
+		scenario.Event{AtS: 70, Kill: scenario.Targets{"controller/leader"}}))
+	assert.Empty(t, dishonesty(report))
+	assert.Greater(t, report.Commands[0].DipKW, 40.0)
+}
+
+func TestALargeFallInOtherLoadIsFollowedAsPowerFalls(t *testing.T) {
+	t.Parallel()
+	s, err := load(t, "conditions/random-faults", 0.04).Schedule(2000325)
+	require.NoError(t, err)
+	seen := &witness{}
+	_, err = virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	at := slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.AtS > 60 })
+	assert.InDelta(t, seen.meanKW(59.9, 60.2), seen.statuses[at].PowerKW, 5)
 }
 
 func TestASlowDisksDelayCountsTowardTheDeadline(t *testing.T) {

@@ -1,0 +1,16 @@
+# `holding` was announced within the estimate's error
+
+**Found by** a count of every `holding` under 90% in 1,000 random fault schedules, which is stricter than the scorer. All figures are from simulated accelerators.
+
+**How it showed.** Status said `holding` at a true 42.4 of 48 kW (2000509, 2000653). With no meter and no reports it gave 5.8 kW for 2.3 (1040461). A new leader ignored a first reading that was 24 kW high (2000085).
+
+**Cause.** The margin was 1.5% of the cut, whatever the meter's noise and however many machines were silent. Two kinds of doubt were not counted at all.
+
+**Fix.**
+- To announce a hold, the cut must clear 90% by 2.5 standard deviations of the meter's usual miss and of what silent machines may do, up to 97%. Staying in it takes the old margin. With the wide one for both, status flapped: 1,869 announcements for 1,393, and each is a chance for unseen load to make one false.
+- With no meter, one standard deviation of what silent machines may do comes off the claim.
+- A high reading that a new leader cannot check, or that is put down to silent machines, comes off at once.
+
+**Tests.** `TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError`, and three in `metering/doubt_test.go`.
+
+**Cost.** `holding` comes a little later. With neither meter nor reports, status may say `short` of a cut that is met.
