@@ -16,6 +16,27 @@ import (
 // OutOfMemory reports whether an error is llama.cpp's for a full KV memory. Where its slots share one, it ends all of their answers.
 func OutOfMemory(err *chat.Error) bool { return err.Message == "Context size has been exceeded." }
 
+// llamaCompletion has a completion's stop as a list, the only form that llama.cpp reads there. It rejects what that would ignore.
+func llamaCompletion(body []byte) ([]byte, error) {
+	request := gjson.ParseBytes(body)
+	var ignored string
+	switch {
+	case request.Get("echo").Bool():
+		ignored = "echo"
+	case request.Get("suffix").String() != "":
+		ignored = "suffix"
+	case request.Get("best_of").Num > max(request.Get("n").Num, 1):
+		ignored = "best_of"
+	}
+	if ignored != "" {
+		return nil, chat.Invalid(ignored, "%s is not supported by this model's engine", ignored)
+	}
+	if stop := request.Get("stop"); stop.Str != "" {
+		body, _ = sjson.SetRawBytes(body, "stop", []byte("["+stop.Raw+"]")) // the path is well formed
+	}
+	return body, nil
+}
+
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
 func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder) {
 	namesStop := bytes.Contains(body, []byte(chat.NameStopField)) && gjson.GetBytes(body, chat.NameStopField).Bool()

@@ -128,3 +128,29 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		assert.False(t, last.Get("choices.0.delta.tool_calls").Exists())
 	}
 }
+
+func TestLlamaCppIsSentNoCompletionThatItWouldMisread(t *testing.T) {
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if r.Method == http.MethodPost {
+			assert.JSONEq(t, `["klm"]`, gjson.GetBytes(body, "stop").Raw)
+		}
+		fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+	})
+	_, err := engine.Models(t.Context())
+	require.NoError(t, err)
+	for members, rejected := range map[string]string{
+		`"echo":false,"suffix":"","best_of":1`: "", `"n":2,"best_of":2`: "", `"echo":true`: "echo", `"suffix":"x"`: "suffix", `"best_of":2`: "best_of",
+	} {
+		stream, err := engine.Start(t.Context(), upstream.Call{Endpoint: chat.Completions, Body: []byte(`{"stop":"klm",` + members + "}")})
+		if rejected == "" {
+			require.NoError(t, err)
+			stream.Close()
+			continue
+		}
+		var told *chat.Error
+		require.ErrorAs(t, err, &told)
+		assert.True(t, told.ClientFault())
+		assert.Equal(t, rejected, told.Param)
+	}
+}

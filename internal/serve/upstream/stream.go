@@ -43,6 +43,12 @@ type Call struct {
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
 func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
+	if call.Endpoint == chat.Completions && e.madeBy(llamaCpp) {
+		var err error
+		if call.Body, err = llamaCompletion(call.Body); err != nil {
+			return nil, err
+		}
+	}
 	text, stops := e.inEnginesTerms(ctx, call.Body)
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {
