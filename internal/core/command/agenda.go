@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 	"time"
@@ -64,7 +65,7 @@ const SkewS = 2
 // Takes reports whether a Start would change the command. One that came clearly before the start in force outranks that:
 // a leader that had not heard of it measured a site that was already cut.
 func (c Command) Takes(start Start) bool {
-	earlier := c.Outcome == Active && start.Baseline.HeldBackS != nil && start.At.Before(c.StartedAt.Add(-c.Real(SkewS)))
+	earlier := (c.Outcome == Active || c.Outcome == Replaced && c.Started()) && start.Baseline.HeldBackS != nil && start.At.Before(c.StartedAt.Add(-c.Real(SkewS)))
 	return (c.Waiting() || earlier) && start.At.Before(c.End)
 }
 
@@ -102,6 +103,11 @@ func (s *State) begin(start Start) {
 		return
 	}
 	if c.Started() {
+		defer s.correctHeirs(c, c.Baseline)
+		if !c.Open() {
+			s.refreeze(c, start)
+			return
+		}
 		c.StartedAt, c.FromKW, c.Ahead = time.Time{}, 0, false
 		s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return id == c.ID })
 	}
@@ -115,6 +121,32 @@ func (s *State) begin(start Start) {
 	}
 	s.start(c, Entry{At: start.At, Baseline: start.Baseline})
 	s.Running = append(s.Running, later...)
+}
+
+// refreeze gives a command that has been replaced its true start and baseline, for its settlement and its successor.
+func (s *State) refreeze(c *Command, start Start) {
+	running := s.Running
+	s.Running = slices.DeleteFunc(slices.Clone(running), func(id string) bool { return !s.find(id).StartedAt.Before(start.At) })
+	if frozen := s.freeze(c, Entry{At: start.At, Baseline: start.Baseline}); frozen.KW > 0 {
+		c.Baseline = frozen
+	}
+	c.StartedAt, s.Running = start.At, running
+}
+
+// correctHeirs passes a command's new baseline on to those that kept its old one, or only the site's own part of that.
+func (s *State) correctHeirs(c *Command, old Frozen) {
+	for i := range s.Commands {
+		heir := &s.Commands[i]
+		if heir.Baseline.InheritedFrom != c.ID || c.Baseline.KW <= 0 {
+			continue
+		}
+		whole := heir.Baseline.Source == old.Source && heir.Baseline.SiteKW == old.SiteKW
+		heir.Baseline = c.Baseline
+		if !whole {
+			heir.Baseline = c.Baseline.own()
+		}
+		heir.Baseline.InheritedFrom = cmp.Or(c.Baseline.InheritedFrom, c.ID)
+	}
 }
 
 // Next returns the first command that is scheduled.

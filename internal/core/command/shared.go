@@ -19,10 +19,13 @@ func (s *State) lender(c *Command) *Command {
 	return nil
 }
 
-// lenders names the commands whose baselines those that wait will take.
+// lenders names the commands whose baselines those that wait will take, or those in force have kept.
 func (s *State) lenders() map[string]bool {
 	ids := map[string]bool{}
 	for i := range s.Commands {
+		if c := &s.Commands[i]; c.Outcome == Active && c.Baseline.InheritedFrom != "" {
+			ids[c.Baseline.InheritedFrom] = true // News of its start may yet correct it.
+		}
 		if !s.Commands[i].Waiting() {
 			continue
 		}
