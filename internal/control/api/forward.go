@@ -102,6 +102,7 @@ func (s *Server) ask(ctx context.Context, name string, r *http.Request, body []b
 		request.Header.Set(byHeader, key.Name)
 	}
 	request.Header.Set(TicketHeader, r.Header.Get(TicketHeader))
+	tellWait(request)
 	got := &reply{header: http.Header{}, status: http.StatusOK}
 	if name == s.cfg.Ledger.Name() {
 		s.onLeader.ServeHTTP(got, request)

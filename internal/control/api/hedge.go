@@ -99,6 +99,7 @@ func (c *Client) try(ctx context.Context, controller int, m message, body []byte
 	request.Header.Set("Content-Type", "application/json")
 	if m.ticket != "" {
 		request.Header.Set(TicketHeader, m.ticket)
+		tellWait(request)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

@@ -21,8 +21,8 @@ import (
 
 // Site is what the API needs from the planning loop. A new leader's answers wait for its first plan.
 type Site interface {
-	// Baseline is the mean power over the last windowS.
-	Baseline(windowS float64) command.Baseline
+	// Baseline is the mean power over the windowS that ended agoS ago.
+	Baseline(agoS, windowS float64) command.Baseline
 	// Replan plans from the ledger's present state, and reports whether the plan has been sent.
 	Replan() bool
 	// Account has no State unless this controller leads or stands in.

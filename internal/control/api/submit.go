@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -11,7 +12,7 @@ import (
 
 // Submit records a command on this controller, if it leads.
 func (s *Server) Submit(ctx context.Context, by string, request command.Request) (command.Result, error) {
-	return s.submit(ctx, command.Entry{By: by}, request)
+	return s.submit(ctx, command.Entry{By: by, TriedAt: s.now()}, request)
 }
 
 func (s *Server) submit(ctx context.Context, entry command.Entry, request command.Request) (command.Result, error) {
@@ -22,7 +23,7 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 		return command.Result{}, ledger.ErrNotLeader
 	}
 	entry.Submit, entry.Vetted = &request, true
-	entry.Baseline = s.baseline(ctx, request.WindowS())
+	entry.Baseline = s.baseline(ctx, request.AskedAt(entry.TriedAt, s.now()), request.WindowS())
 	entry.Warning = s.OutOfReach(request)
 	result, err := s.change(ctx, entry)
 	c := result.Command
@@ -111,10 +112,10 @@ func (s *Server) advance(ctx context.Context) {
 
 // baseline gives a site that has only just started a moment to report. If it
 // does not, a command is still recorded, and starts once there is a baseline.
-func (s *Server) baseline(ctx context.Context, windowS float64) command.Baseline {
+func (s *Server) baseline(ctx context.Context, to time.Time, windowS float64) command.Baseline {
 	const patienceS = 1.5
 	for giveUpS := s.cfg.Clock.NowS() + patienceS; ; {
-		baseline := s.cfg.Site.Baseline(windowS)
+		baseline := s.cfg.Site.Baseline(max(s.cfg.Clock.Seconds(s.now().Sub(to)), 0), windowS)
 		_, leading := s.cfg.Ledger.Leading()
 		if baseline.KW > 0 || !leading || s.cfg.Clock.NowS() >= giveUpS || !s.cfg.Clock.Sleep(ctx, plan.PeriodS/4) {
 			return baseline

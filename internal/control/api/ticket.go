@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -39,7 +40,7 @@ func (s *Server) routeChange(pattern string, change changeEndpoint) {
 		ticket := r.Header.Get(TicketHeader)
 		w.Header().Set(TicketHeader, ticket)
 		Endpoint(func(r *http.Request) (int, any, error) {
-			entry := command.Entry{By: r.Header.Get(byHeader)}
+			entry := command.Entry{By: r.Header.Get(byHeader), TriedAt: s.now().Add(-waited(r))}
 			if err := entry.Ticket.UnmarshalText([]byte(ticket)); err != nil && ticket != "" {
 				return 0, nil, err
 			}
@@ -50,6 +51,7 @@ func (s *Server) routeChange(pattern string, change changeEndpoint) {
 
 // forwardChange takes a ticket for a caller that has none, since the copies that forwarding makes can come late too.
 func (s *Server) forwardChange(w http.ResponseWriter, r *http.Request) {
+	r = r.WithContext(withFirstTry(r.Context(), time.Now().Add(-waited(r))))
 	if r.Header.Get(TicketHeader) != "" {
 		s.forward(w, r)
 		return
@@ -73,6 +75,7 @@ func (s *Server) forwardChange(w http.ResponseWriter, r *http.Request) {
 
 // change sends a change with a ticket, so that the copies which it leaves behind do nothing.
 func (c *Client) change(ctx context.Context, method, path string, request, reply any) (int, error) {
+	ctx = withFirstTry(ctx, time.Now())
 	asking, cancel := context.WithTimeout(ctx, c.Patience)
 	defer cancel()
 	for {

@@ -170,8 +170,8 @@ func (s *site) twins() error {
 }
 
 // Baseline implements api.Site.
-func (s *site) Baseline(windowS float64) (baseline command.Baseline) {
-	s.whilePlanning(func() { baseline = s.loop.Baseline(s.clock.NowS(), windowS) })
+func (s *site) Baseline(agoS, windowS float64) (baseline command.Baseline) {
+	s.whilePlanning(func() { baseline = s.loop.Baseline(s.clock.NowS()-agoS, windowS) })
 	return baseline
 }
 

@@ -177,7 +177,7 @@ func TestSuccessorStartsWarmAndTheDeposedFallsSilent(t *testing.T) {
 	r.elected.Store(&election{"b", 2})
 	assert.Empty(t, a.Account().State)
 	assert.Equal(t, planner.Normal, b.Account().State, "callers wait for the first plan")
-	baseline := b.Baseline(4) // as long as the history
+	baseline := b.Baseline(0, 4) // as long as the history
 	assert.True(t, baseline.Measured, "only its predecessor read the meter")
 	assert.InDelta(t, 2.5, baseline.KW, 0.05)
 	picture, _ := b.Picture()

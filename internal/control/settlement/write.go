@@ -81,7 +81,10 @@ func (r *Report) Summary() []Fact {
 		{"Delivered", fmt.Sprintf("%s of %.2f kWh asked", figure(r.DeliveredKWh, 1, 2, " kWh"), r.AskedKWh)},
 		{"Intervals met", fmt.Sprintf("%d of %d", r.MetIntervals(), len(r.Intervals))},
 	}
-	if aheadS := -c.SinceStartS(c.BaselineTo()); aheadS > 0 {
+	if c.WaitedS >= 1 {
+		facts = append(facts, Fact{"Wait", fmt.Sprintf("it was first tried %.0f s before its start, and its baseline ends then", c.WaitedS)})
+	}
+	if aheadS := -c.SinceStartS(c.BaselineTo()); aheadS > 0 && c.WaitedS == 0 {
 		facts = append(facts, Fact{"Notice", fmt.Sprintf("shedding began %.0f s before the start, once the baseline was frozen", aheadS)})
 	}
 	if own := r.Own; own != nil {

@@ -35,6 +35,8 @@ type Command struct {
 	// Start is when it was due; StartedAt is when it took effect, which is earlier if it had notice.
 	Start     time.Time `json:"start"`
 	StartedAt time.Time `json:"started_at,omitzero"`
+	// WaitedS is how long before Start it was asked for, if it was slow to be recorded. Its baseline and its deadline count from then.
+	WaitedS float64 `json:"waited_s,omitempty"`
 	// Ahead is set while it sheds before its start, so as to be in place by then. Until then it replaces nothing.
 	Ahead bool `json:"ahead,omitempty"`
 	// End is when its release starts or started, or when it was replaced.
@@ -82,6 +84,9 @@ func (r Request) CutFromKW(baselineKW float64) float64 {
 func (c Command) BaselineTo() time.Time {
 	if c.Started() && c.StartedAt.Before(c.Start) {
 		return c.StartedAt
+	}
+	if c.WaitedS > 0 {
+		return c.Start.Add(-c.Real(c.WaitedS))
 	}
 	return c.Start
 }

@@ -80,6 +80,7 @@ func (c *Command) order(now time.Time, nowS float64) *plan.Order {
 	order := &plan.Order{
 		CommandID:      c.ID,
 		StartS:         min(atS(c.StartedAt), nowS),
+		WaitedS:        c.WaitedS,
 		EndS:           atS(c.End),
 		BaselineKW:     c.Baseline.KW,
 		CutKW:          c.TargetKW(),

@@ -102,6 +102,19 @@ func (r Request) Validate() error {
 	return nil
 }
 
+// AskedAt is the time from which the baseline and the deadline of a request count, if it is recorded now and starts at once.
+// That is its first try or its own start, whichever is later. The usual trip to the leader is not counted.
+func (r Request) AskedAt(triedAt, now time.Time) time.Time {
+	const usualTrip = 100 * time.Millisecond
+	if triedAt.IsZero() || now.Sub(triedAt) < usualTrip || r.StartAt.After(now) {
+		return now
+	}
+	if r.StartAt.After(triedAt) {
+		return r.StartAt
+	}
+	return triedAt
+}
+
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
 }

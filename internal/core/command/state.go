@@ -59,6 +59,8 @@ type Entry struct {
 	Assumed Assumed `json:"assumed,omitzero"`
 	// Refusal is set if the leader has found against the change, from what only it knows.
 	Refusal *RefusalError `json:"refusal,omitempty"`
+	// TriedAt is when its caller first tried to make the change, if that is known.
+	TriedAt time.Time `json:"tried_at,omitzero"`
 	// ClockScale, Vetted and Warning go with Submit.
 	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`
@@ -184,6 +186,9 @@ func (s *State) submit(e Entry) (Result, error) {
 	c.End = c.Start.Add(c.Real(c.ForS))
 	if c.Start.Before(e.At) {
 		c.Start = e.At
+	}
+	if askedAt := request.AskedAt(e.TriedAt, e.At); askedAt.Before(e.At) {
+		c.WaitedS = e.At.Sub(askedAt).Seconds() * c.ClockScale
 	}
 	if err := cmp.Or(s.checkAssumed(e), s.checkBaseline(c, e), s.check(c, e)); err != nil {
 		return Result{}, err

@@ -190,9 +190,9 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	return decision
 }
 
-// Baseline is a planning loop's for a command that starts now.
-func (l *Loop) Baseline(nowS, windowS float64) command.Baseline {
-	return l.spell.baseline(nowS, windowS)
+// Baseline is a planning loop's for a command that starts now, and was asked for at askedS.
+func (l *Loop) Baseline(askedS, windowS float64) command.Baseline {
+	return l.spell.baseline(askedS, windowS)
 }
 
 func (s *spell) baseline(nowS, windowS float64) command.Baseline {

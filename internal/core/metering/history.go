@@ -131,20 +131,29 @@ func (e *Estimator) record(past []Sample) {
 	e.history = h
 }
 
-// BaselineKW is mean facility power over the last windowS: by the meter, and by the estimate where
+// BaselineKW is mean facility power over the windowS up to toS: by the meter, and by the estimate where
 // the meter gave no believed readings. It is measured if the meter covered half of that time, or is slow but working.
 // It is 0 until the fleet has been heard.
-func (e *Estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
-	window := e.history.known().window(nowS, windowS)
+func (e *Estimator) BaselineKW(toS, windowS float64) (kw float64, measured bool) {
+	window := e.history.known()
+	// A window that ended a while ago is moved up to now if hardly any of it was watched.
+	if then := window.before(toS).since(toS - windowS); toS < e.nowS && float64(len(then)) >= windowS/4 {
+		last, _ := window.at(toS)
+		last.AtS = toS
+		window = append(slices.Clip(then), last)
+	} else {
+		toS = max(toS, e.nowS)
+		window = window.window(toS, windowS)
+	}
 	if len(window) == 0 {
 		return 0, false
 	}
 	meteredS := 0.0
-	for _, s := range window.since(nowS - windowS) {
+	for _, s := range window.since(toS - windowS) {
 		if s.Metered {
 			meteredS++
 		}
 	}
-	kw = window.mean(nowS-windowS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW })
+	kw = window.mean(toS-windowS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW })
 	return kw, meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
 }

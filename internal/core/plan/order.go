@@ -8,6 +8,8 @@ type Order struct {
 	CommandID string
 	// StartS is when shedding began, and DueS the command's own start, from which its deadline counts. That is later if it had notice.
 	StartS, DueS float64
+	// WaitedS is how long its sender is known to have waited before that, which counts toward the deadline too.
+	WaitedS float64
 	// EndS is when the release starts, whether by schedule or by the operator.
 	EndS       float64
 	BaselineKW float64

@@ -35,9 +35,9 @@ type contact struct {
 func (c *contact) waitedS(order *plan.Order) float64 {
 	const retryS = 1.5
 	if math.Abs(order.StartS-c.beganS) > retryS {
-		return 0
+		return order.WaitedS
 	}
-	return min(c.leaderlessS, forecast.DeadlineS/2)
+	return max(order.WaitedS, min(c.leaderlessS, forecast.DeadlineS/2)) // not every sender tells of its earlier tries
 }
 
 // unsettledS is how long the site may have had no leader, if this planner hands over now. One that has only just begun may be a stand-in.

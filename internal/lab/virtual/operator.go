@@ -25,6 +25,8 @@ type operator struct {
 	commands int
 	last     record.Call
 	offerKW  float64
+	// triedAtS is when the first call in the queue was first tried.
+	triedAtS float64
 }
 
 func (w *world) startOperator() { w.every(0.04, record.StatusPeriodS, w.readStatus) }
@@ -95,8 +97,13 @@ func (w *world) release() {
 func (w *world) enqueue(call record.Call) {
 	w.operator.queue = append(w.operator.queue, call)
 	if len(w.operator.queue) == 1 {
-		w.call()
+		w.callNext()
 	}
+}
+
+func (w *world) callNext() {
+	w.operator.triedAtS = w.nowS
+	w.call()
 }
 
 // call tries the first call in the queue until it is acknowledged, and then the next.
@@ -112,7 +119,7 @@ func (w *world) call() {
 		waitS += slowWriteS + tickS
 	case w.diskWaitS(leader) > 0: // it fixes the baseline before it writes
 		waitS += w.diskWaitS(leader)
-		early = new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS))
+		early = new(w.baseline(leader, requestOf(call)))
 	}
 	w.after(waitS, func() {
 		if call.Replaces != "" && !w.control.log.Replaceable(call.Replaces, w.siteTime()) {
@@ -126,9 +133,27 @@ func (w *world) call() {
 		}
 		w.operator.queue = w.operator.queue[1:]
 		if len(w.operator.queue) > 0 {
-			w.call()
+			w.callNext()
 		}
 	})
+}
+
+func requestOf(call record.Call) *command.Request {
+	request := &command.Request{ID: call.CommandID, Replaces: call.Replaces, ForS: call.ForS, CutKW: &call.CutKW}
+	if call.LimitKW > 0 {
+		request.CutKW, request.LimitKW = nil, &call.LimitKW
+	}
+	if call.StartS > 0 {
+		request.StartAt = origin.Add(seconds(call.StartS))
+	}
+	return request
+}
+
+func (w *world) triedAt() time.Time { return w.siteTime().Add(-seconds(w.nowS - w.operator.triedAtS)) }
+
+func (w *world) baseline(leader *controller, request *command.Request) command.Baseline {
+	now := w.siteTime()
+	return leader.loop.Baseline(w.nowS-now.Sub(request.AskedAt(w.triedAt(), now)).Seconds(), plan.DefaultBaselineS)
 }
 
 func (w *world) serve(call record.Call, early *command.Baseline) int {
@@ -138,15 +163,9 @@ func (w *world) serve(call record.Call, early *command.Baseline) int {
 	}
 	entry, code := command.Entry{Release: &call.CommandID}, http.StatusOK
 	if call.Op == record.Curtail {
-		request := &command.Request{ID: call.CommandID, Replaces: call.Replaces, ForS: call.ForS, CutKW: &call.CutKW}
-		if call.LimitKW > 0 {
-			request.CutKW, request.LimitKW = nil, &call.LimitKW
-		}
-		if call.StartS > 0 {
-			request.StartAt = origin.Add(seconds(call.StartS))
-		}
-		entry, code = command.Entry{Submit: request, ClockScale: 1, Vetted: true}, http.StatusCreated
-		entry.Baseline = *cmp.Or(early, new(leader.loop.Baseline(w.nowS, plan.DefaultBaselineS)))
+		request := requestOf(call)
+		entry, code = command.Entry{Submit: request, ClockScale: 1, Vetted: true, TriedAt: w.triedAt()}, http.StatusCreated
+		entry.Baseline = *cmp.Or(early, new(w.baseline(leader, request)))
 	}
 	if err := w.commit(entry); err != nil {
 		w.err = fmt.Errorf("%s %s at %.1f s: %w", call.Op, call.CommandID, w.nowS, err)

@@ -43,6 +43,17 @@ func expectDishonest(t *testing.T, events ...scenario.Event) {
 	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.Empty(t, found) })
 }
 
+func TestAWaitForALeaderDoesNotRaiseABaseline(t *testing.T) {
+	t.Parallel()
+	baselineKW := func(events ...scenario.Event) float64 {
+		seen := &witness{}
+		_, err := virtual.Run(t.Context(), smallCut(t, 1, append(idleUntil(27), events...)...), virtual.Options{Sink: seen})
+		require.NoError(t, err)
+		return seen.statuses[slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.CommandID != "" })].BaselineKW
+	}
+	assert.InDelta(t, baselineKW(), baselineKW(scenario.Event{AtS: 40, Pause: scenario.Targets{"controllers"}, BackAfterS: 12}), 1)
+}
+
 func TestLoadThatComesOnAsPowerFallsIsNotClaimed(t *testing.T) {
 	t.Parallel()
 	assert.Empty(t, dishonesty(play(t, smallCut(t, 1, scenario.Event{AtS: 51, OtherLoadKW: 13}))))
@@ -125,6 +136,8 @@ func TestALargeFallInOtherLoadIsFollowedAsPowerFalls(t *testing.T) {
 func TestASlowDisksDelayCountsTowardTheDeadline(t *testing.T) {
 	t.Parallel()
 	leader := scenario.Targets{"controller/leader"}
-	expectDishonest(t, scenario.Event{AtS: 48.9, SlowDisk: leader, DelayMs: 1900, BackAfterS: 33},
-		scenario.Event{AtS: 50, Pause: leader, BackAfterS: 7.3})
+	for seed := uint64(1); seed <= 8; seed++ {
+		assert.Empty(t, dishonesty(play(t, smallCut(t, seed, scenario.Event{AtS: 48.9, SlowDisk: leader, DelayMs: 1900, BackAfterS: 33},
+			scenario.Event{AtS: 50, Pause: leader, BackAfterS: 7.3}))), "seed %d", seed)
+	}
 }

@@ -228,7 +228,7 @@ func (n *Node) Planned() *plan.Order {
 
 type site struct{ *Node }
 
-func (s site) Baseline(float64) command.Baseline {
+func (s site) Baseline(_, _ float64) command.Baseline {
 	return command.Baseline{KW: statusUnder(s.Ledger.Order(), s.Clock.NowS()).PowerKW, Measured: true}
 }
 
@@ -259,7 +259,7 @@ func (s site) Account() loop.Account {
 			return !c.Waiting()
 		})
 	}
-	started := slices.Concat(told, agenda.Advance(now, told, s.Baseline))
+	started := slices.Concat(told, agenda.Advance(now, told, func(windowS float64) command.Baseline { return s.Baseline(0, windowS) }))
 	status := statusUnder(agenda.Order(now, nowS), nowS)
 	roster := s.Roster()
 	status.Activity = slices.Repeat([]planner.Activity{planner.Open}, roster.SlotCount)
