@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-// Every controller reads the meter, so what the leader missed another may have. The leader also
+// Every controller reads the meter, and one that leads or stands in counts requests, so what the leader missed another may have. The leader also
 // has rows that are older than the newest in the ledger, once a baseline window reaches back to them.
 
 // samplesPath is served only to other controllers.
@@ -32,6 +33,8 @@ type borrower struct {
 	turn  chan struct{}
 	lead  ledger.Lead
 	given map[string]command.Spans
+	// since is when the spell began. Others can have counted requests only before that.
+	since time.Time
 }
 
 func (s *Server) getSamples(r *http.Request) (int, any, error) {
@@ -40,11 +43,17 @@ func (s *Server) getSamples(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	toMS, err := strconv.ParseInt(r.URL.Query().Get("to"), 10, 64)
-	return http.StatusOK, command.Record{Samples: s.ownSamples(time.UnixMilli(fromMS), time.UnixMilli(toMS))}, err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := s.recent.Between(time.UnixMilli(fromMS), time.UnixMilli(toMS))
+	if r.URL.Query().Has("periods_only") {
+		own.Samples = nil
+	}
+	return http.StatusOK, own, err
 }
 
 // askSamples reports whether the other controller answered.
-func (s *Server) askSamples(ctx context.Context, name, path string) ([]command.Sample, bool) {
+func (s *Server) askSamples(ctx context.Context, name, path string) (command.Record, bool) {
 	const patience = 2 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -52,7 +61,7 @@ func (s *Server) askSamples(ctx context.Context, name, path string) ([]command.S
 	got, _ := s.ask(ctx, name, request, nil)
 	var theirs command.Record
 	answered := got != nil && json.Unmarshal(got.body.Bytes(), &theirs) == nil
-	return theirs.Samples, answered
+	return theirs, answered
 }
 
 // fillGaps stores what commands' records lack: from this controller first, and then from each other, as soon as it answers.
@@ -68,10 +77,10 @@ func (s *Server) fillGaps(ctx context.Context) {
 	if !leading {
 		return
 	}
-	if lead != b.lead {
-		b.lead, b.given = lead, map[string]command.Spans{}
-	}
 	now := s.now()
+	if lead != b.lead {
+		b.lead, b.given, b.since = lead, map[string]command.Spans{}, now
+	}
 	var wanted command.Spans
 	s.cfg.Ledger.View(func(state *command.State) {
 		wanted = state.ObservedWithin(now.Add(-s.cfg.Clock.Real(samplesKeptS)), now.Add(-s.cfg.Clock.Real(settleS)))
@@ -97,16 +106,30 @@ func (s *Server) fillFrom(ctx context.Context, name string, span command.Span) b
 		s.mu.Lock()
 		spare = s.recent.Between(from, to)
 		s.mu.Unlock()
-	} else if hasGap(stored.Samples, from.Add(-gap), to.Add(gap), gap) {
+	} else if gapped := hasGap(stored.Samples, from.Add(-gap), to.Add(gap), gap); gapped || from.Before(s.borrower.since) {
+		path := fmt.Sprintf("%s?from=%d&to=%d", samplesPath, span.FromMS, span.ToMS)
+		if !gapped {
+			path += "&periods_only"
+		}
 		var answered bool
-		spare.Samples, answered = s.askSamples(ctx, name, fmt.Sprintf("%s?from=%d&to=%d", samplesPath, span.FromMS, span.ToMS))
+		spare, answered = s.askSamples(ctx, name, path)
 		if !answered {
 			return false
 		}
 	}
 	lacking := spare.Without(stored)
 	lacking.Samples = inGaps(stored.Samples, spare.Samples)
+	lacking.Periods = uncovered(lacking.Periods, stored.Periods)
 	return s.store(ctx, lacking) == nil
+}
+
+// uncovered leaves out the periods whose middle is in a stored one, as when a stand-in planned beside a leader. No time counts twice.
+func uncovered(spare, stored []command.Period) []command.Period {
+	return slices.DeleteFunc(spare, func(p command.Period) bool {
+		middleMS := (p.FromMS + p.ToMS) / 2
+		next := sort.Search(len(stored), func(i int) bool { return stored[i].ToMS > middleMS })
+		return next < len(stored) && stored[next].FromMS < middleMS
+	})
 }
 
 func hasGap(samples []command.Sample, from, to time.Time, gap time.Duration) bool {

@@ -61,7 +61,7 @@ func (l *MeterLog) Run(ctx context.Context) {
 // hear reports whether the other controller answered.
 func (l *MeterLog) hear(ctx context.Context, name string, fromMS int64) bool {
 	theirs, answered := l.server.askSamples(ctx, name, fmt.Sprintf("%s?from=%d", judgedPath, fromMS))
-	l.add(theirs)
+	l.add(theirs.Samples)
 	return answered
 }
 

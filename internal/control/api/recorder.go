@@ -16,9 +16,8 @@ import (
 const (
 	// storePeriodS is how much of a record is at risk if only the leader saw it, and dies.
 	storePeriodS = 1.0
-	// samplesKeptS covers a day's report to the grid. Periods are needed only for a baseline window.
+	// samplesKeptS covers a day's report to the grid, and as long a wait for a leader.
 	samplesKeptS = 25 * 3600
-	periodsKeptS = 2 * command.MaxBaselineWindowS
 )
 
 // recorder keeps what this controller saw lately. Only the part that some
@@ -31,6 +30,8 @@ type recorder struct {
 	period command.Period
 	// phase changes when a command starts or ends, so that no period straddles that.
 	phase phase
+	// plannedAtMS is when this controller last looked, if it then planned and so was sent reports. Otherwise it is 0.
+	plannedAtMS int64
 
 	rosterVersion [2]uint64
 	instances     map[string][]plan.Instance
@@ -102,12 +103,10 @@ func (r *recorder) setRoster(roster plan.Roster) {
 // observe closes periods and forgets what is too old.
 func (s *Server) observe() {
 	now := s.now()
-	_, leading := s.cfg.Ledger.Leading()
-	var status Status
+	status := s.cfg.Site.Account().Status // A stand-in counts too, and the next leader borrows its periods.
 	var next phase
-	if leading {
+	if status.State != "" {
 		s.setRoster(s.cfg.Site.Roster())
-		status.Status = s.cfg.Site.Account().Status
 		s.cfg.Ledger.View(func(state *command.State) {
 			c, _ := state.Current(now)
 			next = phase{c.ID, now.Before(c.End)}
@@ -115,20 +114,20 @@ func (s *Server) observe() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent.Samples = s.recent.Since(now.Add(-s.cfg.Clock.Real(samplesKeptS))).Samples
-	s.recent.Periods = s.recent.Since(now.Add(-s.cfg.Clock.Real(periodsKeptS))).Periods
+	s.recent = s.recent.Since(now.Add(-s.cfg.Clock.Real(samplesKeptS)))
 	last := len(s.recent.Samples) - 1
 	if last >= 0 && s.recent.Samples[last].AtMS > now.Add(time.Minute).UnixMilli() {
 		s.recent = s.recent.Between(time.Time{}, now) // The time went back, and new rows would be taken for repeats.
 	}
-	age := now.Sub(time.UnixMilli(s.period.FromMS))
-	if status.State == "" || s.period.FromMS == 0 || age < 0 {
-		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
-		return
+	age, countedToMS := now.Sub(time.UnixMilli(s.period.FromMS)), s.plannedAtMS
+	counting := countedToMS != 0 && age >= 0
+	if s.plannedAtMS = 0; status.State != "" {
+		s.plannedAtMS, countedToMS = now.UnixMilli(), now.UnixMilli()
 	}
-	if next != s.phase || s.cfg.Clock.Seconds(age) >= command.PeriodS {
-		s.period.ToMS = now.UnixMilli()
-		s.recent.Add(command.Record{Periods: []command.Period{s.period}})
+	if !counting || status.State == "" || next != s.phase || s.cfg.Clock.Seconds(age) >= periodS(s.period.Users) {
+		if s.period.ToMS = countedToMS; counting && s.period.ToMS > s.period.FromMS {
+			s.recent.Add(command.Record{Periods: []command.Period{s.period}})
+		}
 		s.period, s.phase = command.Period{FromMS: now.UnixMilli()}, next
 	}
 	if status.State == planner.Short {
@@ -137,6 +136,14 @@ func (s *Server) observe() {
 	for _, short := range status.OthersShort {
 		s.period.Note(command.Shortfall(short))
 	}
+}
+
+// periodS is shorter once users have been harmed, so that little of that is lost if this controller dies.
+func periodS(users command.Users) float64 {
+	if users.Late+users.Refused > 0 {
+		return storePeriodS
+	}
+	return command.PeriodS
 }
 
 // keepRecord stores the record as it grows, until ctx ends. It leaves a slow disk mostly free for commands.

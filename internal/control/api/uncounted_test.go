@@ -9,11 +9,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-// expectUncounted has meanwhile report one late request in a cut, and expects the cut's evidence to lack it.
-func expectUncounted(t *testing.T, meanwhile func(s site, late report.Router)) {
+// expectCounted has meanwhile report one late request in a cut, and expects the cut's evidence to have it.
+func expectCounted(t *testing.T, meanwhile func(s site, late report.Router)) {
 	withSite(t, func(t *testing.T, s site) {
 		client := s.Client(s.Names...)
 		_, err := client.Curtail(t.Context(), cut("a", 100, 100))
@@ -31,12 +30,12 @@ func expectUncounted(t *testing.T, meanwhile func(s site, late report.Router)) {
 			users.Add(period.Users)
 		}
 		require.Equal(t, 1, users.Accepted)
-		knownbug.Expect(t, "C8", func(t knownbug.T) { assert.Equal(t, 1, users.Late) })
+		assert.Equal(t, 1, users.Late)
 	})
 }
 
 func TestRequestsAreCountedWhileThereIsNoLeader(t *testing.T) {
-	expectUncounted(t, func(s site, late report.Router) {
+	expectCounted(t, func(s site, late report.Router) {
 		standIn := s.Node(s.followers[0])
 		s.Cut(s.leader, s.followers...)
 		s.Cut(s.followers[0], s.followers[1])
@@ -50,7 +49,7 @@ func TestRequestsAreCountedWhileThereIsNoLeader(t *testing.T) {
 }
 
 func TestRequestsAreCountedUpToALeadersDeath(t *testing.T) {
-	expectUncounted(t, func(s site, late report.Router) {
+	expectCounted(t, func(s site, late report.Router) {
 		s.Node(s.leader).Server.Router(late)
 		time.Sleep(2 * time.Second)
 		s.Stop(s.leader)
