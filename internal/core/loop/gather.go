@@ -86,7 +86,7 @@ func (g *gathering) newest() (version plan.Version, unled *report.Unled) {
 }
 
 // LastPlanned says when the newest plan that this controller has seen was made. If that is long ago
-// and no gate at all reports, a new leader begins at once, for status, but withholds its plans for the usual wait.
+// and no more gates are coming, a new leader begins at once, for status, but withholds its plans for the usual wait.
 func (l *Loop) LastPlanned(nowS, atS float64) { l.gathering.overdue = nowS-atS > unplannedS }
 
 // Gathered reports whether enough gates have reported for a plan to be sound: one made from half the fleet would
@@ -100,7 +100,7 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 	count, waitedS := len(g.gates), nowS-g.sinceS
 	whole := expected > 0 && (count >= expected || waitedS >= gatherMostS && float64(count) >= gatherMostShare*float64(expected))
 	if l.state != Volunteering {
-		if g.overdue && count == 0 && waitedS >= plan.PeriodS {
+		if g.overdue && !whole && nowS-max(g.sinceS, g.grewAtS) >= plan.PeriodS {
 			g.withheldUntilS = g.sinceS + gatherAllS - g.vacantS
 		}
 		return l.state == Gathering && (whole || g.withheldUntilS != 0 || waitedS+g.vacantS >= gatherAllS)

@@ -287,12 +287,12 @@ func TestTimeUnderTheCommitmentCountsUnderACeilingThatDoesNotBind(t *testing.T) 
 	assert.Greater(t, s.account.UnderCommitmentShare, 0.9)
 }
 
-func TestANewLeaderThatHearsNoGateKeepsNoOverdueStatusWaiting(t *testing.T) {
+func TestANewLeaderThatHearsFewGatesKeepsNoOverdueStatusWaiting(t *testing.T) {
 	for _, c := range []struct {
 		heard int
 		agoS  float64
 		want  loop.State
-	}{{0, 1.6, loop.Leading}, {0, 0.5, loop.Gathering}, {3, 1.6, loop.Gathering}} {
+	}{{0, 1.6, loop.Leading}, {0, 0.5, loop.Gathering}, {3, 1.6, loop.Leading}, {3, 0.5, loop.Gathering}} {
 		s, l := newSite(t), newLoop()
 		s.heard = c.heard
 		s.run(l, leads(2), 0.1)
