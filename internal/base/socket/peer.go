@@ -6,13 +6,14 @@ import (
 	"time"
 )
 
+// kernelTick is the longest tick in which the kernel times a silence.
+const kernelTick = 10 * time.Millisecond
+
 // AwaitPeer reports whether a TCP connection's peer is heard from between since and the end of ctx. It has the kernel probe
 // an idle connection each second from now on. Where the kernel cannot tell, the peer counts as heard.
 func AwaitPeer(ctx context.Context, conn net.Conn, since time.Time) bool {
 	const (
 		step = 10 * time.Millisecond
-		// The kernel times a silence in ticks, of up to this long.
-		kernelTick = 10 * time.Millisecond
 		// About as long in all as Go's default.
 		probes = 127
 	)

@@ -38,6 +38,15 @@ func silence(conn net.Conn) time.Duration {
 	return time.Duration(info.Last_ack_recv) * time.Millisecond
 }
 
+// SinceData is the least time that has passed since data last reached a TCP connection, whenever it was read. It is 0 if that is unknown.
+func SinceData(conn net.Conn) time.Duration {
+	info := tcpInfo(conn)
+	if info == nil {
+		return 0
+	}
+	return max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
+}
+
 // Undelivered reports whether a TCP connection holds data that its peer has not acknowledged, and for how long none has moved.
 func Undelivered(conn net.Conn) (holds bool, stalled time.Duration) {
 	info := tcpInfo(conn)

@@ -13,6 +13,9 @@ func RoundTrip(net.Conn) (smoothed, least time.Duration, ok bool) { return 0, 0,
 // Packets has figures only on Linux.
 func Packets(net.Conn) (sent, resent uint32, ok bool) { return 0, 0, false }
 
+// SinceData has a figure only on Linux.
+func SinceData(net.Conn) time.Duration { return 0 }
+
 // Undelivered has figures only on Linux.
 func Undelivered(net.Conn) (holds bool, stalled time.Duration) { return false, 0 }
 

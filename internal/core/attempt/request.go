@@ -86,6 +86,8 @@ type Spec struct {
 	Repeated bool
 	// WaitedS is how long the client says that it has gone without a token: for a repeat, or at routers that were busy.
 	WaitedS float64
+	// UnreadS is how long it lay on the router's host before it was begun, as in a stall. That counts only toward its being late.
+	UnreadS float64
 	// ClientQueue is the wait in the network between the router and this client.
 	ClientQueue reach.Queue
 	// Placer, if set, searches in place of the router's.
@@ -162,7 +164,7 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
 	router.requests++
 	r.reader = Reader{ID: scramble(router.Seed) + router.requests, Try: r.Try}
-	r.Deadlines.sentS = nowS - r.WaitedS - router.Reach.SiteS(r.queue())/2
+	r.Deadlines.sentS = nowS - r.WaitedS - r.UnreadS - router.Reach.SiteS(r.queue())/2
 	if progress.Stranded {
 		r.patienceS = lastLookS
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -64,6 +66,7 @@ func (c *call) describe() {
 	c.Chain = c.request.Chain
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
+	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
 	c.NeverDowngrade, c.Cap = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent
 }
