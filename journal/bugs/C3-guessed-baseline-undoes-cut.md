@@ -15,4 +15,6 @@ Leaving the guesses out was not enough: the next baseline was still 16% high, be
 **Tests.** `TestALeaderWithNoMemoryGuessesNoBaseline`, `TestTheGatesStartOutranksALaterOneThatIsRecorded`, `TestASiteWhoseMachinesAreMostlyDeadStillGetsABaseline`. On real processes the baseline was 72.2 kW for a true 71.7.
 
 **Cost.** After a start with no memory and most machines dead, a command waits up to 10 s. The cache of the planner's memory has a new format, so it is dropped once.
-A command that has already ended, or that took its baseline from the corrected one meanwhile, keeps what it had.
+A command that has completed or been released keeps what it had.
+
+**A command that kept the wrong baseline** meanwhile cut 1,000 kW too deep in `TestACorrectedBaselineReachesTheCommandThatKeptIt`. The correction now reaches it, even if it has replaced the command that is corrected.

@@ -12,7 +12,15 @@
 
 **Cost.** A command that is first sent just after an outage may be called `short` though it will be on time.
 
-**Still open.** Schedule 820246, with two changes of leader, says `shedding` at 42.8 kW where 43.2 is due.
-A command that waited also takes its baseline when it is recorded. If traffic has just jumped, that is higher than at the first try, and status is high by as much: 6 kW on 930413 and 44 on 820021.
-The command would have to carry the time of its first try. `TestACommandThatWaitsForALeaderKeepsTheBaselineOfItsFirstTry` is expected to fail.
-For the same reason, the time that a slow disk takes to record a command is not counted (1040679, `TestASlowDisksDelayCountsTowardTheDeadline`).
+## The baseline of the first try
+
+A command that waited also took its baseline when it was recorded. After a jump in traffic, status was high by 6 kW on 930413 and 44 on 820021. Nor was a slow disk's time counted (1040679).
+
+**Fix.** Each hop sends the age of the call, so no clocks need agree. The leader ends the baseline's window at the first try, and the command keeps the wait for its deadline and its report. The hold is not shortened. The guess above stays, for callers that send no age.
+
+**Tests.** `TestAWaitForALeaderDoesNotRaiseABaseline`, `TestASlowDisksDelayCountsTowardTheDeadline` and `TestACommandCarriesTheTimeOfItsFirstTry`.
+
+**Cost.** A command that has waited most of 10 s is `short` until it is delivered.
+
+**Still open.** In `TestACommandThatWaitsForALeaderKeepsTheBaselineOfItsFirstTry`, status was 8 to 9 kW high on all 8 seeds. It is now from 0.6 kW low to 0.7 high, and with no wait at all it is from 0.2 low to 0.9 high.
+But the cut at 10 s is only 3 to 10 kW, and the scorer allows 5% of that with no floor for the meter's noise, so 3 seeds still fail. Ending the window between two entries gained 0.2 kW at most.

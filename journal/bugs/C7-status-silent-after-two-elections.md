@@ -6,10 +6,10 @@
 
 **Cause.** Status came only with a plan, and a plan must wait for the gates, or it would close those that have yet to report.
 
-**Fix.** If no plan has been made for 1.5 s and no gate at all reports, a new leader begins at once, but withholds its plans until the usual wait is over or every gate is heard. Status then tells of the outage.
+**Fix.** If no plan has been made for 1.5 s and no new gate has reported for 0.2 s, a new leader begins at once, but withholds its plans until the usual wait is over or every gate is heard. Status then tells of the outage.
 
 The first try skipped the wait if the last leader had heard no gate either. It changed nothing: the gates had fallen silent only 0.8 s before that leader did. Sending the early plan was rejected, since it marks every instance as out.
 
-**Test.** `TestANewLeaderThatHearsNoGateKeepsNoOverdueStatusWaiting`. On real processes the longest silence fell from 2.5 s to 1.6.
+**Test.** `TestANewLeaderThatHearsFewGatesKeepsNoOverdueStatusWaiting`. On real processes the longest silence fell from 2.5 s to 1.6.
 
-**Cost.** Status may tell of dead gates for a moment, if they are only slow to find the new leader. Where some gates report and others do not, the leader still waits up to 1.1 s.
+**Cost.** Status may tell of dead gates for a moment, if they are only slow to find the new leader. The fix was at first only for a leader that heard no gate, and its test asked for the wait where three were heard. That case now asks for the opposite.

@@ -12,4 +12,16 @@
 
 **Cost.** None.
 
-**Still missing from the count.** A router cannot see a wait that ends before the request reaches it, and nothing is counted while there is no leader.
+## Requests that were never counted
+
+| Missing | Fix | Test |
+|---|---|---|
+| While nobody led | A stand-in keeps periods, and the next leader borrows them as it does samples | `TestRequestsAreCountedWhileThereIsNoLeader` |
+| In a leader's last 6 s | A leader that steps down closes its period. One with a late or refused request closes after 1 s | `TestRequestsAreCountedUpToALeadersDeath` |
+| A wait for a stalled router | The kernel says when the request's last byte came | `TestAWaitForAStalledRouterCountsAsLate` |
+
+Periods of 1 s throughout were rejected, since they would make the record of a standing ceiling several times as large.
+
+**Cost.** One `getsockopt` for each request. A controller holds 25 hours of periods, which is a few MB. The record grows faster while users are harmed.
+
+**Still missing.** All requests while no controller plans; up to 2 s of harm before a leader is killed; a wait for a TLS handshake; and a wait on an HTTP/2 connection that has had other data since.

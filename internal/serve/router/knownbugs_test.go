@@ -62,22 +62,6 @@ func TestADeadRoutersRunKeepsItsPlaceUnderACap(t *testing.T) {
 	knownbug.Expect(t, "S9", func(t knownbug.T) { assert.True(t, stopped, "two ran at once") })
 }
 
-func TestAWaitForAStalledRouterCountsAsLate(t *testing.T) {
-	const stallS = 0.7 // a small first token has 0.5 s
-	s := newSite(t, layout{machines: 1})
-	f := s.routers[0]
-	f.listener.mu.Lock() // the router gets no new connection meanwhile
-	replies := s.sendAll(1, func(int) ask { return ask{class: "small"} })
-	s.clock.Sleep(t.Context(), stallS)
-	waited := len(replies) == 0
-	f.listener.mu.Unlock()
-	require.True(t, waited)
-	(<-replies).requireWhole(t, answerTokens)
-	<-f.rows
-	late := total(f.metrics, "ebbgate_router_late_total")
-	knownbug.Expect(t, "C8", func(t knownbug.T) { assert.Positive(t, late) })
-}
-
 // scoring makes an engine give so many tokens, each with 20 alternatives, and then keep the answer open.
 // All but the first wait for proceed.
 func scoring(e *engine, tokens int, proceed <-chan struct{}) {
