@@ -24,6 +24,7 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	}
 	entry.Submit, entry.Vetted = &request, true
 	entry.Baseline = s.baseline(ctx, request.AskedAt(entry.TriedAt, s.now()), request.WindowS())
+	entry.Baseline = s.cfg.Site.Account().Lost.For(request, entry.Baseline)
 	entry.Warning = s.OutOfReach(request)
 	result, err := s.change(ctx, entry)
 	c := result.Command

@@ -56,3 +56,12 @@ func TestACutIsAcknowledgedOnlyOnceAPlanHasGoneOut(t *testing.T) {
 		assert.NotNil(t, leader.Planned())
 	})
 }
+
+func TestACommandThatTheRecordHasLostIsRecordedOnItsFirstBaseline(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		s.Node(s.leader).Stale.Store(&loop.Account{Lost: loop.LostBaselines{"a": {KW: 7777, Measured: true}}})
+		result, err := s.Client(s.Names...).Curtail(t.Context(), cut("a", 100, 100))
+		require.NoError(t, err)
+		assert.Equal(t, 7777.0, result.Command.Baseline.KW)
+	})
+}

@@ -119,7 +119,8 @@ func (l *Loop) Behind(agenda command.Agenda) bool {
 
 // Handover is what a planning controller leaves to its successor. It is stored, so its fields keep their names.
 type Handover struct {
-	// Readiness is timed from AtS.
+	// Lost and Readiness are timed from AtS.
+	Lost                 LostBaselines `cbor:",omitempty"`
 	Readiness            command.ReadinessLog
 	UnderCommitmentShare float64
 	// AtS is when it was made, on its maker's clock.
@@ -182,6 +183,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 	s.planner.Restore(leftAtS, left.Planner)
 	s.normalKW, s.gateAtS = left.NormalKW, leftAtS-left.ReportAgeS
+	s.lost = left.Lost.shifted(0, leftAtS)
 	s.readiness, s.underShare = left.Readiness.Shifted(leftAtS), left.UnderCommitmentShare
 	for name, silentS := range left.Routers {
 		heardAtS := leftAtS - silentS

@@ -30,8 +30,8 @@ func (s *spell) compare(node string, held plan.Version, unled *report.Unled) {
 	if s.standsIn {
 		return
 	}
-	held.Interim = 0 // A stand-in goes on from the leader's own last plan.
-	if held.Compare(s.version) > 0 {
+	held.Interim = 0                                                                          // A stand-in goes on from the leader's own last plan.
+	if held.Compare(s.version) > 0 || unled != nil && unled.Version.Epoch > s.version.Epoch { // A saved plan's version is only in unled.
 		s.ahead.outranking = cmp.Or(s.ahead.outranking, node)
 	}
 	// A plan of 0.4.0 has no time, and no count in its digest.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -124,4 +125,34 @@ func TestNodesStartAScheduledCommandUnderARestoredLeaderAndARecoveryRecordsIt(t 
 	c := s.record.Commands[0]
 	assert.Equal(t, command.Active, c.Outcome)
 	assert.WithinDuration(t, c.Start, c.StartedAt, time.Second)
+}
+
+func TestARoutersSavedPlanShowsARestoreFromBeforeARecovery(t *testing.T) {
+	s, l := newSite(t), newLoop()
+	saved := *s.held.Plan
+	saved.Version.Epoch++
+	l.Review(s.nowS, leads(4))
+	l.Router(s.nowS, report.Router{Name: "r3", Unled: &report.Unled{Version: saved.Version, Digest: saved.Digest, MadeAtMS: saved.MadeAtMS}})
+	s.run(l, leads(4), 1)
+	assert.Equal(t, "r3", s.account.Restored)
+	assert.True(t, s.held.Plan.Forgets(&saved), "and the router keeps it")
+}
+
+func TestALostCommandThatIsGivenAgainGetsItsFirstBaseline(t *testing.T) {
+	s := newSite(t)
+	s.run(newLoop(), leads(2), 17)
+	first := s.record.Commands[0]
+	require.Equal(t, command.Active, first.Outcome)
+	s.record, s.left = command.State{}, nil
+	s.run(newLoop(), alone, 2)
+
+	present := command.Baseline{KW: 1}
+	for term := uint64(1); term <= 2; term++ { // the second leader has only the first one's word
+		s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: term}, Led: true, Ready: true}, 3)
+		assert.Equal(t, first.Baseline.KW, s.account.Lost.For(first.Request, present).KW)
+		assert.Equal(t, present, s.account.Lost.For(command.Request{ID: "other"}, present))
+	}
+	s.nowS += 3600
+	s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 3}, Led: true, Ready: true}, 1)
+	assert.Equal(t, present, s.account.Lost.For(first.Request, present))
 }

@@ -55,6 +55,7 @@ type spell struct {
 	// told are the starts that gates made by their schedule, and started all that the record lacks.
 	told    []plan.Start
 	started []command.Start
+	lost    LostBaselines
 
 	schedule     *plan.Schedule
 	refreshedAtS float64
@@ -97,6 +98,7 @@ type Account struct {
 	Week *commitment.Week
 	// Started are the starts that the record lacks. A leader puts them in its next entry.
 	Started []command.Start
+	Lost    LostBaselines
 	// Restored names a node that has shown the record to be an old copy. A leader puts that in its next entry too.
 	Restored string
 	// Leaderless is set on a stand-in, which last knew of a leader RecordAgeS ago.
@@ -234,6 +236,7 @@ func (s *spell) handover(nowS float64) *Handover {
 		AtS: nowS, Planner: s.planner.Memory(), NormalKW: s.normalKW,
 		ReportAgeS: nowS - s.gateAtS, Routers: make(map[string]float64, len(s.routers)),
 	}
+	left.Lost = s.lost.shifted(nowS, -nowS)
 	left.Readiness, left.UnderCommitmentShare = s.readiness.Shifted(-nowS), s.underShare
 	for name, heardAtS := range s.routers {
 		left.Routers[name] = nowS - heardAtS
@@ -248,7 +251,7 @@ func (s *spell) account(nowS float64, status planner.Status) Account {
 	account := Account{
 		Status: status, Started: s.started, DeadGates: []string{}, DeadRouters: []string{}, Roster: s.roster, ReportAgeS: nowS - s.gateAtS,
 	}
-	account.UnderCommitmentShare = s.underShare
+	account.UnderCommitmentShare, account.Lost = s.underShare, s.lost
 	excess := command.Excess(status.TargetKW, status.BaselineKW)
 	if excess != "" && status.State == planner.Short {
 		account.Reason = excess + "; " + status.Reason

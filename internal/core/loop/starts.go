@@ -27,9 +27,14 @@ func (s *spell) hearOfStarts(unled *report.Unled) {
 // advance brings the agenda up to now. What gates or a stand-in have started stands, with its time and its baseline.
 func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	started := slices.Clone(s.started)
+	s.lost = s.lost.shifted(nowS, 0) // a copy, since the last Account has it
 	for _, told := range s.told {
+		if !(told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW) {
+			continue
+		}
 		c, err := agenda.Find(told.CommandID)
-		if err != nil || !(told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW) {
+		if err != nil {
+			s.lost[told.CommandID] = LostBaseline{KW: told.BaselineKW, Measured: told.Measured, ToldAtS: nowS}
 			continue
 		}
 		agoS := c.SinceStartS(now) + told.AheadS

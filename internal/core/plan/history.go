@@ -32,8 +32,13 @@ func (h History) Lacks(other History) bool {
 }
 
 // Forgets reports whether a plan was made without a change that an earlier one had, as by controllers that were restored.
-// A node then keeps the earlier one. A recovery begins another epoch. Plans of 0.4.0 have no time, and count no changes.
+// A node then keeps the earlier one. A recovery begins a later epoch. Plans of 0.4.0 have no time, and count no changes.
 func (p *Plan) Forgets(earlier *Plan) bool {
-	return earlier != nil && p.MadeAtMS != 0 && earlier.MadeAtMS != 0 && p.Version.Epoch == earlier.Version.Epoch &&
-		History{ChangesIn(p.Digest), p.Marks}.Lacks(History{ChangesIn(earlier.Digest), earlier.Marks})
+	if earlier == nil || p.MadeAtMS == 0 || earlier.MadeAtMS == 0 {
+		return false
+	}
+	if p.Version.Epoch != earlier.Version.Epoch {
+		return p.Version.Epoch < earlier.Version.Epoch
+	}
+	return History{ChangesIn(p.Digest), p.Marks}.Lacks(History{ChangesIn(earlier.Digest), earlier.Marks})
 }
