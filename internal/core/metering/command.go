@@ -29,6 +29,21 @@ type commandRecord struct {
 type ownFloor struct {
 	CommandID      string
 	BaselineKW, KW float64
+	// OfSite is set for a cut whose baseline is the site's own. MissedKW is then what that lacks: see shiftLevel.
+	OfSite   bool
+	MissedKW float64
+}
+
+// isOnSitesBaseline reports whether a cut's baseline was measured for it, or for another of the orders in force.
+func isOnSitesBaseline(cut, inForce *plan.Order) bool {
+	return !cut.Ceiling && slices.ContainsFunc(inForce.All(), func(o *plan.Order) bool { return o.FreshBaseline && o.BaselineKW == cut.BaselineKW })
+}
+
+func (f *ownFloor) keep(earlier ownFloor, order *plan.Order) {
+	f.KW = earlier.KW
+	if earlier.OfSite && !order.Ceiling {
+		f.OfSite, f.MissedKW = true, earlier.MissedKW
+	}
 }
 
 // moveFloors changes every floor that a cut is counted from. A Memory may share the old list.
@@ -103,11 +118,12 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	var floors []ownFloor
 	fresh, olderCut := false, false
 	for _, each := range order.All() {
-		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW, KW: c.FloorKW}
+		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW, KW: c.FloorKW, OfSite: isOnSitesBaseline(each, order)}
 		if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.CommandID == each.CommandID }); at >= 0 {
-			own.KW, olderCut = c.Floors[at].KW, olderCut || !each.Ceiling
+			own.keep(c.Floors[at], each)
+			olderCut = olderCut || !each.Ceiling
 		} else if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.BaselineKW == each.BaselineKW }); at >= 0 {
-			own.KW = c.Floors[at].KW // it has kept that one's baseline
+			own.keep(c.Floors[at], each) // it has kept that one's baseline
 		} else if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
 			own.KW, fresh = e.baselineFloorKW(), true
 			if e.nowS-each.StartS > plan.DefaultBaselineS { // its window has passed unseen
@@ -124,11 +140,12 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	c.FloorKW = slices.MaxFunc(floors, func(a, b ownFloor) int { return cmp.Compare(a.KW, b.KW) }).KW
 }
 
-// EarlierFallKW is the unconfirmed fall in NowKW that came before a command's baseline, and so does not count against it.
-func (e *Estimator) EarlierFallKW(commandID string) float64 {
+// BaselineLacksKW is what NowKW holds that does not count against a command: an unconfirmed
+// fall that came before its baseline, and other load that no meter had shown by then.
+func (e *Estimator) BaselineLacksKW(commandID string) float64 {
 	for _, own := range e.Command.Floors {
 		if own.CommandID == commandID {
-			return max(e.Command.UnconfirmedKW-e.unconfirmedKW(own.KW), 0)
+			return max(e.Command.UnconfirmedKW-e.unconfirmedKW(own.KW), 0) + own.MissedKW
 		}
 	}
 	return 0

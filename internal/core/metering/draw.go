@@ -4,7 +4,8 @@ import "math"
 
 // Draw is the accelerators' power by the model, as the gates' reports give it.
 type Draw struct {
-	Accelerators int
+	// SilentAccelerators are those of them that do not report.
+	Accelerators, SilentAccelerators int
 	// AcceleratorW is that of the present load. RecentW is the mean between the gates' last two reports, which misses no brief request.
 	AcceleratorW, RecentW float64
 	// Guessed is set while most machines have yet to report, so that the rest is no account of the site.
@@ -24,6 +25,7 @@ type Draw struct {
 // Add adds another pool's draw.
 func (d *Draw) Add(other Draw) {
 	d.Accelerators += other.Accelerators
+	d.SilentAccelerators += other.SilentAccelerators
 	d.AcceleratorW += other.AcceleratorW
 	d.RecentW += other.RecentW
 	d.IdleW += other.IdleW

@@ -42,6 +42,8 @@ type learned struct {
 	SilentKW float64
 	// Metered is set once the meter has set the floor.
 	Metered bool
+	// BorneOut is set for good once two readings in a row have agreed on it.
+	BorneOut bool
 	// Confirmed is the work when the meter last corrected the floor, or else when the command began.
 	Confirmed work
 	Meter     meterRecord
@@ -149,6 +151,9 @@ func (e *Estimator) configuredFloorKW() float64 {
 func (e *Estimator) setFloor(kw float64) {
 	if kw == e.FloorKW {
 		return
+	}
+	if e.Command.Watched && !e.BorneOut {
+		e.Command.shiftLevel(kw - e.FloorKW)
 	}
 	e.FloorKW = kw
 	for i := range e.history {

@@ -74,11 +74,17 @@ func (e *Estimator) judgeJump(c *check) State {
 	}
 }
 
-// possible reports whether a meter of this site could give a reading at all. It must cover the accelerators, and may
-// cover much else, but not so much that a slipped decimal point would pass.
+// possible reports whether a meter of this site could give a reading at all. It must cover nearly all that the config
+// has, since other load is never negative. It may cover much else, but not so much that a slipped decimal point would pass.
 func (e *Estimator) possible(c *check) bool {
-	const leastShare, mostTimes = 0.7, 7
-	leastKW := e.draw.IdleW/1000 + c.then.Work.NowKW - c.then.Leeway.LessKW
+	const mostTimes = 7
+	leastShare := min(0.85, 0.98/e.SettledGain()) // the meter may leave out cooling
+	floorKW := e.configuredFloorKW()
+	if e.BorneOut {
+		floorKW = min(floorKW, e.FloorKW)
+	}
+	heardShare := 1 - float64(e.draw.SilentAccelerators)/float64(e.draw.Accelerators) // the others' hosts may be off
+	leastKW := heardShare*floorKW + e.workKW(c.then.Work) - c.timing.LessKW - e.SettledGain()*c.then.Leeway.LessKW
 	mostKW := e.configuredFloorKW() + e.workKW(c.then.Work) + c.then.Leeway.MoreKW + e.site.OtherLoadKW
 	return leastShare*leastKW <= c.KW && c.KW <= mostTimes*mostKW
 }

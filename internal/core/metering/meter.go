@@ -142,6 +142,7 @@ func (e *Estimator) Read(nowS, kw float64) {
 	if state != OK && state != Frozen {
 		e.Incidents.SetAside, e.Incidents.SetAsideForS = state, incidentS
 		e.Meter.AsideKW = kw
+		e.dropLoneReading(state)
 	}
 	e.Meter.State, e.verdict = state, e.verdictOf(state)
 }
@@ -182,13 +183,8 @@ func (e *Estimator) judge(c *check, live bool) State {
 	switch {
 	case !agrees && IsSentinel(c.KW):
 		return Invalid
-	case !e.Metered && !e.possible(c):
-		return Disagrees
 	case !e.Metered:
-		e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
-		e.SilentKW = e.draw.silent().clamp(c.then.Leeway.clamp(c.missKW)) // it is all that is known of gates yet to be heard
-		e.Metered = live && c.watched && e.steady(c) && agrees            // one reading may be a spike
-		e.believe(c, 1)
+		return e.judgeLevel(c, live, agrees, bandKW)
 	case !c.watched && !agrees && !goesOn:
 		if e.possible(c) && e.likelyStep(c) {
 			e.Meter.ExcessKW = max(c.unexplainedKW(), 0)

@@ -34,6 +34,9 @@ type sums struct {
 // wildFactor is further from its profile than any working sensor reads.
 const wildFactor = 2.5
 
+// mostGain bounds what sensors alone can add to the offer. If they are right to read higher, a cut only runs deeper.
+const mostGain = 1.2
+
 // Add takes the reading of an instance whose load has held long enough for a sensor to show it. 0 is no reading.
 func (r *Readings) Add(measuredW, profileW float64, busy bool) {
 	s := &r.idle
@@ -59,7 +62,8 @@ func (e *Estimator) Calibrate(g *Gains, r Readings, instances int, elapsedS floa
 	if r.wild == 0 {
 		g.WildForS = 0
 	}
-	if g.WildForS > stepS || r.busy.count > 0 && g.Busy.AsideForS > stepS || r.idle.count > 0 && g.Idle.AsideForS > stepS {
+	capped := r.busy.count > 0 && g.BusyGain == mostGain && g.Busy.Evidence > 1
+	if capped || g.WildForS > stepS || r.busy.count > 0 && g.Busy.AsideForS > stepS || r.idle.count > 0 && g.Idle.AsideForS > stepS {
 		e.Incidents.SensorsForS = warnedS
 	}
 }
@@ -81,5 +85,6 @@ func (e *Estimator) follow(gain *float64, record *gainRecord, s sums, instances 
 	}
 	memoryS := 3 * float64(instances+20) / float64(s.count+20)
 	numeric.Approach(gain, read, elapsedS, memoryS)
+	*gain = min(*gain, mostGain)
 	record.Evidence, record.AsideForS = record.Evidence+elapsedS/memoryS, 0
 }

@@ -59,7 +59,7 @@ func (e *Estimator) Status() Status {
 	switch {
 	case m.State == Disagrees:
 		warn("the facility meter reads %.6g kW where %.6g kW is expected"+estimates+
-			"; check meter.unit and meter.scale, or give site.other_load_kw if it measures more than this fleet", m.AsideKW, e.PowerKW())
+			"; check meter.unit and meter.scale, and the site's hosts, cooling and other load in the config", m.AsideKW, e.PowerKW())
 	case m.State != OK && (m.State != Missing || e.Metered || c.InForce):
 		warn("the facility meter %s"+estimates, m.State.trouble())
 	case e.Incidents.SetAsideForS > 0:
@@ -72,6 +72,10 @@ func (e *Estimator) Status() Status {
 	}
 	if c.UnconfirmedKW > m.Scatter*e.PowerKW() {
 		warn("the facility meter has fallen %.1f kW more than the accelerators explain; that is not counted as delivered", c.UnconfirmedKW)
+	}
+	if missedKW := c.mostMissedKW(); missedKW > m.bandKW(e.PowerKW()) {
+		warn("the baseline came from the model, which the facility meter has since shown to be %.1f kW out; "+
+			"status allows for that, but a report needs --baseline", missedKW)
 	}
 	if e.Incidents.SensorsForS > 0 {
 		warn("some of the accelerators' power readings are far from their profiles, and are left out")

@@ -152,6 +152,7 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 	profile := &i.Hardware.Profile
 	p.draw.AcceleratorW += watts
 	p.draw.RecentW += watts
+	p.draw.SilentAccelerators += profile.Accelerators
 	p.draw.SilentLessW += watts - p.IdleGain*profile.IdleW
 	p.draw.SilentMoreW += max(p.BusyGain*profile.PrefillW-watts, 0)
 	wakeW := p.BusyGain*profile.DecodeW(1) - p.IdleGain*profile.IdleW

@@ -117,7 +117,7 @@ func (p *Planner) withEarlierFalls(order *plan.Order) *plan.Order {
 		return nil
 	}
 	raised := *order
-	raised.EarlierFallKW = p.power.EarlierFallKW(order.CommandID)
+	raised.EarlierFallKW = p.power.BaselineLacksKW(order.CommandID)
 	raised.BaselineKW, raised.Others = order.BaselineKW+raised.EarlierFallKW, nil
 	for _, other := range order.Others {
 		raised.Others = append(raised.Others, p.withEarlierFalls(other))

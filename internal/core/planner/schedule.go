@@ -12,7 +12,7 @@ import (
 func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	aims = slices.Clone(aims)
 	for at := range aims {
-		aims[at].KW += p.power.EarlierFallKW(aims[at].CommandID)
+		aims[at].KW += p.power.BaselineLacksKW(aims[at].CommandID)
 	}
 	kept, allocations := p.allocator.Schedule(aims, p.allocator.Hold.Cutting(p.order))
 	schedule := plan.Schedule{Groups: make([]uint8, p.roster.SlotCount)}

@@ -1,0 +1,56 @@
+package metering
+
+import "math"
+
+// judgeLevel takes a reading while the meter has yet to fix the floor.
+func (e *Estimator) judgeLevel(c *check, live, agrees bool, bandKW float64) State {
+	m := &e.Meter
+	if !e.possible(c) {
+		m.Jump = jump{}
+		return Disagrees
+	}
+	// A meter that gives nonsense is now and then possible by chance, so it must give one level twice.
+	distrusted := !e.BorneOut && m.State != OK && m.State != Missing
+	if again := m.Jump.MissKW != 0 && math.Abs(c.timing.beyond(c.missKW-m.Jump.MissKW)) <= bandKW; distrusted && !agrees && !again {
+		m.Jump = jump{MissKW: c.missKW}
+		return Suspect
+	}
+	e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
+	e.SilentKW = e.draw.silent().clamp(c.then.Leeway.clamp(c.missKW)) // it is all that is known of gates yet to be heard
+	e.BorneOut = e.BorneOut || live && agrees && m.State == OK
+	e.Metered = e.BorneOut && live && c.watched && e.steady(c) && agrees // one reading may be a spike
+	e.believe(c, 1)
+	return OK
+}
+
+// dropLoneReading goes back to the config's floor if the next reading shows a broken meter.
+func (e *Estimator) dropLoneReading(next State) {
+	if e.BorneOut || next == Suspect || math.IsInf(e.believedAtS, -1) {
+		return
+	}
+	e.setFloor(e.configuredFloorKW())
+	e.SilentKW, e.believedAtS = 0, math.Inf(-1)
+	for i := range e.history {
+		e.history[i].Metered = false
+	}
+}
+
+// shiftLevel takes a change of the floor that a meter's first readings show. The site drew that before the command too, so baselines
+// that came from the model lack it. What the model may have got wrong about the cut is in it as well, and stays unclaimed.
+func (c *commandRecord) shiftLevel(kw float64) {
+	c.moveFloors(func(floorKW float64) float64 { return floorKW + kw })
+	for at := range c.Floors {
+		if own := &c.Floors[at]; own.OfSite {
+			own.MissedKW += kw - c.BlindKW
+		}
+	}
+	c.BlindKW = 0
+}
+
+// mostMissedKW is the largest such change in any baseline.
+func (c *commandRecord) mostMissedKW() (kw float64) {
+	for _, own := range c.Floors {
+		kw = max(kw, math.Abs(own.MissedKW))
+	}
+	return kw
+}

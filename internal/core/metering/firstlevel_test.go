@@ -1,0 +1,90 @@
+package metering
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+func TestAMeterThatReadsLessThanTheFleetDrawsIsNeverBelieved(t *testing.T) {
+	for _, factor := range []float64{0.4, 0.6, 0.8} {
+		always := newSite(func(s *site) { s.meter = times(factor, 0) })
+		later := newSite(nil)
+		later.meter = always.meter
+		for _, s := range []*site{always, later} {
+			s.run(2 * strangeStepS)
+			assert.Equal(t, Disagrees, s.Status().Meter, factor)
+			assert.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01, factor)
+		}
+	}
+}
+
+// With its words swapped, a register gives floats of any size.
+func TestOnePossibleReadingAmongNonsenseMovesNothingForLong(t *testing.T) {
+	for _, strayAt := range []int{1, 2, 40} {
+		readings := 0
+		s := newSite(func(s *site) {
+			s.meter = func(kw float64) (float64, bool) {
+				if readings++; readings == strayAt {
+					return 3 * kw, true
+				}
+				if readings != strayAt+1 || strayAt > 1 {
+					require.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01, "reading %d, stray %d", readings, strayAt)
+				}
+				return math.Pow(1e9, float64(readings%3-1)) * float64(readings), true
+			}
+		})
+		assert.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01, strayAt)
+	}
+}
+
+func TestAMeterThatHasGivenNonsenseIsBelievedOnceItIsMended(t *testing.T) {
+	s := newSite(func(s *site) { s.meter, s.otherKW = times(1e6, 0), 2000 })
+	s.meter = healthy
+	s.run(4)
+	assert.Equal(t, OK, s.Status().Meter)
+	assert.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01)
+}
+
+func TestOtherLoadThatAMeterFirstShowsInACutIsNoShortfall(t *testing.T) {
+	s := newSite(func(s *site) { s.meter, s.otherKW = missing, 3000 })
+	s.command()
+	order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Others: []*plan.Order{
+		{CommandID: "kept", BaselineKW: s.baselineKW}, {CommandID: "given", BaselineKW: 9900},
+		{CommandID: "ceiling", BaselineKW: s.baselineKW, Ceiling: true},
+	}}
+	for tick := range 400 {
+		if tick == 150 {
+			s.meter = healthy
+		}
+		s.FollowBaselines(order)
+		s.baselineKW = order.BaselineKW + s.BaselineLacksKW("cut")
+		s.run(tickS)
+	}
+	assert.InDelta(t, cutKW, s.trueCutKW(), 0.1*cutKW)
+	assert.InDelta(t, s.trueCutKW(), s.baselineKW-s.NowKW(), 0.1*cutKW)
+	assert.LessOrEqual(t, s.baselineKW-s.NowKW(), s.trueCutKW())
+	assert.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01)
+	assert.Equal(t, s.BaselineLacksKW("cut"), s.BaselineLacksKW("kept"))
+	assert.Zero(t, s.BaselineLacksKW("given"))
+	assert.Zero(t, s.BaselineLacksKW("ceiling"))
+	assert.Contains(t, s.warnings(), "the baseline came from the model")
+}
+
+func TestSensorsThatHaveAlwaysReadHighAreNotFollowedFar(t *testing.T) {
+	for _, factor := range []float64{1.3, 1.8} {
+		e, gains := New(model.DefaultSite()), NewGains()
+		for range 1000 {
+			var readings Readings
+			readings.Add(factor*500, 500, true)
+			e.Calibrate(&gains, readings, 1, tickS)
+		}
+		assert.LessOrEqual(t, gains.BusyGain, 1.2, factor)
+		require.NotEmpty(t, e.Status().PowerWarnings, factor)
+	}
+}
