@@ -49,6 +49,8 @@ type census struct {
 	owed []reach.Gate
 	// arbitersDueS is when a survey may next ask arbiters.
 	arbitersDueS float64
+	// isolatedS is when a survey last found the router off the mainland, or 0.
+	isolatedS float64
 }
 
 func (c *census) owe(gate reach.Gate) {
@@ -205,6 +207,9 @@ func (rt *Router) askToCount(p *Poll, gate reach.Gate) {
 func (rt *Router) Survey(nowS float64) *Poll {
 	rt.tenure.date(nowS)
 	rt.witnessed.Age(nowS)
+	if rt.isolated() {
+		rt.census.isolatedS = nowS
+	}
 	untilS := max(rt.census.startedS, rt.tenure.latestS)
 	if nowS > untilS+KeepS {
 		untilS = math.Inf(-1)

@@ -197,3 +197,35 @@ func TestOldJoinsThatAreStillListedUnseatNobody(t *testing.T) {
 		assert.True(t, k.answers(attempt.Key{2 + key}))
 	}
 }
+
+func TestAnAnswerIsFoundAtItsHeirThoughEveryRegistrarHasItsOldPlace(t *testing.T) {
+	k := newKeeper(10)
+	for _, gate := range k.Registrars.Of(theKey) {
+		k.vote(gate, &attempt.Claim{Verb: attempt.Uphold, Key: theKey, Pointer: &k.first})
+	}
+	moved := k.first
+	moved.Gate, moved.Moves = k.Registrars.Ranked(theKey[:], 5)[4], 1
+	k.memos[moved.Gate][theKey] = new(attempt.Memo)
+	k.memos[moved.Gate][theKey].Inherit(k.nowS, &attempt.Legacy{Pointer: &moved})
+	k.lost = true
+	assert.Equal(t, moved, k.serve(attempt.Spec{Key: theKey}).Source)
+}
+
+func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
+	k := newKeeper(5)
+	k.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{plan.Out}, 5)}, MadeAtS: k.nowS + 100})
+	gates := k.Registrars.Ranked(theKey[:], 5)
+	for _, gate := range gates {
+		k.Avoid(k.nowS, gate, reach.NoReply)
+	}
+	for range 400 {
+		k.Reach.Tick()
+		k.nowS += reach.TickS
+		k.Survey(k.nowS)
+	}
+	for _, gate := range gates[:4] {
+		k.Ponged(gate, 0)
+	}
+	k.silence(10, k.first.Gate)
+	assert.Equal(t, attempt.Interrupted, k.serve(attempt.Spec{Key: theKey}).End.Outcome)
+}

@@ -110,6 +110,8 @@ func (r *Request) trySealed() {
 	run := r.runs.note(r.seal.Pointer)
 	silentLong := run.fate == Silent && r.silentS(run) >= goneS
 	refusedLong := run.refused && (r.silentS(run) >= refusedS || r.router.tenure.excuses(run.Gate))
+	// The router's own outage says nothing of the gate.
+	gone := (refusedLong || silentLong && r.nowS >= r.router.census.isolatedS+goneS) && r.router.reportedDown(r.nowS, run.Gate)
 	switch {
 	case run.Digest != r.Digest:
 		r.end(KeyReused, "")
@@ -121,7 +123,7 @@ func (r *Request) trySealed() {
 		r.awaitProof()
 	case !run.sought && (run.fate != Silent || run.refused):
 		r.seekHeirs(run)
-	case run.fate != Silent, (refusedLong || silentLong) && r.router.reportedDown(r.nowS, run.Gate):
+	case run.fate != Silent, gone:
 		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
 	case silentLong || r.reachedElsewhere(run):
 		r.end(Interrupted, "this idempotency key has had its answer, but this router cannot reach the machine that keeps it: repeat the request")
