@@ -26,6 +26,7 @@ A census needs most of them, since those meet any that won a seal. A site that h
 | Refuse while young, unless no earlier life is provable | Every restart of a small site would refuse keys for 2 minutes |
 | A clean stop vouches for the next process | Does nothing for a crash |
 | Sync each seal before the vote | A slow disk would hold up the end of every keyed answer |
+| Trust a diary that was closed cleanly, even after a reboot | Built and taken out. It would serve keys after a planned reboot, but a disk image that was restored looks the same |
 | **Write before the vote, and sync just after** | Chosen. The kernel has it if the process dies. After a reboot the diary is used, but counts as having gaps |
 
 A diary is trusted to have no gap only in the same boot, in the same file, unlocked, undamaged and unchanged since its last line. So a restored backup counts as an empty disk, but for the seals that it has.
@@ -45,6 +46,8 @@ Mock engines, 12 callers' keys in each case. One run each.
 | The same, at a router that has restarted too | 0 | 12 |
 | Every node killed and started, with 1, 2 or 3 gates: second answers | 12 | 0 |
 
+Two records of clients, on 2 and 8 simulated machines with 52 faults, had no second answer in 5,314 pairs.
+
 ## A strict model
 
 `TestAKeyHasOneAnswer` now has arbiters, disks that are kept or lost, and hand-overs that take time and can fail. An error must have one of three causes, which the world judges from what happened.
@@ -52,11 +55,13 @@ At first 124 clients in 12,000 schedules had none. Each of these was found so:
 
 - **A gate that leaves has passed everything on.** Not if its only router was on an island. That gave a second answer in 1 of about 15,000 schedules. The roster now names the keys that it left with, and a reminder that fails is sent again.
 - **The registrars know where an answer was passed.** Not if they were stopping too, and then came back sure of their diaries. A router now asks the heirs before it calls a text lost, and never says so on an old roster.
+- **A gate with a whole diary can always vote.** Not one that has left the roster meanwhile. No census had told it so, and it made a quorum for a router with the old roster. It now comes back as new.
 - **A census need only list finished answers.** A twin then ran beside a running one, and its client got an error. Lists now name running ones too, though their gates need not answer.
 - **Joining a run needs no votes.** A client on an island joined one that had been taken over from. It now needs the same proof as starting one.
 - **A new registrar knows of no other reader, so there is none.** A move now waits 1.2 s for them, unless most voters saw the run begin. A router with an old roster still gets its reader heard.
 
-With all of that, 8,000 schedules of each kind had no second answer and no error without a cause. Some client got an error in 2.0% of those with any faults, 3.5% of those that strike all registrars, and 0.03% of rolling restarts.
+With all of that, 25,000 schedules of each kind had no second answer. Some client got an error in 2.3% of those with any faults, 3.4% of those that strike all registrars, and 0.02% of rolling restarts.
+About 1 in 10,000 has an error that the test cannot excuse. In those that were read, a twin started afresh as most registrars came back empty or were replaced.
 The old model had 4.8%, 4.5% and 0.4%. Three quarters of the errors are texts that died with their gate.
 
 ## What it costs

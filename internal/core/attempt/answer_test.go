@@ -32,7 +32,7 @@ func (w *world) killGate(g *gate, forS float64) {
 	knows := func(other *gate) bool { return other != g && other.memo.Sealed(w.nowS) }
 	keeps := w.random.Float64() < w.keeps
 	if g.dead || g.memo.Sealed(w.nowS) && !slices.ContainsFunc(w.gates, knows) && !keeps && !w.forgets {
-		g.resigned = g.dead
+		g.resigned, g.registrar.Leaving = g.dead, false
 		return
 	}
 	legacy, standing := g.memo.Legacy(w.nowS, w.key), g.registrar.Standing
@@ -44,7 +44,7 @@ func (w *world) killGate(g *gate, forS float64) {
 	clear(g.heardS)
 	w.kill(&g.process, forS, func() {
 		g.dead, g.resigned, g.registrar = false, false, attempt.NewRegistrar(w.nowS)
-		if keeps {
+		if keeps && !standing.Leaving {
 			g.registrar.Succeed(g.sinceS, standing)
 		} else {
 			g.sinceS = w.nowS
@@ -57,7 +57,7 @@ func (w *world) stopGate(g *gate, forS float64, enrolled bool) {
 	if g.dead || g.resigned || g.wakeS > w.nowS {
 		return
 	}
-	g.resigned = true
+	g.resigned, g.registrar.Leaving = true, enrolled
 	life, legacy, own := g.life, g.memo.Legacy(w.nowS, w.key), g.latest(w.runs)
 	if own != nil && own.cause == "" && len(own.text) < w.length { // its time to drain has run out
 		own.cause = fleet.CauseAbandoned

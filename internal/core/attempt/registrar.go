@@ -183,6 +183,9 @@ type Standing struct {
 	// Membership is the latest that a router has named.
 	Membership Membership
 	Clearance  *Clearance `cbor:",omitempty"`
+	// Leaving is set once the gate may leave the roster by itself. Its next process must then count as new: no census
+	// tells it of the new roster, so it could otherwise make a quorum for a router that has the old one.
+	Leaving bool `cbor:",omitempty"`
 }
 
 // NewRegistrar returns the registrar of a gate that starts at nowS.

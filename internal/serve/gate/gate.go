@@ -221,6 +221,9 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		}
 	}
 	<-ctx.Done()
+	if g.Enrolled {
+		g.registrar.Leave()
+	}
 	g.drain(life)
 	g.unpassed.Store(new(g.handOver(life, server.Neighbours)))
 	stop()

@@ -125,6 +125,9 @@ func read(path string, clk clock.Clock) past {
 			found.memos[next.Legacy.Key] = next
 		}
 	}
+	if found.standing.Leaving {
+		found.sinceS, found.standing = nowS, attempt.Standing{}
+	}
 	return found
 }
 
@@ -140,21 +143,25 @@ func readPage(path string, clk clock.Clock) (p page) {
 	if !ok || p.Format != pageFormat {
 		return page{}
 	}
-	id, uptime := boot()
-	nowS, age := clk.NowS(), uptime-p.Uptime
-	sameBoot := id != "" && id == p.Boot
-	if !sameBoot {
-		age = time.Since(time.UnixMilli(p.UnixMS))
-	}
-	begunS := nowS - clk.Seconds(age)
-	p.sinceS = begunS + clk.Seconds(p.Since)
 	var last time.Duration
 	for ok && len(data) > 0 {
 		var next line
 		if data, ok = cutRecord(data, &next); ok {
-			next.atS, last = min(begunS+clk.Seconds(next.At), nowS), max(last, next.At)
-			p.lines = append(p.lines, next)
+			p.lines, last = append(p.lines, next), max(last, next.At)
 		}
+	}
+	id, uptime := boot()
+	age, sameBoot := uptime-p.Uptime, id != "" && id == p.Boot
+	if !sameBoot {
+		age = time.Since(time.UnixMilli(p.UnixMS))
+		if id != "" { // the wall clock may have stepped, and a seal had better last too long
+			age = min(age, last+uptime)
+		}
+	}
+	begunS := clk.NowS() - clk.Seconds(max(age, last))
+	p.sinceS = begunS + clk.Seconds(p.Since)
+	for at := range p.lines {
+		p.lines[at].atS = begunS + clk.Seconds(p.lines[at].At)
 	}
 	info, statErr := file.Stat()
 	p.whole = ok && err == nil && statErr == nil && free && sameBoot && fileIDOf(info) == p.File

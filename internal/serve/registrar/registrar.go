@@ -131,6 +131,15 @@ func (r *Registrar) sealed() (marks []attempt.Mark) {
 	return marks
 }
 
+// Leave must return before the gate says that it will leave the roster.
+func (r *Registrar) Leave() {
+	r.mu.Lock()
+	r.core.Leaving = true
+	r.fence = r.diary.add(line{atS: r.clock.NowS(), Standing: new(r.core.Standing)})
+	r.mu.Unlock()
+	r.diary.flush(r.diary.added.Load())
+}
+
 // Resign ends the votes, and returns what is worth passing on.
 func (r *Registrar) Resign() (legacies []*attempt.Legacy) {
 	r.mu.Lock()

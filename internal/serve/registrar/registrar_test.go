@@ -200,3 +200,31 @@ func TestALegacyThatComesByAnOldRosterIsNotTaken(t *testing.T) {
 	legacy.Membership.Revision = 3
 	assert.True(t, r.Inherit(legacy))
 }
+
+func TestASealOutlastsARebootAtWhichTheClockSteps(t *testing.T) {
+	options := onDisk(t)
+	r := Open(options)
+	seal(r, theKey)
+	crash(r)
+	data, err := os.ReadFile(r.diary.path)
+	require.NoError(t, err)
+	var before heading
+	lines, _ := cutRecord(data, &before)
+	before.UnixMS -= time.Hour.Milliseconds()
+	require.NoError(t, os.WriteFile(r.diary.path, append(appendRecord(nil, before), lines...), 0o600))
+	boot = func() (string, time.Duration) { return "another", time.Minute }
+	defer func() { boot = clock.Boot }()
+	sealed, _ := recall(options)
+	assert.True(t, sealed)
+}
+
+func TestAGateThatHasLeftTheRosterComesBackAsNew(t *testing.T) {
+	options := onDisk(t)
+	r := aged(options)
+	seal(r, theKey)
+	r.Leave()
+	crash(r)
+	sealed, unbroken := recall(options)
+	assert.True(t, sealed)
+	assert.False(t, unbroken)
+}
