@@ -81,3 +81,28 @@ at once. Only noticing within half a second would keep the 3 s. Two were the las
 
 The test that plays every scenario caught `workloads/long-answers` promising 39.5 kW at 30 s and delivering 35.7. It had passed an hour before, so I took it for chance and measured 14 seeds at that size.
 The promise was 1.030 times the truth, with a standard deviation of 0.036: the mean forecast ran high. It is now lowered by one standard deviation of the drain, as the offer already was. The same seeds give 0.988, and range from 0.935 to 1.063.
+
+## What is left, by cause
+
+Of 1,000 schedules from seed 4000001, which were not used in tuning, 57 have a status that is over 10% out. Of 1,000 from seed 2000001, 64 had before the last fixes, 6 of them too high by over 5 kW with no unseen load to explain it.
+
+| Cause | Runs | Size |
+|---|---|---|
+| Too high: `holding` is announced before the meter shows other load | 1 | [No fix is possible](bugs/C5-rise-hidden-as-power-falls.md) |
+| Too high: a fault after the deadline changes the cut at 30 s | 2 | 5 to 7 kW, of 42 |
+| Too high: all controllers were dead while traffic jumped, in the baseline's window (4000861; not traced further) | 1 | 2.5 kW |
+| Too high, on a cut near zero | 7 | 0.1 to 0.9 kW, on a site of about 200 |
+| Too low, on a cut near zero | 14 | At most 1.6 kW |
+| Too low: the promise for 30 s, in all but two [just after an idle start](bugs/C5-promise-after-quiet-spell.md) | 32 | 2 to 10 kW. In two, a step of the meter or of other load came later: 9 and 22 kW |
+
+A count of every `holding` under 90%, announced or not, finds 16 runs. In each, other load had just come on, and it lasted under 3 s.
+At the deadline the scorer allows 10% and no noise, and one reading of the meter is good to 0.5 kW. So a cut near zero cannot always be given rightly. Taking 1 kW off every claim would only turn those too high into more that are too low, and was not built.
+
+Rarer, and on the safe side: a meter that steps up and then goes blind leaves status low by the step (2000999, 3000507).
+While no report arrives, status trails a fall by the meter's delay. Running ahead by the forecast was not built, since nothing then shows that plans still get out.
+
+Two shipped seeds were traced and left. In `production-with-faults` at a fiftieth the loss of machines comes later, and is not the cause: over 63 seeds the promise of 20 kW is 0.3 kW high, with a standard deviation of 1.2, which is one instance.
+Five are over 10% high and none low. Taking off half an instance would leave about four. In `new-keys`, power rose 25 kW in the second before the command, and the offer, which is renewed once a second, fell from 93 to 87 just after it.
+
+With no controller, nodes hold a level and cannot see that traffic has moved the baseline. No fix was built. A safe one for a fall would put a second layout, for half the traffic, in each plan, for a router to move toward by its own rate.
+A rise has none, since a router cannot tell it from taking over another's clients.

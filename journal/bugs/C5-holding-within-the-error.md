@@ -9,8 +9,8 @@
 **Fix.**
 - To announce a hold, the cut must clear 90% by 2.5 standard deviations of the meter's usual miss and of what silent machines may do, up to 97%. Staying in it takes the old margin. With the wide one for both, status flapped: 1,869 announcements for 1,393, and each is a chance for unseen load to make one false.
 - With no meter, one standard deviation of what silent machines may do comes off the claim.
-- A high reading that a new leader cannot check, or that is put down to silent machines, comes off at once.
+- A high reading that a new leader cannot check, or that is put down to silent machines, comes off at once. So does one that such machines deny when they report again, which had kept `holding` for 2 s more (3000710).
 
-**Tests.** `TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError`, and three in `metering/doubt_test.go`.
+**Tests.** `TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError`, and four in `metering/doubt_test.go`.
 
 **Cost.** `holding` comes a little later. With neither meter nor reports, status may say `short` of a cut that is met.

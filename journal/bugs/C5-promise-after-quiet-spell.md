@@ -17,6 +17,9 @@
 
 On 500 other schedules, from seed 930001, high promises went from 4 to 1 and low ones from 13 to 20.
 
+In a run that was traced (2000121) the forecast rose from 16 to 26 kW within 3 s, about when the first of the longest answers could end. Until then nothing shows that they will end at all.
+On a tenth of Larkspur, 15 s after a quiet spell, the promise was right on three seeds, but the cut at 10 s, which is near zero there, is out by 0.4 to 0.6 kW.
+
 **Test.** `TestThePromiseIsRightJustAfterAQuietSpell` is expected to fail. Most such cuts are near zero, where 10% is less than one instance.
 
 **Cost.** More promises are too low.

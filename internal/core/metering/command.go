@@ -23,6 +23,8 @@ type commandRecord struct {
 	UnconfirmedKW, BlindKW float64
 	// RiseKW is a rise that the meter shows, and that may yet prove real.
 	RiseKW float64
+	// ReturnedKW is what machines that have lately ended a silence drew beyond what was assumed.
+	ReturnedKW float64
 }
 
 // ownFloor is the floor that one command is counted from.
@@ -70,6 +72,7 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 		e.Confirmed, e.GuessingForS = e.Work, 0
 	}
 	e.creditFall(elapsedS)
+	c.ReturnedKW = c.ReturnedKW*numeric.Fade(elapsedS, 2*meterLostS) + e.draw.ReturnedW/1000
 	c.UnconfirmedKW = e.unconfirmedKW(c.FloorKW)
 	c.BlindKW = 0
 	c.RiseKW = 0

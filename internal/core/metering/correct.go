@@ -67,7 +67,9 @@ func (e *Estimator) correct(c *check) {
 	correctionKW := weight(c.spanS, promptS)*largeKW + steadiness*weight(c.spanS, calmS)*smallKW
 	e.FloorKW += correctionKW
 	if e.Meter.periodS() == 0 {
-		e.Meter.noteExcess(c, c.missKW-silentKW-correctionKW, shownKW-followedKW)
+		// Machines that have reported again explain a rise only as far as they bore it out.
+		deniedKW := max((1-now.shareOf(then))*silentKW-max(e.Command.ReturnedKW, 0), 0)
+		e.Meter.noteExcess(c, c.missKW-silentKW-correctionKW+deniedKW, shownKW-followedKW)
 	}
 	e.history.backdate(e.nowS, c.spanS, func(s *second, share float64) { s.FloorKW += share * correctionKW })
 	if then.MoreKW < noiseKW {

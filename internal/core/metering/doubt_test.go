@@ -100,3 +100,15 @@ func TestWithNoMeterWhatSilentMachinesMayDoIsNotClaimed(t *testing.T) {
 	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 3400e3, RecentW: 3400e3, SilentVariance: 1e6 * wanderKW * wanderKW}, nil, true)
 	assert.InDelta(t, s.PowerKW()+wanderKW, s.ReachedKW(), 1)
 }
+
+func TestARiseThatSilentMachinesDenyOnTheirReturnCountsAtOnce(t *testing.T) {
+	const riseKW = 400
+	s := newSite(nil)
+	s.command()
+	s.run(40)
+	s.silentMoreW, s.otherKW = 2000e3, riseKW
+	s.run(2)
+	s.silentMoreW = 0
+	s.run(1.1)
+	assert.InDelta(t, s.trueCutKW(), s.baselineKW-s.ReachedKW(), 0.15*riseKW)
+}
