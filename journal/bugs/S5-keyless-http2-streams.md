@@ -14,4 +14,5 @@ The same load now takes the router to 63 MiB.
 
 **Cost.** One more lock for each request.
 
-**Not covered.** A connection on which some request has a valid key is outside the lobby. Its small unread replies, such as 401s and 429s, are not charged to that key.
+**With a key.** One request with a valid key takes its connection out of the lobby, and its other streams' unread 401s and 429s were charged to nobody. A refusal cannot be refused, and closing the connection would end accepted answers.
+So such replies have room of their own, a sixteenth of the memory, and past it are reset after 10 ms. A list of models is charged to its key. The test is `TestUnreadRefusalsAreBoundedOnAConnectionWithACredential`.

@@ -12,3 +12,13 @@ A translated answer that is not streamed waits at its gate until there is room f
 **Test.** `TestAResponsesStreamReservesRoomForItsLogprobs`, `TestLogprobsAreRepeatedWithoutBeingCopiedWhole`.
 
 **Cost.** 3 of the 16 are served at once, and the rest get a 429. Past 256 KiB, a translated answer's pieces are written by its own goroutine, and not by the link's reader.
+
+## With no cap
+
+A stream that outgrew its reservation was still charged only afterwards, so nothing bounded it. Its events now wait at the gate until the router has room to keep them.
+Streams that all wait while they hold memory would wait for ever, so one at a time may go past the budget. Kept logprobs count once and a quarter, which is about what they take, and not twice.
+With only the rule for new requests, two keys' streams waited beside a free quarter of the budget. So growth may fill seven eighths.
+
+**Test.** `TestResponsesLogprobsWithNoCapStayWithinARoutersBudget`, `TestSharesThatGrowTakeTurnsPastTheirRoom`.
+
+**Cost.** A stream past its key's share is late, by as long as the one ahead of it runs.

@@ -11,4 +11,13 @@ Holding it for a fixed 3 s would be simpler, but would refuse a client that had 
 
 **Test.** `TestAnAbandonedRunKeepsItsPlaceUntilItStops`, `TestARepeatTakesOverTheAbandonedPlace`.
 
-**Cost.** A new message between routers and gates. A key at its cap that cancels such a request waits up to 3 s for the place. A dead router's places are still freed at once, while their runs go on for those 3 s.
+**Cost.** A new message between routers and gates. A key at its cap that cancels such a request waits up to 3 s for the place.
+
+## When the router dies
+
+Its places were freed with its links, while its keyed runs went on for 3 s. A counting gate now keeps such a place for 4 s if the link broke, or 14 s if it is short of CPU, and the next request with that `Idempotency-Key` takes it over.
+The run's own gate would know best, but gates have no links to each other.
+
+**Test.** `TestADeadRoutersRunKeepsItsPlaceUnderACap`, `TestARepeatTakesOverADeadRoutersPlace`.
+
+**Cost.** After a router dies, a key at its cap waits 4 s for places whose clients do not come back. A run can still outlast its place if only its own gate is short of CPU.

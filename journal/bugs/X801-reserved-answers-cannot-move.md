@@ -11,6 +11,7 @@ Moving answers with no reservation was rejected: the only backstop is to end the
 
 **Test.** `TestAFullGateHasRoomForTheAnswersOfALostOne`.
 
-**Cost.** While moved answers hold a gate past half of its memory, it refuses all new requests.
-Still open: past three quarters, a large answer waits though the room may be only reserved. With one such key, that takes three lost gates for each that is left. With many keys that fill every gate, losing over a third of the gates is enough.
-`TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved` is expected to fail.
+**Then** a large answer still waited past three quarters, though the room might be only reserved. Since [a full gate moves answers](S5-full-gate-cuts-answers.md) and no longer cuts them,
+a proposal says how much of its size is firm. A moved stream needs room only for that, unless the gate's spare room is half full. The test is `TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved`.
+
+**Cost.** An answer that comes in one piece cannot be stopped as it grows, so it still waits for room for its whole estimate.

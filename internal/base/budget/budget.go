@@ -22,6 +22,8 @@ type Budget struct {
 	held map[string]int
 	// freed, if not nil, is closed at the next release.
 	freed chan struct{}
+	// overdrawn is the one share that may grow without room.
+	overdrawn *Share
 }
 
 // New returns a budget of limitBytes. keys counts those that may use it.
@@ -110,6 +112,9 @@ func (s *Share) Set(bytes int) {
 func (s *Share) set(bytes int) {
 	s.budget.add(s.key, bytes-s.bytes)
 	s.bytes = bytes
+	if bytes == 0 && s.budget.overdrawn == s {
+		s.budget.overdrawn = nil
+	}
 }
 
 // Await gives back what the share holds, so that waiters cannot block each other, and waits for room for bytes.
@@ -118,9 +123,30 @@ func (s *Share) Await(ctx context.Context, bytes int) bool {
 	b := s.budget
 	bytes = min(bytes, b.limit/2)
 	s.Set(0)
+	return s.setWhen(ctx, bytes, func() bool { return b.fits(s.key, min(bytes, b.Largest())) })
+}
+
+// Grow waits for room for a share that cannot give back what it holds, and reports false if ctx ends first.
+// Its work is owed, so its key may have as much as if it were alone, while an eighth is left for the others' parts.
+// Such shares would wait for each other for ever, so one at a time goes on without room, until it is empty.
+func (s *Share) Grow(ctx context.Context, bytes int) bool {
+	b := s.budget
+	return bytes <= s.bytes || s.setWhen(ctx, bytes, func() bool {
+		more := bytes - s.bytes
+		fits := b.fits(s.key, more) || b.held[s.key]+more <= b.limit/2 && b.used+more <= b.limit/8*7
+		if !fits && b.overdrawn == nil {
+			b.overdrawn = s
+		}
+		return fits || b.overdrawn == s
+	})
+}
+
+// setWhen calls ready, under the budget's mutex, now and after each release.
+func (s *Share) setWhen(ctx context.Context, bytes int, ready func() bool) bool {
+	b := s.budget
 	for {
 		b.mu.Lock()
-		if b.fits(s.key, min(bytes, b.Largest())) {
+		if ready() {
 			s.set(bytes)
 			b.mu.Unlock()
 			return true

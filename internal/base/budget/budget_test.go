@@ -70,3 +70,21 @@ func TestALargeWaiterDoesNotNeedAnEmptyBudget(t *testing.T) {
 	cancel()
 	assert.True(t, large.Await(ended, 5000))
 }
+
+func TestSharesThatGrowTakeTurnsPastTheirRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1000, func() int { return 4 })
+		first, second, other := b.Share("one"), b.Share("one"), b.Share("other")
+		assert.True(t, first.Grow(t.Context(), 250))
+		assert.True(t, second.Grow(t.Context(), 250))
+		assert.True(t, first.Grow(t.Context(), 300), "or both would wait for ever")
+		grown := make(chan bool, 1)
+		go func() { grown <- second.Grow(t.Context(), 600) }()
+		assert.True(t, first.Grow(t.Context(), 400))
+		assert.True(t, other.Grow(t.Context(), 50), "its key has room")
+		synctest.Wait()
+		assert.Empty(t, grown)
+		first.Set(0)
+		assert.True(t, <-grown)
+	})
+}

@@ -13,6 +13,8 @@ const (
 	assumedBytes = 2 << 30
 	// runtimeShare leaves room for what Go does not count: the binary and the kernel's socket buffers.
 	runtimeShare = 0.9
+	// binaryBytes is about what is resident of the binary, with what the heap overshoots its limit by.
+	binaryBytes = 48 << 20
 )
 
 // MemoryBytes is the memory that this process may use: GOMEMLIMIT if that is set, and otherwise
@@ -31,5 +33,5 @@ var MemoryBytes = sync.OnceValue(func() int {
 	return int(min(uint64(runtimeShare*float64(total)), math.MaxInt))
 })
 
-// LimitRuntime has the collector keep garbage within MemoryBytes too.
-func LimitRuntime() { debug.SetMemoryLimit(int64(MemoryBytes())) }
+// LimitRuntime has the collector keep the whole process within MemoryBytes, garbage and binary included.
+func LimitRuntime() { debug.SetMemoryLimit(int64(MemoryBytes() - min(binaryBytes, MemoryBytes()/8))) }

@@ -26,6 +26,8 @@ type Lobby struct {
 	bytes   int
 	// served counts the connections that a request with a credential is using.
 	served int
+	// replyBytes is what the Visits hold whose replies may wait.
+	replyBytes int
 }
 
 // New returns a lobby that may use limitBytes, in a process that may open so many files.
@@ -168,6 +170,9 @@ func (g *Guest) Context(ctx context.Context) context.Context {
 
 // Vouch keeps a request's connection open until the request ends. It does nothing if that is in no lobby.
 func Vouch(request context.Context) {
+	if v, found := request.Value(visitKey{}).(*Visit); found {
+		v.vouched.Store(true)
+	}
 	g, found := request.Value(guestKey{}).(*Guest)
 	if found {
 		g.restartWait(1)

@@ -108,14 +108,22 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 		bytes := handlerBytes + HeaderBytes(r.Header) + 2*len(r.RequestURI)
 		if r.URL.Path == "/metrics" {
 			bytes += metricsBytes
-		} else if n.Config == nil {
+		}
+		var visit *lobby.Visit
+		if r.ProtoMajor > 1 {
+			var ctx context.Context
+			visit, ctx = c.guest.Visit(r.Context(), bytes)
+			defer visit.End()
+			r = r.WithContext(ctx)
+		}
+		if r.URL.Path != "/metrics" && n.Config == nil {
 			lobby.Vouch(r.Context())
 		}
 		if !c.guest.Begin(bytes) {
 			panic(http.ErrAbortHandler)
 		}
 		defer c.guest.End(bytes)
-		next.ServeHTTP(w, r)
+		dropStalled(next, visit, w, r)
 	})
 }
 

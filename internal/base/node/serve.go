@@ -86,7 +86,7 @@ func Listen(ctx context.Context, flag, address string) (net.Listener, error) {
 
 func (n *Node) newServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           n.noteRequests(dropStalled(handler)),
+		Handler:           n.noteRequests(handler),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

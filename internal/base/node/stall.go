@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 )
 
 // These limits are in real time: they guard against clients, who keep no site clock.
@@ -16,6 +18,8 @@ const (
 	// Each writeBytes of a reply has a deadline, which is moved at most once a deadlineStep.
 	writeBytes   = 64 << 10
 	deadlineStep = time.Second
+	// unchargedTimeout is for a reply that there is no room to keep. It is sent if its client has a window open.
+	unchargedTimeout = 10 * time.Millisecond
 )
 
 // WriteTimeout is how long a client may take nothing. One that reads the promised 64 KiB in each 30 s can look idle for
@@ -25,26 +29,24 @@ const WriteTimeout = 5 * time.Minute
 // dropStalled ends requests whose client has stopped sending or reading. The server's own
 // ReadTimeout and WriteTimeout would also end long streams and slow uploads.
 // Deadlines fail only on a connection that is closed, which the next read or write reports.
-func dropStalled(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		control := http.NewResponseController(w)
-		reply := &timedWriter{ResponseWriter: w, control: control, multiplexed: r.ProtoMajor > 1}
-		defer reply.arm() // for what net/http still has to write
-		if r.ContentLength == 0 {
-			next.ServeHTTP(reply, r)
-			return
-		}
-		body := &timedBody{ReadCloser: r.Body, control: control}
-		body.earn(bodyTimeout)
-		reply.body = body
-		timed := *r // net/http looks at the type of the original's body
-		timed.Body = body
-		next.ServeHTTP(reply, &timed)
-		if !body.whole && !reply.multiplexed {
-			_ = control.SetReadDeadline(time.Now().Add(unreadTimeout))
-			connOf(r.Context()).unread.Store(true)
-		}
-	})
+func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r *http.Request) {
+	control := http.NewResponseController(w)
+	reply := &timedWriter{ResponseWriter: w, control: control, multiplexed: r.ProtoMajor > 1, visit: visit}
+	defer reply.arm() // for what net/http still has to write
+	if r.ContentLength == 0 {
+		next.ServeHTTP(reply, r)
+		return
+	}
+	body := &timedBody{ReadCloser: r.Body, control: control}
+	body.earn(bodyTimeout)
+	reply.body = body
+	timed := *r // net/http looks at the type of the original's body
+	timed.Body = body
+	next.ServeHTTP(reply, &timed)
+	if !body.whole && !reply.multiplexed {
+		_ = control.SetReadDeadline(time.Now().Add(unreadTimeout))
+		connOf(r.Context()).unread.Store(true)
+	}
 }
 
 type timedBody struct {
@@ -88,10 +90,20 @@ type timedWriter struct {
 	handlers    bool
 	armedAt     time.Time
 	body        *timedBody
+	// visit is set for HTTP/2.
+	visit   *lobby.Visit
+	refused bool
+}
+
+func (w *timedWriter) WriteHeader(status int) {
+	w.refused = status >= http.StatusMultipleChoices
+	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *timedWriter) arm() {
-	if time.Since(w.armedAt) > deadlineStep {
+	if w.visit != nil && !w.visit.MayWait(w.refused) {
+		_ = w.control.SetWriteDeadline(time.Now().Add(unchargedTimeout))
+	} else if time.Since(w.armedAt) > deadlineStep {
 		w.armedAt = time.Now()
 		_ = w.control.SetWriteDeadline(w.armedAt.Add(WriteTimeout))
 	}

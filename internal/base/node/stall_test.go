@@ -47,6 +47,10 @@ func serveInMemory(t *testing.T, idleBytes int) (dial func() net.Conn, flooded <
 		assert.NoError(t, err)
 	})
 	n.Mux.HandleFunc("/refuse", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	n.Mux.HandleFunc("/explain", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "too many", http.StatusTooManyRequests)
+		_ = http.NewResponseController(w).Flush()
+	})
 	ended := make(chan error, 1)
 	n.Mux.HandleFunc("/flood", func(w http.ResponseWriter, _ *http.Request) {
 		_, err := w.Write(make([]byte, 8<<20))
@@ -248,4 +252,41 @@ func TestNoMoreIsReadFromAConnectionThatTheLobbyHasGivenUp(t *testing.T) {
 	assert.Equal(t, 100, n)
 	_, err = c.Read(make([]byte, lobby.ConnBytes))
 	assert.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestUnreadRefusalsAreBoundedOnAConnectionWithACredential(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lobbyBytes, sent = 4 << 20, 90
+		dial, _ := serveInMemory(t, lobbyBytes)
+		transport := &http.Transport{
+			Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1},
+			Dial: func(_, _ string) (net.Conn, error) { return dial(), nil },
+		}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		get := func(path string) *http.Response {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://server"+path, nil)
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			t.Cleanup(func() { response.Body.Close() })
+			return response
+		}
+		accepted := get("/count")
+		var refusals []*http.Response
+		for range sent {
+			refusals = append(refusals, get("/explain"))
+		}
+		time.Sleep(time.Second)
+		kept := 0
+		for _, refusal := range refusals {
+			if _, err := io.ReadAll(refusal.Body); err == nil {
+				kept++
+			}
+		}
+		assert.Positive(t, kept)
+		assert.LessOrEqual(t, kept*handlerBytes, lobbyBytes/4)
+		_, err := io.ReadAll(accepted.Body)
+		assert.NoError(t, err, "the connection's other request goes on")
+		_, err = io.ReadAll(get("/explain").Body)
+		assert.NoError(t, err, "the room has been given back")
+	})
 }

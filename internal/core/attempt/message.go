@@ -53,6 +53,8 @@ type Proposal struct {
 	Digest uint64 `cbor:",omitempty"`
 	// BodyBytes is the size of the body that a commit would bring, and of the reply if that can be foreseen.
 	BodyBytes int `cbor:",omitempty"`
+	// FirmBytes is the part of that for which the request cannot start without room. The rest is a guess at a stream's length.
+	FirmBytes int `cbor:",omitempty"`
 }
 
 // Suits reports whether an instance has the weights that the proposal asks for. The router's roster may be out of date.

@@ -11,6 +11,8 @@ const (
 	CauseErrored Cause = "errored"
 	// CauseStalled is a stream that stopped for no reason while its engine went on.
 	CauseStalled Cause = "stalled"
+	// CauseOutgrown is an answer that grew past its reservation, at a gate with no more memory for it.
+	CauseOutgrown Cause = "gate_full"
 	// CauseOverloaded is a working engine's own refusal, before it started anything.
 	CauseOverloaded Cause = "engine_overloaded"
 	// CauseEngineSlow is an engine that works, but has slowed too much to keep the answer on time.
@@ -26,6 +28,6 @@ const (
 
 // Causes lists every Cause, for metrics.
 var Causes = []Cause{
-	CauseRejected, CauseErrored, CauseStalled, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
+	CauseRejected, CauseErrored, CauseStalled, CauseOutgrown, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
 	CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent,
 }

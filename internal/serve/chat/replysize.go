@@ -81,14 +81,6 @@ func (a *Answer) KeptBytes() int {
 	return a.keptBytes + len(a.body) + recordBytes*(len(a.events)+len(a.wordless)+len(a.tail))
 }
 
-// CutShort ends the answer where it is, as at max_tokens, unless its engine gives it in one piece. The next Feed returns io.EOF.
-func (a *Answer) CutShort() {
-	if !a.Unstreamed() {
-		a.cutShort(a.request.Choices)
-		a.over = true
-	}
-}
-
 // ReplyTooLarge returns the error for a request whose reply cannot be held. Another instance would give the same.
 func ReplyTooLarge(limitBytes int) *Error {
 	return Errorf(http.StatusRequestEntityTooLarge, "answer_too_large", "the answer is larger than the limit of %d MiB: "+

@@ -15,8 +15,6 @@ const (
 	largeBytes = 256 << 10
 	// textCopies of an answer's text are live at the end of a stream.
 	textCopies = 9
-	// ScoreCopies of its logprobs allow for the events that carry them.
-	ScoreCopies = 2
 	// WholeCopies of a chat response are live while Whole translates it, with the response itself.
 	WholeCopies = 4
 )
@@ -26,8 +24,12 @@ func (t *Translator) Large() bool { return t.reply.keptBytes+t.reply.scoreBytes 
 
 // PeakBytes is about the most that the Translator will hold if the stream ends here.
 func (t *Translator) PeakBytes() int {
-	return textCopies*t.reply.keptBytes + ScoreCopies*t.reply.scoreBytes
+	return textCopies*t.reply.keptBytes + t.reply.scoreBytes
 }
+
+// ScoreBytes is about the most that a Translator comes to hold for events of so many bytes that have logprobs.
+// It keeps a copy of each, which the allocator rounds up, and a list of their entries.
+func ScoreBytes(eventBytes int) int { return eventBytes + eventBytes/4 }
 
 // SpillLines is Lines for a caller that can wait. A long translation goes to spill a part at a time, but for its end.
 func (t *Translator) SpillLines(out, lines []byte, spill func(part []byte)) []byte {

@@ -101,7 +101,9 @@ func (r *reply) take(d dialect, chunk gjson.Result, member string) (failed bool)
 		r.model = strings.Clone(chunk.Get("model").Str)
 		r.created = chunk.Get("created").Int()
 	}
-	r.takeChoice(d, choice, member)
+	if scored := r.takeChoice(d, choice, member); scored {
+		r.scoreBytes += ScoreBytes(len(chunk.Raw)) // they point into it
+	}
 	return false
 }
 
@@ -121,7 +123,7 @@ func (r *reply) restart(d dialect) {
 	}
 }
 
-func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) {
+func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) (scored bool) {
 	var said output
 	for key, value := range choice.ForEach {
 		switch key.Str {
@@ -134,7 +136,6 @@ func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) {
 		case "logprobs":
 			if given(value) {
 				said.logprobs = readLogprobs(value.Get("content"))
-				r.scoreBytes += len(choice.Raw) // they point into it
 			}
 		}
 	}
@@ -149,6 +150,7 @@ func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) {
 	r.add(d, reasoningBlock, said.reasoning, nil)
 	r.add(d, textBlock, said.text, scores)
 	r.add(d, refusalBlock, said.refusal, nil)
+	return len(said.logprobs) > 0
 }
 
 func (r *reply) takeOutput(from gjson.Result, said *output) {

@@ -4,6 +4,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -53,6 +54,8 @@ type Options struct {
 	NoJoin bool
 	// DrainS is how long a stopping gate lets its answers run. Routers continue the rest elsewhere.
 	DrainS float64
+	// MemoryBytes, if set, stands in for the memory that the process may use.
+	MemoryBytes int
 	// MeasuredW, if set, gives the power that some accelerators report, or 0.
 	MeasuredW func(nowS float64, gpus []int) float32
 
@@ -103,7 +106,7 @@ type Gate struct {
 
 // New returns a gate that has asked each engine once what it serves and how busy it is.
 func New(ctx context.Context, options Options) (*Gate, error) {
-	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(budget.MemoryBytes())}
+	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
@@ -257,7 +260,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *prefix.Entry:
 		g.contexts.add(g.Clock.NowS(), message)
 	case *gatelink.Lease:
-		g.leases.serve(stream, message)
+		g.serveLease(stream, message)
 	case *gatelink.Watch:
 		g.serveWatch(stream, message)
 	case *gatelink.Ping:

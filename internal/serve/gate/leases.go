@@ -3,6 +3,8 @@ package gate
 import (
 	"sync"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -11,29 +13,76 @@ import (
 type leases struct {
 	mu    sync.Mutex
 	taken map[string]int
+	// orphans are the places whose routers have gone while their runs may go on. The next request with the key takes one over.
+	orphans map[attempt.Key]*gatelink.Lease
 }
 
-func (l *leases) serve(stream *gatelink.Stream, lease *gatelink.Lease) {
-	granted := l.add(lease.Name, 1, lease.Limit)
+func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
+	granted := g.leases.take(lease)
 	_ = stream.Send(&gatelink.Leased{OK: granted}) // Wait notices a dead stream
-	if granted {
-		stream.Wait()
-		l.add(lease.Name, -1, 0)
+	if !granted {
+		return
 	}
+	stream.Wait()
+	if !stream.Broken() || lease.Key == (attempt.Key{}) {
+		g.leases.giveBack(lease)
+		return
+	}
+	g.leases.orphan(lease)
+	go func() {
+		leftS := g.Strain.AwakeS()
+		for going := true; going; {
+			going = g.Clock.Sleep(g.life, core.TickS) && g.Strain.AwakeS()-leftS < g.now().OrphanLifeS()
+		}
+		g.leases.expire(lease)
+	}()
 }
 
-func (l *leases) add(name string, places, limit int) bool {
+func (l *leases) take(lease *gatelink.Lease) (granted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if limit > 0 && l.taken[name] >= limit {
+	if l.taken == nil {
+		l.taken, l.orphans = map[string]int{}, map[attempt.Key]*gatelink.Lease{}
+	}
+	if orphan := l.orphans[lease.Key]; orphan != nil && orphan.Name == lease.Name {
+		delete(l.orphans, lease.Key)
+		return true
+	}
+	if lease.Limit > 0 && l.taken[lease.Name] >= lease.Limit {
 		return false
 	}
-	if l.taken == nil {
-		l.taken = map[string]int{}
+	l.taken[lease.Name]++
+	return true
+}
+
+func (l *leases) giveBack(lease *gatelink.Lease) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.free(lease.Name)
+}
+
+// orphan keeps one place for a key, which has one run however many read it.
+func (l *leases) orphan(lease *gatelink.Lease) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if earlier := l.orphans[lease.Key]; earlier != nil {
+		l.free(earlier.Name)
 	}
-	l.taken[name] += places
+	l.orphans[lease.Key] = lease
+}
+
+func (l *leases) expire(lease *gatelink.Lease) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.orphans[lease.Key] == lease {
+		delete(l.orphans, lease.Key)
+		l.free(lease.Name)
+	}
+}
+
+func (l *leases) free(name string) {
+	l.taken[name]--
 	if l.taken[name] == 0 {
 		delete(l.taken, name)
 	}
-	return true
 }

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"strconv"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
@@ -19,15 +20,20 @@ const (
 	runCopies, replayCopies = 2, 4
 	// sharingTenants have a part of each budget set aside. A gate does not know how many API keys there are.
 	sharingTenants = 4
-	// An answer of up to longBytes is never cut short for want of memory.
+	// An answer of up to longBytes never has to leave its gate for want of memory.
 	longBytes = 256 << 10
 )
 
+// errOutgrown ends a run whose answer the gate has no more room for. Its router carries the answer on in another.
+var errOutgrown = errors.New("the gate has no room for more of the answer")
+
 // memory bounds what a gate holds for requests, from their proposals until their answers have been read.
 type memory struct {
-	runs, replays *budget.Budget
-	// recoveryBytes is how full runs may get with recovered answers. New requests fill only its limit, which leaves room for a loss.
-	recoveryBytes int
+	// runs is shared among tenants. owed takes what does not fit a tenant's part of that, of answers that have been accepted:
+	// those that move here, and those that outgrow their reservations. So they take nothing from another tenant's part.
+	runs, owed, replays *budget.Budget
+	// Moved answers may bring runs and owed together to recoveryBytes. New requests may go a little further, so that those never shut them out.
+	recoveryBytes, fullBytes int
 	// maxReplyBytes bounds an engine's reply that comes in one piece.
 	maxReplyBytes int
 }
@@ -37,8 +43,8 @@ func newMemory(totalBytes int) memory {
 	// One tenant may hold half of a budget, which must fit the largest body.
 	runBytes := max(totalBytes/2, 2*runCopies*chat.MaxBodyBytes)
 	return memory{
-		runs: budget.New(runBytes, tenants), recoveryBytes: runBytes / 2 * 3,
-		replays: budget.New(totalBytes/8, tenants),
+		runs: budget.New(runBytes, tenants), owed: budget.New(runBytes, tenants), replays: budget.New(totalBytes/8, tenants),
+		recoveryBytes: runBytes / 2 * 3, fullBytes: runBytes / 8 * 13,
 		// Its copies may take three quarters of the memory, while the gate refuses all else.
 		maxReplyBytes: min(totalBytes/4*3/runCopies, gatelink.MaxReplyBytes),
 	}
@@ -48,34 +54,80 @@ func tenantName(tenant admit.Tenant) string {
 	return strconv.FormatUint(uint64(tenant.ID)<<8|uint64(tenant.Rank), 16)
 }
 
-// reserve reports false if there is no room for what a proposal is known to bring. What nobody
-// could foresee is charged as it comes, and once that has filled the budget even a small new request is refused.
+// reserve reports false if there is no room for what a proposal is known to bring. What nobody could foresee is charged as it comes.
 func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bool) {
-	share = m.runs.Share(tenantName(proposal.Tenant))
-	small, bytes := proposal.BodyBytes <= smallBytes, min(runCopies*proposal.BodyBytes, m.runs.Largest())
-	switch {
-	case small && proposal.Recovery:
-		fits = m.runs.Used() <= runCopies*m.runs.Limit()
-	case small: // moved answers may have reserved up to recoveryBytes, of which they use little
-		fits = m.runs.Used() <= m.recoveryBytes
-	case proposal.Recovery:
-		fits = share.TryWithin(bytes, m.recoveryBytes)
-	default:
-		fits = share.Try(bytes)
+	tenant := tenantName(proposal.Tenant)
+	share = m.runs.Share(tenant)
+	switch bytes := m.reservation(proposal.BodyBytes); {
+	case bytes == 0 && proposal.Recovery:
+		return share, m.runs.Used() <= runCopies*m.runs.Limit()
+	case bytes == 0: // only answers that are too short to move can fill the gate so far
+		return share, m.runs.Used() <= m.recoveryBytes
+	case m.runs.Used()+m.owed.Used()+bytes <= m.fullBytes && share.Try(bytes):
+		return share, true
+	case !proposal.Recovery:
+		return share, false
 	}
-	return share, fits
+	// A moved stream need not wait for room that it may never use, since it can move again if it does.
+	needed := proposal.FirmBytes
+	if m.owed.Used() > m.owed.Limit()/2 { // it soon would
+		needed = proposal.BodyBytes
+	}
+	share, bytes := m.owed.Share(tenant), m.reservation(needed)
+	return share, bytes == 0 || share.TryWithin(bytes, m.recoveryBytes-m.runs.Used())
 }
 
-// chargeKept charges what the run has come to hold, a step at a time. It reports whether the run must grow no further:
-// it is long, it is past what was set aside for it, and single copies of what runs hold would fill their budget. The caller holds mu.
-func (r *run) chargeKept() (overgrown bool) {
-	if r.keptBytes <= smallBytes || runCopies*r.keptBytes <= r.body.Bytes() {
-		return false
+// reservation is what to set aside for a request and an answer of so many bytes. An estimate may be too high, so none is too large to have its turn.
+func (m memory) reservation(bytes int) int {
+	if bytes <= smallBytes {
+		return 0
 	}
-	r.body.Set(runCopies * (r.keptBytes + smallBytes))
-	runs := r.in.gate.memory.runs
-	return r.outputBytes > longBytes && runs.Used() > runCopies*runs.Limit()
+	return min(runCopies*bytes, m.runs.Largest())
 }
+
+// growth is what a run holds past its reservation: in its tenant's part of runs, and in owed.
+type growth struct{ own, owed budget.Share }
+
+func (r *run) chargedBytes() int {
+	return r.body.Bytes() + r.growth.own.Bytes() + r.growth.owed.Bytes()
+}
+
+func (r *run) growthShares() (own, owed *budget.Share) {
+	if m := &r.in.gate.memory; r.growth == (growth{}) {
+		r.growth = growth{own: m.runs.Share(r.body.Key()), owed: m.owed.Share(r.body.Key())}
+	}
+	return &r.growth.own, &r.growth.owed
+}
+
+func (r *run) release() {
+	r.body.Set(0)
+	r.growth.own.Set(0)
+	r.growth.owed.Set(0)
+}
+
+// chargeKept charges what the run has come to hold, a step ahead. It reports false if there is no room for that step. The caller holds mu.
+func (r *run) chargeKept() (fits bool) {
+	if r.keptBytes <= smallBytes || runCopies*r.keptBytes <= r.chargedBytes() {
+		return true
+	}
+	own, owed := r.growthShares()
+	step := runCopies*(r.keptBytes+smallBytes) - r.chargedBytes()
+	if own.Try(own.Bytes() + step) {
+		return true
+	}
+	if r.outputBytes <= longBytes || r.answer.Finished() {
+		own.Set(own.Bytes() + step)
+		return true
+	}
+	limitBytes := r.in.gate.memory.owed.Limit()
+	if r.answer.Continuable() && !r.withholds() { // those that lose nothing by moving go first
+		limitBytes -= limitBytes / 4
+	}
+	return owed.TryWithin(owed.Bytes()+step, limitBytes)
+}
+
+// withholds reports whether most of the answer has been held back from its client, so that another run would make it again.
+func (r *run) withholds() bool { return r.releasedBytes < r.outputBytes/2 }
 
 // awaitReply leaves a reply with its engine until there is room for it, if too little was set aside for it.
 func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
@@ -84,9 +136,9 @@ func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
 	}
 	r.mu.Lock()
 	needed := runCopies * (r.keptBytes + replyBytes)
-	reserved := needed <= r.body.Bytes()
+	reserved := needed <= r.chargedBytes()
 	if !reserved { // so that waiters cannot block each other
-		r.body.Set(0)
+		r.release()
 	}
 	r.mu.Unlock()
 	if reserved {
@@ -100,7 +152,8 @@ func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.ended {
-		r.body.Set(needed)
+		own, _ := r.growthShares()
+		own.Set(needed)
 	}
 	return nil
 }
@@ -108,7 +161,7 @@ func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
 // releaseIfRead gives back the run's memory once it has ended and has no reader. The caller holds mu.
 func (r *run) releaseIfRead() {
 	if r.ended && len(r.readers) == 0 {
-		r.body.Set(0)
+		r.release()
 	}
 }
 

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"io"
 	"log/slog"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -68,7 +66,7 @@ func TestAReplayThatNobodyReadsHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestAnAnswerThatOutgrowsAFullGateEndsWithLength(t *testing.T) {
+func TestAnAnswerThatOutgrowsAFullGateLeavesItUnfinished(t *testing.T) {
 	request, problem := chat.Parse([]byte(`{"model":"large","stream":true,"logprobs":true,"messages":[{"role":"user","content":"hi"}]}`))
 	require.Nil(t, problem)
 	event := []byte(`{"model":"m","choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":["` + strings.Repeat("x", 1000) + `"]}}]}`)
@@ -77,7 +75,8 @@ func TestAnAnswerThatOutgrowsAFullGateEndsWithLength(t *testing.T) {
 		others := g.memory.runs.Share("others")
 		others.Set(g.memory.runs.Limit())
 		if full {
-			others.Set(runCopies * g.memory.runs.Limit())
+			others = g.memory.owed.Share("others")
+			others.Set(g.memory.owed.Limit())
 		}
 		r := &run{in: &instance{gate: g}, body: g.memory.runs.Share("one")}
 		r.answer, problem = chat.NewAnswer(request, chat.Settings{Model: "m"}, chat.Progress{})
@@ -90,11 +89,10 @@ func TestAnAnswerThatOutgrowsAFullGateEndsWithLength(t *testing.T) {
 			require.NoError(t, err)
 			continue
 		}
-		require.ErrorIs(t, err, io.EOF)
+		require.ErrorIs(t, err, errOutgrown)
 		assert.Less(t, r.keptBytes, 2*longBytes)
-		out, err := r.answer.End()
-		require.NoError(t, err)
-		assert.Contains(t, string(out.Bytes), `"finish_reason":"length"`)
+		_, err = r.answer.End()
+		assert.ErrorIs(t, err, chat.ErrIncomplete)
 	}
 }
 
@@ -143,11 +141,11 @@ func fill(m memory, proposal attempt.Proposal) (count int) {
 func TestAFullGateHasRoomForTheAnswersOfALostOne(t *testing.T) {
 	const totalBytes = 512 << 20
 	m, fresh, moved := newMemory(totalBytes), attempt.Proposal{BodyBytes: 20 << 20}, attempt.Proposal{BodyBytes: 20 << 20}
-	moved.Recovery = true
+	moved.Recovery, moved.FirmBytes = true, moved.BodyBytes
 	own := fill(m, fresh)
 	require.Positive(t, own)
 	assert.GreaterOrEqual(t, fill(m, moved), 2*own)
-	assert.LessOrEqual(t, m.runs.Used(), totalBytes/4*3)
+	assert.LessOrEqual(t, m.runs.Used()+m.owed.Used(), totalBytes/4*3)
 
 	moved.BodyBytes = 100
 	assert.Positive(t, fill(m, moved), "a small answer moves too")
@@ -158,24 +156,28 @@ func TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved(t *testing.T) {
 	own := fill(m, moved)
 	require.Positive(t, own)
 	moved.Recovery = true
-	knownbug.Expect(t, "X801", func(t knownbug.T) {
-		assert.GreaterOrEqual(t, fill(m, moved), 3*own, "three lost gates' answers, which hold nothing yet")
-	})
+	assert.GreaterOrEqual(t, fill(m, moved), 3*own, "three lost gates' answers, which hold nothing yet")
+
+	held := m.owed.Share("others")
+	held.Set(m.owed.Limit())
+	assert.Zero(t, fill(m, moved), "it would only have to move again")
 }
 
 func TestWhatMovedAnswersReserveShutsOutNoSmallRequest(t *testing.T) {
 	m := newMemory(512 << 20)
-	fill(m, attempt.Proposal{BodyBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true}})
-	require.Greater(t, m.runs.Used(), m.runs.Limit())
+	fill(m, attempt.Proposal{BodyBytes: 20 << 20, FirmBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true}})
+	require.Greater(t, m.runs.Used()+m.owed.Used(), m.runs.Limit())
 	_, fits := m.reserve(&attempt.Proposal{BodyBytes: 100})
 	assert.True(t, fits)
 }
 
 func TestOneKeysMovedAnswersLeaveRoomForAnothersLargeRequest(t *testing.T) {
-	m := newMemory(512 << 20)
-	fill(m, attempt.Proposal{BodyBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true, Tenant: admit.Tenant{ID: 1}}})
-	_, fits := m.reserve(&attempt.Proposal{BodyBytes: 1 << 20, Proposal: admit.Proposal{Tenant: admit.Tenant{ID: 2}}})
-	knownbug.Expect(t, "X1003", func(t knownbug.T) { assert.True(t, fits) })
+	for _, firmBytes := range []int{0, 1 << 20, 20 << 20} {
+		m := newMemory(512 << 20)
+		fill(m, attempt.Proposal{BodyBytes: 20 << 20, FirmBytes: firmBytes, Proposal: admit.Proposal{Recovery: true, Tenant: admit.Tenant{ID: 1}}})
+		_, fits := m.reserve(&attempt.Proposal{BodyBytes: 1 << 20, Proposal: admit.Proposal{Tenant: admit.Tenant{ID: 2}}})
+		assert.True(t, fits, firmBytes)
+	}
 }
 
 func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {

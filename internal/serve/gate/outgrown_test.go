@@ -5,10 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -25,11 +23,7 @@ func TestAnAcceptedAnswerIsNotCutShortWhenOthersFillItsGate(t *testing.T) {
 
 	others := g.memory.runs.Share("others")
 	others.Set(runCopies * g.memory.runs.Limit())
-	knownbug.Expect(t, "S5", func(t knownbug.T) {
-		for k := 1; k < tokens; k++ {
-			if !assert.NoError(t, r.feed(event), "at token %d", k) {
-				return
-			}
-		}
-	})
+	for k := 1; k < tokens; k++ {
+		require.NoError(t, r.feed(event), "at token %d", k)
+	}
 }

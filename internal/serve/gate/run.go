@@ -49,8 +49,11 @@ type run struct {
 	evicted bool
 	// keptBytes is about what the run holds in memory, and outputBytes the part of that which a replay may copy.
 	keptBytes, outputBytes int
-	// body is its part of the gate's memory.
-	body budget.Share
+	// releasedBytes of its output have been given to its readers.
+	releasedBytes int
+	// body is what was set aside for it of the gate's memory, and growth what it has taken since.
+	body   budget.Share
+	growth growth
 	// reason is what the client will be told, if the run fails by its request's own fault.
 	reason  *chat.Error
 	ended   bool
@@ -137,7 +140,7 @@ func (r *run) work(ctx context.Context, call upstream.Call) {
 func (r *run) next(cause error) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ended {
+	if r.ended || errors.Is(cause, errOutgrown) {
 		return nil, cause
 	}
 	body, err := r.answer.Next(cause)
@@ -182,9 +185,9 @@ func (r *run) feed(data []byte) error {
 	for _, rd := range r.readers {
 		rd.add(out)
 	}
-	if overgrown := r.chargeKept(); overgrown && !r.answer.Finished() {
-		r.in.gate.Log.Warn("an answer was cut short, since the gate's memory is full", "tokens", r.tokens)
-		r.answer.CutShort()
+	r.releasedBytes += len(out.Bytes)
+	if !r.chargeKept() {
+		return errOutgrown
 	}
 	return nil
 }
@@ -273,6 +276,10 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 	how := core.Cut
 	r.reason = told
 	switch {
+	case errors.Is(err, errOutgrown):
+		r.in.gate.Log.Warn("an answer has to move, since the gate's memory is full", "tokens", r.tokens)
+		r.end(fleet.CauseOutgrown)
+		return false
 	case answered && (told.ClientFault() && !told.InDoubt() || told.Final):
 		r.end(fleet.CauseRejected)
 		return false
@@ -331,6 +338,8 @@ func (r *run) step(event func(core.Now)) {
 		failure.Rejection = r.reason
 	case fleet.CauseErrored:
 		failure.Reason = r.reason
+	case fleet.CauseOutgrown:
+		failure.Withheld = r.withholds()
 	case fleet.CauseStalled:
 		r.in.gate.Log.Warn("an answer stalled on a working engine", "engine", r.in.name(), "tokens", r.tokens)
 	default:

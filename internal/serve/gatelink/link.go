@@ -282,6 +282,6 @@ func (l *link) close() {
 	l.mu.Unlock()
 	socket.HangUp(l.conn)
 	for _, s := range streams {
-		s.update(func() { s.ended = true })
+		s.update(func() { s.broken, s.ended = !s.ended, true })
 	}
 }

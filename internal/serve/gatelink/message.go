@@ -92,6 +92,8 @@ type Failure struct {
 	Unstarted bool `cbor:",omitempty"`
 	// Diverged says that the run goes on, but has other text than this reader's client.
 	Diverged bool `cbor:",omitempty"`
+	// Withheld says that most of the run's output was held back, so that the next run will grow as large. It comes with fleet.CauseOutgrown.
+	Withheld bool `cbor:",omitempty"`
 }
 
 // Attach asks for the rest of a run that another stream started.
@@ -111,6 +113,8 @@ type Lease struct {
 	Name string
 	// Limit is the key's cap. 0 takes a place regardless, for a request that is already accepted.
 	Limit int
+	// Key is the request's idempotency key, if it has one. Its run then outlives its router, and so must its place.
+	Key attempt.Key
 }
 
 // Leased answers a Lease.

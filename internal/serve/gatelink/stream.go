@@ -27,8 +27,8 @@ type Stream struct {
 	unread  bytes.Buffer
 	// creditBytes is how much this end may still send. takenBytes have been read, and not yet credited to the peer.
 	creditBytes, takenBytes, windowBytes int
-	// closed is set by this end, and ended by the other or by the link's failure.
-	closed, ended bool
+	// closed is set by this end, and ended by the other or by the link's failure, which sets broken too.
+	closed, ended, broken bool
 	// taker is set while the stream's follower waits between two messages.
 	taker Taker
 }
@@ -157,4 +157,11 @@ func (s *Stream) Wait() {
 	for !s.closed && !s.ended {
 		s.changed.Wait()
 	}
+}
+
+// Broken reports whether the stream has ended with its link, and not because the peer closed it.
+func (s *Stream) Broken() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.broken
 }

@@ -41,6 +41,8 @@ type call struct {
 	model                          attempt.Model
 	// replyBytes is what a gate should set aside for the answer.
 	replyBytes int
+	// outgrown is set once output that was held back has outgrown a gate. The next must have room for the largest answer.
+	outgrown bool
 	// reservation and attached are the open streams of a proposal and of an attach.
 	reservation, attached *gatelink.Stream
 	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.

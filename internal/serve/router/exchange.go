@@ -61,7 +61,7 @@ func symptomOf(err error) reach.Symptom {
 func (c *call) propose() func(nowS float64) {
 	var reply attempt.Reply
 	var err error
-	c.Proposal.BodyBytes = len(c.request.Body) + c.replyBytes
+	c.Proposal.BodyBytes, c.Proposal.FirmBytes = c.gateBytes()
 	c.reservation, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Proposal, &reply)
 	if err != nil {
 		if c.ctx.Err() == nil {

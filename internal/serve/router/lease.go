@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -98,13 +99,14 @@ func (c *call) leave() {
 type lease struct {
 	rt   *Router
 	name string
+	key  attempt.Key
 
 	mu      sync.Mutex
 	streams map[reach.Gate]*gatelink.Stream
 }
 
 func (c *call) newLease() *lease {
-	return &lease{rt: c.rt, name: c.apiKey.Name, streams: map[reach.Gate]*gatelink.Stream{}}
+	return &lease{rt: c.rt, name: c.apiKey.Name, key: c.Key, streams: map[reach.Gate]*gatelink.Stream{}}
 }
 
 // renew keeps the place counted until ctx ends.
@@ -152,7 +154,7 @@ func (l *lease) takeAt(ctx context.Context, gate reach.Gate, limit int) (granted
 	var wait reach.Wait
 	l.rt.decide(func(float64) { wait.MostS = l.rt.core.Reach.WaitS() })
 	var leased gatelink.Leased
-	stream, err := l.rt.ask(ctx, gate, wait, &gatelink.Lease{Name: l.name, Limit: limit}, &leased)
+	stream, err := l.rt.ask(ctx, gate, wait, &gatelink.Lease{Name: l.name, Limit: limit, Key: l.key}, &leased)
 	if err != nil {
 		return false, err
 	}
@@ -173,7 +175,11 @@ func (l *lease) takeAt(ctx context.Context, gate reach.Gate, limit int) (granted
 	return true, nil
 }
 
+// close gives the place back. A router that has given up leaves that to the end of its links, since its runs go on for a while.
 func (l *lease) close() {
+	if l.rt.life.Err() != nil {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, stream := range l.streams {

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
@@ -106,4 +108,45 @@ func TestARequestThatIsRefusedUnreadHasARow(t *testing.T) {
 	row := <-s.routers[0].rows
 	assert.Equal(t, []any{refused.Header.Get(router.HeaderRequestID), "tenant-1", "", requestlog.Refused, fleet.RefusedKeyCap.String()},
 		[]any{row.RequestID, row.KeyName, row.Class, row.Outcome, row.Reason})
+}
+
+func TestADeadRoutersRunKeepsItsPlaceUnderACap(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 0.15, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	orphans := make(chan context.Context, 1)
+	s.setScript(func(r run, k int) step {
+		if r.number == 1 {
+			if k == 0 {
+				orphans <- r.Context()
+			}
+			s.clock.Sleep(r.Context(), 0.02)
+		}
+		return emit
+	})
+	first := s.send(ask{tenant: 1, key: "orphan", extra: map[string]any{"length": 1_000_000}})
+	require.Len(t, first.readTo(1).tokens(), 1)
+	orphan := <-orphans
+	require.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
+
+	// To its gate, a dead router is one whose connections break and that makes no new ones.
+	s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-0"}, Block: true})
+	s.machines[0].listener.breakConnections()
+	s.routers[0].kill()
+	s.await("the other router's new link", func() bool { return s.send(ask{router: 1}).readAll().done })
+	s.await("a place", func() bool { return s.send(ask{tenant: 1, router: 1}).readAll().done })
+	assert.Error(t, orphan.Err(), "two ran at once")
+}
+
+func TestARepeatTakesOverADeadRoutersPlace(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	release := s.holdAll()
+	s.send(ask{tenant: 1, key: "orphan"}).readTo(1)
+	s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-0"}, Block: true})
+	s.machines[0].listener.breakConnections()
+	s.routers[0].kill()
+	diedS := s.clock.NowS()
+	release()
+	s.await("the other router's new link", func() bool { return s.send(ask{router: 1}).readAll().done })
+	s.send(ask{tenant: 1, router: 1, key: "orphan", repeat: true}).requireWhole(t, answerTokens)
+	s.await("a place", func() bool { return s.send(ask{tenant: 1, router: 1}).readAll().done })
+	assert.Less(t, s.clock.NowS()-diedS, 3.0, "a dead router's place is kept for 4 s")
 }

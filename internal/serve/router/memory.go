@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 	receivedCopies = 4
 	// translationCopies more are live while a body is translated to chat.
 	translationCopies = 2
+	// scoreCopies of a translated stream's logprobs are set aside: those that it keeps, and the events that bring them.
+	scoreCopies = 2
 	// leastBudgetBytes lets a key send the largest body, however small the machine.
 	leastBudgetBytes = 2 * (readingCopies + 2) * chat.MaxBodyBytes
 	// placeWait, in real time, lets a request that has just ended give back its place.
@@ -84,6 +88,9 @@ type charge struct {
 	request, piece budget.Share
 	// translation is what the client's translator holds.
 	translation budget.Share
+	// scored is set if that keeps logprobs, which are charged before they come. It then holds scoredBytes.
+	scored      bool
+	scoredBytes atomic.Int64
 	// fixedBytes is what the request holds besides the text of its answer.
 	fixedBytes int
 	counted    bool
@@ -156,11 +163,25 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 // reserveTranslation sets aside room for the logprobs that a translated stream keeps until its end.
 // The estimate may be too high, so it alone never makes the request too large for a key.
 func (c *charge) reserveTranslation(request *chat.Request) bool {
-	return c.translation.Try(min(dialect.ScoreCopies*request.ReplyBytes(), max(c.rt.memory.requests.Largest()-c.fixedBytes, 0)))
+	replyBytes := request.ReplyBytes()
+	c.scored = replyBytes > 0
+	return c.translation.Try(min(scoreCopies*replyBytes, max(c.rt.memory.requests.Largest()-c.fixedBytes, 0)))
 }
 
-// keepTranslation charges what a translator holds, once that is more than was set aside.
-func (c *charge) keepTranslation(bytes int) { c.translation.Set(max(bytes, c.translation.Bytes())) }
+// keepTranslation is told what a translator holds. Text cannot be refused, but the key's next request can.
+func (c *charge) keepTranslation(bytes int) {
+	if c.scored {
+		c.scoredBytes.Store(int64(bytes))
+	} else {
+		c.translation.Set(max(bytes, c.translation.Bytes()))
+	}
+}
+
+// awaitScores waits for room to keep the logprobs in so many bytes of events, which stay at their gate meanwhile.
+// It reports false if ctx ends first.
+func (c *charge) awaitScores(ctx context.Context, eventBytes int) bool {
+	return !c.scored || c.translation.Grow(ctx, int(c.scoredBytes.Load())+dialect.ScoreBytes(eventBytes))
+}
 
 // parsingBytes is what the request holds while its body is parsed. Its lists are only estimated, so they alone never make it too large for a key.
 func (c *charge) parsingBytes(body []byte, translated bool) int {
@@ -232,6 +253,29 @@ func (c *charge) release() {
 	if c.counted {
 		c.rt.memory.count(c.key.Name, -1, 0)
 	}
+}
+
+// gateBytes is what a gate should set aside for the request and its answer, and the part of that which it must.
+func (c *call) gateBytes() (bytes, firmBytes int) {
+	firmBytes = len(c.request.Body) + len(c.text)
+	switch {
+	case c.outgrown:
+		firmBytes += chat.MaxAnswerBytes
+	case c.request.Stream:
+		return firmBytes + c.replyBytes, firmBytes
+	default: // it comes in one piece
+		firmBytes += c.replyBytes
+	}
+	return firmBytes, firmBytes
+}
+
+// noteOutgrown keeps output that is held back from being made again and again, by turning its second such failure into a rejection.
+func (c *call) noteOutgrown(failure *gatelink.Failure) {
+	if failure.Withheld && c.outgrown {
+		failure.Cause = fleet.CauseRejected
+		failure.Rejection = chat.Failed("two gates had no memory for so large an answer: ask for fewer tokens, choices or logprobs")
+	}
+	c.outgrown = c.outgrown || failure.Withheld
 }
 
 // chargedBody is a body of unknown length.

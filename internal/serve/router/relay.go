@@ -52,6 +52,7 @@ func (c *call) relay() func(nowS float64) {
 	if failure.Cause != fleet.CauseRejected {
 		c.rt.metrics.failures[failure.Cause].Inc()
 	}
+	c.noteOutgrown(failure)
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
 	progress := c.progress()
 	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, Diverged: failure.Diverged}
@@ -85,6 +86,9 @@ func (d *delivery) leaveIfUnheard() (againS float64) {
 }
 
 func (d *delivery) AwaitRoom(bytes int) bool {
+	if !d.charge.awaitScores(d.ctx, bytes) { // first, so that it holds no piece's room while it waits
+		return false
+	}
 	if d.client.translator != nil && !d.request.Stream {
 		bytes *= dialect.WholeCopies
 	}
@@ -93,7 +97,7 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 
 func (d *delivery) Take(events *gatelink.Events) bool {
 	defer d.charge.piece.Set(0)
-	if events.Final && !d.seal() {
+	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) || events.Final && !d.seal() {
 		return false
 	}
 	d.note(events)

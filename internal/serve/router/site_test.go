@@ -50,8 +50,8 @@ type layout struct {
 	clockScale        float64
 	// maxRunning, if set, replaces the profile's limit.
 	maxRunning int
-	// memoryBytes, if set, is each router's memory.
-	memoryBytes int
+	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
+	memoryBytes, gateBytes int
 	// prepare may set up a machine's engines, before its gate starts.
 	prepare func(*machine)
 	// adjust may change the second API key.
@@ -72,8 +72,8 @@ type site struct {
 	machines []*machine
 	routers  []*front
 
-	memoryBytes int
-	log         *slog.Logger
+	memoryBytes, gateBytes int
+	log                    *slog.Logger
 
 	script atomic.Value
 	// runs counts the answers that engines began, and errors the requests that they gave a status.
@@ -111,7 +111,8 @@ type front struct {
 
 func newSite(t *testing.T, l layout) *site {
 	t.Parallel()
-	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0), memoryBytes: l.memoryBytes}
+	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
+	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
 	s.log = l.log
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l.maxRunning)
@@ -186,6 +187,7 @@ func (m *machine) start() {
 		}},
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},
 		Classes: fleet.DefaultClasses(), DrainS: 60, Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
+		MemoryBytes: s.gateBytes,
 	})
 	require.NoError(s.t, err)
 	ctx, drain := context.WithCancel(s.t.Context())

@@ -1,0 +1,127 @@
+package router_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// scoring makes an engine give so many tokens, each with 20 alternatives, and then keep the answer open.
+// All but the first wait for proceed.
+func scoring(e *engine, tokens int, proceed <-chan struct{}) {
+	const score = `"token":"an example","logprob":-1.2345678901234567,"bytes":[97,110,32,101,120,97,109,112,108,101]`
+	alternatives := strings.Repeat(",{"+score+"}", 20)[1:]
+	event := fmt.Sprintf(`data: {"model":%q,"choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":[{%s,"top_logprobs":[%s]}]}}]}`+"\n\n",
+		e.model.Load(), score, alternatives)
+	e.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Request-Id") == "" { // a gate's own requests have none
+			e.chat(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("Content-Type", "text/event-stream")
+		for k := range tokens {
+			_, _ = io.WriteString(w, event)
+			if k == 0 {
+				w.(http.Flusher).Flush()
+				run{Request: r}.await(proceed)
+			}
+		}
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+}
+
+func TestResponsesLogprobsWithNoCapStayWithinARoutersBudget(t *testing.T) {
+	const tokens = 25_000
+	proceed := make(chan struct{})
+	s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20, prepare: func(m *machine) { scoring(m.large, tokens, proceed) }})
+	var streams []*bufio.Scanner
+	for _, secret := range s.secrets {
+		body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"top_logprobs":20}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+secret)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		streams = append(streams, bufio.NewScanner(response.Body))
+	}
+	close(proceed)
+	var readers sync.WaitGroup
+	for _, lines := range streams {
+		readers.Go(func() {
+			for read := 0; read < tokens && lines.Scan(); {
+				if lines.Text() == "event: response.output_text.delta" {
+					read++
+				}
+			}
+		})
+	}
+	readers.Wait()
+	limitBytes := total(s.routers[0].metrics, "ebbgate_router_budget_bytes", "requests")
+	usedBytes := total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "requests")
+	require.Positive(t, limitBytes)
+	assert.LessOrEqual(t, usedBytes, limitBytes)
+}
+
+// bulky makes an engine give so many tokens of a choice, each with far more logprobs than were asked for. It counts its runs.
+// Its first choice is one word if that is another.
+func bulky(e *engine, choice, tokens, scoreBytes int, runs *atomic.Int64) {
+	scores := fmt.Sprintf(`{"content":[{"token":"a","note":%q}]}`, strings.Repeat("x", scoreBytes))
+	e.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Request-Id") == "" { // a gate's own requests have none
+			e.chat(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		runs.Add(1)
+		w.Header().Set("Content-Type", "text/event-stream")
+		send := func(index int, members string) {
+			fmt.Fprintf(w, `data: {"model":%q,"choices":[{"index":%d,%s}]}`+"\n\n", e.model.Load(), index, members)
+		}
+		send(0, `"delta":{"role":"assistant","content":""}`)
+		from := 0
+		if gjson.GetBytes(body, "continue_final_message").Bool() {
+			from = len(strings.Fields(gjson.GetBytes(body, "messages.@reverse.0.content").Str))
+		}
+		for k := from; k < tokens && r.Context().Err() == nil; k++ {
+			send(choice, fmt.Sprintf(`"delta":{"content":" %d.a"},"logprobs":%s`, k, scores))
+		}
+		for index := range choice + 1 {
+			send(index, `"delta":{},"finish_reason":"stop"`)
+		}
+		_, _ = io.WriteString(w, "data: [DONE]\n\n")
+	}))
+}
+
+func TestAStreamThatOutgrowsItsGateEndsWhole(t *testing.T) {
+	const tokens = 600
+	var runs atomic.Int64
+	s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 0, tokens, 100<<10, &runs) }})
+	s.send(ask{extra: map[string]any{"logprobs": true, "temperature": 0}}).requireWhole(t, tokens)
+	assert.EqualValues(t, 2, runs.Load())
+}
+
+func TestHeldOutputThatFitsNoGateEndsInAnError(t *testing.T) {
+	var runs atomic.Int64
+	s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 1, 600, 100<<10, &runs) }})
+	got := s.send(ask{extra: map[string]any{"logprobs": true, "n": 2}}).readAll()
+	require.NotNil(t, got.failure)
+	assert.Equal(t, chat.CodeFailed, got.failure.Code)
+	assert.Contains(t, got.failure.Message, "memory")
+	assert.Zero(t, got.finishes)
+	assert.EqualValues(t, 2, runs.Load())
+}
