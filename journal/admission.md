@@ -79,7 +79,7 @@ What we learned on the way:
   rule only took 13 late requests to 8. The cause was a stale plan's overflow list, which made a flood look like a last resort.
 
 The limits: the bound is for a tenfold change, and at most 1/80 of KV memory an answer. It is waived for a request that would otherwise be refused by an
-instance under 60% of its limits with no sign of a change. An overload and a tenfold change that arrive together can therefore still evict. `max_tokens` removes the doubt.
+instance under 60% of its limits with no sign of a change. Answers that [fail to end](bugs/T6-longer-answers-taken-on-trust.md) are such a sign, but a steep overload and a tenfold change that arrive together can still evict. `max_tokens` removes the doubt.
 
 ## Recoveries
 

@@ -20,7 +20,6 @@
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
-- The overload of long prompts was run again on 100 instances, but not on 1,000.
 - Shortening a "now" event that has completed runs its cut again, as in 0.4.0. After an outage of the controllers, status says for a second that a dead gate still reports.
 - An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.

@@ -22,7 +22,7 @@
 Very long prompts keep their share. On three seeds of `admission/overload-mooncake` at a tenth, those of 32,000 to 64,000 tokens went from 15% admitted to 14%, and longer ones stayed at 10%. The pool served 1% more requests.
 In the last surge above, where even short prompts lack room, those over 16,000 tokens went from about 1% to none.
 
-We did not trace the few needless refusals that are left, or play the uneven surge on 1,000 instances.
+On 1,000 instances the surge has no needless refusal among 15,573 with even density, nor among 13,973 when that varies by 10%. The latter has 2 late answers, by 0.04 s. We did not trace the few needless refusals that are left at 25%.
 
 **Tests.** `TestASurgeOfLongPromptsRefusesNobodyBesideRoom` (`lab/virtual`), `TestATurnRefusesNoLastResortThatIsProbablyShort` and `TestAHalfEmptyInstanceWithNoSlackIsWorthAskingAgain` (`core/admit`).
 

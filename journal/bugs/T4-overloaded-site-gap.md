@@ -1,13 +1,32 @@
-# T4 (open): an overloaded site of four machines leaves a gap of over 3 s after an engine hangs
+# T4 (nearly fixed): an overloaded site of four machines left a gap of over 3 s after an engine hangs
 
 **Found by** the project's own drills. [Sealing answers](../sealing-answers.md) shifted the timing of `faults/overload-small-site`, which moved the bug onto seed 1, the one that CI plays.
 
-**How it shows.** `ebbgate lab check scenarios/faults/overload-small-site.yaml --alone --scale 1 --seeds 200` has a late answer in 10 runs, with gaps of 3.0 to 3.3 s. Just before that change it was 17. The engines are simulated.
+**How it showed.** `ebbgate lab check scenarios/faults/overload-small-site.yaml --alone --scale 1 --seeds 200` had a late answer in 10 runs, with gaps of 3.0 to 3.3 s. Just before that change it was 17. The engines are simulated.
 
 **Cause, traced on seed 1.** The engine hangs at 95.0 s, and the answer's last token came at 94.9. Its gate ends it at 96.3: 1.1 s of silence, and 0.2 s lost to ticks. All three survivors then refuse its
 4,895 tokens of prompt for over 0.6 s, because their running answers have no slack for that much reading.
 
-**Tried.** Runs with a late answer, of the same 200 seeds. None was shipped: those that pass seed 1 do so by chance.
+**Fix.** The survivors stop taking new prompts while the hang is still in doubt.
+
+- A gate whose 8 or more answers have all stopped for 0.3 s takes nothing on that engine, and says so in its replies (`core/run/instance.go`).
+- For 0.5 s its routers mark their proposals. An instance that would inherit over 0.6 s of reading refuses those (`core/admit/loss.go`), and a request that finds it half empty asks again.
+- In an overloaded pool, the moved answers with least time to spare ask first, by up to 0.06 s (`core/attempt/gap.go`).
+- The hang is found at the tick after 1.05 s. At 1.1 s, rounding often made that one tick later.
+- A pause of the whole machine in the middle of a prompt made its engine seem five times slower, and it then refused beside room (`core/admit/silence.go`).
+
+| Change | Seeds | Runs with a late answer | With a needless refusal |
+|---|---|---|---|
+| None | 1 to 150 | 9 | 2 |
+| Survivors stop at 0.4 s, unless under 55% of their prompt load | 1 to 150 | 13 | 2 |
+| They stop in any case | 1 to 150 | 4 | 11 |
+| Only an order, with the longest context first | 1 to 200 | 13 | 6 |
+| They stop at 0.3 s, requests ask again, and the hang is found a tick sooner | 1 to 200 | 2 | 3 |
+| **All of the above list** | 1 to 200 | 1 | 0 |
+
+**Cost.** The site refuses 621 requests in a run, against 618. In a small, busy pool an engine's hiccup of 0.3 s holds up or refuses new requests for about a second. Replies and proposals have one more field each.
+
+**Tried before that.** Runs with a late answer, of the same 200 seeds. None was shipped: those that pass seed 1 do so by chance.
 
 | Change | Runs |
 |---|---|
@@ -38,4 +57,7 @@ Narrowing that waiver only traded one broken promise for the other, and was not 
 | Not waived for a prompt that would fill half of the instance | 1,001 to 1,400 | 32 | 3 |
 | Waived only under 62%, and refused requests ask again | 1,001 to 1,400 | 53 | 22 |
 
-**Tests.** `TestAnOverloadedSmallSiteTakesOverAMachineInTime` and that scenario's row of `TestEveryShippedScenarioKeepsEveryPromise` mark this gap, and nothing else, as a known bug.
+**Tests.** `TestAnOverloadedSmallSiteTakesOverAMachineInTime` and that scenario's row of `TestEveryShippedScenarioKeepsEveryPromise` no longer excuse a gap.
+`TestAnEngineWhoseAnswersHaveAllStoppedTakesNothingUntilTheyGoOn` (`core/run`), `TestOnlyAnHeirWithMuchToReadStopsForAnEngineThatMayHaveHung` and `TestAPauseInAPromptIsNotTakenForASlowEngine` (`core/admit`).
+
+**What is left.** Seed 172 has a gap of 3.12 s, which we did not trace. `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed` marks it.

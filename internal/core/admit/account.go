@@ -62,6 +62,8 @@ type Proposal struct {
 	// InheritShare is how much of one instance's work each of the pool's others must take over when its largest machine fails.
 	// InheritRank spreads the pool's instances evenly from 0 to 1.
 	InheritShare, InheritRank float32
+	// Braced is set while another of the pool's engines may have hung.
+	Braced bool `cbor:",omitempty"`
 	// Expect is what requests of this kind have done before.
 	Expect estimate.Prediction
 }
@@ -204,7 +206,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
-	if a.keepsForLoss(nowS, &candidate) {
+	if a.keepsForLoss(nowS, &candidate, proposal.Braced) {
 		return nil, fleet.RefusedPrefill
 	}
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {
@@ -249,7 +251,8 @@ const yieldS = 0.7
 
 // planSkew is how many plans a router may trail a gate by and still count as
 // current: one plan never reaches every node at the same instant.
-const planSkew = 2
+// A last resort may trail by lastResortSkew, as when the gate that passed plans on to its router has just died.
+const planSkew, lastResortSkew = 2, 15
 
 func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Version) bool {
 	switch {
@@ -264,6 +267,9 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 	}
 	if role == plan.Spare && proposal.Solo {
 		return len(a.tickets) == 0
+	}
+	if proposal.LastResort && !proposal.PlanVersion.Lags(version, lastResortSkew) {
+		return true
 	}
 	return (proposal.Overflow || proposal.Home) && !proposal.PlanVersion.Lags(version, planSkew)
 }

@@ -208,7 +208,7 @@ func TestUnprovenAnswersWouldFitAtTenTimesTheirLength(t *testing.T) {
 func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
 	lastResort := admit.Proposal{PromptTokens: 600, LastResort: true}
 	calm := newRig(plan.Open, 500)
-	calm.fill(lastResort, 100)
+	calm.fill(lastResort, 20) // too few for any to be overdue
 	assert.Greater(t, calm.Len(), 128)
 
 	warned := newRig(plan.Open, 500)

@@ -10,6 +10,9 @@ import (
 const (
 	// deliveryS is kept from every deadline for the way from the engine to the client.
 	deliveryS, leastDeliveryS = 0.15, 0.1
+	// An answer that is due within hurriedS, as one that has left a slowed engine is, keeps only hurriedDeliveryS.
+	// Otherwise only empty instances would take it, and nothing shows that they have not slowed too.
+	hurriedS, hurriedDeliveryS = 0.5, 0.03
 	// jitterS is kept from the longest gap, for that way's unevenness.
 	jitterS = 0.08
 	// newWorkShare is how much of each limit new requests may fill. The rest is for recoveries.

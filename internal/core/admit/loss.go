@@ -23,6 +23,8 @@ const (
 	worthUse = 1.0 / 3
 	// Nor is a client refused for it by an instance that is roomy just now, unless no token has come for stoppedS.
 	stoppedS = 0.5
+	// While an engine may have hung, an instance that would need bracedShare of readS for its part takes no new work.
+	bracedShare = 0.5
 	// An instance that owes under caughtUpS of prompt work has caught up after a failure.
 	caughtUpS = 0.25
 )
@@ -51,7 +53,7 @@ func growthInLoss(candidate *Ticket, answers int) float64 {
 }
 
 // keepsForLoss reports whether a new request would take the time that is kept for reading a lost machine's answers again.
-func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
+func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, braced bool) bool {
 	share := float64(candidate.inheritShare)
 	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
 	if candidate.recovery || returns || share <= 0 || a.spentReserve(nowS) {
@@ -60,13 +62,16 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	tokens := min(share*float64(a.kvTokens+candidate.kvTokens()), mostTokens)
 	inherited := prefill{int(tokens), a.profile.PrefillS(tokens)}
 	pace := pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}
+	needS := pace.stallS(inherited)
+	if braced && needS > bracedShare*readS {
+		return true
+	}
 	// Prompts ahead count for no more than that: the less there is to inherit, the more easily it goes round a long one.
 	ahead := a.owed.plus(candidate.owed)
 	queued := inherited.plus(prefill{min(ahead.tokens, inherited.tokens), min(ahead.s, inherited.s)})
 	if restS := readS - pace.stallS(queued); restS >= 0 && pace.affords(nowS, queued, restS) {
 		return false
 	}
-	needS := pace.stallS(inherited)
 	return !a.roomy(nowS) && (needS <= readS || a.steadyUse(readS/needS) >= worthUse)
 }
 

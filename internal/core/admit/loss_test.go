@@ -87,3 +87,40 @@ func TestAnUnevenPoolOfThreeMachinesKeepsAsMuchRoomAsItMay(t *testing.T) {
 		assert.InDelta(t, 0.6*places, held(share), 1, "share %v", share)
 	}
 }
+
+func TestAPauseInAPromptIsNotTakenForASlowEngine(t *testing.T) {
+	r := newRig(plan.Open, 1000)
+	r.Report(r.nowS)
+	ticket, _ := r.proposal(admit.Proposal{PromptTokens: 1000})
+	r.Commit(r.nowS, ticket)
+	r.nowS += 4
+	for step := range 100 {
+		r.nowS += 0.017
+		r.Tokens(r.nowS, ticket, 1)
+		require.Less(t, r.Report(r.nowS).Slowdown, float32(1.2), "at step %d", step)
+	}
+}
+
+func TestOnlyAnHeirWithMuchToReadStopsForAnEngineThatMayHaveHung(t *testing.T) {
+	r := newRig(plan.Open, 1000)
+	for range 16 {
+		r.start(admit.Proposal{PromptTokens: 10}, 2500)
+	}
+	proposal := admit.Proposal{PromptTokens: 100, MaxTokens: 100, LastResort: true, InheritShare: 1.0 / 3}
+	assert.Equal(t, fleet.Admitted, r.refusal(proposal))
+	proposal.Braced = true
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(proposal))
+	assert.True(t, r.Awaits(r.nowS, &proposal, fleet.RefusedPrefill))
+	proposal.InheritShare = 1.0 / 20
+	assert.Equal(t, fleet.Admitted, r.refusal(proposal))
+}
+
+func TestAClosedInstanceTakesALastResortFromARouterThatHasJustLostItsPlans(t *testing.T) {
+	r := newRig(plan.Closed, 0)
+	proposal := admit.Proposal{Overflow: true, PlanVersion: plan.Version{Term: 1, Seq: 95}}
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(proposal))
+	proposal.LastResort = true
+	assert.Equal(t, fleet.Admitted, r.refusal(proposal))
+	proposal.PlanVersion.Seq = 50
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(proposal))
+}

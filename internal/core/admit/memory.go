@@ -29,6 +29,10 @@ const (
 	mostSurpriseShare = 1.0 / 80
 	// Unusual answers are a sign of a surprise when they are over suspectShare of their tier's.
 	suspectShare = 0.1
+	// So is it if overdueEnds more than usual should have ended by now, of the answers that began after the last one to end.
+	overdueEnds, smallPoolShare = 4, 1.0 / 3
+	// An answer of a kind that has not settled counts toward that as strangerEnds, from strangerEndsTokens on.
+	strangerEnds, strangerEndsTokens = 0.25, estimate.StrangerTokens / 4
 	// An instance that would still admit as a last resort reports lastResortShare of its memory, which routers try before they refuse.
 	lastResortShare = 0.7
 	// A forecast serves for forecastS, but a refusal rests on one no older than refusalS.
@@ -43,6 +47,8 @@ const (
 type kind struct {
 	profile estimate.Profile
 	tickets int
+	// ended is the latest serial of any that has ended. Its tier's will not do, since a kind changes tiers.
+	ended uint64
 }
 
 type memory struct {
@@ -52,6 +58,8 @@ type memory struct {
 	// vouchers are, by tier, the serials of the two latest requests to end at a usual
 	// length, the earlier first. One alone could be a client that hung up.
 	vouchers [estimate.TierCount][2]uint64
+	// ended is, by tier, the latest serial of any request that has ended.
+	ended [estimate.TierCount]uint64
 	// blind is set while plans have stopped during a cut: work is packed, and nobody can warn of a change.
 	blind bool
 	// longestTokens is more than any running answer is likely to reach.
@@ -98,6 +106,7 @@ func (m *memory) leave(t *Ticket) {
 }
 
 func (m *memory) finished(t *Ticket) {
+	m.ended[t.tier()], t.kind.ended = max(m.ended[t.tier()], t.serial), max(t.kind.ended, t.serial)
 	v := &m.vouchers[t.tier()]
 	if t.kind.profile.Curve.Settled() && float64(t.generated()) <= vouchingFactor*float64(t.kind.profile.Usual()) && t.serial > v[0] {
 		*v = [2]uint64{min(t.serial, v[1]), max(t.serial, v[1])}
@@ -144,6 +153,8 @@ type forecast struct {
 	surprise [spanCount]float32
 	// unusual and all count each tier's requests.
 	unusual, all [estimate.TierCount]int32
+	// overdue is how many should have ended, of those that began after their tier's last to end.
+	overdue [estimate.TierCount]float32
 	// peakTokens is what the last proposal was tested at, and endingTokens is held by answers that are at the end of their kind's lengths.
 	peakTokens, endingTokens float64
 }
@@ -168,6 +179,9 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 	case t.serial == 0 || t.serial > a.memory.vouchers[tier][0]:
 		doubtedTokens = a.surpriseTokens(t)
 	}
+	if t.serial > max(a.memory.ended[tier], t.kind.ended) {
+		f.overdue[tier] += t.reviseOverdue()
+	}
 	from := age
 	for span, steps := range spanEnds {
 		to, runs := age+steps, float32(1)
@@ -189,6 +203,35 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 		}
 		from = to
 	}
+}
+
+// reviseOverdue returns the chance that an answer should have ended by now. That never falls,
+// since a kind that has changed is first learned anew from its earlier answers, as they end.
+func (t *Ticket) reviseOverdue() float32 {
+	profile, age := &t.kind.profile, t.generated()
+	curve, point := &profile.Curve, estimate.PointOf(age)
+	drop := min(curve.Drop(point, true)+1, curve.Drop(point+1, true)) // drops are rounded down
+	t.overdue = max(t.overdue, 1-estimate.Share(drop))
+	switch {
+	case profile.Changed():
+		t.overdue = 1
+	case !curve.Settled() && age > strangerEndsTokens:
+		t.overdue = max(t.overdue, strangerEnds)
+	}
+	return t.overdue
+}
+
+// failToEnd reports whether too many answers are overdue. About one in each tier always is.
+// Among many instances some will be unlucky, so a larger pool, in which each inherits less, needs more.
+func (f *forecast) failToEnd(inheritShare float32) bool {
+	excess := float32(0)
+	for _, overdue := range f.overdue {
+		excess += max(overdue-1, 0)
+	}
+	if inheritShare > 0 && inheritShare < smallPoolShare {
+		excess -= float32(math.Log(float64(smallPoolShare / inheritShare)))
+	}
+	return excess >= overdueEnds
 }
 
 // peaks returns the most memory that the forecast and a candidate need, on average, allowing for chance, and in a surprise.
@@ -235,7 +278,7 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 		f, tier := m.forecast, candidate.tier()
 		mean, predicted, surprised := a.peaks(f, candidate)
 		// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
-		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier])
+		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier]) && !f.failToEnd(candidate.inheritShare)
 		roomy := float64(a.sequences) < roomyShare*float64(a.profile.MaxRunning) && mean < roomyShare*float64(a.profile.KVTokens)
 		f.peakTokens = predicted
 		if predicted > limitTokens {
@@ -267,4 +310,10 @@ func (a *Account) memoryTokens() float64 {
 		tokens = max(tokens, f.peakTokens) - f.endingTokens
 	}
 	return a.foreign.kvTokens + max(tokens, 0)
+}
+
+// Overfull reports whether the running answers may need more KV memory than there is. An engine rounds each up to whole blocks.
+func (a *Account) Overfull() bool {
+	const usableShare = 0.98
+	return a.foreign.kvTokens+float64(a.kvTokens) > usableShare*float64(a.profile.KVTokens)
 }

@@ -96,6 +96,9 @@ func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
 	target := &p.account.classes[t.flow.Class()]
 	most := p.owed.plus(t.owed)
+	if t.recovery && t.firstDueS < t.proposedS+hurriedS {
+		p.deliveryS = hurriedDeliveryS
+	}
 	return nowS+p.stallS(most.minus(extra)) <= t.firstDueS &&
 		nowS+p.stallS(most) <= t.firstDueS+target.FirstTokenS(extra.tokens)-target.FirstS
 }
@@ -129,4 +132,13 @@ func (s *starved) tokens(nowS float64) int {
 		return 0
 	}
 	return s.promptTokens
+}
+
+// LongestStepS is how long the engine's step may take, with the prompts that it owes.
+func (a *Account) LongestStepS() float64 {
+	longestPrompt := int32(0)
+	for t := range a.unread {
+		longestPrompt = max(longestPrompt, t.promptTokens)
+	}
+	return pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}.longestStepS(a.owed, int(longestPrompt))
 }

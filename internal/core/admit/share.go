@@ -90,7 +90,7 @@ func (a *Account) Awaits(nowS float64, proposal *Proposal, refusal fleet.Refusal
 		return false
 	}
 	kept := a.sharing.several && a.keepsFor(nowS, proposal, refusal)
-	return kept || refusal == fleet.RefusedPrefill && a.halfEmptyWith(proposal)
+	return kept || refusal == fleet.RefusedPrefill && (a.halfEmptyWith(proposal) || proposal.Braced && a.promptLoad() < busyPromptLoad)
 }
 
 // halfEmptyWith reports whether the instance would be far from its limits for prompts with this one added. If it has no slack

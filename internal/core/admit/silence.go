@@ -23,9 +23,13 @@ func (a *Account) presume(nowS float64) {
 	if nowS < a.presumedAtS+presumeS {
 		return
 	}
+	paused := nowS > a.presumedAtS+pausedS
 	a.presumedAtS = nowS
 	clocks := a.observer.clocks
 	for _, t := range a.tickets {
+		if paused && t.stage == prefilling && nowS > t.prefilledByS { // or its first token would book the pause
+			t.seen.busyS = clocks.busyS
+		}
 		switch {
 		case t.stage == prefilling && nowS > t.prefilledByS && a.mayStillBeRead(nowS, t):
 			t.doubtful = true

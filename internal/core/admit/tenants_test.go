@@ -99,7 +99,7 @@ func TestAStrangersMaxTokensIsReservedAndAKnownKindsIsNot(t *testing.T) {
 	assert.InDelta(t, 45, stranger.Len(), 4)
 
 	known := newRig(plan.Open, 500)
-	known.fill(proposal, 100)
+	known.fill(proposal, 20) // too few for any to be overdue
 	assert.Greater(t, known.Len(), 128)
 }
 

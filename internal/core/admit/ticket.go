@@ -61,9 +61,11 @@ type Ticket struct {
 	promptTokens, dueTokens int32
 	// maxTokens bounds the whole answer. 0 is no bound.
 	maxTokens int32
-	outset    outset
-	kind      *kind
-	lineage   estimate.Lineage
+	// overdue is the chance that its answer should have ended by now.
+	overdue float32
+	outset  outset
+	kind    *kind
+	lineage estimate.Lineage
 	// estimatedTokens is the router's figure until it is set beside the engine's. returnedTokens is the prediction's.
 	estimatedTokens, returnedTokens int32
 	untold                          estimate.PromptCount

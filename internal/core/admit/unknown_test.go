@@ -21,3 +21,15 @@ func TestAnswersOfUnknownLengthAreSpreadWhileThereIsRoomElsewhere(t *testing.T) 
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 300, LastResort: true}))
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 300, Recovery: true}))
 }
+
+func TestAnswersThatFailToEndAreASignOfLongerOnes(t *testing.T) {
+	lastResort := admit.Proposal{PromptTokens: 600, LastResort: true}
+	r := newRig(plan.Open, 500)
+	assert.Equal(t, fleet.RefusedMemory, r.fill(lastResort, 100), "a fifth should have ended")
+	assert.LessOrEqual(t, r.Len()*(600+10*r.expect.Profile.Usual()), 450_000)
+
+	r.Finish(r.nowS, r.running[r.Len()-1])
+	r.nowS += 0.2
+	assert.Equal(t, fleet.Admitted, r.start(lastResort, 1))
+	assert.Equal(t, fleet.Admitted, r.start(lastResort, 1))
+}

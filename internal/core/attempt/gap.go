@@ -18,6 +18,10 @@ const (
 	roomS = 1.25
 	// yieldShare is the most that an answer gives up of the time that it can spare.
 	yieldShare = 0.3
+	// After surveyS of that its router knows how much has failed. If that is over crowdedShare of the pool, the rest need all the time for reading.
+	surveyS, crowdedShare = 0.1, 0.2
+	// In an overloaded pool it gives up turnShare of what it can spare beyond turnFromS.
+	turnShare, turnFromS = 0.05, 0.8
 	// An answer lingers if it runs for lingeringTokens more, which is about half a minute.
 	lingeringTokens = 1000
 )
@@ -74,8 +78,10 @@ func (n Need) restartS(contextTokens int) float64 {
 }
 
 // spareS is what is left of the gap beyond that, for an answer that has begun.
-func (r *Request) spareS() float64 {
-	need := r.needOn(*r.progress.Model)
+func (r *Request) spareS() float64 { return r.spareOn(*r.progress.Model) }
+
+func (r *Request) spareOn(served Model) float64 {
+	need := r.needOn(served)
 	return fleet.RecoveryGapS - r.waitedS() - need.restartS(need.contextTokens)
 }
 
@@ -99,4 +105,17 @@ func (r *Request) yieldS() float64 {
 	curve, capped := &r.candidate.Expect.Profile.Curve, r.MaxTokens > 0
 	lingers := estimate.Share(curve.Drop(estimate.PointOf(age+lingeringTokens), capped) - curve.Drop(estimate.PointOf(age), capped))
 	return yieldShare * max(r.spareS(), 0) * float64(1-lingers)
+}
+
+// yields reports whether the answer goes on yielding after surveyS.
+func (r *Request) yields() bool {
+	return r.nowS < r.yieldUntilS && r.router.Placer.LostShare(r.nowS, r.progress.Model.Pool) <= crowdedShare
+}
+
+// turnS is a moment's wait that lets the answers with least time to spare, of all that one failure has moved, ask for room first.
+func (r *Request) turnS() float64 {
+	if r.ranOn == nil || r.onTime || !r.candidate.Overloaded {
+		return 0
+	}
+	return turnShare * max(r.spareOn(r.Source.Model)-turnFromS, 0)
 }

@@ -39,12 +39,25 @@ func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
 	return s, r
 }
 
+// pausedS wakes a request until it searches, and returns how long that took.
+func pausedS(s *site, r *attempt.Request) (totalS float64) {
+	for r.State == attempt.Pausing {
+		totalS += r.Wait.LeastS
+		r.Woke(s.nowS + totalS)
+	}
+	return totalS
+}
+
+func TestNoAnswerYieldsOnceMuchOfItsPoolHasFailed(t *testing.T) {
+	s, r := breakOff(true, 100)
+	s.Placer.Avoid(s.nowS, "gate-0")
+	s.Placer.Avoid(s.nowS, "gate-1")
+	assert.LessOrEqual(t, pausedS(s, r), 0.1)
+}
+
 func TestInACutShortContextsYieldToLongOnes(t *testing.T) {
 	waitS := func(inCut bool, promptTokens int) float64 {
-		if _, r := breakOff(inCut, promptTokens); r.State == attempt.Pausing {
-			return r.Wait.LeastS
-		}
-		return 0
+		return pausedS(breakOff(inCut, promptTokens))
 	}
 	assert.Greater(t, waitS(true, 100), waitS(true, 15_000))
 	assert.Positive(t, waitS(true, 15_000))

@@ -72,6 +72,8 @@ type Reply struct {
 	Draining bool `cbor:",omitempty"`
 	// Awaited says that the next room to come free is being kept for the request's key.
 	Awaited bool `cbor:",omitempty"`
+	// Stopped says that the instance's answers have all stopped, so that they may be about to move.
+	Stopped bool `cbor:",omitempty"`
 	Load    plan.Load
 	Run     RunID
 	Model   Model

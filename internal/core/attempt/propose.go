@@ -23,6 +23,8 @@ const (
 	homeShare = 0.23
 	// A request for which a gate keeps its next room asks again each awaitedPauseS, for awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.4
+	// While an engine may have hung it does so for bracedShare. By then the room has been taken, or is no longer kept.
+	bracedShare = 0.8
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
 	transitS = 0.02
 	// A reservation is dropped if the path has since taken all but keptShare of the time that its proposal had.
@@ -165,13 +167,21 @@ func (r *Request) searched() {
 		r.beginSearch(r.leastWaitS)
 	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
 		r.beginSearch(r.router.patientWaitS())
-	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
+	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < r.awaitsS():
 		r.sleep(awaitedPauseS)
 	case refusal == fleet.RefusedPrefill && (r.waitsForHome && r.candidate.Home || r.patient() && !r.candidate.Overloaded):
 		r.sleep(slackPauseS)
 	default:
 		r.noRoom(refusal)
 	}
+}
+
+// awaitsS is how long a new request goes on asking for room that is about to come.
+func (r *Request) awaitsS() float64 {
+	if r.candidate.Braced {
+		return bracedShare * r.Class.FirstTokenS(r.PromptTokens)
+	}
+	return awaitedShare * r.Class.FirstTokenS(r.PromptTokens)
 }
 
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
@@ -211,6 +221,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.NeverDowngrade = r.NeverDowngrade
 	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
 		proposal.InheritShare, proposal.InheritRank = candidate.InheritShare, candidate.InheritRank
+		proposal.Braced = candidate.Braced
 	}
 	r.Wait = reach.Wait{LeastS: max(r.leastWaitS, reach.PromptS), MostS: rt.Reach.WaitS()}
 	// Gates fail together, so a request that has met a failure keeps time for more, unless it has plenty and few gates to ask.
@@ -258,6 +269,9 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 	r.roomKept = r.roomKept || reply.Awaited
 	if r.router.Reach.Lags(nowS - r.proposedS) {
 		r.router.Placer.Suspect(nowS, r.Gate.Name)
+	}
+	if reply.Stopped {
+		r.router.Placer.Brace(nowS, reply.Model.Pool)
 	}
 	heard := reply.Refusal
 	if reply.Draining {

@@ -87,6 +87,8 @@ type recovery struct {
 	// On the awake clock: when the wait for room began, and when there was last reason to expect some.
 	restartS, hopeS float64
 	pauseS          float64
+	// yieldUntilS is when it has yielded to other answers for long enough.
+	yieldUntilS float64
 }
 
 // Advanced says that the client has got more of its answer.
@@ -196,7 +198,8 @@ func (r *Request) replace(cause fleet.Cause, fate Fate) {
 		r.end(Failed, fmt.Sprintf("%d instances in a row died under the request (the last: %s)", dead, cause))
 		return
 	}
-	r.restart(max(afterS, r.yieldS()))
+	r.yieldUntilS = r.nowS + r.yieldS()
+	r.restart(max(afterS, r.turnS(), min(r.yieldUntilS-r.nowS, surveyS)))
 }
 
 // leftDead counts the engines and machines that have died under the request.
@@ -298,6 +301,9 @@ func (r *Request) Woke(nowS float64) {
 		r.lookAgain()
 	case r.goal == starting && r.standing < committed:
 		r.start(starting)
+	case r.yields():
+		r.sleep(r.yieldUntilS - nowS)
+		r.yieldUntilS = 0
 	default:
 		r.start(recovering)
 	}

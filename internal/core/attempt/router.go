@@ -32,6 +32,8 @@ type Placer interface {
 	Avoid(nowS float64, gateName string)
 	Suspect(nowS float64, gateName string)
 	Trust(gateName string)
+	Brace(nowS float64, pool fleet.Pool)
+	LostShare(nowS float64, pool fleet.Pool) float64
 	Packs(nowS float64, pool fleet.Pool) bool
 	Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)
 	Begin(nowS float64, request place.Request) Search

@@ -34,6 +34,9 @@ type Prediction struct {
 // Usual is UsualTokens, or a stranger's.
 func (p *Profile) Usual() int { return int(cmp.Or(p.UsualTokens, StrangerTokens)) }
 
+// Changed reports whether the kind's answers have just turned longer, and are not yet known again.
+func (p *Profile) Changed() bool { return p.UsualTokens > 0 && p.Curve.Seen == 0 }
+
 // PromptTokens gives the least, the likely and the most that an engine will count for a router's estimate.
 func (p *Profile) PromptTokens(estimate int) (least, likely, most int) {
 	scaled := func(factor float32) int { return int(math.Round(float64(estimate) * float64(cmp.Or(factor, 1)))) }

@@ -3,6 +3,7 @@ package place
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -73,4 +74,21 @@ func (p *pool) countHeirs(wanted *needs) (all, mostOnAGate int) {
 		}
 	}
 	return all, mostOnAGate
+}
+
+// Brace says that one of a pool's engines may have hung. Its gate says so again with each reply, until it knows.
+func (p *Placer) Brace(nowS float64, name fleet.Pool) {
+	const bracedS = 0.5
+	p.poolNamed(name).bracedUntilS = nowS + bracedS
+}
+
+// LostShare is how many of a pool's instances are at gates that have just failed.
+func (p *Placer) LostShare(nowS float64, name fleet.Pool) float64 {
+	lost, all := 0, p.poolNamed(name).instances
+	for _, i := range all {
+		if nowS < i.gate.avoidUntilS {
+			lost++
+		}
+	}
+	return float64(lost) / float64(max(len(all), 1))
 }

@@ -53,6 +53,7 @@ type pool struct {
 	// caches says whether any of its engines has a prefix cache.
 	caches           bool
 	overloadedUntilS float64
+	bracedUntilS     float64
 	heirs            heirs
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64

@@ -72,6 +72,7 @@ type Candidate struct {
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
 	// These go in the proposal.
+	Braced                    bool
 	Expect                    estimate.Prediction
 	InheritShare, InheritRank float32
 }
@@ -244,7 +245,7 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	return Candidate{
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect,
-		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank,
+		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
 	}
 }
 

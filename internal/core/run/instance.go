@@ -17,6 +17,8 @@ const (
 	warmUpRequests = 4
 	// fullS is how long an engine that said it was full is given nothing, so that a search can end in a refusal.
 	fullS = 0.25
+	// A crowd of answers has stopped after stoppedS with no token, unless a step may take so long.
+	stoppedS = 0.25
 	// paceTokens are too many for a slow engine to hide in the time allowed for the first.
 	paceTokens = 100
 	// hiccupS is too short a pause of the gate to make an engine seem slow.
@@ -44,6 +46,8 @@ type Account interface {
 	SetForeign(running, waiting int, kvShare float64)
 	SetKVGauge(atS, kvShare float64, known bool)
 	GaugedPromptS() float64
+	Overfull() bool
+	LongestStepS() float64
 }
 
 // Instance is one engine as its gate knows it: its health, its account and its runs.
@@ -55,8 +59,12 @@ type Instance struct {
 	withoutToken, mostWithoutToken int
 	// Until fullUntilS the engine is taken to be full. pausedS is when a run that may pause was last silent.
 	fullUntilS, pausedS float64
+	// Until queuedUntilS the engine may hold runs in its queue. It last seemed to have evicted one at evictedS.
+	queuedUntilS, evictedS float64
 	// keptPace is set once the engine has finished an answer of some length on time.
 	up, stopping, keptPace bool
+	// stopped is set while a crowd of answers has had no token for longer than a step explains.
+	stopped bool
 
 	classes       fleet.Classes
 	contextTokens int
@@ -73,6 +81,9 @@ func (in *Instance) Health() health.State { return in.engine.State() }
 
 // Up reports whether the instance takes work.
 func (in *Instance) Up() bool { return in.up }
+
+// Stopped reports whether the engine may have hung. It is too soon to move its answers, but not to keep time for them.
+func (in *Instance) Stopped() bool { return in.stopped }
 
 // Runs are those that have not ended. The slice is valid until the next event.
 func (in *Instance) Runs() []*Run { return in.runs }
@@ -112,7 +123,7 @@ func (in *Instance) Propose(
 		return nil, fleet.RefusedBusy, plan.FullLoad
 	case now.AwakeS < in.fullUntilS:
 		return nil, fleet.RefusedBatch, plan.FullLoad
-	case in.withoutToken >= in.mostWithoutToken:
+	case in.withoutToken >= in.mostWithoutToken, in.stopped:
 		return nil, fleet.RefusedPrefill, plan.FullLoad
 	}
 	ticket, refusal := in.account.Propose(now.S, *proposal, held, seat, index)
@@ -127,6 +138,7 @@ func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *adm
 		firstDueS: now.S + proposal.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,
 		firstS:  target.FirstTokenS(proposal.PromptTokens + proposal.Generated),
 		lengthS: float64(cmp.Or(proposal.MaxTokens, in.contextTokens)) * target.PerTokenS(),
+		rereadS: target.FirstTokenS(1) - target.FirstS,
 	}
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
 		denseTokens := denseFactor*proposal.PromptTokens + proposal.Generated
@@ -150,7 +162,7 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	r.state = Prefilling
 	r.work = work
 	r.sinceS = now.AwakeS
-	r.asleepS = now.asleepS()
+	r.asleepS, r.committedS = now.asleepS(), now.AwakeS
 	if work.MayPause {
 		r.Ticket.MayWithhold()
 	}
@@ -288,11 +300,12 @@ func (in *Instance) timeNewTokens(now Now) {
 // Tick applies the timeouts and the evidence. It returns the checks to start, and the runs that it has ended.
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.timeNewTokens(now)
+	in.noteQueue(now)
 	need := in.review(now)
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.applyHealth()
 	for _, r := range in.runs {
-		r.cause = r.verdict(now, &in.engine, in.pausedS)
+		r.cause = r.verdict(now, in)
 		if r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
 			r.cause = fleet.CauseEngineSlow
 			in.account.Slowed(now.S, r.Ticket)
@@ -337,6 +350,7 @@ func (in *Instance) review(now Now) health.Need {
 			}
 		}
 	}
+	in.stopped = crowd >= crowdRuns && now.AwakeS > in.engine.WorkedS()+max(stoppedS, in.account.LongestStepS()+TickS/2)+now.graceS()
 	if crowd >= crowdRuns {
 		need.DueS, need.SilenceS = need.DueS-(slackS-crowdSlackS), need.SilenceS-(slackS-crowdSlackS)
 	}
@@ -345,8 +359,9 @@ func (in *Instance) review(now Now) health.Need {
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
 // has the wrong profile, as the next would, and a host that is short of CPU, or has paused, makes any engine seem slow.
+// So do evictions, to the runs that wait and to those beside which they are read again.
 func (in *Instance) lags(now Now, r *Run) bool {
-	steady := !now.Strained && !now.Crowded && now.asleepS() < r.asleepS+hiccupS
+	steady := !now.Strained && !now.Crowded && now.asleepS() < r.asleepS+hiccupS && in.evictedS <= r.committedS
 	return in.keptPace && steady && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
 }
 

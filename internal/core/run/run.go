@@ -52,7 +52,7 @@ const (
 	// slackS is how far past its target a token may be before an engine that shows no other work is hung.
 	slackS = 0.4
 	// When crowdRuns answers have all stopped, and are all late, it is crowdSlackS: so many take long to read again elsewhere.
-	crowdRuns, crowdSlackS = 8, 0.1
+	crowdRuns, crowdSlackS = 8, 0.05
 	// mediaS is how long an image may stop its whole engine, as llama.cpp does while it encodes one.
 	mediaS = 10.0
 	// A run that is silent on a working engine must have a reason each reviewS, and ends after longestSilenceS anyway.
@@ -118,12 +118,14 @@ type Run struct {
 	leftUnread bool
 	// lagged is set if its first token was slow to come.
 	lagged bool
-	// asleepS is the gate's, when it was committed.
-	asleepS float64
+	// asleepS is the gate's at committedS.
+	asleepS, committedS float64
 	// ticked is tokens at the last Tick.
 	ticked, readers int32
 	// gapS and firstS are the waits that the targets allow. lengthS is the time that the longest answer may take.
 	gapS, firstS, lengthS float64
+	// rereadS is what the target allows for reading one of its tokens again. The runs that it may be queued behind last worked at eldersWorkedS.
+	rereadS, eldersWorkedS float64
 	// sinceS is when it entered its state or last had a token, and leftS when its last reader left.
 	sinceS, leftS float64
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.
@@ -210,8 +212,9 @@ func (r *Run) dueS(now Now, workedS float64) float64 {
 	return dueS + now.graceS()
 }
 
-// verdict returns the cause for which the run must end now, if there is one. pausedS is when a run that may pause last did.
-func (r *Run) verdict(now Now, engine *health.Engine, pausedS float64) fleet.Cause {
+// verdict returns the cause for which the run must end now, if there is one.
+func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
+	engine := &in.engine
 	if r.state == Reserved {
 		waitS := now.AwakeS - r.sinceS
 		if waitS > longestReservationS || r.readers > 0 && waitS > contestedReservationS+now.graceS() {
@@ -228,7 +231,7 @@ func (r *Run) verdict(now Now, engine *health.Engine, pausedS float64) fleet.Cau
 		return fleet.CauseEngineSilent
 	case r.state == Diagnosing:
 		return r.blame(engine)
-	case r.stalled(now, engine, pausedS):
+	case r.stalled(now, in):
 		return fleet.CauseStalled
 	}
 	return ""
@@ -249,12 +252,12 @@ func (r *Run) blame(engine *health.Engine) fleet.Cause {
 }
 
 // stalled reviews the run's own silence, and reports whether nothing explains it.
-func (r *Run) stalled(now Now, engine *health.Engine, pausedS float64) bool {
+func (r *Run) stalled(now Now, in *Instance) bool {
 	quietS := now.AwakeS - r.sinceS
 	if quietS < r.gapS || r.silent && now.AwakeS < r.reviewAtS+now.graceS() {
 		return false
 	}
-	unseen, counted := engine.Unseen()
+	unseen, counted := in.engine.Unseen()
 	hidden := max(unseen-r.unseen, r.unseen-unseen) > hiddenTokens
 	first := !r.silent
 	r.silent, r.unseen, r.reviewAtS = true, unseen, max(now.AwakeS, r.dueS(now, r.sinceS)-now.graceS())+reviewS*r.patience()
@@ -262,10 +265,12 @@ func (r *Run) stalled(now Now, engine *health.Engine, pausedS float64) bool {
 	switch {
 	case first:
 		return false
-	case hidden && r.work.MayPause:
-		return quietS > max(longestS, r.lengthS)
-	case hidden && pausedS < now.AwakeS-reviewS, // no other run accounts for them, so its server hides its output
-		engine.Queues(),
+	case hidden && r.work.MayPause && quietS <= r.lengthS:
+		return false
+	case in.mayBeQueued(now, r):
+		in.waitForElders(r)
+		return now.AwakeS > max(r.sinceS, r.eldersWorkedS)+longestS
+	case hidden && (r.work.MayPause || in.pausedS < now.AwakeS-reviewS), // no other run accounts for them, so its server hides its output
 		r.work.MayPause && !counted,
 		!r.opened && (r.work.MayPause || r.work.Media): // a grammar or an image is being prepared
 		return quietS > longestS

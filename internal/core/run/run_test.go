@@ -67,13 +67,11 @@ func TestCountersVouchForAnEngineWithNoRoomForACanary(t *testing.T) {
 }
 
 func TestTheEngineCanExplainASilenceThatTheRequestDoesNot(t *testing.T) {
-	for name, d := range map[string]doing{"its server hides reasoning": withholding, "it is evicted": queueing} {
-		r := newRig(t, countsTokens)
-		r.start(plain, streaming)
-		j := r.midAnswer(plain, d)
-		assert.Greater(t, r.endsWithin(620, j, fleet.CauseStalled), 590.0, name)
-		assert.False(t, r.wasOut, name)
-	}
+	r := newRig(t, countsTokens)
+	r.start(plain, streaming)
+	j := r.midAnswer(plain, withholding) // its server hides reasoning
+	assert.Greater(t, r.endsWithin(620, j, fleet.CauseStalled), 590.0)
+	assert.False(t, r.wasOut)
 }
 
 func TestStepsThatNoStreamShowsExplainALoneSilence(t *testing.T) {

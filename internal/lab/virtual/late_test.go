@@ -8,19 +8,25 @@ import (
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-// Any change of timing may move these bugs to other seeds.
-func TestNobodyIsLateInASmallFleetThatSlowsOrLosesHalfOfItsMachines(t *testing.T) {
+func TestASmallFleetInACutTakesOverHalfOfItsMachinesInTime(t *testing.T) {
 	t.Parallel()
-	for name, seeds := range map[string][]uint64{
-		"admission/slow-engines":  {214, 232, 262},
-		"faults/peak-with-faults": {18, 20},
-	} {
-		late := 0
-		for _, seed := range seeds {
-			s := load(t, name, 0.02)
-			s.Seed = seed
-			late += play(t, s).Requests.Late
-		}
-		knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, late, name) })
+	for _, seed := range []uint64{18, 20} {
+		report := play(t, seeded(t, "faults/peak-with-faults", 0.02, seed))
+		assert.Empty(t, report.Violations, report.Summary())
 	}
+}
+
+func TestNobodyIsLateInASmallFleetThatSlows(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{214, 232, 242, 262} {
+		report := play(t, seeded(t, "admission/slow-engines", 0.02, seed))
+		assert.Empty(t, report.Violations, report.Summary())
+	}
+}
+
+// Any change of timing may move this bug to another seed.
+func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed(t *testing.T) {
+	t.Parallel()
+	late := play(t, seeded(t, "faults/overload-small-site", 1, 172)).Requests.Late
+	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, late) })
 }

@@ -37,7 +37,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	}
 	reply := attempt.Reply{
-		Refusal: refusal, Draining: m.stopped > 0, Load: load, Run: attempt.RunID(len(r.reservations)),
+		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: attempt.RunID(len(r.reservations)),
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
 	if ticket == nil {

@@ -155,7 +155,6 @@ func playShipped(t *testing.T, name string, seed uint64) {
 		requireSound(t, name, seed, faults(report), report)
 	case "faults/overload-small-site":
 		report := play(t, seeded(t, name, 1, seed))
-		report.Violations = butForSlowMoves(t, report)
 		requireSound(t, name, seed, faults(report), report)
 	case "faults/production-with-faults":
 		report := play(t, seeded(t, name, 0.2, seed))

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,7 +15,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -153,22 +151,12 @@ func TestACappedRouterPassesItsLoadOn(t *testing.T) {
 
 func TestAnOverloadedSmallSiteTakesOverAMachineInTime(t *testing.T) {
 	t.Parallel()
-	report := play(t, load(t, "faults/overload-small-site", 1))
-	assert.Empty(t, butForSlowMoves(t, report), report.Summary())
-	assert.Greater(t, report.Requests.Recovered, 100)
-	assert.Greater(t, report.Requests.Refused, 400)
-}
-
-// butForSlowMoves returns the violations of overload-small-site other than gaps of answers whose engine failed, which are a known bug.
-// It shows on about one seed in twenty, and any change of timing may move it to another.
-func butForSlowMoves(t *testing.T, report *score.Report) []score.Finding {
-	t.Helper()
-	assert.LessOrEqual(t, report.Requests.OnFailedMaxGapS, 3.5, "the known bug's gaps are shorter")
-	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.LessOrEqual(t, report.Requests.OnFailedMaxGapS, fleet.RecoveryGapS) })
-	healthy := func(example string) bool { return !strings.Contains(example, "on a failing component") }
-	return slices.DeleteFunc(slices.Clone(report.Violations), func(f score.Finding) bool {
-		return f.Kind == score.Late && f.Count == report.Lateness.Gap && f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, healthy)
-	})
+	for _, seed := range []uint64{1, 7, 28, 45, 65} {
+		report := play(t, seeded(t, "faults/overload-small-site", 1, seed))
+		assert.Empty(t, report.Violations, report.Summary())
+		assert.Greater(t, report.Requests.Recovered, 100)
+		assert.Greater(t, report.Requests.Refused, 400)
+	}
 }
 
 func TestStatusOutlivesAPoolThatIsTooSlowForItsTarget(t *testing.T) {

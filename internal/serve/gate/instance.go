@@ -159,6 +159,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	now := in.gate.now()
 	var ticket *admit.Ticket
 	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
+	reply.Stopped = in.state.Stopped()
 	if ticket == nil {
 		body.Set(0)
 		reply.Awaited = in.account.Awaits(now.S, &propose.Proposal, reply.Refusal)

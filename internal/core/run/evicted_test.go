@@ -1,0 +1,64 @@
+package run_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/run"
+)
+
+func TestAnEvictedAnswerWaitsForThoseAheadOfItAndNoOthers(t *testing.T) {
+	r := newRig(t, countsTokens)
+	ahead := r.start(plain, streaming)
+	j := r.midAnswer(plain, queueing)
+	r.pass(1500)
+	assert.Equal(t, run.Decoding, j.State())
+
+	r.start(plain, streaming)
+	r.End(r.now, &ahead.Run, "")
+	assert.Greater(t, r.endsWithin(620, j, fleet.CauseStalled), 580.0)
+	assert.False(t, r.wasOut)
+}
+
+func TestAnEvictedAnswerHasTimeToBeReadAgain(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.start(plain, streaming)
+	j := r.start(plain, streaming)
+	r.Heard(r.now.S, &j.Run, 100_000)
+	j.doing = queueing
+	r.pass(30)
+	j.doing = nothing
+	assert.Greater(t, r.endsWithin(30, j, fleet.CauseStalled), 15.0)
+}
+
+func TestTheAccountShowsEvictionsOnAnEngineWithNoMetrics(t *testing.T) {
+	r := newRig(t, noMetrics)
+	var jobs [4]*job
+	for at := range jobs {
+		jobs[at] = r.start(plain, streaming)
+	}
+	for _, j := range jobs {
+		r.Heard(r.now.S, &j.Run, kvTokens/len(jobs))
+	}
+	jobs[3].doing = queueing
+	r.pass(100)
+	assert.Equal(t, run.Decoding, jobs[3].State())
+}
+
+func TestAnEvictionIsNotTakenForASlowEngine(t *testing.T) {
+	r := newRig(t, countsTokens)
+	first := r.start(plain, streaming)
+	r.pass(3)
+	r.End(r.now, &first.Run, "")
+	j := r.start(plain, streaming) // alone, and so on trial
+	j.SetMovable(true)
+	r.pass(5)
+	r.start(plain, streaming)
+	for _, d := range []doing{queueing, streaming} {
+		j.doing = d
+		r.pass(60)
+		assert.Equal(t, run.Decoding, j.State(), j.Cause())
+	}
+}
