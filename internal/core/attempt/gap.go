@@ -109,7 +109,8 @@ func (r *Request) yieldS() float64 {
 
 // yields reports whether the answer goes on yielding after surveyS.
 func (r *Request) yields() bool {
-	return r.nowS < r.yieldUntilS && r.router.Placer.LostShare(r.nowS, r.progress.Model.Pool) <= crowdedShare
+	model := r.progress.Model
+	return model != nil && r.nowS < r.yieldUntilS && r.router.Placer.LostShare(r.nowS, model.Pool) <= crowdedShare
 }
 
 // turnS is a moment's wait that lets the answers with least time to spare, of all that one failure has moved, ask for room first.

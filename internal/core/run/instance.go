@@ -90,7 +90,8 @@ func (in *Instance) Runs() []*Run { return in.runs }
 
 // Waits reports whether a Tick could change anything even though every stream has tokens.
 func (in *Instance) Waits() bool {
-	return in.engine.State() != health.Up || slices.ContainsFunc(in.runs, func(r *Run) bool { return !r.working() || r.readers == 0 })
+	waits := func(r *Run) bool { return !r.working() || r.readers == 0 }
+	return in.engine.State() != health.Up || in.stopped || slices.ContainsFunc(in.runs, waits)
 }
 
 // SetClasses gives later runs the targets of a new table.
@@ -322,7 +323,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 
 // review brings the runs' waits up to date, and returns what they need to know of the engine.
 func (in *Instance) review(now Now) health.Need {
-	need, crowd := health.NoNeed(), 0
+	need, crowd, unread := health.NoNeed(), 0, 0
 	heldS := in.account.GaugedPromptS()
 	for _, r := range in.runs {
 		if r.state == Reserved {
@@ -339,6 +340,9 @@ func (in *Instance) review(now Now) health.Need {
 		}
 		if r.state == Decoding && !r.work.MayPause {
 			crowd++
+			if r.leftUnread {
+				unread++
+			}
 		}
 		if r.silent && r.work.MayPause {
 			in.pausedS = now.AwakeS
@@ -350,7 +354,8 @@ func (in *Instance) review(now Now) health.Need {
 			}
 		}
 	}
-	in.stopped = crowd >= crowdRuns && now.AwakeS > in.engine.WorkedS()+max(stoppedS, in.account.LongestStepS()+TickS/2)+now.graceS()
+	quietS := now.AwakeS - in.engine.WorkedS() - now.graceS()
+	in.stopped = crowd-unread >= crowdRuns && quietS > stoppedS && quietS > in.account.LongestStepS()+TickS/2
 	if crowd >= crowdRuns {
 		need.DueS, need.SilenceS = need.DueS-(slackS-crowdSlackS), need.SilenceS-(slackS-crowdSlackS)
 	}
