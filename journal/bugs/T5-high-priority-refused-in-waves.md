@@ -22,7 +22,11 @@ Eight other loads changed by at most 2 points. We did not trace why the normal k
 
 **Tried.** Keeping no room under 70% of the limits, in place of 60%, cut the needless refusals too. But many full instances never reach 70% by that measure, and the high key fell to 59%.
 
-**Tests.** `TestTheHighestPriorityIsServedWhileAnswersEndInWaves` (`lab/virtual`). `TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds` marks the 2 to 14 needless refusals a minute that are left as a known bug.
+**Tests.** `TestTheHighestPriorityIsServedWhileAnswersEndInWaves` (`lab/virtual`).
+
+**Refusals as a wave ends.** A third of an instance's answers can end in one step, and its gate hears of that some milliseconds later. Room that it kept until then was kept needlessly.
+It now keeps none once enough answers are within four tokens of their `max_tokens`. On five loads, needless refusals fell from 247 to 15, with the high key served no less.
+Having such requests ask again left 159. `TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds` shows the fix, and `TestNoRefusalCrossesTheEndOfAWave` marks the load that has 13 left, which we did not trace.
 
 **Cost.** Up to 16% of the pool's output while such waves last.
 

@@ -90,7 +90,23 @@ func (a *Account) Awaits(nowS float64, proposal *Proposal, refusal fleet.Refusal
 		return false
 	}
 	kept := a.sharing.several && a.keepsFor(nowS, proposal, refusal)
-	return kept || refusal == fleet.RefusedPrefill && (a.halfEmptyWith(proposal) || proposal.Braced && a.promptLoad() < busyPromptLoad)
+	slackComes := refusal == fleet.RefusedPrefill && (a.halfEmptyWith(proposal) || proposal.Braced && a.promptLoad() < busyPromptLoad)
+	return kept || slackComes
+}
+
+// waveEnds reports whether so many answers are about to reach their max_tokens that the instance will be roomy.
+func (a *Account) waveEnds() bool {
+	const soonSteps = 4 // an answer's last few tokens may be unread
+	left, roomy := a.sequences, int(roomyShare*float64(a.profile.MaxRunning))
+	if left <= roomy {
+		return false
+	}
+	for _, t := range a.tickets {
+		if t.maxTokens > 0 && t.stage == decoding && t.generated()+soonSteps >= int(t.maxTokens) {
+			left -= int(t.sequences)
+		}
+	}
+	return left <= roomy
 }
 
 // halfEmptyWith reports whether the instance would be far from its limits for prompts with this one added. If it has no slack
@@ -138,9 +154,9 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 	if !kept && !keepsLast && claimed == 0 {
 		return fleet.Admitted
 	}
-	// Nobody is turned away from a half-empty instance. Load would not do, since it counts what answers may grow to.
+	// Nobody is turned away from an instance that is half empty, or about to be. Load would not do, since it counts what answers may grow to.
 	held := max(float64(a.sequences)/float64(a.profile.MaxRunning), float64(a.kvTokens)/float64(a.profile.KVTokens))
-	if max(held, a.promptLoad()) < roomyShare {
+	if max(held, a.promptLoad()) < roomyShare || a.waveEnds() {
 		return fleet.Admitted
 	}
 	own := a.standingOf(nowS, proposal.Tenant)

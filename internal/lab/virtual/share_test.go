@@ -121,6 +121,13 @@ func TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds(t *testing.T) {
 	t.Parallel()
 	const capacity = 323
 	_, report := playTenants(t, 6, 50, exactly(100), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
-	assert.LessOrEqual(t, report.Requests.RefusedNeedlessly, 14)
+	assert.Zero(t, report.Requests.RefusedNeedlessly)
+}
+
+// Any change of timing may move this bug to another load.
+func TestNoRefusalCrossesTheEndOfAWave(t *testing.T) {
+	t.Parallel()
+	const capacity = 350
+	_, report := playTenants(t, 6, 40, exactly(90), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }
