@@ -63,7 +63,7 @@ type Instance struct {
 	queuedUntilS, evictedS float64
 	// keptPace is set once the engine has finished an answer of some length on time.
 	up, stopping, keptPace bool
-	// stopped is set while a crowd of answers has had no token for longer than a step explains.
+	// stopped is crowdStopped at the last Tick.
 	stopped bool
 
 	classes       fleet.Classes
@@ -302,6 +302,7 @@ func (in *Instance) timeNewTokens(now Now) {
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.timeNewTokens(now)
 	in.noteQueue(now)
+	in.stopped = in.crowdStopped(now)
 	need := in.review(now)
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.applyHealth()
@@ -323,7 +324,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 
 // review brings the runs' waits up to date, and returns what they need to know of the engine.
 func (in *Instance) review(now Now) health.Need {
-	need, crowd, unread := health.NoNeed(), 0, 0
+	need, crowd := health.NoNeed(), 0
 	heldS := in.account.GaugedPromptS()
 	for _, r := range in.runs {
 		if r.state == Reserved {
@@ -340,9 +341,6 @@ func (in *Instance) review(now Now) health.Need {
 		}
 		if r.state == Decoding && !r.work.MayPause {
 			crowd++
-			if r.leftUnread {
-				unread++
-			}
 		}
 		if r.silent && r.work.MayPause {
 			in.pausedS = now.AwakeS
@@ -354,12 +352,25 @@ func (in *Instance) review(now Now) health.Need {
 			}
 		}
 	}
-	quietS := now.AwakeS - in.engine.WorkedS() - now.graceS()
-	in.stopped = crowd-unread >= crowdRuns && quietS > stoppedS && quietS > in.account.LongestStepS()+TickS/2
 	if crowd >= crowdRuns {
 		need.DueS, need.SilenceS = need.DueS-(slackS-crowdSlackS), need.SilenceS-(slackS-crowdSlackS)
 	}
 	return need
+}
+
+// crowdStopped reports whether many answers that are read as they come have had no token for longer than a step explains.
+func (in *Instance) crowdStopped(now Now) bool {
+	quietS := now.AwakeS - in.engine.WorkedS() - now.graceS()
+	if quietS <= stoppedS {
+		return false
+	}
+	crowd := 0
+	for _, r := range in.runs {
+		if r.state == Decoding && !r.work.MayPause && !r.leftUnread {
+			crowd++
+		}
+	}
+	return crowd >= crowdRuns && quietS > in.account.LongestStepS()+TickS/2
 }
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
