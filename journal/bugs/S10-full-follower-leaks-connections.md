@@ -10,4 +10,6 @@
 
 **Tests.** ledger `TestAFollowerThatCannotSaveATermHoldsNoMoreConnections`, which also shows that it catches up once there is room.
 
-**Cost.** None. A disk that hangs in a write, and returns no error, still holds each connection until it does.
+**A disk that hangs** with no error leaked in the same way: 52 connections in a minute. The transport now also refuses messages once a write has taken 10 s. The test is `TestAFollowerWhoseDiskHangsHoldsNoMoreConnections`.
+
+**Cost.** None.

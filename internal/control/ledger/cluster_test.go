@@ -30,6 +30,7 @@ type cluster struct {
 	boot      func() (string, time.Duration)
 	members   sync.Map // name to *Ledger, while it runs
 	fullDisks sync.Map
+	hungDisks sync.Map // name to a channel that is closed when the disk answers
 	skews     sync.Map // name to time.Duration
 }
 
@@ -59,6 +60,9 @@ func (c *cluster) config(name string) Config {
 		Name: name, Members: c.names, Dir: filepath.Join(c.root, name), Dial: c.Dialer(name),
 		Clock: skewed, Boot: c.boot, Log: slog.New(slog.DiscardHandler), unguarded: c.unguarded,
 		DiskFault: func() error {
+			if answers, hung := c.hungDisks.Load(name); hung {
+				<-answers.(chan struct{})
+			}
 			if _, full := c.fullDisks.Load(name); full {
 				return syscall.ENOSPC
 			}

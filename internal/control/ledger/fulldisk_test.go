@@ -78,6 +78,31 @@ func TestAFollowerThatCannotSaveATermHoldsNoMoreConnections(t *testing.T) {
 	})
 }
 
+func TestAFollowerWhoseDiskHangsHoldsNoMoreConnections(t *testing.T) {
+	for name, newTerm := range map[string]bool{"on an entry": false, "on a term": true} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 5, func(t *testing.T, c *cluster) {
+				leader, followers := c.startAll()
+				answers := make(chan struct{})
+				c.hungDisks.Store(followers[0], answers)
+				if newTerm {
+					c.crash(leader)
+					leader = c.leader(followers[1:]...)
+				}
+				c.submit(leader, "a")
+				time.Sleep(15 * time.Second)
+				before := raftConnections()
+				time.Sleep(time.Minute)
+				assert.LessOrEqual(t, raftConnections(), before+6)
+
+				close(answers)
+				time.Sleep(15 * time.Second)
+				assert.Equal(t, []string{"a"}, c.ids(followers[0]))
+			})
+		})
+	}
+}
+
 // raftConnections counts those that are being served in the caller's bubble.
 func raftConnections() (count int) {
 	dump := make([]byte, 64<<20)

@@ -13,7 +13,7 @@ import (
 
 var (
 	errBehind = errors.New("not campaigning: this controller's log is behind its floor")
-	errStuck  = errors.New("this controller cannot save its term")
+	errStuck  = errors.New("this controller cannot write to its disk")
 	errVoting = errors.New("not campaigning: another controller's election may still succeed")
 )
 

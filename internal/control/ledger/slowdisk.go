@@ -20,6 +20,9 @@ import (
 // time for an election and a first plan within the 2 s in which a command is acknowledged.
 const slowWrite = 400 * time.Millisecond
 
+// hungWrite is far over the longest write with which a command can still be acknowledged.
+const hungWrite = 10 * time.Second
+
 // writeTimer knows how long the disk takes.
 type writeTimer struct {
 	mu sync.Mutex
@@ -54,6 +57,12 @@ func (w *writeTimer) writeTook() time.Duration {
 		took = max(took, time.Since(w.pending[0]))
 	}
 	return took
+}
+
+func (w *writeTimer) hung() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.pending) > 0 && time.Since(w.pending[0]) > hungWrite
 }
 
 func (w *writeTimer) idleFor(span time.Duration) bool {

@@ -225,8 +225,8 @@ func (s voteStore) SetUint64(key []byte, value uint64) error {
 	return nil
 }
 
-// stuck reports whether Raft is waiting for the disk to take a term.
-func (s *store) stuck() bool { return s.unsavedTerms.Load() > 0 }
+// stuck reports whether Raft is waiting for the disk to take a term, or for one that hangs.
+func (s *store) stuck() bool { return s.unsavedTerms.Load() > 0 || s.timer.hung() }
 
 // failure is why the disk takes no writes, or nil.
 func (s *store) failure() error {
