@@ -81,3 +81,30 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 	}
 	assert.ElementsMatch(t, []string{"controller", "router", "gate"}, roles)
 }
+
+func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
+	helm := needProgram(t, "helm")
+	render := func(values string) (string, error) {
+		text, err := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate",
+			"--values", "../deploy/helm/example-values.yaml", "--set", values).CombinedOutput()
+		return string(text), err
+	}
+	text, err := render("controller.stopped=true,router.image=next")
+	require.NoError(t, err, text)
+	assert.Equal(t, 1, strings.Count(text, `image: "next"`))
+	assert.Equal(t, 1, strings.Count(text, "replicas: 0\n"))
+	assert.Equal(t, 3, strings.Count(text, "kind: Job"))
+	assert.NotContains(t, text, "--yes")
+
+	text, err = render("controller.stopped=true,controller.recoverFrom=ebbgate-controller-1")
+	require.NoError(t, err, text)
+	assert.Equal(t, 1, strings.Count(text, "kind: Job"))
+	assert.Contains(t, text, `["recover","--name","ebbgate-controller-1.ebbgate-controller","--data-dir","/data/controller","--yes"]`)
+	assert.Contains(t, text, "claimName: data-ebbgate-controller-1}")
+
+	for _, wrong := range []string{"controller.recoverFrom=ebbgate-controller-1", "controller.stopped=true,controller.recoverFrom=0"} {
+		text, err = render(wrong)
+		require.Error(t, err)
+		assert.Contains(t, text, "controller.recoverFrom")
+	}
+}

@@ -1,6 +1,6 @@
 # docs/kubernetes.md says how to make the config map and the secrets that are named here.
 
-# An image built from the project's Dockerfile.
+# An image built from the project's Dockerfile. A role's own image overrides it, so that roles can be upgraded in turn.
 image: ""
 imagePullSecrets: []
 
@@ -20,6 +20,11 @@ publicTLS: false
 drainSeconds: 7200
 
 controller:
+  image: ""
+  # Stops every controller and keeps its volume, of which a Job then shows the contents.
+  stopped: false
+  # The pod whose volume a Job recovers from, while they are stopped. See docs/kubernetes.md.
+  recoverFrom: ""
   # As many as the config lists. docs/recovery.md says how to change the number.
   replicas: 5
   storage: 10Gi
@@ -31,6 +36,7 @@ controller:
   tolerations: []
 
 router:
+  image: ""
   replicas: 2
   serviceType: ClusterIP
   # Writes /data/requests.csv, for `ebbgate offer`. It is off because nothing in the pod rotates the file: turn it on to bid, and move the file daily.
@@ -44,6 +50,7 @@ router:
   tolerations: []
 
 gate:
+  image: ""
   resources:
     requests: {cpu: "1", memory: 512Mi}
     limits: {memory: 1Gi}

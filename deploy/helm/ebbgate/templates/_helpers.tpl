@@ -6,19 +6,21 @@ app.kubernetes.io/instance: {{ .top.Release.Name }}
 app.kubernetes.io/component: {{ .role }}
 {{- end }}
 
-{{/* What every Ebbgate container has. "port" serves its probes. */}}
+{{/* What every Ebbgate container has. "port", if any, serves its probes. */}}
 {{- define "ebbgate.container" -}}
 name: {{ .role }}
-image: {{ required "image must name one that was built from the Dockerfile" .top.Values.image | quote }}
+image: {{ required "image must name one that was built from the Dockerfile" (default .top.Values.image (get .top.Values .role).image) | quote }}
 resources: {{ toJson (get .top.Values .role).resources }}
 securityContext:
   runAsNonRoot: true
   readOnlyRootFilesystem: true
   allowPrivilegeEscalation: false
   capabilities: {drop: [ALL]}
+{{- if .port }}
 readinessProbe:
   httpGet: {path: /readyz, port: {{ .port }}, scheme: {{ ternary "HTTPS" "HTTP" (and .top.Values.publicTLS (ne .role "gate")) }}}
   periodSeconds: 2
+{{- end }}
 {{- end }}
 
 {{/* Where a pod may run. It takes the values of its role or its machine type as "own". */}}
@@ -43,7 +45,7 @@ metadata:
   name: {{ $name }}
 spec:
   serviceName: {{ $name }}
-  replicas: {{ $own.replicas }}
+  replicas: {{ if $own.stopped }}0{{ else }}{{ $own.replicas }}{{ end }}
   # A new site's controllers wait for each other.
   podManagementPolicy: Parallel
   selector:

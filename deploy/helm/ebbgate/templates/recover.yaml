@@ -1,0 +1,43 @@
+{{- /* A Job for each controller's volume shows what it holds. With recoverFrom, one Job recovers from its volume. */}}
+{{- $own := .Values.controller }}
+{{- $name := printf "%s-controller" .Release.Name }}
+{{- $from := toString $own.recoverFrom }}
+{{- if and $from (not $own.stopped) }}
+{{- fail "controller.recoverFrom needs controller.stopped" }}
+{{- end }}
+{{- $found := false }}
+{{- range until (int $own.replicas) }}
+{{- $pod := printf "%s-%d" $name . }}
+{{- if and $own.stopped (or (not $from) (eq $from $pod)) }}
+{{- $found = true }}
+{{- $args := list "recover" "--name" (printf "%s.%s" $pod $name) "--data-dir" "/data/controller" }}
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ $.Release.Name }}-recover-{{ . }}-r{{ $.Release.Revision }}
+spec:
+  template:
+    metadata:
+      labels: {{- include "ebbgate.labels" (dict "top" $ "role" "recover") | nindent 8 }}
+    spec:
+      {{- include "ebbgate.placement" (dict "top" $ "own" $own) | nindent 6 }}
+      # It is refused until the controller has stopped.
+      restartPolicy: OnFailure
+      securityContext: {fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
+      containers:
+        - {{- include "ebbgate.container" (dict "top" $ "role" "controller") | nindent 10 }}
+          args: {{ toJson (ternary (append $args "--yes") $args (ne $from "")) }}
+          volumeMounts:
+            - {name: site, mountPath: /etc/ebbgate, readOnly: true}
+            - {name: data, mountPath: /data}
+      volumes:
+        - name: site
+          configMap: {name: {{ $.Values.configMap | quote }}}
+        - name: data
+          persistentVolumeClaim: {claimName: data-{{ $pod }}}
+{{- end }}
+{{- end }}
+{{- if and $from (not $found) }}
+{{- fail (printf "controller.recoverFrom must name a controller's pod, such as %s-0" $name) }}
+{{- end }}
