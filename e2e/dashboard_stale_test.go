@@ -111,3 +111,24 @@ func TestTheDashboardDoesOnlyWhatItShowed(t *testing.T) {
 	}
 	b.sees("#confirm-body .preview", "^(There is no|The form cannot be checked)[^\n]*$")
 }
+
+// The page's own fetch stands in for a leader that gives these replies.
+func TestTheDashboardDeniesNoChangeWhoseOutcomeIsUnknown(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	cluster := startCluster(t, oneController)
+	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
+	b.fillForm("1kW", time.Time{})
+	b.click("#review")
+	for _, reply := range [][2]string{{"stale_ticket", "unknown"}, {"needs_recovery", "refused"}} {
+		b.MustEval(`(code, outcome) => {
+			window.realFetch ??= window.fetch;
+			window.fetch = async (url, options) => options.headers["Ebbgate-Ticket"]
+				? Response.json({ error: { code, message: code }, outcome }, { status: 409 })
+				: realFetch(url, options);
+		}`, reply[0], reply[1])
+		b.click("#confirm")
+		b.sees("#confirm-error", "^It may have been recorded.*"+reply[0])
+	}
+}

@@ -47,6 +47,9 @@ func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress
 			if !now.Open() {
 				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
 			}
+			if status.State == planner.Normal || r.SinceStartS(status.At) < 0 { // it is from before the command, and may have no baseline
+				continue
+			}
 			status = restated(status, now)
 		} else if status.Command != nil && status.Command.ID == r.ID {
 			r.Command = *status.Command

@@ -29,7 +29,12 @@ export class Problem extends Error {
 
   /** Whether the leader itself said no, so that asking again is pointless. */
   get final() {
-    return this.status >= 400 && this.status < 500 && !this.unauthorized;
+    return this.status >= 400 && this.status < 500 && !this.unauthorized && this.outcome !== "unknown";
+  }
+
+  /** Whether the leader judged the change itself. No other refusal says what became of another try. */
+  get verdict() {
+    return ["invalid_request", "too_large", "conflict", "not_found"].includes(this.code);
   }
 }
 
@@ -105,7 +110,10 @@ function call(method, path, body, headers) {
         controllers.sort((a, b) => Number(b === controller) - Number(a === controller));
       } catch (failure) {
         const problem = problemOf(failure);
-        if (problem.final) reject(problem);
+        const othersRefused = problems.filter(({ outcome }) => outcome === "refused").length === count - untried.length - 1;
+        if (problem.final && !problem.verdict && method !== "GET" && !othersRefused)
+          reject(new Problem(problem.message, problem.status, "unknown", problem.code));
+        else if (problem.final) reject(problem);
         else if (problems.push(problem) === count) reject(combine(problems));
         else tryNext();
       }

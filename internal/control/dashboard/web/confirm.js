@@ -106,8 +106,9 @@ export function confirm({ title, verb, subject, leave = "Cancel", body, act, goB
     const result = await act().catch(problemOf);
     setSending(false);
     if (result instanceof Error) {
-      uncertain = !result.final && (uncertain || result.outcome === "unknown");
-      const advice = uncertain ? "It may have been recorded: see Commands. Trying again is safe." : "Nothing was recorded.";
+      uncertain = !result.verdict && (uncertain || result.outcome === "unknown");
+      const again = result.final ? "" : " Trying again is safe.";
+      const advice = uncertain ? `It may have been recorded: see Commands.${again}` : "Nothing was recorded.";
       say("error", `${advice} The cause: ${result.message}.`);
       // An edited command would get a new id, and could run beside this one.
       [go.textContent, go.hidden, back.hidden] = ["Try again", result.final, uncertain || !goBack];
