@@ -42,6 +42,11 @@ but never ca.key, to the node's host. A node reads them when it starts.`,
 				return err
 			}
 			for _, name := range args[1:] {
+				if err := authority.CheckFree(pki.Peer{Role: role, Name: name}); err != nil {
+					return err
+				}
+			}
+			for _, name := range args[1:] {
 				path, err := authority.Issue(pki.Peer{Role: role, Name: name}, time.Duration(days)*day)
 				if err != nil {
 					return err

@@ -41,6 +41,7 @@ type Node struct {
 	Dialer *net.Dialer
 	// PublicTLS, if set, secures what Serve serves.
 	PublicTLS *tls.Config
+	public    *publicCertificate
 	// Advise, if set before serving, adds headers to /readyz.
 	Advise func(http.Header, *http.Request)
 	// Streams has HTTP/2 served by package h2, which suits many small writes.
@@ -106,10 +107,12 @@ func (n *Node) LoadIdentity(role pki.Role) (err error) {
 		return fmt.Errorf("the certificate of %s is for a %s, not a %s", n.Name, n.Identity.Role, role)
 	}
 	if n.Config.PublicTLS.Enabled() && role != pki.Gate {
-		n.PublicTLS, err = newPublicTLS(n.Config.PublicTLS, n.Log)
-		if err != nil {
+		n.public = &publicCertificate{files: n.Config.PublicTLS, log: n.Log}
+		if err := n.public.read(); err != nil {
 			return err
 		}
+		n.PublicTLS = n.public.config()
+		n.Warn(n.public.problems)
 	}
 	promauto.With(n.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "ebbgate_certificate_expiry_timestamp_seconds",

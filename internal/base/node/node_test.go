@@ -102,19 +102,26 @@ func TestRenewedPublicCertificateNeedsNoRestart(t *testing.T) {
 	certificates, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)
 	require.NoError(t, err)
-	public := &publicCertificate{files: n.Config.PublicTLS, log: n.Log}
-	require.NoError(t, public.read())
+	public := n.public
+	public.resting.Store(true) // so that only the test reads
 	shown := func() *tls.Certificate {
-		public.readAt = time.Time{}
-		certificate, err := public.get(nil)
+		public.reread()
+		certificate, err := n.PublicTLS.GetCertificate(nil)
 		require.NoError(t, err)
 		return certificate
 	}
 
 	renewed := certificates.Identity(pki.Router, "r1")
 	assert.Equal(t, renewed.Certificate(), shown().Leaf.Raw)
+	assert.Empty(t, n.About().Problems)
+	key := public.files.Key
 	public.files.Key += ".missing"
 	assert.Equal(t, renewed.Certificate(), shown().Leaf.Raw, "a broken renewal keeps the old one")
+	require.Len(t, n.About().Problems, 1)
+	assert.Contains(t, n.About().Problems[0], "cannot read its public_tls files")
+	public.files.Key = key
+	shown()
+	assert.Empty(t, n.About().Problems)
 }
 
 func TestSkewStepsOnlyTheWallClock(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
@@ -12,45 +12,63 @@ import (
 
 const certificateRereadPeriod = 5 * time.Second
 
-// publicCertificate rereads its files, so that a renewal needs no restart.
+// publicCertificate rereads its files, so that a renewal needs no restart. No handshake waits for the disk.
 type publicCertificate struct {
 	files config.PublicTLS
 	log   *slog.Logger
 
-	mu      sync.Mutex
-	current *tls.Certificate
-	readAt  time.Time
+	current atomic.Pointer[tls.Certificate]
+	failing atomic.Bool
+	// resting is set from the start of a read until the next is due.
+	resting atomic.Bool
 }
 
-func newPublicTLS(files config.PublicTLS, log *slog.Logger) (*tls.Config, error) {
-	certificate := &publicCertificate{files: files, log: log}
-	if err := certificate.read(); err != nil {
-		return nil, err
-	}
+func (c *publicCertificate) config() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
 		NextProtos:     []string{"h2", "http/1.1"},
-		GetCertificate: certificate.get,
-	}, nil
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			c.refresh()
+			return c.current.Load(), nil
+		},
+	}
 }
 
 func (c *publicCertificate) read() error {
-	c.readAt = time.Now()
 	pair, err := tls.LoadX509KeyPair(c.files.Certificate, c.files.Key)
 	if err != nil {
 		return fmt.Errorf("public_tls: %w", err)
 	}
-	c.current = &pair
+	c.current.Store(&pair)
 	return nil
 }
 
-func (c *publicCertificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Since(c.readAt) > certificateRereadPeriod {
-		if err := c.read(); err != nil {
-			c.log.Warn("keeping the old public certificate", "error", err)
-		}
+func (c *publicCertificate) refresh() {
+	if !c.resting.Swap(true) {
+		go func() {
+			c.reread()
+			time.AfterFunc(certificateRereadPeriod, func() { c.resting.Store(false) })
+		}()
 	}
-	return c.current, nil
+}
+
+func (c *publicCertificate) reread() {
+	err := c.read()
+	if failed := c.failing.Swap(err != nil); err != nil && !failed {
+		c.log.Warn("keeping the old public certificate", "error", err)
+	}
+}
+
+// problems also tells of a renewal that never came. It is called each second, and so keeps an idle node's certificate fresh.
+func (c *publicCertificate) problems() []string {
+	c.refresh()
+	leaf := c.current.Load().Leaf
+	until := leaf.NotAfter.UTC().Format(time.DateOnly)
+	switch {
+	case c.failing.Load():
+		return []string{"it cannot read its public_tls files, so it shows the old certificate, which is valid until " + until + "; its log says why"}
+	case time.Until(leaf.NotAfter) < min(7*24*time.Hour, leaf.NotAfter.Sub(leaf.NotBefore)/10):
+		return []string{"its public_tls certificate is valid only until " + until}
+	}
+	return nil
 }

@@ -92,6 +92,16 @@ func (a *Authority) Issue(peer Peer, lifetime time.Duration) (string, error) {
 	return path, renameio.WriteFile(path, append(certificatePEM, keyPEM...), 0o600)
 }
 
+// CheckFree says whether Issue would replace the certificate of a node of another role, as on a host that runs two.
+func (a *Authority) CheckFree(peer Peer) error {
+	path := filepath.Join(a.dir, peer.Name+nodeFileSuffix)
+	if issued, err := tls.LoadX509KeyPair(path, path); err == nil && peerIn(issued.Leaf).Role != peer.Role {
+		return fmt.Errorf("%s is the certificate of a %s: give the %s another name, or remove that file first",
+			path, peerIn(issued.Leaf).Role, peer.Role)
+	}
+	return nil
+}
+
 func nodeTemplate(peer Peer, lifetime time.Duration) *x509.Certificate {
 	template := newTemplate(pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}}, lifetime)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
