@@ -17,7 +17,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -70,5 +69,5 @@ func TestACrowdDoesNotDeposeTheLeader(t *testing.T) {
 	crowd.Wait()
 	require.Positive(t, answered.Load())
 	after := ledTerm()
-	knownbug.Sometimes(t, "S10", func(t knownbug.T) { assert.Equal(t, term, after) })
+	assert.Equal(t, term, after)
 }

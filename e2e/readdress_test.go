@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAGateAtANewAddressServesOnceItIsReady(t *testing.T) {
@@ -18,5 +16,5 @@ func TestAGateAtANewAddressServesOnceItIsReady(t *testing.T) {
 		"gate", "--config", cluster.ConfigPath, "--name", moving.Name, "--listen", listen, "--link-listen", link, "--advertise", link)
 	other.Kill()
 	code, reply := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody("large", 2))
-	knownbug.Sometimes(t, "X1002", func(t knownbug.T) { assert.Equal(t, http.StatusOK, code, reply) })
+	assert.Equal(t, http.StatusOK, code, reply)
 }

@@ -62,5 +62,5 @@ These were made together, and the join then took 10 to 14 s. Two more faults of 
 
 ## What is left
 
-- A detour carries no roster, loads or certificates. An enrolled gate's certificate runs out on one, as it does with no controller at all.
+- A detour carries no loads.
 - If only one gate in a thousand reaches a controller, routers need some seconds to find it.

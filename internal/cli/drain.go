@@ -29,6 +29,7 @@ func registerDrain(set *pflag.FlagSet, timeout *time.Duration, usage string) {
 func feedOptions(n *node.Node) feed.Options {
 	return feed.Options{
 		Clock: n.Clock, Identity: n.Identity, Dialer: n.Dialer, Controllers: n.FeedsOr(n.Config.Feeds()), Log: n.Log, About: n.About,
+		Voters: n.FeedsOr(n.Config.VoterFeeds()),
 	}
 }
 

@@ -124,13 +124,13 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	options := feedOptions(n)
 	options.About = func() report.About { return g.About(n.About()) }
 	controllers := feed.NewGate(options, g.Declaration(), g.Report)
-	n.Ready(g.Ready)
+	n.Ready(func() error { return cmp.Or(controllers.Listed(), g.Ready()) })
 	n.Warn(g.Unobserved)
 	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) {
 		node.SpareThreads(ctx, n.Clock)
 	})
 	if enrolment != nil {
-		enrolment.Granted = g.SetEnrolledBy
+		enrolment.Granted, enrolment.Leader, enrolment.Detour = g.SetEnrolledBy, controllers.LeadersStage, controllers.DialAround
 	}
 	return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {
 		controllers.Declare(g.Declaration()) // enrolment has added to it

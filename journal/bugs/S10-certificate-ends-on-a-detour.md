@@ -1,11 +1,13 @@
-# An enrolled gate's certificate runs out on a detour (open)
+# An enrolled gate's certificate ran out on a detour
 
 **Found by.** The reading of the journal.
 
-**How it shows.** A gate that reaches no voting controller for 72 hours finishes its answers and exits, though it was serving by way of a router. Status warns from its first failed renewal, within about an hour. No answer is lost.
+**How it showed.** A gate that reached no voting controller for 72 hours finished its answers and exited, though it was serving by way of a router.
 
-**Cause.** Renewal is a TLS exchange with a controller. A detour carries signed reports toward the leader and plans back, and no reply to one node.
+**Cause.** Renewal is a TLS exchange with a controller. A detour carried signed reports toward the leader and plans back, and no reply to one node.
 
-**Not fixed.** No fix was built. A longer lifetime would only keep a revoked token's gates longer. The token cannot go in a report, since every carrier could read it. A fix needs a byte stream through a router to a controller's feed port, for the same TLS exchange.
+**Fix.** When no controller answers, the same exchange goes through a tunnel of notes. Carriers cannot read it, and dial only their own voters. Each holds at most 64 tunnels, for 10 s. A longer lifetime would only have kept a revoked token's gates longer.
 
-**Tests.** enrol `TestAGateOnADetourKeepsItsCertificate` is expected to fail. It models only the lost path, and a fix must add the neighbours to it.
+**Tests.** enrol `TestAGateOnADetourKeepsItsCertificate`, feed `TestAGateReachesAVoterByWayOfARouterThatIsCutOffToo` and `TestANeighbourCanOpenOnlySoManyTunnels`, e2e `TestAGateOnADetourRenewsWhenTheSiteGainsAnAuthority`.
+
+**Cost.** A gate first waits up to 8 s for each controller. Its first enrolment still needs one directly, since no router takes a link from a gate with no certificate.

@@ -1,11 +1,19 @@
-# A crowd of handshakes can depose the leader (open)
+# A crowd of handshakes could depose the leader
 
 **Found by.** The reading of the journal.
 
-**How it shows.** With 2,000 callers on each of three controllers, and all of them and the callers on two cores, there was an election in 2 of 16 crowds. In `bench/controller` with 1,000 simulated gates on three cores, plans grew 4.3 and 5.3 s old. An election costs time, and no recorded command.
+**How it showed.** With 2,000 callers on each of three controllers, and all of them and the callers on two cores, there was an election in 4 of 8 crowds. An election costs time, and no recorded command.
 
-**Cause.** A hub paces its handshakes by the cores that it is told it has. When others use those cores too, Raft's heartbeats probably wait behind the handshakes, as an earlier trace showed.
+**Cause.** A hub paces its handshakes by the cores that it is told it has. When others use those cores too, it always has one to run. Go then looks at its sockets only now and then, and takes a limited batch each time. With the second change below, a timer was up to 70 ms late, but an echo over loopback took up to 600 ms, where Raft allows 200.
 
-**Tried.** Before each accept, the hub yielded and timed how long it took to run again. If that was over 2 ms it slept for twice as long, up to five times. That gave no election in 16 crowds, which so few runs cannot tell from 2 in 16. It was not kept: a busy hub would accept as few as two callers a second, and a failed follower's gates have half a second to move. That cost was not measured.
+**Tried.**
 
-**Tests.** e2e `TestACrowdDoesNotDeposeTheLeader` logs whether it shows.
+| Change | Elections |
+|---|---|
+| Sleep before an accept, when a yield is slow | 0 of 16, against 2 of 16 then. Not kept: a busy hub would accept two callers a second |
+| Only half as many handshakes compute at once as there are cores | 4 of 8. The wrong guess was that heartbeats waited in the run queue |
+| **That, and each place rests 1 ms after 4 ms of work** | 0 of 10, and 0 of 6 with two busy loops on the same cores |
+
+**Tests.** e2e `TestACrowdDoesNotDeposeTheLeader`, feed `TestHandshakesComputeInTurnAndASilentCallerHoldsNoTurn`.
+
+**Cost.** Handshakes get at most two fifths of a hub's cores, where its pace allows them about a third. The crowd of 6,000 took 4.6 to 8 s, against about 6.7. A join of ten thousand gates was not measured again.

@@ -10,6 +10,8 @@
 
 **Tests.** feed `TestATokenTakesOnlyTheNameOfItsOwnSilentGate`, e2e `TestGatesEnrolAndLeave`.
 
-**Cost.** A crashed gate that returns with another token waits until its name leaves the roster, or is retired and uncordoned. So does one that had enrolled under 0.4.0.
+**Cost.** A crashed gate that returns with another token waits until its name leaves the roster, or is retired and uncordoned. One that had enrolled under 0.4.0 needs the latter.
 
-**Still open.** A name that the roster lacks is free: that of a gate which has never started, was retired and uncordoned, or has been silent for 15 minutes. Controllers never see which certificate files were issued. Closing that needs a lasting record of names in the ledger, which was not tried. feed `TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile` is expected to fail. Holders of one token can take each other's silent names, since that is how a pod with no disk comes back.
+**Names that the roster lacked** were still free after that. The roster now keeps the name of a gate with a certificate file that it drops for silence, until it returns or is retired. Controllers never see which files were issued, so the name of a gate that has never started is like any new one. That gate takes it from the enrolled holder when it starts, and status warns of both. The tests are feed `TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile` and `TestAGateWithACertificateFileTakesItsNameFromAnEnrolledOne`.
+
+Holders of one token can take each other's silent names, since that is how a pod with no disk comes back. A gate says itself that it is enrolled, so the last rule does not stop a changed program that has a token.

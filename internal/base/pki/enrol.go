@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strings"
@@ -39,11 +39,46 @@ func ParsePin(text string) (Pin, error) {
 // ReadPin returns the pin of the authorities in a certificate directory.
 func ReadPin(dir string) (Pin, error) {
 	authorities, err := readAuthorities(dir)
-	var pins []string
+	return Pin(strings.Join(pinsOf(authorities), ",")), err
+}
+
+// Pin names the authorities that the node trusts now.
+func (id *Identity) Pin() Pin { return Pin(strings.Join(pinsOf(id.papers.Load().authorities), ",")) }
+
+// Replace takes some authorities out of a pin, and then puts others in.
+func (p Pin) Replace(out, in Pin) Pin {
+	kept := slices.DeleteFunc(strings.Split(string(p), ","), func(pin string) bool { return strings.Contains(string(out+in), pin) })
+	return Pin(strings.Join(append(kept, string(in)), ","))
+}
+
+func pinsOf(authorities []*x509.Certificate) (pins []string) {
 	for _, authority := range authorities {
 		pins = append(pins, pinOf(authority))
 	}
-	return Pin(strings.Join(pins, ",")), err
+	return pins
+}
+
+// Stage is a digest of the authority that vouches for a node and of those that it trusts.
+// Each step of a change of authority changes it. 0 stands for one that is not known.
+type Stage uint32
+
+func stageOf(issuerID []byte, authorities []*x509.Certificate) Stage {
+	pins := slices.Compact(slices.Sorted(slices.Values(pinsOf(authorities))))
+	return Stage(crc32.ChecksumIEEE(slices.Concat(issuerID, []byte(strings.Join(pins, ",")))) | 1)
+}
+
+// Stage is the node's own. An enrolled gate has that of the controller that last signed for it.
+func (id *Identity) Stage() Stage {
+	own := id.papers.Load()
+	if own.authorityID != nil {
+		return stageOf(own.authorityID, own.authorities)
+	}
+	return stageOf(own.Leaf.AuthorityKeyId, own.authorities)
+}
+
+// StageOf is that of the controller at the other end of an enrolment.
+func StageOf(state tls.ConnectionState) Stage {
+	return stageOf(state.PeerCertificates[0].AuthorityKeyId, state.PeerCertificates[1:])
 }
 
 func pinOf(authority *x509.Certificate) string {
@@ -100,30 +135,29 @@ func (id *Identity) Adopt(state tls.ConnectionState, certificate []byte) error {
 	}
 	chain := tls.Certificate{Certificate: [][]byte{leaf.Raw, controller.Raw}, PrivateKey: id.key, Leaf: leaf}
 	id.papers.Store(&papers{Certificate: chain, trust: site, authorityID: controller.AuthorityKeyId})
+	id.signers.Clear() // it may have dropped their authority
 	return nil
 }
 
 // meeting is what a handshake showed of a controller or a relay.
 type meeting struct {
-	at          time.Time
-	authorityID []byte
-	trusted     bool
+	at      time.Time
+	trusted bool
 }
 
 func (id *Identity) noteMeeting(peer *x509.Certificate, trusted bool) {
 	if role := peerIn(peer).Role; role == Controller || role == Relay {
-		id.met.Store(&meeting{at: time.Now(), authorityID: peer.AuthorityKeyId, trusted: trusted})
+		id.met.Store(&meeting{at: time.Now(), trusted: trusted})
 	}
 }
 
-// Outdated reports whether the last controller or relay that an enrolled gate met was of another authority than its
-// own certificate, or of none that it trusts, and when that was. The site's authority is then being replaced.
-func (id *Identity) Outdated() (outdated bool, metAt time.Time) {
+// MetStranger reports whether the last controller or relay that a node met was of no authority that it trusts, and when that was.
+func (id *Identity) MetStranger() (stranger bool, metAt time.Time) {
 	met := id.met.Load()
 	if met == nil {
 		return false, time.Time{}
 	}
-	return !met.trusted || !bytes.Equal(met.authorityID, id.papers.Load().authorityID), met.at
+	return !met.trusted, met.at
 }
 
 // WithEnrolment lets in, beside those whom config does, anyone who asks for EnrolProtocol. Such a caller has proved only its key.

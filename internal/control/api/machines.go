@@ -78,6 +78,11 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 		}
 		reply.Machines = append(reply.Machines, machine)
 	}
+	for _, name := range account.Roster.Absent {
+		if retired[name] { // so that `retire` returns only once the name is free
+			reply.Machines = append(reply.Machines, Machine{Name: name, State: "retiring", Instances: map[string]int{}})
+		}
+	}
 	slices.SortFunc(reply.Machines, func(a, b Machine) int { return cmp.Compare(a.Name, b.Name) })
 	return http.StatusOK, reply, nil
 }
@@ -124,7 +129,9 @@ func (s *Server) retired(name string) (retired bool) {
 
 func (s *Server) deleteMachine(r *http.Request, entry command.Entry) (int, any, error) {
 	name := r.PathValue("name")
-	joined := slices.ContainsFunc(s.cfg.Site.Roster().Members, func(member plan.Member) bool { return member.Name == name })
+	roster := s.cfg.Site.Roster()
+	joined := slices.Contains(roster.Absent, name) ||
+		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == name })
 	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		return 0, nil, err
 	}

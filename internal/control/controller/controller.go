@@ -152,6 +152,7 @@ func newHub(n *node.Node, stateDir string, above []string) *feed.Hub {
 	hub := feed.NewHub(feed.Options{
 		Clock: n.Clock, Identity: n.Identity, Dialer: n.Dialer, Log: n.Log, StateDir: stateDir, Controllers: above, About: n.About,
 	})
+	n.Warn(hub.Problems)
 	n.Metrics.MustRegister(hubMetrics(hub, n.Clock))
 	return hub
 }

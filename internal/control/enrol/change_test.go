@@ -19,7 +19,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // enrolAt keeps a gate enrolled with whichever controller is current, until the test ends.
@@ -30,26 +29,32 @@ func enrolAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin
 }
 
 func joinAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin) *enrol.Client {
-	key, token := auth.NewKey("pods", auth.Join)
-	credentials := filepath.Join(t.TempDir(), "credentials.yaml")
-	require.NoError(t, auth.WriteFile(credentials, key))
-	keys, err := auth.Open(credentials)
-	require.NoError(t, err)
 	gate, err := pki.NewApplicant("pod")
 	require.NoError(t, err)
-	log := slog.New(slog.DiscardHandler)
 	client := &enrol.Client{
-		Identity: gate, Pin: pin, Token: func() (string, error) { return token, nil }, Controllers: []string{"c"}, Log: log,
-		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			id := controller.Load()
-			server := enrol.Server{Identity: id, Keys: keys, Log: log, Claim: func(context.Context, pki.Application) error { return nil }}
-			near, far := net.Pipe()
-			go server.Serve(ctx, tls.Server(far, id.WithEnrolment(id.ServerConfig(pki.Roles...))))
-			return near, nil
-		},
+		Identity: gate, Pin: pin, Token: func() (string, error) { return joinToken, nil }, Controllers: []string{"c"},
+		Dial: dialTo(t, controller), Log: slog.New(slog.DiscardHandler),
 	}
 	require.NoError(t, client.Join(t.Context()))
 	return client
+}
+
+var joinKey, joinToken = auth.NewKey("pods", auth.Join)
+
+func dialTo(t *testing.T, controller *atomic.Pointer[pki.Identity]) func(context.Context, string, string) (net.Conn, error) {
+	credentials := filepath.Join(t.TempDir(), "credentials.yaml")
+	require.NoError(t, auth.WriteFile(credentials, joinKey))
+	keys, err := auth.Open(credentials)
+	require.NoError(t, err)
+	return func(ctx context.Context, _, _ string) (net.Conn, error) {
+		id := controller.Load()
+		server := enrol.Server{
+			Identity: id, Keys: keys, Log: slog.New(slog.DiscardHandler), Claim: func(context.Context, pki.Application) error { return nil },
+		}
+		near, far := net.Pipe()
+		go server.Serve(ctx, tls.Server(far, id.WithEnrolment(id.ServerConfig(pki.Roles...))))
+		return near, nil
+	}
 }
 
 func TestAGateRenewsBeforeTheCertificateOfItsControllerEnds(t *testing.T) {
@@ -101,7 +106,57 @@ func TestAGateFollowsAChangeOfAuthorityWithinSeconds(t *testing.T) {
 	})
 }
 
-// A detour has no way to carry a renewal, so to the client it is only a dial that fails. A fix must give this test its neighbours.
+// The steps are the runbook's. The gate has only the pin that it started with, and one controller is always a step behind.
+func TestAGateFollowsEachStepOfAChangeOfAuthorityOnItsFirstPin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next := pkitest.New(t), pkitest.New(t)
+		pin, err := pki.ReadPin(old.Dir)
+		require.NoError(t, err)
+		first, last, router := old.Identity(pki.Controller, "c"), next.Identity(pki.Controller, "c"), next.Identity(pki.Router, "r")
+		trustEachOther(t, old, next)
+		steps := []*pki.Identity{first, old.Identity(pki.Controller, "c"), next.Identity(pki.Controller, "c"), last}
+
+		var leader, laggard atomic.Pointer[pki.Identity]
+		leader.Store(first)
+		client := joinAt(t, &leader, pin)
+		toLeader, toLaggard := client.Dial, dialTo(t, &laggard)
+		client.Controllers, client.Leader = []string{"laggard", "laggard", "laggard", "leader"}, func() pki.Stage { return leader.Load().Stage() }
+		client.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == "leader" {
+				return toLeader(ctx, network, address)
+			}
+			return toLaggard(ctx, network, address)
+		}
+		laggard.Store(first)
+		go func() { assert.NoError(t, client.Renew(t.Context())) }()
+		for step, controller := range steps[1:] {
+			laggard.Store(leader.Swap(controller))
+			assert.Len(t, client.Problems(), 1, "step %d", step+1)
+			time.Sleep(3 * time.Second)
+			require.Empty(t, client.Problems(), "step %d", step+1)
+		}
+		require.NoError(t, handshake(t, router, client.Identity))
+
+		leader.Store(first) // a thief of the old key
+		laggard.Store(first)
+		time.Sleep(time.Minute)
+		assert.Equal(t, last.Stage(), client.Identity.Stage(), "the old pin no longer counts")
+	})
+}
+
+func trustEachOther(t *testing.T, sites ...*pkitest.Site) {
+	var all []byte
+	for _, site := range sites {
+		text, err := os.ReadFile(filepath.Join(site.Dir, "ca.crt"))
+		require.NoError(t, err)
+		all = append(all, text...)
+	}
+	for _, site := range sites {
+		require.NoError(t, os.WriteFile(filepath.Join(site.Dir, "ca.crt"), all, 0o600))
+	}
+}
+
+// Package feed tests the way by neighbours itself.
 func TestAGateOnADetourKeepsItsCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		site := pkitest.New(t)
@@ -110,9 +165,11 @@ func TestAGateOnADetourKeepsItsCertificate(t *testing.T) {
 		pin, err := pki.ReadPin(site.Dir)
 		require.NoError(t, err)
 		client := joinAt(t, &controller, pin)
+		around := client.Dial
+		client.Detour = func(ctx context.Context, _ int) (net.Conn, error) { return around(ctx, "", "") }
 		client.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
 		ctx, cancel := context.WithTimeout(t.Context(), enrol.Lifetime+time.Hour)
 		defer cancel()
-		knownbug.Expect(t, "S10", func(t knownbug.T) { assert.NoError(t, client.Renew(ctx)) })
+		assert.NoError(t, client.Renew(ctx))
 	})
 }

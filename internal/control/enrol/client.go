@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,13 +24,18 @@ const (
 	logPeriod             = 10 * time.Second
 	// lookPeriod is how soon a gate follows a change of the site's authority.
 	lookPeriod = 2 * time.Second
+	// followRetry is its longest wait between tries to do so.
+	followRetry = 30 * time.Second
 )
 
 // Client is a gate's side.
 type Client struct {
 	// Identity is from pki.NewApplicant.
 	Identity *pki.Identity
-	Pin      pki.Pin
+	// Pin follows the authorities that the gate adopts, so that it renews under a new one, and never again under one that was dropped.
+	Pin pki.Pin
+	// Leader, if set, gives the stage that the gate must follow.
+	Leader func() pki.Stage
 	// Token is called for each request, so that a token in a file can be replaced.
 	Token func() (string, error)
 	// Granted, if set, gets the token's name with each certificate.
@@ -37,9 +43,15 @@ type Client struct {
 	// Controllers are voters' feed addresses.
 	Controllers []string
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error)
-	Log         *slog.Logger
+	// Detour, if set, reaches a controller by way of another node. turn picks one of that node's voters.
+	// It returns errors.ErrUnsupported if the gate has no neighbour.
+	Detour func(ctx context.Context, turn int) (net.Conn, error)
+	Log    *slog.Logger
 
-	problems atomic.Value
+	// wanted is the leader's stage at the last renewal, and wantedSince when a renewal first had that.
+	wanted      pki.Stage
+	wantedSince time.Time
+	problems    atomic.Value
 }
 
 // Join gets the first certificate. It waits for controllers, for a leader, and for the name's last holder to stop.
@@ -64,6 +76,9 @@ func (c *Client) Join(ctx context.Context) error {
 func (c *Client) Renew(ctx context.Context) error {
 	var failure error
 	for c.awaitRenewal(ctx, failure != nil) {
+		if stage := c.leadersStage(); stage != c.wanted {
+			c.wanted, c.wantedSince = stage, time.Now()
+		}
 		_, failure = c.askAny(ctx)
 		expires := c.Identity.Expires()
 		// The same words from every gate make one warning.
@@ -94,18 +109,35 @@ func (c *Client) awaitRenewal(ctx context.Context, failed bool) bool {
 	askedAt := time.Now()
 	dueAt := askedAt.Add(jitter(period))
 	for pause(ctx, min(lookPeriod, period)) {
-		// While the authority changes, it asks at once, and then ever less often until it meets another controller.
-		outdated, metAt := c.Identity.Outdated()
-		if !time.Now().Before(dueAt) || outdated && time.Since(askedAt) >= askedAt.Sub(metAt) {
+		// While the authority changes, it asks at once, and then ever less often until there is news.
+		stranger, metAt := c.Identity.MetStranger()
+		waited := time.Since(askedAt)
+		if !time.Now().Before(dueAt) || stranger && waited >= askedAt.Sub(metAt) ||
+			c.behind() && (c.leadersStage() != c.wanted || waited >= min(askedAt.Sub(c.wantedSince), followRetry)) {
 			return true
 		}
 	}
 	return false
 }
 
-// Problems says why the last renewal failed, if it did.
+func (c *Client) leadersStage() pki.Stage {
+	if c.Leader == nil {
+		return 0
+	}
+	return c.Leader()
+}
+
+func (c *Client) behind() bool {
+	stage := c.leadersStage()
+	return stage != 0 && stage != c.Identity.Stage()
+}
+
+// Problems says why the last renewal failed, if it did, and whether the gate has yet to follow the leader.
 func (c *Client) Problems() []string {
 	problems, _ := c.problems.Load().([]string)
+	if c.behind() {
+		return append(slices.Clip(problems), "it has not followed the change of the site's authority: do not make the next change yet")
+	}
 	return problems
 }
 
@@ -121,31 +153,61 @@ func pause(ctx context.Context, period time.Duration) bool {
 	}
 }
 
+// errOtherStage passes over a controller that is not at the leader's step of a change of authority.
+var errOtherStage = errors.New("its authorities are not the leader's")
+
+// way is one way to a controller.
+type way struct {
+	name string
+	dial func(context.Context) (net.Conn, error)
+}
+
+// ways lists each controller, from any one on, and then the detours.
+func (c *Client) ways() (ways []way) {
+	first := rand.N(len(c.Controllers))
+	for _, address := range slices.Concat(c.Controllers[first:], c.Controllers[:first]) {
+		ways = append(ways, way{"controller at " + address, func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, "tcp", address) }})
+	}
+	for turn := first; c.Detour != nil && turn < first+len(c.Controllers); turn++ {
+		ways = append(ways, way{"by way of a router", func(ctx context.Context) (net.Conn, error) { return c.Detour(ctx, turn) }})
+	}
+	return ways
+}
+
 // askAny tries each controller. A failure is final if most of them refuse for good: one may have old credentials.
 func (c *Client) askAny(ctx context.Context) (final bool, failures error) {
 	token, err := c.Token()
 	if err != nil {
 		return true, err
 	}
-	finals, first := 0, rand.N(len(c.Controllers))
-	for i := range c.Controllers {
-		address := c.Controllers[(first+i)%len(c.Controllers)]
-		err = c.ask(ctx, address, token)
-		if err == nil {
-			return false, nil
+	finals, ways := 0, c.ways()
+	for i, preferred := 0, len(ways); i < len(ways); i++ {
+		wanted := c.wanted
+		if i >= preferred {
+			wanted = 0
 		}
-		if _, refused := errors.AsType[FinalError](err); refused || errors.Is(err, pki.ErrWrongPin) {
+		err = c.ask(ctx, ways[i], token, wanted)
+		_, refused := errors.AsType[FinalError](err)
+		switch {
+		case err == nil:
+			return false, nil
+		case errors.Is(err, errOtherStage):
+			ways = append(ways, ways[i]) // it will do if no other does
+			continue
+		case errors.Is(err, errors.ErrUnsupported) && failures != nil:
+			continue
+		case refused || errors.Is(err, pki.ErrWrongPin):
 			finals++
 		}
-		failures = errors.Join(failures, fmt.Errorf("controller at %s: %w", address, err))
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", ways[i].name, err))
 	}
 	return 2*finals > len(c.Controllers), failures
 }
 
-func (c *Client) ask(ctx context.Context, address, token string) error {
+func (c *Client) ask(ctx context.Context, by way, token string, wanted pki.Stage) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	plain, err := c.Dial(ctx, "tcp", address)
+	plain, err := by.dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -153,6 +215,9 @@ func (c *Client) ask(ctx context.Context, address, token string) error {
 	conn := tls.Client(plain, c.Identity.ApplicantConfig(c.Pin))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
+	}
+	if wanted != 0 && pki.StageOf(conn.ConnectionState()) != wanted {
+		return errOtherStage
 	}
 	if err := json.NewEncoder(conn).Encode(request{token}); err != nil {
 		return err
@@ -166,9 +231,16 @@ func (c *Client) ask(ctx context.Context, address, token string) error {
 	case answer.Refusal != "":
 		return errors.New(answer.Refusal)
 	}
-	err = c.Identity.Adopt(conn.ConnectionState(), answer.Certificate)
-	if err == nil && c.Granted != nil {
+	trusted, stage := c.Identity.Pin(), c.Identity.Stage()
+	if err := c.Identity.Adopt(conn.ConnectionState(), answer.Certificate); err != nil {
+		return err
+	}
+	c.Pin = c.Pin.Replace(trusted, c.Identity.Pin())
+	if trusted != "" && stage != c.Identity.Stage() {
+		c.Log.Info("followed a change of the site's authority", "pin", c.Identity.Pin())
+	}
+	if c.Granted != nil {
 		c.Granted(answer.TokenName)
 	}
-	return err
+	return nil
 }

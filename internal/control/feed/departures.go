@@ -106,7 +106,8 @@ func (l *Lead) Claim(gate pki.Application) error {
 			return fmt.Errorf("a live node has the name %s", name)
 		}
 	}
-	if member := l.members.next.Load().member(name); member != nil && member.EnrolledBy != gate.Token {
+	roster := l.members.next.Load()
+	if member := roster.member(name); member != nil && member.EnrolledBy != gate.Token || roster != nil && slices.Contains(roster.Absent, name) {
 		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
 			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
 	}

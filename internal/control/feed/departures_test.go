@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -76,7 +75,33 @@ func TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile(t *testing.
 	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"})
 	lead.members.revise(func(string) bool { return true }, 1)
 	require.Empty(t, lead.Roster().Members)
-	knownbug.Expect(t, "S10", func(t knownbug.T) {
-		assert.Error(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}))
-	})
+	roster, err := unpackRoster(lead.members.next.Load().bytes) // as a successor gets it
+	require.NoError(t, err)
+	lead.members.next.Store(roster)
+	lead.members.revise(nil, 1)
+	require.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
+	assert.Same(t, roster, lead.members.next.Load())
+
+	lead.Retire([]string{"filed"})
+	lead.members.revise(nil, 1)
+	assert.Greater(t, lead.Roster().Revision, roster.Revision)
+	assert.NoError(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "an operator has freed it")
+}
+
+func TestTheNameOfAForgottenEnrolledGateIsFree(t *testing.T) {
+	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "pod", EnrolledBy: "pods"})
+	lead.members.revise(func(string) bool { return true }, 1)
+	assert.NoError(t, lead.Claim(pki.Application{Name: "pod", Token: "others"}))
+}
+
+func TestAGateWithACertificateFileTakesItsNameFromAnEnrolledOne(t *testing.T) {
+	names, roster := newNames(), packRoster(plan.Roster{}.Join(plan.Gate{Name: "a", Address: "pod:1", EnrolledBy: "pods"}))
+	pod := &envelope{Name: "a", Address: "pod:1", Boot: 1, About: &report.About{Config: "same", Enrolled: true}}
+	filed := &envelope{Name: "a", Address: "host:1", Boot: 2, About: &report.About{Config: "same"}}
+	require.True(t, names.hear(0, pod, roster))
+	for atS := 0.0; atS < 1; atS += plan.PeriodS {
+		assert.True(t, names.hear(atS, filed, roster))
+		assert.False(t, names.hear(atS, pod, roster))
+	}
+	assert.True(t, names.holds(&declared{Gate: plan.Gate{Name: "a", Address: "host:1"}, Boot: 2}, "pod:1"))
 }

@@ -188,6 +188,8 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 			n.takeAnswer(from, answered)
 		}
 		return err
+	case kindPiece:
+		return n.takePiece(payload, from)
 	case kindRoster:
 		return n.takeRoster(payload)
 	case kindSeat, kindDetail, kindExcerpt, kindPlan:

@@ -15,6 +15,9 @@ import (
 
 const rosterFile = "roster.bin"
 
+// retryS is how soon a roster that could not be saved is tried again.
+const retryS = 1.0
+
 // checksumMark begins each saved file.
 const checksumMark = "\xffebbgate"
 
@@ -48,11 +51,47 @@ func (h *holder) load(name string, use func([]byte) error) {
 	}
 }
 
-func (h *holder) save(name string, data []byte) error {
-	if err := os.MkdirAll(h.StateDir, 0o700); err != nil {
+// save reports whether it did. If not, the caller must try again, and status says so until that succeeds.
+func (h *holder) save(name string, data []byte) bool {
+	err := os.MkdirAll(h.StateDir, 0o700)
+	if err == nil {
+		err = renameio.WriteFile(filepath.Join(h.StateDir, name), withChecksum(data), 0o600)
+	}
+	if err == nil {
+		err = h.syncStateDir()
+	}
+	if err == nil {
+		h.unwritten.Delete(name)
+	} else if _, known := h.unwritten.Swap(name, true); !known {
+		h.Log.Warn("cannot save a file; trying again", "file", name, "error", err)
+	}
+	return err == nil
+}
+
+// remove needs no room on the disk.
+func (h *holder) remove(name string) error {
+	if err := os.Remove(filepath.Join(h.StateDir, name)); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(h.StateDir, name), withChecksum(data), 0o600)
+	return h.syncStateDir()
+}
+
+// syncStateDir keeps a loss of power from bringing back a file that was replaced or removed.
+func (h *holder) syncStateDir() error {
+	dir, err := os.Open(h.StateDir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// Problems says whether a file cannot be saved.
+func (h *holder) Problems() []string {
+	for range h.unwritten.Range {
+		return []string{"it cannot write to its data directory, so after a restart it will need a running controller; its log says why"}
+	}
+	return nil
 }
 
 func (h *holder) loadRoster() {
@@ -72,8 +111,8 @@ func (h *holder) loadRoster() {
 // saveRosters keeps the disk off the path that plans take.
 func (h *holder) saveRosters(ctx context.Context) {
 	for h.StateDir != "" && h.unsaved.wait(ctx) {
-		if err := h.save(rosterFile, h.View().roster.bytes); err != nil {
-			h.Log.Warn("cannot save the roster; a restart will need a controller", "error", err)
+		if !h.save(rosterFile, h.View().roster.bytes) && h.Clock.Sleep(ctx, retryS) {
+			h.unsaved.raise()
 		}
 	}
 }

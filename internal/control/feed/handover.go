@@ -84,18 +84,15 @@ func (h *Hub) saveHandovers(ctx context.Context) {
 		return
 	}
 	var saved *handover
-	failing := false
 	save := func() {
 		left := h.handover.Load()
 		if left == saved {
 			return
 		}
 		madeAt := h.Clock.UTC().Add(-h.Clock.Real(h.Clock.NowS() - left.madeAtS))
-		err := h.save(handoverFile, pack(savedHandover{format, madeAt.UnixMilli(), left.gatesHeard, left.memory}))
-		if err != nil && !failing {
-			h.Log.Warn("cannot save the planner's memory", "error", err)
+		if h.save(handoverFile, pack(savedHandover{format, madeAt.UnixMilli(), left.gatesHeard, left.memory})) {
+			saved = left
 		}
-		saved, failing = left, err != nil
 	}
 	h.Clock.Every(ctx, saveHandoverS, save)
 	save()

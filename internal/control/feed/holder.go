@@ -23,6 +23,8 @@ type Options struct {
 	// Controllers are the feed addresses to stream to. A voting controller leaves
 	// it empty and calls Hub.Follow.
 	Controllers []string
+	// Voters are the feed addresses to which a node carries its neighbours' renewals of their certificates.
+	Voters []string
 	// StateDir, if set, is where the roster is kept, so that a router that
 	// restarts while every controller is down can still find the gates, and its plan. A hub
 	// also keeps the leader's memory there. Losing it costs only time.
@@ -43,8 +45,11 @@ type holder struct {
 	// changed tells the holder's owner of a new view.
 	changed func(*View)
 	unsaved signal
+	// unwritten has the names of the files whose last save failed.
+	unwritten sync.Map
 	// saved is the plan that a router found on its disk.
-	saved atomic.Pointer[savedPlan]
+	saved        atomic.Pointer[savedPlan]
+	leadersStage atomic.Uint32
 
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
@@ -61,6 +66,9 @@ func newHolder(options Options, changed func(*View)) *holder {
 
 // View returns what is held now.
 func (h *holder) View() *View { return h.view.Load() }
+
+// LeadersStage is that of the controller that made the last plan.
+func (h *holder) LeadersStage() pki.Stage { return pki.Stage(h.leadersStage.Load()) }
 
 // change publishes the view that edit makes of the current one, if edit returns true.
 func (h *holder) change(edit func(*View) bool) {
@@ -166,6 +174,7 @@ func (h *holder) open(data []byte, madeAtS float64, ahead *preamble, excerpt *pl
 				return false
 			}
 			install(view)
+			h.leadersStage.Store(uint32(signed.Stage))
 			return true
 		}
 	}

@@ -96,6 +96,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	if h.Enrol != nil {
 		config = h.Identity.WithEnrolment(config)
 	}
+	handshakes := newTurnstile(max(cores/2, 1))
 	for pace := rate.NewLimiter(rate.Limit(cores*acceptsPerS), cores*acceptBurst); pace.Wait(ctx) == nil; {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -106,7 +107,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 			h.Clock.Sleep(ctx, plan.PeriodS)
 			continue
 		}
-		running.Go(func() { h.servePeer(ctx, tls.Server(conn, config)) })
+		running.Go(func() { h.servePeer(ctx, &queuedConn{Conn: conn, places: handshakes}, config) })
 	}
 }
 

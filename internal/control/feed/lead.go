@@ -48,9 +48,9 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	l.heardTooFewAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
-	}, retired: l.names.retiredByOrder, unpassed: l.names.unpassed}
+	}, unpassed: l.names.unpassed}
 	if !standsIn {
-		l.members.arbiters = h.Arbitration.Arbiters
+		l.members.arbiters, l.members.retired = h.Arbitration.Arbiters, l.names.retiredByOrder
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup

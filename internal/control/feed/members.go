@@ -80,7 +80,7 @@ func (m *members) regain(lost *plan.Lost, heard func(gate string) bool) {
 	}
 	if roster := current.Regain(lost, heard); roster.Revision != current.Revision {
 		m.log.Info("a router has had a later roster, so this one now follows it", "gates", len(roster.Members))
-		m.next.Store(packRoster(roster))
+		m.next.Store(packRoster(m.noteAbsent(roster, current)))
 	}
 }
 
@@ -136,9 +136,34 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 		roster = roster.Join(joining...)
 		m.log.Info("gates joined or changed", "count", len(joining), "first", joining[0].Name, "gates", len(roster.Members))
 	}
+	roster = m.noteAbsent(roster, current)
 	if roster.Revision != current.Revision {
 		m.next.Store(packRoster(roster))
 	}
+}
+
+// noteAbsent keeps the names of gates with certificate files that have left, until they return or are retired.
+func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Roster {
+	absent := slices.Clone(before.Absent)
+	if roster.Revision != before.Revision {
+		listed := make(map[string]bool, len(roster.Members))
+		for _, member := range roster.Members {
+			listed[member.Name] = true
+		}
+		for _, member := range before.Members {
+			if member.EnrolledBy == "" && !listed[member.Name] {
+				absent = append(absent, member.Name)
+			}
+		}
+		absent = slices.DeleteFunc(absent, func(name string) bool { return listed[name] })
+	}
+	if m.retired != nil {
+		absent = slices.DeleteFunc(absent, m.retired)
+	}
+	if roster.Absent = absent; !slices.Equal(absent, before.Absent) {
+		roster.Revision = max(roster.Revision, before.Revision+1)
+	}
+	return roster
 }
 
 func (m *members) takeJoining(current *packedRoster) []plan.Gate {

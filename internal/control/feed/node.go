@@ -2,6 +2,8 @@ package feed
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -22,6 +24,8 @@ const (
 	reportSpreadS        = 0.02
 	reportSpreadPerSlotS = 2e-6
 	aboutS               = 1.0
+	// firstPlanS is how long a gate waits for a plan before it takes the controllers to be down. It outlasts an election.
+	firstPlanS = 3.0
 	// A node whose reports are lateReportS apart is short of CPU. A detour would make that worse.
 	lateReportS = 1.75 * plan.PeriodS
 )
@@ -31,13 +35,15 @@ type Node struct {
 	*holder
 	uplink *uplink
 	// body makes the node's report.
-	body     func(nowS float64) any
-	boot     uint64
-	declared atomic.Pointer[declared] // nil on a router
-	planned  signal
-	urgent   signal
-	detours  detours
-	notes    chan heardNote
+	body       func(nowS float64) any
+	boot       uint64
+	declared   atomic.Pointer[declared] // nil on a router
+	planned    signal
+	urgent     signal
+	detours    detours
+	tunnels    tunnels
+	startedAtS float64
+	notes      chan heardNote
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -79,6 +85,7 @@ func newNode(options Options) *Node {
 		return n.declaration()
 	}, n.takeFromHub)
 	n.detours.route.Turn, n.detours.followers = rand.IntN(math.MaxInt32), map[io.Writer]ask{}
+	n.tunnels.open, n.startedAtS = map[tunnelEnd]chan []byte{}, n.Clock.NowS()
 	n.detours.neighbours = func() []io.Writer { return nil }
 	return n
 }
@@ -101,6 +108,19 @@ func (n *Node) Declare(gate plan.Gate) {
 	gate.Name = n.Identity.Name
 	n.declared.Store(&declared{Gate: gate, Boot: n.boot, digest: digestOf(&gate)})
 	n.uplink.send(n.declaration())
+}
+
+// Listed says why routers would not find a gate, or returns nil. A rolling update must not stop the next gate until they do.
+// With no controller to ask, a gate takes it that they know it from before.
+func (n *Node) Listed() error {
+	view, nowS := n.View(), n.Clock.NowS()
+	switch {
+	case view.Seat.Address != "" && view.Seat.Address != n.declared.Load().Address:
+		return fmt.Errorf("the roster lists its name at another address, %s", view.Seat.Address)
+	case view.Seat == plan.Seat{} && (!view.Held.Stale(nowS) || nowS-n.startedAtS < firstPlanS):
+		return errors.New("it is not in the roster")
+	}
+	return nil
 }
 
 // ReceivedBytes counts what hubs have sent the node, but for their heartbeats.
@@ -158,11 +178,12 @@ func (n *Node) reportAll(ctx context.Context) {
 
 func (n *Node) about(nowS float64) *report.About {
 	about := n.About()
+	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if view := n.View(); view.later != nil && n.declared.Load() == nil {
 		about.Lost = view.Roster.Lacks(view.later)
 	}
 	if n.detours.detoured(nowS) {
-		about.Problems = append(slices.Clip(about.Problems), detourProblem)
+		about.Problems = append(about.Problems, detourProblem)
 	}
 	return &about
 }

@@ -40,7 +40,8 @@ type seating struct {
 	current  bool
 }
 
-func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
+func (h *Hub) servePeer(ctx context.Context, queued *queuedConn, config *tls.Config) {
+	conn := tls.Server(queued, config)
 	ctx, cancel := context.WithCancel(ctx)
 	var writing sync.WaitGroup
 	defer writing.Wait()
@@ -51,7 +52,7 @@ func (h *Hub) servePeer(ctx context.Context, conn *tls.Conn) {
 	defer guest.Leave()
 	p := &peer{stream: newStream(conn, h.Clock), hub: h, stale: newSignal()}
 	err := conn.SetDeadline(time.Now().Add(handshakePatience(h.Clock)))
-	err = cmp.Or(err, conn.HandshakeContext(ctx))
+	err = cmp.Or(err, queued.handshake(ctx, conn))
 	if err != nil {
 		p.logEnd("turned away a feed stream", err)
 		return

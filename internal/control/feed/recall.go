@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -37,16 +38,24 @@ func (n *Node) keepPlans(ctx context.Context) {
 	}
 	startedAtS := n.Clock.NowS()
 	recall := sync.OnceFunc(n.recallPlan)
-	var last plan.Held
-	n.Clock.Every(ctx, plan.PeriodS, func() {
-		switch view := n.View(); {
-		case view.sealed == nil && n.Clock.NowS()-startedAtS > plan.StaleS:
-			recall()
-		case view.sealed != nil && worthSaving(view.Held, last):
-			last = view.Held
-			n.savePlan(last)
+	var onDisk plan.Held
+	if saved := n.saved.Load(); saved != nil {
+		onDisk = plan.Held{Plan: saved.Plan, MadeAtS: math.Inf(-1)}
+	}
+	save := func() {
+		// A plan from an earlier run is always replaced, since only its version shows a restored leader what it lacks.
+		_, failed := n.unwritten.Load(planFile)
+		if view := n.View(); view.sealed != nil && (failed || math.IsInf(onDisk.MadeAtS, -1) || worthSaving(view.Held, onDisk)) {
+			onDisk = n.savePlan(view.Held, onDisk)
 		}
+	}
+	n.Clock.Every(ctx, plan.PeriodS, func() {
+		if n.View().sealed == nil && n.Clock.NowS()-startedAtS > plan.StaleS {
+			recall()
+		}
+		save()
 	})
+	save()
 }
 
 func worthSaving(held, last plan.Held) bool {
@@ -60,11 +69,16 @@ func worthSaving(held, last plan.Held) bool {
 	return (held.Plan.Schedule != nil || last.Plan.Schedule != nil) && held.MadeAtS-last.MadeAtS > resaveS
 }
 
-func (n *Node) savePlan(held plan.Held) {
+// savePlan returns what is then on the disk. A file of other commands must not stay, or a cancelled cut would run from it.
+func (n *Node) savePlan(held, onDisk plan.Held) plan.Held {
 	madeAt := n.Clock.UTC().Add(n.Clock.Real(held.MadeAtS - n.Clock.NowS()))
-	if err := n.save(planFile, encode(savedPlan{planFileFormat, madeAt.UnixMilli(), held.Plan})); err != nil {
-		n.Log.Warn("cannot save the plan; after a restart, commands will need a controller", "error", err)
+	if n.save(planFile, encode(savedPlan{planFileFormat, madeAt.UnixMilli(), held.Plan})) {
+		return held
 	}
+	if onDisk.Plan != nil && onDisk.Plan.Digest != held.Plan.Digest && n.remove(planFile) == nil {
+		return plan.Held{}
+	}
+	return onDisk
 }
 
 func (n *Node) loadPlan() {

@@ -36,6 +36,7 @@ type rosterBody struct {
 	Members             []memberBody
 	Changes             []plan.Change  `cbor:",omitempty"`
 	Arbiters            []plan.Arbiter `cbor:",omitempty"`
+	Absent              []string       `cbor:",omitempty"`
 }
 
 type memberBody struct {
@@ -46,7 +47,7 @@ type memberBody struct {
 
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
-	body.Arbiters = roster.Arbiters
+	body.Arbiters, body.Absent = roster.Arbiters, roster.Absent
 	kinds := kindTable{}
 	for _, member := range roster.Members {
 		entry := memberBody{Member: member}
@@ -90,7 +91,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 		return nil, err
 	}
 	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
-	roster.Arbiters = body.Arbiters
+	roster.Arbiters, roster.Absent = body.Arbiters, body.Absent
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {

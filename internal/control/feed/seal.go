@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -28,6 +29,8 @@ type outlineBody struct {
 	SlotCount int
 	// The signature reaches the roster and the detail through their digests.
 	Roster, Detail digest
+	// Stage is the signer's, for enrolled gates to follow.
+	Stage pki.Stage `cbor:",omitempty"`
 }
 
 // sealed is a whole plan. Its detail is the roles, any schedule's groups, and then the pools.
@@ -45,6 +48,7 @@ func seal(signer trust, p *plan.Plan, roster digest) *sealed {
 	lists := p.Excerpt(0, len(p.Roles))
 	detail := slices.Concat(convert[byte](lists.Roles), lists.Groups, encode(p.Pools))
 	body := outlineBody{Plan: p.With(plan.Excerpt{}, nil), SlotCount: len(p.Roles), Roster: roster, Detail: sha256.Sum256(detail)}
+	body.Stage = signer.identity.Stage()
 	body.Plan.Version = plan.Version{}
 	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), pack(body)...)
 	body.Plan.Version = p.Version

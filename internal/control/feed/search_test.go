@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func TestSlowHandshakeIsSeenThrough(t *testing.T) {
 	conn, err := listener.Accept()
 	require.NoError(t, err)
 	time.Sleep(patience(s.clock) + 200*time.Millisecond)
-	go hub.servePeer(t.Context(), tls.Server(conn, hub.Identity.ServerConfig(pki.Gate)))
+	go hub.servePeer(t.Context(), &queuedConn{Conn: conn, places: newTurnstile(1)}, hub.Identity.ServerConfig(pki.Gate))
 	s.eventually("the first dial becomes the stream", func() bool { return gate.uplink.moves.Load() == 1 })
 }
 
@@ -117,4 +118,31 @@ func TestHubPacesACrowdOfCallers(t *testing.T) {
 	s.eventually("it goes on accepting", func() bool { return crowd.accepted.Load() > cores*(acceptBurst+acceptsPerS/4) })
 	stop()
 	assert.LessOrEqual(t, float64(crowd.accepted.Load()), float64(cores)*(acceptBurst+acceptsPerS*time.Since(began).Seconds()))
+}
+
+func TestHandshakesComputeInTurnAndASilentCallerHoldsNoTurn(t *testing.T) {
+	s := newSite(t)
+	config, places := s.authority.Identity(pki.Controller, "root").ServerConfig(pki.Gate), newTurnstile(1)
+	var computing atomic.Int64
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (same *tls.Config, err error) {
+		defer computing.Add(-1)
+		assert.EqualValues(t, 1, computing.Add(1))
+		time.Sleep(time.Millisecond)
+		return same, err
+	}
+	serve := func() net.Conn {
+		near, far := net.Pipe()
+		queued := &queuedConn{Conn: far, places: places}
+		go func() { _ = queued.handshake(t.Context(), tls.Server(queued, config)) }()
+		return near
+	}
+	defer serve().Close()
+	var callers sync.WaitGroup
+	gate := s.authority.Identity(pki.Gate, "a")
+	for range 20 {
+		callers.Go(func() {
+			assert.NoError(t, tls.Client(serve(), gate.ClientConfigForAny(pki.Controller)).HandshakeContext(t.Context()))
+		})
+	}
+	callers.Wait()
 }

@@ -37,6 +37,16 @@ func (p *process) hear(nowS float64, cover *envelope) {
 
 func (p *process) leaving() bool { return p.about.Enrolled && p.about.Stopping }
 
+// outranks reports whether a process takes a name from its live holder. A certificate file goes before a token, which
+// may have taken the name before that gate first started. Then the one at the roster's address has first claim,
+// so that an election does not change which it is.
+func (p *process) outranks(holder *process, listed string) bool {
+	if p.about.Config != "" && holder.about.Config != "" && p.about.Enrolled != holder.about.Enrolled {
+		return holder.about.Enrolled
+	}
+	return p.address == listed && holder.address != listed
+}
+
 type nodeName struct {
 	name        string
 	router, hub bool
@@ -57,8 +67,7 @@ func newNames() *names {
 	return &names{holders: map[nodeName]*process{}, rivals: map[nodeName]*process{}, claims: map[string]claim{}}
 }
 
-// hear reports whether a report comes from the process that holds its name. The one
-// at the roster's address has first claim, so that an election does not change which it is.
+// hear reports whether a report comes from the process that holds its name.
 func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -74,8 +83,7 @@ func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 		heard = &process{boot: cover.Boot, address: cover.Address, sinceS: nowS}
 	}
 	heard.hear(nowS, cover)
-	listed := roster.address(cover.Name)
-	if holder != nil && nowS-holder.heardAtS <= vacantS && (cover.Address != listed || holder.address == listed) {
+	if holder != nil && nowS-holder.heardAtS <= vacantS && !heard.outranks(holder, roster.address(cover.Name)) {
 		n.rivals[name] = heard
 		return false
 	}

@@ -47,6 +47,7 @@ const (
 	kindDetail                    // a patch of the detail, ahead of its plan
 	kindExcerpt                   // down to a gate: a plan.Excerpt, in place of the detail
 	kindWant                      // up from a gate: it wants whole plans for a while
+	kindPiece                     // between neighbours: a piece of a tunnel
 )
 
 const frameHeaderBytes = 5

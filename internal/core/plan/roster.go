@@ -49,6 +49,8 @@ const RackLabel = "rack"
 type Seat struct {
 	Numbering uint64
 	FirstSlot Slot
+	// Address is where routers look for it. A controller of 0.4.0 does not say.
+	Address string `cbor:",omitempty"`
 }
 
 // Member is a gate with its place in the roster.
@@ -69,6 +71,8 @@ type Roster struct {
 	Changes []Change
 	// Arbiters are the controllers. On a site of two gates they are each idempotency key's third registrar.
 	Arbiters []Arbiter
+	// Absent names the gates with certificate files that were dropped for their silence. No token may take their names.
+	Absent []string
 }
 
 // Arbiter is a controller and its feed address.
@@ -201,5 +205,5 @@ func (r Roster) Speaking(link string) Roster {
 
 // Seat returns a member's seat in this roster.
 func (r Roster) Seat(member Member) Seat {
-	return Seat{Numbering: r.Numbering, FirstSlot: member.FirstSlot}
+	return Seat{Numbering: r.Numbering, FirstSlot: member.FirstSlot, Address: member.Address}
 }

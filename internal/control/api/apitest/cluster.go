@@ -286,7 +286,7 @@ func (site) Roster() plan.Roster {
 			Name: name, Labels: map[string]string{"site/rack": rack}, Instances: []plan.Instance{{Pool: fleet.Large}, {Pool: fleet.Small}},
 		}
 	}
-	return plan.Roster{}.Join(gate("m1", "r1"), gate("m2", "r1"), gate("m3", "r2"))
+	return plan.Roster{Absent: []string{"forgotten"}}.Join(gate("m1", "r1"), gate("m2", "r1"), gate("m3", "r2"))
 }
 
 func statusUnder(order *plan.Order, nowS float64) planner.Status {
