@@ -40,15 +40,12 @@ func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress
 		}
 		if status.CommandID != r.ID || status.State == planner.Releasing {
 			now, err := client.Command(ctx, r.ID)
-			if err != nil || now.Outcome == command.Scheduled {
+			if err != nil || predates(status, now) {
 				continue
 			}
 			r.Command = now
 			if !now.Open() {
 				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
-			}
-			if status.State == planner.Normal || r.SinceStartS(status.At) < 0 { // it is from before the command, and may have no baseline
-				continue
 			}
 			status = restated(status, now)
 		} else if status.Command != nil && status.Command.ID == r.ID {
@@ -81,6 +78,11 @@ func (r *curtailResult) rampS(cutKW float64) float64 {
 		return 0
 	}
 	return max(cutKW, 0) / r.RampDownKWPerS
+}
+
+// predates reports whether a status is from before c was in force. It may then have no baseline.
+func predates(status api.Status, c command.Command) bool {
+	return c.Outcome == command.Scheduled || c.Open() && (status.State == planner.Normal || c.SinceStartS(status.At) < 0)
 }
 
 // restated gives the figures of the deeper command that binds as they count for c.

@@ -69,7 +69,7 @@ func (n *Node) dialAround(ctx context.Context, open opening, notBy io.Writer) (n
 	}
 	end.send(piece{Open: &open})
 	near, far := net.Pipe()
-	go n.tunnels.carry(ctx, end, pieces, func(context.Context) (net.Conn, error) { return far, nil })
+	go n.tunnels.carry(ctx, end, pieces, func(context.Context) net.Conn { return far })
 	return near, nil
 }
 
@@ -97,8 +97,12 @@ func (n *Node) takePiece(payload []byte, from io.Writer) error {
 	} else if pieces := n.tunnels.add(end); pieces == nil {
 		end.send(piece{})
 	} else {
-		go n.tunnels.carry(context.Background(), end, pieces, func(ctx context.Context) (net.Conn, error) {
-			return n.dialOnward(ctx, *next.Open, from)
+		go n.tunnels.carry(context.Background(), end, pieces, func(ctx context.Context) net.Conn {
+			conn, err := n.dialOnward(ctx, *next.Open, from)
+			if err != nil {
+				n.Log.Warn("cannot carry a gate's renewal to a controller", "error", err)
+			}
+			return conn
 		})
 	}
 	return nil
@@ -131,8 +135,8 @@ func (t *tunnels) deliver(end tunnelEnd, data []byte) {
 	}
 }
 
-// carry joins a tunnel to a connection, until either ends.
-func (t *tunnels) carry(ctx context.Context, end tunnelEnd, pieces <-chan []byte, dial func(context.Context) (net.Conn, error)) {
+// carry joins a tunnel to a connection, until either ends. dial returns nil if it fails.
+func (t *tunnels) carry(ctx context.Context, end tunnelEnd, pieces <-chan []byte, dial func(context.Context) net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, tunnelLife)
 	defer func() {
 		cancel()
@@ -141,8 +145,8 @@ func (t *tunnels) carry(ctx context.Context, end tunnelEnd, pieces <-chan []byte
 		defer t.mu.Unlock()
 		delete(t.open, end)
 	}()
-	conn, err := dial(ctx)
-	if err != nil {
+	conn := dial(ctx)
+	if conn == nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
