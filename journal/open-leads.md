@@ -15,7 +15,7 @@
 
 ## Seen once, or not traced
 
-- `FAULTS(1040679)` has no status for 2.7 s, and `FAULTS(820415)` two late answers. `FAULTS` 1040017, 1040062, 1040390, 1040461 and 1040699 have a status that is 0.4 to 3.5 kW high. Most statuses that are too low are untraced.
+- `FAULTS(1040679)` has no status for 2.7 s, and `FAULTS(820415)` two late answers. `FAULTS(4000861)` has a status that is 2.5 kW high, and [the other wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
 - A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
