@@ -1,4 +1,4 @@
-# T4 (nearly fixed): an overloaded site of four machines left a gap of over 3 s after an engine hangs
+# T4 (mostly fixed): an overloaded site of four machines left a gap of over 3 s after an engine hangs
 
 **Found by** the project's own drills. [Sealing answers](../sealing-answers.md) shifted the timing of `faults/overload-small-site`, which moved the bug onto seed 1, the one that CI plays.
 
@@ -23,6 +23,8 @@
 | Only an order, with the longest context first | 1 to 200 | 13 | 6 |
 | They stop at 0.3 s, requests ask again, and the hang is found a tick sooner | 1 to 200 | 2 | 3 |
 | **All of the above list** | 1 to 200 | 1 | 0 |
+| None, on seeds that were not used for tuning | 2,001 to 2,200 | 14 | 2 |
+| **All of the above list** | 2,001 to 2,200 | 4 | 2 |
 
 **Cost.** The site refuses 621 requests in a run, against 618. In a small, busy pool an engine's hiccup of 0.3 s holds up or refuses new requests for about a second. Replies and proposals have one more field each.
 
@@ -60,4 +62,4 @@ Narrowing that waiver only traded one broken promise for the other, and was not 
 **Tests.** `TestAnOverloadedSmallSiteTakesOverAMachineInTime` and that scenario's row of `TestEveryShippedScenarioKeepsEveryPromise` no longer excuse a gap.
 `TestAnEngineWhoseAnswersHaveAllStoppedTakesNothingUntilTheyGoOn` (`core/run`), `TestOnlyAnHeirWithMuchToReadStopsForAnEngineThatMayHaveHung` and `TestAPauseInAPromptIsNotTakenForASlowEngine` (`core/admit`).
 
-**What is left.** Seed 172 has a gap of 3.12 s, which we did not trace. `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed` marks it.
+**What is left.** About one run in 50 has a gap of up to 3.2 s, as seed 172 does. We did not trace those. `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed` marks it.
