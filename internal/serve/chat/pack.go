@@ -9,7 +9,7 @@ type Packed struct {
 	IncludeUsage, RunningUsage bool
 	Origin                     Origin
 	Tokens, PromptTokens       int
-	// From and At are the marks of where its last run began, and of its last event before the tail. Either may be empty.
+	// From and At are the marks of where its Events begin, and of its last event before the tail. Either may be empty.
 	From, At                    []byte
 	Head, Reasoning, Text, Body []byte
 	Events, Tail                []PackedEvent
@@ -36,7 +36,7 @@ func (a *Answer) Pack() *Packed {
 	return &Packed{
 		Endpoint: a.request.Endpoint, Stream: a.request.Stream, Detailed: a.request.detailed, EventIDs: a.settings.EventIDs,
 		IncludeUsage: a.request.IncludeUsage, RunningUsage: a.request.runningUsage, PromptTokens: a.PromptTokens(),
-		Origin: a.origin, Tokens: a.Tokens(), From: mark(a.from.Position), At: mark(a.at),
+		Origin: a.origin, Tokens: a.Tokens(), From: mark(a.eventsFrom()), At: mark(a.at),
 		Head: a.head, Reasoning: a.reasoning, Text: a.text, Body: a.body, Events: pack(a.events), Tail: pack(a.tail[:a.released]),
 	}
 }

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -46,24 +47,45 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 	return out, nil
 }
 
+// eventsFrom is the point from which events are kept.
+func (a *Answer) eventsFrom() Position { return cmp.Or(a.shedAt, a.from.Position) }
+
 // replayEvents returns those of this run's events that a client lacks. The events of earlier runs
-// were lost with them, so a client that lacks some of those is first sent their text.
+// were lost with them, as are those that were shed, so a client that lacks some of those is first sent their text.
 func (a *Answer) replayEvents(from Position, events []event) ([]event, error) {
-	if from == a.from.Position {
+	first := a.eventsFrom()
+	if from == first {
 		return events, nil
 	}
 	missed, err := after(events, from)
-	if err == nil || a.from.Stage != StageText {
+	if err == nil || first.Stage != StageText {
 		return missed, err
 	}
 	earlier := *a
-	earlier.sent = sent{at: a.from.Position, text: a.text[:a.from.TextBytes]}
-	if a.at.Restarts == a.from.Restarts && len(a.reasoning) == a.at.ReasoningBytes {
-		earlier.reasoning = a.reasoning[:a.from.ReasoningBytes]
+	earlier.sent = sent{at: first, text: a.text[:first.TextBytes]}
+	if a.at.Restarts == first.Restarts && len(a.reasoning) == a.at.ReasoningBytes {
+		earlier.reasoning = a.reasoning[:first.ReasoningBytes]
 	}
 	err = earlier.replayText(from)
 	a.out = earlier.out
 	return events, err
+}
+
+// Shed drops the events that clients at all of these points have had, but for the last spareBytes of them, which may be on their way.
+func (a *Answer) Shed(readers []Position, spareBytes int) {
+	had := len(a.events)
+	for _, at := range readers {
+		if at.Stage == 0 || at.Stage == StageText {
+			had = min(had, 1+slices.IndexFunc(a.events, func(event event) bool { return event.at == at }))
+		}
+	}
+	for ; had > 0 && spareBytes > 0; had-- {
+		spareBytes -= len(a.events[had-1].data)
+	}
+	for _, event := range a.events[:had] {
+		a.shedBytes, a.shedAt = a.shedBytes+len(event.data), event.at
+	}
+	a.events = slices.Clone(a.events[had:])
 }
 
 func after(events []event, at Position) ([]event, error) {

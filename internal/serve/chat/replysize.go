@@ -78,7 +78,7 @@ func (r *Request) embeddingBytes() int {
 
 // KeptBytes is about what the answer holds.
 func (a *Answer) KeptBytes() int {
-	return a.keptBytes + len(a.body) + recordBytes*(len(a.events)+len(a.wordless)+len(a.tail))
+	return a.keptBytes - a.shedBytes + len(a.body) + recordBytes*(len(a.events)+len(a.wordless)+len(a.tail))
 }
 
 // ReplyTooLarge returns the error for a request whose reply cannot be held. Another instance would give the same.

@@ -19,6 +19,9 @@ type sent struct {
 	at Position
 	// events are kept only if they say more than their text. Those in wordless wait for text to follow them.
 	events, wordless []event
+	// shedBytes of events have been dropped from the front of events. shedAt is the last of them.
+	shedBytes int
+	shedAt    Position
 
 	tail     []event
 	released int // events of the tail

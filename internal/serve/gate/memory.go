@@ -22,6 +22,8 @@ const (
 	sharingTenants = 4
 	// An answer of up to longBytes never has to leave its gate for want of memory.
 	longBytes = 256 << 10
+	// underwayBytes of the events that a router has taken may not have reached its client.
+	underwayBytes = 1 << 20
 )
 
 // errOutgrown ends a run whose answer the gate has no more room for. Its router carries the answer on in another.
@@ -123,7 +125,30 @@ func (r *run) chargeKept() (fits bool) {
 	if r.answer.Continuable() && !r.withholds() { // those that lose nothing by moving go first
 		limitBytes -= limitBytes / 4
 	}
-	return owed.TryWithin(owed.Bytes()+step, limitBytes)
+	return owed.TryWithin(owed.Bytes()+step, limitBytes) || r.shed()
+}
+
+// shed gives up the events that every reader has had, and reports whether that has made room for the run's next step.
+// A later repeat then gets only their text, as it would if the answer moved.
+func (r *run) shed() (fits bool) {
+	if len(r.readers) == 0 { // its client may be about to come back for them
+		return false
+	}
+	var readers []chat.Position
+	for _, rd := range r.readers {
+		readers = append(readers, rd.progress().Position)
+	}
+	r.answer.Shed(readers, underwayBytes)
+	freed := r.outputBytes - r.answer.KeptBytes()
+	r.keptBytes, r.outputBytes, r.releasedBytes = r.keptBytes-freed, r.outputBytes-freed, max(r.releasedBytes-freed, 0)
+	excess := r.chargedBytes() - runCopies*(r.keptBytes+smallBytes)
+	fits = excess >= 0
+	for _, share := range []*budget.Share{&r.growth.owed, &r.growth.own} {
+		back := min(max(excess, 0), share.Bytes())
+		share.Set(share.Bytes() - back)
+		excess -= back
+	}
+	return fits
 }
 
 // withholds reports whether most of the answer has been held back from its client, so that another run would make it again.

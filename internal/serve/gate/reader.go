@@ -33,6 +33,15 @@ func (rd *reader) reached(mark []byte) {
 	}
 }
 
+// progress is the last point that the reader has taken.
+func (rd *reader) progress() chat.Progress {
+	if len(rd.mark) == 0 {
+		return rd.from
+	}
+	from, _ := chat.ParseProgress(string(rd.mark), "") // this run wrote it
+	return from
+}
+
 // add queues an answer's output.
 func (rd *reader) add(out chat.Output) {
 	pending := &rd.pending
@@ -80,11 +89,7 @@ func (r *run) attach(stream *gatelink.Stream, from chat.Progress) (*reader, atte
 
 // catchUp queues all that a reader lacks, and reports false if its client has read from some other run.
 func (r *run) catchUp(rd *reader) bool {
-	from := rd.from
-	if len(rd.mark) > 0 {
-		from, _ = chat.ParseProgress(string(rd.mark), "") // this run wrote it
-	}
-	out, err := r.answer.Replay(from)
+	out, err := r.answer.Replay(rd.progress())
 	if err != nil {
 		return false
 	}

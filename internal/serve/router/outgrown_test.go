@@ -111,7 +111,11 @@ func TestAStreamThatOutgrowsItsGateEndsWhole(t *testing.T) {
 	const tokens = 600
 	var runs atomic.Int64
 	s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 0, tokens, 100<<10, &runs) }})
-	s.send(ask{extra: map[string]any{"logprobs": true, "temperature": 0}}).requireWhole(t, tokens)
+	got := s.send(ask{extra: map[string]any{"logprobs": true, "temperature": 0}})
+	s.await("the run's end, since its client does not read", func() bool {
+		return total(s.machines[0].metrics, "ebbgate_gate_runs_total", "gate_full") > 0
+	})
+	got.requireWhole(t, tokens)
 	assert.EqualValues(t, 2, runs.Load())
 }
 
