@@ -14,3 +14,6 @@
 
 **Not fixed.** The parsing still takes the router's CPU for some seconds. Another key's requests then get 429s, and one that has only just connected may be closed unanswered.
 Closing the heaviest connections first ended that in three runs of three, but the peak was 514 to 532 MiB, so it was left out.
+
+Go 1.26 cannot limit the count of headers before it parses them, and under TLS the listener cannot see them. Pacing what waiting connections send was considered, and not built: a TLS record of 16 KiB must pass freely,
+or honest requests with long prompts would queue with the flood, so it would cut the cost by a factor of three at most.
