@@ -15,3 +15,6 @@ Moving answers with no reservation was rejected: the only backstop is to end the
 a proposal says how much of its size is firm. A moved stream needs room only for that, unless the gate's spare room is half full. The test is `TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved`.
 
 **Cost.** An answer that comes in one piece cannot be stopped as it grows, so it still waits for room for its whole estimate.
+
+**Real memory at the ceiling.** Three of four mock engines died under 20 requests with images of 12 MiB. The last gate, of 512 MiB, ran 15 at once and reached 482 MiB. With its kept answers full too it reached 539 and 547.
+So kept answers now give way, the largest tenant's first, and a repeat of one that was dropped gets `answer_failed`. It then reached 481 and 491 MiB. The test is `TestKeptAnswersGiveWayToMovedOnes`.

@@ -209,8 +209,20 @@ func (a *answers) keepUntil(r *run, untilS float64) {
 	own := a.kept[tenant]
 	own.insert(entry)
 	own.bytes += entry.bytes
-	for a.keptBytes += entry.bytes; a.keptBytes > a.limitBytes; {
-		largest := own
+	a.keptBytes += entry.bytes
+	a.trim(a.limitBytes)
+}
+
+// makeRoom keeps the answers within roomBytes, or a quarter of their limit if that is more, so that only the largest tenants lose any.
+func (a *answers) makeRoom(roomBytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.trim(max(roomBytes, a.limitBytes/4))
+}
+
+func (a *answers) trim(limitBytes int) {
+	for a.keptBytes > limitBytes {
+		largest := &keptRuns{}
 		for _, other := range a.kept {
 			if other.bytes > largest.bytes {
 				largest = other

@@ -65,7 +65,7 @@ func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bo
 		return share, m.runs.Used() <= runCopies*m.runs.Limit()
 	case bytes == 0: // only answers that are too short to move can fill the gate so far
 		return share, m.runs.Used() <= m.recoveryBytes
-	case m.runs.Used()+m.owed.Used()+bytes <= m.fullBytes && share.Try(bytes):
+	case bytes <= m.freeBytes() && share.Try(bytes):
 		return share, true
 	case !proposal.Recovery:
 		return share, false
@@ -78,6 +78,9 @@ func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bo
 	share, bytes := m.owed.Share(tenant), m.reservation(needed)
 	return share, bytes == 0 || share.TryWithin(bytes, m.recoveryBytes-m.runs.Used())
 }
+
+// freeBytes is what running answers leave, for new ones and for those that are kept.
+func (m memory) freeBytes() int { return m.fullBytes - m.runs.Used() - m.owed.Used() }
 
 // reservation is what to set aside for a request and an answer of so many bytes. An estimate may be too high, so none is too large to have its turn.
 func (m memory) reservation(bytes int) int {

@@ -186,3 +186,22 @@ func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {
 	other.Set(40 << 20)
 	assert.Equal(t, 1, fill(m, attempt.Proposal{BodyBytes: chat.MaxAnswerBytes}))
 }
+
+func TestKeptAnswersGiveWayToMovedOnes(t *testing.T) {
+	const totalBytes = 512 << 20
+	m, kept := newMemory(totalBytes), newAnswers()
+	kept.limitBytes = totalBytes / 4
+	for id := range 10 {
+		kept.keep(0, &run{id: attempt.RunID(id), keptBytes: 12 << 20})
+	}
+	large := attempt.Proposal{BodyBytes: 12 << 20, FirmBytes: 12 << 20}
+	fill(m, large)
+	kept.makeRoom(m.freeBytes())
+	assert.Greater(t, kept.bytes(), 120<<20, "new requests leave them their room")
+
+	large.Recovery = true
+	fill(m, large)
+	kept.makeRoom(m.freeBytes())
+	assert.LessOrEqual(t, m.runs.Used()+m.owed.Used()+kept.bytes(), totalBytes/8*7)
+	assert.Positive(t, kept.bytes())
+}

@@ -25,6 +25,9 @@ func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal
 		r.revoke()
 		return
 	}
+	if proposal.FirmBytes > smallBytes {
+		g.answers.makeRoom(g.memory.freeBytes())
+	}
 	g.follow(r, r.start(stream, commit))
 }
 
