@@ -61,7 +61,7 @@ At first 124 clients in 12,000 schedules had none. Each of these was found so:
 - **A new registrar knows of no other reader, so there is none.** A move now waits 1.2 s for them, unless most voters saw the run begin. A router with an old roster still gets its reader heard.
 
 With all of that, 25,000 schedules of each kind had no second answer. Some client got an error in 2.3% of those with any faults, 3.4% of those that strike all registrars, and 0.02% of rolling restarts.
-About 1 in 10,000 has an error that the test cannot excuse. In those that were read, a twin started afresh as most registrars came back empty or were replaced.
+About 1 in 10,000 has an error that the test cannot excuse. In those that were read, a twin started afresh as most registrars came back empty or were replaced, a twice-passed text was behind a split, or two runs each had one vote for a seal.
 The old model had 4.8%, 4.5% and 0.4%. Three quarters of the errors are texts that died with their gate.
 
 ## What it costs
@@ -69,5 +69,5 @@ The old model had 4.8%, 4.5% and 0.4%. Three quarters of the errors are texts th
 - On two gates, each claim of a caller's key also goes to every controller. With one gate down, such keys need most controllers.
 - A gate writes about three short lines for each key that it registers, and syncs up to 20 times a second. A disk that hangs makes it a silent registrar at the end of an answer.
 - A client that joins a running answer gets a 503 while two registrars are away. It could not have had the end anyway.
-- A router with no plan for 10 minutes seals keys only while it reaches most gates.
+- A router with no plan for 20 s seals keys only while it reaches most gates.
 - A leader that cannot hear most gates no longer drops them after 15 minutes, unless it has led them and hears every router. `ebbgate retire` still does.

@@ -6,7 +6,7 @@
 
 **Cause.** A router trusted its roster for ever.
 
-**Fix.** After 10 minutes with no plan, a router seals only while it reaches most gates. A leader that hears under half of the gates drops the rest only if it has led them, and hears every router.
+**Fix.** After 20 s with no plan, a router seals only while it reaches most gates. A leader that hears under half of the gates drops the rest only if it has led them, and hears every router.
 
 **Tests.** `TestTheLesserSideOfALongSplitStopsSealingBeforeItsGatesAreDropped` (`core/attempt`) and `TestALeaderDropsMostGatesOnlyIfNoRouterCanBeUsingThem` (`control/feed`).
 

@@ -15,7 +15,7 @@ import (
 const (
 	// ForgetS is how long a gate may be silent before it leaves the roster. It
 	// outlasts a reboot, so that the gate keeps its slots. One that comes back later joins anew.
-	ForgetS = plan.TrustS + plan.SettleS + 120
+	ForgetS = 15 * 60.0
 	// minUnusedSlots keeps a small site from being renumbered for next to no gain.
 	minUnusedSlots = 1024
 )
@@ -29,6 +29,8 @@ type members struct {
 	retired func(gate string) bool
 	// unpassed, if set, gives the Unpassed of one that has stopped.
 	unpassed func(gate string) string
+	// heard, if set, says whether a gate has only just reported.
+	heard func(gate string) bool
 	// arbiters, if set, replace the roster's.
 	arbiters []plan.Arbiter
 	// next is the roster for the next plan.
@@ -132,8 +134,15 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 	if gone != nil {
 		roster = m.prune(roster, gone, patience)
 	}
+	divided := m.heard != nil && roster.Divided(m.heard)
+	if m.heard != nil && !divided {
+		roster = roster.Confirm()
+	}
 	if joining := m.takeJoining(current); len(joining) > 0 {
-		roster = roster.Join(joining...)
+		before := roster.Revision
+		if roster = roster.Join(joining...); divided {
+			roster = roster.Doubt(before)
+		}
 		m.log.Info("gates joined or changed", "count", len(joining), "first", joining[0].Name, "gates", len(roster.Members))
 	}
 	roster = m.noteAbsent(roster, current)
@@ -215,4 +224,11 @@ func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int
 		roster.Changes = changes
 	}
 	return roster
+}
+
+func (n *names) heardAfter(gate string, sinceS float64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	holder := n.holders[nodeName{name: gate}]
+	return holder != nil && holder.heardAtS > sinceS
 }

@@ -65,3 +65,29 @@ func TestALeaderThatStartsFromAnOldRosterRegainsWhatRoutersHad(t *testing.T) {
 	assert.Contains(t, changes, "joined")
 	assert.Nil(t, router.View().later)
 }
+
+func TestAJoinIsDoubtedForAsLongAsMostEarlierGatesAreSilent(t *testing.T) {
+	m, heard := openMembers(), map[string]bool{"c": true, "x": true, "y": true}
+	m.heard = func(gate string) bool { return heard[gate] }
+	m.inherit(packRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "a"}, plan.Gate{Name: "b"}, plan.Gate{Name: "c"})))
+	doubted := func(nowS float64) (names []string) {
+		m.revise(nil, 1)
+		m.settle(nowS)
+		for _, change := range m.next.Load().Changes {
+			if change.Doubted {
+				names = append(names, change.Name)
+			}
+		}
+		return names
+	}
+	for boot, name := range []string{"x", "y"} {
+		m.declare([]declared{{Gate: plan.Gate{Name: name}, Boot: uint64(boot)}})
+		doubted(0)
+	}
+	assert.Equal(t, []string{"x", "y"}, doubted(10*plan.SettleS))
+	heard["a"] = true
+	assert.Empty(t, doubted(11*plan.SettleS))
+	assert.Len(t, m.next.Load().Changes, 2, "their time begins now")
+	doubted(12 * plan.SettleS)
+	assert.Empty(t, m.next.Load().Changes)
+}

@@ -96,8 +96,12 @@ func (c *census) mayKnow(gate reach.Gate, key Key, untilS float64) bool {
 }
 
 // blindUntilS returns the time from which a quorum of the voters has heard every claim of the key. The poll must be quorate.
-func (rt *Router) blindUntilS(nowS float64, p *Poll) float64 {
+// Each change of the roster counts as lagS later.
+func (rt *Router) blindUntilS(nowS, lagS float64, p *Poll) float64 {
 	fromS := rt.tenure.seatedS(nowS, p.Claim.Key, p.Registrars)
+	for at := range fromS {
+		fromS[at] += lagS
+	}
 	for at, s := range p.seats {
 		if s.vote != nil {
 			fromS[at] = max(fromS[at], rt.census.started(nowS, p.Registrars[at], s.vote))
@@ -114,7 +118,7 @@ func (rt *Router) blindUntilS(nowS float64, p *Poll) float64 {
 
 // jointlyBlindUntilS returns the time from which one or another of the voters has heard of each seal that won. It is
 // earlier than blindUntilS if a site has shrunk to fewer than RegistrarCount gates.
-func (rt *Router) jointlyBlindUntilS(nowS float64, p *Poll) float64 {
+func (rt *Router) jointlyBlindUntilS(nowS, lagS float64, p *Poll) float64 {
 	untilS := math.Inf(-1)
 	var voted []reach.Gate
 	for at, s := range p.seats {
@@ -123,14 +127,11 @@ func (rt *Router) jointlyBlindUntilS(nowS float64, p *Poll) float64 {
 			untilS = max(untilS, rt.census.started(nowS, p.Registrars[at], s.vote))
 		}
 	}
-	if !rt.tenure.inEveryQuorum(p.Claim.Key, voted, rt.Registrars.arbiters) {
-		return math.Inf(1)
-	}
-	return untilS
+	return max(untilS, rt.tenure.inEveryQuorumS(nowS, p.Claim.Key, voted, rt.Registrars.arbiters)+lagS)
 }
 
-// lapsed reports whether the controllers may have dropped the gates that this router reaches, to go on with the others.
-// They do so only after a long silence, and not to most of the gates while a router may be using those.
+// lapsed reports whether the controllers may have gone on with other registrars than those that this router reaches.
+// While they cannot hear most gates, they drop none that a router may be using, and no gate that joins takes a seat.
 func (rt *Router) lapsed(nowS float64) bool {
 	if !rt.followsPlans || rt.held.Plan != nil && nowS < rt.held.MadeAtS+plan.TrustS {
 		return false
@@ -147,7 +148,9 @@ func (rt *Router) lapsed(nowS float64) bool {
 // censusGates are the members, the gates that have lately left, and any arbiters.
 func (rt *Router) censusGates(nowS float64) []reach.Gate {
 	left := slices.SortedFunc(maps.Keys(rt.tenure.left), func(a, b reach.Gate) int { return cmp.Compare(a.Name, b.Name) })
-	left = slices.DeleteFunc(left, func(gate reach.Gate) bool { return nowS > rt.tenure.seenS[rt.tenure.changes[gate.Name]]+KeepS })
+	left = slices.DeleteFunc(left, func(gate reach.Gate) bool {
+		return nowS > rt.tenure.seenS[rt.tenure.changes[gate.Name]]+plan.TrustS+KeepS
+	})
 	return slices.Concat(rt.Registrars.gates, left, rt.Registrars.arbiters)
 }
 
@@ -195,7 +198,7 @@ func (rt *Router) askIfUp(p *Poll, gate reach.Gate) {
 }
 
 func (rt *Router) askToCount(p *Poll, gate reach.Gate) {
-	if rt.tenure.excuses(gate) {
+	if rt.tenure.excuses(gate) || gate.Arbiter && len(rt.Registrars.gates) > 2 {
 		rt.ask(p, gate, claimS)
 	} else {
 		rt.ask(p, gate, reach.LongestWaitS)
@@ -206,12 +209,13 @@ func (rt *Router) askToCount(p *Poll, gate reach.Gate) {
 // The shell calls it each reach.TickS, and then Counted, before the next.
 func (rt *Router) Survey(nowS float64) *Poll {
 	rt.tenure.date(nowS)
+	rt.tenure.followedS = min(rt.held.MadeAtS, nowS)
 	rt.witnessed.Age(nowS)
 	if rt.isolated() {
 		rt.census.isolatedS = nowS
 	}
 	untilS := max(rt.census.startedS, rt.tenure.latestS)
-	if nowS > untilS+KeepS {
+	if nowS > untilS+plan.TrustS+KeepS {
 		untilS = math.Inf(-1)
 	}
 	p, gates := rt.newCount(nowS, Key{}), rt.censusGates(nowS)
@@ -243,7 +247,8 @@ func (rt *Router) Survey(nowS float64) *Poll {
 // Counted keeps the lists of a census or a survey, and reports whether every gate that was needed has answered.
 func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
 	rt.tenure.heard(nowS, p)
-	whole = !p.partial && p.missingArbiters() <= p.spareArbiters
+	// A larger site must not need its controllers.
+	whole = !p.partial && (p.missingArbiters() <= p.spareArbiters || len(rt.Registrars.gates) > 2)
 	for at, gate := range p.Registrars {
 		switch vote := p.seats[at].vote; {
 		case vote == nil && rt.tenure.excuses(gate) && !p.stale: // or it may have joined again

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -149,7 +150,7 @@ func (r *Request) Polled(nowS float64) {
 	p := r.Poll
 	r.nowS, r.Poll = nowS, nil
 	if p.Claim.Verb == Count {
-		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars)
+		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars) || r.router.sparesOne(nowS, p)
 		r.learn(p)
 		r.learnEverySeal(p)
 		r.decide(r.registrars)
@@ -226,16 +227,16 @@ func (r *Request) takesCensus(registrars *Poll) bool {
 	if r.Key.Private() || !r.proven || r.seal != nil && (!r.sealing || registrars.upholds(r.Source.Run)) {
 		return false
 	}
-	untilS := rt.blindUntilS(r.nowS, registrars)
-	if untilS < r.nowS-KeepS {
+	// A router beyond a split may seal by the old roster for plan.TrustS more, at gates that have given no list since the change.
+	if rt.blindUntilS(r.nowS, plan.TrustS, registrars) < r.nowS-KeepS {
 		return false
 	}
 	r.learnEverySeal(registrars) // a quorum of them may have forgotten what one still knows
 	r.learnSeal(rt.witnessedSeal(r.nowS, r.Key))
-	untilS = min(untilS, rt.jointlyBlindUntilS(r.nowS, registrars))
-	if untilS < r.nowS-KeepS {
+	if rt.jointlyBlindUntilS(r.nowS, plan.TrustS, registrars) < r.nowS-KeepS {
 		return false
 	}
+	untilS := min(rt.blindUntilS(r.nowS, 0, registrars), rt.jointlyBlindUntilS(r.nowS, 0, registrars))
 	r.poll(rt.newCensus(r.nowS, untilS, registrars))
 	return true
 }

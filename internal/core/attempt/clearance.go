@@ -51,10 +51,11 @@ func (rt *Router) newClearance(nowS, untilS float64, gates []reach.Gate) *Poll {
 	for _, gate := range gates {
 		switch list, known := rt.census.lists[gate]; {
 		case known && list.atS >= rt.tenure.listDueS(gate, untilS):
-			if start, votes := rt.census.starts[gate]; votes && start.clearedS < untilS && !rt.Reach.IsDown(gate) {
+			if start, votes := rt.census.starts[gate]; votes && (!gate.Arbiter || len(rt.Registrars.gates) <= 2) && start.clearedS < untilS && !rt.Reach.IsDown(gate) {
 				clearance.Starts = append(clearance.Starts, start.ownS)
 				rt.ask(p, gate, claimS*max(rt.ClockScale, 1))
 			}
+		case gate.Arbiter && len(rt.Registrars.gates) > 2:
 		case !gate.Arbiter || spareArbiters == 0:
 			return nil
 		default:

@@ -90,13 +90,15 @@ func (rt *Router) SpareHeirs(stopping reach.Gate, heirs []reach.Gate) []reach.Ga
 }
 
 // A gate that leaves with seals that no heir took has the roster name their keys, which a census then cannot clear.
-// Past mostUnpassed it says anyUnpassed, and counts as retired.
-const mostUnpassed, anyUnpassed = 1000, "*"
+const mostUnpassed = 1000
+
+// AnyUnpassed is what it says past mostUnpassed, and until it has handed over. It then counts as retired.
+const AnyUnpassed = "*"
 
 // PackUnpassed makes a plan.Change's Unpassed.
 func PackUnpassed(keys []Key) string {
 	if len(keys) > mostUnpassed {
-		return anyUnpassed
+		return AnyUnpassed
 	}
 	var packed []byte
 	for _, key := range keys {
@@ -107,7 +109,7 @@ func PackUnpassed(keys []Key) string {
 
 // unpassed returns the sorted keys that a gate has left with.
 func (t *tenure) unpassed(gate reach.Gate) (marks []Mark) {
-	packed, _ := hex.DecodeString(t.changes[gate.Name].Unpassed) // a gate that says anyUnpassed is not excused
+	packed, _ := hex.DecodeString(t.changes[gate.Name].Unpassed) // a gate that says AnyUnpassed is not excused
 	for ; len(packed) >= 4; packed = packed[4:] {
 		marks = append(marks, Mark(binary.BigEndian.Uint32(packed)))
 	}

@@ -98,8 +98,11 @@ func (p *Poll) awaits(at int) bool {
 	if s := p.seats[at]; s.down || !s.strained && !p.Registrars[at].Arbiter {
 		return !s.down
 	}
-	votes := p.votes()
-	return !p.quorate() || slices.ContainsFunc(votes, func(vote *Claimed) bool { return vote.sealedRun() != votes[0].sealedRun() })
+	if len(p.seats) == 1 || !p.Registrars[1].Arbiter || p.missingArbiters() <= (len(p.seats)-2)/2 {
+		votes := p.votes()
+		return !p.quorate() || slices.ContainsFunc(votes, func(vote *Claimed) bool { return vote.sealedRun() != votes[0].sealedRun() })
+	}
+	return true // a lone gate's arbiters speak for the one that has left
 }
 
 func (c *Claimed) sealedRun() RunID {

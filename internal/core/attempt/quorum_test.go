@@ -229,3 +229,85 @@ func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
 	k.silence(10, k.first.Gate)
 	assert.Equal(t, attempt.Interrupted, k.serve(attempt.Spec{Key: theKey}).End.Outcome)
 }
+
+// splitKeeper has most of its three gates beyond a split. A gate joins on this side, and it waits until a seal from sealAfterS later has nearly lapsed.
+// The key has a quorum on this side.
+func splitKeeper(join func(plan.Roster) plan.Roster, sealAfterS float64) (k *keeper, key attempt.Key) {
+	k = newKeeper(3)
+	far := k.Registrars.Of(theKey)[:2]
+	k.roster = join(k.roster)
+	k.restart(reach.Gate{Name: "new"})
+	k.silence(10_000, far...)
+	k.SetRoster(k.roster)
+	k.survey()
+	k.nowS += sealAfterS + attempt.KeepS - 2
+	for key = newKey; slices.Contains(k.Registrars.Of(key), far[0]); {
+		key[0]++
+	}
+	return k, key
+}
+
+func TestAGateThatJoinsDuringASplitTakesNoSeatWhileTheOtherSideMaySeal(t *testing.T) {
+	joins := func(r plan.Roster) plan.Roster { return r.Join(plan.Gate{Name: "new"}) }
+	k, key := splitKeeper(joins, plan.TrustS)
+	assert.False(t, k.answers(key), "a lesser side seals for a while")
+	k, key = splitKeeper(joins, plan.TrustS+5)
+	assert.True(t, k.answers(key))
+
+	k, key = splitKeeper(func(r plan.Roster) plan.Roster { return joins(r).Doubt(r.Revision) }, 1000)
+	assert.False(t, k.answers(key), "a greater one does for ever")
+}
+
+func TestTheArbitersOfALoneGateAreHeardAfterIt(t *testing.T) {
+	k := newKeeper(2)
+	k.withArbiters(3)
+	k.silence(600, k.first.Gate)
+	k.SetRoster(k.roster.Retire(k.first.Gate.Name))
+	r := k.begin(attempt.Spec{Key: newKey})
+	k.reply(r, fleet.Admitted)
+	for at, voter := range r.Poll.Registrars {
+		if r.Poll.Hear(at, k.vote(voter, &r.Poll.Claim)) {
+			break
+		}
+	}
+	r.Polled(k.nowS)
+	assert.Equal(t, attempt.Streaming, r.State)
+}
+
+func TestASiteThatHasGrownFromTwoGatesStillAsksItsArbiters(t *testing.T) {
+	k := newKeeper(2)
+	k.withArbiters(3)
+	require.True(t, k.answers(newKey))
+	k.roster = k.roster.Join(plan.Gate{Name: "new"})
+	k.restart(append(k.Registrars.Of(newKey), reach.Gate{Name: "new"})...)
+	k.restartRouter()
+	assert.False(t, k.serve(attempt.Spec{Key: newKey}).Reserved())
+}
+
+func TestKeysAreServedWhenADeadGatesReplacementJoins(t *testing.T) {
+	for _, gates := range []int{2, 3} {
+		k := newKeeper(gates)
+		if gates == 2 {
+			k.withArbiters(3)
+		}
+		k.SetPlan(plan.Held{Plan: &plan.Plan{}, MadeAtS: k.nowS + 1})
+		k.survey()
+		running, joining := k.serve(attempt.Spec{Key: newKey}), reach.Gate{Name: "new"}
+		k.silence(600, k.first.Gate)
+		k.restart(joining)
+		k.SetRoster(k.roster.Join(plan.Gate{Name: joining.Name}))
+		k.survey()
+		assert.True(t, k.seals(running))
+		keys := func(from byte) (answered int) {
+			for key := range byte(30) {
+				if k.answers(attempt.Key{from + key}) {
+					answered++
+				}
+			}
+			return answered
+		}
+		assert.Equal(t, 30, keys(10))
+		k.restart(joining)
+		assert.Less(t, keys(50), 30, "it may have lost a seal that only the silent gate has")
+	}
+}

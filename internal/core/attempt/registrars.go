@@ -26,7 +26,7 @@ type Registrars struct {
 	hashes []uint64
 	racks  []string
 	slots  map[reach.Gate]plan.Slot
-	// arbiters are set if the site has two gates, or has lately had. Most of them together count as a third registrar.
+	// arbiters are set if the site has two gates, or has lately had. Most of them together count as the third registrar of two.
 	arbiters []reach.Gate
 }
 
@@ -68,7 +68,7 @@ func (rs Registrars) Of(key Key) []reach.Gate { return rs.named(rs.seats(key)) }
 
 // Voters returns a key's registrars, and then any arbiters. A private key needs no quorum, and so no arbiter.
 func (rs Registrars) Voters(key Key) []reach.Gate {
-	if key.Private() {
+	if key.Private() || len(rs.gates) > 2 {
 		return rs.Of(key)
 	}
 	return append(rs.Of(key), rs.arbiters...)
@@ -78,9 +78,10 @@ func (rs Registrars) Voters(key Key) []reach.Gate {
 func (rs Registrars) spareArbiters() int { return max(len(rs.arbiters)-1, 0) / 2 }
 
 // arbitersOf returns the arbiters of a site that has so many gates, and has lately had at most so many.
-// When it has shrunk from two to one they have no vote, but may know of seals that the other gate won.
+// When it may have had two, and has fewer or more, they have no vote but may know of seals.
 func arbitersOf(roster *plan.Roster, gates, lately int) (arbiters []reach.Gate) {
-	if gates == 2 || gates == 1 && lately == 2 {
+	grown := gates > 2 && gates <= mostClearedGates && gates-len(roster.Changes) <= 2
+	if gates == 2 || gates == 1 && lately == 2 || grown {
 		for _, arbiter := range roster.Arbiters {
 			arbiters = append(arbiters, reach.Gate{Name: arbiter.Name, HostPort: arbiter.Address, Arbiter: true})
 		}

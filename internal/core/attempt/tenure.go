@@ -26,6 +26,10 @@ type tenure struct {
 	seenS   map[plan.Change]float64
 	undated []plan.Change
 	latestS float64
+	// newcomers are the joins of new names that it saw as they happened: it had a fresh plan at followedS, with members that lacked them.
+	newcomers map[plan.Change]bool
+	members   map[string]bool
+	followedS float64
 	// Gates have refused this roster from firstStaleS to lastStaleS, if those are set.
 	firstStaleS, lastStaleS float64
 }
@@ -46,13 +50,15 @@ func (rt *Router) Outdated(nowS float64) bool {
 }
 
 func (t *tenure) setRoster(roster *plan.Roster) {
+	before := *t
 	seenS := t.seenS
 	*t = tenure{
 		membership: Membership{Numbering: roster.Numbering, Revision: roster.Revision}, latestS: t.latestS,
 		changes: map[string]plan.Change{}, left: map[reach.Gate]bool{}, seenS: map[plan.Change]float64{},
+		newcomers: map[plan.Change]bool{}, members: map[string]bool{}, followedS: t.followedS,
 	}
 	ranked := map[[2]string]bool{}
-	members := map[string]bool{}
+	members := t.members
 	for i := range roster.Members {
 		name, rack := roster.Members[i].Name, roster.Members[i].Labels[plan.RackLabel]
 		t.membership.Digest += hash([]byte(name + "\x00" + rack))
@@ -80,8 +86,10 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 			t.left[gate] = true
 		}
 		if atS, known := seenS[change]; known {
-			t.seenS[change] = atS
+			t.seenS[change], t.newcomers[change] = atS, before.newcomers[change]
 		} else {
+			_, listed := before.changes[change.Name]
+			t.newcomers[change] = !before.members[change.Name] && !listed && before.firstStaleS == 0
 			t.undated = append(t.undated, change)
 		}
 	}
@@ -91,7 +99,7 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 // retired has passed on what it knew or named the rest, or has been silent for longer than any key is kept.
 func (t *tenure) excuses(gate reach.Gate) bool {
 	change := t.changes[gate.Name]
-	return t.left[gate] && !change.Retired && change.Unpassed != anyUnpassed
+	return t.left[gate] && !change.Retired && change.Unpassed != AnyUnpassed
 }
 
 // listDueS is how young a gate's list must be to cover the time before untilS. One that has left learns of no more seals.
@@ -114,8 +122,21 @@ func (t *tenure) awaitsRetired() bool {
 func (t *tenure) date(nowS float64) {
 	for _, change := range t.undated {
 		t.seenS[change], t.latestS = nowS, nowS
+		t.newcomers[change] = t.newcomers[change] && nowS < t.followedS+rosterLagS
 	}
 	t.undated = nil
+}
+
+// changedS returns a time by which a gate's latest change had taken effect. The empty name stands for the arbiters.
+func (t *tenure) changedS(nowS float64, name string) float64 {
+	switch change, changed := t.changes[name]; {
+	case !changed:
+		return math.Inf(-1)
+	case change.Doubted:
+		return nowS
+	default:
+		return t.seenS[change]
+	}
 }
 
 // seatedS returns, for each of a key's voters, a time by which it had become one for good.
@@ -123,45 +144,38 @@ func (t *tenure) seatedS(nowS float64, key Key, voters []reach.Gate) []float64 {
 	t.date(nowS)
 	changedS := math.Inf(-1)
 	for _, gate := range t.all.Ranked(key[:], nearRanks) {
-		if change, changed := t.changes[gate.Name]; changed {
-			changedS = max(changedS, t.seenS[change])
-		}
+		changedS = max(changedS, t.changedS(nowS, gate.Name))
 	}
 	always, gates := t.all.Of(key), len(voters)
 	if first := slices.IndexFunc(voters, func(voter reach.Gate) bool { return voter.Arbiter }); first >= 0 {
-		gates = first
-	}
-	arbitersChange, arbitersChanged := t.changes[""]
-	if arbitersChanged && gates < len(voters) {
-		changedS = max(changedS, t.seenS[arbitersChange])
+		gates, changedS = first, max(changedS, t.changedS(nowS, ""))
 	}
 	seatedS := make([]float64, len(voters))
 	for at, gate := range voters {
 		seatedS[at] = changedS
 		// With fewer registrars than there were, a quorum of them need not meet an earlier one.
-		if !slices.Contains(always, gate) || len(always) != gates {
-			continue
-		}
-		seatedS[at] = math.Inf(-1)
-		if change, changed := t.changes[gate.Name]; changed {
-			seatedS[at] = t.seenS[change]
+		if slices.Contains(always, gate) && len(always) == gates {
+			seatedS[at] = t.changedS(nowS, gate.Name)
 		}
 	}
 	return seatedS
 }
 
-// inEveryQuorum reports whether some voters have a member in every quorum that a key has lately had, though it has fewer registrars now.
-func (t *tenure) inEveryQuorum(key Key, voted, arbiters []reach.Gate) bool {
-	always := t.all.Of(key)
+// inEveryQuorumS returns the time from which some voters have had a member in each of a key's quorums, though it has fewer registrars now.
+func (t *tenure) inEveryQuorumS(nowS float64, key Key, voted, arbiters []reach.Gate) float64 {
+	always, fromS := t.all.Of(key), math.Inf(-1)
 	if len(always) == 2 {
 		always = append(always, arbiters...)
 	}
-	return isQuorum(always, func(at int) bool {
-		name := always[at].Name
-		if always[at].Arbiter {
-			name = ""
+	if !isQuorum(always, func(at int) bool { return slices.Contains(voted, always[at]) }) {
+		return math.Inf(1)
+	}
+	for _, voter := range voted {
+		if voter.Arbiter {
+			fromS = max(fromS, t.changedS(nowS, ""))
+		} else if slices.Contains(always, voter) {
+			fromS = max(fromS, t.changedS(nowS, voter.Name))
 		}
-		_, changed := t.changes[name]
-		return !changed && slices.Contains(voted, always[at])
-	})
+	}
+	return fromS
 }

@@ -86,6 +86,8 @@ type Change struct {
 	Revision      uint64
 	// Retired is set if it left by an operator's order, and so has passed on nothing that it knew.
 	Retired bool `cbor:",omitempty"`
+	// Doubted is set on a join while most of the earlier gates are silent. Routers beyond a split may go on without it for ever.
+	Doubted bool `cbor:",omitempty"`
 	// Unpassed has the hashes of the idempotency keys whose seals no other gate took when it stopped. Package attempt packs it.
 	Unpassed string `cbor:",omitempty"`
 }
@@ -94,8 +96,8 @@ type Change struct {
 const SettleS = 180.0
 
 // TrustS is how long after its last plan a router that reaches at most half of the gates still seals idempotency keys.
-// The leader waits for more than this and SettleS before it drops a silent gate.
-const TrustS = 600.0
+// SettleS outlasts both that and their seals.
+const TrustS = 20.0
 
 // note lists a change. Changes must be the roster's own copy.
 func (r *Roster) note(gate *Gate) {
@@ -104,7 +106,7 @@ func (r *Roster) note(gate *Gate) {
 
 // Settle takes out the changes up to a revision. If there are none, it returns the same roster.
 func (r Roster) Settle(revision uint64) Roster {
-	recent := slices.IndexFunc(r.Changes, func(change Change) bool { return change.Revision > revision })
+	recent := slices.IndexFunc(r.Changes, func(change Change) bool { return change.Revision > revision || change.Doubted })
 	if recent < 0 {
 		recent = len(r.Changes)
 	}

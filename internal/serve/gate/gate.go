@@ -180,7 +180,7 @@ func (g *Gate) About(about report.About) report.About {
 	if unpassed := g.unpassed.Load(); unpassed != nil {
 		about.Unpassed = *unpassed
 	} else if about.Stopping {
-		about.Answers = max(about.Answers, 1)
+		about.Answers, about.Unpassed = max(about.Answers, 1), attempt.AnyUnpassed
 	}
 	about.Observing = g.Observed != nil
 	return about

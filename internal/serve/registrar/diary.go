@@ -20,13 +20,15 @@ import (
 // so it outlives the process. It is synced just after, so it nearly always outlives the host. The next process takes up whatever
 // it finds, but votes as if there had been no restart only if it can tell that no line is missing: see read.
 //
-// So a process that cannot write must remove the diary before it votes. Lines go to one page for attempt.RememberS, and two are kept.
+// So a process that cannot write must spoil the diary before it votes. Lines go to one page for attempt.RememberS, and two are kept.
 
 const (
 	// syncPause spares the disk. It is real time, as is abandonedAge, after which another site's diary is removed.
 	syncPause    = 50 * time.Millisecond
 	abandonedAge = 24 * time.Hour
 	earlierPage  = ".old"
+	// spoiledMode marks a diary that lacks lines. The next process still has those that it has.
+	spoiledMode = 0o400
 )
 
 var errReplaced = errors.New("the file has been removed or replaced")
@@ -38,6 +40,8 @@ type diary struct {
 	due, stop     chan struct{}
 	writer        sync.WaitGroup
 	added, stored atomic.Uint64
+	// stuck is set while it can be neither written nor spoiled.
+	stuck atomic.Bool
 
 	// waiting has the lines that have yet to be written. Its mutex is never held while the disk is used.
 	waitingMu sync.Mutex
@@ -115,7 +119,8 @@ func (d *diary) flush(number uint64) bool {
 	if err := d.write(lines); err != nil {
 		d.fail(err)
 	}
-	if d.file == nil && !d.remove() {
+	d.stuck.Store(d.file == nil && !d.spoil())
+	if d.stuck.Load() {
 		return false
 	}
 	d.stored.Store(last)
@@ -193,9 +198,9 @@ func (d *diary) release() {
 	}
 }
 
-// remove reports whether there is no diary left for a later process to trust.
-func (d *diary) remove() bool {
-	if os.Remove(d.path) == nil {
+// spoil reports whether there is no diary left for a later process to trust.
+func (d *diary) spoil() bool {
+	if os.Chmod(d.path, spoiledMode) == nil || os.Remove(d.path) == nil {
 		return true
 	}
 	_, err := os.Stat(d.path)

@@ -164,7 +164,7 @@ func readPage(path string, clk clock.Clock) (p page) {
 		p.lines[at].atS = begunS + clk.Seconds(p.lines[at].At)
 	}
 	info, statErr := file.Stat()
-	p.whole = ok && err == nil && statErr == nil && free && sameBoot && fileIDOf(info) == p.File
+	p.whole = ok && err == nil && statErr == nil && free && sameBoot && fileIDOf(info) == p.File && info.Mode().Perm() != spoiledMode
 	if p.whole {
 		p.endedAt, p.changedAt = time.UnixMilli(p.UnixMS).Add(last+touchSlack), changedAt(info)
 	}

@@ -97,6 +97,9 @@ func (r *Registrar) update(nowS float64, key attempt.Key, prolongs bool, change 
 // Vote applies a claim. It returns nil if the node could forget it, and so must not vote.
 func (r *Registrar) Vote(claim *attempt.Claim) *attempt.Claimed {
 	vote, fence := r.apply(claim)
+	if r.diary.stuck.Load() && !claim.Key.Private() { // so that a key which could not be sealed starts no work
+		return nil
+	}
 	// Only these two make promises that a key's one answer rests on, so no other waits for the disk.
 	if claim.Verb == attempt.Close && !r.diary.flush(r.diary.added.Load()) || claim.Verb == attempt.Count && !r.diary.flush(fence) {
 		return nil

@@ -121,6 +121,10 @@ func TestADiaryThatMayHaveAGapIsUsedButNotTrusted(t *testing.T) {
 			t.Helper()
 			require.NoError(t, os.WriteFile(path, append(data, 0, 0, 1), 0o600))
 		},
+		"a process that could only mark it": func(t *testing.T, path string, _ []byte) {
+			t.Helper()
+			require.NoError(t, os.Chmod(path, spoiledMode))
+		},
 		"a copy": func(t *testing.T, path string, data []byte) {
 			t.Helper()
 			require.NoError(t, os.WriteFile(path+"2", data, 0o600))
@@ -165,6 +169,20 @@ func TestARegistrarWithNowhereToWriteStillVotes(t *testing.T) {
 	r := Open(options)
 	defer r.Close()
 	assert.NotNil(t, seal(r, theKey))
+}
+
+func TestSealsThatWereWrittenOutlastAFailedWrite(t *testing.T) {
+	options := onDisk(t)
+	r := aged(options)
+	seal(r, theKey)
+	r.diary.mu.Lock()
+	r.diary.file.Close()
+	r.diary.mu.Unlock()
+	require.NotNil(t, seal(r, attempt.Key{2}))
+	crash(r)
+	sealed, unbroken := recall(options)
+	assert.True(t, sealed)
+	assert.False(t, unbroken)
 }
 
 func TestADiaryKeepsTwoPages(t *testing.T) {
