@@ -128,7 +128,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		object = "text_completion"
 		a.settings.Seam = Seam{Text: true} // it has no template
 	}
-	if request.ownPrompt {
+	if request.ownPrompt || request.mayTruncate(from) {
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))

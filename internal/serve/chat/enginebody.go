@@ -124,7 +124,10 @@ func (a *Answer) movesSeed(top Fields) bool {
 }
 
 // endsThinking reports whether the engine must be told that thinking is over.
-func (a *Answer) endsThinking() bool { return a.continuesText() && a.settings.Seam.ThinkingOff }
+// A grammar would otherwise put the client's text inside the thinking.
+func (a *Answer) endsThinking() bool {
+	return a.continuesText() && a.settings.Seam.ThinkingOff || a.bound && !a.settings.Seam.NoSwitch
+}
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.
 func appendStreaming(body []byte, options gjson.Result) []byte {

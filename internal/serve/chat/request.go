@@ -76,6 +76,8 @@ type Request struct {
 	runningUsage bool
 	// ownPrompt is whether the request has its prompt made or cut in its own way.
 	ownPrompt bool
+	// truncateTokens is where the engine is asked to cut the prompt, or 0.
+	truncateTokens int
 	// prefilled is whether the last message is the assistant's.
 	prefilled bool
 	// prompts share the Choices. readsOnly is set for a completion that asks for no token.
@@ -130,7 +132,8 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.prefilled = prompt.prefilled
-	request.ownPrompt = top.asksFor(ownPromptFields) || top["truncate_prompt_tokens"].Num > 0
+	request.ownPrompt = top.asksFor(ownPromptFields)
+	request.truncateTokens = int(min(max(top["truncate_prompt_tokens"].Num, 0), math.MaxInt32))
 	request.scores = readScores(top, request.detailed)
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {
 		request.Body = append(openWithoutReceived(body), '}')

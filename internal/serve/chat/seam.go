@@ -47,6 +47,12 @@ func (s Seams) TextOnly() Seam {
 	return s.Off
 }
 
+// mayTruncate reports whether a prompt with the answer so far could reach the request's limit. Text may be more tokens when it is read again.
+func (r *Request) mayTruncate(from Progress) bool {
+	const templateTokens = 64
+	return r.truncateTokens > 0 && (from.PromptTokens == 0 || from.PromptTokens+from.Tokens*5/4+templateTokens > r.truncateTokens)
+}
+
 // Continuable reports whether another run could go on from the output so far, without thinking again.
 func (a *Answer) Continuable() bool {
 	return a.request.Continuable && a.settings.Seam.Text && (a.settings.Seam.Reasoning || len(a.reasoning) == 0)

@@ -211,6 +211,11 @@ func TestEachChoicesReasoningIsCountedOnce(t *testing.T) {
 	assert.EqualValues(t, 2, whole.Usage.CompletionTokensDetails.ReasoningTokens)
 }
 
+func TestALimitOnThePromptThatIsFarOffDoesNotKeepAnAnswerFromBeingContinued(t *testing.T) {
+	answer, _ := moved(t, chat.Seam{Text: true}, `,"truncate_prompt_tokens":4000`, text("a"), text("b"))
+	assert.Contains(t, string(answer.EngineBody()), "continue_final_message")
+}
+
 func TestAnAnswerWhoseRequestMakesItsOwnPromptIsWrittenAfresh(t *testing.T) {
 	for _, members := range []string{`,"input_ids":[1,2]`, `,"chat_template":"{{ messages[0].content }}"`, `,"truncate_prompt_tokens":4`} {
 		answer, c := moved(t, chat.Seam{Text: true}, members, text("a"), text("b"))

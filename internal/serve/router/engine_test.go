@@ -45,7 +45,7 @@ type engine struct {
 	machine *machine
 
 	model, maker atomic.Value
-	// grammarField, if set, is where it takes a grammar that begins its answer.
+	// grammarField, if set, is where it takes a grammar that begins its answer. Unless thinking is off, that would bind only the thinking.
 	grammarField atomic.Value
 	// adapter, if set, names one that it has loaded.
 	adapter atomic.Value
@@ -168,7 +168,7 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 			delta(`{"content":" "}`, "null")
 		}
 	}
-	if field, takes := e.grammarField.Load().(string); takes && body.Get(field).Exists() {
+	if field, takes := e.grammarField.Load().(string); takes && body.Get(field).Exists() && body.Get("chat_template_kwargs.enable_thinking").Raw == "false" {
 		tag = strings.TrimPrefix(body.Get(field).Str, `root ::= "0.`)[:len(tag)]
 	}
 	padding := strings.Repeat(" ", int(body.Get("padding").Int()))

@@ -100,6 +100,7 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		{`"<tool_call>"`, []string{text}, "", ""},
 		{`"</tool_call>","<tool_response>","[TOOL_CALLS]"`, []string{call}, `["</tool_call>","<tool_response>"]`, ""},
 		{`"</response>"`, []string{text}, "", "</response>"},
+		{`"</reasoning>","</thinking>"`, []string{`"content":"a</thinking>"`}, "", "</thinking>"},
 	} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {

@@ -22,8 +22,10 @@ var (
 	tags   = regexp.MustCompile(`[<\[][^<>\[\]\s]*[>\]]?|[^<>\[\]\s]*[>\]]`)
 
 	thinkingTag = regexp.MustCompile(`(?i)` + thinkingWord)
-	callTag     = regexp.MustCompile(`(?i)^\s*[<\[][^<>\[\]\s]*(call|invoke|function=)[^<>\[\]\s]*[>\]]?\s*$`)
-	closingTag  = regexp.MustCompile(`(?i)/|end|<\w+\|>`)
+	// The parser knows usualThinkingTag whatever the template has.
+	usualThinkingTag = regexp.MustCompile(`^([<\[]/?)?(think|THINK)[>\]]?$`)
+	callTag          = regexp.MustCompile(`(?i)^\s*[<\[][^<>\[\]\s]*(call|invoke|function=)[^<>\[\]\s]*[>\]]?\s*$`)
+	closingTag       = regexp.MustCompile(`(?i)/|end|<\w+\|>`)
 )
 
 // markupStops are those of a request's stop strings that may be in such tags.
@@ -41,13 +43,15 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupS
 	}
 	props, _ := e.get(ctx, "/props") // a proxy may hide it
 	template := gjson.GetBytes(props, "chat_template").Str + gjson.GetBytes(props, "chat_template_tool_use").Str
-	inTemplate := func(tag string) bool { return strings.Contains(template, tag) }
+	parsed := func(tag string) bool {
+		return strings.Contains(template, tag) || thinkingTag.MatchString(tag) && (usualThinkingTag.MatchString(tag) || strings.Contains(template, strings.Replace(tag, "/", "", 1)))
+	}
 	for _, stop := range stops {
 		switch {
 		case !markup.MatchString(stop):
-		case template == "" || thinkingTag.MatchString(stop):
+		case template == "":
 			sorted.kept = append(sorted.kept, stop)
-		case !slices.ContainsFunc(tags.FindAllString(stop, -1), inTemplate): // this model's parser takes it for text
+		case !slices.ContainsFunc(tags.FindAllString(stop, -1), parsed): // this model's parser takes it for text
 		case sorted.opensCall == "" && callTag.MatchString(stop) && !closingTag.MatchString(stop):
 			sorted.opensCall = stop
 		default:
