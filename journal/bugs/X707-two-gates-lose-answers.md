@@ -7,6 +7,7 @@
 **Cause.** The key's first registrar decided alone. If the other could too, both sides of a split would answer.
 
 **Fix.** On such a site, most of the controllers together are [the third registrar](../arbiters-and-diaries.md).
+The `e2e` test then failed once, probably because the gate died before a router's first survey. So a small site's first census also fetches its voters' lists (`TestAnAnswerEndsIfAGateOfTwoDiesBeforeTheFirstSurvey`).
 
 **Tests.** `TestAnAnswerEndsWhenOneGateOfTwoDies`, `TestTwoGatesNeedNoController` and `TestTwoGatesThatAnswerInTurnGiveAKeyOneAnswer` (`core/attempt`), and `TestKeyedAnswersEndWholeWhenOneMachineOfTwoDies` (`e2e`).
 

@@ -164,6 +164,11 @@ func (rt *Router) newCensus(nowS, untilS float64, registrars *Poll) *Poll {
 	for _, gate := range rt.censusGates(nowS) {
 		at := slices.Index(registrars.Registrars, gate)
 		if at >= 0 && registrars.seats[at].vote != nil {
+			// On so small a site its death before the next survey would fail this answer, and every other.
+			list, known := rt.census.lists[gate]
+			if len(rt.Registrars.gates) <= RegistrarCount && !gate.Arbiter && (!known || list.atS < untilS) {
+				rt.askIfUp(p, gate)
+			}
 			continue
 		}
 		if !rt.census.mayKnow(gate, p.Claim.Key, rt.tenure.listDueS(gate, untilS)) {

@@ -311,3 +311,12 @@ func TestKeysAreServedWhenADeadGatesReplacementJoins(t *testing.T) {
 		assert.Less(t, keys(50), 30, "it may have lost a seal that only the silent gate has")
 	}
 }
+
+func TestAnAnswerEndsIfAGateOfTwoDiesBeforeTheFirstSurvey(t *testing.T) {
+	k := newKeeper(2)
+	k.withArbiters(3)
+	k.restart(k.Registrars.Voters(newKey)...)
+	r := k.serve(attempt.Spec{Key: newKey})
+	k.silence(600, k.first.Gate)
+	assert.True(t, k.seals(r))
+}
