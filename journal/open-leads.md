@@ -29,7 +29,6 @@
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A slack ceiling can lend an ended cut's baseline for 30 s. The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
-- An unstreamed request whose one connection is dropped, while probes pass, is left to TCP's keepalive.
 - On llama.cpp a stop sequence is still run past in markup that the gate does not know.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	statusStalls = 18
 	// soleNotices is how long the only address may answer no probe. It is longer than a balancer takes to pass over a hung router.
 	soleNotices = 4
+	// lostAfter is how long the kernel's probes, one a second, go unanswered on a connection that is lost.
+	lostAfter = 4500 * time.Millisecond
 	// maxWholeBytes leaves room for what a gate adds to an engine's reply.
 	maxWholeBytes = chat.MaxReplyBytes + 1<<20
 )
@@ -57,7 +60,8 @@ type attempt struct {
 	// open is set once a stream has begun.
 	open atomic.Bool
 	// held is set once a live router has had the request for a while, and sent nothing.
-	held atomic.Bool
+	held       atomic.Bool
+	probesPeer sync.Once
 }
 
 func (c *call) send(target *router) (*attempt, error) {
@@ -172,7 +176,7 @@ func (a *attempt) watch(c *call) {
 		stalled := found == prompt && a.overdue(c, time.Since(heardAt), c.look()<<doublings)
 		if !stalled && found != silent {
 			trustedAt = time.Now()
-			a.noteLive(c, time.Since(heardAt))
+			a.noteLive(c, time.Since(heardAt), unreachable)
 		}
 		hung := found == silent && a.blamed(c, time.Since(trustedAt))
 		excused := c.stalls.excuses(time.Since(trustedAt), c.patience)
@@ -183,7 +187,7 @@ func (a *attempt) watch(c *call) {
 }
 
 // probe checks the try's router. If no new connection can be made anywhere, as when a balancer
-// stops, the try's own is the best that there is, and only its heartbeats can speak against it.
+// stops, the try's own is the best that there is, for as long as it is heard from.
 func (a *attempt) probe(c *call, doublings int, fresh, timeout time.Duration) (found verdict, unreachable bool) {
 	found, cause := a.router.check(c.base, doublings, fresh, timeout)
 	if found == silent && !errors.Is(cause, errSilent) && !c.reachesOtherThan(a.router) {
@@ -209,9 +213,20 @@ func (a *attempt) uploading(c *call) bool {
 	return moved
 }
 
-// noteLive records that the router has answered a probe, after this try has had nothing for so long.
-func (a *attempt) noteLive(c *call, silence time.Duration) {
+// noteLive records that nothing speaks against the router, though this try has had nothing for so long.
+// Probes may use other connections, so the kernel is asked about the try's own.
+func (a *attempt) noteLive(c *call, silence time.Duration, unreachable bool) {
 	if silence <= c.notice {
+		return
+	}
+	if conn := a.upload.conn.Load(); conn != nil {
+		a.probesPeer.Do(func() { socket.ProbePeer(*conn) })
+		if limit := c.notice + lostAfter; silence > limit && !socket.HeardSince(*conn, time.Now().Add(-limit)) {
+			a.abandon(false, true)
+			return
+		}
+	}
+	if unreachable {
 		return
 	}
 	a.held.Store(true)

@@ -5,4 +5,4 @@
 - **Cause:** A refused probe counted as a hung router.
 - **Fix:** It ends a try only if another router answers, or the stream's heartbeats have stopped.
 - **Test:** `TestAQuietAnswerIsKeptWhileNoNewConnectionCanBeMade`.
-- **Cost:** With every address refusing, an unstreamed request whose own connection died in silence waits for TCP's keepalive.
+- **Cost:** It caused [X1504](X1504-unstreamed-call-hangs-on-lost-connection.md).

@@ -9,14 +9,10 @@ import (
 // kernelTick is the longest tick in which the kernel times a silence.
 const kernelTick = 10 * time.Millisecond
 
-// AwaitPeer reports whether a TCP connection's peer is heard from between since and the end of ctx. It has the kernel probe
-// an idle connection each second from now on. Where the kernel cannot tell, the peer counts as heard.
-func AwaitPeer(ctx context.Context, conn net.Conn, since time.Time) bool {
-	const (
-		step = 10 * time.Millisecond
-		// About as long in all as Go's default.
-		probes = 127
-	)
+// ProbePeer has the kernel probe a TCP connection in each second that it is idle, from now on.
+func ProbePeer(conn net.Conn) {
+	// About as long in all as Go's default.
+	const probes = 127
 	tcp, ok := Beneath(conn).(interface {
 		SetKeepAliveConfig(net.KeepAliveConfig) error
 	})
@@ -24,9 +20,20 @@ func AwaitPeer(ctx context.Context, conn net.Conn, since time.Time) bool {
 		// It fails only once the connection is closed.
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: probes})
 	}
+}
+
+// HeardSince reports whether a TCP connection's peer has acknowledged anything since then. Where the kernel cannot tell, it has.
+func HeardSince(conn net.Conn, since time.Time) bool {
+	return silence(conn) <= time.Since(since)+kernelTick
+}
+
+// AwaitPeer probes a connection's peer, and reports whether it is heard from between since and the end of ctx.
+func AwaitPeer(ctx context.Context, conn net.Conn, since time.Time) bool {
+	const step = 10 * time.Millisecond
+	ProbePeer(conn)
 	ticker := time.NewTicker(step)
 	defer ticker.Stop()
-	for silence(conn) > time.Since(since)+kernelTick {
+	for !HeardSince(conn, since) {
 		select {
 		case <-ctx.Done():
 			return false

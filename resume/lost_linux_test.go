@@ -1,0 +1,63 @@
+package resume_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+// deafen has the kernel drop every packet that comes to a connection.
+func deafen(t *testing.T, conn net.Conn) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if assert.NoError(t, err) {
+		assert.NoError(t, raw.Control(func(fd uintptr) {
+			dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+			assert.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		}))
+	}
+}
+
+// As when the client's address changes. New connections work, so every probe passes.
+func TestAnUnstreamedRequestLeavesItsConnectionOnlyIfThatIsLost(t *testing.T) {
+	for name, lost := range map[string]bool{"lost": true, "quiet": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var first atomic.Pointer[net.Conn]
+			var begun atomic.Bool
+			router := newRouter(t, 0, nil)
+			router.before = func(http.ResponseWriter) {
+				switch {
+				case begun.Swap(true):
+				case lost:
+					deafen(t, *first.Load())
+				default:
+					time.Sleep(8 * time.Second)
+				}
+			}
+			base := &http.Transport{DialContext: func(ctx context.Context, kind, address string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, kind, address)
+				first.CompareAndSwap(nil, &conn)
+				return conn, err
+			}}
+			transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: base})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+
+			reply, err := official(router.URL, transport).Chat.Completions.New(ctx, question)
+			require.NoError(t, err)
+			assert.Equal(t, wholeText(), reply.Choices[0].Message.Content)
+			assert.Equal(t, lost, len(router.seenKeys()) > 1)
+		})
+	}
+}
