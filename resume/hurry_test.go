@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -69,32 +70,46 @@ func TestALongAnswerThatIsNotStreamedOutlivesRoutersThatFailMinutesApart(t *test
 	})
 }
 
-func TestOnlyAStarvedClientStaysWithASilentRouter(t *testing.T) {
-	for stallEvery, want := range map[time.Duration]time.Duration{10 * time.Second: time.Second, time.Second: resume.DefaultPatience + 2*time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			hung := time.Now().Add(4 * time.Second)
-			transport, err := resume.New(resume.Config{Routers: []string{"http://router"}, Base: hangsAt(hung)})
-			require.NoError(t, err)
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			go func() {
-				for ctx.Err() == nil {
-					for range 100 { // each open answer sees the same stall
-						transport.NoteLook(time.Now().Add(-200*time.Millisecond), time.Now())
-					}
-					time.Sleep(stallEvery)
+// staysFor is how long a client that has a stall in each period stays with a router that has hung.
+func staysFor(t *testing.T, stall, period time.Duration) (tookS float64) {
+	synctest.Test(t, func(t *testing.T) {
+		hung := time.Now().Add(4 * time.Second)
+		transport, err := resume.New(resume.Config{Routers: []string{"http://router"}, Base: hangsAt(hung)})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for ctx.Err() == nil {
+				for range 100 { // each open answer sees the same stall
+					transport.NoteLook(time.Now().Add(-stall), time.Now())
 				}
-			}()
-			traced := resume.WithTrace(ctx, func(resume.Failover) { cancel() })
-			request, err := http.NewRequestWithContext(traced, http.MethodPost, "http://router/v1/chat/completions", strings.NewReader(streamedBody))
-			require.NoError(t, err)
-			response, err := transport.RoundTrip(request)
-			require.NoError(t, err)
-			_, _ = io.Copy(io.Discard, response.Body)
-			assert.InDelta(t, want.Seconds(), time.Since(hung).Seconds(), 1)
-			time.Sleep(time.Minute)
-		})
-	}
+				time.Sleep(period)
+			}
+		}()
+		traced := resume.WithTrace(ctx, func(resume.Failover) { cancel() })
+		request, err := http.NewRequestWithContext(traced, http.MethodPost, "http://router/v1/chat/completions", strings.NewReader(streamedBody))
+		require.NoError(t, err)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, response.Body)
+		require.Error(t, err)
+		tookS = time.Since(hung).Seconds()
+		time.Sleep(time.Minute)
+	})
+	return tookS
+}
+
+func TestOnlyAStarvedClientStaysWithASilentRouter(t *testing.T) {
+	assert.InDelta(t, 1, staysFor(t, 200*time.Millisecond, 10*time.Second), 1)
+	assert.InDelta(t, 1, staysFor(t, 500*time.Millisecond, 10*time.Second), 1)
+	assert.InDelta(t, resume.DefaultPatience.Seconds()+5, staysFor(t, 500*time.Millisecond, time.Second), 1)
+}
+
+func TestAClientThatStallsBrieflyLeavesAHungRouterInTime(t *testing.T) {
+	tookS := staysFor(t, 200*time.Millisecond, time.Second)
+	assert.Less(t, tookS, fleet.RecoveryGapS)
+	assert.Greater(t, tookS, resume.DefaultNotice.Seconds())
 }
 
 func TestAClientThatKeepsStallingForSecondsRefusesOnlyNewRequests(t *testing.T) {

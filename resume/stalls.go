@@ -14,8 +14,10 @@ const (
 	stallLength   = 150 * time.Millisecond
 	stallMemory   = 10 * time.Second
 	starvedStalls = 2.5
-	// A starved process gives an answer starvedFactor times Config.Patience, and a router that many of its stalls on top of it.
+	// A starved process gives an answer starvedFactor times Config.Patience, and a router that many of its stalls.
 	starvedFactor = 10
+	// As its stalls grow from briefStall to twice that, its backlog may be far longer than any of them, and a router gets Config.Patience on top.
+	briefStall = 250 * time.Millisecond
 	// One whose stalls pass swampedStall could give no first token on time, so it refuses new requests until it has caught up.
 	swampedStall = time.Second
 )
@@ -89,5 +91,6 @@ func (s *stalls) swampedFor() time.Duration {
 func (s *stalls) excuses(silence, patience time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.countAt(time.Now()) > starvedStalls && silence < patience+starvedFactor*s.longest
+	backlog := time.Duration(float64(patience) * min(max(float64(s.longest)/float64(briefStall)-1, 0), 1))
+	return s.countAt(time.Now()) > starvedStalls && silence < backlog+starvedFactor*s.longest
 }

@@ -30,8 +30,9 @@ const (
 	routerSilentTicks = 20
 	// An end that is short of CPU doubles those times. More would break the recovery gap for a machine that stutters before it hangs.
 	strainedFactor = 2
-	// If both ends are, the shortage is likely to be everywhere, and moving answers would only add to it. The link is then given 15 s.
-	starvedSilentTicks = 150
+	// If both ends are, the shortage may be everywhere, and moving answers would only add to it. The link is then given up to 15 s:
+	// all of that if another is silent too, and otherwise survivedFactor times the longest silence that any has lately come back from.
+	starvedSilentTicks, survivedFactor = 150, 8
 	// A peer's word that it is short of CPU holds for 3 s of hearing it.
 	strainHoldsTicks = 30
 )
@@ -81,6 +82,9 @@ func waitTicks(needS float64) float64 {
 func (l *Liveness) Tick(t Traffic, shared *SharedFailure) (pulse bool) {
 	wasQuiet := l.silentFor(quietTicks)
 	l.last = t
+	if t.Heard {
+		shared.survivedTicks = max(shared.survivedTicks, l.silentTicks)
+	}
 	l.silentTicks += t.AwakeTicks
 	if t.Heard || !t.Busy && !t.Asked {
 		l.silentTicks = 0
@@ -126,9 +130,17 @@ func (l *Liveness) Overdue(shared *SharedFailure, needS float64) bool {
 		limitTicks = waitTicks(needS)
 	}
 	if l.last.Strained && l.PeerStrained() {
-		limitTicks = starvedSilentTicks
+		limitTicks = l.starvedTicks(shared)
 	} else if l.last.Strained || l.PeerStrained() {
 		limitTicks *= strainedFactor
 	}
 	return l.silentFor(limitTicks)
+}
+
+// starvedTicks is the limit when both ends are short of CPU. A gate need not hurry, since a hung router's clients leave it by themselves.
+func (l *Liveness) starvedTicks(shared *SharedFailure) float64 {
+	if l.AtGate || shared.severalTicks > 0 {
+		return starvedSilentTicks
+	}
+	return numeric.Clamp(survivedFactor*shared.survivedTicks, strainedFactor*gateSilentTicks, starvedSilentTicks)
 }

@@ -102,7 +102,8 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 		"at a gate":        {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 20},
 		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 20},
 		"peer strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 20},
-		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9, Strained: true, PeerStrained: true}, 150},
+		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9, Strained: true, PeerStrained: true}, 20},
+		"both, at a gate":  {true, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true, PeerStrained: true}, 150},
 		"idle, so never":   {false, reach.Traffic{AwakeTicks: 1}, 200},
 		"paused, so never": {false, reach.Traffic{Busy: true}, 200},
 	} {

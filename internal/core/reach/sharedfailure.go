@@ -8,6 +8,8 @@ const (
 	sharedFailureTicks = 10
 	// After a link has come back, the network counts as slow for 10 s.
 	slowTicks = 100
+	// A silence that a link survived is forgotten by this share in each tick, which halves it in 14 s.
+	forgottenShare = 0.005
 )
 
 // SharedFailure finds a failure that several of a router's links share.
@@ -17,8 +19,10 @@ type SharedFailure struct {
 	wide bool
 	// quiet and heard count links in this tick.
 	quiet, heard int
-	// These count down.
-	leftTicks, slowTicks int
+	// These count down, severalTicks from when more than one link was quiet.
+	leftTicks, slowTicks, severalTicks int
+	// survivedTicks is the longest silence that a link has lately come back from.
+	survivedTicks float64
 }
 
 // note takes one link's tick.
@@ -42,6 +46,11 @@ func (o *SharedFailure) Tick() {
 		o.leftTicks, o.wide = sharedFailureTicks, o.quiet >= o.heard
 	}
 	o.found = o.leftTicks > 0 && o.slowTicks == 0
+	o.severalTicks = max(o.severalTicks-1, 0)
+	if o.quiet > 1 {
+		o.severalTicks = sharedFailureTicks
+	}
+	o.survivedTicks *= 1 - forgottenShare
 	o.quiet, o.heard = 0, 0
 	o.leftTicks = max(o.leftTicks-1, 0)
 	o.slowTicks = max(o.slowTicks-1, 0)
