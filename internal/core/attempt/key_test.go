@@ -148,7 +148,7 @@ func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
 		default:
 			k.nowS += r.Wait.LeastS
 			if k.nowS >= k.silentUntilS[k.first.Gate] {
-				k.Ponged(k.first.Gate, 0)
+				k.Ponged(k.nowS, k.first.Gate, 0)
 			}
 			r.Woke(k.nowS)
 		}

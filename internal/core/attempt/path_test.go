@@ -15,7 +15,7 @@ import (
 func (s *site) hear(ticks int, roundTripS float64) {
 	for range ticks {
 		for i := range 3 {
-			s.Ponged(reach.Gate{Name: fmt.Sprint("gate-", i)}, roundTripS)
+			s.Ponged(s.nowS, reach.Gate{Name: fmt.Sprint("gate-", i)}, roundTripS)
 		}
 		s.Reach.Tick()
 	}
@@ -116,7 +116,7 @@ func TestARouterIsDistantOnlyForTroubleThatItsGatesShare(t *testing.T) {
 	gate := func(i int) reach.Gate { return reach.Gate{Name: fmt.Sprint("gate-", i)} }
 	for range 20 {
 		s.hear(1, 0.001)
-		s.Ponged(gate(19), 0.2)
+		s.Ponged(s.nowS, gate(19), 0.2)
 		assert.False(t, s.Reach.Distant(), "one far gate")
 	}
 	for i := range 20 {
@@ -139,4 +139,42 @@ func TestANewRequestPassesOverAGateThatIsFarSlowerToReachThanTheRest(t *testing.
 		s.reply(r, fleet.Admitted)
 		assert.Equal(t, want, r.State, "after %v s", tookS)
 	}
+}
+
+func TestFarGatesAreLeftAloneUntilPingsFindThemNear(t *testing.T) {
+	s := newSite(20, 1)
+	far := func(gate reach.Gate) bool { return len(gate.Name) > len("gate-9") }
+	pass := func(ticks int, farS float64) {
+		for range ticks {
+			s.nowS += reach.TickS
+			for _, gate := range s.Reach.Tick() {
+				tripS := 0.001
+				if far(gate) {
+					tripS = farS
+				}
+				if tripS > s.PingWait(gate).LeastS {
+					s.Avoid(s.nowS, gate, reach.NoReply)
+				}
+				s.Ponged(s.nowS, gate, tripS)
+			}
+		}
+	}
+	askedFar := func() (count int) {
+		for range 20 {
+			if far(s.begin(attempt.Spec{}).Gate) {
+				count++
+			}
+		}
+		return count
+	}
+	pass(20, 0.001)
+	pass(50, 0.3)
+	for range 10 {
+		pass(10, 0.3)
+		assert.Zero(t, askedFar())
+		assert.Zero(t, s.Reach.Down(), "they must still be waited for as registrars")
+		assert.False(t, s.Reach.Distant(), "no other router is nearer")
+	}
+	pass(40, 0.001)
+	assert.Positive(t, askedFar())
 }

@@ -163,10 +163,13 @@ func (rt *Router) PingWait(gate reach.Gate) reach.Wait {
 }
 
 // Ponged takes the reply to a ping.
-func (rt *Router) Ponged(gate reach.Gate, roundTripS float64) {
+func (rt *Router) Ponged(nowS float64, gate reach.Gate, roundTripS float64) {
 	if rt.Reach.Ponged(gate, roundTripS) {
 		rt.Placer.Trust(gate.Name)
 		rt.census.suspect(gate)
+	}
+	if rt.Reach.KeepsLagging(gate) {
+		rt.Placer.Suspect(nowS, gate.Name)
 	}
 }
 

@@ -262,7 +262,7 @@ func (r *router) ping(to reach.Gate) {
 	sentS := r.AwakeS()
 	r.ask(to, r.PingWait(to).LeastS, func(*gate) {}, func(ok bool, found reach.Symptom) {
 		if ok {
-			r.Ponged(to, r.AwakeS()-sentS)
+			r.Ponged(r.world.nowS, to, r.AwakeS()-sentS)
 		} else {
 			r.Avoid(r.world.nowS, to, found)
 		}

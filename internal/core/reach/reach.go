@@ -20,6 +20,10 @@ const (
 	// Every so many ticks: one ping to a gate that is up, and one to each that is down.
 	routineTicks = 2
 	retryTicks   = 5
+	// One reply may lag for a lost packet. So many in a row show a slow path.
+	laggingReplies = 2
+	// If more than mostLaggingShare of the gates lag, the delay is the router's own.
+	mostLaggingShare = 0.75
 	// cutOffTicks without a reply from any gate mean that the router is cut off.
 	cutOffTicks = 8
 	// Within vouchedS of a gate's death, the controllers' plan says that it is down.
@@ -115,13 +119,18 @@ type Reach struct {
 	survey                              survey
 	// late has the gates whose last reply took longer than PromptS.
 	late map[Gate]bool
+	// lagging counts each gate's latest replies in a row that lagged.
+	lagging map[Gate]int
 	// What gates say of their links to this router, and of themselves.
 	lossyLinks, lossyGates Losses[Gate]
 }
 
 // New returns a reach with no gates. clockScale is the site seconds in a real one.
 func New(senses Senses, random *rand.Rand, clockScale float64) *Reach {
-	return &Reach{senses: senses, random: random, stretch: max(clockScale, 1), down: map[Gate]failure{}, late: map[Gate]bool{}}
+	return &Reach{
+		senses: senses, random: random, stretch: max(clockScale, 1),
+		down: map[Gate]failure{}, late: map[Gate]bool{}, lagging: map[Gate]int{},
+	}
 }
 
 // SetGates replaces the gates. Neighbours in the list must not be neighbours in the network.
@@ -132,6 +141,7 @@ func (r *Reach) SetGates(gates []Gate) {
 	}
 	maps.DeleteFunc(r.down, func(gate Gate, _ failure) bool { return !r.listed[gate] })
 	maps.DeleteFunc(r.late, func(gate Gate, _ bool) bool { return !r.listed[gate] })
+	maps.DeleteFunc(r.lagging, func(gate Gate, _ int) bool { return !r.listed[gate] })
 }
 
 // Lists reports whether a gate is among them.
@@ -180,6 +190,25 @@ func (r *Reach) Lags(roundTripS float64) bool {
 	return roundTripS > r.RoundTripS()+roundTrips*distantS*r.stretch
 }
 
+// KeepsLagging reports whether a gate's last replies all lagged. Such a gate is pinged until one does not.
+func (r *Reach) KeepsLagging(gate Gate) bool { return r.lagging[gate] >= laggingReplies }
+
+// lagsAlone reports whether a gate's delay says nothing of this router's network, since enough others are near.
+func (r *Reach) lagsAlone(gate Gate) bool {
+	return r.KeepsLagging(gate) && float64(len(r.lagging)) < mostLaggingShare*float64(len(r.gates))
+}
+
+// noteLag takes a reply. One gate that is far suggests others, as one that is down does.
+func (r *Reach) noteLag(gate Gate, roundTripS float64) {
+	if !r.Lags(roundTripS) || !r.listed[gate] || r.Slow(gate) {
+		delete(r.lagging, gate)
+		return
+	}
+	if r.lagging[gate]++; r.lagging[gate] == laggingReplies {
+		r.newlyDown++
+	}
+}
+
 // Queue is the part of the round trip that this router's own load causes.
 func (r *Reach) Queue() Queue { return Queue(r.path.QueueS() / r.stretch) }
 
@@ -196,6 +225,9 @@ func (r *Reach) ShortestWaitS() float64 { return max(PromptS/3*r.stretch, roundT
 func (r *Reach) PatienceS(gate Gate, leastS float64) float64 {
 	if r.Slow(gate) {
 		return SlowWaitS
+	}
+	if r.lagsAlone(gate) { // it is far, not down
+		return max(leastS, LongestWaitS)
 	}
 	return max(leastS, r.WaitS())
 }
@@ -240,14 +272,18 @@ func (r *Reach) AllDown() bool { return len(r.down) == len(r.gates) }
 
 // Answered records a reply's round trip.
 func (r *Reach) Answered(gate Gate, roundTripS float64) {
-	if !r.senses.GateStrained(gate) { // or it is slow for a reason of its own
-		r.path.Observe(gate, roundTripS)
-	}
+	r.noteLag(gate, roundTripS)
 	const newestShare = 0.25
 	r.quietTicks = 0
 	if failed, down := r.down[gate]; down {
 		failed.tick = r.ticks
 		r.down[gate] = failed
+	}
+	if r.lagsAlone(gate) {
+		return
+	}
+	if !r.senses.GateStrained(gate) { // or it is slow for a reason of its own
+		r.path.Observe(gate, roundTripS)
 	}
 	r.roundTripS += newestShare * (min(roundTripS, LongestWaitS) - r.roundTripS)
 	late := roundTripS > PromptS*r.stretch
@@ -322,11 +358,11 @@ func (r *Reach) Tick() (pings []Gate) {
 		}
 		r.down[gate] = failed
 	}
-	retry := r.ticks%retryTicks == 0 && len(r.down) > 0
+	retry := r.ticks%retryTicks == 0 && len(r.down)+len(r.lagging) > 0
 	first := r.random.IntN(len(r.gates) + 1)
 	for i := 0; i < len(r.gates) && (count > 0 || retry); i++ {
 		gate := r.gates[(first+i)%len(r.gates)]
-		if _, down := r.down[gate]; down && retry {
+		if _, down := r.down[gate]; (down || r.lagging[gate] > 0) && retry {
 			pings = append(pings, gate)
 		} else if !down && count > 0 {
 			pings, count = append(pings, gate), count-1

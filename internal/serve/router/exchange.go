@@ -153,7 +153,7 @@ func (rt *Router) ping(ctx context.Context, gate reach.Gate, wait reach.Wait) {
 	switch {
 	case err == nil:
 		stream.Close()
-		rt.decide(func(nowS float64) { rt.core.Ponged(gate, nowS-sentS) })
+		rt.decide(func(nowS float64) { rt.core.Ponged(nowS, gate, nowS-sentS) })
 	case prompt && symptomOf(err) == reach.DialRefused:
 		avoid(reach.DialRefused)
 	case prompt:
