@@ -57,6 +57,7 @@ func (a *Account) hear(nowS float64, t *Ticket, count int) (witness bool) {
 	if t.sequences == 1 && !t.silent {
 		t.tokens, a.kvTokens = t.tokens+int32(count), a.kvTokens+count
 		t.wasSilent, a.flowingAtS = false, nowS
+		a.unforeseen.decodedS += float64(count) * a.observer.stepS / float64(max(a.observer.decoding, 1))
 		return true
 	}
 	// Of several choices some may have ended, so their tokens do not count the steps either.

@@ -15,6 +15,8 @@ type outset struct {
 	atS float64
 	// aheadS is the prompt work up to and including its own. promptsS and unforeseenS are the running totals of such work.
 	aheadS, promptsS, unforeseenS float64
+	// decodedS is the running total of the steps that streams have shown.
+	decodedS float64
 	// takenTokens is the running total of the memory that the engine has taken.
 	takenTokens float64
 	// slowdown is the engine's. One past slowFrom is one that its admission did not allow for.
@@ -28,7 +30,7 @@ func (a *Account) noteOutset(nowS float64, t *Ticket) {
 	o := &a.observer
 	t.outset = outset{
 		atS: nowS, aheadS: a.owed.s + float64(t.missS), promptsS: o.promptsS, unforeseenS: a.unforeseen.totalS,
-		takenTokens: a.unforeseen.takenTokens, slowdown: float32(o.slowdown),
+		takenTokens: a.unforeseen.takenTokens, decodedS: a.unforeseen.decodedS, slowdown: float32(o.slowdown),
 		slowFrom: float32(min(alarmFactor*max(o.confirmed, 1), max(t.perTokenS/a.profile.DecodeS(1), alarmFactor))),
 		trial:    o.running == int(t.sequences) || nowS > o.confirmedAtS+trustedS,
 	}

@@ -18,6 +18,8 @@ const (
 	densestFactor = 4
 	// excessS of unforeseen work is enough to spoil a measurement of the engine's speed.
 	excessS = blurShare * sampleS
+	// paceS is long enough for tokens that lay unread to be a small part of it.
+	paceS = 1.0
 )
 
 // unforeseen keeps track of prompt work beyond what admission expected. Times of work are the profile's.
@@ -30,6 +32,8 @@ type unforeseen struct {
 	gaugeTokens, gaugeAtS float64
 	// freedTokens sums the memory of the requests that have left, and takenTokens all that the engine had ever taken by gaugeAtS.
 	freedTokens, takenTokens float64
+	// decodedS sums the profile's time for the steps that streams have shown.
+	decodedS float64
 	// doubts is a fading count, as of doubtedAtS, of the doubtful prompts admitted.
 	doubts, doubtedAtS float64
 }
@@ -100,7 +104,7 @@ func (a *Account) unread(yield func(*Ticket) bool) {
 }
 
 // mayStillBeRead reports whether an overdue prompt may simply be longer than its estimate.
-// Engines read prompts in order, so one that was overtaken, or that takes no memory, is waiting for something else.
+// Engines read prompts in order, so one that was overtaken, takes no memory or leaves answers most of the time is waiting for something else.
 func (a *Account) mayStillBeRead(nowS float64, t *Ticket) bool {
 	longestTokens := a.profile.ContextTokens
 	if a.unforeseen.gaugeTokens < 0 && t.outset.withholds && !t.media { // neither a gauge nor a token will end the doubt
@@ -108,8 +112,16 @@ func (a *Account) mayStillBeRead(nowS float64, t *Ticket) bool {
 	}
 	longestS := a.profile.PrefillSpanS(0, float64(longestTokens))
 	overtaken := a.unforeseen.readFromS > t.outset.atS
-	gaugedIdle := a.uncountedS(nowS, t) < (nowS-t.outset.atS)/2
-	return !overtaken && !gaugedIdle && nowS < t.prefilledByS+longestS
+	waitedS := nowS - t.outset.atS
+	gaugedIdle := a.uncountedS(nowS, t) < waitedS/2
+	keepsPace := a.unforeseen.gaugeTokens < 0 && !t.media && waitedS > paceS &&
+		float64(t.outset.slowdown)*(a.unforeseen.decodedS-t.outset.decodedS) > waitedS/2
+	return !overtaken && !gaugedIdle && !keepsPace && nowS < t.prefilledByS+longestS
+}
+
+// Overtake records that the engine has read a prompt that was sent at sentS, and has no ticket.
+func (a *Account) Overtake(sentS float64) {
+	a.unforeseen.readFromS = max(a.unforeseen.readFromS, sentS)
 }
 
 // noteRead takes a prompt's first token. If the prompt proved long, the engine was not as slow as it has seemed meanwhile.

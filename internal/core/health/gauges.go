@@ -42,6 +42,19 @@ func (c *counters) Unseen() (tokens int, counted bool) { return c.unseen, c.last
 // ShowsPrompts reports whether the engine's gauges move while it reads a prompt.
 func (c *counters) ShowsPrompts() bool { return c.last.HasKV && !c.last.Lagging }
 
+// Gauged reports whether the engine gave any gauges when it was last asked.
+func (c *counters) Gauged() bool { return c.last != Gauges{} }
+
+// Counts reports whether the engine has a counter that moves with each step.
+func (c *counters) Counts() bool {
+	return (c.last.Counted || c.last.Progress != 0) && !c.last.Lagging
+}
+
+// HoldsUnder reports whether the engine's gauges show less than a share of its KV memory in use.
+func (c *counters) HoldsUnder(kvShare float64) bool {
+	return c.ShowsPrompts() && c.last.KVShare < kvShare
+}
+
 // Queues reports whether requests are waiting inside the engine, as evicted ones do.
 func (c *counters) Queues() bool { return c.last.Waiting > 0 }
 

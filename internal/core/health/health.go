@@ -35,6 +35,8 @@ const (
 	canariesToBreak = 2
 	// lateTokenS is the longest that a token from before an engine's death may take to be read.
 	lateTokenS = 0.3
+	// An engine's server that takes over promptScrapeS for a scrape is taken to be short of CPU for hardPressedS.
+	promptScrapeS, hardPressedS = 0.25, 10.0
 )
 
 // Checks are those that the caller must start now. Each ends in one call of Probed, Scraped or Answered.
@@ -90,6 +92,8 @@ type Engine struct {
 	// failures counts the canaries in a row that met an error. The next is not sent before canaryS.
 	failures int
 	canaryS  float64
+	// Until pressedUntilS its server has lately been slow to give its gauges.
+	pressedUntilS float64
 }
 
 // New returns an engine that is Unknown.
@@ -106,6 +110,12 @@ func (e *Engine) WorkedS() float64 { return e.workedS }
 
 // Silent reports whether the last Tick found that the engine has stopped working.
 func (e *Engine) Silent() bool { return e.silent }
+
+// Watched reports whether the engine's counters are current, and its server has the CPU to give them promptly.
+func (e *Engine) Watched(nowS float64) bool { return e.Counts() && nowS >= e.pressedUntilS }
+
+// CanarySentS is when the latest canary was sent.
+func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
 
 // ProbedSince reports whether a probe that began at atS or later has ended.
 func (e *Engine) ProbedSince(atS float64) bool { return e.probe.answeredS >= atS }
@@ -144,6 +154,9 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 		due.Identify = requested || e.state != Up || e.probes%identifyEvery == 0
 	}
 	sinceScrapeS := nowS - e.scrape.begunS
+	if e.scrape.open && sinceScrapeS > promptScrapeS {
+		e.pressedUntilS = nowS + hardPressedS
+	}
 	due.Scrape = e.scrape.begin(nowS, sinceScrapeS >= periodS || sinceScrapeS >= quickScrapeS && (need.Gauges || within(scrapeShare)))
 	if within(canaryShare) {
 		e.askedS = min(e.askedS, nowS)

@@ -46,6 +46,7 @@ type Account interface {
 	SetForeign(running, waiting int, kvShare float64)
 	SetKVGauge(atS, kvShare float64, known bool)
 	GaugedPromptS() float64
+	Overtake(sentS float64)
 	Overfull() bool
 	LongestStepS() float64
 }
@@ -57,6 +58,8 @@ type Instance struct {
 	engine  health.Engine
 	// withoutToken counts the runs that have had no first token, and mostWithoutToken limits them.
 	withoutToken, mostWithoutToken int
+	// steps counts those that streams have shown.
+	steps int
 	// Until fullUntilS the engine is taken to be full. pausedS is when a run that may pause was last silent.
 	fullUntilS, pausedS float64
 	// Until queuedUntilS the engine may hold runs in its queue. It last seemed to have evicted one at evictedS.
@@ -139,7 +142,7 @@ func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *adm
 		firstDueS: now.S + proposal.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,
 		firstS:  target.FirstTokenS(proposal.PromptTokens + proposal.Generated),
 		lengthS: float64(cmp.Or(proposal.MaxTokens, in.contextTokens)) * target.PerTokenS(),
-		rereadS: target.FirstTokenS(1) - target.FirstS,
+		rereadS: target.FirstTokenS(1) - target.FirstS, neverRead: proposal.Generated == 0,
 	}
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
 		denseTokens := denseFactor*proposal.PromptTokens + proposal.Generated
@@ -166,6 +169,10 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	r.asleepS, r.committedS = now.asleepS(), now.AwakeS
 	if work.MayPause {
 		r.Ticket.MayWithhold()
+	}
+	// An engine that shows nothing while it reads looks hung. If another has already seemed so, this prompt is the likelier cause.
+	if work.Silences > 0 && r.neverRead && !in.engine.Gauged() {
+		r.firstS += float64(in.contextTokens) * r.rereadS
 	}
 	if work.Media {
 		r.firstS += mediaS
@@ -197,7 +204,7 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 func (in *Instance) Read(r *Run, tokens int) {
 	r.tokens += int32(tokens)
 	if r.silent { // most of these were made earlier, and counted as unseen
-		r.silent, tokens = false, 1
+		r.silent, r.mayBeStuck, tokens = false, false, 1
 	}
 	in.engine.Streamed(tokens)
 }
@@ -283,6 +290,7 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 
 // timeNewTokens times the tokens that have come since it was last called, so that a token need not read the awake clock.
 func (in *Instance) timeNewTokens(now Now) {
+	in.noteSteps()
 	for _, r := range in.runs {
 		switch {
 		case !r.working():
@@ -336,7 +344,8 @@ func (in *Instance) review(now Now) health.Need {
 		if r.state == Prefilling && in.lags(now, r) {
 			r.lagged, need.Gauges = true, true
 		}
-		if dueS := r.dueS(now, in.engine.WorkedS()); dueS < need.DueS {
+		need.Gauges = need.Gauges || r.mayBeStuck
+		if dueS := in.dueS(now, r); dueS < need.DueS {
 			need.DueS, need.SilenceS = dueS, r.silenceS()
 		}
 		if r.state == Decoding && !r.work.MayPause {
@@ -373,6 +382,15 @@ func (in *Instance) crowdStopped(now Now) bool {
 	return crowd >= crowdRuns && quietS > in.account.LongestStepS()+TickS/2
 }
 
+// dueS is when a run can no longer explain the engine's silence. Preparing a prompt takes CPU and moves no counter, so it has all the grace.
+func (in *Instance) dueS(now Now, r *Run) float64 {
+	graceS := now.graceS()
+	if r.state == Decoding && in.engine.Watched(now.AwakeS) {
+		graceS = min(graceS, watchedGraceS)
+	}
+	return r.dueS(in.engine.WorkedS()) + graceS
+}
+
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
 // has the wrong profile, as the next would, and a host that is short of CPU, or has paused, makes any engine seem slow.
 // So do evictions, to the runs that wait and to those beside which they are read again.
@@ -396,6 +414,9 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 
 // Answered ends a canary.
 func (in *Instance) Answered(now Now, answer health.Answer) {
+	if answer == health.Token && !in.engine.Gauged() {
+		in.account.Overtake(in.engine.CanarySentS() + now.asleepS())
+	}
 	in.engine.Answered(now.AwakeS, answer)
 	in.applyHealth()
 }

@@ -4,9 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -25,22 +23,9 @@ func TestAnImageLeavesAFrozenEngineInTime(t *testing.T) {
 	expectLeftLate(r, r.start(image, streaming), fleet.CauseEngineSilent)
 }
 
-func TestAStalledStreamLeavesAWorkingEngineInTime(t *testing.T) {
-	r := newRig(t, countsTokens)
-	r.start(plain, streaming)
-	expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
-}
-
 func TestAStalledStreamWithToolsLeavesAnEngineWithNoMetricsInTime(t *testing.T) {
 	r := newRig(t, noMetrics)
 	expectLeftLate(r, r.midAnswer(tools, nothing), fleet.CauseStalled)
-}
-
-func TestAnAnswerLeavesAFrozenEngineInTimeAtAGateThatIsShortOfCPU(t *testing.T) {
-	r := newRig(t, countsTokens)
-	j := r.midAnswer(plain, streaming)
-	r.frozen, r.now.Strained = true, true
-	expectLeftLate(r, j, fleet.CauseEngineSilent)
 }
 
 func TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain(t *testing.T) {
@@ -55,12 +40,8 @@ func TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain(t *testing.T) {
 	}
 }
 
-func TestOneSilentRequestDoesNotShutAWorkingEngineWithNoMetrics(t *testing.T) {
-	r := newRig(t, noMetrics)
-	working := r.midAnswer(plain, streaming)
-	r.start(plain, nothing)
-	r.pass(5)
-	require.Equal(t, run.Decoding, working.State())
-	_, refusal := r.proposal(admit.Proposal{})
-	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Equal(t, fleet.Admitted, refusal) })
+func TestAStalledStreamLeavesAWorkingEngineThatCountsNoTokensInTime(t *testing.T) {
+	r := newRig(t, countsSteps)
+	r.start(plain, streaming)
+	expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
 }

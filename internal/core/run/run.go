@@ -49,6 +49,8 @@ const (
 	longestReservationS   = 30.0
 	// strainGraceS is added to every wait by a gate that is short of CPU: its engines share that CPU, and routers are slow to get through.
 	strainGraceS = 10.0
+	// It is watchedGraceS for an engine whose server, on that CPU, promptly shows that no step is being made.
+	watchedGraceS = 0.8
 	// slackS is how far past its target a token may be before an engine that shows no other work is hung.
 	slackS = 0.4
 	// When crowdRuns answers have all stopped, and are all late, it is crowdSlackS: so many take long to read again elsewhere.
@@ -118,6 +120,8 @@ type Run struct {
 	leftUnread bool
 	// lagged is set if its first token was slow to come.
 	lagged bool
+	// neverRead is set unless an earlier engine has shown, with a token, that its prompt can be read.
+	neverRead bool
 	// asleepS is the gate's at committedS.
 	asleepS, committedS float64
 	// ticked is tokens at the last Tick.
@@ -131,8 +135,11 @@ type Run struct {
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.
 	reviewAtS float64
 	unseen    int
-	broke     Break
-	cause     fleet.Cause
+	// mayBeStuck is set from when a run falls silent, at its engine's steps, until anything could explain that.
+	mayBeStuck bool
+	steps      int
+	broke      Break
+	cause      fleet.Cause
 }
 
 // State returns how far the run has got.
@@ -203,13 +210,13 @@ func (r *Run) patience() float64 {
 // silenceS is how long the run lets its engine show no work.
 func (r *Run) silenceS() float64 { return (r.gapS + slackS) * r.patience() }
 
-// dueS is when the run can no longer explain its engine's silence since workedS.
-func (r *Run) dueS(now Now, workedS float64) float64 {
+// dueS is when the run can no longer explain its engine's silence since workedS, at a gate that is not strained.
+func (r *Run) dueS(workedS float64) float64 {
 	dueS := max(r.sinceS, workedS) + r.silenceS()
 	if r.state == Prefilling {
 		dueS = max(dueS, r.sinceS+(r.firstS+slackS)*r.patience())
 	}
-	return dueS + now.graceS()
+	return dueS
 }
 
 // verdict returns the cause for which the run must end now, if there is one.
@@ -227,11 +234,11 @@ func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
 	switch {
 	case r.readers == 0 && now.AwakeS-r.leftS > orphanS+now.graceS():
 		return fleet.CauseAbandoned
-	case engine.Silent() && (!suspect || now.AwakeS > r.dueS(now, engine.WorkedS())):
+	case engine.Silent() && (!suspect || now.AwakeS > in.dueS(now, r)):
 		return fleet.CauseEngineSilent
 	case r.state == Diagnosing:
 		return r.blame(engine)
-	case r.stalled(now, in):
+	case r.stalled(now, in), in.stuck(now, r):
 		return fleet.CauseStalled
 	}
 	return ""
@@ -258,12 +265,13 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 		return false
 	}
 	unseen, counted := in.engine.Unseen()
-	hidden := max(unseen-r.unseen, r.unseen-unseen) > hiddenTokens
+	hidden := r.hides(unseen)
 	first := !r.silent
-	r.silent, r.unseen, r.reviewAtS = true, unseen, max(now.AwakeS, r.dueS(now, r.sinceS)-now.graceS())+reviewS*r.patience()
+	r.silent, r.unseen, r.reviewAtS = true, unseen, max(now.AwakeS, r.dueS(r.sinceS))+reviewS*r.patience()
 	longestS := longestSilenceS * r.patience()
 	switch {
 	case first:
+		r.mayBeStuck, r.steps = r.state == Decoding && !r.work.MayPause, in.steps
 		return false
 	case hidden && r.work.MayPause && quietS <= r.lengthS:
 		return false

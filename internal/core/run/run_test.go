@@ -87,7 +87,11 @@ func TestAStreamThatStallsOnAWorkingEngineEndsAlone(t *testing.T) {
 			for range others {
 				r.start(plain, streaming)
 			}
-			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), 5.0)
+			leastS := 5.0
+			if r.meter == countsTokens && others > 0 { // the count and the others' steps prove it sooner
+				leastS = 2
+			}
+			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), leastS)
 			r.endsWithin(12, r.start(plain, nothing), fleet.CauseStalled)
 			limitS := 620.0
 			if r.meter == countsTokens { // it shows that nothing is being withheld

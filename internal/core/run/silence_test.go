@@ -1,0 +1,108 @@
+package run_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/run"
+)
+
+func TestAnAnswerLeavesAFrozenEngineInTimeAtAGateThatIsShortOfCPU(t *testing.T) {
+	for _, m := range []meter{countsTokens, countsSteps} {
+		r := newRig(t, m)
+		j := r.midAnswer(plain, streaming)
+		r.pass(1)
+		r.frozen, r.now.Strained = true, true
+		assert.Less(t, r.endsWithin(700, j, fleet.CauseEngineSilent), fleet.RecoveryGapS)
+	}
+}
+
+func TestAStrainedGateWaitsForAnEngineWhoseServerIsStarvedToo(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.midAnswer(plain, streaming)
+	r.frozen, r.now.Strained = true, true
+	for range 16 { // each scrape takes up to 0.5 s
+		for range 5 {
+			r.now.S, r.now.AwakeS = r.now.S+run.TickS, r.now.AwakeS+run.TickS
+			r.tick()
+		}
+		r.answer()
+	}
+	assert.Equal(t, run.Decoding, j.State(), j.Cause())
+}
+
+func TestOneSilentRequestDoesNotShutAWorkingEngineWithNoMetrics(t *testing.T) {
+	for others := range 2 {
+		r := newRig(t, noMetrics)
+		for range others {
+			r.midAnswer(plain, streaming)
+		}
+		r.start(plain, nothing)
+		r.pass(1.3)
+		for range 8 {
+			j, refusal := r.proposal(admit.Proposal{})
+			require.Equal(t, fleet.Admitted, refusal, "with %d others, at %.1f s", others, r.now.AwakeS)
+			r.Revoke(r.now, &j.Run)
+			r.pass(1)
+		}
+	}
+}
+
+func TestAPromptThatSlowsTheOtherStreamsStillShutsAnEngineWithNoMetrics(t *testing.T) {
+	r := newRig(t, noMetrics)
+	r.midAnswer(plain, streaming)
+	r.start(plain, reading)
+	r.slowdown = 7
+	r.pass(5)
+	_, refusal := r.proposal(admit.Proposal{})
+	assert.True(t, refusal.Overload())
+}
+
+func TestLongWorkOnEnginesWithNoMetricsRunsNoThirdTime(t *testing.T) {
+	for _, media := range []bool{false, true} {
+		r := newRig(t, noMetrics)
+		r.slots = 1 // so a canary waits behind it
+		j := r.start(run.Work{Media: media, Silences: 1}, reading)
+		r.pass(30)
+		assert.Equal(t, run.Prefilling, j.State(), j.Cause())
+		r.endsWithin(35, j, fleet.CauseEngineSilent)
+	}
+}
+
+func TestAnAnswerThatHasBegunLeavesASecondHungEngineWithNoMetricsSoon(t *testing.T) {
+	r := newRig(t, noMetrics)
+	r.frozen = true
+	j, _ := r.proposal(admit.Proposal{Generated: 10, Recovery: true})
+	require.True(t, r.Commit(r.now, &j.Run, run.Work{Silences: 1}))
+	r.endsWithin(3, j, fleet.CauseEngineSilent)
+}
+
+func TestAStalledStreamLeavesAWorkingEngineInTime(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.start(plain, streaming)
+	assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
+	assert.False(t, r.wasOut)
+}
+
+func TestASilenceThatAnythingExplainsIsLeftToItsReview(t *testing.T) {
+	for name, explain := range map[string]func(*rig, *job){
+		"it is withheld":       func(_ *rig, j *job) { j.doing = withholding },
+		"on a slow engine":     func(r *rig, j *job) { j.doing, r.slowdown = withholding, 8 },
+		"it is queued":         func(_ *rig, j *job) { j.doing = queueing },
+		"memory is short":      func(r *rig, _ *job) { r.reservesTokens = kvTokens },
+		"a prompt is read":     func(r *rig, _ *job) { r.start(plain, reading) },
+		"the host is crowded":  func(r *rig, _ *job) { r.now.Crowded = true },
+		"the gate is strained": func(r *rig, _ *job) { r.now.Strained = true },
+	} {
+		r := newRig(t, countsTokens)
+		r.start(plain, streaming)
+		j := r.midAnswer(plain, nothing)
+		explain(r, j)
+		r.pass(10)
+		assert.Equal(t, run.Decoding, j.State(), name)
+	}
+}
