@@ -71,6 +71,7 @@ func (p *Placer) poolNamed(name fleet.Pool) *pool {
 
 type gate struct {
 	avoidUntilS, suspectUntilS float64
+	repliedS                   float64
 	instances                  []*instance
 	rack                       *rack
 }

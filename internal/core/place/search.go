@@ -107,6 +107,9 @@ const guestLoad = plan.FullLoad / 4 * 3
 // maxBusyGates ends a search: when so many are short of CPU, more proposals only take more of it.
 const maxBusyGates = 6
 
+// A gate that is found down after timedOutS was silent. One that refuses the connection does so sooner.
+const timedOutS = 0.04
+
 // overloadedS is how long a pool counts as overloaded after a request found no room in it.
 const overloadedS = 5.0
 
@@ -136,6 +139,8 @@ type Search struct {
 	beganS     float64
 	overflowed position
 	last       lastResorts
+	// askedS is when its latest proposal left, and unansweredS when the latest that timed out did, or 0.
+	askedS, unansweredS float64
 }
 
 // Begin starts the search for a request.
@@ -240,7 +245,7 @@ func (s *Search) sparesWake(nowS float64) bool {
 }
 
 func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candidate {
-	s.tried = append(s.tried, chosen)
+	s.tried, s.askedS = append(s.tried, chosen), nowS
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	return Candidate{
@@ -264,6 +269,9 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		}
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])
 	case fromOwnLane:
+		if heard := s.betterOfTwo(nowS, s.heardSince(l.byRole[role])); heard != nil {
+			return heard
+		}
 		return s.betterOfTwo(nowS, l.byRole[role])
 	case fromOtherLane:
 		return s.betterOfTwo(nowS, l.byRole[other])
@@ -274,6 +282,20 @@ func (s *Search) draw(nowS float64, from source) *instance {
 	default:
 		return s.avoided(nowS)
 	}
+}
+
+// heardSince returns those of a lane whose gates have replied to others since this search met silence.
+// If a partition has just begun, no other is known to be on this side of it.
+func (s *Search) heardSince(lane []int32) (heard []int32) {
+	if s.unansweredS == 0 {
+		return nil
+	}
+	for _, at := range lane {
+		if s.pool.instances[at].gate.repliedS > s.unansweredS {
+			heard = append(heard, at)
+		}
+	}
+	return heard
 }
 
 // takeSolo removes what it draws: taken by this request or another, it is no longer vacant.
@@ -364,6 +386,11 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	at := slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })
 	asked := s.tried[at]
 	asked.heard, asked.heardAtS = load, nowS
+	if refusal != fleet.RefusedDown {
+		asked.gate.repliedS = nowS
+	} else if nowS-s.askedS > timedOutS {
+		s.unansweredS = s.askedS
+	}
 	if candidate.LastResort && refusal.Overload() {
 		asked.refused = refused{s.request.contextTokens(), nowS + refusedS}
 	}
