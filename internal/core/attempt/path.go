@@ -16,7 +16,7 @@ func (r *Request) queue() reach.Queue { return max(r.router.Reach.Queue(), r.Cli
 
 // congested draws whether that queue turns a new request away, so that accepted answers do not wait behind it.
 func (r *Request) congested() bool {
-	queue := r.queue()
+	queue := max(r.router.Reach.RefusingQueue(), r.ClientQueue)
 	if r.WaitedS > 0 {
 		queue /= secondChanceFactor
 	}

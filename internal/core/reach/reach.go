@@ -116,6 +116,7 @@ type Reach struct {
 	// The fading means of round trips, and of whether each was longer than distantS, and than PromptS.
 	roundTripS, distantShare, lateShare float64
 	path                                Path[Gate]
+	ebb                                 ebb
 	survey                              survey
 	// late has the gates whose last reply took longer than PromptS.
 	late map[Gate]bool
@@ -175,8 +176,8 @@ func (r *Reach) Slow(gate Gate) bool {
 // Distant reports whether the router is on an island, short of CPU, or has so slow or lossy a network that first tokens
 // would come sooner through another. All routers may be as distant, so this is only advice to clients.
 func (r *Reach) Distant() bool {
-	return r.Position() != Mainland || r.senses.Strained() || r.Queue().Advises() || r.distantShare > 0.5 || r.lateShare > lossyShare ||
-		r.lossyLinks.Shared()
+	return r.Position() != Mainland || r.senses.Strained() || r.RefusingQueue().Advises() || r.distantShare > 0.5 ||
+		r.lateShare > lossyShare || r.lossyLinks.Shared()
 }
 
 // RoundTripS is the time that a reply takes from any gate, as far as the network between decides it.
@@ -211,6 +212,9 @@ func (r *Reach) noteLag(gate Gate, roundTripS float64) {
 
 // Queue is the part of the round trip that this router's own load causes.
 func (r *Reach) Queue() Queue { return Queue(r.path.QueueS() / r.stretch) }
+
+// RefusingQueue is the queue by which to refuse new requests. It falls slowly after a long one.
+func (r *Reach) RefusingQueue() Queue { return max(r.Queue(), r.ebb.level) }
 
 // SiteS is a queue in site seconds.
 func (r *Reach) SiteS(queue Queue) float64 { return float64(queue) * r.stretch }
@@ -335,6 +339,7 @@ func (r *Reach) Tick() (pings []Gate) {
 	r.ticks++
 	r.quietTicks++
 	r.path.Tick()
+	r.ebb.tick(r.Queue())
 	r.survey.tick()
 	r.lossyLinks.Tick(TickS)
 	r.lossyGates.Tick(TickS)

@@ -1,0 +1,28 @@
+package reach
+
+// A queue that has stood for long drains only because requests were refused. If the refusals ended with it,
+// a wave of new answers would fill it again before it could be measured, and be late. So they are eased off.
+const (
+	// longTicks outlast a hiccup, and the time in which a new distance passes for a queue. They are counted over memoryTicks.
+	longTicks, memoryTicks = steadyTicks + 10, 300
+	// Such a queue counts as falling from fullQueue to nothing in ebbTicks.
+	ebbTicks = 200
+)
+
+// ebb remembers a queue that has stood for long.
+type ebb struct {
+	// refusingTicks is a fading count of those in which it has had requests refused.
+	refusingTicks float64
+	level         Queue
+}
+
+func (e *ebb) tick(measured Queue) {
+	e.refusingTicks *= 1 - 1.0/memoryTicks
+	if measured > calmQueue {
+		e.refusingTicks++
+	}
+	e.level = max(e.level-fullQueue/ebbTicks, 0)
+	if e.level > 0 || e.refusingTicks >= longTicks {
+		e.level = max(e.level, min(measured, fullQueue))
+	}
+}
