@@ -71,9 +71,10 @@ func (p *Placer) poolNamed(name fleet.Pool) *pool {
 
 type gate struct {
 	avoidUntilS, suspectUntilS float64
-	repliedS                   float64
-	instances                  []*instance
-	rack                       *rack
+	// repliedS is when it last answered a proposal.
+	repliedS  float64
+	instances []*instance
+	rack      *rack
 }
 
 type instance struct {

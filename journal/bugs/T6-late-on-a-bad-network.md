@@ -1,0 +1,48 @@
+# T6 (open in part): late requests on a bad network
+
+**Found by** the project's own drills, in `internal/lab/virtual/testdata/open`. Figures are from simulated accelerators in virtual time, by seed.
+
+| Scenario | Late before | Now | Test of the fix |
+|---|---|---|---|
+| `delayed-racks` | 64, 47, 47 | 1, 1, 0 | `TestFarGatesAreLeftAloneUntilPingsFindThemNear` |
+| `partitions` | 82, 66, 71 | 11, 7, 12 | `TestAfterASilentGateASearchAsksOneThatHasRepliedSince` |
+| `full-network` | 39, 17, 19, 31, 28, 27 | 1, 9, 4, 6, 2, 11 | `TestRefusalsEaseOffOnlyAfterAQueueThatHasStoodForLong` |
+| `packet-loss` | 20, 26, 19 | About the same | |
+
+## Delayed racks
+
+| Change, each on top of the last | Late, on three seeds |
+|---|---|
+| A router forgot a far gate after 3 s, and found it again with a request. It now pings it until it is near | 35 |
+| Far gates raised the router's own round trip, so all routers called themselves distant. They no longer count, unless they are three quarters of all | 16 |
+| A far gate was taken for down, which made half of the site look like an island. It now gets a second to reply | 2 |
+
+Those two were sent in the delay's first 2 s. **Cost:** two pings a second from each router to each far gate.
+
+## A partition begins
+
+With nine gates in ten gone, a search asked one silent gate after another, at 0.05 s each. After a timeout it now draws first from the gates that have replied to other requests since.
+The five of the rest that we looked at were sent within 0.05 s of the cut, and went through two routers. A router with little traffic has heard from nobody, and gains nothing.
+
+## A full network
+
+The late came in waves. Refusals ended as soon as the queue had drained, and the answers that were then let in filled it before it could be measured.
+Once a queue has had requests refused for 3 s in about 30, it now counts as falling slowly (`core/reach/ebb.go`).
+
+| From full to nothing in | Late, on six seeds |
+|---|---|
+| At once | 178 |
+| 5 s | 148 |
+| 10 s | 58 |
+| **20 s** | 33 |
+| 20 s, after any queue | 8. Not kept: one hiccup of the host would refuse requests for 12 s |
+
+**Cost:** 1.5% fewer answers complete there. After such a queue is gone, the router refuses a falling share for up to 12.5 s, and points clients to others for 16. `faults/capped-router` has nobody late on six seeds, as before.
+
+## What cannot be fixed
+
+- **Packet loss.** At 10%, one message in 100 is lost twice, and TCP's resends then take 0.6 s of a small request's 0.5. That can be the commit or the first token, after which it is too late to refuse. Every router loses as much, so there is no better path.
+- **A long context** (`long-contexts`, 6.5 s). Reading 80,000 tokens takes 5.6 s at the least, with no time to notice. Only a second copy of the KV cache would avoid it.
+- **Failures in a row** (`engines-in-a-row`, 3.8 to 4.0 s). A healthy engine may take a second for a token, so no hang can be called sooner, and three in a row take the whole 3 s.
+- **A brief stall** (`brief-stalls`, 6 to 10 moved). For 0.45 s it is the same as a failure, and an answer that needs 2.6 s for reading must leave by 0.4 s.
+  These contexts have 40,000 tokens, and are late however soon they leave, so they could wait. We kept the haste: waiting would add 0.2 s to their gap in each real failure.
