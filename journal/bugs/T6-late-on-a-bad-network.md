@@ -39,10 +39,15 @@ Once a queue has had requests refused for 3 s in about 30, it now counts as fall
 
 **Cost:** 1.5% fewer answers complete there. After such a queue is gone, the router refuses a falling share for up to 12.5 s, and points clients to others for 16. `faults/capped-router` has nobody late on six seeds, as before.
 
+## A brief stall
+
+In `brief-stalls`, a stall of 0.45 s moved 6, 10 and 9 answers. Their contexts take over 2.7 s to read, so no haste could have kept their gap, and staying was their only chance.
+Such an answer now waits as long as its link (`TestAContextThatNoMoveCouldSaveWaitsForItsLink`), and 0, 6 and 0 move. **Cost:** in a real failure its gap, which is over 3 s anyway, grows by 0.2 to 0.4 s.
+
+Contexts a little shorter must still leave by 0.4 s, when a stall and a failure look the same.
+
 ## What cannot be fixed
 
 - **Packet loss.** At 10%, one message in 100 is lost twice, and TCP's resends then take 0.6 s of a small request's 0.5. That can be the commit or the first token, after which it is too late to refuse. Every router loses as much, so there is no better path.
 - **A long context** (`long-contexts`, 6.5 s). Reading 80,000 tokens takes 5.6 s at the least, with no time to notice. Only a second copy of the KV cache would avoid it.
 - **Failures in a row** (`engines-in-a-row`, 3.8 to 4.0 s). A healthy engine may take a second for a token, so no hang can be called sooner, and three in a row take the whole 3 s.
-- **A brief stall** (`brief-stalls`, 6 to 10 moved). For 0.45 s it is the same as a failure, and an answer that needs 2.6 s for reading must leave by 0.4 s.
-  These contexts have 40,000 tokens, and are late however soon they leave, so they could wait. We kept the haste: waiting would add 0.2 s to their gap in each real failure.

@@ -14,6 +14,10 @@ import (
 const (
 	// readingFactor allows for a slow engine and a few other answers, and placingS for a gate or a registrar that does not reply.
 	readingFactor, placingS = 1.15, 0.2
+	// An answer that needs over hopelessS is late even if it leaves a silent link at the soonest, after soonestS.
+	// It is on time only if the link comes back, so it waits as long as any.
+	soonestS  = 0.3
+	hopelessS = placingS + readingFactor*(fleet.RecoveryGapS-soonestS)
 	// roomS is the wait for room in an overloaded pool.
 	roomS = 1.25
 	// yieldShare is the most that an answer gives up of the time that it can spare.
@@ -57,6 +61,9 @@ func (r *Request) needOn(served Model) Need {
 // the wait for that counts too. Once the whole gap has passed, as when a model thinks unseen, there is nothing to gain by it.
 func (n Need) S(silentFromS float64, contextTokens int) float64 {
 	needS := n.restartS(cmp.Or(contextTokens, n.contextTokens))
+	if needS > hopelessS {
+		return 0
+	}
 	if n.overloaded {
 		needS += roomS
 	}

@@ -93,6 +93,12 @@ func TestANewRequestNeedsTimeForItsPromptBeforeItsFirstToken(t *testing.T) {
 	assert.InDelta(t, 2.9, r.Need().S(s.nowS, 0), 0.05)
 }
 
+func TestAContextThatNoMoveCouldSaveWaitsForItsLink(t *testing.T) {
+	s, r := admitOnLarkspur(40_000)
+	assert.Zero(t, r.Need().S(s.nowS, 0))
+	assert.Greater(t, r.Need().S(s.nowS, 33_000), 3.0, "it is on time if it hurries")
+}
+
 func TestAStreamInAnOverloadedPoolNeedsTimeToFindRoom(t *testing.T) {
 	s, r := breakOff(false, 2000)
 	refused := s.begin(attempt.Spec{PromptTokens: 100})
