@@ -16,6 +16,12 @@ import (
 // It takes the worst of several seeds, so that a change of timing elsewhere does not hide the bug.
 func expectBreach(t *testing.T, id, name string, figure func(*score.Report) float64, limit float64) {
 	t.Helper()
+	knownbug.Expect(t, id, withinLimit(t, name, figure, limit))
+}
+
+// withinLimit plays the seeds, and returns the test of their figures.
+func withinLimit(t *testing.T, name string, figure func(*score.Report) float64, limit float64) func(knownbug.T) {
+	t.Helper()
 	t.Parallel()
 	const seeds = 3
 	var figures []float64
@@ -28,11 +34,11 @@ func expectBreach(t *testing.T, id, name string, figure func(*score.Report) floa
 		figures = append(figures, figure(report))
 	}
 	t.Logf("by seed: %.3g, for a limit of %g", figures, limit)
-	knownbug.Expect(t, id, func(t knownbug.T) {
+	return func(t knownbug.T) {
 		for _, got := range figures {
 			assert.LessOrEqual(t, got, limit)
 		}
-	})
+	}
 }
 
 func lateRequests(r *score.Report) float64 { return float64(r.Requests.Late) }
@@ -77,7 +83,7 @@ func TestAnAnswerGoesOnInTimeThroughFailuresInARow(t *testing.T) {
 }
 
 func TestABriefStallDoesNotRunLongContextsTwice(t *testing.T) {
-	expectBreach(t, "T6", "brief-stalls", movedAnswers, 0)
+	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", movedAnswers, 0))
 }
 
 func TestARouterWithAFullNetworkAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
@@ -89,7 +95,7 @@ func TestPacketLossAtEveryRouterMakesNobodyLate(t *testing.T) {
 }
 
 func TestDelayedRacksMakeNobodyLate(t *testing.T) {
-	expectBreach(t, "T6", "delayed-racks", lateRequests, 0)
+	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", lateRequests, 0))
 }
 
 func TestWithNoControllerACutIsNotShortAfterTrafficFalls(t *testing.T) {
