@@ -1,4 +1,4 @@
-# T6: a node that was short of CPU took 11 to 33 s to leave a frozen peer
+# T6 (open in part): a node that was short of CPU took 11 to 33 s to leave a frozen peer
 
 **Found by** the project's own tests. The engines are simulated.
 
@@ -19,4 +19,4 @@ Beside each is one for the long allowance. Two older cases required the 15 s and
 
 **Cost.** A starved peer whose first long stall comes with no warning has its answers moved.
 
-**What is left.** An engine whose whole process is stopped answers no scrape, just like one that is starved, so a strained gate still waits 11 s for it. A strained rack that freezes at once still gets 15 s.
+**What is left.** An engine that has no metrics, or whose whole process is stopped, looks just like one that is starved. A strained gate still waits 11 s for it (`TestAStrainedGateLeavesAFrozenEngineWithNoMetricsInTime`). A strained rack that freezes at once still gets 15 s.

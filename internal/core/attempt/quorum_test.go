@@ -224,7 +224,7 @@ func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
 		k.Survey(k.nowS)
 	}
 	for _, gate := range gates[:4] {
-		k.Ponged(gate, 0)
+		k.Ponged(k.nowS, gate, 0)
 	}
 	k.silence(10, k.first.Gate)
 	assert.Equal(t, attempt.Interrupted, k.serve(attempt.Spec{Key: theKey}).End.Outcome)

@@ -45,3 +45,10 @@ func TestAStalledStreamLeavesAWorkingEngineThatCountsNoTokensInTime(t *testing.T
 	r.start(plain, streaming)
 	expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
 }
+
+func TestAStrainedGateLeavesAFrozenEngineWithNoMetricsInTime(t *testing.T) {
+	r := newRig(t, noMetrics)
+	j := r.midAnswer(plain, streaming)
+	r.frozen, r.now.Strained = true, true
+	expectLeftLate(r, j, fleet.CauseEngineSilent)
+}
