@@ -63,3 +63,6 @@ Narrowing that waiver only traded one broken promise for the other, and was not 
 `TestAnEngineWhoseAnswersHaveAllStoppedTakesNothingUntilTheyGoOn` (`core/run`), `TestOnlyAnHeirWithMuchToReadStopsForAnEngineThatMayHaveHung` and `TestAPauseInAPromptIsNotTakenForASlowEngine` (`core/admit`).
 
 **What is left.** About one run in 50 has a gap of up to 3.2 s, as seed 172 does. We did not trace those. `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed` marks it.
+
+One such run was traced later, on seed 7 with other random draws. The survivors took five new prompts, 15,000 tokens, from 0.6 to 1.2 s after the hang, and the last answers waited 3.07 s.
+A router learns of a stopped engine only by proposing to it, which it probably had not done. Keeping the mark for 0.9 s changed nothing.
