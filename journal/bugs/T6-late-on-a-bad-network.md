@@ -17,7 +17,7 @@
 | Far gates raised the router's own round trip, so all routers called themselves distant. They no longer count, unless they are three quarters of all | 16 |
 | A far gate was taken for down, which made half of the site look like an island. It now gets a second to reply | 2, and 3 with the changes below |
 
-Those two were sent in the delay's first 2 s. **Cost:** two pings a second from each router to each far gate.
+Those two were sent in the delay's first 2 s. On real processes, at half the size, 110 late and 29 refused became 1 and 0. **Cost:** two pings a second from each router to each far gate.
 
 ## A partition begins
 
