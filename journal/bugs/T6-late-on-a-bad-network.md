@@ -23,7 +23,7 @@ Those two were sent in the delay's first 2 s. On real processes, at half the siz
 
 With nine gates in ten gone, a search asked one silent gate after another, at 0.05 s each. After a timeout it now draws first from the gates that have replied to other requests since.
 The five of the rest that we looked at were sent within 0.05 s of the cut, and went through two routers. A router with little traffic has heard from nobody, and gains nothing.
-Sites of up to four gates are left out. They do not need it, and its draws moved [a known bug](T4-overloaded-site-gap.md) onto a seed that the tests play.
+Its draws moved [a known bug](T4-overloaded-site-gap.md) onto seed 7, which is now expected to fail. Leaving small sites out hid that, and was undone.
 
 ## A full network
 

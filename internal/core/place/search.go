@@ -110,9 +110,6 @@ const maxBusyGates = 6
 // A gate that is found down after timedOutS was silent. One that refuses the connection does so sooner.
 const timedOutS = 0.04
 
-// Even the tightest class has the time to ask fewGates in turn.
-const fewGates = 4
-
 // overloadedS is how long a pool counts as overloaded after a request found no room in it.
 const overloadedS = 5.0
 
@@ -290,7 +287,7 @@ func (s *Search) draw(nowS float64, from source) *instance {
 // heardSince returns those of a lane whose gates have replied to others since this search met silence.
 // If a partition has just begun, no other is known to be on this side of it.
 func (s *Search) heardSince(lane []int32) (heard []int32) {
-	if s.unansweredS == 0 || len(s.placer.members) <= fewGates {
+	if s.unansweredS == 0 {
 		return nil
 	}
 	for _, at := range lane {
