@@ -240,7 +240,7 @@ func TestHoldsExpire(t *testing.T) {
 	assert.Equal(t, fleet.Admitted, r.start(admit.Proposal{PromptTokens: 10}, 1))
 	assert.False(t, r.Commit(r.nowS, first), "its room has gone")
 	assert.True(t, r.Commit(r.nowS, second), "there is still room for this one")
-	assert.Len(t, r.Report(r.nowS).Started, 2)
+	assert.Len(t, r.Report(r.nowS+2).Started, 2, "once the engine has had time to reject them")
 }
 
 func TestASlowEngineIsNoticedAndGetsLess(t *testing.T) {

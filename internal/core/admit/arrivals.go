@@ -6,10 +6,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-const (
-	// One prompt of longPromptTokens can move a small site's forecast. An engine that will reject one does so within verdictS.
-	longPromptTokens, verdictS = 16384, 2.0
-)
+// An engine that will reject a request does so within verdictS.
+const verdictS = 2.0
 
 // arrival is a new request that the planner has yet to be told of.
 type arrival struct {
@@ -20,14 +18,13 @@ type arrival struct {
 // Reject says that the engine has refused the request as its client's mistake, and so does no work for it.
 func (t *Ticket) Reject() { t.rejected = true }
 
-// tellArrivals reports the new requests that are work for the site. A rejected one is not, so a long
-// prompt waits for its first token, or until its engine has had time to reject it.
+// tellArrivals reports the new requests that are work for the site. A rejected one is not, so each
+// waits for its first token, or until its engine has had time to reject it.
 func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
 	state.Started, state.StartedSequences = state.Started[:0], nil
 	a.arrivals = slices.DeleteFunc(a.arrivals, func(next arrival) bool {
 		t := next.ticket
-		long := int(t.started.PromptTokens) >= min(longPromptTokens, a.profile.ContextTokens)
-		if long && t.stage != gone && t.tokens == 0 && nowS < next.committedS+verdictS {
+		if t.stage != gone && t.tokens == 0 && nowS < next.committedS+verdictS {
 			return false
 		}
 		if !t.rejected {

@@ -27,12 +27,17 @@ const (
 type loan struct {
 	// spare is set if the last plan offered it to a request that runs alone, and taken while that is all its work.
 	spare, taken bool
+	// awaited is set from when it was idle until a report says what has woken it, which waits for the first token.
+	awaited bool
 }
 
 // followLoan takes any instance's report, before it replaces the last.
 func (i *instance) followLoan(next *report.Instance) {
 	if i.Running() == 0 {
-		i.loan.taken = i.Role == plan.Keeper && len(next.Started) == 1 && next.Started[0].Solo
+		i.loan.taken, i.loan.awaited = false, true
+	}
+	if i.loan.awaited && len(next.Started) > 0 {
+		i.loan.taken, i.loan.awaited = i.Role == plan.Keeper && len(next.Started) == 1 && next.Started[0].Solo, false
 	}
 	if slices.ContainsFunc(next.Started, func(started report.Started) bool { return started.Kept }) {
 		i.loan.taken = false

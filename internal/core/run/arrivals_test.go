@@ -18,11 +18,13 @@ func TestOnlyRequestsThatTheEngineTakesAreReportedAsArrivals(t *testing.T) {
 		then                       func(*rig, *job)
 		want                       int
 	}{
-		"a short one, rejected at once":   {100, 0, reject, 0},
-		"a long one, rejected in a while": {100_000, 5, reject, 0},
-		"a long one that is answered":     {100_000, 1, func(r *rig, j *job) { r.Heard(r.now.S, &j.Run, 1) }, 1},
-		"a long one whose client leaves":  {100_000, 1, func(r *rig, j *job) { r.End(r.now, &j.Run, fleet.CauseAbandoned) }, 1},
-		"a long one that is still read":   {100_000, 12, func(*rig, *job) {}, 1},
+		"a short one, rejected at once":    {100, 0, reject, 0},
+		"a short one, rejected in a while": {100, 1, reject, 0},
+		"a short one that is answered":     {100, 1, func(r *rig, j *job) { r.Heard(r.now.S, &j.Run, 1) }, 1},
+		"a long one, rejected in a while":  {100_000, 5, reject, 0},
+		"a long one that is answered":      {100_000, 1, func(r *rig, j *job) { r.Heard(r.now.S, &j.Run, 1) }, 1},
+		"a long one whose client leaves":   {100_000, 1, func(r *rig, j *job) { r.End(r.now, &j.Run, fleet.CauseAbandoned) }, 1},
+		"a long one that is still read":    {100_000, 12, func(*rig, *job) {}, 1},
 	} {
 		r, arrivals := newRig(t, countsTokens), 0
 		report := func() {
