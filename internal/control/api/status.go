@@ -65,7 +65,7 @@ func (s *Server) Status() (Status, error) {
 }
 
 func (s *Server) describe(account loop.Account) Status {
-	status := Status{Status: account.Status, Leader: s.cfg.Ledger.Name(), At: s.cfg.Ledger.Now()}
+	status := Status{Status: account.Shown(), Leader: s.cfg.Ledger.Name(), At: s.cfg.Ledger.Now()}
 	if account.Leaderless {
 		status.Leader, status.Leaderless, status.StandIn, status.RecordAgeS = "", true, status.Leader, account.RecordAgeS
 		status.Warnings = []string{"no controller leads: recorded commands go on, but none can be given, read or released"}
@@ -83,7 +83,6 @@ func (s *Server) describe(account loop.Account) Status {
 	}
 	if account.Restored != "" {
 		status.Warnings = append(status.Warnings, command.RestoredError(account.Restored).Error())
-		status.AvailableKW, status.AvailableWithNoticeKW, status.AvailableAfterRackLossKW = 0, 0, 0
 	}
 	for _, check := range s.warnings {
 		if err := check(); err != nil {

@@ -42,6 +42,17 @@ func TestRestoredControllersTakeNoChangeWhoeverLeads(t *testing.T) {
 	})
 }
 
+func TestNothingIsOfferedWhileGatesAreOutOfTouch(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		s.Node(s.leader).Stale.Store(&loop.Account{Roster: &plan.Roster{}, Status: planner.Status{
+			State: planner.Normal, AvailableKW: 100, AvailableWithNoticeKW: 120, AvailableAfterRackLossKW: 80, OutOfTouch: true,
+		}})
+		status, err := s.Client(s.Names...).Status(t.Context())
+		require.NoError(t, err)
+		assert.Zero(t, status.AvailableKW+status.AvailableWithNoticeKW+status.AvailableAfterRackLossKW)
+	})
+}
+
 func TestACutIsAcknowledgedOnlyOnceAPlanHasGoneOut(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		leader := s.Node(s.leader)

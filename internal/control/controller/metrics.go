@@ -117,7 +117,7 @@ func (s *site) metrics(emit emitter) {
 	if last == nil {
 		return
 	}
-	status := &last.account.Status
+	status := new(last.account.Shown())
 	for _, state := range possibleStates {
 		emit.flag(stateDesc, status.State == state, string(state))
 	}

@@ -60,6 +60,16 @@ func (s *spell) leadS(levelKW float64) float64 {
 	return *leadS + slackS
 }
 
+// Shown is the status to give out. It offers nothing while a call could not be carried out.
+// The account keeps the forecast, by which commands for later are still judged.
+func (a Account) Shown() planner.Status {
+	status := a.Status
+	if a.OutOfTouch || a.Restored != "" {
+		status.AvailableKW, status.AvailableWithNoticeKW, status.AvailableAfterRackLossKW = 0, 0, 0
+	}
+	return status
+}
+
 // OutOfReach says why a scheduled command looks like too much even with full notice, or is empty.
 func (a Account) OutOfReach(r command.Request) string {
 	if a.NextBaselineKW() <= 0 {

@@ -74,7 +74,7 @@ type Preview struct {
 
 // Preview forecasts a cut without changing anything.
 func (p *Planner) Preview(cutKW float64) Preview {
-	preview := Preview{CutKW: cutKW, BaselineKW: p.offer.baselineKW, Firm: cutKW <= p.offer.availableKW}
+	preview := Preview{CutKW: cutKW, BaselineKW: p.offer.baselineKW, Firm: cutKW <= p.offer.availableKW && p.inReach(p.latest.NowS)}
 	if !p.stepped {
 		return preview
 	}

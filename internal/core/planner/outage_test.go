@@ -219,3 +219,28 @@ func TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError(t *testing.T) {
 		assert.Equal(t, held, s.last.Status.State == planner.Holding)
 	}
 }
+
+func TestNoCutIsFirmWhileGatesAreOutOfTouch(t *testing.T) {
+	for name, fault := range map[string]func(*site) *bool{
+		"no report arrives": func(s *site) *bool { return &s.unheard },
+		"no plan arrives":   func(s *site) *bool { return &s.deaf },
+	} {
+		s := newSite()
+		s.router = &report.Router{Name: "router"}
+		for _, broken := range []bool{false, true, false} {
+			*fault(s) = broken
+			s.run(3)
+			assert.Equal(t, broken, s.last.Status.OutOfTouch, name)
+			assert.Equal(t, !broken, s.Preview(10).Firm, name)
+		}
+	}
+}
+
+func TestTheRestOfASiteIsInTouchWhenMostMachinesDie(t *testing.T) {
+	s := newSite()
+	for m := range 60 {
+		s.silent[m] = true
+	}
+	s.run(3)
+	assert.False(t, s.last.Status.OutOfTouch)
+}

@@ -22,6 +22,21 @@ func (e *estimator) obeyed(nowS float64) bool {
 	return 2*current > len(e.machines)
 }
 
+// inReach reports whether a new command would be carried out: some gates report, and most of those get plans.
+func (e *estimator) inReach(nowS float64) bool {
+	reporting, current := 0, 0
+	for _, m := range e.machines {
+		if m.silent(nowS) {
+			continue
+		}
+		reporting++
+		if nowS-m.versionAtS < plan.StaleS {
+			current++
+		}
+	}
+	return 2*current > reporting
+}
+
 // contact is when the planner last heard from any node. While it is cut off from all, it plans from the fleet
 // as it was then and learns nothing: its plans may still get out, and the traffic has not stopped.
 type contact struct {

@@ -55,6 +55,8 @@ type Status struct {
 	AvailableWithNoticeKW float64 `json:"available_with_notice_kw"`
 	// AvailableAfterRackLossKW is the cut that would be firm even if the rack with most of its work were lost.
 	AvailableAfterRackLossKW float64 `json:"available_after_rack_loss_kw"`
+	// OutOfTouch is set while a new command might not reach the gates. The three figures above are then no offer.
+	OutOfTouch bool `json:"-"`
 	// FlexShare is the share of flexible requests that go to a pool other than their first, in a command or ahead of one.
 	FlexShare float64 `json:"flex_share"`
 	// CommitmentKW is the site's setting, or 0. ReadinessKW is the power kept on only so that there is something to cut.
@@ -122,6 +124,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		AvailableKW:              p.offer.availableKW,
 		AvailableWithNoticeKW:    p.withNoticeKW(),
 		AvailableAfterRackLossKW: p.offer.afterRackLossKW,
+		OutOfTouch:               !p.inReach(nowS),
 		FlexShare:                choice.MovedShare,
 		CommitmentKW:             p.allocator.CommitmentKW,
 		ReadinessKW:              p.allocator.Readiness.KW,
