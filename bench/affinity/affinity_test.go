@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,11 +13,13 @@ import (
 )
 
 // Both rivals keep as many turns on their instances as can be, and the sticky one is what a baseline is held to.
-// On so small a site one run's cut moves by a tenth by chance, so the cuts of three are added up.
+// On so small a site one run's cut moves by a tenth by chance, so the cuts of many are added up.
 func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	t.Parallel()
+	var mu sync.Mutex
 	cutKW := map[string]float64{}
-	for seed := uint64(1); seed <= 3; seed++ {
+	playSeed := func(t *testing.T, seed uint64) {
+		t.Parallel()
 		w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, seed)
 		require.NoError(t, err)
 		s, err := w.scenario(t.TempDir())
@@ -24,12 +28,16 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 		play := func(design string) *row {
 			r, err := measure(t.Context(), w, s, design)
 			require.NoError(t, err)
+			mu.Lock()
+			defer mu.Unlock()
 			cutKW[design] += r.report.Commands[0].SupportedKW
 			return r
 		}
 		none, sticky, shipped := play("none"), play("sticky"), play(virtual.ShippedPolicy)
-		assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW, "seed %d", seed)
-		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused, "seed %d", seed)
+		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
+		if seed <= 3 {
+			assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW)
+		}
 		if seed == 1 { // reuse hardly varies
 			pure := play("pure")
 			assert.Greater(t, pure.normal.share(), 0.85)
@@ -37,6 +45,11 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 			assert.Less(t, none.normal.share(), 0.3*pure.normal.share())
 		}
 	}
+	t.Run("seed", func(t *testing.T) {
+		for seed := uint64(1); seed <= 14; seed++ {
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playSeed(t, seed) })
+		}
+	})
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.8*cutKW["none"])
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.1*cutKW["sticky"])
 }

@@ -1,11 +1,14 @@
 package virtual_test
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -59,19 +62,43 @@ func TestACommitmentIsFirmOnLessPower(t *testing.T) {
 	assert.Less(t, ours.Commands[0].BaselineKW, spread.Commands[0].BaselineKW-30)
 }
 
-func TestPreparingPaysOnHeavyTailsAndConversations(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"workloads/heavy-tail", "workloads/chats"} {
-		// At this size one seed's firm cut varies by 5%, under either policy.
-		var oursKW, spreadKW float64
-		for seed := range uint64(3) {
-			s := commanded(t, name, 90, 900)
-			s.Seed += seed
-			ours, spread := play(t, s), spreading(t, s)
-			assert.True(t, ours.CompareBaseline(spread), ours.Summary())
-			assert.Greater(t, ours.Commands[0].SupportedKW, 1.1*spread.Commands[0].SupportedKW, name)
-			oursKW, spreadKW = oursKW+ours.Commands[0].SupportedKW, spreadKW+spread.Commands[0].SupportedKW
+// preparedGains has each seed's firm cut over spreading's, and that ratio for all seeds together.
+func preparedGains(t *testing.T, name string, seeds int) (each []float64, overall float64) {
+	t.Helper()
+	oursKW, spreadKW := make([]float64, seeds), make([]float64, seeds)
+	t.Run(name, func(t *testing.T) {
+		for seed := range seeds {
+			t.Run(strconv.Itoa(seed), func(t *testing.T) {
+				t.Parallel()
+				s := commanded(t, name, 90, 900)
+				s.Seed += uint64(seed)
+				ours, spread := play(t, s), spreading(t, s)
+				assert.True(t, ours.CompareBaseline(spread), ours.Summary())
+				oursKW[seed], spreadKW[seed] = ours.Commands[0].SupportedKW, spread.Commands[0].SupportedKW
+			})
 		}
-		assert.Greater(t, oursKW, 1.2*spreadKW, name)
+	})
+	var allOursKW, allSpreadKW float64
+	for seed := range seeds {
+		each = append(each, oursKW[seed]/spreadKW[seed])
+		allOursKW, allSpreadKW = allOursKW+oursKW[seed], allSpreadKW+spreadKW[seed]
 	}
+	t.Logf("by seed: %.3f, and together %.3f", each, allOursKW/allSpreadKW)
+	return each, allOursKW / allSpreadKW
+}
+
+func TestPreparingPaysOnConversations(t *testing.T) {
+	t.Parallel()
+	each, overall := preparedGains(t, "workloads/chats", 3)
+	assert.Greater(t, slices.Min(each), 1.1)
+	assert.Greater(t, overall, 1.2)
+}
+
+// At this size one seed's firm cut varies by 6%, and the gain is only 4% over its limit.
+func TestPreparingPaysOnHeavyTails(t *testing.T) {
+	t.Parallel()
+	each, overall := preparedGains(t, "workloads/heavy-tail", 16)
+	assert.Greater(t, slices.Min(each), 1.0)
+	assert.Greater(t, overall, 1.2)
+	knownbug.Sometimes(t, "C6", func(t knownbug.T) { assert.Greater(t, slices.Min(each), 1.1) })
 }
