@@ -104,5 +104,4 @@ While no report arrives, status trails a fall by the meter's delay. Running ahea
 Two shipped seeds were traced and left. In `production-with-faults` at a fiftieth the loss of machines comes later, and is not the cause: over 63 seeds the promise of 20 kW is 0.3 kW high, with a standard deviation of 1.2, which is one instance.
 Five are over 10% high and none low. Taking off half an instance would leave about four. In `new-keys`, power rose 25 kW in the second before the command, and the offer, which is renewed once a second, fell from 93 to 87 just after it.
 
-With no controller, nodes hold a level and cannot see that traffic has moved the baseline. No fix was built. A safe one for a fall would put a second layout, for half the traffic, in each plan, for a router to move toward by its own rate.
-A rise has none, since a router cannot tell it from taking over another's clients.
+With no controller, routers now [allow for a fall in traffic](bugs/C5-no-controller-after-traffic-changes.md), but not for a rise.

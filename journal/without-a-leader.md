@@ -58,7 +58,7 @@ held 50 to 55 kW and ramped back on time, with none of 34,478 requests late. At 
 ## What is left
 
 - The stages assume that work has been spread. A fleet that is still prepared drains faster, and overshoots for about 15 s.
-- Nodes hold a level, from the last baseline known. If traffic falls before the start, the true baseline falls further than that level does.
+- Nodes hold a level, from the last baseline known. Routers have since come to [lower it if traffic falls](bugs/C5-no-controller-after-traffic-changes.md) before the start.
 - On the production mix, 700 kW held 622 to 643, and 1,000 held 933, with 2 of 1.1 million requests late. The cause is not known. Dropping the allowance for random placement gained 8 kW,
   and a longer warm-up 21. Once nodes kept their lanes without plans, three seeds at 0.3 of Larkspur held 678 to 697 of 700, and 997 to 1,044 of 1,000. Each of the deeper runs had 1 to 3 flexible
   answers with one gap of 1.1 to 1.4 s, about 100 s or more into the cut. That is not traced.

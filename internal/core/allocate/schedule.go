@@ -29,9 +29,15 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	})
 }
 
+// Stage is the allocation for an aim, and for one with a BaselineAtS also that for plan.Quiet.
+type Stage struct {
+	forecast.Allocation
+	Quiet *forecast.Allocation
+}
+
 // Schedule gives an allocation for each aim, for nodes to follow with nobody steering. The first aim is now.
 // lastOpen are the instances that stay open longest. Call it after Step, with the same order.
-func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forecast.Allocation, stages []forecast.Allocation) {
+func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forecast.Allocation, stages []Stage) {
 	f, all := a.f, a.everything()
 	all.Unsteered = true
 	if order != nil {
@@ -51,6 +57,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 		aheadS := aim.AtS - aims[0].AtS
 		horizonsS = append(horizonsS, aheadS)
 		curveKW = append(curveKW, f.Power(stage, forecast.Settled).Mean)
+		var quiet *forecast.Allocation
 		switch {
 		case aim.CommandID == "":
 			stage = all
@@ -59,11 +66,23 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 		default:
 			cooledKW := slices.Clone(curveKW)
 			f.Site.AddCooling(horizonsS, cooledKW)
-			stage = a.stageFor(aim, before, cooledKW[at+1]-curveKW[at+1])
+			coolingKW := cooledKW[at+1] - curveKW[at+1]
+			stage = a.stageFor(aim, before, coolingKW)
+			if aim.BaselineAtS != 0 {
+				quiet = new(a.stageFor(a.quietAim(aim, all), before, coolingKW))
+			}
 		}
-		stages = append(stages, stage)
+		stages = append(stages, Stage{stage, quiet})
 	}
 	return lastOpen, stages
+}
+
+// quietAim lowers an aim by what the uncut site would draw less, were traffic to fall by plan.QuietFall.
+func (a *Allocator) quietAim(aim plan.Aim, uncut forecast.Allocation) plan.Aim {
+	quiet := uncut
+	quiet.Growth, aim.Growth = -plan.QuietFall, -plan.QuietFall
+	aim.KW -= a.f.Power(uncut, forecast.Settled).Mean - a.f.Power(quiet, forecast.Settled).Mean
+	return aim
 }
 
 // stageFor is the roomiest allocation that meets an aim, when cooling has changed by coolingKW.
@@ -85,6 +104,9 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 	for _, o := range a.options {
 		least = a.f.Fewest(a.flexible.moves(o.share), forecast.Settled)
 		least.Unsteered, least.Growth = true, aim.Growth
+		for id, p := range a.f.Pools {
+			least.Busy[id] -= int(max(-aim.Growth, 0) * float64(max(least.Busy[id]-p.Pinned, 0)))
+		}
 		if within(between(least, a.everything(), spareShare)) {
 			break
 		}

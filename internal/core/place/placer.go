@@ -43,6 +43,7 @@ type Placer struct {
 	loads    plan.Loads
 	loadsAtS float64
 	affinity affinity
+	demand   demand
 }
 
 type pool struct {
@@ -161,7 +162,12 @@ func (p *Placer) subset(roster plan.Roster) []*plan.Member {
 func (p *Placer) Members() []*plan.Member { return p.members }
 
 // SetPlan replaces the plan.
-func (p *Placer) SetPlan(held plan.Held) { p.held = held }
+func (p *Placer) SetPlan(held plan.Held) {
+	if held.Version() != p.held.Version() {
+		p.demand.notePlan(held.MadeAtS)
+	}
+	p.held = held
+}
 
 // SetLoads replaces the controller's view of each instance's load.
 func (p *Placer) SetLoads(nowS float64, loads plan.Loads) { p.loads, p.loadsAtS = loads, nowS }

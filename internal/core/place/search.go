@@ -145,6 +145,7 @@ type Search struct {
 
 // Begin starts the search for a request.
 func (p *Placer) Begin(nowS float64, request Request) *Search {
+	p.followDemand(nowS, request.Recovery == nil)
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)

@@ -26,6 +26,34 @@ type Stage struct {
 	// Open has the share of each group that takes work.
 	Open  []float32
 	Moves Moves `cbor:",omitempty"`
+	// Quiet is set if the command's baseline has yet to be measured.
+	Quiet *Quiet `cbor:",omitempty"`
+}
+
+// QuietFall is the share by which traffic has fallen in a Quiet layout.
+const QuietFall = 0.5
+
+// Quiet is a stage's layout should traffic fall, and the baseline with it, before that is measured at BaselineAtS.
+// It opens nothing that the stage closes, so gates need not know which of the two a router follows.
+type Quiet struct {
+	BaselineAtS float64
+	Open        []float32
+	Moves       Moves `cbor:",omitempty"`
+}
+
+// open is the share of a group that takes work, quiet of the way to the Quiet layout.
+func (s *Stage) open(group uint8, quiet float64) float32 {
+	if s.Quiet == nil || quiet == 0 {
+		return s.Open[group]
+	}
+	return float32(between(s.Open[group], s.Quiet.Open[group], quiet))
+}
+
+func (s *Stage) move(class string, quiet float64) Move {
+	if s.Quiet == nil || quiet == 0 {
+		return s.Moves[class]
+	}
+	return s.Moves[class].toward(s.Quiet.Moves[class], quiet)
 }
 
 // Start is the beginning of a command, with its baseline.
@@ -50,6 +78,8 @@ type Aim struct {
 	Growth float64
 	// DrainS is how long the instances that the command closes will have had to empty. It is 0 if it has already begun.
 	DrainS float64
+	// BaselineAtS is when the baseline that KW counts from will be measured, or 0 if KW is certain.
+	BaselineAtS float64
 }
 
 // at returns the stages on either side of a time, and how far it is from the first to the second.
@@ -63,9 +93,9 @@ func (s *Schedule) at(atS float64) (from, to *Stage, share float64) {
 	return from, to, (atS - from.AtS) / (to.AtS - from.AtS)
 }
 
-func (s *Schedule) open(atS float64, slot Slot, group uint8) bool {
+func (s *Schedule) open(atS float64, slot Slot, group uint8, quiet float64) bool {
 	from, to, share := s.at(atS)
-	return slot.Scattered() < between(from.Open[group], to.Open[group], share)
+	return slot.Scattered() < between(from.open(group, quiet), to.open(group, quiet), share)
 }
 
 // started lists the commands that have started by a time.

@@ -17,15 +17,24 @@ func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	kept, allocations := p.allocator.Schedule(aims, p.allocator.Hold.Cutting(p.order))
 	schedule := plan.Schedule{Groups: make([]uint8, p.roster.SlotCount)}
 	places := p.wakeOrder(kept, schedule.Groups)
-	for at, a := range allocations {
-		stage := plan.Stage{AtS: aims[at].AtS, CommandID: aims[at].CommandID, Moves: p.named(a.Moves)}
+	open := func(a forecast.Allocation) (shares []float32) {
 		for id, count := range a.Busy {
 			first := shareOpening(places[2*id], count)
 			rest := shareOpening(places[2*id+1], count-kept.Busy[id])
 			if count == len(p.pools[id].Instances) {
 				first, rest = 1, 1
 			}
-			stage.Open = append(stage.Open, first, rest)
+			shares = append(shares, first, rest)
+		}
+		return shares
+	}
+	for at, a := range allocations {
+		stage := plan.Stage{AtS: aims[at].AtS, CommandID: aims[at].CommandID, Open: open(a.Allocation), Moves: p.named(a.Moves)}
+		if a.Quiet != nil {
+			stage.Quiet = &plan.Quiet{BaselineAtS: aims[at].BaselineAtS, Open: open(*a.Quiet), Moves: p.named(a.Quiet.Moves)}
+			for group, share := range stage.Open {
+				stage.Quiet.Open[group] = min(stage.Quiet.Open[group], share)
+			}
 		}
 		schedule.Stages = append(schedule.Stages, stage)
 	}

@@ -98,11 +98,6 @@ func TestDelayedRacksMakeNobodyLate(t *testing.T) {
 	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", lateRequests, 0))
 }
 
-func TestWithNoControllerACutIsNotShortAfterTrafficFalls(t *testing.T) {
-	shortShare := func(r *score.Report) float64 { return 1 - deliveredShare(r) }
-	expectBreach(t, "C5", "traffic-falls", shortShare, 0.1)
-}
-
 func TestWithNoControllerACutIsNotTooDeepAfterTrafficRises(t *testing.T) {
 	expectBreach(t, "C5", "traffic-rises", deliveredShare, 1.1)
 }

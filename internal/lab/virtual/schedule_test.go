@@ -124,3 +124,15 @@ func TestALeaderWithASlowDiskHandsOverUnlessAllAreSlow(t *testing.T) {
 		assert.Equal(t, want.leader, seen.statuses[len(seen.statuses)-1].Leader)
 	}
 }
+
+func TestWithNoControllerACutIsNotShortAfterTrafficFalls(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		s, err := scenario.Load("testdata/traffic-falls.yaml")
+		require.NoError(t, err)
+		s.Seed = seed
+		report := play(t, s)
+		assert.InEpsilon(t, report.Commands[0].CutKW, report.Commands[0].MeanKW, 0.1, report.Summary())
+		assert.Zero(t, report.Requests.Late+report.Requests.Refused, report.Summary())
+	}
+}

@@ -1,0 +1,31 @@
+# With no controller, a cut was a fifth short after traffic fell
+
+**Found by** drills that kill every controller before a scheduled cut. All figures are from simulated accelerators.
+
+**How it showed.** Traffic halved 30 s before a cut of 100 kW, which held 80 to 82.
+
+**Cause.** Nodes held the level that the last plan gave. The baseline, which is measured at the start, had fallen with the traffic.
+
+**Fix.** Each stage of a cut whose baseline is still to be measured has a second layout, for half the traffic and the baseline that goes with it.
+A router compares its requests in the 30 s before the start with those before the last plan, and moves that far toward the second layout. A fall within three standard deviations counts as none.
+That layout opens nothing that the first closes, so gates need no count of their own.
+
+| Mean cut in kW, of 100 | Before | After |
+|---|---|---|
+| Traffic halves (three seeds; the rest are one other seed) | 80 to 82 | 95 to 99 |
+| It stays | 97 | 101 |
+| It falls by a quarter | 90 | 100 |
+| It falls by three quarters | 75 | 93 |
+| It halves only 10 s before | 109 | 114 |
+| It halves, and returns 10 s into the cut | 64 | 87 |
+| It halves, and the cut is 40 | 32 | 38 |
+
+No request was late or refused in these runs.
+
+**Tests.** `TestWithNoControllerACutIsNotShortAfterTrafficFalls` and `TestOnlyAClearFallBeforeTheStartTightensACut`.
+
+**Cost.** The stages of such a cut take twice the work and twice the bytes. A router that only loses clients to another packs its own work tighter than it need.
+A router that restarts has no count to compare, and one with very few requests cannot tell a fall. Both keep to the first layout, as all do if requests get lighter and not fewer.
+
+**Still open.** After traffic doubles, a cut of 30 kW holds 31 to 37, and `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises` is expected to fail.
+The same means would be unsafe: a router cannot tell a rise from taking over another's clients, and would then open instances and leave the cut short. With controllers alive the same runs hold 32 to 34, so one of them also passes the test's limit of 33.
