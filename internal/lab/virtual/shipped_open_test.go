@@ -10,10 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
-const (
-	halvedFleet = "faults/production-with-faults at 0.02"
-	takeOver    = "faults/overload-small-site on chosen seeds"
-)
+const halvedFleet = "faults/production-with-faults at 0.02"
 
 // shippedRun is one seed of a shipped scenario.
 type shippedRun struct {
@@ -30,7 +27,6 @@ type openBug struct {
 // openBugs are the runs that still fail. Every other finding of theirs is judged as usual.
 // A change that shifts the seeds moves them: trace each new one before it goes in here.
 var openBugs = map[shippedRun][]openBug{
-	{takeOver, 7}:               {{"T4", score.Late}},                              // two answers wait 3.06 s for a hung engine's place
 	{"predictions/new-keys", 3}: {{"C6", score.FalseOffer}, {"C6", score.NotFirm}}, // 90 kW of an offer of 93 take 11.7 s
 	{halvedFleet, 4}:            {{"C5", score.Dishonest}},                         // 21.7 kW are promised, and 19.2 come
 }

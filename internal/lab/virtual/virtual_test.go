@@ -153,11 +153,7 @@ func TestAnOverloadedSmallSiteTakesOverAMachineInTime(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 7, 28, 45, 65} {
 		report := play(t, seeded(t, "faults/overload-small-site", 1, seed))
-		var kinds []score.Kind
-		for _, found := range report.Violations {
-			kinds = append(kinds, found.Kind)
-		}
-		assert.Empty(t, butForOpenBugs(t, shippedRun{takeOver, seed}, kinds), report.Summary())
+		assert.Empty(t, report.Violations, report.Summary())
 		assert.Greater(t, report.Requests.Recovered, 100)
 		assert.Greater(t, report.Requests.Refused, 400)
 	}
