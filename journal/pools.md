@@ -53,6 +53,6 @@ In the second, none of 15,995 requests was refused or misrouted. The class of th
 ## What is left
 
 - A class moves to one other pool at a time. The rest of its list takes only overflow.
-- The planner does not know which engines hold an adapter. One that is on few of them wakes those during a cut.
+- The planner does not know an adapter's share of the traffic, so a cut keeps open enough of its instances for the whole pool's.
 - `ebbgate offer` and scenarios still simulate two pools.
 - A leader whose classes differ from its predecessor's learns the traffic again.

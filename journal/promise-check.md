@@ -103,8 +103,8 @@ This ran once, at f94aa44, before the fixes below. The hosts had CPU to spare.
 | `connect` gave up on an unstreamed answer at its second router failure | The two that failed had run for over five minutes, and three routers were healthy. Only a heartbeat restarted the 30 s of patience, and such answers have none. On one host, 5 of 9 failed that way | Fixed: 0 of 9 |
 | A shared answer stood for 10 s when a router and its gate died together | 30 of 4,840 requests in the run of pairs. The reader had come back at once, but its dead try was still waited for | Fixed for a reader that has any text. One without still costs 10 s: 2 of 4,963 |
 | A client that joined a moved answer got its reasoning under both names | 5 in that run. A client that reads both `reasoning` and `reasoning_content` saw it twice | Fixed: none |
-| Both sides of a partition answered one key | All 117 direct pairs on opposite sides did. The guarantee allowed it only where a router reached none of the key's three gates | **The guarantee was weakened** to say so |
-| Clients that share a key waited for over 3 s | A new one waits while the answer's gate is silent, and all wait for a reader beyond a partition. Only `requests.md` said so | **The guarantee was weakened** to say up to 30 s |
+| Both sides of a partition answered one key | All 117 direct pairs on opposite sides did. The guarantee allowed it only where a router reached none of the key's three gates | **The guarantee was weakened** to say so, and [restored](promises-restored.md) in 0.5.0 |
+| Clients that share a key waited for over 3 s | A new one waits while the answer's gate is silent, and all wait for a reader beyond a partition. Only `requests.md` said so | **The guarantee was weakened** to say up to 30 s, and restored in 0.5.0 |
 
 One alarm was the client's own. With all gates paused, it spent its six tries at once and lost the answer. Now it pauses between rounds, as `resume` does.
 

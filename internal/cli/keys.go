@@ -60,7 +60,7 @@ func newKeysAdd(path *string) *cobra.Command {
 	cmd.Flags().StringVar((*string)(&key.Priority), "priority", "", "high, normal (the default) or low: overload refuses the lowest first")
 	cmd.Flags().BoolVar(&key.NeverDowngrade, "never-downgrade", false, "keep this key's flexible requests in their class's first pool")
 	cmd.Flags().BoolVar(&key.StreamUnsafe, "stream-unsafe", false,
-		"stream tool calls and reasoning, which then cannot survive an engine's failure")
+		"stream tool calls and other output that is held back, which then cannot survive an engine's failure")
 	return cmd
 }
 

@@ -45,6 +45,8 @@ func newOffer() *cobra.Command {
 		Long: `Work out from past days the firm cut to bid for each hour of the next: one that is
 90% delivered within 10 s of a call at any time in the hour, and holds for the whole
 of --hold against the baseline at the call, however the traffic moves meanwhile.
+Only parts of each hour are replayed, so a spike of a few seconds can be missed.
+No machine is assumed to fail.
 
 The traffic is routers' request logs, gzipped or not, or one trace; the site is the
 config's, or that of --large and --small. A scenario gives both. The traffic is
