@@ -11,11 +11,11 @@ Most were judged from the code, its tests and [the bugs' files](bugs), and were 
 | | A finished answer's key gets a new answer if its gate dies, restarts or is silent | [Restored](bugs/K3-finished-answer-dies.md). Known: every disk that knew the key is lost |
 | | A key lasts 2 minutes on one page, and 3 on another | One rule: 2 minutes from the answer's end. Design: it is then free |
 | | Clients that share a key wait up to 30 s | [Restored](bugs/K8-shared-key-waits.md) to 3 s |
-| | A reader that returns with more text fails, which the guarantees left out | Known, and now in their list. [No fix](bugs/K4-brief-split-fails-a-reader.md) for a long split |
+| | A reader that returns with more text fails, which the guarantees left out | Known, and now in the list that they link to. [No fix](bugs/K4-brief-split-fails-a-reader.md) for a long split |
 | | A refusal speaks only for its own try, so a second client can be refused after work began | Design: a router that reaches no registrar cannot know of the other try |
 | Whole answers | A stream outlives its router only with a key and a client that reconnects, in Responses and Messages only `connect` or `resume` | No fix: the connection dies with the router. The client sees an error |
 | | Work may be repeated, reasoning may restart, a continued answer may differ, and an unseen flexible one may change model | Design: the client gets one answer, from a model that its class allows |
-| | An answer fails if its pool dies or has no room for 10 minutes, though "those that wait finish whole" | Known, and the guarantees name the limit |
+| | An answer fails if its pool dies or has no room for 10 minutes, though "those that wait finish whole" | Known. The guarantee stands |
 | | Some answers cannot be continued, and an engine's own error or bad arguments end one that has begun | [Fewer now](bugs/R1-sampled-answer-not-repeated.md). The rest are known, and end in an explicit error |
 | | A request fails after 32 quick breaks of its links, or a client gives up after 30 s without progress | Design: both stop a request that can never end. Time spent working [no longer counts](bugs/R4-working-time-used-patience.md) |
 | | An answer ends at 64 MiB, where the changelog said 256; a slow reader is dropped | Design: it ends with `length`, and 256 MiB is for embeddings. Slow readers are [restored](bugs/R5-steady-slow-reader-dropped.md) |
@@ -35,7 +35,7 @@ Most were judged from the code, its tests and [the bugs' files](bugs), and were 
 | | Readiness slows answers, on some traffic past `latency_allowance` | Design within the targets. Known past the allowance |
 | Refusals | Keys are refused beside room, or a high priority before a low one | [Restored](bugs/T5-high-priority-refused-in-waves.md), but for a known few |
 | | Agents are refused beside room when they start together, or four racks are cut off | Known |
-| | "A site with room refuses nobody", yet caps, memory shares and room kept for a loss refuse | Design: these keep accepted requests on time, and never serve power. The guarantees now say what room is |
+| | "A site with room refuses nobody", yet caps, memory shares and room kept for a loss refuse | Design: a cap and a share are the key's own, and kept room keeps accepted requests on time. None serves power |
 | | A stopping router "takes no new work" and "costs no request", yet takes it for 1 s and then gives a 503 | Design: a 503 is a refusal before any work. The pages now agree |
 | Commands | A command is `missed` if every node restarts with no controller | [Restored](bugs/D9-command-missed-when-all-nodes-restart.md), for routers with a data directory |
 | | Every command runs with no controller, but nodes know only 16 | [Known](bugs/D9-only-16-commands-without-a-controller.md) |

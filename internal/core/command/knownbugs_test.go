@@ -18,5 +18,5 @@ func TestEveryScheduledCommandStartsWithNoController(t *testing.T) {
 	}
 	_, starts := s.foresee(0)
 	require.NotEmpty(t, starts)
-	knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Equal(t, commands, len(starts)) })
+	knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Len(t, starts, commands) })
 }
