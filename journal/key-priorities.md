@@ -40,7 +40,7 @@ That costs one place in each such instance. Between the two cases, six large ins
 
 ## Answers that end in waves
 
-This is open. On real processes, two large instances got 175 requests a second from four keys, nearly three times what they serve. With answers of 50 to 350 tokens,
+This was open in 0.4.0, and is [now mostly fixed](bugs/T5-high-priority-refused-in-waves.md). On real processes, two large instances got 175 requests a second from four keys, nearly three times what they serve. With answers of 50 to 350 tokens,
 none of the high key's 283 were refused, and 96% of the low key's. With every answer 200 tokens long, **90 of the high key's 264 were refused**, while the low key still got 16% of its own.
 Answers of one length fill an instance together and end together, so for seconds no room comes free to be kept.
 

@@ -48,7 +48,7 @@ Most were judged from the code, its tests and [the bugs' files](bugs), and were 
 | | The first two ledger formats carry their damage over | No fix: they had no checksums |
 | Status | It may say `holding` under 90%, or run ahead of a steep fall | Restored, [here](bugs/C5-holding-within-the-error.md) and [here](bugs/C5-fall-claimed-early.md). Known, with no fix, until the meter shows new load |
 | | It is over 10% out near a zero cut, after an idle start or longer answers, in islands, or after steps of the meter | The guarantee is whole again, and [these](honest-status.md#what-is-left-by-cause) are known |
-| | It is silent for over 2 s | [Restored](bugs/C7-status-silent-after-two-elections.md) |
+| | It is silent for over 2 s | [Restored](bugs/C7-status-silent-after-two-elections.md) for two elections. Known with a slow disk too |
 | | A meter that is under 15% wrong goes unseen | No fix: the model is no more exact. Larger errors are [now found](bugs/X1203-meter-that-always-read-low.md) |
 | | OpenADR has no report of a shortfall, and polls take time | No fix: the standard has no such type. `DEMAND` and `BASELINE` show it |
 | | Status and settlement call a baseline "disputed" by different rules | Design, and the page on settlement now says so |

@@ -13,3 +13,6 @@ The first try skipped the wait if the last leader had heard no gate either. It c
 **Test.** `TestANewLeaderThatHearsFewGatesKeepsNoOverdueStatusWaiting`. On real processes the longest silence fell from 2.5 s to 1.6.
 
 **Cost.** Status may tell of dead gates for a moment, if they are only slow to find the new leader. The fix was at first only for a leader that heard no gate, and its test asked for the wait where three were heard. That case now asks for the opposite.
+
+**Still open.** If a leader's disk turns slow, and a leader is paused 1.1 s later as a command comes, status is silent for 2.7 to 3 s, on six seeds of six. That came from fault schedule 1040679, and was not traced.
+`TestStatusAnswersThroughASlowDiskAndAPausedLeader` (`lab/virtual`) is expected to fail.

@@ -6,15 +6,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
-func unsteadySeconds(r *score.Report) float64 {
-	for _, miss := range r.Misses {
-		if miss.Kind == score.NotSteady {
-			return float64(miss.Count)
+func countOf(kind score.Kind, findings []score.Finding) float64 {
+	for _, finding := range findings {
+		if finding.Kind == kind {
+			return float64(finding.Count)
 		}
 	}
 	return 0
 }
 
 func TestASmallCutIsSteady(t *testing.T) {
-	expectBreach(t, "X1004", "small-cut", unsteadySeconds, 0)
+	unsteadyS := func(r *score.Report) float64 { return countOf(score.NotSteady, r.Misses) }
+	expectBreach(t, "X1004", "small-cut", unsteadyS, 0)
 }
