@@ -126,6 +126,12 @@ func testBehindProxy(t *testing.T, name, shipped string, wrap func(dir, text str
 		_, err := client.New(t.Context(), question("small", "hello"), simTokens(1), option.WithJSONSet("x", strings.Repeat("x", 9<<20)))
 		require.NoError(t, err)
 	})
+	t.Run("the longest trace headers pass", func(t *testing.T) {
+		long := "k=" + strings.Repeat("x", 8<<10-2)
+		_, err := client.New(t.Context(), question("small", "hello"), simTokens(1),
+			option.WithHeader("Tracestate", long), option.WithHeader("Baggage", long), option.WithHeader("X-Other", strings.Repeat("x", 30<<10)))
+		require.NoError(t, err)
+	})
 	t.Run("HTTP/1.0 is refused", func(t *testing.T) {
 		assert.Equal(t, http.StatusHTTPVersionNotSupported, streamOverHTTP10(t, address, site.APIKey, 5).StatusCode)
 	})

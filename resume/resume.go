@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -74,7 +75,9 @@ func New(config Config) (*Transport, error) {
 	}
 	transport.stall = max(time.Duration(float64(stall)/scale), transport.notice-transport.notice/looksPerNotice)
 	if transport.base == nil {
+		setup := cmp.Or(config.Patience, DefaultPatience) // it goes on after its request has given up
 		transport.base = &http.Transport{
+			DialContext: (&net.Dialer{Timeout: setup}).DialContext, TLSHandshakeTimeout: setup,
 			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
 			MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute,
 		}

@@ -160,14 +160,30 @@ func hasAll(labels, wanted map[string]string) bool {
 	return true
 }
 
+// boundedClient stands in for Prometheus's own, which reads a reply of any size.
+type boundedClient struct {
+	api.Client
+	client *http.Client
+}
+
+func (c boundedClient) Do(ctx context.Context, request *http.Request) (*http.Response, []byte, error) {
+	response, err := c.client.Do(request.WithContext(ctx))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := readReply(response)
+	return response, body, err
+}
+
 func querySource(client *http.Client, url, query string) (source, error) {
-	server, err := api.NewClient(api.Config{Address: url, Client: client})
+	server, err := api.NewClient(api.Config{Address: url})
 	if err != nil {
 		return nil, withoutURL(err)
 	}
 	return func(ctx context.Context) (float64, error) {
 		// The zero time leaves "now" to the server's clock.
-		result, _, _, err := promapi.NewAPI(server).Query(ctx, query, time.Time{})
+		result, _, _, err := promapi.NewAPI(boundedClient{server, client}).Query(ctx, query, time.Time{})
 		if err != nil {
 			return 0, withoutURL(err)
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +62,7 @@ pdu_watts_limit{hall="a"} 9e9
 		"query":           {settings: config.Meter{Query: "sum(p)"}, reply: vector(one), kw: 6.5},
 		"scalar query":    {settings: config.Meter{Query: "1"}, reply: `{"status":"success","data":{"resultType":"scalar","result":[1,"3"]}}`, kw: 3},
 		"query, no data":  {settings: config.Meter{Query: "p"}, reply: vector(""), problem: "gave 0 series"},
+		"query, huge":     {settings: config.Meter{Query: "p"}, reply: vector(one + strings.Repeat(" ", maxReplyBytes)), problem: "over 16 MB"},
 		"query, too many": {settings: config.Meter{Query: "p"}, reply: vector(one + "," + one), problem: "gave 2 series"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -30,11 +30,16 @@ func get(ctx context.Context, client *http.Client, address string) ([]byte, erro
 		return nil, withoutURL(err)
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
-	switch {
-	case response.StatusCode != http.StatusOK:
+	body, err := readReply(response)
+	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("the reply was %s", response.Status)
-	case len(body) > maxReplyBytes:
+	}
+	return body, err
+}
+
+func readReply(response *http.Response) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
+	if len(body) > maxReplyBytes {
 		return nil, fmt.Errorf("the reply is over %d MB", maxReplyBytes>>20)
 	}
 	return body, err
