@@ -30,8 +30,12 @@ func (t *Transport) Proxy(log *slog.Logger) http.Handler {
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-			// Once work may have started, failures are responses.
-			dialect.WriteError(w, apiPath(r.URL.Path), chat.Unavailable(err.Error(), time.Second))
+			// Once work may have started, other failures are responses.
+			told := chat.Unavailable(err.Error(), time.Second)
+			if r.Context().Err() != nil { // a client that has shut only its sending side still reads this
+				told = chat.Interrupted("the request was cancelled")
+			}
+			dialect.WriteError(w, apiPath(r.URL.Path), told)
 		},
 	}
 }
