@@ -8,7 +8,7 @@
 
 **Tried.** Its `verbose` account has the count, but the build that the tests use ignores that field in a request. Without `include_usage` the count does come with the finish reason. That was not adopted: the usage event is what corrects the prompt's count where `timings` lack `cache_n`, so it would risk a common error to mend a rare one. Messages is no longer affected at a stop sequence, since the gate finds those itself.
 
-**Fix.** [The finish is held back](R8-closing-count-lost.md) and made again. That now also holds on an engine with no running counts, for a `stream_unsafe` key, and where a proxy closes the stream cleanly with no `[DONE]`.
+**Fix.** [The finish is held back](R8-closing-count-lost.md) and made again. That now also holds on an engine with no running counts, for a `stream_unsafe` key, and where a proxy closes the stream cleanly with no `[DONE]`, if the engine has given counts or is vLLM, SGLang or llama.cpp. Another engine may give none, so its answer is then whole.
 
 **Test.** `TestUsageIsWholeIfAnEngineDiesBeforeGivingIt`. Its earlier form never said that the stream had broken, and so could not tell that from an engine that gives no usage.
 

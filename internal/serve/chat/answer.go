@@ -51,6 +51,8 @@ type Settings struct {
 	CapTokens int
 	// GrammarField is the path at which the engine takes a grammar, if it does.
 	GrammarField string
+	// GivesUsage is set if the engine is known to end each stream with its counts.
+	GivesUsage bool
 }
 
 func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }
@@ -201,7 +203,7 @@ func (a *Answer) take(data []byte) error {
 		return err
 	}
 	if a.overshootsCap() {
-		return a.dropPastCap()
+		return a.dropPastCap(&c.items[0])
 	}
 	if a.stoppedAt != "" && c.items[0].finishes {
 		c.dropFinish(&c.items[0])

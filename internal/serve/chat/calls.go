@@ -170,7 +170,7 @@ func (a *Answer) noteCount(c *chunk) {
 // that after the finish, which is still held back and so can be made again.
 func (a *Answer) lostCount(cause error) bool {
 	told := a.request.IncludeUsage || !a.request.Stream
-	broke := !errors.Is(cause, io.EOF) || a.counts && errors.Is(cause, ErrNoDone)
+	broke := !errors.Is(cause, io.EOF) || (a.counts || a.settings.GivesUsage) && errors.Is(cause, ErrNoDone)
 	return a.owesCount && !a.over && told && broke
 }
 

@@ -210,9 +210,11 @@ func (a *Answer) overshootsCap() bool {
 	return a.spareTokens > 0 && a.pastOverlapAtCap() && a.Tokens() > a.request.MaxTokens && a.at.Tokens < a.request.MaxTokens
 }
 
-// dropPastCap leaves out such a chunk. Another call makes just the tokens that are left, unless a tool call has begun: it ends here.
-func (a *Answer) dropPastCap() error {
-	if !a.inTail {
+// dropPastCap leaves out such a chunk. Another call makes just the tokens that are left, unless those would show no
+// text, since they belong to a tool call or its hidden opening: the answer ends here.
+func (a *Answer) dropPastCap(first *item) error {
+	hidden := (first.beyondText || first.finishes) && blank(first.content) && first.reasoning == ""
+	if !a.inTail && !hidden {
 		return errPastCap
 	}
 	a.tokensHere = a.request.MaxTokens - a.tokensBefore

@@ -105,3 +105,18 @@ func TestAnOverlapKeepsTheCapInAToolCall(t *testing.T) {
 	assert.EqualValues(t, 5, whole.Usage.CompletionTokens)
 	assert.NotContains(t, strings.Join(c.events, ""), "late")
 }
+
+// A parser shows nothing of a call's first tokens, so asking again for just those that are left would give nothing.
+func TestACapInTheHiddenOpeningOfACallEndsAMovedAnswerForItsLength(t *testing.T) {
+	for _, past := range []string{piece(0, `"name":"look_up","arguments":"{"`), delta(0, "", "length")} {
+		answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":4`, text("I"), text(" look."))
+		next, _ := c.play(answer, counted(text(" look."), 6, 1), counted(text(" Now"), 6, 2), counted(past, 6, 7))
+		require.False(t, next.Exists(), past)
+		c.take(answer.End())
+		whole, _ := c.read()
+		assert.Equal(t, "I look. Now", whole.Choices[0].Message.Content)
+		assert.Empty(t, whole.Choices[0].Message.ToolCalls)
+		assert.Equal(t, "length", whole.Choices[0].FinishReason)
+		assert.EqualValues(t, 4, whole.Usage.CompletionTokens)
+	}
+}

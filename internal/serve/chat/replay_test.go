@@ -95,16 +95,17 @@ func TestAReplayHasTheCountsOfALiveStream(t *testing.T) {
 // llama.cpp counts the tokens of a stop string only in the event after its finish reason.
 func TestUsageIsWholeIfAnEngineDiesBeforeGivingIt(t *testing.T) {
 	for _, test := range []struct {
-		last   string
-		end    error
-		unsafe bool
+		last          string
+		end           error
+		unsafe, known bool
 	}{
-		{text("b"), io.ErrUnexpectedEOF, false},
-		{counted(text("b"), 5, 2), chat.ErrNoDone, false},
-		{counted(text("b"), 5, 2), io.ErrUnexpectedEOF, true},
+		{text("b"), io.ErrUnexpectedEOF, false, false},
+		{text("b"), chat.ErrNoDone, false, true},
+		{counted(text("b"), 5, 2), chat.ErrNoDone, false, false},
+		{counted(text("b"), 5, 2), io.ErrUnexpectedEOF, true, false},
 	} {
 		request, c, own := parse(t, body(streamed+`,"stop":"cde"`)), &client{t: t}, settings
-		own.StreamUnsafe = test.unsafe
+		own.StreamUnsafe, own.GivesUsage = test.unsafe, test.known
 		answer, rejection := chat.NewAnswer(request, own, chat.Progress{})
 		require.Nil(t, rejection)
 		c.feed(answer, text("a"), test.last, stop)

@@ -60,6 +60,32 @@ func TestACallAfterTextSurvivesAModelThatNeverWritesTheSameWordAgain(t *testing.
 	}
 }
 
+// The model writes another last word in each overlap, and calls after it in just one trial.
+func TestOneCallAfterTextInAnyTrialSavesTheAnswer(t *testing.T) {
+	for callingTrial := 1; callingTrial <= 4; callingTrial++ {
+		answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("I"), text(" look."))
+		call, doubted, trials := []string{callOf("look_up"), delta(0, "", "tool_calls")}, false, 0
+		err := c.answerWith(answer, func(_ gjson.Result, given string) []string {
+			if given == "I look." {
+				doubted = true
+				return call
+			}
+			if doubted {
+				trials++
+			}
+			if trials == callingTrial {
+				return append([]string{text(" see")}, call...)
+			}
+			return []string{text(" see"), stop}
+		})
+		require.ErrorIs(t, err, io.EOF, callingTrial)
+		c.take(answer.End())
+		whole, _ := c.read()
+		assert.Equal(t, "I look.", whole.Choices[0].Message.Content)
+		assert.Len(t, whole.Choices[0].Message.ToolCalls, 1)
+	}
+}
+
 // The engine fails inside the stop string after one word, and the model samples another word when asked afresh.
 func TestAOneWordAnswerWithToolsSurvivesAFailoverInItsStopString(t *testing.T) {
 	for _, hidden := range [][]string{{counted(stop, 6, 3)}, {stop, counted(`{"choices":[]}`, 6, 3)}} {

@@ -128,6 +128,14 @@ func (in *instance) tick() {
 	}
 }
 
+// leavesToOthers reports whether another instance had better be asked. A slow engine keeps the conversations that it has cached.
+func (in *instance) leavesToOthers(propose *attempt.Proposal) bool {
+	if in.engine.SlowToConfirm() && !propose.LastResort && !propose.Home {
+		return true
+	}
+	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
+}
+
 // propose reserves room for a request. It returns a nil run with a refusal.
 func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, attempt.Reply) {
 	in.mu.Lock()
@@ -139,7 +147,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	if in.state.Up() && !propose.Suits(&in.spec) {
 		return nil, reply
 	}
-	if in.state.Up() && propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort) {
+	if in.state.Up() && in.leavesToOthers(propose) {
 		reply.Load = in.account.Load()
 		return nil, reply
 	}

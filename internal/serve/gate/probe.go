@@ -59,6 +59,9 @@ func (in *instance) probe(identify bool) {
 	in.update(func(core.Now) {
 		in.state.Probed(err == nil)
 		in.probeErr = err
+		if err != nil || identify && int64(model.ContextTokens) != in.engineContextTokens.Load() {
+			in.shortage.forget()
+		}
 		if err == nil && identify {
 			in.engineContextTokens.Store(int64(model.ContextTokens))
 			limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))

@@ -8,13 +8,16 @@ const answersPerRaise = 8
 // shortage limits an engine that ends all its answers when its KV memory fills. Admission by forecast
 // suits only engines that pause some instead, so this one's runs are halved each time, and raised slowly.
 type shortage struct {
-	// count is how often the limit has been lowered. With 0 there is none.
+	// count is how often the limit has been lowered. With 0 places there is no limit.
 	count, places, wholeAnswers int
 }
 
 func (s *shortage) full(runs int) bool {
-	return s.count > 0 && runs >= s.places+s.wholeAnswers/answersPerRaise
+	return s.places > 0 && runs >= s.places+s.wholeAnswers/answersPerRaise
 }
+
+// forget lifts the limit, since an engine that has restarted may have more memory.
+func (s *shortage) forget() { s.places = 0 }
 
 // ranOutOfMemory takes a run that its engine has ended so, and reports whether others shared the blame.
 func (in *instance) ranOutOfMemory(r *run) (shared bool) {

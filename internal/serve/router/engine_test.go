@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 )
@@ -59,6 +60,8 @@ type engine struct {
 	running, peak atomic.Int64
 	starts        atomic.Int64
 	peakMu        sync.Mutex
+	// listsAfter delays /v1/models, in real nanoseconds.
+	listsAfter atomic.Int64
 }
 
 func newEngine(t *testing.T, m *machine, model string) *engine {
@@ -68,6 +71,7 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(time.Duration(e.listsAfter.Load()))
 		adapters := ""
 		if name := e.adapter.Load(); name != nil {
 			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q}`, name, e.model.Load())

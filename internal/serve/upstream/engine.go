@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -20,6 +21,9 @@ import (
 )
 
 const maxReplyBytes = 8 << 20
+
+// slowListing is too long for the list of models, which every first token waits for. It is in real time, as the engine's server is.
+const slowListing = time.Second
 
 // The makers whose engines need special handling.
 const (
@@ -38,6 +42,7 @@ type Engine struct {
 	// maker is the owned_by of its models, once Models has succeeded.
 	maker atomic.Pointer[string]
 	runs  atomic.Uint64
+	slow  atomic.Bool
 }
 
 // New returns a client for the engine at baseURL, with or without its /v1. apiKey may be empty.
@@ -77,6 +82,9 @@ func (e *Engine) GrammarField() string {
 	return ""
 }
 
+// GivesUsage reports whether the engine is one that is known to end each stream with its counts.
+func (e *Engine) GivesUsage() bool { return e.madeBy(vLLM) || e.madeBy(sgLang) || e.madeBy(llamaCpp) }
+
 // Health returns nil if the engine says that it can serve. A hung engine may still say so. Call Models first.
 func (e *Engine) Health(ctx context.Context) error {
 	if !e.madeBy(sgLang) {
@@ -109,7 +117,11 @@ type Model struct {
 // Models returns what the engine really serves, the base model first. It also
 // learns which engine this is, so call it before the first Start and after a restart.
 func (e *Engine) Models(ctx context.Context) ([]Model, error) {
+	late := time.AfterFunc(slowListing, func() { e.slow.Store(true) })
 	body, err := e.get(ctx, "/v1/models")
+	if late.Stop() && err == nil {
+		e.slow.Store(false)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +140,9 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 	e.maker.Store(new(gjson.GetBytes(body, "data.0.owned_by").Str))
 	return models, nil
 }
+
+// SlowToConfirm reports whether a call of Models has been slow, and none quick since.
+func (e *Engine) SlowToConfirm() bool { return e.slow.Load() }
 
 // ErrUnconfirmed is the failure of Confirm.
 var ErrUnconfirmed = errors.New("the engine did not confirm its model")

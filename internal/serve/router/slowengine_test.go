@@ -1,0 +1,80 @@
+package router_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnEngineThatRanOutOfMemoryGetsItsPlacesBackAfterARestart(t *testing.T) {
+	var large *engine
+	s := newSite(t, layout{machines: 1, clockScale: 4, prepare: func(m *machine) { large = m.large }})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	var arrived atomic.Int64
+	var full atomic.Bool
+	full.Store(true)
+	large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !full.Load() {
+			large.chat(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		for arrived.Add(1); arrived.Load() < 2 && r.Context().Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+		full.Store(false)
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, `data: {"error":{"code":500,"message":"Context size has been exceeded."}}`+"\n\n")
+	}))
+	var burst sync.WaitGroup
+	for range 2 {
+		burst.Go(func() { s.send(ask{}) })
+	}
+	burst.Wait()
+
+	// It comes back between two probes, with another context.
+	large.contextTokens.Store(8192)
+	s.setScript(func(r run, _ int) step {
+		s.clock.Sleep(r.Context(), 0.03)
+		return emit
+	})
+	large.peak.Store(0)
+	s.clock.Sleep(t.Context(), 8)
+	for range 4 {
+		burst.Go(func() { s.send(ask{whole: true}) })
+	}
+	burst.Wait()
+	assert.Greater(t, large.peak.Load(), int64(1))
+}
+
+func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
+	var engines []*engine
+	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { engines = append(engines, m.large) }})
+	slow, sound := engines[0], engines[1]
+	s.send(ask{}).requireWhole(t, answerTokens)
+	slow.listsAfter.Store(int64(1500 * time.Millisecond))
+	before := slow.starts.Load()
+	var burst sync.WaitGroup
+	for slow.starts.Load() == before {
+		for range 4 {
+			burst.Go(func() { s.send(ask{whole: true}) })
+		}
+		burst.Wait()
+	}
+
+	before = slow.starts.Load()
+	for range 12 {
+		burst.Go(func() { s.send(ask{}).requireWhole(t, answerTokens) })
+	}
+	burst.Wait()
+	assert.Equal(t, before, slow.starts.Load())
+
+	sound.down.Store(true)
+	s.send(ask{}).requireWhole(t, answerTokens)
+}
