@@ -44,7 +44,7 @@ func TestAHandshakeWithAFrozenRouterIsGivenUp(t *testing.T) {
 	require.NoError(t, err)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://any/v1/models", nil)
 	require.NoError(t, err)
-	_, err = transport.RoundTrip(request) //nolint:bodyclose // there is none
+	_, err = transport.RoundTrip(request)
 	require.Error(t, err)
 
 	conn, err := frozen.Accept()
