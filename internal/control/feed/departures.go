@@ -69,6 +69,16 @@ func (n *names) retiredByOrder(gate string) bool {
 	return retired && (holder == nil || !holder.leaving())
 }
 
+// released reports whether a name that has left the roster need not be kept: it is retired, or its last holder
+// had enrolled. A gate of 0.4.0 says that only in its reports.
+func (n *names) released(gate string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	holder := n.holders[nodeName{name: gate}]
+	_, retired := n.retiredAtS[gate]
+	return retired || holder != nil && holder.about.Enrolled
+}
+
 // lost returns the latest of the rosters that routers say the leader has lost, or nil.
 func (n *names) lost() (latest *plan.Lost) {
 	n.mu.Lock()

@@ -105,3 +105,16 @@ func TestAGateWithACertificateFileTakesItsNameFromAnEnrolledOne(t *testing.T) {
 	}
 	assert.True(t, names.holds(&declared{Gate: plan.Gate{Name: "a", Address: "host:1"}, Boot: 2}, "pod:1"))
 }
+
+// A gate of 0.4.0 does not declare its token.
+func TestAnEnrolledGateOfAnEarlierReleaseComesBackUnderItsName(t *testing.T) {
+	s := newSite(t)
+	lead := s.leadOfSilentGates(plan.Gate{Name: "old"})
+	nowS := s.clock.NowS()
+	last := &envelope{Name: "old", Boot: 1, About: &report.About{Config: "same", Enrolled: true, Stopping: true}}
+	require.True(t, lead.names.hear(nowS-2*stoppedS, last, nil))
+	lead.members.revise(func(name string) bool { return lead.names.departed(nowS, lead.sinceS, name) }, 1)
+	require.Empty(t, lead.Roster().Members)
+	assert.Empty(t, lead.Roster().Absent)
+	assert.NoError(t, lead.Claim(pki.Application{Name: "old", Token: "pods"}))
+}

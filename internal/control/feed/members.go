@@ -27,6 +27,8 @@ type members struct {
 	holds func(gate *declared, listed string) bool
 	// retired, if set, says whether a gate that is gone was retired, and has not stopped for good by itself.
 	retired func(gate string) bool
+	// released, if set, says whether any token may have the name of a gate that is gone.
+	released func(gate string) bool
 	// unpassed, if set, gives the Unpassed of one that has stopped.
 	unpassed func(gate string) string
 	// heard, if set, says whether a gate has only just reported.
@@ -166,8 +168,8 @@ func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Rost
 		}
 		absent = slices.DeleteFunc(absent, func(name string) bool { return listed[name] })
 	}
-	if m.retired != nil {
-		absent = slices.DeleteFunc(absent, m.retired)
+	if m.released != nil {
+		absent = slices.DeleteFunc(absent, m.released)
 	}
 	if roster.Absent = absent; !slices.Equal(absent, before.Absent) {
 		roster.Revision = max(roster.Revision, before.Revision+1)
