@@ -87,6 +87,7 @@ func (c *Command) order(now time.Time, nowS float64) *plan.Order {
 		Margin:         c.margin(),
 		RampDownKWPerS: c.RampDownKWPerS,
 		ReleaseS:       c.ReleaseSpanS(),
+		Modelled:       c.Baseline.Source == FromModel,
 		Ceiling:        c.LimitKW != nil,
 		FreshBaseline:  c.Baseline.InheritedFrom == "" && c.Baseline.Source != FromContract,
 	}

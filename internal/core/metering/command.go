@@ -31,20 +31,15 @@ type commandRecord struct {
 type ownFloor struct {
 	CommandID      string
 	BaselineKW, KW float64
-	// OfSite is set for a cut whose baseline is the site's own. MissedKW is then what that lacks: see shiftLevel.
-	OfSite   bool
+	// Modelled is set for a cut whose baseline no meter gave. MissedKW is then what that lacks: see shiftLevel.
+	Modelled bool
 	MissedKW float64
 }
 
-// isOnSitesBaseline reports whether a cut's baseline was measured for it, or for another of the orders in force.
-func isOnSitesBaseline(cut, inForce *plan.Order) bool {
-	return !cut.Ceiling && slices.ContainsFunc(inForce.All(), func(o *plan.Order) bool { return o.FreshBaseline && o.BaselineKW == cut.BaselineKW })
-}
-
-func (f *ownFloor) keep(earlier ownFloor, order *plan.Order) {
+func (f *ownFloor) keep(earlier ownFloor) {
 	f.KW = earlier.KW
-	if earlier.OfSite && !order.Ceiling {
-		f.OfSite, f.MissedKW = true, earlier.MissedKW
+	if f.Modelled {
+		f.MissedKW = earlier.MissedKW
 	}
 }
 
@@ -121,12 +116,12 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	var floors []ownFloor
 	fresh, olderCut := false, false
 	for _, each := range order.All() {
-		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW, KW: c.FloorKW, OfSite: isOnSitesBaseline(each, order)}
+		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW, KW: c.FloorKW, Modelled: each.Modelled && !each.Ceiling}
 		if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.CommandID == each.CommandID }); at >= 0 {
-			own.keep(c.Floors[at], each)
+			own.keep(c.Floors[at])
 			olderCut = olderCut || !each.Ceiling
 		} else if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.BaselineKW == each.BaselineKW }); at >= 0 {
-			own.keep(c.Floors[at], each) // it has kept that one's baseline
+			own.keep(c.Floors[at]) // it has kept that one's baseline
 		} else if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
 			own.KW, fresh = e.baselineFloorKW(), true
 			if e.nowS-each.StartS > plan.DefaultBaselineS { // its window has passed unseen

@@ -4,7 +4,7 @@ import "math"
 
 // Draw is the accelerators' power by the model, as the gates' reports give it.
 type Draw struct {
-	// SilentAccelerators are those of them that do not report.
+	// SilentAccelerators are those of them whose gate or engine does not answer.
 	Accelerators, SilentAccelerators int
 	// AcceleratorW is that of the present load. RecentW is the mean between the gates' last two reports, which misses no brief request.
 	AcceleratorW, RecentW float64

@@ -152,7 +152,7 @@ func (e *Estimator) setFloor(kw float64) {
 	if kw == e.FloorKW {
 		return
 	}
-	if e.Command.Watched && !e.BorneOut {
+	if e.Command.Watched && !e.BorneOut && math.IsInf(e.believedAtS, -1) {
 		e.Command.shiftLevel(kw - e.FloorKW)
 	}
 	e.FloorKW = kw

@@ -35,12 +35,12 @@ func (e *Estimator) dropLoneReading(next State) {
 	}
 }
 
-// shiftLevel takes a change of the floor that a meter's first readings show. The site drew that before the command too, so baselines
+// shiftLevel takes a change of the floor that a meter's first reading shows. The site drew that before the command too, so baselines
 // that came from the model lack it. What the model may have got wrong about the cut is in it as well, and stays unclaimed.
 func (c *commandRecord) shiftLevel(kw float64) {
 	c.moveFloors(func(floorKW float64) float64 { return floorKW + kw })
 	for at := range c.Floors {
-		if own := &c.Floors[at]; own.OfSite {
+		if own := &c.Floors[at]; own.Modelled {
 			own.MissedKW += kw - c.BlindKW
 		}
 	}

@@ -54,9 +54,9 @@ func TestAMeterThatHasGivenNonsenseIsBelievedOnceItIsMended(t *testing.T) {
 func TestOtherLoadThatAMeterFirstShowsInACutIsNoShortfall(t *testing.T) {
 	s := newSite(func(s *site) { s.meter, s.otherKW = missing, 3000 })
 	s.command()
-	order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Others: []*plan.Order{
-		{CommandID: "kept", BaselineKW: s.baselineKW}, {CommandID: "given", BaselineKW: 9900},
-		{CommandID: "ceiling", BaselineKW: s.baselineKW, Ceiling: true},
+	order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true, Others: []*plan.Order{
+		{CommandID: "kept", BaselineKW: s.baselineKW, Modelled: true}, {CommandID: "given", BaselineKW: 9900},
+		{CommandID: "ceiling", BaselineKW: s.baselineKW, Ceiling: true, Modelled: true},
 	}}
 	for tick := range 400 {
 		if tick == 150 {
@@ -74,6 +74,24 @@ func TestOtherLoadThatAMeterFirstShowsInACutIsNoShortfall(t *testing.T) {
 	assert.Zero(t, s.BaselineLacksKW("given"))
 	assert.Zero(t, s.BaselineLacksKW("ceiling"))
 	assert.Contains(t, s.warnings(), "the baseline came from the model")
+}
+
+func TestARiseAfterAMetersFirstReadingCountsAgainstACut(t *testing.T) {
+	s := newSite(func(s *site) { s.meter = missing })
+	s.meter = healthy
+	s.run(1)
+	s.meter = missing
+	s.command()
+	order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true}
+	for tick := range 400 {
+		if tick == 100 {
+			s.meter, s.otherKW = healthy, 500
+		}
+		s.FollowBaselines(order)
+		s.run(tickS)
+	}
+	assert.Zero(t, s.BaselineLacksKW("cut"))
+	assert.InDelta(t, cutKW, s.trueCutKW(), 0.1*cutKW)
 }
 
 func TestSensorsThatHaveAlwaysReadHighAreNotFollowedFar(t *testing.T) {

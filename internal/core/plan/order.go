@@ -34,6 +34,8 @@ type Order struct {
 	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool
+	// Modelled is set if BaselineKW came from the model, for want of a meter.
+	Modelled bool
 	// NextBaselineKW is the baseline that a cut would get if it were called now. 0 is BaselineKW.
 	NextBaselineKW float64
 	// Others are the other commands in force. Each is kept too, and is judged by its own baseline and deadline.

@@ -74,6 +74,9 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			p.draw.AcceleratorW += watts
 			p.draw.RecentW += p.recentW(i)
 			p.guesses.check(nowS, i, watts, &p.draw)
+			if !i.up {
+				p.draw.SilentAccelerators += i.Hardware.Profile.Accelerators
+			}
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
 				busy, slowdowns = busy+1, slowdowns+p.usualSlowdown(&i.Instance)
