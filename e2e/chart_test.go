@@ -95,6 +95,12 @@ func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
 	assert.Equal(t, 1, strings.Count(text, "replicas: 0\n"))
 	assert.Equal(t, 3, strings.Count(text, "kind: Job"))
 	assert.NotContains(t, text, "--yes")
+	assert.Contains(t, text, `args: [gate, --machine-type, "large-pod", --listen, ":7410", --link-listen, ":7411"]`, "a gate of 0.4.0 must take them")
+	assert.Contains(t, text, "{name: STATE_DIRECTORY, value: /data}")
+
+	text, err = render("controller.stopped=null,controller.recoverFrom=null")
+	require.NoError(t, err, text)
+	assert.NotContains(t, text, "kind: Job")
 
 	text, err = render("controller.stopped=true,controller.recoverFrom=ebbgate-controller-1")
 	require.NoError(t, err, text)

@@ -27,8 +27,10 @@ spec:
         - {{ toJson (merge (dict "name" "engine" "restartPolicy" "Always") (required "each of machines needs an engine" $machine.engine)) }}
       containers:
         - {{- include "ebbgate.container" $node | nindent 10 }}
-          args: [gate, --machine-type, {{ quote $type }}, --listen, ":7410", --link-listen, ":7411", --data-dir, /data]
+          args: [gate, --machine-type, {{ quote $type }}, --listen, ":7410", --link-listen, ":7411"]
           env:
+            # Not --data-dir, which an image of 0.4.0 would refuse.
+            - {name: STATE_DIRECTORY, value: /data}
             - name: EBBGATE_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: EBBGATE_ADVERTISE

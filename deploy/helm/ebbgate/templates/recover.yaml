@@ -1,7 +1,7 @@
 {{- /* A Job for each controller's volume shows what it holds. With recoverFrom, one Job recovers from its volume. */}}
 {{- $own := .Values.controller }}
 {{- $name := printf "%s-controller" .Release.Name }}
-{{- $from := toString $own.recoverFrom }}
+{{- $from := ternary "" (toString $own.recoverFrom) (kindIs "invalid" $own.recoverFrom) }}
 {{- if and $from (not $own.stopped) }}
 {{- fail "controller.recoverFrom needs controller.stopped" }}
 {{- end }}
