@@ -6,6 +6,6 @@
 
 **Fix.** They are read in the background. Status warns while they cannot be read, and in the certificate's last week, or the last tenth of a short life.
 
-**Test.** node `TestRenewedPublicCertificateNeedsNoRestart`.
+**Test.** node `TestRenewedPublicCertificateNeedsNoRestart`. Its first form did the reading itself, and so passed when a node never read again (X1803). It now fails then, and also without the timer or the last week's warning.
 
 **Cost.** None.

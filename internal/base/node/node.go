@@ -107,7 +107,7 @@ func (n *Node) LoadIdentity(role pki.Role) (err error) {
 		return fmt.Errorf("the certificate of %s is for a %s, not a %s", n.Name, n.Identity.Role, role)
 	}
 	if n.Config.PublicTLS.Enabled() && role != pki.Gate {
-		n.public = &publicCertificate{files: n.Config.PublicTLS, log: n.Log}
+		n.public = &publicCertificate{files: n.Config.PublicTLS, period: certificateRereadPeriod, log: n.Log}
 		if err := n.public.read(); err != nil {
 			return err
 		}

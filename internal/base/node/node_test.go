@@ -1,14 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -102,26 +103,36 @@ func TestRenewedPublicCertificateNeedsNoRestart(t *testing.T) {
 	certificates, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)
 	require.NoError(t, err)
-	public := n.public
-	public.resting.Store(true) // so that only the test reads
-	shown := func() *tls.Certificate {
-		public.reread()
-		certificate, err := n.PublicTLS.GetCertificate(nil)
-		require.NoError(t, err)
-		return certificate
+	n.public.period = time.Millisecond
+	shown := func() []byte {
+		certificate, _ := n.PublicTLS.GetCertificate(nil)
+		return certificate.Leaf.Raw
 	}
+	eventually := func(what string, holds func() bool) {
+		t.Helper()
+		require.Eventually(t, holds, 20*time.Second, time.Millisecond, what)
+	}
+	warns := func(text string) func() bool {
+		return func() bool { return strings.Contains(strings.Join(n.About().Problems, "\n"), text) }
+	}
+	quiet := func() bool { return len(n.About().Problems) == 0 }
 
-	renewed := certificates.Identity(pki.Router, "r1")
-	assert.Equal(t, renewed.Certificate(), shown().Leaf.Raw)
-	assert.Empty(t, n.About().Problems)
-	key := public.files.Key
-	public.files.Key += ".missing"
-	assert.Equal(t, renewed.Certificate(), shown().Leaf.Raw, "a broken renewal keeps the old one")
-	require.Len(t, n.About().Problems, 1)
-	assert.Contains(t, n.About().Problems[0], "cannot read its public_tls files")
-	public.files.Key = key
-	shown()
-	assert.Empty(t, n.About().Problems)
+	var renewed []byte
+	for range 2 {
+		renewed = certificates.Identity(pki.Router, "r1").Certificate()
+		eventually("handshakes alone bring in a renewal", func() bool { return bytes.Equal(renewed, shown()) })
+	}
+	eventually("nothing is wrong", quiet)
+
+	path := n.Config.PublicTLS.Key
+	require.NoError(t, os.Rename(path, path+".away"))
+	eventually("an idle node finds its files gone", warns("cannot read its public_tls files"))
+	assert.Equal(t, renewed, shown(), "a broken renewal keeps the old one")
+	require.NoError(t, os.Rename(path+".away", path))
+	eventually("the warning ends", quiet)
+
+	certificates.IdentityFor(pki.Router, "r1", time.Hour)
+	eventually("it warns before the end", warns("its public_tls certificate is valid only until"))
 }
 
 func TestSkewStepsOnlyTheWallClock(t *testing.T) {

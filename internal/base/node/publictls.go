@@ -14,8 +14,9 @@ const certificateRereadPeriod = 5 * time.Second
 
 // publicCertificate rereads its files, so that a renewal needs no restart. No handshake waits for the disk.
 type publicCertificate struct {
-	files config.PublicTLS
-	log   *slog.Logger
+	files  config.PublicTLS
+	period time.Duration
+	log    *slog.Logger
 
 	current atomic.Pointer[tls.Certificate]
 	failing atomic.Bool
@@ -47,7 +48,7 @@ func (c *publicCertificate) refresh() {
 	if !c.resting.Swap(true) {
 		go func() {
 			c.reread()
-			time.AfterFunc(certificateRereadPeriod, func() { c.resting.Store(false) })
+			time.AfterFunc(c.period, func() { c.resting.Store(false) })
 		}()
 	}
 }
