@@ -21,6 +21,7 @@ const tokenVariable, pinVariable = "EBBGATE_JOIN_TOKEN", "EBBGATE_CA_PIN"
 
 func newJoinToken() *cobra.Command {
 	var configPath string
+	var pinOnly bool
 	cmd := &cobra.Command{
 		Use:     "join-token NAME",
 		GroupID: groupDeploy,
@@ -29,7 +30,12 @@ func newJoinToken() *cobra.Command {
 site's authority, as an environment file for gates. It works once the controllers have
 the new credentials file. To revoke it, run ` + "`ebbgate keys remove NAME`.",
 		Example: "  ebbgate join-token gpu-pods > join.env",
-		Args:    cobra.ExactArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if pinOnly {
+				return cobra.ExactArgs(0)(cmd, args)
+			}
+			return cobra.ExactArgs(1)(cmd, args)
+		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			site, err := config.Load(configPath)
 			if err != nil {
@@ -38,6 +44,10 @@ the new credentials file. To revoke it, run ` + "`ebbgate keys remove NAME`.",
 			pin, err := pki.ReadPin(site.Certificates)
 			if err != nil {
 				return err
+			}
+			if pinOnly {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", pinVariable, pin)
+				return nil
 			}
 			key, token := auth.NewKey(args[0], auth.Join)
 			if err := auth.EditFile(site.Credentials, func(keys []auth.Key) ([]auth.Key, error) { return append(keys, key), nil }); err != nil {
@@ -48,6 +58,7 @@ the new credentials file. To revoke it, run ` + "`ebbgate keys remove NAME`.",
 		},
 	}
 	node.RegisterConfigPath(cmd.Flags(), &configPath)
+	cmd.Flags().BoolVar(&pinOnly, "pin-only", false, "print only the pin's line, and make no token; give no NAME")
 	return cmd
 }
 
