@@ -1,12 +1,15 @@
 package feed
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -117,4 +120,28 @@ func TestAnEnrolledGateOfAnEarlierReleaseComesBackUnderItsName(t *testing.T) {
 	require.Empty(t, lead.Roster().Members)
 	assert.Empty(t, lead.Roster().Absent)
 	assert.NoError(t, lead.Claim(pki.Application{Name: "old", Token: "pods"}))
+}
+
+func TestAGateThatControllersTurnAwayIsNotListed(t *testing.T) {
+	for name, trusting := range map[string]bool{"they refuse its certificate": true, "it refuses theirs": false} {
+		t.Run(name, func(t *testing.T) {
+			s, other := newSite(t), pkitest.New(t)
+			if trusting {
+				ours, err := os.ReadFile(filepath.Join(s.authority.Dir, "ca.crt"))
+				require.NoError(t, err)
+				path := filepath.Join(other.Dir, "ca.crt")
+				theirs, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(path, append(theirs, ours...), 0o600))
+			}
+			options := s.options(pki.Gate, "a", s.hub("root"))
+			options.Identity = other.Identity(pki.Gate, "a")
+			gate := NewGate(options, declaration(t, "a", 1), func(float64) []report.Instance { return []report.Instance{{}} })
+			gate.startedAtS -= firstPlanS
+			require.NoError(t, gate.Listed(), "it has met no controller")
+			s.start(gate.Run)
+			s.eventually("it is turned away", func() bool { return gate.Listed() != nil })
+			assert.ErrorContains(t, gate.Listed(), "certificate")
+		})
+	}
 }

@@ -113,8 +113,10 @@ func (n *Node) Declare(gate plan.Gate) {
 // Listed says why routers would not find a gate, or returns nil. A rolling update must not stop the next gate until they do.
 // With no controller to ask, a gate takes it that they know it from before.
 func (n *Node) Listed() error {
-	view, nowS := n.View(), n.Clock.NowS()
+	view, nowS, refusal := n.View(), n.Clock.NowS(), n.uplink.refusal.Load()
 	switch {
+	case view.Seat == plan.Seat{} && refusal != nil:
+		return fmt.Errorf("it is not in the roster, and its handshake with a controller failed: %w", *refusal)
 	case view.Seat.Address != "" && view.Seat.Address != n.declared.Load().Address:
 		return fmt.Errorf("the roster lists its name at another address, %s", view.Seat.Address)
 	case view.Seat == plan.Seat{} && (!view.Held.Stale(nowS) || nowS-n.startedAtS < firstPlanS):

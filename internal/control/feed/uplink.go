@@ -2,8 +2,10 @@ package feed
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +26,8 @@ type uplink struct {
 	current   atomic.Pointer[link]
 	look      signal
 	moves     atomic.Uint64
+	// refusal is the last handshake that failed on a certificate, if none has succeeded since.
+	refusal atomic.Pointer[error]
 }
 
 func newUplink(h *holder, opened func(heartbeat) []byte, handle func(kind, []byte, *link) error) *uplink {
@@ -98,8 +102,12 @@ func (u *uplink) adopt(hunt *search, result dialled) bool {
 	}
 	hunt.failed[result.address] = result.err != nil
 	if result.err != nil {
+		if failedOnCertificate(result.err) {
+			u.refusal.Store(&result.err)
+		}
 		return false
 	}
+	u.refusal.Store(nil)
 	l, current := result.link, u.current.Load()
 	if current.open() && !l.betterThan(current) || !slices.Contains(*u.addresses.Load(), result.address) {
 		l.close()
@@ -117,6 +125,13 @@ func (u *uplink) adopt(hunt *search, result dialled) bool {
 	u.moves.Add(1)
 	u.holder.Log.Info("streaming to a controller", "address", l.address)
 	return true
+}
+
+// failedOnCertificate reports whether either end refused the other's certificate. Package tls gives an alert no type of its own.
+func failedOnCertificate(err error) bool {
+	var alert *net.OpError
+	return errors.As(err, &alert) && alert.Op == "remote error" ||
+		errors.As(err, new(x509.UnknownAuthorityError)) || errors.As(err, new(x509.CertificateInvalidError))
 }
 
 func (u *uplink) serve(l *link) {
