@@ -22,3 +22,15 @@ At a tenth, `heavy-tail` supported 127.2 kW for 130.3 over 16 seeds, with a stan
 | Hot chats, over that with no affinity | 0.8 | 0.837, 0.784 | 14: 0.859, 0.889 |
 
 The first also had a floor of 1.1 for each seed. More seeds cannot mend that, and it is [a known issue](C6-small-gain-on-some-seeds.md).
+
+Five of the shipped scenarios' runs on six seeds began to fail. None is fixed, and each is marked in `shipped_open_test.go`:
+
+| Run | Trace |
+|---|---|
+| `overload-small-site`, 2 | [T4](T4-overloaded-site-gap.md). In the 0.3 s after a machine hung, the survivors took six new prompts of 19,000 tokens. The last of 18 moved requests had its first token after 3.05 s |
+| `unforeseen-prompts`, 5 | A prompt that looked like 1,050 tokens had 16,000, and took 1.4 s to read. Two requests were admitted within 20 ms behind it, and were 0.3 s late. Of 40 seeds, 2 had late requests before the change and 2 after |
+| `long-answers`, 3 | The promise was 46.3 kW for a true 56.7. The estimate of the present was 2 kW low, and the tenth of the late fall that is [left out on purpose](C5-promise-after-quiet-spell.md) is about 4 more |
+| `long-answers`, 6 | On 100 instances the cut was 25.0 kW of 24, and was estimated at 24.3. The cautious forecast for 2 s ahead was about one instance lower, so status was `short` for 12 s |
+| `production-with-faults` at a fiftieth, 3 | 21.4 kW were promised and 19.0 came, much as on seed 4, which [was traced](../honest-status.md#what-is-left-by-cause) |
+
+The false offer of `new-keys` on seed 3 no longer shows. That is the shift, and no fix.
