@@ -11,5 +11,9 @@ A stored sample has `by_command` where a command's unconfirmed fall differs, so 
 
 **Tests.** `TestOtherLoadCountsFromEachCutsOwnBaseline` and `TestAFallBeforeACommandsOwnBaselineIsNotTakenOffIt`.
 The first once asked for 30 kW, within 4. Its site holds 34.7 with no other load at all, so it now asks for the same run without the fall, within 2.
+That alone let any depth pass, so it also has a cap of 38 kW: a lone cut's 36.0, and 2.
+
+**Still open.** `TestACutBesideAnotherIsNotTooDeep` keeps the first bound, and is expected to fail. The cut is 34.8 kW, and 42.1 if other load rose by 20 kW under the older cut, which is over the cap too.
+The 42.1 is the same with no fall, and is 40.9 a minute later. Its cause was not traced, and no fix was tried.
 
 **Cost.** One more field in samples of format 5. While both cuts stand, the offer still leaves that fall out.

@@ -11,4 +11,4 @@ Lending it to any id was rejected: nodes also tell of ceilings that began months
 
 **Tests.** `TestALostCommandThatIsGivenAgainGetsItsFirstBaseline` in `core/loop`, and `TestACommandThatTheRecordHasLostIsRecordedOnItsFirstBaseline` in `control/api`.
 
-**Cost.** Power comes back between the first plan and the repeat. A command with another id that starts within its baseline window of the recovery, or a repeat whose start is still ahead, is measured on the lowered power.
+**Cost.** Power comes back between the first plan and the repeat. A command with another id that starts within its baseline window of the recovery is measured on the lowered power.

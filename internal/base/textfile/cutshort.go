@@ -12,10 +12,13 @@ import (
 // EndMark is a last line that says that a file is whole.
 const EndMark = "# end"
 
-// EndPromise is a first line with which a file is never read without its EndMark, even by a node that has just started.
+// EndPromise is a line with which a file is never read without its EndMark, even by a node that has just started.
 const EndPromise = "# Keep the last line, which shows that this file is whole."
 
-var endMarkLine = regexp.MustCompile(`(?m)^\s*` + EndMark + `\s*$`)
+var (
+	endMarkLine    = regexp.MustCompile(`(?m)^\s*` + EndMark + `\s*$`)
+	endPromiseLine = regexp.MustCompile(`(?m)^[ \t]*` + regexp.QuoteMeta(EndPromise))
+)
 
 // Marked puts text between an EndPromise and an EndMark.
 func Marked(text []byte) []byte { return fmt.Appendf(nil, "%s\n%s%s\n", EndPromise, text, EndMark) }

@@ -52,3 +52,13 @@ func TestEditsAreNotCutShort(t *testing.T) {
 	}
 	assert.False(t, CutShort([]byte(whole), []byte(without("      - large\n")), true), "renamed into place")
 }
+
+func TestAnEndPromiseHoldsBelowOtherLines(t *testing.T) {
+	for _, above := range []string{"", "---\n", "# Managed by a tool.\r\n\r\n---\r\n", "b: 2\n"} {
+		var into map[string]int
+		whole := above + string(Marked([]byte("a: 1\n")))
+		assert.NoError(t, DecodeYAML(strings.NewReader(whole), &into), above)
+		part := strings.TrimSuffix(whole, EndMark+"\n")
+		assert.ErrorContains(t, DecodeYAML(strings.NewReader(part), &into), "has lost its end", above)
+	}
+}

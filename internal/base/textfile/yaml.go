@@ -21,7 +21,7 @@ func DecodeYAML(raw io.Reader, into any) error {
 	if err != nil {
 		return err
 	}
-	if bytes.HasPrefix(text, []byte(EndPromise)) && !endMarkLine.Match(text) {
+	if endPromiseLine.Match(text) && !endMarkLine.Match(text) {
 		return fmt.Errorf("the file has lost its end, as if a write had stopped; if that is meant, make %q its last line", EndMark)
 	}
 	if len(text) > MaxYAMLBytes {

@@ -77,7 +77,7 @@ func (m member) Leader() string {
 
 func (m member) Agenda() command.Agenda {
 	if m.isStale() {
-		return new(command.State).Agenda()
+		return (&command.State{Epoch: 1}).Agenda()
 	}
 	return m.record.Load().Agenda()
 }
@@ -102,7 +102,7 @@ func newRig(t *testing.T) *rig {
 	t.Parallel()
 	r := &rig{t: t, clock: clock.New(1), sites: map[string]*site{}, metrics: map[string]*prometheus.Registry{}}
 	r.elected.Store(&election{"a", 1})
-	r.record.Store(&command.State{})
+	r.record.Store(&command.State{Epoch: 1})
 	authority, settings, quiet := pkitest.New(t), config.Default(), slog.New(slog.DiscardHandler)
 	settings.Meter.URL = "http://meter.invalid"
 	var parts []func(context.Context)
@@ -149,7 +149,7 @@ func (r *rig) awaitOpenIn(term uint64) {
 
 func TestCommandIsInThePlanWhenReplanReturns(t *testing.T) {
 	r := newRig(t)
-	var record command.State
+	record := command.State{Epoch: 1}
 	_, err := record.Apply(command.Entry{At: r.Now(), ClockScale: 1, Submit: &command.Request{ID: "cut", CutKW: new(1.0), ForS: 600}, Baseline: command.Baseline{KW: 2}})
 	require.NoError(t, err)
 	r.record.Store(&record)
@@ -222,7 +222,7 @@ func TestAVolunteerThatIsBehindLeavesTheGatesToAnother(t *testing.T) {
 	r.elected.Store(&election{whole, 2})
 	r.awaitOpenIn(2)
 	r.stale.Store(&stale)
-	var record command.State
+	record := command.State{Epoch: 1}
 	_, err := record.Apply(command.Entry{Cordon: &command.Cordon{Selector: "other"}})
 	require.NoError(t, err)
 	r.record.Store(&record)

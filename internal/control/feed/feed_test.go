@@ -342,3 +342,21 @@ func TestPodsThatComeAndGoLeaveTheRosterBounded(t *testing.T) {
 		assert.Equal(t, limit, mostSlots)
 	}
 }
+
+func TestNodesLeaveAStandInOfAnEarlierEpochForTheLeader(t *testing.T) {
+	s := newSite(t)
+	keptOut, root := s.hub("kept-out"), s.hub("root")
+	s.start(func(ctx context.Context) {
+		lead := keptOut.Lead(true)
+		defer lead.Resign()
+		lead.KeepNodes(true)
+		lead.Begin()
+		for version := (plan.Version{Term: 9, Seq: 1, Interim: 1}); s.clock.Sleep(ctx, plan.PeriodS/2); version.Interim++ {
+			assert.NoError(t, lead.Publish(s.clock.NowS(), &plan.Plan{Version: version, Numbering: lead.Roster().Numbering}, nil, nil))
+		}
+	})
+	gate := s.gate("a", keptOut, root)
+	s.eventually("the gate uses the stand-in", func() bool { return streamsTo(gate, keptOut) })
+	s.lead(root, 1)
+	s.eventually("it moves to the leader", func() bool { return streamsTo(gate, root) && gate.View().Held.Version().Epoch == 1 })
+}

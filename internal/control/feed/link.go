@@ -165,10 +165,18 @@ func (l *link) standing() standing {
 	}
 }
 
-// betterThan breaks a tie between hubs without plans in the same way on every
-// node, so that the fleet gathers on one of the controllers that would stand in.
+// interim reports whether the hub's last plan is a stand-in's.
+func (l *link) interim() bool { return l.last.Load().Plan.Interim > 0 }
+
+// betterThan puts plans of a later epoch first. It breaks a tie between hubs without plans in the
+// same way on every node, so that the fleet gathers on one of the controllers that would stand in.
 func (l *link) betterThan(other *link) bool {
 	own, others := l.standing(), other.standing()
+	if own > standingUnfed && others > standingUnfed {
+		if epoch, held := l.last.Load().Plan.Epoch, other.last.Load().Plan.Epoch; epoch != held {
+			return epoch > held
+		}
+	}
 	if own != standingUnfed || others != standingUnfed {
 		return own > others
 	}

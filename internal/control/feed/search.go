@@ -30,10 +30,11 @@ var searchPace = [standingRelaying]pace{
 // seekingPace is for the nodes of a relay that is itself looking for plans. Most
 // likely no hub has any, and a large fleet's handshakes would hold up the new
 // leader. The first dial still comes before the plan is stale.
+// It is also for the nodes of a stand-in, which cannot tell that the site has been recovered without it.
 var seekingPace = pace{0.5, 0.6, 5}
 
 func paceUnder(l *link, now standing) pace {
-	if now == standingUnfed && l.last.Load().Seeking {
+	if now == standingUnfed && l.last.Load().Seeking || now > standingUnfed && l.interim() {
 		return seekingPace
 	}
 	return searchPace[now]
@@ -61,12 +62,13 @@ func newSearch() *search {
 // next picks a hub to try now, if one is due.
 func (s *search) next(nowS float64, addresses *[]string, current *link) (string, bool) {
 	now := current.standing()
+	settled := now == standingRelaying && !current.interim()
 	for address, cancel := range s.dialling {
-		if now == standingRelaying || !slices.Contains(*addresses, address) {
+		if settled || !slices.Contains(*addresses, address) {
 			cancel()
 		}
 	}
-	if now == standingRelaying {
+	if settled {
 		s.pace = pace{}
 		return "", false
 	}

@@ -15,6 +15,8 @@ type Start struct {
 	ID       string    `json:"id"`
 	At       time.Time `json:"at"`
 	Baseline Baseline  `json:"baseline"`
+	// Recalled is set if this only gives a command the baseline that it had before a recovery lost it.
+	Recalled bool `json:"recalled,omitempty"`
 }
 
 // Agenda is a copy of the part of a State that plans are made from. Its holder may let time pass in it.
@@ -25,15 +27,17 @@ type Agenda struct {
 	Digest uint64
 }
 
-// Includes reports whether the agenda has every change that one with this Digest had.
-func (a Agenda) Includes(digest uint64) bool {
-	return a.Digest == digest || plan.ChangesIn(a.Digest) > plan.ChangesIn(digest)
+// Includes reports whether the agenda has every change that a plan was made from. More changes prove nothing
+// if they are of a history that a recovery has left behind.
+func (a Agenda) Includes(epoch, digest uint64, marks plan.Marks) bool {
+	own, other := plan.History{Changes: a.Changes, Marks: a.Marks}, plan.History{Changes: plan.ChangesIn(digest), Marks: marks}
+	return a.Epoch >= epoch && (a.Digest == digest || own.Changes > other.Changes && !own.Lacks(other))
 }
 
 // Agenda copies the commands that may still matter, and the cordons.
 func (s *State) Agenda() Agenda {
 	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons), Changes: s.Changes}}
-	a.Restored, a.Marks = s.Restored, s.Marks
+	a.Epoch, a.Restored, a.Marks = s.Epoch, s.Restored, s.Marks
 	var acts []byte
 	lenders := s.lenders()
 	for i := range s.Commands {
@@ -96,8 +100,27 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 	return added
 }
 
+// Rebase applies a Start that is Recalled, and reports whether that changed anything. An inherited baseline follows its source.
+func (s *State) Rebase(start Start) bool {
+	c := s.find(start.ID)
+	if c == nil || !c.Started() || c.Baseline.InheritedFrom != "" {
+		return false
+	}
+	old, first := c.Baseline, c.heldTo(start.Baseline.frozen())
+	if first.KW == old.KW && first.Disputed == old.Disputed {
+		return false
+	}
+	c.Baseline = first
+	s.correctHeirs(c, old)
+	return true
+}
+
 // begin puts a command in force as of its start.
 func (s *State) begin(start Start) {
+	if start.Recalled {
+		s.Rebase(start)
+		return
+	}
 	c := s.find(start.ID)
 	if c == nil || !c.Takes(start) {
 		return

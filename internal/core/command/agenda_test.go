@@ -52,7 +52,9 @@ func TestWhatIsForeseenIsWhatALeaderWouldDo(t *testing.T) {
 		late := randomCommands(t, seed)
 		entry := Entry{At: at(900)}
 		for _, start := range starts {
-			entry.Started = append(entry.Started, Start{start.CommandID, late.find(start.CommandID).Start, Baseline{KW: start.BaselineKW, Measured: true}})
+			entry.Started = append(entry.Started, Start{
+				ID: start.CommandID, At: late.find(start.CommandID).Start, Baseline: Baseline{KW: start.BaselineKW, Measured: true},
+			})
 		}
 		_, err := late.Apply(entry)
 		require.NoError(t, err)
@@ -68,7 +70,9 @@ func TestLateNewsOfAStartMendsAMissAndUndoesNothing(t *testing.T) {
 	s.submit(1000, cut("b", 100, 50))
 	require.Equal(t, Missed, s.outcome("a"))
 	for range 2 {
-		_, err := s.Apply(Entry{At: at(1001), Started: []Start{{"a", at(100), Baseline{KW: 6900}}, {"cancelled", at(200), Baseline{KW: 6900}}}})
+		_, err := s.Apply(Entry{At: at(1001), Started: []Start{
+			{ID: "a", At: at(100), Baseline: Baseline{KW: 6900}}, {ID: "cancelled", At: at(200), Baseline: Baseline{KW: 6900}},
+		}})
 		require.NoError(t, err)
 	}
 	assert.Equal(t, []Outcome{Completed, Cancelled, Active}, []Outcome{s.outcome("a"), s.outcome("cancelled"), s.outcome("b")})

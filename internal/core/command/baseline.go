@@ -73,7 +73,11 @@ func (s *State) freeze(c *Command, e Entry) Frozen {
 	if shared, found := s.sharedBaseline(c); found {
 		return shared
 	}
-	kept := s.kept(c, e)
+	return c.heldTo(s.kept(c, e))
+}
+
+// heldTo is the command's baseline, if the site's is kept.
+func (c *Command) heldTo(kept Frozen) Frozen {
 	if c.BaselineKW == 0 {
 		return kept
 	}
@@ -106,13 +110,10 @@ func (s *State) checkBaseline(c Command, e Entry) error {
 // kept is the baseline of a command that gives none. During a command or its release the meter
 // shows a site that is already cut, so that command's baseline is kept, if it still describes the site.
 func (s *State) kept(c *Command, e Entry) Frozen {
-	fresh := Frozen{KW: e.Baseline.KW, Source: FromModel, Readiness: e.Baseline.Readiness}
-	if e.Baseline.Measured {
-		fresh.Source = FromMeter
-	}
-	earlier := s.predecessor(e)
+	running := s.runningWhenAsked(c, e)
+	earlier := predecessor(running, e)
 	if earlier == nil || c.FreshBaseline {
-		return fresh
+		return e.Baseline.frozen()
 	}
 	kept := earlier.Baseline
 	kept.InheritedFrom = cmp.Or(kept.InheritedFrom, earlier.ID)
@@ -120,7 +121,7 @@ func (s *State) kept(c *Command, e Entry) Frozen {
 		return kept
 	}
 	own := kept.own()
-	mostKW := s.mostUncutKW(e)
+	mostKW := mostUncutKW(running, e)
 	if (!earlier.Vetted || earlier.SinceStartS(e.At) > plan.DefaultReleaseS+c.WindowS()) && own.KW > mostKW && c.far(own.KW, mostKW) {
 		return Frozen{KW: mostKW, Source: FromModel}
 	}
@@ -130,11 +131,35 @@ func (s *State) kept(c *Command, e Entry) Frozen {
 	return kept
 }
 
+func (b Baseline) frozen() Frozen {
+	fresh := Frozen{KW: b.KW, Source: FromModel, Readiness: b.Readiness}
+	if b.Measured {
+		fresh.Source = FromMeter
+	}
+	return fresh
+}
+
+// runningWhenAsked adds those whose release ended while a new command waited, since its baseline is measured up to its first try.
+func (s *State) runningWhenAsked(c *Command, e Entry) []*Command {
+	running := s.running()
+	if e.Submit == nil || e.OldRules || c.WaitedS == 0 {
+		return running
+	}
+	askedAt := e.Submit.AskedAt(e.TriedAt, e.At)
+	for i := range s.Commands {
+		if other := &s.Commands[i]; other.Started() && other.ReleasedAt().After(askedAt) && !slices.Contains(running, other) {
+			running = append(running, other)
+		}
+	}
+	slices.SortStableFunc(running, func(a, b *Command) int { return a.StartedAt.Compare(b.StartedAt) })
+	return running
+}
+
 // predecessor is the command whose baseline a new one keeps, or nil. That is the latest cut or, with none,
 // the lowest ceiling that has held the site under its baseline ever since that was frozen.
-func (s *State) predecessor(e Entry) (ceiling *Command) {
+func predecessor(running []*Command, e Entry) (ceiling *Command) {
 	site := e.Baseline
-	for _, c := range slices.Backward(s.running()) {
+	for _, c := range slices.Backward(running) {
 		switch {
 		case c.LimitKW == nil, site.HeldBackS == nil && !c.slack(e):
 			return c
@@ -165,12 +190,12 @@ func (c *Command) standingBaselineKW(now time.Time, site Baseline) float64 {
 }
 
 // mostUncutKW is the most that the site could be drawing with no command: what it draws, and the deepest cut asked.
-func (s *State) mostUncutKW(e Entry) float64 {
+func mostUncutKW(running []*Command, e Entry) float64 {
 	if e.Baseline.KW <= 0 {
 		return math.Inf(1)
 	}
 	cutKW := 0.0
-	for _, c := range s.running() {
+	for _, c := range running {
 		cutKW = max(cutKW, c.TargetKW()*(1+c.margin()))
 	}
 	return e.Baseline.KW + cutKW

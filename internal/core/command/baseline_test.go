@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func given(kw float64) func(*Request) { return func(r *Request) { r.BaselineKW = kw } }
@@ -72,4 +73,18 @@ func TestAnEntryThatWasNotVettedReplaysAsItRan(t *testing.T) {
 	assert.Equal(t, Frozen{KW: 70_000, Source: FromContract, InheritedFrom: "a"}, s.submit(10, cut("b", 600, 100)).Baseline)
 	s.vetting = true
 	assert.InDelta(t, 7600, s.submit(120, cut("c", 600, 100)).Baseline.KW, 20)
+}
+
+func TestACommandThatWaitedKeepsTheBaselineOfOneThatRanAtItsFirstTry(t *testing.T) {
+	for triedS, wantKW := range map[float64]float64{190: 7000, 250: 7000, 261: 5000} {
+		s := newSite(t)
+		s.submit(0, cut("a", 2000, 200))
+		s.meterKW = 5000
+		require.Nil(t, s.order(265))
+		result, err := s.Apply(Entry{
+			At: at(270), TriedAt: at(triedS), ClockScale: 1, Vetted: true, Submit: new(cut("b", 2000, 100)), Baseline: s.baseline(),
+		})
+		require.NoError(t, err)
+		assert.Equal(t, wantKW, result.Command.Baseline.KW, triedS)
+	}
 }

@@ -37,8 +37,8 @@ type gathering struct {
 	// withheldUntilS is when the wait would have ended, if it was cut short for that.
 	withheldUntilS float64
 	gates          map[string]heard[report.Gate]
-	// lacks is the digest of a plan that has a change which this controller has not. It outlasts the gates that told of it.
-	lacks uint64
+	// lacks is a plan that has a change which this controller has not. It outlasts the gates that told of it.
+	lacks *report.Unled
 	// routersHold is the newest plan that any router has told of.
 	routersHold plan.Version
 	// routers has each one's last report.
@@ -106,15 +106,19 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 		return l.state == Gathering && (whole || g.withheldUntilS != 0 || waitedS+g.vacantS >= gatherAllS)
 	}
 	_, unled := g.newest()
-	if unled != nil && !agenda.Includes(unled.Digest) {
-		g.lacks = unled.Digest
+	if unled != nil && !includes(agenda, unled) {
+		g.lacks = unled
 	}
-	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && agenda.Includes(unled.Digest)
+	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && includes(agenda, unled)
+}
+
+func includes(agenda command.Agenda, held *report.Unled) bool {
+	return agenda.Includes(held.Version.Epoch, held.Digest, held.Marks)
 }
 
 // Behind reports whether a volunteer has learned that it lacks a change which nodes have, and so must leave the gates to another.
 func (l *Loop) Behind(agenda command.Agenda) bool {
-	return l.gathering.lacks != 0 && !agenda.Includes(l.gathering.lacks)
+	return l.gathering.lacks != nil && !includes(agenda, l.gathering.lacks)
 }
 
 // Handover is what a planning controller leaves to its successor. It is stored, so its fields keep their names.
@@ -139,7 +143,7 @@ type Handover struct {
 // Prepare gives the next spell's planner its roster. That takes longer than a plan, and the fleet would wait for it at a change of leader.
 func (l *Loop) Prepare(roster *plan.Roster) {
 	if l.ready == nil {
-		l.ready = &spell{planner: l.newPlanner(), routers: map[string]float64{}, queuesS: map[string]float64{}}
+		l.ready = &spell{planner: l.newPlanner(), routers: map[string]float64{}, queuesS: map[string]float64{}, toldBeforeMS: map[string]int64{}}
 	}
 	l.ready.setRoster(roster)
 }

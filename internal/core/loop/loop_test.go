@@ -53,7 +53,7 @@ func newLoop() *loop.Loop { return loop.New(newPlanner) }
 func newSite(t *testing.T) *site {
 	profile, err := profiles.Load("larkspur-large")
 	require.NoError(t, err)
-	s := &site{t: t, heard: gates, routers: []string{"r1", "r2"}}
+	s := &site{t: t, record: command.State{Epoch: 1}, heard: gates, routers: []string{"r1", "r2"}}
 	for i := range gates {
 		s.roster = s.roster.Join(plan.Gate{Name: fmt.Sprint("g", i), Instances: []plan.Instance{{Pool: fleet.Large, Profile: profile}}})
 	}

@@ -10,11 +10,13 @@ import (
 // lostKeptS is how long after nodes last told of a command its id still means that one.
 const lostKeptS = 3600.0
 
-// LostBaseline is that of a command which nodes had started, and which is not in the agenda.
+// LostBaseline is that of a command which nodes had started, and which the record did not have.
 type LostBaseline struct {
 	KW       float64
 	Measured bool
 	ToldAtS  float64
+	// PlannedAtMS is the site's time of a plan from before the recovery that had it, or 0.
+	PlannedAtMS int64 `cbor:",omitempty"`
 }
 
 // LostBaselines are by the commands' ids.
@@ -34,11 +36,34 @@ func (l LostBaselines) shifted(nowS, byS float64) LostBaselines {
 
 // For returns the site's baseline for a request: that of the lost command which it repeats or continues, or else the present one.
 func (l LostBaselines) For(request command.Request, present command.Baseline) command.Baseline {
-	for _, id := range []string{request.ID, request.BaselineOf} {
-		if lost, found := l[id]; found {
-			present.KW, present.Measured, present.Readiness = lost.KW, lost.Measured, command.Readiness{}
-			break
-		}
+	if lost, found := l.of(request); found {
+		present.KW, present.Measured, present.Readiness = lost.KW, lost.Measured, command.Readiness{}
 	}
 	return present
+}
+
+func (l LostBaselines) of(request command.Request) (LostBaseline, bool) {
+	lost, found := l[request.ID]
+	if !found {
+		lost, found = l[request.BaselineOf]
+	}
+	return lost, found
+}
+
+// recordedSince reports whether a command was recorded after the plan that had the lost one, and so is given again.
+func (l LostBaseline) recordedSince(c command.Command) bool {
+	return l.PlannedAtMS != 0 && c.RecordedAt.Add(-c.Real(command.SkewS)).UnixMilli() > l.PlannedAtMS
+}
+
+// recall corrects the commands that were given again before nodes had told of them, and returns what the record needs to do the same.
+func (l LostBaselines) recall(agenda *command.Agenda) (starts []command.Start) {
+	for _, c := range agenda.Commands {
+		if lost, found := l.of(c.Request); found && lost.recordedSince(c) {
+			start := command.Start{ID: c.ID, At: c.StartedAt, Baseline: command.Baseline{KW: lost.KW, Measured: lost.Measured}, Recalled: true}
+			if agenda.Rebase(start) {
+				starts = append(starts, start)
+			}
+		}
+	}
+	return starts
 }

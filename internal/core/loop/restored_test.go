@@ -156,3 +156,49 @@ func TestALostCommandThatIsGivenAgainGetsItsFirstBaseline(t *testing.T) {
 	s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 3}, Led: true, Ready: true}, 1)
 	assert.Equal(t, present, s.account.Lost.For(first.Request, present))
 }
+
+func TestAControllerOfAnotherHistoryDoesNotStandInThoughItHasMoreChanges(t *testing.T) {
+	for _, c := range []struct{ epoch, changes uint64 }{{2, 2}, {2, 12}, {1, 2}} {
+		s := newSite(t)
+		backup, l := s.record.Agenda().State, s.follower()
+		for i := range c.changes {
+			s.apply(command.Entry{Cordon: &command.Cordon{Selector: command.Selector(fmt.Sprint("absent", i))}})
+		}
+		keptOut := s.record
+		s.record = backup
+		s.run(newLoop(), alone, 1)
+		s.apply(command.Entry{Cordon: &command.Cordon{Selector: "g1"}})
+		s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: c.epoch, Term: 2}, Led: true, Ready: true}, 1)
+		acknowledged := s.held.Version()
+
+		s.record = keptOut
+		assert.Equal(t, loop.Volunteering, s.run(l, alone, 10), "%+v", c)
+		assert.True(t, l.Behind(s.record.Agenda()), "so nodes gather on another: %+v", c)
+		assert.Equal(t, acknowledged, s.held.Version(), "%+v", c)
+	}
+}
+
+func TestALostCommandThatIsGivenAgainBeforeNodesReportGetsItsFirstBaseline(t *testing.T) {
+	for _, request := range []command.Request{{ID: "evening"}, {ID: "evening-2", BaselineOf: "evening"}, {ID: "other"}} {
+		s, l := withEvening(t), newLoop()
+		s.run(newLoop(), leads(3), 110)
+		first := s.record.Commands[1].Baseline
+		s.record, s.left = command.State{Epoch: 2}, nil
+		s.run(newLoop(), alone, 5)
+
+		recovered := loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}
+		s.runUnheard(l, recovered, 2)
+		request.CutKW, request.ForS = new(1.0), 600
+		stale := command.Baseline{KW: first.KW / 2, HeldBackS: new(0.0)}
+		s.apply(command.Entry{ClockScale: 1, Vetted: true, Submit: &request, Baseline: stale})
+		s.runUnheard(l, recovered, 2)
+		s.run(l, recovered, 2)
+		wantKW := first.KW
+		if request.ID == "other" {
+			wantKW = stale.KW
+		}
+		assert.InDelta(t, wantKW, s.record.Commands[0].Baseline.KW, 1e-9, request.ID)
+		assert.InDelta(t, wantKW, s.account.BaselineKW, 1e-9, request.ID)
+		assert.Empty(t, s.account.Started, "it is recorded once")
+	}
+}

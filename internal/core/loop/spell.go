@@ -56,6 +56,8 @@ type spell struct {
 	told    []plan.Start
 	started []command.Start
 	lost    LostBaselines
+	// toldBeforeMS has, for the starts told from a plan of an earlier epoch, when that plan was made.
+	toldBeforeMS map[string]int64
 
 	schedule     *plan.Schedule
 	refreshedAtS float64

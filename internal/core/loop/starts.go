@@ -15,6 +15,9 @@ func (s *spell) hearOfStarts(unled *report.Unled) {
 		return
 	}
 	for _, start := range unled.Starts {
+		if unled.Version.Epoch < s.version.Epoch && unled.MadeAtMS != 0 {
+			s.toldBeforeMS[start.CommandID] = unled.MadeAtMS
+		}
 		at := slices.IndexFunc(s.told, func(known plan.Start) bool { return known.CommandID == start.CommandID })
 		if at < 0 {
 			s.told = append(s.told, start)
@@ -26,15 +29,18 @@ func (s *spell) hearOfStarts(unled *report.Unled) {
 
 // advance brings the agenda up to now. What gates or a stand-in have started stands, with its time and its baseline.
 func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
-	started := slices.Clone(s.started)
+	started := slices.DeleteFunc(slices.Clone(s.started), func(start command.Start) bool { return start.Recalled })
 	s.lost = s.lost.shifted(nowS, 0) // a copy, since the last Account has it
 	for _, told := range s.told {
 		if !(told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW) {
 			continue
 		}
 		c, err := agenda.Find(told.CommandID)
+		lost := LostBaseline{KW: told.BaselineKW, Measured: told.Measured, ToldAtS: nowS, PlannedAtMS: s.toldBeforeMS[told.CommandID]}
+		if err != nil || lost.recordedSince(c) {
+			s.lost[told.CommandID] = lost
+		}
 		if err != nil {
-			s.lost[told.CommandID] = LostBaseline{KW: told.BaselineKW, Measured: told.Measured, ToldAtS: nowS}
 			continue
 		}
 		agoS := c.SinceStartS(now) + told.AheadS
@@ -58,7 +64,9 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	slices.SortStableFunc(started, func(a, b command.Start) int { return a.At.Compare(b.At) })
 	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
 	added := agenda.Advance(now, started, baseline)
+	added = append(added, s.lost.recall(agenda)...)
 	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
+	clear(s.toldBeforeMS)
 }
 
 // withUnrecorded keeps a start in the plan until it is recorded, even if its command is over.

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // recorded is a site whose orders come from a record of commands. Its meter also sees otherKW.
@@ -203,35 +204,49 @@ func TestPowerComesBackAtItsLimitThoughTrafficHasGrown(t *testing.T) {
 	}
 }
 
+// twoCuts is a cut of 30 kW with a baseline of its own, beside an older one, and the other load before, between and after them.
+type twoCuts struct {
+	olderKW, betweenKW, afterKW, olderForS float64
+	newLeader                              bool
+}
+
+func (c twoCuts) play(t *testing.T) (s *recorded, cutKW float64) {
+	s = newRecorded(t)
+	s.otherKW = c.olderKW
+	s.run(60)
+	s.submit(command.Request{ID: "older", CutKW: new(10.0), ForS: c.olderForS, Alongside: true})
+	s.run(2)
+	s.otherKW = c.betweenKW
+	s.run(60)
+	beforeKW := s.trueKW()
+	newer := s.submit(command.Request{ID: "newer", CutKW: new(30.0), ForS: 600, Alongside: true, FreshBaseline: true})
+	s.run(2)
+	if c.newLeader {
+		s.outage(func() { s.run(1) })
+	}
+	s.otherKW = c.afterKW
+	s.run(40)
+	assert.InDelta(t, newer.Baseline.KW, s.last.Status.BaselineKW, 1e-6, "%+v", c)
+	return s, beforeKW - s.trueKW()
+}
+
+func TestACutBesideAnotherIsNotTooDeep(t *testing.T) {
+	for _, c := range []twoCuts{{20, 0, 0, 600, false}, {0, 20, 0, 600, false}} {
+		_, cutKW := c.play(t)
+		knownbug.Expect(t, "C2", func(t knownbug.T) { assert.InDelta(t, 30, cutKW, 4, "%+v", c) })
+	}
+}
+
 func TestOtherLoadCountsFromEachCutsOwnBaseline(t *testing.T) {
-	type story struct {
-		olderKW, betweenKW, afterKW, olderForS float64
-		newLeader                              bool
-	}
-	play := func(c story) (s *recorded, cutKW float64) {
-		s = newRecorded(t)
-		s.otherKW = c.olderKW
-		s.run(60)
-		s.submit(command.Request{ID: "older", CutKW: new(10.0), ForS: c.olderForS, Alongside: true})
-		s.run(2)
-		s.otherKW = c.betweenKW
-		s.run(60)
-		beforeKW := s.trueKW()
-		newer := s.submit(command.Request{ID: "newer", CutKW: new(30.0), ForS: 600, Alongside: true, FreshBaseline: true})
-		s.run(2)
-		if c.newLeader {
-			s.outage(func() { s.run(1) })
-		}
-		s.otherKW = c.afterKW
-		s.run(40)
-		assert.InDelta(t, newer.Baseline.KW, s.last.Status.BaselineKW, 1e-6, "%+v", c)
-		return s, beforeKW - s.trueKW()
-	}
-	for _, c := range []story{{20, 0, 0, 600, false}, {40, 20, 0, 600, false}, {0, 20, 0, 600, false}, {20, 0, 0, 80, false}, {20, 0, 0, 600, true}} {
-		s, cutKW := play(c)
-		_, withNoFallKW := play(story{min(c.olderKW, c.betweenKW), c.betweenKW, c.betweenKW, c.olderForS, c.newLeader})
+	const loneCutKW = 36 // what this site holds for a single cut of 30
+	for _, c := range []twoCuts{{20, 0, 0, 600, false}, {40, 20, 0, 600, false}, {0, 20, 0, 600, false}, {20, 0, 0, 80, false}, {20, 0, 0, 600, true}} {
+		s, cutKW := c.play(t)
+		_, withNoFallKW := twoCuts{min(c.olderKW, c.betweenKW), c.betweenKW, c.betweenKW, c.olderForS, c.newLeader}.play(t)
 		assert.InDelta(t, withNoFallKW, cutKW, 2, "%+v", c)
 		assert.GreaterOrEqual(t, cutKW, 30.0, "%+v", c)
+		if c.betweenKW <= c.olderKW { // A cut that follows a rise is too deep: see TestACutBesideAnotherIsNotTooDeep.
+			assert.LessOrEqual(t, cutKW, loneCutKW+2.0, "%+v", c)
+		}
 		assert.InDelta(t, cutKW, s.last.Status.DeliveredKW, 4, "%+v", c)
 		assert.InDelta(t, c.betweenKW-c.afterKW, s.MeterVerdict().UnconfirmedFor("newer"), 3, "%+v", c)
 		if c.olderForS == 600 {
