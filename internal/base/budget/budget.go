@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// spareWait is how often AwaitEither looks for room in its second budget.
-const spareWait = 100 * time.Millisecond
+const (
+	// spareWait is how often AwaitEither looks for room in its second budget.
+	spareWait = 100 * time.Millisecond
+	// longestRest is how long an overdrawn share keeps its turn with nothing to take.
+	longestRest = 5 * time.Second
+)
 
 // Budget is a number of bytes. A quarter is set aside, in equal parts, so that no keys can shut another out.
 // Beyond its part, a key may hold as much as it leaves free: half of the budget if it is alone, and less as others
@@ -22,8 +26,9 @@ type Budget struct {
 	held map[string]int
 	// freed, if not nil, is closed at the next release.
 	freed chan struct{}
-	// overdrawn is the one share that may grow without room.
+	// overdrawn is the one share that may grow without room. It has had nothing to take since rested, unless that is zero.
 	overdrawn *Share
+	rested    time.Time
 }
 
 // New returns a budget of limitBytes. keys counts those that may use it.
@@ -128,17 +133,39 @@ func (s *Share) Await(ctx context.Context, bytes int) bool {
 
 // Grow waits for room for a share that cannot give back what it holds, and reports false if ctx ends first.
 // Its work is owed, so its key may have as much as if it were alone, while an eighth is left for the others' parts.
-// Such shares would wait for each other for ever, so one at a time goes on without room, until it is empty.
+// Such shares would wait for each other for ever, so one at a time goes on without room, until it is empty or has long been at rest.
+// That one may be slow, so meanwhile other keys may bring the total an eighth past the limit.
 func (s *Share) Grow(ctx context.Context, bytes int) bool {
 	b := s.budget
-	return bytes <= s.bytes || s.setWhen(ctx, bytes, func() bool {
-		more := bytes - s.bytes
-		fits := b.fits(s.key, more) || b.held[s.key]+more <= b.limit/2 && b.used+more <= b.limit/8*7
-		if !fits && b.overdrawn == nil {
-			b.overdrawn = s
+	s.setRested(time.Time{})
+	ready := func() bool {
+		more, totalBytes := bytes-s.bytes, b.limit/8*7
+		if b.overdrawn != nil && b.overdrawn.key != s.key {
+			totalBytes = b.limit / 8 * 9
+		}
+		fits := b.fits(s.key, more) || b.held[s.key]+more <= b.limit/2 && b.used+more <= totalBytes
+		if !fits && (b.overdrawn == nil || !b.rested.IsZero() && time.Since(b.rested) >= longestRest) {
+			b.overdrawn, b.rested = s, time.Time{}
 		}
 		return fits || b.overdrawn == s
-	})
+	}
+	for bytes > s.bytes && ctx.Err() == nil {
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		s.setWhen(brief, bytes, ready)
+		cancel()
+	}
+	return bytes <= s.bytes
+}
+
+// Rest says that the share has used what it grew for, and waits for more to come. That may depend on those that wait for its turn.
+func (s *Share) Rest() { s.setRested(time.Now()) }
+
+func (s *Share) setRested(since time.Time) {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	if s.budget.overdrawn == s {
+		s.budget.rested = since
+	}
 }
 
 // setWhen calls ready, under the budget's mutex, now and after each release.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -86,5 +87,35 @@ func TestSharesThatGrowTakeTurnsPastTheirRoom(t *testing.T) {
 		assert.Empty(t, grown)
 		first.Set(0)
 		assert.True(t, <-grown)
+	})
+}
+
+func TestATurnPassesOnFromAShareThatHasNothingToTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1000, func() int { return 4 })
+		first, second := b.Share("one"), b.Share("one")
+		require.True(t, first.Grow(t.Context(), 600))
+		first.Rest()
+		require.True(t, first.Grow(t.Context(), 600))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		assert.False(t, second.Grow(ctx, 100), "the first is still writing to its client")
+
+		first.Rest()
+		ctx, cancel = context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		assert.True(t, second.Grow(ctx, 100))
+	})
+}
+
+func TestOneKeysTurnLeavesOthersRoomToGrow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1000, func() int { return 4 })
+		slow, other := b.Share("slow"), b.Share("other")
+		require.True(t, slow.Grow(t.Context(), 700))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		assert.True(t, other.Grow(ctx, 400))
+		assert.False(t, other.Grow(ctx, 450))
 	})
 }

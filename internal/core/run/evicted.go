@@ -1,7 +1,5 @@
 package run
 
-import "slices"
-
 // An engine that runs out of KV memory evicts an answer, queues it until others have ended, and reads its context again.
 // That can take far longer than any fixed limit. To end the run would repeat its work, in a pool that is probably as full.
 
@@ -14,15 +12,27 @@ func (in *Instance) noteQueue(now Now) {
 	if in.engine.Queues() || overfull && !in.engine.ShowsPrompts() {
 		in.queuedUntilS = now.AwakeS + scrapesS
 	}
-	stopped := func(r *Run) bool { return r.state == Decoding && r.silent && !r.work.MayPause }
-	if overfull || in.engine.Queues() && slices.ContainsFunc(in.runs, stopped) {
+	if overfull {
 		in.evictedS = now.AwakeS
+	}
+	roomy := in.engine.HoldsUnder(roomyKVShare) || !in.engine.ShowsPrompts() && !overfull
+	for _, r := range in.runs {
+		if roomy && !in.engine.Queues() && r.state == Decoding && now.AwakeS > r.sinceS+scrapesS {
+			r.unqueuedS = now.AwakeS
+		}
+		if roomy && r.unqueuedS > r.sinceS { // the queue has been empty, and nothing is evicted into it, so it holds only new requests
+			continue
+		}
+		r.queuedUntilS = in.queuedUntilS
+		if in.engine.Queues() && r.state == Decoding && r.silent && !r.work.MayPause {
+			in.evictedS = now.AwakeS
+		}
 	}
 }
 
 // mayBeQueued reports whether a silent run may be in the engine's queue, or have just left it to be read again.
-func (in *Instance) mayBeQueued(now Now, r *Run) bool {
-	return in.queuedUntilS > 0 && now.AwakeS < in.queuedUntilS+r.firstS+float64(r.tokens)*r.rereadS
+func (r *Run) mayBeQueued(now Now) bool {
+	return r.queuedUntilS > 0 && now.AwakeS < r.queuedUntilS+r.firstS+float64(r.tokens)*r.rereadS
 }
 
 // waitForElders restarts a queued run's limit while the runs that it met there still work. Later ones would never end.

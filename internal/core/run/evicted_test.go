@@ -62,3 +62,18 @@ func TestAnEvictionIsNotTakenForASlowEngine(t *testing.T) {
 		assert.Equal(t, run.Decoding, j.State(), j.Cause())
 	}
 }
+
+func TestAQueueOfNewRequestsDoesNotExplainAStalledStream(t *testing.T) {
+	for _, m := range []meter{countsTokens, countsSteps} {
+		r := newRig(t, m)
+		r.start(plain, streaming)
+		j := r.midAnswer(plain, nothing)
+		for range 8 {
+			arrival := r.start(plain, queueing)
+			r.pass(1)
+			r.End(r.now, &arrival.Run, "")
+			r.pass(1.5)
+		}
+		assert.Equal(t, fleet.CauseStalled, j.Cause())
+	}
+}

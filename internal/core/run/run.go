@@ -130,6 +130,8 @@ type Run struct {
 	gapS, firstS, lengthS float64
 	// rereadS is what the target allows for reading one of its tokens again. The runs that it may be queued behind last worked at eldersWorkedS.
 	rereadS, eldersWorkedS float64
+	// Until queuedUntilS it may be in its engine's queue. At unqueuedS it was silent while that was empty.
+	queuedUntilS, unqueuedS float64
 	// sinceS is when it entered its state or last had a token, and leftS when its last reader left.
 	sinceS, leftS float64
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.
@@ -275,7 +277,7 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 		return false
 	case hidden && r.work.MayPause && quietS <= r.lengthS:
 		return false
-	case in.mayBeQueued(now, r):
+	case r.mayBeQueued(now):
 		in.waitForElders(r)
 		return now.AwakeS > max(r.sinceS, r.eldersWorkedS)+longestS
 	case hidden && (r.work.MayPause || in.pausedS < now.AwakeS-reviewS), // no other run accounts for them, so its server hides its output

@@ -35,7 +35,7 @@ func (in *Instance) stuck(now Now, r *Run) bool {
 	holdsUp := func(other *Run) bool { return other.state == Prefilling && other.committedS < r.sinceS+r.gapS }
 	foreign, _, _ := in.engine.Foreign()
 	r.mayBeStuck = counted && !r.hides(unseen) && in.engine.HoldsUnder(roomyKVShare) && in.engine.Watched(now.AwakeS) &&
-		foreign == 0 && !now.Strained && !now.Crowded && !in.mayBeQueued(now, r) && !slices.ContainsFunc(in.runs, holdsUp)
+		foreign == 0 && !now.Strained && !now.Crowded && !r.mayBeQueued(now) && !slices.ContainsFunc(in.runs, holdsUp)
 	return r.mayBeStuck && in.steps-r.steps >= stuckSteps && now.AwakeS-r.sinceS >= (r.gapS+stuckS)*r.patience()
 }
 

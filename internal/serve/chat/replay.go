@@ -9,6 +9,9 @@ import (
 // ErrDiverged reports a client that holds events of some other run.
 var ErrDiverged = errors.New("the client's events are not from this run of the answer")
 
+// partBytes is about the most that ReplayPart gives at once.
+const partBytes = 64 << 10
+
 // Replay returns all that has been released and that a client at from lacks.
 // Unlike Feed's, its Text is the whole text from the answer's start.
 func (a *Answer) Replay(from Progress) (Output, error) {
@@ -45,6 +48,66 @@ func (a *Answer) Replay(from Progress) (Output, error) {
 	a.out = Output{} // it may be as large as the answer
 	out.Text = slices.Concat(a.reasoning, a.text)
 	return out, nil
+}
+
+// CanReplayPart reports whether ReplayPart has something for a client at from.
+func (a *Answer) CanReplayPart(from Progress) bool {
+	if from.Started() && from.ID != a.origin.ID {
+		return false
+	}
+	events, more := a.nextPart(from.Position)
+	return len(events) > 0 || !more
+}
+
+// ReplayPart returns the next few events that a client lacks, as Feed gave them, and whether it then lacks more.
+func (a *Answer) ReplayPart(from Position) (out Output, more bool) {
+	a.resetOutput()
+	events, more := a.nextPart(from)
+	for _, event := range events {
+		if from.TextBytes == 0 { // as in sendText
+			a.out.Text = append(a.out.Text, a.reasoning[from.ReasoningBytes:event.at.ReasoningBytes]...)
+		}
+		a.out.Text = append(a.out.Text, a.text[from.TextBytes:event.at.TextBytes]...)
+		a.emit(event.data, event.at)
+		from = event.at
+	}
+	out, a.out = a.out, Output{}
+	return out, more
+}
+
+// TextTo is the whole text up to a point that ReplayPart began at or reached.
+func (a *Answer) TextTo(at Position) []byte {
+	return slices.Concat(a.reasoning[:at.ReasoningBytes], a.text[:at.TextBytes])
+}
+
+// nextPart returns about partBytes of the events after from. With none, and more to come, only Replay can go on.
+func (a *Answer) nextPart(from Position) (events []event, more bool) {
+	if !a.request.Stream || !a.request.detailed || from.Stage != 0 && from.Stage != StageText ||
+		from.Restarts != a.at.Restarts || len(a.reasoning) != a.at.ReasoningBytes {
+		return nil, true
+	}
+	near, _ := slices.BinarySearchFunc(a.events, from.TextBytes, func(e event, bytes int) int { return e.at.TextBytes - bytes })
+	missed, err := after(a.events[near:], from)
+	if from == a.eventsFrom() {
+		missed = a.events
+	} else if err != nil {
+		return nil, true
+	}
+	bytes := 0
+	for i, event := range missed {
+		bytes += len(event.data)
+		if bytes >= partBytes && event.at != from { // a mark names the first of the events that share it
+			return missed[:i+1], true
+		}
+		from = event.at
+	}
+	tail, tailBytes := a.tail[:a.released], 0
+	for _, event := range tail {
+		if tailBytes += len(event.data); tailBytes > partBytes {
+			return nil, true
+		}
+	}
+	return slices.Concat(missed, tail), false
 }
 
 // eventsFrom is the point from which events are kept.

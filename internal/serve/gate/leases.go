@@ -18,6 +18,9 @@ type leases struct {
 }
 
 func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
+	if lease.Router != 0 && !stream.Broken() {
+		g.leases.heardFrom(lease.Router)
+	}
 	granted := g.leases.take(lease)
 	_ = stream.Send(&gatelink.Leased{OK: granted}) // Wait notices a dead stream
 	if !granted {
@@ -69,6 +72,18 @@ func (l *leases) orphan(lease *gatelink.Lease) {
 		l.free(earlier.Name)
 	}
 	l.orphans[lease.Key] = lease
+}
+
+// heardFrom frees the orphans of a router that has outlived its link. It counts its open requests again by itself.
+func (l *leases) heardFrom(router uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key, orphan := range l.orphans {
+		if orphan.Router == router {
+			delete(l.orphans, key)
+			l.free(orphan.Name)
+		}
+	}
 }
 
 func (l *leases) expire(lease *gatelink.Lease) {

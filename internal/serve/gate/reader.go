@@ -11,7 +11,7 @@ import (
 )
 
 // maxPendingBytes bounds the events that wait for one reader. Past it they are
-// dropped, and the reader later gets the text that it missed as one event.
+// dropped, and the reader later gets a replay of what it missed.
 const maxPendingBytes = 64 << 10
 
 // reader is one router's place in a run. The run's mutex guards it.
@@ -100,6 +100,22 @@ func (r *run) catchUp(rd *reader) bool {
 	return true
 }
 
+// catchesUpInParts reports whether a reader that is behind can be sent a part at a time.
+// A whole replay holds its room while the router waits, perhaps for a stream that needs the same room.
+func (r *run) catchesUpInParts(rd *reader) bool {
+	return r.answer != nil && r.answer.CanReplayPart(rd.progress())
+}
+
+// queuePart queues the next part of what a reader lacks. A new reader's comes with all the text so far.
+func (r *run) queuePart(rd *reader) {
+	out, more := r.answer.ReplayPart(rd.progress().Position)
+	rd.pending, rd.behind = gatelink.Events{Bytes: out.Bytes, Text: out.Text, Mark: out.Mark}, more
+	if len(rd.mark) == 0 {
+		rd.reached(out.Mark)
+		rd.pending.Text, rd.pending.WholeText = r.answer.TextTo(rd.progress().Position), true
+	}
+}
+
 // deliver sends what a reader has, or leaves that to a goroutine if it might have to wait. The caller holds mu.
 func (r *run) deliver(rd *reader, batch *gatelink.Batch) {
 	pending := &rd.pending
@@ -140,10 +156,14 @@ func (r *run) send(rd *reader) {
 func (r *run) replayBytes(rd *reader) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !rd.behind {
-		return 0
+	switch {
+	case !rd.behind:
+	case !r.catchesUpInParts(rd):
+		return r.outputBytes
+	case len(rd.mark) == 0:
+		return rd.from.ReasoningBytes + rd.from.TextBytes
 	}
-	return r.outputBytes
+	return 0
 }
 
 // sendNext reports whether more may follow.
@@ -166,13 +186,22 @@ func (r *run) take(rd *reader) (*gatelink.Events, *gatelink.Failure) {
 	if !rd.busy {
 		return nil, nil
 	}
-	if rd.behind && r.answer != nil && !r.catchUp(rd) {
+	switch {
+	case !rd.behind || r.answer == nil:
+	case r.catchesUpInParts(rd):
+		r.queuePart(rd)
+	case !r.catchUp(rd):
 		return new(gatelink.Events), &gatelink.Failure{Cause: fleet.CauseAbandoned, Diverged: true}
 	}
 	events := rd.pending
 	rd.pending = gatelink.Events{}
 	rd.reached(events.Mark)
-	return r.stamp(&events), r.failure
+	r.stamp(&events)
+	if rd.behind && r.answer != nil { // more parts follow
+		events.Final = false
+		return &events, nil
+	}
+	return &events, r.failure
 }
 
 func (r *run) detach(rd *reader) {

@@ -115,6 +115,8 @@ type Lease struct {
 	Limit int
 	// Key is the request's idempotency key, if it has one. Its run then outlives its router, and so must its place.
 	Key attempt.Key
+	// Router is a random number that tells the process from any other, or 0.
+	Router uint64 `cbor:",omitempty"`
 }
 
 // Leased answers a Lease.

@@ -154,7 +154,7 @@ func (l *lease) takeAt(ctx context.Context, gate reach.Gate, limit int) (granted
 	var wait reach.Wait
 	l.rt.decide(func(float64) { wait.MostS = l.rt.core.Reach.WaitS() })
 	var leased gatelink.Leased
-	stream, err := l.rt.ask(ctx, gate, wait, &gatelink.Lease{Name: l.name, Limit: limit, Key: l.key}, &leased)
+	stream, err := l.rt.ask(ctx, gate, wait, &gatelink.Lease{Name: l.name, Limit: limit, Key: l.key, Router: l.rt.incarnation}, &leased)
 	if err != nil {
 		return false, err
 	}

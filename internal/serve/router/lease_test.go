@@ -150,3 +150,15 @@ func TestARepeatTakesOverADeadRoutersPlace(t *testing.T) {
 	s.await("a place", func() bool { return s.send(ask{tenant: 1, router: 1}).readAll().done })
 	assert.Less(t, s.clock.NowS()-diedS, 3.0, "a dead router's place is kept for 4 s")
 }
+
+func TestALiveRoutersEndedRequestKeepsNoPlaceAfterItsLinkBroke(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	release := s.holdAll()
+	first := s.send(ask{tenant: 1, key: "first"}).readTo(1)
+	s.machines[0].listener.breakConnections()
+	brokeS := s.clock.NowS()
+	release()
+	first.requireWhole(t, answerTokens)
+	s.await("a place", func() bool { return s.send(ask{tenant: 1}).readAll().done })
+	assert.Less(t, s.clock.NowS()-brokeS, 3.0, "a dead router's place is kept for 4 s")
+}

@@ -246,6 +246,14 @@ func (c *charge) awaitPiece(ctx context.Context, bytes int) (fits bool) {
 	return fits
 }
 
+// endPiece follows a piece that has been written to the client.
+func (c *charge) endPiece() {
+	c.piece.Set(0)
+	if c.scored {
+		c.translation.Rest()
+	}
+}
+
 func (c *charge) release() {
 	c.request.Set(0)
 	c.piece.Set(0)

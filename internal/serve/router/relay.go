@@ -96,7 +96,7 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 }
 
 func (d *delivery) Take(events *gatelink.Events) bool {
-	defer d.charge.piece.Set(0)
+	defer d.charge.endPiece()
 	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) || events.Final && !d.seal() {
 		return false
 	}

@@ -75,8 +75,10 @@ type Feed interface {
 // Router is the HTTP side of a site.
 type Router struct {
 	Options
-	feed    Feed
-	classes atomic.Pointer[fleet.Classes]
+	// incarnation tells gates that this process has outlived a broken link.
+	incarnation uint64
+	feed        Feed
+	classes     atomic.Pointer[fleet.Classes]
 	// Links to arbiters are kept apart from those to gates, which carry detours and tell of the network.
 	links, arbiters *gatelink.Client
 	metrics         *metrics
@@ -118,6 +120,7 @@ func New(options Options) *Router {
 		Placer: attempt.ShippedPlacer{Placer: rt.placer},
 		Senses: senses{options.Strain, rt.links}, Seed: rand.Uint64(), ClockScale: options.Clock.Scale(),
 	})
+	rt.incarnation = rand.Uint64()
 	rt.life, rt.giveUp = context.WithCancel(context.Background())
 	rt.metrics = newMetrics(rt)
 	rt.links.GaveUp = func(gate reach.Gate) {

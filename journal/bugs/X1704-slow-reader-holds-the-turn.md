@@ -1,0 +1,16 @@
+# X1704: one key's slow reader stopped other keys' Responses streams
+
+**Found by** the check of the fixes to memory. The engine was a mock.
+
+**How it showed.** On a router of 512 MiB, two keys' long streams with logprobs stood for 38 s, until a third key's had been read.
+
+**Cause.** One stream at a time may grow past the router's budget. It took the others' room, and kept its turn while its client read slowly.
+
+**Fix.** While one key has the turn, the others may grow within their shares until the total is an eighth past the budget. Their longest pause is now 0.1 s.
+To pass the turn on from a slow client would leave nothing to bound the memory.
+
+**Test.** `TestOneKeysTurnLeavesOthersRoomToGrow`.
+
+**Cost.** Such streams can hold an eighth more of a router's memory, and new requests are refused while the budget is full.
+
+**Left.** Past that total they still wait for the slow client. Only keeping logprobs on disk would end that.
