@@ -60,6 +60,15 @@ func (n *names) departed(nowS, ledSinceS float64, gate string) bool {
 	return nowS-holder.heardAtS > stoppedS || holder.about.Answers == 0 && (holder.leaving() || holder.aboutAtS > retiredAtS+barredS)
 }
 
+// draining reports whether a gate is stopping for good and still had work when last heard, unless it has been retired.
+func (n *names) draining(gate string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	holder := n.holders[nodeName{name: gate}]
+	_, retired := n.retiredAtS[gate]
+	return !retired && holder != nil && holder.leaving() && holder.about.Answers > 0
+}
+
 // retiredByOrder reports whether a gate has been retired, unless it is also stopping for good.
 func (n *names) retiredByOrder(gate string) bool {
 	n.mu.Lock()

@@ -33,6 +33,8 @@ type members struct {
 	unpassed func(gate string) string
 	// heard, if set, says whether a gate has only just reported.
 	heard func(gate string) bool
+	// draining, if set, says whether a gate is stopping for good, and by its last word may still vote on idempotency keys.
+	draining func(gate string) bool
 	// arbiters, if set, replace the roster's.
 	arbiters []plan.Arbiter
 	// next is the roster for the next plan.
@@ -134,7 +136,8 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 		roster = roster.WithArbiters(m.arbiters)
 	}
 	if gone != nil {
-		roster = m.prune(roster, gone, patience)
+		keeps := m.keepsDraining(&roster)
+		roster = m.prune(roster, func(name string) bool { return gone(name) && (!keeps || !m.draining(name)) }, patience)
 	}
 	divided := m.heard != nil && roster.Divided(m.heard)
 	if m.heard != nil && !divided {
@@ -151,6 +154,13 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 	if roster.Revision != current.Revision {
 		m.next.Store(packRoster(roster))
 	}
+}
+
+// keepsDraining reports whether silent gates that were draining must stay in the roster. Beyond a split they could make a
+// majority with one that still takes work, while dropping them would give this side a quorum too.
+func (m *members) keepsDraining(roster *plan.Roster) bool {
+	return m.heard != nil && m.draining != nil && roster.Divided(m.heard) &&
+		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return !m.heard(member.Name) && !m.draining(member.Name) })
 }
 
 // noteAbsent keeps the names of gates with certificate files that have left, until they return or are retired.
