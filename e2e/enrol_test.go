@@ -154,3 +154,36 @@ func TestGatesEnrolAndLeave(t *testing.T) {
 	require.Zero(t, code, output)
 	assert.Contains(t, pods.refusal("pod-2"), "not a join token")
 }
+
+func TestAGateHandsOverItsKeysAfterASecondSignal(t *testing.T) {
+	cluster := startCluster(t, func(o *local.Options) { o.ClockScale = 2 })
+	operator := operatorOf(cluster, cluster.Controllers...)
+	only := func(holds func(api.Machine) bool) {
+		require.Eventually(t, func() bool {
+			list, _ := operator.Machines(t.Context())
+			return len(list.Machines) == 1 && list.Machines[0].Name == "pod" && holds(list.Machines[0])
+		}, patience, poll)
+	}
+	for _, gate := range []string{"gate-0", "gate-1"} {
+		output, code := ebbgate(t, "retire", gate, "--dir", cluster.Dir)
+		require.Zero(t, code, output)
+	}
+	pod, log := newPods(t, cluster, "gate-1").start("pod")
+	only(func(m api.Machine) bool { return m.State == "serving" })
+	require.Eventually(t, func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions",
+			strings.NewReader(`{"model":"large","stream":true,"sim_output_tokens":4000,"messages":[{"role":"user","content":"Go on."}]}`))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+cluster.APIKey)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		return response.StatusCode == http.StatusOK
+	}, patience, poll)
+
+	require.NoError(t, pod.Process.Signal(syscall.SIGTERM))
+	require.Eventually(t, func() bool { return strings.Contains(log(), "draining") }, patience, poll)
+	require.NoError(t, pod.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, pod.Wait())
+	assert.Contains(t, log(), "unfinished=1")
+}

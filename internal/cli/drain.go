@@ -3,7 +3,10 @@ package cli
 import (
 	"context"
 	"math"
+	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -24,6 +27,24 @@ func drainS(timeout time.Duration) float64 {
 func registerDrain(set *pflag.FlagSet, timeout *time.Duration, usage string) {
 	set.DurationVar(timeout, "drain-timeout", -1, usage+" (default: until they end)")
 	set.Lookup("drain-timeout").DefValue = "0"
+}
+
+// secondSignal keeps the second SIGINT or SIGTERM from killing the process, and reports whether it has come. A third kills.
+func secondSignal() (came func() bool, stop func()) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	waiting, stop := context.WithCancel(context.Background())
+	go func() {
+		defer stop()
+		defer signal.Stop(signals)
+		for range cap(signals) {
+			select {
+			case <-signals:
+			case <-waiting.Done():
+			}
+		}
+	}()
+	return func() bool { return waiting.Err() != nil }, stop
 }
 
 func feedOptions(n *node.Node) feed.Options {

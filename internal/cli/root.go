@@ -45,7 +45,7 @@ type exitError struct {
 }
 
 // Run executes one command line and returns its exit code. A command's context
-// ends at the first SIGINT or SIGTERM; a second one kills the process.
+// ends at the first SIGINT or SIGTERM; a second one kills the process, unless it is a gate.
 func Run(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

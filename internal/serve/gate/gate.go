@@ -54,6 +54,8 @@ type Options struct {
 	NoJoin bool
 	// DrainS is how long a stopping gate lets its answers run. Routers continue the rest elsewhere.
 	DrainS float64
+	// Hurried, if set, says that it must wait for them no longer.
+	Hurried func() bool
 	// MemoryBytes, if set, stands in for the memory that the process may use.
 	MemoryBytes int
 	// MeasuredW, if set, gives the power that some accelerators report, or 0.
@@ -286,7 +288,7 @@ func (g *Gate) drain(ctx context.Context) {
 	}
 	g.feed.ReportNow()
 	g.Log.Info("draining", "answers", g.active())
-	for endS := g.Clock.NowS() + g.DrainS; g.active() > 0 && g.Clock.NowS() < endS; {
+	for endS := g.Clock.NowS() + g.DrainS; g.active() > 0 && g.Clock.NowS() < endS && (g.Hurried == nil || !g.Hurried()); {
 		g.Clock.Sleep(ctx, core.TickS)
 	}
 	g.Log.Info("drained", "unfinished", g.active())
