@@ -108,10 +108,22 @@ func (id *Identity) ExpiryWarning() string {
 // Site is a short name for the authority that vouches for the node, and so for its site.
 func (id *Identity) Site() string {
 	own := id.papers.Load()
-	sum := sha256.Sum256(own.Leaf.AuthorityKeyId)
 	if own.authorityID != nil {
-		sum = sha256.Sum256(own.authorityID)
+		return siteOf(own.authorityID)
 	}
+	return siteOf(own.Leaf.AuthorityKeyId)
+}
+
+// TrustedSites has that name for each authority that the node trusts. There are two while one replaces the other.
+func (id *Identity) TrustedSites() (sites []string) {
+	for _, authority := range id.papers.Load().authorities {
+		sites = append(sites, siteOf(authority.SubjectKeyId))
+	}
+	return sites
+}
+
+func siteOf(authorityID []byte) string {
+	sum := sha256.Sum256(authorityID)
 	return hex.EncodeToString(sum[:8])
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,18 +65,40 @@ func openDiary(options Options) (*diary, past) {
 	}
 	dir, site := filepath.Join(options.Dir, "keys"), options.Identity.Site()
 	removeAbandoned(dir, site)
-	d.path = filepath.Join(dir, site+"-"+options.Identity.Name+".bin")
-	found := read(d.path, options.Clock)
+	pathFor := func(site string) string { return filepath.Join(dir, site+"-"+options.Identity.Name+".bin") }
+	d.path = pathFor(site)
+	paths := []string{d.path} // its last process may have had a certificate of the site's other authority
+	for _, trusted := range options.Identity.TrustedSites() {
+		if trusted != site {
+			paths = append(paths, pathFor(trusted))
+		}
+	}
+	latest := slices.MaxFunc(paths, func(a, b string) int { return modifiedAt(a).Compare(modifiedAt(b)) })
+	found := read(latest, options.Clock)
 	d.standing = found.standing
 	var lines []line
 	for _, line := range found.memos {
 		lines = append(lines, line)
 	}
 	if err := d.begin(found.sinceS, 0, lines); err != nil {
+		d.path = latest // the one that must be spoiled
 		d.fail(err)
+	} else {
+		for _, path := range paths[1:] { // begin has just shown that the directory can be changed
+			_, _ = os.Remove(path), os.Remove(path+earlierPage)
+		}
 	}
 	d.writer.Go(d.keepUp)
 	return d, found
+}
+
+// modifiedAt is the zero time for a file that is not there.
+func modifiedAt(path string) time.Time {
+	info, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 func removeAbandoned(dir, site string) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 )
 
@@ -245,4 +246,31 @@ func TestAGateThatHasLeftTheRosterComesBackAsNew(t *testing.T) {
 	sealed, unbroken := recall(options)
 	assert.True(t, sealed)
 	assert.False(t, unbroken)
+}
+
+func TestADiaryOutlastsAChangeOfAuthority(t *testing.T) {
+	options, old, next := onDisk(t), pkitest.New(t), pkitest.New(t)
+	options.Identity = old.Identity(pki.Gate, "g")
+	r := aged(options)
+	require.NotNil(t, seal(r, theKey))
+	r.Close()
+
+	first, alone := options.Identity, next.Identity(pki.Gate, "g")
+	var both []byte
+	for _, site := range []*pkitest.Site{next, old} {
+		authority, err := os.ReadFile(filepath.Join(site.Dir, "ca.crt"))
+		require.NoError(t, err)
+		both = append(both, authority...)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(next.Dir, "ca.crt"), both, 0o600))
+	between, err := pki.Load(next.Dir, "g")
+	require.NoError(t, err)
+	for _, options.Identity = range []*pki.Identity{between, alone} {
+		sealed, unbroken := recall(options)
+		assert.True(t, sealed)
+		assert.True(t, unbroken)
+	}
+	options.Identity = first
+	_, unbroken := recall(options)
+	assert.False(t, unbroken, "its first diary has missed what came since")
 }
