@@ -90,7 +90,8 @@ func (rt *Router) SpareHeirs(stopping reach.Gate, heirs []reach.Gate) []reach.Ga
 }
 
 // A gate that leaves with seals that no heir took has the roster name their keys, which a census then cannot clear.
-const mostUnpassed = 1000
+// A site's last gate has no heir, so this allows it 80 keys a second, in 80 kB.
+const mostUnpassed = 10_000
 
 // AnyUnpassed is what it says past mostUnpassed, and until it has handed over. It then counts as retired.
 const AnyUnpassed = "*"

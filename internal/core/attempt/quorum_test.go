@@ -320,3 +320,29 @@ func TestAnAnswerEndsIfAGateOfTwoDiesBeforeTheFirstSurvey(t *testing.T) {
 	k.silence(600, k.first.Gate)
 	assert.True(t, k.seals(r))
 }
+
+// succeededKeeper has replaced its only gate, which left with theKey and so many others.
+func succeededKeeper(others int) *keeper {
+	k, keys := newKeeper(1), []attempt.Key{theKey}
+	for i := range others {
+		keys = append(keys, attempt.Key{9, byte(i), byte(i >> 8)})
+	}
+	successor := k.roster.Members[0].Gate
+	successor.Name = "new"
+	k.silence(600, k.first.Gate)
+	k.roster = k.roster.LeaveWith(k.first.Gate.Name, attempt.PackUnpassed(keys)).Join(successor)
+	k.restart(reach.Gate{Name: "new", HostPort: successor.Address})
+	k.restartRouter()
+	return k
+}
+
+func TestTheSuccessorOfABusyLoneGateServesNewKeys(t *testing.T) {
+	k := succeededKeeper(9000)
+	assert.True(t, k.answers(newKey))
+	assert.False(t, k.answers(theKey))
+}
+
+func TestTheSuccessorOfAVeryBusyLoneGateServesNewKeys(t *testing.T) {
+	k := succeededKeeper(20_000)
+	knownbug.Expect(t, "X1908", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
+}
