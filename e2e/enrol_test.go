@@ -185,5 +185,5 @@ func TestAGateHandsOverItsKeysAfterASecondSignal(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(log(), "draining") }, patience, poll)
 	require.NoError(t, pod.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, pod.Wait())
-	assert.Contains(t, log(), "unfinished=1")
+	assert.Contains(t, log(), `"unfinished":1`)
 }
