@@ -22,7 +22,11 @@ func (e *ebb) tick(measured Queue) {
 		e.refusingTicks++
 	}
 	e.level = max(e.level-fullQueue/ebbTicks, 0)
-	if e.level > 0 || e.refusingTicks >= longTicks {
-		e.level = max(e.level, min(measured, fullQueue))
+	measured = min(measured, fullQueue)
+	switch {
+	case e.refusingTicks >= longTicks:
+		e.level, e.refusingTicks = max(e.level, measured), 0
+	case e.level > 0 && measured > e.level: // a blip must not bring all of it back
+		e.level = min(e.level+fullQueue/longTicks, measured)
 	}
 }

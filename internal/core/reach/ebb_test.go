@@ -35,5 +35,13 @@ func TestRefusalsEaseOffOnlyAfterAQueueThatHasStoodForLong(t *testing.T) {
 		hear(150, 0.001)
 		assert.Negative(t, r.RefusingQueue().RefusedShare())
 		assert.False(t, r.Distant())
+
+		hear(queuedTicks, 0.12)
+		for range 6 {
+			hear(92, 0.001)
+			hear(8, 0.12)
+		}
+		hear(20, 0.001)
+		assert.Negative(t, r.RefusingQueue().RefusedShare(), "blips do not keep it up")
 	}
 }
