@@ -33,3 +33,18 @@ func TestAnswersThatFailToEndAreASignOfLongerOnes(t *testing.T) {
 	assert.Equal(t, fleet.Admitted, r.start(lastResort, 1))
 	assert.Equal(t, fleet.Admitted, r.start(lastResort, 1))
 }
+
+func TestOlderAnswersThatEndAsUsualLeaveALastResortItsRoom(t *testing.T) {
+	lastResort := admit.Proposal{PromptTokens: 600, LastResort: true}
+	r := newRig(plan.Open, 500)
+	for r.Len() < 128 {
+		for range 8 {
+			if !assert.Equal(t, fleet.Admitted, r.start(lastResort, 100), "with %d running", r.Len()) {
+				return
+			}
+		}
+		last := len(r.running) - 1
+		r.Finish(r.nowS, r.running[last])
+		r.running, r.nowS = r.running[:last], r.nowS+0.01
+	}
+}

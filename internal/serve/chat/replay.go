@@ -135,7 +135,8 @@ func (a *Answer) replayEvents(from Position, events []event) ([]event, error) {
 }
 
 // Shed drops the events that clients at all of these points have had, but for the last spareBytes of them, which may be on their way.
-func (a *Answer) Shed(readers []Position, spareBytes int) {
+// It returns the size of their data.
+func (a *Answer) Shed(readers []Position, spareBytes int) (dataBytes int) {
 	had := len(a.events)
 	for _, at := range readers {
 		if at.Stage == 0 || at.Stage == StageText {
@@ -146,9 +147,10 @@ func (a *Answer) Shed(readers []Position, spareBytes int) {
 		spareBytes -= len(a.events[had-1].data)
 	}
 	for _, event := range a.events[:had] {
-		a.shedBytes, a.shedAt = a.shedBytes+len(event.data), event.at
+		dataBytes, a.shedAt = dataBytes+len(event.data), event.at
 	}
-	a.events = slices.Clone(a.events[had:])
+	a.events, a.shedBytes = slices.Clone(a.events[had:]), a.shedBytes+dataBytes
+	return dataBytes
 }
 
 func after(events []event, at Position) ([]event, error) {

@@ -141,9 +141,9 @@ func (r *run) shed() (fits bool) {
 	for _, rd := range r.readers {
 		readers = append(readers, rd.progress().Position)
 	}
-	r.answer.Shed(readers, underwayBytes)
+	r.releasedBytes -= r.answer.Shed(readers, underwayBytes)
 	freed := r.outputBytes - r.answer.KeptBytes()
-	r.keptBytes, r.outputBytes, r.releasedBytes = r.keptBytes-freed, r.outputBytes-freed, max(r.releasedBytes-freed, 0)
+	r.keptBytes, r.outputBytes = r.keptBytes-freed, r.outputBytes-freed
 	excess := r.chargedBytes() - runCopies*(r.keptBytes+smallBytes)
 	fits = excess >= 0
 	for _, share := range []*budget.Share{&r.growth.owed, &r.growth.own} {

@@ -49,6 +49,7 @@ func TestAnAnswerThatIsBeingReadStaysOnAFullGate(t *testing.T) {
 	event := []byte(`{"model":"m","choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":["` + strings.Repeat("x", 1000) + `"]}}]}`)
 	for k := range tokens {
 		require.NoError(t, r.feed(event), "at token %d", k)
+		require.False(t, r.withholds(), "at token %d", k)
 		rd.reached(rd.pending.Mark)
 		rd.pending = gatelink.Events{}
 	}

@@ -63,11 +63,13 @@ func TestResponsesLogprobsWithNoCapStayWithinARoutersBudget(t *testing.T) {
 	var readers sync.WaitGroup
 	for _, lines := range streams {
 		readers.Go(func() {
-			for read := 0; read < tokens && lines.Scan(); {
+			read := 0
+			for read < tokens && lines.Scan() {
 				if lines.Text() == "event: response.output_text.delta" {
 					read++
 				}
 			}
+			assert.Equal(t, tokens, read)
 		})
 	}
 	readers.Wait()
