@@ -1,4 +1,4 @@
-# X1401: a gate that joined during a split let both sides answer a key
+# X1401: a gate that joined during a split let both sides answer a key (open in two cases)
 
 **Found by** the check of arbiters and diaries.
 
@@ -11,6 +11,6 @@ A greater side goes on, so the leader marks a join as doubted while most earlier
 
 Two cases remain, and were not run. A split that takes most gates within about a second of a join is not noticed in time. And an operator who retires most gates vouches that they have stopped.
 
-**Tests.** `TestAGateThatJoinsDuringASplitTakesNoSeatWhileTheOtherSideMaySeal` (`core/attempt`) and `TestAJoinIsDoubtedForAsLongAsMostEarlierGatesAreSilent` (`control/feed`).
+**Tests.** `TestAGateThatJoinsDuringASplitTakesNoSeatWhileTheOtherSideMaySeal` (`core/attempt`) and `TestAJoinIsDoubtedForAsLongAsMostEarlierGatesAreSilent` (`control/feed`). `TestEveryChangeOfTheGatesInASplitIsGuarded` shows the first case that remains, and is expected to fail.
 
 **Cost.** If most gates die, their replacements serve callers' own keys only once the dead are retired or dropped, and 140 s have passed.

@@ -51,7 +51,9 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	}, unpassed: l.names.unpassed, released: l.names.released, draining: l.names.draining}
 	if !standsIn {
 		l.members.arbiters, l.members.retired = h.Arbitration.Arbiters, l.names.retiredByOrder
-		l.members.heard = func(gate string) bool { return l.names.heardAfter(gate, h.Clock.NowS()-muteS) }
+		l.members.heard = func(gate string) bool {
+			return l.names.heardAfter(gate, l.members.next.Load().address(gate), h.Clock.NowS()-muteS)
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup

@@ -31,7 +31,7 @@ type members struct {
 	released func(gate string) bool
 	// unpassed, if set, gives the Unpassed of one that has stopped.
 	unpassed func(gate string) string
-	// heard, if set, says whether a gate has only just reported.
+	// heard, if set, says whether a gate has only just reported, from the address that the roster lists.
 	heard func(gate string) bool
 	// draining, if set, says whether a gate is stopping for good, and by its last word may still vote on idempotency keys.
 	draining func(gate string) bool
@@ -84,7 +84,9 @@ func (m *members) regain(lost *plan.Lost, heard func(gate string) bool) {
 	if current == nil {
 		return
 	}
-	if roster := current.Regain(lost, heard); roster.Revision != current.Revision {
+	usable := *lost
+	usable.Missing = slices.DeleteFunc(slices.Clone(lost.Missing), func(gate plan.Gate) bool { return checkDeclaration(&gate) != nil })
+	if roster := current.Regain(&usable, heard); roster.Revision != current.Revision {
 		m.log.Info("a router has had a later roster, so this one now follows it", "gates", len(roster.Members))
 		m.next.Store(packRoster(m.noteAbsent(roster, current)))
 	}
@@ -238,9 +240,9 @@ func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int
 	return roster
 }
 
-func (n *names) heardAfter(gate string, sinceS float64) bool {
+func (n *names) heardAfter(gate, address string, sinceS float64) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	holder := n.holders[nodeName{name: gate}]
-	return holder != nil && holder.heardAtS > sinceS
+	return holder != nil && holder.address == address && holder.heardAtS > sinceS
 }

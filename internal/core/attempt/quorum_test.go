@@ -346,3 +346,20 @@ func TestTheSuccessorOfAVeryBusyLoneGateServesNewKeys(t *testing.T) {
 	k := succeededKeeper(20_000)
 	knownbug.Expect(t, "X1908", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
 }
+
+func TestARouterWithAnOldRosterSealsNothingHoweverLongTheSplit(t *testing.T) {
+	k := newKeeper(1)
+	k.SetRoster(k.roster.Join(plan.Gate{Name: "far"}, plan.Gate{Name: "further"}))
+	k.vote(k.first.Gate, &attempt.Claim{Verb: attempt.Count, Membership: k.Membership()})
+	k.restartRouter()
+	require.False(t, k.answers(newKey))
+	k.nowS += attempt.RememberS
+	knownbug.Expect(t, "X1902", func(t knownbug.T) { assert.False(t, k.answers(attempt.Key{3})) })
+}
+
+func TestANewKeyWaitsWhileTwoOfItsRegistrarsHandOver(t *testing.T) {
+	const handOverS = 0.9 // they give no vote in this time
+	k := newKeeper(8)
+	k.silence(handOverS, k.Registrars.Of(newKey)[:2]...)
+	knownbug.Expect(t, "X1907", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
+}

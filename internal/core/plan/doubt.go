@@ -2,23 +2,29 @@ package plan
 
 import "slices"
 
-// Divided reports whether most of the members are silent, leaving out those whose joining is Doubted.
+// Divided reports whether most of the members are silent, leaving out those whose joining is Doubted. One whose move to
+// another host is Doubted may still run at the first, and counts as silent. Some other must be, or the doubt could never end.
 func (r *Roster) Divided(heard func(gate string) bool) bool {
-	doubted := map[string]bool{}
-	for _, change := range r.Changes {
-		doubted[change.Name] = doubted[change.Name] || change.Doubted
-	}
-	lead := 0
-	for i := range r.Members {
-		switch name := r.Members[i].Name; {
-		case doubted[name]:
-		case heard(name):
-			lead++
-		default:
-			lead--
+	doubtedAt := map[string]string{}
+	for _, change := range slices.Backward(r.Changes) {
+		if change.Doubted {
+			doubtedAt[change.Name] = change.Address
 		}
 	}
-	return lead < 0
+	lead, silent := 0, false
+	for i := range r.Members {
+		member := &r.Members[i]
+		switch address, doubted := doubtedAt[member.Name]; {
+		case doubted && hostOf(address) != hostOf(member.Address):
+			lead--
+		case doubted:
+		case heard(member.Name):
+			lead++
+		default:
+			lead, silent = lead-1, true
+		}
+	}
+	return silent && lead < 0
 }
 
 // Doubt marks the changes after a revision.
