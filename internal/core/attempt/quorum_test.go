@@ -363,3 +363,22 @@ func TestANewKeyWaitsWhileTwoOfItsRegistrarsHandOver(t *testing.T) {
 	k.silence(handOverS, k.Registrars.Of(newKey)[:2]...)
 	knownbug.Expect(t, "X1907", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
 }
+
+func TestAGateThatWasReplacedInASplitIsASecondSilentOne(t *testing.T) {
+	k := newKeeper(3)
+	k.roster = k.roster.WithArbiters(arbiters(3))
+	k.roster = k.roster.Settle(k.roster.Revision)
+	k.SetRoster(k.roster)
+	for _, arbiter := range k.roster.Arbiters {
+		k.restart(reach.Gate{Name: arbiter.Name, HostPort: arbiter.Address, Arbiter: true})
+	}
+	gates := k.Registrars.Of(newKey)
+	moved := k.roster.Members[slices.IndexFunc(k.roster.Members, func(member plan.Member) bool { return member.Name == gates[0].Name })].Gate
+	moved.Address = "elsewhere:1"
+	k.silence(10_000, gates[:2]...)
+	k.restart(reach.Gate{Name: moved.Name, HostPort: moved.Address})
+	k.SetRoster(k.roster.Join(moved).Doubt(k.roster.Revision))
+	k.survey()
+	k.nowS += 1000
+	assert.False(t, k.answers(newKey))
+}

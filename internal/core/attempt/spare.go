@@ -36,6 +36,8 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 			return false
 		case gate.Arbiter:
 			forgotS = max(forgotS, start.byS, rt.tenure.changedS(nowS, ""))
+		case rt.tenure.changes[gate.Name].Doubted && rt.tenure.changes[gate.Name].Address != gate.HostPort:
+			return false // the gate that it replaced may be sealing with the silent one
 		default:
 			joinedS := rt.tenure.changedS(nowS, gate.Name)
 			aloneS = min(aloneS, joinedS)
