@@ -152,7 +152,9 @@ func (e *Estimator) setFloor(kw float64) {
 	if kw == e.FloorKW {
 		return
 	}
-	if e.Command.Watched && !e.BorneOut && math.IsInf(e.believedAtS, -1) {
+	// A reading that follows the first at once corrects it. Over longer, other load may have changed.
+	isFirstLevel := !e.BorneOut && (math.IsInf(e.believedAtS, -1) || e.last.AtS-e.believedAtS < meterLostS)
+	if e.Command.Watched && isFirstLevel {
 		e.Command.shiftLevel(kw - e.FloorKW)
 	}
 	e.FloorKW = kw

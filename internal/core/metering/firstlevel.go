@@ -28,19 +28,20 @@ func (e *Estimator) dropLoneReading(next State) {
 	if e.BorneOut || next == Suspect || math.IsInf(e.believedAtS, -1) {
 		return
 	}
-	e.setFloor(e.configuredFloorKW())
 	e.SilentKW, e.believedAtS = 0, math.Inf(-1)
+	e.setFloor(e.configuredFloorKW())
 	for i := range e.history {
 		e.history[i].Metered = false
 	}
 }
 
-// shiftLevel takes a change of the floor that a meter's first reading shows. The site drew that before the command too, so baselines
+// shiftLevel takes a change of the floor that a meter's first readings show. The site drew that before the command too, so baselines
 // that came from the model lack it. What the model may have got wrong about the cut is in it as well, and stays unclaimed.
 func (c *commandRecord) shiftLevel(kw float64) {
-	c.moveFloors(func(floorKW float64) float64 { return floorKW + kw })
+	c.moveFloors(func(floorKW float64) float64 { return floorKW + max(kw, 0) }) // against other baselines, a fall stays unconfirmed
 	for at := range c.Floors {
 		if own := &c.Floors[at]; own.Modelled {
+			own.KW += min(kw, 0)
 			own.MissedKW += kw - c.BlindKW
 		}
 	}

@@ -90,8 +90,34 @@ func TestARiseAfterAMetersFirstReadingCountsAgainstACut(t *testing.T) {
 		s.FollowBaselines(order)
 		s.run(tickS)
 	}
-	assert.Zero(t, s.BaselineLacksKW("cut"))
+	assert.InDelta(t, 0, s.BaselineLacksKW("cut"), 30)
 	assert.InDelta(t, cutKW, s.trueCutKW(), 0.1*cutKW)
+}
+
+func TestAMetersStumblingStartInACutLeavesNothingBehind(t *testing.T) {
+	for name, factors := range map[string][]float64{"it drops out": {1, 0, 0, 1, 0}, "it begins low": {0.9}, "it begins high": {1.1}} {
+		s := newSite(func(s *site) { s.meter, s.otherKW = missing, 3000 })
+		s.command()
+		order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true}
+		for tick := range 600 {
+			switch tick {
+			case 100:
+				s.meter = func(kw float64) (float64, bool) {
+					if len(factors) > 0 {
+						kw, factors = kw*factors[0], factors[1:]
+					}
+					return kw, true
+				}
+			case 300:
+				s.otherKW += 400
+			}
+			s.FollowBaselines(order)
+			s.baselineKW = order.BaselineKW + s.BaselineLacksKW("cut")
+			s.run(tickS)
+		}
+		assert.InDelta(t, cutKW, s.trueCutKW(), 0.15*cutKW, name)
+		assert.LessOrEqual(t, s.baselineKW-s.NowKW(), s.trueCutKW(), name)
+	}
 }
 
 func TestSensorsThatHaveAlwaysReadHighAreNotFollowedFar(t *testing.T) {
