@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
@@ -17,7 +18,7 @@ import (
 func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
-	cutKW := map[string]float64{}
+	cutKW, firstThreeKW := map[string]float64{}, map[string]float64{}
 	playSeed := func(t *testing.T, seed uint64) {
 		t.Parallel()
 		w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, seed)
@@ -31,13 +32,14 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			cutKW[design] += r.report.Commands[0].SupportedKW
+			if seed <= 3 {
+				firstThreeKW[design] += r.report.Commands[0].SupportedKW
+			}
 			return r
 		}
 		none, sticky, shipped := play("none"), play("sticky"), play(virtual.ShippedPolicy)
 		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
-		if seed <= 3 {
-			assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW)
-		}
+		assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW)
 		if seed == 1 { // reuse hardly varies
 			pure := play("pure")
 			assert.Greater(t, pure.normal.share(), 0.85)
@@ -52,6 +54,7 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	})
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.8*cutKW["none"])
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.1*cutKW["sticky"])
+	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 0.8*firstThreeKW["none"]) })
 }
 
 func TestAgentsKeepTheirCachesThroughACutOfTheWholeOffer(t *testing.T) {
