@@ -9,18 +9,23 @@
 - The router's tests wait for the first survey, which could hide a refusal.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - The dashboard's tests press buttons by key, and no longer by mouse.
-- The linearizability of operators' calls was checked on real processes with only operators' links delayed, by a checker that was not tried on a planted fault.
-- After most fixes the case that showed the bug was run again, but not its control.
+- A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits drop `-timing` without a word.
+- After some fixes the case that showed the bug was run again, but not its control.
 
 ## Seen once, or not traced
 
-- `FAULTS(1040679)` has no status for 2.7 s, and `FAULTS(820415)` two late answers. `FAULTS(4000861)` has a status that is 2.5 kW high, and [the other wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
+- `FAULTS(820415)` has three late answers. `FAULTS(4000861)` has a status that is 1.7 kW high, and [the other wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
 - A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
 - Shortening a "now" event that has completed runs its cut again, as in 0.4.0. After an outage of the controllers, status says for a second that a dead gate still reports.
 - An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
+- Status said `holding` at 7.2 kW for a true 1.9, as a killed gate returned among three other faults. After a leader started from an old roster, a gate that had left still counted in its power.
+- With a Prometheus `sum` of series that are scraped in turn, status was wrongly `short` for 10 s.
+- A key with a cap of 12 had 14 streams, which its repeats may explain. Engines' hiccups of 0.9 s ran 2 of 152 answers twice, and made a pool of two refuse at about 25 answers each.
+- On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9. HAProxy gives a 400 to 120 small headers, which a router takes.
+- Status gave no leader with two of three controllers and one of three gates in reach. Once, a recovered pair of controllers did not come up beside a frozen third.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 
 ## From reading alone
@@ -30,10 +35,21 @@
 - A command that waits for a leader past the end of a ceiling's release may be measured on the held power. Nodes stay with a stand-in of their own epoch for as long as it feeds them.
 - A slack ceiling can lend an ended cut's baseline for 30 s. The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
+- A meter that is frozen at the first start may set the model's level. An election after over 15 minutes with no meter may reset that level to the config's.
+- Starting all controllers empty in a grid call may measure it on the lowered power. With no controller, a router compares its traffic over 30 s whatever the baseline's window, and counts refused requests.
+- An old roster may give a slot a second meaning. A renumbering, or a wipe of all controllers, ends the guard against old rosters at once.
+- A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended. A loss of power just as a gate starts may lose its seals.
+- If two enrolled gates die minutes apart and are replaced under new names, the second replacement is doubted until the dead are dropped.
+- An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck. The command line may keep a dead HTTP/2 connection.
 - On llama.cpp a stop sequence is still run past in markup that the gate does not know.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
 
 ## Not yet tried from outside
 
-Prometheus and Modbus meters, and faulty sensors; the dashboard, evidence, slow disks and certificates since their fixes; `resume` on TLS, HTTP/2 and slow uplinks; HAProxy with TLS, or newer than 2.6; real vLLM and SGLang.
+- Real vLLM and SGLang, GPUs, meters, OpenADR servers, Kubernetes and systemd. HAProxy newer than 2.6.
+- 0.5.0 on separate machines, and a paused follower at ten times Larkspur.
+- A change of the set of controllers beside live keys; copied diaries, a read-only mount, and two gates with one name and directory.
+- Certificates that really run out, crowds of thousands of handshakes, and `--observe` trials.
+- A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
+- Tools with `logprobs`, a password on `/v1/models` alone, and the new limits on starved links.

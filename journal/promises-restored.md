@@ -7,7 +7,7 @@ Most were judged from the code, its tests and [the bugs' files](bugs), and were 
 
 | Subject | What 0.4.0 said or admitted | Outcome |
 |---|---|---|
-| Keys | Each side of a partition may answer a key, as may a router that misses its registrars or a gate in a census | [Restored](sealing-answers.md). Known: a split just as a gate joins, and a site in mid-upgrade |
+| Keys | Each side of a partition may answer a key, as may a router that misses its registrars or a gate in a census | [Restored](sealing-answers.md). Known: a split while gates join, drain or are replaced, and a site in mid-upgrade |
 | | A finished answer's key gets a new answer if its gate dies, restarts or is silent | [Restored](bugs/K3-finished-answer-dies.md). Known: every disk that knew the key is lost |
 | | A key lasts 2 minutes on one page, and 3 on another | One rule: 2 minutes from the answer's end. Design: it is then free |
 | | Clients that share a key wait up to 30 s | [Restored](bugs/K8-shared-key-waits.md) to 3 s |

@@ -41,6 +41,7 @@ type Config struct {
 	// Base carries the requests. The default is like http.DefaultTransport, with more idle connections.
 	Base http.RoundTripper
 	// Notice is the longest that a hung router goes unnoticed. The default is 1.5 s.
+	// Behind a load balancer, or in a client that is short of CPU, it takes longer: see docs/clients.md.
 	Notice time.Duration
 	// Patience is how long to keep trying to finish a broken answer. The default is 30 s.
 	Patience time.Duration

@@ -45,7 +45,8 @@ On SIGTERM the proxy exits when its answers have ended.`,
 		},
 	}
 	flags.RegisterStandalone(cmd.Flags(), "127.0.0.1:8484")
-	cmd.Flags().DurationVar(&config.Notice, "notice", resume.DefaultNotice, "the longest that a hung router goes unnoticed")
+	cmd.Flags().DurationVar(&config.Notice, "notice", resume.DefaultNotice,
+		"the longest that a hung router goes unnoticed, with no balancer between and CPU to spare")
 	cmd.Flags().DurationVar(&config.Patience, "patience", resume.DefaultPatience, "how long to keep trying to finish a broken answer")
 	cmd.Flags().Float64Var(&config.ClockScale, "clock-scale", 1, "the clock scale of a simulated site")
 	return cmd
