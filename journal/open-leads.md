@@ -40,7 +40,7 @@
 - An old roster may give a slot a second meaning. A renumbering, or a wipe of all controllers, ends the guard against old rosters at once.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended. A loss of power just as a gate starts may lose its seals.
 - If two enrolled gates die minutes apart and are replaced under new names, the second replacement is doubted until the dead are dropped.
-- An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck. The command line may keep a dead HTTP/2 connection.
+- An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck. The command line may keep a dead HTTP/2 connection. `resume` may misjudge a live try while no new connection can be made.
 - On llama.cpp a stop sequence is still run past in markup that the gate does not know.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
@@ -52,4 +52,5 @@
 - A change of the set of controllers beside live keys; copied diaries, a read-only mount, and two gates with one name and directory.
 - Certificates that really run out, crowds of thousands of handshakes, and `--observe` trials.
 - A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
+- Since their fixes: a cap in a tool call's opening, `resume`'s limits on dialling and on a lost connection, and rejected prompts.
 - Tools with `logprobs`, a password on `/v1/models` alone, and the new limits on starved links.
