@@ -4,28 +4,40 @@ Both commits ran in turn, three times each, on an otherwise idle machine of 32 A
 
 ## The relay path
 
-`go run ./bench/relay --run stream/ebbgate,keyed/ebbgate --rounds 1`, at `69ab507` and `356c6af`. No request failed.
+`go run ./bench/relay --run stream/ebbgate,keyed/ebbgate --rounds 1`, at `69ab507` and `8362cf8`. The host was noisy. One run of `keyed` with the fixes had 6 requests refused for a slow network; no other request failed.
 
 | | 0.4.0 | With the fixes |
 |---|---|---|
-| `stream`: thousands of tokens per CPU-second | 51, 55, 51 | 52, 52, 49 |
-| Its first token at p99, ms | 5.0, 4.8, 4.7 | 4.7, 4.9, 5.1 |
-| `keyed`: thousands of tokens per CPU-second | 41, 42, 41 | 32, 30, 30 |
-| Its router, µs a token | 9.9, 9.7, 10.0 | 12.8, 13.8, 13.9 |
-| Its gates, µs a token | 14.2, 14.1, 14.5 | 18.6, 19.5, 19.6 |
-| Its first token at p99, ms | 5.3, 5.6, 6.2 | 6.1, 7.0, 9.0 |
+| `stream`: thousands of tokens per CPU-second | 44, 51, 48 | 45, 47, 45 |
+| Its first token at p99, ms | 13.6, 5.1, 5.2 | 6.4, 5.9, 6.9 |
+| `keyed`: thousands of tokens per CPU-second | 36, 40, 38 | 22, 21, 27 |
+| Its router, µs a token | 11.2, 10.2, 10.8 | 15.2, 15.8, 11.8 |
+| Its gates, µs a token | 16.3, 14.8, 15.3 | 30.1, 31.6, 25.6 |
+| Its first token at p99, ms | 9.9, 5.5, 7.8 | 18.1, 16.0, 19.7 |
 
-A stream with no key costs the same, within the spread. One with a caller's own key takes about 37% more CPU. That fits the claims that it [repeats each second](sealing-answers.md), and its seal:
-packets rose from 0.74 to 0.86 a token. The keys of `resume` and `connect` need neither, and were not measured. Nor were HTTP/2, the other APIs, or answers that are not streamed.
+A stream with no key costs the same, within the spread. One with a caller's own key takes about 70% more CPU. Two earlier sets of runs show where that came in:
+
+| With the fixes up to | `stream`, against 0.4.0 | `keyed`, against 0.4.0 |
+|---|---|---|
+| `356c6af`: [seals, and claims that are repeated each second](sealing-answers.md) | 52, 52, 49 for 51, 55, 51 | 32, 30, 30 for 41, 42, 41 |
+| `f3e5888`: also [seals on disk](arbiters-and-diaries.md), and a list of models before each call | 45, 45, 51 for 44, 46, 51 | 26, 22, 24 for 36, 37, 42 |
+
+The second step is nearly all at the gates and only for `keyed`, which fits the writes to disk. The keys of `resume` and `connect` need no seal, and were not measured. Nor were HTTP/2, the other APIs, or answers that are not streamed.
 
 ## The planner
 
-`go run ./bench/controller --virtual --scale 1`, at `69ab507` and `cff359a`: 5,000 instances and 602 plans, in CPU milliseconds.
+`go run ./bench/controller --virtual --scale 1`, at `69ab507` and `086ee78`: 5,000 instances and 602 plans, in CPU milliseconds.
 
 | | 0.4.0 | With the fixes |
 |---|---|---|
-| A plan, mean | 2.2, 2.3, 2.4 | 2.3, 2.2, 2.5 |
-| A plan, most | 8.3, 8.3, 10.9 | 8.5, 8.2, 11.6 |
-| Taking in reports between two plans, mean | 1.8, 1.9, 2.0 | 1.9, 1.8, 2.1 |
+| A plan, mean | 2.3, 2.5, 2.2 | 2.6, 2.5, 2.4 |
+| A plan, most | 8.2, 9.1, 8.4 | 9.0, 11.0, 8.5 |
+| Taking in reports between two plans, mean | 1.8, 2.1, 1.8 | 2.2, 2.1, 1.9 |
 
-The difference is within the spread. The reference runs of firm kW were not made again. At a tenth of the size, the offer on `larkspur-peak` was unchanged, and that on `bursty-keys` fell from 142 to 136 kW.
+A plan takes about a tenth longer, which is near the spread.
+
+## The offer
+
+The [reference runs](../docs/results.md) were made again in virtual time, at `099df1b`. On the same seeds, t90 for 1,200 kW is unchanged at 10.5 s on the production mix and 5.3 s on plain chat.
+Firm kW was measured on other seeds than 0.4.0's, so chance is in the difference: 1,171 to 1,231 for 1,212 to 1,243 on the production mix, and 1,655 to 1,669 for 1,615 to 1,720 on plain chat.
+At a tenth of the size, the offer on `bursty-keys` fell from 142 to 108 kW, which is the price of no false offer on 77 seeds.
