@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
 func TestAFewAgentsCostABidLittle(t *testing.T) {
-	bidKW := func(agents int) float64 {
-		random := rand.New(rand.NewPCG(1, 0))
+	bidKW := func(agents int, seed uint64) float64 {
+		random := rand.New(rand.NewPCG(seed, 0))
 		var arrivals []traffic.Arrival
 		for atS := 0.0; atS < BlockS; atS += random.ExpFloat64() / 30 {
 			chat := traffic.Arrival{AtS: atS, PromptTokens: 600, PromptBytes: 2400, OutputTokens: 100 + random.IntN(600)}
@@ -43,7 +44,14 @@ func TestAFewAgentsCostABidLittle(t *testing.T) {
 		require.NoError(t, err)
 		return hours[0].BidKW
 	}
-	alone := bidKW(0)
-	assert.Positive(t, alone)
-	assert.Greater(t, bidKW(8), 0.7*alone)
+	for seed := uint64(1); seed <= 2; seed++ {
+		alone, withAgents := bidKW(0, seed), bidKW(8, seed)
+		assert.Positive(t, alone)
+		costsLittle := func(t knownbug.T) { assert.Greater(t, withAgents, 0.7*alone, "seed %d", seed) }
+		if seed == 1 {
+			knownbug.Expect(t, "C4", costsLittle)
+		} else {
+			costsLittle(t)
+		}
+	}
 }

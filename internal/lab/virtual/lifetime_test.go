@@ -100,6 +100,8 @@ func TestPreparingPaysOnHeavyTails(t *testing.T) {
 	each, overall := preparedGains(t, "workloads/heavy-tail", 16)
 	assert.Greater(t, slices.Min(each), 1.0)
 	assert.Greater(t, overall, 1.2)
+	_, firstThree := preparedGains(t, "workloads/heavy-tail", 3)
+	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThree, 1.2) })
 	for i, gain := range each {
 		paysOff := func(t knownbug.T) { assert.Greater(t, gain, 1.1, "seed %d", i+1) }
 		if seed := i + 1; seed == 3 || seed == 4 {
