@@ -382,3 +382,54 @@ func TestAGateThatWasReplacedInASplitIsASecondSilentOne(t *testing.T) {
 	k.nowS += 1000
 	assert.False(t, k.answers(newKey))
 }
+
+func TestARunThatAQuorumSealsBeatsOneThatWasSealedInASplit(t *testing.T) {
+	seals := func(sinceStartS float64) bool {
+		k := newKeeper(3)
+		gates := k.Registrars.Of(newKey)
+		k.restart(gates...)
+		k.nowS += sinceStartS
+		r := k.serve(attempt.Spec{Key: newKey})
+		require.True(t, r.Reserved())
+		lesser := attempt.Pointer{Gate: gates[0], Run: 1 << 41, Model: big, Turn: 1}
+		k.vote(gates[0], &attempt.Claim{Verb: attempt.Close, Key: newKey, Pointer: &lesser})
+		sealed := k.seals(r)
+		for _, gate := range gates[1:] {
+			seal := k.vote(gate, &attempt.Claim{Verb: attempt.Count, Key: newKey}).Seal
+			require.NotNil(t, seal)
+			require.NotEqual(t, lesser.Run, seal.Run, "the other run can never win")
+		}
+		return sealed
+	}
+	require.True(t, seals(1000))
+	sealed := seals(10)
+	knownbug.Expect(t, "X2102", func(t knownbug.T) { assert.True(t, sealed) })
+}
+
+func TestKeysAreServedWithOneGateDownAndOneMovedWithItsDisk(t *testing.T) {
+	answers := func(moves bool) bool {
+		k := newKeeper(3)
+		gates := k.Registrars.Of(newKey)
+		k.silence(10_000, gates[0])
+		require.True(t, k.answers(attempt.Key{3}))
+		k.restartWithDiary(gates[1])
+		if moves {
+			moved := k.roster.Members[slices.IndexFunc(k.roster.Members, func(member plan.Member) bool { return member.Name == gates[1].Name })].Gate
+			moved.Address = "elsewhere:1"
+			at := reach.Gate{Name: moved.Name, HostPort: moved.Address}
+			k.registrars[at], k.memos[at] = k.registrars[gates[1]], k.memos[gates[1]]
+			k.silence(10_000, gates[1])
+			k.roster = k.roster.Join(moved).Doubt(k.roster.Revision)
+			if !k.roster.Divided(func(name string) bool { return name != gates[0].Name }) {
+				k.roster = k.roster.Confirm()
+			}
+			k.SetRoster(k.roster)
+		}
+		k.survey()
+		k.nowS += 200
+		return k.answers(newKey)
+	}
+	require.True(t, answers(false))
+	served := answers(true)
+	knownbug.Expect(t, "X2101", func(t knownbug.T) { assert.True(t, served) })
+}
