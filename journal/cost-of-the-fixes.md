@@ -40,4 +40,5 @@ A plan takes about a tenth longer, which is near the spread.
 
 The [reference runs](../docs/results.md) were made again in virtual time, at `099df1b`. On the same seeds, t90 for 1,200 kW is unchanged at 10.5 s on the production mix and 5.3 s on plain chat.
 Firm kW was measured on other seeds than 0.4.0's, so chance is in the difference: 1,171 to 1,231 for 1,212 to 1,243 on the production mix, and 1,655 to 1,669 for 1,615 to 1,720 on plain chat.
+Over the day, the least offer was 998 kW for 914, and the median 1,358 for 1,372. Of the same 1,000 fault schedules, 75 had a wrong status, for 78.
 At a tenth of the size, the offer on `bursty-keys` fell from 142 to 108 kW, which is the price of no false offer on 77 seeds.
