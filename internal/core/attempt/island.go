@@ -26,7 +26,7 @@ func (r *Request) handBack() bool {
 	case !r.Keyed():
 	case r.router.isolated():
 		r.end(Interrupted, CutOffReason+": repeat the request at another")
-	case len(r.router.Registrars.gates) == 0:
+	case !r.router.hadGates: // one whose gates have all left waits for them, as for a dead pool
 		r.end(Interrupted, "this router knows no gate yet: repeat the request at another")
 	}
 	return r.State == Ended

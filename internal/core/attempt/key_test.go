@@ -135,7 +135,10 @@ func joinedIf(known bool) attempt.Fate {
 
 // serve takes a request as far as its stream.
 func (k *keeper) serve(spec attempt.Spec) *attempt.Request {
-	r := k.begin(spec)
+	return k.drive(k.begin(spec))
+}
+
+func (k *keeper) drive(r *attempt.Request) *attempt.Request {
 	for r.State != attempt.Streaming && r.State != attempt.Ended {
 		switch r.State {
 		case attempt.Proposing:
@@ -536,4 +539,17 @@ func TestAGateThatHasLeftIsNotExcusedIfItKnowsALaterRoster(t *testing.T) {
 	k.SetRoster(without)
 	k.restart(k.Registrars.Ranked(nil, 4)...)
 	assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: theKey}).End.Outcome)
+}
+
+func TestAKeyedAnswerWaitsAsForADeadPoolWhenTheLastGateLeaves(t *testing.T) {
+	k := newKeeper(1)
+	r := k.serve(attempt.Spec{Key: attempt.Key{2}})
+	require.Equal(t, attempt.Streaming, r.State)
+	r.Advanced(k.nowS)
+	k.SetRoster(k.roster.Leave(k.first.Gate.Name))
+	leftS := k.nowS
+	k.lost = true
+	r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 1})
+	assert.Equal(t, attempt.Interrupted, k.drive(r).End.Outcome)
+	assert.InDelta(t, 21, k.nowS-leftS, 1, r.End.Reason)
 }

@@ -78,6 +78,8 @@ type Router struct {
 	held         plan.Held
 	followsPlans bool
 	numbering    uint64
+	// hadGates is set once a roster has had a gate.
+	hadGates bool
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
@@ -119,6 +121,7 @@ func GateOf(member *plan.Member) reach.Gate {
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
 	rt.Registrars = newRegistrars(&roster)
+	rt.hadGates = rt.hadGates || len(rt.Registrars.gates) > 0
 	rt.contexts = newContexts(&roster)
 	rt.numbering = roster.Numbering
 	rt.Reach.SetGates(rt.Registrars.gates)
