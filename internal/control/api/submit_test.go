@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestRestoredControllersTakeNoChangeWhoeverLeads(t *testing.T) {
@@ -75,4 +76,31 @@ func TestACommandThatTheRecordHasLostIsRecordedOnItsFirstBaseline(t *testing.T) 
 		require.NoError(t, err)
 		assert.Equal(t, 7777.0, result.Command.Baseline.KW)
 	})
+}
+
+// baselineBesideARevivedCutKW follows the last step of a recovery, whose backup had a cut in force.
+func (s site) baselineBesideARevivedCutKW(t *testing.T, fresh bool) float64 {
+	t.Helper()
+	client := s.Client(s.Names...)
+	_, err := client.Curtail(t.Context(), cut("morning", 100, 3600))
+	require.NoError(t, err)
+	_, err = client.Release(t.Context(), "morning")
+	require.NoError(t, err)
+	s.Node(s.leader).Stale.Store(&loop.Account{Lost: loop.LostBaselines{"peak": {KW: 7777, Measured: true}}})
+	peak := cut("peak", 100, 100)
+	peak.FreshBaseline = fresh
+	result, err := client.Curtail(t.Context(), peak)
+	require.NoError(t, err)
+	return result.Command.Baseline.KW
+}
+
+func TestALostCommandDoesNotInheritFromOneThatABackupRevived(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		kw := s.baselineBesideARevivedCutKW(t, false)
+		knownbug.Expect(t, "X2202", func(t knownbug.T) { assert.Equal(t, 7777.0, kw) })
+	})
+}
+
+func TestALostCommandWithAFreshBaselineGetsItsFirstOne(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) { assert.Equal(t, 7777.0, s.baselineBesideARevivedCutKW(t, true)) })
 }

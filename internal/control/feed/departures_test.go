@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -173,4 +174,17 @@ func TestADrainingGateThatFallsSilentWithMostOthersStaysInTheRoster(t *testing.T
 			assert.Equal(t, test.stays, lead.members.next.Load().member("a") != nil)
 		})
 	}
+}
+
+// Only its reports say that a gate of 0.4.0 enrolled, and the next leader has had none.
+func TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection(t *testing.T) {
+	s := newSite(t)
+	first := s.leadOfSilentGates(plan.Gate{Name: "old"})
+	require.True(t, first.names.hear(s.clock.NowS(), &envelope{Name: "old", Boot: 1, About: &report.About{Config: "same", Enrolled: true}}, nil))
+	first.members.revise(nil, 1)
+	require.Len(t, first.Roster().Members, 1)
+	next := s.leadOfSilentGates(first.Roster().Members[0].Gate)
+	knownbug.Expect(t, "X2201", func(t knownbug.T) {
+		assert.NoError(t, next.Claim(pki.Application{Name: "old", Token: "pods"}))
+	})
 }
