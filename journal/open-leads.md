@@ -27,6 +27,7 @@
 - On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9. HAProxy gives a 400 to 120 small headers, which a router takes.
 - Status gave no leader with two of three controllers and one of three gates in reach. Once, a recovered pair of controllers did not come up beside a frozen third.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
+- In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. Status named the next scheduled command as `shedding` in the last 2 s of the one in force (16 readings). A key capped at 12 had 13 streams for 0.2 s after a split.
 
 ## From reading alone
 
