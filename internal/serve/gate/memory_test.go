@@ -139,16 +139,18 @@ func fill(m memory, proposal attempt.Proposal) (count int) {
 }
 
 func TestAFullGateHasRoomForTheAnswersOfALostOne(t *testing.T) {
-	const totalBytes = 512 << 20
-	m, fresh, moved := newMemory(totalBytes), attempt.Proposal{BodyBytes: 20 << 20}, attempt.Proposal{BodyBytes: 20 << 20}
-	moved.Recovery, moved.FirmBytes = true, moved.BodyBytes
-	own := fill(m, fresh)
-	require.Positive(t, own)
-	assert.GreaterOrEqual(t, fill(m, moved), 2*own)
-	assert.LessOrEqual(t, m.runs.Used()+m.owed.Used(), totalBytes/4*3)
+	const totalBytes, bodyBytes = 512 << 20, 20 << 20
+	for kind, firmBytes := range map[string]int{"streamed": 0, "in one piece": bodyBytes} {
+		m, fresh := newMemory(totalBytes), attempt.Proposal{BodyBytes: bodyBytes}
+		moved := attempt.Proposal{BodyBytes: bodyBytes, FirmBytes: firmBytes, Proposal: admit.Proposal{Recovery: true}}
+		own := fill(m, fresh)
+		require.Positive(t, own, kind)
+		assert.GreaterOrEqual(t, fill(m, moved), 2*own, kind)
+		assert.LessOrEqual(t, m.runs.Used()+m.owed.Used(), totalBytes/4*3, kind)
 
-	moved.BodyBytes = 100
-	assert.Positive(t, fill(m, moved), "a small answer moves too")
+		moved.BodyBytes = 100
+		assert.Positive(t, fill(m, moved), "a small answer moves too: %s", kind)
+	}
 }
 
 func TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved(t *testing.T) {
