@@ -13,7 +13,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestRestoredControllersTakeNoChangeWhoeverLeads(t *testing.T) {
@@ -95,10 +94,7 @@ func (s site) baselineBesideARevivedCutKW(t *testing.T, fresh bool) float64 {
 }
 
 func TestALostCommandDoesNotInheritFromOneThatABackupRevived(t *testing.T) {
-	withSite(t, func(t *testing.T, s site) {
-		kw := s.baselineBesideARevivedCutKW(t, false)
-		knownbug.Expect(t, "X2202", func(t knownbug.T) { assert.Equal(t, 7777.0, kw) })
-	})
+	withSite(t, func(t *testing.T, s site) { assert.Equal(t, 7777.0, s.baselineBesideARevivedCutKW(t, false)) })
 }
 
 func TestALostCommandWithAFreshBaselineGetsItsFirstOne(t *testing.T) {

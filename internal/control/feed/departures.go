@@ -78,14 +78,24 @@ func (n *names) retiredByOrder(gate string) bool {
 	return retired && (holder == nil || !holder.leaving())
 }
 
-// released reports whether a name that has left the roster need not be kept: it is retired, or its last holder
-// had enrolled. A gate of 0.4.0 says that only in its reports.
+// released reports whether a name that has left the roster need not be kept, since it is retired.
 func (n *names) released(gate string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	holder := n.holders[nodeName{name: gate}]
 	_, retired := n.retiredAtS[gate]
-	return retired || holder != nil && holder.about.Enrolled
+	return retired
+}
+
+// filed reports whether a gate is known to have a certificate file. One of 0.4.0, which declares
+// neither its link nor its token, says that only in its reports.
+func (n *names) filed(gate *plan.Gate) bool {
+	if gate.Link != "" || gate.EnrolledBy != "" {
+		return gate.EnrolledBy == ""
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	holder := n.holders[nodeName{name: gate.Name}]
+	return holder != nil && holder.about.Config != "" && !holder.about.Enrolled
 }
 
 // lost returns the latest of the rosters that routers say the leader has lost, or nil.
@@ -114,6 +124,11 @@ func (n *names) unpassed(gate string) string {
 func (l *Lead) Claim(gate pki.Application) error {
 	name, key := gate.Name, gate.Key
 	n, nowS := l.names, l.hub.Clock.NowS()
+	roster := l.members.next.Load()
+	kept := roster != nil && slices.Contains(roster.Absent, name)
+	if member := roster.member(name); member != nil {
+		kept = n.filed(&member.Gate) || member.EnrolledBy != "" && member.EnrolledBy != gate.Token
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if nowS-l.sinceS < stoppedS {
@@ -125,8 +140,7 @@ func (l *Lead) Claim(gate pki.Application) error {
 			return fmt.Errorf("a live node has the name %s", name)
 		}
 	}
-	roster := l.members.next.Load()
-	if member := roster.member(name); member != nil && member.EnrolledBy != gate.Token || roster != nil && slices.Contains(roster.Absent, name) {
+	if kept {
 		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
 			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
 	}

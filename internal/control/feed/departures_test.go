@@ -13,7 +13,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -69,7 +68,7 @@ func (s *site) leadOfSilentGates(gates ...plan.Gate) *Lead {
 }
 
 func TestATokenTakesOnlyTheNameOfItsOwnSilentGate(t *testing.T) {
-	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"}, plan.Gate{Name: "pod", EnrolledBy: "pods"})
+	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed", Link: "4"}, plan.Gate{Name: "pod", EnrolledBy: "pods"})
 	require.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
 	require.ErrorContains(t, lead.Claim(pki.Application{Name: "pod", Token: "others"}), "belongs to a silent gate")
 	assert.NoError(t, lead.Claim(pki.Application{Name: "pod", Token: "pods"}))
@@ -77,7 +76,7 @@ func TestATokenTakesOnlyTheNameOfItsOwnSilentGate(t *testing.T) {
 }
 
 func TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile(t *testing.T) {
-	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"})
+	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed", Link: "4"})
 	lead.members.revise(func(string) bool { return true }, 1)
 	require.Empty(t, lead.Roster().Members)
 	roster, err := unpackRoster(lead.members.next.Load().bytes) // as a successor gets it
@@ -184,7 +183,17 @@ func TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection(t *testing.T) 
 	first.members.revise(nil, 1)
 	require.Len(t, first.Roster().Members, 1)
 	next := s.leadOfSilentGates(first.Roster().Members[0].Gate)
-	knownbug.Expect(t, "X2201", func(t knownbug.T) {
-		assert.NoError(t, next.Claim(pki.Application{Name: "old", Token: "pods"}))
-	})
+	assert.NoError(t, next.Claim(pki.Application{Name: "old", Token: "pods"}))
+	next.members.revise(func(string) bool { return true }, 1)
+	assert.NoError(t, next.Claim(pki.Application{Name: "old", Token: "pods"}), "and once it has been dropped")
+}
+
+func TestTheNameOfAnEarlierReleasesGateIsKeptIfItSaidThatItHadNotEnrolled(t *testing.T) {
+	s := newSite(t)
+	lead := s.leadOfSilentGates(plan.Gate{Name: "old"})
+	require.True(t, lead.names.hear(s.clock.NowS()-2*stoppedS, &envelope{Name: "old", Boot: 1, About: &report.About{Config: "same"}}, nil))
+	require.ErrorContains(t, lead.Claim(pki.Application{Name: "old", Token: "pods"}), "belongs to a silent gate")
+	lead.members.revise(func(string) bool { return true }, 1)
+	require.Empty(t, lead.Roster().Members)
+	require.ErrorContains(t, lead.Claim(pki.Application{Name: "old", Token: "pods"}), "belongs to a silent gate")
 }

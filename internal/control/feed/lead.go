@@ -48,7 +48,7 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	l.heardTooFewAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
-	}, unpassed: l.names.unpassed, released: l.names.released, draining: l.names.draining}
+	}, unpassed: l.names.unpassed, released: l.names.released, filed: l.names.filed, draining: l.names.draining}
 	if !standsIn {
 		l.members.arbiters, l.members.retired = h.Arbitration.Arbiters, l.names.retiredByOrder
 		l.members.heard = func(gate string) bool {

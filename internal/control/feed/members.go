@@ -29,6 +29,8 @@ type members struct {
 	retired func(gate string) bool
 	// released, if set, says whether any token may have the name of a gate that is gone.
 	released func(gate string) bool
+	// filed, if set, says whether a gate is known to have a certificate file.
+	filed func(gate *plan.Gate) bool
 	// unpassed, if set, gives the Unpassed of one that has stopped.
 	unpassed func(gate string) string
 	// heard, if set, says whether a gate has only just reported, from the address that the roster lists.
@@ -174,7 +176,7 @@ func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Rost
 			listed[member.Name] = true
 		}
 		for _, member := range before.Members {
-			if member.EnrolledBy == "" && !listed[member.Name] {
+			if !listed[member.Name] && m.filed != nil && m.filed(&member.Gate) {
 				absent = append(absent, member.Name)
 			}
 		}

@@ -100,10 +100,10 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 	return added
 }
 
-// Rebase applies a Start that is Recalled, and reports whether that changed anything. An inherited baseline follows its source.
+// Rebase applies a Start that is Recalled, and reports whether that changed anything.
 func (s *State) Rebase(start Start) bool {
 	c := s.find(start.ID)
-	if c == nil || !c.Started() || c.Baseline.InheritedFrom != "" {
+	if c == nil || !c.Started() || c.Baseline.InheritedFrom != "" && !start.Baseline.outranks(c.Baseline) {
 		return false
 	}
 	old, first := c.Baseline, c.heldTo(start.Baseline.frozen())
@@ -111,6 +111,14 @@ func (s *State) Rebase(start Start) bool {
 		return false
 	}
 	c.Baseline = first
+	// Heirs name the command that first had a baseline. Those that got it by way of this one now have this one's.
+	for i := range s.Commands {
+		heir := &s.Commands[i]
+		source := heir.Baseline.InheritedFrom
+		if source != "" && source == old.InheritedFrom && source != heir.BaselineOf && heir.StartedAt.After(c.StartedAt) {
+			heir.Baseline.InheritedFrom = c.ID
+		}
+	}
 	s.correctHeirs(c, old)
 	return true
 }

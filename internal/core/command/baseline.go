@@ -32,6 +32,8 @@ type Baseline struct {
 	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
 	// An entry that lacks it must replay as it first ran.
 	HeldBackS *float64 `json:"held_back_s,omitempty"`
+	// First is set if KW is what the command had before a recovery lost it. It then outranks any other command's.
+	First bool `json:"first,omitempty"`
 }
 
 // Frozen is the baseline that a command is held to.
@@ -112,7 +114,7 @@ func (s *State) checkBaseline(c Command, e Entry) error {
 func (s *State) kept(c *Command, e Entry) Frozen {
 	running := s.runningWhenAsked(c, e)
 	earlier := predecessor(running, e)
-	if earlier == nil || c.FreshBaseline {
+	if earlier == nil || c.FreshBaseline || e.Baseline.outranks(earlier.Baseline) {
 		return e.Baseline.frozen()
 	}
 	kept := earlier.Baseline
@@ -130,6 +132,9 @@ func (s *State) kept(c *Command, e Entry) Frozen {
 	}
 	return kept
 }
+
+// outranks reports whether a lost command's first baseline shows that it had not kept another.
+func (b Baseline) outranks(other Frozen) bool { return b.First && b.KW != other.own().KW }
 
 func (b Baseline) frozen() Frozen {
 	fresh := Frozen{KW: b.KW, Source: FromModel, Readiness: b.Readiness}

@@ -38,6 +38,7 @@ func (l LostBaselines) shifted(nowS, byS float64) LostBaselines {
 func (l LostBaselines) For(request command.Request, present command.Baseline) command.Baseline {
 	if lost, found := l.of(request); found {
 		present.KW, present.Measured, present.Readiness = lost.KW, lost.Measured, command.Readiness{}
+		present.First = true
 	}
 	return present
 }
@@ -59,7 +60,7 @@ func (l LostBaseline) recordedSince(c command.Command) bool {
 func (l LostBaselines) recall(agenda *command.Agenda) (starts []command.Start) {
 	for _, c := range agenda.Commands {
 		if lost, found := l.of(c.Request); found && lost.recordedSince(c) {
-			start := command.Start{ID: c.ID, At: c.StartedAt, Baseline: command.Baseline{KW: lost.KW, Measured: lost.Measured}, Recalled: true}
+			start := command.Start{ID: c.ID, At: c.StartedAt, Baseline: l.For(c.Request, command.Baseline{}), Recalled: true}
 			if agenda.Rebase(start) {
 				starts = append(starts, start)
 			}

@@ -202,3 +202,37 @@ func TestALostCommandThatIsGivenAgainBeforeNodesReportGetsItsFirstBaseline(t *te
 		assert.Empty(t, s.account.Started, "it is recorded once")
 	}
 }
+
+func TestALostCommandThatIsGivenEarlyKeepsNoRevivedBaselineAndNorDoItsHeirs(t *testing.T) {
+	s, l := withEvening(t), newLoop()
+	s.run(newLoop(), leads(3), 110)
+	first := s.record.Commands[1].Baseline
+	s.record, s.left = command.State{Epoch: 2}, nil
+	s.run(newLoop(), alone, 5)
+
+	recovered := loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}
+	stale := command.Baseline{KW: 0.9 * first.KW, HeldBackS: new(0.0)}
+	for _, id := range []string{"revived", "earlier", "evening", "later"} {
+		s.runUnheard(l, recovered, 1)
+		request := command.Request{ID: id, CutKW: new(1.0), ForS: 600, Alongside: true}
+		s.apply(command.Entry{ClockScale: 1, Vetted: true, Submit: &request, Baseline: stale})
+	}
+	s.run(l, recovered, 2)
+	for i, want := range []command.Frozen{
+		{KW: stale.KW}, {KW: stale.KW, InheritedFrom: "revived"}, {KW: first.KW}, {KW: first.KW, InheritedFrom: "evening"},
+	} {
+		c := s.record.Commands[i]
+		assert.InDelta(t, want.KW, c.Baseline.KW, 1e-9, c.ID)
+		assert.Equal(t, want.InheritedFrom, c.Baseline.InheritedFrom, c.ID)
+	}
+	assert.Empty(t, s.account.Started, "it is recorded once")
+}
+
+func TestALostBaselineIsRecalledThoughTheRecoveryLeavesNoGapInPlans(t *testing.T) {
+	s := newSite(t)
+	s.run(newLoop(), leads(2), 17)
+	first := s.record.Commands[0]
+	s.record, s.left = command.State{Epoch: 2}, nil
+	s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}, 3)
+	assert.Equal(t, first.Baseline.KW, s.account.Lost.For(first.Request, command.Baseline{KW: 1}).KW)
+}

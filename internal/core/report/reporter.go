@@ -21,6 +21,7 @@ type Reporter struct {
 	joules, tellsUntilS float64
 	unled               *Unled
 	unledUntilS         float64
+	last                plan.Held
 }
 
 // Report wraps the instances' states. Call it each plan.PeriodS, whether or not a controller listens.
@@ -45,12 +46,19 @@ func (r *Reporter) Report(nowS float64, held plan.Held, instances []Instance) Ga
 		gate.PastW = slices.Clone(r.pastW)
 	}
 	if held.Plan != nil && (nowS-held.MadeAtS > plan.OverdueS || held.Plan.Version.Interim > 0) {
-		r.unled = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Marks: held.Plan.Marks, Starts: held.Started(nowS)}
-		r.unled.MadeAtMS, r.unled.AgeS = held.Plan.MadeAtMS, nowS-held.MadeAtS
-		r.unledUntilS = nowS + retellS
+		r.tell(nowS, held)
+	} else if r.last.Plan != nil && held.Version().Epoch > r.last.Version().Epoch {
+		r.tell(nowS, r.last) // A recovery, however quick, may have lost its commands.
 	}
+	r.last = held
 	if nowS < r.unledUntilS {
 		gate.Unled = r.unled
 	}
 	return gate
+}
+
+func (r *Reporter) tell(nowS float64, held plan.Held) {
+	r.unled = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Marks: held.Plan.Marks, Starts: held.Started(nowS)}
+	r.unled.MadeAtMS, r.unled.AgeS = held.Plan.MadeAtMS, nowS-held.MadeAtS
+	r.unledUntilS = nowS + retellS
 }
