@@ -10,7 +10,7 @@
 
 **Tests.** feed `TestATokenTakesOnlyTheNameOfItsOwnSilentGate`, e2e `TestGatesEnrolAndLeave`.
 
-**Cost.** A crashed gate that returns with another token waits until its name leaves the roster, or is retired and uncordoned. One that had enrolled under 0.4.0 needs the latter.
+**Cost.** A crashed gate that returns with another token waits until its name leaves the roster, or is retired and uncordoned.
 
 **Names that the roster lacked** were still free after that. The roster now keeps the name of a gate with a certificate file that it drops for silence, until it returns or is retired. Controllers never see which files were issued, so the name of a gate that has never started is like any new one. That gate takes it from the enrolled holder when it starts, and status warns of both. The tests are feed `TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile` and `TestAGateWithACertificateFileTakesItsNameFromAnEnrolledOne`.
 

@@ -10,4 +10,4 @@
 
 **Test.** feed `TestAnEnrolledGateOfAnEarlierReleaseComesBackUnderItsName`.
 
-**Cost.** None. An enrolled gate of 0.4.0 that crashes, or that stops with no leader to hear it, still needs `retire` and `uncordon`.
+**Cost.** None. [X2201](X2201-an-election-in-the-upgrade-locks-out-enrolled-gates.md) has the rule that replaced the first half of this.

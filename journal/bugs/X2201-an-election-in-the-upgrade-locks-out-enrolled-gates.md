@@ -1,4 +1,4 @@
-# X2201: a leader's crash during the upgrade locks out enrolled gates of 0.4.0 (open)
+# X2201: a leader's crash during the upgrade locks out enrolled gates of 0.4.0
 
 **Found by** the last check of upgrades and recovery. All figures are from simulated accelerators.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A gate of 0.4.0 declares no token, and says that it enrolled only in its reports. [X1801's fix](X1801-upgrade-locks-out-enrolled-gates.md) reads those from the leader's memory. The next leader has none, so `Claim` takes it for a gate with a certificate file.
 
-**Not fixed.** The roster could mark a member that reports as enrolled, for `Claim` and `noteAbsent` to honour. That was not tried: it changes the roster's format and who may take a name, and would not help a gate that no leader of 0.5.0 has heard.
+**Fix.** A name is kept from tokens only if its gate is known to have a certificate file. A gate of 0.5.0 declares that. For one of 0.4.0, which declares no link either, it takes a report that the present leader has heard.
+Marking enrolled gates in the roster was rejected, since it cannot help one that stopped while the controllers were down: nothing that 0.4.0 stored tells the two sorts apart.
 
-**What to do.** `retire` the name, `uncordon` it, and restart the gate. The changelog's step says so.
+**Tests.** feed `TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection` and `TestTheNameOfAnEarlierReleasesGateIsKeptIfItSaidThatItHadNotEnrolled`. On real processes all three gates came back.
 
-**Test.** feed `TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection`, expected to fail.
+**Cost.** A token can take the name of a silent gate of 0.4.0 with a certificate file that the leader has not heard, as it could in 0.4.0. That gate takes it back when it starts.

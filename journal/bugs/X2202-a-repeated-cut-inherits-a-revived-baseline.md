@@ -1,4 +1,4 @@
-# X2202: after a recovery, a repeated cut inherits the baseline of a revived command (open)
+# X2202: after a recovery, a repeated cut inherits the baseline of a revived command
 
 **Found by** the last check of upgrades and recovery. All figures are from simulated accelerators.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The lost baseline is passed only as the site's present one, and `kept` prefers that of a command which is running or releasing. `Rebase` then skips it for being inherited.
 
-**Not fixed.** A recalled baseline should outrank a predecessor's. That was not tried. It needs a mark in the ledger's entry, and a `Rebase` that also moves the command's heirs. Nodes do not say whether the lost baseline was itself inherited, which decides how other load is counted.
+**Fix.** A recalled baseline is marked `first` in the ledger's entry, and outranks a predecessor's. If the two are equal, the lost command had inherited it, and does so again. `Rebase` follows the same rule, and moves the commands that got their baseline by way of this one. Entries with no mark replay as before.
+Gates told of their commands only after 0.6 s with no plan, so a quicker recovery lost the baseline. They now also tell when the epoch rises.
 
-**What to do.** Repeat the cut with `fresh_baseline`, which then takes the lost baseline: 48.3 kW before and after, in one run on real processes. By the code, `--baseline` is not enough: one that is far above the inherited one is disputed, and the lower is used.
+**Tests.** api `TestALostCommandDoesNotInheritFromOneThatABackupRevived`; loop `TestALostCommandThatIsGivenEarlyKeepsNoRevivedBaselineAndNorDoItsHeirs` and `TestALostBaselineIsRecalledThoughTheRecoveryLeavesNoGapInPlans`. On real processes the baseline was 49.2 kW before and after.
 
-**Test.** api `TestALostCommandDoesNotInheritFromOneThatABackupRevived`, expected to fail. `TestALostCommandWithAFreshBaselineGetsItsFirstOne` checks the way round it.
+**Cost.** One more field in entries of format 5.
