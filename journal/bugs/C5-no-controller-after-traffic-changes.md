@@ -7,8 +7,9 @@
 **Cause.** Nodes held the level that the last plan gave. The baseline, which is measured at the start, had fallen with the traffic.
 
 **Fix.** Each stage of a cut whose baseline is still to be measured has a second layout, for half the traffic and the baseline that goes with it.
-A router compares its requests in the 30 s before the start with those before the last plan, and moves that far toward the second layout. A fall within three standard deviations counts as none.
-That layout opens nothing that the first closes, so gates need no count of their own.
+A router compares the requests that it had admitted in the baseline's window with those in the same span before the last plan, and moves that far toward the second layout. A fall within three standard deviations counts as none.
+A third layout is for that lower baseline and the whole traffic. A router moves toward it by as much of the fall as has come back in its last 4 s. That took a cut whose traffic returns from 80 to 82 kW up to 92 to 98, on three seeds; with controllers it is 102.
+Neither opens anything that the first closes, so gates need no count of their own.
 
 | Mean cut in kW, of 100 | Before | After |
 |---|---|---|
@@ -17,15 +18,16 @@ That layout opens nothing that the first closes, so gates need no count of their
 | It falls by a quarter | 90 | 100 |
 | It falls by three quarters | 75 | 93 |
 | It halves only 10 s before | 109 | 114 |
-| It halves, and returns 10 s into the cut | 64 | 87 |
 | It halves, and the cut is 40 | 32 | 38 |
 
 No request was late or refused in these runs. On real processes, at 0.4 of that size, a cut of 40 kW held 38.9 after traffic halved.
 
-**Tests.** `TestWithNoControllerACutIsNotShortAfterTrafficFalls` and `TestOnlyAClearFallBeforeTheStartTightensACut`.
+**Tests.** `TestWithNoControllerACutIsNotShortAfterTrafficFalls`, `TestWithNoControllerACutIsNotShortOnceTrafficReturns`, and those of `place/demand_internal_test.go`.
 
-**Cost.** The stages of such a cut take twice the work and twice the bytes. A router that only loses clients to another packs its own work tighter than it need.
+**Cost.** The stages of such a cut take three times the work and the bytes. A router that only loses clients to another packs its own work tighter than it need.
 A router that restarts has no count to compare, and one with very few requests cannot tell a fall. Both keep to the first layout, as all do if requests get lighter and not fewer.
 
 **Still open.** After traffic doubles, a cut of 30 kW holds 31 to 37, and `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises` is expected to fail.
 The same means would be unsafe: a router cannot tell a rise from taking over another's clients, and would then open instances and leave the cut short. With controllers alive the same runs hold 32 to 34, so one of them also passes the test's limit of 33.
+With no rise they hold 25 to 31, so the rise adds 6 kW on each seed, and the rest of the spread is the noise of the plan's baseline.
+Asking also for a rise in the load that gates give in their replies was considered, and not built. That load also rises when machines die, or when lanes give way as plans stop, so a lost rack with a router in it would pass for a rise. The cut would then be short, which is the worse error.

@@ -1,11 +1,15 @@
-# D9 (open): with no controller, only the next 16 scheduled commands run
+# D9: with no controller, only the next 16 scheduled commands ran
 
 **Found by** the comparison of the documents. The guarantees promised every acknowledged command, and the page on plans only 16.
 
-**How it shows.** With 48 cuts scheduled, a plan carries 16. If every controller stays down past the 16th, the rest are `missed`. For a grid timetable of half hours, that takes an outage of 8 hours.
+**How it showed.** With 48 cuts scheduled, a plan carried 16. If every controller stayed down past the 16th, the rest were `missed`. For a grid timetable of half hours, that took an outage of 8 hours.
 
 **Cause.** Each command adds about a dozen layouts to the plan's outline, which goes to every node, and the leader works them all out. `command.MaxAhead` bounds both.
 
-**Not tried.** A larger bound only moves the limit, since 500 may be scheduled. A fix would send the rest as bare levels and times, only when the ledger changes, and have nodes take the nearest layout.
+**Fix.** The schedule has a tail, `plan.Later`, which takes over at the 17th start. Its commands are played out a few at a time, with four layouts each and not a dozen. They share at most 16 levels, each taking the next one down, and times are sent as steps, which pack well. A node writes the tail out only if it gets that far.
+Sending the tail only when the ledger changes was rejected: a node that restarts gets its plan from a gate, and would lack it.
 
-**Test.** `TestEveryScheduledCommandStartsWithNoController` (`core/command`) is expected to fail.
+**Tests.** `TestEveryScheduledCommandStartsWithNoController` (`core/loop`), those of `core/command/later_test.go`, and `TestACutFarDownTheScheduleIsDeliveredWithNoController` (`lab/virtual`).
+On simulated accelerators a cut of 110 kW held 108 to 111 as the 17th command, and 107 to 108 as the 16th, on three seeds.
+
+**Cost.** None with 16 or fewer. With 500 the leader spends 13 ms on the tail every 5 s and at each change, or 125 ms if all overlap and have ramps. With over 16 levels some cuts run deeper than asked, and beyond 48 commands at once, later ones lose their ramps.

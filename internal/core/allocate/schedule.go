@@ -29,10 +29,10 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	})
 }
 
-// Stage is the allocation for an aim, and for one with a BaselineAtS also that for plan.Quiet.
+// Stage is the allocation for an aim, and for one with a BaselineAtS also those for plan.Quiet.
 type Stage struct {
 	forecast.Allocation
-	Quiet *forecast.Allocation
+	Quiet, Back *forecast.Allocation
 }
 
 // Schedule gives an allocation for each aim, for nodes to follow with nobody steering. The first aim is now.
@@ -57,7 +57,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 		aheadS := aim.AtS - aims[0].AtS
 		horizonsS = append(horizonsS, aheadS)
 		curveKW = append(curveKW, f.Power(stage, forecast.Settled).Mean)
-		var quiet *forecast.Allocation
+		var quiet, back *forecast.Allocation
 		switch {
 		case aim.CommandID == "":
 			stage = all
@@ -69,10 +69,13 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 			coolingKW := cooledKW[at+1] - curveKW[at+1]
 			stage = a.stageFor(aim, before, coolingKW)
 			if aim.BaselineAtS != 0 {
-				quiet = new(a.stageFor(a.quietAim(aim, all), before, coolingKW))
+				lower := a.quietAim(aim, all)
+				quiet = new(a.stageFor(lower, before, coolingKW))
+				lower.Growth = aim.Growth
+				back = new(a.stageFor(lower, before, coolingKW))
 			}
 		}
-		stages = append(stages, Stage{stage, quiet})
+		stages = append(stages, Stage{stage, quiet, back})
 	}
 	return lastOpen, stages
 }

@@ -111,7 +111,7 @@ func TestTheDigestChangesOnlyWithWhatOperatorsDo(t *testing.T) {
 	assert.True(t, changed())
 }
 
-func TestAPlanCarriesOnlyTheNextCommands(t *testing.T) {
+func TestOnlyTheNextCommandsGetLayoutsOfTheirOwn(t *testing.T) {
 	s := newSite(t)
 	for i := range 3 * MaxAhead {
 		s.submit(0, cut(fmt.Sprint("c", i), 500, 50, from(float64(100_000-1000*i))))

@@ -8,8 +8,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// MaxAhead is how many of the scheduled commands a plan carries: the first to start.
+// MaxAhead is how many of the scheduled commands get layouts of their own in a plan: the first to start.
 const MaxAhead = 16
+
+// mostApart is how many commands can each have all their turns.
+const mostApart = 3 * MaxAhead
+
+// instant is how long a jump in the allowed power takes.
+const instant = time.Millisecond
 
 // Foresee plays the commands out, were nobody to change them and the site to draw normalKW without them.
 // nowS is the planner's reading of now, and present has the site's HeldBackS and UncutKW.
@@ -17,32 +23,21 @@ const MaxAhead = 16
 func (a *Agenda) Foresee(
 	now time.Time, nowS float64, present Baseline, normalKW func(windowS float64) float64,
 ) (aims []plan.Aim, starts []plan.Start) {
-	future := a.ahead()
+	future, scheduled := a.ahead()
+	future.Commands = append(future.Commands, scheduled[:min(len(scheduled), MaxAhead)]...)
 	if len(future.Commands) == 0 {
 		return nil, nil
 	}
 	onlyLend := future.addLenders(a)
-	planS := func(at time.Time) float64 { return nowS + at.Sub(now).Seconds()*future.Commands[0].ClockScale }
-	for at, more := now, true; more; at, more = future.nextTurn(at, now) {
-		future.Advance(at, nil, func(windowS float64) Baseline {
-			site := Baseline{KW: normalKW(windowS), HeldBackS: new(0.0)}
-			if before := future.aim(at, planS(at), nowS); before.CommandID != "" && before.KW < site.KW {
-				site.KW, site.HeldBackS = before.KW, new(valueOr(present.HeldBackS, 0)+planS(at)-nowS)
-			}
-			if present.UncutKW > site.KW { // a limited rise needs the time to climb that far
-				site.PowerKW, site.UncutKW = site.KW, present.UncutKW
-			}
-			return site
-		})
-		aims = append(aims, future.aim(at, planS(at), nowS))
+	sight := foresight{now, nowS, future.Commands[0].ClockScale, present, normalKW}
+	for at, more := now, true; more; at, more = future.nextTurn(at, now, turnsS[:]) {
+		sight.advance(future, at)
+		aims = append(aims, sight.aim(future, at))
 	}
 	started := slices.DeleteFunc(future.Commands, func(c Command) bool { return !c.Started() || onlyLend[c.ID] })
 	slices.SortStableFunc(started, func(a, b Command) int { return a.StartedAt.Compare(b.StartedAt) })
-	for _, c := range started {
-		own := c.Baseline.own()
-		starts = append(starts, plan.Start{
-			CommandID: c.ID, AtS: planS(c.StartedAt), AheadS: -c.SinceStartS(c.StartedAt), BaselineKW: own.KW, Measured: own.Source == FromMeter,
-		})
+	for i := range started {
+		starts = append(starts, sight.start(&started[i]))
 	}
 	if starts == nil {
 		return nil, nil
@@ -50,10 +45,43 @@ func (a *Agenda) Foresee(
 	return aims, starts
 }
 
-// ahead copies the running commands and the first MaxAhead scheduled ones.
-func (a *Agenda) ahead() *Agenda {
-	future := &Agenda{State: State{Running: slices.Clone(a.Running)}}
-	var scheduled []Command
+// foresight is the moment and the site from which commands are played out.
+type foresight struct {
+	now              time.Time
+	nowS, clockScale float64
+	present          Baseline
+	normalKW         func(windowS float64) float64
+}
+
+func (f foresight) planS(at time.Time) float64 { return f.nowS + at.Sub(f.now).Seconds()*f.clockScale }
+
+func (f foresight) aim(future *Agenda, at time.Time) plan.Aim {
+	return future.aim(at, f.planS(at), f.nowS)
+}
+
+func (f foresight) advance(future *Agenda, at time.Time) []Start {
+	return future.Advance(at, nil, func(windowS float64) Baseline {
+		site := Baseline{KW: f.normalKW(windowS), HeldBackS: new(0.0)}
+		if before := f.aim(future, at); before.CommandID != "" && before.KW < site.KW {
+			site.KW, site.HeldBackS = before.KW, new(valueOr(f.present.HeldBackS, 0)+f.planS(at)-f.nowS)
+		}
+		if f.present.UncutKW > site.KW { // a limited rise needs the time to climb that far
+			site.PowerKW, site.UncutKW = site.KW, f.present.UncutKW
+		}
+		return site
+	})
+}
+
+func (f foresight) start(c *Command) plan.Start {
+	own := c.Baseline.own()
+	return plan.Start{
+		CommandID: c.ID, AtS: f.planS(c.StartedAt), AheadS: -c.SinceStartS(c.StartedAt), BaselineKW: own.KW, Measured: own.Source == FromMeter,
+	}
+}
+
+// ahead copies the running commands and, in order of their starts, the scheduled ones.
+func (a *Agenda) ahead() (future *Agenda, scheduled []Command) {
+	future = &Agenda{State: State{Running: slices.Clone(a.Running)}}
 	for _, c := range a.Commands {
 		if c.Outcome == Scheduled {
 			scheduled = append(scheduled, c)
@@ -63,8 +91,7 @@ func (a *Agenda) ahead() *Agenda {
 	}
 	future.mergeLateEnds()
 	slices.SortStableFunc(scheduled, func(a, b Command) int { return a.Start.Compare(b.Start) })
-	future.Commands = append(future.Commands, scheduled[:min(len(scheduled), MaxAhead)]...)
-	return future
+	return future, scheduled
 }
 
 // addLenders copies from a whole agenda the commands whose baselines these will take, and names them.
@@ -103,20 +130,16 @@ func (s *State) mergeLateEnds() {
 	s.Commands = slices.DeleteFunc(s.Commands, func(c Command) bool { return merged[c.ID] })
 }
 
-// arrivalS is when a cut that nobody steers should be whole. It is a little inside the promise of 10 s.
-// An instance that is opened again takes about wakeS to get work, so layouts look that far ahead.
-const arrivalS, wakeS = 9, 2
-
 // ceilingGrowth is how much more traffic a ceiling that nobody steers must withstand.
 const ceilingGrowth = 0.3
 
 // turnsS are the ages of a command at which its layout is worked out anew: first instances drain, then cooling falls.
-var turnsS = [...]float64{arrivalS - wakeS, 10, 13, 18, 30, 60, 120, 240, 480}
+var turnsS = [...]float64{plan.ArrivalS - plan.WakeS, 10, 13, 18, 30, 60, 120, 240, 480}
 
 // nextTurn is the first moment after a time at which the allowed power jumps or bends.
-func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
+func (s *State) nextTurn(after, now time.Time, agesS []float64) (next time.Time, found bool) {
 	// By unsteeredS, the layout that was steered to has given way to one made for doing without.
-	const instant, unsteeredS = time.Millisecond, 16
+	const unsteeredS = 16
 	consider := func(turns ...time.Time) {
 		for _, at := range turns {
 			if at.After(after) && (!found || at.Before(next)) {
@@ -125,7 +148,7 @@ func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
 		}
 	}
 	// In a crowd of ramps and releases, which cannot be merged, only those that bind get every turn.
-	crowded := len(s.Commands) > 3*MaxAhead
+	crowded := len(s.Commands) > mostApart
 	deepest, active := lowest(s.running(), after)
 	for i := range s.Commands {
 		c := &s.Commands[i]
@@ -135,7 +158,7 @@ func (s *State) nextTurn(after, now time.Time) (next time.Time, found bool) {
 		case crowded && c != deepest && c != active:
 		case c.Outcome == Active:
 			consider(now.Add(c.Real(unsteeredS)), c.Start, c.End.Add(-instant), c.End)
-			for _, ageS := range turnsS {
+			for _, ageS := range agesS {
 				consider(c.StartedAt.Add(c.Real(ageS)))
 			}
 			if c.RampDownKWPerS > 0 {
@@ -172,14 +195,14 @@ func (s *State) aim(at time.Time, atS, nowS float64) plan.Aim {
 		aim.Growth = ceilingGrowth
 	} else if measured := cmp.Or(s.find(c.Baseline.InheritedFrom), c); measured.Baseline.Source != FromContract {
 		if takenS := atS + measured.StartedAt.Sub(at).Seconds()*c.ClockScale; takenS > nowS {
-			aim.BaselineAtS = takenS
+			aim.BaselineAtS, aim.WindowS = takenS, measured.WindowS()
 		}
 	}
 	if order.ReleaseToKW > 0 {
 		aim.KW = min(aim.KW, order.ReleaseToKW)
 	}
 	if order.StartS > nowS && order.RampDownKWPerS == 0 {
-		aim.DrainS = max(atS-order.StartS+wakeS, arrivalS)
+		aim.DrainS = plan.DrainS(atS - order.StartS)
 	}
 	return aim
 }

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"regexp"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // The reasons for which an entry is refused, for errors.Is.
@@ -22,7 +24,7 @@ const (
 	LeastPositive      = 0.001
 	MaxKW              = 1e7
 	MaxForS            = 366 * 24 * 3600
-	MaxBaselineWindowS = 900
+	MaxBaselineWindowS = plan.MaxBaselineS
 	MaxMargin          = 0.5
 	MaxReleaseS        = 24 * 3600
 	MaxNoteBytes       = 500

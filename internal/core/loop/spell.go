@@ -18,6 +18,8 @@ const (
 	// refreshS is how often the schedule and the handover are made anew. For the
 	// first sheddingS of a cut they are with every plan, since the steering then changes as fast.
 	refreshS, sheddingS = 1.0, 15.0
+	// laterRefreshS is the same for the commands in the schedule's tail, which may be hundreds.
+	laterRefreshS = 5.0
 	// A router is dead after deadS of silence, and forgotten after forgetS.
 	deadS, forgetS = 0.9, 15 * 60.0
 )
@@ -62,6 +64,15 @@ type spell struct {
 	schedule     *plan.Schedule
 	refreshedAtS float64
 	refreshedFor basis
+	later        foreseen
+}
+
+// foreseen is what the commands in the schedule's tail were found to ask, at a time.
+type foreseen struct {
+	basis  basis
+	atS    float64
+	aims   []plan.Aim
+	starts []plan.Start
 }
 
 // basis is what makes a schedule wrong as soon as it changes.
@@ -214,13 +225,14 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 		s.normalKW, _ = s.planner.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
 	present := command.Baseline{HeldBackS: new(s.status.HeldBackS), UncutKW: s.status.UncutKW}
-	aims, starts := agenda.Foresee(now, nowS, present, func(windowS float64) float64 {
+	normalKW := func(windowS float64) float64 {
 		if cutting {
 			return cmp.Or(s.normalKW, order.BaselineKW)
 		}
 		kw, _ := s.planner.BaselineKW(nowS, windowS)
 		return kw
-	})
+	}
+	aims, starts := agenda.Foresee(now, nowS, present, normalKW)
 	starts = s.withUnrecorded(starts, agenda)
 	s.schedule = nil
 	if starts == nil {
@@ -229,7 +241,18 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 	if aims == nil {
 		aims = []plan.Aim{{AtS: nowS}}
 	}
-	s.schedule = new(s.planner.Schedule(aims))
+	later := &s.later
+	if later.basis != s.refreshedFor || nowS-later.atS > laterRefreshS {
+		later.basis, later.atS = s.refreshedFor, nowS
+		later.aims, later.starts = agenda.ForeseeLater(now, nowS, present, normalKW)
+	}
+	if later.starts == nil {
+		s.schedule = new(s.planner.Schedule(aims))
+	} else {
+		ladder := plan.NewLadder(later.aims, aims[len(aims)-1].AtS, 2*normalKW(plan.DefaultBaselineS))
+		s.schedule = new(s.planner.Schedule(slices.Concat(aims, ladder.Aims)))
+		s.schedule.Stages, s.schedule.Later = s.schedule.Stages[:len(aims)], ladder.Later(s.schedule.Stages[len(aims):], later.starts)
+	}
 	s.schedule.Starts = starts
 }
 

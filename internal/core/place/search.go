@@ -141,11 +141,13 @@ type Search struct {
 	last       lastResorts
 	// askedS is when its latest proposal left, and unansweredS when the latest that timed out did, or 0.
 	askedS, unansweredS float64
+	// counted is set once the request is in the placer's demand.
+	counted bool
 }
 
 // Begin starts the search for a request.
 func (p *Placer) Begin(nowS float64, request Request) *Search {
-	p.followDemand(nowS, request.Recovery == nil)
+	p.followDemand(nowS)
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
@@ -394,6 +396,10 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	}
 	if candidate.LastResort && refusal.Overload() {
 		asked.refused = refused{s.request.contextTokens(), nowS + refusedS}
+	}
+	if refusal == fleet.Admitted && s.request.Recovery == nil && !s.counted {
+		s.counted = true
+		s.placer.demand.add(nowS)
 	}
 	if candidate.Avoided && refusal == fleet.Admitted {
 		asked.gate.avoidUntilS = 0

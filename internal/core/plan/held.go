@@ -13,8 +13,8 @@ type Held struct {
 	// MadeAtS is when the plan was made, on the holder's clock: the time it
 	// arrived less the age that the sender gave.
 	MadeAtS float64
-	// Quiet is how far the holder goes toward the schedule's Quiet layouts, from 0 to 1.
-	Quiet float64 `cbor:"-" json:"-"`
+	// Lull is how far the holder goes toward the schedule's Quiet layouts.
+	Lull Lull `cbor:"-" json:"-"`
 }
 
 // Version is the zero Version when no plan is held.
@@ -59,7 +59,7 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 		return role
 	case role == Keeper || role == Spare:
 		return Keeper
-	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[at], h.Quiet):
+	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[at], h.Lull):
 		return Open
 	default:
 		return Closed
@@ -75,20 +75,17 @@ func (h Held) Move(nowS float64, class string) Move {
 		return Move{}
 	default:
 		earlier, later, share := h.Plan.Schedule.at(h.scheduleS(nowS))
-		return earlier.move(class, h.Quiet).toward(later.move(class, h.Quiet), share)
+		return earlier.move(class, h.Lull).toward(later.move(class, h.Lull), share)
 	}
 }
 
-// UnmeasuredBaseline says when the baseline of the command in force was due, if that was after the plan was made.
-func (h Held) UnmeasuredBaseline(nowS float64) (atS float64, found bool) {
+// UnmeasuredBaseline is the Quiet of the command in force, if its baseline was due after the plan was made, or else nil.
+func (h Held) UnmeasuredBaseline(nowS float64) *Quiet {
 	if h.Plan == nil || h.Plan.Schedule == nil || !h.Unsteered(nowS) {
-		return 0, false
+		return nil
 	}
 	stage, _, _ := h.Plan.Schedule.at(h.scheduleS(nowS))
-	if stage.Quiet == nil {
-		return 0, false
-	}
-	return stage.Quiet.BaselineAtS, true
+	return stage.Quiet
 }
 
 // CommandID names the command that is being delivered or released now, if any.

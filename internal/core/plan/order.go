@@ -61,6 +61,9 @@ func (o *Order) DeadlineFromS() float64 { return max(o.StartS, o.DueS) }
 // NoticeS is the longest that shedding begins before a scheduled command's start, a limited ramp aside.
 const NoticeS = 300
 
+// MaxBaselineS is the longest window of a baseline.
+const MaxBaselineS = 900
+
 // The defaults for a command that does not set them.
 const (
 	DefaultMargin    = 0.02

@@ -16,6 +16,8 @@ type Schedule struct {
 	Stages []Stage
 	// Starts lists the commands that have started and those that the stages start, in that order.
 	Starts []Start
+	// Later is nil if the stages cover every command.
+	Later *Later `cbor:",omitempty"`
 }
 
 // Stage is the layout at one moment.
@@ -37,23 +39,38 @@ const QuietFall = 0.5
 // It opens nothing that the stage closes, so gates need not know which of the two a router follows.
 type Quiet struct {
 	BaselineAtS float64
-	Open        []float32
-	Moves       Moves `cbor:",omitempty"`
+	// WindowS is the baseline's window. 0 is DefaultBaselineS.
+	WindowS float64 `cbor:",omitempty"`
+	Open    []float32
+	Moves   Moves `cbor:",omitempty"`
+	// Back, if set, is the layout should the traffic then return.
+	Back *Quiet `cbor:",omitempty"`
 }
 
-// open is the share of a group that takes work, quiet of the way to the Quiet layout.
-func (s *Stage) open(group uint8, quiet float64) float32 {
-	if s.Quiet == nil || quiet == 0 {
+// Lull is how far a router's traffic had fallen by a baseline, and how much of that has come Back, both as shares of QuietFall.
+type Lull struct{ Fall, Back float64 }
+
+// open is the share of a group that takes work after a lull.
+func (s *Stage) open(group uint8, lull Lull) float32 {
+	if s.Quiet == nil || lull.Fall == 0 {
 		return s.Open[group]
 	}
-	return float32(between(s.Open[group], s.Quiet.Open[group], quiet))
+	quiet := s.Quiet.Open[group]
+	if back := s.Quiet.Back; back != nil {
+		quiet = float32(between(quiet, back.Open[group], lull.Back/lull.Fall))
+	}
+	return float32(between(s.Open[group], quiet, lull.Fall))
 }
 
-func (s *Stage) move(class string, quiet float64) Move {
-	if s.Quiet == nil || quiet == 0 {
+func (s *Stage) move(class string, lull Lull) Move {
+	if s.Quiet == nil || lull.Fall == 0 {
 		return s.Moves[class]
 	}
-	return s.Moves[class].toward(s.Quiet.Moves[class], quiet)
+	quiet := s.Quiet.Moves[class]
+	if back := s.Quiet.Back; back != nil {
+		quiet = quiet.toward(back.Moves[class], lull.Back/lull.Fall)
+	}
+	return s.Moves[class].toward(quiet, lull.Fall)
 }
 
 // Start is the beginning of a command, with its baseline.
@@ -78,29 +95,38 @@ type Aim struct {
 	Growth float64
 	// DrainS is how long the instances that the command closes will have had to empty. It is 0 if it has already begun.
 	DrainS float64
-	// BaselineAtS is when the baseline that KW counts from will be measured, or 0 if KW is certain.
-	BaselineAtS float64
+	// BaselineAtS is when the baseline that KW counts from will be measured, or 0 if KW is certain. WindowS is its window.
+	BaselineAtS, WindowS float64
 }
+
+// ArrivalS is when a cut that nobody steers should be whole. It is a little inside the promise of 10 s.
+// An instance that is opened again takes about WakeS to get work, so layouts look that far ahead.
+const ArrivalS, WakeS = 9, 2
+
+// DrainS is that of an Aim for a command of some age.
+func DrainS(ageS float64) float64 { return max(ageS+WakeS, ArrivalS) }
 
 // at returns the stages on either side of a time, and how far it is from the first to the second.
 func (s *Schedule) at(atS float64) (from, to *Stage, share float64) {
-	next := sort.Search(len(s.Stages), func(i int) bool { return s.Stages[i].AtS > atS })
-	from = &s.Stages[max(next-1, 0)]
-	to = &s.Stages[min(next, len(s.Stages)-1)]
+	stages, _ := s.from(atS)
+	next := sort.Search(len(stages), func(i int) bool { return stages[i].AtS > atS })
+	from = &stages[max(next-1, 0)]
+	to = &stages[min(next, len(stages)-1)]
 	if from == to {
 		return from, to, 0
 	}
 	return from, to, (atS - from.AtS) / (to.AtS - from.AtS)
 }
 
-func (s *Schedule) open(atS float64, slot Slot, group uint8, quiet float64) bool {
+func (s *Schedule) open(atS float64, slot Slot, group uint8, lull Lull) bool {
 	from, to, share := s.at(atS)
-	return slot.Scattered() < between(from.open(group, quiet), to.open(group, quiet), share)
+	return slot.Scattered() < between(from.open(group, lull), to.open(group, lull), share)
 }
 
 // started lists the commands that have started by a time.
 func (s *Schedule) started(atS float64) []Start {
-	return s.Starts[:sort.Search(len(s.Starts), func(i int) bool { return s.Starts[i].AtS > atS })]
+	_, starts := s.from(atS)
+	return starts[:sort.Search(len(starts), func(i int) bool { return starts[i].AtS > atS })]
 }
 
 // StartedSince is Started for a holder that has followed the plan only from sinceS.
@@ -123,7 +149,8 @@ func (h Held) StartedSince(sinceS, nowS float64) (starts []Start) {
 // bindsFrom reports whether a command limits power at a time, or at any later one.
 func (s *Schedule) bindsFrom(atS float64, commandID string) bool {
 	present, _, _ := s.at(atS)
-	return slices.ContainsFunc(s.Stages, func(stage Stage) bool { return stage.AtS >= present.AtS && stage.CommandID == commandID })
+	stages, _ := s.from(atS)
+	return slices.ContainsFunc(stages, func(stage Stage) bool { return stage.AtS >= present.AtS && stage.CommandID == commandID })
 }
 
 func between(from, to float32, share float64) float64 { return float64(from) + share*float64(to-from) }

@@ -30,11 +30,16 @@ func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	}
 	for at, a := range allocations {
 		stage := plan.Stage{AtS: aims[at].AtS, CommandID: aims[at].CommandID, Open: open(a.Allocation), Moves: p.named(a.Moves)}
-		if a.Quiet != nil {
-			stage.Quiet = &plan.Quiet{BaselineAtS: aims[at].BaselineAtS, Open: open(*a.Quiet), Moves: p.named(a.Quiet.Moves)}
+		tighter := func(a *forecast.Allocation) *plan.Quiet {
+			quiet := &plan.Quiet{Open: open(*a), Moves: p.named(a.Moves)}
 			for group, share := range stage.Open {
-				stage.Quiet.Open[group] = min(stage.Quiet.Open[group], share)
+				quiet.Open[group] = min(quiet.Open[group], share)
 			}
+			return quiet
+		}
+		if a.Quiet != nil {
+			stage.Quiet = tighter(a.Quiet)
+			stage.Quiet.BaselineAtS, stage.Quiet.WindowS, stage.Quiet.Back = aims[at].BaselineAtS, aims[at].WindowS, tighter(a.Back)
 		}
 		schedule.Stages = append(schedule.Stages, stage)
 	}

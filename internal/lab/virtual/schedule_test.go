@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -135,4 +136,27 @@ func TestWithNoControllerACutIsNotShortAfterTrafficFalls(t *testing.T) {
 		assert.InEpsilon(t, report.Commands[0].CutKW, report.Commands[0].MeanKW, 0.1, report.Summary())
 		assert.Zero(t, report.Requests.Late+report.Requests.Refused, report.Summary())
 	}
+}
+
+func TestACutFarDownTheScheduleIsDeliveredWithNoController(t *testing.T) {
+	t.Parallel()
+	events := []scenario.Event{allControllersDie}
+	for i := range command.MaxAhead {
+		events = append(events, scenario.Event{AtS: 40, Curtail: &scenario.Command{CutKW: 1, ForS: 1, StartInS: 16 + float64(i)}})
+	}
+	report, _ := scheduled(t, 185, append(events, scenario.Event{AtS: 41, Curtail: &scenario.Command{CutKW: 110, ForS: 45, StartInS: 95}})...)
+	last := report.Commands[command.MaxAhead]
+	assert.InEpsilon(t, last.CutKW, last.MeanKW, 0.05, report.Summary())
+}
+
+func TestWithNoControllerACutIsNotShortOnceTrafficReturns(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("testdata/traffic-falls.yaml")
+	require.NoError(t, err)
+	back := *s.Events[2].Traffic
+	back.Rate = &s.Traffic.Rate
+	s.Events = append(s.Events, scenario.Event{AtS: 85, Traffic: &back})
+	report := play(t, s)
+	assert.InEpsilon(t, report.Commands[0].CutKW, report.Commands[0].MeanKW, 0.1, report.Summary())
+	assert.Zero(t, report.Requests.Late+report.Requests.Refused, report.Summary())
 }

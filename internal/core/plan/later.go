@@ -1,0 +1,167 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+)
+
+// Later is a schedule's tail, for when more commands are scheduled than it has stages for. Every plan carries it, so
+// its stages share a few layouts, and its times are steps that repeat in a timetable and so pack well.
+type Later struct {
+	// FromS is when it takes over from the schedule's own stages.
+	FromS    float64
+	Commands []string
+	Layouts  []Stage
+	Turns    []LaterTurn
+	Starts   []LaterStart
+
+	expand sync.Once
+	stages []Stage
+	starts []Start
+}
+
+// LaterTurn is a Stage. AfterMS counts from the one before, and the next two are places in Later's lists.
+type LaterTurn struct {
+	_               struct{} `cbor:",toarray"`
+	AfterMS         int64
+	Command, Layout int
+	// BaselineAgoMS and WindowS are for a layout with a Quiet.
+	BaselineAgoMS int64
+	WindowS       float64
+}
+
+// LaterStart is a Start, in the same way.
+type LaterStart struct {
+	_          struct{} `cbor:",toarray"`
+	AfterMS    int64
+	Command    int
+	BaselineKW float64
+	Measured   bool
+}
+
+// LaterAgesS are the ages of a command at which a Later changes its layout.
+var LaterAgesS = [...]float64{0, 10, 30, 240}
+
+// Ladder stands a few levels in for many aims, each of which takes the next level down.
+type Ladder struct {
+	// Aims are to be laid out: for each level, no limit and then one for each of LaterAgesS.
+	Aims []Aim
+	of   []Aim
+	// layouts has a place in Aims for each aim that it was made of.
+	layouts []int
+}
+
+// NewLadder takes aims in order of time, and has its own from afterS on. Levels over slackKW count as one.
+func NewLadder(aims []Aim, afterS, slackKW float64) Ladder {
+	// restS lets cooling recover between two levels.
+	const mostLevels, restS = 16, 3600
+	levelKW := func(aim Aim) float64 { return min(aim.KW-aim.MarginKW, slackKW) }
+	bySort := func(a, b Aim) int {
+		return cmp.Or(cmp.Compare(a.Growth, b.Growth), cmp.Compare(min(a.BaselineAtS, 1e-9), min(b.BaselineAtS, 1e-9)))
+	}
+	byLevel := func(a, b Aim) int { return cmp.Or(bySort(a, b), cmp.Compare(levelKW(a), levelKW(b))) }
+	limits := slices.DeleteFunc(slices.Clone(aims), func(aim Aim) bool { return aim.CommandID == "" })
+	slices.SortFunc(limits, byLevel)
+	var levels []Aim
+	for apartKW := 0.001; levels == nil && len(limits) > 0 || len(levels) > mostLevels; apartKW *= 1.5 {
+		levels = levels[:0]
+		for _, aim := range limits {
+			if last := len(levels) - 1; last < 0 || bySort(levels[last], aim) != 0 || levelKW(aim)-levelKW(levels[last]) > apartKW {
+				levels = append(levels, aim)
+			}
+		}
+	}
+
+	ladder := Ladder{of: aims, Aims: []Aim{{AtS: afterS + 1}}}
+	for i, level := range levels {
+		fromS := afterS + float64(i+1)*restS
+		ladder.Aims = append(ladder.Aims, Aim{AtS: fromS - 1})
+		for _, ageS := range LaterAgesS {
+			level.AtS, level.DrainS = fromS+ageS, DrainS(ageS)
+			ladder.Aims = append(ladder.Aims, level)
+		}
+		ladder.Aims = append(ladder.Aims, Aim{AtS: level.AtS + 1})
+	}
+	for _, aim := range aims {
+		layout := 0
+		if aim.CommandID != "" {
+			level, exact := slices.BinarySearchFunc(levels, aim, byLevel)
+			if !exact {
+				level--
+			}
+			// Instances that a ramp closes, or that a command in force has closed, have had time to drain.
+			drainS, age := cmp.Or(aim.DrainS, DrainS(LaterAgesS[2])), 0
+			for age+1 < len(LaterAgesS) && DrainS(LaterAgesS[age+1]) < drainS+0.01 {
+				age++
+			}
+			layout = 2 + level*(len(LaterAgesS)+2) + age
+		}
+		ladder.layouts = append(ladder.layouts, layout)
+	}
+	return ladder
+}
+
+// Later is the tail that the ladder was made for, given a stage for each of its Aims.
+func (l Ladder) Later(stages []Stage, starts []Start) *Later {
+	later := &Later{FromS: l.of[0].AtS}
+	ms := func(atS float64) int64 { return int64(math.Round((atS - later.FromS) * 1000)) }
+	commands, layouts := map[string]int{}, map[int]int{}
+	command := func(id string) int { return place(commands, id, &later.Commands, id) }
+	lastMS := int64(0)
+	for i, aim := range l.of {
+		stage := stages[l.layouts[i]]
+		stage.AtS, stage.CommandID = 0, ""
+		turn := LaterTurn{AfterMS: ms(aim.AtS) - lastMS, Command: command(aim.CommandID), Layout: place(layouts, l.layouts[i], &later.Layouts, stage)}
+		if lastMS += turn.AfterMS; stage.Quiet != nil {
+			turn.BaselineAgoMS, turn.WindowS = lastMS-ms(aim.BaselineAtS), aim.WindowS
+		}
+		later.Turns = append(later.Turns, turn)
+	}
+	lastMS = 0
+	for _, start := range starts {
+		later.Starts = append(later.Starts, LaterStart{
+			AfterMS: ms(start.AtS) - lastMS, Command: command(start.CommandID), BaselineKW: start.BaselineKW, Measured: start.Measured,
+		})
+		lastMS = ms(start.AtS)
+	}
+	return later
+}
+
+// place is where a key's value is in a list, to which it is added if it is new.
+func place[K comparable, V any](places map[K]int, key K, list *[]V, value V) int {
+	if _, known := places[key]; !known {
+		places[key], *list = len(*list), append(*list, value)
+	}
+	return places[key]
+}
+
+// from returns the stages and starts that hold at a time: the schedule's own, or those of its tail.
+func (s *Schedule) from(atS float64) ([]Stage, []Start) {
+	l := s.Later
+	if l == nil || atS < l.FromS {
+		return s.Stages, s.Starts
+	}
+	l.expand.Do(func() {
+		sinceMS := int64(0)
+		for _, turn := range l.Turns {
+			sinceMS += turn.AfterMS
+			stage := l.Layouts[turn.Layout]
+			stage.AtS, stage.CommandID = l.FromS+float64(sinceMS)/1000, l.Commands[turn.Command]
+			if stage.Quiet != nil {
+				stage.Quiet = new(*stage.Quiet)
+				stage.Quiet.BaselineAtS, stage.Quiet.WindowS = l.FromS+float64(sinceMS-turn.BaselineAgoMS)/1000, turn.WindowS
+			}
+			l.stages = append(l.stages, stage)
+		}
+		l.starts, sinceMS = slices.DeleteFunc(slices.Clone(s.Starts), func(start Start) bool { return start.AtS >= l.FromS }), 0
+		for _, start := range l.Starts {
+			sinceMS += start.AfterMS
+			l.starts = append(l.starts, Start{
+				CommandID: l.Commands[start.Command], AtS: l.FromS + float64(sinceMS)/1000, BaselineKW: start.BaselineKW, Measured: start.Measured,
+			})
+		}
+	})
+	return l.stages, l.starts
+}
