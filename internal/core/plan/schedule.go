@@ -99,9 +99,12 @@ type Aim struct {
 	BaselineAtS, WindowS float64
 }
 
-// ArrivalS is when a cut that nobody steers should be whole. It is a little inside the promise of 10 s.
-// An instance that is opened again takes about WakeS to get work, so layouts look that far ahead.
-const ArrivalS, WakeS = 9, 2
+const (
+	// ArrivalS is when a cut that nobody steers should be whole. It is a little inside the promise of 10 s.
+	ArrivalS = 9
+	// WakeS is about how long an instance that is opened again takes to get work, so layouts look that far ahead.
+	WakeS = 2
+)
 
 // DrainS is that of an Aim for a command of some age.
 func DrainS(ageS float64) float64 { return max(ageS+WakeS, ArrivalS) }
