@@ -6,7 +6,7 @@
 
 **Cause.** Each command adds about a dozen layouts to the plan's outline, which goes to every node, and the leader works them all out. `command.MaxAhead` bounds both.
 
-**Fix.** The schedule has a tail, `plan.Later`, which takes over at the 17th start. Its commands are played out a few at a time, with four layouts each and not a dozen. They share at most 16 levels, each taking the next one down, and times are sent as steps, which pack well. A node writes the tail out only if it gets that far.
+**Fix.** The schedule has a tail, `plan.Later`, which takes over at the 17th start. Its commands are played out a few at a time, with four layouts each and not a dozen. They share at most 16 levels, each taking the next one down, and times are sent as steps, which pack well.
 Sending the tail only when the ledger changes was rejected: a node that restarts gets its plan from a gate, and would lack it.
 
 **Tests.** `TestEveryScheduledCommandStartsWithNoController` (`core/loop`), those of `core/command/later_test.go`, and `TestACutFarDownTheScheduleIsDeliveredWithNoController` (`lab/virtual`).

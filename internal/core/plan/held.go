@@ -84,7 +84,11 @@ func (h Held) UnmeasuredBaseline(nowS float64) *Quiet {
 	if h.Plan == nil || h.Plan.Schedule == nil || !h.Unsteered(nowS) {
 		return nil
 	}
-	stage, _, _ := h.Plan.Schedule.at(h.scheduleS(nowS))
+	schedule, atS := h.Plan.Schedule, h.scheduleS(nowS)
+	if schedule.Later.covers(atS) {
+		return schedule.Later.quiet(atS)
+	}
+	stage, _, _ := schedule.at(atS)
 	return stage.Quiet
 }
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
+	"sort"
 )
 
 // Later is a schedule's tail, for when more commands are scheduled than it has stages for. Every plan carries it, so
@@ -16,11 +16,11 @@ type Later struct {
 	Layouts  []Stage
 	Turns    []LaterTurn
 	Starts   []LaterStart
-
-	expand sync.Once
-	stages []Stage
-	starts []Start
+	// BlocksMS has the time, from FromS, of the first of each blockTurns turns. A search starts from there.
+	BlocksMS []int64
 }
+
+const blockTurns = 32
 
 // LaterTurn is a Stage. AfterMS counts from the one before, and the next two are places in Later's lists.
 type LaterTurn struct {
@@ -117,6 +117,9 @@ func (l Ladder) Later(stages []Stage, starts []Start) *Later {
 		if lastMS += turn.AfterMS; stage.Quiet != nil {
 			turn.BaselineAgoMS, turn.WindowS = lastMS-ms(aim.BaselineAtS), aim.WindowS
 		}
+		if i%blockTurns == 0 {
+			later.BlocksMS = append(later.BlocksMS, lastMS)
+		}
 		later.Turns = append(later.Turns, turn)
 	}
 	lastMS = 0
@@ -137,31 +140,59 @@ func place[K comparable, V any](places map[K]int, key K, list *[]V, value V) int
 	return places[key]
 }
 
-// from returns the stages and starts that hold at a time: the schedule's own, or those of its tail.
-func (s *Schedule) from(atS float64) ([]Stage, []Start) {
-	l := s.Later
-	if l == nil || atS < l.FromS {
-		return s.Stages, s.Starts
+func (l *Later) timeS(sinceMS int64) float64 { return l.FromS + float64(sinceMS)/1000 }
+
+// at finds the last turn by a time, and when that is.
+func (l *Later) at(atS float64) (turn int, sinceMS int64) {
+	block := max(sort.Search(len(l.BlocksMS), func(i int) bool { return l.timeS(l.BlocksMS[i]) > atS })-1, 0)
+	turn, sinceMS = block*blockTurns, l.BlocksMS[block]
+	for turn+1 < len(l.Turns) && l.timeS(sinceMS+l.Turns[turn+1].AfterMS) <= atS {
+		turn++
+		sinceMS += l.Turns[turn].AfterMS
 	}
-	l.expand.Do(func() {
-		sinceMS := int64(0)
-		for _, turn := range l.Turns {
-			sinceMS += turn.AfterMS
-			stage := l.Layouts[turn.Layout]
-			stage.AtS, stage.CommandID = l.FromS+float64(sinceMS)/1000, l.Commands[turn.Command]
-			if stage.Quiet != nil {
-				stage.Quiet = new(*stage.Quiet)
-				stage.Quiet.BaselineAtS, stage.Quiet.WindowS = l.FromS+float64(sinceMS-turn.BaselineAgoMS)/1000, turn.WindowS
-			}
-			l.stages = append(l.stages, stage)
-		}
-		l.starts, sinceMS = slices.DeleteFunc(slices.Clone(s.Starts), func(start Start) bool { return start.AtS >= l.FromS }), 0
-		for _, start := range l.Starts {
-			sinceMS += start.AfterMS
-			l.starts = append(l.starts, Start{
-				CommandID: l.Commands[start.Command], AtS: l.FromS + float64(sinceMS)/1000, BaselineKW: start.BaselineKW, Measured: start.Measured,
-			})
-		}
-	})
-	return l.stages, l.starts
+	return turn, sinceMS
 }
+
+// around returns the stages on either side of a time. Their Quiet is shared, and so does not say when its baseline is.
+func (l *Later) around(atS float64) (from, to Stage) {
+	stage := func(turn LaterTurn, sinceMS int64) Stage {
+		layout := l.Layouts[turn.Layout]
+		layout.AtS, layout.CommandID = l.timeS(sinceMS), l.Commands[turn.Command]
+		return layout
+	}
+	turn, sinceMS := l.at(atS)
+	if from = stage(l.Turns[turn], sinceMS); turn+1 == len(l.Turns) {
+		return from, from
+	}
+	return from, stage(l.Turns[turn+1], sinceMS+l.Turns[turn+1].AfterMS)
+}
+
+// quiet is that of the stage at a time, or nil.
+func (l *Later) quiet(atS float64) *Quiet {
+	at, sinceMS := l.at(atS)
+	turn := l.Turns[at]
+	if l.Layouts[turn.Layout].Quiet == nil {
+		return nil
+	}
+	return &Quiet{BaselineAtS: l.timeS(sinceMS - turn.BaselineAgoMS), WindowS: turn.WindowS}
+}
+
+// started adds its own starts, up to a time, to those of a schedule that came before it.
+func (l *Later) started(earlier []Start, atS float64) []Start {
+	starts, sinceMS := slices.DeleteFunc(slices.Clone(earlier), func(start Start) bool { return start.AtS >= l.FromS }), int64(0)
+	for _, start := range l.Starts {
+		if sinceMS += start.AfterMS; l.timeS(sinceMS) > atS {
+			break
+		}
+		starts = append(starts, Start{CommandID: l.Commands[start.Command], AtS: l.timeS(sinceMS), BaselineKW: start.BaselineKW, Measured: start.Measured})
+	}
+	return starts
+}
+
+func (l *Later) bindsFrom(atS float64, commandID string) bool {
+	present, _ := l.at(atS)
+	return slices.ContainsFunc(l.Turns[present:], func(turn LaterTurn) bool { return l.Commands[turn.Command] == commandID })
+}
+
+// covers reports whether there is a tail, and it has taken over by a time.
+func (l *Later) covers(atS float64) bool { return l != nil && atS >= l.FromS }

@@ -110,12 +110,14 @@ const (
 func DrainS(ageS float64) float64 { return max(ageS+WakeS, ArrivalS) }
 
 // at returns the stages on either side of a time, and how far it is from the first to the second.
-func (s *Schedule) at(atS float64) (from, to *Stage, share float64) {
-	stages, _ := s.from(atS)
-	next := sort.Search(len(stages), func(i int) bool { return stages[i].AtS > atS })
-	from = &stages[max(next-1, 0)]
-	to = &stages[min(next, len(stages)-1)]
-	if from == to {
+func (s *Schedule) at(atS float64) (from, to Stage, share float64) {
+	if s.Later.covers(atS) {
+		from, to = s.Later.around(atS)
+	} else {
+		next := sort.Search(len(s.Stages), func(i int) bool { return s.Stages[i].AtS > atS })
+		from, to = s.Stages[max(next-1, 0)], s.Stages[min(next, len(s.Stages)-1)]
+	}
+	if from.AtS == to.AtS {
 		return from, to, 0
 	}
 	return from, to, (atS - from.AtS) / (to.AtS - from.AtS)
@@ -128,8 +130,10 @@ func (s *Schedule) open(atS float64, slot Slot, group uint8, lull Lull) bool {
 
 // started lists the commands that have started by a time.
 func (s *Schedule) started(atS float64) []Start {
-	_, starts := s.from(atS)
-	return starts[:sort.Search(len(starts), func(i int) bool { return starts[i].AtS > atS })]
+	if s.Later.covers(atS) {
+		return s.Later.started(s.Starts, atS)
+	}
+	return s.Starts[:sort.Search(len(s.Starts), func(i int) bool { return s.Starts[i].AtS > atS })]
 }
 
 // StartedSince is Started for a holder that has followed the plan only from sinceS.
@@ -151,9 +155,11 @@ func (h Held) StartedSince(sinceS, nowS float64) (starts []Start) {
 
 // bindsFrom reports whether a command limits power at a time, or at any later one.
 func (s *Schedule) bindsFrom(atS float64, commandID string) bool {
+	if s.Later.covers(atS) {
+		return s.Later.bindsFrom(atS, commandID)
+	}
 	present, _, _ := s.at(atS)
-	stages, _ := s.from(atS)
-	return slices.ContainsFunc(stages, func(stage Stage) bool { return stage.AtS >= present.AtS && stage.CommandID == commandID })
+	return slices.ContainsFunc(s.Stages, func(stage Stage) bool { return stage.AtS >= present.AtS && stage.CommandID == commandID })
 }
 
 func between(from, to float32, share float64) float64 { return float64(from) + share*float64(to-from) }
