@@ -53,6 +53,8 @@ type Settings struct {
 	GrammarField string
 	// GivesUsage is set if the engine is known to end each stream with its counts.
 	GivesUsage bool
+	// HoldsForStops is set if the engine's text trails its count by the length of a stop string.
+	HoldsForStops bool
 }
 
 func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }
@@ -141,7 +143,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 // Feed takes the data of one engine event, other than [DONE]. An error ends the engine's call: pass it to Next.
 func (a *Answer) Feed(data []byte) (Output, error) {
 	a.resetOutput()
-	if a.keptBytes > MaxAnswerBytes {
+	if a.keptBytes > MaxAnswerBytes && (a.unfinished > 0 || !a.owesCount) {
 		a.cutShort(a.request.Choices)
 		return Output{}, io.EOF
 	}

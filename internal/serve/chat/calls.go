@@ -30,6 +30,7 @@ type call struct {
 	// restarting is set until the client has been told that its reasoning is void.
 	restarting bool
 	joint
+	lag lag
 	// bound is set if a grammar holds a repeat to the client's text.
 	bound bool
 	// tried is the text of a trial.
@@ -92,6 +93,9 @@ func (a *Answer) beginOthers() { a.begin(callOthers, a.Tokens(), a.reasoningToke
 // begin readies a call that follows so many of the answer's tokens, of which so many were reasoning.
 func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
 	a.call, a.wordless = call{kind: kind, choices: 1}, nil
+	if kind != callOthers {
+		a.lag = a.newLag()
+	}
 	a.tally = tally{tokensBefore: tokensBefore, reasoningBefore: reasoningBefore}
 	switch kind {
 	case callFresh, callUnstreamed:
@@ -176,10 +180,11 @@ func (a *Answer) lostCount(cause error) bool {
 
 // afterRejection is Next for an engine that has blamed the request.
 func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
+	worked := a.tokensHere+a.lag.heldTokens > 0
 	switch {
-	case told.Code == CodePastContext && a.tokensHere == 0 && a.spareTokens > 0 && a.request.MaxTokens > 0: // the client's own cap may fit
+	case told.Code == CodePastContext && !worked && a.spareTokens > 0 && a.request.MaxTokens > 0: // the client's own cap may fit
 		a.spareTokens, a.failure = 0, nil
-	case told.Code == CodePastContext && a.tokensHere == 0: // a longer context may take it
+	case told.Code == CodePastContext && !worked: // a longer context may take it
 		return nil, cause
 	case told.Code == CodePastContext:
 		if a.expected != "" || a.onTrial() || a.swallowed() || len(a.unchecked) > 0 {
@@ -188,7 +193,7 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 		a.failure = nil
 		a.cutShort(a.request.Choices)
 		return nil, cause
-	case a.tokensHere > 0:
+	case worked:
 		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
 	case a.kind == callReasoning:
 		a.begin(callFresh, 0, 0)

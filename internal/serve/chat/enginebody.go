@@ -52,6 +52,9 @@ func (a *Answer) EngineBody() []byte {
 	if a.movesSeed(top) {
 		body = appendMember(body, `"seed"`, strconv.FormatInt(top["seed"].Int()+1, 10))
 	}
+	if a.needsSeed(top) {
+		body = appendMember(body, `"seed"`, strconv.Itoa(int(checksum(0, []byte(a.origin.ID))>>1)))
+	}
 	if a.endsThinking() {
 		body = appendThinkingOff(body, top["chat_template_kwargs"])
 	}
@@ -85,7 +88,7 @@ func (a *Answer) passes(name string, top Fields) bool {
 	case "stop":
 		return a.kind != callStopTrial
 	case "seed":
-		return !a.movesSeed(top)
+		return !a.movesSeed(top) && !a.needsSeed(top)
 	case "chat_template_kwargs":
 		return !a.endsThinking() && (!a.settings.Seam.NoSwitch || !top[ImpliedSwitchField].Bool())
 	case "prompt":
@@ -121,6 +124,11 @@ func (a *Answer) needsUserTurn(top Fields) bool {
 func (a *Answer) movesSeed(top Fields) bool {
 	seed := top["seed"]
 	return a.kind == callOthers && seed.Type == gjson.Number && seed.Int() >= 0 && seed.Int() < math.MaxInt64
+}
+
+// needsSeed reports whether a stream could only be written afresh if it moved. A seed from its id has each run draw the same tokens.
+func (a *Answer) needsSeed(top Fields) bool {
+	return !a.settings.Seam.Text && a.request.Stream && a.request.Continuable && a.kind != callOthers && !given(top["seed"])
 }
 
 // endsThinking reports whether the engine must be told that thinking is over.

@@ -168,7 +168,7 @@ func (a *Answer) dropExpected(c *chunk, content string) (string, error) {
 		return "", errOtherText
 	}
 	a.expected = a.expected[same:]
-	a.discountOverlap(same, len(content))
+	a.discountOverlap(same, content)
 	if content == "" {
 		c.dropAllDetails(first)
 	}

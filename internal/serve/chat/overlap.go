@@ -73,17 +73,23 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	return nil
 }
 
-// checkClosing takes a count that follows the finish, and may be the first to show that text was swallowed.
-func (a *Answer) checkClosing() error {
+// checkClosing takes a count that follows the finish. It may be the first to show that text was swallowed, or that the tail passed the cap.
+func (a *Answer) checkClosing() (err error) {
 	switch {
-	case !a.finished[0] || !a.swallowed():
+	case !a.finished[0]:
 		return nil
-	case a.released > 0:
+	case a.swallowed() && a.released > 0:
 		return Failed("%v", errNoText)
+	case a.swallowed():
+		err = errNoText
+	case a.overshootsCap() && a.released == 0:
+		err = errPastCap
+	default:
+		return nil
 	}
 	a.tail, a.inTail = nil, false
 	a.finished[0], a.unfinished = false, a.unfinished+1
-	return errNoText
+	return err
 }
 
 // swallowed reports whether a continuation has no text to show for more tokens than it takes to end an answer.
@@ -191,11 +197,15 @@ func lastCut(text string, from int, suits func(last, next rune) bool) int {
 }
 
 // discountOverlap takes the overlap's tokens out of the earlier count, as they are made again. So many of a chunk's bytes were part of it.
-func (a *Answer) discountOverlap(bytes, chunkBytes int) {
+func (a *Answer) discountOverlap(bytes int, content string) {
 	if a.overlapBytes == 0 || bytes == 0 {
 		return
 	}
-	tokens := ((a.tokensHere-a.overlapTokens)*bytes + chunkBytes/2) / chunkBytes // a chunk of several tokens is shared by its bytes
+	tokens := ((a.tokensHere-a.overlapTokens)*bytes + len(content)/2) / len(content) // a chunk of several tokens is shared by its bytes
+	if a.lag.heldChars > 0 {
+		whole, _ := a.lag.tokensTo(a.lag.shownChars - utf8.RuneCountInString(content[bytes:]))
+		tokens = whole - a.overlapTokens
+	}
 	a.overlapTokens += tokens
 	a.tokensBefore = max(a.tokensBefore-tokens, 0)
 }
@@ -207,7 +217,8 @@ func (a *Answer) pastOverlapAtCap() bool {
 
 // overshootsCap reports whether the last chunk had more tokens than were left. Where they part in it is not known.
 func (a *Answer) overshootsCap() bool {
-	return a.spareTokens > 0 && a.pastOverlapAtCap() && a.Tokens() > a.request.MaxTokens && a.at.Tokens < a.request.MaxTokens
+	past := a.Tokens() > a.request.MaxTokens || a.lag.inToken
+	return a.spareTokens > 0 && a.pastOverlapAtCap() && past && a.at.Tokens < a.request.MaxTokens
 }
 
 // dropPastCap leaves out such a chunk. Another call makes just the tokens that are left, unless those would show no

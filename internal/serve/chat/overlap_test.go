@@ -120,3 +120,10 @@ func TestACapInTheHiddenOpeningOfACallEndsAMovedAnswerForItsLength(t *testing.T)
 		assert.EqualValues(t, 4, whole.Usage.CompletionTokens)
 	}
 }
+
+func TestACallWhoseCountComesLastKeepsTheCap(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("I"), text(" look."))
+	next, _ := c.play(answer, text(" look."), piece(0, `"name":"look_up","arguments":"{}"`), delta(0, "", "tool_calls"), counted(`{"choices":[]}`, 6, 9))
+	assert.JSONEq(t, `["I look.",3]`, next.Get("[messages.1.content,max_tokens]").Raw)
+	assert.NotContains(t, strings.Join(c.events, ""), "look_up")
+}

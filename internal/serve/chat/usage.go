@@ -67,10 +67,13 @@ func (a *Answer) ChoicesBegun() bool {
 
 func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.firstHere }
 
-// count takes a chunk's tokens into the tally and returns how many they are.
+// count takes a chunk's tokens into the tally and returns how many the engine has made for it.
 func (a *Answer) count(c *chunk) int {
-	before := a.tokensHere
+	before, heldBefore := a.tokensHere, a.lag.heldTokens
 	prompt, completion, counted := c.promptTokens, c.completionTokens, c.counted
+	if first := c.first(); first != nil && counted {
+		completion = a.lag.shownTokens(first, completion)
+	}
 	if a.request.prompts > 1 {
 		prompt = a.countPrompts(c, prompt)
 	}
@@ -104,9 +107,8 @@ func (a *Answer) count(c *chunk) int {
 	if len(c.items) == 0 {
 		a.closing = slices.Clone(c.extra)
 	}
-	tokens := max(0, a.tokensHere-before)
-	a.countReasoning(c, tokens)
-	return tokens
+	a.countReasoning(c, max(0, a.tokensHere-before))
+	return max(0, a.tokensHere-before+a.lag.heldTokens-heldBefore)
 }
 
 // countChoices adds a chunk's tokens to its choices. A running count is one choice's own, and also has the tokens that made no chunk.

@@ -15,6 +15,8 @@ type proofs struct {
 	adapters chat.AdapterNaming
 	// capTokens is the engine's own cap on an answer, or 0. It is found with the seams.
 	capTokens int
+	// holdsForStops is found with them too.
+	holdsForStops bool
 	// seamsKnown and adaptersKnown are set once there is nothing more to find.
 	seamsKnown, adaptersKnown bool
 	// failures counts the proofs of the seam that the engine has answered with an error other than a refusal.
@@ -116,6 +118,9 @@ func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstre
 	known.seams, err = proof.Try(ctx)
 	if err == nil {
 		known.capTokens, err = in.engine.OwnCap(ctx, known.model)
+	}
+	if err == nil {
+		known.holdsForStops, err = in.engine.HoldsForStops(ctx, known.model)
 	}
 	known.seamsKnown = err == nil
 	if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() {

@@ -115,7 +115,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
 		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
-		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
+		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(), HoldsForStops: proved.holdsForStops,
 	}, from)
 	return answer, from, err
 }

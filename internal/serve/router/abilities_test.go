@@ -106,6 +106,20 @@ func TestASampledAnswerIsWrittenAgainUnderAGrammar(t *testing.T) {
 	}
 }
 
+func TestASampledAnswerIsWrittenAgainFromItsSeed(t *testing.T) {
+	s := newSite(t, layout{machines: 2, prepare: func(m *machine) {
+		m.large.heedsSeed.Store(true)
+		rejecting(m.large, func(body gjson.Result) bool { return body.Get("continue_final_message").Bool() })
+	}})
+	s.setScript(func(r run, k int) step {
+		if r.number == 1 && k == 5 {
+			return reset
+		}
+		return emit
+	})
+	s.send(ask{}).requireWhole(t, answerTokens)
+}
+
 func TestDimensionsThatAnEngineIgnoresAreRejected(t *testing.T) {
 	s := newSite(t, layout{machines: 1})
 	embed := func(dimensions int) string {

@@ -48,6 +48,8 @@ type engine struct {
 	model, maker atomic.Value
 	// grammarField, if set, is where it takes a grammar that begins its answer. Unless thinking is off, that would bind only the thinking.
 	grammarField atomic.Value
+	// heedsSeed has a run draw its tag from the request's seed.
+	heedsSeed atomic.Bool
 	// adapter, if set, names one that it has loaded.
 	adapter atomic.Value
 	// serves, if set, answers in place of the script.
@@ -171,6 +173,9 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(e.seen(body), " ") {
 			delta(`{"content":" "}`, "null")
 		}
+	}
+	if seed := body.Get("seed"); seed.Exists() && e.heedsSeed.Load() {
+		tag = fmt.Sprintf("%04X", seed.Int()&0xffff)
 	}
 	if field, takes := e.grammarField.Load().(string); takes && body.Get(field).Exists() && body.Get("chat_template_kwargs.enable_thinking").Raw == "false" {
 		tag = strings.TrimPrefix(body.Get(field).Str, `root ::= "0.`)[:len(tag)]

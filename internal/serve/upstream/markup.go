@@ -20,6 +20,8 @@ var (
 	// markup matches a stop string that may be in such a tag, and tags the parts of it that a template would have.
 	markup = regexp.MustCompile(`(?i)[<\[]/?$|<[|｜]|[|｜]>|` + markupWord + `[\w ]*[>\]]|[<\[][\w/: ]*` + markupWord)
 	tags   = regexp.MustCompile(`[<\[][^<>\[\]\s]*[>\]]?|[^<>\[\]\s]*[>\]]`)
+	// anyTag matches words at a bracket of any kind. They are markup if the template has them.
+	anyTag = regexp.MustCompile(`[<\[◁][/|｜]*\pL[^<>\[\]◁▷\n]*[>\]▷]?|\pL[\pL_:|｜]*[>\]▷]`)
 
 	thinkingTag = regexp.MustCompile(`(?i)` + thinkingWord)
 	// The parser knows usualThinkingTag whatever the template has.
@@ -38,7 +40,7 @@ type markupStops struct {
 
 // sortMarkup goes by the engine's chat template. Without that, the engine keeps all that looks like markup.
 func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupStops) {
-	if !slices.ContainsFunc(stops, markup.MatchString) {
+	if !slices.ContainsFunc(stops, markup.MatchString) && !slices.ContainsFunc(stops, anyTag.MatchString) {
 		return sorted
 	}
 	props, _ := e.get(ctx, "/props") // a proxy may hide it
@@ -49,6 +51,9 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupS
 	for _, stop := range stops {
 		switch {
 		case !markup.MatchString(stop):
+			if slices.ContainsFunc(anyTag.FindAllString(stop, -1), func(tag string) bool { return strings.Contains(template, tag) }) {
+				sorted.kept = append(sorted.kept, stop)
+			}
 		case template == "":
 			sorted.kept = append(sorted.kept, stop)
 		case !slices.ContainsFunc(tags.FindAllString(stop, -1), parsed): // this model's parser takes it for text

@@ -26,12 +26,14 @@ type sample struct {
 	// output is all that the model made, and thinks is set if the engine labelled any of it as reasoning.
 	output string
 	thinks bool
+	// early is set if any output came before the finish, and unshown if tokens were counted before any output.
+	early, unshown bool
 }
 
 // sample sends a request down the path that serves clients. An error means that asking later may tell more.
 func (e *Engine) sample(ctx context.Context, endpoint chat.Endpoint, request fields) (sample, error) {
 	if endpoint == chat.Chat {
-		request["stream"], request["stream_options"], request["temperature"] = true, fields{"include_usage": true}, 0
+		request["stream"], request["stream_options"], request["temperature"] = true, fields{"include_usage": true, "continuous_usage_stats": true}, 0
 	}
 	body, _ := json.Marshal(request) // these types always can be
 	return retryBroken(ctx, func() (sample, error) { return e.readSample(ctx, Call{Endpoint: endpoint, Body: body}) })
@@ -70,7 +72,10 @@ func (e *Engine) readSample(ctx context.Context, call Call) (sample, error) {
 			return sample{}, unlessRejected(chat.ParseError(0, data))
 		}
 		thought := event.Get("choices.0.delta.reasoning").Str + event.Get("choices.0.delta.reasoning_content").Str
-		got.output += thought + event.Get("choices.0.delta.content").Str + event.Get("data.0.embedding").Raw
+		output := thought + event.Get("choices.0.delta.content").Str + event.Get("data.0.embedding").Raw
+		got.output += output
+		got.early = got.early || output != "" && event.Get("choices.0.finish_reason").Str == ""
+		got.unshown = got.unshown || got.output == "" && event.Get("usage.completion_tokens").Int() > 0
 		got.thinks = got.thinks || thought != ""
 		got.promptTokens = max(got.promptTokens, int(event.Get("usage.prompt_tokens").Int()))
 	}

@@ -1,0 +1,84 @@
+package chat_test
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+var laggedTokens = []string{"Four", " six", " ten", " one", " a", " remarkably", " long", " wo", "rd", " is", " here", ".", " And", " so", " it", " ends"}
+
+// lagging plays vLLM, which holds back all but a character of the longest stop string's length.
+func lagging(request gjson.Result) (chunks []string) {
+	given, held := request.Get("messages.1.content").Str, len(request.Get("stop.0").Str)-1
+	var rest []string
+	for _, token := range laggedTokens {
+		had := min(len(given), len(token))
+		if given = given[had:]; had < len(token) {
+			rest = append(rest, token[had:])
+		}
+	}
+	rest = rest[:min(len(rest), int(request.Get("max_tokens").Int()))]
+	chunks = []string{counted(role, 5, 0)}
+	made, sent := "", 0
+	for k, token := range rest {
+		made += token
+		end, finish := max(len(made)-held, 0), ""
+		if k == len(rest)-1 {
+			end, finish = len(made), "length"
+		}
+		chunks, sent = append(chunks, counted(delta(0, `"content":"`+made[sent:end]+`"`, finish), 5, k+1)), end
+	}
+	return chunks
+}
+
+func TestTokensThatAnEngineHoldsBackForAStopStringCountOnce(t *testing.T) {
+	const maxTokens = 12
+	settings := settings
+	settings.HoldsForStops = true
+	for _, members := range []string{"", offersTool} {
+		for _, stop := range []string{"##", "Human:", "Observation:"} {
+			for breakAt := 1; breakAt <= maxTokens; breakAt++ {
+				t.Run(fmt.Sprint(len(members), stop, breakAt), func(t *testing.T) {
+					request, c := parse(t, body(fmt.Sprintf(`%s%s,"max_tokens":%d,"stop":[%q]`, streamed, members, maxTokens, stop))), &client{t: t}
+					first, _ := chat.NewAnswer(request, settings, chat.Progress{})
+					c.feed(first, lagging(gjson.ParseBytes(first.EngineBody()))[:breakAt]...)
+					second, _ := chat.NewAnswer(request, settings, c.progress())
+					for next := gjson.ParseBytes(second.EngineBody()); next.Exists(); {
+						next, _ = c.play(second, lagging(next)...)
+					}
+					c.take(second.End())
+					whole, _ := c.read()
+					right := []string{strings.Join(laggedTokens[:maxTokens], "")}
+					if members != "" { // a word is written again, and nothing shows where a call's first tokens part
+						right = append(right, strings.Join(laggedTokens[:maxTokens-1], ""), strings.Join(laggedTokens[:maxTokens+1], ""))
+					}
+					assert.Contains(t, right, whole.Choices[0].Message.Content)
+					assert.EqualValues(t, maxTokens, whole.Usage.CompletionTokens)
+				})
+			}
+		}
+	}
+}
+
+func TestAnAnswerAtTheLimitOfItsSizeSaysThatItWasCutOff(t *testing.T) {
+	long := strings.Repeat("a", chat.MaxAnswerBytes/8+1)
+	for finish, want := range map[string]string{"": `["length",8]`, "stop": `["stop",9]`} {
+		answer, c := start(t, parse(t, body("")), chat.Progress{}), &client{t: t}
+		for range 7 {
+			c.feed(answer, text(long))
+		}
+		_, err := c.play(answer, delta(0, `"content":"`+long+`"`, finish), counted(`{"choices":[]}`, 5, 9))
+		require.ErrorIs(t, err, io.EOF)
+		out, err := answer.End()
+		require.NoError(t, err)
+		assert.JSONEq(t, want, gjson.GetBytes(out.Bytes, "[choices.0.finish_reason,usage.completion_tokens]").Raw)
+	}
+}
