@@ -143,7 +143,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 // Feed takes the data of one engine event, other than [DONE]. An error ends the engine's call: pass it to Next.
 func (a *Answer) Feed(data []byte) (Output, error) {
 	a.resetOutput()
-	if a.keptBytes > MaxAnswerBytes && (a.unfinished > 0 || !a.owesCount) {
+	if a.keptBytes > MaxAnswerBytes && (a.unfinished > 0 || gjson.GetBytes(data, "choices.0").Exists()) { // a closing count adds nothing
 		a.cutShort(a.request.Choices)
 		return Output{}, io.EOF
 	}

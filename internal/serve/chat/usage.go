@@ -2,6 +2,7 @@ package chat
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,10 +71,10 @@ func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.firstHere }
 // count takes a chunk's tokens into the tally and returns how many the engine has made for it.
 func (a *Answer) count(c *chunk) int {
 	before, heldBefore := a.tokensHere, a.lag.heldTokens
-	prompt, completion, counted := c.promptTokens, c.completionTokens, c.counted
-	if first := c.first(); first != nil && counted {
-		completion = a.lag.shownTokens(first, completion)
+	if first := c.first(); first != nil && c.counted {
+		c.completionTokens = a.lag.shownTokens(first, c.completionTokens)
 	}
+	prompt, completion, counted := c.promptTokens, c.completionTokens, c.counted
 	if a.request.prompts > 1 {
 		prompt = a.countPrompts(c, prompt)
 	}
@@ -93,7 +94,7 @@ func (a *Answer) count(c *chunk) int {
 		a.closedTokens += completion
 		a.tokensHere = max(a.tokensHere, a.closedTokens)
 	default:
-		a.countChoices(c, completion, counted)
+		a.countChoices(c)
 	}
 	if first := c.first(); first != nil && counted {
 		a.firstHere = completion
@@ -111,18 +112,13 @@ func (a *Answer) count(c *chunk) int {
 	return max(0, a.tokensHere-before+a.lag.heldTokens-heldBefore)
 }
 
-// countChoices adds a chunk's tokens to its choices. A running count is one choice's own, and also has the tokens that made no chunk.
-func (a *Answer) countChoices(c *chunk, completion int, counted bool) {
+// countChoices adds a chunk's tokens to its choices. A running count is one choice's own.
+func (a *Answer) countChoices(c *chunk) {
 	if a.byChoice == nil {
 		a.byChoice = make([]int, a.choices)
 	}
 	for _, item := range c.items {
-		more := 0
-		if counted && len(c.items) == 1 {
-			more = max(completion-a.byChoice[item.index], 0)
-		} else if item.produced() {
-			more = 1
-		}
+		more := c.tokensOf(&item, a.byChoice[item.index])
 		a.byChoice[item.index] += more
 		a.tokensHere += more
 	}
@@ -242,4 +238,38 @@ func (a *Answer) appendUsage(extra []byte) []byte {
 		extra = appendMember(extra, `"timings"`, a.timings)
 	}
 	return extra
+}
+
+// Counter counts the tokens of a call whose events cannot be taken yet.
+type Counter struct {
+	chunk    chunk
+	byChoice map[int]int
+}
+
+// Take returns how many tokens an event adds. One that cannot be read adds none.
+func (n *Counter) Take(data []byte) (tokens int) {
+	c := &n.chunk
+	if c.parse(data, math.MaxInt) != nil {
+		return 0
+	}
+	if n.byChoice == nil {
+		n.byChoice = map[int]int{}
+	}
+	for _, item := range c.items {
+		more := c.tokensOf(&item, n.byChoice[item.index])
+		n.byChoice[item.index] += more
+		tokens += more
+	}
+	return tokens
+}
+
+// tokensOf is what a chunk adds to a choice that had so many tokens. A running count also has those that made no chunk.
+func (c *chunk) tokensOf(choice *item, before int) int {
+	switch {
+	case c.counted && len(c.items) == 1:
+		return max(c.completionTokens-before, 0)
+	case choice.produced():
+		return 1
+	}
+	return 0
 }

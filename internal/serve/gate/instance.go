@@ -128,9 +128,14 @@ func (in *instance) tick() {
 	}
 }
 
-// leavesToOthers reports whether another instance had better be asked. A slow engine keeps the conversations that it has cached.
-func (in *instance) leavesToOthers(propose *attempt.Proposal) bool {
-	if in.engine.SlowToConfirm() && !propose.LastResort && !propose.Home {
+// leavesToOthers reports whether another instance had better be asked. An engine whose list is slow, but not overdue,
+// keeps the conversations that it has cached, and its work in a cut.
+func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool {
+	slow := upstream.SlowListing
+	if propose.Home || cutting {
+		slow = upstream.OverdueListing - upstream.PromptListing
+	}
+	if in.engine.Listing() >= slow && !propose.LastResort {
 		return true
 	}
 	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
@@ -140,6 +145,7 @@ func (in *instance) leavesToOthers(propose *attempt.Proposal) bool {
 func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, attempt.Reply) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	now := in.gate.now()
 	reply := attempt.Reply{
 		Model: attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision},
 		Load:  plan.FullLoad, Refusal: fleet.RefusedModel,
@@ -147,7 +153,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	if in.state.Up() && !propose.Suits(&in.spec) {
 		return nil, reply
 	}
-	if in.state.Up() && in.leavesToOthers(propose) {
+	if in.state.Up() && in.leavesToOthers(propose, view.Held.CommandID(now.S) != "") {
 		reply.Load = in.account.Load()
 		return nil, reply
 	}
@@ -164,7 +170,6 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.
 		return nil, reply
 	}
-	now := in.gate.now()
 	var ticket *admit.Ticket
 	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
 	reply.Stopped = in.state.Stopped()
@@ -175,7 +180,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	}
 	reply.Run = in.gate.answers.newID()
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.state.Owner, r.generated, r.shortages = r, propose.Generated, in.shortage.count
+	r.state.Owner, r.generated, r.shortages, r.lastResort = r, propose.Generated, in.shortage.count, propose.LastResort
 	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {
 		in.gate.answers.add(r)

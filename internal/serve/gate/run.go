@@ -29,6 +29,8 @@ type run struct {
 	generated int
 	// shortages is its instance's count of them when it was reserved.
 	shortages int
+	// lastResort is set if its router had no other instance left to try.
+	lastResort bool
 	// state is guarded by the instance's mutex.
 	state core.Run
 
@@ -43,10 +45,12 @@ type run struct {
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
+	// earlyTokens were told to it before they were taken.
+	earlyTokens int
 	// choicesBegun is set once the account knows that each of several choices has had a token.
 	choicesBegun bool
-	// evicted is set if its engine was found to be full only after it had started.
-	evicted bool
+	// begun is set if its engine had started on it before it was found to be full, or to serve another model.
+	begun bool
 	// keptBytes is about what the run holds in memory, and outputBytes the part of that which a replay may copy.
 	keptBytes, outputBytes int
 	// releasedBytes of its output have been given to its readers.
@@ -152,20 +156,38 @@ func (r *run) next(cause error) ([]byte, error) {
 
 // read makes one call to the engine. It returns how many events were taken, and the error or io.EOF that ended them.
 func (r *run) read(ctx context.Context, call upstream.Call) (events int, err error) {
-	err = r.in.engine.Confirm(ctx, r.model.Name, r.adapter)
-	if err != nil {
-		return 0, err
+	calling, cancel := context.WithCancelCause(ctx)
+	list := r.list(calling, cancel)
+	if !list.pending() && list.err != nil {
+		return 0, list.err
 	}
+	events, err = r.call(calling, call, list)
+	if list.wait() == nil {
+		return events, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.begun = true
+	return 0, list.err
+}
+
+func (r *run) call(ctx context.Context, call upstream.Call, list *listing) (events int, err error) {
 	stream, err := r.in.engine.Start(ctx, call)
 	if err != nil {
 		return 0, err
 	}
 	defer stream.Close()
+	if !stream.Streams() && list.pending() {
+		r.idle(true)
+		if err = list.wait(); err != nil {
+			return 0, err
+		}
+	}
 	err = r.awaitReply(ctx, stream.ReplyBytes())
 	if err != nil {
 		return 0, err
 	}
-	return (&pump{run: r, stream: stream}).follow()
+	return (&pump{run: r, stream: stream}).follow(list)
 }
 
 // feed takes one engine event.
@@ -221,7 +243,9 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 		in.account.Counted(r.state.Ticket, r.answer.EngineInputTokens()-r.generated)
 	}
 	if r.unheard {
-		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens)
+		told := min(r.earlyTokens, r.tokens-r.heardTokens)
+		r.earlyTokens -= told
+		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens-told)
 	}
 	if !r.choicesBegun && r.answer.ChoicesBegun() {
 		r.choicesBegun = true
@@ -280,13 +304,17 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 		r.in.gate.Log.Warn("an answer has to move, since the gate's memory is full", "tokens", r.tokens)
 		r.end(fleet.CauseOutgrown)
 		return false
+	case errors.Is(err, errUnlisted):
+		r.in.gate.Log.Warn("an answer has to move", "engine", r.in.name(), "reason", err)
+		r.end(fleet.CauseEngineSlow)
+		return false
 	case answered && (told.ClientFault() && !told.InDoubt() || told.Final):
 		r.end(fleet.CauseRejected)
 		return false
 	case answered && events == 0 && told.Refusal():
 		how = core.Full
 	case answered && upstream.OutOfMemory(told) && r.in.ranOutOfMemory(r):
-		how, r.evicted = core.Full, true
+		how, r.begun = core.Full, true
 	case calls == 1 && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, upstream.ErrUnconfirmed)):
 		how = core.Unreached
 	}
@@ -324,7 +352,7 @@ func (r *run) step(event func(core.Now)) {
 	r.in.update(func(now core.Now) {
 		event(now)
 		if !r.ended && r.state.State() == core.Ended {
-			failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted() && !r.evicted}
+			failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted() && !r.begun}
 		}
 	})
 	if failure == nil {

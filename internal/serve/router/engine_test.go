@@ -72,8 +72,11 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 	e.maker.Store("")
 	mux := http.NewServeMux()
 	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, _ *http.Request) {
-		time.Sleep(time.Duration(e.listsAfter.Load()))
+	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-time.After(time.Duration(e.listsAfter.Load())):
+		case <-r.Context().Done():
+		}
 		adapters := ""
 		if name := e.adapter.Load(); name != nil {
 			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q}`, name, e.model.Load())

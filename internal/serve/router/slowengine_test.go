@@ -78,3 +78,36 @@ func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
 	sound.down.Store(true)
 	s.send(ask{}).requireWhole(t, answerTokens)
 }
+
+func TestAnEngineWorksWhileItsSlowListIsAwaited(t *testing.T) {
+	var large *engine
+	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	large.listsAfter.Store(int64(time.Second))
+	var workedAfter atomic.Int64
+	begun := time.Now()
+	s.setScript(func(r run, k int) step {
+		if r.number > 0 && k == answerTokens-1 {
+			workedAfter.Store(int64(time.Since(begun)))
+		}
+		return emit
+	})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	assert.Less(t, time.Duration(workedAfter.Load()), time.Second)
+	assert.Greater(t, time.Since(begun), time.Second, "nothing is sent before the list")
+	assert.EqualValues(t, 2, large.starts.Load())
+}
+
+func TestAnAnswerLeavesAnEngineWhoseListHangs(t *testing.T) {
+	var engines []*engine
+	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { engines = append(engines, m.large) }})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	engines[0].listsAfter.Store(int64(time.Minute))
+	begun := time.Now()
+	var burst sync.WaitGroup
+	for range 16 {
+		burst.Go(func() { s.send(ask{}).requireWhole(t, answerTokens) })
+	}
+	burst.Wait()
+	assert.Less(t, time.Since(begun), 4*time.Second)
+}

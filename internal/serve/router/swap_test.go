@@ -4,18 +4,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/tidwall/gjson"
 )
 
-func TestASwappedEngineThatRepeatsTheRequestedNameServesNothing(t *testing.T) {
-	const swapped = "from another model"
-	var large *engine
-	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
-	s.send(ask{}).requireWhole(t, answerTokens)
+const swapped = "from another model"
 
+func swap(large *engine) {
 	large.model.Store("unlisted")
 	large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -23,6 +22,27 @@ func TestASwappedEngineThatRepeatsTheRequestedNameServesNothing(t *testing.T) {
 		fmt.Fprintf(w, `data: {"model":%q,"choices":[{"delta":{"content":%q},"finish_reason":"stop"}]}`+"\n\n",
 			gjson.GetBytes(body, "model").Str, swapped)
 	}))
+}
+
+func TestASwappedEngineThatRepeatsTheRequestedNameServesNothing(t *testing.T) {
+	var large *engine
+	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
+	s.send(ask{}).requireWhole(t, answerTokens)
+
+	swap(large)
 	got := s.converse(t, speakers[0], []byte(`{"model":"large","messages":[{"role":"user","content":"Who are you?"}]}`))
 	assert.NotEqual(t, swapped, got.Text[0])
+}
+
+func TestASwappedEngineWhoseListIsSlowServesNothing(t *testing.T) {
+	var large *engine
+	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { large = m.large }})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	large.listsAfter.Store(int64(300 * time.Millisecond))
+	swap(large)
+	var burst sync.WaitGroup
+	for k := range 16 {
+		burst.Go(func() { s.send(ask{whole: k%2 == 0}).requireWhole(t, answerTokens) })
+	}
+	burst.Wait()
 }

@@ -150,6 +150,9 @@ func (s *Stream) next() ([]byte, error) {
 	return event.Data, err
 }
 
+// Streams reports whether the reply is events, and not one body.
+func (s *Stream) Streams() bool { return s.events != nil }
+
 // ReplyBytes is the length of a reply that is one body and that Next will read, if the engine has said. Otherwise it is 0.
 func (s *Stream) ReplyBytes() int {
 	if s.events != nil || s.bodyBytes > s.maxBodyBytes {

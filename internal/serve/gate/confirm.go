@@ -1,0 +1,101 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+// Nothing is taken from a call until its engine has listed the model. A list that is not prompt is awaited beside the call,
+// since the account takes a committed run to be at work. The call's events are then only counted, and kept aside.
+
+// maxEarlyBytes of events are kept aside. The rest stay with the engine.
+const maxEarlyBytes = 256 << 10
+
+// errUnlisted ends a run that has waited too long for the list.
+var errUnlisted = errors.New("the engine is too slow to list its model")
+
+// listing is one question to an engine about its model.
+type listing struct {
+	done chan struct{}
+	// err is set before done is closed.
+	err error
+}
+
+// list asks, and returns once the call may start. A failure cancels the call.
+func (r *run) list(ctx context.Context, cancel context.CancelCauseFunc) *listing {
+	engine, l := r.in.engine, &listing{done: make(chan struct{})}
+	prompt := time.NewTimer(upstream.PromptListing)
+	defer prompt.Stop()
+	if engine.Listing() >= upstream.PromptListing {
+		prompt.Reset(0)
+	}
+	patience := upstream.OverdueListing
+	if r.lastResort || r.in.gate.now().Strained {
+		patience = upstream.HungListing
+	}
+	go func() {
+		defer close(l.done)
+		asking, stop := context.WithTimeout(ctx, patience)
+		defer stop()
+		l.err = engine.Confirm(asking, r.model.Name, r.adapter)
+		if errors.Is(l.err, context.DeadlineExceeded) {
+			l.err = errUnlisted
+		}
+		if l.err != nil {
+			cancel(l.err)
+		}
+	}()
+	select {
+	case <-l.done:
+	case <-prompt.C:
+	}
+	return l
+}
+
+func (l *listing) pending() bool {
+	select {
+	case <-l.done:
+		return false
+	default:
+		return true
+	}
+}
+
+func (l *listing) wait() error {
+	<-l.done
+	return l.err
+}
+
+// early holds the events that came before the list.
+type early struct {
+	events  [][]byte
+	bytes   int
+	counter chat.Counter
+}
+
+// keepAside reports whether there is room for more.
+func (r *run) keepAside(e *early, data []byte) bool {
+	e.events, e.bytes = append(e.events, slices.Clone(data)), e.bytes+len(data)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	tokens := e.counter.Take(data)
+	r.earlyTokens += tokens
+	r.in.update(func(now core.Now) { r.in.state.Heard(now.S, &r.state, tokens) })
+	return e.bytes < maxEarlyBytes
+}
+
+// idle says that the engine has ended its work, and that only the list is awaited. finished is set if it ended the answer.
+func (r *run) idle(finished bool) {
+	r.in.update(func(now core.Now) {
+		r.state.Withhold()
+		if finished {
+			r.in.account.Finish(now.S, r.state.Ticket)
+		}
+	})
+}
