@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
@@ -16,6 +17,9 @@ import (
 
 // maxEarlyBytes of events are kept aside. The rest stay with the engine.
 const maxEarlyBytes = 256 << 10
+
+// longestListing is longer than a probe waits for a list.
+const longestListing = 10 * time.Second
 
 // errUnlisted ends a run that has waited too long for the list.
 var errUnlisted = errors.New("the engine is too slow to list its model")
@@ -30,26 +34,32 @@ type listing struct {
 // list asks, and returns once the call may start. A failure cancels the call.
 func (r *run) list(ctx context.Context, cancel context.CancelCauseFunc) *listing {
 	engine, l := r.in.engine, &listing{done: make(chan struct{})}
+	known := engine.Listing()
 	prompt := time.NewTimer(upstream.PromptListing)
 	defer prompt.Stop()
-	if engine.Listing() >= upstream.PromptListing {
+	if known.Took >= upstream.PromptListing {
 		prompt.Reset(0)
 	}
-	patience := upstream.OverdueListing
-	if r.lastResort || r.in.gate.now().Strained {
-		patience = upstream.HungListing
+	patience := known.Patience()
+	if r.in.gate.Strain.Strained() { // its engine shares its CPU
+		patience = max(patience, longestListing)
 	}
-	go func() {
-		defer close(l.done)
-		asking, stop := context.WithTimeout(ctx, patience)
+	var first sync.Once
+	end := func(err error) {
+		first.Do(func() {
+			if l.err = err; err != nil {
+				cancel(err)
+			}
+			close(l.done)
+		})
+	}
+	overdue, abandoned := time.AfterFunc(patience, func() { end(errUnlisted) }), context.AfterFunc(ctx, func() { end(ctx.Err()) })
+	go func() { // it outlives the call, to learn how slow the engine is
+		asking, stop := context.WithTimeout(r.in.gate.life, patience+longestListing)
 		defer stop()
-		l.err = engine.Confirm(asking, r.model.Name, r.adapter)
-		if errors.Is(l.err, context.DeadlineExceeded) {
-			l.err = errUnlisted
-		}
-		if l.err != nil {
-			cancel(l.err)
-		}
+		end(engine.Confirm(asking, r.model.Name, r.adapter))
+		overdue.Stop()
+		abandoned()
 	}()
 	select {
 	case <-l.done:

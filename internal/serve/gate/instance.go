@@ -128,14 +128,14 @@ func (in *instance) tick() {
 	}
 }
 
-// leavesToOthers reports whether another instance had better be asked. An engine whose list is slow, but not overdue,
-// keeps the conversations that it has cached, and its work in a cut.
+// leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
+// the conversations that it has cached. A cut is not given up for a list that is only a little slow.
 func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool {
 	slow := upstream.SlowListing
-	if propose.Home || cutting {
-		slow = upstream.OverdueListing - upstream.PromptListing
+	if cutting {
+		slow = upstream.LateListing
 	}
-	if in.engine.Listing() >= slow && !propose.LastResort {
+	if in.engine.Listing().Took >= slow && !propose.LastResort && !propose.Home {
 		return true
 	}
 	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
@@ -151,6 +151,10 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		Load:  plan.FullLoad, Refusal: fleet.RefusedModel,
 	}
 	if in.state.Up() && !propose.Suits(&in.spec) {
+		return nil, reply
+	}
+	if in.engine.Listing().Hung {
+		reply.Refusal = fleet.RefusedDown
 		return nil, reply
 	}
 	if in.state.Up() && in.leavesToOthers(propose, view.Held.CommandID(now.S) != "") {
@@ -180,7 +184,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	}
 	reply.Run = in.gate.answers.newID()
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.state.Owner, r.generated, r.shortages, r.lastResort = r, propose.Generated, in.shortage.count, propose.LastResort
+	r.state.Owner, r.generated, r.shortages = r, propose.Generated, in.shortage.count
 	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {
 		in.gate.answers.add(r)

@@ -29,8 +29,6 @@ type run struct {
 	generated int
 	// shortages is its instance's count of them when it was reserved.
 	shortages int
-	// lastResort is set if its router had no other instance left to try.
-	lastResort bool
 	// state is guarded by the instance's mutex.
 	state core.Run
 

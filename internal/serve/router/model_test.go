@@ -124,7 +124,12 @@ func thinks(request gjson.Result) bool {
 
 // answer is all that the model says to a conversation, in one choice.
 func answer(conversation string, request gjson.Result, choice int) (pieces []piece) {
-	dice := rand.New(rand.NewPCG(xxhash.Sum64String(conversation), request.Get("seed").Uint()+uint64(choice)))
+	const mostClientSeed = 8 // a larger one is the gate's, which differs between the two requests that a test compares
+	seed := request.Get("seed").Uint()
+	if seed > mostClientSeed {
+		seed = 0
+	}
+	dice := rand.New(rand.NewPCG(xxhash.Sum64String(conversation), seed+uint64(choice)))
 	say := func(count int, like piece) {
 		for range count {
 			like.text = vocabulary[dice.IntN(len(vocabulary))]

@@ -100,14 +100,15 @@ func TestAnEngineWorksWhileItsSlowListIsAwaited(t *testing.T) {
 
 func TestAnAnswerLeavesAnEngineWhoseListHangs(t *testing.T) {
 	var engines []*engine
-	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { engines = append(engines, m.large) }})
+	s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) { engines = append(engines, m.large) }})
 	s.send(ask{}).requireWhole(t, answerTokens)
 	engines[0].listsAfter.Store(int64(time.Minute))
+	engines[1].listsAfter.Store(int64(time.Minute))
 	begun := time.Now()
 	var burst sync.WaitGroup
 	for range 16 {
 		burst.Go(func() { s.send(ask{}).requireWhole(t, answerTokens) })
 	}
 	burst.Wait()
-	assert.Less(t, time.Since(begun), 4*time.Second)
+	assert.Less(t, time.Since(begun), 5*time.Second)
 }

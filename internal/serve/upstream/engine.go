@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -21,16 +20,6 @@ import (
 )
 
 const maxReplyBytes = 8 << 20
-
-// Every first token waits for the list of models. These times are real, as the engine's server is.
-const (
-	// A call waits up to PromptListing for it, and then starts beside it.
-	PromptListing = 50 * time.Millisecond
-	// SlowListing makes a first token late.
-	SlowListing = time.Second
-	// An answer moves after OverdueListing, or after HungListing if it had no other place.
-	OverdueListing, HungListing = 1500 * time.Millisecond, 10 * time.Second
-)
 
 // The makers whose engines need special handling.
 const (
@@ -49,8 +38,7 @@ type Engine struct {
 	// maker is the owned_by of its models, once Models has succeeded.
 	maker atomic.Pointer[string]
 	runs  atomic.Uint64
-	// listing is how long the last list took, or more if a later one is slow to come.
-	listing atomic.Int64
+	lists listTimes
 }
 
 // New returns a client for the engine at baseURL, with or without its /v1. apiKey may be empty.
@@ -125,15 +113,9 @@ type Model struct {
 // Models returns what the engine really serves, the base model first. It also
 // learns which engine this is, so call it before the first Start and after a restart.
 func (e *Engine) Models(ctx context.Context) ([]Model, error) {
-	begun := time.Now()
-	took := func() { e.listing.Store(int64(max(e.Listing(), time.Since(begun)))) }
-	late := time.AfterFunc(SlowListing, took)
+	ended := e.lists.begin()
 	body, err := e.get(ctx, "/v1/models")
-	if !late.Stop() && err != nil {
-		took()
-	} else if err == nil {
-		e.listing.Store(int64(time.Since(begun)))
-	}
+	ended(err == nil)
 	if err != nil {
 		return nil, err
 	}
@@ -152,9 +134,6 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 	e.maker.Store(new(gjson.GetBytes(body, "data.0.owned_by").Str))
 	return models, nil
 }
-
-// Listing is how long Models has lately taken.
-func (e *Engine) Listing() time.Duration { return time.Duration(e.listing.Load()) }
 
 // ErrUnconfirmed is the failure of Confirm.
 var ErrUnconfirmed = errors.New("the engine did not confirm its model")
