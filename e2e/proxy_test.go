@@ -132,6 +132,14 @@ func testBehindProxy(t *testing.T, name, shipped string, wrap func(dir, text str
 			option.WithHeader("Tracestate", long), option.WithHeader("Baggage", long), option.WithHeader("X-Other", strings.Repeat("x", 30<<10)))
 		require.NoError(t, err)
 	})
+	t.Run("many small headers pass", func(t *testing.T) {
+		options := []option.RequestOption{simTokens(1)}
+		for k := range 500 {
+			options = append(options, option.WithHeader(fmt.Sprint("X-", k), "1"))
+		}
+		_, err := client.New(t.Context(), question("small", "hello"), options...)
+		require.NoError(t, err)
+	})
 	t.Run("HTTP/1.0 is refused", func(t *testing.T) {
 		assert.Equal(t, http.StatusHTTPVersionNotSupported, streamOverHTTP10(t, address, site.APIKey, 5).StatusCode)
 	})

@@ -3,9 +3,11 @@ package resume_test
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,4 +103,27 @@ func TestAQuietAnswerIsKeptWhileNoNewConnectionCanBeMade(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, wholeText(), reply.Choices[0].Message.Content)
 	}
+}
+
+// A firewall whose table is full drops new connections without a word, and keeps those that it has.
+func TestAQuietAnswerIsKeptWhileNewConnectionsAreDropped(t *testing.T) {
+	const notice = 250 * time.Millisecond
+	router := newRouter(t, 0, nil)
+	router.before = func(http.ResponseWriter) {
+		router.dead.Store(true)
+		time.Sleep(10 * notice)
+	}
+	dialer := net.Dialer{Control: func(_, _ string, _ syscall.RawConn) error {
+		if router.dead.Load() {
+			<-t.Context().Done()
+		}
+		return t.Context().Err()
+	}}
+	base := &http.Transport{DialContext: dialer.DialContext}
+	defer base.CloseIdleConnections()
+	transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: base, Notice: notice, Patience: 20 * notice})
+	require.NoError(t, err)
+	reply, err := official(router.URL, transport).Chat.Completions.New(t.Context(), question)
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), reply.Choices[0].Message.Content)
 }

@@ -3,6 +3,7 @@ package resume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
+
+var errNoConnection = errors.New("no new connection could be made to the router")
 
 // router is what all requests know of one router.
 type router struct {
@@ -146,7 +149,12 @@ func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var conn atomic.Pointer[net.Conn]
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn.Store(&info.Conn) }})
+	var dialling atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { conn.Store(&info.Conn) },
+		ConnectStart: func(_, _ string) { dialling.Store(true) },
+		ConnectDone:  func(_, _ string, _ error) { dialling.Store(false) },
+	})
 	request := &http.Request{Method: http.MethodGet, URL: r.at("/readyz", ""), Header: http.Header{}}
 	began := time.Now()
 	heard := r.heard.Load()
@@ -164,6 +172,8 @@ func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration)
 	case ctx.Err() != nil && (r.heard.Load() != heard || took > timeout+timeout/2):
 		p.verdict = slow
 		return
+	case ctx.Err() != nil && dialling.Load() && conn.Load() == nil: // a hung router's host would have taken the connection
+		p.verdict, p.cause = silent, errNoConnection
 	case ctx.Err() != nil:
 		p.verdict, p.cause = silent, errSilent
 		r.hangUpUnused(conn.Load())

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestOneKeyGetsHalf(t *testing.T) {
@@ -117,5 +119,17 @@ func TestOneKeysTurnLeavesOthersRoomToGrow(t *testing.T) {
 		defer cancel()
 		assert.True(t, other.Grow(ctx, 400))
 		assert.False(t, other.Grow(ctx, 450))
+	})
+}
+
+func TestOneKeysSlowReaderNeverStopsAnotherKeysStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1000, func() int { return 4 })
+		slow, other := b.Share("slow"), b.Share("other")
+		require.True(t, slow.Grow(t.Context(), 1000))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		grew := other.Grow(ctx, 200)
+		knownbug.Expect(t, "X1704", func(t knownbug.T) { assert.True(t, grew) })
 	})
 }

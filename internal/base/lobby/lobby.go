@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
@@ -16,6 +17,9 @@ import (
 
 // ConnBytes is about what a connection costs, with TLS.
 const ConnBytes = 32 << 10
+
+// turnPeriod lets 4 KiB reads come at 2 MB/s, which take about a tenth of a core to parse at worst.
+const turnPeriod = 2 * time.Millisecond
 
 // Lobby holds the connections that wait: new ones, those kept alive, and those whose request has no valid key.
 type Lobby struct {
@@ -28,6 +32,8 @@ type Lobby struct {
 	served int
 	// replyBytes is what the Visits hold whose replies may wait.
 	replyBytes int
+	// turns are shared by the connections that AwaitTurn.
+	turns *time.Ticker
 }
 
 // New returns a lobby that may use limitBytes, in a process that may open so many files.
@@ -64,6 +70,8 @@ type Guest struct {
 	// bytes is what it is charged while it waits. requestBytes is the part of that for its open requests.
 	bytes, requestBytes int
 	left                bool
+	// stopped, if set, is closed when it stops waiting.
+	stopped chan struct{}
 }
 
 // Enter lets a connection wait. The caller must call Leave when it is closed, or has proved who it is for good.
@@ -118,6 +126,30 @@ func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
 	return !g.left
 }
 
+// AwaitTurn holds back a waiting connection that has been charged over freeBytes since its last request. All of those
+// together get one turn in each turnPeriod, which bounds the CPU that they take. It gives up after most.
+func (g *Guest) AwaitTurn(freeBytes int, most time.Duration) {
+	l := g.lobby
+	l.mu.Lock()
+	if g.inQueue == nil || g.bytes-g.requestBytes <= freeBytes {
+		l.mu.Unlock()
+		return
+	}
+	if l.turns == nil {
+		l.turns = time.NewTicker(turnPeriod)
+	}
+	if g.stopped == nil {
+		g.stopped = make(chan struct{})
+	}
+	turns, stopped := l.turns.C, g.stopped
+	l.mu.Unlock()
+	select {
+	case <-turns:
+	case <-stopped:
+	case <-time.After(most):
+	}
+}
+
 // restartWait adds to the count of authenticated requests. With none left, the connection goes to the back of the queue.
 func (g *Guest) restartWait(change int) {
 	l := g.lobby
@@ -158,6 +190,10 @@ func (g *Guest) stopWaiting() {
 		g.lobby.waiting.Remove(g.inQueue)
 		g.lobby.bytes -= g.bytes
 		g.inQueue, g.bytes = nil, 0
+	}
+	if g.stopped != nil {
+		close(g.stopped)
+		g.stopped = nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -16,6 +17,10 @@ import (
 const (
 	// headerCost is the memory that a byte of headers can take once they are parsed into a map.
 	headerCost = 20
+	// unpacedBytes are read at once from a connection that has shown no credential. They hold a TLS handshake and a whole record.
+	unpacedBytes = 20 << 10
+	// Without TLS, a read of over unpacedLines ends that sooner. Parsing costs by the line.
+	unpacedLines = 200
 	// handlerBytes is about what a request holds while its reply is unread: a goroutine, and a part of the reply.
 	// That for /metrics holds every sample too.
 	handlerBytes, metricsBytes = 64 << 10, 1 << 20
@@ -49,11 +54,19 @@ type conn struct {
 	open  *connSet
 	// unread is set if the last request's body was not read to its end.
 	unread atomic.Bool
+	// manyLines is set if the last read had over unpacedLines.
+	manyLines atomic.Bool
 }
 
 // Read takes what a waiting connection sends for headers.
 func (c *conn) Read(into []byte) (int, error) {
+	freeBytes := headerCost * unpacedBytes
+	if c.manyLines.Load() {
+		freeBytes = 0
+	}
+	c.guest.AwaitTurn(lobby.ConnBytes+freeBytes, headerTimeout)
 	n, err := c.Conn.Read(into)
+	c.manyLines.Store(bytes.Count(into[:min(n, 4<<10)], []byte{'\n'}) > unpacedLines)
 	if n > 0 && !c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes) {
 		socket.HangUp(c.Conn) // on a busy node, the lobby's own close can be long in coming
 		return 0, net.ErrClosed

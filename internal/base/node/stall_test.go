@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -288,5 +289,28 @@ func TestUnreadRefusalsAreBoundedOnAConnectionWithACredential(t *testing.T) {
 		assert.NoError(t, err, "the connection's other request goes on")
 		_, err = io.ReadAll(get("/explain").Body)
 		assert.NoError(t, err, "the room has been given back")
+	})
+}
+
+func TestHugeHeadersWithNoCredentialTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := lobby.New(1<<30, 1000)
+		read := func(bytes int) {
+			c := &conn{Conn: slowToClose{}, guest: shared.Enter(slowToClose{})}
+			for page := make([]byte, 4<<10); bytes > 0; bytes -= len(page) {
+				_, err := c.Read(page)
+				assert.NoError(t, err)
+			}
+		}
+		begun := time.Now()
+		var flood sync.WaitGroup
+		for range 100 {
+			flood.Go(func() { read(maxHeaderBytes) })
+		}
+		synctest.Wait()
+		read(unpacedBytes)
+		assert.Zero(t, time.Since(begun), "an ordinary request")
+		flood.Wait()
+		assert.Greater(t, time.Since(begun), time.Second)
 	})
 }

@@ -77,3 +77,18 @@ func TestAQueueOfNewRequestsDoesNotExplainAStalledStream(t *testing.T) {
 		assert.Equal(t, fleet.CauseStalled, j.Cause())
 	}
 }
+
+func TestAQueueThatLaterRequestsGetThroughDoesNotExplainAStalledStream(t *testing.T) {
+	for _, m := range []meter{countsTokens, countsSteps} {
+		r := newRig(t, m)
+		r.start(plain, streaming)
+		j := r.midAnswer(plain, nothing)
+		r.midAnswer(plain, queueing)
+		for range 30 {
+			served := r.start(plain, streaming)
+			r.pass(1)
+			r.End(r.now, &served.Run, "")
+		}
+		assert.Equal(t, fleet.CauseStalled, j.Cause())
+	}
+}

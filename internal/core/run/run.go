@@ -132,6 +132,9 @@ type Run struct {
 	rereadS, eldersWorkedS float64
 	// Until queuedUntilS it may be in its engine's queue. At unqueuedS it was silent while that was empty.
 	queuedUntilS, unqueuedS float64
+	// overtakers came after it fell silent, and have had tokens. The last came at overtakenS.
+	overtakers int
+	overtakenS float64
 	// sinceS is when it entered its state or last had a token, and leftS when its last reader left.
 	sinceS, leftS float64
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.

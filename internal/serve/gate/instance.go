@@ -129,13 +129,9 @@ func (in *instance) tick() {
 }
 
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
-// the conversations that it has cached. A cut is not given up for a list that is only a little slow.
+// the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
 func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool {
-	slow := upstream.SlowListing
-	if cutting {
-		slow = upstream.LateListing
-	}
-	if in.engine.Listing().Took >= slow && !propose.LastResort && !propose.Home {
+	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {
 		return true
 	}
 	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
@@ -153,7 +149,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	if in.state.Up() && !propose.Suits(&in.spec) {
 		return nil, reply
 	}
-	if in.engine.Listing().Hung {
+	if in.engine.Listing().Hung && !now.Strained {
 		reply.Refusal = fleet.RefusedDown
 		return nil, reply
 	}

@@ -40,6 +40,8 @@ func (in *instance) probe(identify bool) {
 	var model upstream.Model
 	var adapters []string
 	var err error
+	lists := in.engine.Listing() // with no work, only a probe can show that they are quick again
+	identify = identify || lists.Hung || lists.Took >= upstream.SlowListing
 	identify = in.classesChanged.Swap(false) || identify || in.gate.Observed == nil && in.proving()
 	if identify {
 		model, adapters, err = in.checkModel(ctx)

@@ -115,7 +115,7 @@ type Model struct {
 func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 	ended := e.lists.begin()
 	body, err := e.get(ctx, "/v1/models")
-	ended(err == nil)
+	ended(err == nil, ctx.Err() != nil)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,7 @@
 package upstream
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -11,8 +11,8 @@ const (
 	PromptListing = 50 * time.Millisecond
 	// SlowListing makes a first token late.
 	SlowListing = time.Second
-	// LateListing leaves an answer just the time to go on elsewhere.
-	LateListing = 1500 * time.Millisecond
+	// lateListing leaves an answer just the time to go on elsewhere.
+	lateListing = 1500 * time.Millisecond
 )
 
 // Listing is how an engine has lately answered Models.
@@ -24,29 +24,41 @@ type Listing struct {
 }
 
 // Patience is how long to wait for the next list.
-func (l Listing) Patience() time.Duration { return LateListing + 2*l.Took }
+func (l Listing) Patience() time.Duration { return lateListing + 2*l.Took }
 
 // Listing returns what is known now.
-func (e *Engine) Listing() Listing { return e.lists.get() }
-
-type listTimes struct {
-	took atomic.Int64
-	hung atomic.Bool
+func (e *Engine) Listing() Listing {
+	t := &e.lists
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known := Listing{Took: t.took}
+	known.Hung = !t.awaited.IsZero() && time.Since(t.awaited) >= known.Patience()
+	return known
 }
 
-func (t *listTimes) get() Listing {
-	return Listing{Took: time.Duration(t.took.Load()), Hung: t.hung.Load()}
+type listTimes struct {
+	mu   sync.Mutex
+	took time.Duration
+	// awaited is when a list was first asked for since the engine last gave one, or an error.
+	awaited time.Time
 }
 
 // begin times one list.
-func (t *listTimes) begin() (ended func(came bool)) {
+func (t *listTimes) begin() (ended func(came, givenUp bool)) {
 	begun := time.Now()
-	overdue := time.AfterFunc(t.get().Patience(), func() { t.hung.Store(true) })
-	return func(came bool) {
-		overdue.Stop()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.awaited.IsZero() {
+		t.awaited = begun
+	}
+	return func(came, givenUp bool) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
 		if came {
-			t.took.Store(int64(time.Since(begun)))
-			t.hung.Store(false)
+			t.took = time.Since(begun)
+		}
+		if came || !givenUp {
+			t.awaited = time.Time{}
 		}
 	}
 }
