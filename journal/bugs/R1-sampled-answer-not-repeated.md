@@ -16,5 +16,9 @@
 
 **Cost.** One more request, and the time to compile the grammar and write the text again.
 
-**Left open.** A grammar masks special tokens, so with tools on offer it could silently prevent a call, and llama.cpp rejects the pair. Those requests, and engines that take no grammar, still fail:
+**A seed.** A grammar masks special tokens, so with tools on offer it could silently prevent a call, and llama.cpp rejects the pair. So a stream on such an engine now gets a `seed` from its id, unless it has one.
+A fresh run then draws the same tokens, thinking included, and needs no grammar: `TestASampledAnswerIsWrittenAgainFromItsSeed`. vLLM samples a seeded request a little more slowly.
+
+**Left open.** SGLang heeds a seed only in its deterministic mode, and on accelerators another batch can change a draw. A first engine that can continue is sent no seed.
+Holding back every such answer would end that, but the text of every request with tools would come in one piece. Where neither seed nor grammar holds, the answer still fails:
 `TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt` is expected to fail.

@@ -12,8 +12,9 @@
 
 **Cost.** None.
 
-**Not fixed.** The parsing still takes the router's CPU for some seconds. Another key's requests then get 429s, and one that has only just connected may be closed unanswered.
-Closing the heaviest connections first ended that in three runs of three, but the peak was 514 to 532 MiB, so it was left out.
+**The CPU.** The parsing still starved the router: on three shared cores the same flood took 20.8 CPU seconds and 5.4 GB, and both of another key's requests failed.
+Connections with no credential now take turns, 500 reads a second in all, once they have sent 20 KiB or a read of over 200 lines. That gave 4.2 s, 0.7 GB and no failure in 22.
+The limit on bytes alone gave 12.5 s, and 3 failures in 12. The same connections with five headers take 0.7 s. `TestHugeHeadersWithNoCredentialTakeTurns` shows it.
 
-Go 1.26 cannot limit the count of headers before it parses them, and under TLS the listener cannot see them. Pacing what waiting connections send was considered, and not built: a TLS record of 16 KiB must pass freely,
-or honest requests with long prompts would queue with the flood, so it would cut the cost by a factor of three at most.
+Under TLS the lines cannot be seen, and a record of 16 KiB must pass freely, so only the limit on bytes holds. A large enough flood of handshakes starves a host in any case.
+Honest headers past those limits queue with a flood. Closing the heaviest connections first was tried earlier, and raised the peak of memory.

@@ -5,6 +5,6 @@
 - **Cause:** The gate reads the list before each call, and placement knew nothing of its delay.
 - **Fix:** Once a list has taken 1 s, and until one is quick, the engine takes only last resorts and conversations that it has cached. Each slow engine then delayed one request. With all three slow, all were served, in 3.1 s as before.
 - **Test:** `TestAnEngineThatIsSlowToNameItsModelIsALastResort`.
-- **Cost:** Work goes to other instances as if the slow one were full, and may wake an empty one. A request that is already waiting still waits: 5.8 s for each engine whose list hangs.
+- **Cost:** Work goes to other instances as if the slow one were full, and may wake an empty one.
 - **Tried:** A 5 s timeout on the list saved nothing, and turned 11.5 s and an answer into 11.5 s and `answer_failed` whenever a request met both hung engines.
-- **Not tried:** Asking beside the call. It would save only the shorter of the list's time and the prefill, and a list that then fails would come after work had begun, where now it is a clean refusal.
+- **Later:** [X2003](X2003-slow-model-lists-undo-a-cut.md) asks beside the call, and leaves a list that hangs.

@@ -11,4 +11,7 @@ An empty queue alone is not enough, since an answer can be evicted again while i
 
 **Test.** `TestAQueueOfNewRequestsDoesNotExplainAStalledStream`.
 
-**Cost.** None. A stalled stream still waits as an evicted one if its engine often has a queue with over 80% of its memory in use.
+**A queue that never empties,** or one beside full memory, still explained a stall for 10 minutes. But engines serve their queues in order, so it now explains nothing once eight requests
+that came after the stream fell silent have had tokens: `TestAQueueThatLaterRequestsGetThroughDoesNotExplainAStalledStream`. While none gets through, nothing tells a stall from an eviction.
+
+**Cost.** On an engine with several queues, or one that serves out of order, an evicted answer may move though it would have gone on.

@@ -13,4 +13,6 @@ To pass the turn on from a slow client would leave nothing to bound the memory.
 
 **Cost.** Such streams can hold an eighth more of a router's memory, and new requests are refused while the budget is full.
 
-**Left.** Past that total they still wait for the slow client. Only keeping logprobs on disk would end that.
+**Left.** Past that total they still wait for the slow client. A Responses stream must repeat all its logprobs at its end, so the waiter needs memory that the slow client holds.
+To drop that client would lose an accepted answer, and to set aside every stream's most would refuse nearly all. Only keeping logprobs on disk would end it, which was not built.
+A gate's replay of a long tool call waits in the same way if it is larger than its key's share. Sent in parts, it would die with its gate. `TestOneKeysSlowReaderNeverStopsAnotherKeysStream` is expected to fail.

@@ -17,5 +17,6 @@ Those were then reported as `end_turn`. llama.cpp's events are the same for a st
 
 **Test.** `TestLlamaCppKeepsTheStopStringsThatItsParserWouldHide`, `TestAStopStringInMarkupIsNamed`, `TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace`, and on the real engine `TestLlamaCppsStopAtTheEndOfThinkingIsNamed` and `TestTranslationOnLlamaCpp`.
 
-**Cost.** One more request, for a stop sequence that looks like markup. A model that ends its turn inside its thinking is said to have met the tag. A model whose markup has none of those words would still run past it.
+**Cost.** One more request, for a stop sequence that looks like markup. A model that ends its turn inside its thinking is said to have met the tag.
+Markup with none of those words, such as `</plan>`, was still run past, so the engine now keeps any word at a bracket that its template has. The gate cannot name such a stop.
 A tag after a whole call, such as `</tool_call>`, stops the answer, which is `tool_use` as on every engine.

@@ -12,4 +12,5 @@
 
 **Cost.** One more engine call in that case. With no overlap, a parser that goes by the opening may misread those last tokens, as in X405's last call.
 
-**What is left.** A chunk that is part of a tool call is not dropped, so by our reading it can still pass the cap. No test shows that.
+**In a tool call** such a chunk [is dropped too](X404-call-passes-cap.md). An engine with no running counts still let a call pass the cap, by 5 tokens in a test.
+Its closing count now voids the call, which is still held back, and another makes the tokens that are left: `TestACallWhoseCountComesLastKeepsTheCap`.

@@ -87,3 +87,22 @@ func TestAGateThatHasRestartedIsAskedBeforeARefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestAMovedAnswerThatEveryEngineTurnsDownEndsAfterTenMinutes(t *testing.T) {
+	s := newSite(2, 1)
+	r, progress := s.begin(attempt.Spec{PromptTokens: 100}), attempt.Progress{Model: &big, Tokens: 50}
+	s.reply(r, fleet.Admitted)
+	r.Advanced(s.nowS)
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, progress)
+	for r.State != attempt.Ended && s.nowS < r.ArrivedS+700 {
+		s.nowS += 0.2
+		if r.State == attempt.Pausing {
+			r.Woke(s.nowS)
+			continue
+		}
+		s.reply(r, fleet.Admitted)
+		r.Failed(s.nowS, engineFull, progress)
+	}
+	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
+	assert.InDelta(t, 600, s.nowS-r.ArrivedS, 5)
+}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 // Habits are ways in which some real engines differ from the plain case, whatever the request.
@@ -72,7 +74,7 @@ func (s *resetter) wrap(next http.HandlerFunc) http.HandlerFunc {
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
+		if tcp, ok := socket.Beneath(conn).(interface{ SetLinger(int) error }); ok {
 			_ = tcp.SetLinger(0) // without it the close is only a gentler one
 		}
 		_ = conn.Close()
