@@ -3,7 +3,7 @@
 //	work + cooling for that work + silent machines + floor
 //
 // Work is what the accelerators draw above idle, by the gates' reports, and cooling follows it with the config's lag.
-// The floor is all the rest: idle accelerators, hosts and other load. It starts from the config, and is the
+// The floor is all the rest: idle accelerators, hosts and other load. It starts from the config (floor.go), and is the
 // one figure that the meter corrects (correct.go). A fall in the floor is never claimed as a cut (command.go).
 //
 // At each tick, call Calibrate for each pool and then Advance. Call Read for each meter sample.
@@ -38,6 +38,8 @@ type learned struct {
 	// GuessingForS is how much longer cooling is taken as settled, for want of a past.
 	GuessingForS float64
 	FloorKW      float64
+	// Covered is the fleet that the floor allows for.
+	Covered fleetSize
 	// SilentKW is what silent machines draw beyond what is assumed for them.
 	SilentKW float64
 	// Metered is set once the meter has set the floor.
@@ -93,9 +95,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	}
 	e.followSilence(&before)
 	e.followWork(elapsedS)
-	if math.IsInf(e.believedAtS, -1) && !e.Command.Watched {
-		e.setFloor(e.configuredFloorKW())
-	}
+	e.followFleet(commanded)
 	e.record(past)
 	if waiting := e.waiting; waiting != nil {
 		e.waiting = nil
@@ -140,30 +140,6 @@ func (e *Estimator) followWork(elapsedS float64) {
 		e.Metered = e.Metered && math.Abs(e.site.CoolingShare*(e.Work.NowKW-e.Confirmed.NowKW)) < noiseShare*e.PowerKW()
 	}
 	e.GuessingForS = max(e.GuessingForS-elapsedS, 0)
-}
-
-// configuredFloorKW is the floor if the config is right, and the meter measures nothing else.
-func (e *Estimator) configuredFloorKW() float64 {
-	return (1 + e.site.CoolingShare) * (e.draw.IdleW + float64(e.draw.Accelerators)*e.site.HostWPerAccelerator) / 1000
-}
-
-// setFloor replaces a guess at the floor, in the past too.
-func (e *Estimator) setFloor(kw float64) {
-	if kw == e.FloorKW {
-		return
-	}
-	// A reading that follows the first at once corrects it. Over longer, other load may have changed.
-	isFirstLevel := !e.BorneOut && (math.IsInf(e.believedAtS, -1) || e.last.AtS-e.believedAtS < meterLostS)
-	if e.Command.Watched && isFirstLevel {
-		e.Command.shiftLevel(kw - e.FloorKW)
-	}
-	e.FloorKW = kw
-	for i := range e.history {
-		e.history[i].FloorKW = kw
-	}
-	if !e.Command.Watched {
-		e.Command.moveFloors(func(float64) float64 { return kw })
-	}
 }
 
 // workKW is what some work, or a change in it, adds to facility power.

@@ -24,12 +24,14 @@ func (e *Estimator) judgeLevel(c *check, live, agrees bool, bandKW float64) Stat
 }
 
 // dropLoneReading goes back to the config's floor if the next reading shows a broken meter.
+// One that does not move may only be slow, so its reading stays if that is the higher.
 func (e *Estimator) dropLoneReading(next State) {
-	if e.BorneOut || next == Suspect || math.IsInf(e.believedAtS, -1) {
+	mayBeRight := next == OK || next == Suspect || next == Frozen && e.FloorKW > e.guessedFloorKW()-e.Meter.bandKW(e.PowerKW())
+	if e.BorneOut || mayBeRight || math.IsInf(e.believedAtS, -1) {
 		return
 	}
 	e.SilentKW, e.believedAtS = 0, math.Inf(-1)
-	e.setFloor(e.configuredFloorKW())
+	e.setFloor(e.guessedFloorKW())
 	for i := range e.history {
 		e.history[i].Metered = false
 	}
@@ -37,12 +39,14 @@ func (e *Estimator) dropLoneReading(next State) {
 
 // shiftLevel takes a change of the floor that a meter's first readings show. The site drew that before the command too, so baselines
 // that came from the model lack it. What the model may have got wrong about the cut is in it as well, and stays unclaimed.
-func (c *commandRecord) shiftLevel(kw float64) {
-	c.moveFloors(func(floorKW float64) float64 { return floorKW + max(kw, 0) }) // against other baselines, a fall stays unconfirmed
+// Against other baselines the new floor is simply the true one, but what it lacks of the fleet's own stays unconfirmed.
+func (c *commandRecord) shiftLevel(fromKW, toKW, fleetKW float64) {
+	before := c.Floors
+	c.moveFloors(func(floorKW float64) float64 { return max(toKW, min(floorKW, fleetKW)) })
 	for at := range c.Floors {
 		if own := &c.Floors[at]; own.Modelled {
-			own.KW += min(kw, 0)
-			own.MissedKW += kw - c.BlindKW
+			own.KW = before[at].KW + toKW - fromKW
+			own.MissedKW += toKW - fromKW - c.BlindKW
 		}
 	}
 	c.BlindKW = 0

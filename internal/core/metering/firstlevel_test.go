@@ -94,20 +94,27 @@ func TestARiseAfterAMetersFirstReadingCountsAgainstACut(t *testing.T) {
 	assert.InDelta(t, cutKW, s.trueCutKW(), 0.1*cutKW)
 }
 
+var stumbles = map[string][]float64{"it drops out": {1, 0, 0, 1, 0}, "it begins low": {0.9}, "it begins high": {1.1}}
+
+// beginning is a meter whose first readings are out by factors.
+func beginning(factors []float64) func(float64) (float64, bool) {
+	return func(kw float64) (float64, bool) {
+		if len(factors) > 0 {
+			kw, factors = kw*factors[0], factors[1:]
+		}
+		return kw, true
+	}
+}
+
 func TestAMetersStumblingStartInACutLeavesNothingBehind(t *testing.T) {
-	for name, factors := range map[string][]float64{"it drops out": {1, 0, 0, 1, 0}, "it begins low": {0.9}, "it begins high": {1.1}} {
+	for name, factors := range stumbles {
 		s := newSite(func(s *site) { s.meter, s.otherKW = missing, 3000 })
 		s.command()
 		order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true}
 		for tick := range 600 {
 			switch tick {
 			case 100:
-				s.meter = func(kw float64) (float64, bool) {
-					if len(factors) > 0 {
-						kw, factors = kw*factors[0], factors[1:]
-					}
-					return kw, true
-				}
+				s.meter = beginning(factors)
 			case 300:
 				s.otherKW += 400
 			}

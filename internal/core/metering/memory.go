@@ -6,15 +6,19 @@ import "slices"
 type Memory struct {
 	// Known is nil in a memory from a release that reckoned otherwise.
 	Known *learned
-	// CoolingShare is the config's that its floors were worked out with.
-	CoolingShare  float64
+	// These are the config's that its floors were worked out with.
+	CoolingShare, HostW, OtherLoadKW float64
+
 	History       history
 	Last, Changed Sample
 }
 
 // Memory returns a copy of what has been learned.
 func (e *Estimator) Memory() Memory {
-	return Memory{Known: new(e.learned), CoolingShare: e.site.CoolingShare, History: slices.Clone(e.history), Last: e.last, Changed: e.changed}
+	return Memory{
+		Known: new(e.learned), CoolingShare: e.site.CoolingShare, HostW: e.site.HostWPerAccelerator, OtherLoadKW: e.site.OtherLoadKW,
+		History: slices.Clone(e.history), Last: e.last, Changed: e.changed,
+	}
 }
 
 // Restore takes over a memory. shiftS turns its times into this estimator's.
@@ -31,6 +35,10 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 	editKW := (memory.CoolingShare - e.site.CoolingShare) * e.Work.CooledKW
 	e.FloorKW += editKW
 	e.Command.moveFloors(func(kw float64) float64 { return kw + editKW })
+	// The level of a meter that has long been away is still better than the config's, unless the operator has corrected that since.
+	if e.BorneOut && len(e.history) > 0 && editKW == 0 && memory.HostW == e.site.HostWPerAccelerator && memory.OtherLoadKW == e.site.OtherLoadKW {
+		e.believedAtS = e.history[0].AtS + shiftS - MaxBaselineS
+	}
 	for i := range e.history {
 		s := &e.history[i]
 		s.AtS, s.FloorKW = s.AtS+shiftS, s.FloorKW+editKW

@@ -142,8 +142,11 @@ func (e *Estimator) Read(nowS, kw float64) {
 	if state != OK && state != Frozen {
 		e.Incidents.SetAside, e.Incidents.SetAsideForS = state, incidentS
 		e.Meter.AsideKW = kw
-		e.dropLoneReading(state)
 	}
+	if e.believedAtS == nowS { // the meter has counted the machines itself
+		e.Covered = e.draw.size()
+	}
+	e.dropLoneReading(state)
 	e.Meter.State, e.verdict = state, e.verdictOf(state)
 }
 

@@ -20,7 +20,7 @@ const tickS, cutKW = 0.2, 1000.0
 type site struct {
 	*Estimator
 	random                                  *rand.Rand
-	tick                                    int
+	tick, joined                            int
 	acceleratorKW, coolingKW                float64
 	otherKW, coolingShare, silentMoreW      float64
 	pastKW                                  []float64
@@ -65,7 +65,7 @@ func (s *site) run(forS float64) {
 				s.Read(nowS, kw)
 			}
 		}
-		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
+		s.Advance(nowS, tickS, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
 		if s.commanded {
 			s.overclaimKW = max(s.overclaimKW, s.baselineKW-s.NowKW()-s.trueCutKW())
 		}
@@ -307,7 +307,7 @@ func (s *site) succeed(config model.Site) {
 	memory := s.Memory()
 	s.Estimator = New(config)
 	s.Restore(0, memory)
-	s.Advance(float64(s.tick)*tickS, 0, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, nil, s.commanded)
+	s.Advance(float64(s.tick)*tickS, 0, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, nil, s.commanded)
 }
 
 func TestAnEditOfTheConfigDoesNotMoveACut(t *testing.T) {
@@ -377,7 +377,7 @@ func TestTheGatesAccountDoesNotReplaceWhatWasMetered(t *testing.T) {
 	for ageS := 40.0; ageS > 0; ageS-- {
 		past = append(past, Sample{AtS: s.nowS + 6 - ageS, KW: 300})
 	}
-	s.Advance(s.nowS+6, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, past, false)
+	s.Advance(s.nowS+6, tickS, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, past, false)
 	kw, _ := s.BaselineKW(s.nowS, 30)
 	assert.InDelta(t, s.trueKW()+300*8/30, kw, 25, "only the gap and the meter's delay are theirs")
 }
@@ -387,7 +387,7 @@ func TestARiseOutlastsTheSilentMachinesThatItWasPutDownTo(t *testing.T) {
 	s.otherKW = 300
 	s.run(8)
 	require.InDelta(t, 300, s.SilentKW, 40)
-	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
+	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
 	assert.InDelta(t, s.trueKW(), s.PowerKW(), 40)
 }
 

@@ -7,7 +7,7 @@ type Site struct {
 	CoolingShare float64 `yaml:"cooling_share" json:"cooling_share"`
 	CoolingLagS  float64 `yaml:"cooling_lag_s" json:"cooling_lag_s"`
 	MeterDelayS  float64 `yaml:"meter_delay_s" json:"meter_delay_s"`
-	// OtherLoadKW is roughly what else the meter measures. It only tells a shared meter from one in the wrong unit.
+	// OtherLoadKW is roughly what else the meter measures. It counts until the meter is heard, and tells a shared one from one in the wrong unit.
 	OtherLoadKW float64 `yaml:"other_load_kw,omitempty" json:"other_load_kw,omitempty"`
 }
 
