@@ -35,10 +35,10 @@ var logColumns = slices.Concat(traceColumns,
 
 // identityOf is the same for a request's repeats, and for copies of its row, as in a log and its compressed form. It is "" if there is no telling.
 func identityOf(t *table, row Arrival) string {
-	if key := t.text(logIdempotency); key != "" || t.text(logRequestID) == "" {
+	if key := t.text(logIdempotency); key != "" || t.text(logRequestID) == "" && row.Key != requestlog.ObservedKey {
 		return key
 	}
-	// A client may give many requests one id.
+	// A client may give many requests one id, and gates up to 0.4.0 gave observed ones none.
 	return fmt.Sprintln(t.text(logRequestID), row.Key, row.AtS, t.text(logDuration), row.PromptTokens, row.OutputTokens)
 }
 

@@ -132,6 +132,17 @@ func TestARowThatIsInTwoFilesCountsOnce(t *testing.T) {
 	assert.Len(t, arrivalsOf(t, logs), len(rows))
 }
 
+func TestAnObservedRowThatIsInTwoFilesCountsOnce(t *testing.T) {
+	row := requestlog.Row{AtS: 1.8e9, KeyName: requestlog.ObservedKey, PromptTokens: 9, OutputTokens: 9, Outcome: requestlog.Completed}
+	rows := []requestlog.Row{row, row, row, row}
+	rows[1].AtS++
+	rows[2].RequestID, rows[3].RequestID = "o1", "o2"
+	logs, err := ReadLogs(t.Context(), nil, saved(t, logged(t, "", rows[:3]...)), saved(t, gzipped(t, logged(t, "", rows...))))
+	require.NoError(t, err)
+	defer logs.Close()
+	assert.Len(t, arrivalsOf(t, logs), len(rows))
+}
+
 func TestADamagedLogIsNamed(t *testing.T) {
 	packed := gzipped(t, []byte(firstColumns))
 	for cause, content := range map[string]string{

@@ -50,6 +50,7 @@ func (in *instance) observe(ctx context.Context) {
 			for i, j := range rand.Perm(ended) {
 				agoS := rand.Float64() * (nowS - last.atS)
 				row.Time, row.AtS = now.Add(-g.Clock.Real(agoS)), nowS-agoS
+				row.RequestID = fmt.Sprintf("o%016x", rand.Uint64()) // so that a copy of the row can be told from one like it
 				row.PromptTokens = max(promptTokens[j], 1)
 				row.OutputTokens = max(outputTokens[i], 1)
 				g.Observed(row)
