@@ -135,6 +135,20 @@ func TestRandomStartIsBoundedAndTheSameOnEveryLeader(t *testing.T) {
 	assert.Equal(t, span{first[0].to, first[0].from.Add(2 * time.Hour)}, second[1].span)
 }
 
+func TestARandomStartLosesNoneOfACall(t *testing.T) {
+	for _, start := range []string{"0001-01-01", noonTime.Add(time.Minute).Format(time.RFC3339)} {
+		fields := strings.Replace(asks(start, "PT5M", simpleLevel, 1), `"duration"`, `"randomizeStart": "PT10M", "duration"`, 1)
+		for i := range 20 {
+			e, err := readEvent(fmt.Appendf(nil, `{"id": "e%d", "createdDateTime": %q, %s}`, i, noonTime.Format(time.RFC3339), fields))
+			require.NoError(t, err)
+			table, err := timetableOf(e, "larkspur")
+			require.NoError(t, err)
+			assert.WithinRange(t, table.slots[0].from, noonTime, noonTime.Add(11*time.Minute), start)
+			assert.Equal(t, table.slots[0].from.Add(5*time.Minute), table.end, start)
+		}
+	}
+}
+
 func TestEndlessEventsAreAlwaysCoveredAndNeverRunTwice(t *testing.T) {
 	for fields, step := range map[string]time.Duration{
 		asks("0001-01-01", "P9999Y", simpleLevel, 1):                                      24 * time.Hour,

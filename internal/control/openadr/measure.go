@@ -23,6 +23,7 @@ type facts struct {
 	now        time.Time
 	clockScale float64
 	status     api.Status
+	holds      holds
 	// commands are those of the event being reported.
 	commands []record
 	samples  func(from, to time.Time) []command.Sample
@@ -125,14 +126,23 @@ func (f facts) available(over span) (any, string) {
 }
 
 func (f facts) state(over span) (any, string) {
-	state := "RUNNING_NORMAL"
+	curtailed, quality := false, qualityOK
 	for _, c := range f.commands {
-		if c.isOptOut() && optedOut(c, f.commands).overlaps(span{over.from.Add(rounding), over.to.Add(-rounding)}) {
+		switch {
+		case c.isOptOut() && optedOut(c, f.commands).overlaps(span{over.from.Add(rounding), over.to.Add(-rounding)}):
 			return "RUNNING_OPTED_OUT", qualityOK
-		}
-		if heldDuring(c, over) {
-			state = "RUNNING_CURTAILED"
+		case !heldDuring(c, over):
+		case c.LimitKW == nil:
+			curtailed, quality = true, qualityOK
+		case !curtailed:
+			bound, known := f.bound(*c.LimitKW, span{later(c.Start, over.from), earlier(c.End, over.to)})
+			if bound || known != qualityOK {
+				curtailed, quality = bound, known
+			}
 		}
 	}
-	return state, qualityOK
+	if curtailed {
+		return "RUNNING_CURTAILED", quality
+	}
+	return "RUNNING_NORMAL", quality
 }

@@ -98,6 +98,25 @@ func TestAReportOfVeryManyIntervalsGoesInParts(t *testing.T) {
 	})
 }
 
+func TestACancelledEventIsReportedForTheTimeThatItRan(t *testing.T) {
+	for name, test := range map[string]struct {
+		wait time.Duration
+		want []int
+	}{"running": {0, []int{10, 11}}, "ahead": {time.Hour, nil}} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				const atItsEnd = `, "reportDescriptors": [{"payloadType": "DEMAND"}]`
+				l.put("e", asks(in(test.wait), "PT20S", simpleLevel, 1, 2, 3)+atItsEnd)
+				time.Sleep(30 * time.Second)
+				l.put("e", asks("0001-01-01T00:00:00Z", "PT0S", simpleLevel, 1, 2, 3)+atItsEnd)
+				time.Sleep(time.Minute)
+				assert.Equal(t, test.want, l.reportedIDs())
+				assert.NoError(t, l.ven().Problem())
+			})
+		})
+	}
+}
+
 func TestNoReportIsOwedForADeletedEvent(t *testing.T) {
 	for name, deleted := range map[string]bool{"deleted": true, "nothing is found": false} {
 		t.Run(name, func(t *testing.T) {

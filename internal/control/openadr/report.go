@@ -39,6 +39,9 @@ type reporter struct {
 	// ended brings, once, the events that ended before this spell and may still be owed reports.
 	ended      chan []event
 	lookedBack bool
+	holds      holds
+	// seen has the events of the last round.
+	seen map[string]event
 }
 
 type seriesKey struct {
@@ -58,18 +61,25 @@ func (r *reporter) sendDue(ctx context.Context) {
 		return
 	}
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.meter.Samples}
+	r.holds.note(f.now, !status.Uncut(), f.clockScale)
+	f.holds = r.holds
 	recorded, made := r.history(), map[seriesKey]int{}
 	events := r.events()
 	for _, e := range events {
 		f.commands = recorded[e.ID]
-		r.makeDue(e, f, made, false)
+		// A cancellation takes away the event's times, but the reports on what has run are still owed.
+		if was, seen := r.seen[e.ID]; seen && e.cancelled() && !was.cancelled() {
+			r.makeDue(was, f.now, f, made, false)
+		}
+		r.makeDue(e, forever, f, made, false)
 	}
+	r.seen = events
 	select {
 	case ended := <-r.ended:
 		for _, e := range ended {
 			if _, live := events[e.ID]; !live {
 				f.commands = recorded[e.ID]
-				r.makeDue(e, f, made, true)
+				r.makeDue(e, forever, f, made, true)
 			}
 		}
 	default:
@@ -90,13 +100,14 @@ func (r *reporter) sendDue(ctx context.Context) {
 	}
 }
 
-// makeDue puts an event's due reports in the outbox. A series that is new to this leader begins with the latest
+// makeDue puts an event's due reports on the time before until in the outbox. A series that is new to this leader begins with the latest
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
-func (r *reporter) makeDue(e event, f facts, made map[seriesKey]int, longOver bool) {
+func (r *reporter) makeDue(e event, until time.Time, f facts, made map[seriesKey]int, longOver bool) {
 	t, err := timetableOf(e, r.cfg.Grid.ClientName)
 	if err != nil {
 		return
 	}
+	t.end = earlier(t.end, until)
 	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
 	for _, d := range e.ReportDescriptors {
 		s := seriesOf(d, t, period)

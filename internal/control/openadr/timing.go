@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -163,10 +164,12 @@ func (t timetable) upcoming(now, horizon time.Time) (slots []slot) {
 	return slots
 }
 
+// randomShift only delays. An earlier start could lie before the event was written, and
+// a shift that went by the time of writing would move a running event at each edit.
 func randomShift(most time.Duration, site, eventID string, interval int) time.Duration {
 	sum := sha256.Sum256(fmt.Append(nil, site, "\n", eventID, "\n", interval))
 	share := float64(binary.BigEndian.Uint32(sum[:]))/(1<<31) - 1
-	return time.Duration(share * float64(most)).Round(time.Millisecond)
+	return time.Duration(math.Abs(share) * float64(most)).Round(time.Millisecond)
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -301,6 +301,7 @@ func statusUnder(order *plan.Order, nowS float64) planner.Status {
 	s.BaselineKW = order.BaselineKW
 	s.TargetKW = order.CutKW
 	askedKW := BaselineKW - order.BaselineKW + order.CutKW
+	s.Slack = order.OnlyCeilings() && askedKW < 0
 	if nowS >= order.EndS {
 		s.State, askedKW = planner.Releasing, askedKW*(1-(nowS-order.EndS)/order.ReleaseS)
 	} else if askedKW > AvailableKW {
