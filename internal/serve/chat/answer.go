@@ -53,6 +53,8 @@ type Settings struct {
 	GrammarField string
 	// GivesUsage is set if the engine is known to end each stream with its counts.
 	GivesUsage bool
+	// NamesNoStop is set if the engine does not say that it has met a stop string.
+	NamesNoStop bool
 	// HoldsForStops is set if the engine's text trails its count by the length of a stop string.
 	HoldsForStops bool
 }
@@ -135,6 +137,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	if request.ownPrompt || request.mayTruncate(from) {
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
+	a.settings.Seam.Text = a.settings.Seam.Text && a.settings.Seam.fitsFrame(request, from.content())
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	a.beginFirstCall()
 	return a, nil

@@ -127,7 +127,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		a.beginText()
 	case a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
 		a.beginOthers()
-	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall):
+	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall), errors.Is(a.failure, errLostEnd):
 		a.beginRepeat()
 	case errors.Is(a.failure, errNoText) && a.overlaps == 0, errors.Is(a.failure, errOtherText) && a.overlaps > 0:
 		a.beginOverlap()

@@ -126,9 +126,9 @@ func (a *Answer) movesSeed(top Fields) bool {
 	return a.kind == callOthers && seed.Type == gjson.Number && seed.Int() >= 0 && seed.Int() < math.MaxInt64
 }
 
-// needsSeed reports whether a stream could only be written afresh if it moved. A seed from its id has each run draw the same tokens.
+// needsSeed reports whether a stream may have to be written afresh if it moves. A seed from its id has each run draw the same tokens.
 func (a *Answer) needsSeed(top Fields) bool {
-	return !a.settings.Seam.Text && a.request.Stream && a.request.Continuable && a.kind != callOthers && !given(top["seed"])
+	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.Stream && a.request.Continuable && a.kind != callOthers && !given(top["seed"])
 }
 
 // endsThinking reports whether the engine must be told that thinking is over.

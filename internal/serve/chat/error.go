@@ -50,6 +50,8 @@ type Error struct {
 	InStream bool `cbor:",omitempty"`
 	// Final says that the client has been sent something that no other run could put right.
 	Final bool `cbor:",omitempty"`
+	// Unexplained says that the engine broke off without a word, and that the gate found no fault with its output.
+	Unexplained bool `cbor:",omitempty"`
 }
 
 // Errorf returns an Error with any status and code.

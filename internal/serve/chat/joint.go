@@ -71,6 +71,7 @@ func (a *Answer) join(c *chunk) (err error) {
 			return nil
 		}
 	case callText:
+		a.noteOutput(c)
 		if content, err = a.relabel(c, first); err != nil {
 			return err
 		}
@@ -78,6 +79,9 @@ func (a *Answer) join(c *chunk) (err error) {
 		a.shiftOffsets(c, first)
 		if err = a.checkOpening(c, content); err != nil {
 			return err
+		}
+		if first.finishes && a.lostEnd() {
+			return errLostEnd
 		}
 	case callRepeat:
 	default:

@@ -49,6 +49,7 @@ func (a *Answer) judgeNoCall(c *chunk, of *item) error {
 	choice := gjson.Get(c.choices, strconv.Itoa(of.place))
 	switch {
 	case a.request.stopsAt(cmp.Or(choice.Get("stop_reason").Str, of.matched)):
+	case a.settings.NamesNoStop && len(a.request.stops()) > 0: // its grammar lets nothing else end the answer
 	case a.atCap(of.index):
 		a.finishCut(c, of)
 	default:

@@ -20,6 +20,9 @@ var errNoText = errors.New("the engine kept the rest of the answer's text to its
 // errPastCap ends a call whose spare tokens let a chunk pass the cap. Another call, with no overlap, makes just the tokens that are left.
 var errPastCap = errors.New("the engine's chunk passed the answer's cap")
 
+// errLostEnd ends a continuation whose last tokens gave nothing. The answer is then written afresh.
+var errLostEnd = errors.New("the engine kept the end of the answer to itself")
+
 // maxOverlaps is how often a model that samples may try for the same word.
 const maxOverlaps = 3
 
@@ -35,6 +38,9 @@ type opening struct {
 	opened bool
 	// shownTokens is the call's count at its last whitespace.
 	shownTokens int
+	// outputTokens is the engine's running count at its last output, or 0. cutOff is set once it has given a limit as its reason.
+	outputTokens int
+	cutOff       bool
 	// overlapBytes is the length of the overlap, and overlapTokens what has been made of it so far.
 	overlapBytes, overlapTokens int
 	// spareTokens is what the engine's cap is raised by for the overlap, whose tokens are not yet known.
@@ -65,6 +71,8 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 			return errNoText
 		}
 	case !first.finishes:
+	case lastTry && first.cutOff && a.tokensHere-a.shownTokens < utf8.UTFMax: // the cap fell inside a character
+		a.opened = true
 	case a.swallowed(), first.cutOff && a.tokensHere > a.shownTokens:
 		return errNoText
 	case !c.counted && a.request.Tools && !lastTry && !a.findsCallsAnywhere(): // the closing count would come too late
@@ -73,15 +81,35 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	return nil
 }
 
+// noteOutput takes each chunk of a continuation, as its engine sent it.
+func (a *Answer) noteOutput(c *chunk) {
+	first := &c.items[0]
+	a.cutOff = a.cutOff || first.cutOff
+	if first.produced() && c.counted {
+		a.outputTokens = a.tokensHere
+	} else if first.produced() {
+		a.outputTokens = 0
+	}
+}
+
+// lostEnd reports whether a continuation that has finished made far more tokens after its last output than it takes to end an answer.
+func (a *Answer) lostEnd() bool {
+	const closingTokens = 8 // of markup and whitespace
+	plain := a.kind == callText && a.request.Endpoint == Chat && a.toolCalls == nil && !a.cutOff
+	return plain && a.outputTokens > 0 && a.tokensHere-a.outputTokens > closingTokens+a.request.longestStop()
+}
+
 // checkClosing takes a count that follows the finish. It may be the first to show that text was swallowed, or that the tail passed the cap.
 func (a *Answer) checkClosing() (err error) {
 	switch {
 	case !a.finished[0]:
 		return nil
-	case a.swallowed() && a.released > 0:
+	case (a.swallowed() || a.lostEnd()) && a.released > 0:
 		return Failed("%v", errNoText)
 	case a.swallowed():
 		err = errNoText
+	case a.lostEnd():
+		err = errLostEnd
 	case a.overshootsCap() && a.released == 0:
 		err = errPastCap
 	default:
@@ -100,14 +128,10 @@ func (a *Answer) swallowed() bool {
 // endingTokens is the most that may end an answer unseen: the model's last token, or a stop string.
 // A parser that goes by the opening could hide as much text, so where there may be one, no stop string is allowed for.
 func (a *Answer) endingTokens() int {
-	most := 1
 	if a.request.Tools && !a.findsCallsAnywhere() {
-		return most
+		return 1
 	}
-	for _, stop := range a.request.stops() {
-		most = max(most, len(stop))
-	}
-	return most
+	return max(a.request.longestStop(), 1)
 }
 
 // CalledAfterText reports whether the engine's parser has found a call after text.

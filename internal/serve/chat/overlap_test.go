@@ -127,3 +127,54 @@ func TestACallWhoseCountComesLastKeepsTheCap(t *testing.T) {
 	assert.JSONEq(t, `["I look.",3]`, next.Get("[messages.1.content,max_tokens]").Raw)
 	assert.NotContains(t, strings.Join(c.events, ""), "look_up")
 }
+
+func TestTextThatMayHaveBeenInAnotherKindOfMessageIsWrittenAfresh(t *testing.T) {
+	for _, test := range []struct {
+		members, text string
+		continued     bool
+	}{
+		{"", "I look now.", true},
+		{offersTool, "I look now.", false},
+		{"", "<|channel|>analysis<|message|>Hm", false},
+	} {
+		answer, _ := moved(t, chat.Seam{Text: true, Framed: true}, test.members, text(test.text))
+		next := gjson.ParseBytes(answer.EngineBody())
+		assert.Equal(t, test.continued, next.Get("continue_final_message").Bool(), test)
+		assert.True(t, next.Get("seed").Exists())
+	}
+}
+
+func TestAContinuationWhoseLastTokensGaveNothingIsWrittenAfresh(t *testing.T) {
+	for _, end := range [][]string{{counted(stop, 6, 30)}, {stop, counted(`{"choices":[]}`, 6, 30)}} {
+		answer, c := moved(t, chat.Seam{Text: true}, "", text("One"))
+		next, _ := c.play(answer, append([]string{counted(text(" two"), 6, 1)}, end...)...)
+		require.True(t, next.Exists())
+		assert.False(t, next.Get("continue_final_message").Bool())
+		c.finish(answer, text("One"), text(" two"), text(" three"))
+		c.requireText("One two three", 5, 3)
+	}
+}
+
+func TestACapInsideACharacterEndsAMovedAnswerForItsLength(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, `,"max_tokens":4`, text("See"), text(" this"))
+	cut := counted(delta(0, "", "length"), 7, 2)
+	_, _ = c.play(answer, cut)
+	_, _ = c.play(answer, counted(text(" this"), 6, 1), counted(text("😀"), 6, 5))
+	_, _ = c.play(answer, cut)
+	c.take(answer.End())
+	c.requireText("See this", 5, 4)
+}
+
+func TestChoicesOpenInOrderAfterAFailover(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, `,"n":3`, text("a"))
+	_, _ = c.play(answer, delta(0, `"content":"b"`, "stop"))
+	_, _ = c.play(answer, delta(1, `"content":"z"`, "stop"), delta(0, `"content":"y"`, "stop"))
+	c.take(answer.End())
+	var opened int64
+	for _, event := range c.events {
+		index := gjson.Get(event, "choices.0.index").Int()
+		require.LessOrEqual(t, index, opened+1)
+		opened = max(opened, index)
+	}
+	assert.EqualValues(t, 2, opened)
+}

@@ -37,3 +37,14 @@ func TestAnAnswerWithoutTheRequiredCallDoesNotLookSound(t *testing.T) {
 		assert.Equal(t, test.want, gjson.GetBytes(out.Bytes, "choices.0.finish_reason").Str, test)
 	}
 }
+
+func TestAStopStringExcusesTheRequiredCallOnAnEngineThatNamesNone(t *testing.T) {
+	settings := settings
+	settings.NamesNoStop = true
+	for members, whole := range map[string]bool{`,"stop":"END"`: true, "": false} {
+		answer, _ := chat.NewAnswer(parse(t, body(fourTools+`,"tool_choice":"required"`+members)), settings, chat.Progress{})
+		_, _ = answer.Feed([]byte(stop))
+		_, err := answer.End()
+		assert.Equal(t, whole, err == nil, members)
+	}
+}

@@ -1,5 +1,7 @@
 package chat
 
+import "regexp"
+
 // Seam is what a probe has proved of how an engine and its chat template continue a message. The zero value continues nothing.
 type Seam struct {
 	// Text and Reasoning say that the prompt ends in the unfinished text or reasoning, so the model goes on from there.
@@ -16,6 +18,9 @@ type Seam struct {
 	Echoes bool
 	// CallsAfterText says that its tool parser finds a call anywhere, and not only at the start of the output. No probe can show that: see Answer.CalledAfterText.
 	CallsAfterText bool
+	// Framed says that the template puts the text in a kind of message that the model would have chosen itself, as gpt-oss's
+	// final channel is. The text may have been in another, after which a call can follow.
+	Framed bool
 	// NoSwitch says that it rejects a request with a switch for thinking, as vLLM does for a Mistral tokenizer.
 	NoSwitch bool
 }
@@ -45,6 +50,13 @@ func (s Seams) For(request *Request, from Progress) Seam {
 func (s Seams) TextOnly() Seam {
 	s.Off.Reasoning = false
 	return s.Off
+}
+
+var specialToken = regexp.MustCompile(`<[|｜][^\s<>]+>`)
+
+// fitsFrame reports whether text can go on as a plain message. Its own markup, which no parser took out, shows that it was none.
+func (s Seam) fitsFrame(request *Request, text string) bool {
+	return !s.Framed || !request.Tools && !specialToken.MatchString(text)
 }
 
 // mayTruncate reports whether a prompt with the answer so far could reach the request's limit. Text may be more tokens when it is read again.

@@ -25,6 +25,8 @@ type sent struct {
 
 	tail     []event
 	released int // events of the tail
+	// lastOpened is the highest choice that has had a chunk.
+	lastOpened int
 	// inTail is set once all further output belongs to the tail.
 	inTail bool
 }
@@ -54,6 +56,7 @@ func (a *Answer) send(c *chunk) {
 		a.hold(a.composeFinish(0, members), a.tailStage())
 		return
 	}
+	a.openInOrder(c)
 	data := a.compose(c.choices, a.appendCounts(c))
 	switch {
 	case first == nil:
@@ -68,6 +71,16 @@ func (a *Answer) send(c *chunk) {
 		a.sendText(data, first)
 	case first.detailed:
 		a.wordless = append(a.wordless, a.keep(data, Position{Tokens: a.firstChoiceTokens()}))
+	}
+}
+
+// openInOrder gives an empty chunk to any other choice that a later one has overtaken. openai-python adds choices to a list as they come.
+func (a *Answer) openInOrder(c *chunk) {
+	for _, item := range c.items {
+		for ; a.lastOpened+1 < item.index; a.lastOpened++ {
+			a.hold(a.composeFinish(a.lastOpened+1, `"finish_reason":null`), a.openStage())
+		}
+		a.lastOpened = max(a.lastOpened, item.index)
 	}
 }
 

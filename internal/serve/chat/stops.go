@@ -20,6 +20,13 @@ type seamStops struct {
 
 func (r *Request) stops() []string { return texts(view(r.Body).Get("[stop]|@flatten")) }
 
+func (r *Request) longestStop() (bytes int) {
+	for _, stop := range r.stops() {
+		bytes = max(bytes, len(stop))
+	}
+	return bytes
+}
+
 // keepsStop reports whether the text includes its stop string, by vLLM's switch or SGLang's.
 func (r *Request) keepsStop() bool {
 	return view(r.Body).Get("include_stop_str_in_output").Bool() || view(r.Body).Get("no_stop_trim").Bool()

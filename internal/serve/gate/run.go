@@ -117,7 +117,8 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
 		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
-		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(), HoldsForStops: proved.holdsForStops,
+		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
+		HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),
 	}, from)
 	return answer, from, err
 }
@@ -320,6 +321,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 		err = fmt.Errorf("the engine answered with status %d", told.Status)
 	} else {
 		r.reason = chat.Failed("the engine closed the connection before the answer was whole, and gave no reason")
+		r.reason.Unexplained = true
 	}
 	r.reason.Worked = r.tokens > 0
 	r.in.gate.Log.Warn("an engine did not finish an answer", "engine", r.in.name(), "tokens", r.tokens, "error", err)

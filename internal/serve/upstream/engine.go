@@ -81,6 +81,9 @@ func (e *Engine) GrammarField() string {
 // GivesUsage reports whether the engine is one that is known to end each stream with its counts.
 func (e *Engine) GivesUsage() bool { return e.madeBy(vLLM) || e.madeBy(sgLang) || e.madeBy(llamaCpp) }
 
+// NamesNoStop reports whether the engine is known not to say that it has met a stop string.
+func (e *Engine) NamesNoStop() bool { return e.madeBy(llamaCpp) }
+
 // Health returns nil if the engine says that it can serve. A hung engine may still say so. Call Models first.
 func (e *Engine) Health(ctx context.Context) error {
 	if !e.madeBy(sgLang) {

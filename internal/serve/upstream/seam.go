@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -105,6 +106,7 @@ func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (s
 	if !seam.Text {
 		return seam
 	}
+	seam.Framed = p.frames(ctx)
 	seam.Mislabels = !appended && (begun.thinks || longer.thinks)
 	seam.Echoes = strings.HasPrefix(longer.output, phrase)
 	seam.Prefill = p.serve(ctx, saying(word), false).promptTokens == begun.promptTokens
@@ -125,7 +127,8 @@ func (p *seamProbe) obeys(ctx context.Context, begun sample) bool {
 
 // endsIn reports whether the prompt that was served ends in what its last message says: another word there changes its last token.
 func (p *seamProbe) endsIn(ctx context.Context, say func(string) fields, served sample) bool {
-	one, two := p.render(ctx, say(word)), p.render(ctx, say("two"))
+	one, _ := p.render(ctx, p.request(say(word), true))
+	two, _ := p.render(ctx, p.request(say("two"), true))
 	return len(one) > 0 && len(one) == served.promptTokens && len(two) > 0 && one[len(one)-1] != two[len(two)-1]
 }
 
@@ -162,18 +165,33 @@ func (p *seamProbe) send(ctx context.Context, request fields) sample {
 	return got
 }
 
-// render returns the tokens of the prompt that continues a message. It is empty if the engine cannot or will not say.
-func (p *seamProbe) render(ctx context.Context, last fields) (tokens []string) {
-	request := p.request(last, true)
+// frames reports whether the template opens the text with more than the question's prompt and a thinking block.
+func (p *seamProbe) frames(ctx context.Context) bool {
+	_, asked := p.render(ctx, p.request(nil, false))
+	_, begun := p.render(ctx, p.request(saying(word), true))
+	frame, extends := strings.CutPrefix(begun[:max(strings.LastIndex(begun, word), 0)], asked)
+	return asked != "" && extends && letter.MatchString(frame) && !thinkingTag.MatchString(frame)
+}
+
+// letter leaves out the signs by which tokenizers spell whitespace.
+var letter = regexp.MustCompile(`[A-Za-z]`)
+
+// render returns a request's prompt. It is empty if the engine cannot or will not say.
+func (p *seamProbe) render(ctx context.Context, request fields) (tokens []string, text string) {
+	request["return_token_strs"] = true // vLLM's way to give the text
 	if p.engine.madeBy(llamaCpp) {
 		reply, err := p.engine.post(ctx, "/apply-template", request)
 		p.err = cmp.Or(p.err, err)
-		request = fields{"content": reply.Get("prompt").Str, "add_special": true}
+		text = reply.Get("prompt").Str
+		request = fields{"content": text, "add_special": true}
 	}
 	reply, err := p.engine.post(ctx, "/tokenize", request)
 	p.err = cmp.Or(p.err, err)
 	for _, token := range reply.Get("tokens").Array() {
 		tokens = append(tokens, token.Raw)
 	}
-	return tokens
+	for _, token := range reply.Get("token_strs").Array() {
+		text += token.Str
+	}
+	return tokens, text
 }

@@ -79,7 +79,8 @@ func rendering(served, shown renderer) http.HandlerFunc {
 			fmt.Fprintf(w, "data: {\"choices\":[{\"delta\":{%q:\"x\"}}]}\n\n", label)
 			fmt.Fprintf(w, "data: {\"choices\":[],\"usage\":{\"prompt_tokens\":%d}}\n\n", len(token.FindAllString(prompt, -1)))
 		case shown != nil:
-			_ = json.NewEncoder(w).Encode(map[string]any{"tokens": token.FindAllString(shown(request), -1)})
+			tokens := token.FindAllString(shown(request), -1)
+			_ = json.NewEncoder(w).Encode(map[string]any{"tokens": tokens, "token_strs": tokens})
 		default:
 			http.NotFound(w, r)
 		}
@@ -94,6 +95,7 @@ func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
 	thinks := transformers("<think>", func(reasoning, content string) string {
 		return strings.TrimSuffix("<think>"+reasoning+"</think>"+content, "</think>")
 	})
+	channels := transformers("", func(_, content string) string { return "<channel>final<message>" + content })
 	prefills := func(request gjson.Result) string { return opening + request.Get("messages.1.content").Str }
 	for name, test := range map[string]struct {
 		served, shown renderer
@@ -104,6 +106,7 @@ func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
 		"the same with no /tokenize":             {closes, nil, chat.Seam{Text: true, Trims: true}},
 		"one that leaves its thinking open":      {thinks, thinks, chat.Seam{Text: true, Reasoning: true}},
 		"that with no /tokenize":                 {thinks, nil, chat.Seam{Text: true}},
+		"one that chooses the kind of message":   {channels, channels, chat.Seam{Text: true, Framed: true}},
 		"an engine that continues unasked":       {prefills, nil, chat.Seam{Text: true, Prefill: true}},
 		"gpt-oss on vLLM":                        {harmony, plain, chat.Seam{}},
 		"a new turn, and no /tokenize":           {harmony, nil, chat.Seam{}},
