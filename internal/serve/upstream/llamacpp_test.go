@@ -157,3 +157,31 @@ func TestLlamaCppIsSentNoCompletionThatItWouldMisread(t *testing.T) {
 		assert.Equal(t, rejected, told.Param)
 	}
 }
+
+func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsFinish(t *testing.T) {
+	for finishes, want := range map[bool]string{false: "a", true: "ab"} {
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+				return
+			}
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"a"}}],"timings":{"predicted_n":1}}`+"\n\n")
+			fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"b"}}],"timings":{"predicted_n":4}}`+"\n\n")
+			if finishes {
+				fmt.Fprint(w, `data: {"choices":[{"delta":{},"finish_reason":"stop"}]}`+"\n\n")
+			}
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":"END"}`)})
+		require.NoError(t, err)
+		text, finish := "", ""
+		for data, err := stream.Next(); err == nil; data, err = stream.Next() {
+			text, finish = text+gjson.GetBytes(data, "choices.0.delta.content").Str, gjson.GetBytes(data, "choices.0.finish_reason").Str
+		}
+		stream.Close()
+		assert.Equal(t, want, text)
+		assert.Equal(t, finishes, finish == "stop")
+	}
+}

@@ -25,6 +25,7 @@ type Stream struct {
 	bodyBytes, maxBodyBytes int
 	done, muted             bool
 	stops                   *stopFinder
+	stopText                *stopText
 }
 
 // Call is one request to an engine.
@@ -71,6 +72,9 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	}
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		stream.events = sse.NewReader(stream.body)
+		if e.madeBy(llamaCpp) && gjson.GetBytes(text, "[stop]|@flatten|0").Str != "" {
+			stream.stopText = &stopText{}
+		}
 	}
 	return stream, nil
 }
@@ -130,6 +134,13 @@ func (s *Stream) Next() ([]byte, error) {
 }
 
 func (s *Stream) next() ([]byte, error) {
+	if s.stopText != nil {
+		return s.stopText.next(s.read)
+	}
+	return s.read()
+}
+
+func (s *Stream) read() ([]byte, error) {
 	if s.done {
 		return nil, io.EOF
 	}
