@@ -13,3 +13,6 @@ Asking for the stop string in the output, and cutting it at the gate, was reject
 
 **Cost.** Eight tokens when an engine comes up. Nothing shows where the tokens of a call's first held characters part. So a count can be a token out if the answer moves there,
 or if [a word is written again](R1-failover-at-brace.md), as in 4 of the test's 36 cases with tools.
+
+**On llama.cpp** the same happened if a stop string began inside a token, and the stream broke after the text before it: 8 tokens for 6, on the real engine. That event's count has the whole string.
+A text event that counts several tokens now waits for the next text or the closing count, if the request has `stop`: `TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsEnd`.

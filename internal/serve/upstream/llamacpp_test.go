@@ -158,8 +158,9 @@ func TestLlamaCppIsSentNoCompletionThatItWouldMisread(t *testing.T) {
 	}
 }
 
-func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsFinish(t *testing.T) {
-	for finishes, want := range map[bool]string{false: "a", true: "ab"} {
+func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsEnd(t *testing.T) {
+	const stop = `data: {"choices":[{"delta":{},"finish_reason":"stop"}]}` + "\n\n"
+	for end, want := range map[string]string{"": "a", stop: "a", stop + "data: [DONE]\n\n": "abstop", stop + "data: {}\n\n": "abstop"} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {
 				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
@@ -168,20 +169,17 @@ func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsFinish(t *testing.T) {
 			w.Header().Set("Content-Type", "text/event-stream")
 			fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"a"}}],"timings":{"predicted_n":1}}`+"\n\n")
 			fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"b"}}],"timings":{"predicted_n":4}}`+"\n\n")
-			if finishes {
-				fmt.Fprint(w, `data: {"choices":[{"delta":{},"finish_reason":"stop"}]}`+"\n\n")
-			}
+			fmt.Fprint(w, end)
 		})
 		_, err := engine.Models(t.Context())
 		require.NoError(t, err)
 		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":"END"}`)})
 		require.NoError(t, err)
-		text, finish := "", ""
+		text := ""
 		for data, err := stream.Next(); err == nil; data, err = stream.Next() {
-			text, finish = text+gjson.GetBytes(data, "choices.0.delta.content").Str, gjson.GetBytes(data, "choices.0.finish_reason").Str
+			text += gjson.GetBytes(data, "choices.0.delta.content").Str + gjson.GetBytes(data, "choices.0.finish_reason").Str
 		}
 		stream.Close()
 		assert.Equal(t, want, text)
-		assert.Equal(t, finishes, finish == "stop")
 	}
 }
