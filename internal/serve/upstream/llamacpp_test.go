@@ -175,11 +175,11 @@ func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsEnd(t *testing.T) {
 		require.NoError(t, err)
 		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":"END"}`)})
 		require.NoError(t, err)
-		text := ""
+		var text []byte
 		for data, err := stream.Next(); err == nil; data, err = stream.Next() {
-			text += gjson.GetBytes(data, "choices.0.delta.content").Str + gjson.GetBytes(data, "choices.0.finish_reason").Str
+			text = append(text, gjson.GetBytes(data, "choices.0.delta.content").Str+gjson.GetBytes(data, "choices.0.finish_reason").Str...)
 		}
 		stream.Close()
-		assert.Equal(t, want, text)
+		assert.Equal(t, want, string(text))
 	}
 }

@@ -36,7 +36,8 @@ func (t *stopText) next(read func() ([]byte, error)) ([]byte, error) {
 		case doubted && !finishes:
 			t.due, t.held = t.held, [][]byte{slices.Clone(data)}
 		case len(t.held) > 0:
-			t.due, t.held = append(t.held, slices.Clone(data)), nil
+			t.due, t.held = t.held, nil
+			t.due = append(t.due, slices.Clone(data))
 		default:
 			return data, nil
 		}
