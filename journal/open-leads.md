@@ -38,9 +38,8 @@
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
 - A meter that is frozen at the first start may set the model's level. An election after over 15 minutes with no meter may reset that level to the config's.
 - Starting all controllers empty in a grid call may measure it on the lowered power. With no controller, a router compares its traffic over 30 s whatever the baseline's window, and counts refused requests.
-- An old roster may give a slot a second meaning. A renumbering, or a wipe of all controllers, ends the guard against old rosters at once.
-- A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended. A loss of power just as a gate starts may lose its seals.
-- If two enrolled gates die minutes apart and are replaced under new names, the second replacement is doubted until the dead are dropped.
+- An old roster may give a slot a second meaning.
+- A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck. The command line may keep a dead HTTP/2 connection. `resume` may misjudge a live try while no new connection can be made.
 - On llama.cpp a stop sequence is still run past in markup that the gate does not know.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.

@@ -12,6 +12,6 @@ so 0.7 s later it is taken for dead, and the answer moves. The texts then differ
 
 A longer split still does it. The mover cannot tell it from a frozen router and gate, when it must go on within 3 s. Only readers in lock-step could avoid both, with a round trip for each token.
 
-**Tests.** `TestAMoveWaitsForAnotherClientForAsLongAsTheRecoveryGapAllows` and `TestAKeyHasOneAnswer` (`core/attempt`).
+**Tests.** `TestAMoveWaitsForAnotherClientForAsLongAsTheRecoveryGapAllows` and `TestAKeyHasOneAnswer` (`core/attempt`). `TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit` is expected to fail.
 
 **Cost.** Up to 1 s more of the gap, when a gate and another reader's router freeze together.

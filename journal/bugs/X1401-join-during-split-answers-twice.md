@@ -1,4 +1,4 @@
-# X1401: a gate that joined during a split let both sides answer a key (open in two cases)
+# X1401: a gate that joined during a split let both sides answer a key
 
 **Found by** the check of arbiters and diaries.
 
@@ -6,11 +6,8 @@
 
 **Cause.** A change of the roster was guarded for 2 minutes, as if nobody could seal by the old one after it. The far side never heard of it.
 
-**Fix.** A side with at most half of the gates now stops sealing 20 s after its last plan, and a change is guarded for that much longer.
-A greater side goes on, so the leader marks a join as doubted while most earlier gates are silent. Its time begins only when they are back or retired.
+**Fix.** A change's time begins only once it is [fenced](../fencing-rosters.md). A first fix doubted a join if most gates were silent just then. That missed a split within a second of the join, and took an operator's `retire` as proof that gates had stopped.
 
-Two cases remain, and were not run. A split that takes most gates within about a second of a join is not noticed in time. And an operator who retires most gates vouches that they have stopped.
+**Tests.** `TestEveryChangeOfTheGatesInASplitIsGuarded` (`core/attempt` and `control/feed`), and `TestAKeyHasOneAnswerThroughAnyChangesOfTheGates`.
 
-**Tests.** `TestAGateThatJoinsDuringASplitTakesNoSeatWhileTheOtherSideMaySeal` (`core/attempt`) and `TestAJoinIsDoubtedForAsLongAsMostEarlierGatesAreSilent` (`control/feed`). `TestEveryChangeOfTheGatesInASplitIsGuarded` shows the first case that remains, and is expected to fail.
-
-**Cost.** If most gates die, their replacements serve callers' own keys only once the dead are retired or dropped, and 140 s have passed.
+**Cost.** If most gates die together with a router, callers' own keys are served only once all of those are retired, and 140 s have passed.

@@ -1,17 +1,14 @@
-# X1901: a replacement under the same name let both sides of a split answer a key (open if every gate there is replaced)
+# X1901: a replacement under the same name let both sides of a split answer a key
 
 **Found by** the check of the newest fixes to keys.
 
 **How it showed.** Most enrolled gates and a router were cut off, and a new machine enrolled under one of their names. 48 of 48 keys got two answers: after 4 s with one gate, and after 146 s with three.
 
-**Cause.** The leader heard gates by name, so the newcomer counted as the old gate, and its move was not doubted (X1401).
+**Cause.** The leader heard gates by name, so the newcomer counted as the old gate.
 
-**Fix.** A gate is heard only from its listed address. One whose move is doubted counts as silent, for as long as some other gate is.
-That alone still gave 48 second answers, since a census may do without one gate. It now may not while a move is doubted.
+**Fix.** The earlier roster is [fenced](../fencing-rosters.md) only by the gates at its own addresses, or by its routers. The old address stays in the census meanwhile.
+A first fix counted a moved gate as silent while some other was. That missed a site of one gate, and caused [X2101](X2101-moved-gates-get-keys-refused.md).
 
-That leaves a site whose silent gates have all been replaced so, such as a site of one. The leader cannot tell that from pods that crashed and came back elsewhere, whose keys would then be refused for good.
-Keeping the old address in the census would close the first 140 s, and refuse keys for as long after each such crash. It was not built.
+**Tests.** `TestEveryChangeOfTheGatesInASplitIsGuarded` (`core/attempt` and `control/feed`), and `TestARouterThatHasMissedChangesGetsNoVotesThoughTheNamesAreTheSame`.
 
-**Tests.** `TestAReplacementUnderASilentGatesNameIsDoubtedInASplit`, and `TestEveryChangeOfTheGatesInASplitIsGuarded`, which is expected to fail (`control/feed`). `TestAGateThatWasReplacedInASplitIsASecondSilentOne` (`core/attempt`).
-
-**Cost.** A gate that crashes and comes back on another host, while the dead make a majority with it, is now as one with a new name. Keys are refused until the others are back, retired or dropped, and 140 s more if they are not back.
+**Cost.** A gate that crashes and comes back on another host with no disk counts as retired: for about a second, or for 140 s if a router is silent or has lately restarted.

@@ -1,4 +1,4 @@
-# X1903: a draining gate that was cut off left the roster, but voted on beyond the split (open if every gate there drains)
+# X1903: a draining gate that was cut off left the roster, but voted on beyond the split
 
 **Found by** the check of the newest fixes to keys.
 
@@ -6,11 +6,8 @@
 
 **Cause.** A stopping gate left the roster after 3 s of silence. The third gate and the arbiters were then a quorum, while the far router still reached most of its gates.
 
-**Fix.** A silent gate that had not finished draining stays while most gates are silent, unless it is retired.
+**Fix.** It still leaves, but stays in the census until 140 s after that change is [fenced](../fencing-rosters.md). A first fix kept it in the roster while most gates were silent, which missed a split in which they all drained.
 
-It still leaves if every silent gate was draining. They start no answer, and a lone gate that is killed as it drains would otherwise get all keys refused until it was retired.
-So an answer that runs on there for over 20 s of the split can be its key's second. That was not run on real processes.
+**Test.** `TestEveryChangeOfTheGatesInASplitIsGuarded` (`core/attempt` and `control/feed`).
 
-**Tests.** `TestADrainingGateThatFallsSilentWithMostOthersStaysInTheRoster`, and for what is left `TestEveryChangeOfTheGatesInASplitIsGuarded`, which is expected to fail (`control/feed`).
-
-**Cost.** A gate that is killed as it drains counts as crashed, if it and other dead gates are then a majority.
+**Cost.** That of [X1401](X1401-join-during-split-answers-twice.md).

@@ -8,6 +8,6 @@
 
 **Fix.** Routers send their declarations, and the leader lists them again, as silent members.
 
-A report holds up to 512 instances. Gates past that are still only changes, which was not run.
+Past 512 instances a report names the gates without their instances, which they declare again.
 
-**Test.** `TestGatesThatOnlyALostRosterHadAreMembersAgain` (`control/feed`).
+**Tests.** `TestGatesThatOnlyALostRosterHadAreMembersAgain` and `TestEveryGateOfALargeLostRosterIsAMemberAgain` (`control/feed`).

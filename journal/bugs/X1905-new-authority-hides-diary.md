@@ -8,6 +8,6 @@
 
 **Fix.** A node takes up its latest diary under any authority that it trusts, and removes the others once it has begun its own.
 
-An enrolled gate that follows the whole change without a restart keeps the old name. It hands over if it is stopped, but a crash then counts as a lost disk. That was not run.
+An enrolled gate that follows the change without a restart renames its diary within a second.
 
-**Test.** `TestADiaryOutlastsAChangeOfAuthority` (`serve/registrar`).
+**Tests.** `TestADiaryOutlastsAChangeOfAuthority` and `TestADiaryFollowsTheAuthorityOfARunningGate` (`serve/registrar`).

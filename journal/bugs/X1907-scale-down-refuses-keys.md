@@ -1,4 +1,4 @@
-# X1907: stopping several gates at once refuses keys for up to a second (open)
+# X1907: stopping several gates at once refused keys for up to a second
 
 **Found by** the check of the newest fixes to keys.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A gate stops voting as its hand-over begins, and leaves the roster only after it. A new request waits 0.2 s for proof.
 
-**No fix was tried.** A longer wait for all would slow every true refusal. A resigned gate should reply that it is leaving, so that the request waits for the roster within its first token's target.
+**Fix.** Such a gate replies that it is leaving, and listens until it is off the roster. A request that lacks its vote then waits for the new roster, for up to 2 s. Other refusals are as quick as before.
 
-**Test.** `TestANewKeyWaitsWhileTwoOfItsRegistrarsHandOver` (`core/attempt`), expected to fail. Its gates only withhold their votes, so that fix must give them the reply.
+**Tests.** `TestANewKeyWaitsWhileTwoOfItsRegistrarsHandOver` (`core/attempt`) and `TestARegistrarThatHasResignedSaysWhetherItIsLeaving` (`serve/registrar`). On real processes, going from 8 gates to 2 refused none.
+
+**Cost.** Such a request can miss its first token's target. One is still refused if both hand-overs take over 2 s.

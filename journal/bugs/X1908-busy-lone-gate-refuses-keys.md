@@ -1,4 +1,4 @@
-# X1908: replacing a busy lone gate refused every key for 140 s (open above 10,000 keys)
+# X1908: replacing a busy lone gate refused every key for 140 s
 
 **Found by** the check of the newest fixes to keys.
 
@@ -6,8 +6,8 @@
 
 **Cause.** With no heir it leaves its keys' hashes in the roster, and past 1,000 it counted as retired.
 
-**Fix.** The limit is 10,000, or about 80 keys a second. Above that the bug remains: routers would have to keep the list that a resigned gate still gives.
+**Fix.** The limit is 250,000, which is all that a gate is sure to remember.
 
-**Tests.** `TestTheSuccessorOfABusyLoneGateServesNewKeys`, and `TestTheSuccessorOfAVeryBusyLoneGateServesNewKeys`, which is expected to fail (`core/attempt`).
+**Tests.** `TestTheSuccessorOfABusyLoneGateServesNewKeys` and `TestTheSuccessorOfAVeryBusyLoneGateServesNewKeys` (`core/attempt`).
 
-**Cost.** The roster carries up to 80 kB for such a gate, for a few minutes.
+**Cost.** The roster carries 8 bytes for each such key, for a few minutes.

@@ -1,14 +1,14 @@
-# X2101: gates that move while another is dead get keys refused until it is dropped (open)
+# X2101: gates that move while another is dead got keys refused until it was dropped
 
 **Found by** the last check of a record against every promise.
 
 **How it showed.** One of eight gates was dead. Four more crashed, and came back on other hosts with their disks. About 70% of new keys were refused, in four of four runs for about 890 s, until the dead gate was dropped.
 By the code that takes four hours during a cut, which was not run. Retiring the dead gate ended it in under 150 s. With the four back at their old addresses, none was refused.
 
-**Cause.** It is the cost of the fix to [X1901](X1901-same-name-replacement-in-split.md). `Roster.Divided` (`core/plan`) counts a gate whose move is doubted as silent, since it may still run at its old address.
-With the dead gate those make a majority, so the doubt lasts until that gate is back, retired or dropped.
+**Cause.** The first fix to [X1901](X1901-same-name-replacement-in-split.md) counted a moved gate as silent, since it might still run at its old address. With the dead gate those made a majority.
 
-**Not fixed.** No fix was built. To the leader this looks the same as gates that were replaced under their names beyond a split, where ending the doubt gave 48 of 48 keys two answers.
-One way is for a gate to show that it has its predecessor's disk, so that its move is not doubted. That needs a new report, and an answer to disks that are copied.
+**Fix.** The move is [fenced](../fencing-rosters.md) once every router has it, or at once if the gate shows its last process's own diary. The same steps on real processes then refused none of 24 keys, 3 s after the move.
 
-**Test.** `TestKeysAreServedWithOneGateDownAndOneMovedWithItsDisk` (`core/attempt`), which is expected to fail.
+**Tests.** `TestKeysAreServedWithOneGateDownAndOneMovedWithItsDisk` (`core/attempt`) and `TestAChangeIsFencedThoughARouterIsSilent` (`control/feed`).
+
+**Cost.** A copy of a whole file system looks like the diary itself, so a gate must not start from one while the original runs.

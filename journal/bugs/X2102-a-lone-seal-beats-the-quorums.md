@@ -1,4 +1,4 @@
-# X2102: after a short split, a seal at one registrar beats the quorum's (open)
+# X2102: after a short split, a seal at one registrar beat the quorum's
 
 **Found by** the last check of a record against every promise.
 
@@ -11,8 +11,10 @@ A quorum seals the second run, so the first run's client fails. But the registra
 There every seal counts (`learnEverySeal` in `core/attempt`), since a new quorum may have forgotten a seal that won. So it yields to the first run, which can never win.
 A census is taken for about 2 minutes after most of a key's registrars start with no memory, or take their seats.
 
-**Not fixed.** No fix was built. Letting the quorum's seal win would give a key a second answer when two registrars have lost a seal that won, and the third has not heard that it did.
-Skipping a seal that is not upheld and is younger than the quorum's memory is narrower, but not plainly safe: a slow reader can leave a young seal at one registrar for a run that won at the others before they restarted.
-One way is for a seal to say when its run began. A run that began after the quorum's memory did, and that the quorum has not sealed, cannot have won.
+**Fix.** A seal is passed over if it cannot have won: it is not upheld, the gates have not changed since it was asked for, and a quorum whose memory is older than it has sealed another run. On real processes none of 40 lone clients failed, nor both clients of any of 60 keys.
 
-**Test.** `TestARunThatAQuorumSealsBeatsOneThatWasSealedInASplit` (`core/attempt`), which is expected to fail.
+A slow reader can leave a young seal for a run that won at registrars which have since lost their disks. That is passed over too. But the others' upheld copies still count, so it takes the losses of [K10](K10-keys-forgotten-in-a-crash.md) to give a second answer.
+
+**Tests.** `TestARunThatAQuorumSealsBeatsOneThatWasSealedInASplit` and `TestASealThatMayHaveWonBeatsAQuorumThatCannotKnow` (`core/attempt`).
+
+**Cost.** If the gates change between the two seals, both runs still lose, since another quorum may have given the first.

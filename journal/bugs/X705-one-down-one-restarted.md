@@ -8,10 +8,12 @@
 
 **Fix.** A gate keeps [a diary](../arbiters-and-diaries.md), and votes after a restart as if there had been none. A router that has had every gate's list tells the gates, so that a later router needs none.
 
-It remains for a gate that comes back with no diary that it can trust, as after a reboot, and for an enrolled one that is replaced. After a reboot or a crash, the silent gate alone may have a seal, and only a guess could serve the key.
-A clean replacement could be excused if its heirs, and every other gate's memory, were proved whole. That was not built.
+A gate that hands over names the heirs that alone took a seal. If the silent gate is not one, a router that saw the successor join does without it.
 
-**Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted` and `TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown` (`core/attempt`), and those of `serve/registrar`.
-`TestKeysAreServedWithOneGateDownAndOneReplaced` is expected to fail.
+It remains for a gate that comes back with no diary that it can trust, as after a reboot. The silent gate alone may then have a seal, so no rule can serve the key safely.
+Syncing each seal before its vote would cover a reboot, but not a disk that is lost or restored, which looks the same.
+
+**Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted`, `TestKeysAreServedWithOneGateDownAndOneReplaced` and `TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown` (`core/attempt`), and those of `serve/registrar`.
+`TestKeysAreServedWithOneGateDownAndOneRebooted` is expected to fail.
 
 **Cost.** In what remains, keys that callers choose get a 503, and their running answers are interrupted. Retiring the dead gate 2 minutes before avoids it.

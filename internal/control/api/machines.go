@@ -131,7 +131,8 @@ func (s *Server) deleteMachine(r *http.Request, entry command.Entry) (int, any, 
 	name := r.PathValue("name")
 	roster := s.cfg.Site.Roster()
 	joined := slices.Contains(roster.Absent, name) ||
-		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == name })
+		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == name }) ||
+		slices.ContainsFunc(roster.Routers, func(router plan.Router) bool { return router.Name == name && router.Dismissed != 0 })
 	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		return 0, nil, err
 	}

@@ -60,26 +60,8 @@ func (n *names) departed(nowS, ledSinceS float64, gate string) bool {
 	return nowS-holder.heardAtS > stoppedS || holder.about.Answers == 0 && (holder.leaving() || holder.aboutAtS > retiredAtS+barredS)
 }
 
-// draining reports whether a gate is stopping for good and still had work when last heard, unless it has been retired.
-func (n *names) draining(gate string) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	holder := n.holders[nodeName{name: gate}]
-	_, retired := n.retiredAtS[gate]
-	return !retired && holder != nil && holder.leaving() && holder.about.Answers > 0
-}
-
-// retiredByOrder reports whether a gate has been retired, unless it is also stopping for good.
-func (n *names) retiredByOrder(gate string) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	holder := n.holders[nodeName{name: gate}]
-	_, retired := n.retiredAtS[gate]
-	return retired && (holder == nil || !holder.leaving())
-}
-
-// released reports whether a name that has left the roster need not be kept, since it is retired.
-func (n *names) released(gate string) bool {
+// retired reports whether an operator has retired a name.
+func (n *names) retired(gate string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	_, retired := n.retiredAtS[gate]
@@ -110,14 +92,14 @@ func (n *names) lost() (latest *plan.Lost) {
 	return latest
 }
 
-// unpassed is what a stopping gate has said that it could not pass on.
-func (n *names) unpassed(gate string) string {
+// will is the last word of a gate that is stopping for good.
+func (n *names) will(gate string) (will plan.Will, given bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if holder := n.holders[nodeName{name: gate}]; holder != nil {
-		return holder.about.Unpassed
+	if holder := n.holders[nodeName{name: gate}]; holder != nil && holder.leaving() {
+		return plan.Will{Unpassed: holder.about.Unpassed, Heirs: holder.about.Heirs}, true
 	}
-	return ""
+	return will, false
 }
 
 // Claim keeps a name for a gate that enrols, or says why another node may have it.

@@ -3,7 +3,6 @@ package feed
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -143,34 +142,6 @@ func TestAGateThatControllersTurnAwayIsNotListed(t *testing.T) {
 			s.start(gate.Run)
 			s.eventually("it is turned away", func() bool { return gate.Listed() != nil })
 			assert.ErrorContains(t, gate.Listed(), "certificate")
-		})
-	}
-}
-
-func TestADrainingGateThatFallsSilentWithMostOthersStaysInTheRoster(t *testing.T) {
-	for name, test := range map[string]struct {
-		gates, heard, retired []string
-		answers               int
-		stays                 bool
-	}{
-		"beyond a split":        {gates: []string{"b", "c"}, heard: []string{"c"}, answers: 1, stays: true},
-		"silent by itself":      {gates: []string{"b", "c"}, heard: []string{"b", "c"}, answers: 1},
-		"the site's only gate":  {answers: 1},
-		"it has handed over":    {gates: []string{"b", "c"}, heard: []string{"c"}},
-		"an operator's promise": {gates: []string{"b", "c"}, heard: []string{"c"}, answers: 1, retired: []string{"a"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, gates := newSite(t), []plan.Gate{{Name: "a"}}
-			for _, gate := range test.gates {
-				gates = append(gates, plan.Gate{Name: gate})
-			}
-			lead, nowS := s.leadOfSilentGates(gates...), s.clock.NowS()
-			lead.members.heard = func(gate string) bool { return slices.Contains(test.heard, gate) }
-			lead.Retire(test.retired)
-			last := &report.About{Config: "same", Enrolled: true, Stopping: true, Answers: test.answers}
-			require.True(t, lead.names.hear(nowS-2*stoppedS, &envelope{Name: "a", Boot: 1, About: last}, nil))
-			lead.members.revise(func(name string) bool { return lead.names.departed(nowS, lead.sinceS, name) }, 1)
-			assert.Equal(t, test.stays, lead.members.next.Load().member("a") != nil)
 		})
 	}
 }

@@ -35,6 +35,8 @@ type Lead struct {
 	roster  *packedRoster
 	kinds   *estimate.Table
 	retired []string
+	// members.revising guards forgetting.
+	forgetting plan.Forgetting
 
 	mu sync.Mutex
 	// inbox has the reports in their order, some still being decoded. waiting counts them.
@@ -48,12 +50,9 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	l.heardTooFewAtS = l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
-	}, unpassed: l.names.unpassed, released: l.names.released, filed: l.names.filed, draining: l.names.draining}
+	}, will: l.names.will, released: l.names.retired, filed: l.names.filed}
 	if !standsIn {
-		l.members.arbiters, l.members.retired = h.Arbitration.Arbiters, l.names.retiredByOrder
-		l.members.heard = func(gate string) bool {
-			return l.names.heardAfter(gate, l.members.next.Load().address(gate), h.Clock.NowS()-muteS)
-		}
+		l.members.arbiters, l.members.retired, l.members.fence = h.Arbitration.Arbiters, l.names.retired, l.fence
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var revising sync.WaitGroup
@@ -103,6 +102,11 @@ func (l *Lead) revise() {
 	}
 	if lost := l.names.lost(); lost != nil {
 		l.members.regain(lost, l.names.known)
+	}
+	if roster := l.members.next.Load(); roster != nil && nowS > l.sinceS+stoppedS {
+		if byGates, byRouter := l.names.ahead(nowS, roster.Roster); byGates != nil && !byRouter { // a router will say more
+			l.members.regain(byGates, l.names.known)
+		}
 	}
 	l.members.settle(nowS)
 	patience := 1

@@ -31,12 +31,10 @@ type members struct {
 	released func(gate string) bool
 	// filed, if set, says whether a gate is known to have a certificate file.
 	filed func(gate *plan.Gate) bool
-	// unpassed, if set, gives the Unpassed of one that has stopped.
-	unpassed func(gate string) string
-	// heard, if set, says whether a gate has only just reported, from the address that the roster lists.
-	heard func(gate string) bool
-	// draining, if set, says whether a gate is stopping for good, and by its last word may still vote on idempotency keys.
-	draining func(gate string) bool
+	// will, if set, gives the last word of a gate that is stopping for good.
+	will func(gate string) (will plan.Will, given bool)
+	// fence, if set, has the last say on each revision.
+	fence func(plan.Roster) plan.Roster
 	// arbiters, if set, replace the roster's.
 	arbiters []plan.Arbiter
 	// next is the roster for the next plan.
@@ -56,16 +54,16 @@ type seenRevision struct {
 	atS      float64
 }
 
-// settle takes the changes that are older than plan.SettleS out of the roster.
+// settle takes the changes that were fenced over plan.SettleS ago out of the roster.
 // It does so only when the last change is that old, or the first twice so, to spare revisions.
 func (m *members) settle(nowS float64) {
 	m.revising.Lock()
 	defer m.revising.Unlock()
 	current := m.next.Load()
-	if current == nil || len(current.Changes) == 0 {
+	if current == nil || len(current.Changes) == 0 || current.Changes[0].Revision > current.Fenced {
 		return
 	}
-	latest := current.Changes[len(current.Changes)-1].Revision
+	latest := current.Fenced
 	if len(m.seen) == 0 || m.seen[len(m.seen)-1].revision < latest {
 		m.seen = append(m.seen, seenRevision{latest, nowS})
 	}
@@ -89,7 +87,7 @@ func (m *members) regain(lost *plan.Lost, heard func(gate string) bool) {
 	usable := *lost
 	usable.Missing = slices.DeleteFunc(slices.Clone(lost.Missing), func(gate plan.Gate) bool { return checkDeclaration(&gate) != nil })
 	if roster := current.Regain(&usable, heard); roster.Revision != current.Revision {
-		m.log.Info("a router has had a later roster, so this one now follows it", "gates", len(roster.Members))
+		m.log.Info("a node has had a later roster, so this one now follows it", "gates", len(roster.Members))
 		m.next.Store(packRoster(m.noteAbsent(roster, current)))
 	}
 }
@@ -140,31 +138,19 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 		roster = roster.WithArbiters(m.arbiters)
 	}
 	if gone != nil {
-		keeps := m.keepsDraining(&roster)
-		roster = m.prune(roster, func(name string) bool { return gone(name) && (!keeps || !m.draining(name)) }, patience)
-	}
-	divided := m.heard != nil && roster.Divided(m.heard)
-	if m.heard != nil && !divided {
-		roster = roster.Confirm()
+		roster = m.prune(roster, gone, patience)
 	}
 	if joining := m.takeJoining(current); len(joining) > 0 {
-		before := roster.Revision
-		if roster = roster.Join(joining...); divided {
-			roster = roster.Doubt(before)
-		}
+		roster = roster.Join(joining...)
 		m.log.Info("gates joined or changed", "count", len(joining), "first", joining[0].Name, "gates", len(roster.Members))
+	}
+	if m.fence != nil {
+		roster = m.fence(roster)
 	}
 	roster = m.noteAbsent(roster, current)
 	if roster.Revision != current.Revision {
 		m.next.Store(packRoster(roster))
 	}
-}
-
-// keepsDraining reports whether silent gates that were draining must stay in the roster. Beyond a split they could make a
-// majority with one that still takes work, while dropping them would give this side a quorum too.
-func (m *members) keepsDraining(roster *plan.Roster) bool {
-	return m.heard != nil && m.draining != nil && roster.Divided(m.heard) &&
-		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return !m.heard(member.Name) && !m.draining(member.Name) })
 }
 
 // noteAbsent keeps the names of gates with certificate files that have left, until they return or are retired.
@@ -210,41 +196,44 @@ func (m *members) takeJoining(current *packedRoster) []plan.Gate {
 }
 
 func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int) plan.Roster {
-	var leaving, retiring []string
+	var leaving, retiring, dropped []string
 	var staying []plan.Gate
-	usedSlots := 0
+	byWill, usedSlots := map[plan.Will][]string{}, 0
 	for _, member := range roster.Members {
-		if gone(member.Name) {
-			if m.retired != nil && m.retired(member.Name) {
-				retiring = append(retiring, member.Name)
-			} else if m.unpassed != nil && m.unpassed(member.Name) != "" {
-				roster = roster.LeaveWith(member.Name, m.unpassed(member.Name))
-			}
-			leaving = append(leaving, member.Name)
+		if !gone(member.Name) {
+			staying = append(staying, member.Gate)
+			usedSlots += len(member.Instances)
 			continue
 		}
-		staying = append(staying, member.Gate)
-		usedSlots += len(member.Instances)
-	}
-	if len(retiring) > 0 {
-		roster = roster.Retire(retiring...)
+		leaving = append(leaving, member.Name)
+		if will, given := m.willOf(member.Name); given {
+			byWill[will] = append(byWill[will], member.Name)
+		} else if m.retired != nil && m.retired(member.Name) {
+			retiring = append(retiring, member.Name)
+		} else {
+			dropped = append(dropped, member.Name)
+		}
 	}
 	if len(leaving) > 0 {
-		roster = roster.Leave(leaving...)
+		roster = roster.Retire(retiring...).Drop(dropped...)
+		for will, names := range byWill {
+			roster = roster.LeaveWith(will, names...)
+		}
 		m.log.Info("gates left the roster", "count", len(leaving), "first", leaving[0], "gates", len(roster.Members))
 	}
 	if roster.SlotCount-usedSlots > patience*max(usedSlots, minUnusedSlots) {
 		m.log.Info("renumbering the fleet", "slots", roster.SlotCount, "used", usedSlots)
 		changes := roster.Changes
-		roster = plan.Roster{Numbering: newNumbering(), Revision: roster.Revision, Arbiters: roster.Arbiters}.Join(staying...)
+		roster.First, roster.Numbering, roster.Members, roster.SlotCount = roster.Lineage(), newNumbering(), nil, 0
+		roster = roster.Join(staying...)
 		roster.Changes = changes
 	}
 	return roster
 }
 
-func (n *names) heardAfter(gate, address string, sinceS float64) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	holder := n.holders[nodeName{name: gate}]
-	return holder != nil && holder.address == address && holder.heardAtS > sinceS
+func (m *members) willOf(gate string) (will plan.Will, given bool) {
+	if m.will == nil {
+		return will, false
+	}
+	return m.will(gate)
 }

@@ -8,17 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARosterListsWhoHasJoinedOrLeftUntilThatIsOld(t *testing.T) {
 	m := openMembers()
 	m.retired = func(name string) bool { return name == "a" }
-	m.unpassed = func(name string) string { return name + "'s" }
+	m.will = func(name string) (plan.Will, bool) { return plan.Will{Unpassed: name + "'s"}, name == "b" }
+	m.fence = func(r plan.Roster) plan.Roster { return attempt.Fence(r, hearsay{names: newNames(), roster: &r}) }
 	m.inherit(packRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "a"}, plan.Gate{Name: "b"}, plan.Gate{Name: "c"})))
 	sent := func(nowS float64) []plan.Change {
+		m.revise(nil, 1)
 		m.settle(nowS)
 		roster, err := unpackRoster(m.next.Load().bytes)
 		require.NoError(t, err)
@@ -68,32 +70,6 @@ func TestALeaderThatStartsFromAnOldRosterRegainsWhatRoutersHad(t *testing.T) {
 	assert.Nil(t, router.View().later)
 }
 
-func TestAJoinIsDoubtedForAsLongAsMostEarlierGatesAreSilent(t *testing.T) {
-	m, heard := openMembers(), map[string]bool{"c": true, "x": true, "y": true}
-	m.heard = func(gate string) bool { return heard[gate] }
-	m.inherit(packRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "a"}, plan.Gate{Name: "b"}, plan.Gate{Name: "c"})))
-	doubted := func(nowS float64) (names []string) {
-		m.revise(nil, 1)
-		m.settle(nowS)
-		for _, change := range m.next.Load().Changes {
-			if change.Doubted {
-				names = append(names, change.Name)
-			}
-		}
-		return names
-	}
-	for boot, name := range []string{"x", "y"} {
-		m.declare([]declared{{Gate: plan.Gate{Name: name}, Boot: uint64(boot)}})
-		doubted(0)
-	}
-	assert.Equal(t, []string{"x", "y"}, doubted(10*plan.SettleS))
-	heard["a"] = true
-	assert.Empty(t, doubted(11*plan.SettleS))
-	assert.Len(t, m.next.Load().Changes, 2, "their time begins now")
-	doubted(12 * plan.SettleS)
-	assert.Empty(t, m.next.Load().Changes)
-}
-
 func TestGatesThatOnlyALostRosterHadAreMembersAgain(t *testing.T) {
 	old := plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))
 	later := old.Join(declaration(t, "b", 1)).Join(declaration(t, "c", 2)).Join(plan.Gate{Name: "unusable"})
@@ -109,7 +85,18 @@ func TestGatesThatOnlyALostRosterHadAreMembersAgain(t *testing.T) {
 	assert.Equal(t, moved.Address, roster.address("b"))
 }
 
-// split is a leader of gates that have long been members, and of which it has heard none.
+func TestEveryGateOfALargeLostRosterIsAMemberAgain(t *testing.T) {
+	old := plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))
+	later, m := old.Join(declaration(t, "b", 400), declaration(t, "c", 400), declaration(t, "d", 400)), openMembers()
+	m.inherit(packRoster(old))
+	m.regain(old.Lacks(&later), func(string) bool { return false })
+	roster, err := unpackRoster(m.next.Load().bytes)
+	require.NoError(t, err)
+	assert.Len(t, roster.Members, 4)
+	assert.Less(t, roster.SlotCount, 600, "the report stays small")
+}
+
+// split is a leader of gates and two routers that have long been in its roster. It has heard none of them.
 type split struct {
 	*Lead
 	boot uint64
@@ -122,40 +109,44 @@ func newSplit(t *testing.T, names ...string) *split {
 		gates = append(gates, plan.Gate{Name: name, Address: name + ":1"})
 	}
 	s := &split{Lead: newSite(t).leadOfSilentGates(gates...)}
-	roster := s.members.next.Load()
-	s.members.next.Store(packRoster(roster.Settle(roster.Revision)))
+	roster := s.members.next.Load().Settle(1)
+	roster.Routers = []plan.Router{{Name: "near", ID: 1}, {Name: "far", ID: 1}}
+	s.members.next.Store(packRoster(roster))
+	s.routes("near")
 	return s
 }
 
 // runs has a new process hold a gate's name and declare itself, and go on reporting.
-func (s *split) runs(name, address string) {
+func (s *split) runs(name, address string) *process {
 	s.boot++
-	s.names.holders[nodeName{name: name}] = &process{boot: s.boot, address: address, heardAtS: s.sinceS + 3600, heldS: vacantS}
+	p := &process{boot: s.boot, address: address, heardAtS: s.sinceS + 3600, heldS: vacantS}
+	s.names.holders[nodeName{name: name}] = p
 	s.members.declare([]declared{{Gate: plan.Gate{Name: name, Address: address}, Boot: s.boot}})
+	return p
 }
 
-// guarded reports whether the leader comes to rest with the gates that it had, or with a change of them in doubt.
+func (s *split) routes(name string) {
+	s.names.holders[nodeName{name: name, router: true}] = &process{heardAtS: s.sinceS + 3600, about: report.About{RouterID: 1}}
+}
+
+// guarded lets the leader come to rest, as the nodes that report hear of each roster, and reports whether a change is still not fenced.
 func (s *split) guarded() bool {
-	for range 3 {
+	for at := range 5 {
 		s.members.revise(func(name string) bool { return s.names.departed(s.hub.Clock.NowS(), s.sinceS, name) }, 1)
+		for _, p := range s.names.holders {
+			if p.heardAtS > s.sinceS {
+				p.about.Roster = plan.Edition{Lineage: 1, Revision: s.members.next.Load().Revision}
+			}
+		}
+		s.members.settle(float64(at))
 	}
-	changes := s.members.next.Load().Changes
-	return len(changes) == 0 || slices.ContainsFunc(changes, func(change plan.Change) bool { return change.Doubted })
-}
-
-func TestAReplacementUnderASilentGatesNameIsDoubtedInASplit(t *testing.T) {
-	s := newSplit(t, "a", "b", "c")
-	s.runs("c", "c:1")
-	s.runs("a", "elsewhere:1")
-	assert.True(t, s.guarded())
-	assert.Equal(t, "elsewhere:1", s.members.next.Load().address("a"))
-	s.runs("b", "another:1")
-	assert.False(t, s.guarded(), "gates that have all been replaced must come to serve keys")
+	roster := s.members.next.Load()
+	return slices.ContainsFunc(roster.Changes, func(change plan.Change) bool { return change.Revision > roster.Fenced })
 }
 
 func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
-	for id, strike := range map[string]func(t *testing.T) *split{
-		"X1401": func(t *testing.T) *split { // most gates are cut off just as one joins
+	for name, strike := range map[string]func(t *testing.T) *split{
+		"most gates are cut off just as one joins": func(t *testing.T) *split {
 			t.Helper()
 			s := newSplit(t, "a", "b", "c")
 			for _, name := range []string{"a", "b", "c", "new"} {
@@ -167,23 +158,91 @@ func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
 			}
 			return s
 		},
-		"X1901": func(t *testing.T) *split { // every gate beyond it is replaced under its name
+		"every gate beyond it is replaced under its name": func(t *testing.T) *split {
 			t.Helper()
 			s := newSplit(t, "a")
 			s.runs("a", "elsewhere:1")
 			return s
 		},
-		"X1903": func(t *testing.T) *split { // every gate beyond it is draining
+		"every gate beyond it is draining": func(t *testing.T) *split {
 			t.Helper()
 			s := newSplit(t, "a")
-			s.names.holders[nodeName{name: "a"}] = &process{heardAtS: s.sinceS, about: report.About{Enrolled: true, Stopping: true, Answers: 1}}
+			last := report.About{Enrolled: true, Stopping: true, Answers: 1, Unpassed: plan.AnyUnpassed}
+			s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", heardAtS: s.sinceS, about: last}
 			s.runs("new", "new:1")
 			return s
 		},
+		"the gates beyond it are retired": func(t *testing.T) *split {
+			t.Helper()
+			s := newSplit(t, "a", "b", "c")
+			s.runs("c", "c:1")
+			s.Retire([]string{"a", "b"})
+			return s
+		},
+		"only a gate knows of a larger roster": func(t *testing.T) *split {
+			t.Helper()
+			s := newSplit(t, "a")
+			s.runs("a", "a:1").about.Roster = plan.Edition{Lineage: 1, Revision: 50, Gates: 3}
+			lost, _ := s.names.ahead(0, s.members.next.Load().Roster)
+			s.members.regain(lost, s.names.known)
+			require.Greater(t, s.members.next.Load().Revision, uint64(50))
+			return s
+		},
 	} {
-		t.Run(id, func(t *testing.T) {
-			s := strike(t)
-			knownbug.Expect(t, id, func(t knownbug.T) { assert.True(t, s.guarded()) })
+		for how, end := range map[string]func(*split){
+			"heard":   func(s *split) { s.routes("far") },
+			"retired": func(s *split) { s.Retire(append(slices.Clone(s.retired), "far")) },
+		} {
+			t.Run(name+", until the far router is "+how, func(t *testing.T) {
+				s := strike(t)
+				require.True(t, s.guarded())
+				for at := range 3 {
+					s.members.settle(float64(at) * 10 * plan.SettleS)
+				}
+				require.True(t, s.guarded(), "no time ends it")
+				end(s)
+				assert.False(t, s.guarded(), "no router is left to use the earlier roster")
+			})
+		}
+	}
+}
+
+func TestAChangeIsFencedThoughARouterIsSilent(t *testing.T) {
+	for name, strike := range map[string]func(s *split){
+		"half of the gates know of it": func(s *split) {
+			s.runs("a", "a:1")
+			s.runs("new", "new:1")
+		},
+		"a gate has moved with its diary": func(s *split) { s.runs("a", "elsewhere:1").about.Vacated = "a:1" },
+		"a gate has moved after it handed over": func(s *split) {
+			s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", about: report.About{Stopping: true}}
+			s.names.hear(3600, &envelope{Name: "a", Address: "elsewhere:1", Boot: 7}, nil)
+			s.names.holders[nodeName{name: "a"}].heldS = vacantS
+			s.members.declare([]declared{{Gate: plan.Gate{Name: "a", Address: "elsewhere:1"}, Boot: 7}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "a", "b")
+			strike(s)
+			assert.False(t, s.guarded())
+			changes := s.members.next.Load().Changes
+			require.Len(t, changes, 1)
+			assert.False(t, changes[0].MayRun())
 		})
 	}
+}
+
+func TestARouterTrustsOnlyALeadersPlanForItsOwnRoster(t *testing.T) {
+	view, roster := View{}, packRoster(plan.Roster{Numbering: 1})
+	planned := func(atS float64, version plan.Version, named *packedRoster) float64 {
+		signed := &sealed{outline: &outline{}, plan: &plan.Plan{Version: version}}
+		signed.Roster = named.digest
+		view.setPlan(signed, atS)
+		ledS, _ := view.Trust()
+		return ledS
+	}
+	view.setRoster(roster)
+	assert.InDelta(t, 1, planned(1, plan.Version{Seq: 1}, roster), 0)
+	assert.InDelta(t, 1, planned(2, plan.Version{Seq: 1, Interim: 1}, roster), 0)
+	assert.InDelta(t, 1, planned(3, plan.Version{Seq: 2}, packRoster(roster.Join(plan.Gate{Name: "a"}))), 0)
 }

@@ -65,6 +65,7 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
 	n.notes = make(chan heardNote, routerNotes)
+	n.view.Store(&View{router: plan.Router{Name: n.Identity.Name, ID: routerID(n.StateDir, n.boot)}})
 	var recalled recalledStarts
 	var last lastPlan
 	n.body = func(nowS float64) any {
@@ -143,7 +144,7 @@ func (n *Node) reportAll(ctx context.Context) {
 	cover := envelope{Name: n.Identity.Name, Router: n.declared.Load() == nil, Boot: n.boot}
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
-	aboutDueS := lastS
+	aboutDueS, aboutRoster := lastS, n.View().roster
 	// A gate needs this to be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt long work.
 	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
 	defer timer.Stop()
@@ -167,8 +168,8 @@ func (n *Node) reportAll(ctx context.Context) {
 			cover.Address = n.declared.Load().Address
 		}
 		cover.About = nil
-		if n.About != nil && (lastS >= aboutDueS || cover.Router && n.View().later != nil) {
-			cover.About, aboutDueS = n.about(lastS), lastS+aboutS
+		if view := n.View(); n.About != nil && (lastS >= aboutDueS || cover.Router && (view.later != nil || view.roster != aboutRoster)) {
+			cover.About, aboutDueS, aboutRoster = n.about(lastS), lastS+aboutS, view.roster
 		}
 		cover.Body = encode(n.body(lastS))
 		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
@@ -181,8 +182,11 @@ func (n *Node) reportAll(ctx context.Context) {
 func (n *Node) about(nowS float64) *report.About {
 	about := n.About()
 	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
-	if view := n.View(); view.later != nil && n.declared.Load() == nil {
-		about.Lost = view.Roster.Lacks(view.later)
+	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
+		about.RouterID, about.Roster = view.router.ID, plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
+		if view.later != nil {
+			about.Lost = view.Roster.Lacks(view.later)
+		}
 	}
 	if n.detours.detoured(nowS) {
 		about.Problems = append(about.Problems, detourProblem)

@@ -29,14 +29,16 @@ type packedRoster struct {
 
 // rosterBody states each kind of instance once, since a fleet has few.
 type rosterBody struct {
-	Format              int
-	Numbering, Revision uint64
-	SlotCount           int
-	Kinds               []plan.Instance
-	Members             []memberBody
-	Changes             []plan.Change  `cbor:",omitempty"`
-	Arbiters            []plan.Arbiter `cbor:",omitempty"`
-	Absent              []string       `cbor:",omitempty"`
+	Format                int
+	Numbering, Revision   uint64
+	SlotCount             int
+	Kinds                 []plan.Instance
+	Members               []memberBody
+	Changes               []plan.Change  `cbor:",omitempty"`
+	Arbiters              []plan.Arbiter `cbor:",omitempty"`
+	Absent                []string       `cbor:",omitempty"`
+	First, Fenced, Forgot uint64         `cbor:",omitempty"`
+	Routers               []plan.Router  `cbor:",omitempty"`
 }
 
 type memberBody struct {
@@ -48,6 +50,7 @@ type memberBody struct {
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
 	body.Arbiters, body.Absent = roster.Arbiters, roster.Absent
+	body.First, body.Fenced, body.Forgot, body.Routers = roster.First, roster.Fenced, roster.Forgot, roster.Routers
 	kinds := kindTable{}
 	for _, member := range roster.Members {
 		entry := memberBody{Member: member}
@@ -92,6 +95,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 	}
 	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
 	roster.Arbiters, roster.Absent = body.Arbiters, body.Absent
+	roster.First, roster.Fenced, roster.Forgot, roster.Routers = body.First, body.Fenced, body.Forgot, body.Routers
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {

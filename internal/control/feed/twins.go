@@ -26,6 +26,8 @@ type process struct {
 	aboutAtS         float64
 	// heldS is how long it has reported while it held its name. A pause, which may be the leader's own, counts as one period.
 	heldS float64
+	// vacated is the address of the last holder of its name, if that one said that it had handed everything over.
+	vacated string
 }
 
 func (p *process) hear(nowS float64, cover *envelope) {
@@ -36,6 +38,9 @@ func (p *process) hear(nowS float64, cover *envelope) {
 }
 
 func (p *process) leaving() bool { return p.about.Enrolled && p.about.Stopping }
+
+// resigned reports whether a gate has said that it is stopping, and votes no more.
+func (p *process) resigned() bool { return p.about.Stopping && p.about.Unpassed != plan.AnyUnpassed }
 
 // outranks reports whether a process takes a name from its live holder. A certificate file goes before a token, which
 // may have taken the name before that gate first started. Then the one at the roster's address has first claim,
@@ -86,6 +91,9 @@ func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 	if holder != nil && nowS-holder.heardAtS <= vacantS && !heard.outranks(holder, roster.address(cover.Name)) {
 		n.rivals[name] = heard
 		return false
+	}
+	if holder != nil && holder.resigned() && holder.about.Unpassed == "" {
+		heard.vacated = holder.address
 	}
 	n.holders[name] = heard
 	delete(n.rivals, name)

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"math"
+
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -15,6 +17,8 @@ type View struct {
 	Left bool
 	// Roster is set on routers and hubs, and on a gate that has carried one to a router. The pointer changes when the roster does.
 	Roster *plan.Roster
+	// LedAtS is when a leader, and not a stand-in, last had Roster. It is nil if none has.
+	LedAtS *float64
 	// Loads belongs to Roster's numbering, and was current at LoadsAtS.
 	Loads    plan.Loads
 	LoadsAtS float64
@@ -29,6 +33,8 @@ type View struct {
 	roster    *packedRoster
 	// later is a later roster that the node held before this one, or nil.
 	later *plan.Roster
+	// router is the node itself, if it is one.
+	router plan.Router
 	// loads is Loads as it is sent.
 	loads *table
 	kinds *packedKinds
@@ -44,6 +50,21 @@ func (v *View) confirmedRoster() *packedRoster {
 	return v.roster
 }
 
+// Trust says when a leader last had a router's roster, or -Inf, and whether that lists the router.
+func (v *View) Trust() (ledS float64, listed bool) {
+	listed = v.Roster != nil && v.Roster.Lists(v.router.Name, v.router.ID)
+	if v.LedAtS == nil {
+		return math.Inf(-1), listed
+	}
+	return *v.LedAtS, listed
+}
+
+func (v *View) noteLeader() {
+	if v.confirmedRoster() != nil && v.sealed.plan.Version.Interim == 0 {
+		v.LedAtS = new(v.sealedAtS)
+	}
+}
+
 func (v *View) setRoster(roster *packedRoster) {
 	if v.roster != nil && v.roster.Numbering != roster.Numbering {
 		v.Loads, v.loads = nil, nil
@@ -51,10 +72,11 @@ func (v *View) setRoster(roster *packedRoster) {
 	if v.later == nil {
 		v.later = v.Roster
 	}
-	if v.later != nil && (v.later.Numbering != roster.Numbering || v.later.Revision <= roster.Revision) {
+	if v.later != nil && (v.later.Lineage() != roster.Lineage() || v.later.Revision <= roster.Revision) {
 		v.later = nil
 	}
 	v.roster, v.Roster = roster, roster.Roster
+	v.noteLeader()
 }
 
 // wholeVersion is that of the newest plan which the node could give a router.
@@ -68,6 +90,7 @@ func (v *View) wholeVersion() plan.Version {
 // setPlan takes a plan that is newer than any whole one held.
 func (v *View) setPlan(p *sealed, madeAtS float64) {
 	v.sealed, v.sealedAtS = p, madeAtS
+	v.noteLeader()
 	if p.plan.Version.Compare(v.Held.Version()) >= 0 {
 		v.Held, v.slotCount = plan.Held{Plan: p.plan, MadeAtS: madeAtS}, p.SlotCount
 	}

@@ -77,7 +77,7 @@ func (w *world) stopGate(g *gate, forS float64, enrolled bool) {
 				if legacy != nil && legacy.Seal != nil {
 					unpassed = append(unpassed, w.key)
 				}
-				w.leave(w.roster.LeaveWith(g.name.Name, attempt.PackUnpassed(unpassed)), g, forS)
+				w.leave(w.roster.LeaveWith(plan.Will{Unpassed: attempt.PackUnpassed(unpassed)}, g.name.Name), g, forS)
 			}
 		case r.dead || r.wakeS > w.nowS || g.cutOff[r]+g.rejects[r] > 0:
 			w.on(&g.process, 0.025, beckon)
@@ -396,4 +396,23 @@ func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes(t *testing.T) {
 
 func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItLosesItsDisk(t *testing.T) {
 	knownbug.Expect(t, "K10", func(t knownbug.T) { assert.Equal(t, 1, answersAround(2, true, 0)) })
+}
+
+func TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit(t *testing.T) {
+	failed := 0
+	for seed := range uint64(40) {
+		w := newWorld(seed, 5, 0, 1000)
+		w.length = 200
+		w.after(6, func() {
+			if latest := w.latest(); latest != nil {
+				w.strike("split", []*gate{latest.gate})
+			}
+		})
+		for _, c := range w.play() {
+			if len(c.text) < w.length {
+				failed++
+			}
+		}
+	}
+	knownbug.Expect(t, "K4", func(t knownbug.T) { assert.Zero(t, failed) })
 }

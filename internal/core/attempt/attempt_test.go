@@ -34,11 +34,12 @@ func (s *site) AwakeS() float64            { return s.nowS }
 
 var big = attempt.Model{Pool: fleet.Large, Name: "big"}
 
+var bigInstance = plan.Instance{Pool: big.Pool, Model: big.Name, Profile: model.Profile{ContextTokens: 8192}}
+
 func newSite(gates int, seed uint64) *site {
 	s, roster := &site{nowS: 1}, plan.Roster{Numbering: 1}
 	for i := range gates {
-		instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: model.Profile{ContextTokens: 8192}}
-		roster = roster.Join(plan.Gate{Name: fmt.Sprint("gate-", i), Instances: []plan.Instance{instance}})
+		roster = roster.Join(plan.Gate{Name: fmt.Sprint("gate-", i), Instances: []plan.Instance{bigInstance}})
 	}
 	s.Router = attempt.NewRouter(attempt.Settings{
 		Placer: attempt.ShippedPlacer{Placer: place.New(seed)}, Senses: s, Seed: seed,

@@ -43,7 +43,8 @@ type keyList struct {
 type census struct {
 	lists  map[reach.Gate]keyList
 	starts map[reach.Gate]start
-	// startedS is the latest of those.
+	words  map[reach.Gate]word
+	// startedS is the latest of the starts.
 	startedS float64
 	// owed has the gates that have yet to get their Reminder.
 	owed []reach.Gate
@@ -96,12 +97,8 @@ func (c *census) mayKnow(gate reach.Gate, key Key, untilS float64) bool {
 }
 
 // blindUntilS returns the time from which a quorum of the voters has heard every claim of the key. The poll must be quorate.
-// Each change of the roster counts as lagS later.
-func (rt *Router) blindUntilS(nowS, lagS float64, p *Poll) float64 {
-	fromS := rt.tenure.seatedS(nowS, p.Claim.Key, p.Registrars)
-	for at := range fromS {
-		fromS[at] += lagS
-	}
+func (rt *Router) blindUntilS(nowS float64, p *Poll, dateS dating) float64 {
+	fromS := rt.tenure.seatedS(p.Claim.Key, p.Registrars, dateS)
 	for at, s := range p.seats {
 		if s.vote != nil {
 			fromS[at] = max(fromS[at], rt.census.started(nowS, p.Registrars[at], s.vote))
@@ -118,7 +115,7 @@ func (rt *Router) blindUntilS(nowS, lagS float64, p *Poll) float64 {
 
 // jointlyBlindUntilS returns the time from which one or another of the voters has heard of each seal that won. It is
 // earlier than blindUntilS if a site has shrunk to fewer than RegistrarCount gates.
-func (rt *Router) jointlyBlindUntilS(nowS, lagS float64, p *Poll) float64 {
+func (rt *Router) jointlyBlindUntilS(nowS float64, p *Poll, dateS dating) float64 {
 	untilS := math.Inf(-1)
 	var voted []reach.Gate
 	for at, s := range p.seats {
@@ -127,35 +124,22 @@ func (rt *Router) jointlyBlindUntilS(nowS, lagS float64, p *Poll) float64 {
 			untilS = max(untilS, rt.census.started(nowS, p.Registrars[at], s.vote))
 		}
 	}
-	return max(untilS, rt.tenure.inEveryQuorumS(nowS, p.Claim.Key, voted, rt.Registrars.arbiters)+lagS)
-}
-
-// lapsed reports whether the controllers may have gone on with other registrars than those that this router reaches.
-// While they cannot hear most gates, they drop none that a router may be using, and no gate that joins takes a seat.
-func (rt *Router) lapsed(nowS float64) bool {
-	if !rt.followsPlans || rt.held.Plan != nil && nowS < rt.held.MadeAtS+plan.TrustS {
-		return false
-	}
-	reached := 0
-	for gate := range rt.census.starts {
-		if !gate.Arbiter && !rt.Reach.IsDown(gate) {
-			reached++
-		}
-	}
-	return 2*reached <= len(rt.Registrars.gates)
+	return max(untilS, rt.tenure.inEveryQuorumS(p.Claim.Key, voted, rt.Registrars.arbiters, dateS))
 }
 
 // censusGates are the members, the gates that have lately left, and any arbiters.
 func (rt *Router) censusGates(nowS float64) []reach.Gate {
-	left := slices.SortedFunc(maps.Keys(rt.tenure.left), func(a, b reach.Gate) int { return cmp.Compare(a.Name, b.Name) })
+	left := slices.SortedFunc(maps.Keys(rt.tenure.left), func(a, b reach.Gate) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.HostPort, b.HostPort))
+	})
 	left = slices.DeleteFunc(left, func(gate reach.Gate) bool {
-		return nowS > rt.tenure.seenS[rt.tenure.changes[gate.Name]]+plan.TrustS+KeepS
+		return nowS > rt.tenure.obeyedFromS(rt.tenure.left[gate])+KeepS
 	})
 	return slices.Concat(rt.Registrars.gates, left, rt.Registrars.arbiters)
 }
 
 func (rt *Router) newCount(nowS float64, key Key) *Poll {
-	return &Poll{Claim: Claim{Verb: Count, Key: key, Membership: rt.tenure.membership}, sentS: nowS}
+	return &Poll{Claim: Claim{Verb: Count, Key: key, Membership: rt.tenure.membership, LedAgeS: rt.tenure.trust.ledAgeS(nowS)}, sentS: nowS}
 }
 
 // newCensus returns the poll of the gates that may know what the registrars missed before untilS.
@@ -220,7 +204,7 @@ func (rt *Router) Survey(nowS float64) *Poll {
 		rt.census.isolatedS = nowS
 	}
 	untilS := max(rt.census.startedS, rt.tenure.latestS)
-	if nowS > untilS+plan.TrustS+KeepS {
+	if nowS > untilS+plan.TrustS+KeepS && rt.tenure.membership.Changed == 0 {
 		untilS = math.Inf(-1)
 	}
 	p, gates := rt.newCount(nowS, Key{}), rt.censusGates(nowS)
@@ -243,6 +227,13 @@ func (rt *Router) Survey(nowS float64) *Poll {
 	if p.missingArbiters() > 0 {
 		rt.census.arbitersDueS = nowS + arbitersEveryS
 	}
+	p.Claim.NoList = len(p.seats) == 0
+	for i := 0; i < len(gates) && len(p.seats) < surveyedGates; i++ {
+		gate := gates[(first+i)%len(gates)]
+		if rt.Reach.Lists(gate) && !rt.Reach.IsDown(gate) && rt.wordIsDue(nowS, rt.census.words[gate]) && !slices.Contains(p.Registrars, gate) {
+			rt.askToCount(p, gate)
+		}
+	}
 	if len(p.seats) == 0 {
 		return nil
 	}
@@ -255,7 +246,11 @@ func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
 	// A larger site must not need its controllers.
 	whole = !p.partial && (p.missingArbiters() <= p.spareArbiters || len(rt.Registrars.gates) > 2)
 	for at, gate := range p.Registrars {
-		switch vote := p.seats[at].vote; {
+		vote := p.seats[at].vote
+		if (vote != nil || p.stale) && rt.Reach.Lists(gate) {
+			rt.census.words[gate] = word{revision: p.Claim.Membership.Revision, atS: p.sentS, latest: vote != nil && vote.Latest}
+		}
+		switch {
 		case vote == nil && rt.tenure.excuses(gate) && !p.stale: // or it may have joined again
 			rt.census.lists[gate] = keyList{atS: p.sentS, marks: rt.tenure.unpassed(gate)}
 			whole = whole && !slices.Contains(rt.census.lists[gate].marks, p.Claim.Key.Mark())

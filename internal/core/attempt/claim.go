@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -27,6 +26,8 @@ const (
 	// A new request waits proofS for proof, which is long enough for a new roster to arrive.
 	// An accepted one whose client can go to another router waits handBackS.
 	proofS, handBackS = 0.2, 1.0
+	// Those waits begin only once no registrar says that it is leaving the roster, or leavingS after the request came.
+	leavingS = 2.0
 	// movingS of the recovery gap are kept for a move, beside the time to read the context again.
 	movingS = 0.9
 )
@@ -86,7 +87,7 @@ func (r *Request) gapLeftS() float64 {
 // lookUp asks for the run that serves the request's key.
 func (r *Request) lookUp(why goal, waitS float64) {
 	r.goal, r.claims = why, 0
-	r.poll(r.router.newPoll(r.newClaim(nil), waitS, false))
+	r.poll(r.router.newPoll(r.nowS, r.newClaim(nil), waitS, false))
 }
 
 func (r *Request) claim() {
@@ -97,7 +98,7 @@ func (r *Request) claim() {
 		next.Prior = &last
 	}
 	r.reservation = &next // earlier claims may still be on their way with the old one
-	r.poll(r.router.newPoll(r.newClaim(r.reservation), claimS, false))
+	r.poll(r.router.newPoll(r.nowS, r.newClaim(r.reservation), claimS, false))
 }
 
 // readersClaim says that the request is reading its Source.
@@ -149,6 +150,7 @@ func (r *Request) poll(p *Poll) {
 func (r *Request) Polled(nowS float64) {
 	p := r.Poll
 	r.nowS, r.Poll = nowS, nil
+	r.router.tenure.date(nowS)
 	if p.Claim.Verb == Count {
 		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars) || r.router.sparesOne(nowS, p)
 		r.learn(p)
@@ -158,7 +160,7 @@ func (r *Request) Polled(nowS float64) {
 	}
 	r.router.tenure.heard(nowS, p)
 	if waitS := r.secondWaitS(p); waitS > 0 {
-		r.poll(r.router.newPoll(p.Claim, waitS, true))
+		r.poll(r.router.newPoll(r.nowS, p.Claim, waitS, true))
 		return
 	}
 	r.registrars = p
@@ -227,16 +229,15 @@ func (r *Request) takesCensus(registrars *Poll) bool {
 	if r.Key.Private() || !r.proven || r.seal != nil && (!r.sealing || registrars.upholds(r.Source.Run)) {
 		return false
 	}
-	// A router beyond a split may seal by the old roster for plan.TrustS more, at gates that have given no list since the change.
-	if rt.blindUntilS(r.nowS, plan.TrustS, registrars) < r.nowS-KeepS {
+	if rt.blindUntilS(r.nowS, registrars, rt.tenure.obeyedS) < r.nowS-KeepS {
 		return false
 	}
 	r.learnEverySeal(registrars) // a quorum of them may have forgotten what one still knows
 	r.learnSeal(rt.witnessedSeal(r.nowS, r.Key))
-	if rt.jointlyBlindUntilS(r.nowS, plan.TrustS, registrars) < r.nowS-KeepS {
+	if rt.jointlyBlindUntilS(r.nowS, registrars, rt.tenure.obeyedS) < r.nowS-KeepS {
 		return false
 	}
-	untilS := min(rt.blindUntilS(r.nowS, 0, registrars), rt.jointlyBlindUntilS(r.nowS, 0, registrars))
+	untilS := min(rt.blindUntilS(r.nowS, registrars, rt.tenure.changedS), rt.jointlyBlindUntilS(r.nowS, registrars, rt.tenure.changedS))
 	r.poll(rt.newCensus(r.nowS, untilS, registrars))
 	return true
 }
@@ -273,6 +274,8 @@ func (r *Request) decide(p *Poll) {
 func (r *Request) tryNext() {
 	next := r.runs.next(r.Digest)
 	switch {
+	case r.progress.Finished && (!r.proven || next == nil || r.runs.last().Turn > 0):
+		r.closeWithoutKey()
 	case r.seal != nil:
 		r.trySealed()
 	case next != nil && !r.proven: // another run may have taken over from it
@@ -291,6 +294,14 @@ func (r *Request) tryNext() {
 	default:
 		r.noRoom(fleet.RefusedDown)
 	}
+}
+
+// closeWithoutKey has any gate close a stream from its client's own mark. That run has no text, and must not become the key's answer.
+func (r *Request) closeWithoutKey() {
+	r.dropReservation()
+	r.Key, r.claiming = Key{}, claiming{}
+	r.raise(committed)
+	r.admit()
 }
 
 // awaitReaders waits for the key's other readers to finish the answer, move it or go.
@@ -316,7 +327,7 @@ func (r *Request) retries() bool { return r.Resumed || r.Repeated || r.Try.Call 
 
 // awaitProof goes on from votes that do not show whether the key has an answer.
 func (r *Request) awaitProof() {
-	if r.doubtedS == 0 {
+	if r.doubtedS == 0 || r.registrars.leaving && r.nowS < r.ArrivedS+leavingS {
 		r.doubtedS = r.nowS
 	}
 	limitS := giveUpS
@@ -338,10 +349,10 @@ func (r *Request) awaitProof() {
 	}
 }
 
-// RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate is still away.
+// RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate or the leader is still away.
 func (rt *Router) RefusesKeys(nowS float64) bool {
 	const latelyS = 10.0
-	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsRetired())
+	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.lapsed(nowS))
 }
 
 // wait pauses an accepted request until it is time to lookAgain.

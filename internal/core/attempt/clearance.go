@@ -37,7 +37,7 @@ func (c *Clearance) clears(claim *Claim) uint64 {
 // cleared reports whether a quorum of the votes is sure of the key, by a census since the last change of the roster.
 func (rt *Router) cleared(p *Poll) bool {
 	return p.Claim.Membership == rt.tenure.membership && p.quorum(func(_ int, vote *Claimed) bool {
-		return vote.Cleared != 0 && vote.Cleared >= rt.tenure.changedRevision
+		return vote.Cleared != 0 && vote.Cleared >= rt.tenure.membership.Changed
 	})
 }
 

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
+	"strings"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -90,16 +92,13 @@ func (rt *Router) SpareHeirs(stopping reach.Gate, heirs []reach.Gate) []reach.Ga
 }
 
 // A gate that leaves with seals that no heir took has the roster name their keys, which a census then cannot clear.
-// A site's last gate has no heir, so this allows it 80 keys a second, in 80 kB.
-const mostUnpassed = 10_000
+// A site's last gate has no heir, so this allows it all that a registrar is sure to keep, in 2 MB. Past it, the gate counts as retired.
+const mostUnpassed = generationKeys
 
-// AnyUnpassed is what it says past mostUnpassed, and until it has handed over. It then counts as retired.
-const AnyUnpassed = "*"
-
-// PackUnpassed makes a plan.Change's Unpassed.
+// PackUnpassed makes a plan.Will's Unpassed.
 func PackUnpassed(keys []Key) string {
 	if len(keys) > mostUnpassed {
-		return AnyUnpassed
+		return plan.AnyUnpassed
 	}
 	var packed []byte
 	for _, key := range keys {
@@ -108,9 +107,17 @@ func PackUnpassed(keys []Key) string {
 	return hex.EncodeToString(packed)
 }
 
+// PackHeirs makes a plan.Will's Heirs.
+func PackHeirs(sole []string) string { return "/" + strings.Join(append(sole, ""), "/") }
+
+// mayHaveLeftOnlyTo reports whether a gate that has left may have had a seal which only one other has now.
+func mayHaveLeftOnlyTo(will plan.Will, heir string) bool {
+	return will.Heirs == "" || strings.Contains(will.Heirs, "/"+heir+"/")
+}
+
 // unpassed returns the sorted keys that a gate has left with.
 func (t *tenure) unpassed(gate reach.Gate) (marks []Mark) {
-	packed, _ := hex.DecodeString(t.changes[gate.Name].Unpassed) // a gate that says AnyUnpassed is not excused
+	packed, _ := hex.DecodeString(t.left[gate].Unpassed) // a gate that says AnyUnpassed is not excused
 	for ; len(packed) >= 4; packed = packed[4:] {
 		marks = append(marks, Mark(binary.BigEndian.Uint32(packed)))
 	}

@@ -26,6 +26,8 @@ type keeper struct {
 	// silentUntilS has the gates that do not answer. If lost is set, the first run's gate has restarted.
 	silentUntilS map[reach.Gate]float64
 	lost         bool
+	// leavingUntilS has those that say that they are leaving.
+	leavingUntilS map[reach.Gate]float64
 	// refuses is set if the first run's gate is not silent, but refuses connections for as long.
 	refuses bool
 	counts  int
@@ -100,18 +102,24 @@ func (k *keeper) silence(forS float64, gates ...reach.Gate) {
 	}
 }
 
+func (k *keeper) memo(gate reach.Gate, key attempt.Key) *attempt.Memo {
+	if k.memos[gate][key] == nil {
+		k.memos[gate][key] = new(attempt.Memo)
+	}
+	return k.memos[gate][key]
+}
+
 func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
 	if k.nowS < k.silentUntilS[gate] {
 		return nil
 	}
-	memos := k.memos[gate]
-	if memos[claim.Key] == nil {
-		memos[claim.Key] = new(attempt.Memo)
+	if k.nowS < k.leavingUntilS[gate] {
+		return &attempt.Claimed{Leaving: true}
 	}
-	vote := k.registrars[gate].Vote(k.nowS, memos[claim.Key], claim)
+	vote := k.registrars[gate].Vote(k.nowS, k.memo(gate, claim.Key), claim)
 	if claim.Verb == attempt.Count {
 		k.counts, vote.Listed = k.counts+1, true
-		for key, memo := range memos {
+		for key, memo := range k.memos[gate] {
 			if memo.Sealed(k.nowS) {
 				vote.Keys = append(vote.Keys, key.Mark())
 			}
@@ -227,6 +235,16 @@ func TestAKeyIsFreeOnceItsAnswerHasExpired(t *testing.T) {
 	k.lost = true
 	k.nowS += attempt.KeepS + 1
 	assert.True(t, k.serve(attempt.Spec{Key: theKey}).Reserved())
+}
+
+func TestAnotherBodyMayHaveAKeyOnceItsAnswerHasExpired(t *testing.T) {
+	k := newKeeper(5)
+	for range 3 { // these tries must not renew it
+		assert.Equal(t, attempt.KeyReused, k.serve(attempt.Spec{Key: theKey, Digest: 1}).End.Outcome)
+		k.nowS += attempt.KeepS/3 + 1
+	}
+	k.lost = true
+	assert.True(t, k.serve(attempt.Spec{Key: theKey, Digest: 1}).Reserved())
 }
 
 func TestARepeatAsAnAnswerExpiresDoesNotLockItsKeyAgain(t *testing.T) {

@@ -172,6 +172,8 @@ type Claim struct {
 	SealAgeS float64 `cbor:",omitempty"`
 	// Membership is that by which the router chose the registrars. A claim of a private key has none.
 	Membership Membership `cbor:",omitzero"`
+	// LedAgeS is the time since a leader had that roster. It is 0 if that is over plan.TrustS.
+	LedAgeS float64 `cbor:",omitempty"`
 	// A Count may say that it wants no list, and may bring a Clearance.
 	NoList    bool       `cbor:",omitempty"`
 	Clearance *Clearance `cbor:",omitempty"`
@@ -187,12 +189,18 @@ type Seal struct {
 	AgeS float64 `cbor:",omitempty"`
 	// Upheld is set once a reader has won it. Until then a census may yet find an earlier one.
 	Upheld bool `cbor:",omitempty"`
+	// Revision is the earliest of the roster by which a reader has asked for it.
+	Revision uint64 `cbor:",omitempty"`
 }
 
 // Claimed is a gate's vote. It gives what the gate knows of the key after a Claim.
 type Claimed struct {
 	// Stale says that another router has a later roster, with other gates. It is then no vote.
-	Stale   bool     `cbor:",omitempty"`
+	Stale bool `cbor:",omitempty"`
+	// Leaving says that the gate is about to leave the roster, and votes no more.
+	Leaving bool `cbor:",omitempty"`
+	// Latest, in reply to a Count, says that the gate knows of no later roster, and has not forgotten one.
+	Latest  bool     `cbor:",omitempty"`
 	Pointer *Pointer `cbor:",omitempty"`
 	Seal    *Seal    `cbor:",omitempty"`
 	// Own is the gate's own latest run of the key. Its Gate is not filled in.

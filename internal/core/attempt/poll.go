@@ -25,6 +25,8 @@ type Poll struct {
 	spareArbiters int
 	// stale is set if a gate knows of a later roster.
 	stale bool
+	// leaving is set if one is about to leave the roster.
+	leaving bool
 }
 
 // seat is one gate's place in a poll.
@@ -49,13 +51,13 @@ func (rt *Router) ask(p *Poll, gate reach.Gate, waitS float64) {
 }
 
 // newPoll returns a round of a claim, which asks the key's registrars.
-func (rt *Router) newPoll(claim Claim, waitS float64, second bool) *Poll {
+func (rt *Router) newPoll(nowS float64, claim Claim, waitS float64, second bool) *Poll {
 	p := &Poll{Claim: claim, waitS: waitS, second: second}
 	p.Registrars = make([]reach.Gate, 0, RegistrarCount)
 	p.Waits = make([]reach.Wait, 0, RegistrarCount)
 	p.seats = make([]seat, 0, RegistrarCount)
 	if !claim.Key.Private() {
-		p.Claim.Membership = rt.tenure.membership
+		p.Claim.Membership, p.Claim.LedAgeS = rt.tenure.membership, rt.tenure.trust.ledAgeS(nowS)
 	}
 	if !second {
 		waitS = 0
@@ -77,8 +79,8 @@ func (rt *Router) briefS(gate reach.Gate) float64 {
 // Hear takes the vote of Registrars[at], or nil if it gave none in time, and reports whether the poll has closed.
 // It may not be called after that.
 func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
-	if vote != nil && vote.Stale {
-		vote, p.stale = nil, true
+	if vote != nil && (vote.Stale || vote.Leaving) {
+		vote, p.stale, p.leaving = nil, p.stale || vote.Stale, p.leaving || vote.Leaving
 	}
 	p.seats[at].vote, p.seats[at].open = vote, false
 	switch {
@@ -154,6 +156,14 @@ func (p *Poll) votes() (votes []*Claimed) {
 		}
 	}
 	return votes
+}
+
+// refutes reports whether a seal cannot have won: a quorum that has heard every claim since it was asked for has sealed other runs.
+// The gates must not have changed since the revision changed, or another quorum may have given it.
+func (p *Poll) refutes(seal *Seal, changed uint64) bool {
+	return !seal.Upheld && seal.Revision >= changed && p.quorum(func(_ int, vote *Claimed) bool {
+		return vote.UpS > seal.AgeS+reach.LongestWaitS && vote.Seal != nil && vote.Seal.Run != seal.Run && vote.Seal.Run != contestedRun
+	})
 }
 
 // denies reports whether most registrars are sure that the key has no run.

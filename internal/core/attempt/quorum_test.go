@@ -33,12 +33,32 @@ func TestKeysAreServedWithOneGateDownAndOneRestarted(t *testing.T) {
 }
 
 func TestKeysAreServedWithOneGateDownAndOneReplaced(t *testing.T) {
+	for heir, served := range map[int]bool{2: true, 0: false} {
+		k := newKeeper(3)
+		k.roster = k.roster.WithArbiters(arbiters(3))
+		k.roster = k.roster.Settle(k.roster.Revision)
+		k.SetRoster(k.roster)
+		gates := k.Registrars.Of(newKey)
+		for _, arbiter := range k.roster.Arbiters {
+			k.restart(reach.Gate{Name: arbiter.Name, Arbiter: true})
+		}
+		k.nowS += 1000
+		k.SetPlan(plan.Held{Plan: &plan.Plan{}, MadeAtS: k.nowS + 1})
+		k.survey()
+		k.silence(600, gates[:2]...)
+		k.roster = k.roster.LeaveWith(plan.Will{Heirs: attempt.PackHeirs([]string{gates[heir].Name})}, gates[1].Name).Join(plan.Gate{Name: "new"})
+		k.restart(reach.Gate{Name: "new"})
+		k.SetRoster(k.roster)
+		k.survey()
+		assert.Equal(t, served, k.answers(newKey), "the one that left gave some seal only to gate %d", heir)
+	}
+}
+
+func TestKeysAreServedWithOneGateDownAndOneRebooted(t *testing.T) {
 	k := newKeeper(3)
 	gates := k.Registrars.Of(newKey)
-	k.silence(600, gates[:2]...)
-	k.roster = k.roster.Leave(gates[1].Name).Join(plan.Gate{Name: "new"})
-	k.restart(reach.Gate{Name: "new"})
-	k.SetRoster(k.roster)
+	k.silence(600, gates[0])
+	k.restart(gates[1])
 	knownbug.Expect(t, "X705", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
 }
 
@@ -105,7 +125,7 @@ func TestAKeyWhoseSealLeftWithItsGatesIsRefused(t *testing.T) {
 	k.restart(k.first.Gate)
 	for _, gate := range registrars {
 		k.silence(600, gate)
-		k.roster = k.roster.LeaveWith(gate.Name, attempt.PackUnpassed([]attempt.Key{theKey}))
+		k.roster = k.roster.LeaveWith(plan.Will{Unpassed: attempt.PackUnpassed([]attempt.Key{theKey})}, gate.Name)
 	}
 	k.restartRouter()
 	assert.Equal(t, attempt.Unavailable, k.serve(attempt.Spec{Key: theKey}).End.Outcome)
@@ -115,7 +135,7 @@ func TestAKeyWhoseSealLeftWithItsGatesIsRefused(t *testing.T) {
 func TestTheLesserSideOfALongSplitStopsSealingBeforeItsGatesAreDropped(t *testing.T) {
 	for reached, goesOn := range map[int]bool{3: false, 4: true} {
 		k := newKeeper(6)
-		k.SetPlan(plan.Held{Plan: &plan.Plan{}, MadeAtS: k.nowS})
+		k.Trust(k.nowS, true)
 		k.survey()
 		near := k.Registrars.Ranked(nil, reached)
 		for _, gate := range k.Registrars.Ranked(nil, 6)[reached:] {
@@ -131,6 +151,7 @@ func TestTheLesserSideOfALongSplitStopsSealingBeforeItsGatesAreDropped(t *testin
 		}
 		assert.True(t, k.answers(nextKey()))
 		k.nowS += plan.TrustS
+		k.survey()
 		assert.Equal(t, goesOn, k.answers(nextKey()))
 	}
 }
@@ -249,12 +270,17 @@ func splitKeeper(join func(plan.Roster) plan.Roster, sealAfterS float64) (k *kee
 
 func TestAGateThatJoinsDuringASplitTakesNoSeatWhileTheOtherSideMaySeal(t *testing.T) {
 	joins := func(r plan.Roster) plan.Roster { return r.Join(plan.Gate{Name: "new"}) }
-	k, key := splitKeeper(joins, plan.TrustS)
+	fenced := func(r plan.Roster) plan.Roster {
+		r = joins(r)
+		r.Fenced = r.Revision
+		return r
+	}
+	k, key := splitKeeper(fenced, plan.TrustS)
 	assert.False(t, k.answers(key), "a lesser side seals for a while")
-	k, key = splitKeeper(joins, plan.TrustS+5)
+	k, key = splitKeeper(fenced, plan.TrustS+5)
 	assert.True(t, k.answers(key))
 
-	k, key = splitKeeper(func(r plan.Roster) plan.Roster { return joins(r).Doubt(r.Revision) }, 1000)
+	k, key = splitKeeper(joins, 1000)
 	assert.False(t, k.answers(key), "a greater one does for ever")
 }
 
@@ -330,7 +356,7 @@ func succeededKeeper(others int) *keeper {
 	successor := k.roster.Members[0].Gate
 	successor.Name = "new"
 	k.silence(600, k.first.Gate)
-	k.roster = k.roster.LeaveWith(k.first.Gate.Name, attempt.PackUnpassed(keys)).Join(successor)
+	k.roster = k.roster.LeaveWith(plan.Will{Unpassed: attempt.PackUnpassed(keys)}, k.first.Gate.Name).Join(successor)
 	k.restart(reach.Gate{Name: "new", HostPort: successor.Address})
 	k.restartRouter()
 	return k
@@ -344,7 +370,8 @@ func TestTheSuccessorOfABusyLoneGateServesNewKeys(t *testing.T) {
 
 func TestTheSuccessorOfAVeryBusyLoneGateServesNewKeys(t *testing.T) {
 	k := succeededKeeper(20_000)
-	knownbug.Expect(t, "X1908", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
+	assert.True(t, k.answers(newKey))
+	assert.False(t, k.answers(theKey))
 }
 
 func TestARouterWithAnOldRosterSealsNothingHoweverLongTheSplit(t *testing.T) {
@@ -354,14 +381,17 @@ func TestARouterWithAnOldRosterSealsNothingHoweverLongTheSplit(t *testing.T) {
 	k.restartRouter()
 	require.False(t, k.answers(newKey))
 	k.nowS += attempt.RememberS
-	knownbug.Expect(t, "X1902", func(t knownbug.T) { assert.False(t, k.answers(attempt.Key{3})) })
+	assert.False(t, k.answers(attempt.Key{3}))
 }
 
 func TestANewKeyWaitsWhileTwoOfItsRegistrarsHandOver(t *testing.T) {
-	const handOverS = 0.9 // they give no vote in this time
-	k := newKeeper(8)
-	k.silence(handOverS, k.Registrars.Of(newKey)[:2]...)
-	knownbug.Expect(t, "X1907", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
+	for handOverS, served := range map[float64]bool{0.9: true, 600: false} {
+		k := newKeeper(8)
+		gates, beganS := k.Registrars.Of(newKey), k.nowS
+		k.leavingUntilS = map[reach.Gate]float64{gates[0]: k.nowS + handOverS, gates[1]: k.nowS + handOverS}
+		assert.Equal(t, served, k.answers(newKey))
+		assert.Less(t, k.nowS-beganS, 2.5)
+	}
 }
 
 func TestAGateThatWasReplacedInASplitIsASecondSilentOne(t *testing.T) {
@@ -377,7 +407,7 @@ func TestAGateThatWasReplacedInASplitIsASecondSilentOne(t *testing.T) {
 	moved.Address = "elsewhere:1"
 	k.silence(10_000, gates[:2]...)
 	k.restart(reach.Gate{Name: moved.Name, HostPort: moved.Address})
-	k.SetRoster(k.roster.Join(moved).Doubt(k.roster.Revision))
+	k.SetRoster(k.roster.Join(moved))
 	k.survey()
 	k.nowS += 1000
 	assert.False(t, k.answers(newKey))
@@ -402,34 +432,51 @@ func TestARunThatAQuorumSealsBeatsOneThatWasSealedInASplit(t *testing.T) {
 		return sealed
 	}
 	require.True(t, seals(1000))
-	sealed := seals(10)
-	knownbug.Expect(t, "X2102", func(t knownbug.T) { assert.True(t, sealed) })
+	assert.True(t, seals(10))
 }
 
-func TestKeysAreServedWithOneGateDownAndOneMovedWithItsDisk(t *testing.T) {
-	answers := func(moves bool) bool {
+func TestASealThatMayHaveWonBeatsAQuorumThatCannotKnow(t *testing.T) {
+	for name, forgets := range map[string]func(k *keeper, gates []reach.Gate){
+		"it has restarted since": func(k *keeper, gates []reach.Gate) { k.restart(gates[1:]...) },
+		"the gates have changed": func(k *keeper, gates []reach.Gate) {
+			k.SetRoster(k.roster.Leave(gates[1].Name).Join(plan.Gate{Name: gates[1].Name}))
+		},
+	} {
 		k := newKeeper(3)
 		gates := k.Registrars.Of(newKey)
-		k.silence(10_000, gates[0])
-		require.True(t, k.answers(attempt.Key{3}))
-		k.restartWithDiary(gates[1])
-		if moves {
-			moved := k.roster.Members[slices.IndexFunc(k.roster.Members, func(member plan.Member) bool { return member.Name == gates[1].Name })].Gate
-			moved.Address = "elsewhere:1"
-			at := reach.Gate{Name: moved.Name, HostPort: moved.Address}
-			k.registrars[at], k.memos[at] = k.registrars[gates[1]], k.memos[gates[1]]
-			k.silence(10_000, gates[1])
-			k.roster = k.roster.Join(moved).Doubt(k.roster.Revision)
-			if !k.roster.Divided(func(name string) bool { return name != gates[0].Name }) {
-				k.roster = k.roster.Confirm()
-			}
-			k.SetRoster(k.roster)
-		}
-		k.survey()
-		k.nowS += 200
-		return k.answers(newKey)
+		k.restart(gates...)
+		k.nowS += 10
+		r := k.serve(attempt.Spec{Key: newKey})
+		earlier := attempt.Pointer{Gate: gates[0], Run: 1 << 41, Model: big, Turn: 1}
+		k.vote(gates[0], &attempt.Claim{Verb: attempt.Close, Key: newKey, Pointer: &earlier, Membership: k.Membership()})
+		forgets(k, gates)
+		k.nowS += 5
+		assert.False(t, k.seals(r), name)
 	}
-	require.True(t, answers(false))
-	served := answers(true)
-	knownbug.Expect(t, "X2101", func(t knownbug.T) { assert.True(t, served) })
+}
+
+func TestARouterThatHasMissedChangesGetsNoVotesThoughTheNamesAreTheSame(t *testing.T) {
+	for name, change := range map[string]func(plan.Roster) plan.Roster{
+		"one came and went": func(r plan.Roster) plan.Roster { return r.Join(plan.Gate{Name: "new"}).Leave("new") },
+		"one moved":         func(r plan.Roster) plan.Roster { return r.Join(plan.Gate{Name: "gate-0", Address: "elsewhere:1"}) },
+	} {
+		k := newKeeper(3)
+		gates := k.Registrars.Of(newKey)
+		k.SetRoster(change(k.roster))
+		for _, gate := range gates {
+			k.vote(gate, &attempt.Claim{Verb: attempt.Count, Membership: k.Membership()})
+		}
+		k.restartRouter()
+		assert.False(t, k.answers(newKey), name)
+	}
+}
+
+// Routers and gates of 0.4.0 go on with each other meanwhile, and tell later ones nothing.
+func TestNoKeyIsAnsweredThatGatesOfAnEarlierReleaseMayHaveAnswered(t *testing.T) {
+	k := newKeeper(6)
+	for at := range 3 {
+		k.roster.Members[at].Link = "later"
+	}
+	k.SetRoster(k.roster.Speaking("later"))
+	knownbug.Expect(t, "K1", func(t knownbug.T) { assert.False(t, k.answers(newKey)) })
 }

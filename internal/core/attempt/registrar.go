@@ -1,6 +1,11 @@
 package attempt
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // A registrar keeps a key's pointer, its seal, and a line on each request that may be reading its answer. The seal keeps the
 // key to one answer. The lines spare other clients an error: a new run waits for those that still read the old one, or have more of its text.
@@ -60,7 +65,7 @@ func (s *sealed) add(nowS float64, seal Seal) {
 	default:
 		s.Try.Number = max(s.Try.Number, seal.Try.Number)
 	}
-	s.Upheld = s.Upheld || seal.Upheld
+	s.Upheld, s.Revision = s.Upheld || seal.Upheld, min(s.Revision, seal.Revision)
 	s.follow(&seal.Pointer)
 }
 
@@ -109,7 +114,7 @@ func (m *Memo) apply(nowS float64, c *Claim) (wait bool) {
 		return true
 	}
 	if (c.Verb == Close || c.Verb == Uphold) && c.SealAgeS <= KeepS {
-		m.seal.add(nowS, Seal{Pointer: *c.Pointer, Try: c.Reader.Try, AgeS: c.SealAgeS, Upheld: c.Verb == Uphold})
+		m.seal.add(nowS, Seal{Pointer: *c.Pointer, Try: c.Reader.Try, AgeS: c.SealAgeS, Upheld: c.Verb == Uphold, Revision: c.Membership.Revision})
 	}
 	again := c.Pointer != nil && m.Pointer != nil && c.Pointer.Run == m.Pointer.Run
 	won := again && c.Pointer.Turn <= m.Pointer.Turn
@@ -174,44 +179,78 @@ type Registrar struct {
 	// It knows of the claims since sinceS, which is before its process's start if an earlier one left them on disk.
 	startedS, sinceS float64
 	Standing
-	// namedS is when a router last named that Membership.
-	namedS float64
+	// ledS is when a leader last had a roster of that lineage.
+	ledS float64
 }
 
 // Standing is what a registrar has been told of the site.
 type Standing struct {
 	// Membership is the latest that a router has named.
 	Membership Membership
-	Clearance  *Clearance `cbor:",omitempty"`
+	// Sure is set once a router has named one that a leader had after the last gap in the gate's memory. It has then forgotten no later one.
+	Sure      bool       `cbor:",omitempty"`
+	Clearance *Clearance `cbor:",omitempty"`
 	// Leaving is set once the gate may leave the roster by itself. Its next process must then count as new: no census
 	// tells it of the new roster, so it could otherwise make a quorum for a router that has the old one.
 	Leaving bool `cbor:",omitempty"`
 }
 
+// AfterGap is what holds of a standing that may be out of date.
+func (s Standing) AfterGap() Standing { return Standing{Membership: s.Membership} }
+
+// Edition is for the gate's reports.
+func (s Standing) Edition() plan.Edition {
+	return plan.Edition{Lineage: s.Membership.Numbering, Revision: s.Membership.Revision, Gates: s.Membership.Gates}
+}
+
 // NewRegistrar returns the registrar of a gate that starts at nowS.
-func NewRegistrar(nowS float64) Registrar { return Registrar{startedS: nowS, sinceS: nowS} }
+func NewRegistrar(nowS float64) Registrar {
+	return Registrar{startedS: nowS, sinceS: nowS, ledS: math.Inf(-1)}
+}
 
 // Succeed says that the memos have every seal that earlier processes gave since sinceS, and what those were last told.
 func (h *Registrar) Succeed(sinceS float64, standing Standing) {
-	h.sinceS, h.Standing, h.namedS = sinceS, standing, h.startedS
+	h.sinceS, h.Standing = sinceS, standing
 }
+
+// Whole reports whether the registrar has had no gap in its memory for as long as a seal lasts.
+func (h *Registrar) Whole(nowS float64) bool { return nowS > h.sinceS+KeepS }
 
 // Outdates reports whether the registrar knows of a later roster, with other gates. It then takes no claim or legacy. Otherwise a router
 // that has missed a change could make a quorum which the others' do not meet, or leave a seal at a gate that they no longer ask.
-func (h *Registrar) Outdates(nowS float64, membership Membership) bool {
-	return membership.precedes(h.Membership) && nowS < h.namedS+RememberS
+func (h *Registrar) Outdates(membership Membership) bool { return membership.precedes(h.Membership) }
+
+// follow takes note of a claim's roster, and reports whether it is recent enough for a vote.
+func (h *Registrar) follow(nowS float64, claim *Claim) bool {
+	named, ledS := claim.Membership, math.Inf(-1)
+	if claim.LedAgeS > 0 {
+		ledS = nowS - claim.LedAgeS
+	}
+	switch {
+	case named.Numbering == h.Membership.Numbering:
+		if h.Outdates(named) {
+			return false
+		}
+		if named.Revision > h.Membership.Revision {
+			named.Changed = max(named.Changed, h.Membership.Changed)
+			h.Membership = named
+		}
+	case h.Membership == Membership{}, ledS > h.ledS: // the controllers have begun afresh
+		h.Membership, h.Sure = named, false
+	default:
+		return false
+	}
+	h.ledS, h.Sure = max(h.ledS, ledS), h.Sure || ledS > h.startedS
+	return true
 }
 
 // Vote applies a claim to its key's memo.
 func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
-	if claim.Membership != (Membership{}) {
-		if h.Outdates(nowS, claim.Membership) {
-			if claim.Verb != Count { // its client must still be waited for
-				memo.apply(nowS, &Claim{Verb: Note, Key: claim.Key, Reader: claim.Reader})
-			}
-			return &Claimed{Stale: true}
+	if claim.Membership != (Membership{}) && !h.follow(nowS, claim) {
+		if claim.Verb != Count { // its client must still be waited for
+			memo.apply(nowS, &Claim{Verb: Note, Key: claim.Key, Reader: claim.Reader})
 		}
-		h.Membership, h.namedS = claim.Membership, nowS
+		return &Claimed{Stale: true}
 	}
 	if claim.Clearance != nil && slices.Contains(claim.Clearance.Starts, h.startedS) {
 		h.Clearance = claim.Clearance
@@ -220,5 +259,6 @@ func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	return &Claimed{
 		Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, Fresh: memo.fresh(nowS, claim),
 		UpS: nowS - h.sinceS, StartedS: h.startedS, Cleared: h.Clearance.clears(claim),
+		Latest: claim.Verb == Count && h.Sure && claim.Membership.Revision == h.Membership.Revision,
 	}
 }

@@ -1,7 +1,6 @@
 package attempt
 
 import (
-	"cmp"
 	"hash/fnv"
 	"math"
 	"slices"
@@ -32,13 +31,14 @@ type Registrars struct {
 
 // Membership identifies the gates from which a router chooses registrars.
 type Membership struct {
-	// Digest is of their names and racks, and of the arbiters. The others are the roster's.
-	Digest, Numbering, Revision uint64
+	// Numbering is the roster's lineage. Changed is the revision of the last change that it lists.
+	Numbering, Revision, Changed uint64
+	Gates                        int `cbor:",omitempty"`
 }
 
 // precedes reports whether a later roster has other gates.
 func (m Membership) precedes(other Membership) bool {
-	return m.Digest != other.Digest && m.Numbering == other.Numbering && m.Revision < other.Revision
+	return m.Numbering == other.Numbering && m.Revision < other.Changed
 }
 
 func newRegistrars(roster *plan.Roster) (rs Registrars) {
@@ -47,7 +47,7 @@ func newRegistrars(roster *plan.Roster) (rs Registrars) {
 		members[i] = &roster.Members[i]
 	}
 	// Bounded like placement, so that a router's links do not grow with the fleet.
-	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
+	slices.SortFunc(members, func(a, b *plan.Member) int { return byRank(a.Name, b.Name) })
 	rs.slots = map[reach.Gate]plan.Slot{}
 	for _, member := range members[:min(len(members), place.MaxGates)] {
 		rs.add(GateOf(member), member.Labels[plan.RackLabel])

@@ -108,6 +108,8 @@ type Progress struct {
 	PromptTokens int
 	// Stranded is set if no new run could carry on from here.
 	Stranded bool
+	// Finished is set if it lacks only the counts that close a stream. It was sent the rest after a seal.
+	Finished bool
 }
 
 // events is 0 for a client that has nothing. Even one with no token may have the answer's id.

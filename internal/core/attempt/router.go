@@ -74,10 +74,9 @@ type Router struct {
 	Tally report.Router
 
 	random *rand.Rand
-	// held is the last plan. followsPlans is set once the shell has said what that is, even if it is none.
-	held         plan.Held
-	followsPlans bool
-	numbering    uint64
+	// held is the last plan.
+	held      plan.Held
+	numbering uint64
 	// hadGates is set once a roster has had a gate.
 	hadGates bool
 	// contexts has the longest context in which each model is served.
@@ -99,7 +98,7 @@ func NewRouter(settings Settings) *Router {
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
 		random: random, pausing: map[string]int{},
-		census: census{lists: map[reach.Gate]keyList{}, starts: map[reach.Gate]start{}},
+		census: census{lists: map[reach.Gate]keyList{}, starts: map[reach.Gate]start{}, words: map[reach.Gate]word{}},
 	}
 	rt.Reach.Vouched = rt.vouched
 	return rt
@@ -120,18 +119,25 @@ func GateOf(member *plan.Member) reach.Gate {
 // SetRoster replaces the gates.
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
+	gatesBefore := rt.Registrars.gates
 	rt.Registrars = newRegistrars(&roster)
 	rt.hadGates = rt.hadGates || len(rt.Registrars.gates) > 0
 	rt.contexts = newContexts(&roster)
 	rt.numbering = roster.Numbering
 	rt.Reach.SetGates(rt.Registrars.gates)
-	before := rt.tenure.membership.Digest
+	before := rt.tenure.membership
 	rt.tenure.setRoster(&roster)
 	rt.Registrars.arbiters = arbitersOf(&roster, len(rt.Registrars.gates), len(rt.tenure.all.gates))
-	if rt.tenure.membership.Digest != before {
+	if !slices.Equal(gatesBefore, rt.Registrars.gates) {
 		rt.findSuccessors()
 	}
-	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return !rt.votes(gate) && !rt.tenure.left[gate] })
+	// A gate that knew of no later roster than the last knew of none later than this one.
+	follows := rt.tenure.membership.Numbering == before.Numbering && roster.Revision >= before.Revision
+	maps.DeleteFunc(rt.census.words, func(gate reach.Gate, _ word) bool { return !follows || !rt.Reach.Lists(gate) })
+	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool {
+		_, left := rt.tenure.left[gate]
+		return !rt.votes(gate) && !left
+	})
 	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return !rt.votes(gate) })
 }
 
@@ -148,7 +154,7 @@ func (rt *Router) Report() report.Router {
 
 // SetPlan replaces the plan.
 func (rt *Router) SetPlan(held plan.Held) {
-	rt.held, rt.followsPlans = held, true
+	rt.held = held
 	rt.Placer.SetPlan(held)
 }
 

@@ -30,7 +30,7 @@ func (r *Request) Sealing() bool { return r.sealing && r.State != Ended }
 func (r *Request) askToSeal() {
 	claim := r.readersClaim()
 	claim.Verb, claim.SealAgeS = Close, r.sealAgeS()
-	r.poll(r.router.newPoll(claim, claimS, false))
+	r.poll(r.router.newPoll(r.nowS, claim, claimS, false))
 }
 
 // sealAgeS is the time since the request's Source won its seal, or 0 if it is not known to have.
@@ -95,9 +95,12 @@ func (r *Request) learnSeals(p *Poll) {
 	}
 }
 
+// learnEverySeal takes each seal that may have won.
 func (r *Request) learnEverySeal(p *Poll) {
 	for _, vote := range p.votes() {
-		r.learnSeal(vote.Seal)
+		if vote.Seal != nil && !r.registrars.refutes(vote.Seal, r.router.tenure.membership.Changed) {
+			r.learnSeal(vote.Seal)
+		}
 	}
 }
 

@@ -25,8 +25,10 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 		return false
 	}
 	forgotS, aloneS := math.Inf(-1), math.Inf(1)
-	for gate := range rt.tenure.left { // it may have passed its seals only to the silent gate
-		forgotS = max(forgotS, rt.tenure.changedS(nowS, gate.Name))
+	for _, change := range rt.tenure.left {
+		if mayHaveLeftOnlyTo(change.Will, missing[0].Name) {
+			forgotS = max(forgotS, rt.tenure.seenS[idOf(change)])
+		}
 	}
 	for _, gate := range slices.Concat(gates, arbiters) {
 		start, known := rt.census.starts[gate]
@@ -35,13 +37,11 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 		case !known:
 			return false
 		case gate.Arbiter:
-			forgotS = max(forgotS, start.byS, rt.tenure.changedS(nowS, ""))
-		case rt.tenure.changes[gate.Name].Doubted && rt.tenure.changes[gate.Name].Address != gate.HostPort:
-			return false // the gate that it replaced may be sealing with the silent one
+			forgotS = max(forgotS, start.byS, rt.tenure.changedS(""))
 		default:
-			joinedS := rt.tenure.changedS(nowS, gate.Name)
+			joinedS := rt.tenure.changedS(gate.Name)
 			aloneS = min(aloneS, joinedS)
-			if !rt.tenure.newcomers[rt.tenure.changes[gate.Name]] || start.byS > joinedS {
+			if !rt.tenure.newcomers[idOf(rt.tenure.changes[gate.Name])] || start.byS > joinedS {
 				forgotS = max(forgotS, start.byS)
 			}
 		}

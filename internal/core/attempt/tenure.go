@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -19,20 +20,33 @@ type tenure struct {
 	all Registrars
 	// changes has the latest change of each gate, by name.
 	changes map[string]plan.Change
-	// changedRevision is that of the last of them.
-	changedRevision uint64
-	left            map[reach.Gate]bool
-	// seenS is when this router first knew of each change, which is later than it happened. undated are those that it has just been given.
-	seenS   map[plan.Change]float64
-	undated []plan.Change
+	// left has the gates that have left their seats, but for those that a successor of the same name speaks for.
+	left map[reach.Gate]plan.Change
+	// seenS is when this router first knew of each change, which is later than it happened, and fencedS when it knew it to be fenced.
+	seenS, fencedS map[changeID]float64
+	// undated are the changes that lack one of those times. Those up to the revision fenced are fenced.
+	undated []changeID
+	fenced  uint64
 	latestS float64
+	// lostOpen is set while the site may be going on by a roster that no controller or router here has seen.
+	lostOpen bool
+	awaited  []string
+	trust    trust
 	// newcomers are the joins of new names that it saw as they happened: it had a fresh plan at followedS, with members that lacked them.
-	newcomers map[plan.Change]bool
-	members   map[string]bool
+	newcomers map[changeID]bool
+	members   map[string]*string
 	followedS float64
 	// Gates have refused this roster from firstStaleS to lastStaleS, if those are set.
 	firstStaleS, lastStaleS float64
 }
+
+// changeID tells a change from others.
+type changeID struct {
+	name, address string
+	revision      uint64
+}
+
+func idOf(change plan.Change) changeID { return changeID{change.Name, change.Address, change.Revision} }
 
 // A new roster reaches every router within rosterLagS. A survey asks some gate well within staleS.
 const rosterLagS, staleS = 1.0, 10.0
@@ -51,66 +65,77 @@ func (rt *Router) Outdated(nowS float64) bool {
 
 func (t *tenure) setRoster(roster *plan.Roster) {
 	before := *t
-	seenS := t.seenS
 	*t = tenure{
-		membership: Membership{Numbering: roster.Numbering, Revision: roster.Revision}, latestS: t.latestS,
-		changes: map[string]plan.Change{}, left: map[reach.Gate]bool{}, seenS: map[plan.Change]float64{},
-		newcomers: map[plan.Change]bool{}, members: map[string]bool{}, followedS: t.followedS,
+		membership: Membership{Numbering: roster.Lineage(), Revision: roster.Revision, Gates: min(len(roster.Members), place.MaxGates)},
+		changes:    map[string]plan.Change{}, left: map[reach.Gate]plan.Change{}, members: roster.Addresses(),
+		seenS: map[changeID]float64{}, fencedS: map[changeID]float64{}, newcomers: map[changeID]bool{},
+		fenced: roster.Fenced, latestS: t.latestS, followedS: t.followedS, trust: t.trust,
 	}
 	ranked := map[[2]string]bool{}
-	members := t.members
 	for i := range roster.Members {
 		name, rack := roster.Members[i].Name, roster.Members[i].Labels[plan.RackLabel]
-		t.membership.Digest += hash([]byte(name + "\x00" + rack))
-		ranked[[2]string{name, rack}], members[name] = true, true
+		ranked[[2]string{name, rack}] = true
 	}
-	for _, arbiter := range roster.Arbiters {
-		t.membership.Digest += hash([]byte(arbiter.Name))
-	}
-	ranked[[2]string{}], members[""] = true, true // a change of the arbiters has no gate
+	ranked[[2]string{}] = true // a change of the arbiters has no gate
 	if len(roster.Changes) > 0 {
 		t.all = newRegistrars(roster)
 	}
 	for _, change := range slices.Backward(roster.Changes) {
 		gate := reach.Gate{Name: change.Name, HostPort: change.Address}
-		t.changedRevision = max(t.changedRevision, change.Revision)
+		t.membership.Changed = max(t.membership.Changed, change.Revision)
 		if !ranked[[2]string{change.Name, change.Rack}] {
 			ranked[[2]string{change.Name, change.Rack}] = true
 			t.all.add(gate, change.Rack)
 		}
-		if _, later := t.changes[change.Name]; later {
-			continue
+		_, later := t.changes[change.Name]
+		if !later {
+			t.changes[change.Name] = change
 		}
-		t.changes[change.Name] = change
-		if !members[change.Name] {
-			t.left[gate] = true
+		member := t.members[change.Name]
+		if _, listed := t.left[gate]; !listed && change.Name != "" &&
+			(member == nil && !later || !change.IsAt(member) && (change.MayRun() || change.Unpassed != "")) {
+			t.left[gate] = change
 		}
-		if atS, known := seenS[change]; known {
-			t.seenS[change], t.newcomers[change] = atS, before.newcomers[change]
-		} else {
-			_, listed := before.changes[change.Name]
-			t.newcomers[change] = !before.members[change.Name] && !listed && before.firstStaleS == 0
-			t.undated = append(t.undated, change)
+		t.lostOpen = t.lostOpen || change.LostGates > 0 && change.Revision > t.fenced
+		t.keepDates(&before, idOf(change))
+	}
+	for _, router := range roster.Routers {
+		if router.Dismissed != 0 && t.membership.Changed > t.fenced {
+			t.awaited = append(t.awaited, router.Name)
 		}
 	}
 }
 
-// excuses reports whether a census can do without a gate. One that has left without being
-// retired has passed on what it knew or named the rest, or has been silent for longer than any key is kept.
+func (t *tenure) keepDates(before *tenure, id changeID) {
+	if atS, known := before.seenS[id]; known {
+		t.seenS[id], t.newcomers[id] = atS, before.newcomers[id]
+	} else {
+		_, listed := before.changes[id.name]
+		t.newcomers[id] = id.name != "" && before.members[id.name] == nil && !listed && before.firstStaleS == 0
+	}
+	if atS, known := before.fencedS[id]; known {
+		t.fencedS[id] = atS
+	} else {
+		t.undated = append(t.undated, id)
+	}
+}
+
+// excuses reports whether a census can do without a gate, since it has left and has passed on what it knew, or named the rest.
 func (t *tenure) excuses(gate reach.Gate) bool {
-	change := t.changes[gate.Name]
-	return t.left[gate] && !change.Retired && change.Unpassed != AnyUnpassed
+	change, left := t.left[gate]
+	return left && !change.MayRun()
 }
 
 // listDueS is how young a gate's list must be to cover the time before untilS. One that has left learns of no more seals.
 func (t *tenure) listDueS(gate reach.Gate, untilS float64) float64 {
-	if leftS, dated := t.seenS[t.changes[gate.Name]]; dated && t.left[gate] {
-		return min(untilS, leftS)
+	if change, left := t.left[gate]; left {
+		return min(untilS, t.seenS[idOf(change)])
 	}
 	return untilS
 }
 
-func (t *tenure) awaitsRetired() bool {
+// awaitsGone reports whether a census needs the word of a gate that has left.
+func (t *tenure) awaitsGone() bool {
 	for gate := range t.left {
 		if !t.excuses(gate) {
 			return true
@@ -120,49 +145,67 @@ func (t *tenure) awaitsRetired() bool {
 }
 
 func (t *tenure) date(nowS float64) {
-	for _, change := range t.undated {
-		t.seenS[change], t.latestS = nowS, nowS
-		t.newcomers[change] = t.newcomers[change] && nowS < t.followedS+rosterLagS
+	for _, id := range t.undated {
+		if _, seen := t.seenS[id]; !seen {
+			t.seenS[id], t.latestS = nowS, nowS
+			t.newcomers[id] = t.newcomers[id] && nowS < t.followedS+rosterLagS
+		}
+		if id.revision <= t.fenced {
+			t.fencedS[id] = nowS
+		}
 	}
 	t.undated = nil
 }
 
-// changedS returns a time by which a gate's latest change had taken effect. The empty name stands for the arbiters.
-func (t *tenure) changedS(nowS float64, name string) float64 {
-	switch change, changed := t.changes[name]; {
-	case !changed:
-		return math.Inf(-1)
-	case change.Doubted:
-		return nowS
-	default:
-		return t.seenS[change]
+// A dating gives a time for a gate's latest change. The empty name stands for the arbiters.
+type dating func(name string) float64
+
+// changedS is the dating by which a change had been made. A gate that gives a list after that seals no more by the earlier roster.
+func (t *tenure) changedS(name string) float64 {
+	if change, changed := t.changes[name]; changed {
+		return t.seenS[idOf(change)]
 	}
+	return math.Inf(-1)
+}
+
+// obeyedS is the dating by which no router at all seals by the earlier roster.
+func (t *tenure) obeyedS(name string) float64 {
+	if change, changed := t.changes[name]; changed {
+		return t.obeyedFromS(change)
+	}
+	return math.Inf(-1)
+}
+
+func (t *tenure) obeyedFromS(change plan.Change) float64 {
+	if atS, fenced := t.fencedS[idOf(change)]; fenced {
+		return atS + plan.TrustS
+	}
+	return math.MaxFloat64
 }
 
 // seatedS returns, for each of a key's voters, a time by which it had become one for good.
-func (t *tenure) seatedS(nowS float64, key Key, voters []reach.Gate) []float64 {
-	t.date(nowS)
+func (t *tenure) seatedS(key Key, voters []reach.Gate, dateS dating) []float64 {
 	changedS := math.Inf(-1)
 	for _, gate := range t.all.Ranked(key[:], nearRanks) {
-		changedS = max(changedS, t.changedS(nowS, gate.Name))
+		changedS = max(changedS, dateS(gate.Name))
 	}
 	always, gates := t.all.Of(key), len(voters)
 	if first := slices.IndexFunc(voters, func(voter reach.Gate) bool { return voter.Arbiter }); first >= 0 {
-		gates, changedS = first, max(changedS, t.changedS(nowS, ""))
+		gates, changedS = first, max(changedS, dateS(""))
 	}
 	seatedS := make([]float64, len(voters))
 	for at, gate := range voters {
 		seatedS[at] = changedS
 		// With fewer registrars than there were, a quorum of them need not meet an earlier one.
 		if slices.Contains(always, gate) && len(always) == gates {
-			seatedS[at] = t.changedS(nowS, gate.Name)
+			seatedS[at] = dateS(gate.Name)
 		}
 	}
 	return seatedS
 }
 
 // inEveryQuorumS returns the time from which some voters have had a member in each of a key's quorums, though it has fewer registrars now.
-func (t *tenure) inEveryQuorumS(nowS float64, key Key, voted, arbiters []reach.Gate) float64 {
+func (t *tenure) inEveryQuorumS(key Key, voted, arbiters []reach.Gate, dateS dating) float64 {
 	always, fromS := t.all.Of(key), math.Inf(-1)
 	if len(always) == 2 {
 		always = append(always, arbiters...)
@@ -172,9 +215,9 @@ func (t *tenure) inEveryQuorumS(nowS float64, key Key, voted, arbiters []reach.G
 	}
 	for _, voter := range voted {
 		if voter.Arbiter {
-			fromS = max(fromS, t.changedS(nowS, ""))
+			fromS = max(fromS, dateS(""))
 		} else if slices.Contains(always, voter) {
-			fromS = max(fromS, t.changedS(nowS, voter.Name))
+			fromS = max(fromS, dateS(voter.Name))
 		}
 	}
 	return fromS

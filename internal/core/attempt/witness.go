@@ -38,14 +38,10 @@ func (rt *Router) witnessedSeal(nowS float64, key Key) *Seal {
 
 // findSuccessors owes a Reminder to the new registrars of keys that have lost most of theirs, which may have found no heir.
 func (rt *Router) findSuccessors() {
-	members := make(map[string]bool, len(rt.Registrars.gates))
-	for _, gate := range rt.Registrars.gates {
-		members[gate.Name] = true
-	}
 	for key, kept := range rt.witnessed.All() {
 		staying, left := 0, 0
 		for _, gate := range kept.registrars {
-			if members[gate.Name] {
+			if rt.Reach.Lists(gate) {
 				staying++
 			} else if !gate.Arbiter {
 				left++

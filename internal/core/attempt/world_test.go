@@ -232,7 +232,7 @@ func (r *router) survey() {
 // offer has a gate take a bequest, unless it knows of a later roster.
 func (r *router) offer(to reach.Gate, take func(*gate) bool, done func(taken bool)) {
 	membership, taken := r.Membership(), false
-	r.ask(to, reach.LongestWaitS, func(g *gate) { taken = !g.registrar.Outdates(r.world.nowS, membership) && take(g) },
+	r.ask(to, reach.LongestWaitS, func(g *gate) { taken = !g.registrar.Outdates(membership) && take(g) },
 		func(ok bool, _ reach.Symptom) { done(ok && taken) })
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -64,49 +65,151 @@ type Member struct {
 // never modified: Join and Leave return a new one.
 type Roster struct {
 	Numbering uint64
+	// First is the Numbering from which Revision counts, if that is an earlier one.
+	First     uint64
 	Revision  uint64
 	SlotCount int
 	Members   []Member
 	// Changes has the gates that have lately joined or left. The leader takes them out with Settle.
 	Changes []Change
+	// Fenced is the revision up to which no router can go on without those changes. Package attempt has the rule.
+	Fenced uint64
+	// Routers are those that may go on with this roster while no controller leads.
+	Routers []Router
+	// Forgot is the last revision in which a router restarted or left, and so forgot the seals that it had won. It is 0 once that is old.
+	Forgot uint64
 	// Arbiters are the controllers. On a site of two gates they are each idempotency key's third registrar.
 	Arbiters []Arbiter
 	// Absent names the gates with certificate files that were dropped for their silence. No token may take their names.
 	Absent []string
 }
 
+// Lineage is the same for rosters whose revisions can be compared.
+func (r *Roster) Lineage() uint64 { return cmp.Or(r.First, r.Numbering) }
+
+// Edition names a roster, and counts its gates that can be registrars.
+type Edition struct {
+	Lineage, Revision uint64
+	Gates             int `cbor:",omitempty"`
+}
+
+// Router is a router with one data directory, or one process of a router that has none.
+type Router struct {
+	Name     string
+	ID, Boot uint64
+	// Dismissed is the revision since which it has been left out for its silence, or 0. It may not know of that.
+	Dismissed uint64 `cbor:",omitempty"`
+}
+
+// Lists reports whether a router may go on with this roster while no controller leads.
+func (r *Roster) Lists(name string, id uint64) bool {
+	return slices.ContainsFunc(r.Routers, func(router Router) bool { return router.is(Router{Name: name, ID: id}) && router.Dismissed == 0 })
+}
+
+// WithRouters lists the routers that are heard, and dismisses those that are silent. If none changes, it returns the same roster.
+func (r Roster) WithRouters(heard []Router, silent func(Router) bool) Roster {
+	routers := slices.Clone(r.Routers)
+	for at, router := range routers {
+		if router.Dismissed == 0 && silent(router) {
+			routers[at].Dismissed = r.Revision + 1
+		}
+	}
+	for _, router := range heard {
+		if at := slices.IndexFunc(routers, router.is); at >= 0 {
+			if routers[at].Boot != router.Boot {
+				r.Forgot = r.Revision + 1
+			}
+			routers[at] = router
+		} else {
+			routers = append(routers, router)
+		}
+	}
+	if !slices.Equal(routers, r.Routers) {
+		r.Revision, r.Routers = r.Revision+1, routers
+	}
+	return r
+}
+
+// Forgetting clears Forgot once it is old. The leader keeps one.
+type Forgetting struct {
+	revision uint64
+	seenS    float64
+}
+
+// Apply returns the same roster if there is nothing to clear yet.
+func (f *Forgetting) Apply(nowS float64, r Roster) Roster {
+	if r.Forgot != f.revision {
+		f.revision, f.seenS = r.Forgot, nowS
+	} else if r.Forgot != 0 && nowS > f.seenS+SettleS {
+		r.Revision, r.Forgot = r.Revision+1, 0
+	}
+	return r
+}
+
+func (r Router) is(other Router) bool { return r.Name == other.Name && r.ID == other.ID }
+
 // Arbiter is a controller and its feed address.
 type Arbiter struct{ Name, Address string }
 
 // Change says that a gate joined or left a rack, a host, or those that speak a protocol, in some revision of the roster.
-// One with no name says that the arbiters changed.
+// One with no name says that the arbiters changed, or that a leader has lost a roster of LostGates gates.
 type Change struct {
 	Name, Address string
 	Rack          string `cbor:",omitempty"`
 	Revision      uint64
 	// Retired is set if it left by an operator's order, and so has passed on nothing that it knew.
 	Retired bool `cbor:",omitempty"`
-	// Doubted is set on a join while most of the earlier gates are silent. Routers beyond a split may go on without it for ever.
-	Doubted bool `cbor:",omitempty"`
-	// Unpassed has the hashes of the idempotency keys whose seals no other gate took when it stopped. Package attempt packs it.
-	Unpassed string `cbor:",omitempty"`
+	// Joined is set if no member had the name. Any other change describes the gate as it was before.
+	Joined bool `cbor:",omitempty"`
+	// Unheard is set if it was dropped or replaced with no word from it, until no router can still be using it.
+	Unheard   bool `cbor:",omitempty"`
+	LostGates int  `cbor:",omitempty"`
+	Will
 }
 
-// SettleS is the least time for which a change is listed. It outlasts what gates remember of idempotency keys' answers.
+// Will is what a stopping gate says of its seals of idempotency keys. Package attempt packs it.
+type Will struct {
+	// Unpassed has the hashes of the keys whose seals no other gate took.
+	Unpassed string `cbor:",omitempty"`
+	// Heirs is set if it had no gap in its memory. It names each gate that alone took some seal.
+	Heirs string `cbor:",omitempty"`
+}
+
+// AnyUnpassed is the Unpassed of a gate that has not handed over, or has too many seals to name.
+const AnyUnpassed = "*"
+
+// MayRun reports whether a gate that has left may still be running, with seals that no other knows of.
+func (c *Change) MayRun() bool { return c.Retired || c.Unheard || c.Unpassed == AnyUnpassed }
+
+// IsAt reports whether the changed gate is on the host of an address. That is nil for a name with no member.
+func (c *Change) IsAt(address *string) bool {
+	return address != nil && hostOf(*address) == hostOf(c.Address)
+}
+
+// Addresses has each member's, by name.
+func (r *Roster) Addresses() map[string]*string {
+	addresses := make(map[string]*string, len(r.Members))
+	for i := range r.Members {
+		addresses[r.Members[i].Name] = &r.Members[i].Address
+	}
+	return addresses
+}
+
+// SettleS is the least time for which a change is listed once it is fenced. It outlasts TrustS and then a seal.
 const SettleS = 180.0
 
-// TrustS is how long after its last plan a router that reaches at most half of the gates still seals idempotency keys.
-// SettleS outlasts both that and their seals.
+// TrustS is how long a router seals idempotency keys by a roster after that was shown to be the latest.
 const TrustS = 20.0
 
-// note lists a change. Changes must be the roster's own copy.
-func (r *Roster) note(gate *Gate) {
+// note lists a change, and returns it. Changes must be the roster's own copy.
+func (r *Roster) note(gate *Gate) *Change {
 	r.Changes = append(r.Changes, Change{Name: gate.Name, Address: gate.Address, Rack: gate.Labels[RackLabel], Revision: r.Revision})
+	return &r.Changes[len(r.Changes)-1]
 }
 
 // Settle takes out the changes up to a revision. If there are none, it returns the same roster.
 func (r Roster) Settle(revision uint64) Roster {
-	recent := slices.IndexFunc(r.Changes, func(change Change) bool { return change.Revision > revision || change.Doubted })
+	recent := slices.IndexFunc(r.Changes, func(change Change) bool { return change.Revision > revision })
 	if recent < 0 {
 		recent = len(r.Changes)
 	}
@@ -129,10 +232,10 @@ func (r Roster) Join(gates ...Gate) Roster {
 	for _, gate := range gates {
 		i, known := position[gate.Name]
 		if !known {
-			r.note(&gate)
+			r.note(&gate).Joined = true
 		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] || before.Link != gate.Link ||
 			hostOf(before.Address) != hostOf(gate.Address) { // a gate that goes back to a host must not trust what it left there
-			r.note(before)
+			r.note(before).Unheard = hostOf(before.Address) != hostOf(gate.Address)
 		}
 		if known && slices.EqualFunc(r.Members[i].Instances, gate.Instances, samePool) {
 			r.Members[i].Gate = gate
@@ -165,24 +268,32 @@ func (r Roster) Leave(names ...string) Roster {
 	return r
 }
 
-// Retire is Leave for gates that have not stopped by themselves.
-func (r Roster) Retire(names ...string) Roster {
+// leaveAs is Leave, with a mark on each change.
+func (r Roster) leaveAs(mark func(*Change), names ...string) Roster {
+	if len(names) == 0 {
+		return r
+	}
 	before := len(r.Changes)
 	r = r.Leave(names...)
 	for at := before; at < len(r.Changes); at++ {
-		r.Changes[at].Retired = true
+		mark(&r.Changes[at])
 	}
 	return r
 }
 
-// LeaveWith is Leave for a gate that could not pass everything on.
-func (r Roster) LeaveWith(name, unpassed string) Roster {
-	before := len(r.Changes)
-	r = r.Leave(name)
-	for at := before; at < len(r.Changes); at++ {
-		r.Changes[at].Unpassed = unpassed
-	}
-	return r
+// Retire is Leave for gates that an operator has sent away.
+func (r Roster) Retire(names ...string) Roster {
+	return r.leaveAs(func(change *Change) { change.Retired = true }, names...)
+}
+
+// Drop is Leave for gates that have long been silent.
+func (r Roster) Drop(names ...string) Roster {
+	return r.leaveAs(func(change *Change) { change.Unheard = true }, names...)
+}
+
+// LeaveWith is Leave for gates that have stopped with a last word on their seals.
+func (r Roster) LeaveWith(will Will, names ...string) Roster {
+	return r.leaveAs(func(change *Change) { change.Will = will }, names...)
 }
 
 // WithArbiters replaces the arbiters. If they are the same, so is the roster.

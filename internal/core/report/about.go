@@ -20,6 +20,9 @@ type About struct {
 
 	// Lost is set while a router follows an older roster than one that it has had.
 	Lost *plan.Lost `cbor:"31,keyasint,omitempty"`
+	// Roster is the latest that a router has, or that routers have named to a gate. RouterID is that of a plan.Router.
+	Roster   plan.Edition `cbor:"32,keyasint,omitzero"`
+	RouterID uint64       `cbor:"33,keyasint,omitempty"`
 
 	// The rest are a gate's. Answers counts those that it is running or sending.
 	Answers int `cbor:"3,keyasint,omitempty"`
@@ -27,8 +30,11 @@ type About struct {
 	Enrolled  bool `cbor:"4,keyasint,omitempty"`
 	Stopping  bool `cbor:"5,keyasint,omitempty"`
 	Observing bool `cbor:"6,keyasint,omitempty"`
-	// Unpassed is what its plan.Change will say, once it has handed over.
+	// Unpassed and Heirs are its plan.Will, once it has handed over.
 	Unpassed string `cbor:"30,keyasint,omitempty"`
+	Heirs    string `cbor:"35,keyasint,omitempty"`
+	// Vacated is the address of an earlier process whose own diary it has taken over.
+	Vacated string `cbor:"34,keyasint,omitempty"`
 }
 
 // Node is what the leader last heard from a gate, a router or another controller.

@@ -86,10 +86,12 @@ type Gate struct {
 	answers   *answers
 	memory    memory
 	registrar *registrar.Registrar
-	contexts  contexts
-	leases    leases
-	sweepers  sweepers
-	metrics   *metrics
+	// registering is set once registrar is.
+	registering atomic.Bool
+	contexts    contexts
+	leases      leases
+	sweepers    sweepers
+	metrics     *metrics
 
 	// life ends when the gate has stopped serving. Runs and checks end with it.
 	life     context.Context //nolint:containedctx // they outlive the calls that start them
@@ -97,8 +99,8 @@ type Gate struct {
 	stopped  atomic.Bool
 	// estate is set while a stopping gate passes on what it knows of idempotency keys.
 	estate atomic.Pointer[estate]
-	// unpassed is set once it has done so.
-	unpassed atomic.Pointer[string]
+	// will is set once it has done so.
+	will atomic.Pointer[plan.Will]
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -179,10 +181,13 @@ func (g *Gate) About(about report.About) report.About {
 		about.Answers = g.active()
 	}
 	// With none it would leave the roster, and routers would take it that it had passed on what it keeps.
-	if unpassed := g.unpassed.Load(); unpassed != nil {
-		about.Unpassed = *unpassed
+	if will := g.will.Load(); will != nil {
+		about.Unpassed, about.Heirs = will.Unpassed, will.Heirs
 	} else if about.Stopping {
-		about.Answers, about.Unpassed = max(about.Answers, 1), attempt.AnyUnpassed
+		about.Answers, about.Unpassed = max(about.Answers, 1), plan.AnyUnpassed
+	}
+	if g.registering.Load() {
+		about = g.registrar.About(about)
 	}
 	about.Observing = g.Observed != nil
 	return about
@@ -213,8 +218,10 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	g.declaring.Unlock()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g.life = life
-	g.registrar = registrar.Open(registrar.Options{Dir: g.DataDir, Identity: g.Identity, Clock: g.Clock, Log: g.Log})
+	g.registrar = registrar.Open(registrar.Options{Dir: g.DataDir, Address: g.Advertise, Identity: g.Identity, Clock: g.Clock, Log: g.Log})
 	defer g.registrar.Close()
+	g.registering.Store(true)
+	controllers.ReportNow()
 	var running sync.WaitGroup
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
 	controllers.Neighbours(server.Neighbours)
@@ -230,14 +237,21 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		g.registrar.Leave()
 	}
 	g.drain(life)
-	g.unpassed.Store(new(g.handOver(life, server.Neighbours)))
+	g.will.Store(new(g.handOver(life, server.Neighbours)))
+	idle := g.active() == 0
+	if idle { // it goes on telling routers that it is leaving, so that they wait for the new roster
+		g.stopped.Store(true)
+		g.takeLeave(life)
+	}
 	stop()
 	running.Wait()
 	for _, in := range g.instances {
 		in.engine.Close()
 	}
-	g.stopped.Store(true)
-	g.takeLeave(context.WithoutCancel(ctx))
+	if !idle {
+		g.stopped.Store(true)
+		g.takeLeave(context.WithoutCancel(ctx))
+	}
 }
 
 func (g *Gate) handle(stream *gatelink.Stream) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -43,6 +44,8 @@ type estate struct {
 	carried, bytes, passed int
 	// seals has the keys whose seal is among all that.
 	seals map[attempt.Key]bool
+	// soleHeirs has the gates that alone have taken some seal.
+	soleHeirs map[string]bool
 }
 
 func (e *estate) take() (next bequest, found bool) {
@@ -56,7 +59,7 @@ func (e *estate) take() (next bequest, found bool) {
 	return next, true
 }
 
-func (e *estate) settle(taken bequest, passed bool) {
+func (e *estate) settle(taken bequest, passed bool, soleHeir string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.carried, e.bytes = e.carried-1, e.bytes-taken.bytes()
@@ -64,6 +67,9 @@ func (e *estate) settle(taken bequest, passed bool) {
 		e.passed++
 		if taken.kept == nil {
 			delete(e.seals, taken.legacy.Key)
+		}
+		if taken.legacy.Seal != nil && soleHeir != "" {
+			e.soleHeirs[soleHeir] = true
 		}
 	} else { // another router may reach an heir, or a new gate be about to join
 		e.waiting = append(e.waiting, taken)
@@ -76,16 +82,20 @@ func (e *estate) count() (open, passed int) {
 	return len(e.waiting) + e.carried, e.passed
 }
 
-func (e *estate) unpassed() string {
+func (e *estate) will(whole bool) (will plan.Will) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return attempt.PackUnpassed(slices.Collect(maps.Keys(e.seals)))
+	will.Unpassed = attempt.PackUnpassed(slices.Collect(maps.Keys(e.seals)))
+	if whole {
+		will.Heirs = attempt.PackHeirs(slices.Sorted(maps.Keys(e.soleHeirs)))
+	}
+	return will
 }
 
-// handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be. It names the seals that were not.
-func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) (unpassed string) {
+// handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
+func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Will {
 	nowS := g.Clock.NowS()
-	legacies := g.registrar.Resign()
+	whole, legacies := g.registrar.Whole(), g.registrar.Resign()
 	var bequests []bequest
 	for _, kept := range g.answers.close() {
 		bequests = append(bequests, bequest{legacy: &attempt.Legacy{Key: kept.run.key, Pointer: &kept.pointer}, kept: &kept})
@@ -97,7 +107,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) (unpass
 			seals[legacy.Key] = true
 		}
 	}
-	e := &estate{waiting: bequests, seals: seals}
+	e := &estate{waiting: bequests, seals: seals, soleHeirs: map[string]bool{}}
 	g.estate.Store(e)
 	endS, progressS := nowS+handOverS, nowS
 	open, passed := e.count()
@@ -118,7 +128,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) (unpass
 	if open > 0 {
 		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open)
 	}
-	return e.unpassed()
+	return e.will(whole)
 }
 
 // serveCollect gives a router one bequest, if there is any.
@@ -139,7 +149,7 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 	}
 	var inherited gatelink.Inherited
 	passed := stream.Send(message) == nil && stream.Expect(&inherited) == nil
-	e.settle(next, passed)
+	e.settle(next, passed, inherited.Sole)
 }
 
 // serveBequest takes over from a stopping gate: its answer if the bequest has one, and otherwise its memo.

@@ -143,4 +143,7 @@ type Bequest struct {
 }
 
 // Inherited says that a bequest has been taken.
-type Inherited struct{}
+type Inherited struct {
+	// Sole, from a router, names the heir if only one has taken it.
+	Sole string `cbor:",omitempty"`
+}

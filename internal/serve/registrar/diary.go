@@ -27,7 +27,9 @@ const (
 	// syncPause spares the disk. It is real time, as is abandonedAge, after which another site's diary is removed.
 	syncPause    = 50 * time.Millisecond
 	abandonedAge = 24 * time.Hour
-	earlierPage  = ".old"
+	// authorityEvery is how often a diary looks for a change of the site's authority.
+	authorityEvery = time.Second
+	earlierPage    = ".old"
 	// spoiledMode marks a diary that lacks lines. The next process still has those that it has.
 	spoiledMode = 0o400
 )
@@ -36,7 +38,7 @@ var errReplaced = errors.New("the file has been removed or replaced")
 
 type diary struct {
 	Options
-	// path is empty if the node has no directory.
+	// path is empty if the node has no directory. Only keepUp changes it, holding mu.
 	path          string
 	due, stop     chan struct{}
 	writer        sync.WaitGroup
@@ -65,12 +67,11 @@ func openDiary(options Options) (*diary, past) {
 	}
 	dir, site := filepath.Join(options.Dir, "keys"), options.Identity.Site()
 	removeAbandoned(dir, site)
-	pathFor := func(site string) string { return filepath.Join(dir, site+"-"+options.Identity.Name+".bin") }
-	d.path = pathFor(site)
+	d.path = d.pathFor(site)
 	paths := []string{d.path} // its last process may have had a certificate of the site's other authority
 	for _, trusted := range options.Identity.TrustedSites() {
 		if trusted != site {
-			paths = append(paths, pathFor(trusted))
+			paths = append(paths, d.pathFor(trusted))
 		}
 	}
 	latest := slices.MaxFunc(paths, func(a, b string) int { return modifiedAt(a).Compare(modifiedAt(b)) })
@@ -90,6 +91,26 @@ func openDiary(options Options) (*diary, past) {
 	}
 	d.writer.Go(d.keepUp)
 	return d, found
+}
+
+func (d *diary) pathFor(site string) string {
+	return filepath.Join(d.Dir, "keys", site+"-"+d.Identity.Name+".bin")
+}
+
+// followAuthority renames the diary once an enrolled gate has a certificate of a new authority. Its next process may trust no other.
+func (d *diary) followAuthority() {
+	path := d.pathFor(d.Identity.Site())
+	if path == d.path {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if os.Rename(d.path, path) != nil {
+		return
+	}
+	_ = os.Rename(d.path+earlierPage, path+earlierPage) // without it, the diary counts as having a gap
+	d.path = path
+	d.add(line{atS: d.Clock.NowS()}) // or the file would seem to have been changed by another
 }
 
 // modifiedAt is the zero time for a file that is not there.
@@ -112,7 +133,7 @@ func removeAbandoned(dir, site string) {
 
 // add returns the line's number. The caller orders the calls.
 func (d *diary) add(next line) uint64 {
-	if d.path == "" {
+	if d.Dir == "" {
 		return 0
 	}
 	d.waitingMu.Lock()
@@ -193,8 +214,12 @@ func (d *diary) begin(sinceS float64, follows uint64, lines []line) error {
 	info, err := file.Stat()
 	if err == nil {
 		d.heading = newHeading(d.Clock, sinceS, rand.Uint64()|1, follows, fileIDOf(info))
+		d.heading.Address = d.Address
 		lines = append(lines, line{atS: d.begunS, Standing: &d.standing})
 		_, err = file.Write(d.heading.encode(appendRecord(nil, d.heading), lines, d.Clock))
+	}
+	if err == nil && follows == 0 && len(lines) > 1 { // it replaces the only copy of those seals
+		err = file.Sync()
 	}
 	if err == nil {
 		err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
@@ -233,8 +258,13 @@ func (d *diary) spoil() bool {
 // keepUp writes the lines that nobody waits for, and syncs them all.
 func (d *diary) keepUp() {
 	var synced *os.File
+	renewals := time.NewTicker(authorityEvery)
+	defer renewals.Stop()
 	for {
 		select {
+		case <-renewals.C:
+			d.followAuthority()
+			continue
 		case <-d.due:
 		case <-d.stop:
 			return

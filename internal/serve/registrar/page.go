@@ -36,6 +36,8 @@ type heading struct {
 	Page, Follows uint64
 	// File is the one in which it was begun. A copy has another.
 	File uint64
+	// Address is its writer's.
+	Address string `cbor:",omitempty"`
 	// The host's boot, with its age and the wall clock at the page's start. Other times count from that start.
 	Boot   string
 	Uptime time.Duration
@@ -92,6 +94,8 @@ type past struct {
 	memos    map[attempt.Key]line
 	standing attempt.Standing
 	sinceS   float64
+	// vacated is the last one's Address, if the file is its own and it has let go of it.
+	vacated string
 }
 
 // page is one that has been read. It is whole if it has all that its writer wrote.
@@ -99,6 +103,8 @@ type page struct {
 	heading
 	lines []line
 	whole bool
+	// vacant is set if it is no copy, and its writer has gone.
+	vacant bool
 	// Its writer had done by endedAt, and the file was last changed at changedAt.
 	endedAt, changedAt time.Time
 }
@@ -114,19 +120,22 @@ func read(path string, clk clock.Clock) past {
 		(latest.Follows == 0 || follows && earlier.whole) {
 		found.sinceS = latest.sinceS
 	}
+	if latest.vacant {
+		found.vacated = latest.Address
+	}
 	if !follows && latest.Page != 0 {
 		earlier.lines = nil
 	}
 	for _, next := range append(earlier.lines, latest.lines...) {
 		switch {
-		case next.Standing != nil && found.sinceS < nowS:
+		case next.Standing != nil:
 			found.standing = *next.Standing
 		case next.Legacy != nil && next.atS > nowS-attempt.RememberS:
 			found.memos[next.Legacy.Key] = next
 		}
 	}
-	if found.standing.Leaving {
-		found.sinceS, found.standing = nowS, attempt.Standing{}
+	if found.standing.Leaving || found.sinceS >= nowS {
+		found.sinceS, found.standing = nowS, found.standing.AfterGap()
 	}
 	return found
 }
@@ -164,7 +173,8 @@ func readPage(path string, clk clock.Clock) (p page) {
 		p.lines[at].atS = begunS + clk.Seconds(p.lines[at].At)
 	}
 	info, statErr := file.Stat()
-	p.whole = ok && err == nil && statErr == nil && free && sameBoot && fileIDOf(info) == p.File && info.Mode().Perm() != spoiledMode
+	p.vacant = statErr == nil && free && fileIDOf(info) == p.File
+	p.whole = p.vacant && ok && err == nil && sameBoot && info.Mode().Perm() != spoiledMode
 	if p.whole {
 		p.endedAt, p.changedAt = time.UnixMilli(p.UnixMS).Add(last+touchSlack), changedAt(info)
 	}

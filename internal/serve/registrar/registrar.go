@@ -9,13 +9,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // Options are a registrar's settings.
 type Options struct {
 	// Dir, if set, is the node's data directory.
-	Dir      string
+	Dir string
+	// Address is where routers reach a gate.
+	Address  string
 	Identity *pki.Identity
 	Clock    clock.Clock
 	Log      *slog.Logger
@@ -35,6 +38,8 @@ type Runs interface {
 type Registrar struct {
 	clock clock.Clock
 	diary *diary
+	// vacated is the Address of the process whose diary it has taken over.
+	vacated string
 
 	mu   sync.Mutex
 	core attempt.Registrar
@@ -59,8 +64,17 @@ func Open(options Options) *Registrar {
 			r.memos.Put(nowS, key, memo)
 		}
 	}
+	r.vacated = past.vacated
 	r.core.Succeed(min(past.sinceS, nowS), past.standing)
 	return r
+}
+
+// About adds what the leader needs to know before it takes an earlier roster to be out of use.
+func (r *Registrar) About(about report.About) report.About {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	about.Roster, about.Vacated = r.core.Edition(), r.vacated
+	return about
 }
 
 // Close lets the next process take over.
@@ -111,6 +125,9 @@ func (r *Registrar) apply(claim *attempt.Claim) (vote *attempt.Claimed, fence ui
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.resigned && claim.Verb != attempt.Count {
+		if r.core.Leaving {
+			return &attempt.Claimed{Leaving: true}, 0
+		}
 		return nil, 0
 	}
 	nowS, before := r.clock.NowS(), r.core.Standing
@@ -157,18 +174,25 @@ func (r *Registrar) Resign() (legacies []*attempt.Legacy) {
 	return legacies
 }
 
+// Whole reports whether it has every seal that it has given, and that has not lapsed.
+func (r *Registrar) Whole() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Whole(r.clock.NowS())
+}
+
 // Outdates reports whether the registrar knows of a later roster.
 func (r *Registrar) Outdates(membership attempt.Membership) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.core.Outdates(r.clock.NowS(), membership)
+	return r.core.Outdates(membership)
 }
 
 // Inherit takes what another node knows of a key, unless this one has resigned or knows of a later roster.
 func (r *Registrar) Inherit(legacy *attempt.Legacy) (taken bool) {
 	r.mu.Lock()
 	nowS := r.clock.NowS()
-	if taken = !r.resigned && !r.core.Outdates(nowS, legacy.Membership); taken {
+	if taken = !r.resigned && !r.core.Outdates(legacy.Membership); taken {
 		r.update(nowS, legacy.Key, true, func(memo *attempt.Memo) { memo.Inherit(nowS, legacy) })
 	}
 	r.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 var theKey = attempt.Key{1}
@@ -67,7 +68,7 @@ func onDisk(t *testing.T) Options {
 
 func seal(r *Registrar, key attempt.Key) *attempt.Claimed {
 	return r.Vote(&attempt.Claim{
-		Verb: attempt.Close, Key: key, Pointer: &attempt.Pointer{Run: 7}, Membership: attempt.Membership{Digest: 2, Numbering: 1, Revision: 2},
+		Verb: attempt.Close, Key: key, Pointer: &attempt.Pointer{Run: 7}, Membership: attempt.Membership{Changed: 2, Numbering: 1, Revision: 2},
 	})
 }
 
@@ -108,7 +109,7 @@ func TestSealsAndTheLatestRosterOutliveCrashes(t *testing.T) {
 	}
 	r = Open(options)
 	defer r.Close()
-	assert.True(t, r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Digest: 1, Numbering: 1, Revision: 1}}).Stale)
+	assert.True(t, r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Changed: 1, Numbering: 1, Revision: 1}}).Stale)
 }
 
 func TestADiaryThatMayHaveAGapIsUsedButNotTrusted(t *testing.T) {
@@ -214,7 +215,7 @@ func TestADiaryKeepsTwoPages(t *testing.T) {
 func TestALegacyThatComesByAnOldRosterIsNotTaken(t *testing.T) {
 	r := Open(Options{Clock: clock.New(1)})
 	seal(r, attempt.Key{2})
-	legacy := &attempt.Legacy{Key: theKey, Seal: &attempt.Seal{}, Membership: attempt.Membership{Digest: 1, Numbering: 1, Revision: 1}}
+	legacy := &attempt.Legacy{Key: theKey, Seal: &attempt.Seal{}, Membership: attempt.Membership{Changed: 1, Numbering: 1, Revision: 1}}
 	assert.False(t, r.Inherit(legacy))
 	legacy.Membership.Revision = 3
 	assert.True(t, r.Inherit(legacy))
@@ -246,6 +247,55 @@ func TestAGateThatHasLeftTheRosterComesBackAsNew(t *testing.T) {
 	sealed, unbroken := recall(options)
 	assert.True(t, sealed)
 	assert.False(t, unbroken)
+}
+
+func TestADiaryFollowsTheAuthorityOfARunningGate(t *testing.T) {
+	options, next := onDisk(t), pkitest.New(t).Identity(pki.Gate, "g")
+	r := aged(options)
+	require.NotNil(t, seal(r, theKey))
+	close(r.diary.stop)
+	r.diary.writer.Wait()
+	r.diary.Identity, r.diary.stop, options.Identity = next, make(chan struct{}), next // as after a renewal
+	r.diary.writer.Go(r.diary.keepUp)
+	require.Eventually(t, func() bool { return len(read(r.diary.pathFor(next.Site()), options.Clock).memos) > 0 }, 20*time.Second, 20*time.Millisecond)
+	seal(r, attempt.Key{2})
+	crash(r)
+	sealed, unbroken := recall(options)
+	assert.True(t, sealed)
+	assert.True(t, unbroken)
+}
+
+func TestAfterAGapARegistrarStillRefusesAnOldRosterAndVouchesForNone(t *testing.T) {
+	options, latest := onDisk(t), attempt.Membership{Changed: 2, Numbering: 1, Revision: 2}
+	options.Address = "before:1"
+	vouches := func(r *Registrar, ledAgeS float64) bool {
+		return r.Vote(&attempt.Claim{Verb: attempt.Count, Membership: latest, LedAgeS: ledAgeS}).Latest
+	}
+	r := aged(options)
+	require.True(t, vouches(r, 0.01))
+	assert.Empty(t, read(r.diary.path, options.Clock).vacated, "it still runs")
+	crash(r)
+	r = Open(options)
+	assert.True(t, vouches(r, 0))
+	crash(r)
+	boot = func() (string, time.Duration) { return "another", 0 }
+	defer func() { boot = clock.Boot }()
+	options.Address = "after:1"
+	r = aged(options)
+	defer r.Close()
+	assert.True(t, r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Changed: 1, Numbering: 1, Revision: 1}}).Stale)
+	assert.False(t, vouches(r, 0))
+	assert.False(t, vouches(r, 1000), "that plan is from before the gap")
+	assert.True(t, vouches(r, 0.01))
+	assert.Equal(t, "before:1", r.About(report.About{}).Vacated)
+}
+
+func TestARegistrarThatHasResignedSaysWhetherItIsLeaving(t *testing.T) {
+	r := Open(Options{Clock: clock.New(1)})
+	r.Resign()
+	assert.Nil(t, seal(r, theKey))
+	r.Leave()
+	assert.Equal(t, &attempt.Claimed{Leaving: true}, seal(r, theKey))
 }
 
 func TestADiaryOutlastsAChangeOfAuthority(t *testing.T) {

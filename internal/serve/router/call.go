@@ -166,7 +166,7 @@ func (c *call) progress() attempt.Progress {
 	if err == nil {
 		c.stranded = from.CheckContinuable()
 	}
-	progress := attempt.Progress{PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil}
+	progress := attempt.Progress{PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil, Finished: err == nil && from.Finished()}
 	progress.Tokens = c.vouched(from.Tokens)
 	progress.UnvouchedTokens = from.Tokens - progress.Tokens
 	if from.Started() {

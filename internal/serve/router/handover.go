@@ -47,7 +47,12 @@ func (rt *Router) carry(from reach.Gate) bool {
 		}
 		bequest.Answer, bequest.Pointer.Gate = nil, keepers[0]
 	}
-	return len(rt.passOn(&bequest, from, attempt.RegistrarCount)) > 0 && stream.Send(&gatelink.Inherited{}) == nil
+	var inherited gatelink.Inherited
+	takers := rt.passOn(&bequest, from, attempt.RegistrarCount)
+	if len(takers) == 1 {
+		inherited.Sole = takers[0].Name
+	}
+	return len(takers) > 0 && stream.Send(&inherited) == nil
 }
 
 // passOn returns the few gates that have taken a stopping one's bequest.

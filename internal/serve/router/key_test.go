@@ -2,14 +2,17 @@ package router_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -168,4 +171,59 @@ func TestATwinThatComesWhileAnAnswerIsBeingMovedSharesIt(t *testing.T) {
 	twin.requireWhole(t, answerTokens)
 	assert.Equal(t, first.ids, twin.ids)
 	assert.EqualValues(t, 2, s.runs.Load())
+}
+
+func TestAResumeAfterTheFinishNeedsNotItsGateAndLeavesTheAnswerAlone(t *testing.T) {
+	for _, key := range []string{"k", chat.PrivateKeyPrefix + "k"} {
+		t.Run(key, func(t *testing.T) {
+			s := newSite(t, layout{machines: 4, routers: 2, clockScale: 1})
+			first, serving, release := s.midAnswer(ask{key: key})
+			release()
+			first.requireWhole(t, answerTokens)
+			s.network.Apply(&netfault.Rule{From: []string{s.routers[0].name}, To: []string{serving.name}, Block: true})
+			beganS := s.clock.NowS()
+			s.send(ask{key: key, after: first}).requireWhole(t, answerTokens)
+			assert.Less(t, s.clock.NowS()-beganS, 20.0)
+			assert.Equal(t, first.ids, s.send(ask{key: key, router: 1}).readAll().ids)
+			assert.EqualValues(t, 1, s.runs.Load())
+		})
+	}
+}
+
+func TestAnUnsafeStreamGetsNoFinishBeforeItsSeal(t *testing.T) {
+	s := newSite(t, layout{machines: 3, clockScale: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
+	serving, finish := make(chan *machine, 3), make(chan struct{})
+	for _, m := range s.machines {
+		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			send := func(choice string) {
+				fmt.Fprintf(w, `data: {"id":"a","choices":[%s],"usage":{"prompt_tokens":3,"completion_tokens":1}}`+"\n\n", choice)
+				w.(http.Flusher).Flush()
+			}
+			w.Header().Set("Content-Type", "text/event-stream")
+			send(`{"index":0,"delta":{"role":"assistant","content":"0.a "}}`)
+			if strings.Contains(string(body), "a private question") { // and not one of the gate's own
+				serving <- m
+				select {
+				case <-finish:
+				case <-r.Context().Done():
+				}
+			}
+			send(`{"index":0,"delta":{},"finish_reason":"stop"}`)
+			send("")
+			s.clock.Sleep(r.Context(), 0.3)
+		}))
+	}
+	first, survivor := s.send(ask{key: "k", repeat: true}).readTo(1), <-serving
+	for _, m := range s.machines {
+		if m != survivor {
+			m.kill()
+			<-m.stopped
+		}
+	}
+	close(finish)
+	first.readAll()
+	assert.Zero(t, first.finishes)
+	require.NotNil(t, first.failure)
+	assert.Equal(t, chat.CodeInterrupted, first.failure.Code)
 }

@@ -97,7 +97,7 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 
 func (d *delivery) Take(events *gatelink.Events) bool {
 	defer d.charge.endPiece()
-	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) || events.Final && !d.seal() {
+	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) || d.ends(events) && !d.seal() {
 		return false
 	}
 	d.note(events)
@@ -109,11 +109,20 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 }
 
 func (d *delivery) TakeNow(events *gatelink.Events) bool {
-	taken := d.client.writeNow(events.Bytes)
+	taken := !d.ends(events) && d.client.writeNow(events.Bytes)
 	if taken {
 		d.note(events)
 	}
 	return taken
+}
+
+// ends reports whether events make the answer whole. With stream_unsafe, its finish can come before the final piece.
+func (d *delivery) ends(events *gatelink.Events) bool {
+	if events.Final || !d.apiKey.StreamUnsafe || !d.Seals() {
+		return events.Final
+	}
+	stage := chat.StageOf(events.Mark)
+	return stage == chat.StageFinished || stage == chat.StageCounted
 }
 
 // note keeps what a continuation would need.

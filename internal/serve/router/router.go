@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -174,14 +175,23 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 func (rt *Router) About(about report.About) report.About {
 	rt.decide(func(nowS float64) {
 		if rt.core.RefusesKeys(nowS) {
-			about.Problems = append(slices.Clip(about.Problems), "some idempotency keys are refused, because gates that may know of their answers are away: "+
-				"bring those back, or retire them and wait 2 minutes")
+			about.Problems = append(slices.Clip(about.Problems), keysProblem(rt.core.AwaitedRouters()))
 		}
 		unreached := rt.core.Reach.Unreached()
 		about.Unreached = unreached[:min(len(unreached), report.MostUnreached)]
 		about.ReachesNone = len(unreached) > 0 && rt.core.Reach.AllDown()
 	})
 	return about
+}
+
+func keysProblem(awaitedRouters []string) string {
+	problem := "some idempotency keys are refused, because gates that may know of their answers are away: " +
+		"bring those back, or retire them and wait 2 minutes"
+	if len(awaitedRouters) > 0 {
+		problem += "; silent routers may still be using them, so also retire each of these that has stopped for good: " +
+			strings.Join(slices.Compact(slices.Sorted(slices.Values(awaitedRouters))), ", ")
+	}
+	return problem
 }
 
 // Run keeps the links to the gates. When ctx ends it lets accepted answers
@@ -263,6 +273,7 @@ func (rt *Router) refresh() {
 		rt.core.SetRoster(view.Roster.Speaking(gatelink.Protocol))
 	}
 	rt.core.SetPlan(view.Held)
+	rt.core.Trust(view.Trust())
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {
 		rt.placer.SetLoads(view.LoadsAtS, view.Loads)
 	}

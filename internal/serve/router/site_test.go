@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -333,7 +334,7 @@ type fakeFeed struct {
 
 func newFakeFeed(clk clock.Clock) *fakeFeed {
 	f := &fakeFeed{clock: clk}
-	f.view.Store(&feed.View{})
+	f.view.Store(&feed.View{LedAtS: new(math.Inf(1))})
 	return f
 }
 

@@ -1,0 +1,130 @@
+package feed
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// routerID is the same for processes that would start from the same saved roster, so that each speaks for the earlier ones.
+func routerID(stateDir string, boot uint64) uint64 {
+	host, hostErr := os.Hostname()
+	dir, dirErr := filepath.Abs(stateDir)
+	if stateDir == "" || hostErr != nil || dirErr != nil {
+		return boot | 1
+	}
+	sum := sha256.Sum256([]byte(host + "\x00" + dir))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+// hearsay is what nodes have told a leader of the rosters that they know. It implements attempt.Hearsay.
+type hearsay struct {
+	*names
+	roster          *plan.Roster
+	nowS, ledSinceS float64
+}
+
+// fence brings a roster's routers up to date, and fences what it can of its changes.
+func (l *Lead) fence(roster plan.Roster) plan.Roster {
+	h := hearsay{names: l.names, roster: &roster, nowS: l.hub.Clock.NowS(), ledSinceS: l.sinceS}
+	if byGates, byRouter := h.ahead(h.nowS, &roster); byGates != nil || byRouter { // more revisions would hide that it has lost some
+		return roster
+	}
+	return attempt.Fence(l.forgetting.Apply(h.nowS, roster.WithRouters(h.liveRouters(), h.longSilent)), h)
+}
+
+// revisionAt is 0 for a roster that the leader's own does not follow.
+func (h hearsay) revisionAt(p *process) uint64 {
+	if known := p.about.Roster; known.Lineage == h.roster.Lineage() && known.Revision <= h.roster.Revision {
+		return known.Revision
+	}
+	return 0
+}
+
+func (h hearsay) GateHas(name, address string) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, p := range [...]*process{h.holders[nodeName{name: name}], h.rivals[nodeName{name: name}]} {
+		switch {
+		case p == nil:
+		case p.address != address && address != "" && (p.vacated == address || p.about.Vacated == address),
+			p.address == address && p.leaving() && p.resigned():
+			return attempt.Stopped
+		case p.address == address:
+			return h.revisionAt(p)
+		}
+	}
+	return 0
+}
+
+// RouterHas takes an operator's word for a router that has been silent since it was retired.
+func (h hearsay) RouterHas(router plan.Router) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p, heardAtS := h.processOf(router)
+	switch retiredAtS, retired := h.retiredAtS[router.Name]; {
+	case retired && router.Dismissed != 0 && (p == nil || heardAtS < retiredAtS):
+		return attempt.Stopped
+	case p == nil:
+		return 0
+	}
+	return h.revisionAt(p)
+}
+
+// processOf returns nil and the start of the lead for a router that has not been heard. The caller holds mu.
+func (h hearsay) processOf(router plan.Router) (p *process, heardAtS float64) {
+	name := nodeName{name: router.Name, router: true}
+	for _, p := range [...]*process{h.holders[name], h.rivals[name]} {
+		if p != nil && p.about.RouterID == router.ID {
+			return p, p.heardAtS
+		}
+	}
+	return nil, h.ledSinceS
+}
+
+// longSilent also holds for a router whose name another has taken.
+func (h hearsay) longSilent(router plan.Router) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	_, heardAtS := h.processOf(router)
+	return h.nowS-heardAtS > plan.TrustS
+}
+
+// liveRouters leaves out twins, which would take turns.
+func (h hearsay) liveRouters() (live []plan.Router) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, p := range h.holders {
+		if name.router && p.about.RouterID != 0 && h.nowS-p.heardAtS < stoppedS {
+			live = append(live, plan.Router{Name: name.name, ID: p.about.RouterID, Boot: p.boot})
+		}
+	}
+	slices.SortFunc(live, func(a, b plan.Router) int { return cmp.Compare(a.Name, b.Name) })
+	return live
+}
+
+// ahead returns the latest roster of which a gate knows, if that is later than the leader's, and whether a live router knows of one.
+func (n *names) ahead(nowS float64, roster *plan.Roster) (byGates *plan.Lost, byRouter bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for name, p := range n.holders {
+		known := p.about.Roster
+		if lost := p.about.Lost; lost != nil {
+			known = plan.Edition{Lineage: lost.Lineage, Revision: lost.Revision}
+		}
+		switch {
+		case known.Lineage != roster.Lineage() || known.Revision <= roster.Revision:
+		case name.router:
+			byRouter = byRouter || nowS-p.heardAtS < stoppedS
+		case byGates == nil || known.Revision > byGates.Revision:
+			byGates = &plan.Lost{Lineage: known.Lineage, Revision: known.Revision, Gates: known.Gates}
+		}
+	}
+	return byGates, byRouter
+}

@@ -1,0 +1,427 @@
+package attempt_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// A history is many minutes of a site whose gates change, in steps. Messages take no time, and none crosses a split.
+// The routers, the registrars and the leader's rule are the product's. Nobody that it sends away is known to have stopped.
+type history struct {
+	// shared has the gates' memories, and the leader's roster.
+	shared  *keeper
+	random  *rand.Rand
+	nowS    float64
+	gates   []reach.Gate
+	routers []*remoteRouter
+	// far has the gates that are beyond the split. The controllers never are, but they may be down.
+	far, stopped map[reach.Gate]bool
+	leaderless   bool
+	gatesHave    map[reach.Gate]uint64
+	// fencedS is when the leader's Fenced last moved.
+	fencedS    float64
+	forgetting plan.Forgetting
+	answers    []answered
+	trace      []string
+}
+
+type remoteRouter struct {
+	*keeper
+	listing      plan.Router
+	far, down    bool
+	ledS, heardS float64
+	has          uint64
+}
+
+type answered struct {
+	key attempt.Key
+	atS float64
+}
+
+const historyStepS = 2.0
+
+func newHistory(seed uint64, gates int) *history {
+	h := &history{
+		shared: newKeeper(gates), random: rand.New(rand.NewPCG(seed, 3)),
+		far: map[reach.Gate]bool{}, stopped: map[reach.Gate]bool{}, gatesHave: map[reach.Gate]uint64{},
+	}
+	roster := plan.Roster{Numbering: 1}.WithArbiters(arbiters(3))
+	for _, arbiter := range roster.Arbiters {
+		h.shared.restart(reach.Gate{Name: arbiter.Name, Arbiter: true})
+	}
+	h.shared.roster = roster
+	for range gates {
+		h.join("")
+	}
+	h.nowS = h.shared.nowS + 1000
+	h.shared.roster = h.shared.roster.Settle(h.shared.roster.Revision)
+	for id := range uint64(3) {
+		r := &remoteRouter{listing: plan.Router{Name: fmt.Sprint("router-", id), ID: id}, heardS: h.nowS}
+		h.routers = append(h.routers, r)
+		h.start(r, h.shared.roster)
+	}
+	h.pass(3*historyStepS, nil)
+	return h
+}
+
+func (h *history) start(r *remoteRouter, saved plan.Roster) {
+	r.keeper = &keeper{site: newSite(0, h.random.Uint64()), registrars: h.shared.registrars, memos: h.shared.memos}
+	r.runs, r.roster, r.down, r.ledS = attempt.RunID(h.random.Uint32())<<16, saved, false, math.Inf(-1)
+	r.SetRoster(saved)
+	r.listing.Boot++
+}
+
+// join starts a gate on a new host, on the leader's side.
+func (h *history) join(name string) {
+	host := fmt.Sprint("host-", len(h.gates))
+	if name == "" {
+		name = host
+	}
+	gate := reach.Gate{Name: name, HostPort: host + ":1"}
+	h.gates, h.shared.nowS = append(h.gates, gate), max(h.shared.nowS, h.nowS-1)
+	h.shared.restart(gate)
+	h.shared.roster = h.shared.roster.Join(plan.Gate{Name: name, Address: gate.HostPort, Instances: []plan.Instance{bigInstance}})
+}
+
+func (h *history) GateHas(name, address string) uint64 {
+	return h.gatesHave[reach.Gate{Name: name, HostPort: address}]
+}
+
+func (h *history) RouterHas(router plan.Router) uint64 { return h.routers[router.ID].has }
+
+func (h *history) lead() {
+	var heard []plan.Router
+	for _, r := range h.routers {
+		if !r.far && !r.down {
+			heard, r.heardS, r.has = append(heard, r.listing), h.nowS, r.roster.Revision
+		}
+	}
+	for _, gate := range h.gates {
+		if !h.far[gate] && !h.stopped[gate] {
+			h.gatesHave[gate] = h.shared.registrars[gate].Edition().Revision
+		}
+	}
+	before := h.shared.roster
+	roster := before.WithRouters(heard, func(r plan.Router) bool { return h.nowS > h.routers[r.ID].heardS+plan.TrustS })
+	roster = attempt.Fence(h.forgetting.Apply(h.nowS, roster), h)
+	if roster.Fenced != before.Fenced {
+		h.fencedS = h.nowS
+	} else if h.nowS > h.fencedS+plan.SettleS {
+		roster = roster.Settle(roster.Fenced)
+	}
+	h.shared.roster = roster
+}
+
+func (h *history) tick(r *remoteRouter) {
+	r.nowS, r.silentUntilS = h.nowS, map[reach.Gate]float64{}
+	if !r.far && !h.leaderless {
+		if r.ledS = h.nowS - 0.1; r.roster.Revision != h.shared.roster.Revision {
+			r.roster = h.shared.roster
+			r.SetRoster(r.roster)
+		}
+	}
+	r.Trust(r.ledS, r.roster.Lists(r.listing.Name, r.listing.ID))
+	for gate := range h.shared.registrars {
+		if h.far[gate] != r.far || h.stopped[gate] || gate.Arbiter && h.leaderless {
+			r.silence(math.Inf(1), gate)
+		}
+	}
+	for _, gate := range h.gates {
+		switch silent := r.silentUntilS[gate] != 0; {
+		case !r.Reach.Lists(gate), silent == r.Reach.IsDown(gate):
+		case silent:
+			r.Avoid(h.nowS, gate, reach.DialRefused)
+		default:
+			r.Ponged(h.nowS, gate, 0)
+		}
+	}
+	for range 2 {
+		if p := r.Survey(h.nowS); p != nil {
+			r.hold(p)
+			r.Counted(h.nowS, p)
+		}
+	}
+	for gate, legacies := r.Reminder(h.nowS); len(legacies) > 0; gate, legacies = r.Reminder(h.nowS) {
+		if r.silentUntilS[gate] != 0 || r.registrars[gate].Outdates(r.Membership()) {
+			r.Unreminded(gate)
+			break
+		}
+		for _, legacy := range legacies {
+			r.memo(gate, legacy.Key).Inherit(h.nowS, &legacy)
+		}
+	}
+}
+
+// runsAnew reports whether a request that does not wait gets the end of a new run. Every earlier run seems lost.
+func (r *remoteRouter) runsAnew(key attempt.Key) bool {
+	request, sealing := r.begin(attempt.Spec{Key: key}), false
+	defer func() {
+		claim, gates := request.Farewell(attempt.Progress{})
+		for _, gate := range gates {
+			r.vote(gate, &claim)
+		}
+	}()
+	for range 20 {
+		switch {
+		case request.State == attempt.Proposing:
+			r.reply(request, fleet.Admitted)
+		case request.State == attempt.Polling:
+			r.hold(request.Poll)
+			request.Polled(r.nowS)
+		case request.State == attempt.Attaching:
+			request.Attached(r.nowS, attempt.Lost)
+		case request.State == attempt.Streaming && !sealing:
+			sealing = true
+			request.Seal(r.nowS, attempt.Progress{Model: &big, Tokens: 1})
+		default:
+			whole := request.State == attempt.Streaming
+			request.Cancel()
+			return whole
+		}
+	}
+	return false
+}
+
+// pass lets time go by. Unless second is nil, each router is sent a new key and a repeat at each step, and it is called for a second answer.
+func (h *history) pass(forS float64, second func()) {
+	for endS := h.nowS + forS; h.nowS < endS; {
+		if h.nowS += historyStepS; !h.leaderless {
+			h.lead()
+		}
+		h.answers = slices.DeleteFunc(h.answers, func(a answered) bool { return h.nowS > a.atS+attempt.KeepS-historyStepS })
+		live := slices.DeleteFunc(slices.Clone(h.routers), func(r *remoteRouter) bool { return r.down })
+		for _, r := range live {
+			h.tick(r)
+		}
+		for _, r := range live {
+			if second == nil {
+				break
+			}
+			if len(h.answers) > 0 && r.runsAnew(h.answers[h.random.IntN(len(h.answers))].key) {
+				h.log("a second answer at %s", r.listing.Name)
+				second()
+			}
+			if r.listing.ID > 0 || r.far {
+				h.serves(r)
+			}
+		}
+	}
+}
+
+func (h *history) serves(r *remoteRouter) bool {
+	id := h.random.Uint32()
+	key := attempt.Key{byte(id), byte(id >> 8), byte(id >> 16), byte(id >> 24), 1}
+	served := r.runsAnew(key)
+	if served {
+		h.answers = append(h.answers, answered{key, h.nowS})
+	}
+	return served
+}
+
+func (h *history) log(format string, args ...any) {
+	h.trace = append(h.trace, fmt.Sprintf("%.0f ", h.nowS)+fmt.Sprintf(format, args...))
+}
+
+func (h *history) split(r *remoteRouter, gates ...reach.Gate) {
+	for _, gate := range gates {
+		h.far[gate] = true
+	}
+	if r.far = true; r.down {
+		h.start(r, r.roster)
+	}
+	h.log("%s and %v are split off", r.listing.Name, gates)
+}
+
+func (h *history) heal() {
+	clear(h.far)
+	for _, r := range h.routers {
+		if r.far = false; r.down {
+			h.start(r, r.roster)
+		}
+	}
+	h.leaderless = false
+	h.log("all is mended")
+}
+
+// restart gives a gate a new process. One that has rebooted has its seals, but cannot be sure of it. One with a new disk has nothing.
+func (h *history) restart(gate reach.Gate, how string) {
+	k := h.shared
+	k.nowS = h.nowS + 0.5
+	standing, memos := k.registrars[gate].Standing, k.memos[gate]
+	switch how {
+	case "restart":
+		k.restartWithDiary(gate)
+	case "reboot":
+		k.restart(gate)
+		k.registrars[gate].Succeed(k.nowS, standing.AfterGap())
+		k.memos[gate] = memos
+	default:
+		k.restart(gate)
+	}
+}
+
+func (h *history) sealedAt(gate reach.Gate) (keys []attempt.Key) {
+	for key, memo := range h.shared.memos[gate] {
+		if memo.Sealed(h.nowS) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// handOver passes a gate's seals to one other, if the one that it tries is in reach.
+func (h *history) handOver(gate reach.Gate) (will plan.Will) {
+	k, keys := h.shared, h.sealedAt(gate)
+	heir := attempt.GateOf(&k.roster.Members[h.random.IntN(len(k.roster.Members))])
+	if heir == gate || h.far[heir] {
+		return plan.Will{Unpassed: attempt.PackUnpassed(keys)}
+	}
+	for _, key := range keys {
+		k.memo(heir, key).Inherit(h.nowS, k.memo(gate, key).Legacy(h.nowS, key))
+	}
+	if k.registrars[gate].Whole(h.nowS) {
+		will.Heirs = attempt.PackHeirs([]string{heir.Name})
+	}
+	return will
+}
+
+// strike does one thing. Only a gate with no seal loses its disk: see K10.
+func (h *history) strike() {
+	roster, r := &h.shared.roster, h.routers[h.random.IntN(len(h.routers)-1)]
+	gate := attempt.GateOf(&roster.Members[h.random.IntN(len(roster.Members))])
+	what := []string{
+		"split", "split", "heal", "join", "join", "replace", "retire", "drop", "leave", "killed as it drains",
+		"restart", "reboot", "wipe", "stop a router", "lose the controllers",
+	}[h.random.IntN(15)]
+	spare := len(roster.Members) > 1
+	switch {
+	case what == "split":
+		h.split(r, slices.DeleteFunc(slices.Clone(h.gates), func(reach.Gate) bool { return h.random.IntN(3) == 0 })...)
+		return
+	case what == "heal":
+		h.heal()
+		return
+	case what == "stop a router":
+		r.down = true
+	case what == "lose the controllers":
+		h.leaderless = true
+	case what == "restart", what == "reboot", what == "wipe" && len(h.sealedAt(gate)) == 0:
+		h.restart(gate, what)
+	case h.leaderless:
+		return
+	case what == "join":
+		h.join("")
+	case what == "replace" && h.far[gate]:
+		h.join(gate.Name)
+	case what == "retire" && spare:
+		*roster = roster.Retire(gate.Name)
+	case what == "drop" && spare && h.far[gate]:
+		*roster = roster.Drop(gate.Name)
+	case what == "leave" && spare && !h.far[gate]:
+		*roster, h.stopped[gate] = roster.LeaveWith(h.handOver(gate), gate.Name), true
+	case what == "killed as it drains" && spare:
+		*roster = roster.LeaveWith(plan.Will{Unpassed: plan.AnyUnpassed}, gate.Name)
+	default:
+		return
+	}
+	h.log("%s (%v, %s)", what, gate, r.listing.Name)
+}
+
+func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
+	t.Parallel()
+	for seed := range *schedules / 8 {
+		h, seconds := newHistory(seed, []int{1, 2, 3, 5}[seed%4]), 0
+		for range 14 {
+			h.strike()
+			h.pass([]float64{0, 0, 2, 2, 10, 30, 200}[h.random.IntN(7)], func() { seconds++ })
+		}
+		h.heal()
+		h.pass(160, func() { seconds++ })
+		assert.Zero(t, seconds, "seed %d:\n%s", seed, strings.Join(h.trace, "\n"))
+		for _, r := range h.routers {
+			assert.True(t, h.serves(r), "seed %d refuses keys for good:\n%s", seed, strings.Join(h.trace, "\n"))
+		}
+	}
+}
+
+func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
+	for name, c := range map[string]struct {
+		gates, far int
+		change     func(h *history)
+	}{
+		"gates join":                       {3, 2, func(h *history) { h.join(""); h.join("") }},
+		"every gate is replaced":           {1, 1, func(h *history) { h.join(h.gates[0].Name) }},
+		"gates that still run are retired": {3, 2, func(h *history) { h.shared.roster = h.shared.roster.Retire(h.gates[0].Name, h.gates[1].Name) }},
+		"every gate drains": {1, 1, func(h *history) {
+			h.shared.roster = h.shared.roster.LeaveWith(plan.Will{Unpassed: plan.AnyUnpassed}, h.gates[0].Name)
+			h.join("")
+		}},
+	} {
+		h := newHistory(1, c.gates)
+		h.split(h.routers[0], h.gates[:c.far]...)
+		c.change(h)
+		h.pass(600, func() { t.Fatal(name) })
+		assert.True(t, h.serves(h.routers[0]), "%s: the side with most gates goes on", name)
+		assert.Equal(t, []string{"router-0"}, h.routers[1].AwaitedRouters(), name)
+
+		h.routers[0].down, h.routers[0].has = true, attempt.Stopped // an operator retires it
+		h.pass(plan.TrustS+attempt.KeepS+10, func() { t.Fatal(name) })
+		assert.True(t, h.serves(h.routers[1]), name)
+	}
+}
+
+func TestARouterThatWasDownAsGatesJoinedSealsNothingBeyondASplit(t *testing.T) {
+	for _, how := range []string{"restart", "reboot", "wipe"} {
+		h := newHistory(1, 1)
+		h.routers[0].down = true
+		h.join("")
+		h.join("")
+		h.pass(10, nil)
+		h.split(h.routers[0], h.gates[0])
+		h.restart(h.gates[0], how)
+		for range 40 {
+			h.pass(10, nil)
+			require.False(t, h.serves(h.routers[0]), how)
+		}
+		assert.True(t, h.serves(h.routers[1]), how)
+	}
+}
+
+func TestKeysAreServedWithNoControllerThoughEveryNodeRestarts(t *testing.T) {
+	h := newHistory(1, 3)
+	h.leaderless = true
+	for _, gate := range h.gates {
+		h.restart(gate, "restart")
+	}
+	h.start(h.routers[0], h.routers[0].roster)
+	for range 30 {
+		h.pass(10, nil)
+		require.True(t, h.serves(h.routers[0]))
+	}
+}
+
+func TestKeysAreServedWithOneGateDownAndOneMovedWithItsDisk(t *testing.T) {
+	h := newHistory(1, 3)
+	h.stopped[h.gates[0]], h.stopped[h.gates[1]] = true, true
+	h.join(h.gates[1].Name)
+	k, moved := h.shared, h.gates[3]
+	k.registrars[moved], k.memos[moved] = k.registrars[h.gates[1]], k.memos[h.gates[1]]
+	h.restart(moved, "restart")
+	h.pass(3*historyStepS, nil)
+	for range 30 {
+		require.True(t, h.serves(h.routers[0]))
+		h.pass(10, nil)
+	}
+}
