@@ -5,6 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/timetext"
 )
 
 func words(list string) *regexp.Regexp {
@@ -112,7 +115,8 @@ func (t *table) chooseTimes(options Options) (err error) {
 		t.stampsEnd = options.Stamps == "end"
 	}
 	times := prefer(keep(chosen, t.holdsTimes), func(column int) bool { return !t.is(column, asideWord) })
-	// Of a UTC and a local column, --zone means the local.
+	// Of a UTC and a local column, --zone means the local, unless it is the zone that the other names.
+	times = prefer(times, func(column int) bool { return sameFixedZone(t.zoneIn(column), options.Zone) })
 	t.stamp = first(prefer(times, func(column int) bool { return (t.zoneIn(column) == "") == (options.Zone != "") }))
 	t.clock = first(keep(plain, t.holdsTimes))
 	dates := prefer(slices.Concat(chosen, plain), func(column int) bool { return slices.Contains(chosen, column) && t.holdsDates(column) })
@@ -145,20 +149,34 @@ func (t *table) settleTimes() error {
 	return t.dateDoubt
 }
 
-var tightRange = regexp.MustCompile(`(\d:\d\d)[-–](\d{1,2}:\d\d)$`)
+var tightRange = regexp.MustCompile(`(\d{1,2}):(\d\d)(:\d\d)?[-–](\d{1,2}):(\d\d)(:\d\d)?$`)
 
-// spaceRanges marks cells such as 09:00-09:15 as ranges, where one row starts as another ends. A single one could be a time and its offset.
+// spaceRanges marks cells such as 09:00-09:15 as ranges, if in most rows the second half moves with the first.
+// One that stands still is an offset.
 func (t *table) spaceRanges() {
-	if len(t.rows) < 2 {
-		return
+	halves := func(r row) (from, to time.Duration, found bool) {
+		parts := tightRange.FindStringSubmatch(r.cell(t.stamp))
+		if parts == nil {
+			return 0, 0, false
+		}
+		return timetext.SinceMidnight(parts[1], parts[2], "", ""), timetext.SinceMidnight(parts[4], parts[5], "", ""), true
 	}
-	a, b := t.rows[0].cell(t.stamp), t.rows[1].cell(t.stamp)
-	ofA, ofB := tightRange.FindStringSubmatch(a), tightRange.FindStringSubmatch(b)
-	if ofA == nil || ofB == nil || ofA[2] == ofB[2] || !strings.HasSuffix(ofA[2], ofB[1]) && !strings.HasSuffix(ofB[2], ofA[1]) {
+	moving, still := 0, 0
+	for i, r := range t.rows[1:] {
+		lastFrom, lastTo, lastFound := halves(t.rows[i])
+		switch from, to, found := halves(r); {
+		case !found || !lastFound || from == lastFrom:
+		case (to-lastTo-from+lastFrom)%oneDay == 0:
+			moving++
+		case to == lastTo:
+			still++
+		}
+	}
+	if moving <= still {
 		return
 	}
 	for _, r := range t.rows {
-		r.cells[t.stamp] = tightRange.ReplaceAllString(r.cells[t.stamp], "$1 - $2")
+		r.cells[t.stamp] = tightRange.ReplaceAllString(r.cells[t.stamp], "$1:$2$3 - $4:$5$6")
 	}
 }
 

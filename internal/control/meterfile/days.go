@@ -21,6 +21,7 @@ var (
 	// slotLabel heads one interval of a day: a number or a time of day, perhaps with a word before it and a unit after.
 	slotLabel = regexp.MustCompile(`(?i)^(?:(?:HE|H|Hr|Hour|Hour Ending|Hour Beginning|Interval|Period|Int|[km]wh?)[ _]?)?` +
 		`(\d{1,3})(?::(\d\d)(?::00)? ?([ap]m)?)?(?: ?(?:-|–|to) ?[\d: ]+(?:[ap]m)?)?(?: ?\(?[km]?wh?\)?)?$`)
+	slotRange = regexp.MustCompile(`(?i)[\dm] ?(-|–|to) ?\d`)
 )
 
 const oneDay = 24 * time.Hour
@@ -76,7 +77,7 @@ func (t *table) slotColumns() (slots []int) {
 }
 
 // slotStarts is when each slot's interval starts. The slots must make one whole day: from 0 they are starts, and from 1 ends.
-func (t *table) slotStarts(slots []int) ([]time.Duration, error) {
+func (t *table) slotStarts(slots []int, options Options) ([]time.Duration, error) {
 	length := oneDay / time.Duration(len(slots))
 	labels := make([]time.Duration, len(slots))
 	for i, column := range slots {
@@ -95,13 +96,22 @@ func (t *table) slotStarts(slots []int) ([]time.Duration, error) {
 		}
 		labels[i] = time.Duration(i) * length
 	}
+	// Numbers from 1, and ranges, say which interval is meant however the flag is set.
+	heading := t.headings[slots[0]]
+	isTime := slotLabel.FindStringSubmatch(heading)[2] != ""
+	switch {
+	case slotRange.MatchString(heading):
+	case options.Stamps == "end" && origin == 0, options.Stamps == "start" && origin != 0 && isTime:
+		return nil, fmt.Errorf("a day whose first column is %q goes against --stamps %s: leave out --stamps, or correct the headings",
+			heading, options.Stamps)
+	}
 	return labels, nil
 }
 
 // unfoldDays reads a table with a row for each day, and returns one with a row for each interval.
-func (t *table) unfoldDays(reader *csv.Reader) (*table, error) {
+func (t *table) unfoldDays(reader *csv.Reader, options Options) (*table, error) {
 	slots := t.slotColumns()
-	starts, err := t.slotStarts(slots)
+	starts, err := t.slotStarts(slots, options)
 	if err != nil {
 		return nil, err
 	}

@@ -114,3 +114,43 @@ func TestEndsAcrossAChangeOfClocks(t *testing.T) {
 	}
 	assertCounts(t, "Date,Hour Ending,kW", time.Date(2026, 3, 8, 6, 0, 0, 0, time.UTC), spring+"1", spring+"3", spring+"4")
 }
+
+func TestRangesThatEndEarlyAreNotOffsets(t *testing.T) {
+	const day = "2027-01-15,"
+	from := time.Date(2027, 1, 15, 13, 0, 0, 0, time.UTC)
+	assertCounts(t, "Date,Start,kW", from, day+"07:00-07:59", day+"08:00-08:59", day+"09:00-09:59")
+	assertCounts(t, "Date,Start,kW", from, day+"7:00-7:14", day+"7:15-7:29", day+"7:30-7:44")
+	assertCounts(t, "Date,Start,kW", from, day+"07:00:00-07:14:59", day+"07:15:00-07:29:59")
+}
+
+func TestOffsetsThatChangeAreNotRanges(t *testing.T) {
+	assertCounts(t, "Start,kW", time.Date(2026, 11, 1, 3, 30, 0, 0, time.UTC),
+		"2026-10-31 22:30-05:00", "2026-11-01 00:30-05:00", "2026-11-01 01:30-06:00", "2026-11-01 03:30-06:00")
+}
+
+func TestAZoneFlagPicksTheColumnThatNamesIt(t *testing.T) {
+	text := twoRows("Start (local),Start (UTC),kW", "2027-01-15 05:00,2027-01-15 CLOCK,8")
+	for _, zone := range []string{"UTC", "+00:00"} {
+		s, err := Read(strings.NewReader(text), Options{Zone: zone})
+		require.NoError(t, err)
+		assert.Equal(t, time.Date(2027, 1, 15, 11, 0, 0, 0, time.UTC), s.Readings[0].From.UTC())
+	}
+}
+
+func TestADaysColumnsNeverOutrankStamps(t *testing.T) {
+	for _, c := range []struct {
+		heading       string
+		first         int
+		fits, clashes string
+	}{{"%02d:00", 0, "start", "end"}, {"%02d:00", 1, "end", "start"}, {"Hour %d", 0, "start", "end"}} {
+		text := "Date,Unit"
+		for hour := range 24 {
+			text += fmt.Sprintf(","+c.heading, c.first+hour)
+		}
+		text += "\n2027-01-15,kW" + strings.Repeat(",8", 24)
+		_, err := Read(strings.NewReader(text), Options{Zone: "UTC", Stamps: c.fits})
+		require.NoError(t, err, text)
+		_, err = Read(strings.NewReader(text), Options{Zone: "UTC", Stamps: c.clashes})
+		assert.ErrorContains(t, err, "against --stamps", text)
+	}
+}

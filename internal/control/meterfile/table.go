@@ -78,7 +78,7 @@ func readTable(text []byte, options Options) (*table, error) {
 				`add them, or name the reading with %s`,
 			mostTitleRows, options.columnFlag())
 	case best.slotColumns() != nil:
-		return best.unfoldDays(rest)
+		return best.unfoldDays(rest, options)
 	}
 	if err := errors.Join(best.chooseTimes(options), best.chooseValue(options)); err != nil {
 		return nil, err

@@ -43,6 +43,20 @@ func (t *table) zoneIn(column int) string {
 	return ""
 }
 
+// sameFixedZone reports whether a heading gives the offset that a flag's zone has all year.
+func sameFixedZone(heading, flag string) bool {
+	stated, _ := timetext.Offset(heading)
+	zone, err := timetext.ParseZone(flag)
+	if stated == nil || flag == "" || err != nil {
+		return false
+	}
+	_, wanted := time.Time{}.In(stated).Zone()
+	return !slices.ContainsFunc([]time.Month{time.January, time.July}, func(month time.Month) bool {
+		_, offset := time.Date(2027, month, 15, 0, 0, 0, 0, zone).Zone()
+		return offset != wanted
+	})
+}
+
 func (t *table) zonesOf(options Options) (z zones, err error) {
 	ofDate, ofStamp := t.zoneIn(t.date), t.zoneIn(t.stamp)
 	z = zones{heading: cmp.Or(ofStamp, ofDate), known: map[string]*time.Location{}}

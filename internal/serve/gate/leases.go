@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -8,18 +10,41 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
+// recountS is how long a router that has outlived its link needs to have its open requests counted again.
+const recountS = 1.5 * gatelink.LeaseRenewS
+
 // leases counts the open requests of the capped API keys that hash to this gate.
 // A place is held by a stream, so a dead router's places free themselves.
 type leases struct {
 	mu    sync.Mutex
 	taken map[string]int
-	// orphans are the places whose routers have gone while their runs may go on. The next request with the key takes one over.
-	orphans map[attempt.Key]*gatelink.Lease
+	// orphans are the places whose links have broken while their requests, or their runs, may go on.
+	orphans map[claimant][]*orphan
+}
+
+// claimant is who may take an orphan over: any request with its idempotency key or, if it has none, an accepted one of its router.
+type claimant struct {
+	name   string
+	key    attempt.Key
+	router uint64
+}
+
+func claimantOf(lease *gatelink.Lease) claimant {
+	if lease.Key != (attempt.Key{}) {
+		return claimant{name: lease.Name, key: lease.Key}
+	}
+	return claimant{name: lease.Name, router: lease.Router}
+}
+
+type orphan struct {
+	router uint64
+	// untilS ends it before its run would have. It is infinite while its router may be dead.
+	untilS float64
 }
 
 func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
 	if lease.Router != 0 && !stream.Broken() {
-		g.leases.heardFrom(lease.Router)
+		g.leases.heardFrom(lease.Router, g.Strain.AwakeS())
 	}
 	granted := g.leases.take(lease)
 	_ = stream.Send(&gatelink.Leased{OK: granted}) // Wait notices a dead stream
@@ -27,17 +52,17 @@ func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
 		return
 	}
 	stream.Wait()
-	if !stream.Broken() || lease.Key == (attempt.Key{}) {
+	if !stream.Broken() {
 		g.leases.giveBack(lease)
 		return
 	}
-	g.leases.orphan(lease)
+	leftS := g.Strain.AwakeS()
+	kept := g.leases.orphan(lease, leftS)
 	go func() {
-		leftS := g.Strain.AwakeS()
 		for going := true; going; {
-			going = g.Clock.Sleep(g.life, core.TickS) && g.Strain.AwakeS()-leftS < g.now().OrphanLifeS()
+			going = g.Clock.Sleep(g.life, core.TickS) && g.Strain.AwakeS() < min(leftS+g.now().OrphanLifeS(), g.leases.endS(kept))
 		}
-		g.leases.expire(lease)
+		g.leases.expire(lease, kept)
 	}()
 }
 
@@ -45,11 +70,10 @@ func (l *leases) take(lease *gatelink.Lease) (granted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.taken == nil {
-		l.taken, l.orphans = map[string]int{}, map[attempt.Key]*gatelink.Lease{}
+		l.taken, l.orphans = map[string]int{}, map[claimant][]*orphan{}
 	}
-	if orphan := l.orphans[lease.Key]; orphan != nil && orphan.Name == lease.Name {
-		delete(l.orphans, lease.Key)
-		return true
+	if h := claimantOf(lease); len(l.orphans[h]) > 0 && (h.key != attempt.Key{} || lease.Limit == 0) {
+		return l.remove(h, l.orphans[h][0])
 	}
 	if lease.Limit > 0 && l.taken[lease.Name] >= lease.Limit {
 		return false
@@ -64,35 +88,58 @@ func (l *leases) giveBack(lease *gatelink.Lease) {
 	l.free(lease.Name)
 }
 
-// orphan keeps one place for a key, which has one run however many read it.
-func (l *leases) orphan(lease *gatelink.Lease) {
+// orphan keeps a place whose link has broken. A request with no idempotency key goes on only if its router lives.
+func (l *leases) orphan(lease *gatelink.Lease, nowS float64) *orphan {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if earlier := l.orphans[lease.Key]; earlier != nil {
-		l.free(earlier.Name)
+	h, kept := claimantOf(lease), &orphan{router: lease.Router, untilS: math.Inf(1)}
+	switch {
+	case h.key == attempt.Key{}:
+		kept.untilS = nowS + recountS
+	case len(l.orphans[h]) > 0: // a key has one run, however many read it
+		l.remove(h, l.orphans[h][0])
+		l.free(lease.Name)
 	}
-	l.orphans[lease.Key] = lease
+	l.orphans[h] = append(l.orphans[h], kept)
+	return kept
 }
 
-// heardFrom frees the orphans of a router that has outlived its link. It counts its open requests again by itself.
-func (l *leases) heardFrom(router uint64) {
+// heardFrom shortens the wait for a router that has outlived its link. What it does not count again has ended.
+func (l *leases) heardFrom(router uint64, nowS float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for key, orphan := range l.orphans {
-		if orphan.Router == router {
-			delete(l.orphans, key)
-			l.free(orphan.Name)
+	for _, orphans := range l.orphans {
+		for _, kept := range orphans {
+			if kept.router == router {
+				kept.untilS = min(kept.untilS, nowS+recountS)
+			}
 		}
 	}
 }
 
-func (l *leases) expire(lease *gatelink.Lease) {
+func (l *leases) endS(kept *orphan) float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.orphans[lease.Key] == lease {
-		delete(l.orphans, lease.Key)
+	return kept.untilS
+}
+
+func (l *leases) expire(lease *gatelink.Lease, kept *orphan) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.remove(claimantOf(lease), kept) {
 		l.free(lease.Name)
 	}
+}
+
+func (l *leases) remove(h claimant, kept *orphan) (found bool) {
+	at := slices.Index(l.orphans[h], kept)
+	if at < 0 {
+		return false
+	}
+	if l.orphans[h] = slices.Delete(l.orphans[h], at, at+1); len(l.orphans[h]) == 0 {
+		delete(l.orphans, h)
+	}
+	return true
 }
 
 func (l *leases) free(name string) {

@@ -17,8 +17,6 @@ const (
 	counters = 2
 	// candidateCounters is how far down the ranking a router looks for them.
 	candidateCounters = 6
-	// renewS is how soon a running request is counted at a gate that has become a counter.
-	renewS = 0.5
 	// settleS lets a place that a request has just given back reach the gates that count it.
 	settleS = 0.02
 	// longestOrphanS is longer than any gate keeps a run that nobody reads. It frees the place if the gate falls silent.
@@ -112,7 +110,7 @@ func (c *call) newLease() *lease {
 // renew keeps the place counted until ctx ends.
 func (l *lease) renew(ctx context.Context) {
 	defer l.close()
-	for l.rt.Clock.Sleep(ctx, renewS) {
+	for l.rt.Clock.Sleep(ctx, gatelink.LeaseRenewS) {
 		l.take(ctx, 0)
 	}
 }

@@ -162,3 +162,20 @@ func TestALiveRoutersEndedRequestKeepsNoPlaceAfterItsLinkBroke(t *testing.T) {
 	s.await("a place", func() bool { return s.send(ask{tenant: 1}).readAll().done })
 	assert.Less(t, s.clock.NowS()-brokeS, 3.0, "a dead router's place is kept for 4 s")
 }
+
+func TestARunningRequestKeepsItsPlaceWhenItsLinkBreaks(t *testing.T) {
+	for name, key := range map[string]string{"with an idempotency key": "running", "with none": ""} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, layout{machines: 1, clockScale: 0.2, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+			s.setScript(func(r run, _ int) step {
+				s.clock.Sleep(r.Context(), 0.02)
+				return emit
+			})
+			s.send(ask{tenant: 1, key: key, extra: map[string]any{"length": 1_000_000}}).readTo(1)
+			s.machines[0].listener.breakConnections()
+			for untilS := s.clock.NowS() + 1; s.clock.NowS() < untilS; {
+				require.NotEqual(t, http.StatusOK, s.send(ask{tenant: 1, key: "new"}).readAll().StatusCode)
+			}
+		})
+	}
+}
