@@ -10,4 +10,4 @@
 
 **Test.** `TestALiveRoutersEndedRequestKeepsNoPlaceAfterItsLinkBroke`.
 
-**Cost.** A new field in a lease. For half a second only the other counting gate may know of those open requests. If that router sends no more capped requests, the places are kept for the 4 s.
+**Cost.** A new field in a lease. Freeing them at once caused [X2505](X2505-a-broken-link-doubles-a-cap.md). If that router sends no more capped requests, the places are kept for the 4 s.

@@ -1,6 +1,6 @@
 # X2505: one broken link let a key run twice its cap
 
-**Found by** the check of the operator's tools. [X1701's fix](X1701-paused-gate-keeps-places.md) caused it for requests with an idempotency key. Those with none had it in 0.4.0.
+**Found by** the check of the operator's tools. [X1701's fix](X1701-paused-gate-keeps-places.md) caused it for requests with an idempotency key. Those with none had it before that.
 
 **How it showed.** A key capped at 8 had 8 long streams, and more clients that kept trying. The router's link was reset once, and 16 streams ran until they ended. The engines were simulated.
 

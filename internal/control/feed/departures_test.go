@@ -142,6 +142,11 @@ func TestAGateThatControllersTurnAwayIsNotListed(t *testing.T) {
 			s.start(gate.Run)
 			s.eventually("it is turned away", func() bool { return gate.Listed() != nil })
 			assert.ErrorContains(t, gate.Listed(), "certificate")
+
+			byDetour := *gate.View()
+			byDetour.Seat = plan.Seat{Numbering: 1}
+			gate.view.Store(&byDetour)
+			assert.ErrorContains(t, gate.Listed(), "certificate", "a neighbour's plan has its old seat")
 		})
 	}
 }

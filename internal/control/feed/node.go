@@ -116,8 +116,8 @@ func (n *Node) Declare(gate plan.Gate) {
 func (n *Node) Listed() error {
 	view, nowS, refusal := n.View(), n.Clock.NowS(), n.uplink.refusal.Load()
 	switch {
-	case view.Seat == plan.Seat{} && refusal != nil:
-		return fmt.Errorf("it is not in the roster, and its handshake with a controller failed: %w", *refusal)
+	case refusal != nil && (view.Seat == plan.Seat{} || n.uplink.moves.Load() == 0): // a detour can bring it the seat of its last run
+		return fmt.Errorf("no controller has taken it in, and its handshake with one failed: %w", *refusal)
 	case view.Seat.Address != "" && view.Seat.Address != n.declared.Load().Address:
 		return fmt.Errorf("the roster lists its name at another address, %s", view.Seat.Address)
 	case view.Seat == plan.Seat{} && (!view.Held.Stale(nowS) || nowS-n.startedAtS < firstPlanS):
