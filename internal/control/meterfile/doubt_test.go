@@ -143,11 +143,11 @@ func TestADaysColumnsNeverOutrankStamps(t *testing.T) {
 		first         int
 		fits, clashes string
 	}{{"%02d:00", 0, "start", "end"}, {"%02d:00", 1, "end", "start"}, {"Hour %d", 0, "start", "end"}} {
-		text := "Date,Unit"
+		headings := []string{"Date", "Unit"}
 		for hour := range 24 {
-			text += fmt.Sprintf(","+c.heading, c.first+hour)
+			headings = append(headings, fmt.Sprintf(c.heading, c.first+hour))
 		}
-		text += "\n2027-01-15,kW" + strings.Repeat(",8", 24)
+		text := strings.Join(headings, ",") + "\n2027-01-15,kW" + strings.Repeat(",8", 24)
 		_, err := Read(strings.NewReader(text), Options{Zone: "UTC", Stamps: c.fits})
 		require.NoError(t, err, text)
 		_, err = Read(strings.NewReader(text), Options{Zone: "UTC", Stamps: c.clashes})
