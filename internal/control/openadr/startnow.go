@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/fnv"
 	"slices"
 	"time"
 
@@ -22,6 +24,9 @@ type version struct {
 	Asks []ask `json:"asks,omitempty"`
 	// Idle is set if it is known to have asked nothing.
 	Idle bool `json:"idle,omitempty"`
+	// Slots counts the intervals of an idle version, and Shape is a digest of their times.
+	Slots int    `json:"slots,omitempty"`
+	Shape string `json:"shape,omitempty"`
 }
 
 // ask is an interval's value and end.
@@ -105,12 +110,22 @@ func lastCalled(records []record) time.Time {
 type run struct {
 	version
 	intervals []directive
+	slots     []slot
+}
+
+// shape is a digest of the times of the first intervals, counted from the call.
+func (r run) shape(count int) string {
+	digest := fnv.New64a()
+	for _, s := range r.slots[:min(count, len(r.slots))] {
+		fmt.Fprintln(digest, s.from.Sub(r.Called), s.to.Sub(r.Called))
+	}
+	return fmt.Sprintf("%x", digest.Sum64())
 }
 
 func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, error) {
 	e.called = called
 	t, err := timetableOf(e, grid.ClientName)
-	r := run{version: version{Edited: e.changed(), Digest: e.digest, Called: called, End: t.end}}
+	r := run{version: version{Edited: e.changed(), Digest: e.digest, Called: called, End: t.end}, slots: t.slots}
 	if err != nil {
 		return r, err
 	}
@@ -130,6 +145,9 @@ func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, err
 	}
 	slices.SortStableFunc(asks, byStart)
 	r.intervals, r.Idle = asks[:min(len(asks), maxDirectives)], len(asks) == 0
+	if r.Idle {
+		r.Slots, r.Shape = len(r.slots), r.shape(len(r.slots))
+	}
 	for _, d := range r.intervals {
 		r.Asks = append(r.Asks, d.ask())
 	}
@@ -148,7 +166,8 @@ func (r run) isNewCall(was version, records []record) bool {
 		firstAsk := r.intervals[0].whole.from
 		fillsInLaterInterval := hasTimeLeft && r.End.Equal(was.End) && firstAsk.After(r.Called)
 		extendsTimetable := r.Edited.Before(was.End) && r.End.After(was.End) && firstAsk.After(r.Edited)
-		return !fillsInLaterInterval && !extendsTimetable
+		redrawn := was.Shape != "" && r.shape(was.Slots) != was.Shape
+		return redrawn || !fillsInLaterInterval && !extendsTimetable
 	}
 	ranUntil := was.End
 	for _, c := range records {

@@ -121,6 +121,22 @@ func TestACutAppendedToAnIdleTimetableOfNowKeepsItsClock(t *testing.T) {
 	})
 }
 
+func TestACallOfNowWithALeadInOverAnIdleTimetableOfAnotherShapeCountsFromItself(t *testing.T) {
+	for name, idleFor := range map[string]string{"a shorter one": "PT90S", "one as long": "PT2M"} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				l.publish("e", asks(startNow, idleFor, simpleLevel, 0))
+				time.Sleep(30 * time.Second)
+				l.handOver("e", asks(startNow, "PT1M", simpleLevel, 0, 2))
+				time.Sleep(40 * time.Second)
+				assert.Equal(t, []string{"e 800 scheduled"}, l.ledger())
+				time.Sleep(time.Minute)
+				assert.Equal(t, []string{"e 800 active"}, l.ledger())
+			})
+		})
+	}
+}
+
 func TestACallOfNowRunsOnceItsUnusableIntervalIsOver(t *testing.T) {
 	withLink(t, func(t *testing.T, l *link) {
 		l.publish("e", asks(startNow, "PT1M", simpleLevel, 99, 2))

@@ -44,8 +44,10 @@ func (a *Allocator) followHold(order *plan.Order) {
 		}
 	}
 	switch {
-	case order != nil && (!order.OnlyCeilings() || slices.ContainsFunc(order.All(), a.binds)):
+	case slices.ContainsFunc(order.All(), func(each *plan.Order) bool { return each.Ceiling && a.binds(each) }):
 		h.Free, h.UntilS = false, nowS+plan.DefaultBaselineS
+	case order != nil && !order.OnlyCeilings():
+		h.Free = false
 	case order == nil || nowS >= h.UntilS:
 		*h = Hold{Free: true, FreeAtS: nowS, UntilS: nowS}
 	}

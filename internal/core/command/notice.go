@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -21,6 +22,9 @@ func (a *Agenda) BeginAhead(
 		begun := *c
 		begun.Baseline = a.freeze(c, Entry{At: now, Baseline: start.Baseline})
 		levelKW := begun.Baseline.KW - begun.TargetKW()
+		if a.holdsUntil(c.Start, levelKW, now) {
+			continue
+		}
 		neededS := leadS(levelKW)
 		if neededS > 0 {
 			neededS += c.rampDownS(powerKW - levelKW)
@@ -31,6 +35,13 @@ func (a *Agenda) BeginAhead(
 		}
 	}
 	return added
+}
+
+// holdsUntil reports whether a command in force keeps the site at or under a level from now until a time.
+func (s *State) holdsUntil(until time.Time, levelKW float64, now time.Time) bool {
+	return slices.ContainsFunc(s.running(), func(c *Command) bool {
+		return c.inForce(now) && !c.End.Before(until.Add(-instant)) && c.rampedKW(now) <= levelKW+LeastPositive
+	})
 }
 
 // rampDownS is the least time in which the command lets power fall by so much.

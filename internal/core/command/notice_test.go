@@ -76,3 +76,16 @@ func TestACommandThatBeganAheadIsStillOnlyScheduled(t *testing.T) {
 	s.release(920, "emergency")
 	assert.Equal(t, "a", s.order(1001).CommandID)
 }
+
+func TestACommandDoesNotBeginAheadOfOneThatHoldsItsLevelUntilThen(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstForS, secondKW float64
+		want                Outcome
+	}{"as deep": {1000, 500, Scheduled}, "deeper": {1000, 600, Active}, "after a gap": {999.5, 500, Active}} {
+		s := siteAt(t, 7000)
+		s.submit(0, cut("first", 500, c.firstForS))
+		s.submit(0, cut("second", c.secondKW, 50, from(1000)))
+		s.lookAhead(999)
+		assert.Equal(t, c.want, s.outcome("second"), name)
+	}
+}

@@ -161,6 +161,21 @@ func TestACeilingLendsItsBaselineUntilTheSiteHasRunFree(t *testing.T) {
 	}
 }
 
+func TestASlackCeilingLendsNoBaselineOfACutThatHasEnded(t *testing.T) {
+	free, under := newRecorded(t), newRecorded(t)
+	for _, s := range []*recorded{free, under} {
+		s.submit(command.Request{ID: "ended", CutKW: new(10.0), ForS: 100})
+		s.run(5)
+		if s == under {
+			s.ceiling(1000)
+		}
+		s.perTick = 8
+		s.run(165)
+	}
+	assert.True(t, under.last.Status.Slack)
+	assert.InDelta(t, free.cut("a", 5), under.cut("a", 5), 2)
+}
+
 func TestOtherLoadCountsFromACutsOwnBaselineUnderACeiling(t *testing.T) {
 	for name, c := range map[string]struct{ aboveKW, atCeilingKW, beforeCutKW float64 }{
 		"slack, off during the cut":    {500, 0, 20},
