@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -106,7 +105,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	hurried, stopCounting := secondSignal()
 	defer stopCounting()
 	g, err := gate.New(ctx, gate.Options{
-		Observed: observed, DataDir: gateDataDir(flags.dataDir), Hurried: hurried,
+		Observed: observed, DataDir: cmp.Or(flags.dataDir, defaultDataDir()), Hurried: hurried,
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
@@ -138,15 +137,6 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		controllers.Declare(g.Declaration()) // enrolment has added to it
 		return serveUntilDrained(ctx, n, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
 	})
-}
-
-// gateDataDir is empty if the gate has nowhere to write.
-func gateDataDir(given string) string {
-	dir, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
-	if cache, err := os.UserCacheDir(); dir == "" && err == nil {
-		dir = filepath.Join(cache, "ebbgate")
-	}
-	return cmp.Or(given, dir)
 }
 
 // advertised takes the listener's port for a bare host, since that is all that a pod is told of its address.

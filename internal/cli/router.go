@@ -40,7 +40,8 @@ the router exits when its answers have ended.`,
 	set := command.Flags()
 	flags.Register(set, "127.0.0.1:8080")
 	flags.RegisterFeeds(set)
-	set.StringVar(&flags.dataDir, "data-dir", "", "where to keep the list of gates, for a restart while every controller is down")
+	set.StringVar(&flags.dataDir, "data-dir", "",
+		"where to keep the list of gates and the last plan (default: under $STATE_DIRECTORY, or the user's cache directory)")
 	set.StringVar(&flags.requestLog, "request-log", "",
 		"CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
 	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
@@ -83,7 +84,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}, droppedRows)
 	rt := router.New(settings)
 	options := feedOptions(n)
-	options.StateDir = flags.dataDir
+	options.StateDir = routerDataDir(flags.dataDir, n.Identity)
 	options.About = func() report.About { return rt.About(n.About()) }
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)

@@ -53,6 +53,8 @@ type holder struct {
 
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
+	// seatedIn is the last roster in which a gate's seat is known to hold. mu guards it.
+	seatedIn lineage
 }
 
 func newHolder(options Options, changed func(*View)) *holder {
@@ -143,8 +145,11 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 		return version.Compare(view.wholeVersion()) > 0
 	}
 	var install func(*View) bool
+	var signed *outline
 	if isNews(h.View()) {
-		install, err = h.open(aged[ageBytes:], madeAtS, ahead, excerpt)
+		if signed, err = h.Shared.unseal(h.trust, aged[ageBytes:]); err == nil {
+			install, err = h.open(signed, madeAtS, ahead, excerpt)
+		}
 		if err != nil {
 			return err
 		}
@@ -157,17 +162,19 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 		if taken && !install(view) {
 			return false
 		}
-		return view.Held.Plan != nil && ahead.applyTo(view, version, madeAtS) || taken
+		changed := view.Held.Plan != nil && ahead.applyTo(view, version, madeAtS)
+		if taken {
+			h.checkSeat(view, signed, ahead.seat != nil)
+		} else if ahead.seat != nil && *ahead.seat == view.Seat && version == view.Held.Version() {
+			h.seatedIn.epoch, h.seatedIn.term = version.Epoch, version.Term
+		}
+		return changed || taken
 	})
 	return nil
 }
 
-// open checks and decodes a plan, and returns the change that it makes to a view, which reports whether the view took it.
-func (h *holder) open(data []byte, madeAtS float64, ahead *preamble, excerpt *plan.Excerpt) (func(*View) bool, error) {
-	signed, err := h.Shared.unseal(h.trust, data)
-	if err != nil {
-		return nil, err
-	}
+// open decodes a plan, and returns the change that it makes to a view, which reports whether the view took it.
+func (h *holder) open(signed *outline, madeAtS float64, ahead *preamble, excerpt *plan.Excerpt) (func(*View) bool, error) {
 	unlessItForgets := func(install func(*View)) func(*View) bool {
 		return func(view *View) bool {
 			if h.forgets(view, signed.Plan) {

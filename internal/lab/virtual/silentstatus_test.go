@@ -8,5 +8,5 @@ import (
 
 func TestStatusAnswersThroughASlowDiskAndAPausedLeader(t *testing.T) {
 	silences := func(r *score.Report) float64 { return countOf(score.NoStatus, r.Violations) }
-	expectBreach(t, "C7", "slow-disk-and-pause", silences, 0)
+	withinLimit(t, "slow-disk-and-pause", silences, 0)(t)
 }
