@@ -12,3 +12,4 @@ Refusing such a line at a start too was tried and dropped: a script that appends
 **Tests.** `cutshort_test.go` in `base/node` tries every length.
 
 **Cost.** An edit must keep the last line. A file with no marks, and text added after the last one, are not guarded at a start: nothing tells their first part from a whole file that says less.
+No fix is possible there: the two are the same bytes. Refusing every file with no marks would stop each site of 0.4.0, so the upgrade has a step that adds them.

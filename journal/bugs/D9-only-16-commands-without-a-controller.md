@@ -10,6 +10,6 @@
 Sending the tail only when the ledger changes was rejected: a node that restarts gets its plan from a gate, and would lack it.
 
 **Tests.** `TestEveryScheduledCommandStartsWithNoController` (`core/loop`), those of `core/command/later_test.go`, and `TestACutFarDownTheScheduleIsDeliveredWithNoController` (`lab/virtual`).
-On simulated accelerators a cut of 110 kW held 108 to 111 as the 17th command, and 107 to 108 as the 16th, on three seeds.
+On simulated accelerators a cut of 110 kW held 108 to 111 as the 17th command, and 107 to 108 as the 16th, on three seeds. On real processes, with 497 scheduled and a router restarted, the 17th held 7.0 kW of 6 and was recorded as `completed`.
 
-**Cost.** None with 16 or fewer. With 500 the leader spends 13 ms on the tail every 5 s and at each change, or 125 ms if all overlap and have ramps. With over 16 levels some cuts run deeper than asked, and beyond 48 commands at once, later ones lose their ramps.
+**Cost.** None with 16 or fewer. With 500 in a timetable a packed plan grows from 2 kB to 9; by rows and not columns it was 28. The leader spends 13 ms on the tail every 5 s and at each change, or 125 ms if all overlap and have ramps. With over 16 levels some cuts run deeper than asked, and beyond 48 commands at once, later ones lose their ramps.

@@ -12,3 +12,5 @@ Asking the other controllers for their generation was rejected, since the one th
 **Tests.** `TestAControllerOfAnotherHistoryDoesNotStandInThoughItHasMoreChanges` and `TestNodesLeaveAStandInOfAnEarlierEpochForTheLeader`.
 
 **Cost.** Under a stand-in, each node dials another hub about every 5 s. It may take a few such dials to find a recovered leader, and a cut waits for that.
+
+**A recovered pair that did not come up** beside a frozen third was no bug, by the code: a controller that starts [waits for every other](../rejoin-guard.md), or for a leader. So it shows whenever the third is frozen before the pair has joined, and `/readyz` names it.

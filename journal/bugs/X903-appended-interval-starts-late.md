@@ -10,4 +10,6 @@
 
 **Test.** `TestACutAppendedToAnIdleTimetableOfNowKeepsItsClock` (`control/openadr`).
 
-**Cost.** A new call with a lead-in, written over a shorter idle event that still runs, looks the same, and counts from the earlier call.
+**Cost.** A new call with a lead-in, written over an idle event that still ran, then counted from the earlier call.
+So the ledger now keeps a digest of an idle version's times, and an edit keeps the clock only if it leaves those as they were: `TestACallOfNowWithALeadInOverAnIdleTimetableOfAnotherShapeCountsFromItself`.
+A new call whose lead-in is exactly the idle timetable is the same document as an appended interval, so nothing can tell them apart.

@@ -190,10 +190,11 @@ func (s *site) absorb() {
 	}()
 	for _, heard := range reports.Gates {
 		s.loop.Gate(heard.AtS, heard.Report)
-		s.witnesses.note(s.clock, heard.AtS, heard.Report)
+		s.witnesses.noteGate(s.clock, heard.AtS, heard.Report)
 	}
 	for _, heard := range reports.Routers {
 		s.loop.Router(heard.AtS, heard.Report)
+		s.witnesses.noteRouter(s.clock, heard.AtS, heard.Report)
 		s.recorder.Router(heard.Report)
 	}
 }

@@ -236,6 +236,18 @@ func TestAVolunteerThatIsBehindLeavesTheGatesToAnother(t *testing.T) {
 	assert.Empty(t, r.sites[stale].Account().State)
 }
 
+func TestARouterKeepsTheSitesTimeTooUnlessItsPlanIsFromItsDisk(t *testing.T) {
+	c, version := clock.New(1), plan.Version{Term: 1}
+	madeAt := c.UTC().Add(-time.Minute)
+	for ageS, want := range map[float64]bool{60: true, 0: false} {
+		w := witnesses{}
+		w.noteRouter(c, c.NowS(), report.Router{PlanVersion: version, Unled: &report.Unled{Version: version, MadeAtMS: madeAt.UnixMilli(), AgeS: ageS}})
+		now, known := w.now(c)
+		require.Equal(t, want, known)
+		assert.Equal(t, want, now.Sub(c.UTC()).Abs() < 10*time.Second)
+	}
+}
+
 func TestGatesKeepTheSitesTimeWhileNobodyPlans(t *testing.T) {
 	r := newRig(t)
 	r.elected.Store(&election{"gone", 2})

@@ -120,14 +120,15 @@ type lastPlan struct {
 
 func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled {
 	var last *plan.Plan
+	ageS := 0.0
 	switch {
 	case saved != nil && (view.sealed == nil || l.told == nil): // A plan may come before the first report.
 		last = saved.Plan
 	case view.sealed != nil && nowS-view.Held.MadeAtS > plan.OverdueS:
-		last = view.Held.Plan
+		last, ageS = view.Held.Plan, nowS-view.Held.MadeAtS
 	}
 	if last != nil {
-		l.told = &report.Unled{Version: last.Version, Digest: last.Digest, Marks: last.Marks, MadeAtMS: last.MadeAtMS}
+		l.told = &report.Unled{Version: last.Version, Digest: last.Digest, Marks: last.Marks, MadeAtMS: last.MadeAtMS, AgeS: ageS}
 		l.untilS = nowS + retellS
 	}
 	if nowS > l.untilS {

@@ -14,7 +14,7 @@ type Later struct {
 	FromS    float64
 	Commands []string
 	Layouts  []Stage
-	Turns    []LaterTurn
+	Turns    Turns
 	Starts   []LaterStart
 	// BlocksMS has the time, from FromS, of the first of each blockTurns turns. A search starts from there.
 	BlocksMS []int64
@@ -22,17 +22,17 @@ type Later struct {
 
 const blockTurns = 32
 
-// LaterTurn is a Stage. AfterMS counts from the one before, and the next two are places in Later's lists.
-type LaterTurn struct {
-	_               struct{} `cbor:",toarray"`
-	AfterMS         int64
-	Command, Layout int
-	// BaselineAgoMS and WindowS are for a layout with a Quiet.
-	BaselineAgoMS int64
-	WindowS       float64
+// Turns are stages, in columns, since those pack best.
+type Turns struct {
+	// AfterMS counts from the turn before. Command and Layout are places in Later's lists.
+	AfterMS         []int64
+	Command, Layout []int
+	// BaselineMS, from FromS, and WindowS are for a layout with a Quiet.
+	BaselineMS []int64
+	WindowS    []float32
 }
 
-// LaterStart is a Start, in the same way.
+// LaterStart is a Start, with its time and its command given as in Turns.
 type LaterStart struct {
 	_          struct{} `cbor:",toarray"`
 	AfterMS    int64
@@ -113,14 +113,14 @@ func (l Ladder) Later(stages []Stage, starts []Start) *Later {
 	for i, aim := range l.of {
 		stage := stages[l.layouts[i]]
 		stage.AtS, stage.CommandID = 0, ""
-		turn := LaterTurn{AfterMS: ms(aim.AtS) - lastMS, Command: command(aim.CommandID), Layout: place(layouts, l.layouts[i], &later.Layouts, stage)}
-		if lastMS += turn.AfterMS; stage.Quiet != nil {
-			turn.BaselineAgoMS, turn.WindowS = lastMS-ms(aim.BaselineAtS), aim.WindowS
-		}
+		turns := &later.Turns
+		turns.AfterMS, lastMS = append(turns.AfterMS, ms(aim.AtS)-lastMS), ms(aim.AtS)
+		turns.Command = append(turns.Command, command(aim.CommandID))
+		turns.Layout = append(turns.Layout, place(layouts, l.layouts[i], &later.Layouts, stage))
+		turns.BaselineMS, turns.WindowS = append(turns.BaselineMS, ms(aim.BaselineAtS)), append(turns.WindowS, float32(aim.WindowS))
 		if i%blockTurns == 0 {
 			later.BlocksMS = append(later.BlocksMS, lastMS)
 		}
-		later.Turns = append(later.Turns, turn)
 	}
 	lastMS = 0
 	for _, start := range starts {
@@ -146,35 +146,34 @@ func (l *Later) timeS(sinceMS int64) float64 { return l.FromS + float64(sinceMS)
 func (l *Later) at(atS float64) (turn int, sinceMS int64) {
 	block := max(sort.Search(len(l.BlocksMS), func(i int) bool { return l.timeS(l.BlocksMS[i]) > atS })-1, 0)
 	turn, sinceMS = block*blockTurns, l.BlocksMS[block]
-	for turn+1 < len(l.Turns) && l.timeS(sinceMS+l.Turns[turn+1].AfterMS) <= atS {
+	for turn+1 < len(l.Turns.AfterMS) && l.timeS(sinceMS+l.Turns.AfterMS[turn+1]) <= atS {
 		turn++
-		sinceMS += l.Turns[turn].AfterMS
+		sinceMS += l.Turns.AfterMS[turn]
 	}
 	return turn, sinceMS
 }
 
 // around returns the stages on either side of a time. Their Quiet is shared, and so does not say when its baseline is.
 func (l *Later) around(atS float64) (from, to Stage) {
-	stage := func(turn LaterTurn, sinceMS int64) Stage {
-		layout := l.Layouts[turn.Layout]
-		layout.AtS, layout.CommandID = l.timeS(sinceMS), l.Commands[turn.Command]
+	stage := func(turn int, sinceMS int64) Stage {
+		layout := l.Layouts[l.Turns.Layout[turn]]
+		layout.AtS, layout.CommandID = l.timeS(sinceMS), l.Commands[l.Turns.Command[turn]]
 		return layout
 	}
 	turn, sinceMS := l.at(atS)
-	if from = stage(l.Turns[turn], sinceMS); turn+1 == len(l.Turns) {
+	if from = stage(turn, sinceMS); turn+1 == len(l.Turns.AfterMS) {
 		return from, from
 	}
-	return from, stage(l.Turns[turn+1], sinceMS+l.Turns[turn+1].AfterMS)
+	return from, stage(turn+1, sinceMS+l.Turns.AfterMS[turn+1])
 }
 
 // quiet is that of the stage at a time, or nil.
 func (l *Later) quiet(atS float64) *Quiet {
-	at, sinceMS := l.at(atS)
-	turn := l.Turns[at]
-	if l.Layouts[turn.Layout].Quiet == nil {
+	turn, _ := l.at(atS)
+	if l.Layouts[l.Turns.Layout[turn]].Quiet == nil {
 		return nil
 	}
-	return &Quiet{BaselineAtS: l.timeS(sinceMS - turn.BaselineAgoMS), WindowS: turn.WindowS}
+	return &Quiet{BaselineAtS: l.timeS(l.Turns.BaselineMS[turn]), WindowS: float64(l.Turns.WindowS[turn])}
 }
 
 // started adds its own starts, up to a time, to those of a schedule that came before it.
@@ -191,7 +190,7 @@ func (l *Later) started(earlier []Start, atS float64) []Start {
 
 func (l *Later) bindsFrom(atS float64, commandID string) bool {
 	present, _ := l.at(atS)
-	return slices.ContainsFunc(l.Turns[present:], func(turn LaterTurn) bool { return l.Commands[turn.Command] == commandID })
+	return slices.ContainsFunc(l.Turns.Command[present:], func(command int) bool { return l.Commands[command] == commandID })
 }
 
 // covers reports whether there is a tail, and it has taken over by a time.
