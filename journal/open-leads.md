@@ -19,25 +19,25 @@
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
-- Shortening a "now" event that has completed runs its cut again, as in 0.4.0. After an outage of the controllers, status says for a second that a dead gate still reports.
+- After an outage of the controllers, status says for a second that a dead gate still reports.
 - An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
 - Status said `holding` at 7.2 kW for a true 1.9, as a killed gate returned among three other faults. After a leader started from an old roster, a gate that had left still counted in its power.
 - With a Prometheus `sum` of series that are scraped in turn, status was wrongly `short` for 10 s.
 - A key with a cap of 12 had 14 streams, which its repeats may explain. Engines' hiccups of 0.9 s ran 2 of 152 answers twice, and made a pool of two refuse at about 25 answers each.
 - On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9. HAProxy gives a 400 to 120 small headers, which a router takes.
-- Status gave no leader with two of three controllers and one of three gates in reach. Once, a recovered pair of controllers did not come up beside a frozen third.
+- Status gave no leader with two of three controllers and one of three gates in reach.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
-- In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. Status named the next scheduled command as `shedding` in the last 2 s of the one in force (16 readings). A key capped at 12 had 13 streams for 0.2 s after a split.
+- In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
 
 ## From reading alone
 
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - A command that waits for a leader past the end of a ceiling's release may be measured on the held power. Nodes stay with a stand-in of their own epoch for as long as it feeds them.
-- A slack ceiling can lend an ended cut's baseline for 30 s. The dashboard words a slack ceiling as a cut in force.
+- The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
 - A meter that is frozen at the first start may set the model's level. An election after over 15 minutes with no meter may reset that level to the config's.
-- Starting all controllers empty in a grid call may measure it on the lowered power. With no controller, a router compares its traffic over 30 s whatever the baseline's window, and counts refused requests.
+- Starting all controllers empty in a grid call may measure it on the lowered power.
 - An old roster may give a slot a second meaning.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck. The command line may keep a dead HTTP/2 connection. `resume` may misjudge a live try while no new connection can be made.
