@@ -80,6 +80,7 @@ type Account struct {
 	// A recovery that found no room anywhere shuts out new work until yieldUntilS, except what a roomy instance is the last resort for.
 	yieldUntilS float64
 	yieldFor    fleet.Refusal
+	brace       brace
 	up          bool
 	pool        fleet.Pool
 	arrivals    []arrival
@@ -176,6 +177,7 @@ func (a *Account) Len() int { return len(a.tickets) }
 func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
 	a.expireReservations(nowS)
 	a.sharing.meet(nowS, proposal.Tenant)
+	a.brace.note(nowS, proposal.Braced, a.kvTokens)
 	a.memory.blind = current.Stale(nowS) && current.CommandID(nowS) != ""
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
 	class := a.classOf(&proposal)
@@ -206,7 +208,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
-	if a.keepsForLoss(nowS, &candidate, proposal.Braced) {
+	if a.keepsForLoss(nowS, &candidate) {
 		return nil, fleet.RefusedPrefill
 	}
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {

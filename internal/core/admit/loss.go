@@ -25,6 +25,10 @@ const (
 	stoppedS = 0.5
 	// While an engine may have hung, an instance that would need bracedShare of readS for its part takes no new work.
 	bracedShare = 0.5
+	// One router's word of that holds for all routers' requests, for bracedS. The others may not have asked that engine yet.
+	bracedS = 0.4
+	// The most that an instance has held fades over peakMemoryS.
+	peakMemoryS = 30.0
 	// An instance that owes under caughtUpS of prompt work has caught up after a failure.
 	caughtUpS = 0.25
 )
@@ -52,18 +56,40 @@ func growthInLoss(candidate *Ticket, answers int) float64 {
 	return min(1+math.Ceil(inherited)/float64(answers), 1/worthShare)
 }
 
+// brace is an instance's readiness for answers that may be about to move.
+type brace struct {
+	untilS float64
+	// peakTokens is the most that the instance has lately held, as of atS. The engine that stopped is taken to hold
+	// as much. The present load would not do: it falls during the wait, and the emptiest heir is the one most needed.
+	peakTokens, atS float64
+}
+
+func (b *brace) note(nowS float64, braced bool, kvTokens int) {
+	b.peakTokens, b.atS = max(b.peakTokens*peakMemoryS/(peakMemoryS+max(nowS-b.atS, 0)), float64(kvTokens)), nowS
+	if braced {
+		b.untilS = nowS + bracedS
+	}
+}
+
+func (b *brace) holds(nowS float64) bool { return nowS < b.untilS }
+
+// inheritance is the work of reading a share of so many tokens.
+func (a *Account) inheritance(share, heldTokens float64) prefill {
+	tokens := min(share*heldTokens, mostTokens)
+	return prefill{int(tokens), a.profile.PrefillS(tokens)}
+}
+
 // keepsForLoss reports whether a new request would take the time that is kept for reading a lost machine's answers again.
-func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, braced bool) bool {
+func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	share := float64(candidate.inheritShare)
 	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
 	if candidate.recovery || returns || share <= 0 || a.spentReserve(nowS) {
 		return false
 	}
-	tokens := min(share*float64(a.kvTokens+candidate.kvTokens()), mostTokens)
-	inherited := prefill{int(tokens), a.profile.PrefillS(tokens)}
+	inherited := a.inheritance(share, float64(a.kvTokens+candidate.kvTokens()))
 	pace := pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}
 	needS := pace.stallS(inherited)
-	if braced && needS > bracedShare*readS {
+	if a.brace.holds(nowS) && pace.stallS(a.inheritance(share, a.brace.peakTokens)) > bracedShare*readS {
 		return true
 	}
 	// Prompts ahead count for no more than that: the less there is to inherit, the more easily it goes round a long one.

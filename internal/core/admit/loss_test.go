@@ -115,6 +115,42 @@ func TestOnlyAnHeirWithMuchToReadStopsForAnEngineThatMayHaveHung(t *testing.T) {
 	assert.Equal(t, fleet.Admitted, r.refusal(proposal))
 }
 
+func TestOneRoutersWordOfAHangHoldsForAllAndForAnHeirThatEmpties(t *testing.T) {
+	r := newRig(plan.Open, 1000)
+	for range 16 {
+		r.start(admit.Proposal{PromptTokens: 10}, 2500)
+	}
+	unaware := admit.Proposal{PromptTokens: 100, MaxTokens: 100, LastResort: true, InheritShare: 1.0 / 3}
+	braced := unaware
+	braced.Braced = true
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(braced))
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(unaware))
+	for _, ticket := range r.running[2:] {
+		r.Finish(r.nowS, ticket)
+	}
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(braced))
+	r.nowS += 0.5
+	assert.Equal(t, fleet.Admitted, r.refusal(unaware))
+}
+
+func TestAPauseBesideALongPromptIsNotTakenForASlowEngine(t *testing.T) {
+	r := newRig(plan.Open, 1000)
+	for range 10 {
+		r.start(admit.Proposal{PromptTokens: 10}, 100)
+	}
+	r.Report(r.nowS)
+	long, _ := r.proposal(admit.Proposal{PromptTokens: 8000})
+	r.Commit(r.nowS, long)
+	r.nowS += 4
+	for step := range 100 {
+		r.nowS += 0.017
+		for _, ticket := range append(r.running, long) {
+			r.Tokens(r.nowS, ticket, 1)
+		}
+		require.Less(t, r.Report(r.nowS).Slowdown, float32(1.2), "at step %d", step)
+	}
+}
+
 func TestAClosedInstanceTakesALastResortFromARouterThatHasJustLostItsPlans(t *testing.T) {
 	r := newRig(plan.Closed, 0)
 	proposal := admit.Proposal{Overflow: true, PlanVersion: plan.Version{Term: 1, Seq: 95}}

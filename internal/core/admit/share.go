@@ -10,6 +10,8 @@ import (
 const (
 	// keptS is how long the room is kept. It outlasts the router's pause.
 	keptS = 0.25
+	// A request waits for it for keptShare of its first token's time.
+	keptShare = 0.4
 	// Of two keys with one priority, one comes first if it holds leadShare of the instance's work less.
 	leadShare = 0.1
 	// Room need not be kept on an instance that could take ampleShare more answers.
@@ -90,8 +92,17 @@ func (a *Account) Awaits(nowS float64, proposal *Proposal, refusal fleet.Refusal
 		return false
 	}
 	kept := a.sharing.several && a.keepsFor(nowS, proposal, refusal)
-	slackComes := refusal == fleet.RefusedPrefill && (a.halfEmptyWith(proposal) || proposal.Braced && a.promptLoad() < busyPromptLoad)
-	return kept || slackComes
+	slackComes := refusal == fleet.RefusedPrefill && a.promptLoad() < busyPromptLoad && (a.brace.holds(nowS) || a.owesLittleWith(proposal))
+	return kept && a.waitedShare(proposal) < keptShare || slackComes
+}
+
+// waitedShare is how much of its first token's time a new request has used.
+func (a *Account) waitedShare(proposal *Proposal) float64 {
+	class := a.classOf(proposal)
+	if class == fleet.NoClass {
+		return 1
+	}
+	return 1 - proposal.FirstLeftS/a.classes[class].FirstTokenS(proposal.PromptTokens)
 }
 
 // waveEnds reports whether so many answers are about to reach their max_tokens that the instance will be roomy.
@@ -109,12 +120,12 @@ func (a *Account) waveEnds() bool {
 	return left <= roomy
 }
 
-// halfEmptyWith reports whether the instance would be far from its limits for prompts with this one added. If it has no slack
-// all the same, that is because its newest answers have only just begun, and they soon get ahead.
-func (a *Account) halfEmptyWith(proposal *Proposal) bool {
+// owesLittleWith reports whether the instance would be far from the most prompt work that it can owe, with this one added. If it has
+// no slack all the same, that is because its newest answers have only just begun, and they soon get ahead.
+func (a *Account) owesLittleWith(proposal *Proposal) bool {
 	_, likely, _ := proposal.Expect.Profile.PromptTokens(proposal.estimatedTokens())
 	backlogS := a.observer.backlogS + a.profile.PrefillS(float64(likely))
-	return backlogS < busyPromptLoad*a.home.FirstS && a.promptLoad() < roomyShare
+	return backlogS < busyPromptLoad*a.home.FirstS
 }
 
 // keepsFor keeps the next room for a refused request, if its key comes before another here.

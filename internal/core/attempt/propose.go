@@ -21,10 +21,8 @@ const (
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for its home for only homeShare of that time, so that it can still be read afresh elsewhere.
 	homeShare = 0.23
-	// A request for which a gate keeps its next room asks again each awaitedPauseS, for awaitedShare of its first token's time.
-	awaitedPauseS, awaitedShare = 0.08, 0.4
-	// While an engine may have hung it does so for bracedShare. By then the room has been taken, or is no longer kept.
-	bracedShare = 0.8
+	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
+	awaitedPauseS, awaitedShare = 0.08, 0.8
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
 	transitS = 0.02
 	// A reservation is dropped if the path has since taken all but keptShare of the time that its proposal had.
@@ -167,21 +165,13 @@ func (r *Request) searched() {
 		r.beginSearch(r.leastWaitS)
 	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
 		r.beginSearch(r.router.patientWaitS())
-	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < r.awaitsS():
+	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
 		r.sleep(awaitedPauseS)
 	case refusal == fleet.RefusedPrefill && (r.waitsForHome && r.candidate.Home || r.patient() && !r.candidate.Overloaded):
 		r.sleep(slackPauseS)
 	default:
 		r.noRoom(refusal)
 	}
-}
-
-// awaitsS is how long a new request goes on asking for room that is about to come.
-func (r *Request) awaitsS() float64 {
-	if r.candidate.Braced {
-		return bracedShare * r.Class.FirstTokenS(r.PromptTokens)
-	}
-	return awaitedShare * r.Class.FirstTokenS(r.PromptTokens)
 }
 
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
@@ -311,9 +301,14 @@ func (r *Request) proposalUnanswered(found reach.Symptom) {
 		r.proposeTo(r.candidate)
 		return
 	}
-	heard := fleet.RefusedBusy
+	heard, wasDown := fleet.RefusedBusy, r.router.Reach.IsDown(r.Gate)
 	if r.router.Reach.Fail(r.Gate, found) {
 		heard, r.timedOut = fleet.RefusedDown, r.timedOut || found == reach.NoReply
+		if found == reach.NoReply && !wasDown { // its answers leave only after a longer silence
+			for at := range r.candidate.Member.Instances {
+				r.router.Placer.Brace(r.nowS, r.candidate.Member.Instances[at].Pool)
+			}
+		}
 	}
 	r.search.Heard(r.nowS, r.candidate, heard, plan.FullLoad)
 	r.proposeNext()

@@ -196,13 +196,13 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 		r.state, r.begunS = Decoding, nowS
 	}
 	in.account.Tokens(nowS, r.Ticket, tokens-int(r.ahead))
-	r.ahead, r.heardS = 0, nowS
-	in.Read(r, tokens)
+	r.ahead = 0
+	in.Read(nowS, r, tokens)
 }
 
 // Read is Heard for later tokens, by a caller that has given them to the account itself.
-func (in *Instance) Read(r *Run, tokens int) {
-	r.tokens += int32(tokens)
+func (in *Instance) Read(heardS float64, r *Run, tokens int) {
+	r.tokens, r.heardS = r.tokens+int32(tokens), heardS
 	if r.silent { // most of these were made earlier, and counted as unseen
 		r.silent, r.mayBeStuck, tokens = false, false, 1
 	}
@@ -295,8 +295,8 @@ func (in *Instance) timeNewTokens(now Now) {
 		switch {
 		case !r.working():
 		case r.tokens != r.ticked:
-			r.ticked, r.sinceS = r.tokens, now.AwakeS
-			in.engine.Worked(now.AwakeS)
+			r.ticked, r.sinceS = r.tokens, now.AwakeS-min(now.S-r.heardS, TickS) // any more of that time was a pause of the gate's
+			in.engine.Worked(r.sinceS)
 		case r.state == Prefilling && r.opened && r.ahead == 0 && r.work.MayPause:
 			// Engines open a stream with its first token, even one that they withhold.
 			in.noteFirstTokenOrEnd(r)
@@ -393,10 +393,11 @@ func (in *Instance) dueS(now Now, r *Run) float64 {
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
 // has the wrong profile, as the next would, and a host that is short of CPU, or has paused, makes any engine seem slow.
-// So do evictions, to the runs that wait and to those beside which they are read again.
+// So do evictions, to the runs that wait and to those beside which they are read again. One that has stopped
+// is not slow either: a run that left it early would keep its own deadline, and use up the slack that all the rest need.
 func (in *Instance) lags(now Now, r *Run) bool {
 	steady := !now.Strained && !now.Crowded && now.asleepS() < r.asleepS+hiccupS && in.evictedS <= r.committedS
-	return in.keptPace && steady && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
+	return in.keptPace && steady && !in.stopped && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
 }
 
 // Probed ends a probe. After it, as after Answered, the caller should Tick at once.

@@ -45,3 +45,35 @@ func TestAnswersThatAreLeftUnreadHaveNotStopped(t *testing.T) {
 	r.pass(0.4)
 	assert.False(t, r.Stopped())
 }
+
+func TestACrowdLeavesAHungEngineAtTheFirstTickPastItsGap(t *testing.T) {
+	for steps := range 4 { // wherever its last token falls between two ticks
+		r := newRig(t, noMetrics)
+		for range 8 {
+			r.start(plain, streaming)
+		}
+		r.pass(2 + float64(steps)*stepS)
+		r.frozen = true
+		assert.Greater(t, r.endsWithin(1.16, r.jobs[0], fleet.CauseEngineSilent), 1.0)
+	}
+}
+
+func TestNoAnswerLeavesAStoppedEngineAheadOfTheRest(t *testing.T) {
+	r := newRig(t, countsTokens)
+	first := r.start(plain, streaming)
+	r.pass(3)
+	r.End(r.now, &first.Run, "")
+	r.pass(60)
+	var jobs []*job
+	for range 4 {
+		for range 2 {
+			jobs = append(jobs, r.start(plain, streaming))
+			jobs[len(jobs)-1].SetMovable(true)
+		}
+		r.pass(stepS)
+	}
+	r.frozen = true
+	for _, j := range jobs {
+		r.endsWithin(1.3, j, fleet.CauseEngineSilent)
+	}
+}

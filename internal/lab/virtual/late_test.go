@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestASmallFleetInACutTakesOverHalfOfItsMachinesInTime(t *testing.T) {
@@ -24,9 +22,10 @@ func TestNobodyIsLateInASmallFleetThatSlows(t *testing.T) {
 	}
 }
 
-// Any change of timing may move this bug to another seed.
-func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed(t *testing.T) {
+func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds(t *testing.T) {
 	t.Parallel()
-	late := play(t, seeded(t, "faults/overload-small-site", 1, 172)).Requests.Late
-	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, late) })
+	for _, seed := range []uint64{2, 77, 172, 2129} {
+		report := play(t, seeded(t, "faults/overload-small-site", 1, seed))
+		assert.Empty(t, report.Violations, report.Summary())
+	}
 }

@@ -74,6 +74,8 @@ type instance struct {
 // tally counts the tokens of a run that its gate has read. It stands apart
 // from the run so that catching up, the drill's hottest loop, reads little memory.
 type tally struct {
+	// toldS is when its account last had tokens.
+	toldS       float64
 	reservation *reservation
 	ticket      *admit.Ticket
 	// told stays at -1 until the first token. The engine withholds all after shown.
@@ -202,7 +204,7 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 		in.state.Heard(atS, &t.reservation.state, tokens)
 	default:
 		in.account.Tokens(atS, t.ticket, fresh)
-		t.unread += int32(fresh)
+		t.unread, t.toldS = t.unread+int32(fresh), atS
 	}
 	t.told = int32(tokens)
 	if t.shown-t.told <= t.followWithin && t.told < t.shown {
@@ -214,7 +216,7 @@ func (in *instance) tell(t *tally, atS float64, tokens int) {
 // read brings a run up to date with its account. Only a tick and the run's end need that.
 func (in *instance) read(t *tally) {
 	if t.unread > 0 {
-		in.state.Read(&t.reservation.state, int(t.unread))
+		in.state.Read(t.toldS, &t.reservation.state, int(t.unread))
 		t.unread = 0
 	}
 }
