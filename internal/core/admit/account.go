@@ -353,10 +353,10 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 	if t.tokens == 0 {
 		t.firstS, t.firstStep = nowS, a.observer.clocks.steps
 	}
-	if a.hear(nowS, t, count) {
+	if a.hear(nowS, t, count) && !t.spansPause {
 		a.observer.book(t, count)
 	}
-	t.lastS, t.seen = nowS, a.observer.clocks
+	t.lastS, t.seen, t.spansPause = nowS, a.observer.clocks, false
 	t.late = t.late || nowS > t.firstDueS+float64(t.tokens/t.sequences)*t.perTokenS
 }
 

@@ -136,16 +136,16 @@ func TestOneRoutersWordOfAHangHoldsForAllAndForAnHeirThatEmpties(t *testing.T) {
 func TestAPauseBesideALongPromptIsNotTakenForASlowEngine(t *testing.T) {
 	r := newRig(plan.Open, 1000)
 	for range 10 {
-		r.start(admit.Proposal{PromptTokens: 10}, 100)
+		r.start(admit.Proposal{PromptTokens: 10}, 1)
 	}
-	r.Report(r.nowS)
 	long, _ := r.proposal(admit.Proposal{PromptTokens: 8000})
 	r.Commit(r.nowS, long)
-	r.nowS += 4
-	for step := range 100 {
-		r.nowS += 0.017
+	r.Report(r.nowS)
+	r.nowS += 3
+	for step := range 10 {
+		r.nowS += 0.2
 		for _, ticket := range append(r.running, long) {
-			r.Tokens(r.nowS, ticket, 1)
+			r.Tokens(r.nowS, ticket, 11)
 		}
 		require.Less(t, r.Report(r.nowS).Slowdown, float32(1.2), "at step %d", step)
 	}

@@ -27,10 +27,7 @@ func (a *Account) presume(nowS float64) {
 	a.presumedAtS = nowS
 	clocks := a.observer.clocks
 	for _, t := range a.tickets {
-		if paused && t.stage == prefilling && nowS > t.prefilledByS { // or its first token would book the pause
-			t.seen.busyS = clocks.busyS
-		}
-		quiet := nowS-t.lastS > quietS && clocks.steps-t.seen.steps > quietSteps || paused && nowS-t.lastS > pausedS
+		t.spansPause = t.spansPause || paused && nowS-max(t.lastS, t.proposedS) > pausedS
 		switch {
 		case t.stage == prefilling && nowS > t.prefilledByS && a.mayStillBeRead(nowS, t):
 			t.doubtful = true
@@ -40,7 +37,7 @@ func (a *Account) presume(nowS float64) {
 			// Its first token would have come by half that time.
 			a.advanceTicket(t, 0, (nowS-t.proposedS)/prefillPatience/a.observer.slowedStepS())
 			t.seen.steps = clocks.steps
-		case t.stage == decoding && (t.silent || quiet):
+		case t.stage == decoding && (t.silent || nowS-t.lastS > quietS && clocks.steps-t.seen.steps > quietSteps):
 			a.advanceTicket(t, 0, float64(t.unseenSteps)+clocks.steps-t.seen.steps)
 			t.silent, t.seen.steps = true, clocks.steps
 		}

@@ -31,6 +31,8 @@ type Ticket struct {
 	doubtful, counted, media bool
 	// silent is set while the engine is presumed to work on the request unseen, and wasSilent if it was before its last token too.
 	silent, wasSilent bool
+	// spansPause is set if the wait for its next token includes a pause of the gate.
+	spansPause bool
 	// copies is how many times the engine holds its prompt.
 	sequences, copies int32
 	// tokens counts those received, over all sequences. resumedAt is how many an earlier engine made.

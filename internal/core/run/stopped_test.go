@@ -54,7 +54,8 @@ func TestACrowdLeavesAHungEngineAtTheFirstTickPastItsGap(t *testing.T) {
 		}
 		r.pass(2 + float64(steps)*stepS)
 		r.frozen = true
-		assert.Greater(t, r.endsWithin(1.16, r.jobs[0], fleet.CauseEngineSilent), 1.0)
+		tookS := r.endsWithin(2, r.jobs[0], fleet.CauseEngineSilent)
+		assert.InDelta(t, 1.1, tookS, 0.051)
 	}
 }
 

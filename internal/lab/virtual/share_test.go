@@ -29,11 +29,19 @@ type admissions struct {
 	record.Tee
 	promptTokens   int
 	sent, admitted [8]float64
+	// everRefused counts from the start.
+	everRefused [8]int
 }
 
 func (a *admissions) Request(r record.Request) {
 	at := r.PromptTokens - a.promptTokens
-	if r.Class != larkspur.ClassLarge || r.SentS < settledS {
+	if r.Class != larkspur.ClassLarge {
+		return
+	}
+	if r.Outcome == record.Refused {
+		a.everRefused[at]++
+	}
+	if r.SentS < settledS {
 		return
 	}
 	a.sent[at]++
@@ -66,7 +74,8 @@ func playTenants(t *testing.T, instances, promptTokens int, answers scenario.Bur
 	}
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Ranks: ranks, Sink: counts})
 	require.NoError(t, err)
-	t.Logf("admitted %v of %v", counts.admitted[:len(tenants)], counts.sent[:len(tenants)])
+	t.Logf("admitted %v of %v, and refused %v from the start",
+		counts.admitted[:len(tenants)], counts.sent[:len(tenants)], counts.everRefused[:len(tenants)])
 	return counts, report
 }
 
