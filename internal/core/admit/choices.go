@@ -33,8 +33,14 @@ func (a *Account) readsCopies(nowS float64, t *Ticket) bool {
 // ChoicesBegun records that each of a request's choices has had a token. If that came too soon for the copies
 // to have been read, the engine's cache works. Requests that share no prefix with each other can show it in no other way.
 func (a *Account) ChoicesBegun(nowS float64, t *Ticket) {
-	if t.copiesS > 0 && t.reuse != nil {
-		eachS := a.profile.PrefillS(float64(min(int32(t.started.PromptTokens), t.promptTokens)))
-		a.prefixes.noteWait(nowS-t.proposedS, float64(t.copies)*eachS)
+	if t.copiesS == 0 || t.reuse == nil {
+		return
 	}
+	eachS := a.profile.PrefillS(float64(min(int32(t.started.PromptTokens), t.promptTokens)))
+	// The first copy is read in any case, which is half of the work for two. It can be left out only if its length is known.
+	firstS := 0.0
+	if t.counted {
+		firstS = eachS * min(a.observer.slowdown, 1)
+	}
+	a.prefixes.noteWait(nowS-t.proposedS-firstS, float64(t.copies)*eachS-firstS)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 var eightChoices = admit.Proposal{PromptTokens: 8000, MaxTokens: 50, Choices: 8}
@@ -71,4 +72,31 @@ func TestChoicesThatAllBeginSoonShowThatTheCacheWorks(t *testing.T) {
 		r.start(shortPrompt, 20)
 		assert.Equal(t, want, r.refusal(eightChoices), "all had begun after %v s", begunS)
 	}
+}
+
+func TestTwoChoicesCanShowThatTheCacheWorks(t *testing.T) {
+	two := admit.Proposal{PromptTokens: 24_000, MaxTokens: 50, Choices: 2}
+	// The engine reads a copy in 1.7 s.
+	for begunS, want := range map[float64]fleet.Refusal{1.8: fleet.Admitted, 3.1: fleet.RefusedPrefill} {
+		r := newRig(plan.Open, 500)
+		ticket, _ := r.proposal(two)
+		require.True(t, r.Commit(r.nowS, ticket))
+		r.nowS += begunS
+		r.Counted(ticket, two.PromptTokens)
+		r.Tokens(r.nowS, ticket, 2)
+		r.ChoicesBegun(r.nowS, ticket)
+		r.Finish(r.nowS, ticket)
+		r.start(shortPrompt, 20)
+		assert.Equal(t, want, r.refusal(two), "both had begun after %v s", begunS)
+	}
+}
+
+// The engine's cache works, but nothing has shown that yet.
+func TestTheFirstRequestWithTwoChoicesIsTakenBesideOneAnswer(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.start(shortPrompt, 20)
+	long := asLastResort(admit.Proposal{PromptTokens: 24_000, MaxTokens: 50})
+	require.Equal(t, fleet.Admitted, r.refusal(long))
+	long.Choices = 2
+	knownbug.Expect(t, "T3", func(t knownbug.T) { assert.Equal(t, fleet.Admitted, r.refusal(long)) })
 }
