@@ -194,6 +194,7 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 	if r.state == Prefilling {
 		in.noteFirstTokenOrEnd(r)
 		r.state, r.begunS = Decoding, nowS
+		r.lagged = r.lagged || in.account.Lags(nowS, r.Ticket) // it may have begun to since the last Tick
 	}
 	in.account.Tokens(nowS, r.Ticket, tokens-int(r.ahead))
 	r.ahead = 0
