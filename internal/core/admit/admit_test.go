@@ -35,13 +35,15 @@ func newRig(role plan.Role, longestTokens int) *rig {
 	return r
 }
 
-func learn(longestTokens int) estimate.Prediction {
+func learn(longestTokens int) estimate.Prediction { return learnBetween(0, longestTokens) }
+
+func learnBetween(shortestTokens, longestTokens int) estimate.Prediction {
 	var learner estimate.Learner
 	var table *estimate.Table
 	lineage := table.Predict("large", &estimate.Traits{}, 0).Lineage
 	for range 6 {
 		for at := range 200 {
-			learner.End(&estimate.Growth{Lineage: lineage, ToTokens: uint32((at + 1) * longestTokens / 200)})
+			learner.End(&estimate.Growth{Lineage: lineage, ToTokens: uint32(shortestTokens + (at+1)*(longestTokens-shortestTokens)/200)})
 		}
 		table = learner.Table(1, []float32{500}, func(estimate.Known) {})
 	}
@@ -85,6 +87,23 @@ func (r *rig) fill(proposal admit.Proposal, tokens int) (refusal fleet.Refusal) 
 		refusal = r.start(proposal, tokens)
 	}
 	return refusal
+}
+
+// requireOverHalfFilledWithOldAnswers fills instances with answers of 100 tokens, whose age is no sign that their kind has changed.
+func requireOverHalfFilledWithOldAnswers(t *testing.T, proposal admit.Proposal) {
+	t.Helper()
+	noneDue := newRig(plan.Open, 0)
+	noneDue.expect = learnBetween(101, 500)
+	noneDue.fill(proposal, 100)
+	assert.Greater(t, noneDue.Len(), 128, "none of this kind ends so soon")
+
+	fifthEnds := newRig(plan.Open, 500)
+	for at := 1; fifthEnds.start(proposal, 100) == fleet.Admitted; at++ {
+		if at%5 == 0 {
+			fifthEnds.Finish(fifthEnds.nowS, fifthEnds.running[at-1])
+		}
+	}
+	assert.Greater(t, fifthEnds.Len(), 128, "as many end as usual")
 }
 
 func TestPlanAndClassAreEnforced(t *testing.T) {
@@ -210,6 +229,7 @@ func TestALastResortIsRefusedOnlyOnEvidence(t *testing.T) {
 	calm := newRig(plan.Open, 500)
 	calm.fill(lastResort, 20) // too few for any to be overdue
 	assert.Greater(t, calm.Len(), 128)
+	requireOverHalfFilledWithOldAnswers(t, lastResort)
 
 	warned := newRig(plan.Open, 500)
 	for range 20 {

@@ -101,6 +101,7 @@ func TestAStrangersMaxTokensIsReservedAndAKnownKindsIsNot(t *testing.T) {
 	known := newRig(plan.Open, 500)
 	known.fill(proposal, 20) // too few for any to be overdue
 	assert.Greater(t, known.Len(), 128)
+	requireOverHalfFilledWithOldAnswers(t, proposal)
 }
 
 func TestDensePromptsStallForWhatTheyReallyAre(t *testing.T) {
