@@ -209,7 +209,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, refusal
 	}
 	if a.keepsForLoss(nowS, &candidate) {
-		return nil, fleet.RefusedPrefill
+		return nil, a.lossRefusal(nowS)
 	}
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {
 		return nil, refusal
@@ -370,6 +370,9 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 	if !t.recovery {
 		t.firstDueS += target.FirstTokenS(int(counted)) - target.FirstTokenS(int(t.dueTokens))
 	}
+	if counted > t.promptTokens && t.kind.profile.SizeUnsure() {
+		a.unforeseen.doubts = 0
+	}
 	if t.stage == prefilling {
 		a.recount(t, counted)
 	}
@@ -393,6 +396,7 @@ func (a *Account) Finish(nowS float64, t *Ticket) {
 	}
 	if t.stage == decoding {
 		a.memory.finished(t)
+		a.sharing.claims.freed(nowS, t.tenant.Rank)
 		a.observer.finished(t)
 		finished := report.Finished{Flow: t.flow, Growth: t.growth(), Late: t.late}
 		if t.tokens > 0 {

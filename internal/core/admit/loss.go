@@ -101,6 +101,14 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	return !a.roomy(nowS) && (needS <= readS || a.steadyUse(readS/needS) >= worthUse)
 }
 
+// lossRefusal names what an instance that keeps that time is short of. With few prompts to read, only the end of an answer gives it more.
+func (a *Account) lossRefusal(nowS float64) fleet.Refusal {
+	if a.promptLoad() < noisyShare && !a.brace.holds(nowS) {
+		return fleet.RefusedMemory
+	}
+	return fleet.RefusedPrefill
+}
+
 // spentReserve reports whether the instance has just read what it inherited. It then seems fuller than it is, so it must not
 // turn clients away for the sake of the next failure.
 func (a *Account) spentReserve(nowS float64) bool {

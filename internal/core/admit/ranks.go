@@ -15,17 +15,28 @@ const (
 	claimedRanks = 4
 	// Each refusal raises a claim by claimStep, from what its priority holds. A request asks several times, on several instances.
 	claimStep = 0.1
-	// Claims count only on an instance that holds claimedShare of its places or memory. A wave can end before the gate hears of it.
-	claimedShare = 0.7
+	// Claims count only on an instance that holds claimedShare of its places. A wave can end before the gate hears of it.
+	// Of its memory it need hold only claimedKVShare, since what answers will grow to, and a lost machine's, take the rest.
+	claimedShare, claimedKVShare = 0.7, 0.55
 	// A claim fades over claimMemoryS, and lapses when no request of its priority has come for lapseS.
 	claimMemoryS, lapseS = 60.0, 10.0
+	// Room comes too seldom to wait for if none has for poolDryS in the whole pool, as far as one instance can tell, or for longestDryS here.
+	poolDryS, longestDryS = 0.1, 4.0
+	// Arrivals are random, so a claim has chanceShare of a standard deviation to spare.
+	chanceShare = 0.5
 )
 
-// claim is the places that one priority has needed lately, as of atS. It last asked for one at askedS.
-type claim struct{ places, atS, askedS float64 }
+// claim is the places that one priority has needed lately, as of atS.
+type claim struct {
+	places, atS float64
+	// It has been asking from sinceS to askedS. An answer of a lower priority last ended at freedS.
+	sinceS, askedS, freedS float64
+}
+
+func (c *claim) lapsed(nowS float64) bool { return c.askedS == 0 || nowS > c.askedS+lapseS }
 
 func (c *claim) at(nowS float64) float64 {
-	if nowS > c.askedS+lapseS {
+	if c.lapsed(nowS) {
 		return 0
 	}
 	return c.places * math.Exp((c.atS-nowS)/claimMemoryS)
@@ -35,9 +46,48 @@ func (c *claim) at(nowS float64) float64 {
 type claims [claimedRanks]claim
 
 func (c *claims) asked(nowS float64, rank uint8) {
-	if rank < claimedRanks {
-		c[rank] = claim{c[rank].at(nowS), nowS, nowS}
+	if rank >= claimedRanks {
+		return
 	}
+	own := &c[rank]
+	if own.lapsed(nowS) {
+		own.sinceS = nowS
+	}
+	own.places, own.atS, own.askedS = own.at(nowS), nowS, nowS
+}
+
+func (c *claims) freed(nowS float64, rank uint8) {
+	for higher := range min(rank, claimedRanks) {
+		c[higher].freedS = nowS
+	}
+}
+
+// foreseeClaims raises the claims of those above a request before any is refused, if room comes free too seldom to be waited for.
+func (a *Account) foreseeClaims(nowS float64, candidate *Ticket) {
+	dryS := longestDryS
+	if candidate.inheritShare > 0 {
+		dryS = min(poolDryS/float64(candidate.inheritShare), dryS)
+	}
+	for higher := range min(candidate.tenant.Rank, claimedRanks) {
+		if c := &a.sharing.claims[higher]; !c.lapsed(nowS) && nowS > c.freedS+dryS {
+			c.places, c.atS = max(c.at(nowS), a.comingPlaces(higher, nowS-c.sinceS)), nowS
+		}
+	}
+}
+
+// comingPlaces is how many a priority will need if it goes on asking as it has for askingS. Its answers pile up until the first ones end.
+func (a *Account) comingPlaces(rank uint8, askingS float64) (places float64) {
+	for _, t := range a.tickets {
+		if t.tenant.Rank != rank {
+			continue
+		}
+		tokens := t.kind.profile.Usual()
+		if t.maxTokens > 0 {
+			tokens = min(tokens, int(t.maxTokens))
+		}
+		places += float64(t.sequences) * max(float64(tokens)*t.perTokenS/max(askingS, 1), 1)
+	}
+	return min(places+max(chanceShare*math.Sqrt(places), 1), float64(a.sequences))
 }
 
 // placesOf counts the sequences that a priority has on the instance.

@@ -10,8 +10,8 @@ import (
 const (
 	// keptS is how long the room is kept. It outlasts the router's pause.
 	keptS = 0.25
-	// A request waits for it for keptShare of its first token's time.
-	keptShare = 0.4
+	// A request waits for room for awaitedShare of its first token's time.
+	awaitedShare = 0.4
 	// Of two keys with one priority, one comes first if it holds leadShare of the instance's work less.
 	leadShare = 0.1
 	// Room need not be kept on an instance that could take ampleShare more answers.
@@ -92,8 +92,11 @@ func (a *Account) Awaits(nowS float64, proposal *Proposal, refusal fleet.Refusal
 		return false
 	}
 	kept := a.sharing.several && a.keepsFor(nowS, proposal, refusal)
-	slackComes := refusal == fleet.RefusedPrefill && a.promptLoad() < busyPromptLoad && (a.brace.holds(nowS) || a.owesLittleWith(proposal))
-	return kept && a.waitedShare(proposal) < keptShare || slackComes
+	slackComes := refusal == fleet.RefusedPrefill && a.promptLoad() < busyPromptLoad
+	if slackComes && a.brace.holds(nowS) { // that takes longer
+		return true
+	}
+	return (kept || slackComes && a.owesLittleWith(proposal)) && a.waitedShare(proposal) < awaitedShare
 }
 
 // waitedShare is how much of its first token's time a new request has used.
@@ -107,13 +110,14 @@ func (a *Account) waitedShare(proposal *Proposal) float64 {
 
 // waveEnds reports whether so many answers are about to reach their max_tokens that the instance will be roomy.
 func (a *Account) waveEnds() bool {
-	const soonSteps = 4 // an answer's last few tokens may be unread
+	const soonS = 0.2 // its last tokens may lie unread, and a router that it has refused does not ask again at once
+	soonSteps := max(soonS/a.observer.slowedStepS(), 4)
 	left, roomy := a.sequences, int(roomyShare*float64(a.profile.MaxRunning))
 	if left <= roomy {
 		return false
 	}
 	for _, t := range a.tickets {
-		if t.maxTokens > 0 && t.stage == decoding && t.generated()+soonSteps >= int(t.maxTokens) {
+		if t.maxTokens > 0 && t.stage == decoding && float64(t.generated())+a.observer.clocks.steps-t.seen.steps+soonSteps >= float64(t.maxTokens) {
 			left -= int(t.sequences)
 		}
 	}
@@ -161,13 +165,17 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 	if proposal.Tenant == (Tenant{}) || proposal.Recovery {
 		return fleet.Admitted
 	}
+	placesShare, kvShare := float64(a.sequences)/float64(a.profile.MaxRunning), float64(a.kvTokens)/float64(a.profile.KVTokens)
+	crowded := placesShare >= claimedShare || kvShare >= claimedKVShare
+	if crowded {
+		a.foreseeClaims(nowS, candidate)
+	}
 	claimed := a.claimedFrom(nowS, proposal.Tenant.Rank)
 	if !kept && !keepsLast && claimed == 0 {
 		return fleet.Admitted
 	}
 	// Nobody is turned away from an instance that is half empty, or about to be. Load would not do, since it counts what answers may grow to.
-	held := max(float64(a.sequences)/float64(a.profile.MaxRunning), float64(a.kvTokens)/float64(a.profile.KVTokens))
-	if max(held, a.promptLoad()) < roomyShare || a.waveEnds() {
+	if !crowded && max(placesShare, a.promptLoad()) < roomyShare || a.waveEnds() {
 		return fleet.Admitted
 	}
 	own := a.standingOf(nowS, proposal.Tenant)
@@ -177,7 +185,7 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 			return s.keptBy
 		}
 	}
-	if claimed > 0 && held >= claimedShare {
+	if claimed > 0 && crowded {
 		if refusal := a.fitBeside(nowS, candidate, claimed, proposal.LastResort); refusal != fleet.Admitted && refusal != fleet.RefusedPrefill {
 			return refusal
 		}

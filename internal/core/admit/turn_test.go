@@ -97,9 +97,11 @@ func TestAHalfEmptyInstanceWithNoSlackIsWorthAskingAgain(t *testing.T) {
 		}
 		r.Commit(r.nowS, ticket)
 	}
-	next := asLastResort(admit.Proposal{PromptTokens: 2000})
+	next := asLastResort(admit.Proposal{Class: "large", PromptTokens: 2000, FirstLeftS: 1.25})
 	assert.False(t, r.Awaits(r.nowS, &next, r.refusal(next)), "it is full of prompts")
 	r.nowS += 0.35
 	require.Equal(t, fleet.RefusedPrefill, r.refusal(next))
 	assert.True(t, r.Awaits(r.nowS, &next, fleet.RefusedPrefill))
+	next.FirstLeftS /= 2
+	assert.False(t, r.Awaits(r.nowS, &next, fleet.RefusedPrefill), "it has waited for long enough")
 }

@@ -34,7 +34,7 @@ type unforeseen struct {
 	freedTokens, takenTokens float64
 	// decodedS sums the profile's time for the steps that streams have shown.
 	decodedS float64
-	// doubts is a fading count, as of doubtedAtS, of the doubtful prompts admitted.
+	// doubts is a fading count, as of doubtedAtS, of the doubtful prompts admitted since one last proved past its bound.
 	doubts, doubtedAtS float64
 }
 

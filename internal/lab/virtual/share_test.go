@@ -119,8 +119,8 @@ func exactly(tokens int) scenario.Burst {
 func TestTheHighestPriorityIsServedWhileAnswersEndInWaves(t *testing.T) {
 	t.Parallel()
 	const capacity = 106
-	counts, report := playTenants(t, 6, 20, exactly(400), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
-	assert.Greater(t, counts.share(0), 0.97)
+	counts, report := playTenants(t, 6, 20, exactly(400), threeKeys(capacity)...)
+	assert.Zero(t, counts.everRefused[0], "even in the first wave")
 	assert.Greater(t, counts.share(1), 0.75)
 	assert.Greater(t, counts.admitted[0]+counts.admitted[1]+counts.admitted[2], 0.75*capacity*(sharedS-settledS))
 	assert.Zero(t, report.Requests.Late)
@@ -129,14 +129,36 @@ func TestTheHighestPriorityIsServedWhileAnswersEndInWaves(t *testing.T) {
 func TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds(t *testing.T) {
 	t.Parallel()
 	const capacity = 323
-	_, report := playTenants(t, 6, 50, exactly(100), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
+	_, report := playTenants(t, 6, 50, exactly(100), threeKeys(capacity)...)
 	assert.Zero(t, report.Requests.RefusedNeedlessly)
 }
 
-// Any change of timing may move this bug to another load.
 func TestNoRefusalCrossesTheEndOfAWave(t *testing.T) {
 	t.Parallel()
 	const capacity = 350
-	_, report := playTenants(t, 6, 40, exactly(90), tenant{"high", 0, capacity / 6}, tenant{"normal", 1, capacity / 3}, tenant{"low", 2, 3 * capacity})
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
+	for promptTokens, tokens := range map[int]int{40: 90, 44: 80} {
+		_, report := playTenants(t, 6, promptTokens, exactly(tokens), threeKeys(capacity)...)
+		assert.Zero(t, report.Requests.RefusedNeedlessly)
+	}
+}
+
+// threeKeys ask for a sixth, a third and three times what the pool serves each second.
+func threeKeys(capacity int) []tenant {
+	return []tenant{{"high", 0, capacity / 6}, {"normal", 1, capacity / 3}, {"low", 2, 3 * capacity}}
+}
+
+func TestTheHighestPriorityIsServedByAPoolThatEndsFewAnswers(t *testing.T) {
+	t.Parallel()
+	answers := scenario.Burst{OutputTokens: scenario.Lognormal{Mean: 900, Sigma: 0.5, Max: 1024}}
+	for instances, promptTokens := range map[int]int{3: 8000, 6: 12_000} {
+		counts := share(t, instances, promptTokens, answers, tenant{"high", 0, 2}, tenant{"low", 1, 12})
+		assert.Equal(t, counts.sent[0], counts.admitted[0])
+	}
+}
+
+// The lower keys leave it places. But their answers then grow into the time that is kept for a lost machine.
+func TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers(t *testing.T) {
+	t.Parallel()
+	counts, _ := playTenants(t, 6, 20, exactly(900), threeKeys(48)...)
+	knownbug.Expect(t, "T5", func(t knownbug.T) { assert.Zero(t, counts.everRefused[0]) })
 }
