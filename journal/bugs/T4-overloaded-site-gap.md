@@ -1,4 +1,4 @@
-# T4 (mostly fixed): an overloaded site of four machines left a gap of over 3 s after an engine hangs
+# T4: an overloaded site of four machines left a gap of over 3 s after an engine hangs
 
 **Found by** the project's own drills. [Sealing answers](../sealing-answers.md) shifted the timing of `faults/overload-small-site`, which moved the bug onto seed 1, the one that CI plays.
 
@@ -62,7 +62,30 @@ Narrowing that waiver only traded one broken promise for the other, and was not 
 **Tests.** `TestAnOverloadedSmallSiteTakesOverAMachineInTime` and that scenario's row of `TestEveryShippedScenarioKeepsEveryPromise` no longer excuse a gap.
 `TestAnEngineWhoseAnswersHaveAllStoppedTakesNothingUntilTheyGoOn` (`core/run`), `TestOnlyAnHeirWithMuchToReadStopsForAnEngineThatMayHaveHung` and `TestAPauseInAPromptIsNotTakenForASlowEngine` (`core/admit`).
 
-**What is left.** About one run in 50 has a gap of up to 3.2 s, as seed 172 does. We did not trace those. `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeed` marks it.
+## The last few runs
 
-One such run was traced later, on seed 7 with other random draws. The survivors took five new prompts, 15,000 tokens, from 0.6 to 1.2 s after the hang, and the last answers waited 3.07 s.
-A router learns of a stopped engine only by proposing to it, which it probably had not done. Keeping the mark for 0.9 s changed nothing.
+That left 3 late runs in 800, too few to measure a change by. So the same site was also given eight hangs in each run, 14 s apart. Traces showed five more causes:
+
+| Cause | Fix |
+|---|---|
+| A router learns of a stopped engine only by proposing to it. Those that had not went on filling the survivors | One router's word holds at a survivor for all routers, for 0.4 s (`core/admit/loss.go`) |
+| A survivor judged what it would inherit by what it held. The lightest, which is the best heir, took a request that had waited, and that one's deadline then kept moved answers out | It goes by the most that it has held lately |
+| A paused machine gives no reply, so nobody kept time for its answers. This was seed 2 | A gate's first missed reply braces its pools (`core/attempt/propose.go`) |
+| Young answers left the hung engine 0.1 s early, as from a slow one. They kept their own deadlines, which shut two of three survivors | No run leaves a stopped engine for slowness (`core/run/instance.go`) |
+| The silence was timed from the tick after the last token | It is timed from the token, which is up to 0.1 s sooner |
+
+| Build | Hangs | Runs with a late answer | With a needless refusal |
+|---|---|---|---|
+| Before | 1,200 | 12 | 2 |
+| The first four fixes | 1,200 | 1 | 2 |
+| All five | 2,400 | 0 | 1 |
+
+The first and third alone left 4 late runs in 500 of the shipped scenario, and 13 with a needless refusal. Those that we traced had given up while, or just after, the survivors were still braced.
+So the gate now decides how long a request asks again, and does so up to 70% of its prompt load, not 60%.
+
+A pause of the whole machine could still make its engine seem five times slower, if a long prompt hid the silence. No wait that spans a gate's pause is now evidence of speed (`core/admit/silence.go`).
+
+**Tests.** `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds` (`lab/virtual`), `TestOneRoutersWordOfAHangHoldsForAllAndForAnHeirThatEmpties` and `TestAPauseBesideALongPromptIsNotTakenForASlowEngine` (`core/admit`),
+`TestNoAnswerLeavesAStoppedEngineAheadOfTheRest` and `TestACrowdLeavesAHungEngineAtTheFirstTickPastItsGap` (`core/run`).
+
+**Cost.** In a small, busy pool one missed reply holds up new requests for about a second, and a few may then be refused beside room. An engine's pause of over 1.05 s may move its answers, where 1.1 s was needed.

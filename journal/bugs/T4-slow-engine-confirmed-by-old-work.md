@@ -22,5 +22,9 @@ We traced one. The answer left its slow engine with 0.19 s to spare, and every b
 So an answer that is due within 0.5 s now keeps only 0.03 s for delivery (`core/admit/pace.go`). A busy instance, whose speed is known, then takes it.
 Seeds 213 to 242 had four late requests, and now have none. `TestNobodyIsLateInASmallFleetThatSlows` (`lab/virtual`) plays three of them, and one more.
 
-Late answers also show in a surge whose prompts vary in density by 20% or more: up to 4 in 13,000, by at most 0.15 s. We suspect prompts that are past their kind's bound, and did not trace it.
+Late answers also show in a surge whose prompts vary in density by 20% or more: up to 4 in 13,000, by at most 0.15 s. We traced three. Each waited behind, or just before, a prompt of 1.2 to 1.8 times its estimate. Two were last resorts, for which a half-empty
+instance takes prompts at their likely length. The same runs refuse a few prompts that prove to be 0.5 to 0.7 times their estimate, so a wider bound would trade one promise for the other.
 `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` marks that.
+
+**A third cause.** On seed 4 an answer began to lag between the last tick and its first token. It then left only once its later tokens had shown the same, with 0.01 s to spare.
+The first token is now judged as it comes (`core/run/instance.go`). Seeds 1 to 60 have nobody late, and the test above plays seed 4.

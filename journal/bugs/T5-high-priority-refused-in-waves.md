@@ -26,9 +26,32 @@ Eight other loads changed by at most 2 points. We did not trace why the normal k
 
 **Refusals as a wave ends.** A third of an instance's answers can end in one step, and its gate hears of that some milliseconds later. Room that it kept until then was kept needlessly.
 It now keeps none once enough answers are within four tokens of their `max_tokens`. On five loads, needless refusals fell from 247 to 15, with the high key served no less.
-Having such requests ask again left 159. `TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds` shows the fix, and `TestNoRefusalCrossesTheEndOfAWave` marks the load that has 13 left, which we did not trace.
+Having such requests ask again left 159. `TestKeepingRoomForAKeyRefusesNobodyAsAWaveEnds` shows the fix.
+Those 15 came from routers that had been refused just before, and did not ask again for 0.1 s. The gate now looks 0.2 s ahead, from the steps that its engine should have made (`TestNoRefusalCrossesTheEndOfAWave`).
 
 **Cost.** Up to 16% of the pool's output while such waves last.
 
-**What is left.** A claim begins with refusals, so the first wave still has some. Only the four highest priorities have claims.
-Six instances that end three answers a second still refuse up to 8% of the high key's requests.
+## The first wave, and slow pools
+
+A claim began with refusals, so the first wave had some. And claims counted only from 70% of memory, which an instance of long prompts never reaches.
+
+A crowded instance on which no lower priority's answer has ended lately now raises the claim beforehand. It is what the priority will hold if it goes on asking at its rate (`core/admit/ranks.go`).
+Claims count from 55% of memory. These are the high key's refusals in the whole minute, on one seed:
+
+| Instances, prompt, answer | Requests | Refused before | After | Pool's output from 35 s, over before |
+|---|---|---|---|---|
+| 6, 20, 400 | 1,003 | 135 | 0 | 100% |
+| 30, 20, 400 | 5,192 | 730 | 0 | 109% |
+| 6, 50, 100 | 3,127 | 119 | 0 | 100% |
+| 2, 20, 400 | 354 | 58 | 4 | 114% |
+| 2, 20, 200 | 649 | 54 | 33 | 88% |
+| 6, 20, 900 | 472 | 186 | 77 | 65%, in a span shorter than one wave |
+| 3, 8,000, about 900 | 118 | 5 | 1 | 103% |
+| 6, 12,000, about 700 | 177 | 6 | 2 | 97% |
+| 30, 12,000, about 900 | 590 | 20 | 20 | 99% |
+
+**Tests.** `TestTheHighestPriorityIsServedWhileAnswersEndInWaves` now allows no refusal from the start. `TestTheHighestPriorityIsServedByAPoolThatEndsFewAnswers` is new.
+
+**What is left.** In the rows with many, the places were free. But the lower keys' answers had grown into the time that is kept for a lost machine, or the pool had no slack for long prompts.
+Waiving that time would risk the gap of accepted answers, so it was not done. `TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers` marks it.
+A key that first asks once the pool is full has no claim, and only a standing reserve could give it one. Only the four highest priorities have claims.

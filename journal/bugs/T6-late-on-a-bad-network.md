@@ -52,3 +52,9 @@ Contexts a little shorter must still leave by 0.4 s, when a stall and a failure 
 - **Packet loss.** At 10%, one message in 100 is lost twice, and TCP's resends then take 0.6 s of a small request's 0.5. That can be the commit or the first token, after which it is too late to refuse. Every router loses as much, so there is no better path.
 - **A long context** (`long-contexts`, 6.5 s). Reading 80,000 tokens takes 5.6 s at the least, with no time to notice. Only a second copy of the KV cache would avoid it.
 - **Failures in a row** (`engines-in-a-row`, 3.8 to 4.0 s). A healthy engine may take a second for a token, so no hang can be called sooner, and three in a row take the whole 3 s.
+- **Packets held for seconds** (`held-packets`, 51 to 60 answers run again). Until they come, a hold and a failure look the same, and the gap is 3 s. A starved node's first long stall is the same case.
+
+## A jump from idle
+
+On 772 real machines with 0.4.0, a jump from 82 s of idleness to 2,000 requests a second made 71 late. [That network held packets](../separate-machines.md#the-real-day-on-772-machines) in the first second, which is the case of `delayed-racks`.
+In virtual time the same jump, on 1,000 machines and 40 routers, has none late and none refused on three seeds. `TestAJumpFromIdleMakesNobodyLate` plays a tenth of it. Separate machines were not tried again.

@@ -26,8 +26,9 @@ Two first versions refused needlessly. One counted a kind's answers as overdue w
 
 **Tests.** `TestTenTimesLongerAnswersAreRefusedOnceTheyFailToEnd` (`lab/virtual`) and `TestAnswersThatFailToEndAreASignOfLongerOnes` (`core/admit`).
 Two older tests of that package filled an instance with answers of which a fifth should have ended, and called that no evidence. Their answers are now younger.
+Each also still fills an instance with answers of 100 tokens: of a kind that never ends so soon, and of the same kind with a fifth ending. Both pass. The first form cannot, since it is the sign itself.
 
-**Cost.** As an ordinary overload begins, about one run in 10 on four instances refuses a few requests beside room.
+**Cost.** As an ordinary overload begins, about one run in 10 on four instances refuses a few requests beside room. `TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom` marks that.
 
 ## What is left
 

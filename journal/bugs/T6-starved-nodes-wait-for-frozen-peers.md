@@ -19,4 +19,7 @@ Beside each is one for the long allowance. Two older cases required the 15 s and
 
 **Cost.** A starved peer whose first long stall comes with no warning has its answers moved.
 
-**What is left.** An engine that has no metrics, or whose whole process is stopped, looks just like one that is starved. A strained gate still waits 11 s for it (`TestAStrainedGateLeavesAFrozenEngineWithNoMetricsInTime`). A strained rack that freezes at once still gets 15 s.
+**What is left.** An engine that has no metrics, or whose whole process is stopped, looks just like one that is starved. A strained gate still waits 11 s for it (`TestAStrainedGateLeavesAFrozenEngineWithNoMetricsInTime`). A strained rack that freezes at once still gets 15 s, since
+it looks like a shortage that all share (`TestAFrozenRackIsLeftInTimeWhenItAndItsRouterAreShortOfCPU`).
+
+A node that gets no CPU can relay nothing, and learns of that only afterwards, so what it had accepted is late (`TestARouterThatIsShortOfCPUAcceptsOnlyWhatWillBeOnTime`).

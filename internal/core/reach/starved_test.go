@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestASilentGateIsLeftInTimeWhenItAndItsRouterAreShortOfCPU(t *testing.T) {
@@ -42,4 +43,17 @@ func TestAStarvedLinkIsKeptWhileOthersShowThatSilencesPass(t *testing.T) {
 		}
 		assert.InDelta(t, c.wantS, link.SilentS(), 0.2, name)
 	}
+}
+
+func TestAFrozenRackIsLeftInTimeWhenItAndItsRouterAreShortOfCPU(t *testing.T) {
+	var rack [3]reach.Liveness
+	var shared reach.SharedFailure
+	for tick := 0; !rack[0].Overdue(&shared, 0); tick++ {
+		require.Less(t, tick, 600)
+		for at := range rack {
+			rack[at].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: tick == 0, Strained: true, PeerStrained: tick == 0}, &shared)
+		}
+		shared.Tick()
+	}
+	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Less(t, rack[0].SilentS(), fleet.RecoveryGapS) })
 }

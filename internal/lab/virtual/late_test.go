@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 func TestASmallFleetInACutTakesOverHalfOfItsMachinesInTime(t *testing.T) {
@@ -16,7 +19,7 @@ func TestASmallFleetInACutTakesOverHalfOfItsMachinesInTime(t *testing.T) {
 
 func TestNobodyIsLateInASmallFleetThatSlows(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{214, 232, 242, 262} {
+	for _, seed := range []uint64{4, 214, 232, 242, 262} {
 		report := play(t, seeded(t, "admission/slow-engines", 0.02, seed))
 		assert.Empty(t, report.Violations, report.Summary())
 	}
@@ -28,4 +31,24 @@ func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds(t *testing.T) {
 		report := play(t, seeded(t, "faults/overload-small-site", 1, seed))
 		assert.Empty(t, report.Violations, report.Summary())
 	}
+}
+
+func TestAJumpFromIdleMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	s := load(t, "overload", 0.1)
+	s.DurationS, s.Traffic.Rate = 90, 0.01
+	s.Events = []scenario.Event{{AtS: 82, Traffic: &scenario.TrafficChange{Rate: new(200.0)}}}
+	report := play(t, s)
+	assert.Greater(t, report.Requests.Sent, 1000)
+	assert.Zero(t, report.Requests.Refused+report.Requests.Late, report.Summary())
+}
+
+func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	late := func(seed uint64) int { return play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed)).Requests.Late }
+	for _, seed := range []uint64{5, 37} {
+		assert.Zero(t, late(seed), "seed %d", seed)
+	}
+	onWorstSeed := late(47) // any change of timing may move this bug to another
+	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, onWorstSeed) })
 }

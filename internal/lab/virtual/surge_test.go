@@ -2,10 +2,12 @@ package virtual_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -34,15 +36,18 @@ func surge(t *testing.T, densitySigma float64) *score.Report {
 		output = math.Ceil(min(lognormal(output, 0.6), 4000))
 		trace = fmt.Appendf(trace, "%.3f,large,%.0f,%.0f,%.0f\n", atS, prompt, output, math.Ceil(lognormal(4*prompt, densitySigma)))
 	}
-	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "trace.csv"), trace, 0o600))
-	text := "fleet: {large: 100, small: 4, routers: 4, machines: 100}\nduration_s: 61\ntrace: trace.csv\n"
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "surge.yaml"), []byte(text), 0o600))
-	s, err := scenario.Load(filepath.Join(dir, "surge.yaml"))
-	require.NoError(t, err)
-	report := play(t, s)
+	report := playTrace(t, "fleet: {large: 100, small: 4, routers: 4, machines: 100}\nduration_s: 61\n", trace)
 	require.Greater(t, report.Requests.Refused, 500)
 	return report
+}
+
+func playTrace(t *testing.T, site string, trace []byte) *score.Report {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "trace.csv"), trace, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "surge.yaml"), []byte(site+"trace: trace.csv\n"), 0o600))
+	s, err := scenario.Load(filepath.Join(dir, "surge.yaml"))
+	require.NoError(t, err)
+	return play(t, s)
 }
 
 func TestASurgeOfLongPromptsRefusesNobodyBesideRoom(t *testing.T) {
@@ -56,5 +61,39 @@ func TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate(t *testing.T) {
 	report := surge(t, 0.25)
 	assert.Less(t, report.Requests.RefusedNeedlessly, 10)
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
-	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+}
+
+// Survivors hold back new requests for the long contexts that are still looking for room.
+func TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom(t *testing.T) {
+	t.Parallel()
+	const chatsPerS, agents, untilS = 90, 330, 90
+	random := rand.New(rand.NewPCG(5, 1))
+	lognormal := func(median, sigma, most float64) float64 {
+		return math.Ceil(min(median*math.Exp(sigma*random.NormFloat64()), most))
+	}
+	rows := map[float64]string{}
+	for atS := 0.0; atS < untilS; atS += random.ExpFloat64() / chatsPerS {
+		rows[atS] = fmt.Sprintf("%.0f,%.0f,,chat,0", lognormal(500, 0.8, 8000), lognormal(400, 0.6, 2000))
+	}
+	for agent := range agents {
+		prompt := lognormal(40_000, 0.5, 90_000)
+		for atS := 50 * random.Float64(); atS < untilS; {
+			output := lognormal(200, 0.8, 2000)
+			rows[atS] = fmt.Sprintf("%.0f,%.0f,s%d,agents,%.0f", prompt, output, agent, output-1)
+			atS, prompt = atS+1+0.03*output+5*random.ExpFloat64(), prompt+output+800
+		}
+	}
+	trace := []byte("at_s,class,prompt_tokens,output_tokens,session,key,tool_call_tokens\n")
+	for _, atS := range slices.Sorted(maps.Keys(rows)) {
+		trace = fmt.Appendf(trace, "%.3f,large,%s\n", atS, rows[atS])
+	}
+	report := playTrace(t, `
+fleet: {large: 60, small: 4, routers: 5, machines: 60}
+duration_s: 91
+engines: {prefix_cache: true}
+events: [{at_s: 80, isolate: [machine/0-11, router/0], back_after_s: 10}]
+`, trace)
+	require.Positive(t, report.Requests.Recovered)
+	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }

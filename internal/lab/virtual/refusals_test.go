@@ -1,0 +1,71 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+func openScenario(t *testing.T, name string, seed uint64) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Load("testdata/open/" + name + ".yaml")
+	require.NoError(t, err)
+	s.Seed = seed
+	return s
+}
+
+// Any change of timing may move this bug to another seed.
+func TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom(t *testing.T) {
+	t.Parallel()
+	report := play(t, openScenario(t, "overload-begins", 14))
+	require.Positive(t, report.Requests.Refused)
+	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
+}
+
+func TestPacketsThatAreHeldForSecondsMoveNoAnswer(t *testing.T) {
+	expectBreach(t, "T6", "held-packets", movedAnswers, 0)
+}
+
+// slowStarts counts the answers whose first token missed its target, even on a component that is at fault.
+type slowStarts struct {
+	record.Tee
+	count int
+}
+
+func (s *slowStarts) Request(r record.Request) {
+	if r.Outcome == record.Completed && r.FirstS > fleet.DefaultClasses()[r.Class].FirstTokenS(r.PromptTokens) {
+		s.count++
+	}
+}
+
+func TestARouterThatIsShortOfCPUAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
+	t.Parallel()
+	slow := &slowStarts{}
+	report, err := virtual.Run(t.Context(), openScenario(t, "starved-router", 1), virtual.Options{Sink: slow})
+	require.NoError(t, err)
+	require.Positive(t, report.Requests.Completed)
+	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Zero(t, slow.count) })
+}
+
+// Any change of timing may move this bug to another seed.
+func TestShortChatsKeepTheAllowanceForTheSlowestAnswers(t *testing.T) {
+	t.Parallel()
+	const allowance = 1.5
+	ours, spread := play(t, seeded(t, "workloads/chats", 0.03, 2)), spreading(t, seeded(t, "workloads/chats", 0.03, 2))
+	ours.CompareBaseline(spread)
+	require.Greater(t, ours.Padding.PerTokenP99[larkspur.Large], 1.0)
+	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.LessOrEqual(t, ours.Padding.PerTokenP99[larkspur.Large], allowance) })
+}
+
+func TestAgentsThatStartTogetherAreServedByAPoolWithRoom(t *testing.T) {
+	expectBreach(t, "T3", "agents-start", func(r *score.Report) float64 { return float64(r.Requests.Refused) }, 0)
+}
