@@ -45,7 +45,9 @@ func TestAJumpFromIdleMakesNobodyLate(t *testing.T) {
 
 func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
 	t.Parallel()
-	late := func(seed uint64) int { return play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed)).Requests.Late }
+	late := func(seed uint64) int {
+		return play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed)).Requests.Late
+	}
 	for _, seed := range []uint64{5, 37} {
 		assert.Zero(t, late(seed), "seed %d", seed)
 	}
