@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -144,4 +145,23 @@ func TestAGateOffersAnAdapterThatAnEditAdds(t *testing.T) {
 	classes.Named("large").Adapters = []string{"sql"}
 	require.NoError(t, g.SetClasses(classes))
 	s.await("the adapter to be offered", offers)
+}
+
+func TestAGatesVerdictRunsOnlyOnceMoreThoughThinkingIsSent(t *testing.T) {
+	var engines []*engine
+	var runs atomic.Int64
+	s := newSite(t, layout{machines: 2, prepare: func(m *machine) { engines = append(engines, m.large) }})
+	for _, e := range engines {
+		e.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); gjson.GetBytes(body, "tools").Exists() {
+				runs.Add(1)
+			}
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprint(w, `data: {"choices":[{"delta":{"reasoning":"Hm"}}]}`+"\n\n"+`data: {"choices":[{"delta":{},"finish_reason":"stop"}]}`+"\n\n")
+		}))
+	}
+	got := s.converse(t, speakers[0], []byte(`{"model":"large","stream":true,"messages":[{"role":"user","content":"hi"}],`+
+		`"tool_choice":"required","tools":[{"type":"function","function":{"name":"f"}}]}`))
+	assert.Contains(t, got.Error, "called no tool")
+	assert.EqualValues(t, 2, runs.Load())
 }
