@@ -66,6 +66,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [memory-budgets](memory-budgets.md): sharing a node's memory among API keys.
 - [pools](pools.md): any number of pools and classes.
 - [other-apis](other-apis.md): serving other APIs as chat.
+- [leads-of-requests-and-clients](leads-of-requests-and-clients.md): what came of each lead, and which errors are no bugs.
 - [every-field](every-field.md): a stated fate for each field, and what coding agents need.
 
 ## Commands and controllers

@@ -178,3 +178,21 @@ func TestChoicesOpenInOrderAfterAFailover(t *testing.T) {
 	}
 	assert.EqualValues(t, 2, opened)
 }
+
+func TestALongContextIsReadFewTimesBeforeItGoesOn(t *testing.T) {
+	for promptTokens, overlaps := range map[int]int{5000: 3, 10_000: 1, 20_000: 0} {
+		request, c := parse(t, body(streamed+offersTool)), &client{t: t}
+		c.feed(start(t, request, chat.Progress{}), counted(role, promptTokens, 0), text("I"), text(" look."))
+		answer := start(t, request, c.progress())
+		next := gjson.ParseBytes(answer.EngineBody())
+		for range overlaps {
+			require.Equal(t, "I", next.Get("messages.1.content").Str)
+			next, _ = c.play(answer, text(" see"))
+		}
+		require.Equal(t, "I look.", next.Get("messages.1.content").Str)
+		if overlaps < 3 {
+			next, _ = c.play(answer, counted(stop, 8, 6))
+			assert.Equal(t, "I", next.Get("messages.1.content").Str, "swallowed text still gets the tries that are left")
+		}
+	}
+}

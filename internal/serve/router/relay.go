@@ -57,7 +57,7 @@ func (c *call) relay() func(nowS float64) {
 	progress := c.progress()
 	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, Diverged: failure.Diverged}
 	if c.reason != nil {
-		failed.Explained = c.reason.Code != chat.CodeFailed
+		failed.Explained = !c.reason.Unexplained
 		failed.PastContext = c.reason.Code == chat.CodePastContext
 	}
 	return func(nowS float64) { c.Failed(nowS, failed, progress) }
