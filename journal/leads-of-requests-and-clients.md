@@ -7,7 +7,7 @@ Each lead that those two checks of 0.4.0 left, and what came of it. Runs were on
 | A resume after the finish event, with its gate paused, spoils the key | Gone: a later repeat got the whole answer. The resume itself waited 30 s and got `answer_failed`, with all the text already delivered |
 | llama.cpp dies between its finish and its usage | [Fixed](bugs/R8-usage-short-after-finish.md) |
 | A client leaves behind a stray line break | [Fixed](bugs/R5-stray-line-break-hides-leaving.md) |
-| A moved answer that every engine gives a 503 loops | It ends after 10 minutes. Meanwhile it shut a pool of two to 50 of 72 other requests |
+| A moved answer that every engine gives a 503 loops | It ends after 10 minutes. Meanwhile it shut a pool of two to 50 of 72 other requests: [fixed](bugs/R7-moved-answer-shuts-engines.md) |
 | An edit of a class strands its answers | [Fixed](bugs/R7-class-edit-fails-running-answer.md) |
 | `input_ids`, `truncate_prompt_tokens`, and a cap that fills the context | Fixed: [the first two](bugs/R1-own-prompt-continued.md), and [the third](bugs/X405-overlap-passes-context.md) |
 | llama.cpp builds that echo a prefill | [Fixed](bugs/R1-hidden-reasoning-drops-text.md), on a mock. No such build was run |

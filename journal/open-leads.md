@@ -24,10 +24,11 @@
 - Status said `holding` at 7.2 kW for a true 1.9, as a killed gate returned among three other faults. After a leader started from an old roster, a gate that had left still counted in its power.
 - With a Prometheus `sum` of series that are scraped in turn, status was wrongly `short` for 10 s.
 - A key with a cap of 12 had 14 streams, which its repeats may explain. Engines' hiccups of 0.9 s ran 2 of 152 answers twice, and made a pool of two refuse at about 25 answers each.
-- On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9. HAProxy gives a 400 to 120 small headers, which a router takes.
+- On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9.
 - Status gave no leader with two of three controllers and one of three gates in reach.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
+- On llama.cpp, a break just after the last token that fits the context gave `context_length_exceeded`, and not `length`. After a failover, `logprobs` repeated a thinking tag. Messages gave `end_turn` for the stop sequence `</think>` in the text, or after a failover at the thinking's end.
 
 ## From reading alone
 
@@ -40,8 +41,7 @@
 - Starting all controllers empty in a grid call may measure it on the lowered power.
 - An old roster may give a slot a second meaning.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
-- An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck. The command line may keep a dead HTTP/2 connection. `resume` may misjudge a live try while no new connection can be made.
-- On llama.cpp a stop sequence is still run past in markup that the gate does not know.
+- An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
 

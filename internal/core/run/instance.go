@@ -142,7 +142,7 @@ func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *adm
 		firstDueS: now.S + proposal.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,
 		firstS:  target.FirstTokenS(proposal.PromptTokens + proposal.Generated),
 		lengthS: float64(cmp.Or(proposal.MaxTokens, in.contextTokens)) * target.PerTokenS(),
-		rereadS: target.FirstTokenS(1) - target.FirstS, neverRead: proposal.Generated == 0,
+		rereadS: target.FirstTokenS(1) - target.FirstS, neverRead: proposal.Generated == 0, recovery: proposal.Recovery,
 	}
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
 		denseTokens := denseFactor*proposal.PromptTokens + proposal.Generated
@@ -266,7 +266,7 @@ func (in *Instance) End(now Now, r *Run, cause fleet.Cause) {
 		in.applyHealth()
 	}
 	in.keptPace = in.keptPace || cause == "" && r.tokens >= paceTokens && now.S+SweepS+marginS <= r.tokenDueS(int(r.tokens))
-	if cause == fleet.CauseOverloaded {
+	if cause == fleet.CauseOverloaded && !r.recovery { // that asks again for minutes, and would keep the engine shut
 		in.fullUntilS = now.AwakeS + fullS
 	}
 }

@@ -118,6 +118,8 @@ type Run struct {
 	begunS  float64
 	// leftUnread is set while the gate lets its tokens lie for so long that their absence shows nothing.
 	leftUnread bool
+	// recovery is set if its request can no longer be refused.
+	recovery bool
 	// lagged is set if its first token was slow to come.
 	lagged bool
 	// neverRead is set unless an earlier engine has shown, with a token, that its prompt can be read.

@@ -1,0 +1,8 @@
+# A moved answer that every engine turned down shut the pool to others
+
+- **Found by:** the request-path check, as a lead, and shown on two mock engines.
+- **How it showed:** Each engine gave one moved answer a 503 and served all else. It asked 86 times in 15 s, and 50 of 72 other requests were refused.
+- **Cause:** Each 503 shuts its engine for 0.25 s, and an accepted request asks again for 10 minutes.
+- **Fix:** Only a new request's 503 shuts an engine. A router already leaves that engine out of the answer's search, and pauses between searches.
+- **Test:** `TestAMovedAnswerThatAnEngineTurnsDownDoesNotShutIt`.
+- **Cost:** An engine that is truly full is asked once more, by a new request.
