@@ -45,7 +45,7 @@ func newOffer() *cobra.Command {
 		Long: `Work out from past days the firm cut to bid for each hour of the next: one that is
 90% delivered within 10 s of a call at any time in the hour, and holds for the whole
 of --hold against the baseline at the call, however the traffic moves meanwhile.
-Only parts of each hour are replayed, so a spike of a few seconds can be missed.
+Only parts of each hour are replayed: its extremes, and its worst spike.
 No machine is assumed to fail.
 
 The traffic is routers' request logs, gzipped or not, or one trace; the site is the
@@ -154,7 +154,7 @@ func progressTo(w io.Writer) func(step offer.Step, done, total int) {
 	const period = 3 * time.Second
 	toldAt := time.Now()
 	return func(step offer.Step, done, total int) {
-		drills := step == offer.Drilling || step == offer.Committing
+		drills := step == offer.Drilling || step == offer.Spiking || step == offer.Committing
 		atEdge := drills && total > 0 && (done == 0 || done == total)
 		if time.Since(toldAt) < period && !atEdge {
 			return

@@ -12,6 +12,7 @@ type block struct {
 	workS float64
 	// lingerS is the accelerator time for which its answers, each alone, would outlast a cut's deadline.
 	lingerS float64
+	spike   spike
 	capacity
 }
 
@@ -24,6 +25,8 @@ type capacity struct {
 	leastKW     float64
 	readinessKW float64
 	overloaded  bool
+	// dipKW is the least that the drill's cut was once it was due.
+	dipKW float64
 }
 
 // add counts another part of the site.
@@ -31,6 +34,7 @@ func (r *capacity) add(part capacity) {
 	r.baselineKW += part.baselineKW
 	r.firmKW += part.firmKW
 	r.leastKW += part.leastKW
+	r.dipKW += part.dipKW
 	r.readinessKW += part.readinessKW
 	r.overloaded = r.overloaded || part.overloaded
 }

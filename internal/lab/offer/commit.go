@@ -39,7 +39,7 @@ func (d *day) commit(ctx context.Context, source Traffic, site Site, result Resu
 		}
 	}
 	return options.each(ctx, Committing, len(trials), func(ctx context.Context, i int) error {
-		found, err := d.probe(ctx, source, site, trials[i].block, commitment.ReadyForKW(trials[i].kw))
+		found, err := d.probe(ctx, source, site, d.atS(trials[i].block), asked{commitmentKW: commitment.ReadyForKW(trials[i].kw)})
 		for _, hour := range served[trials[i]] {
 			hour.ReadinessKW = math.Round(10*found.readinessKW) / 10
 		}

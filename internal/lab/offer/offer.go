@@ -4,7 +4,7 @@
 // Instead the day is cut into blocks, and each hour's quietest and busiest block
 // are drilled in virtual time with the deepest possible cut. The hour's other
 // blocks lie between those two, by the work that they bring. Long answers slow a cut
-// beyond that, so the block with most of them for its work is drilled too. A bid must then hold
+// beyond that, so the block with most of them for its work is drilled too, and so is the hour's worst spike. A bid must then hold
 // for a call in any block of the hour, against the baseline of that moment,
 // through every block that the hold reaches.
 package offer
@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// BlockS is the shortest change in traffic that a bid takes into account.
+	// BlockS is the shortest change in traffic that a bid takes into account, but for spikes.
 	BlockS        = 120.0
 	deadlineS     = 10.0
 	blocksPerHour = int(3600 / BlockS)
@@ -112,7 +112,7 @@ func replay(ctx context.Context, source Traffic, site Site, options Options) (*d
 	// The longest drills go first, so that the cores finish together.
 	slices.SortStableFunc(chosen, func(a, b int) int { return d.blocks[b].requests - d.blocks[a].requests })
 	err = options.each(ctx, Drilling, len(chosen), func(ctx context.Context, i int) (err error) {
-		d.blocks[chosen[i]].capacity, err = d.probe(ctx, source, site, chosen[i], 0)
+		d.blocks[chosen[i]].capacity, err = d.probe(ctx, source, site, d.atS(chosen[i]), asked{})
 		return err
 	})
 	if err != nil {
@@ -121,7 +121,7 @@ func replay(ctx context.Context, source Traffic, site Site, options Options) (*d
 	for first, end := range d.hours {
 		interpolate(d.blocks[first:end])
 	}
-	return d, nil
+	return d, d.allowForSpikes(ctx, source, site, options)
 }
 
 func (d *day) bids(options Options) (hours []Hour) {
@@ -177,6 +177,9 @@ func (d *day) callIn(called int, holdS float64) Hour {
 			call.Limit = Overload
 		}
 		heldKW := start.baselineKW - during.leastKW
+		if lost := during.spike.lostShare; lost > 0 {
+			heldKW = min(heldKW, (1-lost)*during.firmKW)
+		}
 		call.WithNoticeKW = min(call.WithNoticeKW, heldKW)
 		if heldKW < call.BidKW {
 			call.BidKW, call.Limit = heldKW, Depth

@@ -56,10 +56,10 @@ func TestHoldWrapsAroundAWholeDay(t *testing.T) {
 }
 
 func TestBlocksLieBetweenTheHoursExtremes(t *testing.T) {
-	blocks := []block{{workS: 15}, {workS: 30, capacity: capacity{200, 50, 120, 20, false}}, {workS: 10, capacity: capacity{100, 30, 60, 40, false}}}
+	blocks := []block{{workS: 15}, {workS: 30, capacity: capacity{200, 50, 120, 20, false, 0}}, {workS: 10, capacity: capacity{100, 30, 60, 40, false, 0}}}
 	interpolate(blocks)
-	assert.Equal(t, capacity{125, 35, 75, 35, false}, blocks[0].capacity)
-	assert.Equal(t, capacity{200, 50, 120, 20, false}, blocks[1].capacity)
+	assert.Equal(t, capacity{125, 35, 75, 35, false, 0}, blocks[0].capacity)
+	assert.Equal(t, capacity{200, 50, 120, 20, false, 0}, blocks[1].capacity)
 }
 
 // everySecond has a request in each second for a time, but for those skipped.

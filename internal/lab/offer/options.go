@@ -34,6 +34,7 @@ const (
 	Reading    Step = "requests read"
 	Surveying  Step = "blocks of two minutes surveyed"
 	Drilling   Step = "drills done"
+	Spiking    Step = "spikes drilled"
 	Committing Step = "drills of the commitment done"
 )
 

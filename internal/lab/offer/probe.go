@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,12 @@ const (
 // overloadShare of requests refused or late is an overload. Fewer come from single requests, such as a prompt that no instance can take.
 const overloadShare = 0.005
 
-// probe drills a block in each part of the site, which is as ready as it can be.
+// asked is what a drill asks of the site. The zero value is the deepest cut, of a site that is as ready as it can be.
 // Given a commitment, the site is ready only for that, and only its readiness is found.
-func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, commitmentKW float64) (sum capacity, err error) {
+type asked struct{ cutKW, commitmentKW float64 }
+
+// probe drills the BlockS of traffic from a time, in each part of the site.
+func (d *day) probe(ctx context.Context, source Traffic, site Site, fromS float64, ask asked) (sum capacity, err error) {
 	file, err := os.CreateTemp("", "ebbgate-offer-*.csv")
 	if err != nil {
 		return sum, err
@@ -36,12 +40,12 @@ func (d *day) probe(ctx context.Context, source Traffic, site Site, index int, c
 		return sum, err
 	}
 	for id, part := range site.Parts {
-		if err := d.writeTrace(source, site, id, index, file.Name()); err != nil {
+		if err := d.writeTrace(source, site, id, fromS, file.Name()); err != nil {
 			return sum, err
 		}
-		found, err := drill(ctx, part, file.Name(), commitmentKW)
+		found, err := drill(ctx, part, file.Name(), ask)
 		if err != nil {
-			return sum, fmt.Errorf("the traffic at %.0f s: %w", d.atS(index), err)
+			return sum, fmt.Errorf("the traffic at %.0f s: %w", fromS, err)
 		}
 		sum.add(found)
 	}
@@ -76,17 +80,18 @@ func (w *probeSink) Request(request record.Request) {
 	}
 }
 
-func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (capacity, error) {
+func drill(ctx context.Context, part Part, trace string, ask asked) (capacity, error) {
 	const moreThanAnInstanceKW = 20
 	impossibleKW := min(moreThanAnInstanceKW*float64(part.Fleet.Large+part.Fleet.Small), 1e7)
+	cutKW := cmp.Or(ask.cutKW*part.share, impossibleKW)
 	s := &scenario.Scenario{
 		Name: "offer", Fleet: part.Fleet, Engines: part.Engines, Facility: part.Overheads, FlexAheadShare: part.FlexAheadShare,
 		Seed: part.Seed, Trace: trace, DurationS: drillS,
-		Events: []scenario.Event{{AtS: callAtS, Curtail: &scenario.Command{CutKW: impossibleKW, ForS: drillS - callAtS}}},
+		Events: []scenario.Event{{AtS: callAtS, Curtail: &scenario.Command{CutKW: cutKW, ForS: drillS - callAtS}}},
 	}
 	switch {
-	case commitmentKW > 0:
-		s.CommitmentKW = commitment.ReadyForKW(commitmentKW * part.share)
+	case ask.commitmentKW > 0:
+		s.CommitmentKW = commitment.ReadyForKW(ask.commitmentKW * part.share)
 		s.DurationS, s.Events = callAtS, nil
 	case part.FlexAheadShare > 0:
 		s.CommitmentKW = impossibleKW // Work moves ahead only for a commitment.
@@ -103,7 +108,7 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 	if err != nil {
 		return capacity{}, err
 	}
-	if commitmentKW > 0 {
+	if ask.commitmentKW > 0 {
 		return capacity{readinessKW: seen.readinessKW}, nil
 	}
 	if len(report.Commands) != 1 {
@@ -115,35 +120,38 @@ func drill(ctx context.Context, part Part, trace string, commitmentKW float64) (
 		// One drill can be lucky, so the bid is also no more than the controller itself would offer.
 		firmKW:      min(cut.SupportedKW, cut.AvailableKW),
 		leastKW:     cut.BaselineKW - cut.MeanKW,
+		dipKW:       cut.DipKW,
 		readinessKW: seen.readinessKW,
 		overloaded:  float64(seen.refused+report.Requests.Late) > overloadShare*float64(seen.sent),
 	}, nil
 }
 
 // writeTrace holds no block in memory: at a large site one has millions of rows.
-func (d *day) writeTrace(source Traffic, site Site, part, index int, path string) error {
+func (d *day) writeTrace(source Traffic, site Site, part int, fromS float64, path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	rows := traffic.NewWriter(file)
-	for played := 0; played <= leadInBlocks && err == nil; played++ {
-		// The first block stands in for those before it.
-		err = d.writeBlock(rows, source, site, part, max(index-leadInBlocks+played, 0), float64(played)*BlockS)
+	spansS := []float64{0, BlockS, leadInS, spikeAtS, drillS}
+	for i := 1; i < len(spansS) && err == nil; i++ {
+		// The traffic's start stands in for what came before it.
+		atS := spansS[i-1]
+		err = writeSpan(rows, source, site, part, max(fromS-leadInS+atS, d.originS), spansS[i]-atS, atS)
 	}
 	// A trace needs a row, even for a block with no request. This one comes too late to be sent.
 	rows.Write(traffic.Arrival{AtS: 2 * drillS, PromptTokens: 1, OutputTokens: 1})
 	return errors.Join(err, rows.Flush(), file.Close())
 }
 
-// writeBlock writes a part's share of a block, to begin at a time of the drill.
-func (d *day) writeBlock(rows traffic.Writer, source Traffic, site Site, part, index int, atS float64) error {
-	for a, err := range site.deal(source, d.atS(index), d.atS(index+1)) {
+// writeSpan writes a part's share of a span of the traffic, to begin at a time of the drill.
+func writeSpan(rows traffic.Writer, source Traffic, site Site, part int, fromS, forS, atS float64) error {
+	for a, err := range site.deal(source, fromS, fromS+forS) {
 		if err != nil {
 			return err
 		}
 		if a.part == part {
-			a.AtS = atS + min(max(a.AtS-d.atS(index), 0), BlockS)
+			a.AtS = atS + min(max(a.AtS-fromS, 0), forS)
 			rows.Write(a.Arrival)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
-// maxDays bounds the traffic. Each takes up to 72 drills.
+// maxDays bounds the traffic. Each takes up to 168 drills.
 const maxDays = 92
 
 // Traffic is the requests to bid from. Its Start is in the zone whose hours are wanted. Call Close.
@@ -115,9 +115,11 @@ func survey(ctx context.Context, source Traffic, site Site, options Options) (*d
 		}
 		d.blocks = make([]block, max(d.blockAt(endS+(1-nearlyFull)*BlockS), 0))
 		if len(d.blocks) > 0 {
-			return d, options.each(ctx, Surveying, len(d.blocks), func(_ context.Context, index int) error {
+			err := options.each(ctx, Surveying, len(d.blocks), func(_ context.Context, index int) error {
 				return d.count(source, site, index)
 			})
+			findSpikes(d.blocks)
+			return d, err
 		}
 	}
 	return nil, fmt.Errorf("the traffic lasts under %.0f s, which is too short to judge", BlockS)
@@ -129,16 +131,23 @@ func (d *day) count(source Traffic, site Site, index int) error {
 		profileOf = append(profileOf, part.profiles())
 	}
 	var sum block
-	for a, err := range site.deal(source, d.atS(index), d.atS(index+1)) {
+	var seconds workBySecond
+	for a, err := range site.deal(source, d.atS(index), d.atS(index+1)+spikeS) {
 		if err != nil {
 			return err
 		}
 		profile := &profileOf[a.part][a.Class.Home()]
 		workMs := profile.PerPromptTokenMs*float64(a.PromptTokens) + profile.PerRequestMs*float64(a.AnswerTokens())
+		workS := float64(profile.Accelerators) * workMs / 1000
+		seconds.add(a.AtS-d.atS(index), workS)
+		if a.AtS >= d.atS(index+1) {
+			continue
+		}
 		sum.requests++
-		sum.workS += float64(profile.Accelerators) * workMs / 1000
+		sum.workS += workS
 		sum.lingerS += float64(profile.Accelerators) * max(profile.DecodeS(1)*float64(a.AnswerTokens())-deadlineS, 0)
 	}
+	sum.spike = seconds.peak()
 	d.blocks[index] = sum
 	return nil
 }
