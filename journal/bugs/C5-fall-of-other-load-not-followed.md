@@ -11,3 +11,13 @@
 **Test.** `TestALargeFallInOtherLoadIsFollowedAsPowerFalls`.
 
 **Cost.** None found. A smaller fall just before a cut still leaves status 4 kW low until power settles (2000235, 2000380).
+
+## Two falls in a row
+
+A second fall within 5 s began the wait for confirmation again, so status was 15 to 30 kW low for 12 s. Confirming only the first on time had been tried, and left the second as late.
+A deeper fall now keeps the time that the first has lasted, and needs one more reading like it. Status is low for 8 s, as after one fall. The test is `TestStatusFollowsTwoFallsOfOtherLoadInARow`.
+
+## A meter that steps up and then dies (no fix is possible)
+
+Its readings are exactly those of a good meter that dies after other load has come on. In that case a status that dropped the step would overstate the cut by all of it, so status keeps it, warns, and gives it as `uncertainty_kw` for 30 s.
+`TestStatusIsRightAfterAMeterStepsUpAndDies` is expected to fail. A meter that steps back while it also spikes to the stepped level stays unconfirmed in the same way (fault schedule 300054).

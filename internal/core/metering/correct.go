@@ -16,6 +16,8 @@ type check struct {
 	spanS   float64
 	then    second
 	watched bool
+	// before is the leeway of the machines that were surely silent when it was taken.
+	before leeway
 	// missKW is what it shows beyond the estimate.
 	missKW float64
 	// An error in the meter's timing would explain a miss within timing. driftKW is how far work moved across it.
@@ -35,6 +37,7 @@ func (e *Estimator) check(readS, kw, spanS float64) check {
 	fromS, toS := c.AtS-e.Meter.periodS()-timingS, c.AtS+timingS
 	first, _ := e.history.at(fromS)
 	last, _ := e.history.at(toS)
+	c.before = first.Leeway
 	c.then.Leeway = c.then.Leeway.widest(last.Leeway) // a machine is found to be silent only a second after it has died
 	for _, s := range append(history{first, last}, e.history.since(fromS).before(toS)...) {
 		movedKW := e.workKW(s.Work) - workKW
@@ -57,6 +60,9 @@ func (e *Estimator) correct(c *check) {
 	then, now := c.then.Leeway, e.draw.silent()
 	silentKW := then.clamp(c.missKW)
 	shownKW := then.shareOf(now) * (now.shareOf(then)*silentKW - e.SilentKW)
+	if shownKW < 0 && e.SilentKW > 0 { // a reading from before an island formed says nothing against its waking
+		shownKW *= c.before.shareOf(now)
+	}
 	followedKW := weight(c.spanS, promptS) * shownKW
 	e.SilentKW = now.clamp(e.SilentKW + followedKW)
 

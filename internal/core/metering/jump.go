@@ -35,10 +35,12 @@ func (e *Estimator) judgeJump(c *check) State {
 	case j.MissKW == 0 && math.Abs(missKW) < 2*bandKW:
 		e.Meter.noteMiss(bandKW/c.KW, 1) // the site may be noisy. Spikes that widened the band would end up inside it
 	case j.MissKW == 0:
-	case math.Abs(missKW-j.MissKW) > max(bandKW, math.Abs(missKW)/4):
-		j.ForS = 0
-	default:
+	case math.Abs(missKW-j.MissKW) <= max(bandKW, math.Abs(missKW)/4):
 		j.ForS += c.spanS
+	case missKW < j.MissKW && j.MissKW < 0: // a second fall bears out the first, and needs only one more reading like it
+		j.ForS, j.MissKW = min(j.ForS+c.spanS, stepS-1), missKW
+	default:
+		j.ForS = 0
 	}
 	j.FallKW, j.RiseKW = 0, 0
 	if possible {
