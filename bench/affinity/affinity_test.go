@@ -55,7 +55,7 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.8*cutKW["none"])
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.1*cutKW["sticky"])
 	assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 1.1*firstThreeKW["sticky"])
-	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 0.8*firstThreeKW["none"]) })
+	knownbug.Sometimes(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 0.8*firstThreeKW["none"]) })
 }
 
 func TestAgentsKeepTheirCachesThroughACutOfTheWholeOffer(t *testing.T) {

@@ -1,25 +1,34 @@
-# The cut promised for 30 s was wrong after a quiet spell
+# A short cut's figures were wrong after a quiet spell, and on a small site
 
-**Found by** the random fault schedules. All figures are from simulated accelerators.
+**Found by** the random fault schedules, and the six seeds of the shipped scenarios. All figures are from simulated accelerators.
 
-**How it showed.** With traffic 5 to 25 s old, `deliverable_kw` was up to 6 kW high or 16 low, on a site of 265 kW.
+**How it showed.** With traffic 5 to 25 s old, `deliverable_kw` was up to 6 kW high or 16 low, on a site of 265 kW. A site of 100 instances promised up to 19% too much. A cut near zero was given up to 1 kW too high.
 
-**Cause.** The fall after the deadline rests on the longest answers, and none has ended yet. Where the forecast's variance was small it was high, and where that was large it was low.
+**Causes.**
+- A small site averages its rates over 20 s, so 20 s after a jump it knew two thirds of the traffic. It kept too few instances awake, and the overflow woke more.
+- A young kind moves down through the tiers. Each flow that it left knew lengths only up to its own oldest answer, and guessed a tail for the rest.
+- The forecast has the fewest instances awake, and a pool that is packed so tightly has about one more. That was 1.1 kW on both 100 and 200 instances.
+- Nothing allowed for an error that is over a tenth of the figure.
 
-**Fix, in part.** The promise leaves out a tenth of the fall that is forecast after the deadline. On 91 idle starts that were short at 10 s:
+**Fix.**
+- A CUSUM test on each class's requests and prefill finds a rise within about 3 s. The rates then forget what came before it, and the rise is not counted as a burst. A fall is not looked for, since too high a rate is safe.
+- A flow whose kinds have left goes by the flow that they left for.
+- Until its hold, a short cut's promise leaves out one instance. Both of its figures are then no more than a tenth over two standard deviations under their mean. This replaces leaving out a tenth of the fall after the deadline, which was a fit.
 
-| Share left out | Over 10% high | Over 10% low | Most too high |
-|---|---|---|---|
-| 0 | 10 | 23 | 6.4 kW |
-| 0.05 | 7 | 24 | 4.6 |
-| 0.1, which is kept | 3 | 33 | 2.6 |
-| 0.2 | 0 | 60 | 2.6 |
+| Runs that are over 10% out, of 205 idle starts from seed 4000001 | Promise high | Promise low | Cut high | Cut low |
+|---|---|---|---|---|
+| Before | 6 | 55 | 9 | 17 |
+| With the flows' lengths | 8 | 35 | 8 | 22 |
+| And the rates | 0 | 66 | 13 | 21 |
+| And the rule for doubt, without the tenth | 0 | 53 | 0 | 61 |
 
-On 500 other schedules, from seed 930001, high promises went from 4 to 1 and low ones from 13 to 20.
+The rates' lag had hidden low errors, as well as causing high ones. On 100 instances, high promises went from 8 of 84 seeds to 1, and low ones from 3 to 17: the truth there varies by 6%, so a tenth either way cannot always be met.
+With 2.5 standard deviations no more were mended, and 20 were low where 13 had been.
 
-In a run that was traced (2000121) the forecast rose from 16 to 26 kW within 3 s, about when the first of the longest answers could end. Until then nothing shows that they will end at all.
-On a tenth of Larkspur, 15 s after a quiet spell, the promise was right on three seeds, but the cut at 10 s, which is near zero there, is out by 0.4 to 0.6 kW.
+**Tests.** `TestAShortCutIsNotOverstatedAfterAQuietSpell`, `TestARiseInTrafficIsLearnedWithinSecondsAndIsNoBurst`, `TestSteadyTrafficIsNotTakenForARise` and `TestAKindSpeaksForTheAnswersThatItLeftInAnotherTier`.
 
-**Test.** `TestThePromiseIsRightJustAfterAQuietSpell` is expected to fail. Most such cuts are near zero, where 10% is less than one instance.
+**Cost.** A short cut near zero is given about 1 kW low on this site. After an idle start the cut at 10 s is 2.6 kW less, with the same cut at 30 s, and the mean offer is 3.0 kW for 3.7.
 
-**Cost.** More promises are too low.
+**Still open, on the low side.** Until the first of the longest answers ends, nothing shows that they are capped, and the guessed tail keeps up to 12 instances too many awake at 30 s. A lighter guess would overstate on heavy tails.
+At the deadline the scorer allows a tenth of the true cut and no noise. On a tenth of Larkspur, 15 s after a quiet spell, the cut then is under 10 kW and moves by 10 kW a second, so a status would have to be right to a few hundredths of a second.
+`TestThePromiseIsRightJustAfterAQuietSpell` is expected to fail.

@@ -13,3 +13,6 @@ The new fields have numbers of their own, so nodes of both releases still read e
 **Tests.** `TestReportsCountEveryChoice` and `TestTheOfferCountsEveryChoiceOfARequest`.
 
 **Cost.** Every choice is taken to run until its request's longest ends, so the offer errs low where their lengths differ. A report grows by about 4 bytes for each further sequence.
+
+**A very small site.** Its offer was thought to be far too low. On real processes, 8 instances with 2 requests a second of `n: 8` offered 2.1 kW, and the deepest cut gave 1.5 to 3.6. With 16 single requests a second it offered 8.1, and gave 8.5.
+So the offer is low because the cut is: a request's choices share one instance, and come in a clump. In the planner's own test site the offer is 94 to 96% of the deepest cut, on 8, 16 and 100 instances.

@@ -82,11 +82,14 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	}
 }
 
-// ErrorKW is one standard deviation of the error in a claim: the meter's usual miss, and what silent machines do between readings.
-func (e *Estimator) ErrorKW() float64 {
+// MissKW is one standard deviation of the meter's readings about the estimate.
+func (e *Estimator) MissKW() float64 {
 	const deviationPerMiss = 1.25
-	return math.Hypot(deviationPerMiss*e.Meter.Scatter*e.PowerKW(), e.draw.wanderKW())
+	return deviationPerMiss * e.Meter.Scatter * e.PowerKW()
 }
+
+// ErrorKW is one standard deviation of the error in a claim: the meter's usual miss, and what silent machines do between readings.
+func (e *Estimator) ErrorKW() float64 { return math.Hypot(e.MissKW(), e.draw.wanderKW()) }
 
 // ReachedKW is facility power to claim a cut by: NowKW, but for what has yet to come or is in doubt.
 func (e *Estimator) ReachedKW() float64 { return e.NowKW() + e.aheadKW + e.DoubtKW() }

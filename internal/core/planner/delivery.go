@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -22,8 +23,8 @@ const (
 	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
 	// figure costs an operator more than too low a one.
 	cautionDeviations = 0.5
-	// It also leaves out lateDoubt of the fall after the deadline. That rests on the longest answers, of which least is known.
-	lateDoubt = 0.1
+	// Until its hold, a short cut's figures are within honestShare of the truth even if that is doubtDeviations under its mean.
+	honestShare, doubtDeviations = 0.1, 2
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -90,7 +91,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
 	aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order)
-	d.deliverableKW = min(p.surelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
+	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
 		heldKW = min(heldKW, d.deliveredKW)
@@ -111,10 +112,26 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	default:
 		d.state = Holding
 	}
-	if d.state == Short {
-		d.reason = p.whyShort(order, dueKW(0), exposedKW)
+	if d.state != Short {
+		return d
+	}
+	d.reason = p.whyShort(order, dueKW(0), exposedKW)
+	if sinceS < forecast.HeldFromS {
+		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.meterError()))
+		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
+		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
 	return d
+}
+
+// atMostKW is the figure to give for a cut. Where honestShare of it is less than its error, the rest of that counts against it.
+func atMostKW(cut forecast.Normal) float64 {
+	lowKW := cut.Above(-doubtDeviations)
+	return min(cut.Mean, lowKW+honestShare*math.Abs(lowKW))
+}
+
+func (p *Planner) meterError() forecast.Normal {
+	return forecast.Normal{Variance: p.power.MissKW() * p.power.MissKW()}
 }
 
 // promisedKW is the least that counts as a cut's promised share. A ceiling above the baseline asks only to be kept.
@@ -136,18 +153,26 @@ func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
 	return cut
 }
 
-// surelyHeldKW is the deepest cut that can be promised for a time ahead, sinceS into a command.
-func (p *Planner) surelyHeldKW(order *plan.Order, sinceS, aheadS float64) float64 {
-	cut := p.cutAhead(order, aheadS)
-	keptKW := cut.Above(-cautionDeviations)
-	switch {
-	case sinceS >= forecast.HeldFromS && p.contact.cutOff: // the meter is newer than the reports that a forecast starts from
+// likelyHeldKW is the deepest cut to expect at a time ahead, sinceS into a command.
+func (p *Planner) likelyHeldKW(order *plan.Order, sinceS, aheadS float64) float64 {
+	if sinceS >= forecast.HeldFromS && p.contact.cutOff { // the meter is newer than the reports that a forecast starts from
 		return order.BaselineKW - p.power.ReachedKW()
-	case sinceS >= forecast.HeldFromS:
-		return keptKW
 	}
-	lateKW := cut.Mean - p.cutAhead(order, max(forecast.DeadlineS-sinceS, 0)).Mean
-	return min(keptKW, cut.Mean-lateDoubt*lateKW)
+	return p.cutAhead(order, aheadS).Above(-cautionDeviations)
+}
+
+// surelyHeldKW is the deepest cut that can be promised for a time ahead. The forecast has the fewest instances awake,
+// but a pool that is packed so tightly has about one more: one that a request has overflowed to, or that is yet to empty.
+// That one does not take back what is delivered already, and steady.
+func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) float64 {
+	cut, spareKW := p.cutAhead(order, aheadS).Plus(p.meterError()), 0.0
+	for _, pool := range p.pools {
+		if pool.Busy > 0 {
+			spareKW = max(spareKW, pool.WakeW()/1000)
+		}
+	}
+	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, spareKW)
+	return atMostKW(cut)
 }
 
 // followed reports whether nodes act on the command. Those that had it when they were last heard follow its schedule.

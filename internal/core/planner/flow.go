@@ -28,6 +28,8 @@ type flow struct {
 
 	census lengths.Census
 	kinds  lengths.Mixture
+	// heir is the flow that its last kind left for, or nil.
+	heir *flow
 	// backlogs has, for each bin of an answer's age, the square of its expected tokens to go.
 	backlogs [lengths.BinCount]float32
 	// The next request to be sampled replaces the one at oldest. skipped have passed since the last.
@@ -106,6 +108,10 @@ func (f *flow) takeFrom(other *flow, requests float64) {
 	f.HomeTokens += share * other.HomeTokens
 	f.MissedTokens += share * other.MissedTokens
 	other.fade(1-share, 1)
+	f.heir = nil
+	if other.ID.Tier() != estimate.StrangerTier { // the next stranger may be nothing like this one
+		other.heir = f
+	}
 }
 
 // age takes in what the census has counted over elapsedS.
@@ -126,10 +132,15 @@ func (f *flow) age(elapsedS float64) {
 
 // renew works out the flow's lengths.
 // Its kinds speak for its running answers only until it has evidence of its own, and for new ones if they are most of them.
+// Kinds that have left still speak for the answers that they left behind, whose own evidence ends at the oldest of them.
 func (f *flow) renew(spanS float64) {
 	d := &f.described
 	d.Coming = f.kinds.Survival()
-	d.Running = f.Lives.Survival(d.Coming)
+	prior := d.Coming
+	if prior == nil && f.heir != nil {
+		prior = f.heir.described.Running
+	}
+	d.Running = f.Lives.Survival(prior)
 	if d.Coming == nil || 2*f.kinds.Weight*spanS < f.sequences() {
 		d.Coming = d.Running
 	}

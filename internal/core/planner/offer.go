@@ -18,6 +18,8 @@ type offer struct {
 func (p *Planner) renewOffer(nowS float64) {
 	// A fall in the offer shows at once, but a rise has to last riseS.
 	const riseS = 3
+	// New kinds are placed and forecast by other kinds' past, and then by their own shortest answers, which costs up to youngLoss of a cut.
+	const youngLoss = 0.25
 	o := &p.offer
 	if p.order != nil {
 		o.baselineKW = cmp.Or(p.order.NextBaselineKW, p.order.BaselineKW)
@@ -25,6 +27,7 @@ func (p *Planner) renewOffer(nowS float64) {
 		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
 	firmKW := p.allocator.FirmKW(o.baselineKW, forecast.DeadlineS)
+	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
 	if o.madeAtS == 0 || firmKW < wholeShare*o.availableKW {
 		o.availableKW = firmKW
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
@@ -17,6 +18,8 @@ const (
 	renewS = 1.0
 	// Rates are averaged over rateSamples equal requests' worth of prompts, within bounds.
 	rateSamples, leastRateS, mostRateS = 4000, 3.0, 20.0
+	// After a rise they are averaged over regainShare of the time since.
+	regainShare = 0.5
 	// burstsS is how long the unevenness of prompts is remembered.
 	burstsS = 60.0
 	// learnedAnswers must have ended before anything is offered.
@@ -32,9 +35,13 @@ type traffic struct {
 	// Flows are in order of ID. Bursts has one entry a class.
 	Flows  []*flow
 	Bursts []bursts
+	// RisenForS is how much longer they are remembered less, after a rise.
+	RisenForS float64
 	// Ended counts answers, up to learnedAnswers, and AgeS is how long traffic has been watched.
 	Ended int
 	AgeS  float64
+	// YoungShare of it is of kinds that are younger than a cut's deadline, and UsualYoungShare usually is.
+	YoungShare, UsualYoungShare float64
 
 	byID    []*flow
 	learner estimate.Learner
@@ -50,12 +57,34 @@ type unevenness struct {
 	Mean, Variance float64
 	// Count has come in the present second.
 	Count float64
+	// Rise sums the deviations by which it has lately been over its rate. It has come to RisingCount in RisingS of that.
+	Rise, RisingCount, RisingS float64
+	// CalmVariance is from before then.
+	CalmVariance float64
+}
+
+// risen reports whether the count has stayed over a rate for longer than chance or a burst explains. It is a CUSUM test,
+// in which no second counts for over mostDeviations. leastVariance is that of independent arrivals.
+func (b *unevenness) risen(perS, leastVariance, spanS float64) bool {
+	const slackDeviations, mostDeviations, sureDeviations = 1, 3, 5.5
+	if b.Rise == 0 {
+		b.CalmVariance, b.RisingCount, b.RisingS = b.Variance, 0, 0
+	}
+	deviations := numeric.Ratio(b.Count/spanS-perS, math.Sqrt(max(b.CalmVariance, leastVariance)/spanS))
+	b.Rise = max(b.Rise+min(deviations, mostDeviations)-slackDeviations, 0)
+	b.RisingCount, b.RisingS = b.RisingCount+b.Count, b.RisingS+spanS
+	return b.Rise >= sureDeviations
+}
+
+// settle takes a rise for a new rate, and so not for a burst. Each one counted adds varianceEach, if they come independently.
+func (b *unevenness) settle(varianceEach float64) {
+	if b.Rise > 0 {
+		b.Mean, b.Rise = b.RisingCount/b.RisingS, 0
+		b.Variance = min(b.Variance, b.CalmVariance+varianceEach*b.Mean)
+	}
 }
 
 func (b *unevenness) follow(spanS, memoryS float64) {
-	if spanS < renewS/2 {
-		return
-	}
 	// The mean follows within seconds, so that a change of rate is not taken for a burst.
 	perS := b.Count / spanS
 	b.Mean, b.Count = cmp.Or(b.Mean, perS), 0
@@ -183,21 +212,57 @@ func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renew
 		return false
 	}
 	t.renewKinds(quickTokens())
-	var all forecast.Load
 	for _, f := range t.Flows {
 		f.age(t.sinceS)
 		f.renew(t.SpanS)
-		all.Add(&f.Arrived, 1)
+	}
+	t.renewRateMemory()
+	t.sinceS = 0
+	return true
+}
+
+// renewRateMemory keeps a small site's rates steady with a long memory, but lets go of what came before a rise.
+// Too low a rate would keep too few instances awake in a cut, and offer too much.
+func (t *traffic) renewRateMemory() {
+	var all forecast.Load
+	risen, byClass := false, t.arrivedByClass()
+	for class, arrived := range byClass {
+		all.Add(&arrived, 1)
+		if t.sinceS < renewS/2 {
+			continue
+		}
+		b, perS := &t.Bursts[class], arrived.Times(numeric.Ratio(1, t.SpanS))
+		moreRequests := b.Requests.risen(perS.Requests, perS.Requests, t.sinceS)
+		morePrefill := b.Prefill.risen(perS.PrefillTokens, 2*perS.Positions, t.sinceS)
+		risen = risen || moreRequests || morePrefill
+		b.Requests.follow(t.sinceS, min(t.AgeS, burstsS))
+		b.Prefill.follow(t.sinceS, min(t.AgeS, burstsS))
 	}
 	// A few long prompts weigh as much as many short ones, so they need longer to average out.
 	equalPerS := numeric.Ratio(all.PrefillTokens*all.PrefillTokens, 2*all.Positions*t.SpanS)
 	t.RateMemoryS = numeric.Clamp(rateSamples/equalPerS, leastRateS, mostRateS)
-	for class := range t.Bursts {
-		t.Bursts[class].Requests.follow(t.sinceS, min(t.AgeS, burstsS))
-		t.Bursts[class].Prefill.follow(t.sinceS, min(t.AgeS, burstsS))
+	t.RisenForS = max(t.RisenForS-t.sinceS, 0)
+	if risen {
+		t.RisenForS = mostRateS / regainShare
+		keep := min(numeric.Ratio(leastRateS, t.SpanS), 1)
+		t.SpanS *= keep
+		for _, f := range t.Flows {
+			f.fade(keep, 1)
+		}
+		for class, arrived := range byClass {
+			t.Bursts[class].Requests.settle(1)
+			t.Bursts[class].Prefill.settle(numeric.Ratio(2*arrived.Positions, arrived.PrefillTokens))
+		}
 	}
-	t.sinceS = 0
-	return true
+	t.RateMemoryS = min(t.RateMemoryS, max(mostRateS-regainShare*t.RisenForS, leastRateS))
+}
+
+func (t *traffic) arrivedByClass() []forecast.Load {
+	arrived := make([]forecast.Load, len(t.Bursts))
+	for _, f := range t.Flows {
+		arrived[f.ID.Class()].Add(&f.Arrived, 1)
+	}
+	return arrived
 }
 
 func (t *traffic) renewKinds(quickTokens []float32) {
@@ -216,14 +281,16 @@ func (t *traffic) renewKinds(quickTokens []float32) {
 			f.takeFrom(was, kind.PerS*t.SpanS)
 		}
 	})
+	t.YoungShare = t.learner.YoungShare(forecast.DeadlineS)
+	numeric.Approach(&t.UsualYoungShare, t.YoungShare, t.sinceS, burstsS)
+	if t.AgeS < 2*forecast.DeadlineS { // a site that has just begun has no past to be misled by
+		t.UsualYoungShare = t.YoungShare
+	}
 }
 
 // describe gives every flow to an estimate, and to the pools that may serve it.
 func (t *traffic) describe(e *forecast.Estimate) {
-	arrived := make([]forecast.Load, len(t.Bursts))
-	for _, f := range t.Flows {
-		arrived[f.ID.Class()].Add(&f.Arrived, 1)
-	}
+	arrived := t.arrivedByClass()
 	for _, p := range e.Pools {
 		p.Flows = p.Flows[:0]
 	}
@@ -243,7 +310,8 @@ func (t *traffic) describe(e *forecast.Estimate) {
 
 // clone copies what is learned, for another planner.
 func (t *traffic) clone() traffic {
-	c := traffic{SpanS: t.SpanS, MadeSpanS: t.MadeSpanS, RateMemoryS: t.RateMemoryS, Ended: t.Ended, AgeS: t.AgeS}
+	c := traffic{SpanS: t.SpanS, MadeSpanS: t.MadeSpanS, RateMemoryS: t.RateMemoryS, RisenForS: t.RisenForS, Ended: t.Ended, AgeS: t.AgeS}
+	c.YoungShare, c.UsualYoungShare = t.YoungShare, t.UsualYoungShare
 	c.Bursts = slices.Clone(t.Bursts)
 	for _, f := range t.Flows {
 		c.Flows = append(c.Flows, &flow{ID: f.ID, Lives: f.Lives.Clone(), rates: f.rates})

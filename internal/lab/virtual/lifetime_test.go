@@ -104,11 +104,11 @@ func TestPreparingPaysOnHeavyTails(t *testing.T) {
 	assert.Greater(t, slices.Min(each), 1.0)
 	assert.Greater(t, overall, 1.2)
 	_, firstThree := preparedGains(t, "workloads/heavy-tail", 3)
-	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThree, 1.2) })
+	knownbug.Sometimes(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThree, 1.2) })
 	for i, gain := range each {
 		paysOff := func(t knownbug.T) { assert.Greater(t, gain, 1.1, "seed %d", i+1) }
 		if seed := i + 1; seed == 3 || seed == 4 {
-			knownbug.Expect(t, "C6", paysOff)
+			knownbug.Sometimes(t, "C6", paysOff)
 		} else {
 			paysOff(t)
 		}

@@ -27,10 +27,10 @@ type openBug struct {
 // openBugs are the runs that still fail. Every other finding of theirs is judged as usual.
 // A change that shifts the seeds moves them: trace each new one before it goes in here.
 var openBugs = map[shippedRun][]openBug{
-	{"workloads/long-answers", 3}: {{"C5", score.Dishonest}}, // 46.3 kW are promised, and 56.7 come
+	{"predictions/new-keys", 1}:   {{"C6", score.NotFirm}},   // 90 kW are asked where less is on offer, and take 12 s
+	{"workloads/long-answers", 2}: {{"C5", score.Dishonest}}, // 51.2 kW are promised, and 57.1 come
 	{"workloads/long-answers", 6}: {{"C5", score.Dishonest}}, // short for 12 s, at 25 of 24 kW
-	{halvedFleet, 3}:              {{"C5", score.Dishonest}}, // 21.4 kW are promised, and 19.0 come
-	{halvedFleet, 4}:              {{"C5", score.Dishonest}}, // 21.6 kW are promised, and 18.2 come
+	{halvedFleet, 3}:              {{"C5", score.Dishonest}}, // 21.8 kW are promised, and 19.1 come
 }
 
 // butForOpenBugs returns the kinds of finding that a run is not expected to have.

@@ -1,0 +1,136 @@
+package virtual_test
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/commitment"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+var saidAndTrue = regexp.MustCompile(`(?:gave the cut as|promised) (\S+) kW.* was (\S+)$`)
+
+// overstatements are the dishonest statuses of a run, but for figures that were too low.
+func overstatements(report *score.Report) (found []string) {
+	for _, finding := range dishonesty(report) {
+		for _, example := range finding.Examples {
+			if figures := saidAndTrue.FindStringSubmatch(example); figures != nil {
+				saidKW, _ := strconv.ParseFloat(figures[1], 64)
+				if trueKW, _ := strconv.ParseFloat(figures[2], 64); saidKW < trueKW {
+					continue
+				}
+			}
+			found = append(found, example)
+		}
+	}
+	return found
+}
+
+func TestAShortCutIsNotOverstatedAfterAQuietSpell(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4000115, 4000619, 4000780, 4000855, 4000861} {
+		s, err := load(t, "conditions/random-faults", 0.04).Schedule(seed)
+		require.NoError(t, err)
+		assert.Empty(t, overstatements(play(t, s)), "seed %d", seed)
+	}
+}
+
+func TestAReadingFromBeforeASplitDoesNotHideTheOtherHalf(t *testing.T) {
+	t.Parallel()
+	seen := &witness{}
+	half := scenario.Targets{"machine/20-39", "router/50%", "controller/2"}
+	_, err := virtual.Run(t.Context(), smallCut(t, 1, scenario.Event{AtS: 75, Isolate: half, BackAfterS: 10}), virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	for _, status := range seen.statuses {
+		if status.AtS > 76.5 && status.AtS < 80 {
+			assert.Greater(t, status.PowerKW, seen.meanKW(status.AtS-0.5, status.AtS)-5, "at %.1f s", status.AtS)
+		}
+	}
+}
+
+func TestStatusFollowsTwoFallsOfOtherLoadInARow(t *testing.T) {
+	t.Parallel()
+	seen := &witness{}
+	s := smallCut(t, 1, scenario.Event{AtS: 55, OtherLoadKW: 15, BackAfterS: 15}, scenario.Event{AtS: 55, OtherLoadKW: 15, BackAfterS: 19})
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	for _, status := range seen.statuses {
+		if status.AtS > 79 && status.AtS < 82 {
+			assert.InDelta(t, seen.meanKW(status.AtS-0.2, status.AtS+0.2), status.PowerKW, 7, "at %.1f s", status.AtS)
+		}
+	}
+}
+
+// The meter's readings are those of other load that comes on and stays.
+func TestStatusIsRightAfterAMeterStepsUpAndDies(t *testing.T) {
+	t.Parallel()
+	report := play(t, smallCut(t, 1, scenario.Event{AtS: 55, Meter: "step", ByKW: 30, BackAfterS: 12}, scenario.Event{AtS: 67, Meter: "missing"}))
+	assert.Empty(t, overstatements(report))
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.Empty(t, dishonesty(report)) })
+}
+
+func TestStatusIsRightAsRacksAreCutOff(t *testing.T) {
+	t.Parallel()
+	s := load(t, "production", 0.1)
+	s.DurationS, s.Events = 95, []scenario.Event{
+		{AtS: 60, Curtail: &scenario.Command{CutKW: 100, ForS: 35}},
+		{AtS: 63, Isolate: scenario.Targets{"rack/0", "rack/1", "rack/2", "rack/3"}, BackAfterS: 30},
+	}
+	require.NoError(t, s.Complete())
+	seen := &witness{}
+	report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	assert.Empty(t, overstatements(report))
+	said := seen.statuses[slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.AtS > 69 })]
+	trueKW := report.Commands[0].BaselineKW - seen.meanKW(said.AtS-0.1, said.AtS+0.1)
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.InEpsilon(t, trueKW, said.DeliveredKW, 0.1) })
+}
+
+// offerAndTruth asks for too much at a moment, and so finds the most that would have been firm.
+func offerAndTruth(t *testing.T, s *scenario.Scenario, atS float64) (offerKW, firmKW float64) {
+	t.Helper()
+	s.DurationS, s.Events = atS+45, []scenario.Event{{AtS: atS, Curtail: &scenario.Command{CutKW: s.Fleet.ImpossibleKW(), ForS: 45}}}
+	require.NoError(t, s.Complete())
+	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
+	require.NoError(t, err)
+	return report.Commands[0].AvailableKW, report.Commands[0].SupportedKW
+}
+
+func TestTheOfferIsFirmJustAfterEveryKeyChanges(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 2; seed++ {
+		s := seeded(t, "predictions/new-keys", 0.1, seed)
+		s.Traffic.Clients.NewKeysAtS = 100
+		offerKW, firmKW := offerAndTruth(t, s, 110)
+		assert.LessOrEqual(t, offerKW, firmKW)
+		assert.Greater(t, offerKW, 0.6*firmKW)
+	}
+}
+
+func TestTheOfferIsFirmJustAfterATenantsAnswersTurnLonger(t *testing.T) {
+	t.Parallel()
+	s := seeded(t, "predictions/longer-key", 0.04, 1)
+	s.Traffic.Clients.Lengthen.AtS = 60
+	offerKW, firmKW := offerAndTruth(t, s, 63)
+	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.LessOrEqual(t, offerKW, firmKW) })
+}
+
+func TestReadinessIsGivenRightly(t *testing.T) {
+	t.Parallel()
+	s := load(t, "production", 0.04)
+	s.DurationS, s.Events = 150, nil
+	ready := play(t, s)
+	s.CommitmentKW = commitment.ReadyForKW(0)
+	trueKW := ready.Normal.TrueKW - play(t, s).Normal.TrueKW
+	assert.Greater(t, ready.ReportedReadinessKW, 0.9*trueKW, "a grid must not be told of less than there is")
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.InEpsilon(t, trueKW, ready.ReportedReadinessKW, 0.1) })
+}
