@@ -5,4 +5,4 @@
 - **Cause:** Each 503 shuts its engine for 0.25 s, and an accepted request asks again for 10 minutes.
 - **Fix:** Only a new request's 503 shuts an engine. A router already leaves that engine out of the answer's search, and pauses between searches.
 - **Test:** `TestAMovedAnswerThatAnEngineTurnsDownDoesNotShutIt`.
-- **Cost:** An engine that is truly full is asked once more, by a new request.
+- **Cost:** The answer asks more often: 532 times in those 15 s, beside no refusal in 65. An engine that is truly full is shut only by a new request.
