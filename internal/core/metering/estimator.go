@@ -42,6 +42,8 @@ type learned struct {
 	Covered fleetSize
 	// SilentKW is what silent machines draw beyond what is assumed for them.
 	SilentKW float64
+	// FrozenKW is the floor by a first reading that was dropped for standing still, or 0.
+	FrozenKW float64
 	// Metered is set once the meter has set the floor.
 	Metered bool
 	// BorneOut is set for good once two readings in a row have agreed on it.

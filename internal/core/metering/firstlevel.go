@@ -1,6 +1,9 @@
 package metering
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // judgeLevel takes a reading while the meter has yet to fix the floor.
 func (e *Estimator) judgeLevel(c *check, live, agrees bool, bandKW float64) State {
@@ -16,6 +19,7 @@ func (e *Estimator) judgeLevel(c *check, live, agrees bool, bandKW float64) Stat
 		return Suspect
 	}
 	e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
+	e.FrozenKW = 0
 	e.SilentKW = e.draw.silent().clamp(c.then.Leeway.clamp(c.missKW)) // it is all that is known of gates yet to be heard
 	e.BorneOut = e.BorneOut || live && agrees && m.State == OK
 	e.Metered = e.BorneOut && live && c.watched && e.steady(c) && agrees // one reading may be a spike
@@ -31,9 +35,29 @@ func (e *Estimator) dropLoneReading(next State) {
 		return
 	}
 	e.SilentKW, e.believedAtS = 0, math.Inf(-1)
+	loneKW := e.FloorKW
 	e.setFloor(e.guessedFloorKW())
+	if next == Frozen {
+		e.FrozenKW = loneKW
+	}
 	for i := range e.history {
 		e.history[i].Metered = false
+	}
+}
+
+// firstLevelKW is as much of a new floor as was always there, if the meter's first readings are still setting it.
+// A reading that follows the first at once corrects it. Over longer, other load may have come on, so
+// it corrects a low one only if it has the config on its side.
+func (e *Estimator) firstLevelKW(kw float64) (levelKW float64, first bool) {
+	lowKW, bandKW := e.guessedFloorKW()-cmp.Or(e.FrozenKW, e.FloorKW), e.Meter.bandKW(e.PowerKW())
+	outvoted := lowKW > bandKW && math.Abs(kw-e.guessedFloorKW()) < min(lowKW/3, bandKW)
+	switch {
+	case e.BorneOut:
+		return 0, false
+	case e.FrozenKW != 0 && !outvoted:
+		return min(kw, e.FrozenKW), true
+	default:
+		return kw, math.IsInf(e.believedAtS, -1) || e.last.AtS-e.believedAtS < meterLostS || outvoted && e.Meter.State == OK
 	}
 }
 

@@ -43,10 +43,8 @@ func (e *Estimator) setFloor(kw float64) {
 	if kw == e.FloorKW {
 		return
 	}
-	// A reading that follows the first at once corrects it. Over longer, other load may have changed.
-	isFirstLevel := !e.BorneOut && (math.IsInf(e.believedAtS, -1) || e.last.AtS-e.believedAtS < meterLostS)
-	if e.Command.Watched && isFirstLevel {
-		e.Command.shiftLevel(e.FloorKW, kw, e.configuredFloorKW())
+	if levelKW, first := e.firstLevelKW(kw); e.Command.Watched && first {
+		e.Command.shiftLevel(e.FloorKW, levelKW, e.configuredFloorKW())
 	}
 	e.FloorKW = kw
 	for i := range e.history {

@@ -105,20 +105,45 @@ func TestAMetersLevelOutlastsALongOutageUnlessTheSiteIsEdited(t *testing.T) {
 }
 
 func TestASlowMeterThatReadsUnderTheConfigIsSoonBelieved(t *testing.T) {
-	s := newSite(func(s *site) {
-		s.otherKW = -600
-		var heldKW float64
-		readings := 0
-		s.meter = func(kw float64) (float64, bool) {
-			if readings++; readings%30 == 1 {
-				heldKW = kw
-			}
-			return heldKW, true
-		}
-	})
+	s := newSite(func(s *site) { s.otherKW, s.meter = -600, slow(30, 0) })
 	for range 3 {
 		s.run(40)
 		assert.Equal(t, OK, s.Status().Meter)
 		assert.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01)
+	}
+}
+
+// Its first value is low. The second is true, or else the config overstates the site and other load has come on.
+func TestASlowMetersSecondValueInACutCorrectsTheFirstOnlyIfTheConfigAgrees(t *testing.T) {
+	for name, c := range map[string]struct {
+		period                      int
+		otherKW, firstOffKW, riseKW float64
+	}{"corrected": {15, 0, -600, 0}, "a rise": {15, -800, 0, 400}, "corrected late": {30, 0, -600, 0}, "a rise, late": {30, -800, 0, 400}} {
+		s := newSite(func(s *site) { s.meter, s.otherKW = missing, c.otherKW })
+		s.command()
+		order := &plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true}
+		for tick := range 1200 {
+			switch tick {
+			case 100:
+				s.meter = slow(c.period, c.firstOffKW)
+			case 150:
+				s.otherKW += c.riseKW
+			}
+			s.FollowBaselines(order)
+			s.baselineKW = order.BaselineKW + s.BaselineLacksKW("cut")
+			s.run(tickS)
+		}
+		assert.InDelta(t, 1.1*cutKW, s.trueCutKW(), 0.13*cutKW, name)
+	}
+}
+
+// slow is a meter that holds each value for so many readings.
+func slow(period int, firstOffKW float64) func(float64) (float64, bool) {
+	heldKW, readings := 0.0, 0
+	return func(kw float64) (float64, bool) {
+		if readings++; readings%period == 1 {
+			heldKW, firstOffKW = kw+firstOffKW, 0
+		}
+		return heldKW, true
 	}
 }
