@@ -63,7 +63,7 @@ type instance struct {
 	silent, cordoned bool
 	loan             loan
 	// From its last report:
-	up                                  bool
+	up, hung                            bool
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
 	forecast.Instance
@@ -100,6 +100,15 @@ func (i *instance) profileW(nowS float64) float64 {
 		return i.Hardware.Profile.EmptiedW(nowS - i.ChangedAtS)
 	}
 	return max(float64(i.modelW), i.Hardware.Profile.DecodeW(float64(i.Running())))
+}
+
+// downW is what the sensors of an instance that is down read, or 0. Its load says nothing of an engine that hangs or is starting.
+func (i *instance) downW() float64 {
+	const mostTimes = 1.5 // of its peak power, beyond which the sensor is broken
+	if i.up || float64(i.measuredW) > mostTimes*i.Hardware.Profile.PrefillW {
+		return 0
+	}
+	return float64(i.measuredW)
 }
 
 type routerState struct {

@@ -69,10 +69,14 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			if contact.cutOff && !i.machine.silent(contact.lastS) {
 				p.use(i)
 			}
+		case i.hung && i.measuredW == 0: // only the meter can tell whether it has stopped, or spins
+			watts := max(p.watts(nowS, i), p.BusyGain*i.Hardware.AloneW)
+			p.guesses.check(nowS, i, watts, &p.draw)
+			p.assumeDrawing(i, watts)
 		default:
-			watts := p.watts(nowS, i)
+			watts := max(p.watts(nowS, i), i.downW())
 			p.draw.AcceleratorW += watts
-			p.draw.RecentW += p.recentW(i)
+			p.draw.RecentW += max(p.recentW(i), i.downW())
 			p.guesses.check(nowS, i, watts, &p.draw)
 			if !i.up {
 				p.draw.SilentAccelerators += i.Hardware.Profile.Accelerators

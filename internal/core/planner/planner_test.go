@@ -46,6 +46,8 @@ type site struct {
 	foreign  map[int]int
 	meter    func(trueKW float64) (kw float64, ok bool)
 	recentKW []float64
+	// amend, if set, changes what a machine reports.
+	amend func(machine int, state *report.Instance)
 	// beforeStep, if set, is called when the fleet has done a period's work and the planner has yet to see it.
 	beforeStep func()
 	// With leaderless set, no planner hears or plans. With deaf set, gates get no plans, and with unheard their reports are lost.
@@ -134,6 +136,9 @@ func (s *site) serve() {
 	for m, state := range states {
 		state.Up, state.Slowdown, state.Running, state.Foreign = true, 1, s.running(m), s.foreign[m]
 		state.ModelW = float32(s.watts(m))
+		if s.amend != nil {
+			s.amend(m, &state)
+		}
 		gate := s.reporters[m].Report(s.nowS, s.held, []report.Instance{state})
 		if gate.Name = fmt.Sprint("gate-", m); !s.silent[m] && !s.leaderless && !s.unheard {
 			s.Gate(s.nowS, gate)

@@ -56,7 +56,7 @@ func (m *machine) store(states []report.Instance) {
 	for index, i := range m.instances {
 		state := &states[index]
 		m.answers = i.setAnswers(state.Running, m.answers)
-		i.up = state.Up
+		i.up, i.hung = state.Up, state.Hung
 		i.Load = state.Load
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens

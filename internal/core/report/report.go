@@ -66,6 +66,8 @@ type Instance struct {
 	// StartedSequences and FinishedSequences go with the entries of Started and Finished.
 	StartedSequences  Sequences `cbor:"23,keyasint,omitempty"`
 	FinishedSequences Sequences `cbor:"24,keyasint,omitempty"`
+	// Hung is set while the engine is down for making no tokens. It may still draw a busy one's power.
+	Hung bool `cbor:"25,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/loop"
+	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
@@ -63,6 +64,7 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 		}
 		in.account.ReportInto(nowS, &states[i])
 		states[i].MeasuredW = float32(in.sensor.W())
+		states[i].Hung = in.state.Health() == health.Hung
 	}
 	gate := m.reporter.Report(nowS, m.held, states)
 	gate.Name = m.name

@@ -23,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -121,11 +122,7 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 	}
 	g.metrics, g.sweepers.clock = newMetrics(g), g.Clock
 	g.life = ctx
-	var probes sync.WaitGroup
-	for _, in := range g.instances {
-		probes.Go(in.firstChecks)
-	}
-	probes.Wait()
+	g.firstChecks(ctx)
 	return g, nil
 }
 
@@ -164,6 +161,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 	for index, in := range g.instances {
 		in.mu.Lock()
 		states[index] = in.account.Report(nowS)
+		states[index].Hung = in.state.Health() == health.Hung
 		in.mu.Unlock()
 		if g.MeasuredW != nil {
 			states[index].MeasuredW = g.MeasuredW(nowS, g.Machine.Engines[index].GPUs)

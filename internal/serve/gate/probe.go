@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
@@ -13,6 +14,22 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
+
+// firstChecks takes the engines in turn. Their proofs wake them before any report or plan, and a cut may be in force.
+// A slow engine loses its turn, so that the last begins within staggerS.
+func (g *Gate) firstChecks(ctx context.Context) {
+	const staggerS = 3.0
+	var checks sync.WaitGroup
+	for _, in := range g.instances {
+		turn, pass := context.WithCancel(ctx)
+		checks.Go(func() {
+			defer pass()
+			in.firstChecks()
+		})
+		g.Clock.Sleep(turn, staggerS/float64(len(g.instances)))
+	}
+	checks.Wait()
+}
 
 // firstChecks makes the checks that a new instance asks for, and waits for them.
 func (in *instance) firstChecks() {
