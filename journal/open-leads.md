@@ -37,7 +37,8 @@
 - A command that waits for a leader past the end of a ceiling's release may be measured on the held power. Nodes stay with a stand-in of their own epoch for as long as it feeds them.
 - The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
-- A meter that is frozen at the first start may set the model's level. An election after over 15 minutes with no meter may reset that level to the config's.
+- With no meter, machines that are retired and switched off count as on for as long as a ceiling binds. A true `--baseline` that is given while the meter is down may stay disputed after it returns.
+- A cancelled grid event's last report is lost if the leader changes before it is sent.
 - Starting all controllers empty in a grid call may measure it on the lowered power.
 - An old roster may give a slot a second meaning.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.

@@ -8,7 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/serve/gate"
 )
 
 func TestAStartingGateWakesOneEngineAtATime(t *testing.T) {
@@ -30,6 +37,22 @@ func TestAStartingGateWakesOneEngineAtATime(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	assert.Equal(t, 2, len(woken), "changes of the engine at work") //nolint:testifylint // Len would print the engines
+}
+
+func TestAStartingGateWakesNoEngineBeforeItCanReport(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	e := newEngine(t, s.machines[0], largeModel)
+	var unseen atomic.Int64
+	e.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		unseen.Add(1)
+		e.chat(w, r)
+	}))
+	options := s.machines[0].gate.Options
+	options.Metrics = prometheus.NewRegistry()
+	options.Machine = config.Machine{Engines: []config.Engine{{Name: "large", URL: e.URL, Pool: fleet.Large, Profile: s.profile}}}
+	_, err := gate.New(t.Context(), options)
+	require.NoError(t, err)
+	knownbug.Expect(t, "X2304", func(t knownbug.T) { assert.Zero(t, unseen.Load()) })
 }
 
 func TestAGateReportsThatAnEngineHangs(t *testing.T) {
