@@ -84,9 +84,30 @@ func (g *guard) filter() {
 				rpc.Respond(refusal, nil)
 				continue
 			}
-			g.deliver(rpc)
+			g.deliver(g.notingPreVote(rpc))
 		}
 	}
+}
+
+// notingPreVote counts an election as begun once the member has granted a pre-vote. The request
+// for its vote comes only after the candidate's write, and on a slow disk it might campaign meanwhile.
+func (g *guard) notingPreVote(rpc raft.RPC) raft.RPC {
+	if _, ok := rpc.Command.(*raft.RequestPreVoteRequest); !ok {
+		return rpc
+	}
+	asker, replies := rpc, make(chan raft.RPCResponse, 1)
+	rpc.RespChan = replies
+	go func() {
+		select {
+		case reply := <-replies:
+			if vote, ok := reply.Response.(*raft.RequestPreVoteResponse); ok && vote.Granted {
+				g.askedAt.Store(new(time.Now()))
+			}
+			asker.Respond(reply.Response, reply.Error)
+		case <-g.done:
+		}
+	}()
+	return rpc
 }
 
 // deliver gives a message to Raft, or refuses it once Raft is stuck.
