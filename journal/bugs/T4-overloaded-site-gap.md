@@ -1,4 +1,4 @@
-# T4: an overloaded site of four machines left a gap of over 3 s after an engine hangs
+# T4 (mostly fixed): an overloaded site of four machines left a gap of over 3 s after an engine hangs
 
 **Found by** the project's own drills. [Sealing answers](../sealing-answers.md) shifted the timing of `faults/overload-small-site`, which moved the bug onto seed 1, the one that CI plays.
 
@@ -64,28 +64,40 @@ Narrowing that waiver only traded one broken promise for the other, and was not 
 
 ## The last few runs
 
-That left 3 late runs in 800, too few to measure a change by. So the same site was also given eight hangs in each run, 14 s apart. Traces showed five more causes:
+That left 3 late runs in 800, too few to measure a change by. So the same site was also given eight hangs in each run, 14 s apart. Traces showed four more causes:
 
 | Cause | Fix |
 |---|---|
 | A router learns of a stopped engine only by proposing to it. Those that had not went on filling the survivors | One router's word holds at a survivor for all routers, for 0.4 s (`core/admit/loss.go`) |
 | A survivor judged what it would inherit by what it held. The lightest, which is the best heir, took a request that had waited, and that one's deadline then kept moved answers out | It goes by the most that it has held lately |
-| A paused machine gives no reply, so nobody kept time for its answers. This was seed 2 | A gate's first missed reply braces its pools (`core/attempt/propose.go`) |
 | Young answers left the hung engine 0.1 s early, as from a slow one. They kept their own deadlines, which shut two of three survivors | No run leaves a stopped engine for slowness (`core/run/instance.go`) |
 | The silence was timed from the tick after the last token | It is timed from the token, which is up to 0.1 s sooner |
 
 | Build | Hangs | Runs with a late answer | With a needless refusal |
 |---|---|---|---|
 | Before | 1,200 | 12 | 2 |
-| The first four fixes | 1,200 | 1 | 2 |
-| All five | 2,400 | 0 | 1 |
+| After | 1,600 | 0 | 0 |
+| Before, at 45% of the traffic | 320 | 6 | 3 |
+| After, the same | 320 | 1 | 8 |
 
-The first and third alone left 4 late runs in 500 of the shipped scenario, and 13 with a needless refusal. Those that we traced had given up while, or just after, the survivors were still braced.
-So the gate now decides how long a request asks again, and does so up to 70% of its prompt load, not 60%.
+The shipped scenario has nobody late on seeds 1 to 200, and one run with needless refusals. A request could give up while the survivors were still braced.
+So the gate now decides how long it asks again, and has it do so up to 70% of its prompt load, not 60%.
+
+**Tried, and undone.** A paused machine gives no reply, so nobody keeps time for its answers, as on seed 2. We had a missed reply brace the pool. A slow or lossy network misses replies too:
+
+| Braced by | Late runs, for 2,400 pauses | Runs with a needless refusal: one pause at 45% of the traffic | A machine delayed by 0.2 s |
+|---|---|---|---|
+| **No missed reply** | 2 | 0 of 60 | 5 of 60 |
+| Each gate's first. With 3% packet loss, 20 runs of 20 were late, not 7 | | 3 of 20 | 20 of 20 |
+| The first in 10 s | | 11 of 60 | 50 of 60 |
+| That, only in an overload | 0 | 5 of 60 | 29 of 60 |
 
 A pause of the whole machine could still make its engine seem five times slower, if a long prompt hid the silence. No wait that spans a gate's pause is now evidence of speed (`core/admit/silence.go`).
 
 **Tests.** `TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds` (`lab/virtual`), `TestOneRoutersWordOfAHangHoldsForAllAndForAnHeirThatEmpties` and `TestAPauseBesideALongPromptIsNotTakenForASlowEngine` (`core/admit`),
 `TestNoAnswerLeavesAStoppedEngineAheadOfTheRest` and `TestACrowdLeavesAHungEngineAtTheFirstTickPastItsGap` (`core/run`).
 
-**Cost.** In a small, busy pool one missed reply holds up new requests for about a second, and a few may then be refused beside room. An engine's pause of over 1.05 s may move its answers, where 1.1 s was needed.
+**Cost.** A small pool that is not quite full refuses a few more requests beside room as an engine hangs. An engine's pause of over 1.05 s may move its answers, where 1.1 s was needed.
+
+**What is left.** About one pause of a whole machine in 1,000 leaves a gap of 3.04 s (`TestAnOverloadedSmallSiteIsInTimeThroughEveryPause`). In one trace the survivors took 2 s of new prompts in the 0.6 s before its answers moved.
+Bracing on a busy link's silence, and not on a missed reply, was not tried. One run in 200 still takes an engine for twice as slow after such a pause, and refuses beside it.

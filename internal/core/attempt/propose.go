@@ -301,14 +301,9 @@ func (r *Request) proposalUnanswered(found reach.Symptom) {
 		r.proposeTo(r.candidate)
 		return
 	}
-	heard, wasDown := fleet.RefusedBusy, r.router.Reach.IsDown(r.Gate)
+	heard := fleet.RefusedBusy
 	if r.router.Reach.Fail(r.Gate, found) {
 		heard, r.timedOut = fleet.RefusedDown, r.timedOut || found == reach.NoReply
-		if found == reach.NoReply && !wasDown { // its answers leave only after a longer silence
-			for at := range r.candidate.Member.Instances {
-				r.router.Placer.Brace(r.nowS, r.candidate.Member.Instances[at].Pool)
-			}
-		}
 	}
 	r.search.Heard(r.nowS, r.candidate, heard, plan.FullLoad)
 	r.proposeNext()

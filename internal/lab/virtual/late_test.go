@@ -33,6 +33,13 @@ func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds(t *testing.T) {
 	}
 }
 
+// Any change of timing may move this bug to another seed.
+func TestAnOverloadedSmallSiteIsInTimeThroughEveryPause(t *testing.T) {
+	t.Parallel()
+	late := play(t, openScenario(t, "small-site-pauses", 81)).Requests.Late
+	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, late) })
+}
+
 func TestAJumpFromIdleMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	s := load(t, "overload", 0.1)
