@@ -51,3 +51,15 @@ The test does not wipe a gate that has a seal, nor the controllers' roster: see 
 - With no leader, callers' keys are refused at a router that was down for 20 s before the leader went, or that missed its last roster, and if half of the gates have rebooted or lost their diaries since.
 - If most gates and a router all vanish with no word, and come back elsewhere with no disks, callers' keys are refused until that router's name is retired, and for 140 s more. Before, only gates with new names needed an operator.
 - A gate that crashes and comes back on another host with no disk, within 3 minutes of a router's restart, counts as retired for 140 s.
+
+New keys that callers choose, refused with a 503:
+
+| Site | Refused | Method |
+|---|---|---|
+| One rack of ten cut off | 0 | `TestTheShareOfNewKeysThatIsRefusedWhileGatesAreCutOff`: 200 gates, 3,000 keys |
+| Two racks of ten | 7.4% | The same |
+| A tenth of the gates, in all racks | 2.3% | The same |
+| A fifth | 10.4% | The same |
+| The first 5 s after a site is ready | 0 of 969 | Real processes, 2 and 6 gates, four clients in a loop |
+| Rolling restart of 6 gates | 0 of 1,032; enrolled, 0 of 2,564 | The same |
+| Rolling restart of 2 gates | 0 of 333 | The same |

@@ -27,9 +27,11 @@ const (
 	// syncPause spares the disk. It is real time, as is abandonedAge, after which another site's diary is removed.
 	syncPause    = 50 * time.Millisecond
 	abandonedAge = 24 * time.Hour
-	// authorityEvery is how often a diary looks for a change of the site's authority.
-	authorityEvery = time.Second
-	earlierPage    = ".old"
+	// checkEvery is how often a diary looks for a change of the site's authority, and tries a slow disk.
+	checkEvery = time.Second
+	// A seal that waits for one slowWrite outlasts the gap that an answer is allowed.
+	slowWrite   = 3 * time.Second
+	earlierPage = ".old"
 	// spoiledMode marks a diary that lacks lines. The next process still has those that it has.
 	spoiledMode = 0o400
 )
@@ -49,6 +51,10 @@ type diary struct {
 	// waiting has the lines that have yet to be written. Its mutex is never held while the disk is used.
 	waitingMu sync.Mutex
 	waiting   []line
+	// writeBegan is zero unless a write is going on, and written signals its end. The last one took lastWrite.
+	writeBegan time.Time
+	lastWrite  time.Duration
+	written    sync.Cond
 
 	mu sync.Mutex
 	// file is nil while the diary cannot be written. It was begun, or failed, at begunS.
@@ -62,6 +68,7 @@ type diary struct {
 func openDiary(options Options) (*diary, past) {
 	nowS := options.Clock.NowS()
 	d := &diary{Options: options, due: make(chan struct{}, 1), stop: make(chan struct{}), begunS: nowS}
+	d.written.L = &d.waitingMu
 	if options.Dir == "" {
 		return d, past{sinceS: nowS}
 	}
@@ -151,15 +158,37 @@ func (d *diary) flush(number uint64) bool {
 	if d.stored.Load() >= number {
 		return true
 	}
+	d.waitingMu.Lock()
+	defer d.waitingMu.Unlock()
+	for !d.writeBegan.IsZero() && d.stored.Load() < number {
+		d.written.Wait()
+	}
+	if d.stored.Load() >= number {
+		return true
+	}
+	lines, last := d.waiting, d.added.Load()
+	d.waiting, d.writeBegan = nil, time.Now()
+	d.waitingMu.Unlock()
+	stored := d.store(lines, last)
+	d.waitingMu.Lock()
+	d.lastWrite, d.writeBegan = time.Since(d.writeBegan), time.Time{}
+	d.written.Broadcast()
+	return stored
+}
+
+// slow reports whether the last write, or the present one, has taken too long.
+func (d *diary) slow() bool {
+	d.waitingMu.Lock()
+	defer d.waitingMu.Unlock()
+	return d.lastWrite > slowWrite || !d.writeBegan.IsZero() && time.Since(d.writeBegan) > slowWrite
+}
+
+func (d *diary) store(lines []line, last uint64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.closed || d.stored.Load() >= number {
-		return d.stored.Load() >= number
+	if d.closed {
+		return false
 	}
-	d.waitingMu.Lock()
-	lines, last := d.waiting, d.added.Load()
-	d.waiting = nil
-	d.waitingMu.Unlock()
 	if err := d.write(lines); err != nil {
 		d.fail(err)
 	}
@@ -258,12 +287,15 @@ func (d *diary) spoil() bool {
 // keepUp writes the lines that nobody waits for, and syncs them all.
 func (d *diary) keepUp() {
 	var synced *os.File
-	renewals := time.NewTicker(authorityEvery)
-	defer renewals.Stop()
+	checks := time.NewTicker(checkEvery)
+	defer checks.Stop()
 	for {
 		select {
-		case <-renewals.C:
+		case <-checks.C:
 			d.followAuthority()
+			if d.slow() { // so that an idle gate finds out when its disk is well again
+				d.add(line{atS: d.Clock.NowS()})
+			}
 			continue
 		case <-d.due:
 		case <-d.stop:

@@ -4,11 +4,13 @@ package registrar
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -34,6 +36,12 @@ type Runs interface {
 	Prolong(key attempt.Key, id attempt.RunID, untilS float64)
 }
 
+// entry is a memo, and the number of the diary's last line on it.
+type entry struct {
+	attempt.Memo
+	line uint64
+}
+
 // Registrar is safe for concurrent use.
 type Registrar struct {
 	clock clock.Clock
@@ -44,9 +52,11 @@ type Registrar struct {
 	mu   sync.Mutex
 	core attempt.Registrar
 	// Those of private keys are apart, since no list or diary has them, and their number must not push out a seal.
-	memos, private attempt.Generations[attempt.Memo]
+	memos, private attempt.Generations[entry]
 	// fence is the diary's line for the latest Standing.
 	fence uint64
+	// edition is the latest roster that the next process would know of.
+	edition plan.Edition
 	// resigned is set once a stopping gate has begun to pass its memos on.
 	resigned bool
 }
@@ -58,7 +68,7 @@ func Open(options Options) *Registrar {
 	var past past
 	r.diary, past = openDiary(options)
 	for key, line := range past.memos {
-		memo := new(attempt.Memo)
+		memo := new(entry)
 		memo.Inherit(line.atS, line.Legacy)
 		if !memo.Empty() {
 			r.memos.Put(nowS, key, memo)
@@ -73,7 +83,13 @@ func Open(options Options) *Registrar {
 func (r *Registrar) About(about report.About) report.About {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	about.Roster, about.Vacated = r.core.Edition(), r.vacated
+	if r.diary.stored.Load() >= r.fence {
+		r.edition = r.core.Edition()
+	}
+	about.Roster, about.Vacated = r.edition, r.vacated
+	if r.diary.stuck.Load() || r.diary.slow() {
+		about.Problems = append(slices.Clip(about.Problems), "its data directory is slow or cannot be written, so it gives new idempotency keys no vote")
+	}
 	return about
 }
 
@@ -83,8 +99,8 @@ func (r *Registrar) Close() {
 	r.diary.close()
 }
 
-// update brings a change to a key's memo. The caller holds mu.
-func (r *Registrar) update(nowS float64, key attempt.Key, prolongs bool, change func(*attempt.Memo)) {
+// update brings a change to a key's memo, and returns its line. The caller holds mu.
+func (r *Registrar) update(nowS float64, key attempt.Key, prolongs bool, change func(*attempt.Memo)) uint64 {
 	memos := &r.memos
 	if key.Private() {
 		memos = &r.private
@@ -92,10 +108,10 @@ func (r *Registrar) update(nowS float64, key attempt.Key, prolongs bool, change 
 	memos.Age(nowS)
 	memo := memos.Get(key)
 	if memo == nil {
-		memo, prolongs = new(attempt.Memo), true
+		memo, prolongs = new(entry), true
 	}
-	before := *memo
-	change(memo)
+	before := memo.Memo
+	change(&memo.Memo)
 	if prolongs && !memo.Empty() {
 		memos.Put(nowS, key, memo)
 	}
@@ -104,24 +120,30 @@ func (r *Registrar) update(nowS float64, key attempt.Key, prolongs bool, change 
 		if legacy == nil {
 			legacy = &attempt.Legacy{Key: key}
 		}
-		r.diary.add(line{atS: nowS, Legacy: legacy})
+		memo.line = r.diary.add(line{atS: nowS, Legacy: legacy})
 	}
+	return memo.line
 }
 
 // Vote applies a claim. It returns nil if the node could forget it, and so must not vote.
 func (r *Registrar) Vote(claim *attempt.Claim) *attempt.Claimed {
-	vote, fence := r.apply(claim)
-	if r.diary.stuck.Load() && !claim.Key.Private() { // so that a key which could not be sealed starts no work
+	begins := claim.Verb == attempt.Ask && claim.Pointer != nil && claim.Pointer.Turn == 1
+	if begins && !claim.Key.Private() && r.diary.slow() { // so that a key which could not be sealed starts no work, and adds no line
+		return nil
+	}
+	vote, promised := r.apply(claim)
+	if r.diary.stuck.Load() && !claim.Key.Private() { // it is applied, so that the disk is tried again
 		return nil
 	}
 	// Only these two make promises that a key's one answer rests on, so no other waits for the disk.
-	if claim.Verb == attempt.Close && !r.diary.flush(r.diary.added.Load()) || claim.Verb == attempt.Count && !r.diary.flush(fence) {
+	if (claim.Verb == attempt.Close || claim.Verb == attempt.Count) && !r.diary.flush(promised) {
 		return nil
 	}
 	return vote
 }
 
-func (r *Registrar) apply(claim *attempt.Claim) (vote *attempt.Claimed, fence uint64) {
+// apply also returns the last line of the diary on which the vote rests.
+func (r *Registrar) apply(claim *attempt.Claim) (vote *attempt.Claimed, promised uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.resigned && claim.Verb != attempt.Count {
@@ -131,9 +153,12 @@ func (r *Registrar) apply(claim *attempt.Claim) (vote *attempt.Claimed, fence ui
 		return nil, 0
 	}
 	nowS, before := r.clock.NowS(), r.core.Standing
-	r.update(nowS, claim.Key, claim.Pointer != nil, func(memo *attempt.Memo) { vote = r.core.Vote(nowS, memo, claim) })
+	memoLine := r.update(nowS, claim.Key, claim.Pointer != nil, func(memo *attempt.Memo) { vote = r.core.Vote(nowS, memo, claim) })
 	if now := r.core.Standing; now != before {
 		r.fence = r.diary.add(line{atS: nowS, Standing: &now})
+	}
+	if claim.Verb == attempt.Close {
+		return vote, max(r.fence, memoLine)
 	}
 	return vote, r.fence
 }
@@ -191,12 +216,12 @@ func (r *Registrar) Outdates(membership attempt.Membership) bool {
 // Inherit takes what another node knows of a key, unless this one has resigned or knows of a later roster.
 func (r *Registrar) Inherit(legacy *attempt.Legacy) (taken bool) {
 	r.mu.Lock()
-	nowS := r.clock.NowS()
+	nowS, memoLine := r.clock.NowS(), uint64(0)
 	if taken = !r.resigned && !r.core.Outdates(legacy.Membership); taken {
-		r.update(nowS, legacy.Key, true, func(memo *attempt.Memo) { memo.Inherit(nowS, legacy) })
+		memoLine = r.update(nowS, legacy.Key, true, func(memo *attempt.Memo) { memo.Inherit(nowS, legacy) })
 	}
 	r.mu.Unlock()
-	return taken && r.diary.flush(r.diary.added.Load())
+	return taken && (legacy.Seal == nil || r.diary.flush(memoLine)) // without a pointer, a repeat still finds the heir
 }
 
 // Serve answers a claim from the memos, and from the node's own runs unless those are nil.

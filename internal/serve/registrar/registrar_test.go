@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -323,4 +324,42 @@ func TestADiaryOutlastsAChangeOfAuthority(t *testing.T) {
 	options.Identity = first
 	_, unbroken := recall(options)
 	assert.False(t, unbroken, "its first diary has missed what came since")
+}
+
+// hang stops the diary's writes, from one that is about another key.
+func hang(t *testing.T, r *Registrar) (mend func()) {
+	t.Helper()
+	r.diary.mu.Lock()
+	r.Vote(&attempt.Claim{Key: attempt.Key{9}, Pointer: &attempt.Pointer{Run: 9}})
+	mend = sync.OnceFunc(r.diary.mu.Unlock)
+	t.Cleanup(mend)
+	return mend
+}
+
+func TestOnlyWhatNeedsAHungDiskWaitsForIt(t *testing.T) {
+	r := Open(onDisk(t))
+	t.Cleanup(r.Close)
+	require.NotNil(t, seal(r, theKey))
+	hang(t, r)
+	for name, ask := range map[string]func() bool{
+		"a seal that is written": func() bool { return seal(r, theKey) != nil },
+		"an answer's new place":  func() bool { return r.Inherit(&attempt.Legacy{Key: attempt.Key{2}, Pointer: &attempt.Pointer{Run: 2}}) },
+	} {
+		assert.Eventually(t, ask, 5*time.Second, time.Millisecond, name)
+	}
+	r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Numbering: 1, Revision: 3}})
+	assert.Less(t, r.About(report.About{}).Roster.Revision, uint64(3), "its next process would not know of that roster")
+}
+
+func TestARegistrarWithAHungDiskGivesNewKeysNoVoteAndSaysSo(t *testing.T) {
+	r := Open(onDisk(t))
+	t.Cleanup(r.Close)
+	votes := func() bool {
+		return r.Vote(&attempt.Claim{Key: theKey, Pointer: &attempt.Pointer{Run: 1, Turn: 1}}) != nil
+	}
+	mend := hang(t, r)
+	require.Eventually(t, func() bool { return !votes() }, 30*time.Second, 20*time.Millisecond)
+	assert.NotEmpty(t, r.About(report.About{}).Problems)
+	mend()
+	require.Eventually(t, votes, 30*time.Second, 20*time.Millisecond)
 }

@@ -1,5 +1,11 @@
 package router
 
+import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
 // Surveyed reports whether the router has the list of every gate that it can reach, as it does a moment after it starts.
 func (rt *Router) Surveyed() (surveyed bool) {
 	rt.decide(func(nowS float64) { surveyed = rt.core.Survey(nowS) == nil })
@@ -14,4 +20,9 @@ func (rt *Router) Counters(apiKeyName string, count int) (names []string) {
 		}
 	})
 	return names
+}
+
+// Bequeath offers a memo to some gates, and returns those that it has seen take it.
+func (rt *Router) Bequeath(heirs ...reach.Gate) []reach.Gate {
+	return rt.bequeath(&gatelink.Bequest{Legacy: attempt.Legacy{Key: attempt.Key{1}}}, heirs, attempt.RegistrarCount)
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -10,6 +11,9 @@ import (
 
 // carriers bequests of one stopping gate are on their way at once.
 const carriers = 16
+
+// otherHeirsWait is real time.
+const otherHeirsWait = 30 * time.Millisecond
 
 // bequestWait is for a gate that is sent a bequest, or asked for one.
 var bequestWait = reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS}
@@ -66,16 +70,38 @@ func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate, count int) 
 	return rt.bequeath(bequest, heirs, count)
 }
 
-// bequeath returns the first few heirs that take a bequest.
+// bequeath offers a bequest to a few heirs at once, and to the next ones in place of those that do not take it.
+// It returns those that have done so within otherHeirsWait of the first. The others still may, but a slow disk holds up no carrier.
 func (rt *Router) bequeath(bequest *gatelink.Bequest, heirs []reach.Gate, count int) (takers []reach.Gate) {
+	unasked, taken := make(chan reach.Gate, len(heirs)), make(chan *reach.Gate, count)
 	for _, heir := range heirs {
-		if len(takers) == count {
-			break
-		}
-		stream, err := rt.ask(rt.life, heir, bequestWait, bequest, &gatelink.Inherited{})
-		if err == nil {
-			stream.Close()
-			takers = append(takers, heir)
+		unasked <- heir
+	}
+	close(unasked)
+	for range count {
+		go func() {
+			for heir := range unasked {
+				if stream, err := rt.ask(rt.life, heir, bequestWait, bequest, &gatelink.Inherited{}); err == nil {
+					stream.Close()
+					taken <- &heir
+					return
+				}
+			}
+			taken <- nil
+		}()
+	}
+	var late <-chan time.Time
+	for range count {
+		select {
+		case heir := <-taken:
+			if heir == nil {
+				continue
+			}
+			if takers = append(takers, *heir); late == nil {
+				late = time.After(otherHeirsWait)
+			}
+		case <-late:
+			return takers
 		}
 	}
 	return takers

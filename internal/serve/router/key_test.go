@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -214,7 +215,7 @@ func TestAnUnsafeStreamGetsNoFinishBeforeItsSeal(t *testing.T) {
 			s.clock.Sleep(r.Context(), 0.3)
 		}))
 	}
-	first, survivor := s.send(ask{key: "k", repeat: true}).readTo(1), <-serving
+	first, survivor := s.send(ask{key: "k", tenant: 1, repeat: true}).readTo(1), <-serving
 	for _, m := range s.machines {
 		if m != survivor {
 			m.kill()
@@ -226,4 +227,16 @@ func TestAnUnsafeStreamGetsNoFinishBeforeItsSeal(t *testing.T) {
 	assert.Zero(t, first.finishes)
 	require.NotNil(t, first.failure)
 	assert.Equal(t, chat.CodeInterrupted, first.failure.Code)
+}
+
+func TestASilentHeirHoldsUpNoHandOver(t *testing.T) {
+	s := newSite(t, layout{machines: 2, clockScale: 0.1})
+	var heirs []reach.Gate
+	for _, m := range s.machines {
+		heirs = append(heirs, reach.Gate{Name: m.name, HostPort: m.address})
+	}
+	defer s.machines[0].isolate()()
+	beganS := s.clock.NowS()
+	assert.Equal(t, heirs[1:], s.routers[0].Bequeath(heirs...))
+	assert.Less(t, s.clock.NowS()-beganS, reach.LongestWaitS/2)
 }
