@@ -44,7 +44,7 @@ for no scope alone broke nearly everything; with that excused, all nine new test
 **Old events.** Raising the limit would cost 49 calls every 2 s for 2,400 events. Stopping at the first old page is wrong: the order is
 by priority first, so a new event can be anywhere. But any event that comes or goes shifts the last page. So a poll reads the ends, the
 pages with live events and a thirtieth of the rest (under 10 calls in that test), and everything only after a shift.
-That missed an event that came while another went: see [bugs/G6-new-event-unseen.md](bugs/G6-new-event-unseen.md). The rest is now [read between polls](bugs/G6-old-event-in-a-long-list.md).
+That missed an event that came while another went: see [bugs/G6-new-event-unseen.md](bugs/G6-new-event-unseen.md). Reading the rest between polls was [tried and undone](bugs/G6-old-event-in-a-long-list.md).
 
 **"Now".** `modificationDateTime` restarts an event when it is renamed. `createdDateTime` misses the call when an event for tomorrow is
 brought forward, or an old one is used again. Neither stamp is enough, so this is the one thing remembered: in the ids of the event's
@@ -58,5 +58,5 @@ a report and still not close the gap between sending and storing.
 ## Smaller rules
 
 The client asks for the scopes `read_targets`, `read_ven_objects` and `write_reports`, and for none if those are refused. It follows no redirect, and needs `https` except on loopback.
-Of two capacity reservations, the newer counts. An event's `duration` cuts its intervals short or repeats them.
+An edit to an event that is long over is seen within 30 polls. Of two capacity reservations, the newer counts. An event's `duration` cuts its intervals short or repeats them.
 Reports follow the descriptor's `startInterval`, `numIntervals`, `historical`, `frequency` and `repeat`, and a `READING` is its interval's last 5 s.

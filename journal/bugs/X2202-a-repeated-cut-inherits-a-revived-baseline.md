@@ -8,7 +8,9 @@
 
 **Fix.** A recalled baseline is marked `first` in the ledger's entry, and outranks a predecessor's. If the two are equal, the lost command had inherited it, and does so again. `Rebase` follows the same rule, and moves the commands that got their baseline by way of this one. Entries with no mark replay as before.
 Gates told of their commands only after 0.6 s with no plan, so a quicker recovery lost the baseline. They now also tell when the epoch rises.
+The check of this fix found two more. A cut that the backup had as scheduled still took the revived baseline, so any start that is told from an earlier epoch is now `first` (X2604, `TestACutThatABackupHadAsScheduledKeepsItsFirstBaseline`).
+A cut that had kept a contract's baseline got the meter's, so nodes now tell that figure too (X2605, `TestALostCutThatHadKeptAContractsBaselineGetsItAgain`).
 
 **Tests.** api `TestALostCommandDoesNotInheritFromOneThatABackupRevived`; loop `TestALostCommandThatIsGivenEarlyKeepsNoRevivedBaselineAndNorDoItsHeirs` and `TestALostBaselineIsRecalledThoughTheRecoveryLeavesNoGapInPlans`. On real processes the baseline was 49.2 kW before and after.
 
-**Cost.** One more field in entries of format 5.
+**Cost.** Two more fields in entries of format 5.

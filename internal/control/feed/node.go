@@ -70,8 +70,8 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	var last lastPlan
 	n.body = func(nowS float64) any {
 		body := tally(nowS)
-		body.Starts = recalled.at(nowS, n.View())
 		body.Unled = last.at(nowS, n.View(), n.saved.Load())
+		body.Starts = n.saved.Load().startedEarlier(recalled.at(nowS, n.View()), body.Unled)
 		body.Name, body.PlanVersion = "", n.View().Held.Version()
 		return body
 	}

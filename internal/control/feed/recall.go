@@ -29,6 +29,8 @@ type savedPlan struct {
 	// MadeAtMS is by the router's own wall clock, which is all that it has after a reboot.
 	MadeAtMS int64
 	Plan     *plan.Plan
+	// Started is what the router had started by it, with no newer plan, when it was last saved.
+	Started []plan.Start `cbor:",omitempty"`
 }
 
 // keepPlans takes up the saved plan if no controller or gate has a plan to give, and saves those that come, until ctx ends.
@@ -42,11 +44,17 @@ func (n *Node) keepPlans(ctx context.Context) {
 	if saved := n.saved.Load(); saved != nil {
 		onDisk = plan.Held{Plan: saved.Plan, MadeAtS: math.Inf(-1)}
 	}
+	startsOnDisk := 0
 	save := func() {
 		// A plan from an earlier run is always replaced, since only its version shows a restored leader what it lacks.
 		_, failed := n.unwritten.Load(planFile)
-		if view := n.View(); view.sealed != nil && (failed || math.IsInf(onDisk.MadeAtS, -1) || worthSaving(view.Held, onDisk)) {
-			onDisk = n.savePlan(view.Held, onDisk)
+		view, nowS := n.View(), n.Clock.NowS()
+		var started []plan.Start
+		if view.Held.Stale(nowS) {
+			started = view.Held.Started(nowS)
+		}
+		if view.sealed != nil && (failed || math.IsInf(onDisk.MadeAtS, -1) || len(started) > startsOnDisk || worthSaving(view.Held, onDisk)) {
+			onDisk, startsOnDisk = n.savePlan(view.Held, onDisk, started), len(started)
 		}
 	}
 	n.Clock.Every(ctx, plan.PeriodS, func() {
@@ -70,9 +78,9 @@ func worthSaving(held, last plan.Held) bool {
 }
 
 // savePlan returns what is then on the disk. A file of other commands must not stay, or a cancelled cut would run from it.
-func (n *Node) savePlan(held, onDisk plan.Held) plan.Held {
+func (n *Node) savePlan(held, onDisk plan.Held, started []plan.Start) plan.Held {
 	madeAt := n.Clock.UTC().Add(n.Clock.Real(held.MadeAtS - n.Clock.NowS()))
-	if n.save(planFile, encode(savedPlan{planFileFormat, madeAt.UnixMilli(), held.Plan})) {
+	if n.save(planFile, encode(savedPlan{planFileFormat, madeAt.UnixMilli(), held.Plan, started})) {
 		return held
 	}
 	if onDisk.Plan != nil && onDisk.Plan.Digest != held.Plan.Digest && n.remove(planFile) == nil {
@@ -135,6 +143,17 @@ func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled 
 		return nil
 	}
 	return l.told
+}
+
+// startedEarlier puts what the router's last process had started by the saved plan in place of what this one makes of those
+// commands. It does so for as long as the router tells of that plan.
+func (s *savedPlan) startedEarlier(starts []plan.Start, told *report.Unled) []plan.Start {
+	if s == nil || told == nil || told.Version != s.Plan.Version {
+		return starts
+	}
+	return slices.Concat(s.Started, slices.DeleteFunc(slices.Clone(starts), func(start plan.Start) bool {
+		return slices.ContainsFunc(s.Started, func(earlier plan.Start) bool { return earlier.CommandID == start.CommandID })
+	}))
 }
 
 // recalledStarts is what a router has started by its saved plan. No gate knows of that.

@@ -133,3 +133,42 @@ func TestNodesKeepTheirPlanFromALeaderThatLacksAChange(t *testing.T) {
 		return gate.View().Held.Version().Epoch == 2 && router.View().Held.Version().Epoch == 2
 	})
 }
+
+func TestARouterThatRestartsTellsOfACutThatItHadDeliveredAlone(t *testing.T) {
+	s := newSite(t)
+	root := s.hub("root")
+	start := plan.Start{CommandID: "cut", AtS: 1, BaselineKW: 70}
+	stopLeader := s.start(func(ctx context.Context) {
+		lead := root.Lead(false)
+		defer lead.Resign()
+		lead.Begin()
+		for seq := uint64(1); s.clock.Sleep(ctx, plan.PeriodS); seq++ {
+			p := plan.Plan{Version: plan.Version{Epoch: 1, Term: 9, Seq: seq}, Numbering: lead.Roster().Numbering, Schedule: &plan.Schedule{
+				Stages: []plan.Stage{{}, {AtS: 1, CommandID: "cut"}, {AtS: 1.2}}, Starts: []plan.Start{start},
+			}}
+			assert.NoError(t, lead.Publish(s.clock.NowS(), &p, nil, nil))
+		}
+	})
+	options := s.options(pki.Router, "router", root)
+	options.StateDir = t.TempDir()
+	first, stop := s.router(options)
+	s.eventually("it has a plan", func() bool { return first.View().Held.Plan != nil })
+	stopLeader()
+	root.stop()
+	s.eventually("the cut is over", func() bool { return first.View().Held.Stale(s.clock.NowS()) })
+	stop()
+
+	successor := s.hub("successor")
+	options.Controllers = []string{successor.address}
+	lead := successor.Lead(false)
+	defer lead.Resign()
+	s.router(options)
+	var told []report.Router
+	s.eventually("it reports", func() bool {
+		for _, heard := range lead.Collect().Routers {
+			told = append(told, heard.Report)
+		}
+		return len(told) > 0
+	})
+	assert.Equal(t, []plan.Start{start}, told[0].Starts)
+}

@@ -11,6 +11,8 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 func TestAFollowerThatCannotWriteIsNotSpare(t *testing.T) {
@@ -101,6 +103,34 @@ func TestAFollowerWhoseDiskHangsHoldsNoMoreConnections(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNobodyIsTakenToLeadOnceEveryDiskHangs(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.startAll()
+		answers := make(chan struct{})
+		hang := func(names ...string) {
+			for _, name := range names {
+				c.hungDisks.Store(name, answers)
+			}
+			go func() { _, _ = c.member(leader).Apply(t.Context(), command.Entry{}) }()
+		}
+		hang(followers[0])
+		time.Sleep(15 * time.Second)
+		assert.Equal(t, leader, c.member(followers[0]).Leader(), "one that hangs alone still knows who leads")
+		hang(followers[1])
+		time.Sleep(2 * time.Second)
+		hang(leader)
+		for _, leading := c.member(leader).Leading(); leading; _, leading = c.member(leader).Leading() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(1100 * time.Millisecond)
+		for _, name := range c.names {
+			assert.Empty(t, c.member(name).Leader(), name)
+		}
+		close(answers)
+		c.submit(c.leader(c.names...), "a")
+	})
 }
 
 // raftConnections counts those that are being served in the caller's bubble.

@@ -72,8 +72,30 @@ func (l *Ledger) Leader() string {
 	if beat := j.guard.heartbeat.Load(); beat != nil && beat.Term >= j.raft.CurrentTerm() {
 		return string(beat.ID)
 	}
+	// While Raft waits for a disk, it goes on naming a leader that has lost its quorum or fallen silent.
 	_, id := j.raft.LeaderWithID()
+	hung := l.store.timer.hung()
+	switch {
+	case string(id) == l.cfg.Name:
+		if _, leading := l.Leading(); !leading && (hung || l.lead.Load() != nil && l.Slow()) {
+			return ""
+		}
+	case hung:
+		return l.leaderByHearsay()
+	case l.Slow() && time.Since(j.raft.LastContact()) > 3*l.cfg.patience():
+		return ""
+	}
 	return string(id)
+}
+
+// leaderByHearsay is for a member that takes no heartbeats.
+func (l *Ledger) leaderByHearsay() string {
+	for _, name := range l.cfg.others() {
+		if p := l.peers.lastPosition(name); p.Leading && l.peers.clocks.heardLately(name) && l.store.position().foreign(p.Generation) == "" {
+			return name
+		}
+	}
+	return ""
 }
 
 // Absent names the members that this one is not in touch with, and says how many more may fail with entries

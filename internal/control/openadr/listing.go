@@ -26,17 +26,12 @@ const (
 // listing follows the answer to one query for events. A VTN may ignore
 // "active" and list years of them, so of a long list a poll reads only the pages
 // that hold a live event, those where a new one would be put, and a share of
-// the rest. If any has shifted, the whole list is read. The others are read between polls, as far as time allows.
+// the rest. If any has shifted, the whole list is read.
 type listing struct {
 	query url.Values
 	// pages is the list as last read. Its last page is empty.
 	pages []page
 	polls int
-	// isLive is that of the last read, and unread has the pages that it passed over.
-	isLive func(event) bool
-	unread []int
-	// next is the page from which the next sweep goes on. There is none before the poll restUntil.
-	next, restUntil int
 }
 
 type page struct {
@@ -65,10 +60,8 @@ func listingsOf(programID string, targets []string) []*listing {
 // read returns every live event, or an error: never part of them.
 func (l *listing) read(ctx context.Context, v *vtn, isLive func(event) bool) (events []event, err error) {
 	fetch := func(skips []int) ([]page, error) { return l.fetch(ctx, v, skips, isLive) }
-	l.isLive, l.unread = isLive, nil
 	unmoved, err := l.refresh(fetch)
 	if err == nil && !unmoved {
-		l.unread = nil
 		l.pages, err = readWhole(fetch)
 	}
 	if err != nil {
@@ -92,8 +85,6 @@ func (l *listing) refresh(fetch func(skips []int) ([]page, error)) (unmoved bool
 	for i, p := range l.pages {
 		if len(l.pages) <= shortPages+1 || edges[i] || i == 0 || i >= len(l.pages)-2 || len(p.live) > 0 || (i+l.polls)%sweepPolls == 0 {
 			chosen, skips = append(chosen, i), append(skips, p.skip)
-		} else {
-			l.unread = append(l.unread, i)
 		}
 	}
 	fresh, err := fetch(skips)
@@ -107,37 +98,6 @@ func (l *listing) refresh(fetch func(skips []int) ([]page, error)) (unmoved bool
 		l.pages[i] = fresh[n]
 	}
 	return len(chosen) > 0, nil
-}
-
-// sweep reads the pages that the last poll passed over, until ctx ends, and reports whether one has news for the next.
-// A server that fails here may be limiting its calls, which polls need more, so it is then left alone for a while.
-func (l *listing) sweep(ctx context.Context, v *vtn) (news bool) {
-	const restPolls = 10 * sweepPolls
-	if l.polls < l.restUntil {
-		return false
-	}
-	from, _ := slices.BinarySearch(l.unread, l.next)
-	for batch := range slices.Chunk(slices.Concat(l.unread[from:], l.unread[:from]), pagesAtOnce) {
-		var skips []int
-		for _, i := range batch {
-			skips = append(skips, l.pages[i].skip)
-		}
-		fresh, err := l.fetch(ctx, v, skips, l.isLive)
-		if err != nil {
-			if ctx.Err() == nil {
-				l.restUntil = l.polls + restPolls
-			}
-			break
-		}
-		for n, i := range batch {
-			if !slices.Equal(l.pages[i].ids, fresh[n].ids) {
-				l.pages, l.unread = nil, nil
-				return true
-			}
-			l.pages[i], l.next, news = fresh[n], i+1, news || len(fresh[n].live) > 0
-		}
-	}
-	return news
 }
 
 // edges finds the pages at which the priority changes. A VTN that sorts by priority and then by age puts a new

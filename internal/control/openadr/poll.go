@@ -30,25 +30,15 @@ func newPoller(v *VEN) *poller {
 	}
 }
 
-// step polls, and then spends what is left of half a period on the rest of any long list, so that this delays no call.
-func (p *poller) step(ctx context.Context) {
-	spare, stop := context.WithTimeout(ctx, time.Duration(p.cfg.Grid.PollPeriodS()/2*float64(time.Second)))
-	defer stop()
-	if p.catchUp(ctx) && slices.ContainsFunc(p.listings, func(l *listing) bool { return l.sweep(spare, p.vtn) }) {
-		p.catchUp(ctx)
-	}
-}
-
-// catchUp polls until the ledger has all that is asked, and reports whether it got there.
-func (p *poller) catchUp(ctx context.Context) (done bool) {
+// catchUp polls until the ledger has all that is asked, or a poll fails.
+func (p *poller) catchUp(ctx context.Context) {
 	for p.behind = true; p.behind && ctx.Err() == nil; {
 		p.behind = false
 		problems, err := p.poll(ctx)
-		if done = err == nil; ctx.Err() == nil {
+		if ctx.Err() == nil {
 			p.polled(err, problems)
 		}
 	}
-	return done
 }
 
 // poll returns the problems with single events, by id, or why it could not finish.

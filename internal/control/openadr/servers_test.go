@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,22 +83,11 @@ func TestNewEventsAreSeenAtOnceAmongThousandsOfOldOnes(t *testing.T) {
 		time.Sleep(aPoll)
 		assert.Equal(t, []string{"new 400 active"}, l.ledger())
 
-		waitedFor := 0
-		l.with(func() {
-			l.interfere = func(_ http.ResponseWriter, r *http.Request) bool {
-				l.mu.Unlock()
-				recorded := slices.Contains(l.ledger(), "new 800 active")
-				l.mu.Lock()
-				if !recorded && strings.HasSuffix(r.URL.Path, "/events") {
-					waitedFor++
-				}
-				return false
-			}
-		})
+		l.with(func() { clear(l.calls) })
 		l.put("new", asks(start, "PT1H", simpleLevel, 2)+`, "priority": 1`)
 		time.Sleep(2 * time.Second)
 		assert.Equal(t, []string{"new 400 released", "new 800 active"}, l.ledger())
-		l.with(func() { assert.InDelta(t, 5, waitedFor, 4, "of 49 pages") })
+		l.with(func() { assert.Less(t, l.calls["GET /events"], 10, "of 49 pages") })
 
 		// One more is added in mid-list, behind a reading that another has set off.
 		l.put("price", asks(start, "PT1H", "PRICE", 1)+`, "priority": 0`)
@@ -118,7 +106,7 @@ func TestNewEventsAreSeenAtOnceAmongThousandsOfOldOnes(t *testing.T) {
 		assert.Contains(t, l.ledger(), "old15x 9500 active")
 
 		l.put("old1500", asks(in(0), "PT1H", capacityLimit, 9000)+`, "priority": 0`)
-		time.Sleep(aPoll)
+		time.Sleep(time.Minute + aPoll)
 		assert.Contains(t, l.ledger(), "old1500 9000 active")
 		assert.Empty(t, l.reported("USAGE"), "old events are owed nothing")
 		assert.NoError(t, l.ven().Problem())

@@ -101,7 +101,7 @@ func (v *VEN) Run(ctx context.Context) {
 		var running sync.WaitGroup
 		events, reports := newPoller(v), newReporter(v)
 		// Reports run apart, so that a slow one never delays an event.
-		for _, step := range []func(context.Context){events.step, reports.sendDue, reports.lookBack} {
+		for _, step := range []func(context.Context){events.catchUp, reports.sendDue, reports.lookBack} {
 			running.Go(func() {
 				step(term)
 				wall.Every(term, v.cfg.Grid.PollPeriodS(), func() { step(term) })

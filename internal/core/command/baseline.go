@@ -34,6 +34,8 @@ type Baseline struct {
 	HeldBackS *float64 `json:"held_back_s,omitempty"`
 	// First is set if KW is what the command had before a recovery lost it. It then outranks any other command's.
 	First bool `json:"first,omitempty"`
+	// GivenKW goes with First, if the command had kept a contract's baseline from another.
+	GivenKW float64 `json:"given_kw,omitempty"`
 }
 
 // Frozen is the baseline that a command is held to.
@@ -134,12 +136,20 @@ func (s *State) kept(c *Command, e Entry) Frozen {
 }
 
 // outranks reports whether a lost command's first baseline shows that it had not kept another.
-func (b Baseline) outranks(other Frozen) bool { return b.First && b.KW != other.own().KW }
+func (b Baseline) outranks(other Frozen) bool {
+	if b.GivenKW > 0 {
+		return b.GivenKW != other.KW
+	}
+	return b.First && b.KW != other.own().KW
+}
 
 func (b Baseline) frozen() Frozen {
 	fresh := Frozen{KW: b.KW, Source: FromModel, Readiness: b.Readiness}
 	if b.Measured {
 		fresh.Source = FromMeter
+	}
+	if b.GivenKW > 0 {
+		return Frozen{KW: b.GivenKW, Source: FromContract, SiteKW: fresh.KW, SiteSource: fresh.Source, Readiness: b.Readiness}
 	}
 	return fresh
 }

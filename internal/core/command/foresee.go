@@ -74,9 +74,13 @@ func (f foresight) advance(future *Agenda, at time.Time) []Start {
 
 func (f foresight) start(c *Command) plan.Start {
 	own := c.Baseline.own()
-	return plan.Start{
+	start := plan.Start{
 		CommandID: c.ID, AtS: f.planS(c.StartedAt), AheadS: -c.SinceStartS(c.StartedAt), BaselineKW: own.KW, Measured: own.Source == FromMeter,
 	}
+	if c.BaselineKW == 0 && c.Baseline.Source == FromContract {
+		start.GivenKW = c.Baseline.KW
+	}
+	return start
 }
 
 // ahead copies the running commands and, in order of their starts, the scheduled ones.

@@ -14,6 +14,7 @@ const lostKeptS = 3600.0
 type LostBaseline struct {
 	KW       float64
 	Measured bool
+	GivenKW  float64 `cbor:",omitempty"`
 	ToldAtS  float64
 	// PlannedAtMS is the site's time of a plan from before the recovery that had it, or 0.
 	PlannedAtMS int64 `cbor:",omitempty"`
@@ -38,7 +39,7 @@ func (l LostBaselines) shifted(nowS, byS float64) LostBaselines {
 func (l LostBaselines) For(request command.Request, present command.Baseline) command.Baseline {
 	if lost, found := l.of(request); found {
 		present.KW, present.Measured, present.Readiness = lost.KW, lost.Measured, command.Readiness{}
-		present.First = true
+		present.First, present.GivenKW = true, lost.GivenKW
 	}
 	return present
 }

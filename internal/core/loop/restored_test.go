@@ -236,3 +236,52 @@ func TestALostBaselineIsRecalledThoughTheRecoveryLeavesNoGapInPlans(t *testing.T
 	s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}, 3)
 	assert.Equal(t, first.Baseline.KW, s.account.Lost.For(first.Request, command.Baseline{KW: 1}).KW)
 }
+
+func TestACutThatABackupHadAsScheduledKeepsItsFirstBaseline(t *testing.T) {
+	s := withEvening(t)
+	backup := s.record.Agenda().State
+	revived := command.Baseline{KW: 0.9 * s.account.PowerKW, HeldBackS: new(0.0)}
+	_, err := backup.Apply(command.Entry{At: s.now(), ClockScale: 1, Vetted: true, Baseline: revived, Submit: &command.Request{
+		ID: "morning", CutKW: new(1.0), ForS: 3600, Alongside: true,
+	}})
+	require.NoError(t, err)
+	s.run(newLoop(), leads(3), 110)
+	first, err := s.record.Find("evening")
+	require.NoError(t, err)
+
+	s.record, s.left = backup, nil
+	s.record.Epoch = 2
+	s.run(newLoop(), alone, 5)
+	s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}, 3)
+	again, err := s.record.Find("evening")
+	require.NoError(t, err)
+	assert.Equal(t, first.Baseline.KW, again.Baseline.KW)
+}
+
+func TestALostCutThatHadKeptAContractsBaselineGetsItAgain(t *testing.T) {
+	for _, repeated := range [][]string{{"deeper"}, {"contract", "deeper"}} {
+		s := newSite(t)
+		givenKW := 0.95 * s.account.PowerKW
+		requests := map[string]*command.Request{
+			"contract": {ID: "contract", CutKW: new(1.0), ForS: 3600, BaselineKW: givenKW}, "deeper": {ID: "deeper", CutKW: new(2.0), ForS: 3600},
+		}
+		give := func(siteKW float64, ids ...string) {
+			for _, id := range ids {
+				site := s.account.Lost.For(*requests[id], command.Baseline{KW: siteKW, HeldBackS: new(0.0)})
+				s.apply(command.Entry{ClockScale: 1, Vetted: true, Submit: requests[id], Baseline: site})
+			}
+		}
+		give(s.account.PowerKW, "contract", "deeper")
+		s.run(newLoop(), leads(2), 2)
+		s.record, s.left = command.State{Epoch: 2}, nil
+		s.run(newLoop(), alone, 5)
+		l, recovered := newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}
+		s.run(l, recovered, 3)
+		give(0.9*s.account.PowerKW, repeated...)
+		s.run(l, recovered, 1)
+		again, err := s.record.Find("deeper")
+		require.NoError(t, err)
+		assert.Equal(t, givenKW, again.Baseline.KW, repeated)
+		assert.Equal(t, command.FromContract, again.Baseline.Source, repeated)
+	}
+}

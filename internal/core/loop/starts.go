@@ -32,11 +32,11 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	started := slices.DeleteFunc(slices.Clone(s.started), func(start command.Start) bool { return start.Recalled })
 	s.lost = s.lost.shifted(nowS, 0) // a copy, since the last Account has it
 	for _, told := range s.told {
-		if !(told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW) {
+		if !(told.BaselineKW > 0 && told.BaselineKW <= command.MaxKW && told.GivenKW >= 0 && told.GivenKW <= command.MaxKW) {
 			continue
 		}
 		c, err := agenda.Find(told.CommandID)
-		lost := LostBaseline{KW: told.BaselineKW, Measured: told.Measured, ToldAtS: nowS, PlannedAtMS: s.toldBeforeMS[told.CommandID]}
+		lost := LostBaseline{KW: told.BaselineKW, Measured: told.Measured, GivenKW: told.GivenKW, ToldAtS: nowS, PlannedAtMS: s.toldBeforeMS[told.CommandID]}
 		if err != nil || lost.recordedSince(c) {
 			s.lost[told.CommandID] = lost
 		}
@@ -48,6 +48,9 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 			KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-agoS, c.WindowS()),
 			HeldBackS: new(0.0), // the schedule has allowed for ceilings already
 		}}
+		if lost.PlannedAtMS != 0 { // A recovery may have revived commands that had ended by then.
+			start.Baseline.First, start.Baseline.GivenKW = true, told.GivenKW
+		}
 		at := slices.IndexFunc(started, func(known command.Start) bool { return known.ID == c.ID })
 		switch {
 		case !(agoS > -command.SkewS) || start.At.Before(c.RecordedAt.Add(-c.Real(command.SkewS))):

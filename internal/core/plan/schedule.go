@@ -82,6 +82,8 @@ type Start struct {
 	// BaselineKW is the site's own, whatever the command gives.
 	BaselineKW float64
 	Measured   bool
+	// GivenKW is a contract's baseline that it has kept from another command, or 0.
+	GivenKW float64 `cbor:",omitempty"`
 }
 
 // Aim is the power that the recorded commands allow at one moment. The planner makes a Stage of each.
