@@ -50,10 +50,13 @@ func (l *Ledger) allowForWrites(j *joined) {
 	slices.Sort(took)
 	ofQuorum := took[min(l.cfg.quorum(), len(took))-1]
 	allowed := min(writes*max(own, ofQuorum), longest)
-	j.guard.voting.Store(int64(allowed))
+	before := time.Duration(j.guard.voting.Swap(int64(allowed)))
 	config := j.raft.ReloadableConfig()
 	config.ElectionTimeout = config.HeartbeatTimeout + allowed
 	_ = j.raft.ReloadConfig(config) // It is valid if the one before was.
+	if before-allowed > time.Second && j.raft.State() == raft.Candidate {
+		lookAtContact(j.raft) // A candidate then draws its timeout again, which was for disks that have since recovered.
+	}
 }
 
 // lookAtContact relies on a follower's doing so whenever its timeout is shortened.

@@ -129,6 +129,10 @@ func TestNobodyIsTakenToLeadOnceEveryDiskHangs(t *testing.T) {
 			assert.Empty(t, c.member(name).Leader(), name)
 		}
 		close(answers)
+		time.Sleep(4 * time.Second)
+		for _, name := range c.names {
+			c.member(name).store.probeNow() // as a controller does, and this cluster does not
+		}
 		c.submit(c.leader(c.names...), "a")
 	})
 }
