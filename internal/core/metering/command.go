@@ -17,6 +17,8 @@ type commandRecord struct {
 	// FloorKW is the floor that the cut is counted from: at first, the baseline's. With several commands it is the highest of Floors.
 	FloorKW float64
 	Floors  []ownFloor
+	// EarlyFallKW is how far the floor was already under that when the command began.
+	EarlyFallKW float64
 	// CooledKW is the work that cooling had followed at the last tick.
 	CooledKW float64
 	// UnconfirmedKW is the fall that only the meter shows. BlindKW is one standard deviation of what only the model does.
@@ -64,6 +66,7 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	}
 	if !c.InForce {
 		*c = commandRecord{InForce: true, Watched: c.Idle, Work: e.Work, FloorKW: e.baselineFloorKW(), CooledKW: e.Work.CooledKW}
+		c.EarlyFallKW = max(c.FloorKW-e.FloorKW, 0)
 		e.Confirmed, e.GuessingForS = e.Work, 0
 	}
 	e.creditFall(elapsedS)
@@ -163,7 +166,7 @@ func (e *Estimator) creditFall(elapsedS float64) {
 		return
 	}
 	c.moveFloors(func(kw float64) float64 {
-		if fallKW := kw - e.FloorKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
+		if fallKW := kw - e.FloorKW - c.EarlyFallKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
 			kw -= min(fallKW, mostCoolingTimes*cooledKW)
 		}
 		numeric.Approach(&kw, e.FloorKW, elapsedS, driftS)

@@ -76,6 +76,9 @@ func (e *Estimator) correct(c *check) {
 		// Machines that have reported again explain a rise only as far as they bore it out.
 		deniedKW := max((1-now.shareOf(then))*silentKW-max(e.Command.ReturnedKW, 0), 0)
 		e.Meter.noteExcess(c, c.missKW-silentKW-correctionKW+deniedKW, shownKW-followedKW)
+		// One low reading may be a spike, so a fall of silent machines is claimed only as far as two show it.
+		e.Meter.ExcessKW += max(-followedKW-e.Meter.SilentFallKW-e.Meter.bandKW(c.KW), 0)
+		e.Meter.SilentFallKW = max(-shownKW, 0)
 	}
 	e.history.backdate(e.nowS, c.spanS, func(s *second, share float64) { s.FloorKW += share * correctionKW })
 	if then.MoreKW < noiseKW {

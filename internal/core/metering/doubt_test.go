@@ -112,3 +112,14 @@ func TestARiseThatSilentMachinesDenyOnTheirReturnCountsAtOnce(t *testing.T) {
 	s.run(1.1)
 	assert.InDelta(t, s.trueCutKW(), s.baselineKW-s.ReachedKW(), 0.15*riseKW)
 }
+
+func TestAFallBeforeACommandIsNotCreditedToItsCooling(t *testing.T) {
+	s := newSite(nil)
+	for _, fallKW := range []float64{50, 100, 150} { // each is too small for a step
+		s.meter = times(1, -fallKW)
+		s.run(3)
+	}
+	s.command()
+	s.run(100)
+	assert.Greater(t, s.trueCutKW(), 0.93*cutKW)
+}

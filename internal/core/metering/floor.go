@@ -48,7 +48,9 @@ func (e *Estimator) setFloor(kw float64) {
 	}
 	e.FloorKW = kw
 	for i := range e.history {
-		e.history[i].FloorKW = kw
+		if s := &e.history[i]; !e.BorneOut || !s.Metered { // a second that a good meter gave is no guess
+			s.FloorKW = kw
+		}
 	}
 	if !e.Command.Watched {
 		e.Command.moveFloors(func(float64) float64 { return kw })

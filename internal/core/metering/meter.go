@@ -71,6 +71,8 @@ type meterRecord struct {
 	ExcessKW float64
 	// LastingKW is the mean by which the last few were over it, beyond what timing explains.
 	LastingKW float64
+	// SilentFallKW is the fall that the last one put down to silent machines.
+	SilentFallKW float64
 }
 
 // periodS is how often a slow meter refreshes, or 0. One long interval among short ones is a freeze.

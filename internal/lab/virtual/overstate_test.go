@@ -134,3 +134,12 @@ func TestReadinessIsGivenRightly(t *testing.T) {
 	assert.Greater(t, ready.ReportedReadinessKW, 0.9*trueKW, "a grid must not be told of less than there is")
 	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.InEpsilon(t, trueKW, ready.ReportedReadinessKW, 0.1) })
 }
+
+func TestNeitherEarlierLoadNorALowSpikeIsClaimedAsACut(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]uint64{"load comes on as the floor is set again": 5000725, "a spike while no machine reports": 6000026} {
+		s, err := load(t, "conditions/random-faults", 0.04).Schedule(seed)
+		require.NoError(t, err)
+		assert.Empty(t, overstatements(play(t, s)), name)
+	}
+}
