@@ -100,10 +100,9 @@ func (t *table) chooseTimes(options Options) (err error) {
 		}
 	}
 	chosen := plain
-	t.end = -1
 	switch {
 	case len(starts) > 0 && (options.Stamps != "end" || len(ends) > 0):
-		chosen, t.end = starts, first(keep(ends, t.holdsTimes))
+		chosen = starts
 	case len(ends) > 0 && options.Stamps != "start":
 		chosen, t.stampsEnd = ends, true
 	case len(starts)+len(ends) > 0:
@@ -118,6 +117,10 @@ func (t *table) chooseTimes(options Options) (err error) {
 	// Of a UTC and a local column, --zone means the local, unless it is the zone that the other names.
 	times = prefer(times, func(column int) bool { return sameFixedZone(t.zoneIn(column), options.Zone) })
 	t.stamp = first(prefer(times, func(column int) bool { return (t.zoneIn(column) == "") == (options.Zone != "") }))
+	t.end = -1
+	if !t.stampsEnd {
+		t.end = first(prefer(keep(ends, t.holdsTimes), func(column int) bool { return t.zoneIn(column) == t.zoneIn(t.stamp) }))
+	}
 	t.clock = first(keep(plain, t.holdsTimes))
 	dates := prefer(slices.Concat(chosen, plain), func(column int) bool { return slices.Contains(chosen, column) && t.holdsDates(column) })
 	dates = slices.Compact(slices.Sorted(slices.Values(dates)))
@@ -138,7 +141,9 @@ func (t *table) settleTimes() error {
 	if t.date < 0 && t.holdsDates(t.stamp) && !strings.Contains(sample.cell(t.stamp), ":") && clockLabel.MatchString(sample.cell(t.clock)) {
 		t.date, t.stamp = t.stamp, t.clock
 	}
-	t.spaceRanges()
+	if err := t.spaceRanges(); err != nil {
+		return err
+	}
 	if rangeEnd.MatchString(sample.cell(t.stamp)) {
 		t.stampsEnd = false // Its first half is what is read.
 	}
@@ -149,11 +154,14 @@ func (t *table) settleTimes() error {
 	return t.dateDoubt
 }
 
+// isoTime is written as only a time and its offset are: after a T, or with seconds in its first half alone.
+var isoTime = regexp.MustCompile(`\dT\d|:\d\d:\d\d-\d\d:\d\d$`)
+
 var tightRange = regexp.MustCompile(`(\d{1,2}):(\d\d)(:\d\d)?[-–](\d{1,2}):(\d\d)(:\d\d)?$`)
 
 // spaceRanges marks cells such as 09:00-09:15 as ranges, if in most rows the second half moves with the first.
-// One that stands still is an offset.
-func (t *table) spaceRanges() {
+// One that stands still is an offset. If neither half moves, it could be either.
+func (t *table) spaceRanges() error {
 	halves := func(r row) (from, to time.Duration, found bool) {
 		parts := tightRange.FindStringSubmatch(r.cell(t.stamp))
 		if parts == nil {
@@ -172,12 +180,18 @@ func (t *table) spaceRanges() {
 			still++
 		}
 	}
+	sample := t.rows[0].cell(t.stamp)
+	if from, to, _ := halves(t.rows[0]); moving+still == 0 && 0 < from && from < to && !isoTime.MatchString(sample) {
+		return fmt.Errorf("line %d: %q could be a range, or a time and its offset: put spaces round a range's dash, or write a time as 2027-01-05T07:00-08:00",
+			t.rows[0].line, sample)
+	}
 	if moving <= still {
-		return
+		return nil
 	}
 	for _, r := range t.rows {
 		r.cells[t.stamp] = tightRange.ReplaceAllString(r.cells[t.stamp], "$1:$2$3 - $4:$5$6")
 	}
+	return nil
 }
 
 // chooseValue prefers energy, on which bills rest, to demand, which may be a peak. Any other choice is the user's.

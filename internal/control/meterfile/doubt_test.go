@@ -74,6 +74,7 @@ func TestAHeadingNeverOutranksAFlagOrHidesADoubt(t *testing.T) {
 		{twoRows("Start,Actual,Baseline (kW)", stamp+"8,1"), Options{Zone: "UTC"}, "with --column"},
 		{twoRows("Start,A kW,B kW", stamp+"8,1"), Options{Zone: "UTC", Baseline: true}, "with --baseline-column"},
 		{twoRows("Trade date,Flow date,Start time,kW", "2027-07-14,2027-07-15,CLOCK,8"), Options{Zone: "UTC"}, "could be the dates"},
+		{"Date,Start,kW\n2027-07-14,07:00-08:00,1\n2027-07-15,07:00-08:00,2", Options{Zone: "-07:00"}, "could be a range"},
 		{"Date,Hour Ending (GMT),kW\n2027-07-15,22,1\n2027-07-15,23,1\n2027-07-15,24,1\n2027-07-15,1,1", Options{}, "on one clock"},
 	} {
 		_, err := Read(strings.NewReader(c.text), c.options)
@@ -135,6 +136,19 @@ func TestAZoneFlagPicksTheColumnThatNamesIt(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, time.Date(2027, 1, 15, 11, 0, 0, 0, time.UTC), s.Readings[0].From.UTC())
 	}
+}
+
+func TestAnEndIsTakenFromTheZoneOfItsStart(t *testing.T) {
+	text := twoRows("Start (UTC),End (UTC),Start (local),End (local),kW", "2027-01-16 CLOCK,2027-01-16 NEXT,2027-01-15 CLOCK,2027-01-15 NEXT,8")
+	s, err := Read(strings.NewReader(text), Options{Zone: "America/Chicago"})
+	require.NoError(t, err)
+	assert.Equal(t, 15*time.Minute, s.Length)
+}
+
+func TestDailyRowsMayHaveOffsets(t *testing.T) {
+	assertCounts(t, "Start,kW", time.Date(2027, 1, 15, 6, 0, 0, 0, time.UTC), "2027-01-15 00:00-06:00", "2027-01-16 00:00-06:00")
+	assertCounts(t, "Start,kW", time.Date(2027, 1, 15, 11, 0, 0, 0, time.UTC), "2027-01-15T05:00-06:00", "2027-01-16T05:00-06:00")
+	assertCounts(t, "Start,kW", time.Date(2027, 1, 15, 11, 0, 0, 0, time.UTC), "2027-01-15 05:00:00-06:00", "2027-01-16 05:00:00-06:00")
 }
 
 func TestADaysColumnsNeverOutrankStamps(t *testing.T) {
