@@ -84,24 +84,33 @@ The promise was 1.030 times the truth, with a standard deviation of 0.036: the m
 
 ## What is left, by cause
 
-Of 1,000 schedules from seed 4000001, which were not used in tuning, 57 have a status that is over 10% out. Of 1,000 from seed 2000001, 64 had before the last fixes, 6 of them too high by over 5 kW with no unseen load to explain it.
+[Doubt now counts against a short cut](bugs/C5-promise-after-quiet-spell.md), which turned most errors that were too high into more that are too low. That was tuned on seeds from 4000001.
+Each later thousand was unused when it was run, and [what the first two showed](bugs/C5-meter-disturbance-claimed-as-a-cut.md) was then fixed.
+
+| Seeds from | Code | Over 10% out | A figure too high | `holding` newly said under 90% |
+|---|---|---|---|---|
+| 4000001 | Before | 55 | 9 | 2 |
+| 5000001 | With the rule for doubt | 68 | 1 | 2 |
+| 6000001 | With the first of those fixes | 83 | 4 | 6 |
+| 7000001 | With all | 70 | 2 | 0 |
+
+These are the last 70.
 
 | Cause | Runs | Size |
 |---|---|---|
-| Too high: `holding` is announced before the meter shows other load | 1 | [No fix is possible](bugs/C5-rise-hidden-as-power-falls.md) |
-| Too high: a fault after the deadline changes the cut at 30 s | 2 | 5 to 7 kW, of 42 |
-| Too high: all controllers were dead while traffic jumped, in the baseline's window (4000861; not traced further) | 1 | 2.5 kW |
-| Too high, on a cut near zero | 7 | 0.1 to 0.9 kW, on a site of about 200 |
-| Too low, on a cut near zero | 14 | At most 1.6 kW |
-| Too low: the promise for 30 s, in all but two [just after an idle start](bugs/C5-promise-after-quiet-spell.md) | 32 | 2 to 10 kW. In two, a step of the meter or of other load came later: 9 and 22 kW |
+| Too high: other load came on just as the controllers returned, and the meter had yet to show it (7000055) | 1 | 20 kW, for about 2 s. [No fix is possible](bugs/C5-rise-hidden-as-power-falls.md) |
+| Too high: no report arrived, and the cut was zero (7000587) | 1 | 1.1 kW |
+| Too low: the promise for 30 s, after an idle start | 31 | 2 to 21 kW |
+| Too low: the cut at 10 s, after an idle start | 34 | 0.7 to 6 kW |
+| Too low: a cut near zero, with the controllers out of touch | 2 | Under 2 kW |
+| `short` of a cut that was met, with neither meter nor reports (7000237) | 1 | |
 
-A count of every `holding` under 90%, announced or not, finds 16 runs. In each, other load had just come on, and it lasted under 3 s.
-At the deadline the scorer allows 10% and no noise, and one reading of the meter is good to 0.5 kW. So a cut near zero cannot always be given rightly. Taking 1 kW off every claim would only turn those too high into more that are too low, and was not built.
+A count of every `holding` under 90%, announced or not, finds 22 runs, with at most 17 readings, or about 4 s, in each. All are schedules with other load. Every announcement of that kind in the 6000001 set came within about 2.5 s of such load.
+Of the four that were too high there, one was a low spike, one a rack that died 3 s before the hold, and one load that came on while the controllers were paused. In the fourth the promise was kept, but the scorer adds back other load that had gone off.
 
-Rarer, and on the safe side: a meter that steps up and then goes blind leaves status low by the step (2000999, 3000507).
 While no report arrives, status trails a fall by the meter's delay. Running ahead by the forecast was not built, since nothing then shows that plans still get out.
 
-Two shipped seeds were traced and left. In `production-with-faults` at a fiftieth the loss of machines comes later, and is not the cause: over 63 seeds the promise of 20 kW is 0.3 kW high, with a standard deviation of 1.2, which is one instance.
-Five are over 10% high and none low. Taking off half an instance would leave about four. In `new-keys`, power rose 25 kW in the second before the command, and the offer, which is renewed once a second, fell from 93 to 87 just after it.
+In `production-with-faults` at a fiftieth, one seed still promises 21.8 kW for 19.1. The cut at that size varies by 1.2 kW, which is one instance, and 1 of 84 other seeds was as high.
+In `new-keys` at a tenth the command is over the offer, and is firm on 13 of 14 seeds.
 
 With no controller, routers now [allow for a fall in traffic](bugs/C5-no-controller-after-traffic-changes.md), but not for a rise.

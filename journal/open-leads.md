@@ -14,7 +14,8 @@
 
 ## Seen once, or not traced
 
-- `FAULTS(820415)` has three late answers. `FAULTS(4000861)` has a status that is 1.7 kW high, and [the other wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
+- On 8 real instances with `n: 8`, 2.1 kW was on offer, and the deepest cut dipped to 1.5.
+- `FAULTS(820415)` has three late answers. [Wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
 - A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
