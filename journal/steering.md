@@ -36,6 +36,22 @@ Three details mattered:
 | With answers that last minutes, power hunted by ±6% | In 0.8 s almost nothing ends, so the fast loop swung between its limits | Once it has arrived, the horizon is 17% of an answer's time. Testing both horizons at once brought the hunting back |
 | The same traffic then dipped 20%, 25 s in | The forecast filled empty instances at the two-choice rate, but lanes fill them first | A fill rule for prepared pools. Discounting the drain instead changed nothing |
 
+## Aiming against the present miss
+
+A burst or a lull in prompts lasts a second or two, but the forecast expects mean traffic at once. So we tried aiming against half of the present miss, up to three deviations, once a cut has arrived. These are means of six seeds at a tenth of Larkspur, in kW, before and after:
+
+| Traffic | Cut | Deviation | Deepest second | Least cut |
+|---|---|---|---|---|
+| Larkspur's peak | 120 | 1.17, 1.02 | 126.2, 125.9 | 118.5, 118.6 |
+| `chats` | 120 | 1.46, 1.47 | 126.4, 126.1 | 116.4, 116.3 |
+| `bursty-keys` | 120 | 4.75, 4.50 | 167.5, 166.1 | 132.8, 132.6 |
+| `patel` | 60 | 3.52, 2.81 | 80.9, 79.0 | 59.1, 61.0 |
+| `mooncake` | 60 | 4.05, 3.44 | 87.1, 84.1 | 64.1, 64.7 |
+| `long-reasoning`, for ten minutes | 80 | 2.42, 2.02 | 92.1, 91.5 | 74.6, 75.9 |
+
+As many runs were firm in each. But on a fiftieth of Larkspur the least cut of 24 kW fell from 23.1 to 22.4, and there `three-hours` dipped under 90% once. Firm comes first, so it was not kept.
+The share was chosen on a small cut. The whole miss was no steadier there, and held it 2 kW deeper. Aiming only against misses that are too deep gave half the gain, and worse dips.
+
 ## Chosen without a comparison
 
 Outside a cut the planner takes cooling as settled, and lets the meter's trim absorb the difference. A filter that starts on an idle fleet would be about 460 kW wrong and take minutes to forget it.

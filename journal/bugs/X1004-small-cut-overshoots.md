@@ -7,6 +7,17 @@ No promise is broken, and status gives the true cut.
 
 **Cause.** A cut aims deep enough that no dip of the traffic's noise takes it under 90% (`marginKW` in `core/allocate/steer.go`). On a small cut that margin takes up most of the band, so the noise passes its top.
 
-**Not tried.** A smaller margin would trade this for cuts that dip short.
+A long hold passes the top now and then for the same reason: it meets rarer noise.
 
-**Test.** `TestASmallCutIsSteady` (`lab/virtual`) is expected to fail.
+**Tried.** On 30 seeds that were not used to choose anything. The cut must stay over 13.5 kW to be firm, and under 26.1 to be steady.
+
+| Steering | Firm | Steady | Mean, kW | Deviation | Worst dip |
+|---|---|---|---|---|---|
+| As shipped | 30 | 2 | 24.8 | 1.64 | 16.3 |
+| [Aim against the present miss](../steering.md#aiming-against-the-present-miss), which made a smaller site dip | 30 | 4 | 25.0 | 1.34 | 17.2 |
+| That, with a margin of 3.3 deviations for 4.3 | 30 | 10 | 22.4 | 1.40 | 14.9 |
+| That, with 2.5 | 28 | 24 | 20.1 | 1.41 | 12.3 |
+
+No margin is both. One of 3.3 is firm here, but [burstier traffic has dipped by 4.6](../forecast-variance.md#choosing-the-quantiles), and firm comes first. A fix needs less noise still.
+
+**Test.** `TestASmallCutIsSteady` and `TestALongHoldIsNeverTooDeep` (`lab/virtual`) are expected to fail.

@@ -1,8 +1,12 @@
 package virtual_test
 
 import (
+	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
@@ -18,4 +22,14 @@ func countOf(kind score.Kind, findings []score.Finding) float64 {
 func TestASmallCutIsSteady(t *testing.T) {
 	unsteadyS := func(r *score.Report) float64 { return countOf(score.NotSteady, r.Misses) }
 	expectBreach(t, "X1004", "small-cut", unsteadyS, 0)
+}
+
+// A small site shows in ten minutes what a large one does in hours.
+func TestALongHoldIsNeverTooDeep(t *testing.T) {
+	t.Parallel()
+	const scale, cutKW, forS = 0.03, 24.0, 600
+	s := load(t, "day/long-reasoning", scale)
+	s.Events[0].AtS, s.Events[0].Curtail.CutKW, s.Events[0].Curtail.ForS, s.DurationS = 120, cutKW, forS, 120+forS
+	peakKW := play(t, s).Commands[0].PeakKW
+	knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.LessOrEqual(t, peakKW, cutKW+max(0.05*cutKW, 35*math.Sqrt(scale))) })
 }
