@@ -34,6 +34,8 @@ type event struct {
 	// called is what a start of "now" stands for: see memos.calledAt. unjudged is why that cannot be told yet.
 	called   time.Time
 	unjudged error
+	// early lets randomizeStart bring its start forward: see wasRecordedEarly.
+	early bool
 }
 
 // changed is when the VTN last wrote the event.

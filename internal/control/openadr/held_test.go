@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 func TestACeilingIsReportedAsCurtailingOnlyWhileItBinds(t *testing.T) {
@@ -26,6 +29,16 @@ func TestACeilingIsReportedAsCurtailingOnlyWhileItBinds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnotherCutDoesNotMakeASlackCeilingCurtail(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.publish("slack", asks(in(5*time.Second), "PT20S", capacityLimit, 20000)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`)
+		_, err := l.client.Curtail(t.Context(), command.Request{ID: "own", CutKW: new(500.0), ForS: 10, Alongside: true})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		assert.Equal(t, []string{"10 PT20S RUNNING_NORMAL OK"}, l.reported("OPERATING_STATE"))
+	})
 }
 
 func ceilingFrom(id int, wait time.Duration, kw int) string {

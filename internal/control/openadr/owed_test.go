@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const eachInterval = `, "reportDescriptors": [{"payloadType": "USAGE", "startInterval": 0, "numIntervals": 1, "frequency": 1, "repeat": -1}]`
@@ -115,6 +118,21 @@ func TestACancelledEventIsReportedForTheTimeThatItRan(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEventThatIsCancelledAsTheLeaderChangesIsReported(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const atItsEnd = `, "reportDescriptors": [{"payloadType": "DEMAND"}]`
+		l.put("e", asks(in(0), "PT1M", simpleLevel, 1)+atItsEnd)
+		time.Sleep(20 * time.Second)
+		l.with(func() { l.interfere = unavailable("/events") })
+		l.put("e", asks("0001-01-01T00:00:00Z", "PT0S", simpleLevel, 1)+atItsEnd)
+		l.failOver()
+		l.with(func() { l.interfere = nil })
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"e 400 released"}, l.ledger())
+		knownbug.Expect(t, "X2603", func(t knownbug.T) { assert.Equal(t, []int{10}, l.reportedIDs()) })
+	})
 }
 
 func TestNoReportIsOwedForADeletedEvent(t *testing.T) {

@@ -93,6 +93,7 @@ func (p *poller) gather(ctx context.Context, noted memos) (map[string]event, err
 	p.addPrograms(ctx, events)
 	recorded, polled := p.history(), p.events()
 	for id, e := range events {
+		e.early = e.wasRecordedEarly(recorded[id], p.cfg.Grid.ClientName)
 		anew := e
 		anew.called = time.Time{}
 		e.called, e.unjudged = noted.calledAt(e, polled[id], recorded[id], p.cfg.Grid, now)

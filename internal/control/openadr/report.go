@@ -61,7 +61,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 		return
 	}
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.meter.Samples}
-	r.holds.note(f.now, !status.Uncut(), f.clockScale)
+	r.holds.note(f.now, &status, f.clockScale)
 	f.holds = r.holds
 	recorded, made := r.history(), map[seriesKey]int{}
 	events := r.events()
@@ -160,6 +160,7 @@ func (r *reporter) lookBack(ctx context.Context) {
 		}
 		last, _ := noted.version(id)
 		e.program, e.called = programs[e.ProgramID], cmp.Or(last.Called, lastCalled(recorded[id]))
+		e.early = e.wasRecordedEarly(recorded[id], r.cfg.Grid.ClientName)
 		ended = append(ended, e)
 	}
 	r.lookedBack = true

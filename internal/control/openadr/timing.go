@@ -2,11 +2,8 @@ package openadr
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
@@ -69,6 +66,10 @@ func timetableOf(e event, site string) (timetable, error) {
 		}
 		if randomize != nil {
 			shift = randomShift(randomize.after(next).Sub(next), site, e.ID, i)
+			// An earlier start could lie before the event was written, and a rule that went by that time would move it at each edit.
+			if !e.early {
+				shift = shift.Abs()
+			}
 		}
 		placed := span{next.Add(shift), length.after(next)}
 		next = placed.to
@@ -162,14 +163,6 @@ func (t timetable) upcoming(now, horizon time.Time) (slots []slot) {
 		}
 	}
 	return slots
-}
-
-// randomShift only delays. An earlier start could lie before the event was written, and
-// a shift that went by the time of writing would move a running event at each edit.
-func randomShift(most time.Duration, site, eventID string, interval int) time.Duration {
-	sum := sha256.Sum256(fmt.Append(nil, site, "\n", eventID, "\n", interval))
-	share := float64(binary.BigEndian.Uint32(sum[:]))/(1<<31) - 1
-	return time.Duration(math.Abs(share) * float64(most)).Round(time.Millisecond)
 }
 
 func earlier(a, b time.Time) time.Time {
