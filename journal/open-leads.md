@@ -39,7 +39,7 @@
 - The dashboard words a slack ceiling as a cut in force.
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
 - With no meter, machines that are retired and switched off count as on for as long as a ceiling binds. A true `--baseline` that is given while the meter is down may stay disputed after it returns.
-- A cancelled grid event's last report is lost if the leader changes before it is sent.
+- With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
 - Starting all controllers empty in a grid call may measure it on the lowered power.
 - An old roster may give a slot a second meaning.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.

@@ -5,4 +5,4 @@
 - **Cause:** The shift went either way, and time that is over is dropped.
 - **Fix:** It only delays. Going by the event's creation would miss one that is rewritten at short notice, and going by its last edit would move one that is running.
 - **Test:** `TestARandomStartLosesNoneOfACall`.
-- **Cost:** Starts spread over half the range. An event that 0.4.0 shifted earlier moves to as much later at the upgrade.
+- **Cost:** Starts spread over half the range. It caused [X2601](X2601-upgrade-moves-a-shifted-event.md).

@@ -5,4 +5,4 @@
 - **Cause:** A cancellation takes away the times that reports are laid out by.
 - **Fix:** The leader that sees it reports on the version before, up to that moment.
 - **Test:** `TestACancelledEventIsReportedForTheTimeThatItRan`.
-- **Cost:** None. The ledger does not keep that version, so the report is lost if the leader changes before it is sent. A deleted event can take no report.
+- **Cost:** None. The ledger does not keep that version, so the report is [lost](X2603-cancelled-as-the-leader-changes.md) if the leader changes before it is sent. A deleted event can take no report.
