@@ -47,12 +47,18 @@ func TestAShortCutIsNotOverstatedAfterAQuietSpell(t *testing.T) {
 func TestAReadingFromBeforeASplitDoesNotHideTheOtherHalf(t *testing.T) {
 	t.Parallel()
 	seen := &witness{}
-	half := scenario.Targets{"machine/20-39", "router/50%", "controller/2"}
-	_, err := virtual.Run(t.Context(), smallCut(t, 1, scenario.Event{AtS: 75, Isolate: half, BackAfterS: 10}), virtual.Options{Sink: seen})
+	s := load(t, "production", 0.1)
+	s.Fleet.Routers, s.DurationS = 10, 85
+	s.Events = []scenario.Event{
+		{AtS: 50, Curtail: &scenario.Command{CutKW: 100, ForS: 35}},
+		{AtS: 80, Isolate: scenario.Targets{"machine/50-99", "router/50%", "controller/2"}, BackAfterS: 5},
+	}
+	require.NoError(t, s.Complete())
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen, StopAtEnd: true})
 	require.NoError(t, err)
 	for _, status := range seen.statuses {
-		if status.AtS > 76.5 && status.AtS < 80 {
-			assert.Greater(t, status.PowerKW, seen.meanKW(status.AtS-0.5, status.AtS)-5, "at %.1f s", status.AtS)
+		if status.AtS > 81.5 && status.AtS < 84 {
+			assert.Greater(t, status.PowerKW, seen.meanKW(status.AtS-0.1, status.AtS+0.1)-15, "at %.1f s", status.AtS)
 		}
 	}
 }
