@@ -32,7 +32,7 @@ Only the last was built.
 
 If routers and most gates are silent together, a split cannot be told from their death. Keys are then refused until one side is heard, or an operator retires the routers too. That word can still be wrong, but it is now asked for by name.
 
-A gate that is replaced under its name, or dropped, with no word from it stays in the census at its old address. It is excused once its successor shows its diary, or once every router has the change and so reminds the new registrars, if none has lately restarted or left.
+A gate that is replaced under its name, or dropped, with no word from it stays in the census at its old address. It is excused once its successor shows its diary, or once every router has reminded the new registrars of its seals, if none has lately restarted or left.
 
 ## Wrong guesses
 

@@ -96,8 +96,9 @@ func (n *names) lost() (latest *plan.Lost) {
 func (n *names) will(gate string) (will plan.Will, given bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if holder := n.holders[nodeName{name: gate}]; holder != nil && holder.leaving() {
-		return plan.Will{Unpassed: holder.about.Unpassed, Heirs: holder.about.Heirs}, true
+	_, retired := n.retiredAtS[gate]
+	if holder := n.holders[nodeName{name: gate}]; holder != nil && (holder.leaving() || retired && holder.resigned()) {
+		return holder.will(), true
 	}
 	return will, false
 }

@@ -52,15 +52,28 @@ func (h hearsay) GateHas(name, address string) uint64 {
 	defer h.mu.Unlock()
 	for _, p := range [...]*process{h.holders[nodeName{name: name}], h.rivals[nodeName{name: name}]} {
 		switch {
-		case p == nil:
-		case p.address != address && address != "" && (p.vacated == address || p.about.Vacated == address),
-			p.address == address && p.leaving() && p.resigned():
+		case p == nil || p.address != address:
+		case p.leaving() && p.resigned():
 			return attempt.Stopped
-		case p.address == address:
+		default:
 			return h.revisionAt(p)
 		}
 	}
 	return 0
+}
+
+// GateWill is empty for a gate whose successor has its diary.
+func (h hearsay) GateWill(name, address string) *plan.Will {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch p := h.holders[nodeName{name: name}]; {
+	case p == nil || p.address == address:
+	case p.about.Vacated == address:
+		return &plan.Will{}
+	case p.follows != nil && p.follows.address == address:
+		return &p.follows.will
+	}
+	return nil
 }
 
 // RouterHas takes an operator's word for a router that has been silent since it was retired.
@@ -75,6 +88,15 @@ func (h hearsay) RouterHas(router plan.Router) uint64 {
 		return 0
 	}
 	return h.revisionAt(p)
+}
+
+func (h hearsay) RouterReminded(router plan.Router) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p, _ := h.processOf(router); p != nil {
+		return min(p.about.Reminded, h.revisionAt(p))
+	}
+	return 0
 }
 
 // processOf returns nil and the start of the lead for a router that has not been heard. The caller holds mu.

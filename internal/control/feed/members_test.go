@@ -246,3 +246,23 @@ func TestARouterTrustsOnlyALeadersPlanForItsOwnRoster(t *testing.T) {
 	assert.InDelta(t, 1, planned(2, plan.Version{Seq: 1, Interim: 1}, roster), 0)
 	assert.InDelta(t, 1, planned(3, plan.Version{Seq: 2}, packRoster(roster.Join(plan.Gate{Name: "a"}))), 0)
 }
+
+func TestAGateThatResignedWithSealsAndHasMovedLeavesThemInTheRoster(t *testing.T) {
+	s := newSplit(t, "a")
+	s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", about: report.About{Stopping: true, Unpassed: "00000001"}}
+	s.names.hear(3600, &envelope{Name: "a", Address: "elsewhere:1", Boot: 7}, nil)
+	s.names.holders[nodeName{name: "a"}].heldS = vacantS
+	s.members.declare([]declared{{Gate: plan.Gate{Name: "a", Address: "elsewhere:1"}, Boot: 7}})
+	assert.False(t, s.guarded())
+	change := s.members.next.Load().Changes[0]
+	assert.False(t, change.MayRun())
+	assert.Equal(t, "00000001", change.Unpassed)
+}
+
+func TestAGateThatResignedBeforeItWasRetiredIsKnownToHaveStopped(t *testing.T) {
+	s := newSplit(t, "a")
+	s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", heardAtS: s.sinceS, about: report.About{Stopping: true}}
+	s.Retire([]string{"a"})
+	assert.False(t, s.guarded())
+	assert.Empty(t, s.members.next.Load().Members)
+}

@@ -26,8 +26,8 @@ type process struct {
 	aboutAtS         float64
 	// heldS is how long it has reported while it held its name. A pause, which may be the leader's own, counts as one period.
 	heldS float64
-	// vacated is the address of the last holder of its name, if that one said that it had handed everything over.
-	vacated string
+	// follows is the last holder of its name, if that one had resigned.
+	follows *testator
 }
 
 func (p *process) hear(nowS float64, cover *envelope) {
@@ -38,6 +38,16 @@ func (p *process) hear(nowS float64, cover *envelope) {
 }
 
 func (p *process) leaving() bool { return p.about.Enrolled && p.about.Stopping }
+
+// testator is a gate that has stopped.
+type testator struct {
+	address string
+	will    plan.Will
+}
+
+func (p *process) will() plan.Will {
+	return plan.Will{Unpassed: p.about.Unpassed, Heirs: p.about.Heirs}
+}
 
 // resigned reports whether a gate has said that it is stopping, and votes no more.
 func (p *process) resigned() bool { return p.about.Stopping && p.about.Unpassed != plan.AnyUnpassed }
@@ -92,8 +102,8 @@ func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 		n.rivals[name] = heard
 		return false
 	}
-	if holder != nil && holder.resigned() && holder.about.Unpassed == "" {
-		heard.vacated = holder.address
+	if holder != nil && holder.resigned() {
+		heard.follows = &testator{holder.address, holder.will()}
 	}
 	n.holders[name] = heard
 	delete(n.rivals, name)

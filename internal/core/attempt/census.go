@@ -48,6 +48,8 @@ type census struct {
 	startedS float64
 	// owed has the gates that have yet to get their Reminder.
 	owed []reach.Gate
+	// reminding counts those that are on their way.
+	reminding int
 	// arbitersDueS is when a survey may next ask arbiters.
 	arbitersDueS float64
 	// isolatedS is when a survey last found the router off the mainland, or 0.

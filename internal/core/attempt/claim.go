@@ -164,7 +164,7 @@ func (r *Request) Polled(nowS float64) {
 		return
 	}
 	r.registrars = p
-	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate() && !r.router.lapsed(nowS)
+	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate() && !r.router.Lapsed(nowS)
 	r.learn(p)
 	r.learnSeals(p)
 	if !r.Key.Private() && p.quorate() && !p.quorum(func(_ int, vote *Claimed) bool { return !vote.Fresh }) {
@@ -352,7 +352,7 @@ func (r *Request) awaitProof() {
 // RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate or the leader is still away.
 func (rt *Router) RefusesKeys(nowS float64) bool {
 	const latelyS = 10.0
-	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.lapsed(nowS))
+	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS))
 }
 
 // wait pauses an accepted request until it is time to lookAgain.

@@ -41,8 +41,8 @@ type word struct {
 	latest   bool
 }
 
-// lapsed reports whether the site may have gone on with other registrars than those of the router's roster.
-func (rt *Router) lapsed(nowS float64) bool {
+// Lapsed reports whether the site may have gone on with other registrars than those of the router's roster.
+func (rt *Router) Lapsed(nowS float64) bool {
 	t := &rt.tenure
 	if t.lostOpen || !t.trust.set || nowS < t.trust.ledS+plan.TrustS {
 		return t.lostOpen
@@ -82,22 +82,29 @@ type Hearsay interface {
 	// GateHas and RouterHas return the latest revision of the roster that a node has said that it knows, or 0, or Stopped.
 	GateHas(name, address string) uint64
 	RouterHas(plan.Router) uint64
+	// GateWill returns the last word of a gate that has been replaced under its name, or nil.
+	GateWill(name, address string) *plan.Will
+	// RouterReminded returns what it last said of Router.Reminded.
+	RouterReminded(plan.Router) uint64
 }
 
 // Fence moves a roster's Fenced as far as it can go, and takes out the dismissed routers that no longer matter.
 // If nothing changes, it returns the same roster.
 func Fence(roster plan.Roster, heard Hearsay) plan.Roster {
 	before := roster
-	routersHave, allRemember := uint64(Stopped), roster.Forgot == 0
+	routersHave, reminded := uint64(Stopped), uint64(Stopped)
 	for _, router := range roster.Routers {
-		has := heard.RouterHas(router)
-		routersHave, allRemember = min(routersHave, has), allRemember && has != Stopped
+		routersHave, reminded = min(routersHave, heard.RouterHas(router)), min(reminded, heard.RouterReminded(router))
 	}
 	roster.Changes = slices.Clone(roster.Changes)
 	for at := range roster.Changes {
 		change := &roster.Changes[at]
-		reminded := allRemember && change.Revision <= routersHave // they tell the new registrars of the seals that they have won
-		if change.Unheard && (reminded || heard.GateHas(change.Name, change.Address) == Stopped) {
+		if !change.Unheard {
+			continue
+		}
+		if will := heard.GateWill(change.Name, change.Address); will != nil {
+			change.Unheard, change.Will = false, *will
+		} else if roster.Forgot == 0 && change.Revision <= reminded {
 			change.Unheard = false
 		}
 	}

@@ -42,7 +42,9 @@ type remoteRouter struct {
 	listing      plan.Router
 	far, down    bool
 	ledS, heardS float64
-	has          uint64
+	// misses is a gate that it alone cannot reach.
+	misses        reach.Gate
+	has, reminded uint64
 }
 
 type answered struct {
@@ -99,13 +101,18 @@ func (h *history) GateHas(name, address string) uint64 {
 	return h.gatesHave[reach.Gate{Name: name, HostPort: address}]
 }
 
+func (*history) GateWill(_, _ string) *plan.Will { return nil }
+
 func (h *history) RouterHas(router plan.Router) uint64 { return h.routers[router.ID].has }
+
+func (h *history) RouterReminded(router plan.Router) uint64 { return h.routers[router.ID].reminded }
 
 func (h *history) lead() {
 	var heard []plan.Router
 	for _, r := range h.routers {
 		if !r.far && !r.down {
 			heard, r.heardS, r.has = append(heard, r.listing), h.nowS, r.roster.Revision
+			r.reminded = r.Reminded(h.nowS)
 		}
 	}
 	for _, gate := range h.gates {
@@ -134,7 +141,7 @@ func (h *history) tick(r *remoteRouter) {
 	}
 	r.Trust(r.ledS, r.roster.Lists(r.listing.Name, r.listing.ID))
 	for gate := range h.shared.registrars {
-		if h.far[gate] != r.far || h.stopped[gate] || gate.Arbiter && h.leaderless {
+		if h.far[gate] != r.far || h.stopped[gate] || gate == r.misses || gate.Arbiter && h.leaderless {
 			r.silence(math.Inf(1), gate)
 		}
 	}
@@ -155,12 +162,13 @@ func (h *history) tick(r *remoteRouter) {
 	}
 	for gate, legacies := r.Reminder(h.nowS); len(legacies) > 0; gate, legacies = r.Reminder(h.nowS) {
 		if r.silentUntilS[gate] != 0 || r.registrars[gate].Outdates(r.Membership()) {
-			r.Unreminded(gate)
+			r.ReminderEnded(gate, false)
 			break
 		}
 		for _, legacy := range legacies {
 			r.memo(gate, legacy.Key).Inherit(h.nowS, &legacy)
 		}
+		r.ReminderEnded(gate, true)
 	}
 }
 
@@ -424,4 +432,26 @@ func TestKeysAreServedWithOneGateDownAndOneMovedWithItsDisk(t *testing.T) {
 		require.True(t, h.serves(h.routers[0]))
 		h.pass(10, nil)
 	}
+}
+
+func TestAReplacedGateIsNotExcusedUntilEveryRouterHasRemindedItsSuccessor(t *testing.T) {
+	h := newHistory(1, 1)
+	h.split(h.routers[0], h.gates[0])
+	h.join(h.gates[0].Name)
+	h.pass(10, nil)
+	require.True(t, h.serves(h.routers[0]))
+	h.routers[0].far, h.routers[0].misses = false, h.gates[1]
+	h.pass(10, nil)
+	assert.False(t, h.routers[1].runsAnew(h.answers[0].key))
+	h.routers[0].misses = reach.Gate{}
+	h.pass(10, nil)
+	assert.False(t, h.routers[1].runsAnew(h.answers[0].key))
+	assert.True(t, h.serves(h.routers[1]))
+}
+
+func TestARouterThatNoRosterListsIsNotPreferredWhileNobodyLeads(t *testing.T) {
+	k := newKeeper(3)
+	k.Trust(k.nowS, false)
+	assert.False(t, k.Outdated(k.nowS))
+	assert.True(t, k.Outdated(k.nowS+plan.TrustS))
 }

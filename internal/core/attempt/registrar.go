@@ -181,6 +181,8 @@ type Registrar struct {
 	Standing
 	// ledS is when a leader last had a roster of that lineage.
 	ledS float64
+	// silenced is set once it vouches for no roster.
+	silenced bool
 }
 
 // Standing is what a registrar has been told of the site.
@@ -213,6 +215,9 @@ func (h *Registrar) Succeed(sinceS float64, standing Standing) {
 	h.sinceS, h.Standing = sinceS, standing
 }
 
+// StopVouching also binds the next process, until a leader's word reaches that.
+func (h *Registrar) StopVouching() { h.Sure, h.silenced = false, true }
+
 // Whole reports whether the registrar has had no gap in its memory for as long as a seal lasts.
 func (h *Registrar) Whole(nowS float64) bool { return nowS > h.sinceS+KeepS }
 
@@ -240,7 +245,7 @@ func (h *Registrar) follow(nowS float64, claim *Claim) bool {
 	default:
 		return false
 	}
-	h.ledS, h.Sure = max(h.ledS, ledS), h.Sure || ledS > h.startedS
+	h.ledS, h.Sure = max(h.ledS, ledS), h.Sure || ledS > h.startedS && !h.silenced
 	return true
 }
 

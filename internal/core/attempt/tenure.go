@@ -57,10 +57,12 @@ func (t *tenure) heard(nowS float64, p *Poll) {
 	}
 }
 
-// Outdated reports whether gates refuse the router their votes, because it has missed a change of the roster.
+// Outdated reports whether gates refuse the router their votes, because it has missed a change of the roster,
+// or it has no leader and the roster does not list it.
 func (rt *Router) Outdated(nowS float64) bool {
 	t := &rt.tenure
-	return t.firstStaleS != 0 && nowS > t.firstStaleS+rosterLagS && nowS < t.lastStaleS+staleS*max(rt.ClockScale, 1)
+	return rt.hadGates && !t.trust.listed && rt.Lapsed(nowS) ||
+		t.firstStaleS != 0 && nowS > t.firstStaleS+rosterLagS && nowS < t.lastStaleS+staleS*max(rt.ClockScale, 1)
 }
 
 func (t *tenure) setRoster(roster *plan.Roster) {

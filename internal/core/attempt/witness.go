@@ -60,7 +60,8 @@ func (rt *Router) findSuccessors() {
 	}
 }
 
-// Reminder returns a gate that has restarted or succeeded others, and what the shell should bequeath to it. The shell calls it with each Survey.
+// Reminder returns a gate that has restarted or succeeded others, and what the shell should bequeath to it. The shell calls it with each Survey,
+// and ReminderEnded for each that has legacies.
 func (rt *Router) Reminder(nowS float64) (gate reach.Gate, legacies []Legacy) {
 	for len(legacies) == 0 {
 		at := slices.IndexFunc(rt.census.owed, func(gate reach.Gate) bool { return !rt.Reach.IsDown(gate) })
@@ -71,14 +72,28 @@ func (rt *Router) Reminder(nowS float64) (gate reach.Gate, legacies []Legacy) {
 		rt.census.owed = slices.Delete(rt.census.owed, at, at+1)
 		legacies = rt.witnessedAt(nowS, gate)
 	}
+	if len(legacies) > 0 {
+		rt.census.reminding++
+	}
 	return gate, legacies
 }
 
-// Unreminded says that a gate has not taken its Reminder. It is owed again for as long as it is a voter.
-func (rt *Router) Unreminded(gate reach.Gate) {
-	if rt.votes(gate) {
+// ReminderEnded says whether a gate has taken its Reminder. If not, it is owed again for as long as it is a voter.
+func (rt *Router) ReminderEnded(gate reach.Gate, taken bool) {
+	rt.census.reminding--
+	if !taken && rt.votes(gate) {
 		rt.census.owe(gate)
 	}
+}
+
+// Reminded returns the roster's revision if a gate has left with no word, and the new registrars have every seal that the router has won.
+// Otherwise it is 0.
+func (rt *Router) Reminded(nowS float64) uint64 {
+	owes := func(gate reach.Gate) bool { return len(rt.witnessedAt(nowS, gate)) > 0 }
+	if !rt.tenure.awaitsGone() || rt.census.reminding > 0 || slices.ContainsFunc(rt.census.owed, owes) {
+		return 0
+	}
+	return rt.tenure.membership.Revision
 }
 
 func (rt *Router) witnessedAt(nowS float64, gate reach.Gate) (legacies []Legacy) {

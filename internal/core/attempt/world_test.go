@@ -212,11 +212,7 @@ func (r *router) survey() {
 	again := func() { r.world.on(&r.process, reach.TickS, r.survey) }
 	restarted, legacies := r.Reminder(r.world.nowS)
 	for _, legacy := range legacies {
-		r.offer(restarted, func(g *gate) bool { return r.world.inherit(g, &legacy) }, func(taken bool) {
-			if !taken {
-				r.Unreminded(restarted)
-			}
-		})
+		r.offer(restarted, func(g *gate) bool { return r.world.inherit(g, &legacy) }, func(taken bool) { r.ReminderEnded(restarted, taken) })
 	}
 	p := r.Survey(r.world.nowS)
 	if p == nil {

@@ -23,6 +23,8 @@ type About struct {
 	// Roster is the latest that a router has, or that routers have named to a gate. RouterID is that of a plan.Router.
 	Roster   plan.Edition `cbor:"32,keyasint,omitzero"`
 	RouterID uint64       `cbor:"33,keyasint,omitempty"`
+	// Reminded is what attempt.Router says of that.
+	Reminded uint64 `cbor:"39,keyasint,omitempty"`
 
 	// The rest are a gate's. Answers counts those that it is running or sending.
 	Answers int `cbor:"3,keyasint,omitempty"`

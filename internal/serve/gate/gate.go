@@ -235,7 +235,11 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		g.registrar.Leave()
 	}
 	g.drain(life)
-	g.will.Store(new(g.handOver(life, server.Neighbours)))
+	will := g.handOver(life, server.Neighbours)
+	if held := controllers.View().Held; !held.Stale(g.Clock.NowS()) && held.Version().Interim == 0 {
+		g.registrar.StopVouching()
+	}
+	g.will.Store(&will)
 	idle := g.active() == 0
 	if idle { // it goes on telling routers that it is leaving, so that they wait for the new roster
 		g.stopped.Store(true)
@@ -312,13 +316,13 @@ func (g *Gate) seated() bool {
 	return g.feed != nil && g.feed.View().Seat != plan.Seat{}
 }
 
-// takeLeave repeats an enrolled gate's last word until it is off the roster, since the leader that heard it may have gone.
+// takeLeave sends a gate's last word. An enrolled one repeats it until it is off the roster, since the leader that heard it may have gone.
 func (g *Gate) takeLeave(ctx context.Context) {
 	const patienceS = 5.0 // outlasts an election
-	for endS := g.Clock.NowS() + patienceS; g.Enrolled && g.Clock.NowS() < endS; {
+	for endS := g.Clock.NowS() + patienceS; g.Clock.NowS() < endS; {
 		g.feed.ReportNow()
 		g.Clock.Sleep(ctx, plan.PeriodS)
-		if !g.seated() {
+		if !g.Enrolled || !g.seated() {
 			return
 		}
 	}

@@ -177,9 +177,15 @@ func (r *Registrar) sealed() (marks []attempt.Mark) {
 }
 
 // Leave must return before the gate says that it will leave the roster.
-func (r *Registrar) Leave() {
+func (r *Registrar) Leave() { r.stand(func() { r.core.Leaving = true }) }
+
+// StopVouching must return before a leader hears that the gate has stopped, since it may then be taken never to come back.
+func (r *Registrar) StopVouching() { r.stand(r.core.StopVouching) }
+
+// stand changes the registrar's standing, and waits for the diary.
+func (r *Registrar) stand(change func()) {
 	r.mu.Lock()
-	r.core.Leaving = true
+	change()
 	r.fence = r.diary.add(line{atS: r.clock.NowS(), Standing: new(r.core.Standing)})
 	r.mu.Unlock()
 	r.diary.flush(r.diary.added.Load())

@@ -363,3 +363,19 @@ func TestARegistrarWithAHungDiskGivesNewKeysNoVoteAndSaysSo(t *testing.T) {
 	mend()
 	require.Eventually(t, votes, 30*time.Second, 20*time.Millisecond)
 }
+
+func TestAGateThatALeaderHeardStopVouchesForNoRosterWhenItComesBack(t *testing.T) {
+	options := onDisk(t)
+	vouches := func(r *Registrar, ledAgeS float64) bool {
+		return r.Vote(&attempt.Claim{Verb: attempt.Count, Membership: attempt.Membership{Numbering: 1, Revision: 2}, LedAgeS: ledAgeS}).Latest
+	}
+	r := aged(options)
+	require.True(t, vouches(r, 0.01))
+	r.StopVouching()
+	assert.False(t, vouches(r, 0.01))
+	r.Close()
+	r = aged(options)
+	defer r.Close()
+	assert.False(t, vouches(r, 0))
+	assert.True(t, vouches(r, 0.01))
+}

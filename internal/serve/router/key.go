@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -61,12 +62,12 @@ func (rt *Router) remind() {
 		return
 	}
 	go func() {
-		for _, legacy := range legacies {
-			if len(rt.bequeath(&gatelink.Bequest{Legacy: legacy}, []reach.Gate{gate}, 1)) == 0 {
-				rt.Clock.Sleep(rt.life, reach.LongestWaitS)
-				rt.decide(func(float64) { rt.core.Unreminded(gate) })
-				return
-			}
+		failed := slices.ContainsFunc(legacies, func(legacy attempt.Legacy) bool {
+			return len(rt.bequeath(&gatelink.Bequest{Legacy: legacy}, []reach.Gate{gate}, 1)) == 0
+		})
+		if failed {
+			rt.Clock.Sleep(rt.life, reach.LongestWaitS)
 		}
+		rt.decide(func(float64) { rt.core.ReminderEnded(gate, !failed) })
 	}()
 }

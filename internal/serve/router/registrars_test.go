@@ -110,3 +110,13 @@ func TestAnEnrolledGateIsReadyOnlyOnceItIsInTheRoster(t *testing.T) {
 	m.feed.change(func(view *feed.View) { view.Seat = plan.Seat{} })
 	assert.ErrorContains(t, m.gate.Ready(), "roster")
 }
+
+func TestAGateWithACertificateFileReportsThatItHasHandedOver(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	m := s.machines[0]
+	s.awaitIDs(0, []string{"so that it has started"})
+	before := m.feed.reports.Load()
+	m.drain()
+	<-m.stopped
+	assert.EqualValues(t, 2, m.feed.reports.Load()-before, "as it begins to drain, and at its end")
+}

@@ -175,8 +175,9 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 func (rt *Router) About(about report.About) report.About {
 	rt.decide(func(nowS float64) {
 		if rt.core.RefusesKeys(nowS) {
-			about.Problems = append(slices.Clip(about.Problems), keysProblem(rt.core.AwaitedRouters()))
+			about.Problems = append(slices.Clip(about.Problems), keysProblem(rt.core.Lapsed(nowS), rt.core.AwaitedRouters()))
 		}
+		about.Reminded = rt.core.Reminded(nowS)
 		unreached := rt.core.Reach.Unreached()
 		about.Unreached = unreached[:min(len(unreached), report.MostUnreached)]
 		about.ReachesNone = len(unreached) > 0 && rt.core.Reach.AllDown()
@@ -184,7 +185,10 @@ func (rt *Router) About(about report.About) report.About {
 	return about
 }
 
-func keysProblem(awaitedRouters []string) string {
+func keysProblem(lapsed bool, awaitedRouters []string) string {
+	if lapsed && len(awaitedRouters) == 0 {
+		return "some idempotency keys are refused, because it cannot tell that its list of gates is the latest: it needs a leading controller"
+	}
 	problem := "some idempotency keys are refused, because gates that may know of their answers are away: " +
 		"bring those back, or retire them and wait 2 minutes"
 	if len(awaitedRouters) > 0 {

@@ -327,9 +327,10 @@ func (l *trackingListener) breakConnections() {
 
 // fakeFeed holds what a test puts in it.
 type fakeFeed struct {
-	clock clock.Clock
-	mu    sync.Mutex
-	view  atomic.Pointer[feed.View]
+	clock   clock.Clock
+	mu      sync.Mutex
+	view    atomic.Pointer[feed.View]
+	reports atomic.Int64
 }
 
 func newFakeFeed(clk clock.Clock) *fakeFeed {
@@ -356,7 +357,7 @@ func (f *fakeFeed) hold(p *plan.Plan) {
 
 func (f *fakeFeed) View() *feed.View { return f.view.Load() }
 func (*fakeFeed) Declare(plan.Gate)  {}
-func (*fakeFeed) ReportNow()         {}
+func (f *fakeFeed) ReportNow()       { f.reports.Add(1) }
 
 func (*fakeFeed) Neighbours(func() []io.Writer) {}
 func (*fakeFeed) Hear(io.Writer, []byte)        {}
