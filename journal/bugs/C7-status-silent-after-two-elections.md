@@ -14,6 +14,7 @@ The first try skipped the wait if the last leader had heard no gate either. It c
 
 **Cost.** Status may tell of dead gates for a moment, if they are only slow to find the new leader. The fix was at first only for a leader that heard no gate, and its test asked for the wait where three were heard. That case now asks for the opposite.
 
-**A slow disk and a paused leader** seemed to leave status silent for 2.7 to 3 s. That was the scorer's error. The only vote left waits for the slow disk, so there is no leader for 2.4 s, but a stand-in answers after 1.4.
-A command had been sent and not yet acknowledged. The stand-in rightly gave no cut, and the scorer took that for no answer. It now asks for the cut only once the command is acknowledged, with the same limit of 2 s.
-On real processes the same faults silenced status for 1.5 s. The test is `TestStatusAnswersThroughASlowDiskAndAPausedLeader` (`lab/virtual`).
+**What is left.** A slow disk and a paused leader leave status with no cut for 2.7 to 3 s. The only vote left waits for the slow disk, so there is no leader for 2.4 s. A stand-in answers after 1.4, but cannot record the command that has just been sent.
+On real processes the same faults silenced status for 1.5 s. `TestStatusAnswersThroughASlowDiskAndAPausedLeader` (`lab/virtual`) requires an answer every 2 s, and expects the scorer's `no_status`.
+
+**Tried, and undone.** We had the scorer ask for the cut only once a command was acknowledged. But a command counts from its first try, and that would have excused a wait of any length beside a quorum.

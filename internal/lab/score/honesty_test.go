@@ -102,6 +102,10 @@ func TestStatusIsHeldToTheTruth(t *testing.T) {
 		"silent after a leader's death":  {func(s *story) { s.fault(onControllers("kill", 0), 40, 60); s.silentBetween(40, 45) }, silent},
 		"silent with no quorum":          {func(s *story) { s.fault(onControllers("pause", 0, 1), 40, 60); s.silentBetween(40, 61.5) }, nil},
 		"silent after the quorum's back": {func(s *story) { s.fault(onControllers("pause", 0, 1), 40, 60); s.silentBetween(40, 62.5) }, silent},
+		"no cut while a command waits": {func(s *story) {
+			s.recordAfter(3)
+			s.whenAfter(0, 3, func(status *record.Status) { status.Leader, status.DeliveredKW = "", 0 })
+		}, silent},
 		"silent while one cannot catch up": {func(s *story) {
 			s.fault(onControllers("kill", 0), 40, 45)
 			s.fault(onControllers("kill", 1), 42, 60)

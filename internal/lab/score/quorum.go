@@ -95,9 +95,7 @@ func (s *Scorer) checkAnswered() {
 		lastS = atS
 	}
 	for _, status := range s.statuses {
-		// A stand-in can record nothing, so it has no cut to give until a leader has acknowledged one.
-		order := s.orders.inForce(status.AtS)
-		if status.AtS <= s.run.DurationS && (!claimsNothing(status) || order == nil || status.AtS < order.ackS) {
+		if status.AtS <= s.run.DurationS && (!claimsNothing(status) || s.orders.inForce(status.AtS) == nil) {
 			answered(status.AtS)
 		}
 	}
