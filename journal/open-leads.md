@@ -6,10 +6,9 @@
 
 - CI's audits that fail on lateness have no faults of routers or gates. With `-timing`, the audit flags a keyed answer that waits for its registrars.
 - The test of every scenario plays a larger fleet when a small one misses its deadline, and drops the small one's error of over 10% at that deadline. It never asserts `too_deep` or `not_steady`.
-- The router's tests wait for the first survey, which could hide a refusal.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - The dashboard's tests press buttons by key, and no longer by mouse.
-- A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits drop `-timing` without a word.
+- A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits only log breaches of timing.
 - After some fixes the case that showed the bug was run again, but not its control.
 
 ## Seen once, or not traced

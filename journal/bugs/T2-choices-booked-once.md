@@ -13,4 +13,5 @@ None of the 150 is now late, with the simulator's cache on or off.
 
 **Cost.** That request is now refused unless an instance is empty or has 5 s of slack, also by an engine whose cache works but has yet to show it.
 
-**What is left.** An empty instance takes it, and its own first choice can then fall behind while the copies are read. After a move, the other choices start once the first has ended; their memory is booked, but not that later reading.
+**What is left.** An empty instance takes it, and its own first choice can then fall behind while the copies are read: by 1.5 s with no cache (`TestAnEmptyInstanceTakesChoicesOnlyIfTheFirstWillBeOnTime`, expected to fail).
+Refusing it there was not tried. A site whose cache works might then never take the request that shows it. After a move, the other choices start once the first has ended; their memory is booked, but not that later reading.

@@ -101,3 +101,4 @@ A pause of the whole machine could still make its engine seem five times slower,
 
 **What is left.** About one pause of a whole machine in 1,000 leaves a gap of 3.04 s (`TestAnOverloadedSmallSiteIsInTimeThroughEveryPause`). In one trace the survivors took 2 s of new prompts in the 0.6 s before its answers moved.
 Bracing on a busy link's silence, and not on a missed reply, was not tried. One run in 200 still takes an engine for twice as slow after such a pause, and refuses beside it.
+Of seeds 1 to 400 only 148 has a needless refusal (`TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause`).

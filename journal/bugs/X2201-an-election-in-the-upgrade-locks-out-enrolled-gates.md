@@ -12,3 +12,4 @@ Marking enrolled gates in the roster was rejected, since it cannot help one that
 **Tests.** feed `TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection` and `TestTheNameOfAnEarlierReleasesGateIsKeptIfItSaidThatItHadNotEnrolled`. On real processes all three gates came back.
 
 **Cost.** A token can take the name of a silent gate of 0.4.0 with a certificate file that the leader has not heard, as it could in 0.4.0. That gate takes it back when it starts.
+This reopens a part of S10, so `TestATokenCannotTakeTheNameOfAnEarlierReleasesGateThatTheLeaderHasNotHeard` is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -172,4 +173,17 @@ func TestTheNameOfAnEarlierReleasesGateIsKeptIfItSaidThatItHadNotEnrolled(t *tes
 	lead.members.revise(func(string) bool { return true }, 1)
 	require.Empty(t, lead.Roster().Members)
 	require.ErrorContains(t, lead.Claim(pki.Application{Name: "old", Token: "pods"}), "belongs to a silent gate")
+}
+
+// A gate of 0.4.0 declares no link. Until it reports, it cannot be told from one that enrolled.
+func TestATokenCannotTakeTheNameOfAnEarlierReleasesGateThatTheLeaderHasNotHeard(t *testing.T) {
+	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"})
+	require.Len(t, lead.Roster().Members, 1)
+	claim := func(t knownbug.T) {
+		assert.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
+	}
+	knownbug.Expect(t, "S10", claim)
+	lead.members.revise(func(string) bool { return true }, 1)
+	require.Empty(t, lead.Roster().Members)
+	knownbug.Expect(t, "S10", claim)
 }

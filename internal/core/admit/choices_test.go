@@ -10,6 +10,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
 var eightChoices = admit.Proposal{PromptTokens: 8000, MaxTokens: 50, Choices: 8}
@@ -99,4 +102,35 @@ func TestTheFirstRequestWithTwoChoicesIsTakenBesideOneAnswer(t *testing.T) {
 	require.Equal(t, fleet.Admitted, r.refusal(long))
 	long.Choices = 2
 	knownbug.Expect(t, "T3", func(t knownbug.T) { assert.Equal(t, fleet.Admitted, r.refusal(long)) })
+}
+
+// mostOverdueS runs a request's choices on an idle engine with no prefix cache, and gives the worst lateness of the first one's tokens.
+func mostOverdueS(t *testing.T, request admit.Proposal) (overdueS float64) {
+	idle := engine.New(0, engine.Config{Physics: physics.Larkspur()[larkspur.Large]})
+	choices := make([]engine.Request, request.Choices)
+	for i := range choices {
+		choices[i] = engine.Request{PromptTokens: request.PromptTokens, OutputTokens: request.MaxTokens}
+		require.NoError(t, idle.Submit(0, &choices[i]))
+	}
+	idle.AdvanceTo(60)
+	require.Equal(t, request.MaxTokens, choices[0].Tokens())
+	target := fleet.DefaultClasses().Named("large")
+	for burst := range choices[0].Bursts() {
+		for k := range burst.Count {
+			dueS := target.FirstTokenS(request.PromptTokens) + float64(burst.First+k)*target.PerTokenS()
+			overdueS = max(overdueS, burst.AtS(k)-dueS)
+		}
+	}
+	return overdueS
+}
+
+func TestAnEmptyInstanceTakesChoicesOnlyIfTheFirstWillBeOnTime(t *testing.T) {
+	one := eightChoices
+	one.Choices = 1
+	require.Zero(t, mostOverdueS(t, one))
+	overdueS := 0.0
+	if newRig(plan.Open, 500).refusal(eightChoices) == fleet.Admitted {
+		overdueS = mostOverdueS(t, eightChoices)
+	}
+	knownbug.Expect(t, "T2", func(t knownbug.T) { assert.Zero(t, overdueS) })
 }
