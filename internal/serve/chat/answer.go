@@ -136,10 +136,10 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		object = "text_completion"
 		a.settings.Seam = Seam{Text: true} // it has no template
 	}
-	if request.ownPrompt || request.mayTruncate(from) {
+	// Reasoning is not continued either, since no seed could write the text that followed it again.
+	if request.ownPrompt || request.mayTruncate(from) || !a.settings.Seam.fitsFrame(request, from.content()) {
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
-	a.settings.Seam.Text = a.settings.Seam.Text && a.settings.Seam.fitsFrame(request, from.content())
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	a.beginFirstCall()
 	return a, nil

@@ -27,7 +27,7 @@ type call struct {
 	choices int
 	// identified is set once the engine has named the model that it was asked for.
 	identified bool
-	// restarting is set until the client has been told that its reasoning is void.
+	// restarting is set until a new start has been counted, and the client told that any reasoning is void.
 	restarting bool
 	joint
 	lag lag
@@ -40,6 +40,8 @@ type call struct {
 	tools     toolOffer
 	// cutChoices are those whose finish reason was changed to length.
 	cutChoices []int
+	// proseChoices are those with text, if a call may be required and the engine names no stop string.
+	proseChoices []int
 	// wroteText is set once the first choice has more than whitespace.
 	wroteText bool
 	// counts is set if the engine gives running counts, and owesCount while no count has followed a finish.
@@ -99,7 +101,7 @@ func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
 	a.tally = tally{tokensBefore: tokensBefore, reasoningBefore: reasoningBefore}
 	switch kind {
 	case callFresh, callUnstreamed:
-		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0
+		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0 || a.from.Started() && a.mayRepeat()
 		a.unseen = string(a.text) // whitespace after the reasoning, if anything
 	case callOthers:
 		a.choices = a.request.Choices - 1

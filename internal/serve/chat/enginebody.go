@@ -53,7 +53,7 @@ func (a *Answer) EngineBody() []byte {
 		body = appendMember(body, `"seed"`, strconv.FormatInt(top["seed"].Int()+1, 10))
 	}
 	if a.needsSeed(top) {
-		body = appendMember(body, `"seed"`, strconv.Itoa(int(checksum(0, []byte(a.origin.ID))>>1)))
+		body = appendMember(body, `"seed"`, strconv.Itoa(a.seed()))
 	}
 	if a.endsThinking() {
 		body = appendThinkingOff(body, top["chat_template_kwargs"])
@@ -126,9 +126,23 @@ func (a *Answer) movesSeed(top Fields) bool {
 	return a.kind == callOthers && seed.Type == gjson.Number && seed.Int() >= 0 && seed.Int() < math.MaxInt64
 }
 
-// needsSeed reports whether a stream may have to be written afresh if it moves. A seed from its id has each run draw the same tokens.
+// mayRepeat reports whether a stream may have to be written afresh if it moves.
+func (a *Answer) mayRepeat() bool {
+	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.Stream && a.request.Continuable
+}
+
+// needsSeed reports whether such a stream has no seed of its own. Engines take -1 for none.
 func (a *Answer) needsSeed(top Fields) bool {
-	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.Stream && a.request.Continuable && a.kind != callOthers && !given(top["seed"])
+	return a.mayRepeat() && a.kind != callOthers && (!given(top["seed"]) || top["seed"].Num == -1)
+}
+
+// seed has a repeat draw the tokens of the run that wrote the client's text. A new start draws others, since the last may have been turned down.
+func (a *Answer) seed() int {
+	restarts := a.at.Restarts
+	if a.restarting {
+		restarts++
+	}
+	return int(checksum(uint32(restarts), []byte(a.origin.ID)) >> 1)
 }
 
 // endsThinking reports whether the engine must be told that thinking is over.

@@ -19,6 +19,9 @@ import (
 func (a *Answer) mendToolCalls(c *chunk) error {
 	for place := range c.items {
 		item := &c.items[place]
+		if a.settings.NamesNoStop && a.request.Constrained && !blank(item.content) && !slices.Contains(a.proseChoices, item.index) {
+			a.proseChoices = append(a.proseChoices, item.index)
+		}
 		if item.beyondText || a.Unstreamed() {
 			if err := a.takeToolCalls(c, item); err != nil {
 				return err
@@ -49,13 +52,20 @@ func (a *Answer) judgeNoCall(c *chunk, of *item) error {
 	choice := gjson.Get(c.choices, strconv.Itoa(of.place))
 	switch {
 	case a.request.stopsAt(cmp.Or(choice.Get("stop_reason").Str, of.matched)):
-	case a.settings.NamesNoStop && len(a.request.stops()) > 0: // its grammar lets nothing else end the answer
+	case a.metUnnamedStop(choice, of):
 	case a.atCap(of.index):
 		a.finishCut(c, of)
 	default:
 		return Failed("the model called no tool, and tool_choice requires a call")
 	}
 	return nil
+}
+
+// metUnnamedStop reports whether a choice that owes a call ended in its thinking, where only a stop string ends one.
+// Text shows that no grammar held it to the call. In Messages the gate would have named the string.
+func (a *Answer) metUnnamedStop(choice gjson.Result, of *item) bool {
+	prose := slices.Contains(a.proseChoices, of.index) || !blank(choice.Get("message.content").Str)
+	return a.settings.NamesNoStop && !prose && len(a.request.stops()) > 0 && !view(a.request.Body).Get(NameStopField).Bool()
 }
 
 // finishCut says that a choice was cut short, where its engine has not.

@@ -48,3 +48,27 @@ func TestAStopStringExcusesTheRequiredCallOnAnEngineThatNamesNone(t *testing.T) 
 		assert.Equal(t, whole, err == nil, members)
 	}
 }
+
+func TestAStopStringThatNobodyNamesDoesNotExcuseProseInPlaceOfACall(t *testing.T) {
+	settings := settings
+	settings.NamesNoStop = true
+	for _, test := range []struct {
+		members string
+		chunks  []string
+		whole   bool
+	}{
+		{"", []string{thought("Hm"), text(`\n`), stop}, true},
+		{"", []string{text("No."), stop}, false},
+		{`,"n":2`, []string{delta(1, `"content":"No."`, ""), stop, delta(1, "", "stop")}, false},
+		{`,"logprobs":true`, []string{`{"choices":[{"message":{"reasoning_content":"Hm"},"finish_reason":"stop"}]}`}, true},
+		{`,"logprobs":true`, []string{`{"choices":[{"message":{"content":"No."},"finish_reason":"stop"}]}`}, false},
+		{`,"` + chat.NameStopField + `":true`, []string{thought("Hm"), stop}, false},
+	} {
+		answer, _ := chat.NewAnswer(parse(t, body(fourTools+`,"tool_choice":"required","stop":"END"`+test.members)), settings, chat.Progress{})
+		for _, chunk := range test.chunks {
+			_, _ = answer.Feed([]byte(chunk))
+		}
+		_, err := answer.End()
+		assert.Equal(t, test.whole, err == nil, test)
+	}
+}

@@ -90,10 +90,13 @@ func (a *Answer) streams(c *chunk, first *item) bool {
 }
 
 func (a *Answer) restartReasoning() {
+	shown := a.at.ReasoningBytes > 0
 	a.restarting, a.reasoning = false, nil
 	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens = 0, 0, 0, 0
 	a.at.Restarts++
-	a.sendEvent(a.composeDelta("", restartMember))
+	if shown {
+		a.sendEvent(a.composeDelta("", restartMember))
+	}
 }
 
 func (a *Answer) sendText(data []byte, first *item) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -163,6 +164,9 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	events, err = r.call(calling, call, list)
 	if list.wait() == nil {
 		return events, err
+	}
+	if failed, _ := errors.AsType[*net.OpError](err); failed != nil && failed.Op == "dial" { // the engine never had the call
+		return 0, list.err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestAnEngineThatRanOutOfMemoryGetsItsPlacesBackAfterARestart(t *testing.T) {
@@ -111,4 +112,20 @@ func TestAnAnswerLeavesAnEngineWhoseListHangs(t *testing.T) {
 	}
 	burst.Wait()
 	assert.Less(t, time.Since(begun), 5*time.Second)
+}
+
+func TestARefusedConnectionBesideASlowListStartsNoWork(t *testing.T) {
+	var engines []*engine
+	s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) {
+		m.large.listsAfter.Store(int64(70 * time.Millisecond))
+		engines = append(engines, m.large)
+	}})
+	s.send(ask{}).requireWhole(t, answerTokens)
+	for _, e := range engines {
+		require.NoError(t, e.Listener.Close())
+	}
+	for _, e := range engines {
+		e.CloseClientConnections()
+	}
+	assert.Equal(t, http.StatusServiceUnavailable, s.send(ask{}).StatusCode)
 }

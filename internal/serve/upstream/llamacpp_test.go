@@ -101,12 +101,17 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		{`"</tool_call>","<tool_response>","[TOOL_CALLS]"`, []string{call}, `["</tool_call>","<tool_response>"]`, ""},
 		{`"</response>"`, []string{text}, "", "</response>"},
 		{`"</answer>","</plan>","◁/think▷","[BEGIN FINAL]","cot>"`, []string{thought}, `["</plan>","◁/think▷","[BEGIN FINAL]","cot>"]`, "◁/think▷"},
+		{`"</description>"`, []string{`"content":"a</description>"`}, "", "</description>"},
 		{`"</reasoning>","</thinking>"`, []string{`"content":"a</thinking>"`}, "", "</thinking>"},
 	} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {
 				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"chat_template":"<tool_call></tool_call><tool_response></tool_response>`+
-					`</plan>◁/think▷[BEGIN FINAL]</x:cot>"}`)
+					`</plan>◁/think▷[BEGIN FINAL]</x:cot></description>"}`)
+				return
+			}
+			if r.URL.Path == "/apply-template" {
+				fmt.Fprint(w, `{"prompt":"</plan>[BEGIN FINAL]</x:cot>"}`)
 				return
 			}
 			body, _ := io.ReadAll(r.Body)

@@ -1,10 +1,12 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 )
@@ -20,7 +22,7 @@ var (
 	// markup matches a stop string that may be in such a tag, and tags the parts of it that a template would have.
 	markup = regexp.MustCompile(`(?i)[<\[]/?$|<[|｜]|[|｜]>|` + markupWord + `[\w ]*[>\]]|[<\[][\w/: ]*` + markupWord)
 	tags   = regexp.MustCompile(`[<\[][^<>\[\]\s]*[>\]]?|[^<>\[\]\s]*[>\]]`)
-	// anyTag matches words at a bracket of any kind. They are markup if the template has them.
+	// anyTag matches words at a bracket of any kind. They are markup if the template puts them in a turn.
 	anyTag = regexp.MustCompile(`[<\[◁][/|｜]*\pL[^<>\[\]◁▷\n]*[>\]▷]?|\pL[\pL_:|｜]*[>\]▷]`)
 
 	thinkingTag = regexp.MustCompile(`(?i)` + thinkingWord)
@@ -48,10 +50,14 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupS
 	parsed := func(tag string) bool {
 		return strings.Contains(template, tag) || thinkingTag.MatchString(tag) && (usualThinkingTag.MatchString(tag) || strings.Contains(template, strings.Replace(tag, "/", "", 1)))
 	}
+	turns := sync.OnceValue(func() string { return cmp.Or(e.renderTurns(ctx), template) })
+	inTurn := func(tag string) bool {
+		return strings.Contains(template, tag) && (thinkingTag.MatchString(tag) || strings.Contains(turns(), tag))
+	}
 	for _, stop := range stops {
 		switch {
 		case !markup.MatchString(stop):
-			if slices.ContainsFunc(anyTag.FindAllString(stop, -1), func(tag string) bool { return strings.Contains(template, tag) }) {
+			if slices.ContainsFunc(anyTag.FindAllString(stop, -1), inTurn) {
 				sorted.kept = append(sorted.kept, stop)
 			}
 		case template == "":
@@ -64,6 +70,25 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupS
 		}
 	}
 	return sorted
+}
+
+// renderTurns returns prompts with each thing that a model can write, or nothing if the engine will not say.
+// They lack the template's tags for other things, such as its list of tools.
+func (e *Engine) renderTurns(ctx context.Context) (prompts string) {
+	const id = "call00001" // Mistral's templates want nine characters
+	answer := fields{"role": "assistant", "content": word, "reasoning_content": word}
+	call := fields{"role": "assistant", "content": "", "reasoning_content": word, "tool_calls": []fields{
+		{"id": id, "type": "function", "function": fields{"name": "f", "arguments": `{"a":"b"}`}},
+	}}
+	result := fields{"role": "tool", "tool_call_id": id, "content": word}
+	for _, messages := range [][]fields{{ping, answer, ping, call, result}, {ping, answer}} { // some tags are only in the last turn
+		reply, _ := e.post(ctx, "/apply-template", fields{"messages": messages})
+		if reply.Get("prompt").Str == "" {
+			return ""
+		}
+		prompts += reply.Get("prompt").Str
+	}
+	return prompts
 }
 
 // atThinking returns the kept stop string that ends an answer before its text, if any. After reasoning, that is no opening tag.

@@ -1,0 +1,64 @@
+package chat_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+var framed = chat.Seam{Text: true, Reasoning: true, Framed: true}
+
+func seedOf(answer *chat.Answer) string { return gjson.GetBytes(answer.EngineBody(), "seed").Raw }
+
+func TestAnAnswerHasANewSeedUntilItsClientHasText(t *testing.T) {
+	for _, seam := range []chat.Seam{{}, framed} {
+		for _, start := range [][]string{{role}, {role, thought("Hm")}} {
+			request, c := parse(t, body(streamed+offersTool)), &client{t: t}
+			first := startOn(t, seam, request, chat.Progress{})
+			firstSeed := seedOf(first)
+			c.feed(first, start...)
+
+			second := startOn(t, seam, request, c.progress())
+			secondSeed := seedOf(second)
+			assert.NotEqual(t, firstSeed, secondSeed, "it would make the same mistake")
+			assert.NotContains(t, string(second.EngineBody()), "continue_final_message", "no seed could make its text again")
+			c.feed(second, append(start, text("One"))...)
+			late := c.upTo(1)
+			late.take(second.Replay(late.progress()))
+			assert.Equal(t, c.progress().Text, late.progress().Text)
+
+			third := startOn(t, seam, request, c.progress())
+			assert.Equal(t, secondSeed, seedOf(third))
+			c.finish(third, text("One"), text(" two"))
+			whole, _ := c.read()
+			assert.Equal(t, "One two", whole.Choices[0].Message.Content)
+			assert.Equal(t, len(start)-1, strings.Count(strings.Join(c.events, ""), chat.RestartField))
+		}
+	}
+}
+
+func TestOnlyASeedThatMeansNoneIsReplaced(t *testing.T) {
+	for seed, kept := range map[string]bool{"7": true, "0": true, "-2": true, "-1": false, "null": false} {
+		answer := startOn(t, framed, parse(t, body(streamed+`,"seed":`+seed)), chat.Progress{})
+		assert.Equal(t, kept, seedOf(answer) == seed, seed)
+		assert.Equal(t, 1, strings.Count(string(answer.EngineBody()), `"seed"`))
+	}
+}
+
+func TestALongAnswerWithToolsGoesOnAtOnceInAFinalChannel(t *testing.T) {
+	words := slices.Repeat([]string{text(" word")}, 300)
+	answer, c := moved(t, framed, offersTool, words...)
+	require.NotNil(t, answer.EngineBody())
+	given := gjson.GetBytes(answer.EngineBody(), "messages.1.content").Str
+	const wordsInThreeSeconds = 150
+	knownbug.Expect(t, "X2801", func(t knownbug.T) {
+		assert.Less(t, len(strings.Fields(c.progress().Text))-len(strings.Fields(given)), wordsInThreeSeconds)
+	})
+}
