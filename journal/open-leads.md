@@ -41,6 +41,7 @@
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
 - Starting all controllers empty in a grid call may measure it on the lowered power.
 - An old roster may give a slot a second meaning.
+- If a call ends before its list of models, the answer's next call is not in the account and may pause unnoticed.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
