@@ -15,6 +15,8 @@ const (
 	pausedKey = "oadr.paused."
 	// sentKey and a series' digest hold the digests of its latest reports that the VTN has taken.
 	sentKey = "oadr.sent."
+	// layoutKey and an event's id hold the layout of its reports, while it runs and until those owed after a cancellation are sent.
+	layoutKey = "oadr.layout."
 )
 
 // memos is the ledger's memos as one poll found them, and what the poll changes in them.

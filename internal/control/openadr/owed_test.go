@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const eachInterval = `, "reportDescriptors": [{"payloadType": "USAGE", "startInterval": 0, "numIntervals": 1, "frequency": 1, "repeat": -1}]`
@@ -131,7 +129,54 @@ func TestAnEventThatIsCancelledAsTheLeaderChangesIsReported(t *testing.T) {
 		l.with(func() { l.interfere = nil })
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{"e 400 released"}, l.ledger())
-		knownbug.Expect(t, "X2603", func(t knownbug.T) { assert.Equal(t, []int{10}, l.reportedIDs()) })
+		assert.Equal(t, []int{10}, l.reportedIDs())
+	})
+}
+
+func TestACancelledEventGetsEachReportOnceWhoeverLeads(t *testing.T) {
+	const now = "0001-01-01T00:00:00Z"
+	for name, c := range map[string]struct {
+		saysNow, refuses, failOver bool
+	}{
+		"called long ago":                  {true, false, false},
+		"the leader goes after it":         {false, false, true},
+		"the leader goes while it is owed": {false, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				start, length, ran := in(0), "PT20S", 30*time.Second
+				if c.saysNow {
+					start, length, ran = now, "PT15M", afterlife+20*time.Second
+				}
+				l.put("e", asks(start, length, simpleLevel, 1, 2, 3)+eachInterval)
+				time.Sleep(ran)
+				if c.refuses {
+					l.with(func() { l.interfere = unavailable("/reports") })
+				}
+				l.put("e", asks(now, "PT0S", simpleLevel, 1, 2, 3)+eachInterval)
+				time.Sleep(3 * aPoll)
+				if c.failOver {
+					l.failOver()
+				}
+				l.with(func() { l.interfere = nil })
+				time.Sleep(time.Minute)
+				assert.Equal(t, []int{10, 11}, l.reportedIDs())
+				assert.Empty(t, l.ven().memos().layouts())
+			})
+		})
+	}
+}
+
+func TestTheLedgerForgetsTheLayoutOfAnEventThatHasGone(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.put("ends", asks(in(-afterlife), "PT50S", simpleLevel, 0)+eachInterval)
+		l.put("deleted", asks(in(0), "PT1H", simpleLevel, 0)+eachInterval)
+		l.put("ahead", asks(in(time.Hour), "PT1H", simpleLevel, 0)+eachInterval)
+		time.Sleep(3 * aPoll)
+		assert.Len(t, l.ven().memos().layouts(), 2)
+		l.with(func() { delete(l.events, "deleted") })
+		time.Sleep(time.Minute)
+		assert.Empty(t, l.ven().memos().layouts())
 	})
 }
 

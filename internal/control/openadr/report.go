@@ -34,14 +34,12 @@ type reporter struct {
 	made   map[seriesKey]int
 	outbox outbox
 	count  int
-	// unsaved has the notes of sent reports that the ledger has yet to take.
+	// unsaved has the memos that the ledger has yet to take.
 	unsaved map[string]string
 	// ended brings, once, the events that ended before this spell and may still be owed reports.
 	ended      chan []event
 	lookedBack bool
 	holds      holds
-	// seen has the events of the last round.
-	seen map[string]event
 }
 
 type seriesKey struct {
@@ -64,22 +62,31 @@ func (r *reporter) sendDue(ctx context.Context) {
 	r.holds.note(f.now, &status, f.clockScale)
 	f.holds = r.holds
 	recorded, made := r.history(), map[seriesKey]int{}
-	events := r.events()
-	for _, e := range events {
-		f.commands = recorded[e.ID]
-		// A cancellation takes away the event's times, but the reports on what has run are still owed.
-		if was, seen := r.seen[e.ID]; seen && e.cancelled() && !was.cancelled() {
-			r.makeDue(was, f.now, f, made, false)
+	events, noted := r.events(), r.memos()
+	maps.Copy(noted.changed, r.unsaved)
+	for id, e := range events {
+		l, err := layoutOf(e, r.cfg.Grid.ClientName)
+		if err != nil || e.unreadable != nil {
+			continue
 		}
-		r.makeDue(e, forever, f, made, false)
+		f.commands = recorded[id]
+		r.makeDue(id, l, f, made, false)
+		if !e.cancelled() {
+			r.keepLayout(noted, id, l, f.now)
+		}
 	}
-	r.seen = events
+	cancelled := r.cancelled(ctx, noted, events, f.now)
+	for id, l := range cancelled {
+		f.commands = recorded[id]
+		r.makeDue(id, l, f, made, false)
+	}
 	select {
 	case ended := <-r.ended:
 		for _, e := range ended {
-			if _, live := events[e.ID]; !live {
+			l, err := layoutOf(e, r.cfg.Grid.ClientName)
+			if _, live := events[e.ID]; !live && err == nil {
 				f.commands = recorded[e.ID]
-				r.makeDue(e, forever, f, made, true)
+				r.makeDue(e.ID, l, f, made, true)
 			}
 		}
 	default:
@@ -88,39 +95,43 @@ func (r *reporter) sendDue(ctx context.Context) {
 	for _, lost := range r.outbox.trim(f.now) {
 		r.cfg.Log.Error("a report to the grid is given up", "report", lost.ReportName, "event", lost.EventID, "error", lost.failure)
 	}
-	noted := r.memos()
-	maps.Copy(noted.changed, r.unsaved)
 	r.outbox.strikeStored(ctx, r.vtn, noted)
 	if err := r.outbox.send(ctx, r.vtn, noted, f.now); ctx.Err() == nil {
 		r.reported(err)
 	}
 	noted.forgetSent(made, f.now)
+	for _, o := range r.outbox {
+		delete(cancelled, o.EventID)
+	}
+	for id := range cancelled {
+		noted.forgetLayout(id)
+	}
 	if r.unsaved = noted.changed; r.save(ctx, noted) == nil {
 		r.unsaved = nil
 	}
 }
 
-// makeDue puts an event's due reports on the time before until in the outbox. A series that is new to this leader begins with the latest
+// makeDue puts an event's due reports in the outbox. A series that is new to this leader begins with the latest
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
-func (r *reporter) makeDue(e event, until time.Time, f facts, made map[seriesKey]int, longOver bool) {
-	t, err := timetableOf(e, r.cfg.Grid.ClientName)
-	if err != nil {
-		return
-	}
-	t.end = earlier(t.end, until)
+func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]int, longOver bool) {
+	t := l.timetable()
 	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
-	for _, d := range e.ReportDescriptors {
+	for i, d := range l.Asked {
 		s := seriesOf(d, t, period)
-		key := seriesKey{e.ID, s.slots[0].from.UnixMilli(), d}
+		if !s.historical && !l.Cancelled.IsZero() { // Nothing is left to forecast.
+			continue
+		}
+		key := seriesKey{eventID, s.slots[0].from.UnixMilli(), d}
 		due := s.due(f.now)
 		next, begun := r.made[key]
 		if !begun {
-			next = max(min(s.due(e.Created.Time), due-1), due-maxBacklog, 0)
+			next = max(min(s.due(l.Created), due-1), due-maxBacklog, 0)
 		}
 		for k := max(next, due-maxOwed, made[key]); k < due; k++ {
 			for slots := range slices.Chunk(s.covers(k), maxReportIntervals) {
 				o := &owed{
-					report: r.compose(e, d, slots, f), series: key, dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver,
+					report: r.compose(eventID, d, l.Units[i], slots, f), series: key,
+					dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver,
 				}
 				isBacklog := !begun && k < due-1 || longOver
 				if r.outbox[o.ReportName] == nil && (!isBacklog || o.hasValues()) {
@@ -173,10 +184,10 @@ func (r report) hasValues() bool {
 }
 
 // compose marks every interval MISSING if the site cannot give the type at all.
-func (r *reporter) compose(e event, d reportDescriptor, slots []slot, f facts) report {
+func (r *reporter) compose(eventID string, d reportDescriptor, units string, slots []slot, f facts) report {
 	grid := r.cfg.Grid
 	payloadType := d.PayloadType
-	m := measureFor(d, e.reportUnits(d))
+	m := measureFor(d, units)
 	intervals := make([]interval, len(slots))
 	for i, s := range slots {
 		value, quality := m.over(s.span, f)
@@ -191,9 +202,9 @@ func (r *reporter) compose(e event, d reportDescriptor, slots []slot, f facts) r
 	}
 	// A VTN may want names to be unique among all of its clients. Every leader gives a report the same one.
 	from, to := slots[0].from.UTC(), slots[len(slots)-1].to.UTC()
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %v %v %v", grid.ClientID, grid.ClientName, grid.ResourceName, e.ID, d, from, to))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %v %v %v", grid.ClientID, grid.ClientName, grid.ResourceName, eventID, d, from, to))
 	return report{
-		EventID: e.ID, ClientName: grid.ClientName,
+		EventID: eventID, ClientName: grid.ClientName,
 		ReportName:  fmt.Sprintf("%.40s-%s-%x", payloadType, from.Format("20060102T150405Z"), sum[:10]),
 		Descriptors: []payloadDescriptor{{reportedPayloads, payloadType, m.readingType, m.units}},
 		Resources:   []resource{{grid.ResourceName, intervals}},
