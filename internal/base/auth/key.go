@@ -85,7 +85,10 @@ func (k *Key) Acquire() bool {
 	}
 }
 
-// Release ends a request that Acquire counted.
+// Count is Acquire for a request that has its place already.
+func (k *Key) Count() { k.running.Add(1) }
+
+// Release ends a request that was counted.
 func (k *Key) Release() { k.running.Add(-1) }
 
 var (

@@ -37,19 +37,20 @@ func (c *call) enter(limit int) bool {
 	ctx, cancel := context.WithCancel(c.rt.life) // the place may outlast the request
 	l := c.newLease()
 	counted, full := l.take(c.ctx, limit)
-	alone := !counted && !full && c.apiKey.Acquire()
 	release := func() {
 		cancel()
 		l.close()
-		if alone {
-			c.apiKey.Release()
-		}
 	}
-	if full || !counted && !alone {
+	if counted || limit == 0 {
+		c.apiKey.Count() // the gates may not answer the next request
+	} else if full || !c.apiKey.Acquire() {
 		release()
 		return false
 	}
-	c.releasePlace = release
+	c.releasePlace = func() {
+		release()
+		c.apiKey.Release()
+	}
 	go l.renew(ctx)
 	return true
 }

@@ -179,3 +179,12 @@ func TestARunningRequestKeepsItsPlaceWhenItsLinkBreaks(t *testing.T) {
 		})
 	}
 }
+
+func TestARouterThatCountsAloneKnowsOfItsRunningRequests(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 0.5, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	defer s.holdAll()()
+	s.send(ask{tenant: 1}).readTo(1)
+	s.machines[0].kill()
+	<-s.machines[0].stopped
+	assert.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, key: "new"}).StatusCode, "the first is waiting for an instance")
+}
