@@ -16,6 +16,8 @@ type Draw struct {
 	SilentLessW, SilentMoreW float64
 	// SilentVariance is that of their draw, in watts, as they empty and fill unseen.
 	SilentVariance float64
+	// HungW is what hung engines with no sensor are assumed to draw above idle.
+	HungW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.
@@ -32,6 +34,7 @@ func (d *Draw) Add(other Draw) {
 	d.SilentLessW += other.SilentLessW
 	d.SilentMoreW += other.SilentMoreW
 	d.SilentVariance += other.SilentVariance
+	d.HungW += other.HungW
 	d.StrandedW += other.StrandedW
 	d.ReturnedW += other.ReturnedW
 	d.ReturnedAfterS = max(d.ReturnedAfterS, other.ReturnedAfterS)

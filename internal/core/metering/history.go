@@ -26,6 +26,8 @@ type second struct {
 	Metered bool
 	// Guessed is Draw's.
 	Guessed bool
+	// HungKW is the part that is only assumed of hung engines. A baseline leaves it out, or their return would pass for a cut.
+	HungKW float64 `cbor:"-"`
 }
 
 // history has an entry a second, and ends at the last tick.
@@ -120,6 +122,9 @@ func (h history) recall(past []Sample, now second) history {
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
+	if e.blind() {
+		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0), 0)
+	}
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {
 		h = h.recall(past, now)
@@ -154,6 +159,6 @@ func (e *Estimator) BaselineKW(toS, windowS float64) (kw float64, measured bool)
 			meteredS++
 		}
 	}
-	kw = window.mean(toS-windowS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW })
+	kw = window.mean(toS-windowS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW - s.HungKW })
 	return kw, meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
 }

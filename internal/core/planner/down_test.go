@@ -32,3 +32,15 @@ func TestAnEngineThatIsDownCountsAtWhatItMayDraw(t *testing.T) {
 		assert.InDelta(t, s.trueKW()+down*(watts-s.profile.IdleW)/1000, s.last.Status.PowerKW, 1.5, name)
 	}
 }
+
+func TestAGuessAtHungEnginesPadsNoBaseline(t *testing.T) {
+	s := newSite()
+	s.meter = func(float64) (float64, bool) { return 0, false }
+	s.amend = func(m int, state *report.Instance) {
+		if m < 10 {
+			*state = report.Instance{Hung: true, ModelW: float32(s.profile.IdleW)}
+		}
+	}
+	s.run(40)
+	assert.InDelta(t, s.trueKW(), s.last.Status.BaselineKW, 1.5)
+}

@@ -73,6 +73,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			watts := max(p.watts(nowS, i), p.BusyGain*i.Hardware.AloneW)
 			p.guesses.check(nowS, i, watts, &p.draw)
 			p.assumeDrawing(i, watts)
+			p.draw.HungW += watts - p.watts(nowS, i)
 		default:
 			watts := max(p.watts(nowS, i), i.downW())
 			p.draw.AcceleratorW += watts
