@@ -44,7 +44,7 @@ type gathering struct {
 	// routers has each one's last report.
 	routers map[string]report.Router
 	// routerStarts are the last that any router has told of.
-	routerStarts []plan.Start
+	routerStarts *report.Unled
 }
 
 func (g *gathering) add(atS float64, gate report.Gate) {
@@ -66,7 +66,7 @@ func (g *gathering) addRouter(router report.Router) {
 		g.routersHold = router.PlanVersion
 	}
 	if len(router.Starts) > 0 {
-		g.routerStarts = router.Starts
+		g.routerStarts = startsOf(router)
 	}
 }
 
@@ -171,7 +171,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 		s.planner.Meter(l.reading.atS, l.reading.news)
 	}
 	s.hearOfStarts(unled)
-	s.hearOfStarts(&report.Unled{Starts: l.gathering.routerStarts})
+	s.hearOfStarts(l.gathering.routerStarts)
 	for _, name := range slices.Sorted(maps.Keys(l.gathering.gates)) {
 		s.gate(l.gathering.gates[name].atS, l.gathering.gates[name].news)
 	}

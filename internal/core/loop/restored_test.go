@@ -238,6 +238,11 @@ func TestALostBaselineIsRecalledThoughTheRecoveryLeavesNoGapInPlans(t *testing.T
 }
 
 func TestACutThatABackupHadAsScheduledKeepsItsFirstBaseline(t *testing.T) {
+	t.Run("gates tell of it", func(t *testing.T) { recoverAScheduledCut(t, false) })
+	t.Run("only a router does", func(t *testing.T) { recoverAScheduledCut(t, true) })
+}
+
+func recoverAScheduledCut(t *testing.T, nodesRestart bool) {
 	s := withEvening(t)
 	backup := s.record.Agenda().State
 	revived := command.Baseline{KW: 0.9 * s.account.PowerKW, HeldBackS: new(0.0)}
@@ -251,8 +256,19 @@ func TestACutThatABackupHadAsScheduledKeepsItsFirstBaseline(t *testing.T) {
 
 	s.record, s.left = backup, nil
 	s.record.Epoch = 2
+	saved, l, recovered := s.held, newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}
+	if nodesRestart {
+		s.held = plan.Held{}
+		clear(s.reporters[:])
+	}
 	s.run(newLoop(), alone, 5)
-	s.run(newLoop(), loop.Standing{Lead: plan.Version{Epoch: 2, Term: 1}, Led: true, Ready: true}, 3)
+	if nodesRestart {
+		l.Review(s.nowS, recovered)
+		l.Router(s.nowS, report.Router{
+			Name: "r1", Starts: saved.Started(s.nowS), Unled: &report.Unled{Version: saved.Version(), MadeAtMS: saved.Plan.MadeAtMS},
+		})
+	}
+	s.run(l, recovered, 3)
 	again, err := s.record.Find("evening")
 	require.NoError(t, err)
 	assert.Equal(t, first.Baseline.KW, again.Baseline.KW)

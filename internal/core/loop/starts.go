@@ -9,6 +9,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
+// startsOf gives a router's starts with the plan that they are from, as a gate does.
+func startsOf(router report.Router) *report.Unled {
+	var unled report.Unled
+	if router.Unled != nil {
+		unled = *router.Unled
+	}
+	unled.Starts = router.Starts
+	return &unled
+}
+
 // hearOfStarts keeps the earliest that any gate tells of for each command.
 func (s *spell) hearOfStarts(unled *report.Unled) {
 	if unled == nil {
