@@ -24,9 +24,10 @@ type version struct {
 	Asks []ask `json:"asks,omitempty"`
 	// Idle is set if it is known to have asked nothing.
 	Idle bool `json:"idle,omitempty"`
-	// Slots counts the intervals of an idle version, and Shape is a digest of their times.
-	Slots int    `json:"slots,omitempty"`
-	Shape string `json:"shape,omitempty"`
+	// Slots counts the intervals of an idle version, and Shape is a digest of their times, but for the Length of the last.
+	Slots  int           `json:"slots,omitempty"`
+	Shape  string        `json:"shape,omitempty"`
+	Length time.Duration `json:"length_ns,omitempty"`
 }
 
 // ask is an interval's value and end.
@@ -113,13 +114,25 @@ type run struct {
 	slots     []slot
 }
 
-// shape is a digest of the times of the first intervals, counted from the call.
+// shape is a digest of the times of the first intervals, counted from the call. It leaves out the end of the last.
 func (r run) shape(count int) string {
 	digest := fnv.New64a()
-	for _, s := range r.slots[:min(count, len(r.slots))] {
-		fmt.Fprintln(digest, s.from.Sub(r.Called), s.to.Sub(r.Called))
+	for i, s := range r.slots[:min(count, len(r.slots))] {
+		fmt.Fprintln(digest, s.from.Sub(r.Called))
+		if i < count-1 {
+			fmt.Fprintln(digest, s.to.Sub(r.Called))
+		}
 	}
 	return fmt.Sprintf("%x", digest.Sum64())
+}
+
+// keepsTimes reports whether an idle version's intervals stand. The last may get another length as it is filled in.
+func (r run) keepsTimes(was version) bool {
+	if len(r.slots) < was.Slots || r.shape(was.Slots) != was.Shape {
+		return false
+	}
+	last := r.slots[was.Slots-1]
+	return last.to.Sub(last.from) == was.Length || slices.ContainsFunc(r.intervals, func(d directive) bool { return d.whole.overlaps(last.span) })
 }
 
 func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, error) {
@@ -145,8 +158,8 @@ func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, err
 	}
 	slices.SortStableFunc(asks, byStart)
 	r.intervals, r.Idle = asks[:min(len(asks), maxDirectives)], len(asks) == 0
-	if r.Idle {
-		r.Slots, r.Shape = len(r.slots), r.shape(len(r.slots))
+	if count := len(r.slots); r.Idle && count > 0 {
+		r.Slots, r.Shape, r.Length = count, r.shape(count), r.slots[count-1].to.Sub(r.slots[count-1].from)
 	}
 	for _, d := range r.intervals {
 		r.Asks = append(r.Asks, d.ask())
@@ -165,9 +178,9 @@ func (r run) isNewCall(was version, records []record) bool {
 	if was.Idle {
 		firstAsk := r.intervals[0].whole.from
 		fillsInLaterInterval := hasTimeLeft && r.End.Equal(was.End) && firstAsk.After(r.Called)
-		extendsTimetable := r.Edited.Before(was.End) && r.End.After(was.End) && firstAsk.After(r.Edited)
-		redrawn := was.Shape != "" && r.shape(was.Slots) != was.Shape
-		return redrawn || !fillsInLaterInterval && !extendsTimetable
+		movesEnd := r.Edited.Before(was.End) && (r.End.After(was.End) || was.Slots > 0) && firstAsk.After(r.Edited)
+		redrawn := was.Slots > 0 && !r.keepsTimes(was)
+		return redrawn || !fillsInLaterInterval && !movesEnd
 	}
 	ranUntil := was.End
 	for _, c := range records {

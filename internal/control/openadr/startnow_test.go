@@ -121,6 +121,21 @@ func TestACutAppendedToAnIdleTimetableOfNowKeepsItsClock(t *testing.T) {
 	})
 }
 
+func TestALastIntervalThatIsFilledInWithAnotherLengthKeepsItsStart(t *testing.T) {
+	for _, length := range []string{"PT30S", "PT2M"} {
+		t.Run(length, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				l.publish("e", asks(startNow, "PT1M", simpleLevel, 0, 0))
+				time.Sleep(30 * time.Second)
+				ownLength := `"id": 11, "intervalPeriod": {"duration": "` + length + `"},`
+				l.publish("e", strings.Replace(asks(startNow, "PT1M", simpleLevel, 0, 2), `"id": 11,`, ownLength, 1))
+				time.Sleep(30 * time.Second)
+				assert.Equal(t, []string{"e 800 active"}, l.ledger())
+			})
+		})
+	}
+}
+
 func TestACallOfNowWithALeadInOverAnIdleTimetableOfAnotherShapeCountsFromItself(t *testing.T) {
 	for name, idleFor := range map[string]string{"a shorter one": "PT90S", "one as long": "PT2M"} {
 		t.Run(name, func(t *testing.T) {
