@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,15 +18,18 @@ func defaultDataDir() string {
 	return dir
 }
 
-// routerDataDir is empty if none is given or can be made. The default is named for the site,
+// routerDataDir is empty, with the reason, if none is given or can be made. The default is named for the site,
 // since another site's plan would pass for one that the controllers have lost.
-func routerDataDir(given string, identity *pki.Identity) string {
-	if given != "" || defaultDataDir() == "" {
-		return given
+func routerDataDir(given string, identity *pki.Identity) (string, error) {
+	if given != "" {
+		return given, nil
+	}
+	if defaultDataDir() == "" {
+		return "", errors.New("neither $STATE_DIRECTORY nor $HOME is set")
 	}
 	dir := filepath.Join(defaultDataDir(), "routers", identity.Site()+"-"+identity.Name)
-	if os.MkdirAll(dir, 0o700) != nil {
-		return ""
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
 	}
-	return dir
+	return dir, nil
 }

@@ -14,13 +14,18 @@ func TestARouterKeepsItsPlanByDefaultAndApartFromOtherSites(t *testing.T) {
 	t.Setenv("STATE_DIRECTORY", t.TempDir())
 	site := pkitest.New(t)
 	router := site.Identity(pki.Router, "a")
-	dir := routerDataDir("", router)
+	dirOf := func(given string, identity *pki.Identity) string {
+		dir, err := routerDataDir(given, identity)
+		assert.Equal(t, dir == "", err != nil, "it says why there is none")
+		return dir
+	}
+	dir := dirOf("", router)
 	assert.DirExists(t, dir)
-	assert.Equal(t, dir, routerDataDir("", site.Identity(pki.Router, "a")))
-	assert.NotEqual(t, dir, routerDataDir("", site.Identity(pki.Router, "b")))
-	assert.NotEqual(t, dir, routerDataDir("", pkitest.New(t).Identity(pki.Router, "a")))
-	assert.Equal(t, "given", routerDataDir("given", router))
+	assert.Equal(t, dir, dirOf("", site.Identity(pki.Router, "a")))
+	assert.NotEqual(t, dir, dirOf("", site.Identity(pki.Router, "b")))
+	assert.NotEqual(t, dir, dirOf("", pkitest.New(t).Identity(pki.Router, "a")))
+	assert.Equal(t, "given", dirOf("given", router))
 
 	t.Setenv("STATE_DIRECTORY", os.DevNull)
-	assert.Empty(t, routerDataDir("", router))
+	assert.Empty(t, dirOf("", router))
 }

@@ -84,7 +84,9 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}, droppedRows)
 	rt := router.New(settings)
 	options := feedOptions(n)
-	options.StateDir = routerDataDir(flags.dataDir, n.Identity)
+	if options.StateDir, err = routerDataDir(flags.dataDir, n.Identity); err != nil {
+		n.Log.Warn("the router has nowhere to keep its plan, so after a restart it will need a running controller; give --data-dir", "error", err)
+	}
 	options.About = func() report.About { return rt.About(n.About()) }
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)

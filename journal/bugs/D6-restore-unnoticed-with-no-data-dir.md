@@ -8,4 +8,4 @@
 
 **Test.** `TestARouterKeepsItsPlanByDefaultAndApartFromOtherSites`. On real processes, with a cordon lost in that way, status asked for `recover`.
 
-**Cost.** A site that is started afresh with the same certificates needs `recover`, or those directories emptied, as one with `--data-dir` always did. If the routers' disks are lost or restored too, nothing is left that differs from the backup, so no fix is possible.
+**Cost.** If the routers' disks are lost or restored too, nothing is left that differs from the backup, so no fix is possible.
