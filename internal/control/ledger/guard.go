@@ -34,6 +34,8 @@ type guard struct {
 	// voting is the time.Duration that an election takes, and askedAt is when another member last began one.
 	voting  atomic.Int64
 	askedAt atomic.Pointer[time.Time]
+	// preVoted is the latest term for which the member has granted a pre-vote.
+	preVoted atomic.Uint64
 
 	mu       sync.Mutex
 	contacts map[string]contact
@@ -91,8 +93,10 @@ func (g *guard) filter() {
 
 // notingPreVote counts an election as begun once the member has granted a pre-vote. The request
 // for its vote comes only after the candidate's write, and on a slow disk it might campaign meanwhile.
+// Only the first of a term counts, since members that cannot win ask again for ever.
 func (g *guard) notingPreVote(rpc raft.RPC) raft.RPC {
-	if _, ok := rpc.Command.(*raft.RequestPreVoteRequest); !ok {
+	request, ok := rpc.Command.(*raft.RequestPreVoteRequest)
+	if !ok || request.Term <= g.preVoted.Load() {
 		return rpc
 	}
 	asker, replies := rpc, make(chan raft.RPCResponse, 1)
@@ -101,6 +105,7 @@ func (g *guard) notingPreVote(rpc raft.RPC) raft.RPC {
 		select {
 		case reply := <-replies:
 			if vote, ok := reply.Response.(*raft.RequestPreVoteResponse); ok && vote.Granted {
+				g.preVoted.Store(request.Term)
 				g.askedAt.Store(new(time.Now()))
 			}
 			asker.Respond(reply.Response, reply.Error)
