@@ -10,8 +10,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// recountS is how long a router that has outlived its link needs to have its open requests counted again.
-const recountS = 1.5 * gatelink.LeaseRenewS
+const (
+	// recountS is how long a router that is back in touch needs to have its open requests counted again.
+	recountS = 1.5 * gatelink.LeaseRenewS
+	// returnS is how long it may take to get back after a brief break, since it tries a gate that is down twice a second.
+	returnS = 1.0
+)
 
 // leases counts the open requests of the capped API keys that hash to this gate.
 // A place is held by a stream, so a dead router's places free themselves.
@@ -95,7 +99,7 @@ func (l *leases) orphan(lease *gatelink.Lease, nowS float64) *orphan {
 	h, kept := claimantOf(lease), &orphan{router: lease.Router, untilS: math.Inf(1)}
 	switch {
 	case h.key == attempt.Key{}:
-		kept.untilS = nowS + recountS
+		kept.untilS = nowS + returnS + recountS
 	case len(l.orphans[h]) > 0: // a key has one run, however many read it
 		l.remove(h, l.orphans[h][0])
 		l.free(lease.Name)

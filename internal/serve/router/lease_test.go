@@ -188,3 +188,16 @@ func TestARouterThatCountsAloneKnowsOfItsRunningRequests(t *testing.T) {
 	<-s.machines[0].stopped
 	assert.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, key: "new"}).StatusCode, "the first is waiting for an instance")
 }
+
+func TestARequestKeepsItsPlaceWhileItsRouterIsBrieflyOutOfTouch(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 0.15, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	s.setScript(func(r run, _ int) step {
+		s.clock.Sleep(r.Context(), 0.02)
+		return emit
+	})
+	s.send(ask{tenant: 1, extra: map[string]any{"length": 1_000_000}}).readTo(1)
+	s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-0"}, Block: true})
+	s.machines[0].listener.breakConnections()
+	s.clock.Sleep(t.Context(), 1.1) // long enough to miss two turns at being counted again
+	assert.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
+}
