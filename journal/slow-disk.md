@@ -14,8 +14,8 @@ The leader kept its place and never warned. Reading showed three causes:
 Each member times its writes, and writes to a nameless file when it has been idle for 4 s. A write is slow from 0.4 s, while it is still in progress.
 The leader then tells a follower to campaign. Raft's own transfer was no use, since it too waits for the write. So the message goes straight to the transport; an election is safe at any time.
 
-It hands over only if the followers with quick disks make a quorum. Otherwise every command would still wait for a slow disk, and an election that needs a slow voter may never end.
-It then stores samples every 15 s, to leave the disk free.
+It hands over at once only if the followers with quick disks make a quorum. Otherwise every command would still wait for a slow disk, so it stays until [a write of its own has lasted four of theirs](bugs/X3006-hung-leader-never-yields.md).
+While it stays it stores samples every 15 s, to leave the disk free.
 
 Status now waits only for heartbeats that were sent after it was asked, which touch no disk at either end.
 

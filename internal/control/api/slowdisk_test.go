@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -129,6 +130,50 @@ func TestALeaderStaysWhenAllDisksSlowDownTogether(t *testing.T) {
 		for _, name := range s.Names {
 			s.WriteTimes.Store(name, 500*time.Millisecond)
 		}
+		for i := range 5 {
+			_, err := s.Client(s.leader).Curtail(t.Context(), cut(fmt.Sprint("c", i), 1200, 7200))
+			require.NoError(t, err)
+		}
+		after, _ := s.Node(s.leader).Ledger.Leading()
+		assert.Equal(t, before, after)
+	})
+}
+
+func TestALeaderWhoseDiskHangsHandsOverToSlowDisks(t *testing.T) {
+	for _, takes := range []time.Duration{240 * time.Millisecond, slowWrite, 3 * time.Second} {
+		for _, count := range []int{1, 2} {
+			t.Run(fmt.Sprint(takes, count), func(t *testing.T) {
+				withSite(t, func(t *testing.T, s site) {
+					for _, name := range s.followers[:count] {
+						s.WriteTimes.Store(name, takes)
+					}
+					s.WriteTimes.Store(s.leader, hungWrite)
+					client := s.Client(s.followers...)
+					client.Patience = 5 * time.Minute
+					answer := make(chan error, 1)
+					go func() {
+						_, err := client.Curtail(t.Context(), cut("a", 1200, 7200))
+						answer <- err
+					}()
+					time.Sleep(15 * takes)
+					assert.True(t, slices.ContainsFunc(s.followers, func(name string) bool {
+						_, leading := s.Node(name).Ledger.Leading()
+						return leading
+					}), "on fake time")
+					assert.NoError(t, <-answer)
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderStaysIfAnElectionWouldTakeLongerThanItsWrite(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		before, _ := s.Node(s.leader).Ledger.Leading()
+		for _, name := range s.followers {
+			s.WriteTimes.Store(name, 300*time.Millisecond)
+		}
+		s.WriteTimes.Store(s.leader, slowWrite)
 		for i := range 5 {
 			_, err := s.Client(s.leader).Curtail(t.Context(), cut(fmt.Sprint("c", i), 1200, 7200))
 			require.NoError(t, err)

@@ -33,6 +33,14 @@ const (
 	kindProbe // a position, after timing a write
 )
 
+// answerTime bounds the wait for a position.
+func (k kind) answerTime() time.Duration {
+	if k == kindProbe {
+		return hungWrite
+	}
+	return peerTimeout
+}
+
 // greeting opens each connection.
 type greeting struct {
 	Kind       kind
@@ -89,6 +97,7 @@ func (p *peers) sort(conn net.Conn, guest *lobby.Guest) {
 		stream.deliver(conn)
 		return
 	case hello.Kind == kindPosition || hello.Kind == kindCommit || hello.Kind == kindProbe:
+		_ = conn.SetDeadline(time.Now().Add(hello.Kind.answerTime()))
 		_ = json.NewEncoder(conn).Encode(p.answer(p.ctx, hello.Kind)) // The other end asks again.
 	}
 	_ = conn.Close()
@@ -122,7 +131,7 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 	}
 	defer func() { _ = conn.Close() }()
 	askedAt := time.Now()
-	_ = conn.SetDeadline(askedAt.Add(peerTimeout))
+	_ = conn.SetDeadline(askedAt.Add(k.answerTime()))
 	err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
 	if err == nil {
 		p.positions.Store(name, answer)

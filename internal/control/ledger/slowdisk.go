@@ -23,6 +23,9 @@ const slowWrite = 400 * time.Millisecond
 // hungWrite is far over the longest write with which a command can still be acknowledged.
 const hungWrite = 10 * time.Second
 
+// handoverWrites is how many of the followers' writes a handover costs: two for the election, and two for the first entry.
+const handoverWrites = 4
+
 // writeTimer knows how long the disk takes.
 type writeTimer struct {
 	mu sync.Mutex
@@ -59,11 +62,17 @@ func (w *writeTimer) writeTook() time.Duration {
 	return took
 }
 
-func (w *writeTimer) hung() bool {
+// pendingFor is how long the oldest write in progress has taken so far, or zero.
+func (w *writeTimer) pendingFor() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.pending) > 0 && time.Since(w.pending[0]) > hungWrite
+	if len(w.pending) == 0 {
+		return 0
+	}
+	return time.Since(w.pending[0])
 }
+
+func (w *writeTimer) hung() bool { return w.pendingFor() > hungWrite }
 
 func (w *writeTimer) idleFor(span time.Duration) bool {
 	w.mu.Lock()
@@ -100,32 +109,42 @@ func (s *store) probe() error {
 // yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
 func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 	for pause(ctx, slowWrite/8) {
-		took := l.store.timer.writeTook()
-		if _, leading := l.Leading(); took < slowWrite || !leading {
+		lead, leading := l.Leading()
+		if !leading || !l.Slow() {
 			continue
 		}
-		successor := l.quickSuccessor(ctx)
-		if successor == "" {
-			pause(ctx, peerTimeout) // Probes would add to the load on slow disks.
+		nextProbe := time.Now().Add(slowWrite/2 + peerTimeout) // Probes add to the load on slow disks.
+		successor, theirWrite := l.probeFollowers(ctx)
+		// Disks that are not quick take over only from a write that has already cost more than the handover will.
+		// So the lead does not go round among disks that are all slow.
+		worthIt := func() bool {
+			return successor != "" && (theirWrite <= slowWrite/2 || l.store.timer.pendingFor() >= handoverWrites*theirWrite)
+		}
+		for !worthIt() && time.Now().Before(nextProbe) {
+			if !pause(ctx, slowWrite/8) {
+				return
+			}
+		}
+		if now, _ := l.Leading(); now != lead || !worthIt() {
 			continue
 		}
 		// Raft's own transfer would queue behind the write. An election is safe at any time.
 		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(l.cfg.Name)}}
 		err := j.guard.TimeoutNow(raft.ServerID(successor), raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{})
 		l.cfg.Log.Warn("handing leadership over, since this controller's disk is slow",
-			"to", successor, "dir", l.cfg.Dir, "write_s", took.Seconds(), "error", err)
-		pause(ctx, peerTimeout)
+			"to", successor, "dir", l.cfg.Dir, "write_s", l.store.timer.writeTook().Seconds(), "error", err)
+		pause(ctx, max(peerTimeout, handoverWrites*theirWrite)) // Another would spoil this election.
 	}
 }
 
-// quickSuccessor names the follower with the longest log, if the followers with quick disks make a quorum.
-// With fewer, commands would wait for a slow disk whoever led. Each must show it by a write: a leader
-// writes first, so when shared storage slows down, the followers have yet to notice.
-func (l *Ledger) quickSuccessor(ctx context.Context) string {
+// probeFollowers times a write by a quorum of followers, and names the quickest of those with the longest log, or nobody.
+// Each must write now: a leader writes first, so when shared storage slows down, the followers have yet to notice.
+func (l *Ledger) probeFollowers(ctx context.Context) (successor string, took time.Duration) {
 	type proof struct {
 		name string
 		position
 	}
+	began := time.Now()
 	absent, _ := l.Absent()
 	present := slices.DeleteFunc(l.cfg.others(), func(name string) bool { return slices.Contains(absent, name) })
 	proofs := make(chan proof, len(present))
@@ -137,17 +156,20 @@ func (l *Ledger) quickSuccessor(ctx context.Context) string {
 		}()
 	}
 	var best proof
-	for quick, overdue := 0, time.After(slowWrite/2); quick < l.cfg.quorum(); quick++ {
+	overdue := time.After(min(max(peerTimeout, l.store.timer.pendingFor()/handoverWrites), hungWrite))
+	for range l.cfg.quorum() {
 		select {
 		case next := <-proofs:
-			if next.Last.Index >= best.Last.Index {
+			if best.name == "" || next.Last.Index > best.Last.Index {
 				best = next
 			}
 		case <-overdue:
-			return ""
+			return "", 0
+		case <-ctx.Done():
+			return "", 0
 		}
 	}
-	return best.name
+	return best.name, time.Since(began)
 }
 
 // Slow reports whether this member's disk is slow.
