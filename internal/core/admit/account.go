@@ -304,6 +304,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	a.move(t, prefilling)
 	a.observer.committed(nowS, t)
 	a.noteOutset(nowS, t)
+	a.sharing.claims.took(t.tenant.Rank)
 	steps := pace{account: a}.steps(a.owed)
 	t.prefilledByS = nowS + prefillPatience*(a.observer.slowdown*a.owed.s+float64(t.missS)+(1+steps)*a.observer.slowedStepS()) + quietS
 	if !t.recovery {

@@ -22,6 +22,10 @@ const (
 	claimMemoryS, lapseS = 60.0, 10.0
 	// Room comes too seldom to wait for if none has for poolDryS in the whole pool, as far as one instance can tell, or for longestDryS here.
 	poolDryS, longestDryS = 0.1, 4.0
+	// Lower priorities are filling an instance once it has admitted fillingRequests of theirs while none ended.
+	fillingRequests = 8
+	// A rate is taken over at least leastAskingS, and counts whole if each half of that time has leastHalfShare of the requests.
+	leastAskingS, leastHalfShare = 0.5, 0.25
 	// Arrivals are random, so a claim has chanceShare of a standard deviation to spare.
 	chanceShare = 0.5
 )
@@ -29,8 +33,11 @@ const (
 // claim is the places that one priority has needed lately, as of atS.
 type claim struct {
 	places, atS float64
-	// It has been asking from sinceS to askedS. An answer of a lower priority last ended at freedS.
-	sinceS, askedS, freedS float64
+	// It last asked for one at askedS. An answer of a lower priority last ended at freedS, and taken have been admitted since.
+	askedS, freedS float64
+	taken          int
+	// foreseen is the most that it has been expected to need since then.
+	foreseen float64
 }
 
 func (c *claim) lapsed(nowS float64) bool { return c.askedS == 0 || nowS > c.askedS+lapseS }
@@ -46,46 +53,76 @@ func (c *claim) at(nowS float64) float64 {
 type claims [claimedRanks]claim
 
 func (c *claims) asked(nowS float64, rank uint8) {
-	if rank >= claimedRanks {
-		return
+	if rank < claimedRanks {
+		own := &c[rank]
+		if own.lapsed(nowS) {
+			own.foreseen = 0
+		}
+		own.places, own.atS, own.askedS = own.at(nowS), nowS, nowS
 	}
-	own := &c[rank]
-	if own.lapsed(nowS) {
-		own.sinceS = nowS
+}
+
+func (c *claims) took(rank uint8) {
+	for higher := range min(rank, claimedRanks) {
+		c[higher].taken++
 	}
-	own.places, own.atS, own.askedS = own.at(nowS), nowS, nowS
 }
 
 func (c *claims) freed(nowS float64, rank uint8) {
 	for higher := range min(rank, claimedRanks) {
-		c[higher].freedS = nowS
+		c[higher].freedS, c[higher].taken, c[higher].foreseen = nowS, 0, 0
 	}
 }
 
-// foreseeClaims raises the claims of those above a request before any is refused, if room comes free too seldom to be waited for.
-func (a *Account) foreseeClaims(nowS float64, candidate *Ticket) {
+// foreseeClaims keeps places for those above a request before any is refused. It does so only while lower priorities
+// are filling the pool, or it is full, and room comes free too seldom to be waited for.
+func (a *Account) foreseeClaims(nowS float64, proposal *Proposal) {
 	dryS := longestDryS
-	if candidate.inheritShare > 0 {
-		dryS = min(poolDryS/float64(candidate.inheritShare), dryS)
+	if proposal.InheritShare > 0 {
+		dryS = min(poolDryS/float64(proposal.InheritShare), dryS)
 	}
-	for higher := range min(candidate.tenant.Rank, claimedRanks) {
-		if c := &a.sharing.claims[higher]; !c.lapsed(nowS) && nowS > c.freedS+dryS {
-			c.places, c.atS = max(c.at(nowS), a.comingPlaces(higher, nowS-c.sinceS)), nowS
+	for higher := range min(proposal.Tenant.Rank, claimedRanks) {
+		c := &a.sharing.claims[higher]
+		if !c.lapsed(nowS) && nowS > c.freedS+dryS && (c.taken >= fillingRequests || proposal.Overloaded) {
+			c.foreseen = max(c.foreseen, a.comingPlaces(nowS, higher))
 		}
 	}
 }
 
-// comingPlaces is how many a priority will need if it goes on asking as it has for askingS. Its answers pile up until the first ones end.
-func (a *Account) comingPlaces(rank uint8, askingS float64) (places float64) {
+// comingPlaces is how many a priority will need if it goes on asking. Its answers pile up until the first ones end.
+// Its oldest request only starts the clock. The rate must show in both halves of the time since, which that of a burst does not.
+func (a *Account) comingPlaces(nowS float64, rank uint8) float64 {
+	var oldest *Ticket
 	for _, t := range a.tickets {
-		if t.tenant.Rank != rank {
+		if t.tenant.Rank == rank && (oldest == nil || t.proposedS < oldest.proposedS) {
+			oldest = t
+		}
+	}
+	if oldest == nil || nowS < oldest.proposedS+leastAskingS {
+		return 0
+	}
+	askingS := nowS - oldest.proposedS
+	tokenS := a.observer.slowedStepS() / (1 - min(a.promptLoad(), busyPromptLoad))
+	var earlyS, lateS float64 // how long each half's requests hold places, in all
+	for _, t := range a.tickets {
+		if t.tenant.Rank != rank || t == oldest {
 			continue
 		}
 		tokens := t.kind.profile.Usual()
 		if t.maxTokens > 0 {
 			tokens = min(tokens, int(t.maxTokens))
 		}
-		places += float64(t.sequences) * max(float64(tokens)*t.perTokenS/max(askingS, 1), 1)
+		ageS := nowS - t.proposedS
+		heldS := float64(t.sequences) * max(float64(tokens)*min(tokenS, t.perTokenS), ageS)
+		if ageS > askingS/2 {
+			earlyS += heldS
+		} else {
+			lateS += heldS
+		}
+	}
+	places := min(earlyS+lateS, min(earlyS, lateS)/leastHalfShare) / askingS
+	if places == 0 {
+		return 0
 	}
 	return min(places+max(chanceShare*math.Sqrt(places), 1), float64(a.sequences))
 }
@@ -114,7 +151,8 @@ func (a *Account) raiseClaim(nowS float64, rank uint8, refusal fleet.Refusal) {
 func (a *Account) claimedFrom(nowS float64, rank uint8) int32 {
 	free := 0.0
 	for higher := range min(rank, claimedRanks) {
-		if places := a.sharing.claims[higher].at(nowS); places > 0 {
+		c := &a.sharing.claims[higher]
+		if places := max(c.at(nowS), c.foreseen); places > 0 && !c.lapsed(nowS) {
 			free += max(places-a.placesOf(higher), 0)
 		}
 	}

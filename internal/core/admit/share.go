@@ -168,7 +168,7 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 	placesShare, kvShare := float64(a.sequences)/float64(a.profile.MaxRunning), float64(a.kvTokens)/float64(a.profile.KVTokens)
 	crowded := placesShare >= claimedShare || kvShare >= claimedKVShare
 	if crowded {
-		a.foreseeClaims(nowS, candidate)
+		a.foreseeClaims(nowS, proposal)
 	}
 	claimed := a.claimedFrom(nowS, proposal.Tenant.Rank)
 	if !kept && !keepsLast && claimed == 0 {

@@ -1,0 +1,63 @@
+package admit_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testing.T) {
+	for name, c := range map[string]struct {
+		requests       int
+		apartS, quietS float64
+		ends, kept     bool
+	}{
+		"one request":                      {requests: 1},
+		"one request, some time ago":       {requests: 1, quietS: 2},
+		"two requests":                     {requests: 2, apartS: 1.2},
+		"a burst":                          {requests: 6, apartS: 0.02},
+		"a burst, half a second ago":       {requests: 6, apartS: 0.02, quietS: 0.45},
+		"a batch that is over":             {requests: 10, apartS: 0.2, quietS: 3},
+		"a stream":                         {requests: 10, apartS: 0.2, kept: true},
+		"a stream, once other answers end": {requests: 10, apartS: 0.2, ends: true},
+	} {
+		for limit, promptTokens := range map[string]int{"places": 100, "memory": 2000} {
+			held := func(rank uint8) int {
+				profile := profiles.Larkspur(fleet.Large)
+				profile.MaxRunning, profile.KVTokens = 64, 120_000
+				r := newRig(plan.Open, 0)
+				r.Account = admit.New(profile, fleet.Large, fleet.DefaultClasses())
+				r.nowS, r.expect = 100, learnBetween(800, 1000)
+				pass := func(forS float64) {
+					r.nowS += forS
+					for _, ticket := range r.running {
+						r.Tokens(r.nowS, ticket, 1+int(forS/0.02))
+					}
+				}
+				for range c.requests {
+					pass(c.apartS)
+					require.Equal(t, fleet.Admitted, r.start(admit.Proposal{Tenant: admit.Tenant{ID: 1, Rank: rank}}, 200))
+				}
+				pass(c.quietS)
+				other := admit.Proposal{PromptTokens: promptTokens, LastResort: true, Tenant: admit.Tenant{ID: 2, Rank: 1}}
+				r.fill(other, 200)
+				if c.ends {
+					r.Finish(r.nowS, r.running[c.requests])
+					r.fill(other, 200)
+				}
+				return r.Len()
+			}
+			if c.kept {
+				assert.Less(t, held(0), held(1)-5, "%s, limited by %s", name, limit)
+			} else {
+				assert.GreaterOrEqual(t, held(0), held(1), "%s, limited by %s", name, limit)
+			}
+		}
+	}
+}
