@@ -35,7 +35,7 @@ Those 15 came from routers that had been refused just before, and did not ask ag
 
 A claim began with refusals, so the first wave had some. And claims counted only from 70% of memory, which an instance of long prompts never reaches.
 
-A crowded instance on which no lower priority's answer has ended lately now raises the claim beforehand. It is what the priority will hold if it goes on asking at its rate (`core/admit/ranks.go`).
+A crowded instance on which no lower priority's answer has ended lately now raises the claim beforehand. It is what the priority will hold if it goes on asking at its rate (`core/admit/ranks.go`). [X2902](X2902-one-request-claims-a-pool.md) has since narrowed that.
 Claims count from 55% of memory. These are the high key's refusals in the whole minute, on one seed:
 
 | Instances, prompt, answer | Requests | Refused before | After | Pool's output from 35 s, over before |
