@@ -2,7 +2,7 @@
 
 **Found by** the check of the fixes to status and admission. All figures are from simulated accelerators.
 
-**How it showed.** Two instances of 64 places served 104 clients of a normal key. One `high` request every 12 s then got 258 of theirs refused beside room.
+**How it showed.** Two instances of 64 places served 104 clients of a normal key. One `high` request every 12 s then got 258 of theirs refused beside room. On instances limited by memory it got 82 refused. Both runs now refuse none.
 
 **Cause.** A [foreseen claim](T5-high-priority-refused-in-waves.md) took one request for a rate of one a second, and each answer for as slow as its target allows.
 It was made on any busy instance, and its peak faded over a minute.
