@@ -109,7 +109,7 @@ type Gate struct {
 	enrolledBy atomic.Value
 }
 
-// New returns a gate that has asked each engine once what it serves and how busy it is.
+// New returns a gate that has asked each engine once what it serves. None takes work until Serve has tested it.
 func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
 	g.classes.Store(&options.Classes)
@@ -122,7 +122,11 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 	}
 	g.metrics, g.sweepers.clock = newMetrics(g), g.Clock
 	g.life = ctx
-	g.firstChecks(ctx)
+	var asked sync.WaitGroup
+	for _, in := range g.instances {
+		asked.Go(in.identify)
+	}
+	asked.Wait()
 	return g, nil
 }
 
@@ -162,6 +166,9 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 		in.mu.Lock()
 		states[index] = in.account.Report(nowS)
 		states[index].Hung = in.state.Health() == health.Hung
+		if !in.state.Up() && in.tries.Load() > 0 { // its proofs draw power, and no scrape need have seen them
+			states[index].Foreign = max(states[index].Foreign, 1)
+		}
 		in.mu.Unlock()
 		if g.MeasuredW != nil {
 			states[index].MeasuredW = g.MeasuredW(nowS, g.Machine.Engines[index].GPUs)
@@ -197,12 +204,14 @@ func (g *Gate) Ready() error {
 		return errors.New("it is not in the roster")
 	}
 	var faults []error
+	tested := true // or a rolling update would stop the next gate while this one has few engines
 	for _, in := range g.instances {
 		in.mu.Lock()
 		faults = append(faults, in.fault())
+		tested = tested && in.state.Health() != health.Unknown
 		in.mu.Unlock()
 	}
-	if slices.Contains(faults, nil) {
+	if tested && slices.Contains(faults, nil) {
 		return nil
 	}
 	return errors.Join(faults...)
@@ -224,6 +233,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
 	controllers.Neighbours(server.Neighbours)
 	running.Go(func() { server.Serve(life, listener) })
+	running.Go(func() { g.firstChecks(ctx) })
 	running.Go(func() { g.Clock.Every(life, core.TickS, g.tick) })
 	for _, in := range g.instances {
 		if g.Observed != nil {

@@ -32,6 +32,10 @@ type instance struct {
 	// proved is what the engine has been seen to do. Only probe writes it.
 	proved atomic.Pointer[proofs]
 	prover prover
+	// tries counts the tries of proofs that are under way.
+	tries atomic.Int32
+	// checked is set once the first checks are over, and ticks start the rest.
+	checked atomic.Bool
 	// callsAfterText is the one proof that comes from serving, and so from runs.
 	callsAfterText atomic.Bool
 	// classesChanged has the next probe look for their adapters.
@@ -85,6 +89,8 @@ func (in *instance) fault() error {
 		return errDraining
 	case state == health.Up: // it is only observed
 		return nil
+	case state == health.Unknown:
+		return fmt.Errorf("engine %s: it is being tested", in.name())
 	case state == health.Hung:
 		return fmt.Errorf("engine %s: it has stopped making tokens", in.name())
 	case state == health.Broken:
@@ -111,6 +117,9 @@ func (in *instance) update(event func(core.Now)) {
 
 // tick starts the checks that are due, and closes the runs that have ended. The caller holds no lock.
 func (in *instance) tick() {
+	if !in.checked.Load() {
+		return
+	}
 	var checks health.Checks
 	var ended []*core.Run
 	in.update(func(now core.Now) { checks, ended = in.state.Tick(now) })

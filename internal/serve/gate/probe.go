@@ -15,12 +15,28 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
-// firstChecks takes the engines in turn. Their proofs wake them before any report or plan, and a cut may be in force.
+// identify asks what the engine serves, so that the first declaration is likely to stand. That wakes no accelerator.
+func (in *instance) identify() {
+	ctx, cancel := in.checkContext()
+	defer cancel()
+	if model, adapters, err := in.checkModel(ctx); err == nil {
+		in.update(func(core.Now) { in.describe(model, adapters) })
+	}
+}
+
+// firstChecks takes the engines in turn, once reports can tell of their proofs, since a cut may be in force.
 // A slow engine loses its turn, so that the last begins within staggerS.
 func (g *Gate) firstChecks(ctx context.Context) {
-	const staggerS = 3.0
+	const contactS, staggerS = 1.0, 3.0
+	for endS := g.Clock.NowS() + contactS; !g.seated() && g.Clock.NowS() < endS && ctx.Err() == nil; {
+		g.Clock.Sleep(ctx, core.TickS)
+	}
 	var checks sync.WaitGroup
+	defer checks.Wait()
 	for _, in := range g.instances {
+		if ctx.Err() != nil {
+			return
+		}
 		turn, pass := context.WithCancel(ctx)
 		checks.Go(func() {
 			defer pass()
@@ -28,14 +44,13 @@ func (g *Gate) firstChecks(ctx context.Context) {
 		})
 		g.Clock.Sleep(turn, staggerS/float64(len(g.instances)))
 	}
-	checks.Wait()
 }
 
-// firstChecks makes the checks that a new instance asks for, and waits for them.
+// firstChecks learns of the engine's other work before the instance can take any.
 func (in *instance) firstChecks() {
-	in.update(func(now core.Now) { in.state.Tick(now) })
-	in.probe(true)
 	in.scrape()
+	in.probe(true)
+	in.checked.Store(true)
 }
 
 // check makes a check that runs may be waiting for, and then judges them.
@@ -82,15 +97,21 @@ func (in *instance) probe(identify bool) {
 			in.shortage.forget()
 		}
 		if err == nil && identify {
-			in.engineContextTokens.Store(int64(model.ContextTokens))
-			limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
-			changed = model.Name != in.spec.Model || !slices.Equal(adapters, in.spec.Adapters) || limit != in.spec.Profile.ContextTokens
-			in.spec.Model, in.spec.Adapters, in.spec.Profile.ContextTokens = model.Name, adapters, limit
+			changed = in.describe(model, adapters)
 		}
 	})
 	if changed {
 		in.gate.declare()
 	}
+}
+
+// describe notes what the engine serves. The caller holds mu.
+func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
+	in.engineContextTokens.Store(int64(model.ContextTokens))
+	limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
+	changed = model.Name != in.spec.Model || !slices.Equal(adapters, in.spec.Adapters) || limit != in.spec.Profile.ContextTokens
+	in.spec.Model, in.spec.Adapters, in.spec.Profile.ContextTokens = model.Name, adapters, limit
+	return changed
 }
 
 func (in *instance) scrape() {

@@ -101,6 +101,7 @@ func (in *instance) startTry(known proofs, adapters []string) {
 	ctx, stop := in.gate.Strain.WithTimeout(in.gate.life, proofTryS)
 	seams, result := in.prover.seams, make(chan proofs, 1)
 	in.prover.result, in.prover.stop = result, stop
+	in.tries.Add(1)
 	go func() {
 		defer stop()
 		if !known.seamsKnown {
@@ -109,6 +110,7 @@ func (in *instance) startTry(known proofs, adapters []string) {
 		if len(adapters) > 0 && !known.adaptersKnown {
 			in.proveAdapter(ctx, &known, adapters[0])
 		}
+		in.tries.Add(-1)
 		result <- known
 	}()
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 )
 
@@ -52,7 +51,24 @@ func TestAStartingGateWakesNoEngineBeforeItCanReport(t *testing.T) {
 	options.Machine = config.Machine{Engines: []config.Engine{{Name: "large", URL: e.URL, Pool: fleet.Large, Profile: s.profile}}}
 	_, err := gate.New(t.Context(), options)
 	require.NoError(t, err)
-	knownbug.Expect(t, "X2304", func(t knownbug.T) { assert.Zero(t, unseen.Load()) })
+	assert.Zero(t, unseen.Load())
+}
+
+func TestAStartingGateReportsTheEngineThatItIsTesting(t *testing.T) {
+	var seen, unseen atomic.Int64
+	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
+		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if m.gate.Report(m.site.clock.NowS())[0].Foreign > 0 && m.gate.Ready() != nil {
+				seen.Add(1)
+			} else {
+				unseen.Add(1)
+			}
+			m.large.chat(w, r)
+		}))
+	}})
+	assert.Positive(t, seen.Load())
+	assert.Zero(t, unseen.Load())
+	assert.Zero(t, s.machines[0].gate.Report(s.clock.NowS())[0].Foreign)
 }
 
 func TestAGateReportsThatAnEngineHangs(t *testing.T) {

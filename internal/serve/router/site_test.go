@@ -162,6 +162,7 @@ func (s *site) listen(address string) *trackingListener {
 
 func (s *site) addMachine(name string, prepare func(*machine)) *machine {
 	m := &machine{site: s, name: name, feed: newFakeFeed(s.clock), lag: straintest.New(s.t, s.clock)}
+	m.feed.change(func(view *feed.View) { view.Seat.Address = name }) // until the roster is made, so that it waits for no controller
 	m.large, m.small = newEngine(s.t, m, largeModel), newEngine(s.t, m, smallModel)
 	if prepare != nil {
 		prepare(m)
@@ -198,6 +199,7 @@ func (m *machine) start() {
 		defer close(stopped)
 		g.Serve(ctx, listener, m.feed)
 	}()
+	s.await("the gate to test its engines", func() bool { return !strings.Contains(fmt.Sprint(g.Ready()), "being tested") })
 }
 
 // kill breaks the connections of the gate and its engines, as the death of their processes would.
