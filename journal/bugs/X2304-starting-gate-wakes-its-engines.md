@@ -1,9 +1,10 @@
-# X2304 (open): a starting gate wakes its engines unseen
+# X2304: a starting gate woke its engines unseen
 
 - **Found by:** the check of the core under faults.
 - **How it showed:** As three of six gates restarted in a cut of 17.9 kW, status said `holding` at 20 for 0.3 s of a true 13.
-- **Cause:** A gate proves its engines before its first report, and proved them all together.
-- **Fixed in part:** It takes them in turn. Each has its share of 3 s, after which the next begins beside it. The same restart now dips to 87% of the cut and not 72%, though for about a second, and the meter's late view of it no longer turns status `short`.
-- **Still open:** `holding` is then still a quarter too high. The proofs must follow the first report, and count in it. That was not built: a gate declares its adapters, and is ready, on what they find.
-- **Test:** `TestAStartingGateWakesOneEngineAtATime`. `TestAStartingGateWakesNoEngineBeforeItCanReport` is expected to fail.
-- **Cost:** A gate is ready up to 3 s later. More than one engine is busy if a proof outlasts its share, as it may on a real engine.
+- **Cause:** A gate proved its engines before its first report, and proved them all together.
+- **Fix:** It first asks only what they serve. The proofs wait for its seat, or for a second, and go in turn. An engine that is down and under proof is reported as having one request, so the planner counts it and makes up for it. Taking them in turn alone left a dip to 87% of the cut.
+- **After:** In the same restart, the simulated cut stayed above what was asked in all seven rounds. With no meter, status was at most 5% high.
+- **Left:** With a meter, status is still up to 16% high for 3 s after the gates return. The cause is not traced.
+- **Test:** `TestAStartingGateWakesOneEngineAtATime`, `TestAStartingGateWakesNoEngineBeforeItCanReport`, `TestAStartingGateReportsTheEngineThatItIsTesting`.
+- **Cost:** A gate is ready up to 3 s later, or 4 with no controller. Until its turn, an engine's requests go elsewhere or are refused.

@@ -166,7 +166,9 @@ func (r *Report) measure(row *Interval) (kw float64, disputed bool) {
 // sameSite reports whether a site that usually draws siteKW could draw kw, cut or not.
 func sameSite(kw, siteKW float64) bool { return kw > 0.3*siteKW && kw < 1.8*siteKW }
 
-func (r *Report) siteKW() float64 { return cmp.Or(r.Command.Baseline.SiteKW, r.Command.Baseline.KW) }
+func (r *Report) siteKW() float64 {
+	return cmp.Or(r.Command.Baseline.SiteKW, r.Command.Baseline.KW) - r.overKW
+}
 
 func (r *Report) targetKW(baselineKW float64) float64 {
 	if limit := r.Command.LimitKW; limit != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/meterfile"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
 )
 
 // Afterwards is the source of a baseline that was given to the report.
@@ -80,6 +81,8 @@ type Report struct {
 
 	meter series
 	input Input
+	// overKW is how much too high the meter showed the site's estimate of its baseline to be.
+	overKW float64
 }
 
 // Own is what the same readings give on the site's own baseline.
@@ -161,6 +164,12 @@ func (r *Report) covered(name string, file *meterfile.Series) error {
 
 // takeBaseline settles on a given baseline, even one that the site was not steered by. One given afterwards comes first.
 func (r *Report) takeBaseline() {
+	for i, sample := range r.input.Record.Samples { // the last word counts, since a first reading may be a stray
+		if sample.State == metering.OK && r.meter.samples[i].AtS < r.HeldS-1 {
+			r.overKW = sample.BaselineOverKW[r.ID]
+		}
+	}
+	r.BaselineKW -= r.overKW
 	afterwardsKW := r.input.BaselineKW
 	if file := r.input.Baselines; file != nil {
 		afterwardsKW, _ = file.MeanKW(r.Command.Start, r.timeAt(r.HeldS))

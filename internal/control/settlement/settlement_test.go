@@ -323,6 +323,23 @@ func TestIntervalsAlignedToTheClock(t *testing.T) {
 	assert.InDelta(t, *settle(t, hour(nil)).DeliveredKWh, *r.DeliveredKWh, 1e-9)
 }
 
+func TestAnEstimatedBaselineThatTheMeterShowsToBeHighIsLowered(t *testing.T) {
+	in := hour(nil)
+	in.Command.Baseline.Source = command.FromModel
+	right := settle(t, in)
+	in.Command.Baseline.KW += 700
+	for i, sample := range in.Record.Samples {
+		if at := time.UnixMilli(sample.AtMS); in.Command.SinceStartS(at) > 5 && at.Before(in.Command.End) {
+			in.Record.Samples[i].Verdict = metering.Verdict{State: metering.OK, BaselineOverKW: map[string]float64{in.Command.ID: 700}}
+		}
+	}
+	r := settle(t, in)
+	assert.InDelta(t, *right.DeliveredKWh, *r.DeliveredKWh, 1e-6)
+	assert.Contains(t, strings.Join(r.Cautions, " "), "700.0 kW too high")
+	in.BaselineKW = right.BaselineKW
+	assert.InDelta(t, *right.DeliveredKWh, *settle(t, in).DeliveredKWh, 1e-6, "a given one stands")
+}
+
 func TestAFallBeforeACommandsOwnBaselineIsNotTakenOffIt(t *testing.T) {
 	in := hour(nil)
 	for i := range in.Record.Samples[40:] {

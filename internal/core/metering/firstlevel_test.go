@@ -51,6 +51,21 @@ func TestAMeterThatHasGivenNonsenseIsBelievedOnceItIsMended(t *testing.T) {
 	assert.InEpsilon(t, s.trueKW(), s.PowerKW(), 0.01)
 }
 
+func TestVerdictsSayHowHighAGuessAtOtherLoadMadeABaseline(t *testing.T) {
+	config := model.DefaultSite()
+	config.OtherLoadKW = 3000
+	s := newSite(func(s *site) { s.Estimator, s.meter, s.otherKW = New(config), missing, 1000 })
+	s.command()
+	s.run(1)
+	s.FollowBaselines(&plan.Order{
+		CommandID: "cut", BaselineKW: s.baselineKW, Modelled: true, Others: []*plan.Order{{CommandID: "given", BaselineKW: 9900}},
+	})
+	s.meter = healthy
+	s.run(10)
+	assert.Len(t, s.Verdict().BaselineOverKW, 1)
+	assert.InDelta(t, 2000, s.Verdict().BaselineOverKW["cut"], 100)
+}
+
 func TestOtherLoadThatAMeterFirstShowsInACutIsNoShortfall(t *testing.T) {
 	s := newSite(func(s *site) { s.meter, s.otherKW = missing, 3000 })
 	s.command()

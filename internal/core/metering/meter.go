@@ -34,6 +34,8 @@ type Verdict struct {
 	UnconfirmedKW float64 `json:"unconfirmed_kw,omitempty"`
 	// ByCommand has that figure for each command whose own baseline makes it less.
 	ByCommand map[string]float64 `json:"by_command,omitempty"`
+	// BaselineOverKW is how much too high the meter has shown a command's baseline to be, if that came from the model.
+	BaselineOverKW map[string]float64 `json:"baseline_over_kw,omitempty"`
 }
 
 // UnconfirmedFor is the unconfirmed fall since one command's baseline.
@@ -161,6 +163,12 @@ func (e *Estimator) verdictOf(state State) Verdict {
 				verdict.ByCommand = map[string]float64{}
 			}
 			verdict.ByCommand[own.CommandID] = kw
+		}
+		if -own.MissedKW > e.Meter.bandKW(e.PowerKW()) {
+			if verdict.BaselineOverKW == nil {
+				verdict.BaselineOverKW = map[string]float64{}
+			}
+			verdict.BaselineOverKW[own.CommandID] = math.Round(-own.MissedKW*1000) / 1000
 		}
 	}
 	return verdict
