@@ -56,3 +56,4 @@
 - A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
 - Since their fixes: a cap in a tool call's opening, `resume`'s limits on dialling and on a lost connection, and rejected prompts.
 - Tools with `logprobs`, a password on `/v1/models` alone, and the new limits on starved links.
+- With a meter, status is up to 16% high for 3 s after half of the gates [restart in a cut](bugs/X2304-starting-gate-wakes-its-engines.md), and with none it is not. Late readings of the silent spell are the first suspect.
