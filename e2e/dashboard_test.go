@@ -70,15 +70,34 @@ func (b tab) sees(selector, pattern string) {
 	}, patience, poll, selector)
 }
 
-// click waits until a pointer could reach a button, and presses it by its key. The page is live, so a
-// notice or a forecast can move the button between the measuring of its place and a click there.
+// guardClick swallows the next click unless it is on this element, and notes whether it was.
+const guardClick = `function () {
+	removeEventListener("click", window.clickGuard, true)
+	window.clickLanded = false
+	window.clickGuard = event => {
+		window.clickLanded = this.contains(event.target)
+		if (!window.clickLanded) { event.preventDefault(); event.stopImmediatePropagation() }
+	}
+	addEventListener("click", window.clickGuard, { capture: true, once: true })
+}`
+
+// click presses a button with the mouse. The page is live, so a notice or a forecast can move the button between
+// the measuring of its place and the click. A click that misses does nothing, and is made again.
 func (b tab) click(selector string) {
 	b.t.Helper()
-	button := b.find(selector)
-	_, err := button.WaitInteractable()
-	require.NoError(b.t, err, selector)
-	require.NoError(b.t, button.WaitEnabled(), selector)
-	require.NoError(b.t, button.Type(input.Enter), selector)
+	for range 5 {
+		button := b.find(selector)
+		require.NoError(b.t, button.WaitEnabled(), selector)
+		point, err := button.WaitInteractable()
+		require.NoError(b.t, err, selector)
+		button.MustEval(guardClick)
+		require.NoError(b.t, b.Mouse.MoveTo(*point), selector)
+		require.NoError(b.t, b.Mouse.Click(proto.InputMouseButtonLeft, 1), selector)
+		if b.MustEval(`() => window.clickLanded`).Bool() {
+			return
+		}
+	}
+	require.Fail(b.t, "no click landed", selector)
 }
 
 func (b tab) enter(selector, text string) {
