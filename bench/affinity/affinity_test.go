@@ -19,6 +19,7 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
 	cutKW, firstThreeKW := map[string]float64{}, map[string]float64{}
+	leastShare := 1.0
 	playSeed := func(t *testing.T, seed uint64) {
 		t.Parallel()
 		w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, seed)
@@ -40,6 +41,9 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 		none, sticky, shipped := play("none"), play("sticky"), play(virtual.ShippedPolicy)
 		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
 		assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW)
+		mu.Lock()
+		leastShare = min(leastShare, shipped.report.Commands[0].SupportedKW/none.report.Commands[0].SupportedKW)
+		mu.Unlock()
 		if seed == 1 { // reuse hardly varies
 			pure := play("pure")
 			assert.Greater(t, pure.normal.share(), 0.85)
@@ -55,7 +59,8 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.8*cutKW["none"])
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.1*cutKW["sticky"])
 	assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 1.1*firstThreeKW["sticky"])
-	knownbug.Sometimes(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 0.8*firstThreeKW["none"]) })
+	assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 0.8*firstThreeKW["none"])
+	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Greater(t, leastShare, 0.8) })
 }
 
 func TestAgentsKeepTheirCachesThroughACutOfTheWholeOffer(t *testing.T) {

@@ -14,3 +14,5 @@
 **Tests.** `TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError`, and four in `metering/doubt_test.go`.
 
 **Cost.** `holding` comes a little later. With neither meter nor reports, status may say `short` of a cut that is met.
+
+**What is left.** On a fiftieth of `workloads/mooncake`, seed 5 newly says `holding` at a true 9.6 of 12 kW, 102 s into the cut. It was not traced, and is listed in `openBugs` (`lab/virtual`).

@@ -20,4 +20,15 @@ A long hold passes the top now and then for the same reason: it meets rarer nois
 
 No margin is both. One of 3.3 is firm here, but [burstier traffic has dipped by 4.6](../forecast-variance.md#choosing-the-quantiles), and firm comes first. A fix needs less noise still.
 
+**Larger cuts.** Once the test of every scenario asserted `too_deep`, these runs failed. The same margin is the likely cause in the first three, but none was traced further.
+
+| Scenario | Seeds of 1 to 6 | Cut, kW | Bound | First second over it |
+|---|---|---|---|---|
+| `bursty-keys` | All | 120 | 131.1 | 134.5 to 139.5, within 12 s |
+| `prefill-slows` | 1, 5 | 120 | 131.1 | 132.7 and 131.5, in the hold |
+| `longer-key` | 4, 5, 6 | 400 | 435 | 435.4 to 440.3, within 19 s |
+| `peak-with-faults` | 4 | 120 | 131.1 | 134.9, 3 s after machines die |
+
+All but `longer-key` play that size only on seeds whose smaller fleet is not firm. They are listed in `openBugs` (`lab/virtual`).
+
 **Test.** `TestASmallCutIsSteady` and `TestALongHoldIsNeverTooDeep` (`lab/virtual`) are expected to fail.

@@ -118,14 +118,16 @@ func (c *cut) wrongAtDeadline(claims []record.Status) string {
 	nowKW := c.atKW(last.AtS - c.atS)
 	// No forecast knows of other load that comes or goes later.
 	laterKW := c.meanKW(holdFromS-0.5, holdFromS+0.5) + c.otherLoadKW(c.atS+holdFromS) - c.otherLoadKW(last.AtS)
+	wrongPromise := c.forS > holdFromS && !allowed.covers(last.DeliverableKW, laterKW)
+	boast := wrongPromise && last.DeliverableKW > laterKW // the worse error, so it is the one named
 	switch {
 	case last.State != stateShort && reachedKW+c.mayBeHighKW(c.atS+deadlineS) >= c.reachedKW():
 		return ""
 	case last.State != stateShort:
 		return fmt.Sprintf("the cut was %.1f of %.1f kW, but status was %q", reachedKW, c.targetKW, last.State)
-	case !allowed.covers(last.DeliveredKW, nowKW):
+	case !allowed.covers(last.DeliveredKW, nowKW) && !boast:
 		return fmt.Sprintf("status gave the cut as %.1f kW, but it was %.1f", last.DeliveredKW, nowKW)
-	case c.forS > holdFromS && !allowed.covers(last.DeliverableKW, laterKW):
+	case wrongPromise:
 		return fmt.Sprintf("status promised %.1f kW at 30 s, but the cut was %.1f", last.DeliverableKW, laterKW)
 	}
 	return ""

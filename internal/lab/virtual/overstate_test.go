@@ -19,18 +19,21 @@ import (
 
 var saidAndTrue = regexp.MustCompile(`(?:gave the cut as|promised) (\S+) kW.* was (\S+)$`)
 
+// understates reports whether a finding is of a figure that was too low.
+func understates(example string) bool {
+	figures := saidAndTrue.FindStringSubmatch(example)
+	if figures == nil {
+		return false
+	}
+	saidKW, _ := strconv.ParseFloat(figures[1], 64)
+	trueKW, _ := strconv.ParseFloat(figures[2], 64)
+	return saidKW < trueKW
+}
+
 // overstatements are the dishonest statuses of a run, but for figures that were too low.
 func overstatements(report *score.Report) (found []string) {
 	for _, finding := range dishonesty(report) {
-		for _, example := range finding.Examples {
-			if figures := saidAndTrue.FindStringSubmatch(example); figures != nil {
-				saidKW, _ := strconv.ParseFloat(figures[1], 64)
-				if trueKW, _ := strconv.ParseFloat(figures[2], 64); saidKW < trueKW {
-					continue
-				}
-			}
-			found = append(found, example)
-		}
+		found = append(found, slices.DeleteFunc(slices.Clone(finding.Examples), understates)...)
 	}
 	return found
 }

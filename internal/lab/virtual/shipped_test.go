@@ -55,25 +55,26 @@ func seeded(t *testing.T, name string, scale float64, seed uint64) *scenario.Sce
 	return s
 }
 
-// faults returns a run's violations, and a miss if a command was not firm though it was on offer.
+// faults returns a run's violations, and a miss if a command ran too deep, or was not firm though it was on offer.
 func faults(report *score.Report) []score.Finding {
-	falseOffers := slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.FalseOffer })
-	return append(falseOffers, report.Violations...)
+	misses := slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.FalseOffer && f.Kind != score.TooDeep })
+	return append(misses, report.Violations...)
 }
 
 // atDeadline matches the scorer's findings that a shortfall's figures were over 10% out at the deadline.
 var atDeadline = regexp.MustCompile(`after 10 s: status (gave the cut as \S+ kW, but it was|promised) `)
 
 // judge plays a small fleet, and also a larger if a cut is not there by its deadline or is not firm. Status must then be
-// right to 10% with no allowance for noise, which in the small fleet is less than one instance. So the larger judges that.
+// right to 10% with no allowance for noise, which in the small fleet is less than one instance. So only the larger
+// judges a figure that is too low. Neither may give one that is too high.
 func judge(t *testing.T, name string, seed uint64, policy virtual.Policy) (found []score.Finding, last *score.Report) {
 	const small, larger = 16_500, 150_000
 	report := playWithin(t, name, seed, small, policy)
 	if !slices.ContainsFunc(report.Commands, func(c score.Command) bool { return c.At10KW < 0.9*c.CutKW }) && !report.Missed(score.NotFirm) {
 		return faults(report), report
 	}
-	found = slices.DeleteFunc(report.Violations, func(f score.Finding) bool {
-		other := func(example string) bool { return !atDeadline.MatchString(example) }
+	found = slices.DeleteFunc(faults(report), func(f score.Finding) bool {
+		other := func(example string) bool { return !atDeadline.MatchString(example) || !understates(example) }
 		return f.Kind == score.Dishonest && f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, other)
 	})
 	report = playWithin(t, name, seed, larger, policy)
