@@ -97,21 +97,27 @@ func (h *holder) Problems() []string {
 func (h *holder) loadRoster() {
 	h.load(rosterFile, func(data []byte) error {
 		roster, err := unpackRoster(data)
+		if err != nil {
+			return err
+		}
+		h.onDisk.Store(roster.Revision)
 		h.change(func(view *View) bool {
-			if err != nil || view.roster != nil {
+			if view.roster != nil {
 				return false
 			}
 			view.setRoster(roster)
 			return true
 		})
-		return err
+		return nil
 	})
 }
 
 // saveRosters keeps the disk off the path that plans take.
 func (h *holder) saveRosters(ctx context.Context) {
 	for h.StateDir != "" && h.unsaved.wait(ctx) {
-		if !h.save(rosterFile, h.View().roster.bytes) && h.Clock.Sleep(ctx, retryS) {
+		if roster := h.View().roster; h.save(rosterFile, roster.bytes) {
+			h.onDisk.Store(roster.Revision)
+		} else if h.Clock.Sleep(ctx, retryS) {
 			h.unsaved.raise()
 		}
 	}

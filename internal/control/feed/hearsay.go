@@ -12,14 +12,27 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
+// idFile has the boot of the first router that used a directory. A new disk at the same path lacks it, and the old one may still be in use.
+const idFile = "id.bin"
+
 // routerID is the same for processes that would start from the same saved roster, so that each speaks for the earlier ones.
-func routerID(stateDir string, boot uint64) uint64 {
+func (n *Node) routerID() uint64 {
 	host, hostErr := os.Hostname()
-	dir, dirErr := filepath.Abs(stateDir)
-	if stateDir == "" || hostErr != nil || dirErr != nil {
-		return boot | 1
+	dir, dirErr := filepath.Abs(n.StateDir)
+	if n.StateDir == "" || hostErr != nil || dirErr != nil {
+		return n.boot | 1
 	}
-	sum := sha256.Sum256([]byte(host + "\x00" + dir))
+	var first []byte
+	n.load(idFile, func(data []byte) error {
+		first = data
+		return nil
+	})
+	if first == nil {
+		first = binary.BigEndian.AppendUint64(nil, n.boot)
+		n.save(idFile, first)
+		n.unwritten.Delete(idFile) // without it the next process only counts as another router
+	}
+	sum := sha256.Sum256(append([]byte(host+"\x00"+dir+"\x00"), first...))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
@@ -36,7 +49,31 @@ func (l *Lead) fence(roster plan.Roster) plan.Roster {
 	if byGates, byRouter := h.ahead(h.nowS, &roster); byGates != nil || byRouter { // more revisions would hide that it has lost some
 		return roster
 	}
-	return attempt.Fence(l.forgetting.Apply(h.nowS, roster.WithRouters(h.liveRouters(), h.longSilent)), h)
+	next := roster.WithRouters(h.liveRouters(), h.longSilent).WithOutlived(func(router plan.Router) bool {
+		return h.outlived(router) || router.Outlived && l.standsIn // its ledger may lack the retirement
+	})
+	return attempt.Fence(l.forgetting.Apply(h.nowS, next, h.hearsTwin()), h)
+}
+
+// outlived reports whether a router's name is retired, and it has been heard since.
+func (h hearsay) outlived(router plan.Router) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p, heardAtS := h.processOf(router)
+	retiredAtS, retired := h.retiredAtS[router.Name]
+	return retired && (router.Outlived || p != nil && heardAtS >= retiredAtS)
+}
+
+// hearsTwin reports whether a live router shares the name of another.
+func (h hearsay) hearsTwin() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, p := range h.rivals {
+		if name.router && h.nowS-p.heardAtS < stoppedS {
+			return true
+		}
+	}
+	return false
 }
 
 // revisionAt is 0 for a roster that the leader's own does not follow.
@@ -80,14 +117,14 @@ func (h hearsay) GateWill(name, address string) *plan.Will {
 func (h hearsay) RouterHas(router plan.Router) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	p, heardAtS := h.processOf(router)
-	switch retiredAtS, retired := h.retiredAtS[router.Name]; {
-	case retired && router.Dismissed != 0 && (p == nil || heardAtS < retiredAtS):
+	p, _ := h.processOf(router)
+	switch _, retired := h.retiredAtS[router.Name]; {
+	case retired && router.Dismissed != 0 && !router.Outlived:
 		return attempt.Stopped
 	case p == nil:
 		return 0
 	}
-	return h.revisionAt(p)
+	return min(h.revisionAt(p), cmp.Or(p.about.OnDisk, attempt.Stopped))
 }
 
 func (h hearsay) RouterReminded(router plan.Router) uint64 {
@@ -129,6 +166,24 @@ func (h hearsay) liveRouters() (live []plan.Router) {
 	}
 	slices.SortFunc(live, func(a, b plan.Router) int { return cmp.Compare(a.Name, b.Name) })
 	return live
+}
+
+// GateAt implements plan.Heard.
+func (n *names) GateAt(name string) (address string, heard bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p := n.holders[nodeName{name: name}]; p != nil {
+		return p.address, true
+	}
+	return "", false
+}
+
+// HeardRouter implements plan.Heard.
+func (n *names) HeardRouter(router plan.Router) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p, _ := hearsay{names: n}.processOf(router)
+	return p != nil
 }
 
 // ahead returns the latest roster of which a gate knows, if that is later than the leader's, and whether a live router knows of one.

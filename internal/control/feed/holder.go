@@ -45,6 +45,8 @@ type holder struct {
 	// changed tells the holder's owner of a new view.
 	changed func(*View)
 	unsaved signal
+	// onDisk is the revision of the saved roster, or 0.
+	onDisk atomic.Uint64
 	// unwritten has the names of the files whose last save failed.
 	unwritten sync.Map
 	// saved is the plan that a router found on its disk.
@@ -82,7 +84,7 @@ func (h *holder) change(edit func(*View) bool) {
 		return
 	}
 	h.view.Store(&next)
-	if next.roster != before.roster && next.sealed != nil {
+	if next.roster != nil && next.sealed != nil && (next.roster != before.roster || before.sealed == nil) {
 		h.unsaved.raise()
 	}
 	h.changed(&next)

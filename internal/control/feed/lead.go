@@ -101,11 +101,11 @@ func (l *Lead) revise() {
 		return
 	}
 	if lost := l.names.lost(); lost != nil {
-		l.members.regain(lost, l.names.known)
+		l.members.regain(lost, l.names)
 	}
 	if roster := l.members.next.Load(); roster != nil && nowS > l.sinceS+stoppedS {
 		if byGates, byRouter := l.names.ahead(nowS, roster.Roster); byGates != nil && !byRouter { // a router will say more
-			l.members.regain(byGates, l.names.known)
+			l.members.regain(byGates, l.names)
 		}
 	}
 	l.members.settle(nowS)

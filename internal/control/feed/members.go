@@ -77,7 +77,7 @@ func (m *members) settle(nowS float64) {
 	m.seen = m.seen[recent:]
 }
 
-func (m *members) regain(lost *plan.Lost, heard func(gate string) bool) {
+func (m *members) regain(lost *plan.Lost, heard plan.Heard) {
 	m.revising.Lock()
 	defer m.revising.Unlock()
 	current := m.next.Load()

@@ -77,7 +77,7 @@ func TestGatesThatOnlyALostRosterHadAreMembersAgain(t *testing.T) {
 	moved := declaration(t, "b", 1)
 	moved.Address = "elsewhere:1"
 	m.inherit(packRoster(old.Join(moved)))
-	m.regain(lost, func(string) bool { return false })
+	m.regain(lost, newNames())
 	roster, err := unpackRoster(m.next.Load().bytes)
 	require.NoError(t, err)
 	require.Len(t, roster.Members, 3)
@@ -89,7 +89,7 @@ func TestEveryGateOfALargeLostRosterIsAMemberAgain(t *testing.T) {
 	old := plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))
 	later, m := old.Join(declaration(t, "b", 400), declaration(t, "c", 400), declaration(t, "d", 400)), openMembers()
 	m.inherit(packRoster(old))
-	m.regain(old.Lacks(&later), func(string) bool { return false })
+	m.regain(old.Lacks(&later), newNames())
 	roster, err := unpackRoster(m.next.Load().bytes)
 	require.NoError(t, err)
 	assert.Len(t, roster.Members, 4)
@@ -184,7 +184,7 @@ func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
 			s := newSplit(t, "a")
 			s.runs("a", "a:1").about.Roster = plan.Edition{Lineage: 1, Revision: 50, Gates: 3}
 			lost, _ := s.names.ahead(0, s.members.next.Load().Roster)
-			s.members.regain(lost, s.names.known)
+			s.members.regain(lost, s.names)
 			require.Greater(t, s.members.next.Load().Revision, uint64(50))
 			return s
 		},

@@ -65,7 +65,7 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
 	n.notes = make(chan heardNote, routerNotes)
-	n.view.Store(&View{router: plan.Router{Name: n.Identity.Name, ID: routerID(n.StateDir, n.boot)}})
+	n.view.Store(&View{router: plan.Router{Name: n.Identity.Name, ID: n.routerID()}})
 	var recalled recalledStarts
 	var last lastPlan
 	n.body = func(nowS float64) any {
@@ -144,7 +144,7 @@ func (n *Node) reportAll(ctx context.Context) {
 	cover := envelope{Name: n.Identity.Name, Router: n.declared.Load() == nil, Boot: n.boot}
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
-	aboutDueS, aboutRoster := lastS, n.View().roster
+	aboutDueS, aboutRoster, aboutOnDisk := lastS, n.View().roster, n.onDisk.Load()
 	// A gate needs this to be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt long work.
 	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
 	defer timer.Stop()
@@ -168,8 +168,9 @@ func (n *Node) reportAll(ctx context.Context) {
 			cover.Address = n.declared.Load().Address
 		}
 		cover.About = nil
-		if view := n.View(); n.About != nil && (lastS >= aboutDueS || cover.Router && (view.later != nil || view.roster != aboutRoster)) {
-			cover.About, aboutDueS, aboutRoster = n.about(lastS), lastS+aboutS, view.roster
+		view, onDisk := n.View(), n.onDisk.Load()
+		if n.About != nil && (lastS >= aboutDueS || cover.Router && (view.later != nil || view.roster != aboutRoster || onDisk != aboutOnDisk)) {
+			cover.About, aboutDueS, aboutRoster, aboutOnDisk = n.about(lastS), lastS+aboutS, view.roster, onDisk
 		}
 		cover.Body = encode(n.body(lastS))
 		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
@@ -184,6 +185,7 @@ func (n *Node) about(nowS float64) *report.About {
 	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
 		about.RouterID, about.Roster = view.router.ID, plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
+		about.OnDisk = n.onDisk.Load()
 		if view.later != nil {
 			about.Lost = view.Roster.Lacks(view.later)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // A history is many minutes of a site whose gates change, in steps. Messages take no time, and none crosses a split.
@@ -30,6 +31,9 @@ type history struct {
 	far, stopped map[reach.Gate]bool
 	leaderless   bool
 	gatesHave    map[reach.Gate]uint64
+	wills        map[reach.Gate]*plan.Will
+	// backup is an earlier roster of the leader's.
+	backup plan.Roster
 	// fencedS is when the leader's Fenced last moved.
 	fencedS    float64
 	forgetting plan.Forgetting
@@ -57,7 +61,7 @@ const historyStepS = 2.0
 func newHistory(seed uint64, gates int) *history {
 	h := &history{
 		shared: newKeeper(gates), random: rand.New(rand.NewPCG(seed, 3)),
-		far: map[reach.Gate]bool{}, stopped: map[reach.Gate]bool{}, gatesHave: map[reach.Gate]uint64{},
+		far: map[reach.Gate]bool{}, stopped: map[reach.Gate]bool{}, gatesHave: map[reach.Gate]uint64{}, wills: map[reach.Gate]*plan.Will{},
 	}
 	roster := plan.Roster{Numbering: 1}.WithArbiters(arbiters(3))
 	for _, arbiter := range roster.Arbiters {
@@ -75,6 +79,7 @@ func newHistory(seed uint64, gates int) *history {
 		h.start(r, h.shared.roster)
 	}
 	h.pass(3*historyStepS, nil)
+	h.backup = h.shared.roster
 	return h
 }
 
@@ -101,7 +106,14 @@ func (h *history) GateHas(name, address string) uint64 {
 	return h.gatesHave[reach.Gate{Name: name, HostPort: address}]
 }
 
-func (*history) GateWill(_, _ string) *plan.Will { return nil }
+func (h *history) GateWill(name, address string) *plan.Will {
+	return h.wills[reach.Gate{Name: name, HostPort: address}]
+}
+
+// A leader that has just been recovered has heard nobody.
+func (*history) GateAt(string) (address string, heard bool) { return "", false }
+
+func (*history) HeardRouter(plan.Router) bool { return false }
 
 func (h *history) RouterHas(router plan.Router) uint64 { return h.routers[router.ID].has }
 
@@ -122,7 +134,7 @@ func (h *history) lead() {
 	}
 	before := h.shared.roster
 	roster := before.WithRouters(heard, func(r plan.Router) bool { return h.nowS > h.routers[r.ID].heardS+plan.TrustS })
-	roster = attempt.Fence(h.forgetting.Apply(h.nowS, roster), h)
+	roster = attempt.Fence(h.forgetting.Apply(h.nowS, roster, false), h)
 	if roster.Fenced != before.Fenced {
 		h.fencedS = h.nowS
 	} else if h.nowS > h.fencedS+plan.SettleS {
@@ -305,14 +317,19 @@ func (h *history) handOver(gate reach.Gate) (will plan.Will) {
 	return will
 }
 
-// strike does one thing. Only a gate with no seal loses its disk: see K10.
-func (h *history) strike() {
-	roster, r := &h.shared.roster, h.routers[h.random.IntN(len(h.routers)-1)]
-	gate := attempt.GateOf(&roster.Members[h.random.IntN(len(roster.Members))])
-	what := []string{
+var (
+	strikes = []string{
 		"split", "split", "heal", "join", "join", "replace", "retire", "drop", "leave", "killed as it drains",
 		"restart", "reboot", "wipe", "stop a router", "lose the controllers",
-	}[h.random.IntN(15)]
+	}
+	moreStrikes = append(slices.Clone(strikes), "stop, and start on both sides", "stop, and start on both sides", "back up", "recover")
+)
+
+// strike does one thing. Only a gate with no seal loses its disk: see K10.
+func (h *history) strike(kinds []string) {
+	roster, r := &h.shared.roster, h.routers[h.random.IntN(len(h.routers)-1)]
+	gate := attempt.GateOf(&roster.Members[h.random.IntN(len(roster.Members))])
+	what := kinds[h.random.IntN(len(kinds))]
 	spare := len(roster.Members) > 1
 	switch {
 	case what == "split":
@@ -333,6 +350,16 @@ func (h *history) strike() {
 		h.join("")
 	case what == "replace" && h.far[gate]:
 		h.join(gate.Name)
+	case what == "stop, and start on both sides" && !h.far[gate]:
+		h.wills[gate] = &plan.Will{Unpassed: attempt.PackUnpassed(h.sealedAt(gate))}
+		h.shared.registrars[gate].StopVouching()
+		h.split(r, gate)
+		h.restart(gate, []string{"restart", "reboot", "wipe"}[h.random.IntN(3)])
+		h.join(gate.Name)
+	case what == "back up":
+		h.backup = *roster
+	case what == "recover" && h.backup.Revision < roster.Revision:
+		*roster = h.backup.Regain(h.backup.Lacks(roster), h)
 	case what == "retire" && spare:
 		*roster = roster.Retire(gate.Name)
 	case what == "drop" && spare && h.far[gate]:
@@ -349,10 +376,20 @@ func (h *history) strike() {
 
 func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
 	t.Parallel()
+	for _, kinds := range [][]string{strikes, moreStrikes} {
+		t.Run(fmt.Sprint(len(kinds), " faults"), func(t *testing.T) {
+			t.Parallel()
+			playHistories(t, kinds)
+		})
+	}
+}
+
+func playHistories(t *testing.T, kinds []string) {
+	t.Helper()
 	for seed := range *schedules / 8 {
 		h, seconds := newHistory(seed, []int{1, 2, 3, 5}[seed%4]), 0
 		for range 14 {
-			h.strike()
+			h.strike(kinds)
 			h.pass([]float64{0, 0, 2, 2, 10, 30, 200}[h.random.IntN(7)], func() { seconds++ })
 		}
 		h.heal()
@@ -447,6 +484,56 @@ func TestAReplacedGateIsNotExcusedUntilEveryRouterHasRemindedItsSuccessor(t *tes
 	h.pass(10, nil)
 	assert.False(t, h.routers[1].runsAnew(h.answers[0].key))
 	assert.True(t, h.serves(h.routers[1]))
+}
+
+func routerOneRevisionBehind() *history {
+	h := newHistory(1, 3)
+	h.routers[0].down = true
+	h.start(h.routers[1], h.routers[1].roster)
+	h.pass(10, nil)
+	h.leaderless = true
+	h.start(h.routers[0], h.routers[0].roster)
+	h.pass(2*plan.TrustS, nil)
+	return h
+}
+
+func TestARouterThatHasMissedARevisionIsNotPreferredWhileNobodyLeads(t *testing.T) {
+	h := routerOneRevisionBehind()
+	for _, r := range h.routers {
+		assert.Equal(t, !h.serves(r), r.Outdated(h.nowS), r.listing.Name)
+	}
+}
+
+func TestARouterThatStartsFromAnOldCopyOfItsDirectorySealsNothingBeyondASplit(t *testing.T) {
+	knownbug.Expect(t, "X3107", func(t knownbug.T) {
+		h := newHistory(1, 3)
+		r, copied := h.routers[0], h.routers[0].roster
+		h.far[h.gates[0]], h.far[h.gates[1]] = true, true
+		for range 3 {
+			h.join("")
+		}
+		h.pass(10, nil)
+		h.start(r, copied)
+		h.split(r)
+		h.pass(300, func() { require.Fail(t, "a second answer") })
+	})
+}
+
+func TestKeysAreServedAfterARouterAndMostGatesHaveVanished(t *testing.T) {
+	knownbug.Expect(t, "X3100", func(t knownbug.T) {
+		h := newHistory(1, 1)
+		h.routers[0].down, h.stopped[h.gates[0]] = true, true
+		h.join(h.gates[0].Name)
+		h.pass(600, nil)
+		assert.True(t, h.serves(h.routers[1]))
+	})
+}
+
+func TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster(t *testing.T) {
+	knownbug.Expect(t, "X3105", func(t knownbug.T) {
+		h := routerOneRevisionBehind()
+		assert.True(t, h.serves(h.routers[0]))
+	})
 }
 
 func TestARouterThatNoRosterListsIsNotPreferredWhileNobodyLeads(t *testing.T) {

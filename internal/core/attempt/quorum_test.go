@@ -62,6 +62,16 @@ func TestKeysAreServedWithOneGateDownAndOneRebooted(t *testing.T) {
 	knownbug.Expect(t, "X705", func(t knownbug.T) { assert.True(t, k.answers(newKey)) })
 }
 
+func TestKeysAreServedWithOneGateDownAndOneCleanlyMoved(t *testing.T) {
+	h := newHistory(1, 3)
+	moved := h.gates[1]
+	h.stopped[h.gates[0]], h.stopped[moved] = true, true
+	h.wills[moved] = &plan.Will{Heirs: attempt.PackHeirs([]string{h.gates[2].Name})}
+	h.join(moved.Name)
+	h.pass(10, nil)
+	knownbug.Expect(t, "X705", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
+}
+
 func TestAnAnswerEndsWhenOneGateOfTwoDies(t *testing.T) {
 	for dead := range 2 {
 		k := newKeeper(2)

@@ -249,11 +249,20 @@ func (h *Registrar) follow(nowS float64, claim *Claim) bool {
 	return true
 }
 
-// Vote applies a claim to its key's memo.
+// abstains reports whether a claim rests on a leader's word from before the gate stopped or lost its memory.
+// The leader may have counted the gate out since, and the site be going on without it.
+func (h *Registrar) abstains(claim *Claim) bool {
+	return !h.Sure && claim.LedAgeS > 0 && (claim.Verb == Ask || claim.Verb == Close) && !claim.Key.Private()
+}
+
+// Vote applies a claim to its key's memo. It returns nil if the gate abstains.
 func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
-	if claim.Membership != (Membership{}) && !h.follow(nowS, claim) {
+	if stale := claim.Membership != (Membership{}) && !h.follow(nowS, claim); stale || h.abstains(claim) {
 		if claim.Verb != Count { // its client must still be waited for
 			memo.apply(nowS, &Claim{Verb: Note, Key: claim.Key, Reader: claim.Reader})
+		}
+		if !stale {
+			return nil
 		}
 		return &Claimed{Stale: true}
 	}

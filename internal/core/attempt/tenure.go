@@ -58,10 +58,10 @@ func (t *tenure) heard(nowS float64, p *Poll) {
 }
 
 // Outdated reports whether gates refuse the router their votes, because it has missed a change of the roster,
-// or it has no leader and the roster does not list it.
+// or nothing shows that its roster is the latest.
 func (rt *Router) Outdated(nowS float64) bool {
 	t := &rt.tenure
-	return rt.hadGates && !t.trust.listed && rt.Lapsed(nowS) ||
+	return rt.hadGates && rt.Lapsed(nowS) ||
 		t.firstStaleS != 0 && nowS > t.firstStaleS+rosterLagS && nowS < t.lastStaleS+staleS*max(rt.ClockScale, 1)
 }
 

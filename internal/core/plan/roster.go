@@ -76,7 +76,8 @@ type Roster struct {
 	Fenced uint64
 	// Routers are those that may go on with this roster while no controller leads.
 	Routers []Router
-	// Forgot is the last revision in which a router restarted or left, and so forgot the seals that it had won. It is 0 once that is old.
+	// Forgot is set while Routers may not know every seal that has won: one has lately restarted or left, or has a twin.
+	// It is the last revision in which that began.
 	Forgot uint64
 	// Arbiters are the controllers. On a site of two gates they are each idempotency key's third registrar.
 	Arbiters []Arbiter
@@ -99,6 +100,8 @@ type Router struct {
 	ID, Boot uint64
 	// Dismissed is the revision since which it has been left out for its silence, or 0. It may not know of that.
 	Dismissed uint64 `cbor:",omitempty"`
+	// Outlived is set if it has been heard since its name was retired, which then does not show that it has stopped.
+	Outlived bool `cbor:",omitempty"`
 }
 
 // Lists reports whether a router may go on with this roster while no controller leads.
@@ -119,10 +122,22 @@ func (r Roster) WithRouters(heard []Router, silent func(Router) bool) Roster {
 			if routers[at].Boot != router.Boot {
 				r.Forgot = r.Revision + 1
 			}
-			routers[at] = router
+			routers[at].Boot, routers[at].Dismissed = router.Boot, 0
 		} else {
 			routers = append(routers, router)
 		}
+	}
+	if !slices.Equal(routers, r.Routers) {
+		r.Revision, r.Routers = r.Revision+1, routers
+	}
+	return r
+}
+
+// WithOutlived sets each router's Outlived. If none changes, it returns the same roster.
+func (r Roster) WithOutlived(outlived func(Router) bool) Roster {
+	routers := slices.Clone(r.Routers)
+	for at, router := range routers {
+		routers[at].Outlived = outlived(router)
 	}
 	if !slices.Equal(routers, r.Routers) {
 		r.Revision, r.Routers = r.Revision+1, routers
@@ -136,9 +151,12 @@ type Forgetting struct {
 	seenS    float64
 }
 
-// Apply returns the same roster if there is nothing to clear yet.
-func (f *Forgetting) Apply(nowS float64, r Roster) Roster {
-	if r.Forgot != f.revision {
+// Apply returns the same roster if nothing changes. unlisted says that a router runs which Routers cannot speak for.
+func (f *Forgetting) Apply(nowS float64, r Roster, unlisted bool) Roster {
+	if unlisted && r.Forgot == 0 {
+		r.Revision, r.Forgot = r.Revision+1, r.Revision+1
+	}
+	if r.Forgot != f.revision || unlisted {
 		f.revision, f.seenS = r.Forgot, nowS
 	} else if r.Forgot != 0 && nowS > f.seenS+SettleS {
 		r.Revision, r.Forgot = r.Revision+1, 0

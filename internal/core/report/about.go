@@ -23,6 +23,8 @@ type About struct {
 	// Roster is the latest that a router has, or that routers have named to a gate. RouterID is that of a plan.Router.
 	Roster   plan.Edition `cbor:"32,keyasint,omitzero"`
 	RouterID uint64       `cbor:"33,keyasint,omitempty"`
+	// OnDisk is the revision of the roster from which a router would restart, or 0.
+	OnDisk uint64 `cbor:"45,keyasint,omitempty"`
 	// Reminded is what attempt.Router says of that.
 	Reminded uint64 `cbor:"39,keyasint,omitempty"`
 

@@ -110,7 +110,7 @@ func (rt *Router) servePreferred(w http.ResponseWriter, r *http.Request) {
 	if err := rt.Ready(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else if outdated {
-		http.Error(w, "this router has missed a change of the gates, so it refuses idempotency keys until it hears from a controller", http.StatusServiceUnavailable)
+		http.Error(w, "this router may have missed a change of the gates, so it refuses idempotency keys until it hears from a controller", http.StatusServiceUnavailable)
 	} else if w.Header().Get(chat.HeaderDistant) != "" {
 		http.Error(w, "this router is slow or busy: another may be quicker", http.StatusServiceUnavailable)
 	}

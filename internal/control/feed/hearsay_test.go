@@ -1,0 +1,130 @@
+package feed
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+func TestARouterOnANewDiskDoesNotSpeakForTheOneThatItReplaces(t *testing.T) {
+	options := newSite(t).options(pki.Router, "router")
+	options.StateDir = filepath.Join(t.TempDir(), "data")
+	start := func() uint64 { return NewRouter(options, nil).View().router.ID }
+	first := start()
+	assert.Equal(t, first, start())
+	require.NoError(t, os.RemoveAll(options.StateDir))
+	assert.NotEqual(t, first, start())
+}
+
+func TestARetirementSaysNothingOfARouterThatHasRunSince(t *testing.T) {
+	s := newSplit(t, "a")
+	s.Retire([]string{"far"})
+	s.routes("far")
+	require.False(t, s.guarded())
+
+	next := &split{Lead: NewHub(s.hub.Options).Lead(false)}
+	next.Resign()
+	next.sinceS -= 60
+	next.routes("near")
+	roster, err := unpackRoster(s.members.next.Load().bytes)
+	require.NoError(t, err)
+	next.members.next.Store(roster)
+	next.standsIn = true
+	require.False(t, next.guarded())
+	next.standsIn = false
+	next.Retire([]string{"far"})
+	next.runs("a", "elsewhere:1")
+	require.True(t, next.guarded())
+
+	next.Retire(nil)
+	require.True(t, next.guarded())
+	next.Retire([]string{"far"})
+	assert.False(t, next.guarded(), "it is retired anew")
+}
+
+func TestAChangeIsNotFencedByARosterThatARouterCannotSave(t *testing.T) {
+	s := newSplit(t, "a")
+	s.routes("far")
+	far := s.names.holders[nodeName{name: "far", router: true}]
+	far.about.OnDisk = s.members.next.Load().Revision
+	s.runs("a", "elsewhere:1")
+	require.True(t, s.guarded())
+	far.about.OnDisk = s.members.next.Load().Revision
+	assert.False(t, s.guarded())
+}
+
+func TestARouterReportsTheRosterOnItsDisk(t *testing.T) {
+	s := newSite(t)
+	options := s.options(pki.Router, "router")
+	options.StateDir, options.About = t.TempDir(), func() report.About { return report.About{} }
+	roster := packRoster(plan.Roster{Numbering: 1, Revision: 7})
+	router, stop := s.router(options)
+	router.change(func(view *View) bool {
+		view.setRoster(roster)
+		return true
+	})
+	router.change(func(view *View) bool { // by a detour the plan comes second
+		view.setPlan(&sealed{outline: &outline{}, plan: &plan.Plan{}}, 0)
+		return true
+	})
+	s.eventually("it has saved it", func() bool { return router.about(0).OnDisk == roster.Revision })
+	stop()
+	router = NewRouter(options, nil)
+	router.loadRoster()
+	assert.Equal(t, roster.Revision, router.about(0).OnDisk)
+}
+
+func TestRemindersExcuseNoGateWhileARouterHasATwin(t *testing.T) {
+	s := newSplit(t, "a")
+	s.routes("far")
+	for _, p := range s.names.holders {
+		p.about.Reminded = 1000
+	}
+	s.names.rivals[nodeName{name: "far", router: true}] = &process{heardAtS: s.hub.Clock.NowS() + 3600, about: report.About{RouterID: 3}}
+	s.runs("a", "elsewhere:1")
+	require.False(t, s.guarded())
+	roster := *s.members.next.Load().Roster
+	assert.True(t, roster.Changes[0].MayRun(), "the twin may have sealed keys there")
+
+	const lastHeardS = 10 * plan.SettleS
+	roster = s.forgetting.Apply(lastHeardS, roster, true)
+	assert.NotZero(t, s.forgetting.Apply(lastHeardS+plan.SettleS, roster, false).Forgot)
+	assert.Zero(t, s.forgetting.Apply(lastHeardS+plan.SettleS+1, roster, false).Forgot)
+}
+
+func TestARecoveredLeaderWaitsForNoGateOrRouterThatLeftAfterItsBackup(t *testing.T) {
+	s := newSplit(t, "a", "b")
+	backup := s.members.next.Load().Roster
+	later := backup.Join(plan.Gate{Name: "a", Address: "elsewhere:1"}, plan.Gate{Name: "b", Address: "beyond:1"})
+	later = later.Settle(later.Revision)
+	later.Routers = backup.Routers[:1]
+	s.members.regain(backup.Lacks(&later), s.names)
+	s.runs("a", "elsewhere:1")
+	assert.False(t, s.guarded())
+	roster := s.members.next.Load()
+	assert.Equal(t, later.Routers, roster.Routers)
+	assert.Equal(t, "beyond:1", roster.address("b"), "it may be voting there")
+	for _, change := range roster.Changes {
+		assert.False(t, change.MayRun(), change.Name)
+	}
+}
+
+func TestAGateThatIsNotWhereALostRosterHadItMayStillRunThere(t *testing.T) {
+	s := newSplit(t, "a")
+	backup := s.members.next.Load().Roster
+	later := backup.Join(plan.Gate{Name: "a", Address: "elsewhere:1"})
+	later = later.Settle(later.Revision)
+	s.runs("a", "a:1")
+	roster := backup.Regain(backup.Lacks(&later), s.names)
+	assert.Equal(t, "a:1", roster.Members[0].Address)
+	require.Len(t, roster.Changes, 1)
+	assert.Equal(t, "elsewhere:1", roster.Changes[0].Address)
+	assert.True(t, roster.Changes[0].MayRun())
+}
