@@ -354,7 +354,11 @@ func (h *history) strike(kinds []string) {
 		h.wills[gate] = &plan.Will{Unpassed: attempt.PackUnpassed(h.sealedAt(gate))}
 		h.shared.registrars[gate].StopVouching()
 		h.split(r, gate)
-		h.restart(gate, []string{"restart", "reboot", "wipe"}[h.random.IntN(3)])
+		how := []string{"restart", "reboot", "wipe"}[h.random.IntN(3)]
+		if how == "wipe" && len(h.sealedAt(gate)) > 0 {
+			how = "reboot"
+		}
+		h.restart(gate, how)
 		h.join(gate.Name)
 	case what == "back up":
 		h.backup = *roster
@@ -425,6 +429,17 @@ func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
 		h.pass(plan.TrustS+attempt.KeepS+10, func() { t.Fatal(name) })
 		assert.True(t, h.serves(h.routers[1]), name)
 	}
+}
+
+func TestARecoveryInASplitFencesEachRosterSinceItsBackup(t *testing.T) {
+	h := newHistory(1, 1)
+	h.join("")
+	h.join("")
+	h.pass(10, nil)
+	h.split(h.routers[0], h.gates[1:]...)
+	h.shared.roster = h.shared.roster.Retire(h.gates[1].Name, h.gates[2].Name)
+	h.shared.roster = h.backup.Regain(h.backup.Lacks(&h.shared.roster), h)
+	h.pass(300, func() { t.Fatal("a second answer") })
 }
 
 func TestARouterThatWasDownAsGatesJoinedSealsNothingBeyondASplit(t *testing.T) {

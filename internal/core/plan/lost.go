@@ -91,10 +91,15 @@ func (r Roster) Regain(lost *Lost, heard Heard) Roster {
 		r = r.Join(missing...)
 	}
 	r.Changes = slices.Concat(r.Changes, lost.Changes)
-	for at := range r.Changes {
+	var was uint64
+	for at := range r.Changes { // each roster between them may be in use, so they stay apart
+		if change := &r.Changes[at]; change.Revision != was {
+			was, r.Revision = change.Revision, r.Revision+1
+		}
 		r.Changes[at].Revision = r.Revision
 	}
 	if lost.Gates > 0 {
+		r.Revision++
 		r.note(&Gate{}).LostGates = lost.Gates
 	}
 	r.Forgot = r.Revision
