@@ -43,13 +43,15 @@ A gate that is replaced under its name, or dropped, with no word from it stays i
 - **A roster with the same names has the same registrars.** Not if a gate has moved, or one has come and gone: 1 in 2,000. A registrar now refuses any roster from before the last change.
 
 After that, 3,000 histories had no second answer, and each served keys 160 s after all was mended (`go test ./internal/core/attempt -run AnyChanges -schedules 24000`).
+A later check found that four excuses rested on too little: [a retirement, a router's path, the list of routers, and a gate's last word](bugs/X3102-excuses-that-outlived-their-grounds.md).
+The test now plays each seed a second time, with recoveries from a backup and with gates that stop and start on both sides of a split. That found [a recovery that fenced too early](bugs/X3101-recovery-and-the-roster.md), in 1 of 1,000 histories.
 The test does not wipe a gate that has a seal, nor the controllers' roster: see [K10](bugs/K10-keys-forgotten-in-a-crash.md).
 
 ## What it costs
 
 - One more revision of the roster for each change, and up to three when a router starts or stops. Each router then asks each gate once. With no leader it asks each every 5 s.
 - With no leader, callers' keys are refused at a router that was down for 20 s before the leader went, or that missed its last roster, and if half of the gates have rebooted or lost their diaries since.
-- If most gates and a router all vanish with no word, and come back elsewhere with no disks, callers' keys are refused until that router's name is retired, and for 140 s more. Before, only gates with new names needed an operator.
+- If most gates and a router all vanish with no word, and come back elsewhere with no disks, callers' keys are refused until that router's name is retired, and for 140 s more ([X3100](bugs/X3100-keys-wait-for-a-vanished-router.md)). Before, only gates with new names needed an operator.
 - A gate that crashes and comes back on another host with no disk, within 3 minutes of a router's restart, counts as retired for 140 s.
 
 New keys that callers choose, refused with a 503:

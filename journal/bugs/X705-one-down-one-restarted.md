@@ -13,6 +13,9 @@ A gate that hands over names the heirs that alone took a seal. If the silent gat
 It remains for a gate that comes back with no diary that it can trust, as after a reboot. The silent gate alone may then have a seal, so no rule can serve the key safely.
 Syncing each seal before its vote would cover a reboot, but not a disk that is lost or restored, which looks the same.
 
+It also remains after some clean stops (X3108, found by the second check of the fencing of rosters): a gate that moves under its name, a second replacement, or a router that restarts after the first.
+A router excuses only a successor with a new name that it saw join. Widening that was not tried. `TestKeysAreServedWithOneGateDownAndOneCleanlyMoved` is expected to fail.
+
 **Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted`, `TestKeysAreServedWithOneGateDownAndOneReplaced` and `TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown` (`core/attempt`), and those of `serve/registrar`.
 `TestKeysAreServedWithOneGateDownAndOneRebooted` is expected to fail.
 

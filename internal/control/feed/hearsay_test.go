@@ -128,3 +128,11 @@ func TestAGateThatIsNotWhereALostRosterHadItMayStillRunThere(t *testing.T) {
 	assert.Equal(t, "elsewhere:1", roster.Changes[0].Address)
 	assert.True(t, roster.Changes[0].MayRun())
 }
+
+func TestANewLeaderThatHearsEveryRouterMayDropMostGates(t *testing.T) {
+	s := newSplit(t, "a", "b", "c")
+	s.runs("c", "c:1")
+	assert.False(t, s.names.hearsSite(s.sinceS, s.members.next.Load()))
+	s.routes("far")
+	assert.True(t, s.names.hearsSite(s.sinceS, s.members.next.Load()))
+}

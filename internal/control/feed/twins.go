@@ -165,7 +165,14 @@ func (n *names) hearsSite(sinceS float64, roster *packedRoster) bool {
 	if roster == nil || 2*gatesHeard == len(roster.Members) {
 		return heard > silent
 	}
-	// Routers beyond a split that reach most gates go on sealing keys. A leader knows of them only if it has led the whole site.
+	// Routers beyond a split that reach most gates go on sealing keys. A leader knows of them if it has led the whole site, or from the roster.
+	unheard := func(router plan.Router) bool {
+		p, heardAtS := hearsay{names: n}.processOf(router)
+		return p == nil || heardAtS < sinceS
+	}
+	if len(roster.Routers) > 0 && !slices.ContainsFunc(roster.Routers, unheard) {
+		return true
+	}
 	known := 0
 	for name := range n.holders {
 		if name.gate() {

@@ -544,6 +544,20 @@ func TestKeysAreServedAfterARouterAndMostGatesHaveVanished(t *testing.T) {
 	})
 }
 
+func TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads(t *testing.T) {
+	knownbug.Expect(t, "X3109", func(t knownbug.T) {
+		h := newHistory(1, 3)
+		for _, gate := range h.gates[:3] {
+			h.stopped[gate] = true
+			h.join("")
+		}
+		h.pass(200, nil)
+		for range 30 {
+			assert.True(t, h.serves(h.routers[0]))
+		}
+	})
+}
+
 func TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster(t *testing.T) {
 	knownbug.Expect(t, "X3105", func(t knownbug.T) {
 		h := routerOneRevisionBehind()

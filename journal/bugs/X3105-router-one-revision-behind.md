@@ -1,0 +1,13 @@
+# X3105: a router that missed a revision refuses keys with no leader (partly fixed)
+
+**Found by** the second check of the fencing of rosters.
+
+**How it showed.** One router was down while another restarted, and came back after the controllers had stopped. It refused 12 of 12 keys, and passed `/readyz/preferred`.
+
+**Cause.** Gates vouch only for the latest revision, but call a roster stale only if the gates have changed.
+
+**Fix.** A router that cannot show its roster to be the latest fails `/readyz/preferred`, so balancers send its clients to the others.
+
+It still refuses. A gate cannot vouch for an earlier revision, since it may have missed one that dismissed that router, or a change that has since been settled.
+
+**Tests.** `TestARouterThatHasMissedARevisionIsNotPreferredWhileNobodyLeads`. `TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster` is expected to fail.
