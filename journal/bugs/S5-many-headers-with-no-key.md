@@ -13,8 +13,10 @@
 **Cost.** None.
 
 **The CPU.** The parsing still starved the router: on three shared cores the same flood took 20.8 CPU seconds and 5.4 GB, and both of another key's requests failed.
-Connections with no credential now take turns, 500 reads a second in all, once they have sent 20 KiB or a read of over 200 lines. That gave 4.2 s, 0.7 GB and no failure in 22.
+Connections with no credential were made to take turns, 500 reads a second in all, once they had sent 20 KiB or a read of over 200 lines. That gave 4.2 s, 0.7 GB and no failure in 22.
 The limit on bytes alone gave 12.5 s, and 3 failures in 12. The same connections with five headers take 0.7 s. `TestHugeHeadersWithNoCredentialTakeTurns` shows it.
 
-Under TLS the lines cannot be seen, and a record of 16 KiB must pass freely, so only the limit on bytes holds. A large enough flood of handshakes starves a host in any case.
-Honest headers past those limits queue with a flood. Closing the heaviest connections first was tried earlier, and raised the peak of memory.
+The limit on bytes [dropped valid clients](X3201-header-pacing-drops-valid-clients.md), so turns now go by lines alone.
+
+**Open.** Under TLS the lines cannot be seen, so nothing is paced (`TestHugeHeadersTakeTurnsUnderTLS`). A large enough flood of handshakes starves a host in any case.
+Honest headers of over 400 lines queue with a flood. Closing the heaviest connections first was tried earlier, and raised the peak of memory.

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| With one bad call in five, 65 of 300 streams failed, and no second run saved any | Every run had [the seed](R1-sampled-answer-not-repeated.md) of the answer's id | The mark's count of restarts goes into the seed. A new start counts even if no reasoning was shown, and then sends no event. 11 of 300 fail |
+| With one bad call in five, 65 of 300 streams failed, and no second run saved any | Every run had [the seed](R1-sampled-answer-not-repeated.md) of the answer's id | The mark's count of restarts goes into the seed. A new start counts even if no reasoning was shown. 11 of 300 fail |
 | With `"seed": -1`, a failover ended in `answer_failed` | That was taken for a seed | It is replaced |
 | So did a kill in the thinking and then one in the text, on gpt-oss with tools | Continued reasoning starts the draws again, so no fresh run could write the text after it | Where text would be written afresh, reasoning starts again |
 

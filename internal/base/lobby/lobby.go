@@ -3,6 +3,7 @@
 package lobby
 
 import (
+	"bytes"
 	"container/list"
 	"context"
 	"math"
@@ -70,6 +71,8 @@ type Guest struct {
 	// bytes is what it is charged while it waits. requestBytes is the part of that for its open requests.
 	bytes, requestBytes int
 	left                bool
+	// lines is how many it has sent since it began to wait.
+	lines int
 	// stopped, if set, is closed when it stops waiting.
 	stopped chan struct{}
 }
@@ -115,6 +118,15 @@ func (g *Guest) Leave() {
 	g.left = true
 }
 
+// CountLines notes what a waiting connection has sent, for AwaitTurn.
+func (g *Guest) CountLines(read []byte) {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	if g.inQueue != nil {
+		g.lines += bytes.Count(read, []byte{'\n'})
+	}
+}
+
 // Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes beside its requests.
 // It reports false if the connection has been closed, or is about to be.
 func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
@@ -126,14 +138,14 @@ func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
 	return !g.left
 }
 
-// AwaitTurn holds back a waiting connection that has been charged over freeBytes since its last request. All of those
+// AwaitTurn holds back a waiting connection that has sent over freeLines since its last request. All of those
 // together get one turn in each turnPeriod, which bounds the CPU that they take. It gives up after most.
-func (g *Guest) AwaitTurn(freeBytes int, most time.Duration) {
+func (g *Guest) AwaitTurn(freeLines int, most time.Duration) (waited time.Duration) {
 	l := g.lobby
 	l.mu.Lock()
-	if g.inQueue == nil || g.bytes-g.requestBytes <= freeBytes {
+	if g.inQueue == nil || g.lines <= freeLines {
 		l.mu.Unlock()
-		return
+		return 0
 	}
 	if l.turns == nil {
 		l.turns = time.NewTicker(turnPeriod)
@@ -143,11 +155,13 @@ func (g *Guest) AwaitTurn(freeBytes int, most time.Duration) {
 	}
 	turns, stopped := l.turns.C, g.stopped
 	l.mu.Unlock()
+	begun := time.Now()
 	select {
 	case <-turns:
 	case <-stopped:
 	case <-time.After(most):
 	}
+	return time.Since(begun)
 }
 
 // restartWait adds to the count of authenticated requests. With none left, the connection goes to the back of the queue.
@@ -189,7 +203,7 @@ func (g *Guest) stopWaiting() {
 	if g.inQueue != nil {
 		g.lobby.waiting.Remove(g.inQueue)
 		g.lobby.bytes -= g.bytes
-		g.inQueue, g.bytes = nil, 0
+		g.inQueue, g.bytes, g.lines = nil, 0, 0
 	}
 	if g.stopped != nil {
 		close(g.stopped)

@@ -1,12 +1,13 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +18,9 @@ import (
 const (
 	// headerCost is the memory that a byte of headers can take once they are parsed into a map.
 	headerCost = 20
-	// unpacedBytes are read at once from a connection that has shown no credential. They hold a TLS handshake and a whole record.
-	unpacedBytes = 20 << 10
-	// Without TLS, a read of over unpacedLines ends that sooner. Parsing costs by the line.
-	unpacedLines = 200
+	// unpacedLines are read at once from a connection that has shown no credential. Parsing costs by the line.
+	// Under TLS one byte in 256 looks like a line's end, so the longest headers seem to have under 300.
+	unpacedLines = 400
 	// handlerBytes is about what a request holds while its reply is unread: a goroutine, and a part of the reply.
 	// That for /metrics holds every sample too.
 	handlerBytes, metricsBytes = 64 << 10, 1 << 20
@@ -54,19 +54,41 @@ type conn struct {
 	open  *connSet
 	// unread is set if the last request's body was not read to its end.
 	unread atomic.Bool
-	// manyLines is set if the last read had over unpacedLines.
-	manyLines atomic.Bool
+
+	mu           sync.Mutex
+	readDeadline time.Time
+}
+
+func (c *conn) SetDeadline(at time.Time) error {
+	return errors.Join(c.SetReadDeadline(at), c.SetWriteDeadline(at))
+}
+
+func (c *conn) SetReadDeadline(at time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readDeadline = at
+	return c.Conn.SetReadDeadline(at)
+}
+
+// awaitTurn gives the client back the time that it was held for.
+func (c *conn) awaitTurn() {
+	waited := c.guest.AwaitTurn(unpacedLines, headerTimeout)
+	if waited == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Until(c.readDeadline) > -waited {
+		c.readDeadline = c.readDeadline.Add(waited)
+		_ = c.Conn.SetReadDeadline(c.readDeadline) // the read reports a closed connection
+	}
 }
 
 // Read takes what a waiting connection sends for headers.
 func (c *conn) Read(into []byte) (int, error) {
-	freeBytes := headerCost * unpacedBytes
-	if c.manyLines.Load() {
-		freeBytes = 0
-	}
-	c.guest.AwaitTurn(lobby.ConnBytes+freeBytes, headerTimeout)
+	c.awaitTurn()
 	n, err := c.Conn.Read(into)
-	c.manyLines.Store(bytes.Count(into[:min(n, 4<<10)], []byte{'\n'}) > unpacedLines)
+	c.guest.CountLines(into[:n])
 	if n > 0 && !c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes) {
 		socket.HangUp(c.Conn) // on a busy node, the lobby's own close can be long in coming
 		return 0, net.ErrClosed

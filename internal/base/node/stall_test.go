@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const hour = 3600
@@ -292,25 +294,60 @@ func TestUnreadRefusalsAreBoundedOnAConnectionWithACredential(t *testing.T) {
 	})
 }
 
+// readTogether has so many connections each send the same headers within headerTimeout, and returns how long it takes to read them all.
+func readTogether(t *testing.T, shared *lobby.Lobby, conns int, headers string) time.Duration {
+	begun := time.Now()
+	var readers sync.WaitGroup
+	for range conns {
+		client, server := net.Pipe()
+		go func() {
+			defer client.Close()
+			_, _ = io.WriteString(client, headers)
+		}()
+		readers.Go(func() {
+			c := &conn{Conn: server, guest: shared.Enter(server)}
+			defer server.Close()
+			_ = c.SetReadDeadline(begun.Add(headerTimeout))
+			for page, left := make([]byte, 4<<10), len(headers); left > 0; {
+				n, err := c.Read(page)
+				if !assert.NoError(t, err) {
+					return
+				}
+				left -= n
+			}
+		})
+	}
+	readers.Wait()
+	return time.Since(begun)
+}
+
+var manyLines = strings.Repeat("Name: \r\n", 8000)
+
 func TestHugeHeadersWithNoCredentialTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := lobby.New(1<<30, 1000)
-		read := func(bytes int) {
-			c := &conn{Conn: slowToClose{}, guest: shared.Enter(slowToClose{})}
-			for page := make([]byte, 4<<10); bytes > 0; bytes -= len(page) {
-				_, err := c.Read(page)
-				assert.NoError(t, err)
-			}
-		}
-		begun := time.Now()
 		var flood sync.WaitGroup
-		for range 100 {
-			flood.Go(func() { read(maxHeaderBytes) })
-		}
+		flood.Go(func() { assert.Greater(t, readTogether(t, shared, 100, manyLines), time.Second) })
 		synctest.Wait()
-		read(unpacedBytes)
-		assert.Zero(t, time.Since(begun), "an ordinary request")
+		assert.Zero(t, readTogether(t, shared, 1, strings.Repeat("Name: value\r\n", 100)), "an ordinary request")
 		flood.Wait()
-		assert.Greater(t, time.Since(begun), time.Second)
 	})
+}
+
+func TestNoClientIsDroppedForItsHeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := lobby.New(1<<30, 10_000)
+		assert.Zero(t, readTogether(t, shared, 100, "Cookie: "+strings.Repeat("a", 48_000)+"\r\n"), "a long line costs little")
+		assert.Greater(t, readTogether(t, shared, 500, manyLines), headerTimeout, "the wait for turns is not the client's")
+	})
+}
+
+func TestHugeHeadersTakeTurnsUnderTLS(t *testing.T) {
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		sealed := []byte(manyLines)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(sealed) // as the connection beneath TLS sees them
+		took = readTogether(t, lobby.New(1<<30, 1000), 100, string(sealed))
+	})
+	knownbug.Expect(t, "S5", func(t knownbug.T) { assert.Greater(t, took, time.Second) })
 }

@@ -74,6 +74,8 @@ type recovery struct {
 	brokeS      float64
 	// passOver keeps one search from the instance of the last such run.
 	passOver bool
+	// refusable is set while it waits for room after engines that started nothing. If the pool then proves dead, a refusal is still true.
+	refusable bool
 	// full lists the instances whose engines have said that they are full, since a search last found no room. Searches leave them out.
 	full []*plan.Instance
 	// onTime is set from leaving a slowed engine until the next failure. The answer's own targets then still hold.
@@ -112,6 +114,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.deadEngines, r.lostGates = 0, nil
 	}
 	r.nowS, r.progress, r.reservation, r.onTime, r.hailed = nowS, progress, nil, false, false
+	r.refusable = false
 	if cause == fleet.CauseErrored && failure.Explained {
 		r.errors++
 	} else if cause == fleet.CauseErrored {
@@ -242,7 +245,7 @@ func (r *Request) leave(cause fleet.Cause) {
 
 // Withdrawn says whether the client had been sent nothing, and will be sent nothing more.
 func (r *Request) Withdrawn(nowS float64, unsent bool) {
-	r.nowS, r.refusal = nowS, fleet.RefusedDown
+	r.nowS, r.refusal, r.refusable = nowS, fleet.RefusedDown, false
 	if r.overloads > 0 {
 		r.refusal = fleet.RefusedBatch
 	}

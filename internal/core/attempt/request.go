@@ -225,8 +225,9 @@ func (r *Request) noRoom(refusal fleet.Refusal) {
 	if r.Repeated && refusal.Overload() {
 		r.raise(doubted)
 	}
+	r.refusable = r.goal == leaving || r.refusable && r.standing < worked
 	switch {
-	case r.goal == leaving && (refusal == fleet.RefusedDown || r.overloads > 0):
+	case r.refusable && refusal == fleet.RefusedDown, r.goal == leaving && r.overloads > 0:
 		r.State = Withdrawing
 	case r.goal == recovering && r.Keyed() && !r.router.isolated():
 		r.lookUp(recovering, claimS) // another router may have started a run meanwhile

@@ -27,6 +27,33 @@ func TestARequestIsRefusedOnceEveryEngineHasSaidThatItIsFull(t *testing.T) {
 	}
 }
 
+// The other gate is full only of requests that are about to find its engine dead.
+func TestARequestThatNoEngineGotIsRefusedOnceItsPoolProvesDead(t *testing.T) {
+	for _, unstarted := range []bool{true, false} {
+		s := newSite(2, 1)
+		r := s.begin(attempt.Spec{PromptTokens: 100})
+		s.reply(r, fleet.Admitted)
+		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: unstarted}, attempt.Progress{})
+		for _, refusal := range []fleet.Refusal{fleet.RefusedBatch, fleet.RefusedDown} {
+			if r.State == attempt.Pausing {
+				s.nowS += r.Wait.LeastS
+				r.Woke(s.nowS)
+			}
+			for r.State == attempt.Proposing {
+				s.reply(r, refusal)
+			}
+		}
+		require.Equal(t, unstarted, r.State == attempt.Withdrawing)
+		if unstarted {
+			r.Withdrawn(s.nowS, false)
+			for r.State == attempt.Proposing {
+				s.reply(r, fleet.RefusedDown)
+			}
+			assert.Equal(t, attempt.Pausing, r.State, "a client that has had a 200 is owed the wait")
+		}
+	}
+}
+
 func TestARequestFindsTheOneEngineThatIsNotFull(t *testing.T) {
 	for seed := range uint64(40) {
 		s := newSite(32, seed)

@@ -86,10 +86,8 @@ type Answer struct {
 
 	call
 	// overlaps counts the calls that went on from before the end of the client's text.
-	overlaps int
-	trials   int
-	// triedEnd is set once a call has gone on from the end while overlaps were left.
-	triedEnd        bool
+	overlaps        int
+	trials          int
 	calledAfterText bool
 	sent
 	tally

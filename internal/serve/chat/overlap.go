@@ -26,9 +26,6 @@ var errLostEnd = errors.New("the engine kept the end of the answer to itself")
 // maxOverlaps is how often a model that samples may try for the same word.
 const maxOverlaps = 3
 
-// gapTokens is about what an engine can read in the pause that a move is allowed. With no cache, each try reads the whole context.
-const gapTokens = 24_000
-
 // longWordBytes keeps the client's wait short, since it gets nothing while an overlap is written.
 const longWordBytes = 32
 
@@ -39,8 +36,6 @@ const callOpeners = "{[<`"
 type opening struct {
 	// opened is set once it is known that the engine's parsers read it as they would the whole answer.
 	opened bool
-	// hurried is set for a call from the end that comes before the last overlap, to save time.
-	hurried bool
 	// shownTokens is the call's count at its last whitespace.
 	shownTokens int
 	// outputTokens is the engine's running count at its last output, or 0. cutOff is set once it has given a limit as its reason.
@@ -64,7 +59,7 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	if content != "" {
 		a.shownTokens = a.tokensHere
 	}
-	lastTry := a.overlaps > 0 && !a.hurried
+	lastTry := a.overlaps > 0
 	switch {
 	case first.beyondText:
 		offered := slices.Contains(a.request.toolOffer().names, gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str)
@@ -170,10 +165,6 @@ func (a *Answer) continueText() {
 func (a *Answer) beginOverlap() {
 	a.beginText()
 	if a.overlaps == maxOverlaps {
-		return
-	}
-	if !a.triedEnd && (a.overlaps+2)*(a.PromptTokens()+a.tokensBefore) > gapTokens { // most open with text, and need no overlap
-		a.triedEnd, a.hurried = true, true
 		return
 	}
 	seen := a.echo

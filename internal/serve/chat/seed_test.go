@@ -44,6 +44,15 @@ func TestAnAnswerHasANewSeedUntilItsClientHasText(t *testing.T) {
 	}
 }
 
+func TestARunThatShowedNothingStillChangesTheSeed(t *testing.T) {
+	request, c := parse(t, body(streamed+offersTool)), &client{t: t}
+	c.feed(startOn(t, chat.Seam{}, request, chat.Progress{}), role)
+	second := startOn(t, chat.Seam{}, request, c.progress())
+	secondSeed := seedOf(second)
+	c.feed(second, role, `{"choices":[{"index":0,"delta":{"tool_calls":[{"index":0,"id":"c","function":{"name":"","arguments":"{"}}]}}]}`)
+	assert.NotEqual(t, secondSeed, seedOf(startOn(t, chat.Seam{}, request, c.progress())))
+}
+
 func TestOnlyASeedThatMeansNoneIsReplaced(t *testing.T) {
 	for seed, kept := range map[string]bool{"7": true, "0": true, "-2": true, "-1": false, "null": false} {
 		answer := startOn(t, framed, parse(t, body(streamed+`,"seed":`+seed)), chat.Progress{})

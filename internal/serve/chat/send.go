@@ -90,13 +90,14 @@ func (a *Answer) streams(c *chunk, first *item) bool {
 }
 
 func (a *Answer) restartReasoning() {
-	shown := a.at.ReasoningBytes > 0
+	var notice []byte
+	if a.at.ReasoningBytes > 0 {
+		notice = restartMember
+	}
 	a.restarting, a.reasoning = false, nil
 	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens = 0, 0, 0, 0
 	a.at.Restarts++
-	if shown {
-		a.sendEvent(a.composeDelta("", restartMember))
-	}
+	a.sendEvent(a.composeDelta("", notice)) // even with no notice, its mark takes the count to the next run's seed
 }
 
 func (a *Answer) sendText(data []byte, first *item) {

@@ -1,6 +1,7 @@
 package upstream_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -102,16 +104,17 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		{`"</response>"`, []string{text}, "", "</response>"},
 		{`"</answer>","</plan>","◁/think▷","[BEGIN FINAL]","cot>"`, []string{thought}, `["</plan>","◁/think▷","[BEGIN FINAL]","cot>"]`, "◁/think▷"},
 		{`"</description>"`, []string{`"content":"a</description>"`}, "", "</description>"},
+		{`"</tools>","</function>"`, []string{`"content":"a</tools>"`}, `["</function>"]`, "</tools>"},
 		{`"</reasoning>","</thinking>"`, []string{`"content":"a</thinking>"`}, "", "</thinking>"},
 	} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {
 				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"chat_template":"<tool_call></tool_call><tool_response></tool_response>`+
-					`</plan>◁/think▷[BEGIN FINAL]</x:cot></description>"}`)
+					`</plan>◁/think▷[BEGIN FINAL]</x:cot></description></tools></function>"}`)
 				return
 			}
 			if r.URL.Path == "/apply-template" {
-				fmt.Fprint(w, `{"prompt":"</plan>[BEGIN FINAL]</x:cot>"}`)
+				fmt.Fprint(w, `{"prompt":"</plan>[BEGIN FINAL]</x:cot></function>"}`)
 				return
 			}
 			body, _ := io.ReadAll(r.Body)
@@ -135,6 +138,33 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		assert.Equal(t, test.named, last.Get("choices.0.stop_reason").Str, test)
 		assert.False(t, last.Get("choices.0.delta.tool_calls").Exists())
 	}
+}
+
+func TestAStopAtTheTagOfAToolsResultIsNamed(t *testing.T) {
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet || r.URL.Path == "/apply-template" {
+			fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"chat_template":"<tool_response>","prompt":"<tool_response>"}`)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		content := "a<tool_response>b"
+		if gjson.GetBytes(body, "stop.0").Exists() {
+			content = "a"
+		}
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprintf(w, "data: {\"choices\":[{\"delta\":{\"content\":%q}}]}\n\n", content)
+		fmt.Fprint(w, "data: {\"choices\":[{\"finish_reason\":\"stop\",\"delta\":{}}]}\n\n")
+	})
+	_, err := engine.Models(t.Context())
+	require.NoError(t, err)
+	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":["<tool_response>"],"` + chat.NameStopField + `":true}`)})
+	require.NoError(t, err)
+	defer stream.Close()
+	var named string
+	for data, err := stream.Next(); err == nil; data, err = stream.Next() {
+		named = cmp.Or(named, gjson.GetBytes(data, "choices.0.stop_reason").Str)
+	}
+	knownbug.Expect(t, "X3204", func(t knownbug.T) { assert.Equal(t, "<tool_response>", named) })
 }
 
 func TestLlamaCppIsSentNoCompletionThatItWouldMisread(t *testing.T) {

@@ -24,6 +24,8 @@ var (
 	tags   = regexp.MustCompile(`[<\[][^<>\[\]\s]*[>\]]?|[^<>\[\]\s]*[>\]]`)
 	// anyTag matches words at a bracket of any kind. They are markup if the template puts them in a turn.
 	anyTag = regexp.MustCompile(`[<\[◁][/|｜]*\pL[^<>\[\]◁▷\n]*[>\]▷]?|\pL[\pL_:|｜]*[>\]▷]`)
+	// A template may have listTag only in its list of tools. It may ask for other tags in its instructions, and show them in no turn.
+	listTag = regexp.MustCompile(`^</?(tools|functions?|parameters?)>$`)
 
 	thinkingTag = regexp.MustCompile(`(?i)` + thinkingWord)
 	// The parser knows usualThinkingTag whatever the template has.
@@ -47,12 +49,15 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupS
 	}
 	props, _ := e.get(ctx, "/props") // a proxy may hide it
 	template := gjson.GetBytes(props, "chat_template").Str + gjson.GetBytes(props, "chat_template_tool_use").Str
-	parsed := func(tag string) bool {
-		return strings.Contains(template, tag) || thinkingTag.MatchString(tag) && (usualThinkingTag.MatchString(tag) || strings.Contains(template, strings.Replace(tag, "/", "", 1)))
-	}
 	turns := sync.OnceValue(func() string { return cmp.Or(e.renderTurns(ctx), template) })
 	inTurn := func(tag string) bool {
 		return strings.Contains(template, tag) && (thinkingTag.MatchString(tag) || strings.Contains(turns(), tag))
+	}
+	parsed := func(tag string) bool {
+		if listTag.MatchString(tag) {
+			return inTurn(tag)
+		}
+		return strings.Contains(template, tag) || thinkingTag.MatchString(tag) && (usualThinkingTag.MatchString(tag) || strings.Contains(template, strings.Replace(tag, "/", "", 1)))
 	}
 	for _, stop := range stops {
 		switch {
