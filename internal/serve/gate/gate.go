@@ -109,7 +109,7 @@ type Gate struct {
 	enrolledBy atomic.Value
 }
 
-// New returns a gate that has asked each engine once what it serves. None takes work until Serve has tested it.
+// New returns a gate that has asked each engine once what it serves and how busy it is. None takes work until Serve has tested it.
 func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
 	g.classes.Store(&options.Classes)
@@ -125,6 +125,7 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 	var asked sync.WaitGroup
 	for _, in := range g.instances {
 		asked.Go(in.identify)
+		asked.Go(in.scrape) // or the first reports would pass an engine with other work for an idle one
 	}
 	asked.Wait()
 	return g, nil

@@ -54,6 +54,18 @@ func TestAStartingGateWakesNoEngineBeforeItCanReport(t *testing.T) {
 	assert.Zero(t, unseen.Load())
 }
 
+func TestAStartingGatesFirstReportHasItsEnginesOtherWork(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	e := newEngine(t, s.machines[0], largeModel)
+	e.foreign.Store(7)
+	options := s.machines[0].gate.Options
+	options.Metrics = prometheus.NewRegistry()
+	options.Machine = config.Machine{Engines: []config.Engine{{Name: "large", URL: e.URL, Pool: fleet.Large, Profile: s.profile}}}
+	g, err := gate.New(t.Context(), options)
+	require.NoError(t, err)
+	assert.Equal(t, 7, g.Report(s.clock.NowS())[0].Foreign)
+}
+
 func TestAStartingGateReportsTheEngineThatItIsTesting(t *testing.T) {
 	var seen, unseen atomic.Int64
 	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
