@@ -167,6 +167,35 @@ func TestALeaderWhoseDiskHangsHandsOverToSlowDisks(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseDiskHangsBeforeItsFirstEntryHandsOver(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		for _, name := range s.followers {
+			s.WriteTimes.Store(name, 120*time.Millisecond)
+		}
+		s.Cut(s.leader, s.followers...)
+		var winner string
+		require.Eventually(t, func() bool {
+			for _, name := range s.followers {
+				if s.Node(name).Ledger.Leader() == name {
+					winner = name
+				}
+			}
+			return winner != ""
+		}, 10*time.Second, time.Millisecond)
+		s.WriteTimes.Store(winner, hungWrite)
+		_, leading := s.Node(winner).Ledger.Leading()
+		require.False(t, leading)
+		s.Heal()
+
+		began := time.Now()
+		client := s.Client(slices.DeleteFunc(slices.Clone(s.Names), func(name string) bool { return name == winner })...)
+		client.Patience = time.Minute
+		_, err := client.Curtail(t.Context(), cut("a", 1200, 7200))
+		require.NoError(t, err)
+		assert.Less(t, time.Since(began), 10*time.Second, "on fake time")
+	})
+}
+
 func TestALeaderStaysIfAnElectionWouldTakeLongerThanItsWrite(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		before, _ := s.Node(s.leader).Ledger.Leading()

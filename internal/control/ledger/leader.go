@@ -22,16 +22,23 @@ type Lead struct {
 // recorded before, and was in touch with a quorum a moment ago. So a leader
 // that wakes from a pause stops planning even before it hears of its successor.
 func (l *Ledger) Leading() (Lead, bool) {
-	return l.ledSince(time.Now().Add(-2 * l.cfg.patience()))
+	return l.ledSince(l.cfg.lately())
 }
+
+// lately is the earliest contact with a follower that a leader still counts on.
+func (c Config) lately() time.Time { return time.Now().Add(-2 * c.patience()) }
 
 func (l *Ledger) ledSince(since time.Time) (Lead, bool) {
 	lead, j := l.lead.Load(), l.joined.Load()
-	if lead == nil || j.raft.State() != raft.Leader || j.raft.CurrentTerm() != lead.Term ||
-		1+len(j.guard.followers(lead.Term, since)) < l.cfg.quorum() {
+	if lead == nil || !l.electedIn(j, lead.Term, since) {
 		return Lead{}, false
 	}
 	return *lead, true
+}
+
+// electedIn reports whether this member is Raft's leader in term, and has been in touch with a quorum since the time given.
+func (l *Ledger) electedIn(j *joined, term uint64, since time.Time) bool {
+	return j.raft.State() == raft.Leader && j.raft.CurrentTerm() == term && 1+len(j.guard.followers(term, since)) >= l.cfg.quorum()
 }
 
 // Confirm returns nil if this member led at some moment after the call began,

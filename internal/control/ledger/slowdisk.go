@@ -109,8 +109,10 @@ func (s *store) probe() error {
 // yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
 func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 	for pause(ctx, slowWrite/8) {
-		lead, leading := l.Leading()
-		if !leading || !l.Slow() {
+		// It need not be Leading: the write that hangs may be its first entry's.
+		term := j.raft.CurrentTerm()
+		elected := func() bool { return l.electedIn(j, term, l.cfg.lately()) }
+		if !l.Slow() || !elected() {
 			continue
 		}
 		nextProbe := time.Now().Add(slowWrite/2 + peerTimeout) // Probes add to the load on slow disks.
@@ -125,7 +127,7 @@ func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 				return
 			}
 		}
-		if now, _ := l.Leading(); now != lead || !worthIt() {
+		if !elected() || !worthIt() {
 			continue
 		}
 		// Raft's own transfer would queue behind the write. An election is safe at any time.
