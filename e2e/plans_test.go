@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,6 +40,22 @@ func TestRouterRestartsAndServesWithEveryControllerDown(t *testing.T) {
 	require.NoError(t, router.WaitReady(t.Context()))
 	code, reply := call(t, http.MethodPost, router.URL+"/v1/chat/completions", cluster.APIKey, chatBody("large", 2))
 	assert.Equal(t, http.StatusOK, code, reply)
+}
+
+func TestARouterWithNowhereToKeepItsPlanSaysSo(t *testing.T) {
+	cluster := startCluster(t, oneController)
+	cluster.Routers[0].Kill()
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer log.Close()
+	cmd := command(t, "router", "--config", filepath.Join(cluster.Dir, "ebbgate.yaml"), "--name", cluster.Routers[0].Name, "--listen", "127.0.0.1:0")
+	cmd.Env, cmd.Stderr = append(os.Environ(), "STATE_DIRECTORY="+os.DevNull), log
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	assert.Eventually(t, func() bool {
+		text, _ := os.ReadFile(log.Name())
+		return strings.Contains(string(text), "nowhere to keep its plan")
+	}, patience, poll)
 }
 
 func TestLeaderThatWakesDeposedGivesItsSuccessorsStatus(t *testing.T) {
