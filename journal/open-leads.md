@@ -46,6 +46,7 @@
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
+- A router's `/readyz` passes while every engine that it knows is still being tested by a starting gate.
 
 ## Not yet tried from outside
 

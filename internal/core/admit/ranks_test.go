@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -60,4 +61,41 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 			}
 		}
 	}
+}
+
+func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
+	held := func(rank uint8) int {
+		profile := profiles.Larkspur(fleet.Large)
+		profile.MaxRunning, profile.KVTokens = 64, 120_000
+		r := newRig(plan.Open, 0)
+		r.Account = admit.New(profile, fleet.Large, fleet.DefaultClasses())
+		r.nowS, r.expect = 100, learnBetween(800, 1000)
+		pass := func(forS float64) {
+			r.nowS += forS
+			for _, ticket := range r.running {
+				r.Tokens(r.nowS, ticket, 1+int(forS/0.02))
+			}
+		}
+		batch := admit.Proposal{Tenant: admit.Tenant{ID: 1, Rank: rank}}
+		other := admit.Proposal{PromptTokens: 100, LastResort: true, Tenant: admit.Tenant{ID: 2, Rank: 1}}
+		const requests = 6
+		for range requests {
+			pass(0.2)
+			require.Equal(t, fleet.Admitted, r.start(batch, 200))
+		}
+		r.fill(other, 200)
+		pass(2)
+		for _, ticket := range r.running[:requests] {
+			r.Finish(r.nowS, ticket)
+		}
+		r.running = r.running[requests:]
+		for range 3 { // one now and then keeps the claim from lapsing
+			pass(4)
+			require.Equal(t, fleet.Admitted, r.start(batch, 200))
+		}
+		r.fill(other, 200)
+		return r.Len()
+	}
+	besideHigher, besideEqual := held(0), held(1)
+	knownbug.Expect(t, "X3303", func(t knownbug.T) { assert.GreaterOrEqual(t, besideHigher, besideEqual) })
 }
