@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -101,16 +100,8 @@ func TestPreparingPaysOnHeavyTails(t *testing.T) {
 	}
 	t.Parallel()
 	each, overall := preparedGains(t, "workloads/heavy-tail", 16)
-	assert.Greater(t, slices.Min(each), 1.0)
+	assert.Greater(t, slices.Min(each), 1.1)
 	assert.Greater(t, overall, 1.2)
 	_, firstThree := preparedGains(t, "workloads/heavy-tail", 3)
-	knownbug.Sometimes(t, "C6", func(t knownbug.T) { assert.Greater(t, firstThree, 1.2) })
-	for i, gain := range each {
-		paysOff := func(t knownbug.T) { assert.Greater(t, gain, 1.1, "seed %d", i+1) }
-		if seed := i + 1; seed == 3 || seed == 4 {
-			knownbug.Sometimes(t, "C6", paysOff)
-		} else {
-			paysOff(t)
-		}
-	}
+	assert.Greater(t, firstThree, 1.2)
 }
