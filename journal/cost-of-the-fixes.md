@@ -24,6 +24,9 @@ A stream with no key costs the same, within the spread. One with a caller's own 
 
 The second step is nearly all at the gates and only for `keyed`, which fits the writes to disk. The keys of `resume` and `connect` need no seal, and were not measured. Nor were HTTP/2, the other APIs, or answers that are not streamed.
 
+At `ac146f9`, with the fencing of rosters and the later fixes to answers, `stream` gave 47, 49, 50 for 49, 54, 55, and `keyed` 23, 24, 25 for 40, 44, 44. Their first tokens at p99 were 5.5, 5.1, 4.8 ms for 5.4, 4.9, 4.7, and 38.7, 7.8, 8.8 for 6.4, 5.4, 5.2.
+So a stream with no key then took 4 to 10% more CPU, and a keyed one about 80%. One keyed request was refused for a slow network, in the run with the worst first token.
+
 ## The planner
 
 `go run ./bench/controller --virtual --scale 1`, at `69ab507` and `086ee78`: 5,000 instances and 602 plans, in CPU milliseconds.
@@ -34,11 +37,11 @@ The second step is nearly all at the gates and only for `keyed`, which fits the 
 | A plan, most | 8.2, 9.1, 8.4 | 9.0, 11.0, 8.5 |
 | Taking in reports between two plans, mean | 1.8, 2.1, 1.8 | 2.2, 2.1, 1.9 |
 
-A plan takes about a tenth longer, which is near the spread.
+A plan takes about a tenth longer, which is near the spread. At `aa71d0d` the means were 2.6, 2.4, 2.6 for 2.2 each time, and the most 9.0, 8.8, 9.7 for 7.9, 9.3, 8.2.
 
 ## The offer
 
-The [reference runs](../docs/results.md) were made again in virtual time, at `099df1b`. On the same seeds, t90 for 1,200 kW is unchanged at 10.5 s on the production mix and 5.3 s on plain chat.
-Firm kW was measured on other seeds than 0.4.0's, so chance is in the difference: 1,171 to 1,231 for 1,212 to 1,243 on the production mix, and 1,655 to 1,669 for 1,615 to 1,720 on plain chat.
-Over the day, the least offer was 998 kW for 914, and the median 1,358 for 1,372. Of the same 1,000 fault schedules, 75 had a wrong status, for 78.
+The [reference runs](../docs/results.md) were made again in virtual time, at `ac146f9`. On the same seeds, t90 for 1,200 kW is unchanged at 10.5 s on the production mix, and is 5.5 s for 5.3 on plain chat.
+Firm kW was measured on other seeds than 0.4.0's, so chance is in the difference: 1,185 to 1,229 for 1,212 to 1,243 on the production mix, and 1,628 to 1,710 for 1,615 to 1,720 on plain chat.
+Over the day, the least offer was 1,019 kW for 914, and the median 1,356 for 1,372. Of the same 1,000 fault schedules, 93 had a wrong status, for 78. Before doubt counted against a short cut it was 75.
 At a tenth of the size, the offer on `bursty-keys` fell from 142 to 108 kW, which is the price of no false offer on 77 seeds.
