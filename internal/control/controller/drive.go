@@ -87,7 +87,7 @@ func (s *site) review() bool {
 		s.lead, s.following, s.gatherFromS = s.hub.Lead(state.Leaderless()), "", s.clock.NowS()
 		s.witnesses = witnesses{}
 		agenda := s.commands.Agenda()
-		s.lead.Retire(agenda.RetiredMachines())
+		s.lead.Retire(agenda.Retirements())
 	}
 	return true
 }
@@ -134,7 +134,7 @@ func (s *site) plan() (sent bool) {
 	s.loop.SetRoster(roster)
 	s.absorb()
 	nowS, agenda := s.clock.NowS(), s.commands.Agenda()
-	s.lead.Retire(agenda.RetiredMachines())
+	s.lead.Retire(agenda.Retirements())
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
 	decision.Plan.MadeAtMS = now.UnixMilli()

@@ -26,22 +26,28 @@ type claim struct {
 	atS float64
 }
 
+// retirement has the ledger's time of one, and when the leader learned of it.
+type retirement struct {
+	atMS   int64
+	knownS float64
+}
+
 // Retire names the gates that must leave the roster once they have no work, and stay out.
-func (l *Lead) Retire(gates []string) {
+func (l *Lead) Retire(gates []plan.Retirement) {
 	n, nowS := l.names, l.hub.Clock.NowS()
 	if slices.Equal(gates, l.retired) {
 		return
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	before := n.retiredAtS
-	l.retired, n.retiredAtS = gates, make(map[string]float64, len(gates))
+	before := n.retirements
+	l.retired, n.retirements = gates, make(map[string]retirement, len(gates))
 	for _, gate := range gates {
-		atS, known := before[gate]
-		n.retiredAtS[gate] = nowS
-		if known {
-			n.retiredAtS[gate] = atS
+		order, known := before[gate.Name]
+		if !known || order.atMS != gate.AtMS {
+			order = retirement{gate.AtMS, nowS}
 		}
+		n.retirements[gate.Name] = order
 	}
 }
 
@@ -50,21 +56,21 @@ func (n *names) departed(nowS, ledSinceS float64, gate string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	holder := n.holders[nodeName{name: gate}]
-	retiredAtS, retired := n.retiredAtS[gate]
+	order, retired := n.retirements[gate]
 	switch {
 	case holder == nil:
 		return retired && nowS-ledSinceS > stoppedS
 	case !retired && !holder.leaving():
 		return false
 	}
-	return nowS-holder.heardAtS > stoppedS || holder.about.Answers == 0 && (holder.leaving() || holder.aboutAtS > retiredAtS+barredS)
+	return nowS-holder.heardAtS > stoppedS || holder.about.Answers == 0 && (holder.leaving() || holder.aboutAtS > order.knownS+barredS)
 }
 
 // retired reports whether an operator has retired a name.
 func (n *names) retired(gate string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	_, retired := n.retiredAtS[gate]
+	_, retired := n.retirements[gate]
 	return retired
 }
 
@@ -96,7 +102,7 @@ func (n *names) lost() (latest *plan.Lost) {
 func (n *names) will(gate string) (will plan.Will, given bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	_, retired := n.retiredAtS[gate]
+	_, retired := n.retirements[gate]
 	if holder := n.holders[nodeName{name: gate}]; holder != nil && (holder.leaving() || retired && holder.resigned()) {
 		return holder.will(), true
 	}

@@ -34,7 +34,7 @@ func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
 			assert.False(t, gate.View().Left)
 
 			lead := root.batcher.lead.Load()
-			lead.Retire([]string{"a"})
+			lead.Retire(retirements("a"))
 			s.eventually("it leaves", func() bool { return gate.View().Left })
 			lead.Retire(nil)
 			s.eventually("it joins again", func() bool { return seated(gate) && !gate.View().Left })
@@ -86,7 +86,7 @@ func TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile(t *testing.
 	require.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
 	assert.Same(t, roster, lead.members.next.Load())
 
-	lead.Retire([]string{"filed"})
+	lead.Retire(retirements("filed"))
 	lead.members.revise(nil, 1)
 	assert.Greater(t, lead.Roster().Revision, roster.Revision)
 	assert.NoError(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "an operator has freed it")

@@ -49,19 +49,19 @@ func (l *Lead) fence(roster plan.Roster) plan.Roster {
 	if byGates, byRouter := h.ahead(h.nowS, &roster); byGates != nil || byRouter { // more revisions would hide that it has lost some
 		return roster
 	}
-	next := roster.WithRouters(h.liveRouters(), h.longSilent).WithOutlived(func(router plan.Router) bool {
-		return h.outlived(router) || router.Outlived && l.standsIn // its ledger may lack the retirement
-	})
+	next := roster.WithRouters(h.liveRouters(), h.longSilent).WithOutlived(h.outlivedMS)
 	return attempt.Fence(l.forgetting.Apply(h.nowS, next, h.hearsTwin()), h)
 }
 
-// outlived reports whether a router's name is retired, and it has been heard since.
-func (h hearsay) outlived(router plan.Router) bool {
+// outlivedMS is the time at which a router's name was retired, if it has been heard since, or 0.
+func (h hearsay) outlivedMS(router plan.Router) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p, heardAtS := h.processOf(router)
-	retiredAtS, retired := h.retiredAtS[router.Name]
-	return retired && (router.Outlived || p != nil && heardAtS >= retiredAtS)
+	if order := h.retirements[router.Name]; p != nil && heardAtS >= order.knownS {
+		return order.atMS
+	}
+	return 0
 }
 
 // hearsTwin reports whether a live router shares the name of another.
@@ -118,8 +118,8 @@ func (h hearsay) RouterHas(router plan.Router) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p, _ := h.processOf(router)
-	switch _, retired := h.retiredAtS[router.Name]; {
-	case retired && router.Dismissed != 0 && !router.Outlived:
+	switch {
+	case router.Dismissed != 0 && h.retirements[router.Name].atMS > router.OutlivedMS:
 		return attempt.Stopped
 	case p == nil:
 		return 0

@@ -13,6 +13,15 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
+const retiredAtMS = 1000
+
+func retirements(names ...string) (list []plan.Retirement) {
+	for _, name := range names {
+		list = append(list, plan.Retirement{Name: name, AtMS: retiredAtMS})
+	}
+	return list
+}
+
 func TestARouterOnANewDiskDoesNotSpeakForTheOneThatItReplaces(t *testing.T) {
 	options := newSite(t).options(pki.Router, "router")
 	options.StateDir = filepath.Join(t.TempDir(), "data")
@@ -25,7 +34,7 @@ func TestARouterOnANewDiskDoesNotSpeakForTheOneThatItReplaces(t *testing.T) {
 
 func TestARetirementSaysNothingOfARouterThatHasRunSince(t *testing.T) {
 	s := newSplit(t, "a")
-	s.Retire([]string{"far"})
+	s.Retire(retirements("far"))
 	s.routes("far")
 	require.False(t, s.guarded())
 
@@ -39,14 +48,14 @@ func TestARetirementSaysNothingOfARouterThatHasRunSince(t *testing.T) {
 	next.standsIn = true
 	require.False(t, next.guarded())
 	next.standsIn = false
-	next.Retire([]string{"far"})
+	next.Retire(retirements("far"))
 	next.runs("a", "elsewhere:1")
 	require.True(t, next.guarded())
 
-	next.Retire(nil)
-	require.True(t, next.guarded())
-	next.Retire([]string{"far"})
-	assert.False(t, next.guarded(), "it is retired anew")
+	next.Retire([]plan.Retirement{{Name: "far", AtMS: retiredAtMS - 1}})
+	require.True(t, next.guarded(), "a backup has an earlier retirement")
+	next.Retire([]plan.Retirement{{Name: "far", AtMS: retiredAtMS + 1}})
+	assert.False(t, next.guarded(), "it is retired anew, too soon for the leader to see it uncordoned")
 }
 
 func TestAChangeIsNotFencedByARosterThatARouterCannotSave(t *testing.T) {

@@ -34,7 +34,7 @@ type Lead struct {
 	// roster is the one last given to the planner, and so the one that its plan is for.
 	roster  *packedRoster
 	kinds   *estimate.Table
-	retired []string
+	retired []plan.Retirement
 	// members.revising guards forgetting.
 	forgetting plan.Forgetting
 

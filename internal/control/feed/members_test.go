@@ -176,7 +176,7 @@ func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
 			t.Helper()
 			s := newSplit(t, "a", "b", "c")
 			s.runs("c", "c:1")
-			s.Retire([]string{"a", "b"})
+			s.Retire(retirements("a", "b"))
 			return s
 		},
 		"only a gate knows of a larger roster": func(t *testing.T) *split {
@@ -191,7 +191,7 @@ func TestEveryChangeOfTheGatesInASplitIsGuarded(t *testing.T) {
 	} {
 		for how, end := range map[string]func(*split){
 			"heard":   func(s *split) { s.routes("far") },
-			"retired": func(s *split) { s.Retire(append(slices.Clone(s.retired), "far")) },
+			"retired": func(s *split) { s.Retire(append(slices.Clone(s.retired), retirements("far")...)) },
 		} {
 			t.Run(name+", until the far router is "+how, func(t *testing.T) {
 				s := strike(t)
@@ -262,7 +262,7 @@ func TestAGateThatResignedWithSealsAndHasMovedLeavesThemInTheRoster(t *testing.T
 func TestAGateThatResignedBeforeItWasRetiredIsKnownToHaveStopped(t *testing.T) {
 	s := newSplit(t, "a")
 	s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", heardAtS: s.sinceS, about: report.About{Stopping: true}}
-	s.Retire([]string{"a"})
+	s.Retire(retirements("a"))
 	assert.False(t, s.guarded())
 	assert.Empty(t, s.members.next.Load().Members)
 }

@@ -71,11 +71,11 @@ func (n nodeName) gate() bool { return !n.router && !n.hub }
 
 // names decides which process speaks for each name. Two with one certificate would otherwise take turns in the roster.
 type names struct {
-	mu         sync.Mutex
-	holders    map[nodeName]*process
-	rivals     map[nodeName]*process
-	claims     map[string]claim
-	retiredAtS map[string]float64
+	mu          sync.Mutex
+	holders     map[nodeName]*process
+	rivals      map[nodeName]*process
+	claims      map[string]claim
+	retirements map[string]retirement
 }
 
 func newNames() *names {
@@ -116,7 +116,7 @@ func (n *names) holds(gate *declared, listed string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	holder := n.holders[nodeName{name: gate.Name}]
-	_, retired := n.retiredAtS[gate.Name]
+	_, retired := n.retirements[gate.Name]
 	if holder == nil || holder.boot != gate.Boot || holder.leaving() || retired {
 		return false
 	}

@@ -534,6 +534,23 @@ func TestARouterThatStartsFromAnOldCopyOfItsDirectorySealsNothingBeyondASplit(t 
 	})
 }
 
+func TestARetiredRouterThatStartsAgainSealsNothingBeyondASplit(t *testing.T) {
+	knownbug.Expect(t, "X3401", func(t knownbug.T) {
+		h := newHistory(1, 3)
+		r := h.routers[0]
+		r.down, h.far[h.gates[0]], h.far[h.gates[1]] = true, true, true
+		for range 3 {
+			h.join("")
+		}
+		h.pass(30, nil)
+		r.has = attempt.Stopped // it is retired
+		h.pass(5, nil)
+		h.start(r, r.roster)
+		h.split(r)
+		h.pass(300, func() { require.Fail(t, "a second answer") })
+	})
+}
+
 func TestKeysAreServedAfterARouterAndMostGatesHaveVanished(t *testing.T) {
 	knownbug.Expect(t, "X3100", func(t knownbug.T) {
 		h := newHistory(1, 1)

@@ -64,12 +64,20 @@ func Selected(members []plan.Member, cordons ...Cordon) []string {
 	return names
 }
 
-// RetiredMachines lists the machines that must stay out of the roster, oldest first.
-func (s *State) RetiredMachines() (names []string) {
+// Retirements lists the machines that must stay out of the roster, oldest first.
+func (s *State) Retirements() (list []plan.Retirement) {
 	for _, cordon := range s.Cordons {
 		if cordon.Retired {
-			names = append(names, string(cordon.Selector))
+			list = append(list, plan.Retirement{Name: string(cordon.Selector), AtMS: cordon.At.UnixMilli()})
 		}
+	}
+	return list
+}
+
+// RetiredMachines names them.
+func (s *State) RetiredMachines() (names []string) {
+	for _, retirement := range s.Retirements() {
+		names = append(names, retirement.Name)
 	}
 	return names
 }

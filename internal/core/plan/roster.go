@@ -100,8 +100,14 @@ type Router struct {
 	ID, Boot uint64
 	// Dismissed is the revision since which it has been left out for its silence, or 0. It may not know of that.
 	Dismissed uint64 `cbor:",omitempty"`
-	// Outlived is set if it has been heard since its name was retired, which then does not show that it has stopped.
-	Outlived bool `cbor:",omitempty"`
+	// OutlivedMS is the AtMS of the last retirement of its name after which it was heard. Only a later one shows that it has stopped.
+	OutlivedMS int64 `cbor:",omitempty"`
+}
+
+// Retirement is an operator's word that a gate must leave, or that a router has stopped. AtMS is its Unix time in the ledger.
+type Retirement struct {
+	Name string
+	AtMS int64
 }
 
 // Lists reports whether a router may go on with this roster while no controller leads.
@@ -133,11 +139,11 @@ func (r Roster) WithRouters(heard []Router, silent func(Router) bool) Roster {
 	return r
 }
 
-// WithOutlived sets each router's Outlived. If none changes, it returns the same roster.
-func (r Roster) WithOutlived(outlived func(Router) bool) Roster {
+// WithOutlived raises each router's OutlivedMS. If none changes, it returns the same roster.
+func (r Roster) WithOutlived(outlivedMS func(Router) int64) Roster {
 	routers := slices.Clone(r.Routers)
 	for at, router := range routers {
-		routers[at].Outlived = outlived(router)
+		routers[at].OutlivedMS = max(router.OutlivedMS, outlivedMS(router))
 	}
 	if !slices.Equal(routers, r.Routers) {
 		r.Revision, r.Routers = r.Revision+1, routers

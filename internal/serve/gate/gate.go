@@ -247,10 +247,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	}
 	g.drain(life)
 	will := g.handOver(life, server.Neighbours)
-	if held := controllers.View().Held; !held.Stale(g.Clock.NowS()) && held.Version().Interim == 0 {
-		g.registrar.StopVouching()
-	}
-	g.will.Store(&will)
+	g.declareWill(will, controllers.View().Held)
 	idle := g.active() == 0
 	if idle { // it goes on telling routers that it is leaving, so that they wait for the new roster
 		g.stopped.Store(true)

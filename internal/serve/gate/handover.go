@@ -92,6 +92,16 @@ func (e *estate) will(whole bool) (will plan.Will) {
 	return will
 }
 
+// declareWill puts a will in the gate's reports. A leader that hears one counts the gate out, so its next process must not vouch.
+// With no leader, one with a certificate file goes on vouching, so that routers can use it after a restart. It then leaves no will.
+func (g *Gate) declareWill(will plan.Will, held plan.Held) {
+	led := !held.Stale(g.Clock.NowS()) && held.Version().Interim == 0
+	if silenced := led && g.registrar.StopVouching(); !silenced && !g.Enrolled {
+		will = plan.Will{Unpassed: plan.AnyUnpassed}
+	}
+	g.will.Store(&will)
+}
+
 // handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
 func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Will {
 	nowS := g.Clock.NowS()

@@ -180,15 +180,15 @@ func (r *Registrar) sealed() (marks []attempt.Mark) {
 func (r *Registrar) Leave() { r.stand(func() { r.core.Leaving = true }) }
 
 // StopVouching must return before a leader hears that the gate has stopped, since it may then be taken never to come back.
-func (r *Registrar) StopVouching() { r.stand(r.core.StopVouching) }
+func (r *Registrar) StopVouching() (stored bool) { return r.stand(r.core.StopVouching) }
 
 // stand changes the registrar's standing, and waits for the diary.
-func (r *Registrar) stand(change func()) {
+func (r *Registrar) stand(change func()) (stored bool) {
 	r.mu.Lock()
 	change()
 	r.fence = r.diary.add(line{atS: r.clock.NowS(), Standing: new(r.core.Standing)})
 	r.mu.Unlock()
-	r.diary.flush(r.diary.added.Load())
+	return r.diary.flush(r.diary.added.Load())
 }
 
 // Resign ends the votes, and returns what is worth passing on.
