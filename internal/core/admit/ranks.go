@@ -2,6 +2,7 @@ package admit
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -36,8 +37,8 @@ type claim struct {
 	// It last asked for one at askedS. An answer of a lower priority last ended at freedS, and taken have been admitted since.
 	askedS, freedS float64
 	taken          int
-	// foreseen is the most that it has been expected to need since then.
-	foreseen float64
+	// foreseen is the most that it has been expected to need since then, going by the requests that it had at foreseenS.
+	foreseen, foreseenS float64
 }
 
 func (c *claim) lapsed(nowS float64) bool { return c.askedS == 0 || nowS > c.askedS+lapseS }
@@ -83,8 +84,15 @@ func (a *Account) foreseeClaims(nowS float64, proposal *Proposal) {
 	}
 	for higher := range min(proposal.Tenant.Rank, claimedRanks) {
 		c := &a.sharing.claims[higher]
-		if !c.lapsed(nowS) && nowS > c.freedS+dryS && (c.taken >= fillingRequests || proposal.Overloaded) {
-			c.foreseen = max(c.foreseen, a.comingPlaces(nowS, higher))
+		evidence := func(t *Ticket) bool { return t.tenant.Rank == higher && t.proposedS <= c.foreseenS }
+		if c.foreseen > 0 && !slices.ContainsFunc(a.tickets, evidence) {
+			c.foreseen = 0
+		}
+		if c.lapsed(nowS) || nowS <= c.freedS+dryS || c.taken < fillingRequests && !proposal.Overloaded {
+			continue
+		}
+		if coming := a.comingPlaces(nowS, higher); coming > c.foreseen {
+			c.foreseen, c.foreseenS = coming, nowS
 		}
 	}
 }

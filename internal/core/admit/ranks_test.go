@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -96,6 +95,5 @@ func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
 		r.fill(other, 200)
 		return r.Len()
 	}
-	besideHigher, besideEqual := held(0), held(1)
-	knownbug.Expect(t, "X3303", func(t knownbug.T) { assert.GreaterOrEqual(t, besideHigher, besideEqual) })
+	assert.GreaterOrEqual(t, held(0), held(1))
 }
