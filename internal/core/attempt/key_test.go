@@ -230,6 +230,29 @@ func TestOnlyItsOwnClientGetsALostAnswerMadeAgain(t *testing.T) {
 	}
 }
 
+// A gate that has restarted may have passed its answers on.
+func TestAnAnswerIsNotCalledLostWhileItsHeirsAreSilent(t *testing.T) {
+	for _, gates := range []int{2, 3} {
+		for silent, want := range map[bool]attempt.Outcome{true: attempt.Interrupted, false: attempt.Failed} {
+			k := newKeeper(gates)
+			if gates == 2 {
+				k.roster = k.roster.WithArbiters(arbiters(3))
+				k.roster = k.roster.Settle(k.roster.Revision)
+				k.SetRoster(k.roster)
+				k.restart(k.Registrars.Voters(theKey)[2:]...)
+			}
+			k.lost = true
+			for _, gate := range k.Registrars.Of(theKey) {
+				if silent && gate != k.first.Gate {
+					k.silence(600, gate)
+				}
+			}
+			r := k.serve(attempt.Spec{Key: theKey, Repeated: true})
+			assert.Equal(t, want, r.End.Outcome, "%d gates: %s", gates, r.End.Reason)
+		}
+	}
+}
+
 func TestAKeyIsFreeOnceItsAnswerHasExpired(t *testing.T) {
 	k := newKeeper(5)
 	k.lost = true

@@ -126,6 +126,8 @@ func (r *Request) trySealed() {
 		r.awaitProof()
 	case !run.sought && (run.fate != Silent || run.refused):
 		r.seekHeirs(run)
+	case (run.fate != Silent || gone) && r.registrars.mayMissMove(run.Gate):
+		r.end(Interrupted, "this idempotency key has had its answer, but this router cannot reach the machines that may keep it: repeat the request")
 	case run.fate != Silent, gone:
 		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
 	case silentLong || r.reachedElsewhere(run):
@@ -133,6 +135,17 @@ func (r *Request) trySealed() {
 	default:
 		r.wait()
 	}
+}
+
+// mayMissMove reports whether only silent registrars may know where a gate passed an answer as it stopped. It keeps no record itself.
+func (p *Poll) mayMissMove(from reach.Gate) bool {
+	heard, silent := false, false
+	for at, voter := range p.Registrars {
+		if !voter.Arbiter && voter.Name != from.Name {
+			heard, silent = heard || p.seats[at].vote != nil, silent || p.seats[at].vote == nil
+		}
+	}
+	return !p.quorate() || silent && !heard
 }
 
 // seekHeirs asks the gates to which a sealed answer may have been passed while its registrars were away.
