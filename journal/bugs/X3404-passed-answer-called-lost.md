@@ -6,7 +6,7 @@
 
 **Cause.** A stopping gate keeps no record of where it passed an answer. The router took that gate's "no such run", and the silence of all others, for proof of loss.
 
-**Fix.** It says that an answer is lost only if a quorum of registrars has voted, with one gate that could be an heir, if the site has any. Otherwise the repeat gets `answer_interrupted`. Now none of 48 fails, on 2, 3 or 6 gates.
+**Fix.** It says that an answer is lost only if a quorum of registrars has voted, with one gate that could be an heir, if the site has any. Otherwise the repeat gets `answer_interrupted`. Now none of 48 fails, on 2, 3 or 6 gates. One such gate was too few: see [X3405](X3405-move-missed-by-a-registrar.md).
 
 **Tried first.** Waiting for proof: on two gates the request ended up with a run of its own, which `TestTwoGatesThatAnswerInTurnGiveAKeyOneAnswer` caught.
 

@@ -253,6 +253,18 @@ func TestAnAnswerIsNotCalledLostWhileItsHeirsAreSilent(t *testing.T) {
 	}
 }
 
+// A registrar that was down during a hand-over has the seal from before it, so its vote does not show that there was none.
+func TestAnAnswerIsNotCalledLostWhileOneHeirIsSilent(t *testing.T) {
+	for heir := range 2 {
+		k := newKeeper(3)
+		k.lost = true
+		heirs := slices.DeleteFunc(slices.Clone(k.Registrars.Of(theKey)), func(gate reach.Gate) bool { return gate == k.first.Gate })
+		k.silence(600, heirs[heir])
+		r := k.serve(attempt.Spec{Key: theKey, Repeated: true})
+		assert.Equal(t, attempt.Interrupted, r.End.Outcome, "heir %d: %s", heir, r.End.Reason)
+	}
+}
+
 func TestAKeyIsFreeOnceItsAnswerHasExpired(t *testing.T) {
 	k := newKeeper(5)
 	k.lost = true

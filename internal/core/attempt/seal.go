@@ -137,15 +137,15 @@ func (r *Request) trySealed() {
 	}
 }
 
-// mayMissMove reports whether only silent registrars may know where a gate passed an answer as it stopped. It keeps no record itself.
+// mayMissMove reports whether a silent registrar may know where a gate passed an answer as it stopped.
+// That gate keeps no record, and those that voted may have been down at the time.
 func (p *Poll) mayMissMove(from reach.Gate) bool {
-	heard, silent := false, false
 	for at, voter := range p.Registrars {
-		if !voter.Arbiter && voter.Name != from.Name {
-			heard, silent = heard || p.seats[at].vote != nil, silent || p.seats[at].vote == nil
+		if !voter.Arbiter && voter.Name != from.Name && p.seats[at].vote == nil {
+			return true
 		}
 	}
-	return !p.quorate() || silent && !heard
+	return !p.quorate()
 }
 
 // seekHeirs asks the gates to which a sealed answer may have been passed while its registrars were away.
