@@ -26,6 +26,7 @@ The second step is nearly all at the gates and only for `keyed`, which fits the 
 
 At `ac146f9`, with the fencing of rosters and the later fixes to answers, `stream` gave 47, 49, 50 for 49, 54, 55, and `keyed` 23, 24, 25 for 40, 44, 44. Their first tokens at p99 were 5.5, 5.1, 4.8 ms for 5.4, 4.9, 4.7, and 38.7, 7.8, 8.8 for 6.4, 5.4, 5.2.
 So a stream with no key then took 4 to 10% more CPU, and a keyed one about 80%. One keyed request was refused for a slow network, in the run with the worst first token.
+At `1c10885`, `stream` gave 50, 45, 50 for 50, 50, 53, and `keyed` 23, 23, 21 for 43, 40, 42. No request failed.
 
 ## The planner
 

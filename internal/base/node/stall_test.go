@@ -329,7 +329,7 @@ func TestHugeHeadersWithNoCredentialTakeTurns(t *testing.T) {
 		var flood sync.WaitGroup
 		flood.Go(func() { assert.Greater(t, readTogether(t, shared, 100, manyLines), time.Second) })
 		synctest.Wait()
-		assert.Zero(t, readTogether(t, shared, 1, strings.Repeat("Name: value\r\n", 100)), "an ordinary request")
+		assert.Zero(t, readTogether(t, shared, 1, strings.Repeat("Name: "+strings.Repeat("v", 200)+"\r\n", 100)), "an ordinary request, in several reads")
 		flood.Wait()
 	})
 }

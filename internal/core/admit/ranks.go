@@ -2,7 +2,6 @@ package admit
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -37,8 +36,8 @@ type claim struct {
 	// It last asked for one at askedS. An answer of a lower priority last ended at freedS, and taken have been admitted since.
 	askedS, freedS float64
 	taken          int
-	// foreseen is the most that it has been expected to need since then, going by the requests that it had at foreseenS.
-	foreseen, foreseenS float64
+	// foreseen is the most that it has been expected to need since then, going by the evidence places that it held at foreseenS.
+	foreseen, foreseenS, evidence float64
 }
 
 func (c *claim) lapsed(nowS float64) bool { return c.askedS == 0 || nowS > c.askedS+lapseS }
@@ -84,15 +83,14 @@ func (a *Account) foreseeClaims(nowS float64, proposal *Proposal) {
 	}
 	for higher := range min(proposal.Tenant.Rank, claimedRanks) {
 		c := &a.sharing.claims[higher]
-		evidence := func(t *Ticket) bool { return t.tenant.Rank == higher && t.proposedS <= c.foreseenS }
-		if c.foreseen > 0 && !slices.ContainsFunc(a.tickets, evidence) {
+		if c.foreseen > 0 && a.placesAskedBy(higher, c.foreseenS) <= c.evidence/2 { // its answers have stopped piling up
 			c.foreseen = 0
 		}
 		if c.lapsed(nowS) || nowS <= c.freedS+dryS || c.taken < fillingRequests && !proposal.Overloaded {
 			continue
 		}
 		if coming := a.comingPlaces(nowS, higher); coming > c.foreseen {
-			c.foreseen, c.foreseenS = coming, nowS
+			c.foreseen, c.foreseenS, c.evidence = coming, nowS, a.placesOf(higher)
 		}
 	}
 }
@@ -136,9 +134,12 @@ func (a *Account) comingPlaces(nowS float64, rank uint8) float64 {
 }
 
 // placesOf counts the sequences that a priority has on the instance.
-func (a *Account) placesOf(rank uint8) (places float64) {
+func (a *Account) placesOf(rank uint8) float64 { return a.placesAskedBy(rank, math.Inf(1)) }
+
+// placesAskedBy counts those of them that were asked for by a time.
+func (a *Account) placesAskedBy(rank uint8, byS float64) (places float64) {
 	for _, t := range a.tickets {
-		if t.tenant.Rank == rank {
+		if t.tenant.Rank == rank && t.proposedS <= byS {
 			places += float64(t.sequences)
 		}
 	}

@@ -63,7 +63,8 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 }
 
 func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
-	held := func(rank uint8) int {
+	const requests = 6
+	held := func(rank uint8, ending int) int {
 		profile := profiles.Larkspur(fleet.Large)
 		profile.MaxRunning, profile.KVTokens = 64, 120_000
 		r := newRig(plan.Open, 0)
@@ -77,17 +78,16 @@ func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
 		}
 		batch := admit.Proposal{Tenant: admit.Tenant{ID: 1, Rank: rank}}
 		other := admit.Proposal{PromptTokens: 100, LastResort: true, Tenant: admit.Tenant{ID: 2, Rank: 1}}
-		const requests = 6
 		for range requests {
 			pass(0.2)
 			require.Equal(t, fleet.Admitted, r.start(batch, 200))
 		}
 		r.fill(other, 200)
 		pass(2)
-		for _, ticket := range r.running[:requests] {
+		for _, ticket := range r.running[:ending] {
 			r.Finish(r.nowS, ticket)
 		}
-		r.running = r.running[requests:]
+		r.running = r.running[ending:]
 		for range 3 { // one now and then keeps the claim from lapsing
 			pass(4)
 			require.Equal(t, fleet.Admitted, r.start(batch, 200))
@@ -95,5 +95,6 @@ func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
 		r.fill(other, 200)
 		return r.Len()
 	}
-	assert.GreaterOrEqual(t, held(0), held(1))
+	assert.GreaterOrEqual(t, held(0, requests), held(1, requests))
+	assert.GreaterOrEqual(t, held(0, requests-1), held(1, requests-1)-1, "one long answer and the trickle make a rate, with one place to spare")
 }

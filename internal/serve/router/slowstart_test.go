@@ -1,0 +1,59 @@
+package router_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/serve/gate"
+)
+
+func TestOneEnginesHungMetricsDoNotHoldUpItsGatesStart(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/metrics" {
+			<-r.Context().Done()
+		}
+	}))
+	defer hung.Close()
+	options := s.machines[0].gate.Options
+	options.Metrics = prometheus.NewRegistry()
+	options.Machine = config.Machine{Engines: []config.Engine{
+		{Name: "sound", URL: newEngine(t, s.machines[0], largeModel).URL, Pool: fleet.Large, Profile: s.profile},
+		{Name: "hung", URL: hung.URL, Pool: fleet.Large, Profile: s.profile},
+	}}
+	beganS := s.clock.NowS()
+	_, err := gate.New(t.Context(), options)
+	require.NoError(t, err)
+	tookS := s.clock.NowS() - beganS
+	knownbug.Expect(t, "X3502", func(t knownbug.T) { assert.Less(t, tookS, 2.0) })
+}
+
+// These gates keep no diaries, so a key may be refused. A router that knows of the frozen gate decides in 0.2 s.
+func TestARouterThatStartsBesideAFrozenGateDecidesOnKeysInTime(t *testing.T) {
+	s := newSite(t, layout{machines: 6, clockScale: 1})
+	for _, m := range s.machines[:3] {
+		m.kill()
+		<-m.stopped
+		m.start()
+	}
+	s.network.Apply(&netfault.Rule{From: []string{"newcomer"}, To: []string{"machine-5"}, Block: true})
+	s.addRouter("newcomer", s.routers[0].feed.View().Roster)
+	beganS := s.clock.NowS()
+	const keys = 12
+	replies := s.sendAll(keys, func(i int) ask { return ask{router: 1, key: fmt.Sprint("key-", i)} })
+	for range keys {
+		(<-replies).readAll()
+	}
+	tookS := s.clock.NowS() - beganS
+	knownbug.Sometimes(t, "X3406", func(t knownbug.T) { assert.Less(t, tookS, 1.0) })
+}
