@@ -29,9 +29,12 @@
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
 - On llama.cpp, a break just after the last token that fits the context gave `context_length_exceeded`, and not `length`. After a failover, `logprobs` repeated a thinking tag. Messages gave `end_turn` for the stop sequence `</think>` in the text, or after a failover at the thinking's end.
+- In the latest record (109,033 clients), status claimed about 2 kW too much for 3 to 4 s around a gate's restart in a cut, with no false `holding`. 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
+- Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 
 ## From reading alone
 
+- A router with a full disk may block a fence, and status would not name it. A recovery's added revisions may hide a later roster.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - A command that waits for a leader past the end of a ceiling's release may be measured on the held power. Nodes stay with a stand-in of their own epoch for as long as it feeds them.
