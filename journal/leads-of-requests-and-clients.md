@@ -4,7 +4,8 @@ Each lead that those two checks of 0.4.0 left, and what came of it. Runs were on
 
 | Lead | Outcome |
 |---|---|
-| A resume after the finish event, with its gate paused, spoils the key | Gone: a later repeat got the whole answer. The resume itself waited 30 s and got `answer_failed`, with all the text already delivered |
+| A resume after the finish event, with its gate paused, spoils the key | Gone: a later repeat got the whole answer. The resume itself waited 30 s and got `answer_failed`: [fixed](bugs/K3-resume-after-the-finish.md) |
+| A key with another body gets a 422 after its 2 minutes | [Did not show](bugs/K3-resume-after-the-finish.md), in a test of the core |
 | llama.cpp dies between its finish and its usage | [Fixed](bugs/R8-usage-short-after-finish.md) |
 | A client leaves behind a stray line break | [Fixed](bugs/R5-stray-line-break-hides-leaving.md) |
 | A moved answer that every engine gives a 503 loops | It ends after 10 minutes. Meanwhile it shut a pool of two to 50 of 72 other requests: [fixed](bugs/R7-moved-answer-shuts-engines.md) |
