@@ -1,4 +1,4 @@
-# A cut that nodes had delivered alone was recorded as `missed`
+# X2607: a cut that nodes had delivered alone was recorded as `missed`
 
 **Found by** the check of the fixes to commands.
 
