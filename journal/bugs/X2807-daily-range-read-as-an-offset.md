@@ -8,6 +8,6 @@
 
 **Fix.** Such a column could be either, so it is refused, with the way to say which.
 
-**Test.** meterfile `TestRangesThatEndEarlyAreNotOffsets`.
+**Test.** meterfile `TestAHeadingNeverOutranksAFlagOrHidesADoubt`.
 
 **Cost.** Daily rows such as `2027-01-15 05:00-06:00` need a `T`.
