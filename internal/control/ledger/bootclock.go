@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 const (
@@ -19,7 +21,8 @@ type bootClock struct {
 	Format int    `json:"format"`
 	BootID string `json:"boot_id"`
 	// Booted is the site's time when uptime was 0.
-	Booted time.Time `json:"booted"`
+	Booted time.Time     `json:"booted"`
+	Guess  command.Guess `json:"guess,omitzero"`
 }
 
 func (l *Ledger) recallTime() {
@@ -29,32 +32,21 @@ func (l *Ledger) recallTime() {
 	if err == nil && json.Unmarshal(data, &saved) == nil && saved.Format == bootClockFormat && id != "" && saved.BootID == id {
 		c := &l.peers.clocks
 		c.site.Set(time.Since(c.started), saved.Booted.Add(uptime))
-		c.recalled = true
-	}
-}
-
-// RecallTime takes the site's time from nodes that have kept it, unless this host has. Call it before the first plan.
-func (l *Ledger) RecallTime(now time.Time) {
-	const tolerance = 5 * time.Second // for the drift of their clocks in a long outage
-	off, c := l.Now().Sub(now), &l.peers.clocks
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.recalled && off.Abs() > tolerance {
-		c.site.Set(time.Since(c.started), now)
-		l.cfg.Log.Warn("the controllers' clocks have stepped, so the site's time is taken from the gates", "step_s", off.Seconds())
+		c.site.Guess = saved.Guess
 	}
 }
 
 func (l *Ledger) keepTime(ctx context.Context) {
 	const period, drift = time.Second, 100 * time.Millisecond
-	var saved time.Time
+	var saved bootClock
 	for pause(ctx, period) {
-		now := l.settledNow()
+		now, guess := l.keptTime()
 		id, uptime := l.cfg.Boot()
-		if booted := now.Add(-uptime); !now.IsZero() && id != "" && booted.Sub(saved).Abs() > drift {
-			data, _ := json.Marshal(bootClock{bootClockFormat, id, booted}) // these types always can be
+		next := bootClock{bootClockFormat, id, now.Add(-uptime), guess}
+		if !now.IsZero() && id != "" && (next.Booted.Sub(saved.Booted).Abs() > drift || !guess.At.Equal(saved.Guess.At)) {
+			data, _ := json.Marshal(next) // these types always can be
 			if os.WriteFile(filepath.Join(l.cfg.Dir, bootClockFile), data, 0o600) == nil {
-				saved = booted
+				saved = next
 			}
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // A member that starts cannot tell what its disk has forgotten. Whatever it
@@ -51,8 +53,9 @@ type position struct {
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
-	Wall time.Time `json:"wall"`
-	Site time.Time `json:"site"`
+	Wall  time.Time     `json:"wall"`
+	Site  time.Time     `json:"site"`
+	Guess command.Guess `json:"guess,omitzero"`
 }
 
 // blank reports whether the member has never joined with this disk.
@@ -219,7 +222,7 @@ func (l *Ledger) answer(ctx context.Context, asked kind) position {
 	p.Members = l.cfg.Members
 	p.Committed = committed
 	p.Wall = l.cfg.Clock.UTC()
-	p.Site = l.settledNow()
+	p.Site, p.Guess = l.keptTime()
 	_, p.Leading = l.Leading()
 	return p
 }
