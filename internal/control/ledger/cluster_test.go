@@ -23,15 +23,17 @@ import (
 // cluster is real members with real files, on fake time and a fake network.
 type cluster struct {
 	*ledgertest.Network
-	t         *testing.T
-	root      string
-	names     []string
-	unguarded bool
-	boot      func() (string, time.Duration)
-	members   sync.Map // name to *Ledger, while it runs
-	fullDisks sync.Map
-	hungDisks sync.Map // name to a channel that is closed when the disk answers
-	skews     sync.Map // name to time.Duration
+	t           *testing.T
+	root        string
+	names       []string
+	unguarded   bool
+	boot        func() (string, time.Duration)
+	members     sync.Map // name to *Ledger, while it runs
+	fullDisks   sync.Map
+	hungDisks   sync.Map // name to a channel that is closed when the disk answers
+	writeTimes  sync.Map // name to time.Duration
+	probePeriod time.Duration
+	skews       sync.Map // name to time.Duration
 }
 
 // withCluster runs a test on members that have not started yet.
@@ -58,10 +60,15 @@ func (c *cluster) config(name string) Config {
 	})
 	return Config{
 		Name: name, Members: c.names, Dir: filepath.Join(c.root, name), Dial: c.Dialer(name),
-		Clock: skewed, Boot: c.boot, Log: slog.New(slog.DiscardHandler), unguarded: c.unguarded,
+		Clock: skewed, Boot: c.boot, Log: slog.New(slog.DiscardHandler), unguarded: c.unguarded, ProbePeriod: c.probePeriod,
 		DiskFault: func() error {
 			if answers, hung := c.hungDisks.Load(name); hung {
 				<-answers.(chan struct{})
+			}
+			for began := time.Now(); c.member(name) != nil; time.Sleep(10 * time.Millisecond) {
+				if takes, slow := c.writeTimes.Load(name); !slow || time.Since(began) >= takes.(time.Duration) {
+					break
+				}
 			}
 			if _, full := c.fullDisks.Load(name); full {
 				return syscall.ENOSPC

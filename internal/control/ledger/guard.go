@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,14 +32,18 @@ type guard struct {
 	stuck func() bool
 	// heartbeat is the one that Raft is handling, if any.
 	heartbeat atomic.Pointer[raft.AppendEntriesRequest]
-	// voting is the time.Duration that an election takes, and askedAt is when another member last began one.
-	voting  atomic.Int64
-	askedAt atomic.Pointer[time.Time]
-	// preVoted is the latest term for which the member has granted a pre-vote.
-	preVoted atomic.Uint64
+	// voting is the time.Duration that an election takes.
+	voting atomic.Int64
+	// ask gets another member's position.
+	ask func(name string) (position, error)
 
 	mu       sync.Mutex
 	contacts map[string]contact
+	// preVotes has the last that this member has granted to each other.
+	preVotes map[string]contact
+	// asked is the last request for its vote, and ledTerm the latest term that it knows to have had a leader.
+	asked   contact
+	ledTerm uint64
 }
 
 // contact is the last message that a follower accepted. The time is when it
@@ -51,7 +56,7 @@ type contact struct {
 func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position, retry time.Duration, stuck func() bool) *guard {
 	g := &guard{
 		NetworkTransport: inner, floor: floor, retry: retry, stuck: stuck, done: ctx.Done(),
-		incoming: make(chan raft.RPC), contacts: map[string]contact{},
+		incoming: make(chan raft.RPC), contacts: map[string]contact{}, preVotes: map[string]contact{},
 	}
 	go g.filter()
 	return g
@@ -68,6 +73,9 @@ func (g *guard) SetHeartbeatHandler(handle func(raft.RPC)) {
 			return
 		}
 		beat, _ := rpc.Command.(*raft.AppendEntriesRequest)
+		g.mu.Lock()
+		g.ledTerm = max(g.ledTerm, beat.Term)
+		g.mu.Unlock()
 		if pending := g.heartbeat.Load(); pending == nil || beat.Term > pending.Term {
 			g.heartbeat.Store(beat)
 			defer g.heartbeat.CompareAndSwap(beat, nil)
@@ -91,12 +99,10 @@ func (g *guard) filter() {
 	}
 }
 
-// notingPreVote counts an election as begun once the member has granted a pre-vote. The request
-// for its vote comes only after the candidate's write, and on a slow disk it might campaign meanwhile.
-// Only the first of a term counts, since members that cannot win ask again for ever.
+// notingPreVote notes each pre-vote that Raft grants.
 func (g *guard) notingPreVote(rpc raft.RPC) raft.RPC {
 	request, ok := rpc.Command.(*raft.RequestPreVoteRequest)
-	if !ok || request.Term <= g.preVoted.Load() {
+	if !ok {
 		return rpc
 	}
 	asker, replies := rpc, make(chan raft.RPCResponse, 1)
@@ -105,8 +111,9 @@ func (g *guard) notingPreVote(rpc raft.RPC) raft.RPC {
 		select {
 		case reply := <-replies:
 			if vote, ok := reply.Response.(*raft.RequestPreVoteResponse); ok && vote.Granted {
-				g.preVoted.Store(request.Term)
-				g.askedAt.Store(new(time.Now()))
+				g.mu.Lock()
+				g.preVotes[string(request.ID)] = contact{request.Term, time.Now()}
+				g.mu.Unlock()
 			}
 			asker.Respond(reply.Response, reply.Error)
 		case <-g.done:
@@ -137,7 +144,9 @@ func (g *guard) refusal(request any) any {
 		if r.Term <= g.floor.Term || g.behind(r.LastLogTerm, r.LastLogIndex) {
 			return &raft.RequestVoteResponse{Term: g.floor.Term}
 		}
-		g.askedAt.Store(new(time.Now()))
+		g.mu.Lock()
+		g.asked = contact{r.Term, time.Now()}
+		g.mu.Unlock()
 	case *raft.RequestPreVoteRequest:
 		if g.behind(r.LastLogTerm, r.LastLogIndex) {
 			return &raft.RequestPreVoteResponse{Term: g.floor.Term}
@@ -163,10 +172,45 @@ func (g *guard) RequestPreVote(
 	if g.behind(r.LastLogTerm, r.LastLogIndex) {
 		return errBehind
 	}
-	if at := g.askedAt.Load(); at != nil && time.Since(*at) < time.Duration(g.voting.Load()) {
+	if g.electionUnderWay() {
 		return errVoting
 	}
 	return g.NetworkTransport.RequestPreVote(id, to, r, reply)
+}
+
+// electionUnderWay reports whether another member has lately begun a term that has no leader yet. It asks for votes
+// only once it has written that, so each that was granted a pre-vote is asked how it fared. One that cannot win asks again for ever.
+func (g *guard) electionUnderWay() bool {
+	over := func(c contact) bool {
+		return c.term <= g.ledTerm || time.Since(c.sentAt) >= time.Duration(g.voting.Load())
+	}
+	g.mu.Lock()
+	maps.DeleteFunc(g.preVotes, func(_ string, granted contact) bool { return over(granted) })
+	asked, preVotes := !over(g.asked), maps.Clone(g.preVotes)
+	g.mu.Unlock()
+	if asked {
+		return true
+	}
+	begun := make(chan bool, len(preVotes))
+	for name, granted := range preVotes {
+		go func() {
+			time.Sleep(2*g.retry - time.Since(granted.sentAt)) // It has yet to count its pre-votes.
+			p, err := g.ask(name)
+			begun <- err == nil && max(p.Term, p.NextTerm) >= granted.term
+		}()
+	}
+	overdue := time.After(20 * g.retry)
+	for range preVotes {
+		select {
+		case yes := <-begun:
+			if yes {
+				return true
+			}
+		case <-overdue:
+			return false
+		}
+	}
+	return false
 }
 
 // AppendEntries tries until the follower answers or the term is over. Told of
@@ -206,6 +250,7 @@ func (g *guard) persist(state raft.RaftState, term uint64, send func() error) er
 func (g *guard) note(name string, c contact) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.ledTerm = max(g.ledTerm, c.term)
 	if !c.sentAt.Before(g.contacts[name].sentAt) {
 		g.contacts[name] = c
 	}

@@ -41,6 +41,8 @@ type position struct {
 	Term      uint64 `json:"term"`
 	Last      mark   `json:"last"`
 	Leading   bool   `json:"leading"`
+	// NextTerm is the last term that it has begun to write.
+	NextTerm uint64 `json:"next_term,omitempty"`
 	// RecordedAt is the time of the last entry in its log that has one.
 	RecordedAt time.Time `json:"recorded_at,omitzero"`
 	// Mending is set while the member has yet to replace data that it found damaged. Damage is what it tells operators.
@@ -152,6 +154,7 @@ func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
 		return nil, fmt.Errorf("cannot write to %s: %w", l.cfg.Dir, err)
 	}
 	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause(), l.store.stuck)
+	guard.ask = func(name string) (position, error) { return l.peers.ask(ctx, name, kindPosition) }
 	votes := voteStore{raft.NewInmemStore(), l.store, ctx}
 	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, votes, l.store.snapshots, guard)
 	if err != nil {
@@ -214,6 +217,7 @@ func (l *Ledger) answer(ctx context.Context, asked kind) position {
 	committed := asked == kindCommit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
 	p := l.store.position()
 	p.RecordedAt = l.store.recordedAt()
+	p.NextTerm = l.store.nextTerm.Load()
 	p.Damage = l.store.damage()
 	p.WriteTook = l.store.timer.writeTook()
 	if j != nil {

@@ -33,6 +33,8 @@ type writeTimer struct {
 	pending  []time.Time
 	lastTook time.Duration
 	lastAt   time.Time
+	// slowed is set if the last write was slow, and far slower than the one before. It may have met a stall that is over.
+	slowed bool
 }
 
 func (w *writeTimer) time(write func() error) error {
@@ -47,7 +49,9 @@ func (w *writeTimer) time(write func() error) error {
 	defer w.mu.Unlock()
 	i := slices.Index(w.pending, began)
 	w.pending = slices.Delete(w.pending, i, i+1)
-	w.lastTook, w.lastAt = time.Since(began), time.Now()
+	took := time.Since(began)
+	w.slowed = took >= slowWrite && (took > 2*w.lastTook || w.slowed && began.Before(w.lastAt))
+	w.lastTook, w.lastAt = took, time.Now()
 	return err
 }
 
@@ -74,17 +78,18 @@ func (w *writeTimer) pendingFor() time.Duration {
 
 func (w *writeTimer) hung() bool { return w.pendingFor() > hungWrite }
 
-func (w *writeTimer) idleFor(span time.Duration) bool {
+// stale reports whether the disk is idle, and its last write is too old or too odd to go by.
+func (w *writeTimer) stale(span time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.pending) == 0 && time.Since(w.lastAt) >= span
+	return len(w.pending) == 0 && (w.slowed || time.Since(w.lastAt) >= span)
 }
 
 // probeDisk times a write whenever there has been none for a while, so that a slow or full disk
 // is found before a command needs it, and one that has recovered is trusted again.
 func (l *Ledger) probeDisk(ctx context.Context) {
-	for pause(ctx, l.cfg.ProbePeriod/4) {
-		if l.store.timer.idleFor(l.cfg.ProbePeriod) {
+	for pause(ctx, min(l.cfg.ProbePeriod/4, l.cfg.patience())) {
+		if l.store.timer.stale(l.cfg.ProbePeriod) {
 			l.store.probeNow()
 		}
 	}
@@ -135,7 +140,13 @@ func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 		err := j.guard.TimeoutNow(raft.ServerID(successor), raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{})
 		l.cfg.Log.Warn("handing leadership over, since this controller's disk is slow",
 			"to", successor, "dir", l.cfg.Dir, "write_s", l.store.timer.writeTook().Seconds(), "error", err)
-		pause(ctx, max(peerTimeout, handoverWrites*theirWrite)) // Another would spoil this election.
+		// Another would spoil this election, if it has begun. A heartbeat may have called it off.
+		until := time.Now().Add(handoverWrites * theirWrite)
+		for wait := peerTimeout; pause(ctx, wait); wait = slowWrite {
+			if time.Now().After(until) || l.peers.lastPosition(successor).NextTerm <= term {
+				break
+			}
+		}
 	}
 }
 

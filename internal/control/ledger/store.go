@@ -50,6 +50,8 @@ type store struct {
 	timer writeTimer
 	// unsavedTerms counts the terms that wait for the disk to take writes again.
 	unsavedTerms atomic.Int32
+	// nextTerm is the last term that Raft has asked to save.
+	nextTerm atomic.Uint64
 }
 
 // lockStore returns a store that has read nothing yet. It also sorts cfg's members.
@@ -210,6 +212,7 @@ func (s voteStore) SetUint64(key []byte, value uint64) error {
 	if string(key) != keyTerm {
 		return s.InmemStore.SetUint64(key, value)
 	}
+	s.disk.nextTerm.Store(value)
 	saved := func() bool { return s.disk.write(func() error { return s.disk.SetUint64(key, value) }) == nil }
 	if saved() {
 		return nil
