@@ -49,7 +49,6 @@
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
-- After disks stall for 7 to 12 s around a handover, and two of three resume, a command can take 6 s: in 2 of 11 random stalls, and 1 of 20 before [new leaders could yield](bugs/X3301-new-leader-hangs-and-never-yields.md). Election timeouts that were drawn for the slow writes are the first suspect.
 - A router's `/readyz` passes while every engine that it knows is still being tested by a starting gate.
 
 ## Not yet tried from outside

@@ -6,8 +6,8 @@
 
 **Cause.** A member held back only once it was asked for its vote. That request follows the candidate's write of its term, and the other often began to campaign in that time.
 
-**Fix.** It holds back from when it grants a pre-vote.
+**Fix.** It holds back from when it grants a pre-vote, [if that led to a term](X3001-losers-hold-back-the-winner.md).
 
-**Tests.** That test, which then passed 1,082 of 1,082 runs, and `TestAMemberThatHasGrantedAPreVoteDoesNotCampaignWhileTheCandidateWrites`.
+**Tests.** That test, which then passed 1,082 of 1,082 runs, and `TestAMemberDoesNotCampaignWhileAnotherWritesItsTerm`.
 
-**Cost.** If the candidate dies just after its pre-vote, the next waits four times a write. With quick disks that is a few milliseconds.
+**Cost.** If the candidate's disk hangs, the next waits four times a write. With quick disks that is a few milliseconds.
