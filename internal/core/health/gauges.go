@@ -55,6 +55,9 @@ func (c *counters) HoldsUnder(kvShare float64) bool {
 	return c.ShowsPrompts() && c.last.KVShare < kvShare
 }
 
+// Holds reports whether the engine's gauges, current or not, show at least a share of its KV memory in use.
+func (c *counters) Holds(kvShare float64) bool { return c.last.HasKV && c.last.KVShare >= kvShare }
+
 // Queues reports whether requests are waiting inside the engine, as evicted ones do.
 func (c *counters) Queues() bool { return c.last.Waiting > 0 }
 

@@ -37,6 +37,8 @@ const (
 	lateTokenS = 0.3
 	// An engine's server that takes over promptScrapeS for a scrape is taken to be short of CPU for hardPressedS.
 	promptScrapeS, hardPressedS = 0.25, 10.0
+	// An engine was idle if its counters had been still for stillS when it was sent a canary, which it answered in quickCanaryS.
+	stillS, quickCanaryS = 0.5, 0.25
 )
 
 // Checks are those that the caller must start now. Each ends in one call of Probed, Scraped or Answered.
@@ -94,6 +96,7 @@ type Engine struct {
 	canaryS  float64
 	// Until pressedUntilS its server has lately been slow to give its gauges.
 	pressedUntilS float64
+	idles         int
 }
 
 // New returns an engine that is Unknown.
@@ -111,8 +114,11 @@ func (e *Engine) WorkedS() float64 { return e.workedS }
 // Silent reports whether the last Tick found that the engine has stopped working.
 func (e *Engine) Silent() bool { return e.silent }
 
-// Watched reports whether the engine's counters are current, and its server has the CPU to give them promptly.
-func (e *Engine) Watched(nowS float64) bool { return e.Counts() && nowS >= e.pressedUntilS }
+// Pressed reports whether the engine's server has lately been slow to answer a scrape, be it only to say that it has no metrics.
+func (e *Engine) Pressed(nowS float64) bool { return nowS < e.pressedUntilS }
+
+// Idles counts the canaries that have found the engine able to work, and working on nothing.
+func (e *Engine) Idles() int { return e.idles }
 
 // CanarySentS is when the latest canary was sent.
 func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
@@ -206,6 +212,9 @@ func (e *Engine) Answered(nowS float64, answer Answer) {
 	e.AddOwn(-1)
 	switch answer {
 	case Token:
+		if sentS := e.canary.begunS; e.Counts() && sentS-e.workedS >= stillS && nowS-sentS <= quickCanaryS {
+			e.idles++
+		}
 		e.Streamed(1)
 		e.Worked(nowS)
 		e.failures = 0

@@ -30,7 +30,7 @@ func (in *Instance) noteQueue(now Now) {
 			continue
 		}
 		r.queuedUntilS = in.queuedUntilS
-		if in.engine.Queues() && r.state == Decoding && r.silent && !r.work.MayPause {
+		if in.engine.Queues() && r.state == Decoding && r.silent && !r.mayPause() {
 			in.evictedS = now.AwakeS
 		}
 	}

@@ -58,15 +58,18 @@ type Instance struct {
 	engine  health.Engine
 	// withoutToken counts the runs that have had no first token, and mostWithoutToken limits them.
 	withoutToken, mostWithoutToken int
-	// steps counts those that streams have shown.
-	steps int
+	shown                          evidence
+	// witness is the run whose tokens are taken for steps.
+	witness *Run
+	// resumedS is when plain text last went on after a silence, in the site's time.
+	resumedS float64
 	// Until fullUntilS the engine is taken to be full. pausedS is when a run that may pause was last silent.
 	fullUntilS, pausedS float64
 	// Until queuedUntilS the engine may hold runs in its queue. It last seemed to have evicted one at evictedS.
 	queuedUntilS, evictedS float64
 	// keptPace is set once the engine has finished an answer of some length on time.
 	up, stopping, keptPace bool
-	// stopped is crowdStopped at the last Tick.
+	// stopped is set if a crowd of streams had stopped at the last Tick.
 	stopped bool
 
 	classes       fleet.Classes
@@ -76,7 +79,10 @@ type Instance struct {
 // NewInstance returns an instance that takes no work until its engine has passed a probe.
 func NewInstance(account Account, classes fleet.Classes, contextTokens int) Instance {
 	account.SetUp(false)
-	return Instance{account: account, engine: health.New(), mostWithoutToken: math.MaxInt32, classes: classes, contextTokens: contextTokens}
+	return Instance{
+		account: account, engine: health.New(), mostWithoutToken: math.MaxInt32, resumedS: math.Inf(-1),
+		classes: classes, contextTokens: contextTokens,
+	}
 }
 
 // Health is what is known of the engine.
@@ -144,6 +150,7 @@ func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *adm
 		lengthS: float64(cmp.Or(proposal.MaxTokens, in.contextTokens)) * target.PerTokenS(),
 		rereadS: target.FirstTokenS(1) - target.FirstS, neverRead: proposal.Generated == 0, recovery: proposal.Recovery,
 	}
+	r.mostTokens = cmp.Or(proposal.MaxTokens, in.contextTokens) * int(r.sequences)
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
 		denseTokens := denseFactor*proposal.PromptTokens + proposal.Generated
 		if !proposal.Batch {
@@ -176,6 +183,7 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	}
 	if work.Media {
 		r.firstS += mediaS
+		r.metStopped = in.streamsStopped(now, 1, TickS)
 	}
 	// Plain text cannot still an engine's gauges, so its first silence is put down to the engine. The next may have hung with it.
 	if in.engine.ShowsPrompts() && !work.Media && !work.MayPause {
@@ -191,6 +199,7 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 	if !r.working() || tokens == 0 {
 		return
 	}
+	r.awaitsCall = r.withheld
 	if r.state == Prefilling {
 		in.noteFirstTokenOrEnd(r)
 		r.state, r.begunS = Decoding, nowS
@@ -203,6 +212,9 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 
 // Read is Heard for later tokens, by a caller that has given them to the account itself.
 func (in *Instance) Read(heardS float64, r *Run, tokens int) {
+	if r.silent && r.tokens > 0 && !r.mayPause() {
+		in.resumedS = heardS
+	}
 	r.tokens, r.heardS = r.tokens+int32(tokens), heardS
 	if r.silent { // most of these were made earlier, and counted as unseen
 		r.silent, r.mayBeStuck, tokens = false, false, 1
@@ -276,6 +288,9 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 	if r.working() {
 		in.engine.AddOwn(-int(r.sequences))
 	}
+	if in.witness == r {
+		in.witness = nil
+	}
 	from := r.state
 	r.state = to
 	if from == Diagnosing {
@@ -291,14 +306,15 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 
 // timeNewTokens times the tokens that have come since it was last called, so that a token need not read the awake clock.
 func (in *Instance) timeNewTokens(now Now) {
-	in.noteSteps()
+	in.noteEvidence(now)
 	for _, r := range in.runs {
 		switch {
 		case !r.working():
 		case r.tokens != r.ticked:
 			r.ticked, r.sinceS = r.tokens, now.AwakeS-min(now.S-r.heardS, TickS) // any more of that time was a pause of the gate's
 			in.engine.Worked(r.sinceS)
-		case r.state == Prefilling && r.opened && r.ahead == 0 && r.work.MayPause:
+			r.shown = in.shown
+		case r.state == Prefilling && r.opened && r.ahead == 0 && r.mayPause():
 			// Engines open a stream with its first token, even one that they withhold.
 			in.noteFirstTokenOrEnd(r)
 			r.ahead = 1
@@ -311,7 +327,7 @@ func (in *Instance) timeNewTokens(now Now) {
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.timeNewTokens(now)
 	in.noteQueue(now)
-	in.stopped = in.crowdStopped(now)
+	in.stopped = in.streamsStopped(now, crowdRuns, 0)
 	need := in.review(now)
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.applyHealth()
@@ -345,14 +361,14 @@ func (in *Instance) review(now Now) health.Need {
 		if r.state == Prefilling && in.lags(now, r) {
 			r.lagged, need.Gauges = true, true
 		}
-		need.Gauges = need.Gauges || r.mayBeStuck
+		need.Gauges = need.Gauges || r.mayBeStuck && !r.mayPause()
 		if dueS := in.dueS(now, r); dueS < need.DueS {
 			need.DueS, need.SilenceS = dueS, r.silenceS()
 		}
-		if r.state == Decoding && !r.work.MayPause {
+		if r.state == Decoding && !r.mayPause() {
 			crowd++
 		}
-		if r.silent && r.work.MayPause {
+		if r.silent && r.mayPause() {
 			in.pausedS = now.AwakeS
 		}
 		if r.state == Diagnosing {
@@ -368,28 +384,34 @@ func (in *Instance) review(now Now) health.Need {
 	return need
 }
 
-// crowdStopped reports whether many answers that are read as they come have had no token for longer than a step explains.
-func (in *Instance) crowdStopped(now Now) bool {
-	quietS := now.AwakeS - in.engine.WorkedS() - now.graceS()
+// streamsStopped reports whether at least so many answers that are read as they come have had no token for longer than a step explains.
+// Tokens of the last untimedS may not have been timed yet.
+func (in *Instance) streamsStopped(now Now, least int, untimedS float64) bool {
+	quietS := now.AwakeS - untimedS - in.engine.WorkedS() - now.graceS()
 	if quietS <= stoppedS {
 		return false
 	}
 	crowd := 0
 	for _, r := range in.runs {
-		if r.state == Decoding && !r.work.MayPause && !r.leftUnread {
+		if r.state == Decoding && !r.mayPause() && !r.leftUnread {
 			crowd++
 		}
 	}
-	return crowd >= crowdRuns && quietS > in.account.LongestStepS()+TickS/2
+	return crowd >= least && quietS > in.account.LongestStepS()+TickS/2
 }
 
 // dueS is when a run can no longer explain the engine's silence. Preparing a prompt takes CPU and moves no counter, so it has all the grace.
 func (in *Instance) dueS(now Now, r *Run) float64 {
 	graceS := now.graceS()
-	if r.state == Decoding && in.engine.Watched(now.AwakeS) {
+	if graceS > 0 && r.state == Decoding && !in.engine.Pressed(now.AwakeS) && in.showsSteps(r) {
 		graceS = min(graceS, watchedGraceS)
 	}
 	return r.dueS(in.engine.WorkedS()) + graceS
+}
+
+// showsSteps reports whether any step of the engine would show, in its counters or else as a token of the run.
+func (in *Instance) showsSteps(r *Run) bool {
+	return in.engine.Counts() || !r.mayPause() && !slices.ContainsFunc(in.runs, (*Run).reads)
 }
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace

@@ -39,16 +39,3 @@ func TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain(t *testing.T) {
 		})
 	}
 }
-
-func TestAStalledStreamLeavesAWorkingEngineThatCountsNoTokensInTime(t *testing.T) {
-	r := newRig(t, countsSteps)
-	r.start(plain, streaming)
-	expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
-}
-
-func TestAStrainedGateLeavesAFrozenEngineWithNoMetricsInTime(t *testing.T) {
-	r := newRig(t, noMetrics)
-	j := r.midAnswer(plain, streaming)
-	r.frozen, r.now.Strained = true, true
-	expectLeftLate(r, j, fleet.CauseEngineSilent)
-}

@@ -71,6 +71,9 @@ type rig struct {
 	// reservesTokens is the memory that the engine takes for a long prompt at once, if it does not take it step by step.
 	reservesTokens int
 
+	// capTokens, if set, is the cap of each request that start sends.
+	capTokens int
+
 	canaries int
 	wasOut   bool
 }
@@ -102,7 +105,7 @@ func (r *rig) proposal(proposal admit.Proposal) (*job, fleet.Refusal) {
 }
 
 func (r *rig) start(work run.Work, d doing) *job {
-	j, refusal := r.proposal(admit.Proposal{})
+	j, refusal := r.proposal(admit.Proposal{MaxTokens: r.capTokens})
 	require.Equal(r.t, fleet.Admitted, refusal)
 	require.True(r.t, r.Commit(r.now, &j.Run, work))
 	j.doing, r.jobs = d, append(r.jobs, j)

@@ -49,7 +49,7 @@ const (
 	longestReservationS   = 30.0
 	// strainGraceS is added to every wait by a gate that is short of CPU: its engines share that CPU, and routers are slow to get through.
 	strainGraceS = 10.0
-	// It is watchedGraceS for an engine whose server, on that CPU, promptly shows that no step is being made.
+	// It is watchedGraceS for an engine whose server, on that CPU, is prompt while no step is being made.
 	watchedGraceS = 0.8
 	// slackS is how far past its target a token may be before an engine that shows no other work is hung.
 	slackS = 0.4
@@ -90,6 +90,8 @@ type Work struct {
 	MayPause bool
 	// Media is set if the prompt has images, sound or video.
 	Media bool
+	// StopBytes is the length of its longest stop string, the start of which an engine holds back.
+	StopBytes int
 	// Silences counts the request's earlier runs that ended in silence and gave nothing. Each doubles the gate's patience.
 	Silences int
 }
@@ -113,6 +115,8 @@ type Run struct {
 	// Owner is for the shell to find its own record of a run that Tick has ended.
 	Owner any
 	work  Work
+	// withheld is set if its present call will give nothing more before its end.
+	withheld bool
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64
@@ -142,9 +146,15 @@ type Run struct {
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.
 	reviewAtS float64
 	unseen    int
-	// mayBeStuck is set from when a run falls silent, at its engine's steps, until anything could explain that.
+	// mayBeStuck is set from when a run falls silent until anything could explain that.
 	mayBeStuck bool
-	steps      int
+	shown      evidence
+	// mostTokens is the longest that all its sequences can be.
+	mostTokens int
+	// awaitsCall is set from the end of one call to its engine until a token of the next.
+	awaitsCall bool
+	// metStopped is set if its engine had stopped before it came.
+	metStopped bool
 	broke      Break
 	cause      fleet.Cause
 }
@@ -167,7 +177,7 @@ func (r *Run) SetMovable(movable bool) { r.movable = movable }
 // behind reports whether the run could move, and has had no token, waited long for the first, or gets them more slowly than their target.
 // A token may lie unread for a sweep, and an engine may send several at once.
 func (r *Run) behind(nowS float64) bool {
-	if r.work.MayPause {
+	if r.mayPause() {
 		return false
 	}
 	if r.state == Prefilling {
@@ -206,7 +216,13 @@ func (r *Run) SweepsFor(k int, heardS, nowS float64, pressed bool) int {
 func (r *Run) Eager(nowS float64) bool { return r.tokens < EagerTokens && r.Sweeps(nowS, true) > 0 }
 
 // Withhold says that the engine will give nothing until the answer is whole.
-func (r *Run) Withhold() { r.work.MayPause, r.opened = true, true }
+func (r *Run) Withhold() { r.withheld, r.opened, r.awaitsCall = true, true, true }
+
+// NextCall says that the answer needs another call to its engine, which will read its prompt again. It undoes Withhold.
+func (r *Run) NextCall() { r.withheld, r.awaitsCall = false, true }
+
+// mayPause reports whether the engine may keep the run's output to itself.
+func (r *Run) mayPause() bool { return r.work.MayPause || r.withheld }
 
 func (r *Run) working() bool { return r.state == Prefilling || r.state == Decoding }
 
@@ -237,7 +253,7 @@ func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
 		return ""
 	}
 	// A run that may itself be what stops the engine would stop the next one too.
-	suspect := r.work.Silences > 0 || r.work.Media && r.state == Prefilling
+	suspect := r.work.Silences > 0 || r.work.Media && r.state == Prefilling && (!r.metStopped || engine.WorkedS() >= r.committedS)
 	switch {
 	case r.readers == 0 && now.AwakeS-r.leftS > orphanS+now.graceS():
 		return fleet.CauseAbandoned
@@ -272,22 +288,22 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 		return false
 	}
 	unseen, counted := in.engine.Unseen()
-	hidden := r.hides(unseen)
+	hidden := max(unseen-r.unseen, r.unseen-unseen) > hiddenTokens
 	first := !r.silent
 	r.silent, r.unseen, r.reviewAtS = true, unseen, max(now.AwakeS, r.dueS(r.sinceS))+reviewS*r.patience()
 	longestS := longestSilenceS * r.patience()
 	switch {
 	case first:
-		r.mayBeStuck, r.steps = r.state == Decoding && !r.work.MayPause, in.steps
+		r.mayBeStuck = r.state == Decoding
 		return false
-	case hidden && r.work.MayPause && quietS <= r.lengthS:
+	case hidden && r.mayPause() && quietS <= r.lengthS:
 		return false
 	case r.mayBeQueued(now):
 		in.waitForElders(r)
 		return now.AwakeS > max(r.sinceS, r.eldersWorkedS)+longestS
-	case hidden && (r.work.MayPause || in.pausedS < now.AwakeS-reviewS), // no other run accounts for them, so its server hides its output
-		r.work.MayPause && !counted,
-		!r.opened && (r.work.MayPause || r.work.Media): // a grammar or an image is being prepared
+	case hidden && (r.mayPause() || in.pausedS < now.AwakeS-reviewS), // no other run accounts for them, so its server hides its output
+		r.mayPause() && !counted,
+		!r.opened && (r.mayPause() || r.work.Media): // a grammar or an image is being prepared
 		return quietS > longestS
 	}
 	return true

@@ -88,13 +88,13 @@ func TestAStreamThatStallsOnAWorkingEngineEndsAlone(t *testing.T) {
 				r.start(plain, streaming)
 			}
 			leastS := 5.0
-			if r.meter == countsTokens && others > 0 { // the count and the others' steps prove it sooner
+			if r.meter != noMetrics || others > 0 { // still counters, or the others' steps, show it sooner
 				leastS = 2
 			}
 			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), leastS)
 			r.endsWithin(12, r.start(plain, nothing), fleet.CauseStalled)
 			limitS := 620.0
-			if r.meter == countsTokens { // it shows that nothing is being withheld
+			if r.meter == countsTokens || r.meter == countsSteps && others == 0 { // it shows that nothing is being withheld
 				limitS = 12
 			}
 			r.endsWithin(limitS, r.midAnswer(tools, nothing), fleet.CauseStalled)
@@ -172,7 +172,7 @@ func TestPatienceGrowsWithThePromptWithEarlierSilencesAndWithStrain(t *testing.T
 	assert.InDelta(t, 2.8, r.endsWithin(20, again, fleet.CauseEngineSilent), 0.2)
 
 	r = newRig(t, noMetrics)
-	j := r.midAnswer(plain, streaming)
+	j := r.midAnswer(tools, streaming) // only a canary, which needs CPU, could show its steps
 	r.frozen, r.now.Strained = true, true
 	assert.InDelta(t, 11.4, r.endsWithin(20, j, fleet.CauseEngineSilent), 0.2)
 }

@@ -12,27 +12,35 @@ import (
 )
 
 func TestAnAnswerLeavesAFrozenEngineInTimeAtAGateThatIsShortOfCPU(t *testing.T) {
-	for _, m := range []meter{countsTokens, countsSteps} {
-		r := newRig(t, m)
+	eachMeter(t, func(t *testing.T, r *rig) {
 		j := r.midAnswer(plain, streaming)
 		r.pass(1)
 		r.frozen, r.now.Strained = true, true
 		assert.Less(t, r.endsWithin(700, j, fleet.CauseEngineSilent), fleet.RecoveryGapS)
-	}
+	})
+}
+
+func TestAStrainedGateWaitsForAPromptThatNoCounterWouldShow(t *testing.T) {
+	r := newRig(t, noMetrics)
+	j := r.midAnswer(plain, streaming)
+	r.start(plain, reading)
+	r.frozen, r.now.Strained = true, true
+	assert.Greater(t, r.endsWithin(20, j, fleet.CauseEngineSilent), 11.0)
 }
 
 func TestAStrainedGateWaitsForAnEngineWhoseServerIsStarvedToo(t *testing.T) {
-	r := newRig(t, countsTokens)
-	j := r.midAnswer(plain, streaming)
-	r.frozen, r.now.Strained = true, true
-	for range 16 { // each scrape takes up to 0.5 s
-		for range 5 {
-			r.now.S, r.now.AwakeS = r.now.S+run.TickS, r.now.AwakeS+run.TickS
-			r.tick()
+	eachMeter(t, func(t *testing.T, r *rig) {
+		j := r.midAnswer(plain, streaming)
+		r.frozen, r.now.Strained = true, true
+		for range 22 { // each scrape takes up to 0.5 s
+			for range 5 {
+				r.now.S, r.now.AwakeS = r.now.S+run.TickS, r.now.AwakeS+run.TickS
+				r.tick()
+			}
+			r.answer()
 		}
-		r.answer()
-	}
-	assert.Equal(t, run.Decoding, j.State(), j.Cause())
+		assert.Equal(t, run.Decoding, j.State(), j.Cause())
+	})
 }
 
 func TestOneSilentRequestDoesNotShutAWorkingEngineWithNoMetrics(t *testing.T) {
@@ -82,21 +90,111 @@ func TestAnAnswerThatHasBegunLeavesASecondHungEngineWithNoMetricsSoon(t *testing
 }
 
 func TestAStalledStreamLeavesAWorkingEngineInTime(t *testing.T) {
+	eachMeter(t, func(t *testing.T, r *rig) {
+		r.start(plain, streaming)
+		assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
+		assert.False(t, r.wasOut)
+	})
+}
+
+func TestAStalledStreamLeavesABusyEngineInTime(t *testing.T) {
 	r := newRig(t, countsTokens)
+	r.capTokens = 1000
+	for range 20 {
+		r.midAnswer(plain, streaming)
+	}
+	j := r.midAnswer(plain, nothing)
+	for k := 0; k < 6 && j.State() != run.Ended; k++ { // prompts keep coming, and scrapes find more or fewer tokens unread
+		r.generated += 40 - 80*(k%2)
+		other := r.start(plain, reading)
+		r.pass(0.1)
+		other.doing = streaming
+		r.pass(0.35)
+	}
+	assert.Equal(t, fleet.CauseStalled, j.Cause())
+}
+
+func TestAStalledStreamLeavesAnEngineThatIsSeenToBeIdleInTime(t *testing.T) {
+	for _, m := range []meter{countsTokens, countsSteps} {
+		for _, work := range []run.Work{plain, tools} {
+			r := newRig(t, m)
+			assert.Less(t, r.endsWithin(700, r.midAnswer(work, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
+			assert.False(t, r.wasOut)
+		}
+	}
+}
+
+func TestACallIsNotWithheldForLongerThanItsCapAllows(t *testing.T) {
+	const capTokens = 200
+	for _, m := range []meter{countsSteps, noMetrics} {
+		r := newRig(t, m)
+		r.start(plain, streaming)
+		j, _ := r.proposal(admit.Proposal{MaxTokens: capTokens})
+		require.True(t, r.Commit(r.now, &j.Run, tools))
+		r.Heard(r.now.S, &j.Run, 1)
+		assert.Greater(t, r.endsWithin(30, j, fleet.CauseStalled), 4*capTokens*stepS)
+	}
+}
+
+func TestTextThatMayBeTheStartOfALongStopStringIsAwaited(t *testing.T) {
+	eachMeter(t, func(t *testing.T, r *rig) {
+		r.start(plain, streaming)
+		j := r.midAnswer(run.Work{StopBytes: 300}, withholding)
+		r.pass(300 * stepS)
+		assert.Equal(t, run.Decoding, j.State(), j.Cause())
+	})
+}
+
+func TestAnEngineThatSendsInBurstsIsNotTakenToStall(t *testing.T) {
+	const burstSteps = 120
+	r := newRig(t, noMetrics)
+	for range 6 {
+		r.start(plain, withholding)
+	}
+	for k := range 60 {
+		require.Len(t, r.jobs, 6)
+		tokens := burstSteps
+		if k < 6 {
+			tokens = 1
+		}
+		r.Heard(r.now.S, &r.jobs[k%6].Run, tokens)
+		r.pass(burstSteps * stepS / 6)
+	}
+}
+
+func TestAnImageLeavesAnEngineThatHadStoppedBeforeItCame(t *testing.T) {
+	eachMeter(t, func(t *testing.T, r *rig) {
+		r.midAnswer(plain, streaming)
+		r.frozen = true
+		r.pass(0.5)
+		r.endsWithin(1.1, r.start(image, streaming), fleet.CauseEngineSilent)
+	})
+}
+
+func TestAnAnswersNextCallIsWatchedLikeItsFirst(t *testing.T) {
+	r := newRig(t, countsSteps)
 	r.start(plain, streaming)
-	assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
-	assert.False(t, r.wasOut)
+	j := r.midAnswer(plain, nothing)
+	j.Withhold()
+	r.pass(1)
+	j.NextCall()
+	j.doing = streaming
+	r.pass(1)
+	j.doing = nothing
+	r.endsWithin(12, j, fleet.CauseStalled)
 }
 
 func TestASilenceThatAnythingExplainsIsLeftToItsReview(t *testing.T) {
 	for name, explain := range map[string]func(*rig, *job){
-		"it is withheld":       func(_ *rig, j *job) { j.doing = withholding },
-		"on a slow engine":     func(r *rig, j *job) { j.doing, r.slowdown = withholding, 8 },
-		"it is queued":         func(_ *rig, j *job) { j.doing = queueing },
-		"memory is short":      func(r *rig, _ *job) { r.reservesTokens = kvTokens },
-		"a prompt is read":     func(r *rig, _ *job) { r.start(plain, reading) },
-		"the host is crowded":  func(r *rig, _ *job) { r.now.Crowded = true },
-		"the gate is strained": func(r *rig, _ *job) { r.now.Strained = true },
+		"it is withheld":        func(_ *rig, j *job) { j.doing = withholding },
+		"on a slow engine":      func(r *rig, j *job) { j.doing, r.slowdown = withholding, 8 },
+		"it is queued":          func(_ *rig, j *job) { j.doing = queueing },
+		"memory is short":       func(r *rig, _ *job) { r.reservesTokens = kvTokens },
+		"a prompt is read":      func(r *rig, _ *job) { r.start(plain, reading) },
+		"it makes another call": func(_ *rig, j *job) { j.NextCall() },
+		"the list is awaited":   func(_ *rig, j *job) { j.Withhold() },
+		"the host is crowded":   func(r *rig, _ *job) { r.now.Crowded = true },
+		"the gate is strained":  func(r *rig, _ *job) { r.now.Strained = true },
 	} {
 		r := newRig(t, countsTokens)
 		r.start(plain, streaming)

@@ -213,3 +213,8 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 
 // Unstreamed reports whether the engine's present call gives nothing until its end.
 func (a *Answer) Unstreamed() bool { return a.kind == callUnstreamed }
+
+// LastCall reports whether no call can follow the present one, once that has ended with so many tokens and is yet to be read.
+func (a *Answer) LastCall(tokens int) bool {
+	return a.kind == callUnstreamed || a.kind == callOthers || a.kind == callFresh && (a.request.Stream || tokens > 0)
+}

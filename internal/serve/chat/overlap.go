@@ -96,7 +96,7 @@ func (a *Answer) noteOutput(c *chunk) {
 func (a *Answer) lostEnd() bool {
 	const closingTokens = 8 // of markup and whitespace
 	plain := a.kind == callText && a.request.Endpoint == Chat && a.toolCalls == nil && !a.cutOff
-	return plain && a.outputTokens > 0 && a.tokensHere-a.outputTokens > closingTokens+a.request.longestStop()
+	return plain && a.outputTokens > 0 && a.tokensHere-a.outputTokens > closingTokens+a.request.LongestStop()
 }
 
 // checkClosing takes a count that follows the finish. It may be the first to show that text was swallowed, or that the tail passed the cap.
@@ -131,7 +131,7 @@ func (a *Answer) endingTokens() int {
 	if a.request.Tools && !a.findsCallsAnywhere() {
 		return 1
 	}
-	return max(a.request.longestStop(), 1)
+	return max(a.request.LongestStop(), 1)
 }
 
 // CalledAfterText reports whether the engine's parser has found a call after text.

@@ -20,7 +20,8 @@ type seamStops struct {
 
 func (r *Request) stops() []string { return texts(view(r.Body).Get("[stop]|@flatten")) }
 
-func (r *Request) longestStop() (bytes int) {
+// LongestStop is the length of the request's longest stop string.
+func (r *Request) LongestStop() (bytes int) {
 	for _, stop := range r.stops() {
 		bytes = max(bytes, len(stop))
 	}

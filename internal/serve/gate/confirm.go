@@ -100,12 +100,17 @@ func (r *run) keepAside(e *early, data []byte) bool {
 	return e.bytes < maxEarlyBytes
 }
 
-// idle says that the engine has ended its work, and that only the list is awaited. finished is set if it ended the answer.
+// idle says that the engine has ended a call, and that only the list is awaited. finished is set if the call did not break.
+// The run keeps its room if another call may follow, which is not known until the events of this one have been taken.
 func (r *run) idle(finished bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.in.update(func(now core.Now) {
 		r.state.Withhold()
-		if finished {
+		if finished && r.answer.LastCall(r.earlyTokens) {
 			r.in.account.Finish(now.S, r.state.Ticket)
+		} else {
+			r.state.Ticket.MayWithhold()
 		}
 	})
 }

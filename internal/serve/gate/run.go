@@ -80,7 +80,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	if rejection != nil {
 		r.end(fleet.CauseRejected)
 	} else {
-		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, Silences: commit.Silences}
+		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, StopBytes: request.LongestStop(), Silences: commit.Silences}
 		r.step(func(now core.Now) {
 			r.in.state.Commit(now, &r.state, work)
 			if answer.Unstreamed() && commit.Endpoint != chat.Embeddings { // those are all prefill
@@ -148,9 +148,15 @@ func (r *run) next(cause error) ([]byte, error) {
 		return nil, cause
 	}
 	body, err := r.answer.Next(cause)
-	if body != nil && r.answer.Unstreamed() {
-		r.in.update(func(core.Now) { r.state.Withhold() })
+	if body == nil {
+		return nil, err
 	}
+	r.in.update(func(core.Now) {
+		r.state.NextCall()
+		if r.answer.Unstreamed() {
+			r.state.Withhold()
+		}
+	})
 	return body, err
 }
 
