@@ -122,12 +122,7 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 	}
 	g.metrics, g.sweepers.clock = newMetrics(g), g.Clock
 	g.life = ctx
-	var asked sync.WaitGroup
-	for _, in := range g.instances {
-		asked.Go(in.identify)
-		asked.Go(in.scrape) // or the first reports would pass an engine with other work for an idle one
-	}
-	asked.Wait()
+	g.askEngines(ctx)
 	return g, nil
 }
 
@@ -166,8 +161,8 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 	for index, in := range g.instances {
 		in.mu.Lock()
 		states[index] = in.account.Report(nowS)
-		states[index].Hung = in.state.Health() == health.Hung
-		if !in.state.Up() && in.tries.Load() > 0 { // its proofs draw power, and no scrape need have seen them
+		states[index].Hung = in.state.Health() == health.Hung || in.unscraped() // it may be busy with others' work
+		if !in.state.Up() && in.tries.Load() > 0 {                              // its proofs draw power, and no scrape need have seen them
 			states[index].Foreign = max(states[index].Foreign, 1)
 		}
 		in.mu.Unlock()

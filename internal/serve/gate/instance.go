@@ -34,6 +34,8 @@ type instance struct {
 	prover prover
 	// tries counts the tries of proofs that are under way.
 	tries atomic.Int32
+	// scraped is closed once its first scrape has ended.
+	scraped chan struct{}
 	// checked is set once the first checks are over, and ticks start the rest.
 	checked atomic.Bool
 	// callsAfterText is the one proof that comes from serving, and so from runs.
@@ -63,7 +65,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		return nil, err
 	}
 	in := &instance{
-		gate: g, index: index, engine: engine, contextTokens: profile.ContextTokens,
+		gate: g, index: index, engine: engine, contextTokens: profile.ContextTokens, scraped: make(chan struct{}),
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: settings.Revision, Profile: profile},
 		account: admit.New(profile, settings.Pool, g.Classes),
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
@@ -15,17 +16,50 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
-// identify asks what the engine serves, so that the first declaration is likely to stand. That wakes no accelerator.
-func (in *instance) identify() {
-	ctx, cancel := in.checkContext()
+// askEngines asks what each engine serves, so that the first declaration is likely to stand, and how busy it is, or the first reports
+// would pass one with other work for idle. That wakes no accelerator. Once one has answered, the rest are awaited only briefly.
+func (g *Gate) askEngines(ctx context.Context) {
+	const stragglers = 500 * time.Millisecond // real, as their servers are
+	waiting, goOn := context.WithCancel(ctx)
+	defer goOn()
+	var asked sync.WaitGroup
+	for _, in := range g.instances {
+		go func() {
+			in.scrapeUntil(ctx)
+			close(in.scraped)
+		}()
+		asked.Go(func() {
+			in.identify(waiting)
+			select {
+			case <-in.scraped:
+				time.AfterFunc(stragglers, goOn)
+			case <-waiting.Done():
+			}
+		})
+	}
+	asked.Wait()
+}
+
+func (in *instance) identify(ctx context.Context) {
+	ctx, cancel := in.checkContext(ctx)
 	defer cancel()
 	if model, adapters, err := in.checkModel(ctx); err == nil {
 		in.update(func(core.Now) { in.describe(model, adapters) })
 	}
 }
 
+// unscraped reports whether the engine's first scrape is still under way.
+func (in *instance) unscraped() bool {
+	select {
+	case <-in.scraped:
+		return false
+	default:
+		return true
+	}
+}
+
 // firstChecks takes the engines in turn, once reports can tell of their proofs, since a cut may be in force.
-// A slow engine loses its turn, so that the last begins within staggerS.
+// A slow engine loses its turn, so that the last begins within staggerS. Those that are yet to answer go last.
 func (g *Gate) firstChecks(ctx context.Context) {
 	const contactS, staggerS = 1.0, 3.0
 	for endS := g.Clock.NowS() + contactS; !g.seated() && g.Clock.NowS() < endS && ctx.Err() == nil; {
@@ -33,7 +67,15 @@ func (g *Gate) firstChecks(ctx context.Context) {
 	}
 	var checks sync.WaitGroup
 	defer checks.Wait()
+	var prompt, slow []*instance
 	for _, in := range g.instances {
+		if in.unscraped() {
+			slow = append(slow, in)
+		} else {
+			prompt = append(prompt, in)
+		}
+	}
+	for _, in := range slices.Concat(prompt, slow) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -48,7 +90,11 @@ func (g *Gate) firstChecks(ctx context.Context) {
 
 // firstChecks learns of the engine's other work before the instance can take any.
 func (in *instance) firstChecks() {
-	in.scrape()
+	if in.unscraped() {
+		<-in.scraped
+	} else {
+		in.scrape()
+	}
 	in.probe(true)
 	in.checked.Store(true)
 }
@@ -61,13 +107,13 @@ func (in *instance) check(do func()) {
 	}
 }
 
-func (in *instance) checkContext() (context.Context, context.CancelFunc) {
-	return in.gate.Strain.WithTimeout(in.gate.life, health.CheckTimeoutS)
+func (in *instance) checkContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return in.gate.Strain.WithTimeout(ctx, health.CheckTimeoutS)
 }
 
 // probe asks whether the engine can serve, and first what it serves if identify is set.
 func (in *instance) probe(identify bool) {
-	ctx, cancel := in.checkContext()
+	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
 	var model upstream.Model
 	var adapters []string
@@ -114,15 +160,17 @@ func (in *instance) describe(model upstream.Model, adapters []string) (changed b
 	return changed
 }
 
-func (in *instance) scrape() {
-	ctx, cancel := in.checkContext()
+func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
+
+func (in *instance) scrapeUntil(ctx context.Context) {
+	ctx, cancel := in.checkContext(ctx)
 	defer cancel()
 	gauges, _ := in.engine.Gauges(ctx) // an engine need not have any
 	in.update(func(now core.Now) { in.state.Scraped(now, gauges) })
 }
 
 func (in *instance) canary() {
-	ctx, cancel := in.checkContext()
+	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
 	in.mu.Lock()
 	model := in.spec.Model

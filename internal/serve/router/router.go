@@ -93,6 +93,8 @@ type Router struct {
 	giveUp   context.CancelFunc
 	stopping atomic.Bool
 	open     atomic.Int64
+	// started is set once it has stopped waiting for a first engine.
+	started atomic.Bool
 
 	// mu guards the decisions, which are made in core. view is the last one that they were given.
 	mu     sync.Mutex
@@ -159,6 +161,9 @@ func (rt *Router) Ready() error {
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {
 		return errors.New("no gate is known yet")
 	}
+	if rt.awaitsFirstEngine() {
+		return errors.New("no engine takes work yet")
+	}
 	return nil
 }
 
@@ -209,6 +214,7 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.survey(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
+	running.Go(func() { rt.watchStart(ctx) })
 	<-ctx.Done()
 
 	rt.stopping.Store(true)

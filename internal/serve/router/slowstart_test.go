@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -32,10 +33,14 @@ func TestOneEnginesHungMetricsDoNotHoldUpItsGatesStart(t *testing.T) {
 		{Name: "hung", URL: hung.URL, Pool: fleet.Large, Profile: s.profile},
 	}}
 	beganS := s.clock.NowS()
-	_, err := gate.New(t.Context(), options)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	g, err := gate.New(ctx, options)
 	require.NoError(t, err)
-	tookS := s.clock.NowS() - beganS
-	knownbug.Expect(t, "X3502", func(t knownbug.T) { assert.Less(t, tookS, 2.0) })
+	assert.Less(t, s.clock.NowS()-beganS, 2.0)
+	states := g.Report(s.clock.NowS())
+	assert.False(t, states[0].Hung)
+	assert.True(t, states[1].Hung, "it must not pass for idle")
 }
 
 // These gates keep no diaries, so a key may be refused. A router that knows of the frozen gate decides in 0.2 s.
