@@ -87,6 +87,7 @@ type Answer struct {
 	call
 	// overlaps counts the calls that went on from before the end of the client's text.
 	overlaps        int
+	mayHasten       bool
 	trials          int
 	calledAfterText bool
 	sent

@@ -131,7 +131,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		a.beginOthers()
 	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall), errors.Is(a.failure, errLostEnd):
 		a.beginRepeat()
-	case errors.Is(a.failure, errNoText) && a.overlaps == 0, errors.Is(a.failure, errOtherText) && a.overlaps > 0:
+	case errors.Is(a.failure, errNoText) && (a.overlaps == 0 || a.hasty), errors.Is(a.failure, errOtherText) && a.overlaps > 0:
 		a.beginOverlap()
 	default:
 		return a.afterDoubt(cause)

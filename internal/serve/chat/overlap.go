@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -26,6 +27,13 @@ var errLostEnd = errors.New("the engine kept the end of the answer to itself")
 // maxOverlaps is how often a model that samples may try for the same word.
 const maxOverlaps = 3
 
+// longContextTokens take too long to read for each of those tries. After the first, such an answer goes on from its end in haste:
+// if that call does not open with text within Haste, the other tries follow.
+const longContextTokens = 6000
+
+// Haste counts from the call's first event, which an engine sends once it has read the prompt.
+const Haste = 400 * time.Millisecond
+
 // longWordBytes keeps the client's wait short, since it gets nothing while an overlap is written.
 const longWordBytes = 32
 
@@ -36,6 +44,8 @@ const callOpeners = "{[<`"
 type opening struct {
 	// opened is set once it is known that the engine's parsers read it as they would the whole answer.
 	opened bool
+	// hasty is set if the call is given up unless it opens with text at once.
+	hasty bool
 	// shownTokens is the call's count at its last whitespace.
 	shownTokens int
 	// outputTokens is the engine's running count at its last output, or 0. cutOff is set once it has given a limit as its reason.
@@ -59,7 +69,7 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 	if content != "" {
 		a.shownTokens = a.tokensHere
 	}
-	lastTry := a.overlaps > 0
+	lastTry := a.overlaps > 0 && !a.hasty
 	switch {
 	case first.beyondText:
 		offered := slices.Contains(a.request.toolOffer().names, gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str)
@@ -158,13 +168,14 @@ func (a *Answer) continueText() {
 	a.beginText()
 	if a.request.Tools && !a.settings.Seam.CallsAfterText && overlapStart(a.echo, 0) > 0 {
 		a.beginOverlap()
+		a.mayHasten = a.PromptTokens()+a.at.Tokens > longContextTokens
 	}
 }
 
 // beginOverlap readies the next call of a continuation whose opening is in doubt.
 func (a *Answer) beginOverlap() {
 	a.beginText()
-	if a.overlaps == maxOverlaps {
+	if a.hasty, a.mayHasten = a.mayHasten, false; a.hasty || a.overlaps == maxOverlaps {
 		return
 	}
 	seen := a.echo
@@ -177,6 +188,18 @@ func (a *Answer) beginOverlap() {
 	}
 	a.given, a.echo, a.expected = seen[:cut], seen[:cut], seen[cut:]
 	a.opened, a.overlapBytes, a.spareTokens = true, len(a.expected), len(a.expected)
+}
+
+// AwaitsText reports whether the present call must be given up if it has no text Haste after its first event.
+func (a *Answer) AwaitsText() bool { return a.hasty && !a.opened && !a.finished[0] }
+
+// GiveUp ends a call that still AwaitsText, and reports whether it did. The caller then stops that call, and asks for the Next.
+func (a *Answer) GiveUp() bool {
+	if !a.AwaitsText() || a.failure != nil {
+		return false
+	}
+	a.failure = errNoText
+	return true
 }
 
 // overlapStart returns where an overlap begins: at the last word that opens no call, or inside one that is too long to write again.

@@ -1,6 +1,7 @@
 package chat_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -188,14 +188,31 @@ func movedWithLongContext(t *testing.T) (*chat.Answer, *client) {
 }
 
 // A parser that swallows an output says nothing until its end, so the client would wait for all the rest.
-func TestALongContextTriesEveryOverlapBeforeItsEnd(t *testing.T) {
-	answer, c := movedWithLongContext(t)
-	next := gjson.ParseBytes(answer.EngineBody())
-	for range 3 {
-		require.Equal(t, "I", next.Get("messages.1.content").Str)
-		next, _ = c.play(answer, text(" see"))
+func TestALongContextTriesEveryOverlapIfItsEndGivesNoText(t *testing.T) {
+	for name, end := range map[string]func(*chat.Answer, *client) gjson.Result{
+		"silence": func(answer *chat.Answer, c *client) gjson.Result {
+			c.feed(answer, role)
+			require.True(t, answer.GiveUp())
+			next, err := answer.Next(context.Canceled)
+			require.NoError(t, err)
+			return gjson.ParseBytes(next)
+		},
+		"a call": func(answer *chat.Answer, c *client) gjson.Result {
+			next, _ := c.play(answer, piece(0, `"name":"look_up","arguments":"{}"`))
+			return next
+		},
+	} {
+		answer, c := movedWithLongContext(t)
+		next, _ := c.play(answer, text(" see"))
+		require.Equal(t, "I look.", next.Get("messages.1.content").Str, name)
+		next = end(answer, c)
+		for range 2 {
+			require.Equal(t, "I", next.Get("messages.1.content").Str, name)
+			next, _ = c.play(answer, text(" see"))
+		}
+		assert.Equal(t, "I look.", next.Get("messages.1.content").Str, name)
+		assert.False(t, answer.GiveUp(), "nothing else is left to try")
 	}
-	assert.Equal(t, "I look.", next.Get("messages.1.content").Str)
 }
 
 func TestALongContextIsReadFewTimesBeforeItGoesOn(t *testing.T) {
@@ -204,5 +221,9 @@ func TestALongContextIsReadFewTimesBeforeItGoesOn(t *testing.T) {
 	for next := gjson.ParseBytes(answer.EngineBody()); next.Get("messages.1.content").Str == "I"; readings++ {
 		next, _ = c.play(answer, text(" see"))
 	}
-	knownbug.Expect(t, "X2305", func(t knownbug.T) { assert.LessOrEqual(t, readings, 2) })
+	assert.LessOrEqual(t, readings, 2)
+	c.feed(answer, role, text(" Now"))
+	assert.False(t, answer.GiveUp())
+	c.finish(answer)
+	c.requireText("I look. Now", 20_000, 3)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -37,8 +38,11 @@ type run struct {
 	// answer is nil until the commit.
 	answer     *chat.Answer
 	stopEngine context.CancelFunc
-	readers    []*reader
-	tokens     int
+	// stopCall ends the present call, and haste is set once that has a deadline for its first text.
+	stopCall func()
+	haste    *time.Timer
+	readers  []*reader
+	tokens   int
 	// whole is set if the client gets the answer in one piece.
 	whole bool
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
@@ -163,6 +167,9 @@ func (r *run) next(cause error) ([]byte, error) {
 // read makes one call to the engine. It returns how many events were taken, and the error or io.EOF that ended them.
 func (r *run) read(ctx context.Context, call upstream.Call) (events int, err error) {
 	calling, cancel := context.WithCancelCause(ctx)
+	r.mu.Lock()
+	r.stopCall = func() { cancel(nil) }
+	r.mu.Unlock()
 	list := r.list(calling, cancel)
 	if !list.pending() && list.err != nil {
 		return 0, list.err
@@ -210,6 +217,9 @@ func (r *run) feed(data []byte) error {
 	if err != nil {
 		return err
 	}
+	if r.answer.AwaitsText() && r.haste == nil { // only one call of a run can
+		r.haste = time.AfterFunc(chat.Haste, r.giveUpCall)
+	}
 	r.tokens, r.unheard = r.tokens+out.Tokens, true
 	added := r.answer.KeptBytes() - r.outputBytes
 	r.keptBytes, r.outputBytes = r.keptBytes+added, r.outputBytes+added
@@ -221,6 +231,14 @@ func (r *run) feed(data []byte) error {
 		return errOutgrown
 	}
 	return nil
+}
+
+func (r *run) giveUpCall() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.ended && r.answer.GiveUp() {
+		r.stopCall()
+	}
 }
 
 // flush passes on the events that have been taken, and returns how many sweeps the next may wait.
