@@ -76,10 +76,21 @@ func (a *Answer) beginFirstCall() {
 		a.beginText() // for its counts
 		a.endAtStop(stop)
 		a.beginOthers()
-	} else if a.request.MaxTokens > 0 && a.tokensBefore >= a.request.MaxTokens {
+	} else if a.request.MaxTokens > 0 && a.tokensBefore >= a.request.MaxTokens || a.fillsContext(from.PromptTokens+a.tokensBefore) {
 		a.cutShort(1)
 		a.beginOthers()
 	}
+}
+
+// fillsContext reports whether an answer has just reached this engine's context, so that only its finish can have been lost.
+// One that is past it came from an engine with a longer one.
+func (a *Answer) fillsContext(tokens int) bool {
+	return a.Tokens() > 0 && tokens == a.settings.ContextTokens
+}
+
+// owesText reports whether the present call has yet to show that it continues the client's text.
+func (a *Answer) owesText() bool {
+	return a.expected != "" || a.onTrial() || a.swallowed() || len(a.unchecked) > 0
 }
 
 func (a *Answer) beginText() { a.begin(callText, a.at.Tokens, a.at.ReasoningTokens) }
@@ -120,7 +131,13 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 	if told, _ := errors.AsType[*Error](cause); told != nil && told.ClientFault() {
 		return a.afterRejection(told, cause)
 	}
-	if a.failure == nil && a.lostCount(cause) {
+	allSent := a.request.Stream && a.request.Choices == 1 && (a.finished[0] || !a.inTail && a.at.Tokens == a.Tokens()) && !a.owesText()
+	switch {
+	case a.failure != nil:
+	case allSent && a.enginePrompt > 0 && a.fillsContext(a.enginePrompt+a.tokensHere): // no engine of this length would take it over
+		a.cutShort(1)
+		a.shortOfCap = false
+	case a.lostCount(cause):
 		a.failure = cause
 	}
 	switch {
@@ -189,7 +206,7 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 	case told.Code == CodePastContext && !worked: // a longer context may take it
 		return nil, cause
 	case told.Code == CodePastContext:
-		if a.expected != "" || a.onTrial() || a.swallowed() || len(a.unchecked) > 0 {
+		if a.owesText() {
 			return nil, Failed("the engine's context was full before it had continued the answer")
 		}
 		a.failure = nil

@@ -42,6 +42,9 @@ func (a *Answer) streamsTail() bool { return a.request.Stream && a.settings.Stre
 func (a *Answer) send(c *chunk) {
 	first := c.first()
 	if first != nil && a.at.Stage != 0 {
+		if first.role && !first.produced() && !first.finishes && a.tokensHere == 1 {
+			c.dropAllDetails(first) // llama.cpp describes a run's first token there, even a tag that the client has had or would never see
+		}
 		c.dropRole(first)
 	}
 	if a.restarting && (first == nil || first.produced() || first.finishes) {

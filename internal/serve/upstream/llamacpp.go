@@ -55,7 +55,7 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 		return body, nil
 	}
 	stops = newStopFinder(request)
-	stops.markupStops = e.sortMarkup(ctx, stops.stops)
+	stops.markupStops = e.sortMarkup(ctx, stops.stops, request)
 	if len(stops.kept) > 0 {
 		body, _ = sjson.SetBytes(body, "stop", stops.kept)
 	} else {
@@ -87,7 +87,7 @@ func newStopFinder(request gjson.Result) *stopFinder {
 		}
 	}
 	if last := request.Get("messages.@reverse.0"); last.Get("role").Str == "assistant" {
-		f.answered = last.Get("content").Str != ""
+		f.thought, f.answered = last.Get("reasoning_content").Str != "", last.Get("content").Str != ""
 		f.prefill = strings.TrimRightFunc(last.Get("content").Str, unicode.IsSpace)
 	}
 	return f

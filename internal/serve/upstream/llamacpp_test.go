@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -100,7 +99,7 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		{`"</think>"`, nil, `["</think>"]`, ""}, // thinking is off
 		{`"<tool_call>"`, []string{text, call}, "", "<tool_call>"},
 		{`"<tool_call>"`, []string{text}, "", ""},
-		{`"</tool_call>","<tool_response>","[TOOL_CALLS]"`, []string{call}, `["</tool_call>","<tool_response>"]`, ""},
+		{`"</tool_call>","<tool_response>","[TOOL_CALLS]"`, []string{call}, `["</tool_call>"]`, ""},
 		{`"</response>"`, []string{text}, "", "</response>"},
 		{`"</answer>","</plan>","◁/think▷","[BEGIN FINAL]","cot>"`, []string{thought}, `["</plan>","◁/think▷","[BEGIN FINAL]","cot>"]`, "◁/think▷"},
 		{`"</description>"`, []string{`"content":"a</description>"`}, "", "</description>"},
@@ -127,7 +126,7 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 		})
 		_, err := engine.Models(t.Context())
 		require.NoError(t, err)
-		body := `{"stream":true,"chat_template_kwargs":{"enable_thinking":false},"stop":[` + test.stops + `],"` + chat.NameStopField + `":true}`
+		body := `{"stream":true,"tools":[{}],"chat_template_kwargs":{"enable_thinking":false},"stop":[` + test.stops + `],"` + chat.NameStopField + `":true}`
 		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(body)})
 		require.NoError(t, err)
 		var last gjson.Result
@@ -140,16 +139,18 @@ func TestAStopStringThatTheEngineWouldHideIsNamedByItsPlace(t *testing.T) {
 	}
 }
 
-func TestAStopAtTheTagOfAToolsResultIsNamed(t *testing.T) {
+// namedStop returns the stop string that is named for an answer with a tag in it, from an engine whose prompts end in opening.
+func namedStop(t *testing.T, opening, before, tag, members string) (named string) {
+	t.Helper()
 	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet || r.URL.Path == "/apply-template" {
-			fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"chat_template":"<tool_response>","prompt":"<tool_response>"}`)
+			fmt.Fprintf(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"chat_template":%q,"prompt":%q}`, tag, opening)
 			return
 		}
 		body, _ := io.ReadAll(r.Body)
-		content := "a<tool_response>b"
+		content := before + tag + "b"
 		if gjson.GetBytes(body, "stop.0").Exists() {
-			content = "a"
+			content = before
 		}
 		w.Header().Set("Content-Type", "text/event-stream")
 		fmt.Fprintf(w, "data: {\"choices\":[{\"delta\":{\"content\":%q}}]}\n\n", content)
@@ -157,14 +158,39 @@ func TestAStopAtTheTagOfAToolsResultIsNamed(t *testing.T) {
 	})
 	_, err := engine.Models(t.Context())
 	require.NoError(t, err)
-	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":["<tool_response>"],"` + chat.NameStopField + `":true}`)})
+	body := fmt.Sprintf(`{"stream":true,"stop":[%q],%q:true%s}`, tag, chat.NameStopField, members)
+	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(body)})
 	require.NoError(t, err)
 	defer stream.Close()
-	var named string
 	for data, err := stream.Next(); err == nil; data, err = stream.Next() {
 		named = cmp.Or(named, gjson.GetBytes(data, "choices.0.stop_reason").Str)
 	}
-	knownbug.Expect(t, "X3204", func(t knownbug.T) { assert.Equal(t, "<tool_response>", named) })
+	return named
+}
+
+func TestAStopAtTheTagOfAToolsResultIsNamed(t *testing.T) {
+	for _, tag := range []string{"<tool_response>", "</tool_response>", "[TOOL_RESULTS]", "<function_results>"} {
+		assert.Equal(t, tag, namedStop(t, tag, "a", tag, ""))
+		assert.Equal(t, tag, namedStop(t, tag, "a", tag, `,"tools":[{}]`))
+	}
+}
+
+func TestAStopAtTheTagOfACallIsNamedIfNoToolsAreOnOffer(t *testing.T) {
+	for _, tag := range []string{"</tool_call>", "</function>", "</arg_value>"} {
+		assert.Equal(t, tag, namedStop(t, tag, "a", tag, `,"tools":[{}],"tool_choice":"none"`))
+		assert.Equal(t, tag, namedStop(t, tag, "a", tag, ""))
+	}
+}
+
+func TestAThinkingTagInTheTextIsNamedIfThePromptHasEndedTheThinking(t *testing.T) {
+	for _, tag := range []string{"</think>", "<think>"} {
+		assert.Equal(t, tag, namedStop(t, "<think>\n\n</think>\n\n", "a", tag, ""))
+	}
+}
+
+func TestAStopAtTheEndOfContinuedThinkingIsNamed(t *testing.T) {
+	const continued = `,"chat_template_kwargs":{"enable_thinking":false},"messages":[{"role":"assistant","content":"","reasoning_content":"hm"}]`
+	assert.Equal(t, "</think>", namedStop(t, "<think>", "", "</think>", continued), "some models think whatever the switch says")
 }
 
 func TestLlamaCppIsSentNoCompletionThatItWouldMisread(t *testing.T) {

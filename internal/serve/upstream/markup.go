@@ -3,6 +3,7 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,6 +28,11 @@ var (
 	// A template may have listTag only in its list of tools. It may ask for other tags in its instructions, and show them in no turn.
 	listTag = regexp.MustCompile(`^</?(tools|functions?|parameters?)>$`)
 
+	// The parser looks for no toolTag unless a tool may be called.
+	toolTag = regexp.MustCompile(`(?i)tool|function|call|invoke|param|\barg`)
+	// No parser takes out resultTag, which a template puts only around a tool's result.
+	resultTag = regexp.MustCompile(`(?i)(tool|function)[_▁-]?(response|result|output)`)
+
 	thinkingTag = regexp.MustCompile(`(?i)` + thinkingWord)
 	// The parser knows usualThinkingTag whatever the template has.
 	usualThinkingTag = regexp.MustCompile(`^([<\[]/?)?(think|THINK)[>\]]?$`)
@@ -42,8 +48,8 @@ type markupStops struct {
 	opensCall string
 }
 
-// sortMarkup goes by the engine's chat template. Without that, the engine keeps all that looks like markup.
-func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupStops) {
+// sortMarkup goes by the engine's chat template, and the request. Without that, the engine keeps all that looks like markup.
+func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.Result) (sorted markupStops) {
 	if !slices.ContainsFunc(stops, markup.MatchString) && !slices.ContainsFunc(stops, anyTag.MatchString) {
 		return sorted
 	}
@@ -53,9 +59,15 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string) (sorted markupS
 	inTurn := func(tag string) bool {
 		return strings.Contains(template, tag) && (thinkingTag.MatchString(tag) || strings.Contains(turns(), tag))
 	}
+	opening := sync.OnceValue(func() string { return e.renderOpening(ctx, request.Get("chat_template_kwargs")) })
 	parsed := func(tag string) bool {
-		if listTag.MatchString(tag) {
+		switch {
+		case toolTag.MatchString(tag) && (!request.Get("tools.0").Exists() || request.Get("tool_choice").Str == "none"):
+			return false
+		case listTag.MatchString(tag):
 			return inTurn(tag)
+		case resultTag.MatchString(tag), thinkingTag.MatchString(tag) && closesThinking(opening(), tag):
+			return false
 		}
 		return strings.Contains(template, tag) || thinkingTag.MatchString(tag) && (usualThinkingTag.MatchString(tag) || strings.Contains(template, strings.Replace(tag, "/", "", 1)))
 	}
@@ -94,6 +106,22 @@ func (e *Engine) renderTurns(ctx context.Context) (prompts string) {
 		prompts += reply.Get("prompt").Str
 	}
 	return prompts
+}
+
+// renderOpening returns a prompt as it is before an answer, or nothing.
+func (e *Engine) renderOpening(ctx context.Context, arguments gjson.Result) string {
+	request := fields{"messages": []fields{ping}}
+	if arguments.IsObject() {
+		request["chat_template_kwargs"] = json.RawMessage(arguments.Raw)
+	}
+	reply, _ := e.post(ctx, "/apply-template", request)
+	return reply.Get("prompt").Str
+}
+
+// closesThinking reports whether a prompt ends the thinking block that a tag opens or closes. The parser then takes that tag for text.
+func closesThinking(prompt, tag string) bool {
+	name := strings.Trim(tag, "</>")
+	return strings.HasSuffix(strings.TrimSpace(prompt), "</"+name+">")
 }
 
 // atThinking returns the kept stop string that ends an answer before its text, if any. After reasoning, that is no opening tag.
