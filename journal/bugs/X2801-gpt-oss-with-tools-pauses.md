@@ -5,4 +5,5 @@
 - **Cause:** Such an answer is [written afresh](X2405-call-after-preamble-lost.md), and the client gets nothing until its text has been made again. So it is on any engine that cannot continue.
 - **Why it is open:** The engine's events are the same for a preamble and a final message, and only after a preamble can a call follow.
   Continuing every text, or every long one, would bring back a clean end with a lost call, which is worse. Neither was built. A fix needs the raw output, with its channels.
+- **Tried:** Getting that from llama.cpp. Build 9222 ignores a request's `verbose`, and gives neither an event nor `logprobs` for a token that its parser takes out. Only the number of such tokens shows, which depends on the tokenizer and the header's form.
 - **Test:** `TestALongAnswerWithToolsGoesOnAtOnceInAFinalChannel` is expected to fail.

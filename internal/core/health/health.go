@@ -37,7 +37,7 @@ const (
 	lateTokenS = 0.3
 	// An engine's server that takes over promptScrapeS for a scrape is taken to be short of CPU for hardPressedS.
 	promptScrapeS, hardPressedS = 0.25, 10.0
-	// An engine was idle if its counters had been still for stillS when it was sent a canary, which it answered in quickCanaryS.
+	// A lull is stillS with no sign of work, and then a canary that is answered in quickCanaryS.
 	stillS, quickCanaryS = 0.5, 0.25
 )
 
@@ -96,7 +96,7 @@ type Engine struct {
 	canaryS  float64
 	// Until pressedUntilS its server has lately been slow to give its gauges.
 	pressedUntilS float64
-	idles         int
+	lulls, idles  int
 }
 
 // New returns an engine that is Unknown.
@@ -117,8 +117,8 @@ func (e *Engine) Silent() bool { return e.silent }
 // Pressed reports whether the engine's server has lately been slow to answer a scrape, be it only to say that it has no metrics.
 func (e *Engine) Pressed(nowS float64) bool { return nowS < e.pressedUntilS }
 
-// Idles counts the canaries that have found the engine able to work, and working on nothing.
-func (e *Engine) Idles() int { return e.idles }
+// Lulls counts the canaries that have found the engine able to work, and showing none. In the idle ones its counters would have shown any.
+func (e *Engine) Lulls() (all, idle int) { return e.lulls, e.idles }
 
 // CanarySentS is when the latest canary was sent.
 func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
@@ -212,8 +212,11 @@ func (e *Engine) Answered(nowS float64, answer Answer) {
 	e.AddOwn(-1)
 	switch answer {
 	case Token:
-		if sentS := e.canary.begunS; e.Counts() && sentS-e.workedS >= stillS && nowS-sentS <= quickCanaryS {
-			e.idles++
+		if sentS := e.canary.begunS; sentS-e.workedS >= stillS && nowS-sentS <= quickCanaryS {
+			e.lulls++
+			if e.Counts() {
+				e.idles++
+			}
 		}
 		e.Streamed(1)
 		e.Worked(nowS)

@@ -39,3 +39,10 @@ func TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrainedGateLeavesAnEngineWhoseWholeProcessIsStoppedInTime(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.midAnswer(plain, streaming)
+	r.frozen, r.mute, r.now.Strained = true, true, true
+	expectLeftLate(r, j, fleet.CauseEngineSilent)
+}

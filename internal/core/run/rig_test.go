@@ -65,6 +65,8 @@ type rig struct {
 	// A frozen engine passes its probes, a dead one does not, and a broken one fails every request. slots, if set, bounds its batch.
 	frozen, dead, broken bool
 	slots                int
+	// A mute engine answers no check.
+	mute bool
 	// slowdown, if set, is how many of the rig's steps the engine takes for one.
 	slowdown         int
 	generated, steps int
@@ -157,6 +159,9 @@ func (r *rig) step() {
 }
 
 func (r *rig) answer() (answered bool) {
+	if r.mute {
+		return false
+	}
 	open := r.open
 	r.open = health.Checks{}
 	if open.Probe {

@@ -87,11 +87,7 @@ func TestAStreamThatStallsOnAWorkingEngineEndsAlone(t *testing.T) {
 			for range others {
 				r.start(plain, streaming)
 			}
-			leastS := 5.0
-			if r.meter != noMetrics || others > 0 { // still counters, or the others' steps, show it sooner
-				leastS = 2
-			}
-			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), leastS)
+			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), 2.0)
 			r.endsWithin(12, r.start(plain, nothing), fleet.CauseStalled)
 			limitS := 620.0
 			if r.meter == countsTokens || r.meter == countsSteps && others == 0 { // it shows that nothing is being withheld

@@ -90,11 +90,15 @@ func TestAnAnswerThatHasBegunLeavesASecondHungEngineWithNoMetricsSoon(t *testing
 }
 
 func TestAStalledStreamLeavesAWorkingEngineInTime(t *testing.T) {
-	eachMeter(t, func(t *testing.T, r *rig) {
-		r.start(plain, streaming)
-		assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
-		assert.False(t, r.wasOut)
-	})
+	for others := range 2 {
+		eachMeter(t, func(t *testing.T, r *rig) {
+			for range others {
+				r.start(plain, streaming)
+			}
+			assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
+			assert.False(t, r.wasOut)
+		})
+	}
 }
 
 func TestAStalledStreamLeavesABusyEngineInTime(t *testing.T) {
@@ -114,13 +118,11 @@ func TestAStalledStreamLeavesABusyEngineInTime(t *testing.T) {
 	assert.Equal(t, fleet.CauseStalled, j.Cause())
 }
 
-func TestAStalledStreamLeavesAnEngineThatIsSeenToBeIdleInTime(t *testing.T) {
+func TestAStalledStreamWithToolsLeavesAnEngineThatIsSeenToBeIdleInTime(t *testing.T) {
 	for _, m := range []meter{countsTokens, countsSteps} {
-		for _, work := range []run.Work{plain, tools} {
-			r := newRig(t, m)
-			assert.Less(t, r.endsWithin(700, r.midAnswer(work, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
-			assert.False(t, r.wasOut)
-		}
+		r := newRig(t, m)
+		assert.Less(t, r.endsWithin(700, r.midAnswer(tools, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
+		assert.False(t, r.wasOut)
 	}
 }
 
@@ -137,12 +139,16 @@ func TestACallIsNotWithheldForLongerThanItsCapAllows(t *testing.T) {
 }
 
 func TestTextThatMayBeTheStartOfALongStopStringIsAwaited(t *testing.T) {
-	eachMeter(t, func(t *testing.T, r *rig) {
-		r.start(plain, streaming)
-		j := r.midAnswer(run.Work{StopBytes: 300}, withholding)
-		r.pass(300 * stepS)
-		assert.Equal(t, run.Decoding, j.State(), j.Cause())
-	})
+	for others := range 2 {
+		eachMeter(t, func(t *testing.T, r *rig) {
+			for range others {
+				r.start(plain, streaming)
+			}
+			j := r.midAnswer(run.Work{StopBytes: 300}, withholding)
+			r.pass(300 * stepS)
+			assert.Equal(t, run.Decoding, j.State(), j.Cause())
+		})
+	}
 }
 
 func TestAnEngineThatSendsInBurstsIsNotTakenToStall(t *testing.T) {

@@ -3,7 +3,7 @@ package run
 import "slices"
 
 // Long before a silent run's review, its engine can show that it makes nothing for that run. Either it goes on stepping for
-// others, for longer than the run's output could be held back, or its counters stand still while it is quick to answer canaries.
+// others, for longer than the run's output could be held back, or it shows no work while it is quick to answer canaries.
 // Anything else that could explain the silence leaves it to the review.
 
 const (
@@ -11,8 +11,8 @@ const (
 	stuckSteps = 4 * hiddenTokens
 	// A step that guesses ahead can give another answer mostTokensAStep for each of this one's.
 	mostTokensAStep = 4
-	// stuckIdles is more than one, since a canary may come just as a hiccup ends.
-	stuckIdles = 2
+	// stuckLulls is more than one, since a canary may come just as a hiccup ends.
+	stuckLulls = 2
 	// stuckS is the least time for either, since tokens that lay unread come at once.
 	stuckS = 1.0
 	// unreadTokens of each stream can be in an engine's count before the gate has read them.
@@ -23,8 +23,8 @@ const (
 
 // evidence is what an engine has shown so far. A run keeps that of its last token.
 type evidence struct {
-	// steps were shown by streams. idles and unseen are the engine's Idles and Unseen.
-	steps, idles, unseen int
+	// steps were shown by streams. The rest are the engine's Lulls and Unseen.
+	steps, lulls, idles, unseen int
 }
 
 // noteEvidence takes for steps the tokens of one run at a time, since different runs' may come in different ticks.
@@ -39,7 +39,7 @@ func (in *Instance) noteEvidence(now Now) {
 	case !slices.ContainsFunc(in.runs, (*Run).reads):
 		in.shown.steps += int((w.tokens - w.ticked) / w.sequences)
 	}
-	in.shown.idles = in.engine.Idles()
+	in.shown.lulls, in.shown.idles = in.engine.Lulls()
 	in.shown.unseen, _ = in.engine.Unseen()
 }
 
@@ -53,7 +53,11 @@ func (in *Instance) stuck(now Now, r *Run) bool {
 	if r.mayPause() {
 		heldSteps = mostTokensAStep * r.mostTokens
 	}
-	return in.shown.steps-r.shown.steps >= stuckSteps+heldSteps || in.shown.idles-r.shown.idles >= stuckIdles
+	lulls := in.shown.idles - r.shown.idles
+	if heldSteps == 0 && !slices.ContainsFunc(in.runs, (*Run).reads) { // its own stream would have shown any step
+		lulls = in.shown.lulls - r.shown.lulls
+	}
+	return in.shown.steps-r.shown.steps >= stuckSteps+heldSteps || lulls >= stuckLulls
 }
 
 // explains reports whether the engine, its host or the run's own work could be why the run is silent.
