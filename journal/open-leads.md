@@ -28,7 +28,6 @@
 - Status gave no leader with two of three controllers and one of three gates in reach.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
-- On llama.cpp, a break just after the last token that fits the context gave `context_length_exceeded`, and not `length`. After a failover, `logprobs` repeated a thinking tag. Messages gave `end_turn` for the stop sequence `</think>` in the text, or after a failover at the thinking's end.
 - In the latest record (109,033 clients), status claimed about 2 kW too much for 3 to 4 s around a gate's restart in a cut, with no false `holding`. 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 
@@ -44,12 +43,11 @@
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
 - Starting all controllers empty in a grid call may measure it on the lowered power.
 - An old roster may give a slot a second meaning.
-- If a call ends before its list of models, the answer's next call is not in the account and may pause unnoticed.
+- In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
 - Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
-- A router's `/readyz` passes while every engine that it knows is still being tested by a starting gate.
 
 ## Not yet tried from outside
 
