@@ -169,7 +169,7 @@ func TestAnEngineThatSendsInBurstsIsNotTakenToStall(t *testing.T) {
 }
 
 func TestAnImageLeavesAnEngineThatHadStoppedBeforeItCame(t *testing.T) {
-	eachMeter(t, func(t *testing.T, r *rig) {
+	eachMeter(t, func(_ *testing.T, r *rig) {
 		r.midAnswer(plain, streaming)
 		r.frozen = true
 		r.pass(0.5)
