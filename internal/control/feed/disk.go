@@ -100,7 +100,6 @@ func (h *holder) loadRoster() {
 		if err != nil {
 			return err
 		}
-		h.onDisk.Store(roster.Revision)
 		h.change(func(view *View) bool {
 			if view.roster != nil {
 				return false
@@ -115,9 +114,7 @@ func (h *holder) loadRoster() {
 // saveRosters keeps the disk off the path that plans take.
 func (h *holder) saveRosters(ctx context.Context) {
 	for h.StateDir != "" && h.unsaved.wait(ctx) {
-		if roster := h.View().roster; h.save(rosterFile, roster.bytes) {
-			h.onDisk.Store(roster.Revision)
-		} else if h.Clock.Sleep(ctx, retryS) {
+		if !h.save(rosterFile, h.View().roster.bytes) && h.Clock.Sleep(ctx, retryS) {
 			h.unsaved.raise()
 		}
 	}

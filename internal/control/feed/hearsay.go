@@ -2,39 +2,11 @@ package feed
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
-
-// idFile has the boot of the first router that used a directory. A new disk at the same path lacks it, and the old one may still be in use.
-const idFile = "id.bin"
-
-// routerID is the same for processes that would start from the same saved roster, so that each speaks for the earlier ones.
-func (n *Node) routerID() uint64 {
-	host, hostErr := os.Hostname()
-	dir, dirErr := filepath.Abs(n.StateDir)
-	if n.StateDir == "" || hostErr != nil || dirErr != nil {
-		return n.boot | 1
-	}
-	var first []byte
-	n.load(idFile, func(data []byte) error {
-		first = data
-		return nil
-	})
-	if first == nil {
-		first = binary.BigEndian.AppendUint64(nil, n.boot)
-		n.save(idFile, first)
-		n.unwritten.Delete(idFile) // without it the next process only counts as another router
-	}
-	sum := sha256.Sum256(append([]byte(host+"\x00"+dir+"\x00"), first...))
-	return binary.BigEndian.Uint64(sum[:]) | 1
-}
 
 // hearsay is what nodes have told a leader of the rosters that they know. It implements attempt.Hearsay.
 type hearsay struct {
@@ -113,18 +85,20 @@ func (h hearsay) GateWill(name, address string) *plan.Will {
 	return nil
 }
 
-// RouterHas takes an operator's word for a router that has been silent since it was retired.
+// RouterHas takes a later run's word that one has ended, and an operator's for one that has been silent since it was retired.
 func (h hearsay) RouterHas(router plan.Router) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p, _ := h.processOf(router)
+	successor := h.holders[nodeName{name: router.Name, router: true}]
 	switch {
-	case router.Dismissed != 0 && h.retirements[router.Name].atMS > router.OutlivedMS:
+	case successor != nil && slices.Contains(successor.about.Ended, router.Boot),
+		router.Dismissed != 0 && h.retirements[router.Name].atMS > router.OutlivedMS:
 		return attempt.Stopped
 	case p == nil:
 		return 0
 	}
-	return min(h.revisionAt(p), cmp.Or(p.about.OnDisk, attempt.Stopped))
+	return h.revisionAt(p)
 }
 
 func (h hearsay) RouterReminded(router plan.Router) uint64 {
@@ -140,7 +114,7 @@ func (h hearsay) RouterReminded(router plan.Router) uint64 {
 func (h hearsay) processOf(router plan.Router) (p *process, heardAtS float64) {
 	name := nodeName{name: router.Name, router: true}
 	for _, p := range [...]*process{h.holders[name], h.rivals[name]} {
-		if p != nil && p.about.RouterID == router.ID {
+		if p != nil && p.boot == router.Boot {
 			return p, p.heardAtS
 		}
 	}
@@ -160,8 +134,8 @@ func (h hearsay) liveRouters() (live []plan.Router) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for name, p := range h.holders {
-		if name.router && p.about.RouterID != 0 && h.nowS-p.heardAtS < stoppedS {
-			live = append(live, plan.Router{Name: name.name, ID: p.about.RouterID, Boot: p.boot})
+		if name.router && p.about.Roster.Lineage != 0 && h.nowS-p.heardAtS < stoppedS {
+			live = append(live, plan.Router{Name: name.name, Boot: p.boot})
 		}
 	}
 	slices.SortFunc(live, func(a, b plan.Router) int { return cmp.Compare(a.Name, b.Name) })

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -22,14 +23,52 @@ func retirements(names ...string) (list []plan.Retirement) {
 	return list
 }
 
-func TestARouterOnANewDiskDoesNotSpeakForTheOneThatItReplaces(t *testing.T) {
+func TestARouterSpeaksOnlyForRunsThatItKnowsToHaveEnded(t *testing.T) {
 	options := newSite(t).options(pki.Router, "router")
-	options.StateDir = filepath.Join(t.TempDir(), "data")
-	start := func() uint64 { return NewRouter(options, nil).View().router.ID }
-	first := start()
-	assert.Equal(t, first, start())
-	require.NoError(t, os.RemoveAll(options.StateDir))
-	assert.NotEqual(t, first, start())
+	start := func(dir string) (boot uint64, ended []uint64, stop func()) {
+		options.StateDir = dir
+		n := NewRouter(options, nil)
+		ended, stop = n.beginRun()
+		return n.boot, ended, stop
+	}
+	copyOf := func(dir string) string {
+		copied := t.TempDir()
+		require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+		return copied
+	}
+	dir := filepath.Join(t.TempDir(), "data")
+	first, _, stop := start(dir)
+	running := copyOf(dir)
+	for how, other := range map[string]string{"a twin": dir, "a copy": copyOf(dir), "a new disk": t.TempDir(), "no disk": ""} {
+		_, ended, stopOther := start(other)
+		assert.Empty(t, ended, how)
+		stopOther()
+	}
+	stop()
+	_, ended, stop := start(copyOf(dir))
+	assert.Equal(t, []uint64{first}, ended, "it stopped cleanly, and its volume has moved")
+	stop()
+
+	if hostBoot, _ := clock.Boot(); hostBoot != "" {
+		require.NoError(t, os.Rename(filepath.Join(running, runsFile), filepath.Join(dir, runsFile)))
+		_, ended, stop = start(dir)
+		assert.Equal(t, []uint64{first}, ended, "it crashed, and its lock is free")
+		stop()
+	}
+}
+
+func TestAChangeWaitsForARoutersEarlierRunUntilThatIsKnownToHaveEnded(t *testing.T) {
+	s := newSplit(t, "a")
+	s.routes("far")
+	successor := s.names.holders[nodeName{name: "far", router: true}]
+	successor.boot++
+	s.runs("a", "elsewhere:1")
+	require.True(t, s.guarded(), "it may have started from a copy")
+	successor.about.Ended = []uint64{1}
+	assert.False(t, s.guarded())
+	roster := s.members.next.Load()
+	assert.Equal(t, []plan.Router{{Name: "near", Boot: 1}, {Name: "far", Boot: 2}}, roster.Routers)
+	assert.NotZero(t, roster.Forgot)
 }
 
 func TestARetirementSaysNothingOfARouterThatHasRunSince(t *testing.T) {
@@ -58,36 +97,32 @@ func TestARetirementSaysNothingOfARouterThatHasRunSince(t *testing.T) {
 	assert.False(t, next.guarded(), "it is retired anew, too soon for the leader to see it uncordoned")
 }
 
-func TestAChangeIsNotFencedByARosterThatARouterCannotSave(t *testing.T) {
-	s := newSplit(t, "a")
-	s.routes("far")
-	far := s.names.holders[nodeName{name: "far", router: true}]
-	far.about.OnDisk = s.members.next.Load().Revision
-	s.runs("a", "elsewhere:1")
-	require.True(t, s.guarded())
-	far.about.OnDisk = s.members.next.Load().Revision
-	assert.False(t, s.guarded())
-}
-
-func TestARouterReportsTheRosterOnItsDisk(t *testing.T) {
+func TestASavedRosterListsOnlyTheRunThatSavedIt(t *testing.T) {
 	s := newSite(t)
 	options := s.options(pki.Router, "router")
 	options.StateDir, options.About = t.TempDir(), func() report.About { return report.About{} }
-	roster := packRoster(plan.Roster{Numbering: 1, Revision: 7})
-	router, stop := s.router(options)
-	router.change(func(view *View) bool {
+	first, stop := s.router(options)
+	roster := packRoster(plan.Roster{Numbering: 1, Revision: 7, Routers: []plan.Router{first.View().router}})
+	first.change(func(view *View) bool {
 		view.setRoster(roster)
 		return true
 	})
-	router.change(func(view *View) bool { // by a detour the plan comes second
+	first.change(func(view *View) bool { // by a detour the plan comes second
 		view.setPlan(&sealed{outline: &outline{}, plan: &plan.Plan{}}, 0)
 		return true
 	})
-	s.eventually("it has saved it", func() bool { return router.about(0).OnDisk == roster.Revision })
+	_, listed := first.View().Trust()
+	require.True(t, listed)
+	s.eventually("it has saved it", func() bool {
+		_, err := os.Stat(filepath.Join(options.StateDir, rosterFile))
+		return err == nil
+	})
 	stop()
-	router = NewRouter(options, nil)
-	router.loadRoster()
-	assert.Equal(t, roster.Revision, router.about(0).OnDisk)
+	second, _ := s.router(options)
+	s.eventually("it has loaded it", func() bool { return second.View().Roster != nil })
+	_, listed = second.View().Trust()
+	assert.False(t, listed)
+	assert.Equal(t, []uint64{first.boot}, second.about(0).Ended)
 }
 
 func TestRemindersExcuseNoGateWhileARouterHasATwin(t *testing.T) {
@@ -96,7 +131,7 @@ func TestRemindersExcuseNoGateWhileARouterHasATwin(t *testing.T) {
 	for _, p := range s.names.holders {
 		p.about.Reminded = 1000
 	}
-	s.names.rivals[nodeName{name: "far", router: true}] = &process{heardAtS: s.hub.Clock.NowS() + 3600, about: report.About{RouterID: 3}}
+	s.names.rivals[nodeName{name: "far", router: true}] = &process{boot: 3, heardAtS: s.hub.Clock.NowS() + 3600}
 	s.runs("a", "elsewhere:1")
 	require.False(t, s.guarded())
 	roster := *s.members.next.Load().Roster

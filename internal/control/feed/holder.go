@@ -45,8 +45,6 @@ type holder struct {
 	// changed tells the holder's owner of a new view.
 	changed func(*View)
 	unsaved signal
-	// onDisk is the revision of the saved roster, or 0.
-	onDisk atomic.Uint64
 	// unwritten has the names of the files whose last save failed.
 	unwritten sync.Map
 	// saved is the plan that a router found on its disk.

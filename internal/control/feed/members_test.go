@@ -110,7 +110,7 @@ func newSplit(t *testing.T, names ...string) *split {
 	}
 	s := &split{Lead: newSite(t).leadOfSilentGates(gates...)}
 	roster := s.members.next.Load().Settle(1)
-	roster.Routers = []plan.Router{{Name: "near", ID: 1}, {Name: "far", ID: 1}}
+	roster.Routers = []plan.Router{{Name: "near", Boot: 1}, {Name: "far", Boot: 1}}
 	s.members.next.Store(packRoster(roster))
 	s.routes("near")
 	return s
@@ -126,7 +126,7 @@ func (s *split) runs(name, address string) *process {
 }
 
 func (s *split) routes(name string) {
-	s.names.holders[nodeName{name: name, router: true}] = &process{heardAtS: s.sinceS + 3600, about: report.About{RouterID: 1}}
+	s.names.holders[nodeName{name: name, router: true}] = &process{boot: 1, heardAtS: s.sinceS + 3600, about: report.About{Roster: plan.Edition{Lineage: 1}}}
 }
 
 // guarded lets the leader come to rest, as the nodes that report hear of each roster, and reports whether a change is still not fenced.

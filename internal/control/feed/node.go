@@ -44,6 +44,8 @@ type Node struct {
 	tunnels    tunnels
 	startedAtS float64
 	notes      chan heardNote
+	// ended has the earlier runs of a router that have.
+	ended []uint64
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -65,7 +67,7 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
 	n.notes = make(chan heardNote, routerNotes)
-	n.view.Store(&View{router: plan.Router{Name: n.Identity.Name, ID: n.routerID()}})
+	n.view.Store(&View{router: plan.Router{Name: n.Identity.Name, Boot: n.boot}})
 	var recalled recalledStarts
 	var last lastPlan
 	n.body = func(nowS float64) any {
@@ -91,8 +93,11 @@ func newNode(options Options) *Node {
 	return n
 }
 
-// Run streams until ctx ends.
+// Run streams until ctx ends, by when a router must have stopped serving.
 func (n *Node) Run(ctx context.Context) {
+	ended, end := n.beginRun()
+	defer end()
+	n.ended = ended
 	n.loadRoster()
 	n.loadPlan()
 	var running sync.WaitGroup
@@ -144,7 +149,7 @@ func (n *Node) reportAll(ctx context.Context) {
 	cover := envelope{Name: n.Identity.Name, Router: n.declared.Load() == nil, Boot: n.boot}
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
-	aboutDueS, aboutRoster, aboutOnDisk := lastS, n.View().roster, n.onDisk.Load()
+	aboutDueS, aboutRoster := lastS, n.View().roster
 	// A gate needs this to be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt long work.
 	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
 	defer timer.Stop()
@@ -168,9 +173,9 @@ func (n *Node) reportAll(ctx context.Context) {
 			cover.Address = n.declared.Load().Address
 		}
 		cover.About = nil
-		view, onDisk := n.View(), n.onDisk.Load()
-		if n.About != nil && (lastS >= aboutDueS || cover.Router && (view.later != nil || view.roster != aboutRoster || onDisk != aboutOnDisk)) {
-			cover.About, aboutDueS, aboutRoster, aboutOnDisk = n.about(lastS), lastS+aboutS, view.roster, onDisk
+		view := n.View()
+		if n.About != nil && (lastS >= aboutDueS || cover.Router && (view.later != nil || view.roster != aboutRoster)) {
+			cover.About, aboutDueS, aboutRoster = n.about(lastS), lastS+aboutS, view.roster
 		}
 		cover.Body = encode(n.body(lastS))
 		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
@@ -184,8 +189,8 @@ func (n *Node) about(nowS float64) *report.About {
 	about := n.About()
 	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
-		about.RouterID, about.Roster = view.router.ID, plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
-		about.OnDisk = n.onDisk.Load()
+		about.Roster = plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
+		about.Ended = listedRuns(view.Roster, n.ended)
 		if view.later != nil {
 			about.Lost = view.Roster.Lacks(view.later)
 		}

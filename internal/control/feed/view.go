@@ -50,9 +50,9 @@ func (v *View) confirmedRoster() *packedRoster {
 	return v.roster
 }
 
-// Trust says when a leader last had a router's roster, or -Inf, and whether that lists the router.
+// Trust says when a leader last had a router's roster, or -Inf, and whether that lists this run of the router.
 func (v *View) Trust() (ledS float64, listed bool) {
-	listed = v.Roster != nil && v.Roster.Lists(v.router.Name, v.router.ID)
+	listed = v.Roster != nil && v.Roster.Lists(v.router)
 	if v.LedAtS == nil {
 		return math.Inf(-1), listed
 	}

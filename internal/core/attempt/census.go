@@ -213,6 +213,7 @@ func (rt *Router) Survey(nowS float64) *Poll {
 	if clearing := rt.newClearance(nowS, untilS, gates); clearing != nil {
 		return clearing
 	}
+	p.Claim.Passes = rt.passesToPost(nowS)
 	first := rt.random.IntN(len(gates) + 1)
 	checks := rt.random.IntN(checkTicks) == 0
 	for i := 0; i < len(gates) && len(p.seats) < surveyedGates; i++ {
@@ -260,6 +261,7 @@ func (rt *Router) Counted(nowS float64, p *Poll) (whole bool) {
 			whole = whole && (gate.Arbiter || p.seats[at].optional)
 		default:
 			rt.census.started(nowS, gate, vote)
+			rt.readPasses(nowS, vote.Passes)
 			if vote.Listed {
 				slices.Sort(vote.Keys)
 				slices.Sort(vote.Running)

@@ -11,11 +11,11 @@ import (
 )
 
 // One rule covers every change of the roster. A router uses a roster for plan.TrustS after it was shown to be the latest: by a
-// leader's plan or, if the roster lists that router, by most of its gates. A change is fenced once the roster before it can be shown
+// leader's plan or, if the roster lists this very run of it, by most of its gates. A change is fenced once the roster before it can be shown
 // so no more: half of its gates know a later one or have stopped, or all of its routers have a later one.
 // Only then does the change's time begin. Until that is over, a proof includes the earlier registrars, by a census.
 
-// Trust says when a leader last had the router's roster, which is -Inf if none has, and whether that roster lists the router.
+// Trust says when a leader last had the router's roster, which is -Inf if none has, and whether that roster lists this run of it.
 func (rt *Router) Trust(ledS float64, listed bool) {
 	rt.tenure.trust = trust{set: true, listed: listed, ledS: ledS}
 }
@@ -53,21 +53,24 @@ func (rt *Router) Lapsed(nowS float64) bool {
 			vouching++
 		}
 	}
-	return !t.trust.listed || 2*vouching <= len(rt.Registrars.gates)
+	return !t.trust.listed && !rt.hasPass(nowS) || 2*vouching <= len(rt.Registrars.gates)
 }
+
+// freshWordS is how often a word on the roster is renewed.
+const freshWordS = plan.TrustS / 4
 
 // wordIsDue reports whether a gate has yet to be told of the roster, or its word on it will soon be needed.
 func (rt *Router) wordIsDue(nowS float64, last word) bool {
-	const againS, freshS = 1.0, plan.TrustS / 4
+	const againS = 1.0
 	switch t := &rt.tenure; {
 	case !t.trust.set:
 		return false
-	case last.revision != t.membership.Revision:
+	case last.revision != t.membership.Revision, last.atS < rt.passport.signedS:
 		return true
-	case !last.latest:
+	case !last.latest, rt.needsPass(nowS):
 		return nowS > last.atS+againS
 	default:
-		return nowS > max(t.trust.ledS, last.atS)+freshS
+		return nowS > max(t.trust.ledS, last.atS)+freshWordS
 	}
 }
 
@@ -88,7 +91,7 @@ type Hearsay interface {
 	RouterReminded(plan.Router) uint64
 }
 
-// Fence moves a roster's Fenced as far as it can go, and takes out the dismissed routers that no longer matter.
+// Fence moves a roster's Fenced as far as it can go, and takes out the routers that no longer matter.
 // If nothing changes, it returns the same roster.
 func Fence(roster plan.Roster, heard Hearsay) plan.Roster {
 	before := roster
@@ -117,11 +120,10 @@ func Fence(roster plan.Roster, heard Hearsay) plan.Roster {
 		}
 		roster.Fenced = change.Revision
 	}
-	if !slices.ContainsFunc(roster.Changes, func(change plan.Change) bool { return change.Revision > roster.Fenced || change.Unheard }) {
-		roster.Routers = slices.DeleteFunc(slices.Clone(roster.Routers), func(router plan.Router) bool {
-			return router.Dismissed != 0 && (heard.RouterHas(router) == Stopped || halfKnow(&roster, nil, router.Dismissed, heard))
-		})
-	}
+	open := slices.ContainsFunc(roster.Changes, func(change plan.Change) bool { return change.Revision > roster.Fenced || change.Unheard })
+	roster.Routers = slices.DeleteFunc(slices.Clone(roster.Routers), func(router plan.Router) bool {
+		return heard.RouterHas(router) == Stopped || !open && router.Dismissed != 0 && halfKnow(&roster, nil, router.Dismissed, heard)
+	})
 	if roster.Fenced == before.Fenced && len(roster.Routers) == len(before.Routers) && slices.Equal(roster.Changes, before.Changes) {
 		return before
 	}

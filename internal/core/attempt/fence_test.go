@@ -27,6 +27,8 @@ type history struct {
 	nowS    float64
 	gates   []reach.Gate
 	routers []*remoteRouter
+	// runs has the leader's last word of each run of a router, by its Boot.
+	runs []*runHeard
 	// far has the gates that are beyond the split. The controllers never are, but they may be down.
 	far, stopped map[reach.Gate]bool
 	leaderless   bool
@@ -43,11 +45,19 @@ type history struct {
 
 type remoteRouter struct {
 	*keeper
-	listing      plan.Router
-	far, down    bool
-	ledS, heardS float64
+	*runHeard
+	listing   plan.Router
+	far, down bool
+	ledS      float64
 	// misses is a gate that it alone cannot reach.
-	misses        reach.Gate
+	misses reach.Gate
+	// ended has the earlier runs that it knows to have ended, and copied is a roster that it has had.
+	ended  []*runHeard
+	copied plan.Roster
+}
+
+type runHeard struct {
+	heardS        float64
 	has, reminded uint64
 }
 
@@ -73,13 +83,16 @@ func newHistory(seed uint64, gates int) *history {
 	}
 	h.nowS = h.shared.nowS + 1000
 	h.shared.roster = h.shared.roster.Settle(h.shared.roster.Revision)
-	for id := range uint64(3) {
-		r := &remoteRouter{listing: plan.Router{Name: fmt.Sprint("router-", id), ID: id}, heardS: h.nowS}
+	for id := range 3 {
+		r := &remoteRouter{listing: plan.Router{Name: fmt.Sprint("router-", id)}}
 		h.routers = append(h.routers, r)
 		h.start(r, h.shared.roster)
 	}
 	h.pass(3*historyStepS, nil)
 	h.backup = h.shared.roster
+	for _, r := range h.routers {
+		r.copied = r.roster
+	}
 	return h
 }
 
@@ -87,7 +100,17 @@ func (h *history) start(r *remoteRouter, saved plan.Roster) {
 	r.keeper = &keeper{site: newSite(0, h.random.Uint64()), registrars: h.shared.registrars, memos: h.shared.memos}
 	r.runs, r.roster, r.down, r.ledS = attempt.RunID(h.random.Uint32())<<16, saved, false, math.Inf(-1)
 	r.SetRoster(saved)
-	r.listing.Boot++
+	if r.runHeard != nil {
+		r.ended = append(r.ended, r.runHeard)
+	}
+	r.listing.Boot, r.runHeard = uint64(len(h.runs)), &runHeard{heardS: h.nowS}
+	h.runs = append(h.runs, r.runHeard)
+}
+
+// startFromCopy starts a router from an old copy of its directory, which knows of no run that has ended.
+func (h *history) startFromCopy(r *remoteRouter) {
+	r.runHeard, r.ended = nil, nil
+	h.start(r, r.copied)
 }
 
 // join starts a gate on a new host, on the leader's side.
@@ -115,9 +138,9 @@ func (*history) GateAt(string) (address string, heard bool) { return "", false }
 
 func (*history) HeardRouter(plan.Router) bool { return false }
 
-func (h *history) RouterHas(router plan.Router) uint64 { return h.routers[router.ID].has }
+func (h *history) RouterHas(router plan.Router) uint64 { return h.runs[router.Boot].has }
 
-func (h *history) RouterReminded(router plan.Router) uint64 { return h.routers[router.ID].reminded }
+func (h *history) RouterReminded(router plan.Router) uint64 { return h.runs[router.Boot].reminded }
 
 func (h *history) lead() {
 	var heard []plan.Router
@@ -125,6 +148,9 @@ func (h *history) lead() {
 		if !r.far && !r.down {
 			heard, r.heardS, r.has = append(heard, r.listing), h.nowS, r.roster.Revision
 			r.reminded = r.Reminded(h.nowS)
+			for _, run := range r.ended {
+				run.has = attempt.Stopped
+			}
 		}
 	}
 	for _, gate := range h.gates {
@@ -133,7 +159,7 @@ func (h *history) lead() {
 		}
 	}
 	before := h.shared.roster
-	roster := before.WithRouters(heard, func(r plan.Router) bool { return h.nowS > h.routers[r.ID].heardS+plan.TrustS })
+	roster := before.WithRouters(heard, func(r plan.Router) bool { return h.nowS > h.runs[r.Boot].heardS+plan.TrustS })
 	roster = attempt.Fence(h.forgetting.Apply(h.nowS, roster, false), h)
 	if roster.Fenced != before.Fenced {
 		h.fencedS = h.nowS
@@ -151,7 +177,7 @@ func (h *history) tick(r *remoteRouter) {
 			r.SetRoster(r.roster)
 		}
 	}
-	r.Trust(r.ledS, r.roster.Lists(r.listing.Name, r.listing.ID))
+	r.Trust(r.ledS, r.roster.Lists(r.listing))
 	for gate := range h.shared.registrars {
 		if h.far[gate] != r.far || h.stopped[gate] || gate == r.misses || gate.Arbiter && h.leaderless {
 			r.silence(math.Inf(1), gate)
@@ -233,7 +259,7 @@ func (h *history) pass(forS float64, second func()) {
 				h.log("a second answer at %s", r.listing.Name)
 				second()
 			}
-			if r.listing.ID > 0 || r.far {
+			if r != h.routers[0] || r.far {
 				h.serves(r)
 			}
 		}
@@ -322,7 +348,9 @@ var (
 		"split", "split", "heal", "join", "join", "replace", "retire", "drop", "leave", "killed as it drains",
 		"restart", "reboot", "wipe", "stop a router", "lose the controllers",
 	}
-	moreStrikes = append(slices.Clone(strikes), "stop, and start on both sides", "stop, and start on both sides", "back up", "recover")
+	moreStrikes   = append(slices.Clone(strikes), "stop, and start on both sides", "stop, and start on both sides", "back up", "recover")
+	routerStrikes = append(slices.Clone(moreStrikes), "join", "replace", "split", "cut gates off", "cut gates off", "restart a router", "retire a router", "retire a router",
+		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
 )
 
 // strike does one thing. Only a gate with no seal loses its disk: see K10.
@@ -340,6 +368,21 @@ func (h *history) strike(kinds []string) {
 		return
 	case what == "stop a router":
 		r.down = true
+	case what == "cut gates off":
+		for _, gate := range h.gates {
+			h.far[gate] = h.far[gate] || h.random.IntN(3) > 0
+		}
+	case what == "restart a router":
+		h.start(r, r.roster)
+	case what == "copy a router":
+		r.copied = r.roster
+	case what == "start from the copy":
+		r.far = h.random.IntN(3) > 0
+		h.startFromCopy(r)
+	case what == "start a clone":
+		clone := &remoteRouter{listing: r.listing, copied: r.copied, far: h.random.IntN(2) == 0}
+		h.startFromCopy(clone)
+		h.routers = slices.Insert(h.routers, 1, clone)
 	case what == "lose the controllers":
 		h.leaderless = true
 	case what == "restart", what == "reboot", what == "wipe" && len(h.sealedAt(gate)) == 0:
@@ -360,6 +403,12 @@ func (h *history) strike(kinds []string) {
 		}
 		h.restart(gate, how)
 		h.join(gate.Name)
+	case what == "retire a router": // it has truly stopped, and starts again beyond the split
+		r.down = true
+		h.pass([]float64{0, 30}[h.random.IntN(2)], nil)
+		r.has = attempt.Stopped
+		h.pass(historyStepS, nil)
+		h.split(r)
 	case what == "back up":
 		h.backup = *roster
 	case what == "recover" && h.backup.Revision < roster.Revision:
@@ -380,7 +429,7 @@ func (h *history) strike(kinds []string) {
 
 func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
 	t.Parallel()
-	for _, kinds := range [][]string{strikes, moreStrikes} {
+	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes} {
 		t.Run(fmt.Sprint(len(kinds), " faults"), func(t *testing.T) {
 			t.Parallel()
 			playHistories(t, kinds)
@@ -520,35 +569,60 @@ func TestARouterThatHasMissedARevisionIsNotPreferredWhileNobodyLeads(t *testing.
 }
 
 func TestARouterThatStartsFromAnOldCopyOfItsDirectorySealsNothingBeyondASplit(t *testing.T) {
-	knownbug.Expect(t, "X3107", func(t knownbug.T) {
-		h := newHistory(1, 3)
-		r, copied := h.routers[0], h.routers[0].roster
-		h.far[h.gates[0]], h.far[h.gates[1]] = true, true
-		for range 3 {
-			h.join("")
-		}
-		h.pass(10, nil)
-		h.start(r, copied)
-		h.split(r)
-		h.pass(300, func() { require.Fail(t, "a second answer") })
-	})
+	h := newHistory(1, 3)
+	r := h.routers[0]
+	h.far[h.gates[0]], h.far[h.gates[1]] = true, true
+	for range 3 {
+		h.join("")
+	}
+	h.pass(10, nil)
+	h.startFromCopy(r)
+	h.split(r)
+	h.pass(300, func() { require.Fail(t, "a second answer") })
+	assert.True(t, h.serves(h.routers[1]))
 }
 
 func TestARetiredRouterThatStartsAgainSealsNothingBeyondASplit(t *testing.T) {
-	knownbug.Expect(t, "X3401", func(t knownbug.T) {
-		h := newHistory(1, 3)
-		r := h.routers[0]
-		r.down, h.far[h.gates[0]], h.far[h.gates[1]] = true, true, true
-		for range 3 {
-			h.join("")
-		}
-		h.pass(30, nil)
-		r.has = attempt.Stopped // it is retired
-		h.pass(5, nil)
-		h.start(r, r.roster)
-		h.split(r)
-		h.pass(300, func() { require.Fail(t, "a second answer") })
-	})
+	h := newHistory(1, 3)
+	r := h.routers[0]
+	r.down, h.far[h.gates[0]], h.far[h.gates[1]] = true, true, true
+	for range 3 {
+		h.join("")
+	}
+	h.pass(30, nil)
+	r.has = attempt.Stopped // it is retired
+	h.pass(5, nil)
+	h.start(r, r.roster)
+	h.split(r)
+	h.pass(300, func() { require.Fail(t, "a second answer") })
+	assert.True(t, h.serves(h.routers[1]))
+}
+
+func TestAPassLapsesOnceNoListedRouterRuns(t *testing.T) {
+	h := newHistory(1, 3)
+	h.leaderless, h.routers[2].down = true, true
+	r := h.routers[0]
+	h.start(r, r.roster)
+	h.pass(10, nil)
+	require.True(t, h.serves(r))
+	h.start(h.routers[1], h.routers[1].roster)
+	h.pass(plan.TrustS, nil)
+	assert.False(t, h.serves(r), "the leader may have counted out every run that the roster lists")
+	assert.True(t, r.Outdated(h.nowS))
+}
+
+func TestRemindersExcuseNoGateAtWhichARouterHasSealedWithAPass(t *testing.T) {
+	h := newHistory(1, 1)
+	guest := &remoteRouter{listing: plan.Router{Name: "unknown"}, copied: h.shared.roster, far: true}
+	h.startFromCopy(guest)
+	h.routers = append(h.routers, guest)
+	h.split(h.routers[0], h.gates[0])
+	h.join(h.gates[0].Name)
+	h.pass(12, nil)
+	require.True(t, h.serves(guest))
+	h.routers[0].far = false
+	h.pass(10, nil)
+	assert.False(t, h.routers[1].runsAnew(h.answers[0].key))
 }
 
 func TestKeysAreServedAfterARouterAndMostGatesHaveVanished(t *testing.T) {

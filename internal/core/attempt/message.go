@@ -174,9 +174,10 @@ type Claim struct {
 	Membership Membership `cbor:",omitzero"`
 	// LedAgeS is the time since a leader had that roster. It is 0 if that is over plan.TrustS.
 	LedAgeS float64 `cbor:",omitempty"`
-	// A Count may say that it wants no list, and may bring a Clearance.
+	// A Count may say that it wants no list, and may bring a Clearance, or Passes to be posted.
 	NoList    bool       `cbor:",omitempty"`
 	Clearance *Clearance `cbor:",omitempty"`
+	Passes    []Pass     `cbor:",omitempty"`
 	// Patient says that a new run's client can wait a little longer for other readers.
 	Patient bool `cbor:",omitempty"`
 }
@@ -213,6 +214,8 @@ type Claimed struct {
 	UpS, StartedS float64
 	// Cleared, unless it is 0, is a revision of the roster since which the gate has missed nothing of this key.
 	Cleared uint64 `cbor:",omitempty"`
+	// Passes, in reply to a Count, are those that the gate has posted.
+	Passes []Pass `cbor:",omitempty"`
 	// Keys is the list that Count asks for, if Listed is set. Running has the keys whose answer has begun at the gate, and is not whole.
 	Listed  bool   `cbor:",omitempty"`
 	Keys    []Mark `cbor:",omitempty"`

@@ -183,6 +183,7 @@ type Registrar struct {
 	ledS float64
 	// silenced is set once it vouches for no roster.
 	silenced bool
+	board    board
 }
 
 // Standing is what a registrar has been told of the site.
@@ -269,10 +270,17 @@ func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	if claim.Clearance != nil && slices.Contains(claim.Clearance.Starts, h.startedS) {
 		h.Clearance = claim.Clearance
 	}
+	var passes []Pass
+	if claim.Verb == Count {
+		for _, pass := range claim.Passes {
+			h.board.post(nowS, pass)
+		}
+		passes = h.board.passes(nowS)
+	}
 	wait := claim.Verb != Count && memo.apply(nowS, claim)
 	return &Claimed{
 		Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, Fresh: memo.fresh(nowS, claim),
-		UpS: nowS - h.sinceS, StartedS: h.startedS, Cleared: h.Clearance.clears(claim),
+		UpS: nowS - h.sinceS, StartedS: h.startedS, Cleared: h.Clearance.clears(claim), Passes: passes,
 		Latest: claim.Verb == Count && h.Sure && claim.Membership.Revision == h.Membership.Revision,
 	}
 }

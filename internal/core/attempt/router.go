@@ -58,7 +58,8 @@ func (p ShippedPlacer) Begin(nowS float64, request place.Request) Search {
 type Settings struct {
 	Placer Placer
 	Senses Senses
-	Seed   uint64
+	// Seed must differ for each run of a router.
+	Seed uint64
 	// ClockScale is the site seconds in a real one. A fast clock does not make the network faster.
 	ClockScale float64
 }
@@ -82,9 +83,10 @@ type Router struct {
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
-	pausing map[string]int
-	census  census
-	tenure  tenure
+	pausing  map[string]int
+	census   census
+	tenure   tenure
+	passport passport
 	// witnessed has the seals that this router's own requests have made.
 	witnessed Generations[witnessed]
 	// unprovenS is when a key was last refused for want of proof, or 0.
@@ -97,7 +99,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{},
+		random: random, pausing: map[string]int{}, passport: newPassport(settings.Seed),
 		census: census{lists: map[reach.Gate]keyList{}, starts: map[reach.Gate]start{}, words: map[reach.Gate]word{}},
 	}
 	rt.Reach.Vouched = rt.vouched

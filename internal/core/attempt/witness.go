@@ -3,6 +3,7 @@ package attempt
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -87,10 +88,10 @@ func (rt *Router) ReminderEnded(gate reach.Gate, taken bool) {
 }
 
 // Reminded returns the roster's revision if a gate has left with no word, and the new registrars have every seal that the router has won.
-// Otherwise it is 0.
+// Otherwise it is 0, as it is while another router may have a seal that it won with this one's Pass.
 func (rt *Router) Reminded(nowS float64) uint64 {
 	owes := func(gate reach.Gate) bool { return len(rt.witnessedAt(nowS, gate)) > 0 }
-	if !rt.tenure.awaitsGone() || rt.census.reminding > 0 || slices.ContainsFunc(rt.census.owed, owes) {
+	if !rt.tenure.awaitsGone() || nowS < rt.passport.signedS+plan.TrustS+KeepS || rt.census.reminding > 0 || slices.ContainsFunc(rt.census.owed, owes) {
 		return 0
 	}
 	return rt.tenure.membership.Revision

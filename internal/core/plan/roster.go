@@ -94,10 +94,10 @@ type Edition struct {
 	Gates             int `cbor:",omitempty"`
 }
 
-// Router is a router with one data directory, or one process of a router that has none.
+// Router is one run of a router. Boot is random.
 type Router struct {
-	Name     string
-	ID, Boot uint64
+	Name string
+	Boot uint64
 	// Dismissed is the revision since which it has been left out for its silence, or 0. It may not know of that.
 	Dismissed uint64 `cbor:",omitempty"`
 	// OutlivedMS is the AtMS of the last retirement of its name after which it was heard. Only a later one shows that it has stopped.
@@ -111,8 +111,8 @@ type Retirement struct {
 }
 
 // Lists reports whether a router may go on with this roster while no controller leads.
-func (r *Roster) Lists(name string, id uint64) bool {
-	return slices.ContainsFunc(r.Routers, func(router Router) bool { return router.is(Router{Name: name, ID: id}) && router.Dismissed == 0 })
+func (r *Roster) Lists(run Router) bool {
+	return slices.ContainsFunc(r.Routers, func(router Router) bool { return router.is(run) && router.Dismissed == 0 })
 }
 
 // WithRouters lists the routers that are heard, and dismisses those that are silent. If none changes, it returns the same roster.
@@ -125,10 +125,7 @@ func (r Roster) WithRouters(heard []Router, silent func(Router) bool) Roster {
 	}
 	for _, router := range heard {
 		if at := slices.IndexFunc(routers, router.is); at >= 0 {
-			if routers[at].Boot != router.Boot {
-				r.Forgot = r.Revision + 1
-			}
-			routers[at].Boot, routers[at].Dismissed = router.Boot, 0
+			routers[at].Dismissed = 0
 		} else {
 			routers = append(routers, router)
 		}
@@ -170,7 +167,7 @@ func (f *Forgetting) Apply(nowS float64, r Roster, unlisted bool) Roster {
 	return r
 }
 
-func (r Router) is(other Router) bool { return r.Name == other.Name && r.ID == other.ID }
+func (r Router) is(other Router) bool { return r.Name == other.Name && r.Boot == other.Boot }
 
 // Arbiter is a controller and its feed address.
 type Arbiter struct{ Name, Address string }

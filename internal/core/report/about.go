@@ -20,11 +20,10 @@ type About struct {
 
 	// Lost is set while a router follows an older roster than one that it has had.
 	Lost *plan.Lost `cbor:"31,keyasint,omitempty"`
-	// Roster is the latest that a router has, or that routers have named to a gate. RouterID is that of a plan.Router.
-	Roster   plan.Edition `cbor:"32,keyasint,omitzero"`
-	RouterID uint64       `cbor:"33,keyasint,omitempty"`
-	// OnDisk is the revision of the roster from which a router would restart, or 0.
-	OnDisk uint64 `cbor:"45,keyasint,omitempty"`
+	// Roster is the latest that a router has, or that routers have named to a gate.
+	Roster plan.Edition `cbor:"32,keyasint,omitzero"`
+	// Ended has the Boot of each plan.Router in that roster which a router knows to have ended.
+	Ended []uint64 `cbor:"61,keyasint,omitempty"`
 	// Reminded is what attempt.Router says of that.
 	Reminded uint64 `cbor:"39,keyasint,omitempty"`
 
