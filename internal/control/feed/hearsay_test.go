@@ -102,7 +102,7 @@ func TestASavedRosterListsOnlyTheRunThatSavedIt(t *testing.T) {
 	options := s.options(pki.Router, "router")
 	options.StateDir, options.About = t.TempDir(), func() report.About { return report.About{} }
 	first, stop := s.router(options)
-	roster := packRoster(plan.Roster{Numbering: 1, Revision: 7, Routers: []plan.Router{first.View().router}})
+	roster := packRoster(plan.Roster{Numbering: 1, Revision: 7, Routers: []plan.Router{first.View().run()}})
 	first.change(func(view *View) bool {
 		view.setRoster(roster)
 		return true
@@ -123,6 +123,18 @@ func TestASavedRosterListsOnlyTheRunThatSavedIt(t *testing.T) {
 	_, listed = second.View().Trust()
 	assert.False(t, listed)
 	assert.Equal(t, []uint64{first.boot}, second.about(0).Ended)
+}
+
+func TestTheRosterKeepsTheProcessWithWhichAGateTookItsPlace(t *testing.T) {
+	s := newSplit(t)
+	origin := func(address string) uint64 {
+		s.runs("a", address)
+		s.members.revise(nil, 1)
+		roster, err := unpackRoster(s.members.next.Load().bytes)
+		require.NoError(t, err)
+		return roster.member("a").Origin
+	}
+	assert.Equal(t, []uint64{1, 1, 1, 4}, []uint64{origin("a:1"), origin("a:1"), origin("a:2"), origin("elsewhere:1")})
 }
 
 func TestRemindersExcuseNoGateWhileARouterHasATwin(t *testing.T) {

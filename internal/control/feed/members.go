@@ -140,8 +140,8 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 	if gone != nil {
 		roster = m.prune(roster, gone, patience)
 	}
-	if joining := m.takeJoining(current); len(joining) > 0 {
-		roster = roster.Join(joining...)
+	if joining, boots := m.takeJoining(current); len(joining) > 0 {
+		roster = roster.Join(joining...).WithOrigins(&roster, boots)
 		m.log.Info("gates joined or changed", "count", len(joining), "first", joining[0].Name, "gates", len(roster.Members))
 	}
 	if m.fence != nil {
@@ -177,22 +177,22 @@ func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Rost
 	return roster
 }
 
-func (m *members) takeJoining(current *packedRoster) []plan.Gate {
+func (m *members) takeJoining(current *packedRoster) (gates []plan.Gate, boots map[string]uint64) {
 	m.mu.Lock()
 	waiting := slices.Collect(maps.Values(m.joining))
 	clear(m.joining)
 	m.mu.Unlock()
-	var gates []plan.Gate
+	boots = map[string]uint64{}
 	for _, gate := range waiting {
 		if _, listed := current.seat(&gate.Gate); !listed && m.holds(&gate, current.address(gate.Name)) {
-			gates = append(gates, gate.Gate)
+			gates, boots[gate.Name] = append(gates, gate.Gate), gate.Boot
 		}
 	}
 	// Shorter names first puts gate-9 before gate-10, so that slots follow the racks.
 	slices.SortFunc(gates, func(a, b plan.Gate) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
-	return gates
+	return gates, boots
 }
 
 func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int) plan.Roster {
@@ -223,10 +223,10 @@ func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int
 	}
 	if roster.SlotCount-usedSlots > patience*max(usedSlots, minUnusedSlots) {
 		m.log.Info("renumbering the fleet", "slots", roster.SlotCount, "used", usedSlots)
-		changes := roster.Changes
+		before := roster
 		roster.First, roster.Numbering, roster.Members, roster.SlotCount = roster.Lineage(), newNumbering(), nil, 0
-		roster = roster.Join(staying...)
-		roster.Changes = changes
+		roster = roster.Join(staying...).WithOrigins(&before, nil)
+		roster.Changes = before.Changes
 	}
 	return roster
 }

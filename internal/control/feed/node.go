@@ -67,7 +67,6 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 	n := newNode(options)
 	n.notes = make(chan heardNote, routerNotes)
-	n.view.Store(&View{router: plan.Router{Name: n.Identity.Name, Boot: n.boot}})
 	var recalled recalledStarts
 	var last lastPlan
 	n.body = func(nowS float64) any {
@@ -83,6 +82,7 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 func newNode(options Options) *Node {
 	n := &Node{boot: rand.Uint64(), planned: newSignal(), urgent: newSignal()}
 	n.holder = newHolder(options, func(*View) { n.planned.raise() })
+	n.view.Store(&View{Boot: n.boot, name: n.Identity.Name})
 	n.uplink = newUplink(n.holder, func(heartbeat) []byte {
 		defer n.ReportNow()
 		return n.declaration()

@@ -9,6 +9,8 @@ import (
 
 // View is what a node holds at one moment. It is never modified.
 type View struct {
+	// Boot names the process of a gate or router.
+	Boot uint64
 	// Held may have only a gate's own slots.
 	Held plan.Held
 	// Seat is set on gates, once the roster lists them.
@@ -33,8 +35,8 @@ type View struct {
 	roster    *packedRoster
 	// later is a later roster that the node held before this one, or nil.
 	later *plan.Roster
-	// router is the node itself, if it is one.
-	router plan.Router
+	// name is the node's.
+	name string
 	// loads is Loads as it is sent.
 	loads *table
 	kinds *packedKinds
@@ -52,12 +54,14 @@ func (v *View) confirmedRoster() *packedRoster {
 
 // Trust says when a leader last had a router's roster, or -Inf, and whether that lists this run of the router.
 func (v *View) Trust() (ledS float64, listed bool) {
-	listed = v.Roster != nil && v.Roster.Lists(v.router)
+	listed = v.Roster != nil && v.Roster.Lists(v.run())
 	if v.LedAtS == nil {
 		return math.Inf(-1), listed
 	}
 	return *v.LedAtS, listed
 }
+
+func (v *View) run() plan.Router { return plan.Router{Name: v.name, Boot: v.Boot} }
 
 func (v *View) noteLeader() {
 	if v.confirmedRoster() != nil && v.sealed.plan.Version.Interim == 0 {

@@ -63,8 +63,11 @@ func (c *census) owe(gate reach.Gate) {
 }
 
 // start is a time by which a gate's process had started. ownS tells that process from others.
-// It has been sent the Clearance for the changes up to clearedS.
-type start struct{ byS, ownS, clearedS float64 }
+// It has been sent the Clearance for the changes up to clearedS. origin is that of its memory.
+type start struct {
+	byS, ownS, clearedS float64
+	origin              uint64
+}
 
 // started returns such a time for a gate that has just voted. A slow vote dates it late, so the earliest is kept.
 func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
@@ -73,7 +76,7 @@ func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
 		c.owe(gate)
 	}
 	if !found || known.ownS != vote.StartedS {
-		known = start{byS: math.Inf(1), ownS: vote.StartedS, clearedS: math.Inf(-1)}
+		known = start{byS: math.Inf(1), ownS: vote.StartedS, clearedS: math.Inf(-1), origin: vote.Origin}
 	}
 	known.byS = min(known.byS, nowS-vote.UpS)
 	c.starts[gate] = known
@@ -135,7 +138,7 @@ func (rt *Router) censusGates(nowS float64) []reach.Gate {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.HostPort, b.HostPort))
 	})
 	left = slices.DeleteFunc(left, func(gate reach.Gate) bool {
-		return nowS > rt.tenure.obeyedFromS(rt.tenure.left[gate])+KeepS
+		return !rt.tenure.matters(nowS, rt.tenure.left[gate])
 	})
 	return slices.Concat(rt.Registrars.gates, left, rt.Registrars.arbiters)
 }

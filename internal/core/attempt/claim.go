@@ -153,6 +153,7 @@ func (r *Request) Polled(nowS float64) {
 	r.router.tenure.date(nowS)
 	if p.Claim.Verb == Count {
 		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars) || r.router.sparesOne(nowS, p)
+		r.proven = r.proven && !r.router.mayHaveLostSeals(nowS)
 		r.learn(p)
 		r.learnEverySeal(p)
 		r.decide(r.registrars)
@@ -349,10 +350,10 @@ func (r *Request) awaitProof() {
 	}
 }
 
-// RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate or the leader is still away.
+// RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate, its memory or the leader is still away.
 func (rt *Router) RefusesKeys(nowS float64) bool {
 	const latelyS = 10.0
-	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS))
+	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS) || rt.mayHaveLostSeals(nowS))
 }
 
 // wait pauses an accepted request until it is time to lookAgain.

@@ -41,6 +41,7 @@ type history struct {
 	forgetting plan.Forgetting
 	answers    []answered
 	trace      []string
+	boots      uint64
 }
 
 type remoteRouter struct {
@@ -122,7 +123,15 @@ func (h *history) join(name string) {
 	gate := reach.Gate{Name: name, HostPort: host + ":1"}
 	h.gates, h.shared.nowS = append(h.gates, gate), max(h.shared.nowS, h.nowS-1)
 	h.shared.restart(gate)
-	h.shared.roster = h.shared.roster.Join(plan.Gate{Name: name, Address: gate.HostPort, Instances: []plan.Instance{bigInstance}})
+	before := h.shared.roster
+	h.shared.roster = before.Join(plan.Gate{Name: name, Address: gate.HostPort, Instances: []plan.Instance{bigInstance}}).
+		WithOrigins(&before, map[string]uint64{name: h.beginMemory(gate)})
+}
+
+func (h *history) beginMemory(gate reach.Gate) (origin uint64) {
+	h.boots++
+	h.shared.registrars[gate].Origin = h.boots
+	return h.boots
 }
 
 func (h *history) GateHas(name, address string) uint64 {
@@ -305,16 +314,29 @@ func (h *history) heal() {
 func (h *history) restart(gate reach.Gate, how string) {
 	k := h.shared
 	k.nowS = h.nowS + 0.5
-	standing, memos := k.registrars[gate].Standing, k.memos[gate]
+	standing, origin, memos := k.registrars[gate].Standing, k.registrars[gate].Origin, k.memos[gate]
 	switch how {
 	case "restart":
 		k.restartWithDiary(gate)
+		k.registrars[gate].Origin = origin
+		return
 	case "reboot":
 		k.restart(gate)
 		k.registrars[gate].Succeed(k.nowS, standing.AfterGap())
 		k.memos[gate] = memos
 	default:
 		k.restart(gate)
+	}
+	h.beginMemory(gate)
+}
+
+// loseDisks also restarts every router, so that none reminds the gates.
+func (h *history) loseDisks(gates ...reach.Gate) {
+	for _, gate := range gates {
+		h.restart(gate, "wipe")
+	}
+	for _, r := range h.routers {
+		h.start(r, r.roster)
 	}
 }
 
@@ -351,9 +373,10 @@ var (
 	moreStrikes   = append(slices.Clone(strikes), "stop, and start on both sides", "stop, and start on both sides", "back up", "recover")
 	routerStrikes = append(slices.Clone(moreStrikes), "join", "replace", "split", "cut gates off", "cut gates off", "restart a router", "retire a router", "retire a router",
 		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
+	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks")
 )
 
-// strike does one thing. Only a gate with no seal loses its disk: see K10.
+// strike does one thing.
 func (h *history) strike(kinds []string) {
 	roster, r := &h.shared.roster, h.routers[h.random.IntN(len(h.routers)-1)]
 	gate := attempt.GateOf(&roster.Members[h.random.IntN(len(roster.Members))])
@@ -372,6 +395,10 @@ func (h *history) strike(kinds []string) {
 		for _, gate := range h.gates {
 			h.far[gate] = h.far[gate] || h.random.IntN(3) > 0
 		}
+	case what == "lose a disk":
+		h.restart(gate, "wipe")
+	case what == "lose most disks":
+		h.loseDisks(slices.DeleteFunc(slices.Clone(h.gates), func(reach.Gate) bool { return h.random.IntN(4) == 0 })...)
 	case what == "restart a router":
 		h.start(r, r.roster)
 	case what == "copy a router":
@@ -429,7 +456,7 @@ func (h *history) strike(kinds []string) {
 
 func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
 	t.Parallel()
-	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes} {
+	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes} {
 		t.Run(fmt.Sprint(len(kinds), " faults"), func(t *testing.T) {
 			t.Parallel()
 			playHistories(t, kinds)
@@ -596,6 +623,29 @@ func TestARetiredRouterThatStartsAgainSealsNothingBeyondASplit(t *testing.T) {
 	h.split(r)
 	h.pass(300, func() { require.Fail(t, "a second answer") })
 	assert.True(t, h.serves(h.routers[1]))
+}
+
+func TestAKeyHasOneAnswerAfterEveryGateThatKnewItLosesItsDisk(t *testing.T) {
+	for gates := 1; gates <= 5; gates++ {
+		h := newHistory(1, gates)
+		second := func() { require.Fail(t, "a second answer", "%d gates", gates) }
+		h.pass(10, second)
+		h.loseDisks(h.gates...)
+		h.pass(attempt.KeepS+3*historyStepS, second)
+		assert.True(t, h.serves(h.routers[0]), "%d gates", gates)
+	}
+}
+
+func TestOneLostDiskRefusesNoKeyOnASiteOfSeveralGates(t *testing.T) {
+	for gates := 2; gates <= 5; gates++ {
+		h := newHistory(1, gates)
+		h.loseDisks(h.gates[0])
+		h.restart(h.gates[1], "restart")
+		for range 20 {
+			h.pass(historyStepS, nil)
+			require.True(t, h.serves(h.routers[0]), "%d gates", gates)
+		}
+	}
 }
 
 func TestAPassLapsesOnceNoListedRouterRuns(t *testing.T) {

@@ -178,6 +178,8 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
 type Registrar struct {
 	// It knows of the claims since sinceS, which is before its process's start if an earlier one left them on disk.
 	startedS, sinceS float64
+	// Origin is the boot of the process with which that memory began.
+	Origin uint64
 	Standing
 	// ledS is when a leader last had a roster of that lineage.
 	ledS float64
@@ -280,7 +282,7 @@ func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	wait := claim.Verb != Count && memo.apply(nowS, claim)
 	return &Claimed{
 		Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, Fresh: memo.fresh(nowS, claim),
-		UpS: nowS - h.sinceS, StartedS: h.startedS, Cleared: h.Clearance.clears(claim), Passes: passes,
+		UpS: nowS - h.sinceS, StartedS: h.startedS, Origin: h.Origin, Cleared: h.Clearance.clears(claim), Passes: passes,
 		Latest: claim.Verb == Count && h.Sure && claim.Membership.Revision == h.Membership.Revision,
 	}
 }

@@ -25,6 +25,8 @@ type Registrars struct {
 	hashes []uint64
 	racks  []string
 	slots  map[reach.Gate]plan.Slot
+	// origins has each member's Origin.
+	origins map[reach.Gate]uint64
 	// arbiters are set if the site has two gates, or has lately had. Most of them together count as the third registrar of two.
 	arbiters []reach.Gate
 }
@@ -48,10 +50,10 @@ func newRegistrars(roster *plan.Roster) (rs Registrars) {
 	}
 	// Bounded like placement, so that a router's links do not grow with the fleet.
 	slices.SortFunc(members, func(a, b *plan.Member) int { return byRank(a.Name, b.Name) })
-	rs.slots = map[reach.Gate]plan.Slot{}
+	rs.slots, rs.origins = map[reach.Gate]plan.Slot{}, map[reach.Gate]uint64{}
 	for _, member := range members[:min(len(members), place.MaxGates)] {
 		rs.add(GateOf(member), member.Labels[plan.RackLabel])
-		rs.slots[GateOf(member)] = member.FirstSlot
+		rs.slots[GateOf(member)], rs.origins[GateOf(member)] = member.FirstSlot, member.Origin
 	}
 	return rs
 }

@@ -20,6 +20,8 @@ type tenure struct {
 	all Registrars
 	// changes has the latest change of each gate, by name.
 	changes map[string]plan.Change
+	// joins are those of new names, the latest first.
+	joins []plan.Change
 	// left has the gates that have left their seats, but for those that a successor of the same name speaks for.
 	left map[reach.Gate]plan.Change
 	// seenS is when this router first knew of each change, which is later than it happened, and fencedS when it knew it to be fenced.
@@ -92,6 +94,9 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 		_, later := t.changes[change.Name]
 		if !later {
 			t.changes[change.Name] = change
+		}
+		if change.Joined {
+			t.joins = append(t.joins, change)
 		}
 		member := t.members[change.Name]
 		if _, listed := t.left[gate]; !listed && change.Name != "" &&
@@ -183,6 +188,11 @@ func (t *tenure) obeyedFromS(change plan.Change) float64 {
 		return atS + plan.TrustS
 	}
 	return math.MaxFloat64
+}
+
+// matters reports whether a seal by the roster before a change may have yet to lapse.
+func (t *tenure) matters(nowS float64, change plan.Change) bool {
+	return nowS <= t.obeyedFromS(change)+KeepS
 }
 
 // seatedS returns, for each of a key's voters, a time by which it had become one for good.

@@ -58,6 +58,8 @@ type Seat struct {
 type Member struct {
 	Gate
 	FirstSlot Slot
+	// Origin is the boot of the process that took this place. A later one has all of its seals only if its diary began with that one.
+	Origin uint64 `cbor:",omitempty"`
 }
 
 // Roster lists the gates. Within one Numbering a slot never changes its
@@ -267,8 +269,26 @@ func (r Roster) Join(gates ...Gate) Roster {
 			position[gate.Name] = i
 			r.Members = append(r.Members, Member{})
 		}
-		r.Members[i] = Member{Gate: gate, FirstSlot: Slot(r.SlotCount)}
+		r.Members[i].Gate, r.Members[i].FirstSlot = gate, Slot(r.SlotCount)
 		r.SlotCount += len(gate.Instances)
+	}
+	return r
+}
+
+// WithOrigins sets the Origin of each member that is new since an earlier roster, or on a new host or protocol. boots has it by name.
+// Members must be the roster's own copy.
+func (r Roster) WithOrigins(earlier *Roster, boots map[string]uint64) Roster {
+	before := make(map[string]*Member, len(earlier.Members))
+	for i := range earlier.Members {
+		before[earlier.Members[i].Name] = &earlier.Members[i]
+	}
+	for i := range r.Members {
+		member := &r.Members[i]
+		if was := before[member.Name]; was != nil && hostOf(was.Address) == hostOf(member.Address) && was.Link == member.Link {
+			member.Origin = was.Origin
+		} else {
+			member.Origin = boots[member.Name]
+		}
 	}
 	return r
 }

@@ -70,7 +70,7 @@ func openDiary(options Options) (*diary, past) {
 	d := &diary{Options: options, due: make(chan struct{}, 1), stop: make(chan struct{}), begunS: nowS}
 	d.written.L = &d.waitingMu
 	if options.Dir == "" {
-		return d, past{sinceS: nowS}
+		return d, past{sinceS: nowS, origin: options.Boot}
 	}
 	dir, site := filepath.Join(options.Dir, "keys"), options.Identity.Site()
 	removeAbandoned(dir, site)
@@ -82,13 +82,13 @@ func openDiary(options Options) (*diary, past) {
 		}
 	}
 	latest := slices.MaxFunc(paths, func(a, b string) int { return modifiedAt(a).Compare(modifiedAt(b)) })
-	found := read(latest, options.Clock)
+	found := read(latest, options.Clock, options.Boot)
 	d.standing = found.standing
 	var lines []line
 	for _, line := range found.memos {
 		lines = append(lines, line)
 	}
-	if err := d.begin(found.sinceS, 0, lines); err != nil {
+	if err := d.begin(found.sinceS, found.origin, 0, lines); err != nil {
 		d.path = latest // the one that must be spoiled
 		d.fail(err)
 	} else {
@@ -211,7 +211,7 @@ func (d *diary) write(lines []line) error {
 		if nowS < d.begunS+attempt.RememberS {
 			return nil
 		}
-		return d.begin(nowS, 0, lines)
+		return d.begin(nowS, 0, 0, lines)
 	}
 	if _, err := d.file.Write(d.heading.encode(nil, lines, d.Clock)); err != nil {
 		return err
@@ -226,11 +226,11 @@ func (d *diary) write(lines []line) error {
 	if err := os.Rename(d.path, d.path+earlierPage); err != nil {
 		return err
 	}
-	return d.begin(d.heading.sinceS, d.heading.Page, nil)
+	return d.begin(d.heading.sinceS, d.heading.Origin, d.heading.Page, nil)
 }
 
 // begin starts a page. It and the page that it follows, unless that is 0, have every seal since sinceS.
-func (d *diary) begin(sinceS float64, follows uint64, lines []line) error {
+func (d *diary) begin(sinceS float64, origin, follows uint64, lines []line) error {
 	if err := os.MkdirAll(filepath.Dir(d.path), 0o700); err != nil {
 		return err
 	}
@@ -243,7 +243,7 @@ func (d *diary) begin(sinceS float64, follows uint64, lines []line) error {
 	info, err := file.Stat()
 	if err == nil {
 		d.heading = newHeading(d.Clock, sinceS, rand.Uint64()|1, follows, fileIDOf(info))
-		d.heading.Address = d.Address
+		d.heading.Address, d.heading.Origin = d.Address, origin
 		lines = append(lines, line{atS: d.begunS, Standing: &d.standing})
 		_, err = file.Write(d.heading.encode(appendRecord(nil, d.heading), lines, d.Clock))
 	}

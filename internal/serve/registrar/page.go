@@ -44,6 +44,8 @@ type heading struct {
 	UnixMS int64
 	// Since is the time from which the diary has every seal.
 	Since time.Duration
+	// Origin is the boot of the process that ran then, or 0 if that one had lost lines before.
+	Origin uint64 `cbor:",omitempty"`
 
 	sinceS, begunS float64
 }
@@ -94,6 +96,7 @@ type past struct {
 	memos    map[attempt.Key]line
 	standing attempt.Standing
 	sinceS   float64
+	origin   uint64
 	// vacated is the last one's Address, if the file is its own and it has let go of it.
 	vacated string
 }
@@ -110,7 +113,7 @@ type page struct {
 }
 
 // read trusts a diary to have no gap only if the host has not rebooted, its writer has gone, and it is neither damaged nor a restored copy.
-func read(path string, clk clock.Clock) past {
+func read(path string, clk clock.Clock, ownBoot uint64) past {
 	nowS := clk.NowS()
 	found := past{memos: map[attempt.Key]line{}, sinceS: nowS}
 	earlier, latest := readPage(path+earlierPage, clk), readPage(path, clk)
@@ -118,7 +121,7 @@ func read(path string, clk clock.Clock) past {
 	dir, err := os.Stat(filepath.Dir(filepath.Dir(path))) // it may have been moved away and back
 	if latest.whole && err == nil && !changedAt(dir).After(latest.endedAt) && !latest.changedAt.After(latest.endedAt) &&
 		(latest.Follows == 0 || follows && earlier.whole) {
-		found.sinceS = latest.sinceS
+		found.sinceS, found.origin = latest.sinceS, latest.Origin
 	}
 	if latest.vacant {
 		found.vacated = latest.Address
@@ -135,7 +138,7 @@ func read(path string, clk clock.Clock) past {
 		}
 	}
 	if found.standing.Leaving || found.sinceS >= nowS {
-		found.sinceS, found.standing = nowS, found.standing.AfterGap()
+		found.sinceS, found.origin, found.standing = nowS, ownBoot, found.standing.AfterGap()
 	}
 	return found
 }

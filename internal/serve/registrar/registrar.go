@@ -20,7 +20,9 @@ type Options struct {
 	// Dir, if set, is the node's data directory.
 	Dir string
 	// Address is where routers reach a gate.
-	Address  string
+	Address string
+	// Boot names a gate's process.
+	Boot     uint64
 	Identity *pki.Identity
 	Clock    clock.Clock
 	Log      *slog.Logger
@@ -74,7 +76,7 @@ func Open(options Options) *Registrar {
 			r.memos.Put(nowS, key, memo)
 		}
 	}
-	r.vacated = past.vacated
+	r.vacated, r.core.Origin = past.vacated, past.origin
 	r.core.Succeed(min(past.sinceS, nowS), past.standing)
 	return r
 }

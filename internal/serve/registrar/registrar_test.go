@@ -113,6 +113,22 @@ func TestSealsAndTheLatestRosterOutliveCrashes(t *testing.T) {
 	assert.True(t, r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Changed: 1, Numbering: 1, Revision: 1}}).Stale)
 }
 
+func TestAMemoryKeepsItsOriginUntilItHasAGap(t *testing.T) {
+	options := onDisk(t)
+	restart := func() (origin uint64) {
+		options.Boot++
+		r := aged(options)
+		defer crash(r)
+		return seal(r, theKey).Origin
+	}
+	assert.Equal(t, []uint64{1, 1}, []uint64{restart(), restart()})
+	boot = func() (string, time.Duration) { return "another", 0 }
+	t.Cleanup(func() { boot = clock.Boot })
+	assert.Equal(t, []uint64{3, 3}, []uint64{restart(), restart()})
+	options.Dir = t.TempDir()
+	assert.Equal(t, uint64(5), restart())
+}
+
 func TestADiaryThatMayHaveAGapIsUsedButNotTrusted(t *testing.T) {
 	for name, spoil := range map[string]func(t *testing.T, path string, data []byte){
 		"a reboot": func(t *testing.T, _ string, _ []byte) {
@@ -201,7 +217,7 @@ func TestADiaryKeepsTwoPages(t *testing.T) {
 	turn(theKey)
 	seal(r, attempt.Key{3})
 	crash(r)
-	found := read(r.diary.path, options.Clock)
+	found := read(r.diary.path, options.Clock, 0)
 	assert.NotContains(t, found.memos, attempt.Key{2})
 	assert.Contains(t, found.memos, theKey)
 	assert.Contains(t, found.memos, attempt.Key{3})
@@ -274,7 +290,7 @@ func TestAfterAGapARegistrarStillRefusesAnOldRosterAndVouchesForNone(t *testing.
 	}
 	r := aged(options)
 	require.True(t, vouches(r, 0.01))
-	assert.Empty(t, read(r.diary.path, options.Clock).vacated, "it still runs")
+	assert.Empty(t, read(r.diary.path, options.Clock, 0).vacated, "it still runs")
 	crash(r)
 	r = Open(options)
 	assert.True(t, vouches(r, 0))
