@@ -21,7 +21,7 @@ func (l *Lead) fence(roster plan.Roster) plan.Roster {
 	if byGates, byRouter := h.ahead(h.nowS, &roster); byGates != nil || byRouter { // more revisions would hide that it has lost some
 		return roster
 	}
-	next := roster.WithRouters(h.liveRouters(), h.longSilent).WithOutlived(h.outlivedMS)
+	next := l.unsealed.apply(h, roster.WithRouters(h.liveRouters(), h.longSilent).WithOutlived(h.outlivedMS))
 	return attempt.Fence(l.forgetting.Apply(h.nowS, next, h.hearsTwin()), h)
 }
 

@@ -10,8 +10,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const retiredAtMS = 1000
@@ -135,6 +137,52 @@ func TestTheRosterKeepsTheProcessWithWhichAGateTookItsPlace(t *testing.T) {
 		return roster.member("a").Origin
 	}
 	assert.Equal(t, []uint64{1, 1, 1, 4}, []uint64{origin("a:1"), origin("a:1"), origin("a:2"), origin("elsewhere:1")})
+}
+
+// upgrade is a site with a gate and a router of 0.4.0.
+type upgrade struct {
+	*split
+	gate, router *process
+	roster       plan.Roster
+}
+
+func newUpgrade(t *testing.T) *upgrade {
+	t.Helper()
+	u := &upgrade{split: newSplit(t, "old"), router: &process{about: report.About{Config: "c"}, aboutAtS: aboutS}}
+	u.roster, u.gate = *u.members.next.Load().Roster, u.runs("old", "old:1")
+	u.names.holders[nodeName{name: "old", router: true}] = u.router
+	return u
+}
+
+// refusesAt reports whether routers refuse callers' keys at a time when some nodes have just been heard.
+func (u *upgrade) refusesAt(t *testing.T, nowS float64, heard ...*process) bool {
+	t.Helper()
+	for _, p := range heard {
+		p.heardAtS = nowS
+	}
+	sent, err := unpackRoster(packRoster(u.unsealed.apply(hearsay{names: u.names, nowS: nowS}, u.roster)).bytes)
+	require.NoError(t, err)
+	u.roster = *sent.Roster
+	return u.roster.Unsealed
+}
+
+func TestCallersKeysAreRefusedUntilTheLastAnswerOfAnEarlierReleaseHasLapsed(t *testing.T) {
+	u := newUpgrade(t)
+	require.False(t, u.refusesAt(t, 100), "its nodes all stopped before this leader began")
+	require.True(t, u.refusesAt(t, 200, u.gate, u.router))
+	require.True(t, u.refusesAt(t, 1000), "both may be going on beyond a split")
+	require.True(t, u.refusesAt(t, 1000+attempt.KeepS-1, u.gate))
+	require.False(t, u.refusesAt(t, 1000+attempt.KeepS, u.gate))
+	u.roster = u.roster.Join(plan.Gate{Name: "old", Address: "old:1", Link: "4"})
+	assert.False(t, u.refusesAt(t, 2000, u.gate, u.router), "the router has no gate left")
+}
+
+func TestNoKeyIsAnsweredBesideGatesOfAnEarlierReleaseThatWereRetiredBeyondASplit(t *testing.T) {
+	u := newUpgrade(t)
+	require.True(t, u.refusesAt(t, 200, u.gate, u.router))
+	u.roster = u.roster.Retire("old")
+	refuses := u.refusesAt(t, 1000)
+	knownbug.Expect(t, "K1", func(t knownbug.T) { assert.True(t, refuses) })
 }
 
 func TestRemindersExcuseNoGateWhileARouterHasATwin(t *testing.T) {

@@ -35,8 +35,9 @@ type Lead struct {
 	roster  *packedRoster
 	kinds   *estimate.Table
 	retired []plan.Retirement
-	// members.revising guards forgetting.
+	// members.revising guards these.
 	forgetting plan.Forgetting
+	unsealed   unsealed
 
 	mu sync.Mutex
 	// inbox has the reports in their order, some still being decoded. waiting counts them.
@@ -47,7 +48,7 @@ type Lead struct {
 // Lead makes this hub the root of the feed until Resign.
 func (h *Hub) Lead(standsIn bool) *Lead {
 	l := &Lead{hub: h, names: newNames(), standsIn: standsIn, sinceS: h.Clock.NowS()}
-	l.heardTooFewAtS = l.sinceS
+	l.heardTooFewAtS, l.unsealed.atS = l.sinceS, l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
 	}, will: l.names.will, released: l.names.retired, filed: l.names.filed}

@@ -39,6 +39,7 @@ type rosterBody struct {
 	Absent                []string       `cbor:",omitempty"`
 	First, Fenced, Forgot uint64         `cbor:",omitempty"`
 	Routers               []plan.Router  `cbor:",omitempty"`
+	Unsealed              bool           `cbor:",omitempty"`
 }
 
 type memberBody struct {
@@ -49,7 +50,7 @@ type memberBody struct {
 
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
-	body.Arbiters, body.Absent = roster.Arbiters, roster.Absent
+	body.Arbiters, body.Absent, body.Unsealed = roster.Arbiters, roster.Absent, roster.Unsealed
 	body.First, body.Fenced, body.Forgot, body.Routers = roster.First, roster.Fenced, roster.Forgot, roster.Routers
 	kinds := kindTable{}
 	for _, member := range roster.Members {
@@ -94,7 +95,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 		return nil, err
 	}
 	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
-	roster.Arbiters, roster.Absent = body.Arbiters, body.Absent
+	roster.Arbiters, roster.Absent, roster.Unsealed = body.Arbiters, body.Absent, body.Unsealed
 	roster.First, roster.Fenced, roster.Forgot, roster.Routers = body.First, body.Fenced, body.Forgot, body.Routers
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)

@@ -34,6 +34,7 @@ const (
 
 const (
 	divergedReason = "another request with this idempotency key has got an answer that this one cannot join"
+	upgradeReason  = "the site is being upgraded, and nodes of its earlier release may have answered this idempotency key"
 	unprovenReason = "too few of the gates that remember this idempotency key answer, so it may have an answer already"
 )
 
@@ -331,14 +332,17 @@ func (r *Request) awaitProof() {
 	if r.doubtedS == 0 || r.registrars.leaving && r.nowS < r.ArrivedS+leavingS {
 		r.doubtedS = r.nowS
 	}
-	limitS := giveUpS
+	limitS, reason := giveUpS, unprovenReason
+	if r.router.Upgrading() {
+		reason = upgradeReason
+	}
 	if r.retries() {
 		limitS = handBackS
 	}
 	switch waitedS := r.nowS - r.doubtedS; {
 	case r.Accepted() && waitedS > limitS:
 		r.dropReservation()
-		r.end(Interrupted, unprovenReason+": repeat the request")
+		r.end(Interrupted, reason+": repeat the request")
 	case r.Accepted():
 		r.wait()
 	case waitedS < proofS:
@@ -346,7 +350,7 @@ func (r *Request) awaitProof() {
 	default:
 		r.dropReservation()
 		r.router.unprovenS = r.nowS
-		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: unprovenReason, RetryAfterS: r.retryAfterS()})
+		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})
 	}
 }
 

@@ -44,8 +44,11 @@ type word struct {
 // Lapsed reports whether the site may have gone on with other registrars than those of the router's roster.
 func (rt *Router) Lapsed(nowS float64) bool {
 	t := &rt.tenure
-	if t.lostOpen || !t.trust.set || nowS < t.trust.ledS+plan.TrustS {
-		return t.lostOpen
+	if t.lostOpen || t.unsealed {
+		return true
+	}
+	if !t.trust.set || nowS < t.trust.ledS+plan.TrustS {
+		return false
 	}
 	vouching := 0
 	for _, word := range rt.census.words {
@@ -73,6 +76,9 @@ func (rt *Router) wordIsDue(nowS float64, last word) bool {
 		return nowS > max(t.trust.ledS, last.atS)+freshWordS
 	}
 }
+
+// Upgrading reports whether it has Lapsed because nodes of 0.4.0 may be answering keys.
+func (rt *Router) Upgrading() bool { return rt.tenure.unsealed }
 
 // AwaitedRouters names the silent routers that may be using an earlier roster, if a change waits for them.
 func (rt *Router) AwaitedRouters() []string { return rt.tenure.awaited }

@@ -487,6 +487,9 @@ func TestNoKeyIsAnsweredThatGatesOfAnEarlierReleaseMayHaveAnswered(t *testing.T)
 	for at := range 3 {
 		k.roster.Members[at].Link = "later"
 	}
+	k.roster.Unsealed = true
 	k.SetRoster(k.roster.Speaking("later"))
-	knownbug.Expect(t, "K1", func(t knownbug.T) { assert.False(t, k.answers(newKey)) })
+	assert.False(t, k.answers(newKey))
+	assert.True(t, k.Outdated(k.nowS))
+	assert.True(t, k.serve(attempt.Spec{Key: newKey.WithPrivate(true)}).Reserved())
 }

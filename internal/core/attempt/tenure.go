@@ -32,6 +32,8 @@ type tenure struct {
 	latestS float64
 	// lostOpen is set while the site may be going on by a roster that no controller or router here has seen.
 	lostOpen bool
+	// unsealed is the roster's.
+	unsealed bool
 	awaited  []string
 	trust    trust
 	// newcomers are the joins of new names that it saw as they happened: it had a fresh plan at followedS, with members that lacked them.
@@ -73,7 +75,7 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 		membership: Membership{Numbering: roster.Lineage(), Revision: roster.Revision, Gates: min(len(roster.Members), place.MaxGates)},
 		changes:    map[string]plan.Change{}, left: map[reach.Gate]plan.Change{}, members: roster.Addresses(),
 		seenS: map[changeID]float64{}, fencedS: map[changeID]float64{}, newcomers: map[changeID]bool{},
-		fenced: roster.Fenced, latestS: t.latestS, followedS: t.followedS, trust: t.trust,
+		fenced: roster.Fenced, unsealed: roster.Unsealed, latestS: t.latestS, followedS: t.followedS, trust: t.trust,
 	}
 	ranked := map[[2]string]bool{}
 	for i := range roster.Members {

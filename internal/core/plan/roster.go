@@ -81,6 +81,8 @@ type Roster struct {
 	// Forgot is set while Routers may not know every seal that has won: one has lately restarted or left, or has a twin.
 	// It is the last revision in which that began.
 	Forgot uint64
+	// Unsealed is set while nodes of 0.4.0, which seal nothing, may be answering idempotency keys or have lately done so.
+	Unsealed bool
 	// Arbiters are the controllers. On a site of two gates they are each idempotency key's third registrar.
 	Arbiters []Arbiter
 	// Absent names the gates with certificate files that were dropped for their silence. No token may take their names.
