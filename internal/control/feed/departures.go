@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
@@ -16,6 +17,8 @@ const (
 	claimS = 5.0
 	// barredS is how long a retirement takes to reach a gate.
 	barredS = 1.0
+	// supplantedS of silence lets newcomers take the place of most gates.
+	supplantedS = 10.0
 	// cutPatience multiplies ForgetS, and the unused slots that are borne, during a cut. A silent gate may
 	// still be drawing power, and a node that is cut off cannot read a renumbered plan; but a cut can last a year.
 	cutPatience = 16
@@ -64,6 +67,41 @@ func (n *names) departed(nowS, ledSinceS float64, gate string) bool {
 		return false
 	}
 	return nowS-holder.heardAtS > stoppedS || holder.about.Answers == 0 && (holder.leaving() || holder.aboutAtS > order.knownS+barredS)
+}
+
+// supplanted returns the silent enrolled gates of a site that has been deployed anew, and so must not wait ForgetS for them:
+// they were half of its gates or more, half as many have joined since, and no router can be going on with them.
+func (n *names) supplanted(nowS, ledSinceS float64, roster *plan.Roster) map[string]bool {
+	joined := map[string]uint64{}
+	for _, change := range roster.Changes {
+		if change.Joined {
+			joined[change.Name] = change.Revision
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(joined) == 0 || nowS < ledSinceS+supplantedS || !n.hearsRouters(nowS-stoppedS, roster) {
+		return nil
+	}
+	silent, lastHeardS, lastJoined := map[string]bool{}, math.Inf(-1), uint64(0)
+	for i := range roster.Members {
+		name := roster.Members[i].Name
+		if p := n.holders[nodeName{name: name}]; roster.Members[i].EnrolledBy != "" && (p == nil || nowS > p.heardAtS+supplantedS) {
+			if silent[name], lastJoined = true, max(lastJoined, joined[name]); p != nil {
+				lastHeardS = max(lastHeardS, p.heardAtS)
+			}
+		}
+	}
+	newcomers := 0
+	for name, revision := range joined {
+		if p := n.holders[nodeName{name: name}]; p != nil && nowS < p.heardAtS+stoppedS && p.sinceS > lastHeardS && revision > lastJoined {
+			newcomers++
+		}
+	}
+	if 2*newcomers < len(silent) || 2*len(silent) < len(roster.Members)-newcomers {
+		return nil
+	}
+	return silent
 }
 
 // retired reports whether an operator has retired a name.

@@ -42,6 +42,49 @@ func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
 	}
 }
 
+func TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces(t *testing.T) {
+	pods := func(names ...string) (gates []plan.Gate) {
+		for _, name := range names {
+			gates = append(gates, plan.Gate{Name: name, EnrolledBy: "pods"})
+		}
+		return gates
+	}
+	const ledS, nowS = 100.0, 200.0
+	for name, c := range map[string]struct {
+		change func(*names, *plan.Roster)
+		leave  int
+	}{
+		"every pod is new": {func(*names, *plan.Roster) {}, 3},
+		"the leader saw them die": {func(n *names, _ *plan.Roster) {
+			n.holders[nodeName{name: "a"}] = &process{heardAtS: ledS}
+		}, 3},
+		"one has only just fallen silent": {func(n *names, _ *plan.Roster) {
+			n.holders[nodeName{name: "a"}] = &process{heardAtS: nowS - supplantedS}
+		}, 2},
+		"they were cut off after the others joined": {func(n *names, _ *plan.Roster) {
+			n.holders[nodeName{name: "a"}] = &process{heardAtS: ledS + 50}
+		}, 0},
+		"most of them are heard": {func(n *names, _ *plan.Roster) {
+			n.holders[nodeName{name: "a"}], n.holders[nodeName{name: "b"}] = &process{heardAtS: nowS}, &process{heardAtS: nowS}
+		}, 0},
+		"too few have joined":       {func(n *names, _ *plan.Roster) { delete(n.holders, nodeName{name: "x"}) }, 0},
+		"a router may be with them": {func(_ *names, r *plan.Roster) { r.Routers = append(r.Routers, plan.Router{Name: "far"}) }, 0},
+		"they have certificate files": {func(_ *names, r *plan.Roster) {
+			for at := range r.Members {
+				r.Members[at].EnrolledBy = ""
+			}
+		}, 0},
+	} {
+		roster, n := plan.Roster{Routers: []plan.Router{{Name: "near"}}}.Join(pods("a", "b", "c")...).Join(pods("x", "y")...), newNames()
+		for _, live := range []nodeName{{name: "x"}, {name: "y"}, {name: "near", router: true}} {
+			n.holders[live] = &process{sinceS: ledS + 1, heardAtS: nowS}
+		}
+		c.change(n, &roster)
+		assert.Len(t, n.supplanted(nowS, ledS, &roster), c.leave, name)
+		assert.Empty(t, n.supplanted(nowS, nowS-1, &roster), "a new leader has heard too little")
+	}
+}
+
 func TestARelayThatIsNotHeardIsNamed(t *testing.T) {
 	s := newSite(t)
 	lead := NewHub(s.options(pki.Controller, "c")).Lead(false)

@@ -122,8 +122,12 @@ func (l *Lead) revise() {
 	if forgets {
 		l.names.forget(nowS - forgetS)
 	}
+	var supplanted map[string]bool
+	if roster := l.members.next.Load(); roster != nil && held.Plan.Cut == nil {
+		supplanted = l.names.supplanted(nowS, l.sinceS, roster.Roster)
+	}
 	l.members.revise(func(name string) bool {
-		return forgets && !l.names.known(name) || l.names.departed(nowS, l.sinceS, name)
+		return supplanted[name] || forgets && !l.names.known(name) || l.names.departed(nowS, l.sinceS, name)
 	}, patience)
 }
 

@@ -166,11 +166,7 @@ func (n *names) hearsSite(sinceS float64, roster *packedRoster) bool {
 		return heard > silent
 	}
 	// Routers beyond a split that reach most gates go on sealing keys. A leader knows of them if it has led the whole site, or from the roster.
-	unheard := func(router plan.Router) bool {
-		p, heardAtS := hearsay{names: n}.processOf(router)
-		return p == nil || heardAtS < sinceS
-	}
-	if len(roster.Routers) > 0 && !slices.ContainsFunc(roster.Routers, unheard) {
+	if n.hearsRouters(sinceS, roster.Roster) {
 		return true
 	}
 	known := 0
@@ -180,6 +176,14 @@ func (n *names) hearsSite(sinceS float64, roster *packedRoster) bool {
 		}
 	}
 	return heard > 0 && silent == 0 && 2*known > len(roster.Members)
+}
+
+// hearsRouters reports whether a roster lists some routers, and all have reported since a time. The caller holds mu.
+func (n *names) hearsRouters(sinceS float64, roster *plan.Roster) bool {
+	return len(roster.Routers) > 0 && !slices.ContainsFunc(roster.Routers, func(router plan.Router) bool {
+		p, heardAtS := hearsay{names: n}.processOf(router)
+		return p == nil || heardAtS < sinceS
+	})
 }
 
 func (n *names) known(gate string) bool {

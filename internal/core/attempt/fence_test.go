@@ -685,18 +685,43 @@ func TestKeysAreServedAfterARouterAndMostGatesHaveVanished(t *testing.T) {
 	})
 }
 
+// redeployed has had every node replaced, and no leader heard the gates' last words. The next drops them as package feed does.
+func redeployed() *history {
+	h := newHistory(1, 3)
+	for _, r := range h.routers {
+		h.start(r, r.roster)
+	}
+	for _, gate := range h.gates[:3] {
+		h.stopped[gate] = true
+		h.join("")
+	}
+	h.pass(10, nil)
+	h.shared.roster = h.shared.roster.Drop(h.gates[0].Name, h.gates[1].Name, h.gates[2].Name)
+	return h
+}
+
 func TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads(t *testing.T) {
-	knownbug.Expect(t, "X3109", func(t knownbug.T) {
-		h := newHistory(1, 3)
-		for _, gate := range h.gates[:3] {
-			h.stopped[gate] = true
-			h.join("")
-		}
-		h.pass(200, nil)
-		for range 30 {
-			assert.True(t, h.serves(h.routers[0]))
-		}
-	})
+	h := redeployed()
+	h.pass(plan.TrustS+attempt.KeepS+10, nil)
+	for range 30 {
+		assert.True(t, h.serves(h.routers[0]))
+	}
+}
+
+func TestKeysAreServedAtOnceAfterEveryNodeIsReplaced(t *testing.T) {
+	h := redeployed()
+	h.pass(10, nil)
+	knownbug.Expect(t, "X3109", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
+}
+
+func TestKeysAreServedWithNoControllerAfterEveryRouterRestarts(t *testing.T) {
+	h := newHistory(1, 3)
+	h.leaderless = true
+	for _, r := range h.routers {
+		h.start(r, r.roster)
+	}
+	h.pass(10, nil)
+	knownbug.Expect(t, "X3105", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
 }
 
 func TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster(t *testing.T) {

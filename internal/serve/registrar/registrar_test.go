@@ -274,7 +274,7 @@ func TestADiaryFollowsTheAuthorityOfARunningGate(t *testing.T) {
 	r.diary.writer.Wait()
 	r.diary.Identity, r.diary.stop, options.Identity = next, make(chan struct{}), next // as after a renewal
 	r.diary.writer.Go(r.diary.keepUp)
-	require.Eventually(t, func() bool { return len(read(r.diary.pathFor(next.Site()), options.Clock).memos) > 0 }, 20*time.Second, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return len(read(r.diary.pathFor(next.Site()), options.Clock, 0).memos) > 0 }, 20*time.Second, 20*time.Millisecond)
 	seal(r, attempt.Key{2})
 	crash(r)
 	sealed, unbroken := recall(options)
