@@ -46,7 +46,7 @@ type testator struct {
 }
 
 func (p *process) will() plan.Will {
-	return plan.Will{Unpassed: p.about.Unpassed, Heirs: p.about.Heirs}
+	return plan.Will{Unpassed: p.about.Unpassed, Heirs: p.about.Heirs, Began: p.about.Began}
 }
 
 // resigned reports whether a gate has said that it is stopping, and votes no more.

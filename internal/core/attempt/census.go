@@ -203,7 +203,6 @@ func (rt *Router) askToCount(p *Poll, gate reach.Gate) {
 // The shell calls it each reach.TickS, and then Counted, before the next.
 func (rt *Router) Survey(nowS float64) *Poll {
 	rt.tenure.date(nowS)
-	rt.tenure.followedS = min(rt.held.MadeAtS, nowS)
 	rt.witnessed.Age(nowS)
 	if rt.isolated() {
 		rt.census.isolatedS = nowS

@@ -154,7 +154,7 @@ func (r *Request) Polled(nowS float64) {
 	r.router.tenure.date(nowS)
 	if p.Claim.Verb == Count {
 		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars) || r.router.sparesOne(nowS, p)
-		r.proven = r.proven && !r.router.mayHaveLostSeals(nowS)
+		r.proven = r.proven && !r.router.mayHaveLost(nowS, r.Key)
 		r.learn(p)
 		r.learnEverySeal(p)
 		r.decide(r.registrars)
@@ -357,7 +357,7 @@ func (r *Request) awaitProof() {
 // RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate, its memory or the leader is still away.
 func (rt *Router) RefusesKeys(nowS float64) bool {
 	const latelyS = 10.0
-	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS) || rt.mayHaveLostSeals(nowS))
+	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS) || rt.MayHaveLostSeals(nowS))
 }
 
 // wait pauses an accepted request until it is time to lookAgain.

@@ -43,7 +43,7 @@ func (rt *Router) cleared(p *Poll) bool {
 
 // newClearance returns the poll that clears the voters who have yet to be, if the router has every list from after untilS. Otherwise it is nil.
 func (rt *Router) newClearance(nowS, untilS float64, gates []reach.Gate) *Poll {
-	if len(gates) > mostClearedGates || math.IsInf(untilS, -1) || rt.mayHaveLostSeals(nowS) {
+	if len(gates) > mostClearedGates || math.IsInf(untilS, -1) || rt.MayHaveLostSeals(nowS) {
 		return nil
 	}
 	p, clearance := rt.newCount(nowS, Key{}), &Clearance{Membership: rt.tenure.membership}

@@ -123,9 +123,13 @@ func (h *history) join(name string) {
 	gate := reach.Gate{Name: name, HostPort: host + ":1"}
 	h.gates, h.shared.nowS = append(h.gates, gate), max(h.shared.nowS, h.nowS-1)
 	h.shared.restart(gate)
+	h.seat(gate)
+}
+
+func (h *history) seat(gate reach.Gate) {
 	before := h.shared.roster
-	h.shared.roster = before.Join(plan.Gate{Name: name, Address: gate.HostPort, Instances: []plan.Instance{bigInstance}}).
-		WithOrigins(&before, map[string]uint64{name: h.beginMemory(gate)})
+	h.shared.roster = before.Join(plan.Gate{Name: gate.Name, Address: gate.HostPort, Instances: []plan.Instance{bigInstance}}).
+		WithOrigins(&before, map[string]uint64{gate.Name: h.beginMemory(gate)})
 }
 
 func (h *history) beginMemory(gate reach.Gate) (origin uint64) {
@@ -353,8 +357,12 @@ func (h *history) sealedAt(gate reach.Gate) (keys []attempt.Key) {
 func (h *history) handOver(gate reach.Gate) (will plan.Will) {
 	k, keys := h.shared, h.sealedAt(gate)
 	heir := attempt.GateOf(&k.roster.Members[h.random.IntN(len(k.roster.Members))])
+	if !k.registrars[gate].Whole(h.nowS) {
+		will.Began = k.registrars[gate].Origin
+	}
 	if heir == gate || h.far[heir] {
-		return plan.Will{Unpassed: attempt.PackUnpassed(keys)}
+		will.Unpassed = attempt.PackUnpassed(keys)
+		return will
 	}
 	for _, key := range keys {
 		k.memo(heir, key).Inherit(h.nowS, k.memo(gate, key).Legacy(h.nowS, key))
@@ -373,7 +381,8 @@ var (
 	moreStrikes   = append(slices.Clone(strikes), "stop, and start on both sides", "stop, and start on both sides", "back up", "recover")
 	routerStrikes = append(slices.Clone(moreStrikes), "join", "replace", "split", "cut gates off", "cut gates off", "restart a router", "retire a router", "retire a router",
 		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
-	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks")
+	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks",
+		"leave and return", "leave and return", "move", "move", "cut one off", "cut one off")
 )
 
 // strike does one thing.
@@ -436,6 +445,19 @@ func (h *history) strike(kinds []string) {
 		r.has = attempt.Stopped
 		h.pass(historyStepS, nil)
 		h.split(r)
+	case what == "leave and return" && !h.far[gate]:
+		will := plan.Will{Unpassed: plan.AnyUnpassed}
+		if h.random.IntN(4) > 0 {
+			will = h.handOver(gate)
+		}
+		*roster = roster.LeaveWith(will, gate.Name)
+		h.restart(gate, []string{"reboot", "wipe"}[h.random.IntN(2)])
+		h.seat(gate)
+	case what == "move" && !h.far[gate]:
+		h.wills[gate], h.stopped[gate] = new(h.handOver(gate)), true
+		h.join(gate.Name)
+	case what == "cut one off":
+		h.far[gate] = true
 	case what == "back up":
 		h.backup = *roster
 	case what == "recover" && h.backup.Revision < roster.Revision:

@@ -2,51 +2,57 @@ package attempt
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // A census finds a seal only if one of its holders still has it. A gate whose memory is not the one with which it joined the roster
 // may have lost some, with its disk or its power. If every holder of a seal may have, then no census is proof until that has lapsed.
 
-// mayHaveLostSeals reports whether that is so.
-func (rt *Router) mayHaveLostSeals(nowS float64) bool {
-	var lost []reach.Gate
-	youngArbiters := 0
+// MayHaveLostSeals reports whether every holder of some seal may have lost it.
+func (rt *Router) MayHaveLostSeals(nowS float64) bool {
+	t := &rt.tenure
+	lost, youngArbiters := rt.amnesiacs(nowS)
+	if len(lost) != 1 {
+		return len(lost) > 1
+	}
+	leftToIt := func(change plan.Change) bool {
+		return change.Name != "" && change.Name != lost[0] && !change.Joined && t.matters(nowS, change) && mayHaveLeftOnlyTo(change.Will, lost[0])
+	}
+	gates, arbiters := t.fewestGatesWith(nowS, lost[0]), len(rt.Registrars.arbiters)
+	return slices.ContainsFunc(t.past, leftToIt) || gates == 1 || gates == 2 && (arbiters == 0 || 2*youngArbiters > arbiters)
+}
+
+// amnesiacs names the gates that may have lost a seal which has yet to lapse. Nothing shows whether a young arbiter is new.
+func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
+	t := &rt.tenure
 	for gate, start := range rt.census.starts {
 		origin, member := rt.Registrars.origins[gate]
+		// A census does not wait for one that has left, if another has taken its name on its host.
+		replaced := func(change *plan.Change) bool {
+			return change.MayRun() && change.IsAt(&gate.HostPort) && change.Origin != start.origin
+		}
 		switch {
 		case nowS > start.byS+KeepS:
 		case gate.Arbiter:
 			youngArbiters++
-		case member && start.origin != origin:
-			lost = append(lost, gate)
+		case member && start.origin != origin, t.leftAs(nowS, gate.Name, replaced):
+			names = append(names, gate.Name)
 		}
 	}
-	if len(lost) != 1 {
-		return len(lost) > 1
-	}
-	for _, change := range rt.tenure.left {
-		if rt.tenure.matters(nowS, change) && mayHaveLeftOnlyTo(change.Will, lost[0].Name) {
-			return true
+	for _, change := range t.past {
+		if change.Began != 0 && change.Began != change.Origin && t.matters(nowS, change) && !slices.Contains(names, change.Name) {
+			names = append(names, change.Name)
 		}
 	}
-	gates, arbiters := rt.fewestGatesWith(nowS, lost[0]), len(rt.Registrars.arbiters)
-	return gates <= 1 || gates == 2 && (arbiters == 0 || 2*youngArbiters > arbiters)
+	return names, youngArbiters
 }
 
-// fewestGatesWith bounds how small the site has been with a gate in it, in the time that a seal lasts.
-func (rt *Router) fewestGatesWith(nowS float64, gate reach.Gate) int {
-	gates, changes := len(rt.Registrars.gates), rt.tenure.joins
-	var joined uint64
-	if at := slices.IndexFunc(changes, func(change plan.Change) bool { return change.Name == gate.Name }); at >= 0 {
-		joined = changes[at].Revision
-	}
-	for _, change := range changes {
-		if change.Revision > joined && rt.tenure.matters(nowS, change) {
-			gates--
-		}
-	}
-	return gates
+// mayHaveLost also holds for a key whose seal a gate took with it as it left. One that has come back may have lost that since.
+func (rt *Router) mayHaveLost(nowS float64, key Key) bool {
+	mark := PackUnpassed([]Key{key})
+	return rt.MayHaveLostSeals(nowS) || slices.ContainsFunc(rt.tenure.past, func(change plan.Change) bool {
+		return change.IsAt(rt.tenure.members[change.Name]) && rt.tenure.matters(nowS, change) && strings.Contains(change.Unpassed, mark)
+	})
 }

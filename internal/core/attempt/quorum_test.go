@@ -21,6 +21,14 @@ func (k *keeper) answers(key attempt.Key) bool {
 	return r.Reserved() && k.seals(r)
 }
 
+// joined starts a gate, and returns a roster with it.
+func (k *keeper) joined(roster plan.Roster, gate reach.Gate) plan.Roster {
+	const boot = 1
+	k.restart(gate)
+	k.registrars[gate].Origin = boot
+	return roster.Join(plan.Gate{Name: gate.Name}).WithOrigins(&roster, map[string]uint64{gate.Name: boot})
+}
+
 func TestKeysAreServedWithOneGateDownAndOneRestarted(t *testing.T) {
 	k := newKeeper(3)
 	gates := k.Registrars.Of(newKey)
@@ -46,8 +54,7 @@ func TestKeysAreServedWithOneGateDownAndOneReplaced(t *testing.T) {
 		k.SetPlan(plan.Held{Plan: &plan.Plan{}, MadeAtS: k.nowS + 1})
 		k.survey()
 		k.silence(600, gates[:2]...)
-		k.roster = k.roster.LeaveWith(plan.Will{Heirs: attempt.PackHeirs([]string{gates[heir].Name})}, gates[1].Name).Join(plan.Gate{Name: "new"})
-		k.restart(reach.Gate{Name: "new"})
+		k.roster = k.joined(k.roster.LeaveWith(plan.Will{Heirs: attempt.PackHeirs([]string{gates[heir].Name})}, gates[1].Name), reach.Gate{Name: "new"})
 		k.SetRoster(k.roster)
 		k.survey()
 		assert.Equal(t, served, k.answers(newKey), "the one that left gave some seal only to gate %d", heir)
@@ -69,7 +76,22 @@ func TestKeysAreServedWithOneGateDownAndOneCleanlyMoved(t *testing.T) {
 	h.wills[moved] = &plan.Will{Heirs: attempt.PackHeirs([]string{h.gates[2].Name})}
 	h.join(moved.Name)
 	h.pass(10, nil)
-	knownbug.Expect(t, "X705", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
+	assert.True(t, h.serves(h.routers[0]))
+}
+
+func TestKeysAreServedWithOneGateDownThroughCleanReplacementsAndARoutersRestart(t *testing.T) {
+	h := newHistory(1, 3)
+	h.stopped[h.gates[0]] = true
+	for at := 1; at <= 2; at++ {
+		will := plan.Will{Heirs: attempt.PackHeirs([]string{h.gates[at+1].Name})}
+		h.shared.roster, h.stopped[h.gates[at]] = h.shared.roster.LeaveWith(will, h.gates[at].Name), true
+		h.join("")
+		h.pass(10, nil)
+		require.True(t, h.serves(h.routers[0]), "replacement %d", at)
+	}
+	h.start(h.routers[0], h.routers[0].roster)
+	h.pass(10, nil)
+	assert.True(t, h.serves(h.routers[0]))
 }
 
 func TestAnAnswerEndsWhenOneGateOfTwoDies(t *testing.T) {
@@ -330,8 +352,7 @@ func TestKeysAreServedWhenADeadGatesReplacementJoins(t *testing.T) {
 		k.survey()
 		running, joining := k.serve(attempt.Spec{Key: newKey}), reach.Gate{Name: "new"}
 		k.silence(600, k.first.Gate)
-		k.restart(joining)
-		k.SetRoster(k.roster.Join(plan.Gate{Name: joining.Name}))
+		k.SetRoster(k.joined(k.roster, joining))
 		k.survey()
 		assert.True(t, k.seals(running))
 		keys := func(from byte) (answered int) {

@@ -136,11 +136,12 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	// A gate that knew of no later roster than the last knew of none later than this one.
 	follows := rt.tenure.membership.Numbering == before.Numbering && roster.Revision >= before.Revision
 	maps.DeleteFunc(rt.census.words, func(gate reach.Gate, _ word) bool { return !follows || !rt.Reach.Lists(gate) })
-	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool {
+	gone := func(gate reach.Gate) bool {
 		_, left := rt.tenure.left[gate]
 		return !rt.votes(gate) && !left
-	})
-	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return !rt.votes(gate) })
+	}
+	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return gone(gate) })
+	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return gone(gate) })
 }
 
 func (rt *Router) votes(gate reach.Gate) bool {

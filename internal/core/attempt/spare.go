@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -25,8 +26,9 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 		return false
 	}
 	forgotS, aloneS := math.Inf(-1), math.Inf(1)
+	leftToIt := func(change *plan.Change) bool { return mayHaveLeftOnlyTo(change.Will, missing[0].Name) }
 	for _, change := range rt.tenure.left {
-		if mayHaveLeftOnlyTo(change.Will, missing[0].Name) {
+		if leftToIt(&change) {
 			forgotS = max(forgotS, rt.tenure.seenS[idOf(change)])
 		}
 	}
@@ -39,15 +41,14 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 		case gate.Arbiter:
 			forgotS = max(forgotS, start.byS, rt.tenure.changedS(""))
 		default:
-			joinedS := rt.tenure.changedS(gate.Name)
-			aloneS = min(aloneS, joinedS)
-			if !rt.tenure.newcomers[idOf(rt.tenure.changes[gate.Name])] || start.byS > joinedS {
+			aloneS = min(aloneS, rt.tenure.changedS(gate.Name))
+			if start.origin == 0 || start.origin != rt.Registrars.origins[gate] || rt.tenure.leftAs(nowS, gate.Name, leftToIt) {
 				forgotS = max(forgotS, start.byS)
 			}
 		}
 	}
 	// A gate that was alone and has not heard of the join may be sealing still.
-	if !math.IsInf(aloneS, -1) && rt.census.mayKnow(missing[0], p.Claim.Key, aloneS) {
+	if !math.IsInf(aloneS, -1) && rt.tenure.fewestGatesWith(nowS, missing[0].Name) == 1 && rt.census.mayKnow(missing[0], p.Claim.Key, aloneS) {
 		return false
 	}
 	return forgotS < nowS-KeepS || !rt.census.mayKnow(missing[0], p.Claim.Key, forgotS)

@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -20,8 +21,8 @@ type tenure struct {
 	all Registrars
 	// changes has the latest change of each gate, by name.
 	changes map[string]plan.Change
-	// joins are those of new names, the latest first.
-	joins []plan.Change
+	// past has all of the roster's changes.
+	past []plan.Change
 	// left has the gates that have left their seats, but for those that a successor of the same name speaks for.
 	left map[reach.Gate]plan.Change
 	// seenS is when this router first knew of each change, which is later than it happened, and fencedS when it knew it to be fenced.
@@ -36,10 +37,7 @@ type tenure struct {
 	unsealed bool
 	awaited  []string
 	trust    trust
-	// newcomers are the joins of new names that it saw as they happened: it had a fresh plan at followedS, with members that lacked them.
-	newcomers map[changeID]bool
-	members   map[string]*string
-	followedS float64
+	members  map[string]*string
 	// Gates have refused this roster from firstStaleS to lastStaleS, if those are set.
 	firstStaleS, lastStaleS float64
 }
@@ -74,8 +72,8 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 	*t = tenure{
 		membership: Membership{Numbering: roster.Lineage(), Revision: roster.Revision, Gates: min(len(roster.Members), place.MaxGates)},
 		changes:    map[string]plan.Change{}, left: map[reach.Gate]plan.Change{}, members: roster.Addresses(),
-		seenS: map[changeID]float64{}, fencedS: map[changeID]float64{}, newcomers: map[changeID]bool{},
-		fenced: roster.Fenced, unsealed: roster.Unsealed, latestS: t.latestS, followedS: t.followedS, trust: t.trust,
+		seenS: map[changeID]float64{}, fencedS: map[changeID]float64{}, past: roster.Changes,
+		fenced: roster.Fenced, unsealed: roster.Unsealed, latestS: t.latestS, trust: t.trust,
 	}
 	ranked := map[[2]string]bool{}
 	for i := range roster.Members {
@@ -97,9 +95,6 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 		if !later {
 			t.changes[change.Name] = change
 		}
-		if change.Joined {
-			t.joins = append(t.joins, change)
-		}
 		member := t.members[change.Name]
 		if _, listed := t.left[gate]; !listed && change.Name != "" &&
 			(member == nil && !later || !change.IsAt(member) && (change.MayRun() || change.Unpassed != "")) {
@@ -117,10 +112,7 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 
 func (t *tenure) keepDates(before *tenure, id changeID) {
 	if atS, known := before.seenS[id]; known {
-		t.seenS[id], t.newcomers[id] = atS, before.newcomers[id]
-	} else {
-		_, listed := before.changes[id.name]
-		t.newcomers[id] = id.name != "" && before.members[id.name] == nil && !listed && before.firstStaleS == 0
+		t.seenS[id] = atS
 	}
 	if atS, known := before.fencedS[id]; known {
 		t.fencedS[id] = atS
@@ -157,7 +149,6 @@ func (t *tenure) date(nowS float64) {
 	for _, id := range t.undated {
 		if _, seen := t.seenS[id]; !seen {
 			t.seenS[id], t.latestS = nowS, nowS
-			t.newcomers[id] = t.newcomers[id] && nowS < t.followedS+rosterLagS
 		}
 		if id.revision <= t.fenced {
 			t.fencedS[id] = nowS
@@ -195,6 +186,33 @@ func (t *tenure) obeyedFromS(change plan.Change) float64 {
 // matters reports whether a seal by the roster before a change may have yet to lapse.
 func (t *tenure) matters(nowS float64, change plan.Change) bool {
 	return nowS <= t.obeyedFromS(change)+KeepS
+}
+
+// leftAs reports whether a gate has lately left or changed under a name, in some way.
+func (t *tenure) leftAs(nowS float64, name string, way func(*plan.Change) bool) bool {
+	return slices.ContainsFunc(t.past, func(change plan.Change) bool {
+		return change.Name == name && !change.Joined && t.matters(nowS, change) && way(&change)
+	})
+}
+
+// fewestGatesWith returns how few gates the site has lately had, with one of some name among them.
+func (t *tenure) fewestGatesWith(nowS float64, name string) int {
+	addresses := maps.Clone(t.members)
+	fewest := len(addresses)
+	for at, change := range slices.Backward(t.past) {
+		switch {
+		case !t.matters(nowS, change):
+			return fewest
+		case change.Joined, change.IsAt(addresses[change.Name]): // that one may have had another protocol
+			delete(addresses, change.Name)
+		case change.Name != "":
+			addresses[change.Name] = &change.Address
+		}
+		if addresses[name] != nil && (at == 0 || t.past[at-1].Revision != change.Revision) {
+			fewest = min(fewest, len(addresses))
+		}
+	}
+	return fewest
 }
 
 // seatedS returns, for each of a key's voters, a time by which it had become one for good.

@@ -189,6 +189,8 @@ type Change struct {
 	// Unheard is set if it was dropped or replaced with no word from it, until no router can still be using it.
 	Unheard   bool `cbor:",omitempty"`
 	LostGates int  `cbor:",omitempty"`
+	// Origin is the Member's.
+	Origin uint64 `cbor:",omitempty"`
 	Will
 }
 
@@ -198,6 +200,8 @@ type Will struct {
 	Unpassed string `cbor:",omitempty"`
 	// Heirs is set if it had no gap in its memory. It names each gate that alone took some seal.
 	Heirs string `cbor:",omitempty"`
+	// Began is set otherwise. It is the boot of the process with which its memory began.
+	Began uint64 `cbor:",omitempty"`
 }
 
 // AnyUnpassed is the Unpassed of a gate that has not handed over, or has too many seals to name.
@@ -260,7 +264,8 @@ func (r Roster) Join(gates ...Gate) Roster {
 			r.note(&gate).Joined = true
 		} else if before := &r.Members[i].Gate; before.Labels[RackLabel] != gate.Labels[RackLabel] || before.Link != gate.Link ||
 			hostOf(before.Address) != hostOf(gate.Address) { // a gate that goes back to a host must not trust what it left there
-			r.note(before).Unheard = hostOf(before.Address) != hostOf(gate.Address)
+			change := r.note(before)
+			change.Unheard, change.Origin = hostOf(before.Address) != hostOf(gate.Address), r.Members[i].Origin
 		}
 		if known && slices.EqualFunc(r.Members[i].Instances, gate.Instances, samePool) {
 			r.Members[i].Gate = gate
@@ -304,7 +309,7 @@ func (r Roster) Leave(names ...string) Roster {
 	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(member Member) bool {
 		leaves := slices.Contains(names, member.Name)
 		if leaves {
-			r.note(&member.Gate)
+			r.note(&member.Gate).Origin = member.Origin
 		}
 		return leaves
 	})

@@ -33,9 +33,10 @@ type About struct {
 	Enrolled  bool `cbor:"4,keyasint,omitempty"`
 	Stopping  bool `cbor:"5,keyasint,omitempty"`
 	Observing bool `cbor:"6,keyasint,omitempty"`
-	// Unpassed and Heirs are its plan.Will, once it has handed over.
+	// Unpassed, Heirs and Began are its plan.Will, once it has handed over.
 	Unpassed string `cbor:"30,keyasint,omitempty"`
 	Heirs    string `cbor:"35,keyasint,omitempty"`
+	Began    uint64 `cbor:"62,keyasint,omitempty"`
 	// Vacated is the address of an earlier process whose own diary it has taken over.
 	Vacated string `cbor:"34,keyasint,omitempty"`
 }

@@ -183,7 +183,7 @@ func (g *Gate) About(about report.About) report.About {
 	}
 	// With none it would leave the roster, and routers would take it that it had passed on what it keeps.
 	if will := g.will.Load(); will != nil {
-		about.Unpassed, about.Heirs = will.Unpassed, will.Heirs
+		about.Unpassed, about.Heirs, about.Began = will.Unpassed, will.Heirs, will.Began
 	} else if about.Stopping {
 		about.Answers, about.Unpassed = max(about.Answers, 1), plan.AnyUnpassed
 	}
@@ -221,7 +221,9 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	g.declaring.Unlock()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g.life = life
-	g.registrar = registrar.Open(registrar.Options{Dir: g.DataDir, Address: g.Advertise, Identity: g.Identity, Clock: g.Clock, Log: g.Log})
+	g.registrar = registrar.Open(registrar.Options{
+		Dir: g.DataDir, Address: g.Advertise, Boot: controllers.View().Boot, Identity: g.Identity, Clock: g.Clock, Log: g.Log,
+	})
 	defer g.registrar.Close()
 	g.registering.Store(true)
 	controllers.ReportNow()

@@ -82,12 +82,14 @@ func (e *estate) count() (open, passed int) {
 	return len(e.waiting) + e.carried, e.passed
 }
 
-func (e *estate) will(whole bool) (will plan.Will) {
+func (e *estate) will(whole bool, origin uint64) (will plan.Will) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	will.Unpassed = attempt.PackUnpassed(slices.Collect(maps.Keys(e.seals)))
 	if whole {
 		will.Heirs = attempt.PackHeirs(slices.Sorted(maps.Keys(e.soleHeirs)))
+	} else {
+		will.Began = origin
 	}
 	return will
 }
@@ -105,7 +107,8 @@ func (g *Gate) declareWill(will plan.Will, held plan.Held) {
 // handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
 func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Will {
 	nowS := g.Clock.NowS()
-	whole, legacies := g.registrar.Whole(), g.registrar.Resign()
+	whole, origin := g.registrar.Whole()
+	legacies := g.registrar.Resign()
 	var bequests []bequest
 	for _, kept := range g.answers.close() {
 		bequests = append(bequests, bequest{legacy: &attempt.Legacy{Key: kept.run.key, Pointer: &kept.pointer}, kept: &kept})
@@ -138,7 +141,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Wi
 	if open > 0 {
 		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open)
 	}
-	return e.will(whole)
+	return e.will(whole, origin)
 }
 
 // serveCollect gives a router one bequest, if there is any.

@@ -50,6 +50,6 @@ func TestAWillNamesTheGatesThatAloneTookASeal(t *testing.T) {
 	e.settle(bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "sole")
 	e.settle(bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "")
 	e.settle(bequest{legacy: &attempt.Legacy{}}, true, "took no seal")
-	assert.Equal(t, attempt.PackHeirs([]string{"sole"}), e.will(true).Heirs)
-	assert.Empty(t, e.will(false).Heirs, "it may have forgotten a seal")
+	assert.Equal(t, plan.Will{Heirs: attempt.PackHeirs([]string{"sole"})}, e.will(true, 7))
+	assert.Equal(t, plan.Will{Began: 7}, e.will(false, 7), "it may have forgotten a seal")
 }

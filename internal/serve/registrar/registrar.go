@@ -207,11 +207,11 @@ func (r *Registrar) Resign() (legacies []*attempt.Legacy) {
 	return legacies
 }
 
-// Whole reports whether it has every seal that it has given, and that has not lapsed.
-func (r *Registrar) Whole() bool {
+// Whole reports whether it has every seal that it has given, and that has not lapsed. origin is that of its memory.
+func (r *Registrar) Whole() (whole bool, origin uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.core.Whole(r.clock.NowS())
+	return r.core.Whole(r.clock.NowS()), r.core.Origin
 }
 
 // Outdates reports whether the registrar knows of a later roster.

@@ -180,7 +180,7 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 func (rt *Router) About(about report.About) report.About {
 	rt.decide(func(nowS float64) {
 		if rt.core.RefusesKeys(nowS) {
-			about.Problems = append(slices.Clip(about.Problems), keysProblem(rt.core.Lapsed(nowS), rt.core.AwaitedRouters()))
+			about.Problems = append(slices.Clip(about.Problems), keysProblem(rt.core, nowS))
 		}
 		about.Reminded = rt.core.Reminded(nowS)
 		unreached := rt.core.Reach.Unreached()
@@ -190,9 +190,16 @@ func (rt *Router) About(about report.About) report.About {
 	return about
 }
 
-func keysProblem(lapsed bool, awaitedRouters []string) string {
-	if lapsed && len(awaitedRouters) == 0 {
+func keysProblem(core *attempt.Router, nowS float64) string {
+	awaitedRouters := core.AwaitedRouters()
+	switch {
+	case core.Upgrading():
+		return "callers' idempotency keys are refused until 2 minutes after the last router of 0.4.0 has stopped, " +
+			"and while a gate of 0.4.0 is silent: finish the upgrade, and retire those that are dead"
+	case core.Lapsed(nowS) && len(awaitedRouters) == 0:
 		return "some idempotency keys are refused, because it cannot tell that its list of gates is the latest: it needs a leading controller"
+	case core.MayHaveLostSeals(nowS):
+		return "some idempotency keys are refused for up to 2 minutes, because gates that may have known of their answers have rebooted or lost their data directories"
 	}
 	problem := "some idempotency keys are refused, because gates that may know of their answers are away: " +
 		"bring those back, or retire them and wait 2 minutes"
