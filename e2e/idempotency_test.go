@@ -3,9 +3,12 @@ package e2e_test
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
@@ -62,4 +65,45 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return ask("second") == nil }, patience, poll)
 	assert.Equal(t, "answer_failed", requireStatus(t, ask("first"), http.StatusBadGateway).Code)
+}
+
+func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
+	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
+	ask := func(options ...option.RequestOption) error {
+		_, err := client.New(t.Context(), question("large", "hello"), append(options, simTokens(2))...)
+		return err
+	}
+	require.NoError(t, ask(withKey("first")))
+	nodes := append(cluster.Gates(), cluster.Routers[0])
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(cluster.DataDir(node)))
+	}
+	controller := cluster.Controllers[0]
+	controller.Kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDir(controller), "arbiter")))
+	nodes = append(nodes, controller)
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.WaitReady(t.Context()))
+	}
+	require.Eventually(t, func() bool { return ask() == nil }, patience, poll)
+	requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable)
+}
+
+func TestARouterThatRestartsWithNoControllerServesKeysBesideOneThatHasNot(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 2 })
+	time.Sleep(3 * time.Second) // both have saved the roster that lists them
+	router := cluster.Routers[0]
+	cluster.Controllers[0].Kill()
+	router.Kill()
+	require.NoError(t, router.Start())
+	client := officialClient(router.URL, cluster.APIKey)
+	assert.Eventually(t, func() bool {
+		_, err := client.New(t.Context(), question("large", "hello"), simTokens(2), withKey("new"))
+		return err == nil
+	}, patience, poll)
 }
