@@ -53,6 +53,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [sealing-answers](sealing-answers.md): one answer for a key, whatever fails.
 - [arbiters-and-diaries](arbiters-and-diaries.md): keys on a site of two gates, and through restarts.
 - [fencing-rosters](fencing-rosters.md): one rule for changes of the gates, in a split too.
+- [runs-and-origins](runs-and-origins.md): why no node is believed on the word of its disk.
 - [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.
 - [proof-on-the-serving-path](proof-on-the-serving-path.md): finding out that an engine continues answers and applies adapters.
 - [unforeseen-work](unforeseen-work.md): a slow engine, or only a longer prompt than it looked.

@@ -12,7 +12,7 @@ It guessed: from who was silent as a gate joined, from who was draining, and fro
 A router uses a roster for 20 s after it was shown to be the latest, in one of two ways:
 
 - A leader's plan names it. A stand-in's does not count.
-- The roster lists the router, and most of its gates say that they know no later one. A gate that may have forgotten says so only once a leader's word has reached it again.
+- The roster lists [this run of the router](runs-and-origins.md), and most of its gates say that they know no later one. A gate that may have forgotten says so only once a leader's word has reached it again.
 
 A change is **fenced** once the earlier roster can be shown so no more: half of its gates know a later one or have stopped, or all of its routers have a later one. The leader learns that from reports, and writes it in the roster.
 Only then does the change's time begin. Until that is over, a proof includes the earlier registrars, by a census, which also fences each gate that it asks. So any two proofs meet, and no timer starts on silence.
@@ -45,7 +45,7 @@ A gate that is replaced under its name, or dropped, with no word from it stays i
 After that, 3,000 histories had no second answer, and each served keys 160 s after all was mended (`go test ./internal/core/attempt -run AnyChanges -schedules 24000`).
 A later check found that four excuses rested on too little: [a retirement, a router's path, the list of routers, and a gate's last word](bugs/X3102-excuses-that-outlived-their-grounds.md).
 The test now plays each seed a second time, with recoveries from a backup and with gates that stop and start on both sides of a split. That found [a recovery that fenced too early](bugs/X3101-recovery-and-the-roster.md), in 1 of 1,000 histories.
-The test does not wipe a gate that has a seal, nor the controllers' roster: see [K10](bugs/K10-keys-forgotten-in-a-crash.md).
+The test does not wipe the controllers' roster: see [K10](bugs/K10-keys-forgotten-in-a-crash.md).
 
 ## What it costs
 

@@ -1,4 +1,4 @@
-# K1: routers of 0.4.0 and 0.5.0 can each answer a key (open)
+# K1: routers of 0.4.0 and 0.5.0 could each answer a key (partly fixed)
 
 **Found by** the check of the upgrade.
 
@@ -6,7 +6,13 @@
 
 **Cause.** The two share no link protocol, and gates of 0.4.0 neither seal nor keep anything through a restart.
 
-**Not fixed.** Nothing can change what 0.4.0 does, so the one safe rule is for 0.5.0 to refuse every caller's key until 2 minutes after the last old gate has stopped. That was not built.
-It would be a certain outage of all such requests, from when the last old router stops, and `resume` and `connect` of 0.4.0 put such a key on every request. 0.4.0 itself gives second answers at any restart of a gate, so the upgrade loses nothing that it had.
+**Fix.** Nothing can change what 0.4.0 does, so 0.5.0 refuses. The leader marks the roster while it hears a router of 0.4.0 and lists one of its gates. The mark stays while such a gate is silent, and for 2 minutes more.
+Waiting for the last old gate would be simpler, but would refuse keys for half of the upgrade. Old gates answer nothing without an old router.
 
-**Test.** `TestNoKeyIsAnsweredThatGatesOfAnEarlierReleaseMayHaveAnswered` (`core/attempt`), expected to fail.
+**What remains.** A router of 0.4.0 is in no roster, leaves no last word, and obeys no fence. One that is cut off with its gates looks like one that has stopped. So once those gates have left the roster, only a refusal for good would be safe.
+If every node is stopped at once, 0.4.0 forgets its keys, as it does at any restart.
+
+**Tests.** `TestNoKeyIsAnsweredThatGatesOfAnEarlierReleaseMayHaveAnswered` (`core/attempt`) and `TestCallersKeysAreRefusedUntilTheLastAnswerOfAnEarlierReleaseHasLapsed` (`control/feed`).
+`TestNoKeyIsAnsweredBesideGatesOfAnEarlierReleaseThatWereRetiredBeyondASplit` is expected to fail.
+
+**Cost.** A rolling upgrade refuses callers' keys for 2 minutes after the last old router stops, and at new routers before that. `resume` and `connect` of 0.4.0 put such a key on every request, so they are upgraded first.

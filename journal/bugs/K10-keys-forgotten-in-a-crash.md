@@ -8,13 +8,12 @@
 
 **Fix.** Registrars keep [a diary](../arbiters-and-diaries.md). A gate that leaves with seals that no other took has the roster name their keys, which are then refused.
 
-It remains if every node that knew the key also loses its disk, or its power before the seal is synced, which takes 50 ms and the disk's own time. Such a site looks like a new one.
-Only a refusal of every key for 2 minutes after each start could cover that, or a sync before each vote for the loss of power.
-The controllers' roster could show that the site is not new. But every host of a site that has been switched off starts so too, and a healthy site would then refuse keys for 2 minutes after each such start. That was not built.
+Gates that have lost their disks or their power are told from new ones [by their origins](../runs-and-origins.md), and keys that they may have sealed are refused for 2 minutes.
 
-Controllers that all lose their roster begin a new one, and know nothing of gates and routers that go on beyond a split.
+**What remains.** Controllers that all lose their roster begin a new one. If the gates are empty too, or beyond a split, every node that takes part holds just what it would in a new site.
+So any rule that refuses there also refuses every new site's keys: for 2 minutes to cover lost disks, and for good to cover a split.
 
 **Tests.** `TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes` and `TestAKeyWhoseSealLeftWithItsGatesIsRefused` (`core/attempt`), and `TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled` (`e2e`).
-`TestAKeyHasOneAnswerAfterEveryNodeThatKnewItLosesItsDisk` is expected to fail.
+For lost disks, `TestAKeyHasOneAnswerAfterEveryGateThatKnewItLosesItsDisk` (`core/attempt`) and `TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals` (`e2e`). `TestAKeyHasOneAnswerAfterEveryNodeThatKnewItLosesItsDisk` is expected to fail.
 
-**Cost.** Three short writes for each key at each registrar.
+**Cost.** Three short writes for each key at each registrar. Callers' keys are refused for 2 minutes after a whole site's hosts reboot.

@@ -7,13 +7,13 @@
 | Id | Keys | Cause | Fix |
 |---|---|---|---|
 | X3102 | 41 of 48 | A router was retired and ran again. A new leader took the retirement for its present silence | The roster marks a router that is heard after its retirement |
-| X3106 | 43 of 48 | A router's id came from its host and path, so a replacement on an empty disk spoke for one that still ran | The id also has a random part, which is kept in the directory |
+| X3106 | 43 of 48 | A router's id came from its host and path, so a replacement on an empty disk spoke for one that still ran | The roster lists [each run](../runs-and-origins.md) |
 | X3104 | 48 of 48 | Only one of two routers with one name is listed, so "every router has reminded" left out the other | While a twin is heard, and for 3 minutes more, reminders excuse no gate |
 | X3103 | 24 of 24, for 20 s | A gate that was heard to stop started again, and voted for a router whose last plan was from before that | A gate that cannot vouch for a roster does not vote on a plan that is older than its start |
 
 All four now give none.
 
-**Tests.** `TestARetirementSaysNothingOfARouterThatHasRunSince`, `TestARouterOnANewDiskDoesNotSpeakForTheOneThatItReplaces` and `TestRemindersExcuseNoGateWhileARouterHasATwin` (`control/feed`), and `TestAKeyHasOneAnswerThroughAnyChangesOfTheGates`.
+**Tests.** `TestARetirementSaysNothingOfARouterThatHasRunSince`, `TestARouterSpeaksOnlyForRunsThatItKnowsToHaveEnded` and `TestRemindersExcuseNoGateWhileARouterHasATwin` (`control/feed`), and `TestAKeyHasOneAnswerThroughAnyChangesOfTheGates`.
 
 **Cost.** A router that loses its disk counts as one that has [vanished](X3100-keys-wait-for-a-vanished-router.md). To retire a router a second time, its name must first be uncordoned.
 With twins, a gate that crashes and is replaced counts as retired for 140 s. A gate that was stopped, rebooted or wiped gives no vote until a router's next plan, or for up to 20 s if the leader has just gone.

@@ -10,4 +10,6 @@
 
 It still refuses. A gate cannot vouch for an earlier revision, since it may have missed one that dismissed that router, or a change that has since been settled.
 
-**Tests.** `TestARouterThatHasMissedARevisionIsNotPreferredWhileNobodyLeads`. `TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster` is expected to fail.
+Keys are also refused once every router has restarted in the outage. [No rule can serve them safely](../runs-and-origins.md#routers).
+
+**Tests.** `TestARouterThatHasMissedARevisionIsNotPreferredWhileNobodyLeads`. `TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster` and `TestKeysAreServedWithNoControllerAfterEveryRouterRestarts` are expected to fail.

@@ -8,6 +8,12 @@
 
 **Fix.** A leader that hears every listed router may drop them, which the fence makes safe.
 
-The 15 minutes remain: that is how long a rebooting machine keeps its place. Gates could leave their last words with routers, which was not tried. Retiring the old names, or stopping the gates first, avoids it.
+It drops silent enrolled gates after 10 s, if they were half of the site and half as many have joined since. The same steps then refused none of 48 keys at 160 s.
 
-**Tests.** `TestANewLeaderThatHearsEveryRouterMayDropMostGates` (`control/feed`). `TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads` is expected to fail.
+**What remains.** If the routers have restarted in the last 3 minutes, nobody knows what those gates had sealed, so keys are refused for 140 s more. Routers could save their seals as they stop, which was not tried.
+During a cut, silent gates keep their places, since they may be drawing power.
+
+**Tests.** `TestANewLeaderThatHearsEveryRouterMayDropMostGates` and `TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces` (`control/feed`), and `TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads` (`core/attempt`).
+`TestKeysAreServedAtOnceAfterEveryNodeIsReplaced` is expected to fail.
+
+**Cost.** If those gates were only cut off, their idle power leaves the model after 10 s, and not after 15 minutes.

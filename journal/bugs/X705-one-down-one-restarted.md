@@ -8,15 +8,15 @@
 
 **Fix.** A gate keeps [a diary](../arbiters-and-diaries.md), and votes after a restart as if there had been none. A router that has had every gate's list tells the gates, so that a later router needs none.
 
-A gate that hands over names the heirs that alone took a seal. If the silent gate is not one, a router that saw the successor join does without it.
+A gate that hands over names the heirs that alone took a seal. If the silent gate is not one, a router does without it.
 
 It remains for a gate that comes back with no diary that it can trust, as after a reboot. The silent gate alone may then have a seal, so no rule can serve the key safely.
 Syncing each seal before its vote would cover a reboot, but not a disk that is lost or restored, which looks the same.
 
-It also remains after some clean stops (X3108, found by the second check of the fencing of rosters): a gate that moves under its name, a second replacement, or a router that restarts after the first.
-A router excuses only a successor with a new name that it saw join. Widening that was not tried. `TestKeysAreServedWithOneGateDownAndOneCleanlyMoved` is expected to fail.
+It also showed after some clean stops (X3108, found by the second check of the fencing of rosters): a gate that moved under its name, a second replacement, or a router that restarted after the first.
+Only a router that had seen a successor join could tell that it had forgotten nothing. [Its origin](../runs-and-origins.md) now shows that to any.
 
-**Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted`, `TestKeysAreServedWithOneGateDownAndOneReplaced` and `TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown` (`core/attempt`), and those of `serve/registrar`.
+**Tests.** `TestKeysAreServedWithOneGateDownAndOneRestarted`, `TestKeysAreServedWithOneGateDownAndOneReplaced`, `TestKeysAreServedWithOneGateDownAndOneCleanlyMoved`, `TestKeysAreServedWithOneGateDownThroughCleanReplacementsAndARoutersRestart` and `TestANewRouterOfAYoungSiteServesKeysWhileAGateIsDown` (`core/attempt`), and those of `serve/registrar`.
 `TestKeysAreServedWithOneGateDownAndOneRebooted` is expected to fail.
 
 **Cost.** In what remains, keys that callers choose get a 503, and their running answers are interrupted. Retiring the dead gate 2 minutes before avoids it.

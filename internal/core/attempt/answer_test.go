@@ -394,6 +394,7 @@ func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItCrashes(t *testing.T) {
 	}
 }
 
+// This world's roster has no origins, as if the controllers had lost it too.
 func TestAKeyHasOneAnswerAfterEveryNodeThatKnewItLosesItsDisk(t *testing.T) {
 	knownbug.Expect(t, "K10", func(t knownbug.T) { assert.Equal(t, 1, answersAround(2, true, 0)) })
 }

@@ -1,0 +1,54 @@
+# Runs and origins
+
+[Fencing](fencing-rosters.md) and [diaries](arbiters-and-diaries.md) left keys with two answers where a node had just started and was taken for the one before it. All engines here are simulated or mock ones.
+
+## Routers
+
+The roster listed a router's directory, and any process that had it could go on with no leader. But the leader counts a router out once it has a later roster, or is retired. An old copy, or a later start, undid that.
+
+Three things cannot all hold. A lone router that restarts with no leader sees the same whether the controllers have died or have gone on beyond a split:
+
+1. It serves keys.
+2. A leader that hears no earlier gate can go on, by the word of the routers or an operator.
+3. A key has one answer.
+
+| Option | |
+|---|---|
+| A new run needs every gate to vouch, and a fence needs one of them | Gives up 2. A site whose gates all vanish would refuse keys for good |
+| A new run inherits its place if it starts within seconds | It can be stopped, retired and started within seconds, and a clone starts at any time |
+| A clean stop leaves its place with the gates | The leader may retire it, or take another successor's word, unknown to those gates |
+| **The roster lists runs. A new one needs a leader, or a pass from a listed one** | Gives up 1, and only once every router has restarted |
+
+Only the last was built. A listed run that still has the roster blocks a fence by routers, so its pass is as good as a listing for 20 s. Gates post the requests and the passes.
+A pass is dated by the asker's clock, so a gate that was paused cannot prolong it. It cannot be passed on. Its signer's reminders excuse no gate for 140 s, since the leader may not know of the router that used it.
+
+The leader had the same flaw: a copy on its side spoke for an original that ran on beyond the split. A successor now names only runs that it knows to have ended, by their own last word or by taking their lock.
+
+Deleted: a router's lasting id, and its report of the roster on its disk.
+
+## Gates
+
+A census believed gates that had come back empty, since a new site's gates look the same. But the roster knows which process took each place, and a diary knows with which process it began.
+If they differ, the gate may have lost seals. While every holder of a seal may have, no census is proof.
+
+| Option | |
+|---|---|
+| Sync each seal before its vote | Covers a loss of power, but not a disk that is lost or restored. A slow disk would hold up every answer's end |
+| Refuse after every start | Each new site and each rolling restart would refuse keys for 2 minutes |
+| Refuse only if a router has restarted too | Its reminder may be late, or it may be cut off |
+| **Refuse if two gates have lost their memory, or one that may have held a seal alone** | Built |
+
+The same test shows that a newcomer has forgotten nothing, which a router could tell before only if it had seen the join. That record is deleted.
+
+## Wrong guesses
+
+`TestAKeyHasOneAnswerThroughAnyChangesOfTheGates` has two more kinds of history. One restarts, copies, clones and retires routers. The other wipes gates that have seals, moves them, and has them leave and return.
+
+- **Only members can have lost seals.** A gate that came back empty and then left was believed, in 19 of 2,000 histories. Its last word and the roster's change now carry both origins.
+- **A gate that was retired and returns on its host may be another.** Not if its memory has the same origin. That stalled answers in `TestAKeyHasOneAnswer`.
+
+## What it costs
+
+- With no leader, callers' keys are refused once every router has restarted, and for a second or two at a router that restarts beside one that has not.
+- They are refused for up to 2 minutes after two gates start from a reboot or with no diary, if the key's registrars are among the young ones. On a site of one gate, one does it. Clean stops count too.
+- A router that crashes with its host counts as silent until half of the gates know of that, 20 s later. If most gates vanish in that time, it must be retired.
