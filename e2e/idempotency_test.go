@@ -91,7 +91,7 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
 		require.NoError(t, node.WaitReady(t.Context()))
 	}
 	require.Eventually(t, func() bool { return ask() == nil }, patience, poll)
-	requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable)
+	assert.Equal(t, "unavailable", requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable).Code)
 }
 
 func TestARouterThatRestartsWithNoControllerServesKeysBesideOneThatHasNot(t *testing.T) {
