@@ -136,7 +136,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		a.settings.Seam = Seam{Text: true} // it has no template
 	}
 	// Reasoning is not continued either, since no seed could write the text that followed it again.
-	if request.ownPrompt || request.mayTruncate(from) || !a.settings.Seam.fitsFrame(request, from.content()) {
+	if request.ownPrompt || request.mayTruncate(from) || !a.settings.Seam.fitsFrame(request, from) {
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
@@ -195,6 +195,7 @@ func (a *Answer) take(data []byte) error {
 	}
 	if a.request.Tools {
 		a.noteCalls(c)
+		a.noteChannel(c)
 	}
 	if a.onTrial() {
 		return a.try(&c.items[0])

@@ -30,6 +30,7 @@ type call struct {
 	// restarting is set until a new start has been counted, and the client told that any reasoning is void.
 	restarting bool
 	joint
+	channel
 	lag lag
 	// bound is set if a grammar holds a repeat to the client's text.
 	bound bool

@@ -30,6 +30,8 @@ const (
 	maxRestarts = 8
 	// maxBytesPerToken is twice what prose has.
 	maxBytesPerToken = 8
+	// finalFlag shares a number of the mark with the names of the reasoning, where earlier releases ignore it.
+	finalFlag = 4
 )
 
 // Stage says which part of its answer an event belongs to.
@@ -69,6 +71,8 @@ type Position struct {
 	ReasoningTokens int
 	// named says which of reasoningFields the reasoning came in, so that a later run can replay it in the same.
 	named [2]bool
+	// inFinal is set if the text is known to be a final message, which no call can follow.
+	inFinal bool
 }
 
 // thought reports whether there was reasoning before this point, shown or hidden.
@@ -168,6 +172,9 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 				names |= 1 << which
 			}
 		}
+		if at.inFinal {
+			names |= finalFlag
+		}
 		numbers := [...]int64{int64(at.ReasoningBytes), int64(at.ReasoningSum), int64(at.Restarts), int64(at.ReasoningTokens), names}
 		for _, number := range numbers {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
@@ -201,7 +208,7 @@ func parseMark(mark string) (Progress, error) {
 		// The last two numbers are absent from the marks of release 0.3.0, which a client may hold during an upgrade.
 		var names uint8
 		_, err = fmt.Sscanf(reasoning+".0.0", "%d.%d.%d.%d.%d", &p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names)
-		p.named = [2]bool{names&1 != 0, names&2 != 0}
+		p.named, p.inFinal = [2]bool{names&1 != 0, names&2 != 0}, names&finalFlag != 0
 	}
 	if err == nil {
 		_, err = fmt.Sscanf(string(plain), originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)

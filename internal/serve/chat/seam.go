@@ -21,6 +21,8 @@ type Seam struct {
 	// Framed says that the template puts the text in a kind of message that the model would have chosen itself, as gpt-oss's
 	// final channel is. The text may have been in another, after which a call can follow.
 	Framed bool
+	// FinalTokens, if set, is the length of a header that only such a message can have after reasoning.
+	FinalTokens int
 	// NoSwitch says that it rejects a request with a switch for thinking, as vLLM does for a Mistral tokenizer.
 	NoSwitch bool
 }
@@ -55,8 +57,8 @@ func (s Seams) TextOnly() Seam {
 var specialToken = regexp.MustCompile(`<[|｜][^\s<>]+>`)
 
 // fitsFrame reports whether text can go on as a plain message. Its own markup, which no parser took out, shows that it was none.
-func (s Seam) fitsFrame(request *Request, text string) bool {
-	return !s.Framed || !request.Tools && !specialToken.MatchString(text)
+func (s Seam) fitsFrame(request *Request, from Progress) bool {
+	return !s.Framed || (!request.Tools || from.inFinal) && !specialToken.MatchString(from.content())
 }
 
 // mayTruncate reports whether a prompt with the answer so far could reach the request's limit. Text may be more tokens when it is read again.

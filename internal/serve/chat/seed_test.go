@@ -61,7 +61,34 @@ func TestOnlyASeedThatMeansNoneIsReplaced(t *testing.T) {
 	}
 }
 
-func TestALongAnswerWithToolsGoesOnAtOnceInAFinalChannel(t *testing.T) {
+func TestAnAnswerWithToolsGoesOnAtOnceOnlyIfItsHeaderWasAFinalMessages(t *testing.T) {
+	seam := framed
+	seam.FinalTokens = 6
+	for name, test := range map[string]struct {
+		members, lastThought string
+		thoughtAt, textAt    int
+		continued            bool
+	}{
+		"a final message":            {"", " so", 5, 12, true},
+		"with hidden reasoning":      {`,"include_reasoning":false`, " so", 5, 12, true},
+		"a preamble":                 {"", " so", 5, 13, false},
+		"after reasoning held back":  {"", " so", 6, 13, false},
+		"after the start of a tag":   {"", "<", 5, 12, false},
+		"where a stop may hold text": {`,"stop":"so."`, " so", 5, 12, false},
+	} {
+		request, c := parse(t, body(streamed+offersTool+test.members)), &client{t: t}
+		c.feed(startOn(t, seam, request, chat.Progress{}), counted(role, 5, 1), counted(thought("Hm"), 5, 4),
+			counted(thought(test.lastThought), 5, test.thoughtAt), counted(text("One"), 5, test.textAt), counted(text(" two"), 5, test.textAt+1))
+		next := startOn(t, seam, request, c.progress())
+		require.Equal(t, test.continued, gjson.GetBytes(next.EngineBody(), "continue_final_message").Bool(), name)
+		if test.continued {
+			c.feed(next, text(" two"), text(" three"))
+			assert.Contains(t, string(startOn(t, seam, request, c.progress()).EngineBody()), "continue_final_message", "so it does again")
+		}
+	}
+}
+
+func TestALongAnswerThatCannotBeContinuedGoesOnAtOnce(t *testing.T) {
 	words := slices.Repeat([]string{text(" word")}, 300)
 	answer, c := moved(t, framed, offersTool, words...)
 	require.NotNil(t, answer.EngineBody())

@@ -122,6 +122,7 @@ func (a *Answer) sendText(data []byte, first *item) {
 	start := len(a.text)
 	a.text = append(a.text, first.content...)
 	a.out.Text = append(a.out.Text, first.content...)
+	a.at.inFinal = a.at.inFinal || a.final && !blank(first.content)
 	a.at.Stage, a.at.ReasoningTokens = StageText, a.firstChoiceReasoning()
 	if !a.wouldBeMadeAgain(first) {
 		a.at.Tokens = a.firstChoiceTokens()

@@ -106,7 +106,8 @@ func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (s
 	if !seam.Text {
 		return seam
 	}
-	seam.Framed = p.frames(ctx)
+	frame := p.frame(ctx)
+	seam.Framed, seam.FinalTokens = frame != "", p.finalTokens(ctx, frame)
 	seam.Mislabels = !appended && (begun.thinks || longer.thinks)
 	seam.Echoes = strings.HasPrefix(longer.output, phrase)
 	seam.Prefill = p.serve(ctx, saying(word), false).promptTokens == begun.promptTokens
@@ -165,12 +166,32 @@ func (p *seamProbe) send(ctx context.Context, request fields) sample {
 	return got
 }
 
-// frames reports whether the template opens the text with more than the question's prompt and a thinking block.
-func (p *seamProbe) frames(ctx context.Context) bool {
+// frame returns what the template opens the text with, if that is more than the question's prompt and a thinking block.
+func (p *seamProbe) frame(ctx context.Context) string {
 	_, asked := p.render(ctx, p.request(nil, false))
 	_, begun := p.render(ctx, p.request(saying(word), true))
 	frame, extends := strings.CutPrefix(begun[:max(strings.LastIndex(begun, word), 0)], asked)
-	return asked != "" && extends && letter.MatchString(frame) && !thinkingTag.MatchString(frame)
+	if asked == "" || !extends || !letter.MatchString(frame) || thinkingTag.MatchString(frame) {
+		return ""
+	}
+	return frame
+}
+
+// finalTokens returns the length of gpt-oss's header between reasoning and a final message, if a preamble's is longer.
+func (p *seamProbe) finalTokens(ctx context.Context, frame string) int {
+	const final, preamble = "<|channel|>final<|message|>", "<|channel|>commentary<|message|>"
+	if !strings.HasSuffix(frame, final) || !p.engine.madeBy(llamaCpp) {
+		return 0
+	}
+	count := func(channel string) int {
+		reply, err := p.engine.post(ctx, "/tokenize", fields{"content": "<|end|><|start|>assistant" + channel})
+		p.err = cmp.Or(p.err, err)
+		return len(reply.Get("tokens").Array())
+	}
+	if tokens := count(final); tokens < count(preamble) {
+		return tokens
+	}
+	return 0
 }
 
 // letter leaves out the signs by which tokenizers spell whitespace.

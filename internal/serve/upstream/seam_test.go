@@ -244,3 +244,30 @@ func TestAProofGoesOnFromWhereABusyEngineStoppedIt(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, want, got)
 }
+
+func TestAFinalHeaderIsKnownByItsLengthOnlyIfAPreamblesIsLonger(t *testing.T) {
+	for pattern, want := range map[string]int{`<\|\w+\|>|comment|\w+`: 6, `<\|\w+\|>|\w+`: 0} {
+		tokens := func(text string) []string { return regexp.MustCompile(pattern).FindAllString(text, -1) }
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			raw, _ := io.ReadAll(r.Body)
+			prompt := "<|start|>user<|message|>ping<|end|><|start|>assistant"
+			if begun := gjson.GetBytes(raw, "messages.1.content"); begun.Exists() {
+				prompt += "<|channel|>analysis<|message|><|end|><|start|>assistant<|channel|>final<|message|>" + begun.Str
+			}
+			if r.URL.Path == "/v1/chat/completions" {
+				fmt.Fprintf(w, "data: {\"usage\":{\"prompt_tokens\":%d}}\n\n", len(tokens(prompt)))
+				return
+			}
+			assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{
+				"data":   []any{map[string]string{"id": "m", "owned_by": "llamacpp"}},
+				"prompt": prompt, "tokens": tokens(gjson.GetBytes(raw, "content").Str),
+			}))
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		seams, err := engine.SeamProof("m").Try(t.Context())
+		require.NoError(t, err)
+		assert.True(t, seams.Default.Framed)
+		assert.Equal(t, want, seams.Default.FinalTokens)
+	}
+}
