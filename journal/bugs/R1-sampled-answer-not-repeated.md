@@ -20,5 +20,6 @@
 A fresh run then draws the same tokens, thinking included, and needs no grammar: `TestASampledAnswerIsWrittenAgainFromItsSeed`. vLLM samples a seeded request a little more slowly.
 
 **Left open.** SGLang heeds a seed only in its deterministic mode, and on accelerators another batch can change a draw. A first engine that can continue is sent no seed.
-Holding back every such answer would end that, but the text of every request with tools would come in one piece. Where neither seed nor grammar holds, the answer still fails:
+On llama.cpp, gpt-oss's final message [is now continued](X2801-gpt-oss-with-tools-pauses.md) with tools on offer, and needs no seed.
+Holding back every such answer would end the rest, but the text of every request with tools would come in one piece. Where neither seed nor grammar holds, the answer still fails:
 `TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt` is expected to fail.

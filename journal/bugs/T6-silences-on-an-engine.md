@@ -16,6 +16,7 @@
 On real processes with mock engines, the gap fell from 11.5 s to 2.0 with no metrics, beside 15 other streams, and with tools on an idle engine. A call or a stop string that was withheld for 6 s still ran once.
 
 An older case required every stalled stream to stay for 5 s. It now requires 2 s, and other cases require the wait wherever something explains the silence.
+Still counters were first believed of any engine. They are not if they show no request, as another rank's would, or have outgrown llama.cpp's six digits.
 Summing the fewest tokens of each tick was dropped: streams that are read in turn count each step several times.
 
 **Cost.** A new request that meets two hung engines in a row, both with no metrics, waits those 42 s.

@@ -214,7 +214,8 @@ func (e *Engine) Answered(nowS float64, answer Answer) {
 	case Token:
 		if sentS := e.canary.begunS; sentS-e.workedS >= stillS && nowS-sentS <= quickCanaryS {
 			e.lulls++
-			if e.Counts() {
+			// Where tokens are counted there may be several ranks, and metrics that show no request may be another's.
+			if e.Counts() && (!e.last.Counted || e.last.Running > 0) {
 				e.idles++
 			}
 		}

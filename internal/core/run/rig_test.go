@@ -67,6 +67,8 @@ type rig struct {
 	slots                int
 	// A mute engine answers no check.
 	mute bool
+	// otherRank is set if the metrics are those of a rank that has only the canaries.
+	otherRank bool
 	// slowdown, if set, is how many of the rig's steps the engine takes for one.
 	slowdown         int
 	generated, steps int
@@ -186,6 +188,9 @@ func (r *rig) answer() (answered bool) {
 func (r *rig) gauges() (gauges health.Gauges) {
 	if r.meter == noMetrics || r.dead {
 		return gauges
+	}
+	if r.otherRank {
+		return health.Gauges{Counted: true, HasKV: true, Generated: r.canaries}
 	}
 	heldTokens := 0
 	for _, j := range r.jobs {

@@ -210,3 +210,11 @@ func TestASilenceThatAnythingExplainsIsLeftToItsReview(t *testing.T) {
 		assert.Equal(t, run.Decoding, j.State(), name)
 	}
 }
+
+func TestStillCountersThatDoNotShowARequestSayNothingOfItsCall(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.otherRank = true
+	j := r.midAnswer(tools, withholding)
+	r.pass(10)
+	assert.Equal(t, run.Decoding, j.State(), j.Cause())
+}

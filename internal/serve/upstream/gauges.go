@@ -41,6 +41,8 @@ func (e *Engine) llamaGauges(ctx context.Context) (health.Gauges, error) {
 	gauges, err := e.scrape(ctx)
 	slots, slotsErr := e.get(ctx, "/slots")
 	if slotsErr != nil {
+		const mostExact = 999_999
+		gauges.Lagging = gauges.Progress > mostExact
 		return gauges, err
 	}
 	gauges.Running = 0

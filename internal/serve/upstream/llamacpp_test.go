@@ -244,3 +244,23 @@ func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsEnd(t *testing.T) {
 		assert.Equal(t, want, string(text))
 	}
 }
+
+func TestLlamaCppsCounterLagsOnceItOutgrowsItsDigitsAndNoSlotsShow(t *testing.T) {
+	for steps, lags := range map[string]bool{"999999": false, "1.23457e+07": true} {
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/slots":
+				w.WriteHeader(http.StatusNotImplemented)
+			case "/metrics":
+				fmt.Fprintf(w, "llamacpp:requests_processing 1\nllamacpp:n_decode_total %s\n", steps)
+			default:
+				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+			}
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		gauges, err := engine.Gauges(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, lags, gauges.Lagging, steps)
+	}
+}
