@@ -78,8 +78,8 @@ type rig struct {
 	// capTokens, if set, is the cap of each request that start sends.
 	capTokens int
 
-	canaries int
-	wasOut   bool
+	canaries, answered int
+	wasOut             bool
 }
 
 func newRig(t *testing.T, m meter) *rig {
@@ -180,6 +180,7 @@ func (r *rig) answer() (answered bool) {
 		r.open.Canary, open.Canary = true, false
 	default:
 		r.generated, r.steps = r.generated+1, r.steps+1
+		r.answered++
 		r.Answered(r.now, health.Token)
 	}
 	return open.Probe || open.Canary
@@ -190,7 +191,7 @@ func (r *rig) gauges() (gauges health.Gauges) {
 		return gauges
 	}
 	if r.otherRank {
-		return health.Gauges{Counted: true, HasKV: true, Generated: r.canaries}
+		return health.Gauges{Counted: true, HasKV: true, Generated: r.answered}
 	}
 	heldTokens := 0
 	for _, j := range r.jobs {
