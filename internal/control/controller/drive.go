@@ -141,6 +141,7 @@ func (s *site) plan() (sent bool) {
 	if s.review() {
 		return false
 	}
+	s.hub.SetBehind(decision.Account.Restored != "")
 	_, spare := s.commands.Absent()
 	s.lead.KeepNodes(spare == 0 && len(s.config.Controllers) > 1)
 	if !decision.Withheld {

@@ -71,7 +71,7 @@ func (h *Hub) Follow(address string) {
 	h.uplink.aim(address)
 }
 
-// SetBehind says whether this controller lacks what it would need to stand in, so that nodes gather on another.
+// SetBehind says whether this controller lacks what it would need to plan, so that nodes gather on another.
 func (h *Hub) SetBehind(behind bool) { h.behind.Store(behind) }
 
 // Serve accepts gates, routers and other hubs on a plain TCP listener, which it
@@ -155,6 +155,7 @@ func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
 	p := heartbeat{Format: protocol, Plan: view.Held.Version(), UnheardS: float32(max(unheardS, h.uplink.current.Load().unheardS()))}
 	if lead := h.batcher.lead.Load(); lead != nil {
 		p.Leading, p.StandIn = !lead.keepsNodes.Load(), lead.standsIn && !h.behind.Load()
+		p.Elected = !lead.standsIn && !h.behind.Load()
 	}
 	if view.sealed != nil {
 		p.PlanAgeS = h.Clock.NowS() - view.Held.MadeAtS

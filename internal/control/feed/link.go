@@ -168,9 +168,25 @@ func (l *link) standing() standing {
 // interim reports whether the hub's last plan is a stand-in's.
 func (l *link) interim() bool { return l.last.Load().Plan.Interim > 0 }
 
-// betterThan puts plans of a later epoch first. It breaks a tie between hubs without plans in the
+// supersedes reports whether the hub has a leader that has come after the other's stand-in. Only a leader takes commands.
+func (l *link) supersedes(other *link) bool {
+	own, others := l.last.Load(), other.last.Load()
+	switch {
+	case l.standing() == standingDead || other.standing() == standingDead || !other.interim() || others.Elected:
+		return false
+	case own.Elected:
+		return own.Plan.Epoch >= others.Plan.Epoch
+	default:
+		return l.standing() > standingUnfed && !l.interim() && own.Plan.Compare(others.Plan) > 0
+	}
+}
+
+// betterThan puts a later leader or epoch first. It breaks a tie between hubs without plans in the
 // same way on every node, so that the fleet gathers on one of the controllers that would stand in.
 func (l *link) betterThan(other *link) bool {
+	if later, earlier := l.supersedes(other), other.supersedes(l); later || earlier {
+		return later
+	}
 	own, others := l.standing(), other.standing()
 	if own > standingUnfed && others > standingUnfed {
 		if epoch, held := l.last.Load().Plan.Epoch, other.last.Load().Plan.Epoch; epoch != held {

@@ -63,6 +63,8 @@ type heartbeat struct {
 	Seeking bool
 	// StandIn is set by a controller that would plan in place of a leader, if most gates came to it.
 	StandIn bool
+	// Elected is set by a leader that will plan once nodes come to it, though it may send nothing until then.
+	Elected bool `cbor:",omitempty"`
 	// UnheardS is the longest that any hub on the way up has gone without hearing from the one below it, or from this peer.
 	UnheardS float32 `cbor:",omitempty"`
 }
