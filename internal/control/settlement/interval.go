@@ -63,7 +63,7 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 	c, in := r.Command, r.input
 	intervalS, origin := cmp.Or(in.IntervalS, suitableIntervalS(r.HeldS)), c.Start
 	if in.AlignIn != nil {
-		origin = timetext.DayStart(c.Start.In(in.AlignIn), 0)
+		origin = midnightBy(c.Start.In(in.AlignIn))
 	}
 	if file := cmp.Or(in.Utility, in.Baselines); file != nil {
 		from, _ := file.Span()
@@ -72,7 +72,7 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 		if math.Abs(math.Remainder(intervalS, fileS)) > 1e-6 {
 			return 0, 0, fmt.Errorf("an interval of %g s is not a whole number of the file's, which are %g s", intervalS, fileS)
 		}
-		origin = timetext.DayStart(c.Start.In(from.Location()), 0)
+		origin = midnightBy(c.Start.In(from.Location()))
 		origin = origin.Add(from.Sub(origin) % file.Length)
 	}
 	if !(intervalS > 0) || r.HeldS/intervalS > MaxIntervals {
@@ -80,6 +80,12 @@ func (r *Report) grid() (intervalS, firstS float64, err error) {
 	}
 	originS := c.SinceStartS(origin)
 	return intervalS, originS + math.Floor(-originS/intervalS+1e-9)*intervalS, nil
+}
+
+// midnightBy is when a time's day began by the clock as it then stands. On a day when clocks change, that is not when it did.
+func midnightBy(at time.Time) time.Time {
+	wall := timetext.Wall(at)
+	return at.Add(wall.Truncate(24 * time.Hour).Sub(wall))
 }
 
 func suitableIntervalS(heldS float64) float64 {

@@ -323,6 +323,19 @@ func TestIntervalsAlignedToTheClock(t *testing.T) {
 	assert.InDelta(t, *settle(t, hour(nil)).DeliveredKWh, *r.DeliveredKWh, 1e-9)
 }
 
+func TestIntervalsAreAlignedToAClockThatChangedThatDay(t *testing.T) {
+	zone, err := time.LoadLocation("America/Chicago")
+	require.NoError(t, err)
+	for _, day := range []time.Time{time.Date(2027, 3, 14, 13, 30, 0, 0, zone), time.Date(2027, 11, 7, 13, 30, 0, 0, zone)} {
+		in := hour(nil)
+		in.Command.Start, in.Command.StartedAt, in.Command.End, in.At = day, day, day.Add(time.Hour), day.Add(2*time.Hour)
+		in.IntervalS, in.AlignIn = 7200, zone
+		rows := settle(t, in).Intervals
+		require.Len(t, rows, 2)
+		assert.Equal(t, "14:00", rows[1].From.In(zone).Format("15:04"))
+	}
+}
+
 func TestAnEstimatedBaselineThatTheMeterShowsToBeHighIsLowered(t *testing.T) {
 	in := hour(nil)
 	in.Command.Baseline.Source = command.FromModel
