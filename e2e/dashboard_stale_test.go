@@ -132,3 +132,22 @@ func TestTheDashboardDeniesNoChangeWhoseOutcomeIsUnknown(t *testing.T) {
 		b.sees("#confirm-error", "^It may have been recorded.*"+reply[0])
 	}
 }
+
+// The page's own fetch stands in for the half minute that it takes a ceiling to turn slack.
+func TestTheDashboardCallsASlackCeilingNoCut(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	cluster := startCluster(t, oneController)
+	operate(t, cluster, "curtail", "--limit", "1MW", "--for", "1h", "--no-wait")
+	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
+	b.MustEval(`() => {
+		const realFetch = window.fetch;
+		window.fetch = async (url, options) => {
+			const reply = await realFetch(url, options);
+			return new Response((await reply.text()).replace(/"slack": ?false/, '"slack":true'), reply);
+		};
+	}`)
+	b.sees("#summary", "No cut is in force: the ceiling .* holds nothing back")
+	b.sees("#delivered-note", "holds nothing back")
+}

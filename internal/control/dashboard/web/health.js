@@ -75,10 +75,11 @@ function tier(label, alive, spare, dead) {
 }
 
 /** @param {Status} status */
-function summary({ state, command, next, at }) {
+function summary({ state, slack, command, next, at }) {
   const then = next ? ` Next: a ${asked(next)} for ${span(next.for_s)} at ${utc(next.start, at)}.` : "";
   if (state === "releasing") return `The cut has ended, and power is ramping back.${then}`;
   if (state === "normal" || !command) return `No cut is in force.${then}`;
+  if (slack) return `No cut is in force: the ${asked(command)} holds nothing back.${then}`;
   return `A ${asked(command)}, called by ${command.by}.${then}`;
 }
 

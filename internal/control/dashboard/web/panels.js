@@ -64,14 +64,14 @@ function showTiles(status) {
   );
 
   const share = status.target_kw > 0 ? status.delivered_kw / status.target_kw : 1;
-  showFigure("delivered", state === "normal" ? "–" : fine(status.delivered_kw), state === "normal" ? "" : "kW");
+  showFigure("delivered", uncut(status) ? "–" : fine(status.delivered_kw), uncut(status) ? "" : "kW");
   const against =
     status.target_kw > 0 ? `${percent(share)} of the ${kilowatts(status.target_kw)} asked` : "the ceiling is above the baseline";
   // Of several that have ended, the one with the slowest release bounds power, and it need not be the last.
   const ended = state === "releasing" ? `no cut in force; ramping back after ${status.command_id}` : "no cut in force";
-  fill(byId("delivered-note"), inForce ? against : ended);
+  fill(byId("delivered-note"), status.slack ? "the ceiling holds nothing back" : inForce ? against : ended);
   byId("delivered-bar").className = `bar ${state === "short" ? "error" : ""}`;
-  setWidth(byId("delivered-bar").firstElementChild, inForce ? share : 0);
+  setWidth(byId("delivered-bar").firstElementChild, inForce && !status.slack ? share : 0);
 
   showFigure("left", inForce && command ? countdown(secondsLeft(command, status.at)) : "–");
   fill(byId("left-note"), command ? `${inForce ? "ends" : "ended"} at ${utc(command.end, status.at)}` : "no cut in force");
