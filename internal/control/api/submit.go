@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
@@ -34,6 +36,9 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	}
 	return result, err
 }
+
+// Lost names the commands that nodes have started and the record lacks. One that is given again keeps its first baseline.
+func (s *Server) Lost() []string { return slices.Collect(maps.Keys(s.cfg.Site.Account().Lost)) }
 
 // OutOfReach says why a valid request that is scheduled looks like too much, or is empty.
 func (s *Server) OutOfReach(request command.Request) string {

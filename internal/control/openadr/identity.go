@@ -117,7 +117,9 @@ func (r record) isOf(d directive) bool {
 		return r.interval == d.identity()
 	}
 	within := r.until.After(d.whole.from.Add(rounding)) && r.until.Before(d.whole.to.Add(rounding))
-	return r.interval.eventID == d.eventID && within && r.asksAs(d)
+	// Its piece may have ended early for another event. If none does now, and the event has been written since, it was extended.
+	extended := r.isOptOut() && d.changed.After(r.RecordedAt) && d.whole.to.Sub(r.until) >= rounding && d.to.Sub(r.until).Abs() >= rounding
+	return r.interval.eventID == d.eventID && within && !extended && r.asksAs(d)
 }
 
 // asksAs reports whether the command was made for d's value. A former id shows only its own kW.

@@ -247,6 +247,11 @@ func TestCommandsRecordedUnderFormerIDsAreRecognised(t *testing.T) {
 		l.publish("mask", asks(in(10*time.Minute), "PT10M", simpleLevel, 0)+`, "priority": 1`)
 		assert.Empty(t, l.ahead("declined", began))
 		assert.NoError(t, l.ven().Problem())
+
+		l.publish("declined", asks(began.UTC().Format(time.RFC3339), "PT30M", simpleLevel, 3)+`, "priority": 5, "eventName": "renamed"`)
+		assert.Empty(t, l.ahead("declined", began))
+		l.publish("declined", asks(began.UTC().Format(time.RFC3339), "PT45M", simpleLevel, 3)+`, "priority": 5`)
+		assert.Equal(t, []string{"0..10", "20..45"}, l.ahead("declined", began), "a new end calls the site again")
 	})
 }
 

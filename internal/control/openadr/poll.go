@@ -21,12 +21,19 @@ type poller struct {
 
 	programLookups lookups[program]
 	eventLookups   lookups[event]
+
+	// unlisted is the event whose turn it is in addUnlisted. unreachable has those that the VTN would not give.
+	unlisted        string
+	turns           int
+	unreachable     map[string]bool
+	unlistedLookups lookups[event]
 }
 
 func newPoller(v *VEN) *poller {
 	return &poller{
 		VEN: v, listings: listingsOf(v.cfg.Grid.ProgramID, v.cfg.Grid.Targets),
 		programLookups: lookups[program]{fetch: v.vtn.program}, eventLookups: lookups[event]{fetch: v.vtn.event},
+		unlistedLookups: lookups[event]{fetch: v.vtn.event}, unreachable: map[string]bool{},
 	}
 }
 
@@ -67,6 +74,7 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 	if err != nil {
 		return nil, err
 	}
+	asked.lost = p.cfg.Control.Lost()
 	todo := reconcile(asked, recorded, p.cfg.Grid, now, p.cfg.Clock.Scale())
 	asked.notePauses(recorded, todo.release, now)
 	if err := p.save(ctx, noted); err != nil {
@@ -90,6 +98,7 @@ func (p *poller) gather(ctx context.Context, noted memos) (map[string]event, err
 	if err := p.addAbsent(ctx, events); err != nil {
 		return nil, err
 	}
+	p.addUnlisted(ctx, events, noted)
 	p.addPrograms(ctx, events)
 	recorded, polled := p.history(), p.events()
 	for id, e := range events {

@@ -24,6 +24,8 @@ type demands struct {
 	// masks are the times at which those outrank others.
 	masks []directive
 	noted memos
+	// lost has the ids of the commands that nodes have run and the ledger lacks, as after a recovery.
+	lost []string
 }
 
 // changes bring the ledger into line with the VTN. Submissions go first, so
@@ -36,6 +38,11 @@ type changes struct {
 // reconcile compares what is asked with the ledger.
 func reconcile(asked demands, h history, grid config.Grid, now time.Time, clockScale float64) (todo changes) {
 	tries := h.lastTries()
+	for _, id := range asked.lost { // Under its old id, a command gets its old baseline.
+		if r, ok := recordOf(command.Command{By: Sender, Request: command.Request{ID: id, CutKW: new(0.0)}}); ok {
+			tries[r.interval] = max(tries[r.interval], r.try-1)
+		}
+	}
 	nextID := func(interval identity) string {
 		tries[interval]++
 		return interval.id(tries[interval])
