@@ -10,4 +10,6 @@
 
 **Test.** `TestACommandThatWaitedKeepsTheBaselineOfOneThatRanAtItsFirstTry`.
 
-**Cost.** None. A ceiling lends its baseline only if it still holds the site back at the time of recording.
+**Cost.** None.
+
+**A ceiling** still lent its baseline only if it held the site back at the time of recording, so the same happened after one. The loop now remembers the last time for which commands held the site back, also through a change of leader, and goes by the first try. The test is `TestACommandThatWaitedPastACeilingsReleaseKeepsItsBaseline`.

@@ -132,6 +132,8 @@ type Handover struct {
 	Planner planner.Memory
 	// NormalKW is the baseline before the cut in force.
 	NormalKW float64
+	// HeldBackS is that of its last status.
+	HeldBackS float64 `cbor:",omitempty"`
 	// Routers has how long each has been silent. No roster lists them.
 	Routers map[string]float64
 	// ReportAgeS is the time since any gate reported.
@@ -187,6 +189,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 	s.planner.Restore(leftAtS, left.Planner)
 	s.normalKW, s.gateAtS = left.NormalKW, leftAtS-left.ReportAgeS
+	s.noteHeldBack(leftAtS, left.HeldBackS)
 	s.lost = left.Lost.shifted(0, leftAtS)
 	s.readiness, s.underShare = left.Readiness.Shifted(leftAtS), left.UnderCommitmentShare
 	for name, silentS := range left.Routers {

@@ -3,6 +3,7 @@ package loop
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -51,8 +52,10 @@ type spell struct {
 	// status is that of the last plan, which was made at steppedAtS.
 	status     planner.Status
 	steppedAtS float64
-	readiness  command.ReadinessLog
-	underShare float64
+	// heldFromS and heldToS bound the last time for which commands held the site back.
+	heldFromS, heldToS float64
+	readiness          command.ReadinessLog
+	underShare         float64
 
 	// told are the starts that gates made by their schedule, and started all that the record lacks.
 	told    []plan.Start
@@ -162,6 +165,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.advance(nowS, now, &agenda)
 	order := agenda.OrderAt(now, nowS, s.baseline(nowS, plan.DefaultBaselineS))
 	made := s.step(nowS, now, order, l.week)
+	s.noteHeldBack(nowS, made.Status.HeldBackS)
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
 	decision.Account.Week = l.week
@@ -216,7 +220,19 @@ func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	if s.status.State != "" {
 		baseline.HeldBackS, baseline.UncutKW = new(s.status.HeldBackS), s.status.UncutKW
 	}
+	if s.status.HeldBackS == 0 && s.heldFromS < nowS && nowS < s.heldToS { // The window is of the held power, though the hold is over.
+		baseline.HeldBackS = new(s.steppedAtS - s.heldFromS)
+	}
 	return baseline
+}
+
+// noteHeldBack takes a hold to have lasted until the plan that finds it over, since nobody may have planned in between.
+func (s *spell) noteHeldBack(nowS, forS float64) {
+	if forS > 0 {
+		s.heldFromS, s.heldToS = nowS-forS, math.Inf(1)
+	} else {
+		s.heldToS = min(s.heldToS, nowS)
+	}
 }
 
 func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Agenda, order *plan.Order) {
@@ -259,7 +275,7 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 func (s *spell) handover(nowS float64) *Handover {
 	left := &Handover{
 		AtS: nowS, Planner: s.planner.Memory(), NormalKW: s.normalKW,
-		ReportAgeS: nowS - s.gateAtS, Routers: make(map[string]float64, len(s.routers)),
+		HeldBackS: s.status.HeldBackS, ReportAgeS: nowS - s.gateAtS, Routers: make(map[string]float64, len(s.routers)),
 	}
 	left.Lost = s.lost.shifted(nowS, -nowS)
 	left.Readiness, left.UnderCommitmentShare = s.readiness.Shifted(-nowS), s.underShare

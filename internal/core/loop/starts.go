@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -78,6 +79,9 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
 	added := agenda.Advance(now, started, baseline)
 	added = append(added, s.lost.recall(agenda)...)
+	if s.status.Meter == metering.OK && !s.status.Estimated && s.status.UncutKW > 0 {
+		added = append(added, agenda.BearOut(s.status.UncutKW)...)
+	}
 	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
 	clear(s.toldBeforeMS)
 }
