@@ -139,6 +139,23 @@ func TestALeaderStaysWhenAllDisksSlowDownTogether(t *testing.T) {
 	})
 }
 
+// Such a command outlasts a controller's wait for the leader. The client's repeat finds it recorded.
+func TestACommandIsAcknowledgedThoughEveryWriteTakesSeconds(t *testing.T) {
+	for _, takes := range []time.Duration{2600 * time.Millisecond, 4 * time.Second} {
+		t.Run(takes.String(), func(t *testing.T) {
+			withSite(t, func(t *testing.T, s site) {
+				for _, name := range s.Names {
+					s.WriteTimes.Store(name, takes)
+				}
+				client := s.Client(s.followers...)
+				client.Patience = time.Minute
+				_, err := client.Curtail(t.Context(), cut("a", 1200, 7200))
+				assert.NoError(t, err)
+			})
+		})
+	}
+}
+
 func TestALeaderWhoseDiskHangsHandsOverToSlowDisks(t *testing.T) {
 	for _, takes := range []time.Duration{240 * time.Millisecond, slowWrite, 3 * time.Second} {
 		for _, count := range []int{1, 2} {
