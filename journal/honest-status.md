@@ -114,3 +114,8 @@ In `production-with-faults` at a fiftieth, one seed still promises 21.8 kW for 1
 In `new-keys` at a tenth the command is over the offer, and is firm on 13 of 14 seeds.
 
 With no controller, routers now [allow for a fall in traffic](bugs/C5-no-controller-after-traffic-changes.md), but not for a rise.
+
+## Leads that were no bug
+
+- **Starting the controllers empty in a cut.** On real processes the only controller was wiped, and the command was repeated under its id 1.7 s later. It got its first baseline, 114.7 kW, from the nodes.
+- **A gate that had left counted in a new leader's power.** By reading: one in an old roster is a machine that was never heard, and may be on. That errs low while it lasts, a meter corrects it, and with none [its going is no longer a cut](bugs/X2901-absent-machines-pad-the-baseline.md).

@@ -21,14 +21,13 @@
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
 - After an outage of the controllers, status says for a second that a dead gate still reports.
 - An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
-- Status said `holding` at 7.2 kW for a true 1.9, as a killed gate returned among three other faults. After a leader started from an old roster, a gate that had left still counted in its power.
 - With a Prometheus `sum` of series that are scraped in turn, status was wrongly `short` for 10 s.
 - A key with a cap of 12 had 14 streams, which its repeats may explain. Engines' hiccups of 0.9 s ran 2 of 152 answers twice, and made a pool of two refuse at about 25 answers each.
 - On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9.
 - Status gave no leader with two of three controllers and one of three gates in reach.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
-- In the latest record (109,033 clients), status claimed about 2 kW too much for 3 to 4 s around a gate's restart in a cut, with no false `holding`. 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
+- In the latest record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 
 ## From reading alone
@@ -41,7 +40,7 @@
 - A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
 - With no meter, machines that are retired and switched off count as on for as long as a ceiling binds. A true `--baseline` that is given while the meter is down may stay disputed after it returns.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
-- Starting all controllers empty in a grid call may measure it on the lowered power.
+- Starting all controllers empty in a grid call may measure it on the lowered power, if its id changes: as for a later try, or perhaps a call of "now". The cut then runs too deep. [A repeat under the same id](honest-status.md#leads-that-were-no-bug) does not.
 - An old roster may give a slot a second meaning.
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
@@ -58,4 +57,3 @@
 - A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
 - Since their fixes: a cap in a tool call's opening, `resume`'s limits on dialling and on a lost connection, and rejected prompts.
 - Tools with `logprobs`, a password on `/v1/models` alone, and the new limits on starved links.
-- With a meter, status is up to 16% high for 3 s after half of the gates [restart in a cut](bugs/X2304-starting-gate-wakes-its-engines.md), and with none it is not. Late readings of the silent spell are the first suspect.

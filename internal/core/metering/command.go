@@ -36,13 +36,26 @@ type ownFloor struct {
 	// Modelled is set for a cut whose baseline no meter gave. MissedKW is then what that lacks: see shiftLevel.
 	Modelled bool
 	MissedKW float64
+	// AbsentKW of such a baseline is a guess at machines that are still absent, and UnfoundedKW one that has since been dropped.
+	AbsentKW, UnfoundedKW float64
 }
 
 func (f *ownFloor) keep(earlier ownFloor) {
 	f.KW = earlier.KW
 	if f.Modelled {
-		f.MissedKW = earlier.MissedKW
+		f.MissedKW, f.AbsentKW, f.UnfoundedKW = earlier.MissedKW, earlier.AbsentKW, earlier.UnfoundedKW
 	}
+}
+
+// followAbsent takes what is now assumed of absent machines. They may have been idle all along, so a fall in that is no cut.
+func (f *ownFloor) followAbsent(kw float64) {
+	droppedKW := max(f.AbsentKW-kw, 0)
+	f.AbsentKW, f.UnfoundedKW = f.AbsentKW-droppedKW, f.UnfoundedKW+droppedKW
+}
+
+// absentKW is what absent machines are taken to add to facility power.
+func (e *Estimator) absentKW() float64 {
+	return e.SettledGain() * max(e.draw.AbsentW/1000+min(e.SilentKW, 0), 0)
 }
 
 // moveFloors changes every floor that a cut is counted from. A Memory may share the old list.
@@ -107,15 +120,19 @@ func (e *Estimator) DoubtKW() float64 {
 	return max(m.ExcessKW-c.RiseKW-c.UnconfirmedKW, 0)
 }
 
-// baselineFloorKW is the floor in a baseline that ends now.
+// inBaseline is the mean of one part of a baseline that ends now.
+func (e *Estimator) inBaseline(part func(*second) float64) float64 {
+	return e.history.window(e.nowS, plan.DefaultBaselineS).mean(e.nowS-plan.DefaultBaselineS, part)
+}
+
 func (e *Estimator) baselineFloorKW() float64 {
-	window := e.history.window(e.nowS, plan.DefaultBaselineS)
-	return window.mean(e.nowS-plan.DefaultBaselineS, func(s *second) float64 { return s.FloorKW })
+	return e.inBaseline(func(s *second) float64 { return s.FloorKW })
 }
 
 // FollowBaselines takes the commands in force, before Advance, so that each counts other load from its own baseline.
 func (e *Estimator) FollowBaselines(order *plan.Order) {
 	c := &e.Command
+	e.ordered = order != nil
 	if !c.InForce || order == nil {
 		return
 	}
@@ -128,11 +145,19 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 			olderCut = olderCut || !each.Ceiling
 		} else if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.BaselineKW == each.BaselineKW }); at >= 0 {
 			own.keep(c.Floors[at]) // it has kept that one's baseline
-		} else if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
-			own.KW, fresh = e.baselineFloorKW(), true
-			if e.nowS-each.StartS > plan.DefaultBaselineS { // its window has passed unseen
-				own.KW = max(own.KW, c.FloorKW)
+		} else {
+			if own.Modelled {
+				own.AbsentKW = e.inBaseline(func(s *second) float64 { return s.AbsentKW })
 			}
+			if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
+				own.KW, fresh = e.baselineFloorKW(), true
+				if e.nowS-each.StartS > plan.DefaultBaselineS { // its window has passed unseen
+					own.KW = max(own.KW, c.FloorKW)
+				}
+			}
+		}
+		if e.draw.Accelerators > 0 { // a new leader has yet to see who is absent
+			own.followAbsent(e.absentKW())
 		}
 		floors = append(floors, own)
 	}
@@ -145,11 +170,11 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 }
 
 // BaselineLacksKW is what NowKW holds that does not count against a command: an unconfirmed
-// fall that came before its baseline, and other load that no meter had shown by then.
+// fall that came before its baseline, and other load that no meter had shown by then. It is less by what that baseline had only guessed.
 func (e *Estimator) BaselineLacksKW(commandID string) float64 {
 	for _, own := range e.Command.Floors {
 		if own.CommandID == commandID {
-			return max(e.Command.UnconfirmedKW-e.unconfirmedKW(own.KW), 0) + own.MissedKW
+			return max(e.Command.UnconfirmedKW-e.unconfirmedKW(own.KW), 0) + own.MissedKW - own.UnfoundedKW
 		}
 	}
 	return 0

@@ -18,6 +18,8 @@ type Draw struct {
 	SilentVariance float64
 	// HungW is what hung engines with no sensor are assumed to draw above idle.
 	HungW float64
+	// AbsentW is the same for machines that are silent while others are heard.
+	AbsentW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.
@@ -35,6 +37,7 @@ func (d *Draw) Add(other Draw) {
 	d.SilentMoreW += other.SilentMoreW
 	d.SilentVariance += other.SilentVariance
 	d.HungW += other.HungW
+	d.AbsentW += other.AbsentW
 	d.StrandedW += other.StrandedW
 	d.ReturnedW += other.ReturnedW
 	d.ReturnedAfterS = max(d.ReturnedAfterS, other.ReturnedAfterS)

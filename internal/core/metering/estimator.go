@@ -40,6 +40,8 @@ type learned struct {
 	FloorKW      float64
 	// Covered is the fleet that the floor allows for.
 	Covered fleetSize
+	// Left has those of it that have left while a command stood, and that no meter has counted since.
+	Left []leaver
 	// SilentKW is what silent machines draw beyond what is assumed for them.
 	SilentKW float64
 	// FrozenKW is the floor by a first reading that was dropped for standing still, or 0.
@@ -59,6 +61,10 @@ type learned struct {
 type Estimator struct {
 	learned
 	site model.Site
+
+	members []plan.Member
+	// ordered is set while any command stands, even a ceiling that holds nothing back.
+	ordered bool
 
 	nowS    float64
 	draw    Draw

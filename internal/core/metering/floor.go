@@ -1,6 +1,12 @@
 package metering
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // fleetSize is what the floor depends on.
 type fleetSize struct {
@@ -9,6 +15,53 @@ type fleetSize struct {
 }
 
 func (d *Draw) size() fleetSize { return fleetSize{d.Accelerators, d.IdleW} }
+
+// leaver is a machine that has left the roster, and may still be on.
+type leaver struct {
+	Place    string
+	Hardware uint64
+	Size     fleetSize
+}
+
+func placeOf(member *plan.Member) string { return cmp.Or(member.Address, member.Name) }
+
+// FollowRoster notes the machines that leave, so that one which takes their place is not mistaken for them.
+// A gate at the address of one, or with its hardware, is that machine under another name.
+func (e *Estimator) FollowRoster(members []plan.Member) {
+	names := make(map[string]bool, len(members))
+	for at := range members {
+		names[members[at].Name] = true
+	}
+	e.Left = slices.Clone(e.Left) // a Memory may share it
+	for at := range e.members {
+		if member := &e.members[at]; !names[member.Name] {
+			left := leaver{Place: placeOf(member), Hardware: member.Hardware}
+			for _, instance := range member.Instances {
+				left.Size.Accelerators += instance.Profile.Accelerators
+				left.Size.IdleW += instance.Profile.IdleW
+			}
+			e.Left = append(e.Left, left)
+		}
+	}
+	e.members = members
+	if len(e.Left) == 0 {
+		return
+	}
+	places, hardware := map[string]bool{}, map[uint64]bool{}
+	for at := range members {
+		places[placeOf(&members[at])] = true
+		hardware[members[at].Hardware] = members[at].Hardware != 0
+	}
+	e.Left = slices.DeleteFunc(e.Left, func(left leaver) bool { return places[left.Place] || hardware[left.Hardware] })
+}
+
+// withLeavers adds the machines that have left to a fleet.
+func (e *Estimator) withLeavers(f fleetSize) fleetSize {
+	for _, left := range e.Left {
+		f.Accelerators, f.IdleW = f.Accelerators+left.Size.Accelerators, f.IdleW+left.Size.IdleW
+	}
+	return f
+}
 
 // idleKW is what a fleet adds to facility power with no work, if the config is right.
 func (e *Estimator) idleKW(f fleetSize) float64 {
@@ -22,14 +75,19 @@ func (e *Estimator) configuredFloorKW() float64 { return e.idleKW(e.draw.size())
 func (e *Estimator) guessedFloorKW() float64 { return e.idleKW(e.Covered) + e.site.OtherLoadKW }
 
 // followFleet keeps up the floor while no meter does. Machines that join are taken to have been switched on just then.
-// Those that leave may still be on, so they come off only a guess, and only outside a command.
+// Those that leave may still be on, so they come off only a guess, and only while no command stands, binding or not.
 func (e *Estimator) followFleet(commanded bool) {
 	guessing := math.IsInf(e.believedAtS, -1) && !e.Command.Watched
-	switch joinedKW := e.configuredFloorKW() - e.idleKW(e.Covered); {
+	commanded = commanded || e.ordered
+	if !commanded {
+		e.Left = nil
+	}
+	on := e.withLeavers(e.draw.size())
+	switch joinedKW := e.idleKW(on) - e.idleKW(e.Covered); {
 	case e.Covered.Accelerators == 0, guessing && !commanded:
-		e.Covered = e.draw.size()
+		e.Covered = on
 	case joinedKW > 0 && e.Meter.State != OK && e.blind():
-		if e.Covered = e.draw.size(); !guessing {
+		if e.Covered = on; !guessing {
 			e.FloorKW += joinedKW
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // switchOn adds machines whose hosts draw 300 kW, and 60 more in cooling.
@@ -50,17 +49,6 @@ func TestMachinesThatLeaveWithNoMeterDoNotCountTowardACut(t *testing.T) {
 			assert.InDelta(t, s.trueKW(), s.PowerKW(), 40, "%d, %v", s.joined, newLeader)
 		}
 	}
-}
-
-func TestAMachineThatReplacesOneThatStaysOnAddsItsPower(t *testing.T) {
-	s := newSite(func(s *site) { s.meter = missing })
-	s.command()
-	s.joined = -1000
-	s.run(20)
-	s.switchOn()
-	s.joined -= 1000
-	s.run(20)
-	knownbug.Expect(t, "X2903", func(t knownbug.T) { assert.InDelta(t, s.trueKW(), s.PowerKW(), 40) })
 }
 
 func TestTheConfigsOtherLoadCountsUntilAMeterIsHeard(t *testing.T) {

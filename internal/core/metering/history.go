@@ -28,6 +28,8 @@ type second struct {
 	Guessed bool
 	// HungKW is the part that is only assumed of hung engines. A baseline leaves it out, or their return would pass for a cut.
 	HungKW float64 `cbor:"-"`
+	// AbsentKW is the same for absent machines. A baseline keeps it, since they may stay away: see followAbsent.
+	AbsentKW float64 `cbor:"-"`
 }
 
 // history has an entry a second, and ends at the last tick.
@@ -124,6 +126,9 @@ func (e *Estimator) record(past []Sample) {
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
 	if e.blind() {
 		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0), 0)
+	}
+	if e.blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
+		now.AbsentKW = e.absentKW()
 	}
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {

@@ -27,6 +27,7 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 		return
 	}
 	e.learned = *memory.Known
+	e.FollowRoster(e.members) // some may have come back since
 	e.history = slices.Clone(memory.History)
 	e.last = memory.Last
 	e.changed = memory.Changed

@@ -77,6 +77,10 @@ func (e *Estimator) Status() Status {
 		warn("the baseline came from the model, which the facility meter has since shown to be %.1f kW out; "+
 			"status allows for that, but a report needs --baseline", missedKW)
 	}
+	if len(e.Left) > 0 && e.blind() {
+		warn("machines that have left may still be on, so %.1f kW is counted for them until the facility meter is believed or no command stands",
+			e.idleKW(e.withLeavers(fleetSize{})))
+	}
 	if e.Incidents.SensorsForS > 0 {
 		warn("some of the accelerators' power readings are far from their profiles, and are left out")
 	}

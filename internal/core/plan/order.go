@@ -31,6 +31,7 @@ type Order struct {
 	// MovedKW is how far BaselineKW and CutKW have followed the site from a ceiling's frozen ones. Status gives the frozen ones, as the report does.
 	MovedKW float64
 	// EarlierFallKW is what the planner has added to BaselineKW, for other load that went off between an older command's baseline and this.
+	// It is negative if that baseline has proved too high.
 	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool

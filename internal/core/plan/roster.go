@@ -41,6 +41,8 @@ type Gate struct {
 	Link string `cbor:",omitempty"`
 	// EnrolledBy names its join token, and is empty if it has a certificate file.
 	EnrolledBy string `cbor:",omitempty"`
+	// Hardware is the same for any gate of the same engines, until their host reboots. 0 is unknown.
+	Hardware uint64 `cbor:",omitempty"`
 }
 
 // RackLabel is the label that says which machines fail together.

@@ -68,6 +68,8 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			p.assumeDrawing(i, watts)
 			if contact.cutOff && !i.machine.silent(contact.lastS) {
 				p.use(i)
+			} else {
+				p.draw.AbsentW += watts - p.IdleGain*i.Hardware.Profile.IdleW
 			}
 		case i.hung && i.measuredW == 0: // only the meter can tell whether it has stopped, or spins
 			watts := max(p.watts(nowS, i), p.BusyGain*i.Hardware.AloneW)
@@ -81,6 +83,9 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			p.guesses.check(nowS, i, watts, &p.draw)
 			if !i.up {
 				p.draw.SilentAccelerators += i.Hardware.Profile.Accelerators
+			}
+			if !i.up && !i.hung { // its sensor trails a fall by seconds, which the meter must not take for a fall in other load
+				p.draw.SilentLessW += watts - p.watts(nowS, i)
 			}
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
@@ -110,7 +115,9 @@ func (p *pool) assumeLikeTheRest(unheard []*instance) {
 	for _, i := range unheard {
 		// With nothing to go by it is taken as busy, since idle would pass for a cut.
 		watts := cmp.Or(p.MeanW, p.BusyGain*i.Hardware.Profile.DecodeW(1))
-		p.assumeDrawing(i, max(watts, p.IdleGain*i.Hardware.Profile.IdleW))
+		idleW := p.IdleGain * i.Hardware.Profile.IdleW
+		p.assumeDrawing(i, max(watts, idleW))
+		p.draw.AbsentW += max(watts-idleW, 0)
 	}
 }
 

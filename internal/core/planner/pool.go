@@ -118,6 +118,9 @@ func (p *pool) watts(nowS float64, i *instance) float64 {
 func (p *pool) recentW(i *instance) float64 {
 	idleW := i.Hardware.Profile.IdleW
 	watts := max(float64(i.modelW), idleW)
+	if i.Foreign > 0 { // a gate's own tests are not in its figure
+		watts = max(watts, i.Hardware.AloneW)
+	}
 	busyShare := min(numeric.Ratio(watts-idleW, i.Hardware.AloneW-idleW), 1)
 	return watts * numeric.Between(p.gains.IdleGain, p.gains.BusyGain, busyShare)
 }

@@ -19,6 +19,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 		pool.all, pool.hardware, pool.adapters = nil, nil, map[plan.Slot][]string{}
 	}
 	e.racks = map[string]uint16{}
+	e.power.FollowRoster(roster.Members)
 	classes := e.classes.Names()
 	for _, member := range roster.Members {
 		m := known[member.Name]

@@ -155,6 +155,9 @@ func (g *guesses) note(i *instance, watts float64) {
 // check sets an instance that has just reported again beside the guess.
 func (g *guesses) check(nowS float64, i *instance, watts float64, draw *metering.Draw) {
 	if guessed, ok := (*g)[i.Slot]; ok {
+		if !i.up && !i.hung { // what its gate's tests now draw says nothing of the silence
+			watts = min(watts, guessed.watts)
+		}
 		draw.Add(metering.Draw{ReturnedW: watts - guessed.watts, ReturnedAfterS: nowS - guessed.heardAtS})
 		delete(*g, i.Slot)
 	}

@@ -132,6 +132,7 @@ func (g *Gate) Declaration() plan.Gate {
 		Name: g.Identity.Name, Address: g.Advertise, Labels: g.Machine.Labels, Classes: g.classes.Load().Names(), Link: gatelink.Protocol,
 	}
 	declared.EnrolledBy, _ = g.enrolledBy.Load().(string)
+	declared.Hardware = hardwareID(bootID(), g.Machine.Engines)
 	for _, in := range g.instances {
 		in.mu.Lock()
 		declared.Instances = append(declared.Instances, in.spec)

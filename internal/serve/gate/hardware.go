@@ -1,0 +1,28 @@
+package gate
+
+import (
+	"hash/fnv"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/config"
+)
+
+var bootID = sync.OnceValue(func() string {
+	id, _ := clock.Boot()
+	return id
+})
+
+// hardwareID is plan.Gate's Hardware. A new pod on the same host has another name and address, but the same kernel.
+func hardwareID(bootID string, engines []config.Engine) uint64 {
+	if bootID == "" {
+		return 0
+	}
+	text := bootID
+	for _, engine := range engines {
+		text += " " + engine.URL
+	}
+	sum := fnv.New64a()
+	_, _ = sum.Write([]byte(text)) // a hash never fails
+	return sum.Sum64()
+}

@@ -1,0 +1,18 @@
+package gate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+)
+
+func TestHardwareIsKnownByItsHostAndItsEngines(t *testing.T) {
+	engines := []config.Engine{{Name: "a", URL: "http://127.0.0.1:8000"}}
+	own := hardwareID("boot", engines)
+	assert.Equal(t, own, hardwareID("boot", []config.Engine{{Name: "b", URL: engines[0].URL}}))
+	assert.NotEqual(t, own, hardwareID("another", engines))
+	assert.NotEqual(t, own, hardwareID("boot", []config.Engine{{URL: "http://127.0.0.1:8001"}}))
+	assert.Zero(t, hardwareID("", engines))
+}
