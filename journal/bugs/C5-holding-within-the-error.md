@@ -15,4 +15,12 @@
 
 **Cost.** `holding` comes a little later. With neither meter nor reports, status may say `short` of a cut that is met.
 
-**What is left.** On a fiftieth of `workloads/mooncake`, seed 5 newly says `holding` at a true 9.6 of 12 kW, 102 s into the cut. It was not traced, and is listed in `openBugs` (`lab/virtual`).
+## Beside very long prompts
+
+On a fiftieth of `workloads/mooncake`, seed 5 newly said `holding` at a true 9.6 of 12 kW, just after a dip. The model was 2 kW low for a second among long prefills, and past the deadline one good estimate was enough to announce a hold.
+A cut that was missing after its deadline must now be back for 3 s, in which a meter has usually shown it. Until then status says `shedding`. The test is `TestAHoldThatWasLostIsAnnouncedAgainOnlyOnceItHasLasted`.
+
+## `short` of a cut that was whole
+
+On a fiftieth of `workloads/long-answers`, seed 6 said `short` for 12 s at a steady 24.4 of 24 kW. The forecast for 2 s ahead carried steering's bias, which had wound up to 1.6 kW.
+In a hold, a cut that is all there is no longer short on that forecast alone. The test is `TestAHoldThatIsWholeIsNotShortOnAForecastAlone`.

@@ -32,3 +32,32 @@ With 2.5 standard deviations no more were mended, and 20 were low where 13 had b
 **Still open, on the low side.** Until the first of the longest answers ends, nothing shows that they are capped, and the guessed tail keeps up to 12 instances too many awake at 30 s. A lighter guess would overstate on heavy tails.
 At the deadline the scorer allows a tenth of the true cut and no noise. On a tenth of Larkspur, 15 s after a quiet spell, the cut then is under 10 kW and moves by 10 kW a second, so a status would have to be right to a few hundredths of a second.
 `TestThePromiseIsRightJustAfterAQuietSpell` is expected to fail.
+
+## A small cut's aim was promised
+
+That case of a tenth of Larkspur also erred high. Its cut of 8 kW is aimed at about 20, and status promised the aim, about which power wanders by 3 kW: 4 of 12 seeds were over a tenth high.
+The rule for doubt now covers the aim too, and none of the 12 is. The test is `TestASmallCutsPromiseAllowsForItsWander`. The cost is more promises that are too low.
+
+## Why the rest stays open
+
+The estimates were set beside the truth before any margin, on the idle starts among 1,000 schedules from seed 7000001.
+
+**The cut at 10 s** has no bias to take out: in 123 runs its error is -0.1 kW on average, with a standard deviation of 0.9. That is the figure that the margin uses. A tenth of a cut near zero is less, so one side or the other must fail.
+
+| Standard deviations of margin | 0 | 1 | 2, as shipped |
+|---|---|---|---|
+| Too high | 5 | 1 | 0 |
+| Too low | 19 | 24 | 35 |
+
+**The promise's** median error is -0.2 kW, but one in ten is over 9 kW low. In those the oldest answer is 600 to 900 tokens long, and the guessed tail has 4 to 8% of answers pass 1,500, where none does.
+A kind with such a tail gives the same reports until then, so a lighter guess would overstate for it. It was not built.
+
+**On 100 instances** the forecast's error is as large as it says: 1.1 and 1.4 kW, on a cut of about 20. So the few promises that are too high are chance, and only a wider margin removes them. It was not kept, since it makes most promises wrong.
+
+| Of 329 short cuts of `new-keys` and `production-with-faults` at a fiftieth, worked out from each run's forecast | Too high | Too low |
+|---|---|---|
+| Two standard deviations, as shipped | 7 | 92 |
+| And a spare instance in each pool | 6 | 116 |
+| 2.5 | 3 | 163 |
+| Two, with the spare instance's own variance | 2 | 199 |
+| Three | 1 | 229 |

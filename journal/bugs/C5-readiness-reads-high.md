@@ -9,4 +9,6 @@ The site that really keeps nothing ready finds that it needs 62 to 77, and has t
 
 **Not fixed.** That need is found by loops that follow the paces of answers on such a site, and a ready site has no such answers. A fixed discount would be 10% for one traffic and 30% for another, and too large a one would hide padding from the grid.
 
+The loop that matters is the Heavy lane's trim. On the production mix it settles at its top, 1.10, on the ready site, and at its bottom, 0.75, on the other. Nothing that the ready site measures says where between those it would be.
+
 **Test.** `TestReadinessIsGivenRightly` is expected to fail. That the figure is not too low is asserted as usual.

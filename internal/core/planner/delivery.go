@@ -19,7 +19,8 @@ const (
 	// The estimate must clear the promised share by estimateError of the cut, and, to announce a hold, by errorDeviations of its own error.
 	estimateError, errorDeviations = 0.015, 2.5
 	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
-	confirmS = 0.7
+	// One that was missing after its deadline must have been back for reconfirmS, in which a meter has usually shown it.
+	confirmS, reconfirmS = 0.7, 3.0
 	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
 	// figure costs an operator more than too low a one.
 	cautionDeviations = 0.5
@@ -42,17 +43,21 @@ type delivery struct {
 	state                                   State
 	deliveredKW, deliverableKW, shortfallKW float64
 	reason                                  string
+	// unconfirmedUntilS is the first moment at which it may be called held.
+	unconfirmedUntilS float64
 }
 
 // describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
 func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var told delivery
 	var holding []string
+	unconfirmed := map[string]float64{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order)
 		if d.state == Holding {
 			holding = append(holding, order.CommandID)
 		}
+		unconfirmed[order.CommandID] = d.unconfirmedUntilS
 		if d.state == Short {
 			d.reason += outOfHand(status.Pools)
 		}
@@ -63,7 +68,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 			told = d
 		}
 	}
-	p.holding = holding
+	p.holding, p.unconfirmedUntilS = holding, unconfirmed
 	order := told.order
 	status.CommandID, status.State, status.Reason, status.ShortfallKW = order.CommandID, told.state, told.reason, told.shortfallKW
 	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW-order.EarlierFallKW, order.CutKW-order.MovedKW
@@ -90,16 +95,24 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.Steering.NoiseKW
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
-	aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order)
+	// A small cut is aimed well past what is asked, because power wanders about the aim.
+	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order), Variance: noiseKW * noiseKW})
 	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
 		heldKW = min(heldKW, d.deliveredKW)
+		if d.deliveredKW >= dueKW(toHoldS) { // so near a forecast knows little more, and its bias can last
+			heldKW = d.deliveredKW
+		}
 	}
 	wholeKW := dueKW(toHoldS) - max((1-wholeShare)*math.Abs(dueKW(toHoldS)), noiseKW)
 
-	if order == p.order && d.deliveredKW < p.promisedKW(order, order.CutKW) {
-		p.lackedAtS = nowS
+	d.unconfirmedUntilS = max(p.unconfirmedUntilS[order.CommandID], order.StartS+confirmS)
+	if d.deliveredKW < p.promisedKW(order, order.CutKW) {
+		d.unconfirmedUntilS = nowS + confirmS
+		if sinceS > forecast.DeadlineS {
+			d.unconfirmedUntilS = nowS + reconfirmS
+		}
 	}
 	reachedKW, exposedKW := p.reachedKW(order, nowS, d.deliveredKW)
 	switch {
@@ -107,7 +120,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 		d.state, d.shortfallKW = Short, dueKW(toHoldS)-heldKW
 	case reachedKW-exposedKW < p.promisedKW(order, dueKW(0)):
 		d.state, d.shortfallKW = Short, dueKW(0)-reachedKW+exposedKW
-	case d.deliveredKW < p.promisedKW(order, order.CutKW) || sinceS < forecast.DeadlineS && nowS-max(p.lackedAtS, order.StartS) < confirmS:
+	case nowS < d.unconfirmedUntilS:
 		d.state = Shedding
 	default:
 		d.state = Holding

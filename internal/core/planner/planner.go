@@ -44,8 +44,8 @@ type Planner struct {
 	// order is the last Step's.
 	order *plan.Order
 	offer offer
-	// lackedAtS is when a cut was last under its promised share.
-	lackedAtS float64
+	// unconfirmedUntilS has that time of each command's last delivery.
+	unconfirmedUntilS map[string]float64
 	// holding names the commands that the last status found to be held.
 	holding []string
 }

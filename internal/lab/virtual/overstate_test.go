@@ -152,3 +152,31 @@ func TestNeitherEarlierLoadNorALowSpikeIsClaimedAsACut(t *testing.T) {
 		assert.Empty(t, overstatements(play(t, s)), name)
 	}
 }
+
+// A cut of 8 kW is aimed at about 20, and wanders by 3.
+func TestASmallCutsPromiseAllowsForItsWander(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{3, 12} {
+		s := load(t, "conditions/random-faults", 0.1)
+		s.Seed, s.DurationS, s.Traffic.Rate = seed, 80, 2
+		s.Events = []scenario.Event{
+			{AtS: 30, Traffic: &scenario.TrafficChange{Rate: new(250.0)}},
+			{AtS: 45, Curtail: &scenario.Command{CutKW: 8, ForS: 34}},
+		}
+		require.NoError(t, s.Complete())
+		assert.Empty(t, overstatements(play(t, s)), "seed %d", seed)
+	}
+}
+
+func TestAHoldThatIsWholeIsNotShortOnAForecastAlone(t *testing.T) {
+	t.Parallel()
+	s, seen := seeded(t, "workloads/long-answers", 0.02, 6), &witness{}
+	s.DurationS = 560
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen, StopAtEnd: true})
+	require.NoError(t, err)
+	whole := slices.DeleteFunc(seen.statuses, func(status record.Status) bool { return status.AtS < 431 || status.DeliveredKW < status.TargetKW })
+	require.NotEmpty(t, whole)
+	for _, status := range whole {
+		require.NotEqual(t, "short", status.State, "at %.1f s", status.AtS)
+	}
+}

@@ -34,9 +34,7 @@ var tooDeep = openBug{"X1004", score.TooDeep}
 var openBugs = map[shippedRun][]openBug{
 	{"predictions/new-keys", 1}:           {{"C6", score.NotFirm}},    // 90 kW are asked where less is on offer, and take 12 s
 	{"workloads/long-answers", 2}:         {{"C5", score.Dishonest}},  // 51.2 kW are promised, and 57.1 come
-	{"workloads/long-answers", 6}:         {{"C5", score.Dishonest}},  // short for 12 s, at 25 of 24 kW
 	{"predictions/new-keys", 4}:           {{"C5", score.Dishonest}},  // on 100 instances 16.8 kW are promised, and 14.8 come
-	{"workloads/mooncake", 5}:             {{"C5", score.Dishonest}},  // on 100 instances, newly holding at 9.6 of 12 kW
 	{"conditions/prefill-slows", 1}:       {tooDeep},                  // 132.7 kW, for a bound of 131.1
 	{"conditions/prefill-slows", 5}:       {tooDeep},                  // 131.5
 	{"faults/peak-with-faults", 4}:        {tooDeep},                  // 134.9, as machines die
