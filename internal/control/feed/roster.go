@@ -147,7 +147,12 @@ func (r *packedRoster) member(name string) *plan.Member {
 	return r.byName[name]
 }
 
-func digestOf(gate *plan.Gate) digest { return sha256.Sum256(encode(gate)) }
+// digestOf leaves out Hardware, so that a gate whose host has rebooted needs no leader to be listed again.
+func digestOf(gate *plan.Gate) digest {
+	lasting := *gate
+	lasting.Hardware = 0
+	return sha256.Sum256(encode(&lasting))
+}
 
 // declared is the digest of a member's declaration.
 func (r *packedRoster) declared(member *plan.Member) digest {
