@@ -82,10 +82,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			p.draw.RecentW += max(p.recentW(i), i.downW())
 			p.guesses.check(nowS, i, watts, &p.draw)
 			if !i.up {
-				p.draw.SilentAccelerators += i.Hardware.Profile.Accelerators
-			}
-			if !i.up && !i.hung { // its sensor trails a fall by seconds, which the meter must not take for a fall in other load
-				p.draw.SilentLessW += watts - p.watts(nowS, i)
+				p.noteDown(i, watts-p.watts(nowS, i))
 			}
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
@@ -105,6 +102,14 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
+}
+
+// noteDown accounts for an instance that is down, whose sensors read sensedW over what its load would draw.
+func (p *pool) noteDown(i *instance, sensedW float64) {
+	p.draw.SilentAccelerators += i.Hardware.Profile.Accelerators
+	if !i.hung { // they trail a fall by seconds, which the meter must not take for a fall in other load
+		p.draw.SilentLessW += sensedW
+	}
 }
 
 // assumeLikeTheRest accounts for machines that this leader has never heard from. If they are most, it goes by what the pool was.

@@ -18,11 +18,10 @@ func hardwareID(bootID string, engines []config.Engine) uint64 {
 	if bootID == "" {
 		return 0
 	}
-	text := bootID
-	for _, engine := range engines {
-		text += " " + engine.URL
-	}
 	sum := fnv.New64a()
-	_, _ = sum.Write([]byte(text)) // a hash never fails
+	_, _ = sum.Write([]byte(bootID)) // a hash never fails
+	for _, engine := range engines {
+		_, _ = sum.Write([]byte(" " + engine.URL))
+	}
 	return sum.Sum64()
 }
