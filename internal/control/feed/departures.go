@@ -112,16 +112,18 @@ func (n *names) retired(gate string) bool {
 	return retired
 }
 
-// filed reports whether a gate is known to have a certificate file. One of 0.4.0, which declares
-// neither its link nor its token, says that only in its reports.
-func (n *names) filed(gate *plan.Gate) bool {
-	if gate.Link != "" || gate.EnrolledBy != "" {
+// filed reports whether a member may have a certificate file. One of 0.4.0 says that only
+// in its reports, so it is taken to have one until this leader or an earlier one has heard otherwise.
+func (n *names) filed(gate *plan.Gate, roster *plan.Roster) bool {
+	if gate.DeclaresEnrolment() {
 		return gate.EnrolledBy == ""
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	holder := n.holders[nodeName{name: gate.Name}]
-	return holder != nil && holder.about.Config != "" && !holder.about.Enrolled
+	if holder := n.holders[nodeName{name: gate.Name}]; holder != nil && holder.about.Config != "" {
+		return !holder.about.Enrolled
+	}
+	return !slices.Contains(roster.Enrolled, gate.Name)
 }
 
 // lost returns the latest of the rosters that routers say the leader has lost, or nil.
@@ -154,7 +156,7 @@ func (l *Lead) Claim(gate pki.Application) error {
 	roster := l.members.next.Load()
 	kept := roster != nil && slices.Contains(roster.Absent, name)
 	if member := roster.member(name); member != nil {
-		kept = n.filed(&member.Gate) || member.EnrolledBy != "" && member.EnrolledBy != gate.Token
+		kept = n.filed(&member.Gate, roster.Roster) || member.EnrolledBy != "" && member.EnrolledBy != gate.Token
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -168,7 +170,7 @@ func (l *Lead) Claim(gate pki.Application) error {
 		}
 	}
 	if kept {
-		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
+		return fmt.Errorf("the name %s belongs to a silent gate that is not known to have enrolled with this token; "+
 			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
 	}
 	if earlier, claimed := n.claims[name]; claimed && earlier.key != string(key) && nowS-earlier.atS < claimS {

@@ -12,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -101,10 +100,14 @@ func TestARelayThatIsNotHeardIsNamed(t *testing.T) {
 
 // leadOfSilentGates has taken over a roster, and has heard none of its gates.
 func (s *site) leadOfSilentGates(gates ...plan.Gate) *Lead {
+	return s.leadAfter(plan.Roster{Numbering: 1}.Join(gates...))
+}
+
+func (s *site) leadAfter(last plan.Roster) *Lead {
 	lead := NewHub(s.options(pki.Controller, "c")).Lead(false)
 	lead.Resign()
 	lead.sinceS -= 60
-	roster, err := unpackRoster(packRoster(plan.Roster{Numbering: 1}.Join(gates...)).bytes)
+	roster, err := unpackRoster(packRoster(last).bytes)
 	require.NoError(s.t, err)
 	lead.members.inherit(roster)
 	return lead
@@ -202,7 +205,7 @@ func TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection(t *testing.T) 
 	require.True(t, first.names.hear(s.clock.NowS(), &envelope{Name: "old", Boot: 1, About: &report.About{Config: "same", Enrolled: true}}, nil))
 	first.members.revise(nil, 1)
 	require.Len(t, first.Roster().Members, 1)
-	next := s.leadOfSilentGates(first.Roster().Members[0].Gate)
+	next := s.leadAfter(*first.Roster())
 	assert.NoError(t, next.Claim(pki.Application{Name: "old", Token: "pods"}))
 	next.members.revise(func(string) bool { return true }, 1)
 	assert.NoError(t, next.Claim(pki.Application{Name: "old", Token: "pods"}), "and once it has been dropped")
@@ -222,11 +225,11 @@ func TestTheNameOfAnEarlierReleasesGateIsKeptIfItSaidThatItHadNotEnrolled(t *tes
 func TestATokenCannotTakeTheNameOfAnEarlierReleasesGateThatTheLeaderHasNotHeard(t *testing.T) {
 	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"})
 	require.Len(t, lead.Roster().Members, 1)
-	claim := func(t knownbug.T) {
+	claim := func() {
 		assert.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
 	}
-	knownbug.Expect(t, "S10", claim)
+	claim()
 	lead.members.revise(func(string) bool { return true }, 1)
 	require.Empty(t, lead.Roster().Members)
-	knownbug.Expect(t, "S10", claim)
+	claim()
 }

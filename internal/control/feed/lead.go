@@ -51,8 +51,9 @@ func (h *Hub) Lead(standsIn bool) *Lead {
 	l.heardTooFewAtS, l.unsealed.atS = l.sinceS, l.sinceS
 	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
-	}, will: l.names.will, released: l.names.retired, filed: l.names.filed}
+	}, will: l.names.will, released: l.names.retired}
 	if !standsIn {
+		l.members.filed = l.names.filed
 		l.members.arbiters, l.members.retired, l.members.fence = h.Arbitration.Arbiters, l.names.retired, l.fence
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -29,8 +29,8 @@ type members struct {
 	retired func(gate string) bool
 	// released, if set, says whether any token may have the name of a gate that is gone.
 	released func(gate string) bool
-	// filed, if set, says whether a gate is known to have a certificate file.
-	filed func(gate *plan.Gate) bool
+	// filed, if set, says whether a roster's member may have a certificate file.
+	filed func(gate *plan.Gate, roster *plan.Roster) bool
 	// will, if set, gives the last word of a gate that is stopping for good.
 	will func(gate string) (will plan.Will, given bool)
 	// fence, if set, has the last say on each revision.
@@ -147,7 +147,7 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 	if m.fence != nil {
 		roster = m.fence(roster)
 	}
-	roster = m.noteAbsent(roster, current)
+	roster = m.noteEnrolled(m.noteAbsent(roster, current), current)
 	if roster.Revision != current.Revision {
 		m.next.Store(packRoster(roster))
 	}
@@ -162,7 +162,7 @@ func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Rost
 			listed[member.Name] = true
 		}
 		for _, member := range before.Members {
-			if !listed[member.Name] && m.filed != nil && m.filed(&member.Gate) {
+			if !listed[member.Name] && m.filed != nil && m.filed(&member.Gate, before.Roster) {
 				absent = append(absent, member.Name)
 			}
 		}
@@ -172,6 +172,23 @@ func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Rost
 		absent = slices.DeleteFunc(absent, m.released)
 	}
 	if roster.Absent = absent; !slices.Equal(absent, before.Absent) {
+		roster.Revision = max(roster.Revision, before.Revision+1)
+	}
+	return roster
+}
+
+// noteEnrolled tells later leaders what this one has heard from gates of 0.4.0.
+func (m *members) noteEnrolled(roster plan.Roster, before *packedRoster) plan.Roster {
+	if m.filed == nil {
+		return roster
+	}
+	roster.Enrolled = nil
+	for i := range roster.Members {
+		if gate := &roster.Members[i].Gate; !gate.DeclaresEnrolment() && !m.filed(gate, before.Roster) {
+			roster.Enrolled = append(roster.Enrolled, gate.Name)
+		}
+	}
+	if !slices.Equal(roster.Enrolled, before.Enrolled) {
 		roster.Revision = max(roster.Revision, before.Revision+1)
 	}
 	return roster

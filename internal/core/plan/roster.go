@@ -45,6 +45,9 @@ type Gate struct {
 	Hardware uint64 `cbor:",omitempty"`
 }
 
+// DeclaresEnrolment reports whether EnrolledBy can be trusted when it is empty. A gate of 0.4.0 leaves it out.
+func (g *Gate) DeclaresEnrolment() bool { return g.Link != "" || g.EnrolledBy != "" }
+
 // RackLabel is the label that says which machines fail together.
 const RackLabel = "rack"
 
@@ -89,6 +92,8 @@ type Roster struct {
 	Arbiters []Arbiter
 	// Absent names the gates with certificate files that were dropped for their silence. No token may take their names.
 	Absent []string
+	// Enrolled names the members of 0.4.0 that have been heard to have joined with a token.
+	Enrolled []string
 }
 
 // Lineage is the same for rosters whose revisions can be compared.
