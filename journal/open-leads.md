@@ -20,11 +20,9 @@
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
 - After an outage of the controllers, status says for a second that a dead gate still reports.
-- An opt-out that 0.4.0 recorded survived the utility's extension of the event, after an upgrade.
 - With a Prometheus `sum` of series that are scraped in turn, status was wrongly `short` for 10 s.
 - A key with a cap of 12 had 14 streams, which its repeats may explain. Engines' hiccups of 0.9 s ran 2 of 152 answers twice, and made a pool of two refuse at about 25 answers each.
 - On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9.
-- Status gave no leader with two of three controllers and one of three gates in reach.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
 - In the latest record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
@@ -35,18 +33,14 @@
 - A router with a full disk may block a fence, and status would not name it. A recovery's added revisions may hide a later roster.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
-- A command that waits for a leader past the end of a ceiling's release may be measured on the held power. Nodes stay with a stand-in of their own epoch for as long as it feeds them.
-- The dashboard words a slack ceiling as a cut in force.
-- A server that honours `active` can hide a cancellation that was written after a run's end. `--align` over an hour may be wrong on a day when clocks change.
-- With no meter, machines that are retired and switched off count as on for as long as a ceiling binds. A true `--baseline` that is given while the meter is down may stay disputed after it returns.
+- With no meter, machines that are retired and switched off count as on for as long as a ceiling binds.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
-- Starting all controllers empty in a grid call may measure it on the lowered power, if its id changes: as for a later try, or perhaps a call of "now". The cut then runs too deep. [A repeat under the same id](honest-status.md#leads-that-were-no-bug) does not.
 - An old roster may give a slot a second meaning.
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
-- Disk writes of over 2.5 s mean that no command is acknowledged. A router with no plan has its overflow refused in a cut.
+- A router with no plan has its overflow refused in a cut.
 
 ## Not yet tried from outside
 

@@ -56,3 +56,7 @@ go test ./internal/control/ledger -run RandomFaults -schedules 200 -unguarded
 
 Passing those was not enough. Taking the guard's checks out one at a time showed that three could go unnoticed: the raised term, the
 spent vote, and the fence against members from before a recovery. Each now has a direct test.
+
+## A lead that was no bug
+
+Status once gave no leader with two of three controllers and one of three gates in reach. On real processes that split alone had a leader within 2 s. It has none if one of the two has also restarted, which is this guard at work, and that one's `/readyz` says so.

@@ -34,4 +34,7 @@ We did not try a single sync for each write. It would halve the wait, but the se
 | Four one-core virtual machines; the leader's disk drops to 20 operations a second while commands are sent to it | 140 | 0.48 s | 0.11 s |
 | One busy host; each sync of the leader is delayed by 0.45 s, eight times over | 8 | 0.54 s | 0.14 s |
 
+We suspected that writes of over 2.5 s on every disk leave no command acknowledged, since two of them outlast a controller's wait of 5 s for the leader. They do not: the client's repeat finds it recorded.
+On fake time that took 8.7 s with writes of 2.6 s, and 10 to 24 s with writes of 4 s. A client that gives up after its usual 10 s says that the outcome is unknown, which is true.
+
 The tests in `internal/control/api/slowdisk_test.go` do the same on fake time, with hung disks too.
