@@ -30,7 +30,7 @@
 
 ## From reading alone
 
-- A router with a full disk may block a fence, and status would not name it. A recovery's added revisions may hide a later roster.
+- A recovery's added revisions may hide a later roster.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - With no meter, machines that are retired and switched off count as on for as long as a ceiling binds.

@@ -42,7 +42,7 @@ The same test shows that a newcomer has forgotten nothing, which a router could 
 
 ## Wrong guesses
 
-`TestAKeyHasOneAnswerThroughAnyChangesOfTheGates` has two more kinds of history. One restarts, copies, clones and retires routers. The other wipes gates that have seals, moves them, and has them leave and return.
+`TestAKeyHasOneAnswerThroughAnyChangesOfTheGates` has three more kinds of history. One restarts, copies, clones and retires routers. One wipes gates that have seals, moves them, and has them leave and return. One replaces every node at once.
 
 - **Only members can have lost seals.** A gate that came back empty and then left was believed, in 19 of 2,000 histories. Its last word and the roster's change now carry both origins.
 - **A gate that was retired and returns on its host may be another.** Not if its memory has the same origin. That stalled answers in `TestAKeyHasOneAnswer`.

@@ -10,4 +10,6 @@ Clean stops can do it too, probably as the leader that heard the gates' last wor
 
 **Why it is open.** No rule can tell the two apart while routers serve keys with no controller. [The options](../fencing-rosters.md#options) were to refuse keys in every outage of the controllers, or to risk two answers.
 
+A router's clean restart no longer counts as its going, since it [leaves its seals to its next run](X3109-every-pod-stops-at-once.md).
+
 **Test.** `TestKeysAreServedAfterARouterAndMostGatesHaveVanished` is expected to fail.

@@ -8,12 +8,12 @@
 
 **Fix.** A leader that hears every listed router may drop them, which the fence makes safe.
 
-It drops silent enrolled gates after 10 s, if they were half of the site and half as many have joined since. The same steps then refused none of 48 keys at 160 s.
+It drops silent enrolled gates after 10 s, if they were half of the site and half as many have joined since. That alone left 150 s of refusals, since the routers had restarted and nobody knew what those gates had sealed.
+So a router that stops cleanly leaves its seals to its next run, which reminds the new gates. The same steps then refused none of 48 keys at 15 s, and 48 earlier keys got no second answer.
 
-**What remains.** If the routers have restarted in the last 3 minutes, nobody knows what those gates had sealed, so keys are refused for 140 s more. Routers could save their seals as they stop, which was not tried.
-During a cut, silent gates keep their places, since they may be drawing power.
+**What remains.** After a router's crash its seals are unknown, and the 140 s are needed. During a cut, silent gates keep their places, since they may be drawing power.
 
-**Tests.** `TestANewLeaderThatHearsEveryRouterMayDropMostGates` and `TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces` (`control/feed`), and `TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads` (`core/attempt`).
-`TestKeysAreServedAtOnceAfterEveryNodeIsReplaced` is expected to fail.
+**Tests.** `TestANewLeaderThatHearsEveryRouterMayDropMostGates`, `TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces` and `TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun` (`control/feed`), and `TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads` (`core/attempt`).
+`TestKeysAreServedAtOnceAfterEveryNodeCrashesAndIsReplaced` is expected to fail.
 
-**Cost.** If those gates were only cut off, their idle power leaves the model after 10 s, and not after 15 minutes.
+**Cost.** If those gates were only cut off, their idle power leaves the model after 10 s, and not after 15 minutes. A stopping router writes up to 100,000 seals, which hold no text.

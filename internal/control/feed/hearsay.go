@@ -110,6 +110,15 @@ func (h hearsay) RouterReminded(router plan.Router) uint64 {
 	return 0
 }
 
+func (h hearsay) RouterHeir(router plan.Router) (heir plan.Router, found bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p := h.holders[nodeName{name: router.Name, router: true}]; p != nil && slices.Contains(p.about.Inherited, router.Boot) {
+		return plan.Router{Name: router.Name, Boot: p.boot}, true
+	}
+	return heir, false
+}
+
 // processOf returns nil and the start of the lead for a router that has not been heard. The caller holds mu.
 func (h hearsay) processOf(router plan.Router) (p *process, heardAtS float64) {
 	name := nodeName{name: router.Name, router: true}

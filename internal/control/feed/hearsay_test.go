@@ -30,8 +30,8 @@ func TestARouterSpeaksOnlyForRunsThatItKnowsToHaveEnded(t *testing.T) {
 	start := func(dir string) (boot uint64, ended []uint64, stop func()) {
 		options.StateDir = dir
 		n := NewRouter(options, nil)
-		ended, stop = n.beginRun()
-		return n.boot, ended, stop
+		stop = n.beginRun()
+		return n.boot, n.ended, stop
 	}
 	copyOf := func(dir string) string {
 		copied := t.TempDir()
@@ -57,6 +57,42 @@ func TestARouterSpeaksOnlyForRunsThatItKnowsToHaveEnded(t *testing.T) {
 		assert.Equal(t, []uint64{first}, ended, "it crashed, and its lock is free")
 		stop()
 	}
+}
+
+// witness has won some seals.
+type witness struct {
+	seals []attempt.Witnessed
+	whole bool
+}
+
+func (w *witness) LeaveSeals() ([]attempt.Witnessed, bool) { return w.seals, w.whole }
+
+func (w *witness) InheritSeals(_ float64, seals []attempt.Witnessed) { w.seals = seals }
+
+func TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun(t *testing.T) {
+	options := newSite(t).options(pki.Router, "router")
+	options.StateDir = t.TempDir()
+	run := func(w *witness) *Node {
+		options.Witness = w
+		n := NewRouter(options, nil)
+		n.beginRun()()
+		return n
+	}
+	seals, heir := make([]attempt.Witnessed, 100_000), &witness{}
+	first, second, third := run(&witness{seals, true}), run(&witness{whole: true}), run(heir)
+	assert.Len(t, heir.seals, len(seals))
+	assert.Equal(t, []uint64{first.boot, second.boot}, third.inherited)
+	assert.Empty(t, run(&witness{}).inherited, "the third could not leave them all")
+}
+
+func TestNothingIsForgottenWithARunWhoseSealsAnotherHas(t *testing.T) {
+	s := newSplit(t, "a")
+	s.routes("far")
+	successor := s.names.holders[nodeName{name: "far", router: true}]
+	successor.boot, successor.about.Ended, successor.about.Inherited = 2, []uint64{1}, []uint64{1}
+	require.False(t, s.guarded())
+	assert.Len(t, s.members.next.Load().Routers, 2)
+	assert.Zero(t, s.members.next.Load().Forgot)
 }
 
 func TestAChangeWaitsForARoutersEarlierRunUntilThatIsKnownToHaveEnded(t *testing.T) {

@@ -34,6 +34,8 @@ type Options struct {
 	OnChange func(*View)
 	// About, if set, is told to the leader each second.
 	About func() report.About
+	// Witness, if set, is a router's memory of idempotency keys, which StateDir keeps through a clean stop.
+	Witness Witness
 	// Shared is for a process that runs many nodes. It may be nil.
 	Shared *Shared
 }

@@ -44,8 +44,8 @@ type Node struct {
 	tunnels    tunnels
 	startedAtS float64
 	notes      chan heardNote
-	// ended has the earlier runs of a router that have.
-	ended []uint64
+	// Of a router's earlier runs, ended has those that have, and inherited those whose seals it has taken over.
+	ended, inherited []uint64
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -95,9 +95,7 @@ func newNode(options Options) *Node {
 
 // Run streams until ctx ends, by when a router must have stopped serving.
 func (n *Node) Run(ctx context.Context) {
-	ended, end := n.beginRun()
-	defer end()
-	n.ended = ended
+	defer n.beginRun()()
 	n.loadRoster()
 	n.loadPlan()
 	var running sync.WaitGroup
@@ -190,7 +188,7 @@ func (n *Node) about(nowS float64) *report.About {
 	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
 		about.Roster = plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
-		about.Ended = listedRuns(view.Roster, n.ended)
+		about.Ended, about.Inherited = listedRuns(view.Roster, n.ended), listedRuns(view.Roster, n.inherited)
 		if view.later != nil {
 			about.Lost = view.Roster.Lacks(view.later)
 		}

@@ -4,10 +4,12 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -25,6 +27,8 @@ type runs struct {
 	// Last has held Lock from its start. It has ended if another process can take that same lock.
 	Last uint64
 	Lock directoryLock
+	// Estate is set after a clean stop.
+	Estate *estate `cbor:",omitempty"`
 }
 
 // directoryLock names a directory within one boot of its host.
@@ -33,27 +37,78 @@ type directoryLock struct {
 	Device, Inode uint64
 }
 
-// beginRun returns the earlier runs that have ended, and what to call once this one seals no more keys.
-func (n *Node) beginRun() (ended []uint64, end func()) {
+// Witness is a router's memory of the seals that it has won. Package attempt says what these do.
+type Witness interface {
+	LeaveSeals() (seals []attempt.Witnessed, whole bool)
+	InheritSeals(downS float64, seals []attempt.Witnessed)
+}
+
+// estate has every seal that some runs had won, as the last of them stopped.
+type estate struct {
+	Runs  []uint64
+	Seals []attempt.Witnessed
+	// These say when that was.
+	HostBoot string
+	Uptime   time.Duration
+	UnixMS   int64
+}
+
+// age errs low, since the wall clock may have stepped and a seal had better last too long.
+func (e *estate) age() time.Duration {
+	hostBoot, uptime := clock.Boot()
+	switch age := max(time.Since(time.UnixMilli(e.UnixMS)), 0); hostBoot {
+	case "":
+		return age
+	case e.HostBoot:
+		return uptime - e.Uptime
+	default:
+		return min(age, uptime)
+	}
+}
+
+// beginRun learns of the earlier runs, and returns what to call once this one seals no more keys.
+func (n *Node) beginRun() (end func()) {
 	var found runs
 	n.load(runsFile, func(data []byte) (err error) {
 		found, err = decode[runs](data)
 		return err
 	})
+	n.ended = found.Ended
+	if left := found.Estate; left != nil && n.Witness != nil {
+		n.Witness.InheritSeals(n.Clock.Seconds(left.age()), left.Seals)
+		n.inherited = left.Runs
+	}
 	dir, lock := lockDirectory(n.StateDir)
 	if dir == nil {
-		return found.Ended, func() {}
+		return func() {}
 	}
-	if ended = found.Ended; lock.HostBoot != "" && lock == found.Lock {
-		ended = append(ended, found.Last)
+	if lock.HostBoot != "" && lock == found.Lock {
+		n.ended = withRun(n.ended, found.Last)
 	}
-	ended = slices.Clip(ended[max(len(ended)-mostEndedRuns, 0):])
-	n.save(runsFile, encode(runs{Ended: ended, Last: n.boot, Lock: lock}))
+	n.save(runsFile, encode(runs{Ended: n.ended, Last: n.boot, Lock: lock}))
 	n.unwritten.Delete(runsFile) // without it this run only counts as silent
-	return ended, func() {
-		n.save(runsFile, encode(runs{Ended: append(ended, n.boot)}))
+	return func() {
+		n.save(runsFile, encode(runs{Ended: withRun(n.ended, n.boot), Estate: n.estate()}))
 		dir.Close()
 	}
+}
+
+// estate is nil if the router cannot leave a whole one.
+func (n *Node) estate() *estate {
+	if n.Witness == nil {
+		return nil
+	}
+	seals, whole := n.Witness.LeaveSeals()
+	if !whole {
+		return nil
+	}
+	left := &estate{Runs: withRun(n.inherited, n.boot), Seals: seals, UnixMS: time.Now().UnixMilli()}
+	left.HostBoot, left.Uptime = clock.Boot()
+	return left
+}
+
+func withRun(boots []uint64, boot uint64) []uint64 {
+	return append(slices.Clip(boots[max(len(boots)+1-mostEndedRuns, 0):]), boot)
 }
 
 // lockDirectory returns nil if there is none, or another process has it.

@@ -95,6 +95,8 @@ type Hearsay interface {
 	GateWill(name, address string) *plan.Will
 	// RouterReminded returns what it last said of Router.Reminded.
 	RouterReminded(plan.Router) uint64
+	// RouterHeir returns the run that has every seal which one that has stopped had won.
+	RouterHeir(plan.Router) (heir plan.Router, found bool)
 }
 
 // Fence moves a roster's Fenced as far as it can go, and takes out the routers that no longer matter.
@@ -126,14 +128,20 @@ func Fence(roster plan.Roster, heard Hearsay) plan.Roster {
 		}
 		roster.Fenced = change.Revision
 	}
+	forgets := false
 	open := slices.ContainsFunc(roster.Changes, func(change plan.Change) bool { return change.Revision > roster.Fenced || change.Unheard })
 	roster.Routers = slices.DeleteFunc(slices.Clone(roster.Routers), func(router plan.Router) bool {
-		return heard.RouterHas(router) == Stopped || !open && router.Dismissed != 0 && halfKnow(&roster, nil, router.Dismissed, heard)
+		goes := heard.RouterHas(router) == Stopped || !open && router.Dismissed != 0 && halfKnow(&roster, nil, router.Dismissed, heard)
+		if goes {
+			heir, found := heard.RouterHeir(router)
+			forgets = forgets || !found || !before.Lists(heir)
+		}
+		return goes
 	})
 	if roster.Fenced == before.Fenced && len(roster.Routers) == len(before.Routers) && slices.Equal(roster.Changes, before.Changes) {
 		return before
 	}
-	if roster.Revision++; len(roster.Routers) < len(before.Routers) {
+	if roster.Revision++; forgets {
 		roster.Forgot = roster.Revision
 	}
 	return roster

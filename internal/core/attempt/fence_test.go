@@ -53,13 +53,16 @@ type remoteRouter struct {
 	// misses is a gate that it alone cannot reach.
 	misses reach.Gate
 	// ended has the earlier runs that it knows to have ended, and copied is a roster that it has had.
-	ended  []*runHeard
-	copied plan.Roster
+	ended []*runHeard
+	// inherited has those whose seals it has.
+	inherited []*runHeard
+	copied    plan.Roster
 }
 
 type runHeard struct {
 	heardS        float64
 	has, reminded uint64
+	heir          *plan.Router
 }
 
 type answered struct {
@@ -97,9 +100,22 @@ func newHistory(seed uint64, gates int) *history {
 	return h
 }
 
-func (h *history) start(r *remoteRouter, saved plan.Roster) {
+func (h *history) start(r *remoteRouter, saved plan.Roster) { h.startWith(r, saved, nil) }
+
+// restartCleanly has a router leave its seals to its next run.
+func (h *history) restartCleanly(r *remoteRouter) {
+	seals, whole := r.LeaveSeals(h.nowS)
+	inherited := append(r.inherited, r.runHeard)
+	if h.startWith(r, r.roster, seals); whole {
+		r.inherited = inherited
+	}
+}
+
+func (h *history) startWith(r *remoteRouter, saved plan.Roster, seals []attempt.Witnessed) {
 	r.keeper = &keeper{site: newSite(0, h.random.Uint64()), registrars: h.shared.registrars, memos: h.shared.memos}
 	r.runs, r.roster, r.down, r.ledS = attempt.RunID(h.random.Uint32())<<16, saved, false, math.Inf(-1)
+	r.inherited = nil
+	r.InheritSeals(h.nowS, 0, seals)
 	r.SetRoster(saved)
 	if r.runHeard != nil {
 		r.ended = append(r.ended, r.runHeard)
@@ -155,6 +171,13 @@ func (h *history) RouterHas(router plan.Router) uint64 { return h.runs[router.Bo
 
 func (h *history) RouterReminded(router plan.Router) uint64 { return h.runs[router.Boot].reminded }
 
+func (h *history) RouterHeir(router plan.Router) (heir plan.Router, found bool) {
+	if heir := h.runs[router.Boot].heir; heir != nil {
+		return *heir, true
+	}
+	return heir, false
+}
+
 func (h *history) lead() {
 	var heard []plan.Router
 	for _, r := range h.routers {
@@ -163,6 +186,9 @@ func (h *history) lead() {
 			r.reminded = r.Reminded(h.nowS)
 			for _, run := range r.ended {
 				run.has = attempt.Stopped
+			}
+			for _, run := range r.inherited {
+				run.heir = new(r.listing)
 			}
 		}
 	}
@@ -383,6 +409,8 @@ var (
 		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
 	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks",
 		"leave and return", "leave and return", "move", "move", "cut one off", "cut one off")
+	deployStrikes = append(slices.Clone(strikes), "restart a router", "restart a router cleanly", "restart a router cleanly", "redeploy", "redeploy", "redeploy",
+		"cut one off", "replace", "retire a router, and restore it")
 )
 
 // strike does one thing.
@@ -410,6 +438,8 @@ func (h *history) strike(kinds []string) {
 		h.loseDisks(slices.DeleteFunc(slices.Clone(h.gates), func(reach.Gate) bool { return h.random.IntN(4) == 0 })...)
 	case what == "restart a router":
 		h.start(r, r.roster)
+	case what == "restart a router cleanly":
+		h.restartCleanly(r)
 	case what == "copy a router":
 		r.copied = r.roster
 	case what == "start from the copy":
@@ -458,6 +488,13 @@ func (h *history) strike(kinds []string) {
 		h.join(gate.Name)
 	case what == "cut one off":
 		h.far[gate] = true
+	case what == "retire a router, and restore it":
+		for _, run := range append(r.ended, r.runHeard) {
+			run.has = attempt.Stopped
+		}
+		h.startFromCopy(r)
+	case what == "redeploy":
+		h.redeploy(h.random.IntN(2) == 0)
 	case what == "back up":
 		h.backup = *roster
 	case what == "recover" && h.backup.Revision < roster.Revision:
@@ -478,7 +515,7 @@ func (h *history) strike(kinds []string) {
 
 func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
 	t.Parallel()
-	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes} {
+	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes, deployStrikes} {
 		t.Run(fmt.Sprint(len(kinds), " faults"), func(t *testing.T) {
 			t.Parallel()
 			playHistories(t, kinds)
@@ -707,31 +744,40 @@ func TestKeysAreServedAfterARouterAndMostGatesHaveVanished(t *testing.T) {
 	})
 }
 
-// redeployed has had every node replaced, and no leader heard the gates' last words. The next drops them as package feed does.
-func redeployed() *history {
-	h := newHistory(1, 3)
-	for _, r := range h.routers {
-		h.start(r, r.roster)
+// redeploy replaces every gate, with no last word from any, and restarts every router. The leader drops the gates as package feed does.
+// They may only have been cut off.
+func (h *history) redeploy(cutOff bool) {
+	var names []string
+	for _, member := range h.shared.roster.Members {
+		gate := attempt.GateOf(&member)
+		names, h.far[gate] = append(names, gate.Name), true
+		h.stopped[gate] = h.stopped[gate] || !cutOff
 	}
-	for _, gate := range h.gates[:3] {
-		h.stopped[gate] = true
+	for _, r := range h.routers {
+		h.restartCleanly(r)
+	}
+	for range names {
 		h.join("")
 	}
 	h.pass(10, nil)
-	h.shared.roster = h.shared.roster.Drop(h.gates[0].Name, h.gates[1].Name, h.gates[2].Name)
-	return h
+	h.shared.roster = h.shared.roster.Drop(names...)
 }
 
 func TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads(t *testing.T) {
-	h := redeployed()
-	h.pass(plan.TrustS+attempt.KeepS+10, nil)
+	h, second := newHistory(1, 3), func() { require.Fail(t, "a second answer") }
+	h.pass(30, second)
+	h.redeploy(false)
+	h.pass(3*historyStepS, second)
 	for range 30 {
 		assert.True(t, h.serves(h.routers[0]))
+		h.pass(historyStepS, second)
 	}
 }
 
-func TestKeysAreServedAtOnceAfterEveryNodeIsReplaced(t *testing.T) {
-	h := redeployed()
+func TestKeysAreServedAtOnceAfterEveryNodeCrashesAndIsReplaced(t *testing.T) {
+	h := newHistory(1, 3)
+	h.start(h.routers[0], h.routers[0].roster)
+	h.redeploy(false)
 	h.pass(10, nil)
 	knownbug.Expect(t, "X3109", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
 }

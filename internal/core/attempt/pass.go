@@ -68,6 +68,9 @@ type passport struct {
 
 func newPassport(run uint64) passport { return passport{run: run, signedS: math.Inf(-1)} }
 
+// sponsors reports whether another router may have won a seal with this one's pass, which has yet to lapse.
+func (p *passport) sponsors(nowS float64) bool { return nowS < p.signedS+plan.TrustS+KeepS }
+
 // needsPass reports whether the router is not listed, and has had no leader's word lately.
 func (rt *Router) needsPass(nowS float64) bool {
 	t := &rt.tenure.trust

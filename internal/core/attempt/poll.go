@@ -144,6 +144,16 @@ func (p *Poll) missesOneUp() bool {
 	return slices.ContainsFunc(p.seats, func(s seat) bool { return s.vote == nil && !s.down })
 }
 
+// Unheard returns the gates that gave no vote although they were not known to be down.
+func (p *Poll) Unheard() (gates []reach.Gate) {
+	for at, s := range p.seats {
+		if s.vote == nil && !s.down && !p.Registrars[at].Arbiter {
+			gates = append(gates, p.Registrars[at])
+		}
+	}
+	return gates
+}
+
 // points reports whether any vote names a run.
 func (p *Poll) points() bool {
 	return slices.ContainsFunc(p.seats, func(s seat) bool { return s.vote != nil && s.vote.Pointer != nil })

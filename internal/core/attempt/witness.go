@@ -3,12 +3,11 @@ package attempt
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// Gates keep seals only in memory, and cannot tell a crash of them all from a site's first start.
-// So a router remembers the seals that it has won, and reminds a registrar of them when that has restarted or is new.
+// Gates can vanish with their seals. So a router remembers the seals that it has won, and reminds a registrar of them when that has restarted or is new.
+// One that stops leaves them to its next run.
 
 // witnessed is a seal that one of the router's requests has won, and the gates that were asked for it.
 type witnessed struct {
@@ -27,6 +26,41 @@ func (rt *Router) witness(nowS float64, run RunID, p *Poll) {
 	}
 	kept.seal.Upheld = true
 	rt.witnessed.Put(nowS, p.Claim.Key, kept)
+}
+
+// Witnessed is such a seal, as one run of a router leaves it to the next.
+type Witnessed struct {
+	Key        Key
+	Seal       Seal
+	Registrars []reach.Gate
+}
+
+// mostLeftSeals bounds the time that a router takes to stop.
+const mostLeftSeals = 100_000
+
+// LeaveSeals returns the seals that the router has won. They are not whole if another router may have won some with its Pass.
+func (rt *Router) LeaveSeals(nowS float64) (seals []Witnessed, whole bool) {
+	for key, kept := range rt.witnessed.All() {
+		if seal := kept.seal.at(nowS); seal != nil {
+			if len(seals) == mostLeftSeals {
+				return nil, false
+			}
+			seals = append(seals, Witnessed{key, *seal, kept.registrars})
+		}
+	}
+	return seals, !rt.passport.sponsors(nowS)
+}
+
+// InheritSeals takes those that an earlier run left, at least downS ago. It must come before the first roster.
+func (rt *Router) InheritSeals(nowS, downS float64, seals []Witnessed) {
+	for _, left := range seals {
+		if left.Seal.AgeS += downS; left.Seal.AgeS > KeepS {
+			continue
+		}
+		kept := &witnessed{registrars: left.Registrars}
+		kept.seal.add(nowS, left.Seal)
+		rt.witnessed.Put(nowS, left.Key, kept)
+	}
 }
 
 // witnessedSeal returns nil if the router knows of none.
@@ -91,7 +125,7 @@ func (rt *Router) ReminderEnded(gate reach.Gate, taken bool) {
 // Otherwise it is 0, as it is while another router may have a seal that it won with this one's Pass.
 func (rt *Router) Reminded(nowS float64) uint64 {
 	owes := func(gate reach.Gate) bool { return len(rt.witnessedAt(nowS, gate)) > 0 }
-	if !rt.tenure.awaitsGone() || nowS < rt.passport.signedS+plan.TrustS+KeepS || rt.census.reminding > 0 || slices.ContainsFunc(rt.census.owed, owes) {
+	if !rt.tenure.awaitsGone() || rt.passport.sponsors(nowS) || rt.census.reminding > 0 || slices.ContainsFunc(rt.census.owed, owes) {
 		return 0
 	}
 	return rt.tenure.membership.Revision

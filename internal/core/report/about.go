@@ -22,8 +22,9 @@ type About struct {
 	Lost *plan.Lost `cbor:"31,keyasint,omitempty"`
 	// Roster is the latest that a router has, or that routers have named to a gate.
 	Roster plan.Edition `cbor:"32,keyasint,omitzero"`
-	// Ended has the Boot of each plan.Router in that roster which a router knows to have ended.
-	Ended []uint64 `cbor:"61,keyasint,omitempty"`
+	// Ended has the Boot of each plan.Router in that roster which a router knows to have ended, and Inherited of those whose seals it has.
+	Ended     []uint64 `cbor:"61,keyasint,omitempty"`
+	Inherited []uint64 `cbor:"63,keyasint,omitempty"`
 	// Reminded is what attempt.Router says of that.
 	Reminded uint64 `cbor:"39,keyasint,omitempty"`
 

@@ -43,14 +43,40 @@ func (c *call) keepClaim() (stop func()) {
 // survey keeps the lists fresh that stand in for gates in a census.
 func (rt *Router) survey(ctx context.Context) {
 	for going := true; going; going = rt.Clock.Sleep(ctx, reach.TickS*min(rt.Clock.Scale(), 1)) {
-		var p *attempt.Poll
-		rt.decide(func(nowS float64) { p = rt.core.Survey(nowS) })
-		rt.remind()
-		if p != nil {
-			rt.poll(p)
-			rt.decide(func(nowS float64) { rt.core.Counted(nowS, p) })
+		if roster := rt.feed.View().Roster; !rt.surveyed.Load() && roster != nil && len(roster.Members) > 0 {
+			rt.firstSurvey(ctx)
+		} else {
+			rt.surveyOnce()
 		}
 	}
+}
+
+// surveyOnce returns the gates that did not answer.
+func (rt *Router) surveyOnce() (unheard []reach.Gate) {
+	var p *attempt.Poll
+	rt.decide(func(nowS float64) { p = rt.core.Survey(nowS) })
+	rt.remind()
+	if p == nil {
+		return nil
+	}
+	rt.poll(p)
+	rt.decide(func(nowS float64) {
+		rt.core.Counted(nowS, p)
+		unheard = p.Unheard()
+	})
+	return unheard
+}
+
+// LeaveSeals implements feed.Witness.
+func (rt *Router) LeaveSeals() (seals []attempt.Witnessed, whole bool) {
+	idle := rt.open.Load() == 0
+	rt.decide(func(nowS float64) { seals, whole = rt.core.LeaveSeals(nowS) })
+	return seals, whole && idle
+}
+
+// InheritSeals implements feed.Witness.
+func (rt *Router) InheritSeals(downS float64, seals []attempt.Witnessed) {
+	rt.decide(func(nowS float64) { rt.core.InheritSeals(nowS, downS, seals) })
 }
 
 // remind tells gates that have restarted or succeeded others of the seals that this router has won.

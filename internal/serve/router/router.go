@@ -92,6 +92,7 @@ type Router struct {
 	life     context.Context
 	giveUp   context.CancelFunc
 	stopping atomic.Bool
+	surveyed atomic.Bool
 	open     atomic.Int64
 	// started is set once it has stopped waiting for a first engine.
 	started atomic.Bool
@@ -163,6 +164,9 @@ func (rt *Router) Ready() error {
 	}
 	if rt.awaitsFirstEngine() {
 		return errors.New("no engine takes work yet")
+	}
+	if !rt.surveyed.Load() {
+		return errors.New("it has yet to hear from the gates")
 	}
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 )
@@ -53,6 +52,7 @@ func TestARouterThatStartsBesideAFrozenGateDecidesOnKeysInTime(t *testing.T) {
 	}
 	s.network.Apply(&netfault.Rule{From: []string{"newcomer"}, To: []string{"machine-5"}, Block: true})
 	s.addRouter("newcomer", s.routers[0].feed.View().Roster)
+	s.await("it to be ready", func() bool { return s.routers[1].Ready() == nil })
 	beganS := s.clock.NowS()
 	const keys = 12
 	replies := s.sendAll(keys, func(i int) ask { return ask{router: 1, key: fmt.Sprint("key-", i)} })
@@ -60,5 +60,5 @@ func TestARouterThatStartsBesideAFrozenGateDecidesOnKeysInTime(t *testing.T) {
 		(<-replies).readAll()
 	}
 	tookS := s.clock.NowS() - beganS
-	knownbug.Sometimes(t, "X3406", func(t knownbug.T) { assert.Less(t, tookS, 1.0) })
+	assert.Less(t, tookS, 1.0)
 }

@@ -3,6 +3,8 @@ package router
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -16,7 +18,23 @@ func (rt *Router) awaitsFirstEngine() bool {
 	return !rt.started.Load() && held != nil && !slices.ContainsFunc(held.Roles, func(role plan.Role) bool { return role != plan.Out })
 }
 
-// watchStart ends that wait for good.
+// firstSurvey also finds out whether the gates that miss it are down. Each early key's census would otherwise wait its longest for them.
+func (rt *Router) firstSurvey(ctx context.Context) {
+	const patience = 2 * time.Second // a gate that is short of CPU is waited for far longer
+	defer time.AfterFunc(patience, func() { rt.surveyed.Store(true) }).Stop()
+	unheard := rt.surveyOnce()
+	var pings sync.WaitGroup
+	rt.decide(func(float64) {
+		for _, gate := range unheard {
+			wait := rt.core.PingWait(gate)
+			pings.Go(func() { rt.ping(ctx, gate, wait) })
+		}
+	})
+	pings.Wait()
+	rt.surveyed.Store(true)
+}
+
+// watchStart ends the wait for an engine for good.
 func (rt *Router) watchStart(ctx context.Context) {
 	for waitedS := 0.0; waitedS < firstEngineS && ctx.Err() == nil; rt.Clock.Sleep(ctx, housekeepingS) {
 		view := rt.feed.View()

@@ -1,7 +1,9 @@
 package router_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +32,7 @@ func TestANewRouterIsReadyOnceAnEngineTakesWork(t *testing.T) {
 	f, setRole := routerThatMeetsNoEngine(s)
 	require.ErrorContains(t, f.Ready(), "no engine")
 	setRole(plan.Open)
+	s.await("its first survey", func() bool { return !strings.Contains(fmt.Sprint(f.Ready()), "yet to hear") })
 	assert.NoError(t, f.Ready())
 }
 
