@@ -47,6 +47,8 @@ type claiming struct {
 	// The last votes were proof if proven is set. heldBack is set if one forbade a new run for now, and seal if for good.
 	proven, heldBack bool
 	seal             *Seal
+	// begun is set once any were.
+	begun bool
 	// won is an upheld seal that it has seen. A repeat must not seal that run anew, for longer than its text is kept.
 	won sealed
 	// doubtedS is when the votes first were no proof, and divergedS when a run that it cannot join first held it back. Both may be 0.
@@ -166,7 +168,7 @@ func (r *Request) Polled(nowS float64) {
 		return
 	}
 	r.registrars = p
-	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate() && !r.router.Lapsed(nowS)
+	r.heldBack, r.seal, r.proven = false, nil, r.Key.Private() || p.quorate() && !r.router.Lapsed(nowS) && !r.upgrading()
 	r.learn(p)
 	r.learnSeals(p)
 	if !r.Key.Private() && p.quorate() && !p.quorum(func(_ int, vote *Claimed) bool { return !vote.Fresh }) {
@@ -179,6 +181,9 @@ func (r *Request) Polled(nowS float64) {
 		r.decide(p)
 	}
 }
+
+// upgrading is false for a request that has begun its answer, which no refusal could now keep from a router of 0.4.0.
+func (r *Request) upgrading() bool { return r.router.Upgrading() && !r.begun }
 
 // secondWaitS is how much longer to wait for registrars that may only be slow, or 0.
 func (r *Request) secondWaitS(p *Poll) float64 {
@@ -251,7 +256,7 @@ func (r *Request) decide(p *Poll) {
 		return
 	}
 	if r.proven {
-		r.doubtedS = 0
+		r.doubtedS, r.begun = 0, true
 	}
 	votes, rival := p.votes(), r.runs.next(r.Digest)
 	switch {
@@ -313,7 +318,7 @@ func (r *Request) awaitReaders() {
 		r.divergedS = r.nowS
 	}
 	switch {
-	case last.Turn > 0 && last.Digest != r.Digest:
+	case last.Turn > 0 && last.Digest != r.Digest && slices.ContainsFunc(r.registrars.votes(), func(vote *Claimed) bool { return vote.Wait }):
 		r.end(KeyReused, "")
 	case last.fate == Diverged && r.nowS > r.divergedS+2*liveS: // that run's reader is alive
 		r.end(Failed, divergedReason)
@@ -333,7 +338,7 @@ func (r *Request) awaitProof() {
 		r.doubtedS = r.nowS
 	}
 	limitS, reason := giveUpS, unprovenReason
-	if r.router.Upgrading() {
+	if r.upgrading() {
 		reason = upgradeReason
 	}
 	if r.retries() {
@@ -357,7 +362,7 @@ func (r *Request) awaitProof() {
 // RefusesKeys reports whether the router has lately refused a key for want of proof, and some gate, its memory or the leader is still away.
 func (rt *Router) RefusesKeys(nowS float64) bool {
 	const latelyS = 10.0
-	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS) || rt.MayHaveLostSeals(nowS))
+	return rt.unprovenS != 0 && nowS < rt.unprovenS+latelyS && (rt.Upgrading() || rt.Reach.Down() > 0 || rt.tenure.awaitsGone() || rt.Lapsed(nowS) || rt.MayHaveLostSeals(nowS))
 }
 
 // wait pauses an accepted request until it is time to lookAgain.

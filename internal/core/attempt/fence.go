@@ -44,11 +44,8 @@ type word struct {
 // Lapsed reports whether the site may have gone on with other registrars than those of the router's roster.
 func (rt *Router) Lapsed(nowS float64) bool {
 	t := &rt.tenure
-	if t.lostOpen || t.unsealed {
-		return true
-	}
-	if !t.trust.set || nowS < t.trust.ledS+plan.TrustS {
-		return false
+	if t.lostOpen || !t.trust.set || nowS < t.trust.ledS+plan.TrustS {
+		return t.lostOpen
 	}
 	vouching := 0
 	for _, word := range rt.census.words {
@@ -77,7 +74,7 @@ func (rt *Router) wordIsDue(nowS float64, last word) bool {
 	}
 }
 
-// Upgrading reports whether it has Lapsed because nodes of 0.4.0 may be answering keys.
+// Upgrading reports whether it refuses callers' keys because nodes of 0.4.0 may be answering keys.
 func (rt *Router) Upgrading() bool { return rt.tenure.unsealed }
 
 // AwaitedRouters names the silent routers that may be using an earlier roster, if a change waits for them.

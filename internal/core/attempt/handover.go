@@ -33,7 +33,7 @@ type Legacy struct {
 // Legacy returns what is worth passing on of a memo, or nil.
 func (m *Memo) Legacy(nowS float64, key Key) *Legacy {
 	legacy := &Legacy{Key: key, Pointer: m.Pointer, Seal: m.seal.at(nowS), IdleS: nowS - m.heardS}
-	if key.Private() || legacy.Seal == nil && (m.Pointer == nil || legacy.IdleS > KeepS) {
+	if key.Private() || m.free(nowS) || legacy.Seal == nil && (m.Pointer == nil || legacy.IdleS > KeepS) {
 		return nil
 	}
 	return legacy

@@ -124,6 +124,9 @@ func (t Try) replaces(earlier Try) bool {
 	return t.Call != 0 && t.Call == earlier.Call && t.Number > earlier.Number
 }
 
+// differs reports whether two tries are known to be of different calls.
+func (t Try) differs(other Try) bool { return t.Call != 0 && other.Call != 0 && t.Call != other.Call }
+
 // Reader is what a request tells its key's registrars about itself.
 type Reader struct {
 	ID  uint64

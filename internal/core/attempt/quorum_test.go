@@ -202,6 +202,50 @@ func TestAMoveWaitsForAnotherClientForAsLongAsTheRecoveryGapAllows(t *testing.T)
 	assert.False(t, waits(2, true), "it came later, so the silent reader may be its own earlier try")
 }
 
+func TestAMoveWaitsForAClientThatNamesAnotherCallThoughItWasLastHeardBeforeTheMover(t *testing.T) {
+	for call, waits := range map[uint64]bool{0: false, 7: false, 8: true} {
+		registrar, memo := attempt.NewRegistrar(0), attempt.Memo{}
+		silent := attempt.Reader{ID: 1, Try: attempt.Try{Call: 7, Number: 1}}
+		registrar.Vote(1, &memo, &attempt.Claim{Verb: attempt.Note, Reader: silent, Pointer: &attempt.Pointer{Run: 1, Turn: 1}})
+		mover := attempt.Reader{ID: 2, Try: attempt.Try{Call: call, Number: 2}, Returning: true, Events: 5, LeftTurn: 1}
+		assert.Equal(t, waits, registrar.Vote(3, &memo, &attempt.Claim{Reader: mover, LastTurn: 1, Last: attempt.Silent, Patient: true}).Wait, call)
+	}
+}
+
+func TestAKeyIsFreeOnceItsSealHasLapsedThoughItsRegistrarsHaveRestarted(t *testing.T) {
+	for how, c := range map[string]struct {
+		passedS float64
+		sealed  bool
+	}{"while it lasted": {10, true}, "after that": {attempt.KeepS + 1, true}, "and never had it": {10, false}} {
+		k := newKeeper(3)
+		k.lost = true
+		for gate := range k.registrars {
+			k.memo(gate, theKey).Inherit(k.nowS+c.passedS-1, &attempt.Legacy{}) // a repeat
+			legacy := k.memo(gate, theKey).Legacy(k.nowS+c.passedS, theKey)
+			if delete(k.memos[gate], theKey); legacy != nil {
+				if !c.sealed {
+					legacy.Seal = nil
+				}
+				k.memo(gate, theKey).Inherit(k.nowS+c.passedS, legacy)
+			}
+		}
+		k.nowS += attempt.KeepS + 6
+		r := k.serve(attempt.Spec{Key: theKey, Digest: k.first.Digest + 1})
+		assert.True(t, r.Reserved(), "they passed it on %s", how)
+		if c.sealed {
+			assert.Less(t, k.nowS-r.ArrivedS, 0.1, how)
+		}
+	}
+}
+
+func TestAnAnswerThatBeganBeforeARouterOfAnEarlierReleaseEnds(t *testing.T) {
+	k := newKeeper(3)
+	r := k.serve(attempt.Spec{Key: newKey})
+	k.roster.Unsealed = true
+	k.SetRoster(k.roster)
+	assert.True(t, k.seals(r))
+}
+
 // strainedGate says that one gate is short of CPU.
 type strainedGate struct {
 	*site

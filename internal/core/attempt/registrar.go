@@ -92,6 +92,11 @@ func (m *Memo) Differs(earlier *Memo) bool {
 // Sealed reports whether the key has its answer.
 func (m *Memo) Sealed(nowS float64) bool { return m.seal.at(nowS) != nil }
 
+// free reports whether the memo is only of an answer whose seal has lapsed.
+func (m *Memo) free(nowS float64) bool {
+	return m.seal.set && !m.Sealed(nowS) && m.Pointer != nil && m.Pointer.Run == m.seal.Run
+}
+
 type heardReader struct {
 	Reader
 	// It was first heard at firstS, and last at heardS.
@@ -165,8 +170,8 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
 		reading := !other.Gone && other.LeftTurn < c.LastTurn
 		ahead := other.Events > c.Reader.Events
 		patienceS := liveS
-		// One that was heard beside the claimant is no earlier try of its client, and may be reading on beyond a split.
-		beside := c.Patient && !other.Gone && other.heardS >= m.readers[len(m.readers)-1].firstS
+		// One that names another call, or was heard beside the claimant, is no earlier try of its client, and may be reading on beyond a split.
+		beside := c.Patient && !other.Gone && (other.Try.differs(c.Reader.Try) || other.heardS >= m.readers[len(m.readers)-1].firstS)
 		if beside || c.Reader.Events == 0 && (ahead || !c.Reader.Returning) {
 			patienceS = returnS
 		}
@@ -260,6 +265,9 @@ func (h *Registrar) abstains(claim *Claim) bool {
 
 // Vote applies a claim to its key's memo. It returns nil if the gate abstains.
 func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
+	if memo.free(nowS) { // a gate that has restarted since could not say that the run has expired
+		*memo = Memo{}
+	}
 	if stale := claim.Membership != (Membership{}) && !h.follow(nowS, claim); stale || h.abstains(claim) {
 		if claim.Verb != Count { // its client must still be waited for
 			memo.apply(nowS, &Claim{Verb: Note, Key: claim.Key, Reader: claim.Reader})

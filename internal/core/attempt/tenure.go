@@ -60,10 +60,10 @@ func (t *tenure) heard(nowS float64, p *Poll) {
 }
 
 // Outdated reports whether gates refuse the router their votes, because it has missed a change of the roster,
-// or nothing shows that its roster is the latest.
+// or nothing shows that its roster is the latest, or it is Upgrading.
 func (rt *Router) Outdated(nowS float64) bool {
 	t := &rt.tenure
-	return rt.hadGates && rt.Lapsed(nowS) ||
+	return t.unsealed || rt.hadGates && rt.Lapsed(nowS) ||
 		t.firstStaleS != 0 && nowS > t.firstStaleS+rosterLagS && nowS < t.lastStaleS+staleS*max(rt.ClockScale, 1)
 }
 
