@@ -105,7 +105,7 @@ func (h *history) start(r *remoteRouter, saved plan.Roster) { h.startWith(r, sav
 // restartCleanly has a router leave its seals to its next run.
 func (h *history) restartCleanly(r *remoteRouter) {
 	seals, whole := r.LeaveSeals(h.nowS)
-	inherited := append(r.inherited, r.runHeard)
+	inherited := append(slices.Clone(r.inherited), r.runHeard)
 	if h.startWith(r, r.roster, seals); whole {
 		r.inherited = inherited
 	}
