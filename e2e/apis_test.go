@@ -160,7 +160,7 @@ func TestEveryAPIOnTheSimulator(t *testing.T) {
 	post := func(t *testing.T, path, body string, header ...string) (*http.Response, gjson.Result) {
 		return send(t, http.MethodPost, url+path, strings.NewReader(body), append(header, "X-Api-Key", site.APIKey)...)
 	}
-	for _, client := range []string{"responses", "anthropic", "vercel-openai"} {
+	for _, client := range []string{"responses", "anthropic", "anthropic-runner", "vercel-openai"} {
 		t.Run("a tool call and its result, with "+client, func(t *testing.T) {
 			site.tap.script("")
 			got := runSDK(t, url, site.APIKey, client, "useTool", 2000)

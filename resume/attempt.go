@@ -41,6 +41,7 @@ const (
 var (
 	errSilent   = errors.New("the router has gone silent")
 	errTooLarge = fmt.Errorf("the reply is larger than the limit of %d MiB", chat.MaxReplyBytes>>20)
+	errOldConn  = errors.New("a reused connection broke")
 	errCutReply = errors.New("the reply ended before its JSON did")
 )
 
@@ -69,7 +70,6 @@ func (c *call) send(target *router) (*attempt, error) {
 	c.sent.Store(false)
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		// An error cannot tell: net/http itself sends a keyed request again when a reused connection breaks.
 		c.sent.Store(true)
 		try.upload.begin(info.Conn)
 	}, WroteRequest: func(httptrace.WroteRequestInfo) { try.upload.written.Store(true) }}
@@ -77,6 +77,9 @@ func (c *call) send(target *router) (*attempt, error) {
 	if err != nil {
 		try.stop(err)
 		return nil, err
+	}
+	if c.search.Works {
+		try.forbidResend(request, trace)
 	}
 	try.reads.Add(1)
 	go try.watch(c)
@@ -101,6 +104,24 @@ func (c *call) send(target *router) (*attempt, error) {
 	}
 	try.response.Body = io.NopCloser(bytes.NewReader(try.whole))
 	return try, nil
+}
+
+// forbidResend stops net/http from sending a keyed request again by itself when a reused connection breaks.
+// Neither the router nor the call would know that the answer may have begun. HTTP/2 resends only what was not begun.
+func (a *attempt) forbidResend(request *http.Request, trace *httptrace.ClientTrace) {
+	var http2 atomic.Bool
+	trace.WroteHeaderField = func(name string, _ []string) {
+		if name == ":method" {
+			http2.Store(true)
+		}
+	}
+	rewind := request.GetBody
+	request.GetBody = func() (io.ReadCloser, error) {
+		if a.upload.written.Load() && !http2.Load() {
+			return nil, errOldConn
+		}
+		return rewind()
+	}
 }
 
 // readWhole reads a body that is not a stream. It never returns part of one without an error.

@@ -108,6 +108,11 @@ func (c *call) tryNext() (*attempt, error) {
 		return nil, err
 	}
 	try, err := c.send(target)
+	// Each such try uses up one old connection.
+	for errors.Is(err, errOldConn) {
+		c.search.LostConnection(time.Since(c.began).Seconds())
+		try, err = c.send(target)
+	}
 	if err == nil {
 		err = c.judge(try)
 	}

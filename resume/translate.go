@@ -64,6 +64,7 @@ func translate(response *http.Response, translator *dialect.Translator) {
 	if response.StatusCode >= http.StatusMultipleChoices {
 		problem = chat.ParseError(response.StatusCode, body)
 	} else if body, problem = translator.Whole(body); problem != nil {
+		problem = problem.For(response.Request.Header)
 		response.StatusCode = problem.Status
 		response.Status = fmt.Sprint(problem.Status, " ", http.StatusText(problem.Status))
 		problem.SetHeaders(response.Header)

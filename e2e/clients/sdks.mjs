@@ -101,6 +101,30 @@ async function anthropic() {
 }
 
 /**
+ * The SDK's own tool loop first asks the server to keep the conversation.
+ * @returns {Promise<Client>}
+ */
+async function anthropicRunner() {
+  const api = new (await import("@anthropic-ai/sdk")).default().beta.messages;
+  const { betaTool } = await import("@anthropic-ai/sdk/helpers/beta/json-schema");
+  return {
+    ...(await anthropic()),
+    async useTool() {
+      let city;
+      /** @param {unknown} input */
+      const run = (input) => {
+        city = Object(input).city;
+        return "sunny";
+      };
+      const tool = betaTool({ name: "weather", description: "The weather", inputSchema: schema, run });
+      const messages = [{ role: /** @type {"user"} */ ("user"), content: "hi" }];
+      await api.toolRunner({ model, max_tokens: tokens, messages, tools: [tool], tool_choice: { type: "any" }, max_iterations: 2 }).runUntilDone();
+      return { name: tool.name, city };
+    },
+  };
+}
+
+/**
  * @param {import("ai").LanguageModel} languageModel
  * @returns {Promise<Client>}
  */
@@ -133,6 +157,7 @@ const clients = {
   responses,
   completions,
   anthropic,
+  "anthropic-runner": anthropicRunner,
   "vercel-openai": async () => vercel((await import("@ai-sdk/openai")).openai(model)),
   "vercel-anthropic": async () => {
     const { createAnthropic } = await import("@ai-sdk/anthropic");

@@ -104,6 +104,13 @@ func (s *Search) Missed(nowS float64, router int, miss Miss) {
 	} else if miss >= Busy {
 		s.declined++
 	}
+	s.noteStall(nowS, miss)
+}
+
+// LostConnection records that a request was sent on an old connection that then broke. Its router has not been tried yet.
+func (s *Search) LostConnection(nowS float64) { s.noteStall(nowS, Broken) }
+
+func (s *Search) noteStall(nowS float64, miss Miss) {
 	// Patience is for a broken answer, so a refusal before it began uses none.
 	firstBreak := s.Works && !s.InDoubt && (miss == Broken || miss >= Erred)
 	// Nor does the time that a router spent working on it. Of those that then give up only the

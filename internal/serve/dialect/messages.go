@@ -44,7 +44,11 @@ func (*messages) errorBody(err *chat.Error) any {
 	if err.Code == chat.CodePastContext { // Anthropic's words, at which Claude Code shortens its conversation
 		message = "prompt is too long: " + message
 	}
-	return object{"type": "error", "error": object{"type": cmp.Or(errorTypes[err.Status], kind), "message": message, "code": err.Code}}
+	fields := object{"type": cmp.Or(errorTypes[err.Status], kind), "message": message, "code": err.Code}
+	if err.Param == "thread" { // at which the SDK's tool runner goes on without one
+		fields["details"] = object{"error_code": "thread_unsupported_request", "unsupported": []any{err.Param}}
+	}
+	return object{"type": "error", "error": fields}
 }
 
 // fits is false for arguments that are not an object. Streamed as they are, clients would parse as much as they could and run that.

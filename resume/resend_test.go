@@ -1,0 +1,56 @@
+package resume_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+// net/http would itself send a keyed request again when a reused connection breaks.
+func TestARefusalAfterAReusedConnectionBreaksIsNotTheOutcome(t *testing.T) {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			var mu sync.Mutex
+			var tries []http.Header
+			balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				if r.Method != http.MethodPost {
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				switch tries = append(tries, r.Header); len(tries) {
+				case 2:
+					panic(http.ErrAbortHandler)
+				case 3:
+					w.WriteHeader(status)
+				}
+				_, _ = io.WriteString(w, "{}")
+			}))
+			defer balancer.Close()
+			transport, err := resume.New(resume.Config{Routers: []string{balancer.URL}})
+			require.NoError(t, err)
+			client := http.Client{Transport: transport}
+			for range 2 {
+				response, err := client.Post(balancer.URL+"/v1/chat/completions", "application/json", strings.NewReader("{}"))
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				assert.Equal(t, http.StatusOK, response.StatusCode)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			assert.NotEmpty(t, tries[2].Get(chat.HeaderRepeat), "the answer may have begun")
+			assert.NotEqual(t, tries[1].Get(chat.HeaderTry), tries[2].Get(chat.HeaderTry))
+		})
+	}
+}
