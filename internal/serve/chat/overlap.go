@@ -166,7 +166,11 @@ func (a *Answer) noteCalls(c *chunk) {
 // continueText readies the first call that goes on from the client's text.
 func (a *Answer) continueText() {
 	a.beginText()
-	if a.request.Tools && !a.settings.Seam.CallsAfterText && overlapStart(a.echo, 0) > 0 {
+	switch {
+	case !a.request.Tools || a.settings.Seam.CallsAfterText:
+	case overlapStart(a.echo, 0) == 0: // writing it afresh would mean thinking again
+		a.hasty = true
+	default:
 		a.beginOverlap()
 		a.mayHasten = a.PromptTokens()+a.at.Tokens > longContextTokens
 	}

@@ -227,3 +227,17 @@ func TestALongContextIsReadFewTimesBeforeItGoesOn(t *testing.T) {
 	c.finish(answer)
 	c.requireText("I look. Now", 20_000, 3)
 }
+
+func TestAContinuationOfAFirstWordThatGivesNoTextIsWrittenAfreshAtOnce(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("```json"), text(`\n`))
+	c.feed(answer, role)
+	require.True(t, answer.GiveUp())
+	next, err := answer.Next(context.Canceled)
+	require.NoError(t, err)
+	assert.NotContains(t, string(next), "continue_final_message")
+	c.finish(answer, text("```json"), text(`\n`), text("{}"))
+	c.requireText("```json\n{}", 5, 3)
+
+	answer, _ = moved(t, findsCalls, offersTool, text("Okay"))
+	assert.False(t, answer.GiveUp(), "such a parser keeps only a call to itself")
+}
