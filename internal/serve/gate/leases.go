@@ -15,6 +15,8 @@ const (
 	recountS = 1.5 * gatelink.LeaseRenewS
 	// returnS is how long it may take to get back after a brief break, since it tries a gate that is down twice a second.
 	returnS = 1.0
+	// sharingTries are a call's try and the one that it replaces, whose router may have hung.
+	sharingTries = 2
 )
 
 // leases counts the open requests of the capped API keys that hash to this gate.
@@ -24,7 +26,17 @@ type leases struct {
 	taken map[string]int
 	// orphans are the places whose links have broken while their requests, or their runs, may go on.
 	orphans map[claimant][]*orphan
+	// calls has the places of requests that name their call.
+	calls map[callName]*place
 }
+
+type callName struct {
+	claimant
+	call uint64
+}
+
+// place lasts until the last of its tries has ended.
+type place struct{ tries int }
 
 // claimant is who may take an orphan over: any request with its idempotency key or, if it has none, an accepted one of its router.
 type claimant struct {
@@ -50,12 +62,15 @@ func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
 	if lease.Router != 0 && !stream.Broken() {
 		g.leases.heardFrom(lease.Router, g.Strain.AwakeS())
 	}
-	granted := g.leases.take(lease)
-	_ = stream.Send(&gatelink.Leased{OK: granted}) // Wait notices a dead stream
-	if !granted {
+	held := g.leases.take(lease)
+	_ = stream.Send(&gatelink.Leased{OK: held != nil}) // Wait notices a dead stream
+	if held == nil {
 		return
 	}
 	stream.Wait()
+	if last := g.leases.leave(lease, held); !last {
+		return
+	}
 	if !stream.Broken() {
 		g.leases.giveBack(lease)
 		return
@@ -70,12 +85,40 @@ func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
 	}()
 }
 
-func (l *leases) take(lease *gatelink.Lease) (granted bool) {
+// take returns nil if the key is at its cap.
+func (l *leases) take(lease *gatelink.Lease) *place {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.taken == nil {
-		l.taken, l.orphans = map[string]int{}, map[claimant][]*orphan{}
+		l.taken, l.orphans, l.calls = map[string]int{}, map[claimant][]*orphan{}, map[callName]*place{}
 	}
+	name := callName{claimantOf(lease), lease.Call}
+	if shared := l.calls[name]; shared != nil && shared.tries < sharingTries {
+		shared.tries++
+		return shared
+	}
+	if !l.count(lease) {
+		return nil
+	}
+	own := &place{tries: 1}
+	if lease.Call != 0 {
+		l.calls[name] = own
+	}
+	return own
+}
+
+// leave reports whether no other try holds the place.
+func (l *leases) leave(lease *gatelink.Lease, held *place) (last bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held.tries--
+	if name := (callName{claimantOf(lease), lease.Call}); held.tries == 0 && l.calls[name] == held {
+		delete(l.calls, name)
+	}
+	return held.tries == 0
+}
+
+func (l *leases) count(lease *gatelink.Lease) (granted bool) {
 	if h := claimantOf(lease); len(l.orphans[h]) > 0 && (h.key != attempt.Key{} || lease.Limit == 0) {
 		return l.remove(h, l.orphans[h][0])
 	}

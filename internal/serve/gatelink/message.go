@@ -115,6 +115,8 @@ type Lease struct {
 	Limit int
 	// Key is the request's idempotency key, if it has one. Its run then outlives its router, and so must its place.
 	Key attempt.Key
+	// Call is that of the request's Try, or 0. A try shares the place of one that it replaces.
+	Call uint64 `cbor:",omitempty"`
 	// Router is a random number that tells the process from any other, or 0.
 	Router uint64 `cbor:",omitempty"`
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -10,13 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// A capped API key's places are counted for the whole site, twice: at each of the two best-ranked
-// gates for its name that answer. Both must have room. So when one fails, restarts or is displaced
-// by a new gate, the other still knows of every place, and the running requests tell the newcomer.
 const (
-	counters = 2
-	// candidateCounters is how far down the ranking a router looks for them.
-	candidateCounters = 6
 	// settleS lets a place that a request has just given back reach the gates that count it.
 	settleS = 0.02
 	// longestOrphanS is longer than any gate keeps a run that nobody reads. It frees the place if the gate falls silent.
@@ -99,13 +92,14 @@ type lease struct {
 	rt   *Router
 	name string
 	key  attempt.Key
+	call uint64
 
 	mu      sync.Mutex
 	streams map[reach.Gate]*gatelink.Stream
 }
 
 func (c *call) newLease() *lease {
-	return &lease{rt: c.rt, name: c.apiKey.Name, key: c.Key, streams: map[reach.Gate]*gatelink.Stream{}}
+	return &lease{rt: c.rt, name: c.apiKey.Name, key: c.Key, call: c.Try.Call, streams: map[reach.Gate]*gatelink.Stream{}}
 }
 
 // renew keeps the place counted until ctx ends.
@@ -116,14 +110,21 @@ func (l *lease) renew(ctx context.Context) {
 	}
 }
 
-// take has the place counted at the present counters. It asks in their order of
-// rank, so that two requests for the last place cannot each win at one of them.
+// take has the place counted at the present counters.
 func (l *lease) take(ctx context.Context, limit int) (counted, full bool) {
+	for _, candidates := range l.rt.rankings(l.name) {
+		there, full := l.takeAmong(ctx, candidates, limit)
+		if full {
+			return false, true
+		}
+		counted = counted || there
+	}
+	return counted, false
+}
+
+// takeAmong asks in order of rank, so that two requests for the last place cannot each win at one gate.
+func (l *lease) takeAmong(ctx context.Context, candidates []reach.Gate, limit int) (counted, full bool) {
 	count := 0
-	var candidates []reach.Gate
-	l.rt.decide(func(float64) {
-		candidates = slices.DeleteFunc(l.rt.core.Registrars.Ranked([]byte(l.name), candidateCounters), l.rt.core.Reach.IsDown)
-	})
 	for _, gate := range candidates {
 		granted, err := l.takeAt(ctx, gate, limit)
 		if err == nil && !granted && l.rt.Clock.Sleep(ctx, settleS) {
@@ -153,7 +154,7 @@ func (l *lease) takeAt(ctx context.Context, gate reach.Gate, limit int) (granted
 	var wait reach.Wait
 	l.rt.decide(func(float64) { wait.MostS = l.rt.core.Reach.WaitS() })
 	var leased gatelink.Leased
-	stream, err := l.rt.ask(ctx, gate, wait, &gatelink.Lease{Name: l.name, Limit: limit, Key: l.key, Router: l.rt.incarnation}, &leased)
+	stream, err := l.rt.ask(ctx, gate, wait, &gatelink.Lease{Name: l.name, Limit: limit, Key: l.key, Call: l.call, Router: l.rt.incarnation}, &leased)
 	if err != nil {
 		return false, err
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
@@ -200,4 +202,37 @@ func TestARequestKeepsItsPlaceWhileItsRouterIsBrieflyOutOfTouch(t *testing.T) {
 	s.machines[0].listener.breakConnections()
 	s.clock.Sleep(t.Context(), 1.1) // long enough to miss two turns at being counted again
 	assert.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
+}
+
+func TestACapHoldsWhenManyGatesJoinAtOnce(t *testing.T) {
+	s := newSite(t, layout{machines: 12, routers: 2, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	defer s.holdAll()()
+	whole := *s.routers[0].feed.View().Roster
+	few := whole
+	few.Members = whole.Members[:2] // neither ranks among the best two for this key
+	s.revise(func(plan.Roster) plan.Roster { return few })
+	require.Equal(t, http.StatusOK, s.send(ask{tenant: 1}).StatusCode)
+	require.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
+	s.revise(func(plan.Roster) plan.Roster { return whole })
+	for endS := s.clock.NowS() + 0.3; s.clock.NowS() < endS; {
+		require.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, router: 1}).StatusCode)
+	}
+}
+
+// The first try's router has hung, so its place is still held when the second comes.
+func TestTheTriesOfOneCallShareAPlace(t *testing.T) {
+	s := newSite(t, layout{machines: 3, routers: 2, adjust: func(key *auth.Key) { key.MaxConcurrent = 2 }})
+	defer s.holdAll()()
+	status := func(router int, key, try string) int {
+		request := s.request(ask{tenant: 1, router: router, key: key, repeat: try == "a.2"})
+		request.Header.Set(chat.HeaderTry, try)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusOK, status(0, "moved", "a.1"))
+	require.Equal(t, http.StatusOK, status(1, "moved", "a.2"))
+	assert.Equal(t, http.StatusOK, status(1, "second", "b.1"))
+	assert.Equal(t, http.StatusTooManyRequests, status(1, "third", "c.1"))
 }

@@ -98,11 +98,12 @@ type Router struct {
 	started atomic.Bool
 
 	// mu guards the decisions, which are made in core. view is the last one that they were given.
-	mu     sync.Mutex
-	core   *attempt.Router
-	placer *place.Placer
-	view   *feed.View
-	path   ownPath
+	mu       sync.Mutex
+	core     *attempt.Router
+	placer   *place.Placer
+	view     *feed.View
+	path     ownPath
+	arrivals arrivals
 }
 
 // senses give the decisions their readings.
@@ -291,7 +292,9 @@ func (rt *Router) refresh() {
 	}
 	changed := view.Roster != nil && view.Roster != rt.view.Roster
 	if changed {
-		rt.core.SetRoster(view.Roster.Speaking(gatelink.Protocol))
+		roster := view.Roster.Speaking(gatelink.Protocol)
+		rt.core.SetRoster(roster)
+		rt.arrivals.setRoster(rt.Clock.NowS(), &roster)
 	}
 	rt.core.SetPlan(view.Held)
 	rt.core.Trust(view.Trust())
