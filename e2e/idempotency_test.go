@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -67,6 +68,21 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled(t *testing.T) {
 	assert.Equal(t, "answer_failed", requireStatus(t, ask("first"), http.StatusBadGateway).Code)
 }
 
+// awaitSavedRoster waits until some directories have all had the same roster for longer than a leader takes to revise it.
+func awaitSavedRoster(t *testing.T, dirs ...string) {
+	t.Helper()
+	var last []byte
+	since := time.Now()
+	require.Eventually(t, func() bool {
+		for _, dir := range dirs {
+			if saved, err := os.ReadFile(filepath.Join(dir, "roster.bin")); err != nil || !bytes.Equal(saved, last) {
+				last, since = saved, time.Now()
+			}
+		}
+		return time.Since(since) > 3*time.Second
+	}, patience, poll)
+}
+
 func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
 	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
 	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
@@ -75,6 +91,7 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
 		return err
 	}
 	require.NoError(t, ask(withKey("first")))
+	awaitSavedRoster(t, filepath.Join(cluster.DataDir(cluster.Controllers[0]), "feed"), cluster.DataDir(cluster.Routers[0]))
 	nodes := append(cluster.Gates(), cluster.Routers[0])
 	for _, node := range nodes {
 		node.Kill()
@@ -96,7 +113,7 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
 
 func TestARouterThatRestartsWithNoControllerServesKeysBesideOneThatHasNot(t *testing.T) {
 	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 2 })
-	time.Sleep(3 * time.Second) // both have saved the roster that lists them
+	awaitSavedRoster(t, cluster.DataDir(cluster.Routers[0]), cluster.DataDir(cluster.Routers[1]))
 	router := cluster.Routers[0]
 	cluster.Controllers[0].Kill()
 	router.Kill()

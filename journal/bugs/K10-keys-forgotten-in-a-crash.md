@@ -10,6 +10,8 @@
 
 Gates that have lost their disks or their power are told from new ones [by their origins](../runs-and-origins.md), and keys that they may have sealed are refused for 2 minutes.
 
+A line that had waited for a slow disk made its diary look restored, which would now refuse keys. Such a write is now dated (`TestALineThatWaitedForASlowDiskLeavesNoGap`).
+
 **What remains.** Controllers that all lose their roster begin a new one. If the gates are empty too, or beyond a split, every node that takes part holds just what it would in a new site.
 So any rule that refuses there also refuses every new site's keys: for 2 minutes to cover lost disks, and for good to cover a split.
 

@@ -10,6 +10,8 @@
 
 It still refuses. A gate cannot vouch for an earlier revision, since it may have missed one that dismissed that router, or a change that has since been settled.
 
+Another router could [sign it a pass](../runs-and-origins.md#routers) for the later revision, if the roster kept that of its last change. That was not built, since the router would then vote by a roster that it has not seen.
+
 Keys are also refused once every router has restarted in the outage. [No rule can serve them safely](../runs-and-origins.md#routers).
 
 **Tests.** `TestARouterThatHasMissedARevisionIsNotPreferredWhileNobodyLeads`. `TestKeysAreServedWithNoControllerAtARouterThatMissedItsLastRoster` and `TestKeysAreServedWithNoControllerAfterEveryRouterRestarts` are expected to fail.

@@ -30,7 +30,8 @@ func TestARouterSpeaksOnlyForRunsThatItKnowsToHaveEnded(t *testing.T) {
 	start := func(dir string) (boot uint64, ended []uint64, stop func()) {
 		options.StateDir = dir
 		n := NewRouter(options, nil)
-		stop = n.beginRun()
+		record, stop := n.beginRun()
+		record()
 		return n.boot, n.ended, stop
 	}
 	copyOf := func(dir string) string {
@@ -75,7 +76,8 @@ func TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun(t *testing.T) {
 	run := func(w *witness) *Node {
 		options.Witness = w
 		n := NewRouter(options, nil)
-		n.beginRun()()
+		_, end := n.beginRun()
+		end()
 		return n
 	}
 	seals, heir := make([]attempt.Witnessed, 100_000), &witness{}

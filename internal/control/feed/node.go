@@ -95,10 +95,12 @@ func newNode(options Options) *Node {
 
 // Run streams until ctx ends, by when a router must have stopped serving.
 func (n *Node) Run(ctx context.Context) {
-	defer n.beginRun()()
+	recordStart, recordEnd := n.beginRun()
+	defer recordEnd()
 	n.loadRoster()
 	n.loadPlan()
 	var running sync.WaitGroup
+	running.Go(recordStart)
 	running.Go(func() { n.uplink.run(ctx) })
 	running.Go(func() { n.saveRosters(ctx) })
 	running.Go(func() { n.keepPlans(ctx) })

@@ -66,8 +66,8 @@ func (e *estate) age() time.Duration {
 	}
 }
 
-// beginRun learns of the earlier runs, and returns what to call once this one seals no more keys.
-func (n *Node) beginRun() (end func()) {
+// beginRun learns of the earlier runs. It returns what records this one's start, and then its end, once it seals no more keys.
+func (n *Node) beginRun() (recordStart, recordEnd func()) {
 	var found runs
 	n.load(runsFile, func(data []byte) (err error) {
 		found, err = decode[runs](data)
@@ -80,14 +80,16 @@ func (n *Node) beginRun() (end func()) {
 	}
 	dir, lock := lockDirectory(n.StateDir)
 	if dir == nil {
-		return func() {}
+		return func() {}, func() {}
 	}
 	if lock.HostBoot != "" && lock == found.Lock {
 		n.ended = withRun(n.ended, found.Last)
 	}
-	n.save(runsFile, encode(runs{Ended: n.ended, Last: n.boot, Lock: lock}))
-	n.unwritten.Delete(runsFile) // without it this run only counts as silent
-	return func() {
+	recordStart = func() {
+		n.save(runsFile, encode(runs{Ended: n.ended, Last: n.boot, Lock: lock}))
+		n.unwritten.Delete(runsFile) // without it this run only counts as silent
+	}
+	return recordStart, func() {
 		n.save(runsFile, encode(runs{Ended: withRun(n.ended, n.boot), Estate: n.estate()}))
 		dir.Close()
 	}

@@ -213,6 +213,9 @@ func (d *diary) write(lines []line) error {
 		}
 		return d.begin(nowS, 0, 0, lines)
 	}
+	if len(lines) > 0 && d.Clock.Real(nowS-lines[len(lines)-1].atS) > touchSlack/4 { // or the file would seem to have been changed by another
+		lines = append(lines, line{atS: nowS})
+	}
 	if _, err := d.file.Write(d.heading.encode(nil, lines, d.Clock)); err != nil {
 		return err
 	}

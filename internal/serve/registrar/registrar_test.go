@@ -113,6 +113,17 @@ func TestSealsAndTheLatestRosterOutliveCrashes(t *testing.T) {
 	assert.True(t, r.Vote(&attempt.Claim{Key: theKey, Membership: attempt.Membership{Changed: 1, Numbering: 1, Revision: 1}}).Stale)
 }
 
+func TestALineThatWaitedForASlowDiskLeavesNoGap(t *testing.T) {
+	options := onDisk(t)
+	r := aged(options)
+	seal(r, theKey)
+	time.Sleep(touchSlack + 100*time.Millisecond)
+	require.True(t, r.diary.flush(r.diary.add(line{atS: options.Clock.NowS() - 1.1})))
+	crash(r)
+	_, unbroken := recall(options)
+	assert.True(t, unbroken)
+}
+
 func TestAMemoryKeepsItsOriginUntilItHasAGap(t *testing.T) {
 	options := onDisk(t)
 	restart := func() (origin uint64) {
