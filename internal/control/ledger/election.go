@@ -21,6 +21,9 @@ func (l *Ledger) watchLeader(ctx context.Context, j *joined) {
 	for wait := l.cfg.patience(); pause(ctx, wait); {
 		l.allowForWrites(j)
 		_, leader := j.raft.LeaderWithID()
+		if leader != "" && j.raft.State() == raft.Candidate {
+			j.guard.forgetLeader(j.raft.CurrentTerm())
+		}
 		followers := slices.DeleteFunc(slices.Sorted(slices.Values(l.cfg.Members)), func(name string) bool { return name == string(leader) })
 		turn := slices.Index(followers, l.cfg.Name)
 		wait = l.cfg.patience()

@@ -136,6 +136,16 @@ func (g *guard) deliver(rpc raft.RPC) {
 	rpc.Respond(nil, errStuck)
 }
 
+// forgetLeader gives Raft a heartbeat from nobody. A member that is handed the lead goes on taking the old leader's heartbeats
+// while it writes its term. If it then loses, it names that leader for as long as it campaigns, and so votes for no other.
+func (g *guard) forgetLeader(term uint64) {
+	beat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term}
+	select {
+	case g.incoming <- raft.RPC{Command: beat, RespChan: make(chan raft.RPCResponse, 1)}:
+	case <-time.After(g.retry): // It is writing, and the caller tries again.
+	}
+}
+
 // refusal is the reply to a request for a vote that the member might not have
 // given with a perfect memory, or nil.
 func (g *guard) refusal(request any) any {

@@ -108,3 +108,20 @@ func TestAHandoverThatCameToNothingIsSoonTriedAgain(t *testing.T) {
 		assert.True(t, slices.ContainsFunc(slow, func(name string) bool { return c.member(name).store.nextTerm.Load() > term }))
 	})
 }
+
+func TestASuccessorThatLosesItsElectionLetsAnotherWin(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		old, followers := c.startAll()
+		behind := followers[0]
+		c.fullDisks.Store(behind, true)
+		c.submit(old, "a")
+		c.writeTimes.Store(behind, 300*time.Millisecond)
+		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(old)}}
+		require.NoError(t, c.member(old).joined.Load().guard.TimeoutNow(raft.ServerID(behind), raft.ServerAddress(behind), request, &raft.TimeoutNowResponse{}))
+		time.Sleep(200 * time.Millisecond) // Heartbeats come while it writes its term.
+		c.crash(old)
+		c.fullDisks.Delete(behind)
+		c.writeTimes.Delete(behind)
+		assert.Equal(t, followers[1], c.leaderWithin(10*time.Second, followers...))
+	})
+}
