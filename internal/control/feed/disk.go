@@ -9,11 +9,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 )
 
-const rosterFile = "roster.bin"
+const (
+	rosterFile = "roster.bin"
+	// siteFile names the authorities that the node trusted when it last started.
+	siteFile = "site"
+)
 
 // retryS is how soon a roster that could not be saved is tried again.
 const retryS = 1.0
@@ -39,7 +47,11 @@ func (h *holder) load(name string, use func([]byte) error) {
 		return
 	}
 	path := filepath.Join(h.StateDir, name)
-	data, err := os.ReadFile(path)
+	err := h.claimStateDir()
+	var data []byte
+	if err == nil {
+		data, err = os.ReadFile(path)
+	}
 	if err == nil {
 		data, err = checked(data)
 	}
@@ -49,6 +61,32 @@ func (h *holder) load(name string, use func([]byte) error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.Log.Warn("starting without a saved file", "path", path, "error", err)
 	}
+}
+
+// claimStateDir removes what a node of another site has saved. Its plan would pass for one that the controllers have lost.
+// A controller's directory is of the site whose ledger it holds, whatever becomes of the authority.
+func (h *holder) claimStateDir() error {
+	if h.Identity.Role == pki.Controller {
+		return nil
+	}
+	path, trusted := filepath.Join(h.StateDir, siteFile), h.Identity.TrustedSites()
+	text, _ := os.ReadFile(path) // Files with no site are from an earlier release.
+	sites := strings.Fields(string(text))
+	if slices.Equal(sites, trusted) {
+		return nil
+	}
+	if len(sites) > 0 && !slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(trusted, site) }) {
+		h.Log.Warn("the data directory was last used by another site, so its saved files are removed", "dir", h.StateDir)
+		for _, name := range []string{planFile, rosterFile, runsFile, handoverFile} {
+			if err := h.remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	if os.MkdirAll(h.StateDir, 0o700) == nil { // If it cannot write this, its other saves fail too, and say so.
+		_ = renameio.WriteFile(path, []byte(strings.Join(trusted, "\n")+"\n"), 0o600)
+	}
+	return nil
 }
 
 // save reports whether it did. If not, the caller must try again, and status says so until that succeeds.
