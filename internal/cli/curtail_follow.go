@@ -88,6 +88,9 @@ func predates(status api.Status, c command.Command) bool {
 // restated gives the figures of the deeper command that binds as they count for c.
 func restated(status api.Status, c command.Command) api.Status {
 	offsetKW := c.Baseline.KW - status.BaselineKW
+	if told := status.Command; told != nil && told.Baseline.KW == c.Baseline.KW && c.LimitKW == nil {
+		offsetKW = 0 // they share a baseline, and so any correction that status has made to it
+	}
 	status.BaselineKW, status.TargetKW = c.Baseline.KW, c.TargetKW()
 	status.DeliveredKW += offsetKW
 	status.DeliverableKW += offsetKW

@@ -36,3 +36,13 @@ func TestAStatusThatKnowsNoCommandDeliversNone(t *testing.T) {
 	assert.Error(t, result.follow(t.Context(), api.NewClient([]string{server.URL}, "", nil), io.Discard))
 	assert.Equal(t, "shortfall", result.Result)
 }
+
+func TestACutSharesTheCorrectionOfTheCeilingWhoseBaselineItKeeps(t *testing.T) {
+	var status api.Status
+	status.Command = &command.Command{Baseline: command.Frozen{KW: 58}}
+	status.BaselineKW, status.DeliveredKW = 48, 4
+	for baselineKW, deliveredKW := range map[float64]float64{58: 4, 46: 2} {
+		cut := command.Command{Request: command.Request{CutKW: new(9.0)}, Baseline: command.Frozen{KW: baselineKW}}
+		assert.InDelta(t, deliveredKW, restated(status, cut).DeliveredKW, 1e-9)
+	}
+}

@@ -11,6 +11,7 @@
 | The tests' power passed for what the machine had drawn while silent, and so explained away a high reading | All of a rise in that silence | An instance that returns down bears out no more than was assumed |
 
 **After.** The worst reading of each restart was 0.3 to 0.9 kW high in four restarts, where it had been 1.5 to 3.3 in five.
+One record of 4 minutes with gates' faults alone had no reading over 1.2 kW too high in 1,506, and the same run before the fix had 4.
 
 **Tests.** `TestEnginesThatAGateIsTestingCountInFull`, `TestLateSensorsOfStoppingGatesDoNotLowerTheEstimate` and `TestAReturningGatesTestsDoNotExplainARiseInItsSilence`.
 

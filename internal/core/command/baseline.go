@@ -32,6 +32,8 @@ type Baseline struct {
 	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
 	// An entry that lacks it must replay as it first ran.
 	HeldBackS *float64 `json:"held_back_s,omitempty"`
+	// CeilingLacksKW is how much too low the meter has shown a standing ceiling's baseline to be, if that came from the model.
+	CeilingLacksKW float64 `json:"ceiling_lacks_kw,omitempty"`
 	// First is set if KW is what the command had before a recovery lost it. It then outranks any other command's.
 	First bool `json:"first,omitempty"`
 	// GivenKW goes with First, if the command had kept a contract's baseline from another.
@@ -194,12 +196,20 @@ func predecessor(running []*Command, e Entry) (ceiling *Command) {
 		switch {
 		case c.LimitKW == nil, site.HeldBackS == nil && !c.slack(e):
 			return c
-		case site.HeldBackS == nil || *site.HeldBackS == 0 || c.outdated(e.At, site) || c.Baseline.own().KW < site.KW:
+		case site.HeldBackS == nil || *site.HeldBackS == 0 || c.outdated(e.At, site) || c.Baseline.own().shownKW(site) < site.KW:
 		case ceiling == nil || *c.LimitKW < *ceiling.LimitKW:
 			ceiling = c
 		}
 	}
 	return ceiling
+}
+
+// shownKW is a ceiling's baseline as the meter would have given it.
+func (f Frozen) shownKW(site Baseline) float64 {
+	if f.Source == FromModel {
+		return f.KW + site.CeilingLacksKW
+	}
+	return f.KW
 }
 
 // outdated reports whether the site has run free since a ceiling's baseline was frozen. A ceiling may stand for years.

@@ -1,7 +1,6 @@
 package metering
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -33,7 +32,9 @@ type commandRecord struct {
 type ownFloor struct {
 	CommandID      string
 	BaselineKW, KW float64
-	// Modelled is set for a cut whose baseline no meter gave. MissedKW is then what that lacks: see shiftLevel.
+	// Ceiling is set for a command that asks for a level. The rest is then kept for the cuts that take over its baseline.
+	Ceiling bool
+	// Modelled is set if no meter gave the baseline. MissedKW is then what that lacks: see shiftLevel.
 	Modelled bool
 	MissedKW float64
 	// AbsentKW of such a baseline is a guess at machines that are still absent, and UnfoundedKW one that has since been dropped.
@@ -139,11 +140,11 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	var floors []ownFloor
 	fresh, olderCut := false, false
 	for _, each := range order.All() {
-		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW, KW: c.FloorKW, Modelled: each.Modelled && !each.Ceiling}
+		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW - each.MovedKW, KW: c.FloorKW, Ceiling: each.Ceiling, Modelled: each.Modelled}
 		if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.CommandID == each.CommandID }); at >= 0 {
 			own.keep(c.Floors[at])
 			olderCut = olderCut || !each.Ceiling
-		} else if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.BaselineKW == each.BaselineKW }); at >= 0 {
+		} else if at := c.floorOf(own.BaselineKW); at >= 0 {
 			own.keep(c.Floors[at]) // it has kept that one's baseline
 		} else {
 			if own.Modelled {
@@ -165,8 +166,36 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		*c = commandRecord{Idle: true}
 		return
 	}
-	c.Floors = floors
-	c.FloorKW = slices.MaxFunc(floors, func(a, b ownFloor) int { return cmp.Compare(a.KW, b.KW) }).KW
+	c.Floors, c.FloorKW = floors, math.Inf(-1)
+	for _, own := range floors {
+		c.FloorKW = max(c.FloorKW, own.KW, e.countedFromKW(own))
+	}
+}
+
+// floorOf finds the floor that goes with a baseline, or returns -1.
+func (c *commandRecord) floorOf(baselineKW float64) int {
+	const roundingKW = 1e-6
+	return slices.IndexFunc(c.Floors, func(f ownFloor) bool { return math.Abs(f.BaselineKW-baselineKW) < roundingKW })
+}
+
+// countedFromKW is the floor under which a fall is unconfirmed for a command. Other load that goes off makes room
+// under a ceiling, so for one that is only what the fleet itself needs, or the level that it began with if that is less.
+func (e *Estimator) countedFromKW(own ownFloor) float64 {
+	if own.Ceiling {
+		return min(own.KW-min(own.MissedKW, 0), e.configuredFloorKW())
+	}
+	return own.KW
+}
+
+// mostUnconfirmedKW is the largest fall that some command does not count.
+func (e *Estimator) mostUnconfirmedKW() (kw float64) {
+	if len(e.Command.Floors) == 0 {
+		return e.Command.UnconfirmedKW
+	}
+	for _, own := range e.Command.Floors {
+		kw = max(kw, e.unconfirmedKW(e.countedFromKW(own)))
+	}
+	return min(kw, e.Command.UnconfirmedKW)
 }
 
 // BaselineLacksKW is what NowKW holds that does not count against a command: an unconfirmed
@@ -174,10 +203,39 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 func (e *Estimator) BaselineLacksKW(commandID string) float64 {
 	for _, own := range e.Command.Floors {
 		if own.CommandID == commandID {
-			return max(e.Command.UnconfirmedKW-e.unconfirmedKW(own.KW), 0) + own.MissedKW - own.UnfoundedKW
+			return e.lacksKW(own)
 		}
 	}
 	return 0
+}
+
+// BaselineMissedKW is how much too low the meter has shown a command's baseline to be, if that came from the model and is well out.
+func (e *Estimator) BaselineMissedKW(commandID string) float64 {
+	for _, own := range e.Command.Floors {
+		if own.CommandID == commandID && math.Abs(own.MissedKW) > e.Meter.bandKW(e.PowerKW()) {
+			return own.MissedKW
+		}
+	}
+	return 0
+}
+
+// NextBaselineLacksKW is BaselineLacksKW for a cut that would be given a baseline now.
+func (e *Estimator) NextBaselineLacksKW(baselineKW float64) float64 {
+	at := e.Command.floorOf(baselineKW)
+	if at < 0 {
+		return 0
+	}
+	heir := e.Command.Floors[at]
+	heir.Ceiling = false
+	return e.lacksKW(heir)
+}
+
+func (e *Estimator) lacksKW(own ownFloor) float64 {
+	kw := max(e.Command.UnconfirmedKW-e.unconfirmedKW(e.countedFromKW(own)), 0)
+	if own.Ceiling { // its limit owes nothing to its baseline
+		return kw
+	}
+	return kw + own.MissedKW - own.UnfoundedKW
 }
 
 // creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a

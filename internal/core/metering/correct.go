@@ -110,7 +110,14 @@ func (e *Estimator) believe(c *check, spanS float64) {
 	for i := range covered {
 		covered[i].SilentKW = silentKW
 		covered[i].FloorKW = e.FloorKW + missKW - silentKW
-		covered[i].Metered = true
+		covered[i].Metered, covered[i].HungKW = true, 0
 	}
+	if e.Meter.periodS() > 0 { // a slow meter's reading also replaces what was guessed of silent and hung engines since its last
+		guessed := e.history.since(c.AtS - c.spanS).before(c.AtS + 0.5)
+		for i := range guessed {
+			guessed[i].SilentKW, guessed[i].HungKW = min(guessed[i].SilentKW, guessed[i].Leeway.clamp(silentKW)), 0
+		}
+	}
+	e.ShownHungKW = max(c.before.LessKW+min(silentKW, 0), 0)
 	e.Confirmed, e.believedAtS, e.Meter.Jump = c.then.Work, e.last.AtS, jump{}
 }

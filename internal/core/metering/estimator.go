@@ -44,6 +44,8 @@ type learned struct {
 	Left []leaver
 	// SilentKW is what silent machines draw beyond what is assumed for them.
 	SilentKW float64
+	// ShownHungKW is how much of the guess at hung engines a working meter has borne out.
+	ShownHungKW float64
 	// FrozenKW is the floor by a first reading that was dropped for standing still, or 0.
 	FrozenKW float64
 	// Metered is set once the meter has set the floor.

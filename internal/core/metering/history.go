@@ -124,8 +124,11 @@ func (h history) recall(past []Sample, now second) history {
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
-	if e.blind() {
-		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0), 0)
+	if e.ShownHungKW = min(e.ShownHungKW, e.draw.HungW/1000); e.Meter.State != OK {
+		e.ShownHungKW = 0
+	}
+	if e.blind() || e.Meter.periodS() > 0 {
+		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0)-e.ShownHungKW, 0)
 	}
 	if e.blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
 		now.AbsentKW = e.absentKW()

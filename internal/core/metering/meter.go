@@ -158,17 +158,17 @@ func (e *Estimator) verdictOf(state State) Verdict {
 	since := func(floorKW float64) float64 { return math.Round(e.unconfirmedKW(floorKW)*1000) / 1000 }
 	verdict := Verdict{State: state, UnconfirmedKW: since(e.Command.FloorKW)}
 	for _, own := range e.Command.Floors {
-		if kw := since(own.KW); kw < verdict.UnconfirmedKW {
+		if kw := since(e.countedFromKW(own)); kw < verdict.UnconfirmedKW {
 			if verdict.ByCommand == nil {
 				verdict.ByCommand = map[string]float64{}
 			}
 			verdict.ByCommand[own.CommandID] = kw
 		}
-		if -own.MissedKW > e.Meter.bandKW(e.PowerKW()) {
+		if overKW := -e.BaselineMissedKW(own.CommandID); overKW > 0 {
 			if verdict.BaselineOverKW == nil {
 				verdict.BaselineOverKW = map[string]float64{}
 			}
-			verdict.BaselineOverKW[own.CommandID] = math.Round(-own.MissedKW*1000) / 1000
+			verdict.BaselineOverKW[own.CommandID] = math.Round(overKW*1000) / 1000
 		}
 	}
 	return verdict

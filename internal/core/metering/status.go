@@ -41,7 +41,8 @@ type Status struct {
 // Status describes the last Advance.
 func (e *Estimator) Status() Status {
 	c, m := &e.Command, &e.Meter
-	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: c.unprovenKW() + e.DoubtKW()}
+	fallKW := e.mostUnconfirmedKW()
+	status := Status{Meter: m.State, Estimated: m.State != OK, UncertaintyKW: fallKW + c.BlindKW + c.RiseKW + e.DoubtKW()}
 	if c.InForce && e.blind() {
 		status.UncertaintyKW += e.draw.silent().LessKW + e.SilentKW // silent machines may have gone idle unseen
 	}
@@ -70,8 +71,8 @@ func (e *Estimator) Status() Status {
 		warn("the facility meter stepped by %+.1f kW while the accelerators did not; it is taken as a change in the site's other load",
 			e.Incidents.StepKW)
 	}
-	if c.UnconfirmedKW > m.Scatter*e.PowerKW() {
-		warn("the facility meter has fallen %.1f kW more than the accelerators explain; that is not counted as delivered", c.UnconfirmedKW)
+	if fallKW > m.Scatter*e.PowerKW() {
+		warn("the facility meter has fallen %.1f kW more than the accelerators explain; that is not counted as delivered", fallKW)
 	}
 	if missedKW := c.mostMissedKW(); missedKW > m.bandKW(e.PowerKW()) {
 		warn("the baseline came from the model, which the facility meter has since shown to be %.1f kW out; "+

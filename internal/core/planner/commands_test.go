@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -38,7 +40,10 @@ func (s *recorded) in(aheadS float64) time.Time {
 func (s *recorded) baseline() command.Baseline {
 	kw, measured := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
 	status := s.last.Status
-	return command.Baseline{KW: kw, Measured: measured, PowerKW: status.PowerKW, UncutKW: status.UncutKW, HeldBackS: new(status.HeldBackS)}
+	return command.Baseline{
+		KW: kw, Measured: measured, PowerKW: status.PowerKW, UncutKW: status.UncutKW, HeldBackS: new(status.HeldBackS),
+		CeilingLacksKW: status.CeilingBaselineLacksKW,
+	}
 }
 
 func (s *recorded) apply(entry command.Entry) command.Command {
@@ -267,5 +272,30 @@ func TestOtherLoadCountsFromEachCutsOwnBaseline(t *testing.T) {
 		if c.olderForS == 600 {
 			assert.InDelta(t, c.olderKW-c.afterKW, s.MeterVerdict().UnconfirmedFor("older"), 3, "%+v", c)
 		}
+	}
+}
+
+func TestACutBesideACeilingWithAGuessedBaselineIsGivenTruly(t *testing.T) {
+	for _, c := range []struct{ configuredKW, otherKW, underKW float64 }{{50, 10, 15}, {0, 40, 45}} {
+		s := newRecorded(t)
+		meter := s.meter
+		s.Planner = planner.New(planner.Settings{
+			Classes: fleet.DefaultClasses(), Site: model.Site{CoolingLagS: 120, MeterDelayS: 2, OtherLoadKW: c.configuredKW},
+		})
+		s.SetRoster(s.roster)
+		s.meter, s.otherKW = noMeter, c.otherKW
+		s.run(40)
+		beforeKW := s.trueKW()
+		s.ceiling(beforeKW + c.otherKW - c.underKW)
+		s.run(10)
+		s.meter = meter
+		s.run(20)
+		assert.InDelta(t, beforeKW-s.trueKW()-2, s.last.Status.DeliveredKW, 3, "the ceiling's own figure")
+
+		s.cut("cut", c.underKW+15)
+		s.run(20)
+		assert.Equal(t, "cut", s.last.Status.CommandID)
+		assert.InDelta(t, beforeKW-s.trueKW()-2, s.last.Status.DeliveredKW, 3, c)
+		assert.Greater(t, beforeKW-s.trueKW(), c.underKW+15, c)
 	}
 }

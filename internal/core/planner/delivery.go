@@ -51,20 +51,23 @@ type delivery struct {
 func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var told delivery
 	var holding []string
-	unconfirmed := map[string]float64{}
+	binding, unconfirmed := p.binding(nowS), map[string]float64{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order)
 		if d.state == Holding {
 			holding = append(holding, order.CommandID)
 		}
 		unconfirmed[order.CommandID] = d.unconfirmedUntilS
+		if order.Ceiling {
+			status.CeilingBaselineLacksKW = max(status.CeilingBaselineLacksKW, p.power.BaselineMissedKW(order.CommandID))
+		}
 		if d.state == Short {
 			d.reason += outOfHand(status.Pools)
 		}
 		switch {
 		case d.state == Short && told.state == Short:
 			status.OthersShort = append(status.OthersShort, Shortfall{order.CommandID, d.shortfallKW, d.reason})
-		case d.state == Short || order == p.order:
+		case d.state == Short || order == binding && told.state != Short:
 			told = d
 		}
 	}
@@ -73,6 +76,18 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	status.CommandID, status.State, status.Reason, status.ShortfallKW = order.CommandID, told.state, told.reason, told.shortfallKW
 	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW-order.EarlierFallKW, order.CutKW-order.MovedKW
 	status.DeliveredKW, status.DeliverableKW = told.deliveredKW-order.MovedKW, told.deliverableKW-order.MovedKW
+}
+
+// binding is the command that allows least power. The record chose by the frozen baselines, which the meter may have corrected since.
+func (p *Planner) binding(nowS float64) *plan.Order {
+	levelKW := func(order *plan.Order) float64 { return order.BaselineKW - allocate.AskedKW(nowS, order) }
+	binding := p.order
+	for _, other := range p.order.Others {
+		if nowS < p.order.EndS && other.EarlierFallKW < binding.EarlierFallKW && levelKW(other) < levelKW(binding) {
+			binding = other
+		}
+	}
+	return binding
 }
 
 // judge says how a command stands by its own baseline and deadline. It is short if the cut is forecast to miss

@@ -179,3 +179,44 @@ func TestASpellInWhichTheLeaderHeardNobodyTakesNothingFromACut(t *testing.T) {
 		assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 2, newLeader)
 	}
 }
+
+func TestASlowMetersBaselineHasWhatHungEnginesDraw(t *testing.T) {
+	const hung, periodS = 10, 15
+	for _, spinning := range []bool{true, false} {
+		s := newSite()
+		extraKW, shownKW, shownAtS := 0.0, 0.0, 0.0
+		s.meter = func(kw float64) (float64, bool) {
+			if s.nowS >= shownAtS+periodS-0.1 {
+				shownKW, shownAtS = kw+extraKW+1e-6*s.nowS, s.nowS
+			}
+			return shownKW, true
+		}
+		s.run(4 * periodS)
+		s.amend = func(m int, state *report.Instance) {
+			if m < hung {
+				s.ages[m], *state = nil, report.Instance{Hung: true, ModelW: float32(s.profile.IdleW)}
+			}
+		}
+		if spinning {
+			extraKW = hung * busyKW
+		}
+		s.run(plan.DefaultBaselineS + periodS + 3)
+		for range 2 * periodS {
+			s.run(1)
+			require.InDelta(t, s.trueKW()+extraKW, s.last.Status.BaselineKW, 1.5, "%v, at %.0f s", spinning, s.nowS)
+		}
+	}
+}
+
+func TestTheOfferAllowsForWhatAMeterFirstShowsInACut(t *testing.T) {
+	s := newSite()
+	s.Planner, s.meter = newPlanner(s.roster), noMeter
+	s.run(40)
+	s.command(10, 100)
+	s.order.Modelled, s.order.NextBaselineKW = true, s.order.BaselineKW
+	s.run(15)
+	offerKW := s.last.Status.AvailableKW
+	s.meter = func(kw float64) (float64, bool) { return kw + 40 + 1e-6*s.nowS, true }
+	s.run(15)
+	assert.InEpsilon(t, offerKW, s.last.Status.AvailableKW, 0.15)
+}

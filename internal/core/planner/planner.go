@@ -118,6 +118,10 @@ func (p *Planner) withEarlierFalls(order *plan.Order) *plan.Order {
 	}
 	raised := *order
 	raised.EarlierFallKW = p.power.BaselineLacksKW(order.CommandID)
+	if order.Ceiling { // status then gives its cut from the baseline as the meter has corrected it
+		raised.MovedKW -= p.power.BaselineMissedKW(order.CommandID)
+	}
+	raised.NextBaselineKW += p.power.NextBaselineLacksKW(order.NextBaselineKW)
 	raised.BaselineKW, raised.Others = order.BaselineKW+raised.EarlierFallKW, nil
 	for _, other := range order.Others {
 		raised.Others = append(raised.Others, p.withEarlierFalls(other))

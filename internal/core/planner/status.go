@@ -38,6 +38,8 @@ type Status struct {
 	HeldBackS float64 `json:"-"`
 	// UncutKW is what the site would draw with no command, or 0 while none holds it back.
 	UncutKW float64 `json:"-"`
+	// CeilingBaselineLacksKW is how much too low the meter has shown a ceiling's baseline from the model to be.
+	CeilingBaselineLacksKW float64 `json:"-"`
 	// OfferBaselineKW is what the offer counts from. Under a standing ceiling it follows the site, while BaselineKW stays frozen.
 	OfferBaselineKW float64 `json:"offer_baseline_kw"`
 	// OthersShort has the commands that are short besides CommandID.
