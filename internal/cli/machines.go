@@ -50,8 +50,9 @@ func newRetire() *cobra.Command {
 		Use:   "retire MACHINE",
 		Short: "Take a machine out for good, once its answers have ended",
 		Long: `Take a machine out for good. It gets no new work, and leaves the roster and status
-when its answers have ended. The command returns then, and the machine can be
-switched off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`.",
+when its answers have ended. It then passes those that it keeps for repeats to
+other gates. The command returns after that, and the machine can be switched
+off. Its name cannot join again until ` + "`ebbgate uncordon MACHINE`.",
 		Args:   cobra.ExactArgs(1),
 		PreRun: o.namesItsSubject,
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {

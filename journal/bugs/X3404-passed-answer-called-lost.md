@@ -14,4 +14,4 @@
 
 **Cost.** While those registrars are down, an answer that is truly lost also gives `answer_interrupted`.
 
-**Lead, from reading.** An answer that went only to a spare heir, which is now silent, is still called lost.
+An answer that went only to some other heir was still called lost: see [X3606](X3606-heir-outside-the-registrars-called-lost.md).

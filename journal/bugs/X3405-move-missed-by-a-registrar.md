@@ -12,4 +12,4 @@
 
 **Test.** `TestAnAnswerIsNotCalledLostWhileOneHeirIsSilent` (`core/attempt`).
 
-**Cost.** While one such registrar is down or slow, an answer that is truly lost also gives `answer_interrupted`. X3404's lead about spare heirs remains.
+**Cost.** While one such registrar is down or slow, an answer that is truly lost also gives `answer_interrupted`.

@@ -78,8 +78,10 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 		}
 		reply.Machines = append(reply.Machines, machine)
 	}
-	for _, name := range account.Roster.Absent {
-		if retired[name] { // so that `retire` returns only once the name is free
+	// So that `retire` returns only once the name is free, and the gate has passed on its answers.
+	listed, absent := account.Roster.Addresses(), setOf(account.Roster.Absent)
+	for name := range retired {
+		if listed[name] == nil && (absent[name] || about[name].Keeps) {
 			reply.Machines = append(reply.Machines, Machine{Name: name, State: "retiring", Instances: map[string]int{}})
 		}
 	}

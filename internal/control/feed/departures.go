@@ -180,7 +180,8 @@ func (l *Lead) Claim(gate pki.Application) error {
 	return nil
 }
 
-// Nodes lists the processes that have said what they are, but for gates that the roster lacks.
+// Nodes lists the processes that have said what they are, but for gates that the roster lacks,
+// unless those are retired and still passing on their answers.
 func (l *Lead) Nodes() (nodes []report.Node) {
 	n := l.names
 	nowS := l.hub.Clock.NowS()
@@ -188,7 +189,9 @@ func (l *Lead) Nodes() (nodes []report.Node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, holder := range n.holders {
-		if holder.about.Config != "" && (!name.gate() || roster.address(name.name) != "") {
+		_, retired := n.retirements[name.name]
+		passing := retired && holder.about.Keeps && nowS-holder.heardAtS <= stoppedS
+		if holder.about.Config != "" && (!name.gate() || roster.address(name.name) != "" || passing) {
 			nodes = append(nodes, report.Node{
 				About: holder.about, Name: name.name, Gate: name.gate(), Router: name.router, SilentS: nowS - holder.heardAtS,
 			})

@@ -73,13 +73,14 @@ func (rt *Router) Heirs(key Key, stopping reach.Gate) (heirs []reach.Gate) {
 }
 
 // SpareHeirs returns other gates, for a legacy that none of its Heirs has taken. A census finds it there.
-// Those that the plan has at work come first, since they are the least likely to be stopping.
-func (rt *Router) SpareHeirs(stopping reach.Gate, heirs []reach.Gate) []reach.Gate {
+// Those that the plan has at work come first, since they are the least likely to be stopping, and of those the ones that seekHeirs asks.
+func (rt *Router) SpareHeirs(key Key, stopping reach.Gate, heirs []reach.Gate) []reach.Gate {
 	var working, others []reach.Gate
-	gates := rt.Registrars.gates
+	gates, sought := rt.Registrars.gates, rt.Registrars.Ranked(key[:], spareHeirs)
 	first := rt.random.IntN(len(gates) + 1)
-	for i := range gates {
-		switch gate := gates[(first+i)%len(gates)]; {
+	rest := slices.DeleteFunc(slices.Concat(gates[first:], gates[:first]), func(gate reach.Gate) bool { return slices.Contains(sought, gate) })
+	for _, gate := range append(sought, rest...) {
+		switch {
 		case gate.Name == stopping.Name || rt.Reach.IsDown(gate) || slices.Contains(heirs, gate):
 		case rt.vouched(gate):
 			working = append(working, gate)

@@ -13,8 +13,8 @@ type knownRun struct {
 	silentFromS float64
 	// refused is set if its gate's address last refused or reset connections.
 	refused bool
-	// sought is set once its gate's heirs have been asked for it.
-	sought bool
+	// heirs is set once its gate's heirs have been asked for it.
+	heirs *Poll
 }
 
 // note returns a run's entry, which is new and Untried if there was none. It is valid until the next call.

@@ -124,9 +124,9 @@ func (r *Request) trySealed() {
 		r.end(Failed, divergedReason)
 	case r.registrars.stale && !r.registrars.quorate(): // those that know where it was passed give this router no word
 		r.awaitProof()
-	case !run.sought && (run.fate != Silent || run.refused):
+	case run.heirs == nil && (run.fate != Silent || run.refused || gone):
 		r.seekHeirs(run)
-	case (run.fate != Silent || gone) && r.registrars.mayMissMove(run.Gate):
+	case (run.fate != Silent || gone) && (r.registrars.mayMissMove(run.Gate) || r.missesHeir(run)):
 		r.end(Interrupted, "this idempotency key has had its answer, but this router cannot reach the machines that may keep it: repeat the request")
 	case run.fate != Silent, gone:
 		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
@@ -150,13 +150,23 @@ func (p *Poll) mayMissMove(from reach.Gate) bool {
 
 // seekHeirs asks the gates to which a sealed answer may have been passed while its registrars were away.
 func (r *Request) seekHeirs(run *knownRun) {
-	run.sought = true
 	p := r.router.newCount(r.nowS, r.Key)
-	p.Claim.NoList = true
+	p.Claim.NoList, run.heirs = true, p
 	for _, heir := range r.router.Registrars.Ranked(r.Key[:], spareHeirs) { // others may have joined ahead of it since
 		r.router.ask(p, heir, claimS)
 	}
 	r.poll(p)
+}
+
+// missesHeir reports whether a gate that may have been passed an answer is silent, and has not been so for long enough to count as gone.
+func (r *Request) missesHeir(run *knownRun) bool {
+	for at, heir := range run.heirs.Registrars {
+		gone := r.router.Reach.DownS(heir) >= goneS && r.router.reportedDown(r.nowS, heir)
+		if heir.Name != run.Gate.Name && run.heirs.seats[at].vote == nil && !gone {
+			return true
+		}
+	}
+	return false
 }
 
 // reachedElsewhere reports whether the client should go to another router, since this one alone seems unable to reach a run's gate.

@@ -34,6 +34,8 @@ type About struct {
 	Enrolled  bool `cbor:"4,keyasint,omitempty"`
 	Stopping  bool `cbor:"5,keyasint,omitempty"`
 	Observing bool `cbor:"6,keyasint,omitempty"`
+	// Keeps is set while it may have the only copy of a finished answer.
+	Keeps bool `cbor:"71,keyasint,omitempty"`
 	// Unpassed, Heirs and Began are its plan.Will, once it has handed over.
 	Unpassed string `cbor:"30,keyasint,omitempty"`
 	Heirs    string `cbor:"35,keyasint,omitempty"`

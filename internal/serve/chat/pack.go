@@ -18,6 +18,29 @@ type Packed struct {
 // PackedEvent is an event with its mark.
 type PackedEvent struct{ Data, Mark []byte }
 
+// Trim drops the request, and all else that a replay does not need, once the answer will be fed no more.
+// It returns about how much memory the rest takes.
+func (a *Answer) Trim() (bytes int) {
+	r := a.request
+	*a = Answer{
+		request: &Request{
+			Endpoint: r.Endpoint, Stream: r.Stream, detailed: r.detailed,
+			IncludeUsage: r.IncludeUsage, runningUsage: r.runningUsage, PromptTokens: r.PromptTokens,
+		},
+		settings: Settings{EventIDs: a.settings.EventIDs},
+		from:     Progress{Origin: a.from.Origin, Position: a.from.Position},
+		origin:   a.origin, head: a.head, encodedOrigin: a.encodedOrigin, body: a.body, ended: a.ended, sent: a.sent,
+		tally: tally{tokensBefore: a.tokensBefore, tokensHere: a.tokensHere, enginePrompt: a.enginePrompt},
+	}
+	bytes = len(a.reasoning) + len(a.text) + len(a.body)
+	for _, events := range [][]event{a.events, a.wordless, a.tail} {
+		for _, event := range events {
+			bytes += recordBytes + len(event.data)
+		}
+	}
+	return bytes
+}
+
 // Pack is for an answer that has ended. The result shares its memory, which no longer changes.
 func (a *Answer) Pack() *Packed {
 	origin := a.origin.encode()

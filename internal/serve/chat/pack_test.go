@@ -29,20 +29,24 @@ func TestARepeatOfAMovedAnswerWithLogprobsGetsAllItsText(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatHasBeenPassedOnReplaysAsBefore(t *testing.T) {
+func TestAnAnswerThatHasBeenPassedOnOrTrimmedReplaysAsBefore(t *testing.T) {
 	for _, fields := range []string{"", `,"logprobs":true`} {
 		answer, whole := movedAnswer(t, fields)
 		inherited, err := answer.Pack().Unpack()
 		require.NoError(t, err)
 		assert.Equal(t, answer.Tokens(), inherited.Tokens())
+		trimmed := *answer
+		trimmed.Trim()
 		for had := range len(whole.events) + 1 {
 			from := whole.upTo(had).progress()
 			want, err := answer.Replay(from)
 			require.NoError(t, err)
-			got, err := inherited.Replay(from)
-			require.NoError(t, err)
-			assert.Equal(t, string(want.Bytes), string(got.Bytes), "after %d events", had)
-			assert.Equal(t, string(want.Text), string(got.Text))
+			for _, kept := range []*chat.Answer{inherited, &trimmed} {
+				got, err := kept.Replay(from)
+				require.NoError(t, err)
+				assert.Equal(t, string(want.Bytes), string(got.Bytes), "after %d events", had)
+				assert.Equal(t, string(want.Text), string(got.Text))
+			}
 		}
 	}
 }

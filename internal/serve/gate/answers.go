@@ -15,7 +15,7 @@ import (
 // The tenant that holds the most then loses its oldest.
 const (
 	maxKeptBytes = 256 << 20
-	// runBytes is about what a kept run costs beyond its request and its output.
+	// runBytes is about what a kept run costs beyond its output.
 	runBytes = 4 << 10
 )
 
@@ -26,7 +26,7 @@ type answers struct {
 	latest                map[attempt.Key]begunRun
 	kept                  map[gatelink.Tenant]*keptRuns
 	keptBytes, limitBytes int
-	// closed is set once a stopping gate has begun to pass its answers on.
+	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
 	closed bool
 	// This process numbers its runs from firstID, which is random. made counts them.
 	firstID attempt.RunID
@@ -143,7 +143,7 @@ func (k *keptRuns) insert(entry keptRun) {
 	k.runs = slices.Insert(k.runs, at, entry)
 }
 
-// close returns the answers to those keys.
+// close refuses other gates' answers, and returns the whole ones that are not private.
 func (a *answers) close() (finished []finishedRun) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -162,15 +162,27 @@ func (a *answers) close() (finished []finishedRun) {
 	return finished
 }
 
+func (a *answers) reopen() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closed = false
+}
+
 // inherit keeps another gate's whole answer until untilS, and reports whether it is kept.
 func (a *answers) inherit(r *run, pointer attempt.Pointer, untilS float64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.closed && a.byID[r.id] == nil {
+	switch begun := a.latest[r.key]; {
+	case a.closed:
+		return false
+	case a.byID[r.id] == nil:
 		a.byID[r.id], a.latest[r.key] = r, begunRun{run: r, pointer: pointer, whole: true}
 		a.keepUntil(r, untilS)
+	case begun.pointer.Run == r.id: // it has come back, and registrars heed only a move that is later than those they know
+		begun.pointer.Moves = max(begun.pointer.Moves, pointer.Moves)
+		a.latest[r.key] = begun
 	}
-	return !a.closed && a.byID[r.id] != nil
+	return a.byID[r.id] != nil
 }
 
 func (a *answers) forget(r *run) {
@@ -202,6 +214,10 @@ func (a *answers) keep(nowS float64, r *run) {
 
 func (a *answers) keepUntil(r *run, untilS float64) {
 	entry := keptRun{id: r.id, untilS: untilS, bytes: runBytes + r.keptBytes}
+	if entry.bytes > a.limitBytes { // it would push out all of its tenant's others, and then itself
+		a.drop(r.id)
+		return
+	}
 	tenant := gatelink.TenantOf(r.key)
 	if a.kept[tenant] == nil {
 		a.kept[tenant] = &keptRuns{}
@@ -232,12 +248,16 @@ func (a *answers) trim(limitBytes int) {
 	}
 }
 
-func (a *answers) dropOldest(from *keptRuns) {
-	oldest := from.runs[0]
-	if r := a.byID[oldest.id]; r != nil && a.latest[r.key].run == r {
+func (a *answers) drop(id attempt.RunID) {
+	if r := a.byID[id]; r != nil && a.latest[r.key].run == r {
 		delete(a.latest, r.key)
 	}
-	delete(a.byID, oldest.id)
+	delete(a.byID, id)
+}
+
+func (a *answers) dropOldest(from *keptRuns) {
+	oldest := from.runs[0]
+	a.drop(oldest.id)
 	from.runs, from.bytes, a.keptBytes = from.runs[1:], from.bytes-oldest.bytes, a.keptBytes-oldest.bytes
 }
 

@@ -46,3 +46,21 @@ func TestAnAnswerIsKeptForAsLongAsItsSeal(t *testing.T) {
 	kept.expire(101 + attempt.KeepS)
 	assert.Zero(t, kept.bytes())
 }
+
+func TestAnAnswerThatIsTooLargeToKeepPushesOutNoOther(t *testing.T) {
+	kept, key := newAnswers(), gatelink.NewKey("tenant", "small")
+	assert.True(t, kept.inherit(&run{id: 1, key: key}, attempt.Pointer{Run: 1}, 1))
+	large := &run{id: 2, key: gatelink.NewKey("tenant", "large"), keptBytes: kept.limitBytes}
+	assert.False(t, kept.inherit(large, attempt.Pointer{Run: 2}, 2))
+	assert.NotNil(t, kept.find(1, key))
+}
+
+// A gate that was retired and uncordoned still has what it passed on.
+func TestAnAnswerThatComesBackCountsItsMoves(t *testing.T) {
+	kept, key := newAnswers(), gatelink.NewKey("tenant", "k")
+	for _, moves := range []int{1, 3} {
+		assert.True(t, kept.inherit(&run{id: 1, key: key}, attempt.Pointer{Run: 1, Moves: moves}, 1))
+		assert.Equal(t, moves, kept.close()[0].pointer.Moves)
+		kept.reopen()
+	}
+}

@@ -98,9 +98,11 @@ type Gate struct {
 	life     context.Context //nolint:containedctx // they outlive the calls that start them
 	draining atomic.Bool
 	stopped  atomic.Bool
-	// estate is set while a stopping gate passes on what it knows of idempotency keys.
+	// keeps is set from when it joins the roster until it has passed on its answers.
+	keeps atomic.Bool
+	// estate is set while the gate passes on what it knows of idempotency keys.
 	estate atomic.Pointer[estate]
-	// will is set once it has done so.
+	// will is set once a stopping one has done so.
 	will atomic.Pointer[plan.Will]
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
@@ -177,7 +179,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 
 // About adds a gate's own facts to those of any node.
 func (g *Gate) About(about report.About) report.About {
-	about.Enrolled = g.Enrolled
+	about.Enrolled, about.Keeps = g.Enrolled, g.keeps.Load()
 	about.Stopping = g.draining.Load()
 	if !g.stopped.Load() {
 		about.Answers = g.active()
@@ -239,7 +241,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 			running.Go(func() { in.observe(life) })
 		}
 	}
-	<-ctx.Done()
+	g.serveUntil(ctx, server.Neighbours)
 	if g.Enrolled {
 		g.registrar.Leave()
 	}

@@ -14,11 +14,15 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// Gates have no links to each other. So one that stops asks routers to carry its finished answers and its memos to other gates.
+// Gates have no links to each other. So one that goes asks routers to carry its finished answers and its memos to other gates.
 
 const (
-	// A stopping gate gives up after handOverS, or when nothing has been passed on for stalledS.
-	handOverS, stalledS = 15.0, 2.0
+	// A gate gives up when nothing has been passed on for stalledS, or when for refusedS routers have only come straight back.
+	stalledS, refusedS = 15.0, 2.0
+	// A carrier that fails after slowS has met a silent node, which the next will avoid.
+	slowS = 0.5
+	// unseatedS with no seat shows that a gate has left, if a new numbering has hidden that.
+	unseatedS = 3.0
 	// carriedBytes bounds the answers that routers hold for it at once, unless one alone is larger.
 	carriedBytes = 8 << 20
 )
@@ -27,6 +31,7 @@ const (
 type bequest struct {
 	legacy *attempt.Legacy
 	kept   *finishedRun
+	takenS float64
 }
 
 func (b *bequest) bytes() int {
@@ -36,35 +41,41 @@ func (b *bequest) bytes() int {
 	return b.kept.bytes
 }
 
-// estate is what a stopping gate has yet to pass on.
+// estate is what a gate has yet to pass on.
 type estate struct {
 	mu      sync.Mutex
 	waiting []bequest
 	// carried counts the bequests that routers have.
 	carried, bytes, passed int
+	// passedS is when one was last passed on, and hopedS when a carrier last did so or was slow.
+	passedS, hopedS float64
 	// seals has the keys whose seal is among all that.
 	seals map[attempt.Key]bool
 	// soleHeirs has the gates that alone have taken some seal.
 	soleHeirs map[string]bool
 }
 
-func (e *estate) take() (next bequest, found bool) {
+func (e *estate) take(nowS float64) (next bequest, found bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if len(e.waiting) == 0 || e.bytes > 0 && e.bytes+e.waiting[0].bytes() > carriedBytes {
+	if len(e.waiting) == 0 || nowS > e.hopedS+refusedS || e.bytes > 0 && e.bytes+e.waiting[0].bytes() > carriedBytes {
 		return next, false
 	}
 	next, e.waiting = e.waiting[0], e.waiting[1:]
+	next.takenS = nowS
 	e.carried, e.bytes = e.carried+1, e.bytes+next.bytes()
 	return next, true
 }
 
-func (e *estate) settle(taken bequest, passed bool, soleHeir string) {
+func (e *estate) settle(nowS float64, taken bequest, passed bool, soleHeir string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.carried, e.bytes = e.carried-1, e.bytes-taken.bytes()
+	if passed || nowS > taken.takenS+slowS {
+		e.hopedS = nowS
+	}
 	if passed {
-		e.passed++
+		e.passed, e.passedS = e.passed+1, nowS
 		if taken.kept == nil {
 			delete(e.seals, taken.legacy.Key)
 		}
@@ -74,6 +85,13 @@ func (e *estate) settle(taken bequest, passed bool, soleHeir string) {
 	} else { // another router may reach an heir, or a new gate be about to join
 		e.waiting = append(e.waiting, taken)
 	}
+}
+
+// over reports whether nothing more will be passed on.
+func (e *estate) over(nowS float64) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.carried == 0 && (len(e.waiting) == 0 || nowS > e.hopedS+refusedS) || nowS > e.passedS+stalledS
 }
 
 func (e *estate) count() (open, passed int) {
@@ -104,44 +122,69 @@ func (g *Gate) declareWill(will plan.Will, held plan.Held) {
 	g.will.Store(&will)
 }
 
+// serveUntil returns when ctx ends. Meanwhile the gate passes on its answers if it leaves the roster, since a retired machine is then switched off.
+// It keeps its memos, as routers still ask it for those.
+func (g *Gate) serveUntil(ctx context.Context, routers func() []io.Writer) {
+	var seatedS float64
+	g.Clock.Every(ctx, plan.PeriodS, func() {
+		view, nowS := g.feed.View(), g.Clock.NowS()
+		switch {
+		case view.Seat != plan.Seat{}:
+			seatedS = nowS
+			if !g.keeps.Swap(true) {
+				g.answers.reopen()
+			}
+		case g.keeps.Load() && (view.Left || nowS > seatedS+unseatedS) && g.active() == 0:
+			g.passOn(ctx, g.newEstate(nil), routers)
+			if ctx.Err() == nil {
+				g.keeps.Store(false)
+				g.feed.ReportNow()
+			}
+		}
+	})
+}
+
 // handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
 func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Will {
-	nowS := g.Clock.NowS()
 	whole, origin := g.registrar.Whole()
-	legacies := g.registrar.Resign()
-	var bequests []bequest
-	for _, kept := range g.answers.close() {
-		bequests = append(bequests, bequest{legacy: &attempt.Legacy{Key: kept.run.key, Pointer: &kept.pointer}, kept: &kept})
-	}
-	seals := map[attempt.Key]bool{}
+	e := g.newEstate(g.registrar.Resign())
+	g.passOn(ctx, e, routers)
+	g.keeps.Store(false)
+	return e.will(whole, origin)
+}
+
+// newEstate has some memos, and the gate's finished answers. The smallest come first, so that a large one holds up no other.
+func (g *Gate) newEstate(legacies []*attempt.Legacy) *estate {
+	nowS := g.Clock.NowS()
+	e := &estate{seals: map[attempt.Key]bool{}, soleHeirs: map[string]bool{}, passedS: nowS, hopedS: nowS}
 	for _, legacy := range legacies {
-		bequests = append(bequests, bequest{legacy: legacy})
+		e.waiting = append(e.waiting, bequest{legacy: legacy})
 		if legacy.Seal != nil {
-			seals[legacy.Key] = true
+			e.seals[legacy.Key] = true
 		}
 	}
-	e := &estate{waiting: bequests, seals: seals, soleHeirs: map[string]bool{}}
+	for _, kept := range g.answers.close() {
+		e.waiting = append(e.waiting, bequest{legacy: &attempt.Legacy{Key: kept.run.key, Pointer: &kept.pointer}, kept: &kept})
+	}
+	slices.SortStableFunc(e.waiting, func(a, b bequest) int { return a.bytes() - b.bytes() })
+	return e
+}
+
+// passOn beckons routers until an estate has been passed on, or cannot be.
+func (g *Gate) passOn(ctx context.Context, e *estate, routers func() []io.Writer) {
 	g.estate.Store(e)
-	endS, progressS := nowS+handOverS, nowS
-	open, passed := e.count()
-	for open > 0 && nowS < min(endS, progressS+stalledS) {
+	defer g.estate.Store(nil)
+	for ctx.Err() == nil && !e.over(g.Clock.NowS()) {
 		linked := routers()
 		if len(linked) == 0 {
 			break
 		}
 		gatelink.Beckon(linked[rand.IntN(len(linked))])
 		g.Clock.Sleep(ctx, core.TickS/2)
-		before := passed
-		open, passed = e.count()
-		nowS = g.Clock.NowS()
-		if passed > before {
-			progressS = nowS
-		}
 	}
-	if open > 0 {
+	if open, passed := e.count(); open > 0 && ctx.Err() == nil {
 		g.Log.Warn("no other gate took over some of what this one knew of idempotency keys", "passed", passed, "lost", open)
 	}
-	return e.will(whole, origin)
 }
 
 // serveCollect gives a router one bequest, if there is any.
@@ -150,7 +193,7 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 	if e == nil {
 		return
 	}
-	next, found := e.take()
+	next, found := e.take(g.Clock.NowS())
 	if !found {
 		return
 	}
@@ -162,10 +205,10 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 	}
 	var inherited gatelink.Inherited
 	passed := stream.Send(message) == nil && stream.Expect(&inherited) == nil
-	e.settle(next, passed, inherited.Sole)
+	e.settle(g.Clock.NowS(), next, passed, inherited.Sole)
 }
 
-// serveBequest takes over from a stopping gate: its answer if the bequest has one, and otherwise its memo.
+// serveBequest takes over from another gate: its answer if the bequest has one, and otherwise its memo.
 func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
 	var taken bool
 	if b.Answer == nil {
@@ -183,7 +226,7 @@ func (g *Gate) inheritAnswer(b *gatelink.Bequest) bool {
 	if err != nil || b.Pointer == nil || len(g.instances) == 0 || g.registrar.Outdates(b.Membership) {
 		return false
 	}
-	bytes := b.Answer.Bytes()
+	bytes := answer.Trim()
 	r := &run{
 		id: b.Pointer.Run, key: b.Key, digest: b.Pointer.Digest, model: b.Pointer.Model, in: g.instances[0],
 		state: core.Inherited(), answer: answer, keptBytes: bytes, outputBytes: bytes, ended: true,

@@ -2,9 +2,11 @@ package gate
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -47,9 +49,27 @@ func TestAGateThatGoesOnVouchingLeavesNoWill(t *testing.T) {
 
 func TestAWillNamesTheGatesThatAloneTookASeal(t *testing.T) {
 	e := &estate{soleHeirs: map[string]bool{}}
-	e.settle(bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "sole")
-	e.settle(bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "")
-	e.settle(bequest{legacy: &attempt.Legacy{}}, true, "took no seal")
+	e.settle(0, bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "sole")
+	e.settle(0, bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "")
+	e.settle(0, bequest{legacy: &attempt.Legacy{}}, true, "took no seal")
 	assert.Equal(t, plan.Will{Heirs: attempt.PackHeirs([]string{"sole"})}, e.will(true, 7))
 	assert.Equal(t, plan.Will{Began: 7}, e.will(false, 7), "it may have forgotten a seal")
+}
+
+func TestAHandOverEndsEarlyOnlyIfCarriersComeStraightBack(t *testing.T) {
+	lastsS := func(carriedS float64, passed bool) (nowS float64) {
+		e := &estate{waiting: slices.Repeat([]bequest{{legacy: &attempt.Legacy{}}}, 10)}
+		for !e.over(nowS) {
+			next, found := e.take(nowS)
+			require.True(t, found)
+			if nowS += carriedS; e.over(nowS) {
+				break
+			}
+			e.settle(nowS, next, passed, "")
+		}
+		return nowS
+	}
+	assert.InDelta(t, refusedS, lastsS(0.1, false), 0.2, "every other gate is stopping too")
+	assert.InDelta(t, stalledS, lastsS(1, false), 1, "heirs are silent")
+	assert.EqualValues(t, 50, lastsS(5, true), "answers are large")
 }

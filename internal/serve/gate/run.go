@@ -423,6 +423,7 @@ func (r *run) close(failure *gatelink.Failure) {
 	}
 	switch {
 	case r.keyed() && r.answer != nil:
+		r.keptBytes = r.answer.Trim()
 		g.answers.keep(g.Clock.NowS(), r)
 	case r.keyed():
 		g.answers.forget(r)

@@ -18,6 +18,8 @@ import (
 const (
 	headerBytes     = 5
 	maxMessageBytes = MaxReplyBytes + 1<<20
+	// maxListItems is more events than an answer can keep.
+	maxListItems = chat.MaxAnswerBytes / 16
 	// A body up to this size is copied, which costs less than a second packet.
 	maxCopiedBytes = 16 << 10
 )
@@ -28,7 +30,7 @@ const MaxReplyBytes = chat.MaxReplyBytes
 var errMalformed = errors.New("malformed message")
 
 // decoding takes strings as they are. They may hold a client's or an engine's bytes, and a message that cannot be read counts against its link.
-var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // the options are valid
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: maxListItems}.DecMode() // the options are valid
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {

@@ -58,6 +58,14 @@ func (s *Stream) SetNeed(needS func(silentS float64) float64) {
 	s.needS = needS
 }
 
+// Widen gives a router the window that a gate has, for a large message that it will read at once.
+func (s *Stream) Widen() {
+	s.update(func() {
+		s.link.send(opCredit, s.id, gateWindowBytes-s.windowBytes, nil)
+		s.windowBytes = gateWindowBytes
+	})
+}
+
 // write blocks while the receiver leaves a window of data unread.
 func (s *Stream) write(data []byte) error {
 	s.mu.Lock()

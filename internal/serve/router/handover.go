@@ -15,10 +15,19 @@ const carriers = 16
 // otherHeirsWait is real time.
 const otherHeirsWait = 30 * time.Millisecond
 
-// bequestWait is for a gate that is sent a bequest, or asked for one.
-var bequestWait = reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS}
+// slowestBytesPerS is the least speed that an heir is allowed. One that falls silent loses its link sooner.
+const slowestBytesPerS = 1 << 20
 
-// collect carries what a stopping gate knows of idempotency keys to other gates, until it has no more to give.
+// heirWait is for a gate that is sent a bequest.
+func heirWait(bequest *gatelink.Bequest) reach.Wait {
+	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS}
+	if bequest.Answer != nil {
+		wait.MostS += float64(bequest.Answer.Bytes()) / slowestBytesPerS
+	}
+	return wait
+}
+
+// collect carries what a departing gate knows of idempotency keys to other gates, until it has no more to give.
 func (rt *Router) collect(from reach.Gate) {
 	if _, busy := rt.collecting.LoadOrStore(from, true); busy {
 		return
@@ -37,12 +46,17 @@ func (rt *Router) collect(from reach.Gate) {
 
 // carry reports whether it has passed on one bequest.
 func (rt *Router) carry(from reach.Gate) bool {
-	var bequest gatelink.Bequest
-	stream, err := rt.ask(rt.life, from, bequestWait, &gatelink.Collect{}, &bequest)
+	stream, err := rt.links.Open(rt.life, from)
 	if err != nil {
 		return false
 	}
 	defer stream.Close()
+	stream.Widen()
+	// Its size is unknown, so the wait ends only with the link: when the gate falls silent, or exits.
+	var bequest gatelink.Bequest
+	if stream.Send(&gatelink.Collect{}) != nil || stream.Expect(&bequest) != nil {
+		return false
+	}
 	if bequest.Answer != nil {
 		bequest.Pointer.Moves++
 		keepers := rt.passOn(&bequest, from, 1)
@@ -66,7 +80,7 @@ func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate, count int) 
 	if takers := rt.bequeath(bequest, heirs, count); len(takers) > 0 {
 		return takers
 	}
-	rt.decide(func(float64) { heirs = rt.core.SpareHeirs(from, heirs) })
+	rt.decide(func(float64) { heirs = rt.core.SpareHeirs(bequest.Key, from, heirs) })
 	return rt.bequeath(bequest, heirs, count)
 }
 
@@ -78,10 +92,11 @@ func (rt *Router) bequeath(bequest *gatelink.Bequest, heirs []reach.Gate, count 
 		unasked <- heir
 	}
 	close(unasked)
+	wait := heirWait(bequest)
 	for range count {
 		go func() {
 			for heir := range unasked {
-				if stream, err := rt.ask(rt.life, heir, bequestWait, bequest, &gatelink.Inherited{}); err == nil {
+				if stream, err := rt.ask(rt.life, heir, wait, bequest, &gatelink.Inherited{}); err == nil {
 					stream.Close()
 					taken <- &heir
 					return
