@@ -39,7 +39,7 @@
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
-- The hand-over of very large replies has a limit of 1 s, and a census may be costly above 100,000 keys.
+- A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
 - A router with no plan has its overflow refused in a cut.
 
 ## Not yet tried from outside
