@@ -115,6 +115,22 @@ In `new-keys` at a tenth the command is over the offer, and is firm on 13 of 14 
 
 With no controller, routers now [allow for a fall in traffic](bugs/C5-no-controller-after-traffic-changes.md), but not for a rise.
 
+## A further thousand
+
+These are the unused seeds from 7100000, after the fixes to restarting gates and to ceilings. Status was dishonest in 80. **The goal of no overstatement was missed.**
+
+| Cause | Runs | Size |
+|---|---|---|
+| `holding` was announced within 2.5 s of other load that the meter had yet to show (7100415, 7100635, 7100815) | 3 | A true 37 to 42 kW of 48 |
+| So it was last said as every controller died, and nothing was said for 10 s (7100285) | 1 | |
+| A promise that was too high, as machines were paused and killed after it (7100983) | 1 | 2.6 kW |
+| Too low at 10 s, after an idle start | 66 | |
+| Too low at 10 s, of a cut near zero or under it | 6 | 1 to 3 kW |
+| `short` of a cut that was met, with neither meter nor reports (7100366, 7100527) | 2 | |
+| Too low after the meter stepped up, and died before its step back was confirmed (7100213) | 1 | 23 kW |
+
+Some reading said `holding` under 90% in 28 runs, at most 16 times in each. All 28 have other load.
+
 ## Leads that were no bug
 
 - **Starting the controllers empty in a cut.** On real processes the only controller was wiped, and the command was repeated under its id 1.7 s later. It got its first baseline, 114.7 kW, from the nodes.

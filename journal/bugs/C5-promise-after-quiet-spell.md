@@ -50,7 +50,8 @@ The estimates were set beside the truth before any margin, on the idle starts am
 | Too low | 19 | 24 | 35 |
 
 **The promise's** median error is -0.2 kW, but one in ten is over 9 kW low. In those the oldest answer is 600 to 900 tokens long, and the guessed tail has 4 to 8% of answers pass 1,500, where none does.
-A kind with such a tail gives the same reports until then, so a lighter guess would overstate for it. It was not built.
+A kind with such a tail gives the same reports until then, so a lighter guess would overstate for it.
+One was tried, in which the rate of ending goes on rising as it did over the last two octaves. One in ten was then 2 kW low, but low promises fell only from 43 of 73 to 37, and high ones rose from 1 to 2. It was not kept.
 
 **On 100 instances** the forecast's error is as large as it says: 1.1 and 1.4 kW, on a cut of about 20. So the few promises that are too high are chance, and only a wider margin removes them. It was not kept, since it makes most promises wrong.
 
