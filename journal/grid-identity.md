@@ -31,7 +31,7 @@ that within the hour: commands cannot show a version that asked nothing after th
 | Judge by the commands alone | A call released after 50 minutes and written again for 30 looks the same as one shortened to 30 and renamed |
 | A cancelled command for each such version, as for withdrawals | Every cancellation would show twice in lists |
 
-So the state has memos: texts by key, which no rule reads, 2,000 at most. A poll saves its verdict before it submits commands. One function
+So the state has memos: texts by key, which no rule reads, 2,000 at most of each kind. A poll saves its verdict before it submits commands. One function
 judges an edit from the memo and the commands, whoever leads. A version whose unit is not known yet is not judged. The same memos say why
 a command was released, which had been guessed from the time of the last edit.
 

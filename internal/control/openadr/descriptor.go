@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// endless stands for any number of slots or reports.
+const endless = math.MaxInt32
+
 // maxReportIntervals bounds one report. One that is asked for more goes in up to maxReportParts.
 const maxReportIntervals, maxReportParts = 1000, 20
 
@@ -37,12 +40,13 @@ type series struct {
 	first, count, step int
 	// reports is how many there are.
 	reports int
+	// ofLast is set if the one report is on the event's last slots.
+	ofLast bool
 }
 
 // seriesOf lays out a descriptor's reports. Where the timing is left to the
 // site, there is one every period, on the period just past.
 func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
-	const endless = math.MaxInt32
 	if d.Frequency == 0 || len(t.slots) == 0 || t.implied && t.slots[0].empty() {
 		from := time.Unix(0, 0).AddDate(30, 0, 0)
 		if len(t.slots) > 0 {
@@ -59,8 +63,9 @@ func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
 		timetable: t, historical: d.Historical, first: max(d.StartInterval, 0), count: d.NumIntervals, step: d.Frequency, reports: d.Repeat,
 	}
 	all := len(t.slots)
-	if t.lap > 0 && t.end.Before(forever) {
-		all = sort.Search(endless, func(n int) bool { _, ok := t.at(n); return !ok })
+	// Reports that repeat without end go lap by lap, so an end that is given or moved later changes none that was sent.
+	if t.lap > 0 && t.end.Before(forever) && d.Repeat >= 0 {
+		all = t.slotCount()
 	}
 	switch {
 	case s.count <= 0 && s.step > 0:
@@ -68,7 +73,7 @@ func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
 	case s.count <= 0:
 		s.count = max(all-s.first, 1)
 	case d.StartInterval < 0 && d.Historical && d.Repeat == 1:
-		s.first = max(all-s.count, 0)
+		s.first, s.ofLast = max(all-s.count, 0), true
 	}
 	if s.step < 0 {
 		s.step = s.count
@@ -78,6 +83,22 @@ func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
 	s.step = min(s.step, endless)
 	if s.reports < 0 || s.reports > endless {
 		s.reports = endless
+	}
+	return s
+}
+
+func (t timetable) slotCount() int {
+	return sort.Search(endless, func(n int) bool { _, ok := t.at(n); return !ok })
+}
+
+// cutShort ends the series early. The reports that were due by then stay as they were.
+func (s series) cutShort(end time.Time) series {
+	if !end.Before(s.end) {
+		return s
+	}
+	s.end = end
+	if s.ofLast {
+		s.first = min(s.first, max(s.slotCount()-s.count, 0))
 	}
 	return s
 }

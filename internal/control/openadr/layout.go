@@ -1,6 +1,7 @@
 package openadr
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -9,8 +10,8 @@ import (
 	"time"
 )
 
-// layout is what an event's reports are laid out by. A cancellation takes away the event's times, but the reports
-// on what has run are still owed, so the ledger keeps it for whoever leads then. Its JSON form is a stored format.
+// layout is what an event's reports are laid out by. An event may be cancelled, rewritten or no longer listed while reports
+// on what has run are owed, so the ledger keeps it for whoever leads then. Its JSON form is a stored format.
 type layout struct {
 	Created time.Time     `json:"created,omitzero"`
 	Rows    []row         `json:"rows,omitempty"`
@@ -55,18 +56,38 @@ func layoutOf(e event, site string) (layout, error) {
 	return l, err
 }
 
-// timetable has no payloads, and ends with any cancellation.
+// timetable is as it was planned, with no payloads.
 func (l layout) timetable() timetable {
 	t := timetable{lap: l.Lap, end: l.End, implied: l.Implied}
-	if !l.Cancelled.IsZero() {
-		t.end = earlier(t.end, l.Cancelled)
-	}
 	for _, r := range l.Rows {
 		for n := range r.Count {
 			t.slots = append(t.slots, r.slot(n))
 		}
 	}
 	return t
+}
+
+// end is when the event ended or was cancelled, or is to end.
+func (l layout) end() time.Time { return earlier(l.End, cmp.Or(l.Cancelled, forever)) }
+
+func (l layout) start() time.Time {
+	if len(l.Rows) == 0 {
+		return time.Time{}
+	}
+	return l.Rows[0].From
+}
+
+// isCancelledBy reports whether e cancels the event that had this layout, which is empty if none was kept.
+// With no intervals, a cancellation looks like a request for reports from now on. It is that, if the event has always looked so.
+func (l layout) isCancelledBy(e event) bool {
+	switch {
+	case !e.cancelled() || len(e.Intervals) > 0:
+		return e.cancelled()
+	case len(l.Asked) == 0:
+		return e.changed().Sub(e.Created.Time) > time.Second
+	default:
+		return !l.Implied || !l.start().Equal(e.called) || l.Rows[0].Length > 0
+	}
 }
 
 func (l layout) beginsBy(at time.Time) bool {
@@ -101,32 +122,64 @@ func (r *reporter) keepLayout(noted memos, eventID string, l layout, now time.Ti
 	}
 }
 
-// cancelled returns the layouts of the cancelled events that may be owed reports, and forgets those of events that have gone otherwise.
-func (r *reporter) cancelled(ctx context.Context, noted memos, events map[string]event, now time.Time) map[string]layout {
-	layouts := noted.layouts()
-	fresh, reachable := false, events != nil
-	for id, l := range layouts {
-		if !l.Cancelled.IsZero() {
+// outlived returns the layouts of the events that the polls no longer give, or give as cancelled, and that may be owed reports.
+func (r *reporter) outlived(ctx context.Context, noted memos, events map[string]event, recorded history, now time.Time) map[string]layout {
+	waiting := r.outbox.eventIDs()
+	layouts, reachable := map[string]layout{}, events != nil
+	for id, l := range noted.layouts() {
+		e, polled := events[id]
+		switch {
+		case !l.Cancelled.IsZero(), !polled && waiting[id] && !now.Before(l.End): // Nothing can change it now.
+		case polled && !l.isCancelledBy(e), !polled && !reachable:
+			continue
+		case polled:
+			l.Cancelled = now.UTC()
+		default:
+			var err error
+			if e, err = r.vtn.event(ctx, id); err != nil && !isRefusal(err) {
+				reachable = false
+				continue
+			}
+			if err != nil {
+				l = layout{}
+			} else {
+				l = r.revised(l, r.asPolled(e, noted, recorded), now)
+			}
+		}
+		// The VTN's clock may be a little ahead, but an event that is unlisted long before its end is not the site's.
+		if len(l.Asked) == 0 || l.end().Sub(now) > afterlife || now.Sub(l.end()) > owedFor {
+			noted.forgetLayout(id)
 			continue
 		}
-		delete(layouts, id)
-		e, polled := events[id]
-		if !polled && reachable { // The polls leave out an event whose times are long past, as a cancelled one's may seem.
-			var err error
-			e, err = r.vtn.event(ctx, id)
-			if err == nil && !e.cancelled() || isRefusal(err) {
-				noted.forgetLayout(id)
-			}
-			reachable = err == nil || isRefusal(err)
-		}
-		if e.cancelled() {
-			l.Cancelled, fresh = now.UTC(), true
-			layouts[id] = l
-			noted.setLayout(id, l)
-		}
-	}
-	if fresh {
-		_ = r.save(ctx, noted) // Every leader must end the last report at the same time. If this fails, better twice than never.
+		layouts[id] = l
+		noted.setLayout(id, l)
 	}
 	return layouts
+}
+
+// revised brings a layout in line with the event, which may have been edited since a poll last gave it. It is empty if nothing is owed.
+func (r *reporter) revised(l layout, e event, now time.Time) layout {
+	switch {
+	case l.isCancelledBy(e):
+		l.Cancelled = now.UTC()
+	case e.unreadable != nil, !e.changed().Before(l.End):
+	case !r.addressed(e, e):
+		return layout{}
+	default:
+		if edited, err := layoutOf(e, r.cfg.Grid.ClientName); err == nil {
+			if slices.Equal(edited.Asked, l.Asked) {
+				edited.Units = l.Units // They may be the program's.
+			}
+			return edited
+		}
+	}
+	return l
+}
+
+// asPolled gives an event the times that the polls gave it.
+func (r *reporter) asPolled(e event, noted memos, recorded history) event {
+	last, _ := noted.version(e.ID)
+	e.called = cmp.Or(last.Called, lastCalled(recorded[e.ID]))
+	e.early = e.wasRecordedEarly(recorded[e.ID], r.cfg.Grid.ClientName)
+	return e
 }

@@ -15,9 +15,12 @@ const (
 	pausedKey = "oadr.paused."
 	// sentKey and a series' digest hold the digests of its latest reports that the VTN has taken.
 	sentKey = "oadr.sent."
-	// layoutKey and an event's id hold the layout of its reports, while it runs and until those owed after a cancellation are sent.
+	// layoutKey and an event's id hold the layout of its reports, until the last of them is sent.
 	layoutKey = "oadr.layout."
 )
+
+// memoKinds have room of their own in the ledger, so that many of one kind push out none of another.
+var memoKinds = []string{versionKey, pausedKey, sentKey, layoutKey}
 
 // memos is the ledger's memos as one poll found them, and what the poll changes in them.
 type memos struct {
@@ -50,7 +53,7 @@ func (v *VEN) save(ctx context.Context, m memos) error {
 	if len(m.changed) == 0 {
 		return nil
 	}
-	if err := v.cfg.Control.Remember(ctx, m.changed); err != nil {
+	if err := v.cfg.Control.Remember(ctx, m.changed, memoKinds); err != nil {
 		return fmt.Errorf("cannot record what the VTN asks: %w", err)
 	}
 	return nil

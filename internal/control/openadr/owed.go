@@ -27,6 +27,7 @@ const (
 type owed struct {
 	report
 	series         seriesKey
+	place          place
 	dueAt, triedAt time.Time
 	// number counts the reports made, so that they go in that order.
 	number, refusals int
@@ -35,6 +36,13 @@ type owed struct {
 	unsure bool
 	// ifMissing is set if it is so old that only a list of those sent can show that it is owed.
 	ifMissing bool
+}
+
+// place is a report's number in its series, and that of its part. Its digest is stored.
+type place struct {
+	report, part int
+	// cutShort is set if a cancellation ended it. The whole one is owed if the event is restored.
+	cutShort bool
 }
 
 // outbox holds the reports that are owed, by name.
@@ -51,6 +59,14 @@ func (o outbox) inTurn() []*owed {
 	return slices.SortedFunc(maps.Values(o), func(a, b *owed) int {
 		return cmp.Or(a.triedAt.Compare(b.triedAt), a.number-b.number)
 	})
+}
+
+func (o outbox) eventIDs() map[string]bool {
+	ids := map[string]bool{}
+	for _, r := range o {
+		ids[r.EventID] = true
+	}
+	return ids
 }
 
 // trim removes and returns the reports that are given up.

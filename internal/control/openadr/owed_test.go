@@ -249,3 +249,153 @@ func TestAServerThatListsNoReportsGetsEachOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastReportOfAnEventThatEndsUnseenIsSentOnce(t *testing.T) {
+	const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+	for name, c := range map[string]struct {
+		// meanwhile is what the utility does to an event of 30 s, 10 s in, while no leader hears it.
+		meanwhile func(l *link, start string)
+		want      []string
+	}{
+		"it ends": {func(*link, string) {}, []string{"10 PT30S"}},
+		"it is shortened": {func(l *link, start string) {
+			l.put("e", asks(start, "PT20S", simpleLevel, 0)+atItsEnd+fmt.Sprintf(`, "eventName": "until %s"`, in(0)))
+		}, []string{"10 PT20S"}},
+		"it goes to another site": {func(l *link, _ string) { l.with(func() { l.events["e"]["targets"] = []any{"south"} }) }, nil},
+		"its id is used again": {func(l *link, _ string) {
+			time.Sleep(25 * time.Second)
+			l.put("e", asks(in(0), "PT1H", simpleLevel, 0)+atItsEnd)
+		}, []string{"10 PT30S"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				start := in(0)
+				l.put("e", asks(start, "PT30S", simpleLevel, 0)+atItsEnd+fmt.Sprintf(`, "eventName": "until %s"`, in(30*time.Second)))
+				time.Sleep(10 * time.Second)
+				l.with(func() { l.interfere = unavailable("/") })
+				c.meanwhile(l, start)
+				time.Sleep(25 * time.Second)
+				for range 2 {
+					l.failOver()
+					l.hideReports(func() bool { return false })
+					time.Sleep(3 * aPoll)
+					assert.Equal(t, c.want, l.reportedLengths())
+				}
+			})
+		})
+	}
+}
+
+func (l *link) reportedLengths() (lengths []string) {
+	l.with(func() {
+		for _, r := range l.reports {
+			for _, in := range r.Resources[0].Intervals {
+				lengths = append(lengths, fmt.Sprintf("%d PT%.0fS", in.ID, in.Period.Duration.seconds))
+			}
+		}
+	})
+	return lengths
+}
+
+func TestANewLeaderReportsAnEventThatNoLeaderSaw(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.put("e", asks(in(-time.Minute), "PT30S", simpleLevel, 0)+
+			fmt.Sprintf(`, "eventName": "until %s", "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`, in(0)))
+		l.failOver()
+		time.Sleep(3 * aPoll)
+		assert.Equal(t, []int{10}, l.reportedIDs())
+	})
+}
+
+func TestAStandingEventThatIsEndedHasEachLapReportedOnce(t *testing.T) {
+	const eachLap = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE", "repeat": -1}]`
+	for name, end := range map[string]func(start string) string{
+		"cancelled":                    func(string) string { return asks(startNow, "PT0S", simpleLevel, 0) },
+		"cancelled, with no intervals": func(string) string { return asks(startNow, "PT0S", simpleLevel) },
+		"given an end":                 func(start string) string { return asks(start, "PT20S", simpleLevel, 0) + `, "duration": "PT50S"` },
+	} {
+		for _, failOver := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", new leader: ", failOver), func(t *testing.T) {
+				withLink(t, func(t *testing.T, l *link) {
+					start := in(0)
+					l.put("e", asks(start, "PT20S", simpleLevel, 0)+`, "duration": "P9999Y"`+eachLap)
+					time.Sleep(45 * time.Second)
+					l.put("e", end(start)+eachLap)
+					if failOver {
+						l.failOver()
+					}
+					time.Sleep(40 * time.Second)
+					assert.Equal(t, []int{10, 10, 10}, l.reportedIDs())
+				})
+			})
+		}
+	}
+}
+
+func TestACancellationKeepsTheReportsThatWereAskedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		duration, descriptor string
+		want                 []int
+	}{
+		"the one report is sent": {"P9999Y", ``, []int{10, 11, 12, 13}},
+		"the last two":           {"PT0S", `, "numIntervals": 2`, []int{11, 12}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				asked := `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"` + c.descriptor + `}]`
+				l.put("e", asks(in(0), "PT10S", simpleLevel, 0, 0, 0, 0)+`, "duration": "`+c.duration+`"`+asked)
+				time.Sleep(time.Duration(len(c.want))*10*time.Second + 2*time.Second)
+				l.with(func() { l.interfere = unavailable("/events") })
+				l.put("e", asks(startNow, "PT0S", simpleLevel, 0)+asked)
+				l.failOver()
+				l.with(func() { l.interfere = nil })
+				time.Sleep(3 * aPoll)
+				assert.Equal(t, c.want, l.reportedIDs())
+			})
+		})
+	}
+}
+
+func TestARequestForReportsThatLooksLikeACancellationOutlastsAnEdit(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		fields := asks(startNow, "PT0S", simpleLevel) + `, "reportDescriptors": [{"payloadType": "DEMAND", "repeat": -1}]`
+		l.put("e", fields)
+		time.Sleep(15 * time.Second)
+		l.put("e", fields+`, "eventName": "renamed"`)
+		l.failOver()
+		time.Sleep(16 * time.Second)
+		assert.Equal(t, []int{0, 1, 2}, l.reportedIDs())
+	})
+}
+
+func TestANewLeaderDoesNotRepeatAReportWhoseIntervalsWereEditedSince(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		fields := asks(in(0), "PT10S", simpleLevel, 0) + `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+		l.put("e", fields+`, "duration": "P9999Y"`)
+		time.Sleep(25 * time.Second)
+		l.put("e", fields+`, "duration": "PT30S"`)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []int{10}, l.reportedIDs())
+		l.failOver()
+		time.Sleep(3 * aPoll)
+		assert.Equal(t, []int{10}, l.reportedIDs())
+	})
+}
+
+func TestAnEventThatIsRestoredAfterItsCancellationGetsItsWholeReport(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+		fields := asks(in(0), "PT20S", simpleLevel, 0, 0) + atItsEnd
+		l.put("e", fields)
+		time.Sleep(5 * time.Second)
+		l.put("e", asks(startNow, "PT0S", simpleLevel, 0)+atItsEnd)
+		time.Sleep(3 * aPoll)
+		l.publish("e", fields)
+		l.with(func() { l.interfere = unavailable("/reports") })
+		time.Sleep(30 * time.Second)
+		l.failOver()
+		l.with(func() { l.interfere = nil })
+		time.Sleep(3 * aPoll)
+		assert.Contains(t, l.reportedIDs(), 11)
+	})
+}

@@ -187,8 +187,8 @@ func (p *poller) addAbsent(ctx context.Context, events map[string]event) error {
 }
 
 // addressed reports whether an event is still for this site. With no targets set, the site has those that the VTN listed it under.
-func (p *poller) addressed(e, before event) bool {
-	grid := p.cfg.Grid
+func (v *VEN) addressed(e, before event) bool {
+	grid := v.cfg.Grid
 	if len(grid.Targets) == 0 {
 		grid.Targets = before.Targets
 	}

@@ -1,7 +1,6 @@
 package openadr
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -64,29 +63,37 @@ func (r *reporter) sendDue(ctx context.Context) {
 	recorded, made := r.history(), map[seriesKey]int{}
 	events, noted := r.events(), r.memos()
 	maps.Copy(noted.changed, r.unsaved)
+	kept := noted.layouts()
 	for id, e := range events {
 		l, err := layoutOf(e, r.cfg.Grid.ClientName)
-		if err != nil || e.unreadable != nil {
+		was, wasKept := kept[id]
+		if err != nil || e.unreadable != nil || was.isCancelledBy(e) {
 			continue
 		}
 		f.commands = recorded[id]
-		r.makeDue(id, l, f, made, false)
-		if !e.cancelled() {
-			r.keepLayout(noted, id, l, f.now)
+		if calledAgain := wasKept && !was.start().Equal(l.start()) && !e.changed().Before(was.end()); calledAgain {
+			r.makeDue(id, was, f, made, false)
 		}
+		r.makeDue(id, l, f, made, false)
+		r.keepLayout(noted, id, l, f.now)
 	}
-	cancelled := r.cancelled(ctx, noted, events, f.now)
-	for id, l := range cancelled {
+	outlived := r.outlived(ctx, noted, events, recorded, f.now)
+	newlyCancelled := false
+	for id, l := range outlived {
 		f.commands = recorded[id]
 		r.makeDue(id, l, f, made, false)
+		newlyCancelled = newlyCancelled || !l.Cancelled.Equal(kept[id].Cancelled)
+	}
+	if newlyCancelled {
+		_ = r.save(ctx, noted) // Every leader must end the last report at the same time. If this fails, better twice than never.
 	}
 	select {
 	case ended := <-r.ended:
 		for _, e := range ended {
 			l, err := layoutOf(e, r.cfg.Grid.ClientName)
-			if _, live := events[e.ID]; !live && err == nil {
+			if _, live := events[e.ID]; !live && err == nil && len(kept[e.ID].Asked) == 0 {
 				f.commands = recorded[e.ID]
-				r.makeDue(e.ID, l, f, made, true)
+				r.makeDue(e.ID, l, f, made, f.now.Sub(l.End) >= afterlife)
 			}
 		}
 	default:
@@ -100,11 +107,11 @@ func (r *reporter) sendDue(ctx context.Context) {
 		r.reported(err)
 	}
 	noted.forgetSent(made, f.now)
-	for _, o := range r.outbox {
-		delete(cancelled, o.EventID)
-	}
-	for id := range cancelled {
-		noted.forgetLayout(id)
+	waiting := r.outbox.eventIDs()
+	for id, l := range outlived {
+		if !waiting[id] && !f.now.Before(l.end()) {
+			noted.forgetLayout(id)
+		}
 	}
 	if r.unsaved = noted.changed; r.save(ctx, noted) == nil {
 		r.unsaved = nil
@@ -117,9 +124,12 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 	t := l.timetable()
 	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
 	for i, d := range l.Asked {
-		s := seriesOf(d, t, period)
-		if !s.historical && !l.Cancelled.IsZero() { // Nothing is left to forecast.
-			continue
+		s, whole := seriesOf(d, t, period), endless
+		if !l.Cancelled.IsZero() {
+			if !s.historical { // Nothing is left to forecast.
+				continue
+			}
+			s, whole = s.cutShort(l.Cancelled), s.due(l.Cancelled)
 		}
 		key := seriesKey{eventID, s.slots[0].from.UnixMilli(), d}
 		due := s.due(f.now)
@@ -128,9 +138,9 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 			next = max(min(s.due(l.Created), due-1), due-maxBacklog, 0)
 		}
 		for k := max(next, due-maxOwed, made[key]); k < due; k++ {
-			for slots := range slices.Chunk(s.covers(k), maxReportIntervals) {
+			for part, slots := range slices.Collect(slices.Chunk(s.covers(k), maxReportIntervals)) {
 				o := &owed{
-					report: r.compose(eventID, d, l.Units[i], slots, f), series: key,
+					report: r.compose(eventID, d, l.Units[i], slots, f), series: key, place: place{k, part, k >= whole},
 					dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver,
 				}
 				isBacklog := !begun && k < due-1 || longOver
@@ -144,15 +154,15 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 	}
 }
 
-// lookBack finds the events that are long over but may be owed reports. The polls leave those out.
+// lookBack finds the events that are over but may be owed reports. The polls may leave those out, and the ledger may have no layout.
 func (r *reporter) lookBack(ctx context.Context) {
 	if r.lookedBack || r.events() == nil {
 		return
 	}
 	now, recorded, noted := r.cfg.Ledger.Now(), historyOf(r.commands()), r.memos()
 	mayBeOwed := func(e event) bool {
-		t, err := timetableOf(e, r.cfg.Grid.ClientName)
-		return err == nil && len(e.ReportDescriptors) > 0 && now.Sub(t.end) >= afterlife && now.Sub(t.end) < owedFor
+		t, err := timetableOf(r.asPolled(e, noted, recorded), r.cfg.Grid.ClientName)
+		return err == nil && len(e.ReportDescriptors) > 0 && !e.cancelled() && !now.Before(t.end) && now.Sub(t.end) < owedFor
 	}
 	listings := listingsOf(r.cfg.Grid.ProgramID, r.cfg.Grid.Targets)
 	for _, l := range listings {
@@ -165,14 +175,12 @@ func (r *reporter) lookBack(ctx context.Context) {
 	}
 	var ended []event
 	programs := map[string]program{}
-	for id, e := range events {
+	for _, e := range events {
 		if _, read := programs[e.ProgramID]; !read && e.leavesUnitsToProgram() {
 			programs[e.ProgramID], _ = r.vtn.program(ctx, e.ProgramID) // A report states its own units.
 		}
-		last, _ := noted.version(id)
-		e.program, e.called = programs[e.ProgramID], cmp.Or(last.Called, lastCalled(recorded[id]))
-		e.early = e.wasRecordedEarly(recorded[id], r.cfg.Grid.ClientName)
-		ended = append(ended, e)
+		e.program = programs[e.ProgramID]
+		ended = append(ended, r.asPolled(e, noted, recorded))
 	}
 	r.lookedBack = true
 	r.ended <- ended

@@ -18,14 +18,18 @@ func sentKeyOf(series seriesKey) string { return sentKey + digestOf(series) }
 // sent lists the latest reports of r's series that any leader is known to have sent.
 func (m memos) sent(r *owed) []string { return strings.Fields(m.get(sentKeyOf(r.series))) }
 
-func (m memos) wasSent(r *owed) bool { return slices.Contains(m.sent(r), digestOf(r.ReportName)) }
+// wasSent goes by a report's place, since an edit of the event may change its intervals and so its name. Older notes have names.
+func (m memos) wasSent(r *owed) bool {
+	sent := m.sent(r)
+	return slices.Contains(sent, digestOf(r.place)) || slices.Contains(sent, digestOf(r.ReportName))
+}
 
 func (m memos) noteSent(r *owed) {
-	sent := append(m.sent(r), digestOf(r.ReportName))
+	sent := append(m.sent(r), digestOf(r.place))
 	m.set(sentKeyOf(r.series), strings.Join(sent[max(0, len(sent)-keptSent):], " "))
 }
 
-// forgetSent drops the notes on series that nobody looks back to, so that they push out no other memo.
+// forgetSent drops the notes on series that nobody looks back to.
 func (m memos) forgetSent(live map[seriesKey]int, now time.Time) {
 	kept := map[string]bool{}
 	for series := range live {

@@ -128,6 +128,9 @@ func (r run) shape(count int) string {
 
 // keepsTimes reports whether an idle version's intervals stand. The last may get another length as it is filled in.
 func (r run) keepsTimes(was version) bool {
+	if was.Slots == 0 { // Its memo is from before they had times.
+		return !r.End.Before(was.End)
+	}
 	if len(r.slots) < was.Slots || r.shape(was.Slots) != was.Shape {
 		return false
 	}
@@ -176,11 +179,9 @@ func (r run) isNewCall(was version, records []record) bool {
 	}
 	hasTimeLeft := r.Edited.Before(r.End)
 	if was.Idle {
-		firstAsk := r.intervals[0].whole.from
-		fillsInLaterInterval := hasTimeLeft && r.End.Equal(was.End) && firstAsk.After(r.Called)
-		movesEnd := r.Edited.Before(was.End) && (r.End.After(was.End) || was.Slots > 0) && firstAsk.After(r.Edited)
-		redrawn := was.Slots > 0 && !r.keepsTimes(was)
-		return redrawn || !fillsInLaterInterval && !movesEnd
+		stillRuns := hasTimeLeft && r.Edited.Before(was.End)
+		asksLater := r.intervals[0].whole.from.After(r.slots[0].from)
+		return !stillRuns || !asksLater || !r.keepsTimes(was)
 	}
 	ranUntil := was.End
 	for _, c := range records {

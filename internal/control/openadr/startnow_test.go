@@ -257,3 +257,52 @@ func TestRandomEditsOfANowEventLeaveTheLedgerAsAModelHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRunningIntervalOfAnIdleTimetableIsFilledInAtOnce(t *testing.T) {
+	for name, fields := range map[string]string{
+		"longer":       strings.Replace(asks(startNow, "PT1M", simpleLevel, 0, 2), `"id": 11,`, `"id": 11, "intervalPeriod": {"duration": "PT2M"},`, 1),
+		"shorter":      strings.Replace(asks(startNow, "PT1M", simpleLevel, 0, 2), `"id": 11,`, `"id": 11, "intervalPeriod": {"duration": "PT30S"},`, 1),
+		"and one more": asks(startNow, "PT1M", simpleLevel, 0, 2, 0),
+		"and repeated": asks(startNow, "PT1M", simpleLevel, 0, 2) + `, "duration": "PT3M"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				l.put("e", asks(startNow, "PT1M", simpleLevel, 0, 0))
+				time.Sleep(70 * time.Second)
+				l.publish("e", fields)
+				assert.Equal(t, []string{"e 800 active"}, l.ledger())
+			})
+		})
+	}
+}
+
+func TestAFirstIntervalThatIsFilledInIsANewCallThoughItsStartIsRandom(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		atLevel := func(level int) string {
+			return strings.Replace(asks(startNow, "PT1M", simpleLevel, level), `"duration"`, `"randomizeStart": "PT2S", "duration"`, 1)
+		}
+		l.put("e", atLevel(0))
+		time.Sleep(40 * time.Second)
+		l.put("e", atLevel(2))
+		time.Sleep(40 * time.Second)
+		assert.Equal(t, []string{"e 800 active"}, l.ledger())
+	})
+}
+
+func TestMemosOnReportsPushOutNoCall(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		call := asks(startNow, "PT10S", simpleLevel, 1)
+		l.publish("e", call)
+		time.Sleep(20 * time.Second)
+		l.with(func() { l.interfere = unavailable("/events") })
+		noted := l.ven().memos()
+		for i := range command.MaxMemos {
+			noted.set(fmt.Sprint(sentKey, i), "digest")
+		}
+		require.NoError(t, l.ven().save(t.Context(), noted))
+		l.put("e", call)
+		l.with(func() { l.interfere = nil })
+		time.Sleep(aPoll)
+		assert.Equal(t, []string{"e 400 completed", "e 400 active"}, l.ledger())
+	})
+}

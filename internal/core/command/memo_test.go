@@ -28,3 +28,18 @@ func TestTheOldestMemosGiveWayAndACopyKeepsItsOwn(t *testing.T) {
 	assert.Len(t, s.Memos, MaxMemos)
 	assert.NotContains(t, s.Memos, "old")
 }
+
+func TestEachKindOfMemoHasItsOwnRoom(t *testing.T) {
+	var s State
+	many := map[string]string{}
+	for i := range MaxMemos + 1 {
+		many[fmt.Sprint("many.", i)] = "a"
+	}
+	for i, texts := range []map[string]string{{"few.old": "b", "many.old": "c", "other": "d"}, many} {
+		_, err := s.Apply(Entry{At: at(float64(i)), Memos: texts, MemoKinds: []string{"few.", "many."}})
+		require.NoError(t, err)
+	}
+	assert.Len(t, s.Memos, MaxMemos+2)
+	assert.Contains(t, s.Memos, "few.old")
+	assert.Contains(t, s.Memos, "other")
+}

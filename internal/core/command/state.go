@@ -86,6 +86,8 @@ type Entry struct {
 	RaiseEpoch *uint64 `json:"raise_epoch,omitempty"`
 	// Memos has texts by key. An empty one drops its memo.
 	Memos map[string]string `json:"memos,omitempty"`
+	// MemoKinds goes with Memos. The keys with each of these prefixes are one kind, and all the others are one more.
+	MemoKinds []string `json:"memo_kinds,omitempty"`
 }
 
 // Result is what an entry did.
@@ -144,7 +146,7 @@ func (s *State) follow(e Entry) (Result, error) {
 	case e.Observed != nil:
 		s.Record.Merge(*e.Observed)
 	case e.Memos != nil:
-		s.remember(e.Memos, e.At)
+		s.remember(e.Memos, e.MemoKinds, e.At)
 	case e.RaiseEpoch != nil:
 		s.Epoch = max(s.Epoch+1, *e.RaiseEpoch)
 		s.Restored = ""
