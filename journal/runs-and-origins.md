@@ -28,8 +28,8 @@ Deleted: a router's lasting id, and its report of the roster on its disk.
 
 ## Gates
 
-A census believed gates that had come back empty, since a new site's gates look the same. But the roster knows which process took each place, and a diary knows with which process it began.
-If they differ, the gate may have lost seals. While every holder of a seal may have, no census is proof.
+A census believed gates that had come back empty, since a new site's gates look the same. But the roster knows which process took each place, and a diary knows which processes have handed it on whole.
+If that one is not among them, the gate may have lost seals. While every holder of a seal may have, no census is proof.
 
 | Option | |
 |---|---|
@@ -44,8 +44,9 @@ The same test shows that a newcomer has forgotten nothing, which a router could 
 
 `TestAKeyHasOneAnswerThroughAnyChangesOfTheGates` has three more kinds of history. One restarts, copies, clones and retires routers. One wipes gates that have seals, moves them, and has them leave and return. One replaces every node at once.
 
-- **Only members can have lost seals.** A gate that came back empty and then left was believed, in 19 of 2,000 histories. Its last word and the roster's change now carry both origins.
-- **A gate that was retired and returns on its host may be another.** Not if its memory has the same origin. That stalled answers in `TestAKeyHasOneAnswer`.
+- **Only members can have lost seals.** A gate that came back empty and then left was believed, in 19 of 2,000 histories. Its last word and the roster's change now carry what is needed to tell.
+- **A gate's latest change speaks for its address.** Not if it had left, returned empty and then moved: 2 in 2,000. Every listed change now counts.
+- **A gate that was retired and returns on its host may be another.** Not if its memory goes back to the same process. That stalled answers in `TestAKeyHasOneAnswer`.
 
 ## What it costs
 

@@ -6,8 +6,8 @@
 
 **Cause.** The two share no link protocol, and gates of 0.4.0 neither seal nor keep anything through a restart.
 
-**Fix.** Nothing can change what 0.4.0 does, so 0.5.0 refuses. The leader marks the roster while it hears a router of 0.4.0 and lists one of its gates. The mark stays while such a gate is silent, and for 2 minutes more.
-Waiting for the last old gate would be simpler, but would refuse keys for half of the upgrade. Old gates answer nothing without an old router.
+**Fix.** Nothing can change what 0.4.0 does, so 0.5.0 refuses. The leader marks the roster while it hears a router of 0.4.0 and lists one of its gates. The mark stays until the last of those gates has gone, and for 2 minutes more.
+At first it ended 2 minutes after the last old router was heard, but that may only be cut off: see [X3904](X3904-old-router-returns.md).
 
 **What remains.** A router of 0.4.0 is in no roster, leaves no last word, and obeys no fence. One that is cut off with its gates looks like one that has stopped. So once those gates have left the roster, only a refusal for good would be safe.
 If every node is stopped at once, 0.4.0 forgets its keys, as it does at any restart.
@@ -15,4 +15,4 @@ If every node is stopped at once, 0.4.0 forgets its keys, as it does at any rest
 **Tests.** `TestNoKeyIsAnsweredThatGatesOfAnEarlierReleaseMayHaveAnswered` (`core/attempt`) and `TestCallersKeysAreRefusedUntilTheLastAnswerOfAnEarlierReleaseHasLapsed` (`control/feed`).
 `TestNoKeyIsAnsweredBesideGatesOfAnEarlierReleaseThatWereRetiredBeyondASplit` is expected to fail.
 
-**Cost.** A rolling upgrade refuses callers' keys for 2 minutes after the last old router stops, and at new routers before that. `resume` and `connect` of 0.4.0 put such a key on every request, so they are upgraded first.
+**Cost.** A rolling upgrade refuses callers' keys at new routers, until 2 minutes after the last old gate stops. `resume` and `connect` of 0.4.0 put such a key on every request, so they are upgraded first.

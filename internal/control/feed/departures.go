@@ -98,7 +98,8 @@ func (n *names) supplanted(nowS, ledSinceS float64, roster *plan.Roster) map[str
 			newcomers++
 		}
 	}
-	if 2*newcomers < len(silent) || 2*len(silent) < len(roster.Members)-newcomers {
+	// While routers may have forgotten seals, a drop refuses more keys than a silent half does.
+	if others := len(roster.Members) - newcomers - len(silent); 2*newcomers < len(silent) || len(silent) < others || len(silent) == others && roster.Forgot != 0 {
 		return nil
 	}
 	return silent

@@ -66,8 +66,12 @@ func TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces(t *testing.T) {
 		"most of them are heard": {func(n *names, _ *plan.Roster) {
 			n.holders[nodeName{name: "a"}], n.holders[nodeName{name: "b"}] = &process{heardAtS: nowS}, &process{heardAtS: nowS}
 		}, 0},
-		"too few have joined":       {func(n *names, _ *plan.Roster) { delete(n.holders, nodeName{name: "x"}) }, 0},
-		"a router may be with them": {func(_ *names, r *plan.Roster) { r.Routers = append(r.Routers, plan.Router{Name: "far"}) }, 0},
+		"half are heard, and a router has just crashed": {func(n *names, r *plan.Roster) {
+			r.Members, r.Forgot, n.holders[nodeName{name: "b"}] = r.Members[1:], 1, &process{heardAtS: nowS}
+		}, 0},
+		"none is heard, and a router has just crashed": {func(_ *names, r *plan.Roster) { r.Forgot = 1 }, 3},
+		"too few have joined":                          {func(n *names, _ *plan.Roster) { delete(n.holders, nodeName{name: "x"}) }, 0},
+		"a router may be with them":                    {func(_ *names, r *plan.Roster) { r.Routers = append(r.Routers, plan.Router{Name: "far"}) }, 0},
 		"they have certificate files": {func(_ *names, r *plan.Roster) {
 			for at := range r.Members {
 				r.Members[at].EnrolledBy = ""

@@ -36,12 +36,13 @@ func (h hearsay) outlivedMS(router plan.Router) int64 {
 	return 0
 }
 
-// hearsTwin reports whether a live router shares the name of another.
+// hearsTwin reports whether a live router shares the name of another, which it does not know to have ended.
 func (h hearsay) hearsTwin() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for name, p := range h.rivals {
-		if name.router && h.nowS-p.heardAtS < stoppedS {
+		holder := h.holders[name]
+		if name.router && h.nowS-p.heardAtS < stoppedS && (holder == nil || !slices.Contains(p.about.Ended, holder.boot)) {
 			return true
 		}
 	}

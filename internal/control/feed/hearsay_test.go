@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -87,11 +88,23 @@ func TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun(t *testing.T) {
 	assert.Empty(t, run(&witness{}).inherited, "the third could not leave them all")
 }
 
+func TestSealsThatARouterLeftLapseWhileItsHostReboots(t *testing.T) {
+	left := estate{HostBoot: "earlier", UnixMS: time.Now().Add(-time.Hour).UnixMilli()}
+	age, sure := left.age("later", time.Second)
+	assert.GreaterOrEqual(t, age, time.Hour)
+	assert.False(t, sure, "or its clock has stepped")
+}
+
 func TestNothingIsForgottenWithARunWhoseSealsAnotherHas(t *testing.T) {
 	s := newSplit(t, "a")
 	s.routes("far")
-	successor := s.names.holders[nodeName{name: "far", router: true}]
+	name := nodeName{name: "far", router: true}
+	successor := *s.names.holders[name]
 	successor.boot, successor.about.Ended, successor.about.Inherited = 2, []uint64{1}, []uint64{1}
+	s.names.rivals[name] = &successor // it has started too soon to take the name
+	require.False(t, s.guarded())
+	s.names.holders[name] = &successor
+	clear(s.names.rivals)
 	require.False(t, s.guarded())
 	assert.Len(t, s.members.next.Load().Routers, 2)
 	assert.Zero(t, s.members.next.Load().Forgot)
@@ -208,10 +221,11 @@ func TestCallersKeysAreRefusedUntilTheLastAnswerOfAnEarlierReleaseHasLapsed(t *t
 	u := newUpgrade(t)
 	require.False(t, u.refusesAt(t, 100), "its nodes all stopped before this leader began")
 	require.True(t, u.refusesAt(t, 200, u.gate, u.router))
-	require.True(t, u.refusesAt(t, 1000), "both may be going on beyond a split")
+	require.True(t, u.refusesAt(t, 500), "both may be going on beyond a split")
+	require.True(t, u.refusesAt(t, 1000, u.gate), "the router may be paused")
+	u.roster = u.roster.Join(plan.Gate{Name: "old", Address: "old:1", Link: "4"})
 	require.True(t, u.refusesAt(t, 1000+attempt.KeepS-1, u.gate))
 	require.False(t, u.refusesAt(t, 1000+attempt.KeepS, u.gate))
-	u.roster = u.roster.Join(plan.Gate{Name: "old", Address: "old:1", Link: "4"})
 	assert.False(t, u.refusesAt(t, 2000, u.gate, u.router), "the router has no gate left")
 }
 

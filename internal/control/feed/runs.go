@@ -53,17 +53,13 @@ type estate struct {
 	UnixMS   int64
 }
 
-// age errs low, since the wall clock may have stepped and a seal had better last too long.
-func (e *estate) age() time.Duration {
-	hostBoot, uptime := clock.Boot()
-	switch age := max(time.Since(time.UnixMilli(e.UnixMS)), 0); hostBoot {
-	case "":
-		return age
-	case e.HostBoot:
-		return uptime - e.Uptime
-	default:
-		return min(age, uptime)
+// age is sure unless it rests on a wall clock that may have stepped, so that seals would lapse too soon.
+func (e *estate) age(hostBoot string, uptime time.Duration) (age time.Duration, sure bool) {
+	if hostBoot != "" && hostBoot == e.HostBoot {
+		return uptime - e.Uptime, true
 	}
+	age = max(time.Since(time.UnixMilli(e.UnixMS)), 0)
+	return age, age <= uptime
 }
 
 // beginRun learns of the earlier runs. It returns what records this one's start, and then its end, once it seals no more keys.
@@ -75,8 +71,10 @@ func (n *Node) beginRun() (recordStart, recordEnd func()) {
 	})
 	n.ended = found.Ended
 	if left := found.Estate; left != nil && n.Witness != nil {
-		n.Witness.InheritSeals(n.Clock.Seconds(left.age()), left.Seals)
-		n.inherited = left.Runs
+		age, sure := left.age(clock.Boot())
+		if n.Witness.InheritSeals(n.Clock.Seconds(age), left.Seals); sure {
+			n.inherited = left.Runs
+		}
 	}
 	dir, lock := lockDirectory(n.StateDir)
 	if dir == nil {

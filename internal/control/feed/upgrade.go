@@ -24,17 +24,14 @@ func (u *unsealed) apply(h hearsay, roster plan.Roster) plan.Roster {
 	return roster
 }
 
-// earlierReleaseMayAnswer needs one of its gates. Once one of its routers has been heard, a silent gate may be serving that beyond a split.
+// earlierReleaseMayAnswer needs one of its gates. Once one of its routers has been heard, that may only be paused or cut off.
 func (h hearsay) earlierReleaseMayAnswer(roster *plan.Roster) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	routed := false
+	routed := roster.Unsealed
 	for name, p := range h.holders { // a later router names its roster as soon as it has one
 		routed = routed || name.router && p.about.Config != "" && p.about.Roster.Lineage == 0 &&
 			p.aboutAtS > p.sinceS+aboutS/2 && h.nowS-p.heardAtS < stoppedS
 	}
-	return (routed || roster.Unsealed) && slices.ContainsFunc(roster.Members, func(member plan.Member) bool {
-		p := h.holders[nodeName{name: member.Name}]
-		return member.Link == "" && (routed || p == nil || h.nowS-p.heardAtS > stoppedS)
-	})
+	return routed && slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Link == "" })
 }

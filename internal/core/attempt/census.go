@@ -63,10 +63,10 @@ func (c *census) owe(gate reach.Gate) {
 }
 
 // start is a time by which a gate's process had started. ownS tells that process from others.
-// It has been sent the Clearance for the changes up to clearedS. origin is that of its memory.
+// It has been sent the Clearance for the changes up to clearedS.
 type start struct {
 	byS, ownS, clearedS float64
-	origin              uint64
+	memory              plan.Memory
 }
 
 // started returns such a time for a gate that has just voted. A slow vote dates it late, so the earliest is kept.
@@ -76,7 +76,7 @@ func (c *census) started(nowS float64, gate reach.Gate, vote *Claimed) float64 {
 		c.owe(gate)
 	}
 	if !found || known.ownS != vote.StartedS {
-		known = start{byS: math.Inf(1), ownS: vote.StartedS, clearedS: math.Inf(-1), origin: vote.Origin}
+		known = start{byS: math.Inf(1), ownS: vote.StartedS, clearedS: math.Inf(-1), memory: vote.Memory}
 	}
 	known.byS = min(known.byS, nowS-vote.UpS)
 	c.starts[gate] = known

@@ -150,7 +150,7 @@ func (h *history) seat(gate reach.Gate) {
 
 func (h *history) beginMemory(gate reach.Gate) (origin uint64) {
 	h.boots++
-	h.shared.registrars[gate].Origin = h.boots
+	h.shared.registrars[gate].Memory = h.shared.registrars[gate].Memory.With(h.boots)
 	return h.boots
 }
 
@@ -344,14 +344,16 @@ func (h *history) heal() {
 func (h *history) restart(gate reach.Gate, how string) {
 	k := h.shared
 	k.nowS = h.nowS + 0.5
-	standing, origin, memos := k.registrars[gate].Standing, k.registrars[gate].Origin, k.memos[gate]
+	standing, memory, memos := k.registrars[gate].Standing, k.registrars[gate].Memory, k.memos[gate]
 	switch how {
 	case "restart":
 		k.restartWithDiary(gate)
-		k.registrars[gate].Origin = origin
-		return
-	case "reboot":
+		k.registrars[gate].Memory = memory
+	case "reboot", "return":
 		k.restart(gate)
+		if how == "return" { // it had said that it was leaving
+			k.registrars[gate].Memory = memory
+		}
 		k.registrars[gate].Succeed(k.nowS, standing.AfterGap())
 		k.memos[gate] = memos
 	default:
@@ -384,7 +386,7 @@ func (h *history) handOver(gate reach.Gate) (will plan.Will) {
 	k, keys := h.shared, h.sealedAt(gate)
 	heir := attempt.GateOf(&k.roster.Members[h.random.IntN(len(k.roster.Members))])
 	if !k.registrars[gate].Whole(h.nowS) {
-		will.Began = k.registrars[gate].Origin
+		will.Began = k.registrars[gate].Memory
 	}
 	if heir == gate || h.far[heir] {
 		will.Unpassed = attempt.PackUnpassed(keys)
@@ -481,7 +483,7 @@ func (h *history) strike(kinds []string) {
 			will = h.handOver(gate)
 		}
 		*roster = roster.LeaveWith(will, gate.Name)
-		h.restart(gate, []string{"reboot", "wipe"}[h.random.IntN(2)])
+		h.restart(gate, []string{"return", "reboot", "wipe"}[h.random.IntN(3)])
 		h.seat(gate)
 	case what == "move" && !h.far[gate]:
 		h.wills[gate], h.stopped[gate] = new(h.handOver(gate)), true
@@ -704,6 +706,41 @@ func TestOneLostDiskRefusesNoKeyOnASiteOfSeveralGates(t *testing.T) {
 			h.pass(historyStepS, nil)
 			require.True(t, h.serves(h.routers[0]), "%d gates", gates)
 		}
+	}
+}
+
+func TestGatesThatMeantToLeaveAndReturnWithTheirDiariesRefuseNoKey(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		h := newHistory(1, 3)
+		for _, gate := range slices.Concat(h.gates, h.gates) {
+			if heard {
+				h.shared.roster = h.shared.roster.LeaveWith(h.handOver(gate), gate.Name)
+			}
+			if h.restart(gate, "return"); heard {
+				h.seat(gate)
+			}
+			h.pass(historyStepS, nil)
+		}
+		h.pass(3*historyStepS, nil)
+		assert.True(t, h.serves(h.routers[0]), "a leader heard them: %v", heard)
+	}
+}
+
+func TestAGateThatReturnsEmptyAndThenMovesGivesNoSecondAnswer(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		h, second := newHistory(1, 1), func() { require.Fail(t, "a second answer", "killed: %v", killed) }
+		h.pass(10, second)
+		gate := h.gates[0]
+		will := h.handOver(gate)
+		if killed {
+			will = plan.Will{Unpassed: plan.AnyUnpassed}
+		}
+		h.shared.roster = h.shared.roster.LeaveWith(will, gate.Name)
+		h.loseDisks(gate)
+		h.seat(gate)
+		h.wills[gate], h.stopped[gate] = new(h.handOver(gate)), true
+		h.join(gate.Name)
+		h.pass(60, second)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// A census finds a seal only if one of its holders still has it. A gate whose memory is not the one with which it joined the roster
+// A census finds a seal only if one of its holders still has it. A gate whose memory does not go back to the process that joined the roster
 // may have lost some, with its disk or its power. If every holder of a seal may have, then no census is proof until that has lapsed.
 
 // MayHaveLostSeals reports whether every holder of some seal may have lost it.
@@ -31,18 +31,22 @@ func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
 		origin, member := rt.Registrars.origins[gate]
 		// A census does not wait for one that has left, if another has taken its name on its host.
 		replaced := func(change *plan.Change) bool {
-			return change.MayRun() && change.IsAt(&gate.HostPort) && change.Origin != start.origin
+			return change.MayRun() && change.IsAt(&gate.HostPort) && !start.memory.Has(change.Origin)
 		}
 		switch {
 		case nowS > start.byS+KeepS:
 		case gate.Arbiter:
 			youngArbiters++
-		case member && start.origin != origin, t.leftAs(nowS, gate.Name, replaced):
+		case member && !start.memory.Has(origin), t.leftAs(nowS, gate.Name, replaced):
 			names = append(names, gate.Name)
 		}
 	}
-	for _, change := range t.past {
-		if change.Began != 0 && change.Began != change.Origin && t.matters(nowS, change) && !slices.Contains(names, change.Name) {
+	for at, change := range t.past {
+		// Nor does it once that other has left too.
+		hidden := change.MayRun() && slices.ContainsFunc(t.past[at+1:], func(later plan.Change) bool {
+			return later.Name == change.Name && !later.Joined && later.IsAt(&change.Address) && later.Origin != change.Origin
+		})
+		if (hidden || change.Began != "" && !change.Began.Has(change.Origin)) && t.matters(nowS, change) && !slices.Contains(names, change.Name) {
 			names = append(names, change.Name)
 		}
 	}
@@ -53,6 +57,6 @@ func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
 func (rt *Router) mayHaveLost(nowS float64, key Key) bool {
 	mark := PackUnpassed([]Key{key})
 	return rt.MayHaveLostSeals(nowS) || slices.ContainsFunc(rt.tenure.past, func(change plan.Change) bool {
-		return change.IsAt(rt.tenure.members[change.Name]) && rt.tenure.matters(nowS, change) && strings.Contains(change.Unpassed, mark)
+		return rt.tenure.matters(nowS, change) && strings.Contains(change.Unpassed, mark)
 	})
 }

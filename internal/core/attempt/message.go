@@ -215,8 +215,8 @@ type Claimed struct {
 	Fresh bool `cbor:",omitempty"`
 	// UpS is how far back the gate's knowledge of claims goes. StartedS is its process's start, by its own clock.
 	UpS, StartedS float64
-	// Origin is the Registrar's.
-	Origin uint64 `cbor:",omitempty"`
+	// Memory is the Registrar's YoungMemory.
+	Memory plan.Memory `cbor:",omitempty"`
 	// Cleared, unless it is 0, is a revision of the roster since which the gate has missed nothing of this key.
 	Cleared uint64 `cbor:",omitempty"`
 	// Passes, in reply to a Count, are those that the gate has posted.

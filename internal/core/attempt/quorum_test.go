@@ -25,7 +25,7 @@ func (k *keeper) answers(key attempt.Key) bool {
 func (k *keeper) joined(roster plan.Roster, gate reach.Gate) plan.Roster {
 	const boot = 1
 	k.restart(gate)
-	k.registrars[gate].Origin = boot
+	k.registrars[gate].Memory = plan.Memory("").With(boot)
 	return roster.Join(plan.Gate{Name: gate.Name}).WithOrigins(&roster, map[string]uint64{gate.Name: boot})
 }
 

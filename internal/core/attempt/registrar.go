@@ -183,8 +183,8 @@ func (m *Memo) holdsBack(nowS float64, c *Claim) bool {
 type Registrar struct {
 	// It knows of the claims since sinceS, which is before its process's start if an earlier one left them on disk.
 	startedS, sinceS float64
-	// Origin is the boot of the process with which that memory began.
-	Origin uint64
+	// Memory has lost no seal that its processes gave.
+	Memory plan.Memory
 	Standing
 	// ledS is when a leader last had a roster of that lineage.
 	ledS float64
@@ -228,6 +228,14 @@ func (h *Registrar) StopVouching() { h.Sure, h.silenced = false, true }
 
 // Whole reports whether the registrar has had no gap in its memory for as long as a seal lasts.
 func (h *Registrar) Whole(nowS float64) bool { return nowS > h.sinceS+KeepS }
+
+// YoungMemory is its Memory, until that is Whole.
+func (h *Registrar) YoungMemory(nowS float64) plan.Memory {
+	if h.Whole(nowS) {
+		return ""
+	}
+	return h.Memory
+}
 
 // Outdates reports whether the registrar knows of a later roster, with other gates. It then takes no claim or legacy. Otherwise a router
 // that has missed a change could make a quorum which the others' do not meet, or leave a seal at a gate that they no longer ask.
@@ -290,7 +298,7 @@ func (h *Registrar) Vote(nowS float64, memo *Memo, claim *Claim) *Claimed {
 	wait := claim.Verb != Count && memo.apply(nowS, claim)
 	return &Claimed{
 		Pointer: memo.Pointer, Seal: memo.seal.at(nowS), Wait: wait, Fresh: memo.fresh(nowS, claim),
-		UpS: nowS - h.sinceS, StartedS: h.startedS, Origin: h.Origin, Cleared: h.Clearance.clears(claim), Passes: passes,
+		UpS: nowS - h.sinceS, StartedS: h.startedS, Memory: h.YoungMemory(nowS), Cleared: h.Clearance.clears(claim), Passes: passes,
 		Latest: claim.Verb == Count && h.Sure && claim.Membership.Revision == h.Membership.Revision,
 	}
 }

@@ -42,7 +42,7 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 			forgotS = max(forgotS, start.byS, rt.tenure.changedS(""))
 		default:
 			aloneS = min(aloneS, rt.tenure.changedS(gate.Name))
-			if start.origin == 0 || start.origin != rt.Registrars.origins[gate] || rt.tenure.leftAs(nowS, gate.Name, leftToIt) {
+			if start.memory == "" || !start.memory.Has(rt.Registrars.origins[gate]) || rt.tenure.leftAs(nowS, gate.Name, leftToIt) {
 				forgotS = max(forgotS, start.byS)
 			}
 		}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -63,7 +64,7 @@ type Seat struct {
 type Member struct {
 	Gate
 	FirstSlot Slot
-	// Origin is the boot of the process that took this place. A later one has all of its seals only if its diary began with that one.
+	// Origin is the boot of the process that took this place. A later one has all of its seals only if its Memory has that one.
 	Origin uint64 `cbor:",omitempty"`
 }
 
@@ -207,8 +208,25 @@ type Will struct {
 	Unpassed string `cbor:",omitempty"`
 	// Heirs is set if it had no gap in its memory. It names each gate that alone took some seal.
 	Heirs string `cbor:",omitempty"`
-	// Began is set otherwise. It is the boot of the process with which its memory began.
-	Began uint64 `cbor:",omitempty"`
+	// Began is set otherwise. It says with which processes its memory began and went on.
+	Began Memory `cbor:",omitempty"`
+}
+
+// Memory names the latest processes of a gate that have handed its seals on with none lost.
+type Memory string
+
+// With adds a process, by its boot. A lab's gates have none.
+func (m Memory) With(boot uint64) Memory {
+	const most, digits = 32, 16
+	if boot == 0 {
+		return m
+	}
+	return m[max(len(m)-(most-1)*(digits+1), 0):] + Memory(fmt.Sprintf("/%016x", boot))
+}
+
+// Has reports whether a process is among them.
+func (m Memory) Has(boot uint64) bool {
+	return m == "" && boot == 0 || boot != 0 && strings.Contains(string(m), string(Memory("").With(boot)))
 }
 
 // AnyUnpassed is the Unpassed of a gate that has not handed over, or has too many seals to name.

@@ -36,10 +36,10 @@ type About struct {
 	Observing bool `cbor:"6,keyasint,omitempty"`
 	// Keeps is set while it may have the only copy of a finished answer.
 	Keeps bool `cbor:"71,keyasint,omitempty"`
-	// Unpassed, Heirs and Began are its plan.Will, once it has handed over.
-	Unpassed string `cbor:"30,keyasint,omitempty"`
-	Heirs    string `cbor:"35,keyasint,omitempty"`
-	Began    uint64 `cbor:"62,keyasint,omitempty"`
+	// Unpassed, Heirs and Began are its plan.Will. It has the first two once it has handed over.
+	Unpassed string      `cbor:"30,keyasint,omitempty"`
+	Heirs    string      `cbor:"35,keyasint,omitempty"`
+	Began    plan.Memory `cbor:"62,keyasint,omitempty"`
 	// Vacated is the address of an earlier process whose own diary it has taken over.
 	Vacated string `cbor:"34,keyasint,omitempty"`
 }

@@ -186,7 +186,7 @@ func (g *Gate) About(about report.About) report.About {
 	}
 	// With none it would leave the roster, and routers would take it that it had passed on what it keeps.
 	if will := g.will.Load(); will != nil {
-		about.Unpassed, about.Heirs, about.Began = will.Unpassed, will.Heirs, will.Began
+		about.Unpassed, about.Heirs = will.Unpassed, will.Heirs
 	} else if about.Stopping {
 		about.Answers, about.Unpassed = max(about.Answers, 1), plan.AnyUnpassed
 	}

@@ -100,14 +100,12 @@ func (e *estate) count() (open, passed int) {
 	return len(e.waiting) + e.carried, e.passed
 }
 
-func (e *estate) will(whole bool, origin uint64) (will plan.Will) {
+func (e *estate) will(whole bool) (will plan.Will) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	will.Unpassed = attempt.PackUnpassed(slices.Collect(maps.Keys(e.seals)))
 	if whole {
 		will.Heirs = attempt.PackHeirs(slices.Sorted(maps.Keys(e.soleHeirs)))
-	} else {
-		will.Began = origin
 	}
 	return will
 }
@@ -146,11 +144,11 @@ func (g *Gate) serveUntil(ctx context.Context, routers func() []io.Writer) {
 
 // handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
 func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Will {
-	whole, origin := g.registrar.Whole()
+	whole := g.registrar.Whole()
 	e := g.newEstate(g.registrar.Resign())
 	g.passOn(ctx, e, routers)
 	g.keeps.Store(false)
-	return e.will(whole, origin)
+	return e.will(whole)
 }
 
 // newEstate has some memos, and the gate's finished answers. The smallest come first, so that a large one holds up no other.

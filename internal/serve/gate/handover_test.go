@@ -52,8 +52,8 @@ func TestAWillNamesTheGatesThatAloneTookASeal(t *testing.T) {
 	e.settle(0, bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "sole")
 	e.settle(0, bequest{legacy: &attempt.Legacy{Seal: &attempt.Seal{}}}, true, "")
 	e.settle(0, bequest{legacy: &attempt.Legacy{}}, true, "took no seal")
-	assert.Equal(t, plan.Will{Heirs: attempt.PackHeirs([]string{"sole"})}, e.will(true, 7))
-	assert.Equal(t, plan.Will{Began: 7}, e.will(false, 7), "it may have forgotten a seal")
+	assert.Equal(t, plan.Will{Heirs: attempt.PackHeirs([]string{"sole"})}, e.will(true))
+	assert.Empty(t, e.will(false).Heirs, "it may have forgotten a seal")
 }
 
 func TestAHandOverEndsEarlyOnlyIfCarriersComeStraightBack(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // A diary has a line for each change of a memo: hashes and names of gates, and no text. A seal is written before it is voted for,
@@ -70,7 +71,7 @@ func openDiary(options Options) (*diary, past) {
 	d := &diary{Options: options, due: make(chan struct{}, 1), stop: make(chan struct{}), begunS: nowS}
 	d.written.L = &d.waitingMu
 	if options.Dir == "" {
-		return d, past{sinceS: nowS, origin: options.Boot}
+		return d, past{sinceS: nowS, memory: plan.Memory("").With(options.Boot)}
 	}
 	dir, site := filepath.Join(options.Dir, "keys"), options.Identity.Site()
 	removeAbandoned(dir, site)
@@ -88,7 +89,7 @@ func openDiary(options Options) (*diary, past) {
 	for _, line := range found.memos {
 		lines = append(lines, line)
 	}
-	if err := d.begin(found.sinceS, found.origin, 0, lines); err != nil {
+	if err := d.begin(found.sinceS, found.memory, 0, lines); err != nil {
 		d.path = latest // the one that must be spoiled
 		d.fail(err)
 	} else {
@@ -211,7 +212,7 @@ func (d *diary) write(lines []line) error {
 		if nowS < d.begunS+attempt.RememberS {
 			return nil
 		}
-		return d.begin(nowS, 0, 0, lines)
+		return d.begin(nowS, "", 0, lines)
 	}
 	if len(lines) > 0 && d.Clock.Real(nowS-lines[len(lines)-1].atS) > touchSlack/4 { // or the file would seem to have been changed by another
 		lines = append(lines, line{atS: nowS})
@@ -229,11 +230,11 @@ func (d *diary) write(lines []line) error {
 	if err := os.Rename(d.path, d.path+earlierPage); err != nil {
 		return err
 	}
-	return d.begin(d.heading.sinceS, d.heading.Origin, d.heading.Page, nil)
+	return d.begin(d.heading.sinceS, d.heading.Memory, d.heading.Page, nil)
 }
 
 // begin starts a page. It and the page that it follows, unless that is 0, have every seal since sinceS.
-func (d *diary) begin(sinceS float64, origin, follows uint64, lines []line) error {
+func (d *diary) begin(sinceS float64, memory plan.Memory, follows uint64, lines []line) error {
 	if err := os.MkdirAll(filepath.Dir(d.path), 0o700); err != nil {
 		return err
 	}
@@ -246,7 +247,7 @@ func (d *diary) begin(sinceS float64, origin, follows uint64, lines []line) erro
 	info, err := file.Stat()
 	if err == nil {
 		d.heading = newHeading(d.Clock, sinceS, rand.Uint64()|1, follows, fileIDOf(info))
-		d.heading.Address, d.heading.Origin = d.Address, origin
+		d.heading.Address, d.heading.Memory = d.Address, memory
 		lines = append(lines, line{atS: d.begunS, Standing: &d.standing})
 		_, err = file.Write(d.heading.encode(appendRecord(nil, d.heading), lines, d.Clock))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // A page of a diary is a heading and then lines. Each is a record: its length, its CRC-32, and CBOR.
@@ -44,8 +45,8 @@ type heading struct {
 	UnixMS int64
 	// Since is the time from which the diary has every seal.
 	Since time.Duration
-	// Origin is the boot of the process that ran then, or 0 if that one had lost lines before.
-	Origin uint64 `cbor:",omitempty"`
+	// Memory has the processes whose every seal it has.
+	Memory plan.Memory `cbor:",omitempty"`
 
 	sinceS, begunS float64
 }
@@ -96,7 +97,7 @@ type past struct {
 	memos    map[attempt.Key]line
 	standing attempt.Standing
 	sinceS   float64
-	origin   uint64
+	memory   plan.Memory
 	// vacated is the last one's Address, if the file is its own and it has let go of it.
 	vacated string
 }
@@ -121,7 +122,7 @@ func read(path string, clk clock.Clock, ownBoot uint64) past {
 	dir, err := os.Stat(filepath.Dir(filepath.Dir(path))) // it may have been moved away and back
 	if latest.whole && err == nil && !changedAt(dir).After(latest.endedAt) && !latest.changedAt.After(latest.endedAt) &&
 		(latest.Follows == 0 || follows && earlier.whole) {
-		found.sinceS, found.origin = latest.sinceS, latest.Origin
+		found.sinceS, found.memory = latest.sinceS, latest.Memory
 	}
 	if latest.vacant {
 		found.vacated = latest.Address
@@ -138,8 +139,9 @@ func read(path string, clk clock.Clock, ownBoot uint64) past {
 		}
 	}
 	if found.standing.Leaving || found.sinceS >= nowS {
-		found.sinceS, found.origin, found.standing = nowS, ownBoot, found.standing.AfterGap()
+		found.sinceS, found.standing = nowS, found.standing.AfterGap()
 	}
+	found.memory = found.memory.With(ownBoot)
 	return found
 }
 

@@ -76,7 +76,7 @@ func Open(options Options) *Registrar {
 			r.memos.Put(nowS, key, memo)
 		}
 	}
-	r.vacated, r.core.Origin = past.vacated, past.origin
+	r.vacated, r.core.Memory = past.vacated, past.memory
 	r.core.Succeed(min(past.sinceS, nowS), past.standing)
 	return r
 }
@@ -88,7 +88,7 @@ func (r *Registrar) About(about report.About) report.About {
 	if r.diary.stored.Load() >= r.fence {
 		r.edition = r.core.Edition()
 	}
-	about.Roster, about.Vacated = r.edition, r.vacated
+	about.Roster, about.Vacated, about.Began = r.edition, r.vacated, r.core.YoungMemory(r.clock.NowS())
 	if r.diary.stuck.Load() || r.diary.slow() {
 		about.Problems = append(slices.Clip(about.Problems), "its data directory is slow or cannot be written, so it gives new idempotency keys no vote")
 	}
@@ -207,11 +207,11 @@ func (r *Registrar) Resign() (legacies []*attempt.Legacy) {
 	return legacies
 }
 
-// Whole reports whether it has every seal that it has given, and that has not lapsed. origin is that of its memory.
-func (r *Registrar) Whole() (whole bool, origin uint64) {
+// Whole reports whether it has every seal that it has given, and that has not lapsed.
+func (r *Registrar) Whole() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.core.Whole(r.clock.NowS()), r.core.Origin
+	return r.core.Whole(r.clock.NowS())
 }
 
 // Outdates reports whether the registrar knows of a later roster.

@@ -124,20 +124,27 @@ func TestALineThatWaitedForASlowDiskLeavesNoGap(t *testing.T) {
 	assert.True(t, unbroken)
 }
 
-func TestAMemoryKeepsItsOriginUntilItHasAGap(t *testing.T) {
+func TestAMemoryGoesOnUntilSealsMayHaveBeenLost(t *testing.T) {
 	options := onDisk(t)
-	restart := func() (origin uint64) {
+	restart := func() (boots []uint64) {
 		options.Boot++
 		r := aged(options)
 		defer crash(r)
-		return seal(r, theKey).Origin
+		memory := seal(r, theKey).Memory
+		for boot := range options.Boot + 1 {
+			if memory.Has(boot) {
+				boots = append(boots, boot)
+			}
+		}
+		r.Leave()
+		return boots
 	}
-	assert.Equal(t, []uint64{1, 1}, []uint64{restart(), restart()})
+	assert.Equal(t, [][]uint64{{1}, {1, 2}}, [][]uint64{restart(), restart()})
 	boot = func() (string, time.Duration) { return "another", 0 }
 	t.Cleanup(func() { boot = clock.Boot })
-	assert.Equal(t, []uint64{3, 3}, []uint64{restart(), restart()})
+	assert.Equal(t, [][]uint64{{3}, {3, 4}}, [][]uint64{restart(), restart()})
 	options.Dir = t.TempDir()
-	assert.Equal(t, uint64(5), restart())
+	assert.Equal(t, []uint64{5}, restart())
 }
 
 func TestADiaryThatMayHaveAGapIsUsedButNotTrusted(t *testing.T) {

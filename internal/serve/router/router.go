@@ -199,8 +199,8 @@ func keysProblem(core *attempt.Router, nowS float64) string {
 	awaitedRouters := core.AwaitedRouters()
 	switch {
 	case core.Upgrading():
-		return "callers' idempotency keys are refused until 2 minutes after the last router of 0.4.0 has stopped, " +
-			"and while a gate of 0.4.0 is silent: finish the upgrade, and retire those that are dead"
+		return "callers' idempotency keys are refused until 2 minutes after the last gate of 0.4.0 has gone: " +
+			"finish the upgrade, and retire those that are dead"
 	case core.Lapsed(nowS) && len(awaitedRouters) == 0:
 		return "some idempotency keys are refused, because it cannot tell that its list of gates is the latest: it needs a leading controller"
 	case core.MayHaveLostSeals(nowS):
@@ -209,7 +209,7 @@ func keysProblem(core *attempt.Router, nowS float64) string {
 	problem := "some idempotency keys are refused, because gates that may know of their answers are away: " +
 		"bring those back, or retire them and wait 2 minutes"
 	if len(awaitedRouters) > 0 {
-		problem += "; silent routers may still be using them, so also retire each of these that has stopped for good: " +
+		problem += "; silent routers may still be using them, so also retire each of these whose silent process has stopped for good, even if a new one has its name: " +
 			strings.Join(slices.Compact(slices.Sorted(slices.Values(awaitedRouters))), ", ")
 	}
 	return problem
