@@ -50,6 +50,6 @@ The same test shows that a newcomer has forgotten nothing, which a router could 
 
 ## What it costs
 
-- With no leader, callers' keys are refused once every router has restarted, and for a second or two at a router that restarts beside one that has not.
+- With no leader, callers' keys are refused once every router has restarted, and for up to 6 s at a router that restarts beside one that has not.
 - They are refused for up to 2 minutes after two gates start from a reboot or with no diary, if the key's registrars are among the young ones. On a site of one gate, one does it. Clean stops count too.
 - A router that crashes with its host counts as silent until half of the gates know of that, 20 s later. If most gates vanish in that time, it must be retired.

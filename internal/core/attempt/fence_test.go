@@ -744,6 +744,22 @@ func TestAGateThatReturnsEmptyAndThenMovesGivesNoSecondAnswer(t *testing.T) {
 	}
 }
 
+func TestARouterThatHasALeaderSignsNoPass(t *testing.T) {
+	h := newHistory(1, 3)
+	starting := h.routers[0]
+	h.start(starting, starting.roster)
+	h.leaderless = true
+	h.tick(starting) // just before its first plan
+	h.leaderless = false
+	for range 100 {
+		h.tick(h.routers[1])
+	}
+	for _, r := range h.routers {
+		_, whole := r.LeaveSeals(h.nowS)
+		assert.True(t, whole, "its reminders would excuse no gate")
+	}
+}
+
 func TestAPassLapsesOnceNoListedRouterRuns(t *testing.T) {
 	h := newHistory(1, 3)
 	h.leaderless, h.routers[2].down = true, true

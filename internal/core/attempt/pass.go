@@ -100,7 +100,7 @@ func (rt *Router) readPasses(nowS float64, passes []Pass) {
 			if pass.Signed && (!own.held.Signed || pass.AskedS > own.held.AskedS) {
 				own.held = pass
 			}
-		case !pass.Signed && rt.tenure.trust.listed:
+		case !pass.Signed && rt.tenure.trust.listed && nowS > rt.tenure.trust.ledS+freshWordS: // or the other will soon have a plan
 			if pass.Signed = true; own.signed.post(nowS, pass) {
 				own.signedS = nowS
 			}
