@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 )
 
@@ -123,4 +126,53 @@ func TestARouterThatRestartsWithNoControllerServesKeysBesideOneThatHasNot(t *tes
 		_, err := client.New(t.Context(), question("large", "hello"), simTokens(2), withKey("new"))
 		return err == nil
 	}, patience, poll)
+}
+
+func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
+	router, controller, pods := cluster.Routers[0], cluster.Controllers[0], newPods(t, cluster, "gate-1")
+	client := officialClient(router.URL, cluster.APIKey)
+	ask := func(key string) error {
+		_, err := client.New(t.Context(), question("large", "hello"), simTokens(2), withKey(key))
+		return err
+	}
+	keys := 0
+	serves := func() bool {
+		for range 12 {
+			if keys++; ask(fmt.Sprint("key-", keys)) != nil {
+				return false
+			}
+		}
+		return true
+	}
+	deploy := func(names ...string) (gates []*exec.Cmd) {
+		for _, name := range names {
+			gate, _ := pods.start(name)
+			gates = append(gates, gate)
+		}
+		require.Eventually(t, func() bool {
+			list, _ := operatorOf(cluster, controller).Machines(t.Context())
+			return len(slices.DeleteFunc(list.Machines, func(m api.Machine) bool { return !slices.Contains(names, m.Name) || m.State != "serving" })) == len(names)
+		}, patience, poll)
+		return gates
+	}
+	old := deploy("a", "b", "c")
+	for _, gate := range cluster.Gates() { // they run on, with no part in new keys
+		output, code := ebbgate(t, "retire", gate.Name, "--dir", cluster.Dir)
+		require.Zero(t, code, output)
+	}
+	require.Eventually(t, serves, patience, poll)
+	answered := fmt.Sprint("key-", keys)
+	awaitSavedRoster(t, filepath.Join(cluster.DataDir(controller), "feed"), cluster.DataDir(router))
+
+	controller.Kill()
+	for _, gate := range old {
+		require.NoError(t, gate.Process.Kill())
+	}
+	router.Stop(t.Context())
+	require.NoError(t, controller.Start())
+	require.NoError(t, router.Start())
+	deploy("x", "y", "z")
+	require.Eventually(t, serves, patience, poll)
+	assert.Equal(t, "answer_failed", requireStatus(t, ask(answered), http.StatusBadGateway).Code)
 }

@@ -13,7 +13,7 @@ So a router that stops cleanly leaves its seals to its next run, which reminds t
 
 **What remains.** After a router's crash its seals are unknown, and the 140 s are needed. During a cut, silent gates keep their places, since they may be drawing power.
 
-**Tests.** `TestANewLeaderThatHearsEveryRouterMayDropMostGates`, `TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces` and `TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun` (`control/feed`), and `TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads` (`core/attempt`).
+**Tests.** `TestANewLeaderThatHearsEveryRouterMayDropMostGates`, `TestGatesOfASiteThatWasDeployedAnewDoNotKeepTheirPlaces` and `TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun` (`control/feed`), and `TestKeysAreServedAfterEveryGateIsReplacedWhileNobodyLeads` (`core/attempt`). `TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop` (`e2e`) has it all.
 `TestKeysAreServedAtOnceAfterEveryNodeCrashesAndIsReplaced` is expected to fail.
 
 **Cost.** If those gates were only cut off, their idle power leaves the model after 10 s, and not after 15 minutes. A stopping router writes up to 100,000 seals, which hold no text.

@@ -72,14 +72,14 @@ func (h hearsay) GateHas(name, address string) uint64 {
 	return 0
 }
 
-// GateWill is empty for a gate whose successor has its diary.
+// GateWill is its successor's word, for a gate whose diary that one has.
 func (h hearsay) GateWill(name, address string) *plan.Will {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch p := h.holders[nodeName{name: name}]; {
 	case p == nil || p.address == address:
 	case p.about.Vacated == address:
-		return &plan.Will{}
+		return &plan.Will{Began: p.about.Began}
 	case p.follows != nil && p.follows.address == address:
 		return &p.follows.will
 	}

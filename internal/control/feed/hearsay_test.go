@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -188,6 +189,25 @@ func TestTheRosterKeepsTheProcessWithWhichAGateTookItsPlace(t *testing.T) {
 		return roster.member("a").Origin
 	}
 	assert.Equal(t, []uint64{1, 1, 1, 4}, []uint64{origin("a:1"), origin("a:1"), origin("a:2"), origin("elsewhere:1")})
+}
+
+func TestAGateThatMovesWithItsDiaryTellsWhetherThatHasAGap(t *testing.T) {
+	s := newSplit(t, "a")
+	young := plan.Memory("").With(7)
+	s.runs("a", "elsewhere:1").about = report.About{Vacated: "a:1", Began: young}
+	require.False(t, s.guarded())
+	assert.Equal(t, plan.Will{Began: young}, s.members.next.Load().Changes[0].Will)
+}
+
+func TestALeaderThatHearsARouterOfAnEarlierReleaseHasLaterOnesRefuseKeys(t *testing.T) {
+	u := newUpgrade(t)
+	u.router.heardAtS = u.hub.Clock.NowS() + 3600
+	u.members.revise(nil, 1)
+	sent, err := unpackRoster(u.members.next.Load().bytes)
+	require.NoError(t, err)
+	router := attempt.NewRouter(attempt.Settings{Placer: attempt.ShippedPlacer{Placer: place.New(1)}})
+	router.SetRoster(sent.Speaking("4"))
+	assert.True(t, router.Upgrading())
 }
 
 // upgrade is a site with a gate and a router of 0.4.0.

@@ -65,7 +65,7 @@ func (rt *Router) wordIsDue(nowS float64, last word) bool {
 	switch t := &rt.tenure; {
 	case !t.trust.set:
 		return false
-	case last.revision != t.membership.Revision, last.atS < rt.passport.signedS:
+	case last.revision != t.membership.Revision, last.atS <= rt.passport.signedS:
 		return true
 	case !last.latest, rt.needsPass(nowS):
 		return nowS > last.atS+againS

@@ -362,6 +362,12 @@ func (h *history) restart(gate reach.Gate, how string) {
 	h.beginMemory(gate)
 }
 
+// moveWithAGap gives a gate a new address after a loss of power, which has emptied its diary.
+func (h *history) moveWithAGap(gate reach.Gate) {
+	h.join(gate.Name)
+	h.wills[gate], h.stopped[gate] = &plan.Will{Began: h.shared.registrars[h.gates[len(h.gates)-1]].YoungMemory(h.nowS)}, true
+}
+
 // loseDisks also restarts every router, so that none reminds the gates.
 func (h *history) loseDisks(gates ...reach.Gate) {
 	for _, gate := range gates {
@@ -410,7 +416,7 @@ var (
 	routerStrikes = append(slices.Clone(moreStrikes), "join", "replace", "split", "cut gates off", "cut gates off", "restart a router", "retire a router", "retire a router",
 		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
 	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks",
-		"leave and return", "leave and return", "move", "move", "cut one off", "cut one off")
+		"leave and return", "leave and return", "move", "move", "move with a gap", "cut one off", "cut one off")
 	deployStrikes = append(slices.Clone(strikes), "restart a router", "restart a router cleanly", "restart a router cleanly", "redeploy", "redeploy", "redeploy",
 		"cut one off", "replace", "retire a router, and restore it")
 )
@@ -488,6 +494,12 @@ func (h *history) strike(kinds []string) {
 	case what == "move" && !h.far[gate]:
 		h.wills[gate], h.stopped[gate] = new(h.handOver(gate)), true
 		h.join(gate.Name)
+	case what == "move with a gap":
+		for _, member := range roster.Members {
+			if gate := attempt.GateOf(&member); !h.far[gate] && h.random.IntN(4) > 0 {
+				h.moveWithAGap(gate)
+			}
+		}
 	case what == "cut one off":
 		h.far[gate] = true
 	case what == "retire a router, and restore it":

@@ -131,6 +131,7 @@ func TestAMemoryGoesOnUntilSealsMayHaveBeenLost(t *testing.T) {
 		r := aged(options)
 		defer crash(r)
 		memory := seal(r, theKey).Memory
+		assert.Equal(t, memory, r.About(report.About{}).Began)
 		for boot := range options.Boot + 1 {
 			if memory.Has(boot) {
 				boots = append(boots, boot)

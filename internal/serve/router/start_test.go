@@ -8,15 +8,19 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// A balancer sends requests as soon as a router is ready, which can be before its first survey.
-func TestARouterServesEveryKindOfKeyAsSoonAsItHasARoster(t *testing.T) {
-	s := newSite(t, layout{machines: 5})
-	earlier := s.idsOf(0, numbered("earlier-", 5))
-	s.addRouter("new", s.routers[0].feed.View().Roster)
-	keys := append(numbered("earlier-", 5), "", chat.PrivateKeyPrefix+"new", "new")
-	ids := s.idsOf(1, keys)
-	assert.NotContains(t, ids, "")
-	assert.Equal(t, earlier, ids[:len(earlier)])
-	assert.EqualValues(t, len(keys), s.runs.Load())
-	s.await("it to be ready", func() bool { return s.routers[1].Ready() == nil })
+// A balancer sends requests as soon as a router is ready, and a client may before its first survey.
+func TestARouterServesEveryKindOfKeyAsSoonAsItIsReady(t *testing.T) {
+	for name, waits := range map[string]bool{"then": true, "before": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, layout{machines: 5})
+			earlier := s.idsOf(0, numbered("earlier-", 5))
+			s.addRouter("new", s.routers[0].feed.View().Roster)
+			s.await("it to be ready", func() bool { return !waits || s.routers[1].Ready() == nil })
+			keys := append(numbered("earlier-", 5), "", chat.PrivateKeyPrefix+"new", "new")
+			ids := s.idsOf(1, keys)
+			assert.NotContains(t, ids, "")
+			assert.Equal(t, earlier, ids[:len(earlier)])
+			assert.EqualValues(t, len(keys), s.runs.Load())
+		})
+	}
 }
