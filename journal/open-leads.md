@@ -30,7 +30,7 @@
 
 ## From reading alone
 
-- A recovery's added revisions may hide a later roster.
+- A recovery's added revisions may hide a later roster. Seals that a router leaves lapse too soon if its volume moves to a host whose clock is ahead.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - With no meter, machines that are retired and switched off count as on for as long as a ceiling binds.
