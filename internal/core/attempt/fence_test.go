@@ -362,10 +362,14 @@ func (h *history) restart(gate reach.Gate, how string) {
 	h.beginMemory(gate)
 }
 
-// moveWithAGap gives a gate a new address after a loss of power, which has emptied its diary.
-func (h *history) moveWithAGap(gate reach.Gate) {
-	h.join(gate.Name)
-	h.wills[gate], h.stopped[gate] = &plan.Will{Began: h.shared.registrars[h.gates[len(h.gates)-1]].YoungMemory(h.nowS)}, true
+// moveWithGaps gives most gates new addresses after a loss of power, which has emptied their diaries.
+func (h *history) moveWithGaps() {
+	for _, member := range h.shared.roster.Members {
+		if gate := attempt.GateOf(&member); !h.far[gate] && h.random.IntN(4) > 0 {
+			h.join(gate.Name)
+			h.wills[gate], h.stopped[gate] = &plan.Will{Began: h.shared.registrars[h.gates[len(h.gates)-1]].YoungMemory(h.nowS)}, true
+		}
+	}
 }
 
 // loseDisks also restarts every router, so that none reminds the gates.
@@ -495,11 +499,7 @@ func (h *history) strike(kinds []string) {
 		h.wills[gate], h.stopped[gate] = new(h.handOver(gate)), true
 		h.join(gate.Name)
 	case what == "move with a gap":
-		for _, member := range roster.Members {
-			if gate := attempt.GateOf(&member); !h.far[gate] && h.random.IntN(4) > 0 {
-				h.moveWithAGap(gate)
-			}
-		}
+		h.moveWithGaps()
 	case what == "cut one off":
 		h.far[gate] = true
 	case what == "retire a router, and restore it":
