@@ -14,7 +14,8 @@
 
 **Names that the roster lacked** were still free after that. The roster now keeps the name of a gate with a certificate file that it drops for silence, until it returns or is retired. Controllers never see which files were issued, so the name of a gate that has never started is like any new one. That gate takes it from the enrolled holder when it starts, and status warns of both. The tests are feed `TestATokenCannotTakeTheNameOfAForgottenGateWithACertificateFile` and `TestAGateWithACertificateFileTakesItsNameFromAnEnrolledOne`.
 
-**Gates of 0.4.0** say only in their reports whether they enrolled, and a name was kept only if the present leader had heard that it had not. A leader now writes in the roster which of them have enrolled, and every other name is kept. The tests are feed `TestATokenCannotTakeTheNameOfAnEarlierReleasesGateThatTheLeaderHasNotHeard` and `TestAnEnrolledGateOfAnEarlierReleaseComesBackAfterAnElection`.
-That costs an enrolled gate of 0.4.0 which crashed before any leader of 0.5.0 had heard it: its name must be retired and uncordoned, as the refusal says.
+**Gates of 0.4.0** say only in their reports whether they enrolled, and a name was kept only if the present leader had heard that it had not. A leader now writes that in the roster, so it outlasts an election. The test is feed `TestAnEarlierReleasesGateKeepsItsNameThroughAnElection`.
+
+**Still open** is a gate that no leader of 0.5.0 has ever heard. Nothing that 0.4.0 stored says how it joined, so both kinds must be treated alike. Keeping all their names was tried, and [locked a stopped site out](X3907-upgraded-site-cannot-enrol.md). `TestATokenCannotTakeTheNameOfAnEarlierReleasesGateThatTheLeaderHasNotHeard` is expected to fail.
 
 Holders of one token can take each other's silent names, since that is how a pod with no disk comes back. A gate says itself that it is enrolled, so the last rule does not stop a changed program that has a token.

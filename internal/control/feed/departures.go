@@ -113,8 +113,8 @@ func (n *names) retired(gate string) bool {
 	return retired
 }
 
-// filed reports whether a member may have a certificate file. One of 0.4.0 says that only
-// in its reports, so it is taken to have one until this leader or an earlier one has heard otherwise.
+// filed reports whether a member is known to have a certificate file. One of 0.4.0 says that only in its reports.
+// If no leader has had one, its name is free: a site that was stopped for the upgrade must be able to enrol again.
 func (n *names) filed(gate *plan.Gate, roster *plan.Roster) bool {
 	if gate.DeclaresEnrolment() {
 		return gate.EnrolledBy == ""
@@ -124,7 +124,7 @@ func (n *names) filed(gate *plan.Gate, roster *plan.Roster) bool {
 	if holder := n.holders[nodeName{name: gate.Name}]; holder != nil && holder.about.Config != "" {
 		return !holder.about.Enrolled
 	}
-	return !slices.Contains(roster.Enrolled, gate.Name)
+	return slices.Contains(roster.Filed, gate.Name)
 }
 
 // lost returns the latest of the rosters that routers say the leader has lost, or nil.
@@ -171,7 +171,7 @@ func (l *Lead) Claim(gate pki.Application) error {
 		}
 	}
 	if kept {
-		return fmt.Errorf("the name %s belongs to a silent gate that is not known to have enrolled with this token; "+
+		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
 			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
 	}
 	if earlier, claimed := n.claims[name]; claimed && earlier.key != string(key) && nowS-earlier.atS < claimS {

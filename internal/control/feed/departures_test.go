@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestARetiredGateKnowsThatItHasLeft(t *testing.T) {
@@ -225,15 +226,30 @@ func TestTheNameOfAnEarlierReleasesGateIsKeptIfItSaidThatItHadNotEnrolled(t *tes
 	require.ErrorContains(t, lead.Claim(pki.Application{Name: "old", Token: "pods"}), "belongs to a silent gate")
 }
 
+func TestAnEarlierReleasesGateKeepsItsNameThroughAnElection(t *testing.T) {
+	s := newSite(t)
+	first := s.leadOfSilentGates(plan.Gate{Name: "old"})
+	require.True(t, first.names.hear(s.clock.NowS(), &envelope{Name: "old", Boot: 1, About: &report.About{Config: "same"}}, nil))
+	first.members.revise(nil, 1)
+	next := s.leadAfter(*first.Roster())
+	require.ErrorContains(t, next.Claim(pki.Application{Name: "old", Token: "pods"}), "belongs to a silent gate")
+	next.members.revise(func(string) bool { return true }, 1)
+	assert.ErrorContains(t, next.Claim(pki.Application{Name: "old", Token: "pods"}), "belongs to a silent gate")
+}
+
+func TestEnrolledGatesOfASiteThatWasStoppedForItsUpgradeComeBack(t *testing.T) {
+	assert.NoError(t, newSite(t).leadOfSilentGates(plan.Gate{Name: "pod"}).Claim(pki.Application{Name: "pod", Token: "pods"}))
+}
+
 // A gate of 0.4.0 declares no link. Until it reports, it cannot be told from one that enrolled.
 func TestATokenCannotTakeTheNameOfAnEarlierReleasesGateThatTheLeaderHasNotHeard(t *testing.T) {
 	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed"})
 	require.Len(t, lead.Roster().Members, 1)
-	claim := func() {
+	claim := func(t knownbug.T) {
 		assert.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")
 	}
-	claim()
+	knownbug.Expect(t, "S10", claim)
 	lead.members.revise(func(string) bool { return true }, 1)
 	require.Empty(t, lead.Roster().Members)
-	claim()
+	knownbug.Expect(t, "S10", claim)
 }

@@ -29,7 +29,7 @@ type members struct {
 	retired func(gate string) bool
 	// released, if set, says whether any token may have the name of a gate that is gone.
 	released func(gate string) bool
-	// filed, if set, says whether a roster's member may have a certificate file.
+	// filed, if set, says whether a roster's member is known to have a certificate file.
 	filed func(gate *plan.Gate, roster *plan.Roster) bool
 	// will, if set, gives the last word of a gate that is stopping for good.
 	will func(gate string) (will plan.Will, given bool)
@@ -147,7 +147,7 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 	if m.fence != nil {
 		roster = m.fence(roster)
 	}
-	roster = m.noteEnrolled(m.noteAbsent(roster, current), current)
+	roster = m.noteFiled(m.noteAbsent(roster, current), current)
 	if roster.Revision != current.Revision {
 		m.next.Store(packRoster(roster))
 	}
@@ -177,18 +177,18 @@ func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Rost
 	return roster
 }
 
-// noteEnrolled tells later leaders what this one has heard from gates of 0.4.0.
-func (m *members) noteEnrolled(roster plan.Roster, before *packedRoster) plan.Roster {
+// noteFiled tells later leaders what this one has heard from gates of 0.4.0.
+func (m *members) noteFiled(roster plan.Roster, before *packedRoster) plan.Roster {
 	if m.filed == nil {
 		return roster
 	}
-	roster.Enrolled = nil
+	roster.Filed = nil
 	for i := range roster.Members {
-		if gate := &roster.Members[i].Gate; !gate.DeclaresEnrolment() && !m.filed(gate, before.Roster) {
-			roster.Enrolled = append(roster.Enrolled, gate.Name)
+		if gate := &roster.Members[i].Gate; !gate.DeclaresEnrolment() && m.filed(gate, before.Roster) {
+			roster.Filed = append(roster.Filed, gate.Name)
 		}
 	}
-	if !slices.Equal(roster.Enrolled, before.Enrolled) {
+	if !slices.Equal(roster.Filed, before.Filed) {
 		roster.Revision = max(roster.Revision, before.Revision+1)
 	}
 	return roster

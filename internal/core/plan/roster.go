@@ -93,8 +93,8 @@ type Roster struct {
 	Arbiters []Arbiter
 	// Absent names the gates with certificate files that were dropped for their silence. No token may take their names.
 	Absent []string
-	// Enrolled names the members of 0.4.0 that have been heard to have joined with a token.
-	Enrolled []string
+	// Filed names the members of 0.4.0 that have been heard to have certificate files.
+	Filed []string
 }
 
 // Lineage is the same for rosters whose revisions can be compared.
