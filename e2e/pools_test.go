@@ -183,7 +183,7 @@ func TestFiveModels(t *testing.T) {
 		return samples
 	}
 	before := trueKW()
-	status := await("a tenth of the power is on offer", func(s *api.Status) bool { return s.AvailableKW > 0.1*s.PowerKW })
+	status := await("a twentieth of the power is on offer", func(s *api.Status) bool { return s.AvailableKW > 0.05*s.PowerKW })
 	cutKW := *offerShare * status.AvailableKW
 	_, err := operator.Curtail(t.Context(), commands.Request{ID: "five", CutKW: &cutKW, ForS: 3600})
 	require.NoError(t, err)

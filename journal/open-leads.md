@@ -5,7 +5,7 @@
 ## Checks that are still too lenient
 
 - CI's audits that fail on lateness have no faults of routers or gates. With `-timing`, the audit flags a keyed answer that waits for its registrars.
-- The test of every scenario plays a larger fleet when a small one misses its deadline, and then drops the small one's `not_firm`, and a figure that was over 10% too low at that deadline. It never asserts `not_steady`, which about a third of its runs miss.
+- The test of every scenario plays a larger fleet when a small one misses its deadline, and then drops a figure of the small one's that was over 10% too low at that deadline.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits only log breaches of timing.
 - After some fixes the case that showed the bug was run again, but not its control.
@@ -13,7 +13,6 @@
 ## Seen once, or not traced
 
 - Preparing gained under a tenth on two seeds of heavy tails. That [no longer shows](bugs/C6-small-gain-on-some-seeds.md), but was not fixed.
-- On 8 real instances with `n: 8`, 2.1 kW was on offer, and the deepest cut dipped to 1.5.
 - `FAULTS(820415)` has three late answers. [Wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
 - A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.

@@ -13,11 +13,15 @@ On seeds 11 to 17, none of 28 offers was too high, from 8 to 17 s after the chan
 
 **Test.** `TestTheOfferIsFirmJustAfterEveryKeyChanges`.
 
+Seed 1 of `new-keys` asks for 90 kW where 67 are on offer, and takes 12 s. Every plan from the first closes all that it can, and 87 is the most that the answers already placed allow.
+
 **Cost.** The offer is about 15% lower for those seconds. With no change it was the same to the kW on seven seeds.
 
 ## The rate rises
 
 A small site took 20 s to learn a new rate, and now [takes about 3](C5-promise-after-quiet-spell.md). After a rise by half, 2 of 7 offers were too high at 2 s, and none at 5 or 10 s.
+Smoothing also kept the offer over a falling forecast, which is [fixed](C6-false-offers-on-a-hundred-instances.md). On 300 instances whose plain chat doubled, 4 of 25 offers in the first 5 s had been too high, by 1.6% at most, and three of them only for that reason.
+With the production mix and a rise by half, 2 of 40 still are, by 0.5%. Its bursts are as large as such a rise for a second or two, so no test of the counts can tell them apart sooner.
 
 ## A tenant's answers turn longer (open)
 
@@ -29,5 +33,8 @@ A small site took 20 s to learn a new rate, and now [takes about 3](C5-promise-a
 
 Until answers have outlasted their usual length, the reports are those of a site where nothing has changed, so no fix is possible for the first seconds. Finding the change sooner than 6 to 10 s would take fewer than four standard deviations as proof, and a false alarm costs three quarters of the offer.
 A command at 5 s is promised up to 41% too much for 30 s on 1 of 7 seeds. At 40 s the promise is about a tenth high, since lengths past the oldest answer are a guess.
+
+We then tried a CUSUM test of the likelihood that only a quarter of the expected answers end, in place of the fading sums. On five seeds it found the change 1.2 s sooner on average, and at 4 s at best.
+But five runs with no change had 24 false alarms for 2, three of them of large, settled kinds. It was not kept. In the change's first 3 s the tenant's main kind had 41 ends for 53 expected, which is chance.
 
 **Test.** `TestTheOfferIsFirmJustAfterATenantsAnswersTurnLonger` is expected to fail.

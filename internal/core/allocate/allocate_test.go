@@ -132,3 +132,14 @@ func TestAnySiteGetsAPlanOfFiniteNumbersThatKeepsSomeInstanceOpen(t *testing.T) 
 		}
 	}
 }
+
+func TestACutsMarginCoversTheMetersNoise(t *testing.T) {
+	const cutKW, meterNoiseKW = 100, 40
+	e, _, _ := mixed()
+	e.Site.MeterNoiseKW = meterNoiseKW
+	s := newSite(e, allocate.Settings{})
+	order := &plan.Order{CommandID: "a", EndS: 90, ReleaseS: 30, BaselineKW: e.Site.KW, CutKW: cutKW, Margin: plan.DefaultMargin}
+	s.run(1, order)
+	meanErrorKW := meterNoiseKW / math.Sqrt(plan.DefaultBaselineS)
+	assert.Greater(t, order.BaselineKW-s.TargetKW(e.NowS, order), cutKW+forecast.MomentDeviations*meanErrorKW)
+}

@@ -89,7 +89,7 @@ func AskedKW(atS float64, order *plan.Order) float64 {
 
 // heldKW is the power to aim for at a moment, for one command in force.
 func (a *Allocator) heldKW(atS float64, order *plan.Order) float64 {
-	return order.BaselineKW - AskedKW(atS, order) - a.f.Site.UnconfirmedKW - marginKW(math.Abs(order.CutKW), order.Margin, a.Steering.NoiseKW)
+	return order.BaselineKW - AskedKW(atS, order) - a.f.Site.UnconfirmedKW - a.marginKW(math.Abs(order.CutKW), order.Margin)
 }
 
 // UncutKW is the facility power that the present traffic would settle at with no command.
@@ -120,9 +120,14 @@ func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 }
 
 // marginKW is how much deeper than a cut to aim: enough for its mean to be whole, and for no dip to take it under the promised share.
-func marginKW(cutKW, share, noiseKW float64) float64 {
+func (a *Allocator) marginKW(cutKW, share float64) float64 {
 	if share == 0 { // the order asks for no margin at all
 		return 0
 	}
-	return max(share*cutKW, noiseKW, forecast.HoldDeviations*noiseKW-(1-forecast.DeadlineShare)*cutKW)
+	// The baseline and the hold are each known from some tens of readings, so their difference is out by a fifth of one's noise.
+	const meterError = 0.2
+	site, noiseKW := &a.f.Site, a.Steering.NoiseKW
+	// A meter that is slow or silent has a margin of its own.
+	wholeKW := noiseKW + max(forecast.MomentDeviations*meterError*site.MeterNoiseKW-site.UnconfirmedKW, 0)
+	return max(share*cutKW, wholeKW, forecast.HoldDeviations*noiseKW-(1-forecast.DeadlineShare)*cutKW)
 }

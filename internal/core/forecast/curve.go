@@ -28,6 +28,8 @@ type Curve struct {
 	RackLossKW float64
 	// clumpKW is what the largest clump of requests would wake.
 	clumpKW float64
+	// spareKW is what a promise keeps for an instance that is awake beyond the fewest.
+	spareKW Normal
 	// These two are the Site's.
 	credit, unconfirmedKW float64
 }
@@ -45,7 +47,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 			noiseKW = f.unsteeredNoiseKW(fewest)
 		}
 		if h == HorizonAt(HeldFromS) {
-			c.RackLossKW, c.clumpKW = f.RackLossKW(fewest), f.clumpKW(fewest)
+			c.RackLossKW, c.clumpKW, c.spareKW = f.RackLossKW(fewest), f.clumpKW(fewest), f.spareKW(fewest)
 		}
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
@@ -84,6 +86,7 @@ func (c *Curve) meanHeld() (meanHeld Normal) {
 // FirmKW is the largest cut from a baseline that would surely be at its share by a deadline, stay there, and be held whole.
 // surgeKW may be added for a few seconds at any time.
 func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
+	c = c.withSpare()
 	// A clump at any time in the drain still shows at the deadline.
 	highestKW := max(c.At(deadlineS).Above(MomentDeviations), c.At(deadlineS).Mean+c.clumpKW)
 	for h := HorizonAt(DeadlineS) + 1; h <= HorizonAt(HeldForS); h++ {
@@ -95,7 +98,16 @@ func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
 
 // WholeKW is the largest cut from a baseline that would surely be all there at a time ahead.
 func (c *Curve) WholeKW(baselineKW, aheadS float64) float64 {
-	return c.confirmed(baselineKW - c.At(aheadS).Above(MomentDeviations))
+	return c.confirmed(baselineKW - c.withSpare().At(aheadS).Above(MomentDeviations))
+}
+
+func (c *Curve) withSpare() *Curve {
+	spared := *c
+	for h := range c.Power {
+		spared.Power[h].Mean += c.spareKW.Mean
+		spared.Noise[h] += c.spareKW.Variance
+	}
+	return &spared
 }
 
 func (c *Curve) confirmed(cutKW float64) float64 { return max(c.credit*cutKW-c.unconfirmedKW, 0) }

@@ -12,6 +12,8 @@ import (
 const (
 	// biasS and noiseS are how long errors are remembered.
 	biasS, noiseS = 4.0, 60.0
+	// For learningS after traffic begins, errors come from rates and lengths that are still being learned, and last only biasS.
+	learningS = 30
 	// An error counts toward the bias as at most mostDeviations, so that one surprise does not become a belief.
 	mostDeviations = 3
 	// A pool's bias is at most mostBiasShare of what waking all of it would add. Downward it is at most mostSpareShare,
@@ -87,8 +89,13 @@ func (past *PastErrors) check(e *Estimate) {
 	}
 	const normalMoment = 1.5 // half of a normal distribution's fourth moment
 	upwardW := numeric.Clamp(site.Mean, 0, 2*mostDeviations*math.Sqrt(past.factor()*site.Variance))
-	numeric.Approach(&past.Measured, math.Pow(upwardW, 4), e.ElapsedS, noiseS)
-	numeric.Approach(&past.Modelled, normalMoment*site.Variance*site.Variance, e.ElapsedS, noiseS)
+	memoryS := noiseS
+	if e.TrafficAgeS < learningS {
+		memoryS = biasS
+	}
+	weight := memoryS / noiseS // so that those few seconds never count for a whole memory
+	numeric.Approach(&past.Measured, weight*math.Pow(upwardW, 4), e.ElapsedS, memoryS)
+	numeric.Approach(&past.Modelled, weight*normalMoment*site.Variance*site.Variance, e.ElapsedS, memoryS)
 }
 
 // due returns the error of the forecast that has just come due, with the variance that the model gave it.

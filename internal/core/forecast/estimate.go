@@ -17,6 +17,8 @@ type Estimate struct {
 	// WatchedS is how much traffic the rates rest on, and Learned whether enough answers have ended to offer anything.
 	WatchedS float64
 	Learned  bool
+	// TrafficAgeS is how long ago traffic began, or was first seen.
+	TrafficAgeS float64
 	// Obeyed is set while plans reach most gates.
 	Obeyed bool
 	// UnheardS, unless 0, is how long it is since any node's report arrived. The fleet is then given as it last was.
@@ -38,6 +40,8 @@ type Site struct {
 	SettledGain float64
 	// UnconfirmedKW is how much deeper than a cut to aim while no meter confirms it, and Credit the share of a cut that then counts.
 	UnconfirmedKW, Credit float64
+	// MeterNoiseKW is the standard deviation of one of the meter's readings.
+	MeterNoiseKW float64
 	// AddCooling adds the cooling plant's slow response to a curve of power. horizonsS starts at 0.
 	AddCooling func(horizonsS, curveKW []float64)
 }

@@ -193,7 +193,24 @@ func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 }
 
 // NoiseKW is the standard deviation of the facility's power while an allocation is steered to.
-func (f *Forecaster) NoiseKW(a Allocation) float64 { return f.Power(a, Soon).Deviation() }
+func (f *Forecaster) NoiseKW(a Allocation) float64 {
+	return math.Sqrt(f.Power(a, Soon).Variance + f.spareKW(a).Variance)
+}
+
+// spareKW is the power of an instance that is awake beyond an allocation. Instances are whole, so a site that has closed
+// any has about one more: a request has overflowed to it, or it is yet to empty. On a small site that is most of the noise.
+func (f *Forecaster) spareKW(a Allocation) (kw Normal) {
+	for id, p := range f.Pools {
+		if a.Busy[id] >= len(p.Instances) {
+			continue
+		}
+		// A trickle of requests keeps it awake only part of the time, and work that fills under half of an instance seldom overflows.
+		load, wakeKW := p.Present(a.Moves), p.WakeW()/1000
+		kw.Mean = max(kw.Mean, min(load.Running(&p.Profile, p.Profile.DecodeS(1)), 1)*wakeKW)
+		kw.Variance = max(kw.Variance, min(2*p.InstancesFor(load, p.PackedS()), 1)*wakeKW*wakeKW/4)
+	}
+	return kw
+}
 
 // Fewest packs work as tightly as latency targets allow, for the work that there will be at a horizon.
 func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {

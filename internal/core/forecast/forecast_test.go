@@ -107,3 +107,29 @@ func TestOnlyClumpsOfBothRequestsAndPrefillLowerTheOffer(t *testing.T) {
 	assert.Equal(t, firmKW(1, 1), firmKW(30, 1))
 	assert.Less(t, firmKW(30, 30), firmKW(1, 30)-10)
 }
+
+func TestSteeringAllowsForWholeInstancesHoweverEvenTheTraffic(t *testing.T) {
+	e := forecasttest.Site(profiles.Larkspur, 20, 0)
+	forecasttest.AddFlow(e, forecasttest.Fixed, 0, 40, 100, 300)
+	halfWakeKW := e.Pools[forecasttest.Large].WakeW() / 2000
+	assert.GreaterOrEqual(t, forecaster(e).NoiseKW(forecast.Allocation{Busy: []int{1, 0}}), halfWakeKW)
+}
+
+func TestASurpriseWidensTheNoiseForLongUnlessTrafficHasJustBegun(t *testing.T) {
+	noiseKW := func(surpriseAtS float64) float64 {
+		e, half := forecasttest.Site(profiles.Larkspur, 100, 0), forecast.Allocation{Busy: []int{50, 0}}
+		forecasttest.AddFlow(e, forecasttest.Fixed, 0, 50, 100, 300)
+		f, p := forecaster(e), e.Pools[forecasttest.Large]
+		usualW := f.PoolW(p, half, forecast.Soon).Mean
+		for ; e.NowS < 80; e.NowS += e.ElapsedS {
+			e.TrafficAgeS, p.NowW = e.NowS, usualW
+			if surpriseAtS <= e.NowS && e.NowS < surpriseAtS+1 {
+				p.NowW += 10 * p.WakeW()
+			}
+			f.Update(e, false, false)
+			f.Expect(p, half)
+		}
+		return f.NoiseKW(half)
+	}
+	assert.Less(t, noiseKW(10), 0.6*noiseKW(40))
+}

@@ -129,7 +129,7 @@ func (e *estimator) guessing(nowS float64) bool {
 func (e *estimator) site() forecast.Site {
 	site := forecast.Site{
 		KW: e.power.KWIf(0), NowKW: e.power.NowKW(), UnconfirmedKW: e.power.MarginKW(), Credit: e.power.Credit(),
-		SettledGain: e.power.SettledGain(), AddCooling: e.power.AddCooling,
+		SettledGain: e.power.SettledGain(), MeterNoiseKW: e.power.MissKW(), AddCooling: e.power.AddCooling,
 	}
 	if e.contact.cutOff { // forecasts then start from the last reports
 		site.KW = e.power.KWIf(-e.power.SilentKW)

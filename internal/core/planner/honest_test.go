@@ -150,7 +150,7 @@ func TestAHoldThatWasLostIsAnnouncedAgainOnlyOnceItHasLasted(t *testing.T) {
 	s := newSite()
 	s.command(40, 100)
 	s.run(15)
-	s.order.CutKW = 50
+	s.order.CutKW = 60
 	s.run(plan.PeriodS)
 	require.Equal(t, planner.Short, s.last.Status.State)
 	s.order.CutKW = 40

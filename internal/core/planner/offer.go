@@ -13,11 +13,21 @@ type offer struct {
 	madeAtS                 float64
 	baselineKW, availableKW float64
 	afterRackLossKW         float64
+	// lastingKW is what has been firm for the last few seconds.
+	lastingKW float64
+}
+
+// follow shows a fall at once, but a rise has to last.
+func (o *offer) follow(nowS, firmKW float64) {
+	const riseS = 3
+	if o.madeAtS == 0 || firmKW < wholeShare*o.lastingKW {
+		o.lastingKW = firmKW
+	}
+	numeric.Approach(&o.lastingKW, firmKW, nowS-o.madeAtS, riseS)
+	o.availableKW, o.madeAtS = min(o.lastingKW, firmKW), nowS
 }
 
 func (p *Planner) renewOffer(nowS float64) {
-	// A fall in the offer shows at once, but a rise has to last riseS.
-	const riseS = 3
 	// New kinds are placed and forecast by other kinds' past, and then by their own shortest answers, which costs up to youngLoss of a cut.
 	const youngLoss = 0.25
 	o := &p.offer
@@ -28,11 +38,7 @@ func (p *Planner) renewOffer(nowS float64) {
 	}
 	firmKW := p.allocator.FirmKW(o.baselineKW, forecast.DeadlineS)
 	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
-	if o.madeAtS == 0 || firmKW < wholeShare*o.availableKW {
-		o.availableKW = firmKW
-	}
-	numeric.Approach(&o.availableKW, firmKW, nowS-o.madeAtS, riseS)
-	o.madeAtS = nowS
+	o.follow(nowS, firmKW)
 	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
 }
 

@@ -290,6 +290,7 @@ func (t *traffic) renewKinds(quickTokens []float32) {
 
 // describe gives every flow to an estimate, and to the pools that may serve it.
 func (t *traffic) describe(e *forecast.Estimate) {
+	e.TrafficAgeS = t.AgeS
 	arrived := t.arrivedByClass()
 	for _, p := range e.Pools {
 		p.Flows = p.Flows[:0]

@@ -21,6 +21,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -55,10 +56,22 @@ func seeded(t *testing.T, name string, scale float64, seed uint64) *scenario.Sce
 	return s
 }
 
-// faults returns a run's violations, and a miss if a command ran too deep, or was not firm though it was on offer.
+// faults returns a run's violations, and a miss if a command ran too deep, or sagged or was not firm though it was on offer.
 func faults(report *score.Report) []score.Finding {
 	misses := slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.FalseOffer && f.Kind != score.TooDeep })
+	for _, c := range report.Commands {
+		if c.CutKW <= c.AvailableKW && sags(report, c) {
+			example := fmt.Sprintf("command %s for %.1f kW fell to %.1f in its hold", c.ID, c.CutKW, c.LeastKW)
+			misses = append(misses, score.Finding{Kind: score.NotSteady, Count: 1, Examples: []string{example}})
+		}
+	}
 	return append(misses, report.Violations...)
+}
+
+// sags reports whether a cut was unsteady on the shallow side.
+func sags(report *score.Report, c score.Command) bool {
+	const holdFromS = 30
+	return c.MeanFromS == holdFromS && c.LeastKW < c.CutKW-max(0.03*c.CutKW, 35*math.Sqrt(report.Run.FleetScale))
 }
 
 // atDeadline matches the scorer's findings that a shortfall's figures were over 10% out at the deadline.
@@ -95,13 +108,17 @@ var (
 func requireSound(t *testing.T, name string, seed uint64, found []score.Finding, report *score.Report) {
 	t.Helper()
 	if !slices.Contains(overAsked, name) {
-		found = append(found, slices.DeleteFunc(report.Misses, func(f score.Finding) bool { return f.Kind != score.NotFirm })...)
+		found = append(found, slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.NotFirm })...)
 	}
 	var kinds []score.Kind
 	for _, finding := range found {
-		if finding.Kind != score.NotFirm && finding.Kind != score.FalseOffer || !slices.Contains(disturbed, name) {
+		shallow := slices.Contains([]score.Kind{score.NotFirm, score.FalseOffer, score.NotSteady}, finding.Kind)
+		if !shallow || !slices.Contains(disturbed, name) {
 			kinds = append(kinds, finding.Kind)
 		}
+	}
+	if !slices.Contains(overAsked, name) && !slices.Contains(disturbed, name) { // what is left is a small cut's margin
+		knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.False(t, report.Missed(score.NotSteady), "not steady") })
 	}
 	assert.Empty(t, butForOpenBugs(t, shippedRun{name, seed}, kinds), "found: %v", found)
 }

@@ -1,0 +1,50 @@
+package virtual_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// notFirm asks for the whole offer at a moment, and returns the misses if that was not firm.
+func notFirm(t *testing.T, s *scenario.Scenario, atS float64) []score.Finding {
+	t.Helper()
+	const forS = 60
+	s.DurationS, s.Events = atS+forS, []scenario.Event{{AtS: atS, Curtail: &scenario.Command{OfferShare: 1, ForS: forS}}}
+	require.NoError(t, s.Complete())
+	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
+	require.NoError(t, err)
+	require.Len(t, report.Commands, 1, "nothing was on offer")
+	if report.Commands[0].Firm {
+		return nil
+	}
+	return report.Misses
+}
+
+// On 20 to 100 instances, one of them is a large part of the offer.
+func TestTheWholeOfferOfASmallSiteIsFirm(t *testing.T) {
+	t.Parallel()
+	for name, scales := range map[string][]float64{"larkspur-azure": {0.008, 0.02}, "larkspur-peak": {0.004}} {
+		for _, scale := range scales {
+			for seed := uint64(1); seed <= 4; seed++ {
+				t.Run(fmt.Sprintf("%s/%g/seed_%d", name, scale, seed), func(t *testing.T) {
+					t.Parallel()
+					assert.Empty(t, notFirm(t, seeded(t, name, scale, seed), 60))
+				})
+			}
+		}
+	}
+}
+
+func TestTheOfferOfFortyInstancesWithRealTenantsIsFirm(t *testing.T) {
+	t.Parallel()
+	misses := notFirm(t, seeded(t, "production", 0.008, 603), 420)
+	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Empty(t, misses) })
+}
