@@ -12,4 +12,7 @@ Clean stops can do it too, probably as the leader that heard the gates' last wor
 
 A router's clean restart no longer counts as its going, since it [leaves its seals to its next run](X3109-every-pod-stops-at-once.md).
 
+That load still has 386 of 621 refused, with certificate files. With join tokens, as in the chart, none of 994 is. The roster could keep a stopped gate's last word for the next leader.
+That was not built: if the gate had run again meanwhile, a stale word would excuse seals that nobody else has.
+
 **Test.** `TestKeysAreServedAfterARouterAndMostGatesHaveVanished` is expected to fail.
