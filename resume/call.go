@@ -28,6 +28,8 @@ const (
 	codeBusy = "router_busy"
 	// codeProxy is given to an error that is not in a router's words: a proxy's, for a router that is down.
 	codeProxy = "engine_error"
+	// After maxOldConns have broken in a row, the router is taken to have failed.
+	maxOldConns = 8
 )
 
 // call is one request of the caller's, over all the routers that it tries.
@@ -108,8 +110,8 @@ func (c *call) tryNext() (*attempt, error) {
 		return nil, err
 	}
 	try, err := c.send(target)
-	// Each such try uses up one old connection.
-	for errors.Is(err, errOldConn) {
+	// Each such try uses up one old connection, unless it is the caller's base transport that resends.
+	for lost := 0; errors.Is(err, errOldConn) && lost < maxOldConns; lost++ {
 		c.search.LostConnection(time.Since(c.began).Seconds())
 		try, err = c.send(target)
 	}

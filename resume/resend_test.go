@@ -1,6 +1,7 @@
 package resume_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -53,4 +55,24 @@ func TestARefusalAfterAReusedConnectionBreaksIsNotTheOutcome(t *testing.T) {
 			assert.NotEqual(t, tries[1].Get(chat.HeaderTry), tries[2].Get(chat.HeaderTry))
 		})
 	}
+}
+
+func TestABaseTransportThatResendsDoesNotKeepACallGoingForEver(t *testing.T) {
+	resends := scripted(func(request *http.Request) (*http.Response, error) {
+		if !arrive(request) {
+			return reply(http.StatusOK, ""), nil
+		}
+		_, err := request.GetBody()
+		return nil, err
+	})
+	transport, err := resume.New(resume.Config{Routers: []string{"http://r0"}, Base: resends, Patience: 200 * time.Millisecond})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://r0/v1/chat/completions", strings.NewReader("{}"))
+	require.NoError(t, err)
+	if response, err := transport.RoundTrip(request); err == nil {
+		require.NoError(t, response.Body.Close())
+	}
+	assert.NoError(t, ctx.Err())
 }
