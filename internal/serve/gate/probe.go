@@ -29,10 +29,12 @@ func (g *Gate) askEngines(ctx context.Context) {
 			close(in.scraped)
 		}()
 		asked.Go(func() {
-			in.identify(waiting)
+			answered := in.identify(waiting)
 			select {
 			case <-in.scraped:
-				time.AfterFunc(stragglers, goOn)
+				if answered {
+					time.AfterFunc(stragglers, goOn)
+				}
 			case <-waiting.Done():
 			}
 		})
@@ -40,12 +42,14 @@ func (g *Gate) askEngines(ctx context.Context) {
 	asked.Wait()
 }
 
-func (in *instance) identify(ctx context.Context) {
+func (in *instance) identify(ctx context.Context) (answered bool) {
 	ctx, cancel := in.checkContext(ctx)
 	defer cancel()
-	if model, adapters, err := in.checkModel(ctx); err == nil {
+	model, adapters, err := in.checkModel(ctx)
+	if err == nil {
 		in.update(func(core.Now) { in.describe(model, adapters) })
 	}
+	return err == nil
 }
 
 // unscraped reports whether the engine's first scrape is still under way.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
@@ -40,6 +41,23 @@ func TestOneEnginesHungMetricsDoNotHoldUpItsGatesStart(t *testing.T) {
 	states := g.Report(s.clock.NowS())
 	assert.False(t, states[0].Hung)
 	assert.True(t, states[1].Hung, "it must not pass for idle")
+}
+
+func TestADeadEngineDoesNotCutShortItsGatesWaitForTheOthers(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	dead := httptest.NewServer(nil)
+	dead.Close()
+	slow := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(800 * time.Millisecond) }))
+	defer slow.Close()
+	options := s.machines[0].gate.Options
+	options.Metrics = prometheus.NewRegistry()
+	options.Machine = config.Machine{Engines: []config.Engine{
+		{Name: "dead", URL: dead.URL, Pool: fleet.Large, Profile: s.profile},
+		{Name: "slow", URL: slow.URL, Pool: fleet.Large, Profile: s.profile},
+	}}
+	g, err := gate.New(t.Context(), options)
+	require.NoError(t, err)
+	assert.False(t, g.Report(s.clock.NowS())[1].Hung)
 }
 
 // These gates keep no diaries, so a key may be refused. A router that knows of the frozen gate decides in 0.2 s.

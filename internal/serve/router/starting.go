@@ -12,10 +12,13 @@ import (
 // firstEngineS outlasts a starting gate's tests. After it, a site with no engine up has a fault, of which a ready router can tell its clients.
 const firstEngineS = 10.0
 
-// awaitsFirstEngine reports whether a router that has just met its gates would have to refuse every request.
+// firstPlanS outlasts a controller's start. After it there may be none, and a router serves without a plan.
+const firstPlanS = 2.0
+
+// awaitsFirstEngine reports whether a router that has just met its gates might have to refuse every request.
 func (rt *Router) awaitsFirstEngine() bool {
 	held := rt.feed.View().Held.Plan
-	return !rt.started.Load() && held != nil && !slices.ContainsFunc(held.Roles, func(role plan.Role) bool { return role != plan.Out })
+	return !rt.started.Load() && (held == nil || !slices.ContainsFunc(held.Roles, func(role plan.Role) bool { return role != plan.Out }))
 }
 
 // firstSurvey also finds out whether the gates that miss it are down. Each early key's census would otherwise wait its longest for them.
@@ -41,7 +44,7 @@ func (rt *Router) watchStart(ctx context.Context) {
 		if view.Roster == nil || len(view.Roster.Members) == 0 {
 			continue
 		}
-		if view.Held.Plan != nil && !rt.awaitsFirstEngine() {
+		if !rt.awaitsFirstEngine() || view.Held.Plan == nil && waitedS >= firstPlanS {
 			break
 		}
 		waitedS += housekeepingS

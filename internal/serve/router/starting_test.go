@@ -36,6 +36,18 @@ func TestANewRouterIsReadyOnceAnEngineTakesWork(t *testing.T) {
 	assert.NoError(t, f.Ready())
 }
 
+func TestANewRouterWaitsBrieflyForAPlanAndThenStaysReady(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	f, setRole := routerThatMeetsNoEngine(s)
+	f.feed.change(func(view *feed.View) { view.Held.Plan = nil })
+	require.ErrorContains(t, f.Ready(), "no engine")
+	beganS := s.clock.NowS()
+	s.await("the router to be ready", func() bool { return f.Ready() == nil })
+	assert.Less(t, s.clock.NowS()-beganS, 8.0)
+	setRole(plan.Out)
+	assert.NoError(t, f.Ready())
+}
+
 func TestANewRouterDoesNotWaitLongForEnginesThatAreDown(t *testing.T) {
 	s := newSite(t, layout{machines: 1, clockScale: 10})
 	f, _ := routerThatMeetsNoEngine(s)
