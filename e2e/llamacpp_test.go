@@ -181,7 +181,7 @@ func (s *llamaSite) testProgress(t *testing.T) {
 	judge := health.New()
 	require.Eventually(t, func() bool {
 		gauges, _ := engine.Gauges(t.Context())
-		judge.Scraped(gauges)
+		judge.Scraped(0, gauges)
 		unseen, _ := judge.Unseen()
 		return unseen > 1
 	}, patience, poll)

@@ -8,4 +8,4 @@
   Reasoning that was held back would shorten the gap, so any sign of that, or a stop string, leaves the answer to be written afresh.
 - **Test:** `TestAnAnswerWithToolsGoesOnAtOnceOnlyIfItsHeaderWasAFinalMessages`. On real llama.cpp, breaks at each event of a final message and of a preamble changed no text and lost no call. No real gpt-oss was run; if its two headers were of one length, nothing would change.
 - **Cost:** Two more requests to `/tokenize` when such an engine comes up.
-- **Open:** A preamble, a text with no such proof, and any answer on an engine that cannot continue one are still written afresh. No request can make such an engine start from the text. `TestALongAnswerThatCannotBeContinuedGoesOnAtOnce` is expected to fail.
+- **Open:** A preamble, a text with no such proof, and any answer on an engine that cannot continue one are still written afresh. No request can make such an engine start from the text. `TestALongAnswerThatCannotBeContinuedGoesOnAtOnce` is expected to fail, for gpt-oss on vLLM and on llama.cpp.

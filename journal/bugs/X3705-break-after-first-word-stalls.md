@@ -5,4 +5,4 @@
 - **Cause:** With no word to write again, the answer went on from its end, and [the parser's silence](X3202-hurried-continuation-stalls.md) showed only at the finish.
 - **Fix:** That call has [the deadline for its first text](X2305-tools-failover-reads-prompt-four-times.md), and the answer is then written afresh. Doing so at once would make every such answer think again.
 - **Test:** `TestAContinuationOfAFirstWordThatGivesNoTextIsWrittenAfreshAtOnce`.
-- **Cost:** An engine that holds that text back for over 0.4 s, as for a very long stop string, writes the answer afresh too.
+- **Cost:** An engine that [passes its gap target](X4004-slow-step-makes-an-answer-think-again.md) before that text writes the answer afresh too.

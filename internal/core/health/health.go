@@ -37,8 +37,9 @@ const (
 	lateTokenS = 0.3
 	// An engine's server that takes over promptScrapeS for a scrape is taken to be short of CPU for hardPressedS.
 	promptScrapeS, hardPressedS = 0.25, 10.0
-	// A lull is stillS with no sign of work, and then a canary that is answered in quickCanaryS.
-	stillS, quickCanaryS = 0.5, 0.25
+	// A lull is quietS with no sign of work, and then a canary that is answered in quickCanaryS. The counters must be seen to stand
+	// still for as long as that canary takes, since a step takes no longer, and for at least stillS.
+	quietS, quickCanaryS, stillS = 0.5, 0.25, 0.1
 )
 
 // Checks are those that the caller must start now. Each ends in one call of Probed, Scraped or Answered.
@@ -96,7 +97,9 @@ type Engine struct {
 	canaryS  float64
 	// Until pressedUntilS its server has lately been slow to give its gauges.
 	pressedUntilS float64
-	lulls, idles  int
+	// countedS is when the first scrape that gave the present counters ended.
+	countedS float64
+	lulls    int
 }
 
 // New returns an engine that is Unknown.
@@ -117,8 +120,8 @@ func (e *Engine) Silent() bool { return e.silent }
 // Pressed reports whether the engine's server has lately been slow to answer a scrape, be it only to say that it has no metrics.
 func (e *Engine) Pressed(nowS float64) bool { return nowS < e.pressedUntilS }
 
-// Lulls counts the canaries that have found the engine able to work, and showing none. In the idle ones its counters would have shown any.
-func (e *Engine) Lulls() (all, idle int) { return e.lulls, e.idles }
+// Lulls counts the canaries that have found the engine able to work, while its counters showed none.
+func (e *Engine) Lulls() int { return e.lulls }
 
 // CanarySentS is when the latest canary was sent.
 func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
@@ -187,10 +190,15 @@ func (e *Engine) Probed(healthy bool) {
 }
 
 // Scraped ends a scrape, and returns when it began. The zero Gauges stand for a failed one, or for an engine that has none.
-func (e *Engine) Scraped(gauges Gauges) (begunS float64) {
+func (e *Engine) Scraped(nowS float64, gauges Gauges) (begunS float64) {
+	counts := e.Counts()
 	// Counters that have moved did so at some time since the scrape before, and perhaps no later.
-	if e.read(gauges) {
+	worked := e.read(gauges)
+	if worked {
 		e.Worked(e.scrape.answeredS)
+	}
+	if worked || !counts {
+		e.countedS = nowS
 	}
 	e.scrape.end()
 	return e.scrape.answeredS
@@ -206,18 +214,21 @@ const (
 	Error
 )
 
+// inLull takes the time in which a canary has been answered.
+func (e *Engine) inLull(tookS float64) bool {
+	// Where tokens are counted there may be several ranks, and metrics that show no request may be another's.
+	watched := e.Counts() && (!e.last.Counted || e.last.Running > 0)
+	return watched && tookS <= quickCanaryS && e.canary.begunS-e.workedS >= quietS && e.scrape.answeredS-e.countedS >= max(tookS, stillS)
+}
+
 // Answered ends a canary.
 func (e *Engine) Answered(nowS float64, answer Answer) {
 	e.canary.end()
 	e.AddOwn(-1)
 	switch answer {
 	case Token:
-		if sentS := e.canary.begunS; sentS-e.workedS >= stillS && nowS-sentS <= quickCanaryS {
+		if e.inLull(nowS - e.canary.begunS) {
 			e.lulls++
-			// Where tokens are counted there may be several ranks, and metrics that show no request may be another's.
-			if e.Counts() && (!e.last.Counted || e.last.Running > 0) {
-				e.idles++
-			}
 		}
 		e.Streamed(1)
 		e.Worked(nowS)

@@ -11,7 +11,7 @@ import (
 // The verdicts on an engine are tested with its runs, in package run.
 
 func foreignAfter(engine *health.Engine, gauges health.Gauges) int {
-	engine.Scraped(gauges)
+	engine.Scraped(0, gauges)
 	running, waiting, _ := engine.Foreign()
 	return running + waiting
 }
@@ -38,7 +38,7 @@ func TestUnseenTokensSurviveARestartAndAFailedScrape(t *testing.T) {
 		{Counted: true, Generated: 5}, {Counted: true, Generated: 25},
 	} {
 		engine.Streamed(10)
-		engine.Scraped(gauges)
+		engine.Scraped(0, gauges)
 	}
 	unseen, _ := engine.Unseen()
 	assert.Equal(t, 40+10, unseen)

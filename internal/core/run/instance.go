@@ -59,6 +59,10 @@ type Instance struct {
 	// withoutToken counts the runs that have had no first token, and mostWithoutToken limits them.
 	withoutToken, mostWithoutToken int
 	shown                          evidence
+	// scrapedSteps had been shown by the last scrape, and lulls is the engine's count at the last Tick.
+	scrapedSteps, lulls int
+	// droppedS is when a run last left while its prompt may have been being read.
+	droppedS float64
 	// witness is the run whose tokens are taken for steps.
 	witness *Run
 	// resumedS is when plain text last went on after a silence, in the site's time.
@@ -288,6 +292,9 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 	if r.working() {
 		in.engine.AddOwn(-int(r.sequences))
 	}
+	if r.reads() {
+		in.droppedS = now.AwakeS
+	}
 	if in.witness == r {
 		in.witness = nil
 	}
@@ -431,7 +438,8 @@ func (in *Instance) Probed(healthy bool) {
 
 // Scraped ends a scrape.
 func (in *Instance) Scraped(now Now, gauges health.Gauges) {
-	begunS := in.engine.Scraped(gauges)
+	begunS := in.engine.Scraped(now.AwakeS, gauges)
+	in.scrapedSteps = in.shown.steps
 	in.account.SetKVGauge(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())
 }

@@ -40,6 +40,21 @@ func TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain(t *testing.T) {
 	}
 }
 
+func TestAStalledStreamLeavesAWorkingEngineThatCountsNoTokensInTime(t *testing.T) {
+	for _, m := range []meter{countsSteps, noMetrics} {
+		r := newRig(t, m)
+		r.start(plain, streaming)
+		expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
+	}
+	r := newRig(t, noMetrics)
+	expectLeftLate(r, r.midAnswer(plain, nothing), fleet.CauseStalled)
+}
+
+func TestAStalledStreamLeavesABusyEngineInTime(t *testing.T) {
+	tookS := stallOnABusyEngine(t)
+	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Less(t, tookS, fleet.RecoveryGapS) })
+}
+
 func TestAStrainedGateLeavesAnEngineWhoseWholeProcessIsStoppedInTime(t *testing.T) {
 	r := newRig(t, countsTokens)
 	j := r.midAnswer(plain, streaming)

@@ -69,6 +69,8 @@ type rig struct {
 	mute bool
 	// otherRank is set if the metrics are those of a rank that has only the canaries.
 	otherRank bool
+	// scrapeSteps, if set, is how many steps a scrape waits for its answer.
+	scrapeSteps, scrapeWaited int
 	// slowdown, if set, is how many of the rig's steps the engine takes for one.
 	slowdown         int
 	generated, steps int
@@ -169,7 +171,11 @@ func (r *rig) answer() (answered bool) {
 	if open.Probe {
 		r.Probed(!r.dead)
 	}
-	if open.Scrape {
+	if open.Scrape && r.scrapeWaited < r.scrapeSteps {
+		r.open.Scrape = true
+		r.scrapeWaited++
+	} else if open.Scrape {
+		r.scrapeWaited = 0
 		r.Scraped(r.now, r.gauges())
 	}
 	switch {
@@ -208,6 +214,11 @@ func (r *rig) gauges() (gauges health.Gauges) {
 		gauges.Progress = float64(r.steps)
 	}
 	return gauges
+}
+
+// showsHiddenOutput reports whether the engine's counters tell a stalled stream from a withheld one, beside so many others.
+func (r *rig) showsHiddenOutput(others int) bool {
+	return r.meter == countsTokens || r.meter == countsSteps && others == 0
 }
 
 func (r *rig) tick() {

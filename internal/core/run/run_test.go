@@ -87,12 +87,12 @@ func TestAStreamThatStallsOnAWorkingEngineEndsAlone(t *testing.T) {
 			for range others {
 				r.start(plain, streaming)
 			}
-			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), 2.0)
-			r.endsWithin(12, r.start(plain, nothing), fleet.CauseStalled)
-			limitS := 620.0
-			if r.meter == countsTokens || r.meter == countsSteps && others == 0 { // it shows that nothing is being withheld
-				limitS = 12
+			leastS, limitS := 5.0, 620.0
+			if r.showsHiddenOutput(others) {
+				leastS, limitS = 2, 12
 			}
+			assert.Greater(t, r.endsWithin(12, r.midAnswer(plain, nothing), fleet.CauseStalled), leastS)
+			r.endsWithin(12, r.start(plain, nothing), fleet.CauseStalled)
 			r.endsWithin(limitS, r.midAnswer(tools, nothing), fleet.CauseStalled)
 			assert.Len(t, r.Runs(), others)
 			assert.False(t, r.wasOut)

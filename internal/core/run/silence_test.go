@@ -95,27 +95,106 @@ func TestAStalledStreamLeavesAWorkingEngineInTime(t *testing.T) {
 			for range others {
 				r.start(plain, streaming)
 			}
-			assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
-			assert.False(t, r.wasOut)
+			if r.showsHiddenOutput(others) {
+				assert.Less(t, r.endsWithin(700, r.midAnswer(plain, nothing), fleet.CauseStalled), fleet.RecoveryGapS)
+				assert.False(t, r.wasOut)
+			}
 		})
 	}
 }
 
-func TestAStalledStreamLeavesABusyEngineInTime(t *testing.T) {
-	r := newRig(t, countsTokens)
+// crowd starts so many streams, at a pace that the engine admits.
+func (r *rig) crowd(streams int) {
 	r.capTokens = 1000
-	for range 20 {
+	for range streams {
 		r.midAnswer(plain, streaming)
 	}
+}
+
+// stallOnABusyEngine returns how long a stalled stream stays beside 20 others.
+func stallOnABusyEngine(t *testing.T) (tookS float64) {
+	r := newRig(t, countsTokens)
+	r.crowd(20)
 	j := r.midAnswer(plain, nothing)
-	for k := 0; k < 6 && j.State() != run.Ended; k++ { // prompts keep coming, and scrapes find more or fewer tokens unread
+	fromS := r.now.AwakeS
+	for k := 0; k < 30 && j.State() != run.Ended; k++ { // prompts keep coming, and scrapes find more or fewer tokens unread
 		r.generated += 40 - 80*(k%2)
 		other := r.start(plain, reading)
 		r.pass(0.1)
 		other.doing = streaming
 		r.pass(0.35)
+		r.End(r.now, &other.Run, "")
 	}
-	assert.Equal(t, fleet.CauseStalled, j.Cause())
+	require.Equal(t, fleet.CauseStalled, j.Cause())
+	return j.endedS - fromS
+}
+
+func TestAStalledStreamLeavesABusyEngineBeforeItsReview(t *testing.T) {
+	assert.Less(t, stallOnABusyEngine(t), 8.0)
+}
+
+func TestHiddenOutputIsNeverCutBeforeItsReview(t *testing.T) {
+	for _, others := range []int{0, 1, 4, 28, 40} {
+		for _, work := range []run.Work{plain, tools} {
+			eachMeter(t, func(t *testing.T, r *rig) {
+				r.crowd(others)
+				j := r.midAnswer(work, withholding)
+				r.pass(10)
+				assert.Equal(t, run.Decoding, j.State(), "beside %d others", others)
+			})
+		}
+	}
+}
+
+func TestASlowScrapeIsNotTakenForStillCounters(t *testing.T) {
+	for _, m := range []meter{countsTokens, countsSteps} {
+		for scrapeSteps := range 24 {
+			for phase := range 40 {
+				r := newRig(t, m)
+				r.scrapeSteps = scrapeSteps
+				r.pass(float64(phase) * stepS)
+				j := r.midAnswer(tools, withholding)
+				r.pass(8)
+				require.Equal(t, run.Decoding, j.State(), "scrapes of %d steps", scrapeSteps)
+			}
+		}
+	}
+}
+
+// Another rank answers the canaries, and goes on with its own streams.
+func TestAStreamThatAPromptHeldUpOnItsRankGoesOn(t *testing.T) {
+	for name, end := range map[string]func(*rig, *job){
+		"it is read":        func(r *rig, prompt *job) { r.pass(2.6); prompt.doing = streaming; r.pass(0.2) },
+		"its client leaves": func(r *rig, prompt *job) { r.pass(0.6); r.End(r.now, &prompt.Run, fleet.CauseAbandoned); r.pass(3) },
+	} {
+		for others := range 2 {
+			for _, work := range []run.Work{plain, tools} {
+				eachMeter(t, func(t *testing.T, r *rig) {
+					r.crowd(others)
+					j := r.midAnswer(work, nothing)
+					end(r, r.start(image, nothing))
+					assert.Equal(t, run.Decoding, j.State(), name)
+				})
+			}
+		}
+	}
+}
+
+func TestAnUnstreamedCallMayBeReadingItsPrompt(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.midAnswer(plain, nothing)
+	r.start(image, nothing).Withhold()
+	r.pass(5)
+	assert.Equal(t, run.Decoding, j.State())
+}
+
+func TestACallsNextEventMayTakeItsGapItsStopStringAndAStrainedGatesGrace(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.start(tools, nothing)
+	assert.InDelta(t, 6, j.EventDueS(r.now, 5), 1e-9)
+	assert.Greater(t, r.start(run.Work{StopBytes: 55}, nothing).EventDueS(r.now, 5), 6+55*stepS)
+	r.now.Strained = true
+	assert.InDelta(t, 16, j.EventDueS(r.now, 5), 1e-9)
 }
 
 func TestAStalledStreamWithToolsLeavesAnEngineThatIsSeenToBeIdleInTime(t *testing.T) {
@@ -202,12 +281,18 @@ func TestASilenceThatAnythingExplainsIsLeftToItsReview(t *testing.T) {
 		"the host is crowded":   func(r *rig, _ *job) { r.now.Crowded = true },
 		"the gate is strained":  func(r *rig, _ *job) { r.now.Strained = true },
 	} {
-		r := newRig(t, countsTokens)
-		r.start(plain, streaming)
-		j := r.midAnswer(plain, nothing)
-		explain(r, j)
-		r.pass(10)
-		assert.Equal(t, run.Decoding, j.State(), name)
+		for others := range 2 {
+			eachMeter(t, func(t *testing.T, r *rig) {
+				if name == "memory is short" && r.meter == countsSteps { // it has no such gauge
+					return
+				}
+				r.crowd(others)
+				j := r.midAnswer(plain, nothing)
+				explain(r, j)
+				r.pass(10)
+				assert.Equal(t, run.Decoding, j.State(), "%s, beside %d others", name, others)
+			})
+		}
 	}
 }
 

@@ -2,9 +2,9 @@ package run
 
 import "slices"
 
-// Long before a silent run's review, its engine can show that it makes nothing for that run. Either it goes on stepping for
-// others, for longer than the run's output could be held back, or it shows no work while it is quick to answer canaries.
-// Anything else that could explain the silence leaves it to the review.
+// Long before a silent run's review, its engine's counters can show that it makes nothing for that run. Either it goes on stepping
+// for others, for so long that hidden tokens would show in its count, or it stands still while it is quick to answer canaries.
+// Without counters a stall looks like hidden output. That, and anything else that could explain the silence, leaves it to the review.
 
 const (
 	// stuckSteps are several times what a parser holds back of plain text.
@@ -23,53 +23,59 @@ const (
 
 // evidence is what an engine has shown so far. A run keeps that of its last token.
 type evidence struct {
-	// steps were shown by streams. The rest are the engine's Lulls and Unseen.
-	steps, lulls, idles, unseen int
+	// steps were shown by streams. lulls and unseen are the engine's, and others counts the runs beside any one.
+	steps, lulls, unseen, others int
 }
 
 // noteEvidence takes for steps the tokens of one run at a time, since different runs' may come in different ticks.
-// None counts while a prompt is read, since on an engine with several ranks that can hold up one of them alone.
+// No step or lull counts while a prompt is read, since on an engine with several ranks that can hold up one of them alone.
 func (in *Instance) noteEvidence(now Now) {
-	w := in.witness
-	switch {
-	case w == nil || w.tokens == w.ticked && now.AwakeS-w.sinceS > stoppedS:
-		if at := slices.IndexFunc(in.runs, func(r *Run) bool { return r.working() && r.tokens > r.ticked }); at >= 0 {
-			in.witness = in.runs[at]
-		}
-	case !slices.ContainsFunc(in.runs, (*Run).reads):
-		in.shown.steps += int((w.tokens - w.ticked) / w.sequences)
+	w, steps := in.witness, 0
+	if w != nil && (w.tokens != w.ticked || now.AwakeS-w.sinceS <= stoppedS) {
+		steps = int((w.tokens - w.ticked) / w.sequences)
+	} else if at := slices.IndexFunc(in.runs, func(r *Run) bool { return r.working() && r.tokens > r.ticked }); at >= 0 {
+		in.witness = in.runs[at]
 	}
-	in.shown.lulls, in.shown.idles = in.engine.Lulls()
+	if !slices.ContainsFunc(in.runs, (*Run).reads) {
+		in.shown.steps += steps
+		in.shown.lulls += in.engine.Lulls() - in.lulls
+	}
+	in.lulls, in.shown.others = in.engine.Lulls(), len(in.runs)-1
 	in.shown.unseen, _ = in.engine.Unseen()
 }
 
 // stuck reports whether the engine has shown that it makes nothing for a silent run.
 func (in *Instance) stuck(now Now, r *Run) bool {
 	r.mayBeStuck = r.mayBeStuck && !in.explains(now, r)
-	if !r.mayBeStuck || now.AwakeS-r.sinceS < (r.gapS+stuckS)*r.patience() {
+	quietS := (now.AwakeS - r.sinceS) / r.patience()
+	if !r.mayBeStuck || quietS < r.gapS+stuckS {
 		return false
 	}
-	heldSteps := r.work.StopBytes
+	// Unread tokens can take as much from the count's growth as is allowed for them.
+	steps := stuckSteps + 2*in.unread(r) + r.work.StopBytes
 	if r.mayPause() {
-		heldSteps = mostTokensAStep * r.mostTokens
+		steps += mostTokensAStep * r.mostTokens
 	}
-	lulls := in.shown.idles - r.shown.idles
-	if heldSteps == 0 && !slices.ContainsFunc(in.runs, (*Run).reads) { // its own stream would have shown any step
-		lulls = in.shown.lulls - r.shown.lulls
-	}
-	return in.shown.steps-r.shown.steps >= stuckSteps+heldSteps || lulls >= stuckLulls
+	_, counted := in.engine.Unseen()
+	stepsTell := counted && in.engine.Counts() || r.mayPause() && quietS > r.gapS+reviewS // no call outlasts its cap
+	return stepsTell && in.scrapedSteps-r.shown.steps >= steps || in.shown.lulls-r.shown.lulls >= stuckLulls
 }
+
+// unread is how far the other streams can put the engine's count of unseen tokens out, now or at a run's last token.
+func (in *Instance) unread(r *Run) int { return unreadTokens * max(in.shown.others, r.shown.others) }
 
 // explains reports whether the engine, its host or the run's own work could be why the run is silent.
 func (in *Instance) explains(now Now, r *Run) bool {
 	foreign, _, _ := in.engine.Foreign()
-	hidden := in.shown.unseen-r.shown.unseen > hiddenTokens+unreadTokens*(len(in.runs)-1)
+	// A count that falls behind the streams is not theirs.
+	hidden := max(in.shown.unseen-r.shown.unseen, r.shown.unseen-in.shown.unseen) > hiddenTokens+in.unread(r)
 	sendsInBursts := in.resumedS > r.heardS-reviewS
-	return hidden || sendsInBursts || r.awaitsCall || foreign > 0 || in.engine.Holds(roomyKVShare) || r.mayBeQueued(now) ||
+	readsOn := in.droppedS >= r.sinceS // an engine does not stop in the middle of an image
+	return hidden || sendsInBursts || readsOn || r.awaitsCall || foreign > 0 || in.engine.Holds(roomyKVShare) || r.mayBeQueued(now) ||
 		now.Strained || now.Crowded || in.engine.Pressed(now.AwakeS)
 }
 
 // reads reports whether the engine may be reading a prompt for the run.
 func (r *Run) reads() bool {
-	return r.state == Prefilling && r.ahead == 0 || r.state == Decoding && r.awaitsCall
+	return r.state == Prefilling && r.ahead == 0 || r.working() && r.awaitsCall
 }

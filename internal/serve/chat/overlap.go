@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -28,11 +27,8 @@ var errLostEnd = errors.New("the engine kept the end of the answer to itself")
 const maxOverlaps = 3
 
 // longContextTokens take too long to read for each of those tries. After the first, such an answer goes on from its end in haste:
-// if that call does not open with text within Haste, the other tries follow.
+// if that call falls silent before any text, the other tries follow.
 const longContextTokens = 6000
-
-// Haste counts from the call's first event, which an engine sends once it has read the prompt.
-const Haste = 400 * time.Millisecond
 
 // longWordBytes keeps the client's wait short, since it gets nothing while an overlap is written.
 const longWordBytes = 32
@@ -44,7 +40,7 @@ const callOpeners = "{[<`"
 type opening struct {
 	// opened is set once it is known that the engine's parsers read it as they would the whole answer.
 	opened bool
-	// hasty is set if the call is given up unless it opens with text at once.
+	// hasty is set if the call is given up if it falls silent before any text.
 	hasty bool
 	// shownTokens is the call's count at its last whitespace.
 	shownTokens int
@@ -194,7 +190,7 @@ func (a *Answer) beginOverlap() {
 	a.opened, a.overlapBytes, a.spareTokens = true, len(a.expected), len(a.expected)
 }
 
-// AwaitsText reports whether the present call must be given up if it has no text Haste after its first event.
+// AwaitsText reports whether the present call must be given up if its events stop, as they do when a parser swallows its output.
 func (a *Answer) AwaitsText() bool { return a.hasty && !a.opened && !a.finished[0] }
 
 // GiveUp ends a call that still AwaitsText, and reports whether it did. The caller then stops that call, and asks for the Next.

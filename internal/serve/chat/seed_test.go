@@ -90,11 +90,22 @@ func TestAnAnswerWithToolsGoesOnAtOnceOnlyIfItsHeaderWasAFinalMessages(t *testin
 
 func TestALongAnswerThatCannotBeContinuedGoesOnAtOnce(t *testing.T) {
 	words := slices.Repeat([]string{text(" word")}, 300)
-	answer, c := moved(t, framed, offersTool, words...)
-	require.NotNil(t, answer.EngineBody())
-	given := gjson.GetBytes(answer.EngineBody(), "messages.1.content").Str
-	const wordsInThreeSeconds = 150
-	knownbug.Expect(t, "X2801", func(t knownbug.T) {
-		assert.Less(t, len(strings.Fields(c.progress().Text))-len(strings.Fields(given)), wordsInThreeSeconds)
-	})
+	for name, test := range map[string]struct {
+		seam    chat.Seam
+		members string
+	}{
+		"gpt-oss on vLLM":                 {chat.Seam{}, ""}, // its proof fails, since it starts a new turn
+		"gpt-oss on vLLM with tools":      {chat.Seam{}, offersTool},
+		"gpt-oss on llama.cpp with tools": {framed, offersTool},
+	} {
+		t.Run(name, func(t *testing.T) {
+			answer, c := moved(t, test.seam, test.members, words...)
+			require.NotNil(t, answer.EngineBody())
+			given := gjson.GetBytes(answer.EngineBody(), "messages.1.content").Str
+			const wordsInThreeSeconds = 150
+			knownbug.Expect(t, "X2801", func(t knownbug.T) {
+				assert.Less(t, len(strings.Fields(c.progress().Text))-len(strings.Fields(given)), wordsInThreeSeconds)
+			})
+		})
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -38,9 +37,10 @@ type run struct {
 	// answer is nil until the commit.
 	answer     *chat.Answer
 	stopEngine context.CancelFunc
-	// stopCall ends the present call, and haste is set once that has a deadline for its first text.
+	// stopCall ends the present call. hasty is set once one has awaited its first text, and eventS is its last event, on the awake clock.
 	stopCall func()
-	haste    *time.Timer
+	hasty    bool
+	eventS   float64
 	readers  []*reader
 	tokens   int
 	// whole is set if the client gets the answer in one piece.
@@ -217,8 +217,12 @@ func (r *run) feed(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if r.answer.AwaitsText() && r.haste == nil { // only one call of a run can
-		r.haste = time.AfterFunc(chat.Haste, r.giveUpCall)
+	if r.answer.AwaitsText() {
+		r.eventS = r.in.gate.now().AwakeS
+		if !r.hasty { // only one call of a run can
+			r.hasty = true
+			go r.awaitText()
+		}
 	}
 	r.tokens, r.unheard = r.tokens+out.Tokens, true
 	added := r.answer.KeptBytes() - r.outputBytes
@@ -233,11 +237,19 @@ func (r *run) feed(data []byte) error {
 	return nil
 }
 
-func (r *run) giveUpCall() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.ended && r.answer.GiveUp() {
-		r.stopCall()
+// awaitText gives up the present call if its events stop before it has any text.
+func (r *run) awaitText() {
+	g := r.in.gate
+	for awaits := true; awaits && g.life.Err() == nil; {
+		g.Clock.Sleep(g.life, core.TickS)
+		r.mu.Lock()
+		if awaits = !r.ended && r.answer.AwaitsText(); awaits {
+			r.in.update(func(now core.Now) { awaits = now.AwakeS < r.state.EventDueS(now, r.eventS) })
+			if !awaits && r.answer.GiveUp() {
+				r.stopCall()
+			}
+		}
+		r.mu.Unlock()
 	}
 }
 
