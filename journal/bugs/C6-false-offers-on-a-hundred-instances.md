@@ -40,7 +40,7 @@ The test of every scenario does not ask a small fleet to be firm beyond its offe
 **Tests.** `TestTheWholeOfferOfASmallSiteIsFirm`, `TestSteeringAllowsForWholeInstancesHoweverEvenTheTraffic` and `TestTheOfferFallsAtOnceAndRisesSlowly`.
 `TestFiveModels` waited for a tenth of the power to be on offer before its cut. Its 24 instances now offer 10 to 11%, so it waits for a twentieth.
 
-**Cost.** The offer is 2 to 3 kW lower at any size: about 8% on 100 instances and 1% on 500. A site of 8 to 20 instances loses half of its offer or more, and one with very uneven traffic offers nothing, as the 8 with `n: 8` now do.
+**Cost.** The offer is 2 to 3 kW lower at any size: about 8% on 100 instances and 1% on 500. A site of 8 to 20 instances loses half of its offer or more, and one with very uneven traffic may offer nothing. The 8 with `n: 8` now offer 0 to 0.4 kW, and a call for the 0.4 was firm.
 A small site's cut runs 1 to 2 kW deeper, and so is more often outside the steady band.
 
 **Still open.** On 40 to 100 instances with the production mix, about one offer in 20 is false. The forecast of its hold is out by about twice the deviation that it gives, probably since an instance that a reasoning answer wakes stays awake for minutes. `TestTheOfferOfFortyInstancesWithRealTenantsIsFirm` is expected to fail.
