@@ -5,4 +5,4 @@
 - **Cause:** The dispute was frozen with the baseline, though it rested on a model that cannot see other load.
 - **Fix:** If only the model disputed a baseline, it is judged again by what the metered site would draw with no command, and stands if that is not far from it. The same run then holds 5 kW and says `holding`.
 - **Test:** `TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut`.
-- **Cost:** A baseline that was too high also stands if the site's load later grows to match it. The cut from it is then real.
+- **Cost:** At first [noise or later load could end a true dispute](X4103-noise-ends-a-true-dispute.md).

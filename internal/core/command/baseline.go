@@ -82,6 +82,9 @@ func (s *State) BearOut(uncutKW float64) (starts []Start) {
 		if c.Outcome != Active || !c.Baseline.Disputed || c.Baseline.SiteSource != FromModel || c.far(c.BaselineKW, uncutKW) {
 			continue
 		}
+		if math.Abs(uncutKW-c.Baseline.SiteKW) <= math.Abs(uncutKW-c.BaselineKW) { // the meter sides with the model
+			continue
+		}
 		start := Start{ID: c.ID, At: c.StartedAt, Baseline: Baseline{KW: uncutKW, Readiness: c.Baseline.Readiness, First: true}, Recalled: true}
 		if s.Rebase(start) {
 			starts = append(starts, start)

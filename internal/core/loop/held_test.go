@@ -82,3 +82,24 @@ func TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut(t *t
 		assert.Empty(t, s.account.Started, name)
 	}
 }
+
+func TestNeitherNoiseNorLaterLoadBearsOutADisputedBaseline(t *testing.T) {
+	for name, shownKW := range map[string][]float64{
+		"a brief rise": {50, 57, 50, 50, 50, 50}, "a little over the model": {52.5, 52.5, 52.5, 52.5, 52.5, 52.5},
+		"later load": {50, 50, 50, 50, 50, 50, 57, 57, 57, 57, 57, 57},
+	} {
+		s, nowKW := newSite(t), 0.0
+		s.run(newLoop(), leads(2), 120)
+		s.apply(command.Entry{
+			ClockScale: 1, Vetted: true, Baseline: command.Baseline{KW: 50},
+			Submit: &command.Request{ID: "cut", CutKW: new(5.0), ForS: 600, BaselineKW: 57},
+		})
+		l := loop.New(func() loop.Planner { return shown{newPlanner(), &nowKW} })
+		for _, nowKW = range shownKW {
+			s.run(l, leads(3), 1)
+		}
+		cut, err := s.record.Find("cut")
+		require.NoError(t, err)
+		assert.True(t, cut.Baseline.Disputed, name)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
-	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -79,8 +78,8 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
 	added := agenda.Advance(now, started, baseline)
 	added = append(added, s.lost.recall(agenda)...)
-	if s.status.Meter == metering.OK && !s.status.Estimated && s.status.UncutKW > 0 {
-		added = append(added, agenda.BearOut(s.status.UncutKW)...)
+	if uncutKW, due := s.firstWord.follow(nowS, &s.status); due {
+		added = append(added, agenda.BearOut(uncutKW)...)
 	}
 	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
 	clear(s.toldBeforeMS)

@@ -65,3 +65,18 @@ func TestACutThatKeepsACeilingsGuessedBaselineKeepsItsCorrection(t *testing.T) {
 		assert.InDelta(t, max(c.configuredKW-c.otherKW, 0), s.Verdict().BaselineOverKW["cut"], 100)
 	}
 }
+
+func TestOtherLoadThatComesBackCountsAgainstACeilingFromItsFirstReading(t *testing.T) {
+	s := newSite(func(s *site) { s.otherKW = 600 })
+	s.command()
+	ceiling := &plan.Order{CommandID: "ceiling", BaselineKW: s.baselineKW, FreshBaseline: true, Ceiling: true}
+	s.follow(ceiling, 30)
+	s.otherKW = 0
+	s.follow(ceiling, 40)
+	s.otherKW = 600
+	s.follow(ceiling, 3.5)
+	for range 20 {
+		s.follow(ceiling, 2*tickS)
+		assert.Greater(t, s.ReachedKW()-s.BaselineLacksKW("ceiling"), s.trueKW()-100)
+	}
+}

@@ -89,7 +89,7 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	c.BlindKW = 0
 	c.RiseKW = 0
 	if e.Meter.State == Suspect { // as far as it undoes an unconfirmed fall, it is allowed for already
-		c.RiseKW = max(e.Meter.Jump.RiseKW-c.UnconfirmedKW, 0)
+		c.RiseKW = max(e.Meter.Jump.RiseKW-e.leastUnconfirmedKW(), 0)
 	}
 	if change := e.Work.minus(e.Confirmed); e.blind() && e.workKW(change) < 0 {
 		c.BlindKW = e.distrust() * e.errorKW(change)
@@ -118,7 +118,7 @@ func (e *Estimator) DoubtKW() float64 {
 	if !c.InForce || m.State != OK && m.State != Suspect {
 		return 0
 	}
-	return max(m.ExcessKW-c.RiseKW-c.UnconfirmedKW, 0)
+	return max(m.ExcessKW-c.RiseKW-e.leastUnconfirmedKW(), 0)
 }
 
 // inBaseline is the mean of one part of a baseline that ends now.
@@ -185,6 +185,15 @@ func (e *Estimator) countedFromKW(own ownFloor) float64 {
 		return min(own.KW-min(own.MissedKW, 0), e.configuredFloorKW())
 	}
 	return own.KW
+}
+
+// leastUnconfirmedKW is the fall that no command counts.
+func (e *Estimator) leastUnconfirmedKW() float64 {
+	kw := e.Command.UnconfirmedKW
+	for _, own := range e.Command.Floors {
+		kw = min(kw, e.unconfirmedKW(e.countedFromKW(own)))
+	}
+	return kw
 }
 
 // mostUnconfirmedKW is the largest fall that some command does not count.

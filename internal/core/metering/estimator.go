@@ -65,6 +65,9 @@ type Estimator struct {
 	site model.Site
 
 	members []plan.Member
+	// followed are those whose address or hardware a later one has too, and twice is what the stopped ones among them add to the fleet.
+	followed []*plan.Member
+	twice    fleetSize
 	// ordered is set while any command stands, even a ceiling that holds nothing back.
 	ordered bool
 

@@ -35,24 +35,38 @@ func (e *Estimator) FollowRoster(members []plan.Member) {
 	e.Left = slices.Clone(e.Left) // a Memory may share it
 	for at := range e.members {
 		if member := &e.members[at]; !names[member.Name] {
-			left := leaver{Place: placeOf(member), Hardware: member.Hardware}
-			for _, instance := range member.Instances {
-				left.Size.Accelerators += instance.Profile.Accelerators
-				left.Size.IdleW += instance.Profile.IdleW
-			}
-			e.Left = append(e.Left, left)
+			e.Left = append(e.Left, leaver{Place: placeOf(member), Hardware: member.Hardware, Size: sizeOf(member)})
 		}
 	}
-	e.members = members
-	if len(e.Left) == 0 {
-		return
-	}
-	places, hardware := map[string]bool{}, map[uint64]bool{}
-	for at := range members {
-		places[placeOf(&members[at])] = true
-		hardware[members[at].Hardware] = members[at].Hardware != 0
+	e.members, e.followed = members, nil
+	places, hardware := make(map[string]bool, len(members)), make(map[uint64]bool, len(members))
+	for at := range slices.Backward(members) { // the last to join come first
+		member := &members[at]
+		if places[placeOf(member)] || hardware[member.Hardware] {
+			e.followed = append(e.followed, member)
+		}
+		places[placeOf(member)], hardware[member.Hardware] = true, member.Hardware != 0
 	}
 	e.Left = slices.DeleteFunc(e.Left, func(left leaver) bool { return places[left.Place] || hardware[left.Hardware] })
+}
+
+func sizeOf(member *plan.Member) (size fleetSize) {
+	for _, instance := range member.Instances {
+		size.Accelerators += instance.Profile.Accelerators
+		size.IdleW += instance.Profile.IdleW
+	}
+	return size
+}
+
+// FollowRenamed finds, before Advance, the machines that the roster lists twice: by a gate that has stopped, and by one that came after it.
+func (e *Estimator) FollowRenamed(stopped func(gate string) bool) {
+	e.twice = fleetSize{}
+	for _, member := range e.followed {
+		if stopped(member.Name) {
+			size := sizeOf(member)
+			e.twice.Accelerators, e.twice.IdleW = e.twice.Accelerators+size.Accelerators, e.twice.IdleW+size.IdleW
+		}
+	}
 }
 
 // withLeavers adds the machines that have left to a fleet.
@@ -82,7 +96,7 @@ func (e *Estimator) followFleet(commanded bool) {
 	if !commanded {
 		e.Left = nil
 	}
-	on := e.withLeavers(e.draw.size())
+	on := e.withLeavers(fleetSize{e.draw.Accelerators - e.twice.Accelerators, e.draw.IdleW - e.twice.IdleW})
 	switch joinedKW := e.idleKW(on) - e.idleKW(e.Covered); {
 	case e.Covered.Accelerators == 0, guessing && !commanded:
 		e.Covered = on

@@ -98,7 +98,10 @@ func (e *Estimator) likelyStep(c *check) bool {
 	if began := &e.Command; began.InForce {
 		// Other load stays put while the fleet moves. What the meter shows beyond the config moves with it if the scale is wrong.
 		scale := (e.workKW(began.Work) + began.FloorKW) / (e.workKW(began.Work) + e.configuredFloorKW())
-		if math.Abs(c.KW-scale*configuredKW) < math.Abs(c.KW-movingKW-began.FloorKW)/3 {
+		// Load that has only come back to where it began fits both.
+		offKW := math.Abs(c.KW - movingKW - began.FloorKW)
+		back := c.missKW > offKW && offKW < e.Meter.bandKW(c.KW)
+		if math.Abs(c.KW-scale*configuredKW) < offKW/3 && !back {
 			return false
 		}
 	}
