@@ -131,6 +131,19 @@ These are the unused seeds from 7100000, after the fixes to restarting gates and
 
 Some reading said `holding` under 90% in 28 runs, at most 16 times in each. All 28 have other load.
 
+The next thousand, from 7101000, also had the wider margins for small sites. Status was dishonest in 75.
+
+| Cause | Runs | Size |
+|---|---|---|
+| `holding` was announced before the meter showed other load (7101190, 7101390, 7101855) | 3 | |
+| A promise that was too high, as machines were paused after it (7101771) | 1 | 4 kW |
+| Too high, of a cut near zero while no report arrived (7101412) | 1 | 4 kW |
+| A promise that was kept, where the scorer adds back other load that had gone off (7101715, 7101845) | 2 | |
+| Too low at 10 s, after an idle start | 62 | |
+| Too low at 10 s, and not traced (7101037, 7101038, 7101125, 7101582, 7101734, 7101791) | 6 | 2 to 10 kW |
+
+Some reading said `holding` under 90% in 24 runs. 23 have other load. In 7101527 two readings did, at a true 89%, as an island formed.
+
 ## Leads that were no bug
 
 - **Starting the controllers empty in a cut.** On real processes the only controller was wiped, and the command was repeated under its id 1.7 s later. It got its first baseline, 114.7 kW, from the nodes.

@@ -5,4 +5,4 @@
 - **Cause:** They [count as busy](X2303-hung-engines-counted-as-idle.md), and that guess went into the baseline.
 - **Fix:** A baseline leaves the guess out of the seconds that had no meter. The same run gives 4.2 kW for a true 5.8.
 - **Test:** `TestAGuessAtHungEnginesPadsNoBaseline`.
-- **Cost:** Until such engines return, the offer and the cut shown are low by the guess. The leader's saved memory lacks it, so a baseline taken just after a change of leader can still hold some.
+- **Cost:** Until such engines return, the offer and the cut shown are low by the guess.

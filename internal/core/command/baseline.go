@@ -34,6 +34,8 @@ type Baseline struct {
 	HeldBackS *float64 `json:"held_back_s,omitempty"`
 	// CeilingLacksKW is how much too low the meter has shown a standing ceiling's baseline to be, if that came from the model.
 	CeilingLacksKW float64 `json:"ceiling_lacks_kw,omitempty"`
+	// UncountedKW is how much more than PowerKW a cut that keeps another's baseline is taken to start from, as after other load has gone off.
+	UncountedKW float64 `json:"uncounted_kw,omitempty"`
 	// First is set if KW is what the command had before a recovery lost it. It then outranks any other command's.
 	First bool `json:"first,omitempty"`
 	// GivenKW goes with First, if the command had kept a contract's baseline from another.

@@ -83,7 +83,11 @@ func (s *State) start(c *Command, e Entry) {
 		levelKW = (*Command).allowedKW
 	}
 	if earlier := least(s.running(), e.At, levelKW); earlier != nil {
-		c.FromKW = max(0, c.Baseline.KW-max(levelKW(earlier, e.At), e.Baseline.PowerKW))
+		powerKW := e.Baseline.PowerKW
+		if c.Baseline.InheritedFrom != "" && c.LimitKW == nil {
+			powerKW += e.Baseline.UncountedKW
+		}
+		c.FromKW = max(0, c.Baseline.KW-max(levelKW(earlier, e.At), powerKW))
 	}
 	c.Yields = e.Baseline.HeldBackS != nil && c.RampDownKWPerS > 0
 	c.Outcome, c.StartedAt, c.Ahead = Active, e.At, e.At.Before(c.Start)

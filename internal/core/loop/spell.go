@@ -220,7 +220,7 @@ func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	baseline := command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
 	if s.status.State != "" {
 		baseline.HeldBackS, baseline.UncutKW = new(s.status.HeldBackS), s.status.UncutKW
-		baseline.CeilingLacksKW = s.status.CeilingBaselineLacksKW
+		baseline.CeilingLacksKW, baseline.UncountedKW = s.status.CeilingBaselineLacksKW, s.status.UncountedKW
 	}
 	if s.status.HeldBackS == 0 && s.heldFromS < nowS && nowS < s.heldToS { // The window is of the held power, though the hold is over.
 		baseline.HeldBackS = new(s.steppedAtS - s.heldFromS)

@@ -3,7 +3,9 @@ package metering
 import (
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -79,4 +81,53 @@ func TestOtherLoadThatComesBackCountsAgainstACeilingFromItsFirstReading(t *testi
 		s.follow(ceiling, 2*tickS)
 		assert.Greater(t, s.ReachedKW()-s.BaselineLacksKW("ceiling"), s.trueKW()-100)
 	}
+}
+
+// firstMetered has a meter first show, under an order, that the site has 2 MW less of other load than its config says.
+func firstMetered(order *plan.Order) *site {
+	config := model.DefaultSite()
+	config.OtherLoadKW = 3000
+	s := newSite(func(s *site) { s.Estimator, s.meter, s.otherKW = New(config), missing, 1000 })
+	s.command()
+	order.BaselineKW, order.FreshBaseline, order.Modelled = s.baselineKW, true, true
+	s.follow(order, 10)
+	s.meter = healthy
+	s.follow(order, 10)
+	return s
+}
+
+func TestABaselineThatTheRecordCorrectsIsNotCorrectedAgain(t *testing.T) {
+	cut := &plan.Order{CommandID: "cut"}
+	s := firstMetered(cut)
+	assert.InDelta(t, -2000, s.BaselineLacksKW("cut"), 100)
+	cut.BaselineKW = s.trueBaselineKW
+	s.follow(cut, 1)
+	assert.InDelta(t, 0, s.BaselineLacksKW("cut"), 30)
+}
+
+func TestACeilingsCorrectionOutlastsItsBinding(t *testing.T) {
+	ceiling := &plan.Order{CommandID: "ceiling", Ceiling: true}
+	s := firstMetered(ceiling)
+	for _, s.commanded = range []bool{false, true} {
+		s.follow(ceiling, 10)
+		assert.InDelta(t, 2000, s.Verdict().BaselineOverKW["ceiling"], 100, s.commanded)
+	}
+}
+
+func TestAGuessAtAbsentMachinesReachesASuccessorAndTheReport(t *testing.T) {
+	s := newSite(func(s *site) { s.meter = missing })
+	for at := range s.history {
+		s.history[at].AbsentKW = 500
+	}
+	var memory Memory
+	sent, err := cbor.Marshal(s.Memory())
+	require.NoError(t, err)
+	require.NoError(t, cbor.Unmarshal(sent, &memory))
+	s.Estimator = New(model.DefaultSite())
+	s.Restore(0, memory)
+	s.run(tickS)
+	s.command()
+	s.meter = healthy
+	s.follow(&plan.Order{CommandID: "cut", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true}, 10)
+	assert.InDelta(t, 500, s.Verdict().BaselineOverKW["cut"], 80)
 }

@@ -43,7 +43,7 @@ type ownFloor struct {
 
 func (f *ownFloor) keep(earlier ownFloor) {
 	f.KW = earlier.KW
-	if f.Modelled {
+	if f.Modelled && sameKW(f.BaselineKW, earlier.BaselineKW) { // one that the record has corrected since needs no more
 		f.MissedKW, f.AbsentKW, f.UnfoundedKW = earlier.MissedKW, earlier.AbsentKW, earlier.UnfoundedKW
 	}
 }
@@ -134,6 +134,9 @@ func (e *Estimator) baselineFloorKW() float64 {
 func (e *Estimator) FollowBaselines(order *plan.Order) {
 	c := &e.Command
 	e.ordered = order != nil
+	e.Shown = slices.DeleteFunc(slices.Clone(e.Shown), func(f ownFloor) bool {
+		return !slices.ContainsFunc(order.All(), func(each *plan.Order) bool { return each.CommandID == f.CommandID })
+	})
 	if !c.InForce || order == nil {
 		return
 	}
@@ -149,6 +152,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		} else {
 			if own.Modelled {
 				own.AbsentKW = e.inBaseline(func(s *second) float64 { return s.AbsentKW })
+				own.MissedKW = e.BaselineMissedKW(own.CommandID) // a ceiling may bind again
 			}
 			if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
 				own.KW, fresh = e.baselineFloorKW(), true
@@ -166,7 +170,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		*c = commandRecord{Idle: true}
 		return
 	}
-	c.Floors, c.FloorKW = floors, math.Inf(-1)
+	c.Floors, c.FloorKW, e.Shown = floors, math.Inf(-1), floors
 	for _, own := range floors {
 		c.FloorKW = max(c.FloorKW, own.KW, e.countedFromKW(own))
 	}
@@ -174,9 +178,10 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 
 // floorOf finds the floor that goes with a baseline, or returns -1.
 func (c *commandRecord) floorOf(baselineKW float64) int {
-	const roundingKW = 1e-6
-	return slices.IndexFunc(c.Floors, func(f ownFloor) bool { return math.Abs(f.BaselineKW-baselineKW) < roundingKW })
+	return slices.IndexFunc(c.Floors, func(f ownFloor) bool { return sameKW(f.BaselineKW, baselineKW) })
 }
+
+func sameKW(a, b float64) bool { return math.Abs(a-b) < 1e-6 }
 
 // countedFromKW is the floor under which a fall is unconfirmed for a command. Other load that goes off makes room
 // under a ceiling, so for one that is only what the fleet itself needs, or the level that it began with if that is less.
@@ -220,12 +225,25 @@ func (e *Estimator) BaselineLacksKW(commandID string) float64 {
 
 // BaselineMissedKW is how much too low the meter has shown a command's baseline to be, if that came from the model and is well out.
 func (e *Estimator) BaselineMissedKW(commandID string) float64 {
-	for _, own := range e.Command.Floors {
+	for _, own := range e.shown() {
 		if own.CommandID == commandID && math.Abs(own.MissedKW) > e.Meter.bandKW(e.PowerKW()) {
 			return own.MissedKW
 		}
 	}
 	return 0
+}
+
+// shown has what is known of each command's baseline, which outlasts a ceiling's binding.
+func (e *Estimator) shown() []ownFloor {
+	if len(e.Command.Floors) > 0 {
+		return e.Command.Floors
+	}
+	return e.Shown
+}
+
+// UncountedKW is how much more than PowerKW a cut that kept a baseline would take the site to draw.
+func (e *Estimator) UncountedKW(baselineKW float64) float64 {
+	return e.Command.UnconfirmedKW - e.NextBaselineLacksKW(baselineKW)
 }
 
 // NextBaselineLacksKW is BaselineLacksKW for a cut that would be given a baseline now.

@@ -56,6 +56,8 @@ type learned struct {
 	Confirmed work
 	Meter     meterRecord
 	Command   commandRecord
+	// Shown is the last of Command.Floors, for as long as their commands stand.
+	Shown     []ownFloor
 	Incidents incidents
 }
 

@@ -11,13 +11,24 @@ type Memory struct {
 
 	History       history
 	Last, Changed Sample
+	// Guesses has HungKW and AbsentKW of the seconds that have any, by their places in History, whose own form is fixed.
+	Guesses map[int][2]float64 `cbor:",omitempty"`
 }
 
 // Memory returns a copy of what has been learned.
 func (e *Estimator) Memory() Memory {
+	var guesses map[int][2]float64
+	for at := range e.history {
+		if s := &e.history[at]; s.HungKW > 0 || s.AbsentKW > 0 {
+			if guesses == nil {
+				guesses = map[int][2]float64{}
+			}
+			guesses[at] = [2]float64{s.HungKW, s.AbsentKW}
+		}
+	}
 	return Memory{
 		Known: new(e.learned), CoolingShare: e.site.CoolingShare, HostW: e.site.HostWPerAccelerator, OtherLoadKW: e.site.OtherLoadKW,
-		History: slices.Clone(e.history), Last: e.last, Changed: e.changed,
+		History: slices.Clone(e.history), Last: e.last, Changed: e.changed, Guesses: guesses,
 	}
 }
 
@@ -43,6 +54,7 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 	for i := range e.history {
 		s := &e.history[i]
 		s.AtS, s.FloorKW = s.AtS+shiftS, s.FloorKW+editKW
+		s.HungKW, s.AbsentKW = memory.Guesses[i][0], memory.Guesses[i][1]
 		if s.Metered {
 			e.believedAtS = s.AtS + e.site.MeterDelayS
 		}

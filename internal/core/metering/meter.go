@@ -164,7 +164,9 @@ func (e *Estimator) verdictOf(state State) Verdict {
 			}
 			verdict.ByCommand[own.CommandID] = kw
 		}
-		if overKW := -e.BaselineMissedKW(own.CommandID); overKW > 0 {
+	}
+	for _, own := range e.shown() {
+		if overKW := own.UnfoundedKW - own.MissedKW; overKW > e.Meter.bandKW(e.PowerKW()) {
 			if verdict.BaselineOverKW == nil {
 				verdict.BaselineOverKW = map[string]float64{}
 			}

@@ -42,7 +42,7 @@ func (s *recorded) baseline() command.Baseline {
 	status := s.last.Status
 	return command.Baseline{
 		KW: kw, Measured: measured, PowerKW: status.PowerKW, UncutKW: status.UncutKW, HeldBackS: new(status.HeldBackS),
-		CeilingLacksKW: status.CeilingBaselineLacksKW,
+		CeilingLacksKW: status.CeilingBaselineLacksKW, UncountedKW: status.UncountedKW,
 	}
 }
 
@@ -298,4 +298,18 @@ func TestACutBesideACeilingWithAGuessedBaselineIsGivenTruly(t *testing.T) {
 		assert.InDelta(t, beforeKW-s.trueKW()-2, s.last.Status.DeliveredKW, 3, c)
 		assert.Greater(t, beforeKW-s.trueKW(), c.underKW+15, c)
 	}
+}
+
+func TestARampUnderACeilingGetsNoStartFromOtherLoadThatWentOff(t *testing.T) {
+	s := newRecorded(t)
+	s.otherKW = 30
+	s.run(60)
+	beforeKW := s.trueKW()
+	s.ceiling(beforeKW + 30 - 40)
+	s.run(20)
+	s.otherKW = 10
+	s.run(120)
+	cut := s.submit(command.Request{ID: "cut", CutKW: new(60.0), ForS: 600, Alongside: true, RampDownKWPerS: 0.2})
+	require.Less(t, beforeKW-s.trueKW(), 35.0, "the fleet has taken up the room")
+	assert.InDelta(t, beforeKW-s.trueKW(), cut.FromKW, 3)
 }

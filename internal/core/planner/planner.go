@@ -88,6 +88,10 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.power.FollowRenamed(func(gate string) bool { return !p.byName[gate].heard || nowS-p.byName[gate].heardAtS > silentS/2 })
 	cutting := p.allocator.Hold.Cutting(order)
 	e := p.estimate(nowS, cutting != nil)
+	uncountedKW := 0.0
+	if order != nil {
+		uncountedKW = p.power.UncountedKW(order.NextBaselineKW)
+	}
 	order = p.withEarlierFalls(order)
 	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
 	p.order = order
@@ -109,7 +113,9 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	if p.forecaster.Fresh {
 		p.renewOffer(nowS)
 	}
-	return Decision{Plan: next, Loads: loads, Status: p.status(nowS, &choice), Kinds: p.traffic.kinds}
+	status := p.status(nowS, &choice)
+	status.UncountedKW = uncountedKW
+	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds}
 }
 
 // withEarlierFalls copies an order into the terms of the estimate, which adds back other load that has gone off since the highest baseline.

@@ -40,6 +40,8 @@ type Status struct {
 	UncutKW float64 `json:"-"`
 	// CeilingBaselineLacksKW is how much too low the meter has shown a ceiling's baseline from the model to be.
 	CeilingBaselineLacksKW float64 `json:"-"`
+	// UncountedKW is how much more than PowerKW a cut that kept the baseline in force would take the site to draw.
+	UncountedKW float64 `json:"-"`
 	// OfferBaselineKW is what the offer counts from. Under a standing ceiling it follows the site, while BaselineKW stays frozen.
 	OfferBaselineKW float64 `json:"offer_baseline_kw"`
 	// OthersShort has the commands that are short besides CommandID.
