@@ -97,4 +97,5 @@ func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, held(0, requests), held(1, requests))
 	assert.GreaterOrEqual(t, held(0, requests-1), held(1, requests-1)-1, "one long answer and the trickle make a rate, with one place to spare")
+	assert.GreaterOrEqual(t, held(0, 2), held(1, requests)-4, "most of the batch runs on, but only the trickle's rate is kept for")
 }
