@@ -81,7 +81,7 @@ func (s *Server) change(ctx context.Context, entry command.Entry) (command.Resul
 	if account.Restored != "" && !s.stillLeads(ctx, lead) {
 		return command.Result{}, ledger.ErrNotLeader
 	}
-	entry.Restored, entry.Resumed = account.Restored, s.cfg.Ledger.EndedEarly()
+	entry.Restored = account.Restored
 	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
 	if err == nil && !s.cfg.Site.Replan() {
@@ -102,7 +102,7 @@ func (s *Server) advance(ctx context.Context) {
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return
 	}
-	s.cfg.Ledger.ReviewTime()
+	s.cfg.Ledger.FollowClockStep()
 	account, due := s.cfg.Site.Account(), false
 	s.cfg.Ledger.View(func(state *command.State) {
 		if account.Restored != "" {
@@ -111,7 +111,7 @@ func (s *Server) advance(ctx context.Context) {
 			due = state.Lapsed(s.cfg.Ledger.Now()) || len(account.Started) > 0
 		}
 	})
-	if account.State != "" && (due || len(s.cfg.Ledger.EndedEarly()) > 0) {
+	if account.State != "" && due {
 		_, _ = s.change(ctx, command.Entry{}) // Whoever leads next tries again.
 	}
 }

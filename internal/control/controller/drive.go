@@ -111,6 +111,9 @@ func (s *site) follow() {
 }
 
 func (s *site) begin() {
+	if now, known := s.witnesses.now(s.clock); known {
+		s.commands.RecallTime(now)
+	}
 	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
 	s.history = left.History.Shifted(leftAtS - left.AtS)
@@ -132,9 +135,6 @@ func (s *site) plan() (sent bool) {
 	s.absorb()
 	nowS, agenda := s.clock.NowS(), s.commands.Agenda()
 	s.lead.Retire(agenda.Retirements())
-	if witnesses := s.witnesses.take(s.clock); len(witnesses) > 0 {
-		s.commands.ReviewTime(witnesses...)
-	}
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
 	decision.Plan.MadeAtMS = now.UnixMilli()
@@ -191,11 +191,11 @@ func (s *site) absorb() {
 	}()
 	for _, heard := range reports.Gates {
 		s.loop.Gate(heard.AtS, heard.Report)
-		s.witnesses.note("gate "+heard.Report.Name, heard.AtS, heard.Report.Unled)
+		s.witnesses.noteGate(s.clock, heard.AtS, heard.Report)
 	}
 	for _, heard := range reports.Routers {
 		s.loop.Router(heard.AtS, heard.Report)
-		s.witnesses.note("router "+heard.Report.Name, heard.AtS, heard.Report.Unled)
+		s.witnesses.noteRouter(s.clock, heard.AtS, heard.Report)
 		s.recorder.Router(heard.Report)
 	}
 }

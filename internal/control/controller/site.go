@@ -36,7 +36,7 @@ type commands interface {
 	Ready() error
 	Absent() (names []string, spare int)
 	Now() time.Time
-	ReviewTime(witnesses ...command.Witness)
+	RecallTime(now time.Time)
 	Agenda() command.Agenda
 }
 

@@ -89,14 +89,14 @@ func (m member) Leading() (ledger.Lead, bool) {
 	}
 	return ledger.Lead{Epoch: 1, Term: now.term}, true
 }
-func (r *rig) Now() time.Time                  { return r.clock.UTC().Add(time.Duration(r.step.Load())) }
-func (r *rig) ReviewTime(w ...command.Witness) { r.recalled.Store(&w[0].Now) }
-func (*rig) Ready() error                      { return nil }
-func (*rig) Absent() ([]string, int)           { return nil, 1 }
-func (*rig) Changed() <-chan struct{}          { return nil }
-func (*rig) Meter(float64, metering.Verdict)   {}
-func (r *rig) Gate(report.Gate)                { r.recorded.Add(1) }
-func (*rig) Router(report.Router)              {}
+func (r *rig) Now() time.Time                { return r.clock.UTC().Add(time.Duration(r.step.Load())) }
+func (r *rig) RecallTime(now time.Time)      { r.recalled.Store(&now) }
+func (*rig) Ready() error                    { return nil }
+func (*rig) Absent() ([]string, int)         { return nil, 1 }
+func (*rig) Changed() <-chan struct{}        { return nil }
+func (*rig) Meter(float64, metering.Verdict) {}
+func (r *rig) Gate(report.Gate)              { r.recorded.Add(1) }
+func (*rig) Router(report.Router)            {}
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
@@ -241,13 +241,10 @@ func TestARouterKeepsTheSitesTimeTooUnlessItsPlanIsFromItsDisk(t *testing.T) {
 	madeAt := c.UTC().Add(-time.Minute)
 	for ageS, want := range map[float64]bool{60: true, 0: false} {
 		w := witnesses{}
-		w.note("router", c.NowS(), &report.Unled{Version: version, MadeAtMS: madeAt.UnixMilli(), AgeS: ageS})
-		heard := w.take(c)
-		require.Equal(t, want, len(heard) == 1)
-		if want {
-			assert.WithinDuration(t, c.UTC(), heard[0].Now, 10*time.Second)
-			assert.GreaterOrEqual(t, heard[0].Kept, 59*time.Second)
-		}
+		w.noteRouter(c, c.NowS(), report.Router{PlanVersion: version, Unled: &report.Unled{Version: version, MadeAtMS: madeAt.UnixMilli(), AgeS: ageS}})
+		now, known := w.now(c)
+		require.Equal(t, want, known)
+		assert.Equal(t, want, now.Sub(c.UTC()).Abs() < 10*time.Second)
 	}
 }
 

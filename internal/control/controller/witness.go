@@ -1,36 +1,38 @@
 package controller
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
-	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// witnesses has the last plan of each node that lacks plans, or did a moment ago. Controllers whose
-// hosts have all rebooted have nothing else but their wall clocks, which may have stepped.
-type witnesses map[string]lastPlan
+// witnesses has, for each node that lacks plans, what the site's time was by its last one when this controller's
+// clock read 0. Controllers whose hosts have all rebooted have nothing else but their wall clocks, which may have stepped.
+type witnesses map[string]time.Time
 
-// lastPlan has when a plan was made, by the site's time and by this controller's clock.
-type lastPlan struct {
-	madeAt  time.Time
-	madeAtS float64
+func (w witnesses) noteGate(c clock.Clock, atS float64, gate report.Gate) {
+	w.note(c, atS, "gate "+gate.Name, gate.PlanVersion, gate.Unled)
+}
+
+func (w witnesses) noteRouter(c clock.Clock, atS float64, router report.Router) {
+	w.note(c, atS, "router "+router.Name, router.PlanVersion, router.Unled)
 }
 
 // note passes over a saved plan, which has no age.
-func (w witnesses) note(node string, atS float64, unled *report.Unled) {
-	if unled != nil && unled.MadeAtMS != 0 && unled.AgeS > 0 {
-		w[node] = lastPlan{time.UnixMilli(unled.MadeAtMS).UTC(), atS - unled.AgeS}
+func (w witnesses) note(c clock.Clock, atS float64, node string, held plan.Version, unled *report.Unled) {
+	if unled != nil && unled.MadeAtMS != 0 && unled.AgeS > 0 && unled.Version == held {
+		w[node] = time.UnixMilli(unled.MadeAtMS).Add(c.Real(unled.AgeS - atS))
 	}
 }
 
-// take returns what they now say, and forgets them.
-func (w witnesses) take(c clock.Clock) (all []command.Witness) {
-	for _, last := range w {
-		kept := c.Real(c.NowS() - last.madeAtS)
-		all = append(all, command.Witness{Now: last.madeAt.Add(kept), Kept: kept})
+// now is their median.
+func (w witnesses) now(c clock.Clock) (now time.Time, known bool) {
+	if len(w) == 0 {
+		return now, false
 	}
-	clear(w)
-	return all
+	return slices.SortedFunc(maps.Values(w), time.Time.Compare)[(len(w)-1)/2].Add(c.Real(c.NowS())).UTC(), true
 }

@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 const (
@@ -21,8 +19,7 @@ type bootClock struct {
 	Format int    `json:"format"`
 	BootID string `json:"boot_id"`
 	// Booted is the site's time when uptime was 0.
-	Booted time.Time     `json:"booted"`
-	Guess  command.Guess `json:"guess,omitzero"`
+	Booted time.Time `json:"booted"`
 }
 
 func (l *Ledger) recallTime() {
@@ -32,21 +29,32 @@ func (l *Ledger) recallTime() {
 	if err == nil && json.Unmarshal(data, &saved) == nil && saved.Format == bootClockFormat && id != "" && saved.BootID == id {
 		c := &l.peers.clocks
 		c.site.Set(time.Since(c.started), saved.Booted.Add(uptime))
-		c.site.Guess = saved.Guess
+		c.recalled = true
+	}
+}
+
+// RecallTime takes the site's time from nodes that have kept it, unless this host has. Call it before the first plan.
+func (l *Ledger) RecallTime(now time.Time) {
+	const tolerance = 5 * time.Second // for the drift of their clocks in a long outage
+	off, c := l.Now().Sub(now), &l.peers.clocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.recalled && off.Abs() > tolerance {
+		c.site.Set(time.Since(c.started), now)
+		l.cfg.Log.Warn("the controllers' clocks have stepped, so the site's time is taken from the gates", "step_s", off.Seconds())
 	}
 }
 
 func (l *Ledger) keepTime(ctx context.Context) {
 	const period, drift = time.Second, 100 * time.Millisecond
-	var saved bootClock
+	var saved time.Time
 	for pause(ctx, period) {
-		now, guess := l.keptTime()
+		now := l.settledNow()
 		id, uptime := l.cfg.Boot()
-		next := bootClock{bootClockFormat, id, now.Add(-uptime), guess}
-		if !now.IsZero() && id != "" && (next.Booted.Sub(saved.Booted).Abs() > drift || !guess.At.Equal(saved.Guess.At)) {
-			data, _ := json.Marshal(next) // these types always can be
+		if booted := now.Add(-uptime); !now.IsZero() && id != "" && booted.Sub(saved).Abs() > drift {
+			data, _ := json.Marshal(bootClock{bootClockFormat, id, booted}) // these types always can be
 			if os.WriteFile(filepath.Join(l.cfg.Dir, bootClockFile), data, 0o600) == nil {
-				saved = next
+				saved = booted
 			}
 		}
 	}

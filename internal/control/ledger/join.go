@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // A member that starts cannot tell what its disk has forgotten. Whatever it
@@ -55,9 +53,8 @@ type position struct {
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
-	Wall  time.Time     `json:"wall"`
-	Site  time.Time     `json:"site"`
-	Guess command.Guess `json:"guess,omitzero"`
+	Wall time.Time `json:"wall"`
+	Site time.Time `json:"site"`
 }
 
 // blank reports whether the member has never joined with this disk.
@@ -226,7 +223,7 @@ func (l *Ledger) answer(ctx context.Context, asked kind) position {
 	p.Members = l.cfg.Members
 	p.Committed = committed
 	p.Wall = l.cfg.Clock.UTC()
-	p.Site, p.Guess = l.keptTime()
+	p.Site = l.settledNow()
 	_, p.Leading = l.Leading()
 	return p
 }

@@ -192,7 +192,6 @@ func (l *Ledger) takeLead(ctx context.Context, j *joined) bool {
 	if j.raft.CurrentTerm() != term {
 		return false
 	}
-	l.guessTime()
 	lead := Lead{Epoch: l.machine.epoch(), Term: term}
 	l.lead.Store(&lead)
 	l.cfg.Log.Info("leading", "epoch", lead.Epoch, "term", lead.Term)

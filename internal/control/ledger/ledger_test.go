@@ -195,7 +195,7 @@ func TestALastingStepOfEveryClockIsACorrection(t *testing.T) {
 		clocks.mu.Lock()
 		clocks.started = clocks.started.Add(-command.DoubtStepFor)
 		clocks.mu.Unlock()
-		c.member(leader).ReviewTime()
+		c.member(leader).FollowClockStep()
 		time.Sleep(3 * time.Second)
 		for _, name := range c.names {
 			assert.Equal(t, 3*time.Hour, time.Until(c.member(name).Now()).Round(time.Second), name)
@@ -225,44 +225,11 @@ func TestAStepOfEveryClockIsNotFollowedThroughARestartOfAll(t *testing.T) {
 		leader, _ = c.startAll()
 		assert.Equal(t, 3*time.Hour, time.Until(c.member(leader).Now()).Round(time.Second), "another boot's uptime says nothing")
 
-		c.member(leader).ReviewTime(command.Witness{Now: time.Now(), Kept: time.Minute})
+		c.member(leader).RecallTime(time.Now())
 		time.Sleep(3 * time.Second)
 		assert.Equal(t, command.Active, c.submit(leader, "a").Outcome)
 		for _, name := range c.names {
 			assert.Zero(t, time.Until(c.member(name).Now()).Round(time.Second), "%s has the time that gates kept", name)
-		}
-	})
-}
-
-func TestAMemberThatKeptTheTimeCorrectsALeaderThatGuessedIt(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		id, booted := "first", time.Now()
-		c.boot = func() (string, time.Duration) { return id, time.Since(booted) }
-		leader, _ := c.startAll()
-		c.submit(leader, "a")
-		time.Sleep(3 * time.Second)
-		c.crash(c.names...)
-		kept := c.backUp("c2")
-		id = "second"
-		for _, name := range c.names {
-			c.skews.Store(name, 3*time.Hour)
-		}
-		c.startAll()
-		c.crash("c2")
-		leader = c.leader("c0", "c1")
-		require.Equal(t, command.Completed, c.submit(leader, "a").Outcome)
-		_, err := c.member(leader).Apply(t.Context(), command.Entry{})
-		require.NoError(t, err)
-
-		kept()
-		c.boot = func() (string, time.Duration) { return "first", time.Since(booted) }
-		c.start("c2")
-		time.Sleep(3 * time.Second)
-		c.member(leader).ReviewTime()
-		time.Sleep(3 * time.Second)
-		for _, name := range c.names {
-			assert.Zero(t, time.Until(c.member(name).Now()).Round(time.Second), name)
-			assert.Equal(t, []string{"a"}, c.member(name).EndedEarly(), "%s would resume it if it led", name)
 		}
 	})
 }
@@ -276,7 +243,7 @@ func TestAStepOfEveryClockIsNotFollowedThroughElectionsAndRestarts(t *testing.T)
 				c.skews.Store(name, step)
 			}
 			time.Sleep(3 * time.Second)
-			c.member(leader).ReviewTime()
+			c.member(leader).FollowClockStep()
 			for _, name := range c.names {
 				assert.Zero(t, offBy(name))
 			}

@@ -32,9 +32,8 @@ type clocks struct {
 	// site is unset until this member has recalled it, has led, or has heard from one whose is set.
 	site    command.Clock
 	started time.Time
-	// elder is a member that has kept the time since before this one's was guessed. Its time is of elderAt.
-	elder   command.Witness
-	elderAt time.Time
+	// recalled is set if site began from this host's own record.
+	recalled bool
 }
 
 func (c *clocks) note(name string, p position, askedAt time.Time) {
@@ -45,15 +44,8 @@ func (c *clocks) note(name string, p position, askedAt time.Time) {
 	if _, known := c.walls[name]; !known || took < slowest {
 		c.walls[name] = reading{p.Wall, askedAt.Add(took / 2)}
 	}
-	at := askedAt.Add(took / 2)
-	own, theirs := c.site.At(at.Sub(c.started)), p.Guess.Witness(p.Site)
-	switch {
-	case p.Site.IsZero():
-	case !c.site.IsSet(), p.Leading && took < slowest && !c.site.Guess.Witness(own).Predates(p.Guess, p.Site):
-		c.site.Set(at.Sub(c.started), p.Site)
-		c.site.Guess = p.Guess
-	case took < slowest && theirs.Predates(c.site.Guess, own):
-		c.elder, c.elderAt = theirs, at
+	if !p.Site.IsZero() && (p.Leading && took < slowest || !c.site.IsSet()) {
+		c.site.Set(askedAt.Add(took/2).Sub(c.started), p.Site)
 	}
 }
 
@@ -75,87 +67,42 @@ func (l *Ledger) wallClocks() (all map[string]time.Time, median time.Time) {
 	return all, slices.SortedFunc(maps.Values(all), time.Time.Compare)[(len(all)-1)/2]
 }
 
-// wall is the time that the wall clocks give, and how far it may be out with no step. The caller holds the lock.
-func (l *Ledger) wall() (now time.Time, jitter time.Duration) {
-	all, median := l.wallClocks()
-	own, jitter := all[l.cfg.Name], 2*l.cfg.patience()
-	if own.Sub(median).Abs() < jitter {
-		return own, jitter
-	}
-	return median, jitter
-}
-
 // Now is the site's UTC.
 func (l *Ledger) Now() time.Time {
-	c := &l.peers.clocks
+	_, leading := l.Leading()
+	c, jitter := &l.peers.clocks, 2*l.cfg.patience()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return l.now()
-}
-
-// now is Now for a caller that holds the lock.
-func (l *Ledger) now() time.Time {
-	c := &l.peers.clocks
-	wall, jitter := l.wall()
-	if !c.site.IsSet() {
+	all, wall := l.wallClocks()
+	if own := all[l.cfg.Name]; own.Sub(wall).Abs() < jitter {
+		wall = own
+	}
+	if !c.site.IsSet() && !leading {
 		return wall
 	}
 	return c.site.Now(time.Since(c.started), wall, jitter)
 }
 
-// keptTime is Now and what it rests on, or zero if this member has only the wall clocks.
-func (l *Ledger) keptTime() (time.Time, command.Guess) {
-	c := &l.peers.clocks
+// settledNow is Now, or zero if that is no more than what the wall clocks say.
+func (l *Ledger) settledNow() time.Time {
+	now, c := l.Now(), &l.peers.clocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.site.IsSet() {
-		return time.Time{}, command.Guess{}
+		return time.Time{}
 	}
-	return l.now(), c.site.Guess
+	return now
 }
 
-// withClock calls use with the record and the clocks locked.
-func (l *Ledger) withClock(use func(c *clocks, wall time.Time, state *command.State)) {
+// FollowClockStep lets the site's time follow a lasting step of the wall clocks, when that does no harm. The leader calls it.
+func (l *Ledger) FollowClockStep() {
 	l.View(func(state *command.State) {
 		c := &l.peers.clocks
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		wall, _ := l.wall()
-		use(c, wall, state)
-	})
-}
-
-// guessTime gives a new leader the time of the wall clocks, if it has no other.
-func (l *Ledger) guessTime() {
-	l.withClock(func(c *clocks, wall time.Time, state *command.State) {
-		if !c.site.IsSet() {
-			c.site.Assume(time.Since(c.started), wall, state)
-		}
-	})
-}
-
-// ReviewTime corrects the site's time if it was guessed and the witnesses or another member know better.
-// It also follows a lasting step of the wall clocks, when that does no harm. The leader calls it.
-func (l *Ledger) ReviewTime(witnesses ...command.Witness) {
-	var step time.Duration
-	l.withClock(func(c *clocks, wall time.Time, state *command.State) {
-		if since := time.Since(c.elderAt); !c.elderAt.IsZero() {
-			witnesses = append(witnesses, command.Witness{Now: c.elder.Now.Add(since), Kept: c.elder.Kept + since})
-		}
-		step = c.site.Reconsider(time.Since(c.started), wall, witnesses, state)
+		_, wall := l.wallClocks()
 		c.site.FollowStep(time.Since(c.started), wall, state)
 	})
-	if step != 0 {
-		l.cfg.Log.Warn("the controllers' clocks were wrong when they started, so the site's time is corrected", "step_s", step.Seconds())
-	}
-}
-
-// EndedEarly names the commands that a wrong guess of the time has ended. The leader's next entry resumes them.
-func (l *Ledger) EndedEarly() (ids []string) {
-	if now, guess := l.keptTime(); guess.Corrected {
-		l.View(func(state *command.State) { ids = state.EndedEarly(now) })
-	}
-	return ids
 }
 
 // WrongClock names a member whose wall clock is not followed, or returns nil.

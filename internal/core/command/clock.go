@@ -12,7 +12,6 @@ const DoubtStepFor = 15 * time.Minute
 // runs smoothly, and goes on by the monotonic clock when it steps. The zero value is not set.
 // Each method takes steady, a reading of the monotonic clock.
 type Clock struct {
-	Guess Guess
 	// origin is the site's time when steady was 0.
 	origin    time.Time
 	doubting  bool
@@ -25,12 +24,9 @@ func (c *Clock) IsSet() bool { return !c.origin.IsZero() }
 // Set takes a time on trust.
 func (c *Clock) Set(steady time.Duration, now time.Time) { c.origin = now.Round(0).Add(-steady) }
 
-// At is the site's time with no look at the wall clock.
-func (c *Clock) At(steady time.Duration) time.Time { return c.origin.Add(steady) }
-
 // Now is the site's time. A wall clock within jitter of it has not stepped.
 func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) time.Time {
-	if now := c.At(steady); c.IsSet() && now.Sub(wall).Abs() > jitter {
+	if now := c.origin.Add(steady); c.IsSet() && now.Sub(wall).Abs() > jitter {
 		if !c.doubting {
 			c.doubting, c.steppedAt = true, steady
 		}
@@ -47,7 +43,7 @@ func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) {
 	if !c.doubting || steady-c.steppedAt < DoubtStepFor {
 		return
 	}
-	early, late := c.At(steady), wall
+	early, late := c.origin.Add(steady), wall
 	if late.Before(early) {
 		early, late = late, early
 	}
@@ -56,6 +52,6 @@ func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) {
 		return (other.Open() || other.Started()) && from.Before(late) && to.After(early)
 	}) {
 		c.Set(steady, wall)
-		c.doubting, c.Guess = false, Guess{}
+		c.doubting = false
 	}
 }

@@ -72,10 +72,9 @@ type Entry struct {
 	KeepsPostponed bool `json:"-"`
 	// OldRules is set on an entry that 0.4.0 or earlier wrote. Rules that came later do not apply to it.
 	OldRules bool `json:"-"`
-	// Resumed, Started and Restored may go with any change, and come before it. Resumed is from State.EndedEarly.
-	Resumed  []string `json:"resumed,omitempty"`
-	Started  []Start  `json:"started,omitempty"`
-	Restored string   `json:"restored,omitempty"`
+	// Started and Restored may go with any change, and come before it.
+	Started  []Start `json:"started,omitempty"`
+	Restored string  `json:"restored,omitempty"`
 
 	Submit   *Request  `json:"submit,omitempty"`
 	Release  *string   `json:"release,omitempty"`
@@ -101,9 +100,6 @@ type Result struct {
 // Apply makes one change. After an error the entry has done nothing but let time pass, and leave a receipt.
 func (s *State) Apply(e Entry) (Result, error) {
 	s.Restored = cmp.Or(s.Restored, e.Restored)
-	for _, id := range e.Resumed {
-		s.resume(id)
-	}
 	for _, start := range e.Started {
 		s.begin(start)
 	}
