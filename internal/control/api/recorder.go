@@ -161,7 +161,7 @@ func (s *Server) keepRecord(ctx context.Context) {
 // storeRecord replicates what recent commands need and the ledger lacks. That
 // includes what this controller read from the meter before it came to lead.
 func (s *Server) storeRecord(ctx context.Context) {
-	if account := s.cfg.Site.Account(); account.State == "" || account.Leaderless {
+	if !s.Planning() {
 		return
 	}
 	s.advance(ctx)

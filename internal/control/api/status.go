@@ -55,6 +55,12 @@ func (s *Server) getStatus(r *http.Request) (int, any, error) {
 	return http.StatusOK, status, err
 }
 
+// Planning reports whether this controller leads and has made a plan. A new leader's caller waits a moment for that.
+func (s *Server) Planning() bool {
+	account := s.cfg.Site.Account()
+	return account.State != "" && !account.Leaderless
+}
+
 // Status is the site's status if this controller leads. Unlike the endpoint, it does not confirm that.
 func (s *Server) Status() (Status, error) {
 	account := s.cfg.Site.Account()

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // poller keeps the ledger in line with the VTN during one spell of leadership.
@@ -50,14 +52,19 @@ func (p *poller) catchUp(ctx context.Context) {
 
 // poll returns the problems with single events, by id, or why it could not finish.
 func (p *poller) poll(ctx context.Context) (map[string]error, error) {
-	noted := p.memos()
+	noted, began, beganAt := p.memos(), time.Now(), p.cfg.Ledger.Now()
 	events, err := p.gather(ctx, noted)
 	if err != nil {
 		return nil, err
 	}
+	now := p.cfg.Ledger.Now()
+	// An event that was left out as long over would pass for deleted if the site's time has since been set back.
+	if now.Sub(beganAt.Add(time.Since(began))).Abs() > command.SkewS*time.Second {
+		p.listings, p.behind = listingsOf(p.cfg.Grid.ProgramID, p.cfg.Grid.Targets), true
+		return nil, errors.New("the site's time was corrected during the poll")
+	}
 	p.setKnown(events)
 
-	now := p.cfg.Ledger.Now()
 	problems := map[string]error{}
 	asked := demands{inDoubt: map[string]bool{}, noted: noted}
 	recorded := p.history()

@@ -92,7 +92,7 @@ func (v *VEN) Run(ctx context.Context) {
 	listening.Go(func() { v.meter.Run(ctx) })
 	for wall.Sleep(ctx, leadCheckS) {
 		lead, leading := v.cfg.Ledger.Leading()
-		if !leading {
+		if !leading || !v.cfg.Control.Planning() { // Until its first plan, the site's time may be wrong.
 			continue
 		}
 		term, end := context.WithCancel(ctx)

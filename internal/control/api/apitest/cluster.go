@@ -58,6 +58,8 @@ type Cluster struct {
 	NoMeter sync.Map
 	// WriteTimes has, for each controller whose disk is slow, the time.Duration that a write takes.
 	WriteTimes sync.Map
+	// Skew is the time.Duration by which every wall clock is ahead. A controller that starts has a new host.
+	Skew atomic.Int64
 	// ProbePeriod is that of the controllers that start from now on.
 	ProbePeriod time.Duration
 
@@ -130,7 +132,8 @@ func (c *Cluster) Client(names ...string) *api.Client {
 
 // Start starts a controller on whatever its disk holds.
 func (c *Cluster) Start(name string) {
-	n := &Node{Told: &c.Told, Mux: http.NewServeMux(), Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)}
+	n := &Node{Told: &c.Told, Mux: http.NewServeMux(), Log: slog.New(slog.DiscardHandler)}
+	n.Clock = clock.New(1).SkewedBy(func() time.Duration { return time.Duration(c.Skew.Load()) })
 	var err error
 	n.Ledger, err = ledger.Open(ledger.Config{
 		Name: name, Members: c.Names, Dir: filepath.Join(c.root, name),
