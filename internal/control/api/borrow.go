@@ -45,7 +45,7 @@ func (s *Server) getSamples(r *http.Request) (int, any, error) {
 	toMS, err := strconv.ParseInt(r.URL.Query().Get("to"), 10, 64)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := s.recent.Between(time.UnixMilli(fromMS), time.UnixMilli(toMS))
+	own := s.rows().Between(time.UnixMilli(fromMS), time.UnixMilli(toMS))
 	if r.URL.Query().Has("periods_only") {
 		own.Samples = nil
 	}
@@ -104,7 +104,7 @@ func (s *Server) fillFrom(ctx context.Context, name string, span command.Span) b
 	var spare command.Record
 	if name == s.cfg.Ledger.Name() {
 		s.mu.Lock()
-		spare = s.recent.Between(from, to)
+		spare = s.rows().Between(from, to)
 		s.mu.Unlock()
 	} else if gapped := hasGap(stored.Samples, from.Add(-gap), to.Add(gap), gap); gapped || from.Before(s.borrower.since) {
 		path := fmt.Sprintf("%s?from=%d&to=%d", samplesPath, span.FromMS, span.ToMS)

@@ -106,7 +106,7 @@ func (l *MeterLog) Samples(from, to time.Time) []command.Sample {
 func (r *recorder) ownSamples(from, to time.Time) []command.Sample {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.recent.Between(from, to).Samples
+	return r.rows().Between(from, to).Samples
 }
 
 func byTime(a, b command.Sample) int { return cmp.Compare(a.AtMS, b.AtMS) }

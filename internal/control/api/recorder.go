@@ -27,7 +27,9 @@ type recorder struct {
 
 	mu     sync.Mutex
 	recent command.Record
-	period command.Period
+	// began is when the recorder did, and origin is that moment by the site's time.
+	began, origin time.Time
+	period        command.Period
 	// phase changes when a command starts or ends, so that no period straddles that.
 	phase phase
 	// plannedAtMS is when this controller last looked, if it then planned and so was sent reports. Otherwise it is 0.
@@ -42,6 +44,19 @@ type phase struct {
 	inForce   bool
 }
 
+// rows is recent, less what was read before the site's time was put right. A lasting step is not followed so soon
+// after a start, so one that comes then shows that the host's clock was wrong. The caller holds the lock.
+func (r *recorder) rows() *command.Record {
+	if age := time.Since(r.began); age < command.DoubtStepFor {
+		origin := r.now().Add(-age)
+		if origin.Sub(r.origin).Abs() > command.SkewS*time.Second {
+			r.recent, r.plannedAtMS = command.Record{}, 0
+		}
+		r.origin = origin
+	}
+	return &r.recent
+}
+
 // Meter takes a raw reading of the facility meter. It must never be given an estimate.
 func (r *recorder) Meter(kw float64, verdict metering.Verdict) {
 	r.mu.Lock()
@@ -49,7 +64,7 @@ func (r *recorder) Meter(kw float64, verdict metering.Verdict) {
 	if math.IsNaN(kw) || math.IsInf(kw, 0) {
 		kw, verdict.State = 0, metering.Invalid
 	}
-	r.recent.Add(command.Record{Samples: []command.Sample{{AtMS: r.now().UnixMilli(), KW: kw, Verdict: verdict}}})
+	r.rows().Add(command.Record{Samples: []command.Sample{{AtMS: r.now().UnixMilli(), KW: kw, Verdict: verdict}}})
 }
 
 // Gate counts the requests in a gate's report.
@@ -102,8 +117,8 @@ func (r *recorder) setRoster(roster plan.Roster) {
 
 // observe closes periods and forgets what is too old.
 func (s *Server) observe() {
-	now := s.now()
 	status := s.cfg.Site.Account().Status // A stand-in counts too, and the next leader borrows its periods.
+	now := s.now()
 	var next phase
 	if status.State != "" {
 		s.setRoster(s.cfg.Site.Roster())
@@ -114,7 +129,7 @@ func (s *Server) observe() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent = s.recent.Since(now.Add(-s.cfg.Clock.Real(samplesKeptS)))
+	s.recent = s.rows().Since(now.Add(-s.cfg.Clock.Real(samplesKeptS)))
 	last := len(s.recent.Samples) - 1
 	if last >= 0 && s.recent.Samples[last].AtMS > now.Add(time.Minute).UnixMilli() {
 		s.recent = s.recent.Between(time.Time{}, now) // The time went back, and new rows would be taken for repeats.
@@ -166,7 +181,7 @@ func (s *Server) storeRecord(ctx context.Context) {
 	}
 	s.advance(ctx)
 	s.mu.Lock()
-	recent := s.recent
+	recent := *s.rows()
 	s.mu.Unlock()
 	var batch command.Record
 	s.cfg.Ledger.View(func(state *command.State) { batch = state.Wanted(recent) })

@@ -62,7 +62,7 @@ type Server struct {
 // New returns a Server. It does its part only while Run runs.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
-	s.now = cfg.Ledger.Now
+	s.now, s.began = cfg.Ledger.Now, time.Now()
 	s.borrower.turn = make(chan struct{}, 1)
 	s.Warn(cfg.Ledger.WrongClock)
 	s.Warn(cfg.Ledger.SlowDisks)

@@ -24,6 +24,10 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return command.Result{}, ledger.ErrNotLeader
 	}
+	// The wait for a new leader's first plan may end with another time, so the first try is kept as an age.
+	triedAt := time.Now().Add(entry.TriedAt.Sub(s.now()))
+	_ = s.Planning()
+	entry.TriedAt = s.now().Add(time.Until(triedAt))
 	entry.Submit, entry.Vetted = &request, true
 	entry.Baseline = s.baseline(ctx, request.AskedAt(entry.TriedAt, s.now()), request.WindowS())
 	entry.Baseline = s.cfg.Site.Account().Lost.For(request, entry.Baseline)

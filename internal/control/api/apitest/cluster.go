@@ -60,6 +60,8 @@ type Cluster struct {
 	WriteTimes sync.Map
 	// Skew is the time.Duration by which every wall clock is ahead. A controller that starts has a new host.
 	Skew atomic.Int64
+	// FirstPlan, if set, holds back the accounts of the controllers that start from now on, until it is closed.
+	FirstPlan atomic.Pointer[chan struct{}]
 	// ProbePeriod is that of the controllers that start from now on.
 	ProbePeriod time.Duration
 
@@ -83,9 +85,10 @@ type Node struct {
 	// Stale, if set, is the account that the loop has yet to renew.
 	Stale atomic.Pointer[loop.Account]
 
-	stop    func()
-	mu      sync.Mutex
-	planned *plan.Order
+	firstPlan *chan struct{}
+	stop      func()
+	mu        sync.Mutex
+	planned   *plan.Order
 }
 
 // New starts a cluster and waits for a leader. beside, if not nil, runs with each controller.
@@ -132,7 +135,7 @@ func (c *Cluster) Client(names ...string) *api.Client {
 
 // Start starts a controller on whatever its disk holds.
 func (c *Cluster) Start(name string) {
-	n := &Node{Told: &c.Told, Mux: http.NewServeMux(), Log: slog.New(slog.DiscardHandler)}
+	n := &Node{Told: &c.Told, firstPlan: c.FirstPlan.Load(), Mux: http.NewServeMux(), Log: slog.New(slog.DiscardHandler)}
 	n.Clock = clock.New(1).SkewedBy(func() time.Duration { return time.Duration(c.Skew.Load()) })
 	var err error
 	n.Ledger, err = ledger.Open(ledger.Config{
@@ -248,6 +251,9 @@ func (s site) Replan() bool {
 func (s site) Account() loop.Account {
 	if _, leading := s.Ledger.Leading(); !leading && !s.StandsIn.Load() {
 		return loop.Account{}
+	}
+	if s.firstPlan != nil {
+		<-*s.firstPlan
 	}
 	if stale := s.Stale.Load(); stale != nil {
 		return *stale

@@ -1,0 +1,60 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/metering"
+)
+
+// reboot restarts every controller on a host whose clock is out. Their first plan waits for recall, which gives them the gates' time.
+func (s *site) reboot(skew time.Duration) (recall func()) {
+	s.Stop(s.Names...)
+	s.Skew.Store(int64(skew))
+	planned := make(chan struct{})
+	s.FirstPlan.Store(&planned)
+	for _, name := range s.Names {
+		s.Start(name)
+	}
+	s.leader, s.followers = s.Leader()
+	return func() {
+		s.Node(s.leader).Ledger.RecallTime(time.Now().UTC())
+		close(planned)
+	}
+}
+
+func TestReadingsFromBeforeTheTimeWasCorrectedAreNotStored(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		code, _ := s.call(s.leader, "POST /v1/curtailments", cutA)
+		require.Equal(t, http.StatusCreated, code)
+		recall := s.reboot(45 * time.Second)
+		time.Sleep(2 * time.Second)
+		for _, name := range s.Names {
+			s.Node(name).Server.Meter(1, metering.Verdict{})
+		}
+		recall()
+		from := time.Now().UnixMilli()
+		time.Sleep(time.Minute)
+		since := 0
+		for _, sample := range s.evidence("a").Samples {
+			assert.NotEqual(t, 1.0, sample.KW)
+			if sample.AtMS >= from {
+				since++
+			}
+		}
+		assert.InDelta(t, 60, since, 2)
+	})
+}
+
+func TestACorrectionOfTheTimeIsNotCountedAsACommandsWait(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		time.AfterFunc(time.Second, s.reboot(-3*time.Hour))
+		made, err := s.Client(s.leader).Curtail(t.Context(), cut("a", 100, 100))
+		require.NoError(t, err)
+		assert.InDelta(t, 1, made.Command.WaitedS, 0.2)
+	})
+}
