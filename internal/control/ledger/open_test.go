@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,4 +24,51 @@ func TestACutOutlastsAClockStepThatNoNodeLivesThrough(t *testing.T) {
 		outcome := c.submit(leader, "a").Outcome
 		knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Equal(t, command.Active, outcome) })
 	})
+}
+
+func TestClocksThatBootBeforeTheRecordAreFollowedOnceTheyArePutRight(t *testing.T) {
+	for _, commandMeanwhile := range []bool{false, true} {
+		t.Run(fmt.Sprint(commandMeanwhile), func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				const behind = 1000 * time.Hour
+				leader := c.rebootInACut(-behind)
+				var want time.Duration
+				if commandMeanwhile { // It must end by the time by which it started.
+					request := command.Request{ID: "b", CutKW: new(1.0), ForS: 600, Alongside: true}
+					_, err := c.member(leader).Apply(t.Context(), command.Entry{Submit: &request, Baseline: command.Baseline{KW: 7000, Measured: true}})
+					require.NoError(t, err)
+					want = -behind
+				}
+				assert.Equal(t, want, c.offOncePutRight(leader))
+			})
+		})
+	}
+}
+
+func TestClocksThatBootALittleBehindAreFollowedOnceTheyArePutRight(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		off := c.offOncePutRight(c.rebootInACut(-30 * time.Second))
+		knownbug.Expect(t, "X4204", func(t knownbug.T) { assert.Zero(t, off) })
+	})
+}
+
+// rebootInACut returns the leader of controllers that have run for half a minute on clocks that are out.
+func (c *cluster) rebootInACut(skew time.Duration) (leader string) {
+	leader, _ = c.startAll()
+	require.Equal(c.t, command.Active, c.submit(leader, "a").Outcome)
+	c.crash(c.names...)
+	for _, name := range c.names {
+		c.skews.Store(name, skew)
+	}
+	leader, _ = c.startAll()
+	time.Sleep(30 * time.Second)
+	return leader
+}
+
+func (c *cluster) offOncePutRight(leader string) time.Duration {
+	c.skews.Clear()
+	time.Sleep(3 * time.Second)
+	c.member(leader).Now()
+	c.member(leader).FollowClockStep()
+	return time.Until(c.member(leader).Now()).Round(time.Second)
 }

@@ -38,20 +38,31 @@ func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) 
 }
 
 // FollowStep takes a lasting step for a correction, unless that would skip or repeat
-// any part of a command: its baseline window, its hold or its release.
+// any part of a command: its baseline window, its hold or its release. If the record shows the site's time
+// to be behind, as after a boot with no clock, only a command that has started by that time holds the step back.
 func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) {
-	if !c.doubting || steady-c.steppedAt < DoubtStepFor {
+	if !c.doubting {
 		return
 	}
 	early, late := c.origin.Add(steady), wall
+	behind := s.happenedBetween(early.Add(SkewS*time.Second), late)
+	if !behind && steady-c.steppedAt < DoubtStepFor {
+		return
+	}
 	if late.Before(early) {
 		early, late = late, early
 	}
 	if !slices.ContainsFunc(s.Commands, func(other Command) bool {
 		from, to := other.Observed()
-		return (other.Open() || other.Started()) && from.Before(late) && to.After(early)
+		return (other.Open() || other.Started()) && from.Before(late) && to.After(early) && (!behind || !other.Start.After(early))
 	}) {
 		c.Set(steady, wall)
 		c.doubting = false
 	}
+}
+
+// happenedBetween reports whether a command was recorded or started after one time and before another.
+func (s *State) happenedBetween(from, to time.Time) bool {
+	between := func(at time.Time) bool { return at.After(from) && at.Before(to) }
+	return slices.ContainsFunc(s.Commands, func(c Command) bool { return between(c.RecordedAt) || between(c.StartedAt) })
 }
