@@ -58,3 +58,30 @@ func TestACorrectionOfTheTimeIsNotCountedAsACommandsWait(t *testing.T) {
 		assert.InDelta(t, 1, made.Command.WaitedS, 0.2)
 	})
 }
+
+func TestACutThatAWrongTimePassedOverCanBeCancelledOnceThatIsCorrected(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		client, request := s.Client(s.Names...), cut("a", 100, 600)
+		request.StartAt = time.Now().Add(time.Minute)
+		_, err := client.Curtail(t.Context(), request)
+		require.NoError(t, err)
+		outcome := func() any {
+			_, reply := s.call(s.leader, "GET /v1/curtailments/a", "")
+			return reply["outcome"]
+		}
+		s.Stop(s.Names...)
+		s.Skew.Store(int64(3 * time.Hour))
+		for _, name := range s.Names {
+			s.Start(name)
+		}
+		s.leader, _ = s.Leader()
+		require.Equal(t, "missed", outcome())
+
+		s.Node(s.leader).Ledger.RecallTime(time.Now().UTC())
+		assert.Equal(t, "scheduled", outcome())
+		code, _ := s.call(s.leader, "DELETE /v1/curtailments/a", "")
+		require.Equal(t, http.StatusOK, code)
+		time.Sleep(70 * time.Second)
+		assert.Equal(t, "cancelled", outcome())
+	})
+}

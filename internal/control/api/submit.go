@@ -86,6 +86,8 @@ func (s *Server) change(ctx context.Context, entry command.Entry) (command.Resul
 		return command.Result{}, ledger.ErrNotLeader
 	}
 	entry.Restored = account.Restored
+	now := s.now()
+	s.cfg.Ledger.View(func(state *command.State) { entry.Reopened = state.MissedEarly(now) })
 	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
 	if err == nil && !s.cfg.Site.Replan() {
@@ -112,7 +114,8 @@ func (s *Server) advance(ctx context.Context) {
 		if account.Restored != "" {
 			due = state.Restored == "" // so that it outlasts this leader
 		} else {
-			due = state.Lapsed(s.cfg.Ledger.Now()) || len(account.Started) > 0
+			now := s.now()
+			due = state.Lapsed(now) || len(account.Started) > 0 || len(state.MissedEarly(now)) > 0
 		}
 	})
 	if account.State != "" && due {

@@ -63,6 +63,16 @@ func (s *State) Agenda() Agenda {
 // missed may have been delivered by the routers alone, or have been judged by a wrong clock.
 func (c Command) Waiting() bool { return c.Outcome == Scheduled || c.Outcome == Missed }
 
+// MissedEarly names the commands that a wrong time has passed over. They will still start, so they must be open to a release.
+func (s *State) MissedEarly(now time.Time) (ids []string) {
+	for i := range s.Commands {
+		if c := &s.Commands[i]; c.Outcome == Missed && c.End.Sub(now) > SkewS*time.Second {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
+}
+
 // SkewS is how far the clocks of two nodes may differ.
 const SkewS = 2
 

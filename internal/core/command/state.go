@@ -72,9 +72,10 @@ type Entry struct {
 	KeepsPostponed bool `json:"-"`
 	// OldRules is set on an entry that 0.4.0 or earlier wrote. Rules that came later do not apply to it.
 	OldRules bool `json:"-"`
-	// Started and Restored may go with any change, and come before it.
-	Started  []Start `json:"started,omitempty"`
-	Restored string  `json:"restored,omitempty"`
+	// Reopened, Started and Restored may go with any change, and come before it. Reopened is from State.MissedEarly.
+	Reopened []string `json:"reopened,omitempty"`
+	Started  []Start  `json:"started,omitempty"`
+	Restored string   `json:"restored,omitempty"`
 
 	Submit   *Request  `json:"submit,omitempty"`
 	Release  *string   `json:"release,omitempty"`
@@ -100,6 +101,11 @@ type Result struct {
 // Apply makes one change. After an error the entry has done nothing but let time pass, and leave a receipt.
 func (s *State) Apply(e Entry) (Result, error) {
 	s.Restored = cmp.Or(s.Restored, e.Restored)
+	for _, id := range e.Reopened {
+		if c := s.find(id); c != nil && c.Outcome == Missed {
+			c.Outcome = Scheduled
+		}
+	}
 	for _, start := range e.Started {
 		s.begin(start)
 	}
