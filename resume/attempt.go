@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,8 +60,9 @@ type attempt struct {
 	// open is set once a stream has begun.
 	open atomic.Bool
 	// held is set once a live router has had the request for a while, and sent nothing.
-	held       atomic.Bool
-	probesPeer sync.Once
+	held atomic.Bool
+	// peerProbedAt is when the kernel began to probe the connection. Only the watch uses it.
+	peerProbedAt time.Time
 }
 
 func (c *call) send(target *router) (*attempt, error) {
@@ -241,8 +241,12 @@ func (a *attempt) noteLive(c *call, silence time.Duration, unreachable bool) {
 		return
 	}
 	if conn := a.upload.conn.Load(); conn != nil {
-		a.probesPeer.Do(func() { socket.ProbePeer(*conn) })
-		if limit := c.notice + lostAfter; silence > limit && !socket.HeardSince(*conn, time.Now().Add(-limit)) {
+		if a.peerProbedAt.IsZero() {
+			socket.ProbePeer(*conn)
+			a.peerProbedAt = time.Now()
+		}
+		probed := time.Since(a.peerProbedAt) > lostAfter/2 // after a stall of this process, the probes have only just begun
+		if limit := c.notice + lostAfter; probed && silence > limit && !socket.HeardSince(*conn, time.Now().Add(-limit)) {
 			a.abandon(false, true)
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,7 +30,7 @@ func deafen(t *testing.T, conn net.Conn) {
 
 // As when the client's address changes. New connections work, so every probe passes.
 func TestAnUnstreamedRequestLeavesItsConnectionOnlyIfThatIsLost(t *testing.T) {
-	for name, lost := range map[string]bool{"lost": true, "quiet": false} {
+	for name, lost := range map[string]bool{"lost": true, "quiet": false, "stalled": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var first atomic.Pointer[net.Conn]
@@ -49,15 +50,24 @@ func TestAnUnstreamedRequestLeavesItsConnectionOnlyIfThatIsLost(t *testing.T) {
 				first.CompareAndSwap(nil, &conn)
 				return conn, err
 			}}
-			transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: base})
+			var stall sync.Once
+			stalling := scripted(func(request *http.Request) (*http.Response, error) {
+				if name == "stalled" && request.Method == http.MethodGet { // as if this process stood still in its first probe
+					stall.Do(func() { time.Sleep(6 * time.Second) })
+				}
+				return base.RoundTrip(request)
+			})
+			transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: stalling})
 			require.NoError(t, err)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 
+			var causes []error
+			ctx = resume.WithTrace(ctx, func(f resume.Failover) { causes = append(causes, f.Cause) })
 			reply, err := official(router.URL, transport).Chat.Completions.New(ctx, question)
 			require.NoError(t, err)
 			assert.Equal(t, wholeText(), reply.Choices[0].Message.Content)
-			assert.Equal(t, lost, len(router.seenKeys()) > 1)
+			assert.Equal(t, lost, len(router.seenKeys()) > 1, "keys %v after %v", router.seenKeys(), causes)
 		})
 	}
 }

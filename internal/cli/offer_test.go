@@ -39,7 +39,8 @@ func withLogs(t *testing.T) {
 		log := []byte("request_log,time,at_s,key,class,idempotency,prompt_tokens,output_tokens,outcome\n")
 		for atS := 118 + router; atS >= 0; atS -= 2 {
 			at := start.Add(time.Duration(atS) * time.Second)
-			log = fmt.Appendf(log, "1,%s,%d,shop,%s,,500,900,completed\n", at.Format(time.RFC3339), at.Unix(), []string{"large", "flex"}[router])
+			row := fmt.Sprintf("1,%s,%d,shop,%s,,500,300,completed\n", at.Format(time.RFC3339), at.Unix(), []string{"large", "flex"}[router])
+			log = append(log, strings.Repeat(row, 3)...)
 		}
 		require.NoError(t, os.WriteFile(fmt.Sprint(router, ".csv"), log, 0o600))
 	}
@@ -62,7 +63,7 @@ func TestOfferBidsForTheSiteInItsConfig(t *testing.T) {
 	}
 	plain := bid("", "")
 	assert.Positive(t, plain.BidKW)
-	assert.InDelta(t, 1, plain.RequestsPerS, 0)
+	assert.InDelta(t, 3, plain.RequestsPerS, 0)
 	assert.InDelta(t, plain.BaselineKW-24*0.3*1.2, bid("site: {host_w_per_accelerator: 0}", "").BaselineKW, 0.2, "24 accelerators")
 	assert.Less(t, bid("", " --large-profile other.yaml").BaselineKW, plain.BaselineKW)
 	assert.Less(t, bid("commitment_kw: 0.1", "").BidKW, plain.BidKW)

@@ -39,6 +39,7 @@ The test of every scenario does not ask a small fleet to be firm beyond its offe
 
 **Tests.** `TestTheWholeOfferOfASmallSiteIsFirm`, `TestSteeringAllowsForWholeInstancesHoweverEvenTheTraffic` and `TestTheOfferFallsAtOnceAndRisesSlowly`.
 `TestFiveModels` waited for a tenth of the power to be on offer before its cut. Its 24 instances now offer 10 to 11%, so it waits for a twentieth.
+Two tests of `ebbgate offer` had bids of 0.5 and 0.7 kW, which are now 0. Their logs now have three times the requests, each a third as long, and they assert the same.
 
 **Cost.** The offer is 2 to 3 kW lower at any size: about 8% on 100 instances and 1% on 500. A site of 8 to 20 instances loses half of its offer or more, and one with very uneven traffic may offer nothing. The 8 with `n: 8` now offer 0 to 0.4 kW, and a call for the 0.4 was firm.
 A small site's cut runs 1 to 2 kW deeper, and so is more often outside the steady band.
