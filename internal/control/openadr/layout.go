@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -77,19 +79,6 @@ func (l layout) start() time.Time {
 	return l.Rows[0].From
 }
 
-// isCancelledBy reports whether e cancels the event that had this layout, which is empty if none was kept.
-// With no intervals, a cancellation looks like a request for reports from now on. It is that, if the event has always looked so.
-func (l layout) isCancelledBy(e event) bool {
-	switch {
-	case !e.cancelled() || len(e.Intervals) > 0:
-		return e.cancelled()
-	case len(l.Asked) == 0:
-		return e.changed().Sub(e.Created.Time) > time.Second
-	default:
-		return !l.Implied || !l.start().Equal(e.called) || l.Rows[0].Length > 0
-	}
-}
-
 func (l layout) beginsBy(at time.Time) bool {
 	return len(l.Rows) == 0 || slices.ContainsFunc(l.Rows, func(r row) bool { return !r.From.After(at) })
 }
@@ -112,6 +101,17 @@ func (m memos) setLayout(eventID string, l layout) {
 
 func (m memos) forgetLayout(eventID string) { m.set(layoutKey+eventID, "") }
 
+// setAside keeps the layout of a call that a new one replaces, under an id that no event can have.
+func (m memos) setAside(eventID string, l layout) {
+	m.setLayout(fmt.Sprint(eventID, ".", l.start().UnixMilli()), l)
+}
+
+// eventOfLayout takes a layout's id.
+func eventOfLayout(id string) string {
+	eventID, _, _ := strings.Cut(id, ".")
+	return eventID
+}
+
 // keepLayout notes that of an event which asks for reports, from a while before it begins.
 func (r *reporter) keepLayout(noted memos, eventID string, l layout, now time.Time) {
 	ahead := afterlife + time.Duration(r.cfg.Grid.PollPeriodS()*float64(time.Second))
@@ -122,28 +122,28 @@ func (r *reporter) keepLayout(noted memos, eventID string, l layout, now time.Ti
 	}
 }
 
-// outlived returns the layouts of the events that the polls no longer give, or give as cancelled, and that may be owed reports.
+// outlived returns the layouts of the events that the polls no longer give, or give as cancelled or called again, and that may be owed reports.
 func (r *reporter) outlived(ctx context.Context, noted memos, events map[string]event, recorded history, now time.Time) map[string]layout {
 	waiting := r.outbox.eventIDs()
 	layouts, reachable := map[string]layout{}, events != nil
 	for id, l := range noted.layouts() {
 		e, polled := events[id]
 		switch {
-		case !l.Cancelled.IsZero(), !polled && waiting[id] && !now.Before(l.End): // Nothing can change it now.
-		case polled && !l.isCancelledBy(e), !polled && !reachable:
+		case !l.Cancelled.IsZero(), id != eventOfLayout(id), !polled && waiting[id] && !now.Before(l.End): // Nothing can change it now.
+		case polled && !r.isCancellation(e, l, noted), !polled && !reachable:
 			continue
 		case polled:
 			l.Cancelled = now.UTC()
 		default:
 			var err error
-			if e, err = r.vtn.event(ctx, id); err != nil && !isRefusal(err) {
-				reachable = false
-				continue
-			}
-			if err != nil {
+			switch e, err = r.vtn.event(ctx, id); {
+			case err == nil:
+				l = r.revised(l, r.asPolled(e, noted, recorded), noted, now)
+			case hasStatus(err, http.StatusNotFound), isRefusal(err) && now.Sub(l.End).Abs() > owedFor:
 				l = layout{}
-			} else {
-				l = r.revised(l, r.asPolled(e, noted, recorded), now)
+			default: // Any other refusal may pass.
+				reachable = isRefusal(err)
+				continue
 			}
 		}
 		// The VTN's clock may be a little ahead, but an event that is unlisted long before its end is not the site's.
@@ -158,9 +158,9 @@ func (r *reporter) outlived(ctx context.Context, noted memos, events map[string]
 }
 
 // revised brings a layout in line with the event, which may have been edited since a poll last gave it. It is empty if nothing is owed.
-func (r *reporter) revised(l layout, e event, now time.Time) layout {
+func (r *reporter) revised(l layout, e event, noted memos, now time.Time) layout {
 	switch {
-	case l.isCancelledBy(e):
+	case r.isCancellation(e, l, noted):
 		l.Cancelled = now.UTC()
 	case e.unreadable != nil, !e.changed().Before(l.End):
 	case !r.addressed(e, e):

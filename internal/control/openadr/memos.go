@@ -17,10 +17,12 @@ const (
 	sentKey = "oadr.sent."
 	// layoutKey and an event's id hold the layout of its reports, until the last of them is sent.
 	layoutKey = "oadr.layout."
+	// timedKey and an event's id hold its creation stamp, if it has asked for reports with times that do not cancel it.
+	timedKey = "oadr.timed."
 )
 
 // memoKinds have room of their own in the ledger, so that many of one kind push out none of another.
-var memoKinds = []string{versionKey, pausedKey, sentKey, layoutKey}
+var memoKinds = []string{versionKey, pausedKey, sentKey, layoutKey, timedKey}
 
 // memos is the ledger's memos as one poll found them, and what the poll changes in them.
 type memos struct {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 const eachInterval = `, "reportDescriptors": [{"payloadType": "USAGE", "startInterval": 0, "numIntervals": 1, "frequency": 1, "repeat": -1}]`
@@ -398,4 +400,128 @@ func TestAnEventThatIsRestoredAfterItsCancellationGetsItsWholeReport(t *testing.
 		time.Sleep(3 * aPoll)
 		assert.Contains(t, l.reportedIDs(), 11)
 	})
+}
+
+// everyPeriod asks for a report every 10 s, for as long as the event lasts.
+const everyPeriod = `, "reportDescriptors": [{"payloadType": "DEMAND", "frequency": 0, "repeat": -1}]`
+
+func TestAStandingRequestForReportsIsServedWhateverItsPast(t *testing.T) {
+	bare := asks(startNow, "PT0S", simpleLevel)
+	for name, past := range map[string]func(l *link){
+		"edited before the site saw it": func(l *link) {
+			l.put("e", bare+everyPeriod+fmt.Sprintf(`, "createdDateTime": %q`, in(-time.Minute)))
+		},
+		"it asked for none at first": func(l *link) { l.publish("e", bare) },
+		"addressed elsewhere for a while": func(l *link) {
+			l.publish("e", bare+everyPeriod)
+			l.publish("e", bare+everyPeriod+`, "targets": ["south"]`)
+		},
+		"a deleted event had its id": func(l *link) {
+			l.publish("e", asks(in(0), "PT1H", simpleLevel, 1)+everyPeriod)
+			l.with(func() { delete(l.events, "e") })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				past(l)
+				l.publish("e", bare+everyPeriod)
+				l.failOver()
+				time.Sleep(aPoll)
+				before := len(l.reportedIDs())
+				time.Sleep(20 * time.Second)
+				assert.Len(t, l.reportedIDs(), before+2)
+			})
+		})
+	}
+}
+
+func TestACancellationWithNoIntervalsNeverBecomesARequestForReports(t *testing.T) {
+	for name, c := range map[string]struct {
+		startsIn time.Duration
+		level    int
+		asked    string
+		want     []int
+	}{
+		"as it runs":                {0, 0, everyPeriod, []int{0, 1}},
+		"a day ahead":               {24 * time.Hour, 0, everyPeriod, nil},
+		"only its command is known": {24 * time.Hour, 1, "", nil}, // As after an upgrade.
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				l.publish("e", asks(in(c.startsIn), "PT1H", simpleLevel, c.level)+c.asked)
+				time.Sleep(aPoll)
+				l.with(func() { l.interfere = unavailable("/events") })
+				l.put("e", asks(startNow, "PT0S", simpleLevel)+everyPeriod)
+				for range 2 {
+					l.failOver()
+					l.with(func() { l.interfere = nil })
+					time.Sleep(15 * time.Second)
+					assert.Equal(t, c.want, l.reportedIDs())
+				}
+			})
+		})
+	}
+}
+
+func TestAFailedReportOutlastsANewCallOfItsEventAndANewLeader(t *testing.T) {
+	const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+	withLink(t, func(t *testing.T, l *link) {
+		l.with(func() { l.interfere = unavailable("/reports") })
+		for _, length := range []string{"PT5S", "PT6S", "PT1H"} {
+			l.put("e", asks(in(0), length, simpleLevel, 0)+atItsEnd)
+			time.Sleep(10 * time.Second)
+		}
+		for range 2 {
+			l.failOver()
+			l.hideReports(func() bool { return false })
+			time.Sleep(2 * aPoll)
+			assert.ElementsMatch(t, []string{"10 PT5S", "10 PT6S"}, l.reportedLengths())
+		}
+		assert.Len(t, l.ven().memos().layouts(), 1, "those of the earlier calls are dropped")
+	})
+}
+
+func TestAPassingRefusalDoesNotLoseTheLastReport(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.publish("e", asks(in(0), "PT20S", simpleLevel, 0)+
+			fmt.Sprintf(`, "eventName": "until %s", "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`, in(20*time.Second)))
+		l.with(func() { l.interfere = unavailable("/") })
+		time.Sleep(20 * time.Second)
+		l.failOver()
+		l.with(func() {
+			l.interfere = func(w http.ResponseWriter, r *http.Request) bool {
+				refuses := strings.HasSuffix(r.URL.Path, "/events/e")
+				if refuses {
+					w.WriteHeader(http.StatusForbidden)
+				}
+				return refuses
+			}
+		})
+		time.Sleep(3 * aPoll)
+		l.with(func() { l.interfere = nil })
+		time.Sleep(2 * aPoll)
+		assert.Equal(t, []int{10}, l.reportedIDs())
+	})
+}
+
+func TestWhatWasSentIsKnownForAsLongAsANewLeaderLooksBack(t *testing.T) {
+	series, sentAt := seriesKey{eventID: "e"}, time.Now()
+	first := &owed{series: series}
+	noted := memos{stored: map[string]command.Memo{}, changed: map[string]string{}}
+	noted.noteSent(first)
+	now := sentAt
+	pass := func(d time.Duration, live map[seriesKey]int) {
+		for until := now.Add(d); now.Before(until); now = now.Add(time.Minute) {
+			noted.forgetSent(live, now)
+			for key, text := range noted.changed {
+				noted.stored[key] = command.Memo{At: now, Text: text}
+			}
+			clear(noted.changed)
+		}
+	}
+	pass(72*time.Hour-time.Minute, map[seriesKey]int{series: 1})
+	pass(owedFor, nil)
+	assert.True(t, noted.wasSent(first))
+	pass(2*time.Hour, nil)
+	assert.False(t, noted.wasSent(first))
 }

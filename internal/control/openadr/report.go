@@ -33,6 +33,8 @@ type reporter struct {
 	made   map[seriesKey]int
 	outbox outbox
 	count  int
+	// timed has the creation stamps of the polled events that noteTimed has noted, by id.
+	timed map[string]string
 	// unsaved has the memos that the ledger has yet to take.
 	unsaved map[string]string
 	// ended brings, once, the events that ended before this spell and may still be owed reports.
@@ -64,15 +66,17 @@ func (r *reporter) sendDue(ctx context.Context) {
 	events, noted := r.events(), r.memos()
 	maps.Copy(noted.changed, r.unsaved)
 	kept := noted.layouts()
+	r.noteTimed(events, kept, recorded, noted)
 	for id, e := range events {
 		l, err := layoutOf(e, r.cfg.Grid.ClientName)
 		was, wasKept := kept[id]
-		if err != nil || e.unreadable != nil || was.isCancelledBy(e) {
+		if err != nil || e.unreadable != nil || r.isCancellation(e, was, noted) {
 			continue
 		}
 		f.commands = recorded[id]
 		if calledAgain := wasKept && !was.start().Equal(l.start()) && !e.changed().Before(was.end()); calledAgain {
 			r.makeDue(id, was, f, made, false)
+			noted.setAside(id, was)
 		}
 		r.makeDue(id, l, f, made, false)
 		r.keepLayout(noted, id, l, f.now)
@@ -80,8 +84,8 @@ func (r *reporter) sendDue(ctx context.Context) {
 	outlived := r.outlived(ctx, noted, events, recorded, f.now)
 	newlyCancelled := false
 	for id, l := range outlived {
-		f.commands = recorded[id]
-		r.makeDue(id, l, f, made, false)
+		f.commands = recorded[eventOfLayout(id)]
+		r.makeDue(eventOfLayout(id), l, f, made, false)
 		newlyCancelled = newlyCancelled || !l.Cancelled.Equal(kept[id].Cancelled)
 	}
 	if newlyCancelled {
@@ -109,7 +113,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 	noted.forgetSent(made, f.now)
 	waiting := r.outbox.eventIDs()
 	for id, l := range outlived {
-		if !waiting[id] && !f.now.Before(l.end()) {
+		if !waiting[eventOfLayout(id)] && !f.now.Before(l.end()) {
 			noted.forgetLayout(id)
 		}
 	}

@@ -29,14 +29,22 @@ func (m memos) noteSent(r *owed) {
 	m.set(sentKeyOf(r.series), strings.Join(sent[max(0, len(sent)-keptSent):], " "))
 }
 
-// forgetSent drops the notes on series that nobody looks back to.
+// renewSentAfter is the age at which the note on a live series is written again.
+const renewSentAfter = time.Hour
+
+// forgetSent drops the notes on series that nobody looks back to. That counts from a series' end, which may be long after its last report.
 func (m memos) forgetSent(live map[seriesKey]int, now time.Time) {
 	kept := map[string]bool{}
 	for series := range live {
 		kept[sentKeyOf(series)] = true
 	}
 	for key, memo := range m.stored {
-		if _, changed := m.changed[key]; !changed && !kept[key] && strings.HasPrefix(key, sentKey) && now.Sub(memo.At) > owedFor {
+		_, changed := m.changed[key]
+		switch age := now.Sub(memo.At); {
+		case changed || !strings.HasPrefix(key, sentKey):
+		case kept[key] && age > renewSentAfter:
+			m.changed[key] = memo.Text
+		case age > owedFor+renewSentAfter:
 			m.set(key, "")
 		}
 	}

@@ -1,0 +1,39 @@
+package openadr
+
+import (
+	"slices"
+	"time"
+)
+
+// An event that starts "now" for no time and has no intervals may be a standing request for reports, or the cancellation of
+// one that had other times. Only its past tells which. In doubt it is a request: better a report too many than none.
+
+// creationStamp tells an event from a deleted one that had its id.
+func (e event) creationStamp() string { return e.Created.UTC().Format(time.RFC3339Nano) }
+
+func (e event) isBare() bool { return e.cancelled() && len(e.Intervals) == 0 }
+
+// noteTimed notes the events that ask for reports and have had other times. Each is noted once in a spell, and again while it is bare,
+// so that more events than the ledger has room for do not push each other out at every round.
+func (r *reporter) noteTimed(events map[string]event, kept map[string]layout, recorded history, noted memos) {
+	timed := map[string]string{}
+	for id, e := range events {
+		hadCommands := slices.ContainsFunc(recorded[id], func(c record) bool { return !c.isWithdrawal() && c.RecordedAt.After(e.Created.Time) })
+		if len(e.ReportDescriptors) == 0 || e.isBare() && !hadCommands && !r.isCancellation(e, kept[id], noted) {
+			continue
+		}
+		if timed[id] = e.creationStamp(); e.isBare() || timed[id] != r.timed[id] {
+			noted.set(timedKey+id, timed[id])
+		}
+	}
+	r.timed = timed
+}
+
+// isCancellation reports whether e cancels its event. was is the event's kept layout, or empty.
+func (r *reporter) isCancellation(e event, was layout, noted memos) bool {
+	if !e.isBare() {
+		return e.cancelled()
+	}
+	hadLength := len(was.Rows) > 0 && was.Rows[0].Length > 0 && was.Created.Equal(e.Created.Time)
+	return hadLength || r.timed[e.ID] == e.creationStamp() || noted.get(timedKey+e.ID) == e.creationStamp()
+}
