@@ -40,7 +40,7 @@
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
 - A router with no plan has its overflow refused in a cut.
-- A new leader may repeat the first lap of a grid event that stood for days, asked for one report, and was given an end over 15 minutes before. A failed report is lost if its event is called again and the leader then changes.
+- Sent grid reports are noted by number, so after a change of `report_s` a new leader may skip or repeat some. A failed report may be lost if its event's start or descriptors are edited as it runs, and the leader then changes.
 
 ## Not yet tried from outside
 
