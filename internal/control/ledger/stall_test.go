@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,8 +14,9 @@ import (
 )
 
 func TestMembersThatCannotWinHoldNobodyBack(t *testing.T) {
-	for turn := range 4 {
-		t.Run(fmt.Sprint(turn), func(t *testing.T) {
+	for i := range 8 {
+		turn, askedFirst := i%4, i >= 4
+		t.Run(fmt.Sprint(turn, askedFirst), func(t *testing.T) {
 			withCluster(t, 5, func(t *testing.T, c *cluster) {
 				c.probePeriod = 4 * time.Second
 				old, followers := c.startAll()
@@ -24,6 +26,12 @@ func TestMembersThatCannotWinHoldNobodyBack(t *testing.T) {
 				c.submit(old, "a")
 				time.Sleep(3 * time.Second)
 				hub := followers[turn]
+				if askedFirst { // Otherwise chance decides whether a loser asks before the hub campaigns.
+					g := c.member(hub).joined.Load().guard
+					g.mu.Lock()
+					g.preVotes[old] = contact{c.lead(old).Term + 1, time.Now()}
+					g.mu.Unlock()
+				}
 				for _, leaf := range c.except(hub) {
 					c.Cut(leaf, c.except(hub, leaf)...)
 				}
@@ -58,14 +66,16 @@ func TestOnlyAPreVoteThatWasGrantedAndLedToATermHoldsAMemberBack(t *testing.T) {
 	for name, test := range map[string]struct {
 		granted, holds bool
 		asker          position
+		err            error
 	}{
 		"it writes its term": {granted: true, asker: position{Term: 1, NextTerm: 2}, holds: true},
 		"it lost":            {granted: true, asker: position{Term: 1, NextTerm: 1}},
+		"it cannot be asked": {granted: true, err: errors.New("cut off")},
 		"it was turned down": {asker: position{Term: 1, NextTerm: 2}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := &guard{done: t.Context().Done(), retry: time.Millisecond, preVotes: map[string]contact{}}
-			g.ask = func(string) (position, error) { return test.asker, nil }
+			g.ask = func(string) (position, error) { return test.asker, test.err }
 			g.voting.Store(int64(time.Hour))
 			replies := make(chan raft.RPCResponse, 1)
 			rpc := g.notingPreVote(raft.RPC{Command: &raft.RequestPreVoteRequest{Term: 2}, RespChan: replies})
