@@ -42,6 +42,8 @@ type learned struct {
 	Covered fleetSize
 	// Left has those of it that have left while a command stood, and that no meter has counted since.
 	Left []leaver
+	// Overlap is as much of it as joined beside gates that look the same and still ran.
+	Overlap fleetSize
 	// SilentKW is what silent machines draw beyond what is assumed for them.
 	SilentKW float64
 	// ShownHungKW is how much of the guess at hung engines a working meter has borne out.
@@ -70,6 +72,8 @@ type Estimator struct {
 	// followed are those whose address or hardware a later one has too, and twice is what the stopped ones among them add to the fleet.
 	followed []*plan.Member
 	twice    fleetSize
+	// alike is what the others among them add, and wasAlike what they did at the tick before.
+	alike, wasAlike fleetSize
 	// ordered is set while any command stands, even a ceiling that holds nothing back.
 	ordered bool
 

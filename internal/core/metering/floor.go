@@ -16,6 +16,17 @@ type fleetSize struct {
 
 func (d *Draw) size() fleetSize { return fleetSize{d.Accelerators, d.IdleW} }
 
+func (f fleetSize) plus(other fleetSize) fleetSize {
+	return fleetSize{f.Accelerators + other.Accelerators, f.IdleW + other.IdleW}
+}
+
+// beyond is what a fleet has over another, or nothing.
+func (f fleetSize) beyond(other fleetSize) fleetSize {
+	return fleetSize{max(f.Accelerators-other.Accelerators, 0), max(f.IdleW-other.IdleW, 0)}
+}
+
+func (f fleetSize) atMost(other fleetSize) fleetSize { return f.beyond(f.beyond(other)) }
+
 // leaver is a machine that has left the roster, and may still be on.
 type leaver struct {
 	Place    string
@@ -60,11 +71,12 @@ func sizeOf(member *plan.Member) (size fleetSize) {
 
 // FollowRenamed finds, before Advance, the machines that the roster lists twice: by a gate that has stopped, and by one that came after it.
 func (e *Estimator) FollowRenamed(stopped func(gate string) bool) {
-	e.twice = fleetSize{}
+	e.twice, e.alike, e.wasAlike = fleetSize{}, fleetSize{}, e.alike
 	for _, member := range e.followed {
 		if stopped(member.Name) {
-			size := sizeOf(member)
-			e.twice.Accelerators, e.twice.IdleW = e.twice.Accelerators+size.Accelerators, e.twice.IdleW+size.IdleW
+			e.twice = e.twice.plus(sizeOf(member))
+		} else {
+			e.alike = e.alike.plus(sizeOf(member))
 		}
 	}
 }
@@ -72,7 +84,7 @@ func (e *Estimator) FollowRenamed(stopped func(gate string) bool) {
 // withLeavers adds the machines that have left to a fleet.
 func (e *Estimator) withLeavers(f fleetSize) fleetSize {
 	for _, left := range e.Left {
-		f.Accelerators, f.IdleW = f.Accelerators+left.Size.Accelerators, f.IdleW+left.Size.IdleW
+		f = f.plus(left.Size)
 	}
 	return f
 }
@@ -96,13 +108,19 @@ func (e *Estimator) followFleet(commanded bool) {
 	if !commanded {
 		e.Left = nil
 	}
-	on := e.withLeavers(fleetSize{e.draw.Accelerators - e.twice.Accelerators, e.draw.IdleW - e.twice.IdleW})
+	on := e.withLeavers(e.draw.size().beyond(e.twice))
 	switch joinedKW := e.idleKW(on) - e.idleKW(e.Covered); {
 	case e.Covered.Accelerators == 0, guessing && !commanded:
-		e.Covered = on
+		e.Covered, e.Overlap = on, fleetSize{}
 	case joinedKW > 0 && e.Meter.State != OK && e.blind():
+		e.Overlap = e.Overlap.plus(on.beyond(e.Covered).atMost(e.alike.beyond(e.wasAlike)))
 		if e.Covered = on; !guessing {
 			e.FloorKW += joinedKW
+		}
+	default: // A gate that stops after one like it has joined was the same machine.
+		same := e.Overlap.atMost(e.wasAlike.beyond(e.alike)).atMost(e.Covered.beyond(on))
+		if e.Covered, e.Overlap = e.Covered.beyond(same), e.Overlap.beyond(same); !guessing {
+			e.FloorKW -= e.idleKW(same)
 		}
 	}
 	if guessing {

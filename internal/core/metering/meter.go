@@ -148,7 +148,7 @@ func (e *Estimator) Read(nowS, kw float64) {
 		e.Meter.AsideKW = kw
 	}
 	if e.believedAtS == nowS { // the meter has counted the machines itself
-		e.Covered, e.Left = e.draw.size(), nil
+		e.Covered, e.Left, e.Overlap = e.draw.size(), nil, fleetSize{}
 	}
 	e.dropLoneReading(state)
 	e.Meter.State, e.verdict = state, e.verdictOf(state)
