@@ -140,7 +140,9 @@ The next thousand, from 7101000, also had the wider margins for small sites. Sta
 | Too high, of a cut near zero while no report arrived (7101412) | 1 | 4 kW |
 | A promise that was kept, where the scorer adds back other load that had gone off (7101715, 7101845) | 2 | |
 | Too low at 10 s, after an idle start | 62 | |
-| Too low at 10 s, and not traced (7101037, 7101038, 7101125, 7101582, 7101734, 7101791) | 6 | 2 to 10 kW |
+| Too low at 10 s, while no report arrived (7101038, 7101734) | 2 | 6 and 10 kW |
+| Too low at 10 s, as a rack died (7101791) | 1 | 4 kW |
+| Too low at 10 s, of a small figure just after the controllers were away (7101037, 7101125, 7101582) | 3 | 2 to 6 kW |
 
 Some reading said `holding` under 90% in 24 runs. 23 have other load. In 7101527 two readings did, at a true 89%, as an island formed.
 
