@@ -1,8 +1,8 @@
-# A true baseline that was given while the meter was down stayed disputed
+# A true baseline that is given while the meter is down stays disputed (open)
 
 - **Found by:** the reading of the journal's leads.
 - **How it showed:** Other load came on while the meter was down, and a cut of 4 kW was given with its true baseline of 49 kW. The model had 34. Once the meter was back, the site was cut by 10.7 kW, and status said `short` at -4. These are simulated accelerators.
 - **Cause:** The dispute was frozen with the baseline, though it rested on a model that cannot see other load.
-- **Fix:** If only the model disputed a baseline, it is judged again by what the metered site would draw with no command, and stands if that is not far from it. The same run then holds 5 kW and says `holding`.
-- **Test:** `TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut`.
-- **Cost:** At first [noise or later load could end a true dispute](X4103-noise-ends-a-true-dispute.md).
+- **Tried, and undone:** Judging such a dispute again by what the metered site would draw with no command. That run then held 5 kW, but false baselines passed too, and status said `holding` with no cut.
+  At every plan, [noise was enough](X4103-noise-ends-a-true-dispute.md). Once for each leader, [passing load was](X4208-passing-load-bears-out-a-false-baseline.md). Load that comes on after the command reads just like load that came on before it, and too deep a cut is the safer error.
+- **Test:** `TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut` is expected to fail.

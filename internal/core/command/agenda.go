@@ -15,7 +15,7 @@ type Start struct {
 	ID       string    `json:"id"`
 	At       time.Time `json:"at"`
 	Baseline Baseline  `json:"baseline"`
-	// Recalled is set if this only gives a command the baseline that it had before a recovery lost it, or one that the meter has borne out.
+	// Recalled is set if this only gives a command the baseline that it had before a recovery lost it.
 	Recalled bool `json:"recalled,omitempty"`
 }
 

@@ -76,25 +76,6 @@ func (c Command) Dispute() string {
 		"the cut is counted from the lower, and only the report can say what it delivers", c.BaselineKW, c.Baseline.SiteKW)
 }
 
-// BearOut ends the disputes that only the model had raised, if a site that the meter shows would draw uncutKW with no
-// command bears out the given baseline. The model cannot see other load. It returns what the record needs to do the same.
-func (s *State) BearOut(uncutKW float64) (starts []Start) {
-	for i := range s.Commands {
-		c := &s.Commands[i]
-		if c.Outcome != Active || !c.Baseline.Disputed || c.Baseline.SiteSource != FromModel || c.far(c.BaselineKW, uncutKW) {
-			continue
-		}
-		if math.Abs(uncutKW-c.Baseline.SiteKW) <= math.Abs(uncutKW-c.BaselineKW) { // the meter sides with the model
-			continue
-		}
-		start := Start{ID: c.ID, At: c.StartedAt, Baseline: Baseline{KW: uncutKW, Readiness: c.Baseline.Readiness, First: true}, Recalled: true}
-		if s.Rebase(start) {
-			starts = append(starts, start)
-		}
-	}
-	return starts
-}
-
 // freeze picks a baseline.
 func (s *State) freeze(c *Command, e Entry) Frozen {
 	if shared, found := s.sharedBaseline(c); found {

@@ -54,7 +54,6 @@ type spell struct {
 	steppedAtS float64
 	// heldFromS and heldToS bound the last time for which commands held the site back.
 	heldFromS, heldToS float64
-	firstWord          firstWord
 	readiness          command.ReadinessLog
 	underShare         float64
 
