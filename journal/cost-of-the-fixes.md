@@ -27,6 +27,7 @@ The second step is nearly all at the gates and only for `keyed`, which fits the 
 At `ac146f9`, with the fencing of rosters and the later fixes to answers, `stream` gave 47, 49, 50 for 49, 54, 55, and `keyed` 23, 24, 25 for 40, 44, 44. Their first tokens at p99 were 5.5, 5.1, 4.8 ms for 5.4, 4.9, 4.7, and 38.7, 7.8, 8.8 for 6.4, 5.4, 5.2.
 So a stream with no key then took 4 to 10% more CPU, and a keyed one about 80%. One keyed request was refused for a slow network, in the run with the worst first token.
 At `1c10885`, `stream` gave 50, 45, 50 for 50, 50, 53, and `keyed` 23, 23, 21 for 43, 40, 42. No request failed.
+At `238b1c7`, with [runs and origins](runs-and-origins.md), `stream` gave 44, 43, 45 for 46, 51, 49, and `keyed` 22, 21, 21 for 39, 38, 38. So a stream with no key takes about a tenth more CPU, nearly all at the gates. No request failed.
 
 ## The planner
 
@@ -38,7 +39,7 @@ At `1c10885`, `stream` gave 50, 45, 50 for 50, 50, 53, and `keyed` 23, 23, 21 fo
 | A plan, most | 8.2, 9.1, 8.4 | 9.0, 11.0, 8.5 |
 | Taking in reports between two plans, mean | 1.8, 2.1, 1.8 | 2.2, 2.1, 1.9 |
 
-A plan takes about a tenth longer, which is near the spread. At `aa71d0d` the means were 2.6, 2.4, 2.6 for 2.2 each time, and the most 9.0, 8.8, 9.7 for 7.9, 9.3, 8.2.
+A plan takes about a tenth longer, which is near the spread. At `aa71d0d` the means were 2.6, 2.4, 2.6 for 2.2 each time, and the most 9.0, 8.8, 9.7 for 7.9, 9.3, 8.2. At `238b1c7` the means were 2.3, 2.3, 2.7 for 2.2, 2.3, 2.2.
 
 ## The offer
 
