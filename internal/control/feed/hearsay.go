@@ -86,6 +86,19 @@ func (h hearsay) GateWill(name, address string) *plan.Will {
 	return nil
 }
 
+func (h hearsay) GateMemory(name, address string) (memory plan.Memory, whole bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch p := h.holders[nodeName{name: name}]; {
+	case p == nil || p.address != address:
+		return "", false
+	case p.about.Whole != "":
+		return p.about.Whole, true
+	default:
+		return p.about.Began, false
+	}
+}
+
 // RouterHas takes a later run's word that one has ended, and an operator's for one that has been silent since it was retired.
 func (h hearsay) RouterHas(router plan.Router) uint64 {
 	h.mu.Lock()

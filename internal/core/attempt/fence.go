@@ -90,13 +90,15 @@ type Hearsay interface {
 	RouterHas(plan.Router) uint64
 	// GateWill returns the last word of a gate that has been replaced under its name, or nil.
 	GateWill(name, address string) *plan.Will
+	// GateMemory returns what a gate last said of its memory, and whether that was Whole. It is empty if the gate has not been heard.
+	GateMemory(name, address string) (memory plan.Memory, whole bool)
 	// RouterReminded returns what it last said of Router.Reminded.
 	RouterReminded(plan.Router) uint64
 	// RouterHeir returns the run that has every seal which one that has stopped had won.
 	RouterHeir(plan.Router) (heir plan.Router, found bool)
 }
 
-// Fence moves a roster's Fenced as far as it can go, and takes out the routers that no longer matter.
+// Fence moves a roster's Fenced as far as it can go, renews its origins, and takes out the routers that no longer matter.
 // If nothing changes, it returns the same roster.
 func Fence(roster plan.Roster, heard Hearsay) plan.Roster {
 	before := roster
@@ -135,7 +137,8 @@ func Fence(roster plan.Roster, heard Hearsay) plan.Roster {
 		}
 		return goes
 	})
-	if roster.Fenced == before.Fenced && len(roster.Routers) == len(before.Routers) && slices.Equal(roster.Changes, before.Changes) {
+	renewed := renewOrigins(&roster, heard)
+	if !renewed && roster.Fenced == before.Fenced && len(roster.Routers) == len(before.Routers) && slices.Equal(roster.Changes, before.Changes) {
 		return before
 	}
 	if roster.Revision++; forgets {

@@ -162,6 +162,14 @@ func (h *history) GateWill(name, address string) *plan.Will {
 	return h.wills[reach.Gate{Name: name, HostPort: address}]
 }
 
+func (h *history) GateMemory(name, address string) (memory plan.Memory, whole bool) {
+	gate := reach.Gate{Name: name, HostPort: address}
+	if h.far[gate] || h.stopped[gate] {
+		return "", false
+	}
+	return h.shared.registrars[gate].Memory, h.shared.registrars[gate].Whole(h.nowS)
+}
+
 // A leader that has just been recovered has heard nobody.
 func (*history) GateAt(string) (address string, heard bool) { return "", false }
 
@@ -362,6 +370,12 @@ func (h *history) restart(gate reach.Gate, how string) {
 	h.beginMemory(gate)
 }
 
+func (h *history) retireAndReturn(gate reach.Gate, how string) {
+	h.shared.roster = h.shared.roster.Retire(gate.Name)
+	h.restart(gate, how)
+	h.seat(gate)
+}
+
 // moveWithGaps gives most gates new addresses after a loss of power, which has emptied their diaries.
 func (h *history) moveWithGaps() {
 	for _, member := range h.shared.roster.Members {
@@ -420,7 +434,7 @@ var (
 	routerStrikes = append(slices.Clone(moreStrikes), "join", "replace", "split", "cut gates off", "cut gates off", "restart a router", "retire a router", "retire a router",
 		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
 	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks",
-		"leave and return", "leave and return", "move", "move", "move with a gap", "cut one off", "cut one off")
+		"leave and return", "leave and return", "move", "move", "move with a gap", "cut one off", "cut one off", "retire and return", "retire and return")
 	deployStrikes = append(slices.Clone(strikes), "restart a router", "restart a router cleanly", "restart a router cleanly", "redeploy", "redeploy", "redeploy",
 		"cut one off", "replace", "retire a router, and restore it")
 )
@@ -495,6 +509,8 @@ func (h *history) strike(kinds []string) {
 		*roster = roster.LeaveWith(will, gate.Name)
 		h.restart(gate, []string{"return", "reboot", "wipe"}[h.random.IntN(3)])
 		h.seat(gate)
+	case what == "retire and return" && !h.far[gate]:
+		h.retireAndReturn(gate, []string{"return", "return", "reboot", "wipe"}[h.random.IntN(4)])
 	case what == "move" && !h.far[gate]:
 		h.wills[gate], h.stopped[gate] = new(h.handOver(gate)), true
 		h.join(gate.Name)
@@ -736,6 +752,28 @@ func TestGatesThatMeantToLeaveAndReturnWithTheirDiariesRefuseNoKey(t *testing.T)
 		h.pass(3*historyStepS, nil)
 		assert.True(t, h.serves(h.routers[0]), "a leader heard them: %v", heard)
 	}
+}
+
+func TestGatesThatAreRetiredAndReturnWithTheirDiariesRefuseNoKey(t *testing.T) {
+	h := newHistory(1, 3)
+	for _, gate := range slices.Concat(h.gates, h.gates) {
+		h.retireAndReturn(gate, "return")
+		h.pass(3*historyStepS, nil)
+		assert.True(t, h.serves(h.routers[0]))
+	}
+}
+
+func TestALossOfMemoryThatHasLapsedRefusesNoKey(t *testing.T) {
+	h := newHistory(1, 3)
+	for _, gate := range h.gates {
+		h.restart(gate, "reboot")
+	}
+	h.pass(attempt.KeepS+3*historyStepS, nil)
+	for _, gate := range h.gates {
+		h.restart(gate, "return")
+	}
+	h.pass(3*historyStepS, nil)
+	assert.True(t, h.serves(h.routers[0]))
 }
 
 func TestAGateThatReturnsEmptyAndThenMovesGivesNoSecondAnswer(t *testing.T) {

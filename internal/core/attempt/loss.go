@@ -53,6 +53,37 @@ func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
 	return names, youngArbiters
 }
 
+// renewOrigins takes away signs of a loss that has lapsed or never was, and reports whether there were any.
+// A gate that has come back with all that it had gets its earlier Origin again, so that it is not taken for another once it has left.
+func renewOrigins(roster *plan.Roster, heard Hearsay) (renewed bool) {
+	unheard := map[string]*plan.Change{}
+	for at := range roster.Changes {
+		if change := &roster.Changes[at]; change.MayRun() {
+			unheard[change.Name] = change
+		}
+	}
+	for at, member := range roster.Members {
+		memory, whole := heard.GateMemory(member.Name, member.Address)
+		origin := member.Origin
+		switch earlier := unheard[member.Name]; {
+		case memory == "":
+		case !memory.Has(origin):
+			if whole {
+				origin = memory.Last()
+			}
+		case earlier != nil && earlier.IsAt(&member.Address) && memory.Has(earlier.Origin):
+			origin = earlier.Origin
+		}
+		if origin != member.Origin {
+			if !renewed {
+				roster.Members, renewed = slices.Clone(roster.Members), true
+			}
+			roster.Members[at].Origin = origin
+		}
+	}
+	return renewed
+}
+
 // mayHaveLost also holds for a key whose seal a gate took with it as it left. One that has come back may have lost that since.
 func (rt *Router) mayHaveLost(nowS float64, key Key) bool {
 	mark := PackUnpassed([]Key{key})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -64,7 +65,7 @@ type Seat struct {
 type Member struct {
 	Gate
 	FirstSlot Slot
-	// Origin is the boot of the process that took this place. A later one has all of its seals only if its Memory has that one.
+	// Origin is the boot of a process that had every live seal of this place. A later one has them only if its Memory has that one.
 	Origin uint64 `cbor:",omitempty"`
 }
 
@@ -227,6 +228,12 @@ func (m Memory) With(boot uint64) Memory {
 // Has reports whether a process is among them.
 func (m Memory) Has(boot uint64) bool {
 	return m == "" && boot == 0 || boot != 0 && strings.Contains(string(m), string(Memory("").With(boot)))
+}
+
+// Last returns the latest of them, or 0.
+func (m Memory) Last() uint64 {
+	boot, _ := strconv.ParseUint(string(m[strings.LastIndexByte(string(m), '/')+1:]), 16, 64)
+	return boot
 }
 
 // AnyUnpassed is the Unpassed of a gate that has not handed over, or has too many seals to name.

@@ -40,6 +40,8 @@ type About struct {
 	Unpassed string      `cbor:"30,keyasint,omitempty"`
 	Heirs    string      `cbor:"35,keyasint,omitempty"`
 	Began    plan.Memory `cbor:"62,keyasint,omitempty"`
+	// Whole is its memory in place of Began, once that has had no gap for as long as a seal lasts.
+	Whole plan.Memory `cbor:"64,keyasint,omitempty"`
 	// Vacated is the address of an earlier process whose own diary it has taken over.
 	Vacated string `cbor:"34,keyasint,omitempty"`
 }

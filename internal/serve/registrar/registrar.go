@@ -89,6 +89,9 @@ func (r *Registrar) About(about report.About) report.About {
 		r.edition = r.core.Edition()
 	}
 	about.Roster, about.Vacated, about.Began = r.edition, r.vacated, r.core.YoungMemory(r.clock.NowS())
+	if about.Began == "" {
+		about.Whole = r.core.Memory
+	}
 	if r.diary.stuck.Load() || r.diary.slow() {
 		about.Problems = append(slices.Clip(about.Problems), "its data directory is slow or cannot be written, so it gives new idempotency keys no vote")
 	}
