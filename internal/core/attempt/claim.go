@@ -156,7 +156,7 @@ func (r *Request) Polled(nowS float64) {
 	r.router.tenure.date(nowS)
 	if p.Claim.Verb == Count {
 		r.proven = r.router.Counted(nowS, p) || !p.stale && r.router.cleared(r.registrars) || r.router.sparesOne(nowS, p)
-		r.proven = r.proven && !r.router.mayHaveLost(nowS, r.Key)
+		r.proven = r.proven && !r.router.mayHaveLost(nowS, r.registrars, p)
 		r.learn(p)
 		r.learnEverySeal(p)
 		r.decide(r.registrars)

@@ -370,6 +370,10 @@ func (h *history) restart(gate reach.Gate, how string) {
 	h.beginMemory(gate)
 }
 
+func (h *history) arbiter(at int) reach.Gate {
+	return reach.Gate{Name: h.shared.roster.Arbiters[at].Name, Arbiter: true}
+}
+
 func (h *history) retireAndReturn(gate reach.Gate, how string) {
 	h.shared.roster = h.shared.roster.Retire(gate.Name)
 	h.restart(gate, how)
@@ -435,6 +439,10 @@ var (
 		"copy a router", "start from the copy", "start from the copy", "start a clone", "start a clone")
 	diskStrikes = append(slices.Clone(strikes), "leave", "restart a router", "lose a disk", "lose a disk", "lose a disk", "lose most disks", "lose most disks",
 		"leave and return", "leave and return", "move", "move", "move with a gap", "cut one off", "cut one off", "retire and return", "retire and return")
+	hostStrikes = []string{
+		"cut a controller off", "cut others off", "cut others off", "cut others off", "lose a host", "lose a host", "lose a disk",
+		"heal", "join", "leave", "restart", "restart a router", "lose the controllers",
+	}
 	deployStrikes = append(slices.Clone(strikes), "restart a router", "restart a router cleanly", "restart a router cleanly", "redeploy", "redeploy", "redeploy",
 		"cut one off", "replace", "retire a router, and restore it")
 )
@@ -475,6 +483,13 @@ func (h *history) strike(kinds []string) {
 		clone := &remoteRouter{listing: r.listing, copied: r.copied, far: h.random.IntN(2) == 0}
 		h.startFromCopy(clone)
 		h.routers = slices.Insert(h.routers, 1, clone)
+	case what == "cut a controller off":
+		h.far[h.arbiter(h.random.IntN(3))] = true
+	case what == "lose a host": // of a gate and a controller
+		h.loseDisks(gate, h.arbiter(h.random.IntN(3)))
+	case what == "cut others off":
+		clear(h.far)
+		h.far[h.arbiter(h.random.IntN(3))], h.far[gate] = true, h.random.IntN(2) == 0
 	case what == "lose the controllers":
 		h.leaderless = true
 	case what == "restart", what == "reboot", what == "wipe" && len(h.sealedAt(gate)) == 0:
@@ -545,7 +560,7 @@ func (h *history) strike(kinds []string) {
 
 func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
 	t.Parallel()
-	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes, deployStrikes} {
+	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes, deployStrikes, hostStrikes} {
 		t.Run(fmt.Sprint(len(kinds), " faults"), func(t *testing.T) {
 			t.Parallel()
 			playHistories(t, kinds)
@@ -774,6 +789,31 @@ func TestALossOfMemoryThatHasLapsedRefusesNoKey(t *testing.T) {
 	}
 	h.pass(3*historyStepS, nil)
 	assert.True(t, h.serves(h.routers[0]))
+}
+
+func TestACensusNeedsTheControllersThatAloneMayHaveASeal(t *testing.T) {
+	for name, strike := range map[string]func(h *history){
+		"one loses its disk, and one is away": func(h *history) {
+			h.loseDisks(h.gates[0], h.arbiter(0))
+			h.far[h.arbiter(1)] = true
+		},
+		"a third gate joins, and two are away": func(h *history) {
+			h.join("")
+			h.loseDisks(h.gates[0])
+			h.far[h.arbiter(0)], h.far[h.arbiter(1)] = true, true
+		},
+	} {
+		h, second := newHistory(1, 2), func() { require.Fail(t, "a second answer", name) }
+		h.far[h.gates[1]], h.far[h.arbiter(2)] = true, true
+		h.pass(10, second)
+		require.NotEmpty(t, h.answers)
+		clear(h.far)
+		strike(h)
+		h.pass(60, second)
+		h.heal()
+		h.pass(3*historyStepS, second)
+		assert.True(t, h.serves(h.routers[0]), name)
+	}
 }
 
 func TestAGateThatReturnsEmptyAndThenMovesGivesNoSecondAnswer(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // A census finds a seal only if one of its holders still has it. A gate whose memory does not go back to the process that joined the roster
@@ -12,20 +13,34 @@ import (
 
 // MayHaveLostSeals reports whether every holder of some seal may have lost it.
 func (rt *Router) MayHaveLostSeals(nowS float64) bool {
+	return rt.mayLackSeals(nowS, func(arbiter reach.Gate, sinceS float64) bool {
+		list, known := rt.census.lists[arbiter]
+		return known && list.atS >= sinceS
+	})
+}
+
+// mayLackSeals counts an arbiter as a holder only if the router has heard what it had at some time. A census does not wait for them all.
+func (rt *Router) mayLackSeals(nowS float64, heard func(arbiter reach.Gate, sinceS float64) bool) bool {
 	t := &rt.tenure
-	lost, youngArbiters := rt.amnesiacs(nowS)
+	lost := rt.amnesiacs(nowS)
 	if len(lost) != 1 {
 		return len(lost) > 1
 	}
 	leftToIt := func(change plan.Change) bool {
 		return change.Name != "" && change.Name != lost[0] && !change.Joined && t.matters(nowS, change) && mayHaveLeftOnlyTo(change.Will, lost[0])
 	}
-	gates, arbiters := t.fewestGatesWith(nowS, lost[0]), len(rt.Registrars.arbiters)
-	return slices.ContainsFunc(t.past, leftToIt) || gates == 1 || gates == 2 && (arbiters == 0 || 2*youngArbiters > arbiters)
+	gates, arbiters, doubtful := t.fewestGatesWith(nowS, lost[0]), len(rt.Registrars.arbiters), 0
+	for _, arbiter := range rt.Registrars.arbiters {
+		// Nothing shows whether a young one is new.
+		if start, known := rt.census.starts[arbiter]; known && nowS <= start.byS+KeepS || !heard(arbiter, max(rt.census.startedS, t.latestS)) {
+			doubtful++
+		}
+	}
+	return slices.ContainsFunc(t.past, leftToIt) || gates == 1 || gates == 2 && (arbiters == 0 || 2*doubtful > arbiters)
 }
 
-// amnesiacs names the gates that may have lost a seal which has yet to lapse. Nothing shows whether a young arbiter is new.
-func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
+// amnesiacs names the gates that may have lost a seal which has yet to lapse.
+func (rt *Router) amnesiacs(nowS float64) (names []string) {
 	t := &rt.tenure
 	for gate, start := range rt.census.starts {
 		origin, member := rt.Registrars.origins[gate]
@@ -34,9 +49,7 @@ func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
 			return change.MayRun() && change.IsAt(&gate.HostPort) && !start.memory.Has(change.Origin)
 		}
 		switch {
-		case nowS > start.byS+KeepS:
-		case gate.Arbiter:
-			youngArbiters++
+		case nowS > start.byS+KeepS, gate.Arbiter:
 		case member && !start.memory.Has(origin), t.leftAs(nowS, gate.Name, replaced):
 			names = append(names, gate.Name)
 		}
@@ -50,7 +63,7 @@ func (rt *Router) amnesiacs(nowS float64) (names []string, youngArbiters int) {
 			names = append(names, change.Name)
 		}
 	}
-	return names, youngArbiters
+	return names
 }
 
 // renewOrigins takes away signs of a loss that has lapsed or never was, and reports whether there were any.
@@ -85,9 +98,13 @@ func renewOrigins(roster *plan.Roster, heard Hearsay) (renewed bool) {
 }
 
 // mayHaveLost also holds for a key whose seal a gate took with it as it left. One that has come back may have lost that since.
-func (rt *Router) mayHaveLost(nowS float64, key Key) bool {
+func (rt *Router) mayHaveLost(nowS float64, registrars, census *Poll) bool {
+	key := registrars.Claim.Key
+	heard := func(arbiter reach.Gate, sinceS float64) bool {
+		return registrars.hasVoteOf(arbiter) || census.hasVoteOf(arbiter) || !rt.census.mayKnow(arbiter, key, sinceS) || rt.cleared(registrars)
+	}
 	mark := PackUnpassed([]Key{key})
-	return rt.MayHaveLostSeals(nowS) || slices.ContainsFunc(rt.tenure.past, func(change plan.Change) bool {
+	return rt.mayLackSeals(nowS, heard) || slices.ContainsFunc(rt.tenure.past, func(change plan.Change) bool {
 		return rt.tenure.matters(nowS, change) && strings.Contains(change.Unpassed, mark)
 	})
 }

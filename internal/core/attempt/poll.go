@@ -95,6 +95,11 @@ func (p *Poll) Hear(at int, vote *Claimed) (closed bool) {
 	return (p.quorate() || p.Claim.Key.Private()) && !p.anyOpen(p.awaits)
 }
 
+func (p *Poll) hasVoteOf(gate reach.Gate) bool {
+	at := slices.Index(p.Registrars, gate)
+	return at >= 0 && p.seats[at].vote != nil
+}
+
 // awaits reports whether the first round still needs a voter. Arbiters and strained gates are waited for only if they could decide.
 func (p *Poll) awaits(at int) bool {
 	if s := p.seats[at]; s.down || !s.strained && !p.Registrars[at].Arbiter {
