@@ -257,10 +257,12 @@ func TestALegacyThatComesByAnOldRosterIsNotTaken(t *testing.T) {
 	assert.True(t, r.Inherit(legacy))
 }
 
-func TestASealOutlastsARebootAtWhichTheClockSteps(t *testing.T) {
+// A step of the clock looks the same, so routers must see that the gate may have lost seals.
+func TestSealsLapseWhileAGatesHostReboots(t *testing.T) {
 	options := onDisk(t)
+	options.Boot = 7
 	r := Open(options)
-	seal(r, theKey)
+	require.True(t, seal(r, theKey).Memory.Has(7))
 	crash(r)
 	data, err := os.ReadFile(r.diary.path)
 	require.NoError(t, err)
@@ -270,8 +272,10 @@ func TestASealOutlastsARebootAtWhichTheClockSteps(t *testing.T) {
 	require.NoError(t, os.WriteFile(r.diary.path, append(appendRecord(nil, before), lines...), 0o600))
 	boot = func() (string, time.Duration) { return "another", time.Minute }
 	defer func() { boot = clock.Boot }()
-	sealed, _ := recall(options)
-	assert.True(t, sealed)
+	assert.False(t, read(r.diary.path, options.Clock, 8).memory.Has(7))
+	sealed, unbroken := recall(options)
+	assert.False(t, sealed)
+	assert.False(t, unbroken)
 }
 
 func TestAGateThatHasLeftTheRosterComesBackAsNew(t *testing.T) {
