@@ -23,7 +23,7 @@ const (
 type answers struct {
 	mu                    sync.Mutex
 	byID                  map[attempt.RunID]*run
-	latest                map[attempt.Key]begunRun
+	latest                map[attempt.Key]*run
 	kept                  map[gatelink.Tenant]*keptRuns
 	keptBytes, limitBytes int
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
@@ -33,18 +33,18 @@ type answers struct {
 	made    atomic.Uint64
 }
 
-// begunRun is a run that has been committed. whole is set once it has the whole answer.
+// begunRun describes a run that has been committed. whole is set once it has the whole answer. The mutex of answers guards it.
 type begunRun struct {
-	run     *run
 	pointer attempt.Pointer
 	whole   bool
 }
 
 // finishedRun is a whole answer that is kept.
 type finishedRun struct {
-	begunRun
-	untilS float64
-	bytes  int
+	run     *run
+	pointer attempt.Pointer
+	untilS  float64
+	bytes   int
 }
 
 // keptRuns are one tenant's, oldest first.
@@ -61,7 +61,7 @@ type keptRun struct {
 
 func newAnswers() *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, latest: map[attempt.Key]begunRun{}, kept: map[gatelink.Tenant]*keptRuns{},
+		byID: map[attempt.RunID]*run{}, latest: map[attempt.Key]*run{}, kept: map[gatelink.Tenant]*keptRuns{},
 		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()),
 	}
 }
@@ -86,15 +86,15 @@ func (a *answers) add(r *run) {
 func (a *answers) begin(r *run, turn int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.latest[r.key] = begunRun{run: r, pointer: attempt.Pointer{Run: r.id, Model: r.model, Digest: r.digest, Turn: turn}}
+	a.latest[r.key], r.record = r, &begunRun{pointer: attempt.Pointer{Run: r.id, Model: r.model, Digest: r.digest, Turn: turn}}
 }
 
 // LatestOf implements registrar.Runs.
 func (a *answers) LatestOf(key attempt.Key) *attempt.Pointer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if begun, found := a.latest[key]; found {
-		return &begun.pointer
+	if r, found := a.latest[key]; found {
+		return new(r.record.pointer)
 	}
 	return nil
 }
@@ -103,10 +103,10 @@ func (a *answers) LatestOf(key attempt.Key) *attempt.Pointer {
 func (a *answers) Keys() (finished, running []attempt.Mark) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for key, begun := range a.latest {
+	for key, r := range a.latest {
 		switch {
 		case key.Private():
-		case begun.whole:
+		case r.record.whole:
 			finished = append(finished, key.Mark())
 		default:
 			running = append(running, key.Mark())
@@ -143,19 +143,15 @@ func (k *keptRuns) insert(entry keptRun) {
 	k.runs = slices.Insert(k.runs, at, entry)
 }
 
-// close refuses other gates' answers, and returns the whole ones that are not private.
+// close refuses other gates' answers, and returns the whole ones that are not private. Any of a key's may be the sealed one.
 func (a *answers) close() (finished []finishedRun) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closed = true
 	for _, own := range a.kept {
 		for _, kept := range own.runs {
-			r := a.byID[kept.id]
-			if r == nil || r.key.Private() {
-				continue
-			}
-			if begun := a.latest[r.key]; begun.run == r && begun.whole {
-				finished = append(finished, finishedRun{begun, kept.untilS, kept.bytes})
+			if r := a.byID[kept.id]; r != nil && !r.key.Private() && r.record != nil && r.record.whole {
+				finished = append(finished, finishedRun{r, r.record.pointer, kept.untilS, kept.bytes})
 			}
 		}
 	}
@@ -172,15 +168,17 @@ func (a *answers) reopen() {
 func (a *answers) inherit(r *run, pointer attempt.Pointer, untilS float64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch begun := a.latest[r.key]; {
+	switch known := a.byID[r.id]; {
 	case a.closed:
 		return false
-	case a.byID[r.id] == nil:
-		a.byID[r.id], a.latest[r.key] = r, begunRun{run: r, pointer: pointer, whole: true}
+	case known == nil:
+		a.byID[r.id], r.record = r, &begunRun{pointer: pointer, whole: true}
+		if latest := a.latest[r.key]; latest == nil || !latest.record.whole || latest.record.pointer.Turn <= pointer.Turn {
+			a.latest[r.key] = r
+		}
 		a.keepUntil(r, untilS)
-	case begun.pointer.Run == r.id: // it has come back, and registrars heed only a move that is later than those they know
-		begun.pointer.Moves = max(begun.pointer.Moves, pointer.Moves)
-		a.latest[r.key] = begun
+	case known.record != nil: // it has come back, and registrars heed only a move that is later than those they know
+		known.record.pointer.Moves = max(known.record.pointer.Moves, pointer.Moves)
 	}
 	return a.byID[r.id] != nil
 }
@@ -205,9 +203,8 @@ func (a *answers) find(id attempt.RunID, key attempt.Key) *run {
 func (a *answers) keep(nowS float64, r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if begun := a.latest[r.key]; begun.run == r {
-		begun.whole = r.failure == nil
-		a.latest[r.key] = begun
+	if r.record != nil {
+		r.record.whole = r.failure == nil
 	}
 	a.keepUntil(r, nowS+attempt.KeepS)
 }
@@ -249,7 +246,7 @@ func (a *answers) trim(limitBytes int) {
 }
 
 func (a *answers) drop(id attempt.RunID) {
-	if r := a.byID[id]; r != nil && a.latest[r.key].run == r {
+	if r := a.byID[id]; r != nil && a.latest[r.key] == r {
 		delete(a.latest, r.key)
 	}
 	delete(a.byID, id)

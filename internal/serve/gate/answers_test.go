@@ -64,3 +64,21 @@ func TestAnAnswerThatComesBackCountsItsMoves(t *testing.T) {
 		kept.reopen()
 	}
 }
+
+// A gate cannot tell which of a key's runs was sealed.
+func TestEveryWholeRunOfAKeyIsPassedOn(t *testing.T) {
+	for _, turn := range []int{0, 2} {
+		kept, key := newAnswers(), attempt.Key{1}
+		own, inherited := &run{id: 1, key: key}, &run{id: 2, key: key}
+		kept.add(own)
+		kept.begin(own, 1)
+		kept.keep(0, own)
+		assert.True(t, kept.inherit(inherited, attempt.Pointer{Run: 2, Turn: turn}, attempt.KeepS))
+		var passed []attempt.Pointer
+		for _, finished := range kept.close() {
+			passed = append(passed, finished.pointer)
+		}
+		assert.ElementsMatch(t, []attempt.Pointer{{Run: 1, Turn: 1}, {Run: 2, Turn: turn}}, passed)
+		assert.Equal(t, max(turn, 1), kept.LatestOf(key).Turn)
+	}
+}

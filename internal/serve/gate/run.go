@@ -20,6 +20,9 @@ import (
 
 // run carries one run's bytes from its engine to its readers. Its state machine decides when and why it ends.
 type run struct {
+	// record is nil until it is committed.
+	record *begunRun
+
 	id      attempt.RunID
 	key     attempt.Key
 	digest  uint64
