@@ -38,6 +38,9 @@ If that one is not among them, the gate may have lost seals. While every holder 
 | Refuse only if a router has restarted too | Its reminder may be late, or it may be cut off |
 | **Refuse if two gates have lost their memory, or one that may have held a seal alone** | Built |
 
+The leader renews an origin once the loss has lapsed ([X4303](bugs/X4303-origin-never-renewed.md)), and restores it for a gate that returns whole ([X4302](bugs/X4302-restart-after-retirements.md)).
+A mark in the diary that it is old enough would need no leader, but would miss a gate that goes back to an earlier directory.
+
 The same test shows that a newcomer has forgotten nothing, which a router could tell before only if it had seen the join. That record is deleted.
 
 ## Wrong guesses
