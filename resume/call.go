@@ -69,8 +69,12 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	reads := request.Method == http.MethodGet || request.Method == http.MethodHead || apiPath(request.URL.Path) == dialect.CountPath
 	c.repeats = c.search.Works || reads
 	c.streamed = sync.OnceValue(func() bool { return gjson.GetBytes(body, "stream").Bool() })
-	if c.search.Works && c.header.Get(chat.HeaderIdempotencyKey) == "" {
+	switch {
+	case c.header.Get(chat.HeaderIdempotencyKey) != "":
+	case c.search.Works:
 		c.header.Set(chat.HeaderIdempotencyKey, chat.PrivateKeyPrefix+rand.Text())
+	case reads: // an empty list is not sent, but lets net/http pass over a dead idle connection
+		c.header[chat.HeaderIdempotencyKey] = []string{}
 	}
 	c.try.Call = rand.Text()
 	if id := c.header.Get(chat.HeaderLastEventID); id != "" { // the caller is itself resuming

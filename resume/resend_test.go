@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,4 +76,26 @@ func TestABaseTransportThatResendsDoesNotKeepACallGoingForEver(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 	}
 	assert.NoError(t, ctx.Err())
+}
+
+func TestACountOutlivesADeadIdleConnection(t *testing.T) {
+	var counts atomic.Int32
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		assert.Empty(t, r.Header.Values(chat.HeaderIdempotencyKey))
+		if r.Method == http.MethodPost && counts.Add(1) == 2 {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.WriteString(w, "{}")
+	}))
+	defer router.Close()
+	transport, err := resume.New(resume.Config{Routers: []string{router.URL}})
+	require.NoError(t, err)
+	client := http.Client{Transport: transport}
+	for range 2 {
+		response, err := client.Post(router.URL+"/v1/messages/count_tokens", "application/json", strings.NewReader("{}"))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusOK, response.StatusCode)
+	}
 }

@@ -1,4 +1,4 @@
-# X3704: a batch of long answers kept places idle after it had stopped asking
+# X3704: a batch of long answers kept places idle after it had stopped asking (open)
 
 **Found by** the third check of clients and connectors. Figures are from simulated accelerators.
 
@@ -6,8 +6,7 @@
 
 **Cause.** A foreseen claim ended only when half of its evidence had, however long ago the rate had stopped.
 
-**Fix.** It also ends once that rate should have taken 8 places or more, and has taken a fifth of them at most. The same case then had 2 to 4 refusals in three runs, all while the batch ran.
+**Tried, and undone.** The claim also ended once its rate should have taken 8 places or more, and had taken a fifth of them at most. This case then had 2 to 4 refusals.
+But a high key that [asks in spurts](X4501-paused-priority-loses-its-places.md) lost its places, which is worse. While a batch runs, its trickle cannot be told from the pause between two spurts.
 
-**Test.** `TestPlacesThatWereKeptForABatchComeFreeWhenItEnds`: the instance takes 58 requests, for 46 before and 61 with no priorities.
-
-**Cost.** A priority that pauses for a few seconds in a wave loses its claim until its rate shows again. The tests of waves still allow the high key no refusal.
+**Test.** `TestPlacesThatWereKeptForALongBatchComeFreeWhenItStopsAsking` is expected to fail: the instance takes 46 requests, and 61 with no priorities.

@@ -26,8 +26,6 @@ const (
 	fillingRequests = 8
 	// A rate is taken over at least leastAskingS, and counts whole if each half of that time has leastHalfShare of the requests.
 	leastAskingS, leastHalfShare = 0.5, 0.25
-	// A rate has stopped once it should have taken tellingPlaces or more, and has taken only stoppedShare of them.
-	tellingPlaces, stoppedShare = 8, 0.2
 	// Arrivals are random, so a claim has chanceShare of a standard deviation to spare.
 	chanceShare = 0.5
 )
@@ -40,14 +38,6 @@ type claim struct {
 	taken          int
 	// foreseen is the most that it has been expected to need since then, going by the evidence places that it held at foreseenS.
 	foreseen, foreseenS, evidence float64
-	// evidencePerS is the rate at which it had asked for those.
-	evidencePerS float64
-}
-
-// belied reports whether a priority's answers have stopped piling up, given the places that it holds from before and after foreseenS.
-func (c *claim) belied(nowS, before, since float64) bool {
-	expected := min(c.evidencePerS*(nowS-c.foreseenS), c.foreseen)
-	return before <= c.evidence/2 || expected >= tellingPlaces && since <= stoppedShare*expected
 }
 
 func (c *claim) lapsed(nowS float64) bool { return c.askedS == 0 || nowS > c.askedS+lapseS }
@@ -93,24 +83,21 @@ func (a *Account) foreseeClaims(nowS float64, proposal *Proposal) {
 	}
 	for higher := range min(proposal.Tenant.Rank, claimedRanks) {
 		c := &a.sharing.claims[higher]
-		if c.foreseen > 0 {
-			if before := a.placesAskedBy(higher, c.foreseenS); c.belied(nowS, before, a.placesOf(higher)-before) {
-				c.foreseen = 0
-			}
+		if c.foreseen > 0 && a.placesAskedBy(higher, c.foreseenS) <= c.evidence/2 { // its answers have stopped piling up
+			c.foreseen = 0
 		}
 		if c.lapsed(nowS) || nowS <= c.freedS+dryS || c.taken < fillingRequests && !proposal.Overloaded {
 			continue
 		}
-		if coming, askingS := a.comingPlaces(nowS, higher); coming > c.foreseen {
+		if coming := a.comingPlaces(nowS, higher); coming > c.foreseen {
 			c.foreseen, c.foreseenS, c.evidence = coming, nowS, a.placesOf(higher)
-			c.evidencePerS = c.evidence / askingS
 		}
 	}
 }
 
 // comingPlaces is how many a priority will need if it goes on asking. Its answers pile up until the first ones end.
 // Its oldest request only starts the clock. The rate must show in both halves of the time since, which that of a burst does not.
-func (a *Account) comingPlaces(nowS float64, rank uint8) (places, askingS float64) {
+func (a *Account) comingPlaces(nowS float64, rank uint8) float64 {
 	var oldest *Ticket
 	for _, t := range a.tickets {
 		if t.tenant.Rank == rank && (oldest == nil || t.proposedS < oldest.proposedS) {
@@ -118,9 +105,9 @@ func (a *Account) comingPlaces(nowS float64, rank uint8) (places, askingS float6
 		}
 	}
 	if oldest == nil || nowS < oldest.proposedS+leastAskingS {
-		return 0, 0
+		return 0
 	}
-	askingS = nowS - oldest.proposedS
+	askingS := nowS - oldest.proposedS
 	tokenS := a.observer.slowedStepS() / (1 - min(a.promptLoad(), busyPromptLoad))
 	var earlyS, lateS float64 // how long each half's requests hold places, in all
 	for _, t := range a.tickets {
@@ -139,11 +126,11 @@ func (a *Account) comingPlaces(nowS float64, rank uint8) (places, askingS float6
 			lateS += heldS
 		}
 	}
-	places = min(earlyS+lateS, min(earlyS, lateS)/leastHalfShare) / askingS
+	places := min(earlyS+lateS, min(earlyS, lateS)/leastHalfShare) / askingS
 	if places == 0 {
-		return 0, askingS
+		return 0
 	}
-	return min(places+max(chanceShare*math.Sqrt(places), 1), float64(a.sequences)), askingS
+	return min(places+max(chanceShare*math.Sqrt(places), 1), float64(a.sequences))
 }
 
 // placesOf counts the sequences that a priority has on the instance.

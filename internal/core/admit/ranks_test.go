@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -17,6 +18,7 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 		requests       int
 		apartS, quietS float64
 		ends, kept     bool
+		pauseS         float64
 	}{
 		"one request":                      {requests: 1},
 		"one request, some time ago":       {requests: 1, quietS: 2},
@@ -25,6 +27,7 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 		"a burst, half a second ago":       {requests: 6, apartS: 0.02, quietS: 0.45},
 		"a batch that is over":             {requests: 10, apartS: 0.2, quietS: 3},
 		"a stream":                         {requests: 10, apartS: 0.2, kept: true},
+		"a stream that pauses":             {requests: 10, apartS: 0.2, pauseS: 6, kept: true},
 		"a stream, once other answers end": {requests: 10, apartS: 0.2, ends: true},
 	} {
 		for limit, promptTokens := range map[string]int{"places": 100, "memory": 2000} {
@@ -47,6 +50,10 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 				pass(c.quietS)
 				other := admit.Proposal{PromptTokens: promptTokens, LastResort: true, Tenant: admit.Tenant{ID: 2, Rank: 1}}
 				r.fill(other, 200)
+				if c.pauseS > 0 {
+					pass(c.pauseS)
+					r.fill(other, 200)
+				}
 				if c.ends {
 					r.Finish(r.nowS, r.running[c.requests])
 					r.fill(other, 200)
@@ -62,40 +69,50 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 	}
 }
 
-func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
-	const requests = 6
-	held := func(rank uint8, ending int) int {
-		profile := profiles.Larkspur(fleet.Large)
-		profile.MaxRunning, profile.KVTokens = 64, 120_000
-		r := newRig(plan.Open, 0)
-		r.Account = admit.New(profile, fleet.Large, fleet.DefaultClasses())
-		r.nowS, r.expect = 100, learnBetween(800, 1000)
-		pass := func(forS float64) {
-			r.nowS += forS
-			for _, ticket := range r.running {
-				r.Tokens(r.nowS, ticket, 1+int(forS/0.02))
-			}
+const batchRequests = 6
+
+// heldAfterBatch is how many requests an instance takes once so many of a batch's have ended.
+func heldAfterBatch(t *testing.T, rank uint8, ending int) int {
+	profile := profiles.Larkspur(fleet.Large)
+	profile.MaxRunning, profile.KVTokens = 64, 120_000
+	r := newRig(plan.Open, 0)
+	r.Account = admit.New(profile, fleet.Large, fleet.DefaultClasses())
+	r.nowS, r.expect = 100, learnBetween(800, 1000)
+	pass := func(forS float64) {
+		r.nowS += forS
+		for _, ticket := range r.running {
+			r.Tokens(r.nowS, ticket, 1+int(forS/0.02))
 		}
-		batch := admit.Proposal{Tenant: admit.Tenant{ID: 1, Rank: rank}}
-		other := admit.Proposal{PromptTokens: 100, LastResort: true, Tenant: admit.Tenant{ID: 2, Rank: 1}}
-		for range requests {
-			pass(0.2)
-			require.Equal(t, fleet.Admitted, r.start(batch, 200))
-		}
-		r.fill(other, 200)
-		pass(2)
-		for _, ticket := range r.running[:ending] {
-			r.Finish(r.nowS, ticket)
-		}
-		r.running = r.running[ending:]
-		for range 3 { // one now and then keeps the claim from lapsing
-			pass(4)
-			require.Equal(t, fleet.Admitted, r.start(batch, 200))
-		}
-		r.fill(other, 200)
-		return r.Len()
 	}
-	assert.GreaterOrEqual(t, held(0, requests), held(1, requests))
-	assert.GreaterOrEqual(t, held(0, requests-1), held(1, requests-1)-1, "one long answer and the trickle make a rate, with one place to spare")
-	assert.GreaterOrEqual(t, held(0, 2), held(1, requests)-4, "most of the batch runs on, but only the trickle's rate is kept for")
+	batch := admit.Proposal{Tenant: admit.Tenant{ID: 1, Rank: rank}}
+	other := admit.Proposal{PromptTokens: 100, LastResort: true, Tenant: admit.Tenant{ID: 2, Rank: 1}}
+	for range batchRequests {
+		pass(0.2)
+		require.Equal(t, fleet.Admitted, r.start(batch, 200))
+	}
+	r.fill(other, 200)
+	pass(2)
+	for _, ticket := range r.running[:ending] {
+		r.Finish(r.nowS, ticket)
+	}
+	r.running = r.running[ending:]
+	for range 3 { // one now and then keeps the claim from lapsing
+		pass(4)
+		require.Equal(t, fleet.Admitted, r.start(batch, 200))
+	}
+	r.fill(other, 200)
+	return r.Len()
+}
+
+func TestPlacesThatWereKeptForABatchComeFreeWhenItEnds(t *testing.T) {
+	assert.GreaterOrEqual(t, heldAfterBatch(t, 0, batchRequests), heldAfterBatch(t, 1, batchRequests))
+	assert.GreaterOrEqual(t, heldAfterBatch(t, 0, batchRequests-1), heldAfterBatch(t, 1, batchRequests-1)-1,
+		"one long answer and the trickle make a rate, with one place to spare")
+}
+
+func TestPlacesThatWereKeptForALongBatchComeFreeWhenItStopsAsking(t *testing.T) {
+	held, room := heldAfterBatch(t, 0, 2), heldAfterBatch(t, 1, batchRequests)
+	knownbug.Expect(t, "X3704", func(t knownbug.T) {
+		assert.GreaterOrEqual(t, held, room-4, "only the trickle's rate needs places")
+	})
 }
