@@ -61,8 +61,8 @@ type Instance struct {
 	shown                          evidence
 	// scrapedSteps had been shown by the last scrape, and lulls is the engine's count at the last Tick.
 	scrapedSteps, lulls int
-	// droppedS is when a run last left while its prompt may have been being read.
-	droppedS float64
+	// steps counts all that streams have shown, even beside a prompt.
+	steps int
 	// witness is the run whose tokens are taken for steps.
 	witness *Run
 	// resumedS is when plain text last went on after a silence, in the site's time.
@@ -293,7 +293,7 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 		in.engine.AddOwn(-int(r.sequences))
 	}
 	if r.reads() {
-		in.droppedS = now.AwakeS
+		in.noteDropped(r)
 	}
 	if in.witness == r {
 		in.witness = nil
@@ -320,7 +320,7 @@ func (in *Instance) timeNewTokens(now Now) {
 		case r.tokens != r.ticked:
 			r.ticked, r.sinceS = r.tokens, now.AwakeS-min(now.S-r.heardS, TickS) // any more of that time was a pause of the gate's
 			in.engine.Worked(r.sinceS)
-			r.shown = in.shown
+			r.shown, r.heldUntilS = in.shown, 0
 		case r.state == Prefilling && r.opened && r.ahead == 0 && r.mayPause():
 			// Engines open a stream with its first token, even one that they withhold.
 			in.noteFirstTokenOrEnd(r)
@@ -438,7 +438,11 @@ func (in *Instance) Probed(healthy bool) {
 
 // Scraped ends a scrape.
 func (in *Instance) Scraped(now Now, gauges health.Gauges) {
+	counted := in.countsTokens()
 	begunS := in.engine.Scraped(now.AwakeS, gauges)
+	if !counted || !in.countsTokens() {
+		in.shown.blindScrapes++
+	}
 	in.scrapedSteps = in.shown.steps
 	in.account.SetKVGauge(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())

@@ -61,3 +61,18 @@ func TestAStrainedGateLeavesAnEngineWhoseWholeProcessIsStoppedInTime(t *testing.
 	r.frozen, r.mute, r.now.Strained = true, true, true
 	expectLeftLate(r, j, fleet.CauseEngineSilent)
 }
+
+func TestASwallowedContinuationWithALongStopStringIsLeftInTime(t *testing.T) {
+	r := newRig(t, countsTokens)
+	waitS := r.start(run.Work{MayPause: true, StopBytes: 55}, withholding).EventDueS(r.now, 0)
+	knownbug.Expect(t, "X4505", func(t knownbug.T) { assert.Less(t, waitS, fleet.RecoveryGapS) })
+}
+
+func TestAStalledStreamLeavesInTimeAfterAnImagesClientHasLeft(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.crowd(2)
+	j := r.midAnswer(plain, nothing)
+	r.pass(0.3)
+	r.End(r.now, &r.start(image, nothing).Run, fleet.CauseAbandoned)
+	expectLeftLate(r, j, fleet.CauseStalled)
+}

@@ -149,6 +149,11 @@ type Run struct {
 	// mayBeStuck is set from when a run falls silent until anything could explain that.
 	mayBeStuck bool
 	shown      evidence
+	// countedExactly is set from then, at its engine's steps, for as long as the engine's count matches the streams.
+	countedExactly bool
+	steps          int
+	// Until heldUntilS a prompt that has left may still hold it up.
+	heldUntilS float64
 	// mostTokens is the longest that all its sequences can be.
 	mostTokens int
 	// awaitsCall is set from the end of one call to its engine until a token of the next.
@@ -293,13 +298,13 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 		return false
 	}
 	unseen, counted := in.engine.Unseen()
-	hidden := max(unseen-r.unseen, r.unseen-unseen) > hiddenTokens
+	hidden := r.hides(unseen)
 	first := !r.silent
 	r.silent, r.unseen, r.reviewAtS = true, unseen, max(now.AwakeS, r.dueS(r.sinceS))+reviewS*r.patience()
 	longestS := longestSilenceS * r.patience()
 	switch {
 	case first:
-		r.mayBeStuck = r.state == Decoding
+		r.mayBeStuck, r.countedExactly, r.steps = r.state == Decoding, true, in.steps
 		return false
 	case hidden && r.mayPause() && quietS <= r.lengthS:
 		return false

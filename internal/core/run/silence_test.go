@@ -303,3 +303,55 @@ func TestStillCountersThatDoNotShowARequestSayNothingOfItsCall(t *testing.T) {
 	r.pass(10)
 	assert.Equal(t, run.Decoding, j.State(), j.Cause())
 }
+
+func TestUnrelatedEventsDoNotKeepAStalledStream(t *testing.T) {
+	for name, stall := range map[string]func(*rig, *job){
+		"a short prompt's client leaves": func(r *rig, j *job) {
+			j.doing = nothing
+			r.pass(0.3)
+			r.End(r.now, &r.start(plain, nothing).Run, fleet.CauseAbandoned)
+		},
+		"another stream had paused": func(r *rig, j *job) {
+			r.jobs[0].doing = nothing
+			r.pass(1.3)
+			r.jobs[0].doing = streaming
+			r.pass(3)
+			j.doing = nothing
+		},
+		"a scrape had failed": func(r *rig, j *job) {
+			r.meter = noMetrics
+			r.pass(2)
+			r.meter, j.doing = countsTokens, nothing
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, countsTokens)
+			r.crowd(2)
+			j := r.midAnswer(plain, streaming)
+			stall(r, j)
+			assert.Less(t, r.endsWithin(20, j, fleet.CauseStalled), fleet.RecoveryGapS)
+		})
+	}
+}
+
+func TestAnExactCountShowsAStallBesideManyStreamsAndALaterPrompt(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.crowd(20)
+	j := r.midAnswer(plain, nothing)
+	r.pass(1.2)
+	r.start(plain, reading)
+	assert.Less(t, 1.2+r.endsWithin(20, j, fleet.CauseStalled), fleet.RecoveryGapS)
+}
+
+func TestOutputThatIsHiddenWhileScrapesFailIsNotTakenForAStall(t *testing.T) {
+	for failedS := 0.5; failedS < 5; failedS += 0.25 {
+		r := newRig(t, countsTokens)
+		r.crowd(2)
+		j := r.midAnswer(plain, withholding)
+		r.meter = noMetrics
+		r.pass(failedS)
+		r.meter = countsTokens
+		r.pass(10 - failedS)
+		assert.Equal(t, run.Decoding, j.State(), "scrapes failed for %v s", failedS)
+	}
+}

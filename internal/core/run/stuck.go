@@ -25,6 +25,8 @@ const (
 type evidence struct {
 	// steps were shown by streams. lulls and unseen are the engine's, and others counts the runs beside any one.
 	steps, lulls, unseen, others int
+	// blindScrapes counts those that could not add to unseen.
+	blindScrapes int
 }
 
 // noteEvidence takes for steps the tokens of one run at a time, since different runs' may come in different ticks.
@@ -36,6 +38,7 @@ func (in *Instance) noteEvidence(now Now) {
 	} else if at := slices.IndexFunc(in.runs, func(r *Run) bool { return r.working() && r.tokens > r.ticked }); at >= 0 {
 		in.witness = in.runs[at]
 	}
+	in.steps += steps
 	if !slices.ContainsFunc(in.runs, (*Run).reads) {
 		in.shown.steps += steps
 		in.shown.lulls += in.engine.Lulls() - in.lulls
@@ -47,19 +50,50 @@ func (in *Instance) noteEvidence(now Now) {
 // stuck reports whether the engine has shown that it makes nothing for a silent run.
 func (in *Instance) stuck(now Now, r *Run) bool {
 	r.mayBeStuck = r.mayBeStuck && !in.explains(now, r)
+	r.countedExactly = r.countedExactly && in.countsExactly(r)
 	quietS := (now.AwakeS - r.sinceS) / r.patience()
-	if !r.mayBeStuck || quietS < r.gapS+stuckS {
+	if !r.mayBeStuck || quietS < r.gapS+stuckS || now.AwakeS < r.heldUntilS {
 		return false
+	}
+	if r.countedExactly && in.steps-r.steps >= stuckSteps {
+		return true
 	}
 	// Unread tokens can take as much from the count's growth as is allowed for them.
 	steps := stuckSteps + 2*in.unread(r) + r.work.StopBytes
 	if r.mayPause() {
 		steps += mostTokensAStep * r.mostTokens
 	}
-	_, counted := in.engine.Unseen()
-	stepsTell := counted && in.engine.Counts() || r.mayPause() && quietS > r.gapS+reviewS // no call outlasts its cap
+	counted := in.countsTokens() && in.shown.blindScrapes == r.shown.blindScrapes
+	stepsTell := counted || r.mayPause() && quietS > r.gapS+reviewS // no call outlasts its cap
 	return stepsTell && in.scrapedSteps-r.shown.steps >= steps || in.shown.lulls-r.shown.lulls >= stuckLulls
 }
+
+// countsTokens reports whether the engine's last scrape gave a current count of its tokens.
+func (in *Instance) countsTokens() bool {
+	_, counted := in.engine.Unseen()
+	return counted && in.engine.Counts()
+}
+
+// countsExactly reports whether the count needs no allowance for other streams, and no prompt came in time to have silenced the run.
+func (in *Instance) countsExactly(r *Run) bool {
+	unseen, _ := in.engine.Unseen()
+	return in.countsTokens() && !r.hides(unseen) && !r.mayPause() && in.engine.HoldsUnder(roomyKVShare) &&
+		!slices.ContainsFunc(in.runs, func(other *Run) bool { return other.state == Prefilling && other.cameBeforeSilenceOf(r) })
+}
+
+// noteDropped gives a prompt that leaves unread the rest of its time, since an engine does not stop in the middle of an image or a chunk.
+func (in *Instance) noteDropped(prompt *Run) {
+	for _, r := range in.runs {
+		if prompt.cameBeforeSilenceOf(r) {
+			r.heldUntilS = max(r.heldUntilS, prompt.sinceS+prompt.firstS+slackS)
+		}
+	}
+}
+
+func (r *Run) cameBeforeSilenceOf(other *Run) bool { return r.committedS < other.sinceS+other.gapS }
+
+// hides reports whether the engine's count of unseen tokens has moved since the run's last review.
+func (r *Run) hides(unseen int) bool { return max(unseen-r.unseen, r.unseen-unseen) > hiddenTokens }
 
 // unread is how far the other streams can put the engine's count of unseen tokens out, now or at a run's last token.
 func (in *Instance) unread(r *Run) int { return unreadTokens * max(in.shown.others, r.shown.others) }
@@ -69,9 +103,8 @@ func (in *Instance) explains(now Now, r *Run) bool {
 	foreign, _, _ := in.engine.Foreign()
 	// A count that falls behind the streams is not theirs.
 	hidden := max(in.shown.unseen-r.shown.unseen, r.shown.unseen-in.shown.unseen) > hiddenTokens+in.unread(r)
-	sendsInBursts := in.resumedS > r.heardS-reviewS
-	readsOn := in.droppedS >= r.sinceS // an engine does not stop in the middle of an image
-	return hidden || sendsInBursts || readsOn || r.awaitsCall || foreign > 0 || in.engine.Holds(roomyKVShare) || r.mayBeQueued(now) ||
+	sendsInBursts := in.resumedS > r.heardS-reviewS && !in.countsTokens()
+	return hidden || sendsInBursts || r.awaitsCall || foreign > 0 || in.engine.Holds(roomyKVShare) || r.mayBeQueued(now) ||
 		now.Strained || now.Crowded || in.engine.Pressed(now.AwakeS)
 }
 
