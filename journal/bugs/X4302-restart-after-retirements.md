@@ -10,4 +10,6 @@
 
 **Test.** `TestGatesThatAreRetiredAndReturnWithTheirDiariesRefuseNoKey` (`core/attempt`). The histories now retire gates and bring them back.
 
-**Cost.** One more revision of the roster at such a return. A sign of a true loss still lasts as before: a router that restarts dates the listed changes anew, until one leader has led for long enough to settle them.
+**Cost.** One more revision of the roster at such a return.
+
+**Still open.** A sign of a true loss can outlast it: a router that restarts dates the listed changes anew, and each new leader begins to settle them anew. The roster would have to carry their ages, which was not tried. `TestARouterThatRestartsDoesNotProlongTheRefusalsAfterALoss` shows it.

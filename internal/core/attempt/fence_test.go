@@ -948,3 +948,18 @@ func TestARouterThatNoRosterListsIsNotPreferredWhileNobodyLeads(t *testing.T) {
 	assert.False(t, k.Outdated(k.nowS))
 	assert.True(t, k.Outdated(k.nowS+plan.TrustS))
 }
+
+func TestARouterThatRestartsDoesNotProlongTheRefusalsAfterALoss(t *testing.T) {
+	h := newHistory(1, 3)
+	for _, gate := range h.gates[:2] {
+		h.restart(gate, "wipe")
+		h.shared.roster = h.shared.roster.LeaveWith(h.handOver(gate), gate.Name)
+		h.restart(gate, "return")
+		h.seat(gate)
+	}
+	h.pass(100, nil)
+	h.restartCleanly(h.routers[0])
+	h.pass(60, nil)
+	require.True(t, h.serves(h.routers[1]))
+	knownbug.Expect(t, "X4302", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
+}
