@@ -39,9 +39,13 @@ func (l *Ledger) RecallTime(now time.Time) {
 	off, c := l.Now().Sub(now), &l.peers.clocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.recalled && off.Abs() > tolerance {
+	switch {
+	case c.recalled:
+	case off.Abs() > tolerance:
 		c.site.Set(time.Since(c.started), now)
 		l.cfg.Log.Warn("the controllers' clocks have stepped, so the site's time is taken from the gates", "step_s", off.Seconds())
+	default:
+		c.site.Confirm()
 	}
 }
 

@@ -234,6 +234,33 @@ func TestAStepOfEveryClockIsNotFollowedThroughARestartOfAll(t *testing.T) {
 	})
 }
 
+func TestACommandRecordedUnderAWrongTimeDoesNotOutrankTheNodes(t *testing.T) {
+	const ahead = 3 * time.Hour
+	for name, bootSkew := range map[string]time.Duration{"they correct the clocks": ahead, "they confirm the clocks": 0} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				skewAll := func(by time.Duration) {
+					for _, name := range c.names {
+						c.skews.Store(name, by)
+					}
+				}
+				skewAll(ahead)
+				leader, _ := c.startAll()
+				c.submit(leader, "a")
+				c.crash(c.names...)
+				skewAll(bootSkew)
+				leader, _ = c.startAll()
+				c.member(leader).RecallTime(time.Now())
+				skewAll(ahead)
+				assert.Zero(t, c.offOnceStepIsSeen(leader))
+
+				c.crash(leader)
+				assert.Zero(t, c.offOnceStepIsSeen(c.leader(c.except(leader)...)), "under the next leader")
+			})
+		})
+	}
+}
+
 func TestAStepOfEveryClockIsNotFollowedThroughElectionsAndRestarts(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
 		offBy := func(name string) time.Duration { return time.Until(c.member(name).Now()).Round(time.Second) }

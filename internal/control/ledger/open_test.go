@@ -52,6 +52,15 @@ func TestClocksThatBootALittleBehindAreFollowedOnceTheyArePutRight(t *testing.T)
 	})
 }
 
+func TestClocksThatBootBehindAreFollowedByTheNextLeaderOnceTheyArePutRight(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		first := c.rebootInACut(-1000 * time.Hour)
+		c.crash(first)
+		off := c.offOncePutRight(c.leader(c.except(first)...))
+		knownbug.Expect(t, "X4204", func(t knownbug.T) { assert.Zero(t, off) })
+	})
+}
+
 // rebootInACut returns the leader of controllers that have run for half a minute on clocks that are out.
 func (c *cluster) rebootInACut(skew time.Duration) (leader string) {
 	leader, _ = c.startAll()
@@ -67,6 +76,10 @@ func (c *cluster) rebootInACut(skew time.Duration) (leader string) {
 
 func (c *cluster) offOncePutRight(leader string) time.Duration {
 	c.skews.Clear()
+	return c.offOnceStepIsSeen(leader)
+}
+
+func (c *cluster) offOnceStepIsSeen(leader string) time.Duration {
 	time.Sleep(3 * time.Second)
 	c.member(leader).Now()
 	c.member(leader).FollowClockStep()

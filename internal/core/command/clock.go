@@ -13,7 +13,9 @@ const DoubtStepFor = 15 * time.Minute
 // Each method takes steady, a reading of the monotonic clock.
 type Clock struct {
 	// origin is the site's time when steady was 0.
-	origin    time.Time
+	origin time.Time
+	// guessed is set while the time rests on nothing but a first reading of the wall clock.
+	guessed   bool
 	doubting  bool
 	steppedAt time.Duration
 }
@@ -22,7 +24,12 @@ type Clock struct {
 func (c *Clock) IsSet() bool { return !c.origin.IsZero() }
 
 // Set takes a time on trust.
-func (c *Clock) Set(steady time.Duration, now time.Time) { c.origin = now.Round(0).Add(-steady) }
+func (c *Clock) Set(steady time.Duration, now time.Time) {
+	c.origin, c.guessed = now.Round(0).Add(-steady), false
+}
+
+// Confirm notes that others have kept the same time.
+func (c *Clock) Confirm() { c.guessed = false }
 
 // Now is the site's time. A wall clock within jitter of it has not stepped.
 func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) time.Time {
@@ -32,20 +39,22 @@ func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) 
 		}
 		return now
 	}
+	guessed := c.guessed || !c.IsSet()
 	c.Set(steady, wall)
-	c.doubting = false
+	c.guessed, c.doubting = guessed, false
 	return wall
 }
 
 // FollowStep takes a lasting step for a correction, unless that would skip or repeat
-// any part of a command: its baseline window, its hold or its release. If the record shows the site's time
+// any part of a command: its baseline window, its hold or its release. If the record shows a guessed time
 // to be behind, as after a boot with no clock, only a command that has started by that time holds the step back.
+// Any other time outranks the record, which a wrong clock may have stamped.
 func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) {
 	if !c.doubting {
 		return
 	}
 	early, late := c.origin.Add(steady), wall
-	behind := s.happenedBetween(early.Add(SkewS*time.Second), late)
+	behind := c.guessed && s.happenedBetween(early.Add(SkewS*time.Second), late)
 	if !behind && steady-c.steppedAt < DoubtStepFor {
 		return
 	}
