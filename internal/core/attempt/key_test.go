@@ -31,6 +31,8 @@ type keeper struct {
 	// refuses is set if the first run's gate is not silent, but refuses connections for as long.
 	refuses bool
 	counts  int
+	// inherited has the runs that gates have been passed, the latest last.
+	inherited map[reach.Gate][]attempt.Pointer
 }
 
 func newKeeper(gates int) *keeper {
@@ -117,6 +119,11 @@ func (k *keeper) vote(gate reach.Gate, claim *attempt.Claim) *attempt.Claimed {
 		return &attempt.Claimed{Leaving: true}
 	}
 	vote := k.registrars[gate].Vote(k.nowS, k.memo(gate, claim.Key), claim)
+	for _, run := range k.inherited[gate] {
+		if vote.Own = &run; run.Run == claim.Seeks {
+			break
+		}
+	}
 	if claim.Verb == attempt.Count {
 		k.counts, vote.Listed = k.counts+1, true
 		for key, memo := range k.memos[gate] {
@@ -195,7 +202,7 @@ func (k *keeper) attach(r *attempt.Request) {
 	case k.nowS+r.Wait.MostS < k.silentUntilS[r.Gate]:
 		k.nowS += r.Wait.MostS
 		r.Unanswered(k.nowS, reach.NoReply)
-	case k.lost:
+	case k.lost && !slices.Contains(k.inherited[r.Gate], r.Source):
 		r.Attached(k.nowS, attempt.Lost)
 	default:
 		k.nowS = max(k.nowS, k.silentUntilS[r.Gate])

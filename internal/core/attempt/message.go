@@ -181,6 +181,8 @@ type Claim struct {
 	NoList    bool       `cbor:",omitempty"`
 	Clearance *Clearance `cbor:",omitempty"`
 	Passes    []Pass     `cbor:",omitempty"`
+	// Seeks is the run that a Count looks for at the heirs of its gate.
+	Seeks RunID `cbor:",omitempty"`
 	// Patient says that a new run's client can wait a little longer for other readers.
 	Patient bool `cbor:",omitempty"`
 }
@@ -207,7 +209,7 @@ type Claimed struct {
 	Latest  bool     `cbor:",omitempty"`
 	Pointer *Pointer `cbor:",omitempty"`
 	Seal    *Seal    `cbor:",omitempty"`
-	// Own is the gate's own latest run of the key. Its Gate is not filled in.
+	// Own is the run that the claim seeks, if the gate has it, or else its latest of the key. Its Gate is not filled in.
 	Own *Pointer `cbor:",omitempty"`
 	// Wait forbids a new run for now.
 	Wait bool `cbor:",omitempty"`

@@ -308,6 +308,17 @@ func TestAnAnswerIsFoundAtItsHeirThoughEveryRegistrarHasItsOldPlace(t *testing.T
 	assert.Equal(t, moved, k.serve(attempt.Spec{Key: theKey}).Source)
 }
 
+func TestAnAnswerIsFoundAtAnHeirThatHasALaterRunOfItsKey(t *testing.T) {
+	k := newKeeper(10)
+	moved, unsealed := k.first, k.first
+	moved.Gate, moved.Moves = k.Registrars.Ranked(theKey[:], 5)[4], 1
+	unsealed.Run, unsealed.Turn = 7, 2
+	k.inherited, k.lost = map[reach.Gate][]attempt.Pointer{moved.Gate: {moved, unsealed}}, true
+	r := k.serve(attempt.Spec{Key: theKey})
+	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Equal(t, moved, r.Source)
+}
+
 func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
 	k := newKeeper(5)
 	k.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{plan.Out}, 5)}, MadeAtS: k.nowS + 100})

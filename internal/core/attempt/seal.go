@@ -151,7 +151,7 @@ func (p *Poll) mayMissMove(from reach.Gate) bool {
 // seekHeirs asks the gates to which a sealed answer may have been passed while its registrars were away.
 func (r *Request) seekHeirs(run *knownRun) {
 	p := r.router.newCount(r.nowS, r.Key)
-	p.Claim.NoList, run.heirs = true, p
+	p.Claim.NoList, p.Claim.Seeks, run.heirs = true, run.Run, p
 	for _, heir := range r.router.Registrars.Ranked(r.Key[:], spareHeirs) { // others may have joined ahead of it since
 		r.router.ask(p, heir, claimS)
 	}

@@ -89,10 +89,13 @@ func (a *answers) begin(r *run, turn int) {
 	a.latest[r.key], r.record = r, &begunRun{pointer: attempt.Pointer{Run: r.id, Model: r.model, Digest: r.digest, Turn: turn}}
 }
 
-// LatestOf implements registrar.Runs.
-func (a *answers) LatestOf(key attempt.Key) *attempt.Pointer {
+// RunOf implements registrar.Runs.
+func (a *answers) RunOf(key attempt.Key, sought attempt.RunID) *attempt.Pointer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if r := a.byID[sought]; r != nil && r.key == key && r.record != nil {
+		return new(r.record.pointer)
+	}
 	if r, found := a.latest[key]; found {
 		return new(r.record.pointer)
 	}

@@ -79,6 +79,18 @@ func TestEveryWholeRunOfAKeyIsPassedOn(t *testing.T) {
 			passed = append(passed, finished.pointer)
 		}
 		assert.ElementsMatch(t, []attempt.Pointer{{Run: 1, Turn: 1}, {Run: 2, Turn: turn}}, passed)
-		assert.Equal(t, max(turn, 1), kept.LatestOf(key).Turn)
+		assert.Equal(t, max(turn, 1), kept.RunOf(key, 0).Turn)
 	}
+}
+
+func TestAnHeirNamesTheRunThatIsSoughtThoughItHasALaterOne(t *testing.T) {
+	kept, key := newAnswers(), attempt.Key{1}
+	sealed, later := attempt.Pointer{Run: 1, Turn: 1, Moves: 1}, attempt.Pointer{Run: 2, Turn: 2, Moves: 1}
+	assert.True(t, kept.inherit(&run{id: 1, key: key}, sealed, attempt.KeepS))
+	assert.True(t, kept.inherit(&run{id: 2, key: key}, later, 1))
+	assert.Equal(t, &sealed, kept.RunOf(key, sealed.Run))
+	assert.Equal(t, &later, kept.RunOf(key, 3))
+	assert.Nil(t, kept.RunOf(attempt.Key{2}, sealed.Run), "it is another key's")
+	kept.expire(2)
+	assert.Equal(t, &sealed, kept.RunOf(key, sealed.Run), "the latest has expired")
 }

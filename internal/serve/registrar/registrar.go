@@ -30,8 +30,8 @@ type Options struct {
 
 // Runs are a gate's own.
 type Runs interface {
-	// LatestOf returns the key's latest run, or nil.
-	LatestOf(attempt.Key) *attempt.Pointer
+	// RunOf returns the key's run that is sought if that is here, or else its latest, or nil.
+	RunOf(key attempt.Key, sought attempt.RunID) *attempt.Pointer
 	// Keys lists those whose latest run here has the whole answer, and the others, but for private ones.
 	Keys() (finished, running []attempt.Mark)
 	// Prolong keeps a finished run at least until untilS.
@@ -245,7 +245,7 @@ func (r *Registrar) Serve(stream *gatelink.Stream, claim *attempt.Claim, runs Ru
 		return
 	}
 	if runs != nil {
-		vote.Own = runs.LatestOf(claim.Key)
+		vote.Own = runs.RunOf(claim.Key, claim.Seeks)
 	}
 	if claim.Verb == attempt.Count && !claim.NoList {
 		var keys, running []attempt.Mark
