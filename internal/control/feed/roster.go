@@ -149,10 +149,10 @@ func (r *packedRoster) member(name string) *plan.Member {
 	return r.byName[name]
 }
 
-// digestOf leaves out Hardware, so that a gate whose host has rebooted needs no leader to be listed again.
+// digestOf leaves out Hardware and Engines, so that a gate whose host has rebooted needs no leader to be listed again.
 func digestOf(gate *plan.Gate) digest {
 	lasting := *gate
-	lasting.Hardware = 0
+	lasting.Hardware, lasting.Engines = 0, 0
 	return sha256.Sum256(encode(&lasting))
 }
 

@@ -51,12 +51,14 @@ func (e *Estimator) FollowRoster(members []plan.Member) {
 	}
 	e.members, e.followed = members, nil
 	places, hardware := make(map[string]bool, len(members)), make(map[uint64]bool, len(members))
+	engines := make(map[uint64]bool, len(members)) // the draw has these once, however many gates they have
 	for at := range slices.Backward(members) { // the last to join come first
 		member := &members[at]
-		if places[placeOf(member)] || hardware[member.Hardware] {
+		if !engines[member.Engines] && (places[placeOf(member)] || hardware[member.Hardware]) {
 			e.followed = append(e.followed, member)
 		}
 		places[placeOf(member)], hardware[member.Hardware] = true, member.Hardware != 0
+		engines[member.Engines] = member.Engines != 0
 	}
 	e.Left = slices.DeleteFunc(e.Left, func(left leaver) bool { return places[left.Place] || hardware[left.Hardware] })
 }

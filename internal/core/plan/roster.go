@@ -45,6 +45,8 @@ type Gate struct {
 	EnrolledBy string `cbor:",omitempty"`
 	// Hardware is the same for any gate of the same engines, until their host reboots. 0 is unknown.
 	Hardware uint64 `cbor:",omitempty"`
+	// Engines is the same only for gates that surely share their engines. Pods on one host can have the same Hardware. 0 is unknown.
+	Engines uint64 `cbor:",omitempty"`
 }
 
 // DeclaresEnrolment reports whether EnrolledBy can be trusted when it is empty. A gate of 0.4.0 leaves it out.

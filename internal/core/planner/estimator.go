@@ -20,6 +20,8 @@ type estimator struct {
 	cordoned []string
 	routers  map[string]*routerState
 	pools    []*pool
+	// sharing has the groups of gates that have the same engines, by plan.Gate's Engines.
+	sharing map[uint64][]*machine
 
 	contact contact
 	past    past
@@ -98,6 +100,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 
 func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 	e.markSilent(nowS)
+	e.markDuplicates(nowS)
 	e.findIslands(nowS)
 	e.followDrains(nowS, elapsedS)
 	var total metering.Draw

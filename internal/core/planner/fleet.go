@@ -37,6 +37,30 @@ type machine struct {
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
 
+// stopped is true sooner than silent.
+func (m *machine) stopped(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS/2 }
+
+// markDuplicates counts shared engines by one gate: the first that still reports, or else the last to be heard.
+func (e *estimator) markDuplicates(nowS float64) {
+	for _, gates := range e.sharing {
+		counted := gates[0]
+		for _, m := range gates[1:] {
+			if counted.stopped(nowS) && m.heard && (!counted.heard || m.heardAtS > counted.heardAtS) {
+				counted = m
+			}
+		}
+		for _, m := range gates {
+			m.markDuplicate(m != counted)
+		}
+	}
+}
+
+func (m *machine) markDuplicate(duplicate bool) {
+	for _, i := range m.instances {
+		i.duplicate = duplicate
+	}
+}
+
 // markSilent tells instances whether their machines are, so that passes over a pool need not visit those.
 func (e *estimator) markSilent(nowS float64) {
 	for _, m := range e.machines {
@@ -61,7 +85,9 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 // instance is two cache lines. A large fleet's planning is bound by memory.
 type instance struct {
 	silent, cordoned bool
-	loan             loan
+	// duplicate is set while another gate's report of the same engine is the one that counts.
+	duplicate bool
+	loan      loan
 	// From its last report:
 	up, hung                            bool
 	modelW, measuredW, reportedSlowdown float32

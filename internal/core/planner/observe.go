@@ -55,7 +55,16 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.IdleGain, p.BusyGain = p.gains.IdleGain, p.gains.BusyGain
 	var unheard []*instance
 	var answers, vacant, busy, slowdowns float64
+	duplicates := 0
 	for _, i := range p.all {
+		if i.duplicate { // it may take work, but its power is already counted
+			if duplicates++; i.silent {
+				i.takeOut()
+			} else {
+				p.use(i)
+			}
+			continue
+		}
 		answers += float64(len(i.Answers))
 		p.draw.Accelerators += i.Hardware.Profile.Accelerators
 		p.draw.IdleW += i.Hardware.Profile.IdleW
@@ -97,7 +106,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		}
 	}
 	p.draw.StrandedW *= stayShare * numeric.Ratio(forecast.BusyAtRandom(answers, float64(len(p.all))), float64(len(p.all)))
-	p.assumeLikeTheRest(unheard)
+	p.assumeLikeTheRest(unheard, len(p.all)-duplicates-len(unheard))
 	numeric.Approach(&p.Vacant, vacant, elapsedS, vacantS)
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
@@ -113,8 +122,8 @@ func (p *pool) noteDown(i *instance, sensedW float64) {
 }
 
 // assumeLikeTheRest accounts for machines that this leader has never heard from. If they are most, it goes by what the pool was.
-func (p *pool) assumeLikeTheRest(unheard []*instance) {
-	if heard := len(p.all) - len(unheard); heard > len(unheard) || heard > 0 && p.MeanW == 0 {
+func (p *pool) assumeLikeTheRest(unheard []*instance, heard int) {
+	if heard > len(unheard) || heard > 0 && p.MeanW == 0 {
 		p.MeanW = p.draw.AcceleratorW / float64(heard)
 	}
 	for _, i := range unheard {

@@ -39,6 +39,9 @@ func (e *estimator) recallPast(nowS float64) []metering.Sample {
 	p.recalled = true
 	var past []metering.Sample
 	for _, m := range e.machines {
+		if len(m.instances) > 0 && m.instances[0].duplicate {
+			m.pastW = nil
+		}
 		nowW := 0.0
 		for _, i := range m.instances {
 			nowW += i.profileW(nowS)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -18,7 +19,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 	for _, pool := range e.pools {
 		pool.all, pool.hardware, pool.adapters = nil, nil, map[plan.Slot][]string{}
 	}
-	e.racks = map[string]uint16{}
+	e.racks, e.sharing = map[string]uint16{}, map[uint64][]*machine{}
 	e.power.FollowRoster(roster.Members)
 	classes := e.classes.Names()
 	for _, member := range roster.Members {
@@ -43,7 +44,12 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 			i.pool.add(i, &member.Instances[index])
 		}
 		e.machines, e.byName[m.name] = append(e.machines, m), m
+		m.markDuplicate(false)
+		if member.Engines != 0 {
+			e.sharing[member.Engines] = append(e.sharing[member.Engines], m)
+		}
 	}
+	maps.DeleteFunc(e.sharing, func(_ uint64, gates []*machine) bool { return len(gates) == 1 })
 	for _, pool := range e.pools {
 		pool.adoptInstances()
 	}

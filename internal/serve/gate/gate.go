@@ -135,6 +135,7 @@ func (g *Gate) Declaration() plan.Gate {
 	}
 	declared.EnrolledBy, _ = g.enrolledBy.Load().(string)
 	declared.Hardware = hardwareID(bootID(), g.Machine.Engines)
+	declared.Engines = enginesID(bootID(), networkID(), g.Machine.Engines)
 	for _, in := range g.instances {
 		in.mu.Lock()
 		declared.Instances = append(declared.Instances, in.spec)

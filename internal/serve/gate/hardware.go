@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"fmt"
 	"hash/fnv"
 	"sync"
 
@@ -24,4 +25,12 @@ func hardwareID(bootID string, engines []config.Engine) uint64 {
 		_, _ = sum.Write([]byte(" " + engine.URL))
 	}
 	return sum.Sum64()
+}
+
+// enginesID is plan.Gate's Engines. A URL means the same engine only within one network namespace.
+func enginesID(bootID string, network uint64, engines []config.Engine) uint64 {
+	if bootID == "" || network == 0 {
+		return 0
+	}
+	return hardwareID(fmt.Sprint(bootID, "/", network), engines)
 }
