@@ -5,4 +5,4 @@
 - **Cause:** The roster listed both for a while, and under a command the floor never falls.
 - **Fix:** A gate that has stopped reporting adds nothing to the floor if a later one has its address or its hardware. If the new one joined while the old one still ran, what it added comes off when that stops.
 - **Test:** `TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed`, `TestOneOfTwoLikePodsThatStopsInACommandStillCounts`.
-- **Cost:** Two pods on one host can look alike. So two such gates count twice while both report, and if the second joined under the command, the first is left out once it stops.
+- **Cost:** Two pods on one host can look alike. So two such gates count twice while both report, and if the second joined under the command, the first is left out once it stops. [X4403](X4403-overlapping-gates-pad-the-baseline.md) ends that for gates in one network namespace.
