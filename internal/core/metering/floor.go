@@ -52,7 +52,7 @@ func (e *Estimator) FollowRoster(members []plan.Member) {
 	e.members, e.followed = members, nil
 	places, hardware := make(map[string]bool, len(members)), make(map[uint64]bool, len(members))
 	engines := make(map[uint64]bool, len(members)) // the draw has these once, however many gates they have
-	for at := range slices.Backward(members) { // the last to join come first
+	for at := range slices.Backward(members) {     // the last to join come first
 		member := &members[at]
 		if !engines[member.Engines] && (places[placeOf(member)] || hardware[member.Hardware]) {
 			e.followed = append(e.followed, member)

@@ -57,12 +57,9 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	var answers, vacant, busy, slowdowns float64
 	duplicates := 0
 	for _, i := range p.all {
-		if i.duplicate { // it may take work, but its power is already counted
-			if duplicates++; i.silent {
-				i.takeOut()
-			} else {
-				p.use(i)
-			}
+		if i.duplicate {
+			duplicates++
+			p.useDuplicate(i)
 			continue
 		}
 		answers += float64(len(i.Answers))
@@ -145,6 +142,15 @@ func (p *pool) use(i *instance) {
 	if p.keepers != nil {
 		p.keepers.note(i)
 	}
+}
+
+// useDuplicate lets an instance take work, though another gate's report gives its power.
+func (p *pool) useDuplicate(i *instance) {
+	if i.silent {
+		i.takeOut()
+		return
+	}
+	p.use(i)
 }
 
 // list gives the estimate the instances that are steered.
