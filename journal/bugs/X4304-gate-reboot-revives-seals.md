@@ -1,4 +1,4 @@
-# X4304: lapsed seals came back after a gate's host rebooted
+# X4304: lapsed seals came back after a gate's host rebooted (open)
 
 **Found by** the second check of runs and origins, on real processes.
 
@@ -6,8 +6,7 @@
 
 **Cause.** In case the wall clock had stepped, a diary's seals were aged by no more than the host's uptime, as in [X3906](X3906-lapsed-seals-return-after-a-reboot.md).
 
-**Fix.** They go by the wall clock. A rebooted gate already counts as one that may have lost every seal, so a step is no worse than a lost disk.
+**Tried, and undone.** Seals went by the wall clock. That ended this case, but [gave keys a second answer](X4601-stepped-reboot-and-a-lost-roster.md) after a step of the clocks, which is worse.
+A gate alone cannot tell a slow reboot from a step. It could learn which from a node that kept the time, which was not built.
 
-**Test.** `TestSealsLapseWhileAGatesHostReboots` (`serve/registrar`). It replaces a test that the seal outlasts such a step, which a gate cannot tell from a slow reboot.
-
-**Cost.** A reboot with a forward step of the clock drops the diary's seals. That gives a second answer only where a lost disk does, in [K10](K10-keys-forgotten-in-a-crash.md).
+**Test.** `TestSealsLapseWhileAGatesHostReboots` (`serve/registrar`) is expected to fail.

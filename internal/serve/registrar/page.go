@@ -166,8 +166,11 @@ func readPage(path string, clk clock.Clock) (p page) {
 	}
 	id, uptime := boot()
 	age, sameBoot := uptime-p.Uptime, id != "" && id == p.Boot
-	if !sameBoot { // a step of the wall clock may lose seals, but no router relies on those of a host that has rebooted
+	if !sameBoot {
 		age = time.Since(time.UnixMilli(p.UnixMS))
+		if id != "" { // the wall clock may have stepped, and a seal had better last too long
+			age = min(age, last+uptime)
+		}
 	}
 	begunS := clk.NowS() - clk.Seconds(max(age, last))
 	p.sinceS = begunS + clk.Seconds(p.Since)

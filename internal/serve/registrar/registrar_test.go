@@ -18,6 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 var theKey = attempt.Key{1}
@@ -257,25 +258,31 @@ func TestALegacyThatComesByAnOldRosterIsNotTaken(t *testing.T) {
 	assert.True(t, r.Inherit(legacy))
 }
 
-// A step of the clock looks the same, so routers must see that the gate may have lost seals.
-func TestSealsLapseWhileAGatesHostReboots(t *testing.T) {
+// sealedAfterReboot reports whether a gate has a seal a minute after a boot, by which its wall clock has moved so far.
+func sealedAfterReboot(t *testing.T, moved time.Duration) bool {
 	options := onDisk(t)
-	options.Boot = 7
 	r := Open(options)
-	require.True(t, seal(r, theKey).Memory.Has(7))
+	seal(r, theKey)
 	crash(r)
 	data, err := os.ReadFile(r.diary.path)
 	require.NoError(t, err)
 	var before heading
 	lines, _ := cutRecord(data, &before)
-	before.UnixMS -= time.Hour.Milliseconds()
+	before.UnixMS -= moved.Milliseconds()
 	require.NoError(t, os.WriteFile(r.diary.path, append(appendRecord(nil, before), lines...), 0o600))
 	boot = func() (string, time.Duration) { return "another", time.Minute }
 	defer func() { boot = clock.Boot }()
-	assert.False(t, read(r.diary.path, options.Clock, 8).memory.Has(7))
-	sealed, unbroken := recall(options)
-	assert.False(t, sealed)
-	assert.False(t, unbroken)
+	sealed, _ := recall(options)
+	return sealed
+}
+
+func TestASealOutlastsARebootAtWhichTheClockSteps(t *testing.T) {
+	assert.True(t, sealedAfterReboot(t, time.Hour))
+}
+
+func TestSealsLapseWhileAGatesHostReboots(t *testing.T) {
+	sealed := sealedAfterReboot(t, 5*time.Minute)
+	knownbug.Expect(t, "X4304", func(t knownbug.T) { assert.False(t, sealed) })
 }
 
 func TestAGateThatHasLeftTheRosterComesBackAsNew(t *testing.T) {
