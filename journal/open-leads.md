@@ -26,9 +26,18 @@
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
 - In the latest record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
+- The record at `972ea66` (18,990 clients) had 30 lost texts, 40 refused clients, 4 gaps over 3 s and 50 readings of status that were out. None was traced.
+- In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room. A ceiling's `delivered_kw` included other load that had gone off.
+- In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
+- `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
 
 ## From reading alone
 
+- The grid's `BASELINE` report and a contract cut's own baseline may lack a late meter's correction. A ceiling's interval may be `short` with the meter under it. One that binds again restores `MissedKW`, but not `UnfoundedKW`.
+- A follower of 0.4.0 ignores an entry's `reopened` and `uncounted_kw`, and may diverge in an upgrade. A draft grid event that is edited into a standing request may pass for a cancellation.
+- A stopping gate with no router linked waits for none. A gate may be excused by an earlier process's last word, if one that no leader heard ran in between.
+- After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again. Gates that `2acbbaf` listed have origin 0, as does a diary that has begun again.
+- A step of the clocks is followed if a command was once recorded under such a time, and no node has been heard since a reboot.
 - A recovery's added revisions may hide a later roster. Seals that a router leaves lapse too soon if its volume moves to a host whose clock is ahead.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
@@ -44,6 +53,7 @@
 
 ## Not yet tried from outside
 
+- The fixes of X4306's second part, X4401 to X4403 and X4502 to X4504. Those to grid reports since X4206 were tried only lightly.
 - Real vLLM and SGLang, GPUs, meters, OpenADR servers, Kubernetes and systemd. HAProxy newer than 2.6.
 - 0.5.0 on separate machines, and a paused follower at ten times Larkspur.
 - A change of the set of controllers beside live keys; copied diaries, a read-only mount, and two gates with one name and directory.
