@@ -13,13 +13,19 @@ func (e event) creationStamp() string { return e.Created.UTC().Format(time.RFC33
 
 func (e event) isBare() bool { return e.cancelled() && len(e.Intervals) == 0 }
 
+// isDraft reports whether the event has yet to be given a date, or a length from now.
+func (e event) isDraft() bool {
+	t, _ := timetableOf(e, "") // The site's name only shifts the slots.
+	return len(t.slots) == 0 && (e.Period.Start == nil || e.Period.Start.IsZero())
+}
+
 // noteTimed notes the events that ask for reports and have had other times. Each is noted once in a spell, and again while it is bare,
 // so that more events than the ledger has room for do not push each other out at every round.
 func (r *reporter) noteTimed(events map[string]event, kept map[string]layout, recorded history, noted memos) {
 	timed := map[string]string{}
 	for id, e := range events {
 		hadCommands := slices.ContainsFunc(recorded[id], func(c record) bool { return !c.isWithdrawal() && c.RecordedAt.After(e.Created.Time) })
-		if len(e.ReportDescriptors) == 0 || e.isBare() && !hadCommands && !r.isCancellation(e, kept[id], noted) {
+		if len(e.ReportDescriptors) == 0 || e.isDraft() || e.isBare() && !hadCommands && !r.isCancellation(e, kept[id], noted) {
 			continue
 		}
 		if timed[id] = e.creationStamp(); e.isBare() || timed[id] != r.timed[id] {

@@ -42,18 +42,19 @@ type series struct {
 	reports int
 	// ofLast is set if the one report is on the event's last slots.
 	ofLast bool
+	// changes are those of the period, if the timing is left to the site.
+	changes []periodChange
 }
 
 // seriesOf lays out a descriptor's reports. Where the timing is left to the
 // site, there is one every period, on the period just past.
-func seriesOf(d reportDescriptor, t timetable, period time.Duration) series {
+func seriesOf(d reportDescriptor, t timetable, period time.Duration, changes ...periodChange) series {
 	if d.Frequency == 0 || len(t.slots) == 0 || t.implied && t.slots[0].empty() {
 		from := time.Unix(0, 0).AddDate(30, 0, 0)
 		if len(t.slots) > 0 {
 			from = t.slots[0].from
 		}
-		own := timetable{slots: []slot{{span: span{from, from.Add(period)}}}, lap: period, end: t.end, implied: true}
-		s := series{timetable: own, historical: true, count: 1, step: 1, reports: endless}
+		s := series{timetable: periodic(from, period, t.end), changes: changes, historical: true, count: 1, step: 1, reports: endless}
 		if d.Frequency != 0 && len(t.slots) > 0 && d.Repeat >= 0 {
 			s.reports = d.Repeat
 		}

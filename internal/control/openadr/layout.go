@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -25,6 +24,8 @@ type layout struct {
 	Units []string           `json:"units"`
 	// Cancelled is when a leader first saw the cancellation.
 	Cancelled time.Time `json:"cancelled,omitzero"`
+	// Replaced is when an edit did away with these series. Only the reports that were due by then are owed.
+	Replaced time.Time `json:"replaced,omitzero"`
 }
 
 // row is Count slots of one length, back to back, whose ids count up.
@@ -69,8 +70,10 @@ func (l layout) timetable() timetable {
 	return t
 }
 
-// end is when the event ended or was cancelled, or is to end.
-func (l layout) end() time.Time { return earlier(l.End, cmp.Or(l.Cancelled, forever)) }
+// end is when the layout ended, was cancelled or was replaced, or is to end.
+func (l layout) end() time.Time {
+	return earlier(l.End, earlier(cmp.Or(l.Cancelled, forever), cmp.Or(l.Replaced, forever)))
+}
 
 func (l layout) start() time.Time {
 	if len(l.Rows) == 0 {
@@ -101,9 +104,27 @@ func (m memos) setLayout(eventID string, l layout) {
 
 func (m memos) forgetLayout(eventID string) { m.set(layoutKey+eventID, "") }
 
-// setAside keeps the layout of a call that a new one replaces, under an id that no event can have.
-func (m memos) setAside(eventID string, l layout) {
-	m.setLayout(fmt.Sprint(eventID, ".", l.start().UnixMilli()), l)
+// setAside keeps the series that an event had in was, and no longer has in is, until their reports are sent.
+func (r *reporter) setAside(noted memos, e event, was, is layout, now time.Time) {
+	gone := was
+	gone.Asked, gone.Units, gone.Replaced = nil, nil, was.end()
+	for i, d := range was.Asked {
+		if !was.start().Equal(is.start()) || !slices.Contains(is.Asked, d) {
+			gone.Asked, gone.Units = append(gone.Asked, d), append(gone.Units, was.Units[i])
+		}
+	}
+	if len(gone.Asked) == 0 {
+		return
+	}
+	if e.changed().Before(was.end()) { // A report that was made before the edit was seen is owed too.
+		gone.Replaced = later(earlier(e.changed(), now), r.outbox.lastDue(e.ID)).UTC()
+	}
+	noted.setLayout(gone.asideID(e.ID), gone)
+}
+
+// asideID is an id that no event can have.
+func (l layout) asideID(eventID string) string {
+	return eventID + "." + digestOf([]any{l.start().UnixMilli(), l.Replaced.UnixMilli(), l.Asked})
 }
 
 // eventOfLayout takes a layout's id.
@@ -122,7 +143,7 @@ func (r *reporter) keepLayout(noted memos, eventID string, l layout, now time.Ti
 	}
 }
 
-// outlived returns the layouts of the events that the polls no longer give, or give as cancelled or called again, and that may be owed reports.
+// outlived returns the layouts of the events that the polls no longer give, or give as cancelled or with other series, and that may be owed reports.
 func (r *reporter) outlived(ctx context.Context, noted memos, events map[string]event, recorded history, now time.Time) map[string]layout {
 	waiting := r.outbox.eventIDs()
 	layouts, reachable := map[string]layout{}, events != nil
@@ -170,6 +191,7 @@ func (r *reporter) revised(l layout, e event, noted memos, now time.Time) layout
 			if slices.Equal(edited.Asked, l.Asked) {
 				edited.Units = l.Units // They may be the program's.
 			}
+			r.setAside(noted, e, l, edited, now)
 			return edited
 		}
 	}

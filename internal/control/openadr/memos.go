@@ -19,10 +19,12 @@ const (
 	layoutKey = "oadr.layout."
 	// timedKey and an event's id hold its creation stamp, if it has asked for reports with times that do not cancel it.
 	timedKey = "oadr.timed."
+	// periodsKey alone holds each report_s that leaders have had.
+	periodsKey = "oadr.periods"
 )
 
 // memoKinds have room of their own in the ledger, so that many of one kind push out none of another.
-var memoKinds = []string{versionKey, pausedKey, sentKey, layoutKey, timedKey}
+var memoKinds = []string{versionKey, pausedKey, sentKey, layoutKey, timedKey, periodsKey}
 
 // memos is the ledger's memos as one poll found them, and what the poll changes in them.
 type memos struct {

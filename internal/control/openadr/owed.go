@@ -69,6 +69,16 @@ func (o outbox) eventIDs() map[string]bool {
 	return ids
 }
 
+// lastDue is when the latest of an event's reports fell due, or zero.
+func (o outbox) lastDue(eventID string) (at time.Time) {
+	for _, r := range o {
+		if r.EventID == eventID {
+			at = later(at, r.dueAt)
+		}
+	}
+	return at
+}
+
 // trim removes and returns the reports that are given up.
 func (o outbox) trim(now time.Time) (lost []*owed) {
 	for _, r := range slices.SortedFunc(maps.Values(o), func(a, b *owed) int { return a.dueAt.Compare(b.dueAt) }) {

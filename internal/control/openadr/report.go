@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 )
 
 // report is the standard's reportRequest.
@@ -41,6 +40,8 @@ type reporter struct {
 	ended      chan []event
 	lookedBack bool
 	holds      holds
+	// used is what periods last gave.
+	used []periodChange
 }
 
 type seriesKey struct {
@@ -65,19 +66,17 @@ func (r *reporter) sendDue(ctx context.Context) {
 	recorded, made := r.history(), map[seriesKey]int{}
 	events, noted := r.events(), r.memos()
 	maps.Copy(noted.changed, r.unsaved)
+	r.used = r.periods(ctx, noted, f.now)
 	kept := noted.layouts()
 	r.noteTimed(events, kept, recorded, noted)
 	for id, e := range events {
 		l, err := layoutOf(e, r.cfg.Grid.ClientName)
-		was, wasKept := kept[id]
+		was := kept[id]
 		if err != nil || e.unreadable != nil || r.isCancellation(e, was, noted) {
 			continue
 		}
 		f.commands = recorded[id]
-		if calledAgain := wasKept && !was.start().Equal(l.start()) && !e.changed().Before(was.end()); calledAgain {
-			r.makeDue(id, was, f, made, false)
-			noted.setAside(id, was)
-		}
+		r.setAside(noted, e, was, l, f.now)
 		r.makeDue(id, l, f, made, false)
 		r.keepLayout(noted, id, l, f.now)
 	}
@@ -126,9 +125,8 @@ func (r *reporter) sendDue(ctx context.Context) {
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
 func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]int, longOver bool) {
 	t := l.timetable()
-	period := time.Duration(r.cfg.Grid.ReportPeriodS() * float64(time.Second))
 	for i, d := range l.Asked {
-		s, whole := seriesOf(d, t, period), endless
+		s, whole := seriesOf(d, t, r.used[0].Period, r.used[1:]...), endless
 		if !l.Cancelled.IsZero() {
 			if !s.historical { // Nothing is left to forecast.
 				continue
@@ -136,12 +134,15 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 			s, whole = s.cutShort(l.Cancelled), s.due(l.Cancelled)
 		}
 		key := seriesKey{eventID, s.slots[0].from.UnixMilli(), d}
-		due := s.due(f.now)
-		next, begun := r.made[key]
+		counted, due := key, s.due(f.now)
+		if !l.Replaced.IsZero() { // Another edit may bring the series back, and this count is not of that one.
+			counted.eventID, due = l.asideID(eventID), s.due(earlier(f.now, l.Replaced))
+		}
+		next, begun := r.made[counted]
 		if !begun {
 			next = max(min(s.due(l.Created), due-1), due-maxBacklog, 0)
 		}
-		for k := max(next, due-maxOwed, made[key]); k < due; k++ {
+		for k := max(next, due-maxOwed, made[counted]); k < due; k++ {
 			for part, slots := range slices.Collect(slices.Chunk(s.covers(k), maxReportIntervals)) {
 				o := &owed{
 					report: r.compose(eventID, d, l.Units[i], slots, f), series: key, place: place{k, part, k >= whole},
@@ -154,7 +155,7 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 				}
 			}
 		}
-		made[key] = max(next, due)
+		made[counted] = max(next, due)
 	}
 }
 
