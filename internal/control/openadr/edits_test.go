@@ -3,6 +3,7 @@ package openadr
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,4 +139,33 @@ func TestADraftThatBecomesAStandingRequestIsNoCancellation(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEventThatIsCancelledAndRestoredWhileReportsFailGetsItsWholeReport(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+		fields := asks(in(0), "PT20S", simpleLevel, 0, 0) + atItsEnd
+		l.with(func() { l.interfere = unavailable("/reports") })
+		l.publish("e", fields)
+		l.publish("e", asks(startNow, "PT0S", simpleLevel, 0)+atItsEnd)
+		time.Sleep(aPoll)
+		l.publish("e", fields)
+		l.with(func() { l.interfere = nil })
+		time.Sleep(40 * time.Second)
+		assert.Equal(t, []int{10, 10, 11}, l.reportedIDs())
+	})
+}
+
+func TestIntervalsThatAreListedOutOfOrderAreReportedOnceTheyHaveRun(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		var intervals []string
+		for _, n := range []int{1, 2, 0} {
+			intervals = append(intervals, fmt.Sprintf(`{"id": %d, "intervalPeriod": {"start": %q, "duration": "PT10S"},
+				"payloads": [{"type": "SIMPLE", "values": [1]}]}`, n, in(time.Duration(n+1)*10*time.Second)))
+		}
+		l.put("e", `"intervals": [`+strings.Join(intervals, ",")+`], "reportDescriptors": [{"payloadType": "OPERATING_STATE"}, {"payloadType": "DEMAND", "frequency": 0}]`)
+		time.Sleep(40*time.Second + aPoll)
+		assert.Equal(t, []string{"0 PT10S RUNNING_CURTAILED OK 1 PT10S RUNNING_CURTAILED OK 2 PT10S RUNNING_CURTAILED OK"}, l.reported("OPERATING_STATE"))
+		assert.Len(t, l.reported("DEMAND"), 3)
+	})
 }

@@ -47,6 +47,7 @@ func layoutOf(e event, site string) (layout, error) {
 	for _, d := range l.Asked {
 		l.Units = append(l.Units, e.reportUnits(d))
 	}
+	slices.SortStableFunc(t.slots, func(a, b slot) int { return a.from.Compare(b.from) }) // Reports fall due in order of time.
 	for _, s := range t.slots {
 		if last := len(l.Rows) - 1; last >= 0 {
 			if next := l.Rows[last].slot(l.Rows[last].Count); next.id == s.id && next.from.Equal(s.from) && next.to.Equal(s.to) {
@@ -74,6 +75,8 @@ func (l layout) timetable() timetable {
 func (l layout) end() time.Time {
 	return earlier(l.End, earlier(cmp.Or(l.Cancelled, forever), cmp.Or(l.Replaced, forever)))
 }
+
+func (l layout) isEndedEarly() bool { return !l.Cancelled.IsZero() || !l.Replaced.IsZero() }
 
 func (l layout) start() time.Time {
 	if len(l.Rows) == 0 {

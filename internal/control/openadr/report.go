@@ -135,10 +135,13 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 		}
 		key := seriesKey{eventID, s.slots[0].from.UnixMilli(), d}
 		counted, due := key, s.due(f.now)
-		if !l.Replaced.IsZero() { // Another edit may bring the series back, and this count is not of that one.
-			counted.eventID, due = l.asideID(eventID), s.due(earlier(f.now, l.Replaced))
+		if l.isEndedEarly() { // An edit may bring the series back, and this count is not of that one.
+			counted.eventID, due = l.asideID(eventID), s.due(earlier(f.now, l.end()))
 		}
 		next, begun := r.made[counted]
+		if !begun {
+			next, begun = r.made[key]
+		}
 		if !begun {
 			next = max(min(s.due(l.Created), due-1), due-maxBacklog, 0)
 		}
