@@ -34,7 +34,7 @@
 ## From reading alone
 
 - The grid's `BASELINE` report and a contract cut's own baseline may lack a late meter's correction. A ceiling's interval may be `short` with the meter under it. One that binds again restores `MissedKW`, but not `UnfoundedKW`.
-- A follower of 0.4.0 ignores an entry's `reopened` and `uncounted_kw`, and may diverge in an upgrade. A draft grid event that is edited into a standing request may pass for a cancellation.
+- A follower of 0.4.0 ignores an entry's `reopened` and `uncounted_kw`, and may diverge in an upgrade.
 - A stopping gate with no router linked waits for none. A gate may be excused by an earlier process's last word, if one that no leader heard ran in between.
 - After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again. Gates that `2acbbaf` listed have origin 0, as does a diary that has begun again.
 - A step of the clocks is followed if a command was once recorded under such a time, and no node has been heard since a reboot.
@@ -49,7 +49,6 @@
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
 - A router with no plan has its overflow refused in a cut.
-- Sent grid reports are noted by number, so after a change of `report_s` a new leader may skip or repeat some. A failed report may be lost if its event's start or descriptors are edited as it runs, and the leader then changes.
 
 ## Not yet tried from outside
 
