@@ -114,6 +114,22 @@ func TestACeilingsCorrectionOutlastsItsBinding(t *testing.T) {
 	}
 }
 
+func TestADroppedGuessOutlastsACeilingsBinding(t *testing.T) {
+	s := newSite(func(s *site) { s.meter = missing })
+	for at := range s.history {
+		s.history[at].AbsentKW = 500
+	}
+	s.command()
+	ceiling := &plan.Order{CommandID: "ceiling", BaselineKW: s.baselineKW, FreshBaseline: true, Modelled: true, Ceiling: true}
+	s.follow(ceiling, 5)
+	assert.InDelta(t, -500, s.BaselineMissedKW("ceiling"), 20, "status must not give it as delivered")
+	s.meter = healthy
+	for _, s.commanded = range []bool{true, false, true} {
+		s.follow(ceiling, 40)
+		assert.InDelta(t, 500, s.Verdict().BaselineOverKW["ceiling"], 80, s.commanded)
+	}
+}
+
 func TestAGuessAtAbsentMachinesReachesASuccessorAndTheReport(t *testing.T) {
 	s := newSite(func(s *site) { s.meter = missing })
 	for at := range s.history {

@@ -39,12 +39,21 @@ type ownFloor struct {
 	MissedKW float64
 	// AbsentKW of such a baseline is a guess at machines that are still absent, and UnfoundedKW one that has since been dropped.
 	AbsentKW, UnfoundedKW float64
+	Foreign               foreignBaseline
 }
 
 func (f *ownFloor) keep(earlier ownFloor) {
 	f.KW = earlier.KW
-	if f.Modelled && sameKW(f.BaselineKW, earlier.BaselineKW) { // one that the record has corrected since needs no more
-		f.MissedKW, f.AbsentKW, f.UnfoundedKW = earlier.MissedKW, earlier.AbsentKW, earlier.UnfoundedKW
+	f.keepDoubts(earlier)
+}
+
+func (f *ownFloor) keepDoubts(earlier ownFloor) {
+	if !sameKW(f.BaselineKW, earlier.BaselineKW) { // one that the record has corrected since needs no more
+		return
+	}
+	f.UnfoundedKW, f.Foreign = earlier.UnfoundedKW, earlier.Foreign
+	if f.Modelled {
+		f.MissedKW, f.AbsentKW = earlier.MissedKW, earlier.AbsentKW
 	}
 }
 
@@ -52,6 +61,11 @@ func (f *ownFloor) keep(earlier ownFloor) {
 func (f *ownFloor) followAbsent(kw float64) {
 	droppedKW := max(f.AbsentKW-kw, 0)
 	f.AbsentKW, f.UnfoundedKW = f.AbsentKW-droppedKW, f.UnfoundedKW+droppedKW
+}
+
+// unfoundedKW is as much of a command's baseline as may never have been drawn, and has left the estimate since.
+func (e *Estimator) unfoundedKW(own ownFloor) float64 {
+	return own.UnfoundedKW + e.paddingKW(own.Foreign)
 }
 
 // absentKW is what absent machines are taken to add to facility power.
@@ -144,15 +158,20 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	fresh, olderCut := false, false
 	for _, each := range order.All() {
 		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW - each.MovedKW, KW: c.FloorKW, Ceiling: each.Ceiling, Modelled: each.Modelled}
-		if at := slices.IndexFunc(c.Floors, func(f ownFloor) bool { return f.CommandID == each.CommandID }); at >= 0 {
+		same := func(f ownFloor) bool { return f.CommandID == each.CommandID }
+		if at := slices.IndexFunc(c.Floors, same); at >= 0 {
 			own.keep(c.Floors[at])
 			olderCut = olderCut || !each.Ceiling
 		} else if at := c.floorOf(own.BaselineKW); at >= 0 {
 			own.keep(c.Floors[at]) // it has kept that one's baseline
 		} else {
-			if own.Modelled {
+			if at := slices.IndexFunc(e.Shown, same); at >= 0 { // a ceiling binds again
+				own.keepDoubts(e.Shown[at])
+			} else if own.Modelled {
 				own.AbsentKW = e.inBaseline(func(s *second) float64 { return s.AbsentKW })
-				own.MissedKW = e.BaselineMissedKW(own.CommandID) // a ceiling may bind again
+				own.Foreign = e.foreignInBaseline()
+			} else if each.FreshBaseline { // the meter may have given only half of it
+				own.Foreign = e.foreignInBaseline()
 			}
 			if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
 				own.KW, fresh = e.baselineFloorKW(), true
@@ -223,11 +242,11 @@ func (e *Estimator) BaselineLacksKW(commandID string) float64 {
 	return 0
 }
 
-// BaselineMissedKW is how much too low the meter has shown a command's baseline to be, if that came from the model and is well out.
+// BaselineMissedKW is how much too low a command's baseline has proved, if that came from the model and is well out.
 func (e *Estimator) BaselineMissedKW(commandID string) float64 {
 	for _, own := range e.shown() {
-		if own.CommandID == commandID && math.Abs(own.MissedKW) > e.Meter.bandKW(e.PowerKW()) {
-			return own.MissedKW
+		if kw := own.MissedKW - e.unfoundedKW(own); own.CommandID == commandID && math.Abs(kw) > e.Meter.bandKW(e.PowerKW()) {
+			return kw
 		}
 	}
 	return 0
@@ -258,11 +277,11 @@ func (e *Estimator) NextBaselineLacksKW(baselineKW float64) float64 {
 }
 
 func (e *Estimator) lacksKW(own ownFloor) float64 {
-	kw := max(e.Command.UnconfirmedKW-e.unconfirmedKW(e.countedFromKW(own)), 0)
+	kw := max(e.Command.UnconfirmedKW-e.unconfirmedKW(e.countedFromKW(own)), 0) - e.overshotKW(own)
 	if own.Ceiling { // its limit owes nothing to its baseline
 		return kw
 	}
-	return kw + own.MissedKW - own.UnfoundedKW
+	return kw + own.MissedKW - e.unfoundedKW(own)
 }
 
 // creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a

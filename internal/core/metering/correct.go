@@ -119,5 +119,6 @@ func (e *Estimator) believe(c *check, spanS float64) {
 		}
 	}
 	e.ShownHungKW = max(c.before.LessKW+min(silentKW, 0), 0)
+	e.meterForeign(c)
 	e.Confirmed, e.believedAtS, e.Meter.Jump = c.then.Work, e.last.AtS, jump{}
 }

@@ -20,6 +20,8 @@ type Draw struct {
 	HungW float64
 	// AbsentW is the same for machines that are silent while others are heard.
 	AbsentW float64
+	// ForeignW is the part of work that reached engines around their gates.
+	ForeignW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.
@@ -38,6 +40,7 @@ func (d *Draw) Add(other Draw) {
 	d.SilentVariance += other.SilentVariance
 	d.HungW += other.HungW
 	d.AbsentW += other.AbsentW
+	d.ForeignW += other.ForeignW
 	d.StrandedW += other.StrandedW
 	d.ReturnedW += other.ReturnedW
 	d.ReturnedAfterS = max(d.ReturnedAfterS, other.ReturnedAfterS)

@@ -35,6 +35,9 @@ func (w work) minus(other work) work { return work{w.NowKW - other.NowKW, w.Cool
 // learned is what outlasts a leader. It holds no times, only spans.
 type learned struct {
 	Work work
+	// Foreign is the part of that which may count twice, and MeteredForeignKW as much of it as the floor allows for.
+	Foreign          work
+	MeteredForeignKW float64
 	// GuessingForS is how much longer cooling is taken as settled, for want of a past.
 	GuessingForS float64
 	FloorKW      float64
@@ -152,6 +155,7 @@ func (e *Estimator) followWork(elapsedS float64) {
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
+	e.followForeign(elapsedS)
 	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
 	if e.GuessingForS > 0 {
 		e.Work.CooledKW = e.Work.NowKW

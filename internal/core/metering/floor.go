@@ -137,6 +137,11 @@ func (e *Estimator) setFloor(kw float64) {
 	}
 	if levelKW, first := e.firstLevelKW(kw); e.Command.Watched && first {
 		e.Command.shiftLevel(e.FloorKW, levelKW, e.configuredFloorKW())
+		for at, own := range e.Command.Floors {
+			if own.Modelled { // what still counts twice is in that shift
+				e.Command.Floors[at].UnfoundedKW, e.Command.Floors[at].Foreign = e.unfoundedKW(own), foreignBaseline{}
+			}
+		}
 	}
 	e.FloorKW = kw
 	for i := range e.history {

@@ -30,6 +30,8 @@ type second struct {
 	HungKW float64 `cbor:"-"`
 	// AbsentKW is the same for absent machines. A baseline keeps it, since they may stay away: see followAbsent.
 	AbsentKW float64 `cbor:"-"`
+	// ForeignKW is the part that may count twice.
+	ForeignKW float64 `cbor:"-"`
 }
 
 // history has an entry a second, and ends at the last tick.
@@ -133,6 +135,7 @@ func (e *Estimator) record(past []Sample) {
 	if e.blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
 		now.AbsentKW = e.absentKW()
 	}
+	now.ForeignKW = e.workKW(e.Foreign)
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {
 		h = h.recall(past, now)

@@ -13,12 +13,21 @@ type Memory struct {
 	Last, Changed Sample
 	// Guesses has HungKW and AbsentKW of the seconds that have any, by their places in History, whose own form is fixed.
 	Guesses map[int][2]float64 `cbor:",omitempty"`
+	// ForeignKW is the same for that field.
+	ForeignKW map[int]float64 `cbor:",omitempty"`
 }
 
 // Memory returns a copy of what has been learned.
 func (e *Estimator) Memory() Memory {
 	var guesses map[int][2]float64
+	var foreignKW map[int]float64
 	for at := range e.history {
+		if kw := e.history[at].ForeignKW; kw != 0 {
+			if foreignKW == nil {
+				foreignKW = map[int]float64{}
+			}
+			foreignKW[at] = kw
+		}
 		if s := &e.history[at]; s.HungKW > 0 || s.AbsentKW > 0 {
 			if guesses == nil {
 				guesses = map[int][2]float64{}
@@ -28,7 +37,7 @@ func (e *Estimator) Memory() Memory {
 	}
 	return Memory{
 		Known: new(e.learned), CoolingShare: e.site.CoolingShare, HostW: e.site.HostWPerAccelerator, OtherLoadKW: e.site.OtherLoadKW,
-		History: slices.Clone(e.history), Last: e.last, Changed: e.changed, Guesses: guesses,
+		History: slices.Clone(e.history), Last: e.last, Changed: e.changed, Guesses: guesses, ForeignKW: foreignKW,
 	}
 }
 
@@ -54,7 +63,7 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 	for i := range e.history {
 		s := &e.history[i]
 		s.AtS, s.FloorKW = s.AtS+shiftS, s.FloorKW+editKW
-		s.HungKW, s.AbsentKW = memory.Guesses[i][0], memory.Guesses[i][1]
+		s.HungKW, s.AbsentKW, s.ForeignKW = memory.Guesses[i][0], memory.Guesses[i][1], memory.ForeignKW[i]
 		if s.Metered {
 			e.believedAtS = s.AtS + e.site.MeterDelayS
 		}

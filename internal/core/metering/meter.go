@@ -166,7 +166,7 @@ func (e *Estimator) verdictOf(state State) Verdict {
 		}
 	}
 	for _, own := range e.shown() {
-		if overKW := own.UnfoundedKW - own.MissedKW; overKW > e.Meter.bandKW(e.PowerKW()) {
+		if overKW := e.unfoundedKW(own) - own.MissedKW; overKW > e.Meter.bandKW(e.PowerKW()) {
 			if verdict.BaselineOverKW == nil {
 				verdict.BaselineOverKW = map[string]float64{}
 			}

@@ -72,6 +72,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			watts := silentW(p, i)
 			p.guesses.note(i, watts)
 			p.assumeDrawing(i, watts)
+			p.noteForeign(i, watts)
 			if contact.cutOff && !i.machine.silent(contact.lastS) {
 				p.use(i)
 			} else {
@@ -86,6 +87,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			watts := max(p.watts(nowS, i), i.downW())
 			p.draw.AcceleratorW += watts
 			p.draw.RecentW += max(p.recentW(i), i.downW())
+			p.noteForeign(i, watts)
 			p.guesses.check(nowS, i, watts, &p.draw)
 			if !i.up {
 				p.noteDown(i, watts-p.watts(nowS, i))
@@ -108,6 +110,18 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
+}
+
+// noteForeign sets apart what a second gate of the engine would count too. Two gates that both have work there take half each.
+func (p *pool) noteForeign(i *instance, watts float64) {
+	if i.Foreign == 0 {
+		return
+	}
+	workW := max(watts-i.Hardware.Profile.IdleW, 0)
+	if len(i.Answers) > 0 {
+		workW /= 2
+	}
+	p.draw.ForeignW += workW
 }
 
 // noteDown accounts for an instance that is down, whose sensors read sensedW over what its load would draw.

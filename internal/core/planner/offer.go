@@ -36,6 +36,7 @@ func (p *Planner) renewOffer(nowS float64) {
 	} else {
 		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
+	o.baselineKW -= p.power.NextPaddingKW()
 	firmKW := p.allocator.FirmKW(o.baselineKW, forecast.DeadlineS)
 	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
 	o.follow(nowS, firmKW)

@@ -5,8 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
@@ -59,7 +62,7 @@ func TestOneOfTwoLikePodsThatStopsInACommandStillCounts(t *testing.T) {
 // overlap is a site with no meter, whose first machines can have a second gate that sees the first one's requests as foreign.
 type overlap struct{ *site }
 
-const overlapped = 30
+const overlapped, otherKW = 30, 100
 
 func newOverlap(known bool) *overlap {
 	o := &overlap{site: newSite()}
@@ -140,6 +143,153 @@ func TestTwoGatesOfTheSameEnginesPadNoBaseline(t *testing.T) { checkBaselineOfAn
 func TestTwoGatesOfTheSameEnginesCountOnceUnderACeiling(t *testing.T) {
 	checkCeilingOverAnOverlap(t, true, false)
 	checkCeilingOverAnOverlap(t, true, true)
+}
+
+// endOverlap leaves each engine with one gate. The planner cannot tell which is the newer, so it is the one that takes no work here.
+func (o *overlap) endOverlap() {
+	o.beforeStep = nil
+	for m := range overlapped {
+		o.roster = o.roster.Leave(fmt.Sprint("new-", m))
+	}
+	o.SetRoster(o.roster)
+}
+
+// strangers has gates that declare nothing by which to know that they share engines. The new ones are cordoned.
+func strangers(meter bool) *overlap {
+	o := &overlap{site: newSite()}
+	o.Planner, o.meter = newPlanner(o.roster), noMeter
+	if meter {
+		o.meter = o.meterWithOtherLoad
+	}
+	o.run(40)
+	o.startNew()
+	o.cordonNew()
+	o.run(40)
+	return o
+}
+
+// meterWithOtherLoad reads enough to be believed during an overlap.
+func (o *overlap) meterWithOtherLoad(trueKW float64) (float64, bool) {
+	return trueKW + otherKW + 1e-6*o.nowS, true
+}
+
+func (o *overlap) cordonNew() {
+	var names []string
+	for m := range overlapped {
+		names = append(names, fmt.Sprint("new-", m))
+	}
+	o.SetCordoned(names)
+}
+
+func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {
+	const cutKW = 30
+	for name, c := range map[string]struct{ before, after func(*overlap) }{
+		"both stay":       {},
+		"one then leaves": {after: (*overlap).endOverlap},
+		"one has just left": {before: func(o *overlap) {
+			o.endOverlap()
+			o.run(2)
+		}},
+		"one leaves under a new leader": {after: func(o *overlap) {
+			o.succeed()
+			o.endOverlap()
+		}},
+		"a new leader takes the command": {after: (*overlap).endOverlap, before: func(o *overlap) {
+			o.succeed()
+			o.cordonNew()
+			o.run(1)
+		}},
+	} {
+		o := strangers(false)
+		beforeKW := o.trueKW()
+		if c.before != nil {
+			c.before(o)
+		}
+		o.command(cutKW, 600)
+		o.order.Modelled, o.order.FreshBaseline = true, true
+		o.run(15)
+		if c.after != nil {
+			c.after(o)
+		}
+		o.run(25)
+		assert.Equal(t, planner.Holding, o.last.Status.State, name)
+		assert.InDelta(t, cutKW+6, beforeKW-o.trueKW(), 6, name)
+		assert.InDelta(t, beforeKW-o.trueKW()-2, o.last.Status.DeliveredKW, 3, name)
+	}
+}
+
+func TestAnOverlapThatEndsAfterTheMeterIsLostMakesNoRoom(t *testing.T) {
+	const cutKW = 30
+	for _, ceiling := range []bool{false, true} {
+		o := strangers(true)
+		require.Equal(t, metering.OK, o.last.Status.Meter)
+		trueCutKW := o.command(cutKW, 600)
+		o.order.Ceiling, o.order.FreshBaseline = ceiling, true
+		o.run(30)
+		o.meter = noMeter
+		o.run(10)
+		o.endOverlap()
+		o.run(25)
+		assert.Greater(t, trueCutKW()-otherKW, float64(cutKW), "ceiling: %v", ceiling)
+		assert.Less(t, o.last.Status.DeliveredKW, trueCutKW()-otherKW+1, "ceiling: %v", ceiling)
+	}
+}
+
+func TestAnOverlapThatSetsTheMeterAsidePadsNoCut(t *testing.T) {
+	const cutKW = 30
+	for _, beforeS := range []float64{12, 25} {
+		o := &overlap{site: newSite()}
+		beforeKW := o.trueKW()
+		o.startNew()
+		o.cordonNew()
+		o.run(beforeS)
+		require.Equal(t, metering.Disagrees, o.last.Status.Meter)
+		_, measured := o.BaselineKW(o.nowS, plan.DefaultBaselineS)
+		o.command(cutKW, 600)
+		o.order.Modelled, o.order.FreshBaseline = !measured, true
+		o.run(5)
+		o.endOverlap()
+		o.run(40)
+		assert.Equal(t, metering.OK, o.last.Status.Meter)
+		assert.InDelta(t, cutKW+5, beforeKW-o.trueKW(), 6, beforeS)
+		assert.InDelta(t, beforeKW-o.trueKW(), o.last.Status.DeliveredKW, 3, beforeS)
+	}
+}
+
+func TestAMeterThatIsBelievedDuringAnOverlapLeavesNoPadding(t *testing.T) {
+	const cutKW = 30
+	for _, heardBefore := range []bool{false, true} {
+		o := &overlap{site: newSite()}
+		o.Planner, o.meter = newPlanner(o.roster), noMeter
+		if heardBefore {
+			o.meter = o.meterWithOtherLoad
+		}
+		o.run(40)
+		o.meter = noMeter
+		o.run(10)
+		beforeKW := o.trueKW()
+		o.startNew()
+		o.cordonNew()
+		o.run(35)
+		o.command(cutKW, 600)
+		o.order.Modelled, o.order.FreshBaseline = true, true
+		o.run(15)
+		o.meter = o.meterWithOtherLoad
+		o.run(20)
+		o.endOverlap()
+		o.run(40)
+		assert.InDelta(t, cutKW+6, beforeKW-o.trueKW(), 6, heardBefore)
+		assert.InDelta(t, beforeKW-o.trueKW()-2, o.last.Status.DeliveredKW, 3, heardBefore)
+	}
+}
+
+func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
+	o := strangers(false)
+	o.endOverlap()
+	o.run(10)
+	offeredKW := o.last.Status.AvailableKW
+	o.run(60)
+	assert.Less(t, offeredKW, o.last.Status.AvailableKW+2)
 }
 
 func TestOverlappingGatesInTwoContainersPadNoBaseline(t *testing.T) {
