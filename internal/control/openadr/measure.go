@@ -18,6 +18,9 @@ const (
 	qualityMissing   = "MISSING"
 )
 
+// lead is how long before an interval a sample may still speak for it.
+const lead = time.Minute
+
 // facts is what a report can draw on.
 type facts struct {
 	now        time.Time
@@ -88,7 +91,7 @@ func (f facts) reading(over span) (any, string) {
 
 // metered never falls back on the model.
 func (f facts) metered(over span) (any, string) {
-	const lead, whole, usable = time.Minute, 0.95, 0.5
+	const whole, usable = 0.95, 0.5
 	samples := f.samples(over.from.Add(-lead), over.to)
 	kw, coverage := settlement.MeanKW(samples, over.from, over.to, f.clockScale, f.status.BaselineKW)
 	switch {
@@ -105,16 +108,19 @@ func heldDuring(c record, over span) bool {
 	return c.Started() && !(span{later(c.Start, over.from), earlier(c.End, over.to).Add(-time.Millisecond)}).empty()
 }
 
+// baseline is lowered as the settlement report's is, or the utility would be shown a cut that was not made.
 func (f facts) baseline(over span) (any, string) {
 	i := slices.IndexFunc(f.commands, func(c record) bool { return heldDuring(c, over) })
-	switch {
-	case i < 0:
+	if i < 0 {
 		return nil, qualityMissing
-	case f.commands[i].Baseline.Source == command.FromModel:
-		return f.commands[i].Baseline.KW, qualityEstimated
-	default:
-		return f.commands[i].Baseline.KW, qualityOK
 	}
+	c := f.commands[i].Command
+	to := earlier(earlier(over.to, c.End), f.now)
+	kw := settlement.BaselineKW(c, f.samples(earlier(over.from, to).Add(-lead), to), c.SinceStartS(to))
+	if c.Baseline.Source == command.FromModel || kw != c.Baseline.KW {
+		return kw, qualityEstimated
+	}
+	return kw, qualityOK
 }
 
 // available is the present offer, which says little of times far from now.

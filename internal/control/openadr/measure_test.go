@@ -7,8 +7,31 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 )
+
+func TestAnEstimatedBaselineIsReportedAsTheMeterHasLoweredIt(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	at := func(minutes time.Duration) time.Time { return start.Add(minutes * time.Minute) }
+	var kept command.Record
+	for when := at(1); when.Before(at(6)); when = when.Add(time.Second) {
+		verdict := metering.Verdict{State: metering.OK, BaselineOverKW: map[string]float64{"cut": 700}}
+		kept.Samples = append(kept.Samples, command.Sample{AtMS: when.UnixMilli(), KW: 6600, Verdict: verdict})
+	}
+	for source, wantKW := range map[command.Source]float64{command.FromModel: 7000, command.FromContract: 7700} {
+		cut := command.Command{
+			Request: command.Request{ID: "cut"}, Start: start, StartedAt: start, End: at(15), ClockScale: 1,
+			Outcome: command.Active, Baseline: command.Frozen{KW: 7700, Source: source},
+		}
+		f := facts{now: at(6), clockScale: 1, commands: []record{{Command: cut}}}
+		f.samples = func(from, to time.Time) []command.Sample { return kept.Between(from, to).Samples }
+		for _, over := range []span{{at(0), at(5)}, {at(10), at(15)}} {
+			kw, _ := f.baseline(over)
+			assert.Equal(t, wantKW, kw, source)
+		}
+	}
+}
 
 func TestALeadersDoubtOfTheMeterOutlivesIt(t *testing.T) {
 	for name, test := range map[string]struct{ level, restarts int }{

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/control/meterfile"
@@ -162,14 +163,28 @@ func (r *Report) covered(name string, file *meterfile.Series) error {
 		name, utc(r.Command.Start), utc(r.timeAt(r.HeldS)), utc(from), utc(to))
 }
 
-// takeBaseline settles on a given baseline, even one that the site was not steered by. One given afterwards comes first.
-func (r *Report) takeBaseline() {
-	for i, sample := range r.input.Record.Samples { // the last word counts, since a first reading may be a stray
-		if sample.State == metering.OK && r.meter.samples[i].AtS < r.HeldS-1 {
-			r.overKW = sample.BaselineOverKW[r.ID]
+// BaselineKW is a command's baseline, less what the samples up to heldS have shown it to be too high. A given one stands.
+func BaselineKW(c command.Command, samples []command.Sample, heldS float64) float64 {
+	if c.Baseline.Source == command.FromContract {
+		return c.Baseline.KW
+	}
+	return c.Baseline.KW - overKW(c, samples, heldS)
+}
+
+// overKW is how much too high the site's own baseline has proved. The last word counts, since a first reading may be a stray.
+func overKW(c command.Command, samples []command.Sample, heldS float64) float64 {
+	for _, sample := range slices.Backward(samples) {
+		if sample.State == metering.OK && c.SinceStartS(time.UnixMilli(sample.AtMS)) < heldS-1 {
+			return sample.BaselineOverKW[c.ID]
 		}
 	}
-	r.BaselineKW -= r.overKW
+	return 0
+}
+
+// takeBaseline settles on a given baseline, even one that the site was not steered by. One given afterwards comes first.
+func (r *Report) takeBaseline() {
+	r.overKW = overKW(r.Command, r.input.Record.Samples, r.HeldS)
+	r.BaselineKW = BaselineKW(r.Command, r.input.Record.Samples, r.HeldS)
 	afterwardsKW := r.input.BaselineKW
 	if file := r.input.Baselines; file != nil {
 		afterwardsKW, _ = file.MeanKW(r.Command.Start, r.timeAt(r.HeldS))

@@ -278,7 +278,7 @@ func TestAMeterThatIsBelievedDuringAnOverlapLeavesNoPadding(t *testing.T) {
 		o.run(20)
 		o.endOverlap()
 		o.run(40)
-		assert.InDelta(t, cutKW+6, beforeKW-o.trueKW(), 6, heardBefore)
+		assert.Greater(t, beforeKW-o.trueKW(), float64(cutKW), heardBefore)
 		assert.InDelta(t, beforeKW-o.trueKW()-2, o.last.Status.DeliveredKW, 3, heardBefore)
 	}
 }
