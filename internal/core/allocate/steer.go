@@ -112,6 +112,11 @@ func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 		if order.ReleaseToKW > 0 {
 			targetKW = min(targetKW, order.ReleaseToKW-s.NoiseKW)
 		}
+		for _, other := range order.Others {
+			if other.EarlierFallKW < 0 { // the record set that limit by a baseline that has proved too high
+				targetKW = min(targetKW, a.heldKW(atS, other))
+			}
+		}
 	}
 	if order.RampKW > 0 {
 		return min(targetKW, order.RampKW)

@@ -26,6 +26,8 @@ type commandRecord struct {
 	RiseKW float64
 	// ReturnedKW is what machines that have lately ended a silence drew beyond what was assumed.
 	ReturnedKW float64
+	// MeteredForS is for how long of the command a meter has been believed.
+	MeteredForS float64
 }
 
 // ownFloor is the floor that one command is counted from.
@@ -40,6 +42,8 @@ type ownFloor struct {
 	// AbsentKW of such a baseline is a guess at machines that are still absent, and UnfoundedKW one that has since been dropped.
 	AbsentKW, UnfoundedKW float64
 	Foreign               foreignBaseline
+	// SiteKW and DisputedKW are the order's. BorneOutKW is the part of MissedKW that bearOut gave, and MeteredFromS the first MeteredForS.
+	SiteKW, DisputedKW, BorneOutKW, MeteredFromS float64
 }
 
 func (f *ownFloor) keep(earlier ownFloor) {
@@ -48,12 +52,13 @@ func (f *ownFloor) keep(earlier ownFloor) {
 }
 
 func (f *ownFloor) keepDoubts(earlier ownFloor) {
-	if !sameKW(f.BaselineKW, earlier.BaselineKW) { // one that the record has corrected since needs no more
+	if !sameKW(f.ownBaselineKW(), earlier.ownBaselineKW()) { // one that the record has corrected since needs no more
 		return
 	}
 	f.UnfoundedKW, f.Foreign = earlier.UnfoundedKW, earlier.Foreign
-	if f.Modelled {
+	if f.Modelled || f.SiteKW > 0 {
 		f.MissedKW, f.AbsentKW = earlier.MissedKW, earlier.AbsentKW
+		f.BorneOutKW, f.MeteredFromS = earlier.BorneOutKW, earlier.MeteredFromS
 	}
 }
 
@@ -100,6 +105,9 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 	e.creditFall(elapsedS)
 	c.ReturnedKW = c.ReturnedKW*numeric.Fade(elapsedS, 2*meterLostS) + e.draw.ReturnedW/1000
 	c.UnconfirmedKW = e.unconfirmedKW(c.FloorKW)
+	if !e.blind() {
+		c.MeteredForS += elapsedS
+	}
 	c.BlindKW = 0
 	c.RiseKW = 0
 	if e.Meter.State == Suspect { // as far as it undoes an unconfirmed fall, it is allowed for already
@@ -158,6 +166,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	fresh, olderCut := false, false
 	for _, each := range order.All() {
 		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW - each.MovedKW, KW: c.FloorKW, Ceiling: each.Ceiling, Modelled: each.Modelled}
+		own.SiteKW, own.DisputedKW, own.MeteredFromS = each.SiteKW, each.DisputedKW, c.MeteredForS
 		same := func(f ownFloor) bool { return f.CommandID == each.CommandID }
 		if at := slices.IndexFunc(c.Floors, same); at >= 0 {
 			own.keep(c.Floors[at])
@@ -167,7 +176,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		} else {
 			if at := slices.IndexFunc(e.Shown, same); at >= 0 { // a ceiling binds again
 				own.keepDoubts(e.Shown[at])
-			} else if own.Modelled {
+			} else if own.Modelled || own.SiteKW > 0 {
 				own.AbsentKW = e.inBaseline(func(s *second) float64 { return s.AbsentKW })
 				own.Foreign = e.foreignInBaseline()
 			} else if each.FreshBaseline { // the meter may have given only half of it
@@ -182,6 +191,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		}
 		if e.draw.Accelerators > 0 { // a new leader has yet to see who is absent
 			own.followAbsent(e.absentKW())
+			e.bearOut(&own)
 		}
 		floors = append(floors, own)
 	}
@@ -197,7 +207,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 
 // floorOf finds the floor that goes with a baseline, or returns -1.
 func (c *commandRecord) floorOf(baselineKW float64) int {
-	return slices.IndexFunc(c.Floors, func(f ownFloor) bool { return sameKW(f.BaselineKW, baselineKW) })
+	return slices.IndexFunc(c.Floors, func(f ownFloor) bool { return sameKW(f.BaselineKW, baselineKW) || sameKW(f.ownBaselineKW(), baselineKW) })
 }
 
 func sameKW(a, b float64) bool { return math.Abs(a-b) < 1e-6 }
@@ -206,7 +216,7 @@ func sameKW(a, b float64) bool { return math.Abs(a-b) < 1e-6 }
 // under a ceiling, so for one that is only what the fleet itself needs, or the level that it began with if that is less.
 func (e *Estimator) countedFromKW(own ownFloor) float64 {
 	if own.Ceiling {
-		return min(own.KW-min(own.MissedKW, 0), e.configuredFloorKW())
+		return min(own.KW-min(own.shiftKW(), 0), e.configuredFloorKW())
 	}
 	return own.KW
 }
@@ -245,7 +255,7 @@ func (e *Estimator) BaselineLacksKW(commandID string) float64 {
 // BaselineMissedKW is how much too low a command's baseline has proved, if that came from the model and is well out.
 func (e *Estimator) BaselineMissedKW(commandID string) float64 {
 	for _, own := range e.shown() {
-		if kw := own.MissedKW - e.unfoundedKW(own); own.CommandID == commandID && math.Abs(kw) > e.Meter.bandKW(e.PowerKW()) {
+		if kw := e.correctionKW(own); own.CommandID == commandID && math.Abs(kw) > e.Meter.bandKW(e.PowerKW()) {
 			return kw
 		}
 	}
@@ -272,7 +282,10 @@ func (e *Estimator) NextBaselineLacksKW(baselineKW float64) float64 {
 		return 0
 	}
 	heir := e.Command.Floors[at]
-	heir.Ceiling = false
+	heir.Ceiling, heir.DisputedKW = false, 0
+	if sameKW(heir.SiteKW, baselineKW) {
+		heir.SiteKW = 0
+	}
 	return e.lacksKW(heir)
 }
 
@@ -281,7 +294,19 @@ func (e *Estimator) lacksKW(own ownFloor) float64 {
 	if own.Ceiling { // its limit owes nothing to its baseline
 		return kw
 	}
-	return kw + own.MissedKW - e.unfoundedKW(own)
+	return kw + e.correctionKW(own)
+}
+
+// correctionKW is how much too low a command's baseline has proved. A given one stands, and bounds the model's if that replaced it.
+func (e *Estimator) correctionKW(own ownFloor) float64 {
+	kw := own.MissedKW - e.unfoundedKW(own)
+	switch {
+	case own.SiteKW > 0:
+		return 0
+	case own.DisputedKW > 0:
+		return min(kw, own.DisputedKW)
+	}
+	return kw
 }
 
 // creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a

@@ -68,18 +68,29 @@ func (c *commandRecord) shiftLevel(fromKW, toKW, fleetKW float64) {
 	before := c.Floors
 	c.moveFloors(func(floorKW float64) float64 { return max(toKW, min(floorKW, fleetKW)) })
 	for at := range c.Floors {
-		if own := &c.Floors[at]; own.Modelled {
+		own := &c.Floors[at]
+		if own.Modelled {
 			own.KW = before[at].KW + toKW - fromKW
+		}
+		if own.Modelled || own.SiteKW > 0 {
 			own.MissedKW += toKW - fromKW - c.BlindKW
 		}
 	}
 	c.BlindKW = 0
 }
 
+// shiftKW is MissedKW, if that is about the baseline which the command is steered by.
+func (f *ownFloor) shiftKW() float64 {
+	if f.SiteKW > 0 {
+		return 0
+	}
+	return f.MissedKW
+}
+
 // mostMissedKW is the largest such change in any baseline.
 func (c *commandRecord) mostMissedKW() (kw float64) {
 	for _, own := range c.Floors {
-		kw = max(kw, math.Abs(own.MissedKW))
+		kw = max(kw, math.Abs(own.shiftKW()))
 	}
 	return kw
 }

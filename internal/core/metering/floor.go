@@ -138,7 +138,7 @@ func (e *Estimator) setFloor(kw float64) {
 	if levelKW, first := e.firstLevelKW(kw); e.Command.Watched && first {
 		e.Command.shiftLevel(e.FloorKW, levelKW, e.configuredFloorKW())
 		for at, own := range e.Command.Floors {
-			if own.Modelled { // what still counts twice is in that shift
+			if own.Modelled || own.SiteKW > 0 { // what still counts twice is in that shift
 				e.Command.Floors[at].UnfoundedKW, e.Command.Floors[at].Foreign = e.unfoundedKW(own), foreignBaseline{}
 			}
 		}

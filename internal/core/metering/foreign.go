@@ -51,7 +51,7 @@ func (e *Estimator) overshotKW(own ownFloor) float64 {
 		return 0
 	}
 	kw := e.MeteredForeignKW - e.workKW(e.Foreign)
-	if !own.Ceiling {
+	if !own.Ceiling && own.SiteKW == 0 {
 		kw += min(own.Foreign.UnmeteredKW, 0)
 	}
 	return max(kw, 0)

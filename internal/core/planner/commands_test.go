@@ -277,14 +277,8 @@ func TestOtherLoadCountsFromEachCutsOwnBaseline(t *testing.T) {
 
 func TestACutBesideACeilingWithAGuessedBaselineIsGivenTruly(t *testing.T) {
 	for _, c := range []struct{ configuredKW, otherKW, underKW float64 }{{50, 10, 15}, {0, 40, 45}} {
-		s := newRecorded(t)
-		meter := s.meter
-		s.Planner = planner.New(planner.Settings{
-			Classes: fleet.DefaultClasses(), Site: model.Site{CoolingLagS: 120, MeterDelayS: 2, OtherLoadKW: c.configuredKW},
-		})
-		s.SetRoster(s.roster)
-		s.meter, s.otherKW = noMeter, c.otherKW
-		s.run(40)
+		s, meter := unmetered(t, c.configuredKW)
+		s.otherKW = c.otherKW
 		beforeKW := s.trueKW()
 		s.ceiling(beforeKW + c.otherKW - c.underKW)
 		s.run(10)
@@ -298,6 +292,92 @@ func TestACutBesideACeilingWithAGuessedBaselineIsGivenTruly(t *testing.T) {
 		assert.InDelta(t, beforeKW-s.trueKW()-2, s.last.Status.DeliveredKW, 3, c)
 		assert.Greater(t, beforeKW-s.trueKW(), c.underKW+15, c)
 	}
+}
+
+// unmetered has no meter so far, and a config that gives configuredKW of other load.
+func unmetered(t *testing.T, configuredKW float64) (s *recorded, meter func(float64) (float64, bool)) {
+	s = newRecorded(t)
+	s.Planner = planner.New(planner.Settings{
+		Classes: fleet.DefaultClasses(), Site: model.Site{CoolingLagS: 120, MeterDelayS: 2, OtherLoadKW: configuredKW},
+	})
+	s.SetRoster(s.roster)
+	meter, s.meter = s.meter, noMeter
+	s.run(40)
+	return s, meter
+}
+
+func TestALateMeterCorrectsTheSitesOwnBaselineBesideAGivenOne(t *testing.T) {
+	s, meter := unmetered(t, 50)
+	s.otherKW = 10
+	beforeKW := s.trueKW()
+	s.submit(command.Request{ID: "contract", CutKW: new(20.0), ForS: 600, BaselineKW: beforeKW + 10})
+	s.run(10)
+	s.meter = meter
+	s.run(30)
+	assert.InDelta(t, beforeKW-s.trueKW()-1, s.last.Status.DeliveredKW, 3, "the given one stands")
+	assert.InDelta(t, 40, s.MeterVerdict().BaselineOverKW["contract"], 4)
+
+	s.apply(command.Entry{Release: new("contract")})
+	s.run(2)
+	require.InDelta(t, beforeKW+50, s.cut("next", 30), 1, "it keeps the model's")
+	s.run(30)
+	assert.Greater(t, beforeKW-s.trueKW(), 30.0)
+	assert.InDelta(t, beforeKW-s.trueKW()-2, s.last.Status.DeliveredKW, 3)
+}
+
+// disputed gives a cut of 20 kW while the meter is down, from a baseline that is 60 kW over the model's.
+func disputed(t *testing.T, otherKW float64) (s *recorded, cut command.Command, cutKW func() float64) {
+	s = newRecorded(t)
+	meter := s.meter
+	s.meter, s.otherKW = noMeter, otherKW
+	s.run(40)
+	beforeKW := s.trueKW()
+	cut = s.submit(command.Request{ID: "cut", CutKW: new(20.0), ForS: 36000, BaselineKW: beforeKW + 60})
+	require.True(t, cut.Baseline.Disputed)
+	s.run(20)
+	s.meter = meter
+	return s, cut, func() float64 { return beforeKW - s.trueKW() }
+}
+
+func TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		otherKW, madeUpKW float64
+		stands            bool
+	}{
+		"borne out":           {otherKW: 60, stands: true},
+		"the model was right": {},
+		"partly borne out":    {otherKW: 20},
+		"more has come on":    {otherKW: 80, madeUpKW: 20, stands: true},
+	} {
+		s, cut, cutKW := disputed(t, c.otherKW)
+		assert.False(t, cut.BorneOut(s.last.Status.BaselineMissedKW), name)
+		s.run(40)
+		s.succeed()
+		s.run(20)
+		assert.Equal(t, c.stands, cut.BorneOut(s.last.Status.BaselineMissedKW), name)
+		assert.Equal(t, planner.Holding, s.last.Status.State, name)
+		assert.InDelta(t, cutKW()-c.madeUpKW, s.last.Status.DeliveredKW, 2, name)
+	}
+}
+
+func TestNoOtherLoadLetsADisputedBaselinePassForACut(t *testing.T) {
+	s, cut, cutKW := disputed(t, 60)
+	s.run(30)
+	s.otherKW = 0
+	for range 60 {
+		s.run(1)
+		require.Greater(t, cutKW(), 18.0, "passing load")
+	}
+	assert.False(t, cut.BorneOut(s.last.Status.BaselineMissedKW), "passing load")
+	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 2, "passing load")
+
+	s, _, cutKW = disputed(t, 0)
+	s.run(25)
+	s.succeed()
+	s.otherKW = 50
+	s.run(40)
+	assert.Zero(t, s.last.Status.BaselineMissedKW, "later load")
+	assert.InDelta(t, cutKW()-50, s.last.Status.DeliveredKW, 2, "later load")
 }
 
 func TestARampUnderACeilingGetsNoStartFromOtherLoadThatWentOff(t *testing.T) {

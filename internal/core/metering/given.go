@@ -1,0 +1,27 @@
+package metering
+
+import "github.com/ebbgate/ebbgate/internal/core/numeric"
+
+// A baseline that is given while no meter is believed has the model's beside it.
+
+// ownBaselineKW is the site's own baseline, which the rest of an ownFloor's doubts are about.
+func (f *ownFloor) ownBaselineKW() float64 {
+	if f.SiteKW > 0 {
+		return f.SiteKW
+	}
+	return f.BaselineKW
+}
+
+// bearOut takes other load that a returning meter shows for what a given baseline had and the model lacked. It may have come on only
+// after the command, so that goes no higher than the given one, lasts only while the load does, and never stands in for a fall in work.
+func (e *Estimator) bearOut(own *ownFloor) {
+	// A step takes stepS to be followed, and longer while work moves.
+	const shownWithinS = 4 * stepS
+	kw := -min(own.BorneOutKW, e.unconfirmedKW(own.KW))
+	riseKW := e.FloorKW - own.KW
+	early := e.Command.MeteredForS < own.MeteredFromS+shownWithinS
+	if own.DisputedKW > 0 && early && !e.blind() && riseKW > e.Meter.bandKW(e.PowerKW()) {
+		kw = numeric.Clamp(own.DisputedKW-own.MissedKW, 0, riseKW)
+	}
+	own.KW, own.MissedKW, own.BorneOutKW = own.KW+kw, own.MissedKW+kw, own.BorneOutKW+kw
+}
