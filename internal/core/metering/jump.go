@@ -19,6 +19,17 @@ type jump struct {
 	RiseKW float64
 	// FallKW is the last reading's shortfall, if the site could draw so little.
 	FallKW float64
+	// HiddenForS is for how long readings could neither bear the rise out nor deny it.
+	HiddenForS float64
+}
+
+// mayHide reports whether a reading agrees only because work moved so fast that the meter's timing could hide the rise.
+// To drop the rise then would claim it as a cut, and wake instances that take many seconds to empty again.
+func (j jump) mayHide(c *check) bool {
+	if j.RiseKW == 0 || j.HiddenForS+c.spanS >= stepS || c.timing.LessKW <= j.MissKW/2 {
+		return false
+	}
+	return j.goesOn(c.missKW - c.then.SilentKW + min(c.timing.LessKW, j.MissKW))
 }
 
 // goesOn reports whether a miss is nearer to the jump's than to none.

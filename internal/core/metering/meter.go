@@ -207,6 +207,9 @@ func (e *Estimator) judge(c *check, live bool) State {
 		return "" // the fleet may have moved while nobody led
 	case !agrees, goesOn:
 		return e.judgeJump(c)
+	case e.Meter.Jump.mayHide(c):
+		e.Meter.Jump.HiddenForS += c.spanS
+		return Suspect
 	case live && c.watched:
 		e.correct(c)
 	}

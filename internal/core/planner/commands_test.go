@@ -250,6 +250,21 @@ func (c twoCuts) play(t *testing.T) (s *recorded, cutKW float64) {
 	return s, beforeKW - s.trueKW()
 }
 
+func TestARiseInOtherLoadIsNotForgottenWhilePowerFalls(t *testing.T) {
+	s := newRecorded(t)
+	s.run(60)
+	baselineKW := s.cut("cut", 10)
+	s.run(2)
+	s.otherKW = 20
+	s.run(2)
+	for range 40 {
+		s.run(1)
+		cutKW := baselineKW - s.trueKW() - s.otherKW
+		require.Less(t, s.last.Status.DeliveredKW, cutKW+2, "at %.0f s", s.nowS)
+		require.InDelta(t, 17, cutKW, 7, "at %.0f s", s.nowS)
+	}
+}
+
 func TestACutBesideAnotherIsNotTooDeep(t *testing.T) {
 	for _, c := range []twoCuts{{20, 0, 0, 600, false}, {0, 20, 0, 600, false}} {
 		_, cutKW := c.play(t)
@@ -264,9 +279,7 @@ func TestOtherLoadCountsFromEachCutsOwnBaseline(t *testing.T) {
 		_, withNoFallKW := twoCuts{min(c.olderKW, c.betweenKW), c.betweenKW, c.betweenKW, c.olderForS, c.newLeader}.play(t)
 		assert.InDelta(t, withNoFallKW, cutKW, 2, "%+v", c)
 		assert.GreaterOrEqual(t, cutKW, 30.0, "%+v", c)
-		if c.betweenKW <= c.olderKW { // A cut that follows a rise is too deep: see TestACutBesideAnotherIsNotTooDeep.
-			assert.LessOrEqual(t, cutKW, loneCutKW+2.0, "%+v", c)
-		}
+		assert.LessOrEqual(t, cutKW, loneCutKW+2.0, "%+v", c)
 		assert.InDelta(t, cutKW, s.last.Status.DeliveredKW, 4, "%+v", c)
 		assert.InDelta(t, c.betweenKW-c.afterKW, s.MeterVerdict().UnconfirmedFor("newer"), 3, "%+v", c)
 		if c.olderForS == 600 {

@@ -111,7 +111,7 @@ func checkBaselineOfAnOverlap(t assert.TestingT, known bool) {
 	o.startNew()
 	o.run(35)
 	baselineKW, _ := o.BaselineKW(o.nowS, plan.DefaultBaselineS)
-	assert.InEpsilon(t, wantKW, baselineKW, 0.03, "what is counted twice would pass for a cut once the old gates go")
+	assert.InEpsilon(t, wantKW, baselineKW, 0.03, "the engines count once")
 }
 
 func checkCeilingOverAnOverlap(t assert.TestingT, known, newLeader bool) {
