@@ -13,9 +13,7 @@ A stored sample has `by_command` where a command's unconfirmed fall differs, so 
 The first once asked for 30 kW, within 4. Its site holds 34.7 with no other load at all, so it now asks for the same run without the fall, within 2.
 That alone let any depth pass, so it also has a cap of 38 kW: a lone cut's 36.0, and 2.
 
-**Still open.** `TestACutBesideAnotherIsNotTooDeep` keeps the first bound, and is expected to fail. The cut is 34.8 kW, and 42.1 if other load rose by 20 kW under the older cut, which is over the cap too.
-The 42.1 is the same with no fall, and is 40.9 a minute later. The 35 is [the margin of any small cut](X1004-small-cut-overshoots.md), with or without another beside it.
-The rest comes from that test's fleet, whose answers all last 5 s. Making up for the rise sets it swinging by 20 kW, which the forecast takes for noise for some minutes, and the margin grows with it.
-Treating the rise as a new shed did not help, since the swings come after the cut has arrived, and nothing else tells them from bursts. With the simulator's answers, the same rise leaves a cut of 30 kW at 37.5, against 37.8 without it, on six seeds.
+**Still open.** `TestACutBesideAnotherIsNotTooDeep` keeps the first bound, and is expected to fail. The cut is about 35 kW, which is [the margin of any small cut](X1004-small-cut-overshoots.md), with or without another beside it.
+It was 42.1 if other load rose by 20 kW under the older cut, which had [a cause of its own](X4764-rise-forgotten-while-power-falls.md).
 
 **Cost.** One more field in samples of format 5. While both cuts stand, the offer still leaves that fall out.

@@ -15,8 +15,8 @@ func (f *ownFloor) ownBaselineKW() float64 {
 // bearOut takes other load that a returning meter shows for what a given baseline had and the model lacked. It may have come on only
 // after the command, so that goes no higher than the given one, lasts only while the load does, and never stands in for a fall in work.
 func (e *Estimator) bearOut(own *ownFloor) {
-	// A step takes stepS to be followed, and longer while work moves.
-	const shownWithinS = 4 * stepS
+	// While work moves, a reading or two may agree before the step is followed.
+	const shownWithinS = 2 * stepS
 	kw := -min(own.BorneOutKW, e.unconfirmedKW(own.KW))
 	riseKW := e.FloorKW - own.KW
 	early := e.Command.MeteredForS < own.MeteredFromS+shownWithinS

@@ -385,7 +385,7 @@ func TestNoOtherLoadLetsADisputedBaselinePassForACut(t *testing.T) {
 	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 2, "passing load")
 
 	s, _, cutKW = disputed(t, 0)
-	s.run(25)
+	s.run(8)
 	s.succeed()
 	s.otherKW = 50
 	s.run(40)
