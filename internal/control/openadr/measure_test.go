@@ -13,7 +13,7 @@ import (
 
 func TestAnEstimatedBaselineIsReportedAsTheMeterHasLoweredIt(t *testing.T) {
 	start := time.Unix(1e9, 0)
-	at := func(minutes time.Duration) time.Time { return start.Add(minutes * time.Minute) }
+	at := func(minutes int) time.Time { return start.Add(time.Duration(minutes) * time.Minute) }
 	var kept command.Record
 	for when := at(1); when.Before(at(6)); when = when.Add(time.Second) {
 		verdict := metering.Verdict{State: metering.OK, BaselineOverKW: map[string]float64{"cut": 700}}

@@ -207,7 +207,9 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 
 // floorOf finds the floor that goes with a baseline, or returns -1.
 func (c *commandRecord) floorOf(baselineKW float64) int {
-	return slices.IndexFunc(c.Floors, func(f ownFloor) bool { return sameKW(f.BaselineKW, baselineKW) || sameKW(f.ownBaselineKW(), baselineKW) })
+	return slices.IndexFunc(c.Floors, func(f ownFloor) bool {
+		return sameKW(f.BaselineKW, baselineKW) || sameKW(f.ownBaselineKW(), baselineKW)
+	})
 }
 
 func sameKW(a, b float64) bool { return math.Abs(a-b) < 1e-6 }

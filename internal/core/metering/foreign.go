@@ -50,7 +50,7 @@ func (e *Estimator) overshotKW(own ownFloor) float64 {
 	if e.Meter.State == OK && !e.blind() {
 		return 0
 	}
-	kw := e.MeteredForeignKW - e.workKW(e.Foreign)
+	kw := e.MeteredForeignKW - e.workKW(e.Foreign) - e.Command.RiseKW // a rise that the meter shows is allowed for already
 	if !own.Ceiling && own.SiteKW == 0 {
 		kw += min(own.Foreign.UnmeteredKW, 0)
 	}
