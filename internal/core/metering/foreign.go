@@ -10,7 +10,9 @@ type foreignBaseline struct{ MeteredKW, UnmeteredKW float64 }
 
 // followForeign keeps Foreign beside Work. It has no lag, so that its fall is never seen after Work's.
 func (e *Estimator) followForeign(elapsedS float64) {
-	e.Foreign.NowKW = e.draw.ForeignW / 1000
+	if kw := e.draw.ForeignW / 1000; !e.draw.Guessed || kw > e.Foreign.NowKW { // the guess at unheard machines still has theirs
+		e.Foreign.NowKW = kw
+	}
 	numeric.Approach(&e.Foreign.CooledKW, e.Foreign.NowKW, elapsedS, e.site.CoolingLagS)
 	if e.GuessingForS > 0 {
 		e.Foreign.CooledKW = e.Foreign.NowKW

@@ -1,6 +1,10 @@
 package metering
 
-import "github.com/ebbgate/ebbgate/internal/core/numeric"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
 
 // A baseline that is given while no meter is believed has the model's beside it.
 
@@ -17,10 +21,13 @@ func (f *ownFloor) ownBaselineKW() float64 {
 func (e *Estimator) bearOut(own *ownFloor) {
 	// While work moves, a reading or two may agree before the step is followed.
 	const shownWithinS = 2 * stepS
-	kw := -min(own.BorneOutKW, e.unconfirmedKW(own.KW))
-	riseKW := e.FloorKW - own.KW
+	var kw float64
 	early := e.Command.MeteredForS < own.MeteredFromS+shownWithinS
-	if own.DisputedKW > 0 && early && !e.blind() && riseKW > e.Meter.bandKW(e.PowerKW()) {
+	switch riseKW := e.FloorKW - own.KW; {
+	case math.Abs(riseKW) <= e.Meter.bandKW(e.PowerKW()):
+	case riseKW < 0:
+		kw = max(riseKW, -own.BorneOutKW)
+	case own.DisputedKW > 0 && early && !e.blind():
 		kw = numeric.Clamp(own.DisputedKW-own.MissedKW, 0, riseKW)
 	}
 	own.KW, own.MissedKW, own.BorneOutKW = own.KW+kw, own.MissedKW+kw, own.BorneOutKW+kw

@@ -283,6 +283,22 @@ func TestAMeterThatIsBelievedDuringAnOverlapLeavesNoPadding(t *testing.T) {
 	}
 }
 
+func TestANewLeaderTakesNoUnheardForeignWorkToHaveGone(t *testing.T) {
+	s := newSite()
+	s.Planner, s.meter = newPlanner(s.roster), noMeter
+	for m := range 20 {
+		s.foreign[m] = 2
+	}
+	s.run(40)
+	cutKW := s.command(30, 600)
+	s.order.Modelled, s.order.FreshBaseline = true, true
+	s.run(30)
+	s.succeed()
+	s.unheard = true
+	s.run(1)
+	assert.InDelta(t, cutKW()-2, s.last.Status.DeliveredKW, 3)
+}
+
 func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
 	o := strangers(false)
 	o.endOverlap()
