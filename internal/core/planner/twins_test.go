@@ -295,7 +295,7 @@ func TestANewLeaderTakesNoUnheardForeignWorkToHaveGone(t *testing.T) {
 	s.run(30)
 	s.succeed()
 	s.unheard = true
-	s.run(1)
+	s.run(plan.PeriodS)
 	assert.InDelta(t, cutKW()-2, s.last.Status.DeliveredKW, 3)
 }
 
