@@ -27,21 +27,19 @@
 - In the latest record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 - The record at `972ea66` (18,990 clients) had 30 lost texts, 40 refused clients, 4 gaps over 3 s and 50 readings of status that were out. None was traced.
-- In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room. A ceiling's `delivered_kw` included other load that had gone off.
+- In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
 - In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
 
 ## From reading alone
 
-- The grid's `BASELINE` report and a contract cut's own baseline may lack a late meter's correction. A ceiling's interval may be `short` with the meter under it. One that binds again restores `MissedKW`, but not `UnfoundedKW`.
-- A follower of 0.4.0 ignores an entry's `reopened` and `uncounted_kw`, and may diverge in an upgrade.
+- A ceiling's interval may be `short` with the meter under it. None of 240 was, in a test with random steps of other load.
 - A stopping gate with no router linked waits for none. A gate may be excused by an earlier process's last word, if one that no leader heard ran in between.
 - After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again. Gates that `2acbbaf` listed have origin 0, as does a diary that has begun again.
 - A step of the clocks is followed if a command was once recorded under such a time, and no node has been heard since a reboot.
 - A recovery's added revisions may hide a later roster. Seals that a router leaves lapse too soon if its volume moves to a host whose clock is ahead.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
-- With no meter, machines that are retired and switched off count as on for as long as a ceiling binds.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
 - An old roster may give a slot a second meaning.
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.

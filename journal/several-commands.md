@@ -39,3 +39,11 @@ The scorer was right: status no longer agreed with the report. So only steering 
 ## Other load
 
 Metering keeps a floor for each command, to count a fall in other load from. One floor for all, the highest, was simpler, and [cut 54 kW for 30](bugs/C2-two-baselines-share-a-floor.md).
+
+## Leads that were no bugs
+
+These were settled by reading.
+
+- A ceiling's `delivered_kw` includes other load that has gone off. It is the baseline less the site's power, as in its report. A cut that keeps its baseline does not count that load.
+- With no meter, machines that are retired and switched off count as on while a ceiling stands. Nothing shows that they are off, the error is on the safe side, and status warns of it.
+- A follower of 0.4.0 cannot diverge by an entry's `reopened` or `uncounted_kw`. Those come only in entries of format 5, which it refuses.

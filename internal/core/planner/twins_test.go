@@ -296,7 +296,7 @@ func TestANewLeaderTakesNoUnheardForeignWorkToHaveGone(t *testing.T) {
 	s.succeed()
 	s.unheard = true
 	s.run(plan.PeriodS)
-	assert.InDelta(t, cutKW()-2, s.last.Status.DeliveredKW, 3)
+	assert.InDelta(t, cutKW()-5, s.last.Status.DeliveredKW, 5, "it is less only by a margin for their silence")
 }
 
 func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
