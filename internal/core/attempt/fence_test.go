@@ -963,3 +963,16 @@ func TestARouterThatRestartsDoesNotProlongTheRefusalsAfterALoss(t *testing.T) {
 	require.True(t, h.serves(h.routers[1]))
 	knownbug.Expect(t, "X4302", func(t knownbug.T) { assert.True(t, h.serves(h.routers[0])) })
 }
+
+func TestAKeyHasOneAnswerThoughARouterThatStillRunsIsRetired(t *testing.T) {
+	h, seconds := newHistory(1, 3), 0
+	h.split(h.routers[0], h.gates[:2]...)
+	h.shared.roster = h.shared.roster.Retire(h.gates[0].Name, h.gates[1].Name)
+	h.pass(60, func() { require.Fail(t, "a second answer before the router is retired") })
+	h.routers[0].has = attempt.Stopped
+	h.pass(600, func() { seconds++ })
+	knownbug.Expect(t, "X4700", func(t knownbug.T) { assert.Zero(t, seconds) })
+
+	h.heal()
+	h.pass(160, func() { require.Fail(t, "a second answer after the split") })
+}
