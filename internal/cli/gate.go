@@ -105,7 +105,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	hurried, stopCounting := secondSignal()
 	defer stopCounting()
 	g, err := gate.New(ctx, gate.Options{
-		Observed: observed, DataDir: cmp.Or(flags.dataDir, defaultDataDir()), Hurried: hurried,
+		Observed: observed, DataDir: cmp.Or(flags.dataDir, defaultGateDataDir()), Hurried: hurried,
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,

@@ -279,13 +279,13 @@ func (d *diary) release() {
 	}
 }
 
-// spoil reports whether there is no diary left for a later process to trust.
+// spoil reports whether there is no diary left for a later process to trust. One that it may not reach can still be there.
 func (d *diary) spoil() bool {
 	if os.Chmod(d.path, spoiledMode) == nil || os.Remove(d.path) == nil {
 		return true
 	}
 	_, err := os.Stat(d.path)
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, fs.ErrPermission)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)
 }
 
 // keepUp writes the lines that nobody waits for, and syncs them all.
