@@ -3,7 +3,9 @@ package feed
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -85,15 +87,53 @@ func TestARouterThatStopsCleanlyLeavesItsSealsToItsNextRun(t *testing.T) {
 	seals, heir := make([]attempt.Witnessed, 100_000), &witness{}
 	first, second, third := run(&witness{seals, true}), run(&witness{whole: true}), run(heir)
 	assert.Len(t, heir.seals, len(seals))
-	assert.Equal(t, []uint64{first.boot, second.boot}, third.inherited)
-	assert.Empty(t, run(&witness{}).inherited, "the third could not leave them all")
+	assert.Equal(t, []uint64{first.boot, second.boot}, third.inheritance.runs)
+	assert.Empty(t, run(&witness{}).inheritance.runs, "the third could not leave them all")
 }
 
 func TestSealsThatARouterLeftLapseWhileItsHostReboots(t *testing.T) {
-	left := estate{HostBoot: "earlier", UnixMS: time.Now().Add(-time.Hour).UnixMilli()}
+	left := estate{HostBoot: "earlier", UnixMS: time.Now().Add(-time.Hour - clockSlack).UnixMilli(), SiteMS: 1}
 	age, sure := left.age("later", time.Second)
 	assert.GreaterOrEqual(t, age, time.Hour)
 	assert.False(t, sure, "or its clock has stepped")
+}
+
+func TestSealsThatMoveToAHostWhoseClockIsAheadCountAsForgotten(t *testing.T) {
+	options := newSite(t).options(pki.Router, "router")
+	options.Witness = &witness{whole: true}
+	siteTime := time.Now().Add(-time.Hour)
+	planned := func(n *Node, at time.Time) *View {
+		n.change(func(view *View) bool {
+			view.setPlan(&sealed{outline: &outline{}, plan: &plan.Plan{MadeAtMS: at.UnixMilli()}}, n.Clock.NowS())
+			return true
+		})
+		return n.View()
+	}
+	const down = 30 * time.Second
+	for ahead, inherits := range map[time.Duration]bool{-time.Minute: true, 0: true, 10 * time.Second: false, 3 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			options.Clock = clock.New(1)
+			first, next := NewRouter(options, nil), NewRouter(options, nil)
+			planned(first, siteTime)
+			left := first.estate()
+			left.UnixMS -= ahead.Milliseconds()
+			time.Sleep(down)
+			next.ended = []uint64{first.boot}
+			next.inherit(left, "another host", 24*time.Hour)
+			next.change(func(view *View) bool {
+				view.setRoster(packRoster(plan.Roster{Numbering: 1, Routers: []plan.Router{first.View().run()}}))
+				return true
+			})
+			ended, inherited := next.earlierRuns(next.View())
+			assert.ElementsMatch(t, ended, inherited, "with no plan yet, the leader must forget nothing")
+
+			time.Sleep(time.Minute)
+			ended, inherited = next.earlierRuns(planned(next, siteTime.Add(down+time.Minute)))
+			assert.Equal(t, []uint64{first.boot}, ended)
+			assert.Equal(t, inherits, len(inherited) > 0, "its clock is %v ahead", ahead)
+			assert.Equal(t, inherits, slices.Contains(next.estate().Runs, first.boot), "and so for its own heir")
+		})
+	}
 }
 
 func TestNothingIsForgottenWithARunWhoseSealsAnotherHas(t *testing.T) {

@@ -44,8 +44,9 @@ type Node struct {
 	tunnels    tunnels
 	startedAtS float64
 	notes      chan heardNote
-	// Of a router's earlier runs, ended has those that have, and inherited those whose seals it has taken over.
-	ended, inherited []uint64
+	// ended has those of a router's earlier runs that have.
+	ended       []uint64
+	inheritance inheritance
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -190,7 +191,7 @@ func (n *Node) about(nowS float64) *report.About {
 	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
 		about.Roster = plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
-		about.Ended, about.Inherited = listedRuns(view.Roster, n.ended), listedRuns(view.Roster, n.inherited)
+		about.Ended, about.Inherited = n.earlierRuns(view)
 		if view.later != nil {
 			about.Lost = view.Roster.Lacks(view.later)
 		}

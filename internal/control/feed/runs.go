@@ -47,20 +47,75 @@ type Witness interface {
 type estate struct {
 	Runs  []uint64
 	Seals []attempt.Witnessed
-	// These say when that was.
+	// These say when that was. SiteMS is by the router's last plan, or 0.
 	HostBoot string
 	Uptime   time.Duration
 	UnixMS   int64
+	SiteMS   int64 `cbor:",omitempty"`
+}
+
+// clockSlack is how far a host's clock may be ahead of another's, as plans show it. Seals that move are kept so much longer.
+const clockSlack = time.Second
+
+// inheritance has the earlier runs whose seals a router has taken over.
+type inheritance struct {
+	runs []uint64
+	// If their age rests on a wall clock, it may be another host's, and ahead. They lapse too soon unless the site's time at atS was siteTime or later.
+	atS      float64
+	siteTime time.Time
+}
+
+// inherited returns those runs, if their seals last long enough. known is false until a plan can show that.
+func (n *Node) inherited(view *View) (runs []uint64, known bool) {
+	left := &n.inheritance
+	if left.siteTime.IsZero() {
+		return left.runs, true
+	}
+	siteTime, known := n.siteTime(view, left.atS)
+	if !known || siteTime.Before(left.siteTime) {
+		return nil, known
+	}
+	return left.runs, true
+}
+
+func (n *Node) siteTime(view *View, atS float64) (siteTime time.Time, known bool) {
+	if view.sealed == nil || view.sealed.plan.MadeAtMS == 0 {
+		return siteTime, false
+	}
+	return time.UnixMilli(view.sealed.plan.MadeAtMS).Add(n.Clock.Real(atS - view.sealedAtS)), true
+}
+
+// earlierRuns is for a report. The leader forgets a run as it hears of its end, so that waits until its heir is known.
+func (n *Node) earlierRuns(view *View) (ended, inherited []uint64) {
+	ended = listedRuns(view.Roster, n.ended)
+	inherited, known := n.inherited(view)
+	if !known {
+		ended = slices.DeleteFunc(ended, func(boot uint64) bool { return slices.Contains(n.inheritance.runs, boot) })
+	}
+	return ended, listedRuns(view.Roster, inherited)
 }
 
 // age is sure unless it rests on a wall clock that may have stepped, so that seals would lapse too soon.
 func (e *estate) age(hostBoot string, uptime time.Duration) (age time.Duration, sure bool) {
-	if hostBoot != "" && hostBoot == e.HostBoot {
+	if e.isOf(hostBoot) {
 		return uptime - e.Uptime, true
 	}
-	age = max(time.Since(time.UnixMilli(e.UnixMS)), 0)
-	return age, age <= uptime
+	age = max(time.Since(time.UnixMilli(e.UnixMS))-clockSlack, 0)
+	return age, age <= uptime && e.SiteMS != 0
 }
+
+func (n *Node) inherit(left *estate, hostBoot string, uptime time.Duration) {
+	age, sure := left.age(hostBoot, uptime)
+	if n.Witness.InheritSeals(n.Clock.Seconds(age), left.Seals); !sure {
+		return
+	}
+	n.inheritance = inheritance{runs: left.Runs, atS: n.Clock.NowS()}
+	if !left.isOf(hostBoot) && age > 0 {
+		n.inheritance.siteTime = time.UnixMilli(left.SiteMS).Add(age)
+	}
+}
+
+func (e *estate) isOf(hostBoot string) bool { return hostBoot != "" && hostBoot == e.HostBoot }
 
 // beginRun learns of the earlier runs. It returns what records this one's start, and then its end, once it seals no more keys.
 func (n *Node) beginRun() (recordStart, recordEnd func()) {
@@ -71,10 +126,8 @@ func (n *Node) beginRun() (recordStart, recordEnd func()) {
 	})
 	n.ended = found.Ended
 	if left := found.Estate; left != nil && n.Witness != nil {
-		age, sure := left.age(clock.Boot())
-		if n.Witness.InheritSeals(n.Clock.Seconds(age), left.Seals); sure {
-			n.inherited = left.Runs
-		}
+		hostBoot, uptime := clock.Boot()
+		n.inherit(left, hostBoot, uptime)
 	}
 	dir, lock := lockDirectory(n.StateDir)
 	if dir == nil {
@@ -102,7 +155,11 @@ func (n *Node) estate() *estate {
 	if !whole {
 		return nil
 	}
-	left := &estate{Runs: withRun(n.inherited, n.boot), Seals: seals, UnixMS: time.Now().UnixMilli()}
+	inherited, _ := n.inherited(n.View())
+	left := &estate{Runs: withRun(inherited, n.boot), Seals: seals, UnixMS: time.Now().UnixMilli()}
+	if siteTime, known := n.siteTime(n.View(), n.Clock.NowS()); known {
+		left.SiteMS = siteTime.UnixMilli()
+	}
 	left.HostBoot, left.Uptime = clock.Boot()
 	return left
 }
