@@ -127,12 +127,12 @@ func (n *names) filed(gate *plan.Gate, roster *plan.Roster) bool {
 	return slices.Contains(roster.Filed, gate.Name)
 }
 
-// lost returns the latest of the rosters that routers say the leader has lost, or nil.
-func (n *names) lost() (latest *plan.Lost) {
+// lost returns the latest of the rosters that routers have had and that the leader's does not follow, or nil.
+func (n *names) lost(roster *plan.Roster) (latest *plan.Lost) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, holder := range n.holders {
-		if lost := holder.about.Lost; name.router && lost != nil && (latest == nil || lost.Revision > latest.Revision) {
+		if lost := holder.about.Lost; name.router && lost != nil && roster.Misses(lost.Edition()) && (latest == nil || lost.Revision > latest.Revision) {
 			latest = lost
 		}
 	}

@@ -51,7 +51,7 @@ func (h hearsay) hearsTwin() bool {
 
 // revisionAt is 0 for a roster that the leader's own does not follow.
 func (h hearsay) revisionAt(p *process) uint64 {
-	if known := p.about.Roster; known.Lineage == h.roster.Lineage() && known.Revision <= h.roster.Revision {
+	if known := p.about.Roster; known.Lineage == h.roster.Lineage() && !h.roster.Misses(known) {
 		return known.Revision
 	}
 	return 0
@@ -190,15 +190,21 @@ func (n *names) ahead(nowS float64, roster *plan.Roster) (byGates *plan.Lost, by
 	for name, p := range n.holders {
 		known := p.about.Roster
 		if lost := p.about.Lost; lost != nil {
-			known = plan.Edition{Lineage: lost.Lineage, Revision: lost.Revision}
+			known = lost.Edition()
 		}
 		switch {
-		case known.Lineage != roster.Lineage() || known.Revision <= roster.Revision:
+		case !roster.Misses(known):
 		case name.router:
 			byRouter = byRouter || nowS-p.heardAtS < stoppedS
 		case byGates == nil || known.Revision > byGates.Revision:
-			byGates = &plan.Lost{Lineage: known.Lineage, Revision: known.Revision, Gates: known.Gates}
+			byGates = &plan.Lost{Lineage: known.Lineage, Revision: known.Revision, Author: known.Author, Gates: known.Gates}
 		}
+	}
+	if byGates != nil { // only gates of the lost roster can fence it
+		byGates.Gone = slices.DeleteFunc(roster.JoinedApartFrom(byGates.Edition()), func(name string) bool {
+			p := n.holders[nodeName{name: name}]
+			return p != nil && roster.Misses(p.about.Roster)
+		})
 	}
 	return byGates, byRouter
 }

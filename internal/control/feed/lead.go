@@ -49,7 +49,7 @@ type Lead struct {
 func (h *Hub) Lead(standsIn bool) *Lead {
 	l := &Lead{hub: h, names: newNames(), standsIn: standsIn, sinceS: h.Clock.NowS()}
 	l.heardTooFewAtS, l.unsealed.atS = l.sinceS, l.sinceS
-	l.members = &members{log: h.Log, joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
+	l.members = &members{log: h.Log, author: newNumbering(), joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
 		return !standsIn && l.names.holds(gate, listed)
 	}, will: l.names.will, released: l.names.retired}
 	if !standsIn {
@@ -102,8 +102,10 @@ func (l *Lead) revise() {
 		l.members.revise(nil, 1)
 		return
 	}
-	if lost := l.names.lost(); lost != nil {
-		l.members.regain(lost, l.names)
+	if roster := l.members.next.Load(); roster != nil {
+		if lost := l.names.lost(roster.Roster); lost != nil {
+			l.members.regain(lost, l.names)
+		}
 	}
 	if roster := l.members.next.Load(); roster != nil && nowS > l.sinceS+stoppedS {
 		if byGates, byRouter := l.names.ahead(nowS, roster.Roster); byGates != nil && !byRouter { // a router will say more

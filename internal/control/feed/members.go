@@ -23,6 +23,8 @@ const (
 // members is the leader's roster and the changes that wait to enter it.
 type members struct {
 	log *slog.Logger
+	// author is random, and marks its revisions.
+	author uint64
 	// holds says whether a process speaks for a gate's name, given the address that the roster lists for it.
 	holds func(gate *declared, listed string) bool
 	// retired, if set, says whether a gate that is gone was retired, and has not stopped for good by itself.
@@ -73,7 +75,7 @@ func (m *members) settle(nowS float64) {
 	} else if nowS < m.seen[0].atS+2*plan.SettleS {
 		return
 	}
-	m.next.Store(packRoster(current.Settle(m.seen[recent-1].revision)))
+	m.next.Store(packRoster(current.By(m.author).Settle(m.seen[recent-1].revision)))
 	m.seen = m.seen[recent:]
 }
 
@@ -87,6 +89,7 @@ func (m *members) regain(lost *plan.Lost, heard plan.Heard) {
 	usable := *lost
 	usable.Missing = slices.DeleteFunc(slices.Clone(lost.Missing), func(gate plan.Gate) bool { return checkDeclaration(&gate) != nil })
 	if roster := current.Regain(&usable, heard); roster.Revision != current.Revision {
+		roster.Author, roster.Base = m.author, max(roster.Base, current.By(m.author).Base)
 		m.log.Info("a node has had a later roster, so this one now follows it", "gates", len(roster.Members))
 		m.next.Store(packRoster(m.noteAbsent(roster, current)))
 	}
@@ -133,7 +136,7 @@ func (m *members) revise(gone func(name string) bool, patience int) {
 	if current == nil {
 		return
 	}
-	roster := *current.Roster
+	roster := current.By(m.author)
 	if m.arbiters != nil {
 		roster = roster.WithArbiters(m.arbiters)
 	}

@@ -70,6 +70,46 @@ func TestALeaderThatStartsFromAnOldRosterRegainsWhatRoutersHad(t *testing.T) {
 	assert.Nil(t, router.View().later)
 }
 
+func TestALeaderRegainsARosterThatItsOwnRevisionsHavePassed(t *testing.T) {
+	s := newSite(t)
+	old := plan.Roster{Numbering: 1, Author: 1}.Join(declaration(t, "a", 1))
+	later, root := old.Join(declaration(t, "b", 1)), s.hub("root")
+	holds := func(h *holder, roster plan.Roster) {
+		h.change(func(view *View) bool {
+			view.setRoster(packRoster(roster))
+			return true
+		})
+	}
+	holds(root.holder, old)
+	root.Arbitration.Arbiters = []plan.Arbiter{{Name: "recovered"}}
+	s.lead(root, 1)
+	s.eventually("it has used the lost number", func() bool { return root.View().Roster.Revision >= later.Revision })
+
+	options := s.options(pki.Router, "router", root)
+	options.About = func() report.About { return report.About{Config: "same"} }
+	router := NewRouter(options, func(float64) report.Router { return report.Router{} })
+	holds(router.holder, later)
+	s.start(router.Run)
+	s.eventually("it has the gate that may be voting beyond a split", func() bool {
+		view := router.View()
+		return view.Roster.Author != later.Author && view.roster.member("b") != nil && view.later == nil
+	})
+}
+
+func TestALeaderHearsOfALostRosterFromAGateWhateverItsNumber(t *testing.T) {
+	s := newSplit(t, "a")
+	lost := plan.Edition{Lineage: 1, Revision: s.members.next.Load().Revision + 1, Author: 2, Gates: 3}
+	s.runs("new", "new:1")
+	require.True(t, s.guarded())
+	require.GreaterOrEqual(t, s.members.next.Load().Revision, lost.Revision)
+	s.runs("a", "a:1").about.Roster = lost
+	byGates, _ := s.names.ahead(0, s.members.next.Load().Roster)
+	require.NotNil(t, byGates)
+	s.members.regain(byGates, s.names)
+	assert.False(t, s.members.next.Load().Misses(lost))
+	assert.True(t, s.guarded(), "two of its three gates may be going on")
+}
+
 func TestGatesThatOnlyALostRosterHadAreMembersAgain(t *testing.T) {
 	old := plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))
 	later := old.Join(declaration(t, "b", 1)).Join(declaration(t, "c", 2)).Join(plan.Gate{Name: "unusable"})

@@ -190,7 +190,7 @@ func (n *Node) about(nowS float64) *report.About {
 	about := n.About()
 	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
-		about.Roster = plan.Edition{Lineage: view.Roster.Lineage(), Revision: view.Roster.Revision}
+		about.Roster = view.Roster.Edition()
 		about.Ended, about.Inherited = n.earlierRuns(view)
 		if view.later != nil {
 			about.Lost = view.Roster.Lacks(view.later)

@@ -38,6 +38,7 @@ type rosterBody struct {
 	Arbiters              []plan.Arbiter `cbor:",omitempty"`
 	Absent, Filed         []string       `cbor:",omitempty"`
 	First, Fenced, Forgot uint64         `cbor:",omitempty"`
+	Author, Base          uint64         `cbor:",omitempty"`
 	Routers               []plan.Router  `cbor:",omitempty"`
 	Unsealed              bool           `cbor:",omitempty"`
 }
@@ -50,7 +51,7 @@ type memberBody struct {
 
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
-	body.Filed = roster.Filed
+	body.Filed, body.Author, body.Base = roster.Filed, roster.Author, roster.Base
 	body.Arbiters, body.Absent, body.Unsealed = roster.Arbiters, roster.Absent, roster.Unsealed
 	body.First, body.Fenced, body.Forgot, body.Routers = roster.First, roster.Fenced, roster.Forgot, roster.Routers
 	kinds := kindTable{}
@@ -96,7 +97,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 		return nil, err
 	}
 	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
-	roster.Filed = body.Filed
+	roster.Filed, roster.Author, roster.Base = body.Filed, body.Author, body.Base
 	roster.Arbiters, roster.Absent, roster.Unsealed = body.Arbiters, body.Absent, body.Unsealed
 	roster.First, roster.Fenced, roster.Forgot, roster.Routers = body.First, body.Fenced, body.Forgot, body.Routers
 	for _, entry := range body.Members {

@@ -76,7 +76,7 @@ func (v *View) setRoster(roster *packedRoster) {
 	if v.later == nil {
 		v.later = v.Roster
 	}
-	if v.later != nil && (v.later.Lineage() != roster.Lineage() || v.later.Revision <= roster.Revision) {
+	if v.later != nil && !roster.Misses(v.later.Edition()) {
 		v.later = nil
 	}
 	v.roster, v.Roster = roster, roster.Roster

@@ -77,7 +77,7 @@ func newHistory(seed uint64, gates int) *history {
 		shared: newKeeper(gates), random: rand.New(rand.NewPCG(seed, 3)),
 		far: map[reach.Gate]bool{}, stopped: map[reach.Gate]bool{}, gatesHave: map[reach.Gate]uint64{}, wills: map[reach.Gate]*plan.Will{},
 	}
-	roster := plan.Roster{Numbering: 1}.WithArbiters(arbiters(3))
+	roster := plan.Roster{Numbering: 1, Author: 1}.WithArbiters(arbiters(3))
 	for _, arbiter := range roster.Arbiters {
 		h.shared.restart(reach.Gate{Name: arbiter.Name, Arbiter: true})
 	}
@@ -443,9 +443,44 @@ var (
 		"cut a controller off", "cut others off", "cut others off", "cut others off", "lose a host", "lose a host", "lose a disk",
 		"heal", "join", "leave", "restart", "restart a router", "lose the controllers",
 	}
+	recoveryStrikes = []string{
+		"split", "split", "cut gates off", "heal", "join", "join", "join", "replace", "retire", "drop", "leave", "move", "restart a router",
+		"back up", "back up", "recover", "recover", "recover and go on", "recover and go on", "recover and go on",
+	}
 	deployStrikes = append(slices.Clone(strikes), "restart a router", "restart a router cleanly", "restart a router cleanly", "redeploy", "redeploy", "redeploy",
 		"cut one off", "replace", "retire a router, and restore it")
 )
+
+// nearSide is what a leader has heard once it has led for a moment.
+type nearSide struct{ *history }
+
+func (n nearSide) GateAt(name string) (address string, heard bool) {
+	for _, gate := range slices.Backward(n.gates) {
+		if gate.Name == name && !n.far[gate] && !n.stopped[gate] {
+			return gate.HostPort, true
+		}
+	}
+	return "", false
+}
+
+// recoverAfter has a leader start from the backup, and revise that before a router tells it what it has lost.
+func (h *history) recoverAfter(revise func()) {
+	lost, roster := h.shared.roster, &h.shared.roster
+	*roster = h.backup.By(h.random.Uint64() | 2)
+	h.log("a leader starts from revision %d, and not %d", roster.Revision, lost.Revision)
+	revise()
+	if lacks := roster.Lacks(&lost); lacks != nil {
+		*roster = roster.Regain(lacks, nearSide{h})
+	}
+	for _, member := range roster.Members { // one that has left since is back, until the leader drops it
+		if h.stopped[attempt.GateOf(&member)] {
+			*roster = roster.Drop(member.Name)
+		}
+	}
+	if len(roster.Members) == 0 {
+		h.join("")
+	}
+}
 
 // strike does one thing.
 func (h *history) strike(kinds []string) {
@@ -544,6 +579,12 @@ func (h *history) strike(kinds []string) {
 		h.backup = *roster
 	case what == "recover" && h.backup.Revision < roster.Revision:
 		*roster = h.backup.Regain(h.backup.Lacks(roster), h)
+	case what == "recover and go on":
+		h.recoverAfter(func() {
+			for range h.random.IntN(4) {
+				h.strike([]string{"join", "join", "replace", "retire", "leave"})
+			}
+		})
 	case what == "retire" && spare:
 		*roster = roster.Retire(gate.Name)
 	case what == "drop" && spare && h.far[gate]:
@@ -560,7 +601,7 @@ func (h *history) strike(kinds []string) {
 
 func TestAKeyHasOneAnswerThroughAnyChangesOfTheGates(t *testing.T) {
 	t.Parallel()
-	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes, deployStrikes, hostStrikes} {
+	for _, kinds := range [][]string{strikes, moreStrikes, routerStrikes, diskStrikes, deployStrikes, hostStrikes, recoveryStrikes} {
 		t.Run(fmt.Sprint(len(kinds), " faults"), func(t *testing.T) {
 			t.Parallel()
 			playHistories(t, kinds)
@@ -620,6 +661,40 @@ func TestARecoveryInASplitFencesEachRosterSinceItsBackup(t *testing.T) {
 	h.shared.roster = h.shared.roster.Retire(h.gates[1].Name, h.gates[2].Name)
 	h.shared.roster = h.backup.Regain(h.backup.Lacks(&h.shared.roster), h)
 	h.pass(300, func() { t.Fatal("a second answer") })
+}
+
+func TestARecoveredLeadersOwnRevisionsHideNoRosterThatItHasLost(t *testing.T) {
+	for joins := 1; joins < 8; joins++ {
+		h := newHistory(1, 1)
+		h.join("")
+		h.join("")
+		h.pass(10, nil)
+		h.split(h.routers[0], h.gates[1:]...)
+		h.recoverAfter(func() {
+			for range joins {
+				h.join("")
+			}
+		})
+		h.pass(300, func() { require.Fail(t, "a second answer", "%d gates joined", joins) })
+		h.heal()
+		h.pass(3*historyStepS, nil)
+		assert.True(t, h.serves(h.routers[1]))
+	}
+}
+
+func TestAGateGivesNoVoteByARosterThatDoesNotFollowItsOwn(t *testing.T) {
+	h := newHistory(1, 1)
+	h.join("")
+	h.pass(10, nil)
+	lost := h.shared.roster
+	h.shared.roster = h.backup.By(2)
+	h.shared.roster.Revision += 20
+	h.pass(10, nil)
+	assert.False(t, h.serves(h.routers[0]))
+	assert.True(t, h.shared.roster.Misses(h.shared.registrars[h.gates[0]].Edition()), "it tells the leader")
+	h.shared.roster = h.shared.roster.Regain(h.shared.roster.Lacks(&lost), h)
+	h.pass(10, nil)
+	assert.True(t, h.serves(h.routers[0]))
 }
 
 func TestARouterThatWasDownAsGatesJoinedSealsNothingBeyondASplit(t *testing.T) {

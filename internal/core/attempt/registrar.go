@@ -210,7 +210,7 @@ func (s Standing) AfterGap() Standing { return Standing{Membership: s.Membership
 
 // Edition is for the gate's reports.
 func (s Standing) Edition() plan.Edition {
-	return plan.Edition{Lineage: s.Membership.Numbering, Revision: s.Membership.Revision, Gates: s.Membership.Gates}
+	return plan.Edition{Lineage: s.Membership.Numbering, Revision: s.Membership.Revision, Gates: s.Membership.Gates, Author: s.Membership.Author}
 }
 
 // NewRegistrar returns the registrar of a gate that starts at nowS.
@@ -239,7 +239,10 @@ func (h *Registrar) YoungMemory(nowS float64) plan.Memory {
 
 // Outdates reports whether the registrar knows of a later roster, with other gates. It then takes no claim or legacy. Otherwise a router
 // that has missed a change could make a quorum which the others' do not meet, or leave a seal at a gate that they no longer ask.
-func (h *Registrar) Outdates(membership Membership) bool { return membership.precedes(h.Membership) }
+// So it is with a roster that does not follow the one that it knows, until the leader has heard of that one.
+func (h *Registrar) Outdates(membership Membership) bool {
+	return membership.precedes(h.Membership) || membership.forks(h.Membership)
+}
 
 // follow takes note of a claim's roster, and reports whether it is recent enough for a vote.
 func (h *Registrar) follow(nowS float64, claim *Claim) bool {

@@ -36,6 +36,14 @@ type Membership struct {
 	// Numbering is the roster's lineage. Changed is the revision of the last change that it lists.
 	Numbering, Revision, Changed uint64
 	Gates                        int `cbor:",omitempty"`
+	// Author and Base are the roster's.
+	Author, Base uint64 `cbor:",omitempty"`
+}
+
+// forks reports whether each of two rosters has revisions that the other lacks.
+func (m Membership) forks(other Membership) bool {
+	return m.Numbering == other.Numbering && m.Author != other.Author && m.Author != 0 && other.Author != 0 &&
+		m.Revision > other.Base && other.Revision > m.Base
 }
 
 // precedes reports whether a later roster has other gates.

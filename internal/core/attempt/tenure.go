@@ -70,8 +70,10 @@ func (rt *Router) Outdated(nowS float64) bool {
 func (t *tenure) setRoster(roster *plan.Roster) {
 	before := *t
 	*t = tenure{
-		membership: Membership{Numbering: roster.Lineage(), Revision: roster.Revision, Gates: min(len(roster.Members), place.MaxGates)},
-		changes:    map[string]plan.Change{}, left: map[reach.Gate]plan.Change{}, members: roster.Addresses(),
+		membership: Membership{
+			Numbering: roster.Lineage(), Revision: roster.Revision, Author: roster.Author, Base: roster.Base, Gates: min(len(roster.Members), place.MaxGates),
+		},
+		changes: map[string]plan.Change{}, left: map[reach.Gate]plan.Change{}, members: roster.Addresses(),
 		seenS: map[changeID]float64{}, fencedS: map[changeID]float64{}, past: roster.Changes,
 		fenced: roster.Fenced, unsealed: roster.Unsealed, latestS: t.latestS, trust: t.trust,
 	}

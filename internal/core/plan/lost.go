@@ -9,9 +9,10 @@ import "slices"
 // Lost is how a later roster differed.
 type Lost struct {
 	Lineage, Revision uint64
+	Author            uint64 `cbor:",omitempty"`
 	// Gates counts its members, if nothing else is known of it.
 	Gates int `cbor:",omitempty"`
-	// Gone names the members that it no longer had.
+	// Gone names the members that it did not have, or may not have had.
 	Gone []string `cbor:",omitempty"`
 	// Changes has its later changes.
 	Changes []Change `cbor:",omitempty"`
@@ -20,6 +21,11 @@ type Lost struct {
 	// Moved has the members that it had on other hosts.
 	Moved   []Moved  `cbor:",omitempty"`
 	Routers []Router `cbor:",omitempty"`
+}
+
+// Edition names that roster.
+func (l *Lost) Edition() Edition {
+	return Edition{Lineage: l.Lineage, Revision: l.Revision, Author: l.Author}
 }
 
 // Moved gives a gate's address in a roster, and in a later one.
@@ -37,10 +43,10 @@ const mostMissingInstances, mostUnpassedBytes = 512, 1 << 20
 
 // Lacks returns what r lacks of a later roster, or nil if that is not later.
 func (r *Roster) Lacks(later *Roster) *Lost {
-	if later.Lineage() != r.Lineage() || later.Revision <= r.Revision {
+	if !r.Misses(later.Edition()) {
 		return nil
 	}
-	lost, had := &Lost{Lineage: later.Lineage(), Revision: later.Revision, Routers: later.Routers}, later.Addresses()
+	lost, had := &Lost{Lineage: later.Lineage(), Revision: later.Revision, Author: later.Author, Routers: later.Routers}, later.Addresses()
 	for i := range r.Members {
 		member := &r.Members[i]
 		if address := had[member.Name]; address == nil {
@@ -59,7 +65,11 @@ func (r *Roster) Lacks(later *Roster) *Lost {
 			lost.Missing = append(lost.Missing, gate)
 		}
 	}
-	lost.Changes = slices.DeleteFunc(slices.Clone(later.Changes), func(c Change) bool { return c.Revision <= r.Revision })
+	lost.Changes = slices.DeleteFunc(slices.Clone(later.Changes), func(c Change) bool {
+		return c.Revision <= r.shares(later.Author) || slices.ContainsFunc(r.Changes, func(own Change) bool {
+			return own.Revision == c.Revision && own.Name == c.Name && own.Address == c.Address && own.Joined == c.Joined
+		})
+	})
 	bytes := 0
 	for at := range lost.Changes {
 		if change := &lost.Changes[at]; bytes+len(change.Unpassed) > mostUnpassedBytes {
@@ -71,36 +81,43 @@ func (r *Roster) Lacks(later *Roster) *Lost {
 	return lost
 }
 
+// JoinedApartFrom names the gates that have joined in revisions which another roster does not follow.
+func (r *Roster) JoinedApartFrom(other Edition) (names []string) {
+	for _, change := range r.Changes {
+		if change.Joined && change.Revision > r.shares(other.Author) {
+			names = append(names, change.Name)
+		}
+	}
+	return names
+}
+
 // Regain returns a roster that follows the lost one, if this one does not. Gates that only that one had are members again, since
 // they may be voting beyond a split. Of the gates and routers that it no longer had, the ones that have since been heard stay.
 // Every change must be fenced anew.
 func (r Roster) Regain(lost *Lost, heard Heard) Roster {
 	const mostRevisionsLost = 1 << 32
-	if lost.Lineage != r.Lineage() || lost.Revision <= r.Revision || lost.Revision > r.Revision+mostRevisionsLost {
+	if !r.Misses(lost.Edition()) || lost.Revision > r.Revision+mostRevisionsLost {
 		return r
 	}
-	r.Revision = lost.Revision
+	newcomers := r.JoinedApartFrom(lost.Edition())
+	r.Revision, r.Base = max(r.Revision, lost.Revision), max(r.Base, lost.Revision)
 	r = r.Leave(slices.DeleteFunc(slices.Clone(lost.Gone), func(name string) bool {
 		_, stays := heard.GateAt(name)
-		return stays
+		return stays || slices.Contains(newcomers, name)
 	})...)
-	r.regainAddresses(lost.Moved, heard)
+	elsewhere := r.regainAddresses(lost.Moved, heard)
 	if missing := slices.DeleteFunc(slices.Clone(lost.Missing), func(gate Gate) bool {
 		return slices.ContainsFunc(r.Members, func(member Member) bool { return member.Name == gate.Name })
 	}); len(missing) > 0 {
 		r = r.Join(missing...)
 	}
-	r.Changes = slices.Concat(r.Changes, lost.Changes)
+	r.passThrough(lost, elsewhere)
 	var was uint64
 	for at := range r.Changes { // each roster between them may be in use, so they stay apart
 		if change := &r.Changes[at]; change.Revision != was {
 			was, r.Revision = change.Revision, r.Revision+1
 		}
 		r.Changes[at].Revision = r.Revision
-	}
-	if lost.Gates > 0 {
-		r.Revision++
-		r.note(&Gate{}).LostGates = lost.Gates
 	}
 	r.Forgot = r.Revision
 	r.Routers = slices.DeleteFunc(slices.Clone(r.Routers), func(router Router) bool {
@@ -114,9 +131,34 @@ func (r Roster) Regain(lost *Lost, heard Heard) Roster {
 	return r
 }
 
+// passThrough lists changes that lead to the lost roster's gates, and from those to this one's, so that both are fenced.
+// elsewhere has the members that the lost one had on other hosts, as it had them.
+func (r *Roster) passThrough(lost *Lost, elsewhere []Gate) {
+	extra := slices.DeleteFunc(slices.Clone(r.Members), func(member Member) bool { return !slices.Contains(lost.Gone, member.Name) })
+	r.Revision++
+	for i := range extra {
+		if !slices.ContainsFunc(lost.Changes, func(c Change) bool { return c.Name == extra[i].Name }) {
+			change := r.note(&extra[i].Gate)
+			change.Retired, change.Origin = true, extra[i].Origin
+		}
+	}
+	r.Changes = append(r.Changes, lost.Changes...)
+	if lost.Gates > 0 {
+		r.Revision++
+		r.note(&Gate{}).LostGates = lost.Gates
+	}
+	r.Revision++
+	for i := range extra {
+		r.note(&extra[i].Gate).Joined = true
+	}
+	for i := range elsewhere {
+		r.note(&elsewhere[i]).Unheard = true
+	}
+}
+
 // regainAddresses puts gates where the lost roster had them, whose own changes say what became of them elsewhere.
-// A gate that is known to be elsewhere stays there. Members and Changes must be the roster's own copies.
-func (r *Roster) regainAddresses(moved []Moved, heard Heard) {
+// A gate that is known to be elsewhere stays there, and is returned as the lost roster had it. Members and Changes must be the roster's own copies.
+func (r *Roster) regainAddresses(moved []Moved, heard Heard) (elsewhere []Gate) {
 	for _, move := range moved {
 		at := slices.IndexFunc(r.Members, func(member Member) bool { return member.Name == move.Name })
 		if at < 0 || hostOf(r.Members[at].Address) == hostOf(move.To) {
@@ -127,10 +169,11 @@ func (r *Roster) regainAddresses(moved []Moved, heard Heard) {
 		heardAt, _ := heard.GateAt(move.Name)
 		leftThere := slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Name == move.Name && c.IsAt(&move.To) })
 		if member.Address != move.From || heardAt == move.From || leftThere {
-			r.note(&there).Unheard = true
+			elsewhere = append(elsewhere, there)
 			continue
 		}
 		r.note(member)
 		*member = there
 	}
+	return elsewhere
 }

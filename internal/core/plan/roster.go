@@ -77,10 +77,13 @@ type Member struct {
 type Roster struct {
 	Numbering uint64
 	// First is the Numbering from which Revision counts, if that is an earlier one.
-	First     uint64
-	Revision  uint64
-	SlotCount int
-	Members   []Member
+	First    uint64
+	Revision uint64
+	// Author names the leader that made the revisions after Base, or is 0. Another's revision after Base is none of this roster's past,
+	// whatever its number: a leader that starts from an old roster uses those numbers again.
+	Author, Base uint64
+	SlotCount    int
+	Members      []Member
 	// Changes has the gates that have lately joined or left. The leader takes them out with Settle.
 	Changes []Change
 	// Fenced is the revision up to which no router can go on without those changes. Package attempt has the rule.
@@ -106,7 +109,34 @@ func (r *Roster) Lineage() uint64 { return cmp.Or(r.First, r.Numbering) }
 // Edition names a roster, and counts its gates that can be registrars.
 type Edition struct {
 	Lineage, Revision uint64
-	Gates             int `cbor:",omitempty"`
+	Gates             int    `cbor:",omitempty"`
+	Author            uint64 `cbor:",omitempty"`
+}
+
+// Edition names the roster.
+func (r *Roster) Edition() Edition {
+	return Edition{Lineage: r.Lineage(), Revision: r.Revision, Author: r.Author}
+}
+
+// Misses reports whether an edition is of this lineage, and yet is neither this roster nor one that it follows.
+func (r *Roster) Misses(e Edition) bool {
+	return e.Lineage == r.Lineage() && e.Revision > r.shares(e.Author)
+}
+
+// shares returns the last revision by some author that this roster can follow.
+func (r *Roster) shares(author uint64) uint64 {
+	if author == r.Author || author == 0 || r.Author == 0 {
+		return r.Revision
+	}
+	return r.Base
+}
+
+// By returns the roster as a leader takes it up, to revise it.
+func (r Roster) By(author uint64) Roster {
+	if r.Author != author {
+		r.Author, r.Base = author, r.Revision
+	}
+	return r
 }
 
 // Router is one run of a router. Boot is random.

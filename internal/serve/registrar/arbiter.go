@@ -47,6 +47,7 @@ func (a *Arbiter) handle(stream *gatelink.Stream) {
 	first, _ := stream.Receive() // the router does without an answer
 	switch message := first.(type) {
 	case *attempt.Claim:
+		message.Membership.Author = 0 // it could not tell the leader of a roster that was lost, and so would refuse the next for good
 		a.Registrar.Serve(stream, message, nil)
 	case *gatelink.Bequest:
 		if message.Answer == nil && a.Inherit(&message.Legacy) {
