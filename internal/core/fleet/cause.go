@@ -13,6 +13,8 @@ const (
 	CauseStalled Cause = "stalled"
 	// CauseOutgrown is an answer that grew past its reservation, at a gate with no more memory for it.
 	CauseOutgrown Cause = "gate_full"
+	// CauseGateStopped is an answer that outlasted the drain of its gate.
+	CauseGateStopped Cause = "gate_stopped"
 	// CauseOverloaded is a working engine's own refusal, before it started anything.
 	CauseOverloaded Cause = "engine_overloaded"
 	// CauseEngineSlow is an engine that works, but has slowed too much to keep the answer on time.
@@ -29,5 +31,5 @@ const (
 // Causes lists every Cause, for metrics.
 var Causes = []Cause{
 	CauseRejected, CauseErrored, CauseStalled, CauseOutgrown, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
-	CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent,
+	CauseGateStopped, CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent,
 }

@@ -161,6 +161,18 @@ func (a *answers) close() (finished []finishedRun) {
 	return finished
 }
 
+// shared returns the runs and reservations whose keys are not private.
+func (a *answers) shared() (runs []*run) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range a.byID {
+		if !r.key.Private() {
+			runs = append(runs, r)
+		}
+	}
+	return runs
+}
+
 func (a *answers) reopen() {
 	a.mu.Lock()
 	defer a.mu.Unlock()

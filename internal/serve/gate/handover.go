@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -144,6 +145,13 @@ func (g *Gate) serveUntil(ctx context.Context, routers func() []io.Writer) {
 
 // handOver returns when all that the gate knows of idempotency keys has been passed on, or cannot be.
 func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) plan.Will {
+	for _, r := range g.answers.shared() { // one that became whole from now on would be sealed, and then go with the gate
+		r.mu.Lock()
+		if !r.ended {
+			r.end(fleet.CauseGateStopped)
+		}
+		r.mu.Unlock()
+	}
 	whole := g.registrar.Whole()
 	e := g.newEstate(g.registrar.Resign())
 	g.passOn(ctx, e, routers)

@@ -58,6 +58,27 @@ func TestALargeAnswerIsPassedOnOverASlowPathWithAllOthers(t *testing.T) {
 	assert.Equal(t, runs, s.runs.Load())
 }
 
+func TestAnAnswerThatOutlastsItsGatesDrainIsKept(t *testing.T) {
+	s := newSite(t, layout{machines: 3, clockScale: 0.5, prepare: func(m *machine) { m.drainS = 0.001 }})
+	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
+	s.awaitIDs(0, numbered("order-", 4))
+	s.runs.Store(0) // midAnswer holds the first
+	first, serving, release := s.midAnswer(ask{key: "late"})
+	// The hand-over is slow, so that the engine could end the answer during it.
+	heal := s.network.Apply(&netfault.Rule{From: []string{s.routers[0].name}, To: []string{"machine-0", "machine-1", "machine-2"}, Delay: 150 * time.Millisecond})
+	serving.drain()
+	time.Sleep(300 * time.Millisecond)
+	release()
+	first.requireWhole(t, answerTokens)
+	<-serving.stopped
+	heal()
+	serving.start()
+	s.awaitIDs(0, numbered("order-", 4))
+	again := s.send(ask{key: "late"})
+	again.requireWhole(t, answerTokens)
+	assert.Equal(t, first.text, again.text)
+}
+
 func TestAGateThatLeavesTheRosterPassesOnItsAnswers(t *testing.T) {
 	for name, told := range map[string]bool{"it is told": true, "the fleet is renumbered": false} {
 		t.Run(name, func(t *testing.T) {

@@ -92,6 +92,7 @@ type machine struct {
 	lag             *straintest.Lag
 	metrics         *prometheus.Registry
 	drain           context.CancelFunc
+	drainS          float64
 	stopped         chan struct{}
 	listener        *trackingListener
 }
@@ -188,7 +189,7 @@ func (m *machine) start() {
 			{Name: "small", URL: m.small.URL, Pool: fleet.Small, Profile: s.profile},
 		}},
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},
-		Classes: fleet.DefaultClasses(), DrainS: 60, Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
+		Classes: fleet.DefaultClasses(), DrainS: cmp.Or(m.drainS, 60), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
 		MemoryBytes: s.gateBytes,
 	})
 	require.NoError(s.t, err)
