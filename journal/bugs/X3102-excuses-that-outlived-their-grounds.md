@@ -18,5 +18,5 @@ All four now give none.
 **Cost.** A router that loses its disk counts as one that has [vanished](X3100-keys-wait-for-a-vanished-router.md). To retire a router a second time, its name must first be uncordoned.
 With twins, a gate that crashes and is replaced counts as retired for 140 s. A gate that was stopped, rebooted or wiped gives no vote until a router's next plan, or for up to 20 s if the leader has just gone.
 
-**Leads, from reading.** A leader keeps a stopped gate's last word until it hears the next process. That process might get a newer plan's word from a router, and be cut off with it before its first report arrives. One try on real processes did not show it.
+**Leads, from reading.** A stopped gate's next process can vote before the leader hears it: see [X4754](X4754-last-word-of-an-earlier-process.md).
 On five gates or more, two such gates might also vote for a router that the other gates vouched for in the last 20 s.

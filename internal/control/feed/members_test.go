@@ -299,6 +299,16 @@ func TestAGateThatResignedWithSealsAndHasMovedLeavesThemInTheRoster(t *testing.T
 	assert.Equal(t, "00000001", change.Unpassed)
 }
 
+func TestAGatesLastWordIsVoidOnceAnotherProcessIsHeardAtItsAddress(t *testing.T) {
+	s := newSplit(t, "a")
+	s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", about: report.About{Stopping: true}}
+	require.False(t, s.names.hear(vacantS/2, &envelope{Name: "a", Address: "a:1", Boot: 6}, nil), "it is cut off before it can take the name")
+	s.names.hear(3600, &envelope{Name: "a", Address: "elsewhere:1", Boot: 7}, nil)
+	s.names.holders[nodeName{name: "a"}].heldS = vacantS
+	s.members.declare([]declared{{Gate: plan.Gate{Name: "a", Address: "elsewhere:1"}, Boot: 7}})
+	assert.True(t, s.guarded())
+}
+
 func TestAGateThatResignedBeforeItWasRetiredIsKnownToHaveStopped(t *testing.T) {
 	s := newSplit(t, "a")
 	s.names.holders[nodeName{name: "a"}] = &process{address: "a:1", heardAtS: s.sinceS, about: report.About{Stopping: true}}

@@ -28,6 +28,8 @@ type process struct {
 	heldS float64
 	// follows is the last holder of its name, if that one had resigned.
 	follows *testator
+	// succeeded is set if another process was heard at its address after it had resigned. That one may have voted since.
+	succeeded bool
 }
 
 func (p *process) hear(nowS float64, cover *envelope) {
@@ -50,7 +52,9 @@ func (p *process) will() plan.Will {
 }
 
 // resigned reports whether a gate has said that it is stopping, and votes no more.
-func (p *process) resigned() bool { return p.about.Stopping && p.about.Unpassed != plan.AnyUnpassed }
+func (p *process) resigned() bool {
+	return p.about.Stopping && p.about.Unpassed != plan.AnyUnpassed && !p.succeeded
+}
 
 // outranks reports whether a process takes a name from its live holder. A certificate file goes before a token, which
 // may have taken the name before that gate first started. Then the one at the roster's address has first claim,
@@ -100,6 +104,7 @@ func (n *names) hear(nowS float64, cover *envelope, roster *packedRoster) bool {
 	heard.hear(nowS, cover)
 	if holder != nil && nowS-holder.heardAtS <= vacantS && !heard.outranks(holder, roster.address(cover.Name)) {
 		n.rivals[name] = heard
+		holder.succeeded = holder.succeeded || holder.resigned() && heard.address == holder.address
 		return false
 	}
 	if holder != nil && holder.resigned() {
