@@ -114,6 +114,30 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
 	assert.Equal(t, "unavailable", requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable).Code)
 }
 
+func TestAKeyGetsNoSecondAnswerAfterOnlyARouterKeepsItsDisk(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
+	router := cluster.Routers[0]
+	client := officialClient(router.URL, cluster.APIKey)
+	ask := func(options ...option.RequestOption) error {
+		_, err := client.New(t.Context(), question("large", "hello"), append(options, simTokens(2))...)
+		return err
+	}
+	require.NoError(t, ask(withKey("first")))
+	awaitSavedRoster(t, cluster.DataDir(router))
+	router.Kill()
+	emptied := append(cluster.Gates(), cluster.Controllers[0])
+	for _, node := range emptied {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(cluster.DataDir(node)))
+	}
+	for _, node := range append(emptied, router) {
+		require.NoError(t, node.Start())
+	}
+	require.Eventually(t, func() bool { return ask() == nil }, patience, poll)
+	awaitSavedRoster(t, filepath.Join(cluster.DataDir(cluster.Controllers[0]), "feed"), cluster.DataDir(router))
+	assert.Equal(t, "unavailable", requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable).Code)
+}
+
 func TestARouterThatRestartsWithNoControllerServesKeysBesideOneThatHasNot(t *testing.T) {
 	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 2 })
 	awaitSavedRoster(t, cluster.DataDir(cluster.Routers[0]), cluster.DataDir(cluster.Routers[1]))

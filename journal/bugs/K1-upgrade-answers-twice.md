@@ -10,6 +10,7 @@
 At first it ended 2 minutes after the last old router was heard, but that may only be cut off: see [X3904](X3904-old-router-returns.md).
 
 **What remains.** A router of 0.4.0 is in no roster, leaves no last word, and obeys no fence. One that is cut off with its gates looks like one that has stopped. So once those gates have left the roster, only a refusal for good would be safe.
+A leader that has heard no such router sees the same as one whose old routers were all stopped for the upgrade. To refuse there too would refuse keys in every such upgrade, until its last gate returns or is dropped, and would still end in the case above. That was not built.
 If every node is stopped at once, 0.4.0 forgets its keys, as it does at any restart.
 
 **Tests.** `TestNoKeyIsAnsweredThatGatesOfAnEarlierReleaseMayHaveAnswered` (`core/attempt`) and `TestCallersKeysAreRefusedUntilTheLastAnswerOfAnEarlierReleaseHasLapsed` (`control/feed`).

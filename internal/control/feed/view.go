@@ -19,6 +19,8 @@ type View struct {
 	Left bool
 	// Roster is set on routers and hubs, and on a gate that has carried one to a router. The pointer changes when the roster does.
 	Roster *plan.Roster
+	// Earlier is the last roster of another lineage that had gates, or nil.
+	Earlier *plan.Roster
 	// LedAtS is when a leader, and not a stand-in, last had Roster. It is nil if none has.
 	LedAtS *float64
 	// Loads belongs to Roster's numbering, and was current at LoadsAtS.
@@ -72,6 +74,9 @@ func (v *View) noteLeader() {
 func (v *View) setRoster(roster *packedRoster) {
 	if v.roster != nil && v.roster.Numbering != roster.Numbering {
 		v.Loads, v.loads = nil, nil
+	}
+	if v.Roster != nil && v.Roster.Lineage() != roster.Lineage() && len(v.Roster.Members) > 0 {
+		v.Earlier = new(v.Roster.After(v.Earlier))
 	}
 	if v.later == nil {
 		v.later = v.Roster

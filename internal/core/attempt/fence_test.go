@@ -57,6 +57,8 @@ type remoteRouter struct {
 	// inherited has those whose seals it has.
 	inherited []*runHeard
 	copied    plan.Roster
+	// earlier is the roster that it had before the controllers began afresh.
+	earlier *plan.Roster
 }
 
 type runHeard struct {
@@ -114,7 +116,7 @@ func (h *history) restartCleanly(r *remoteRouter) {
 func (h *history) startWith(r *remoteRouter, saved plan.Roster, seals []attempt.Witnessed) {
 	r.keeper = &keeper{site: newSite(0, h.random.Uint64()), registrars: h.shared.registrars, memos: h.shared.memos}
 	r.runs, r.roster, r.down, r.ledS = attempt.RunID(h.random.Uint32())<<16, saved, false, math.Inf(-1)
-	r.inherited = nil
+	r.inherited, r.earlier = nil, nil
 	r.InheritSeals(h.nowS, 0, seals)
 	r.SetRoster(saved)
 	if r.runHeard != nil {
@@ -219,9 +221,12 @@ func (h *history) lead() {
 func (h *history) tick(r *remoteRouter) {
 	r.nowS, r.silentUntilS = h.nowS, map[reach.Gate]float64{}
 	if !r.far && !h.leaderless {
-		if r.ledS = h.nowS - 0.1; r.roster.Revision != h.shared.roster.Revision {
+		if r.ledS = h.nowS - 0.1; r.roster.Edition() != h.shared.roster.Edition() {
+			if r.roster.Lineage() != h.shared.roster.Lineage() {
+				r.earlier = new(r.roster)
+			}
 			r.roster = h.shared.roster
-			r.SetRoster(r.roster)
+			r.SetRoster(r.roster.After(r.earlier))
 		}
 	}
 	r.Trust(r.ledS, r.roster.Lists(r.listing))
@@ -815,6 +820,53 @@ func TestAKeyHasOneAnswerAfterEveryGateThatKnewItLosesItsDisk(t *testing.T) {
 	}
 }
 
+// beginAfresh has the controllers start empty, and list the gates that they hear.
+func (h *history) beginAfresh() {
+	for at := range 3 {
+		h.restart(h.arbiter(at), "wipe")
+	}
+	h.shared.roster = plan.Roster{Numbering: 2}.WithArbiters(arbiters(3))
+	for _, gate := range h.gates {
+		if h.gatesHave[gate] = 0; !h.far[gate] {
+			h.seat(gate)
+		}
+	}
+}
+
+func TestAKeyHasOneAnswerAfterTheControllersStartEmpty(t *testing.T) {
+	for name, strike := range map[string]func(h *history){
+		"every gate loses its disk": func(h *history) { h.loseDisks(h.gates...) },
+		"the gates are cut off, and another joins": func(h *history) {
+			h.loseDisks()
+			for _, gate := range h.gates {
+				h.far[gate] = true
+			}
+			h.join("")
+		},
+	} {
+		for gates := 1; gates <= 5; gates++ {
+			h, second := newHistory(1, gates), func() { require.Fail(t, "a second answer", "%s: %d gates", name, gates) }
+			h.pass(10, second)
+			strike(h)
+			h.beginAfresh()
+			h.pass(plan.TrustS+attempt.KeepS+3*historyStepS, second)
+			assert.True(t, h.serves(h.routers[0]), "%s: %d gates", name, gates)
+		}
+	}
+}
+
+func TestControllersThatStartEmptyBesideEveryGateRefuseNoKey(t *testing.T) {
+	for gates := 1; gates <= 5; gates++ {
+		h := newHistory(1, gates)
+		h.restart(h.gates[0], "restart")
+		h.beginAfresh()
+		for range 100 {
+			h.pass(historyStepS, nil)
+			require.True(t, h.serves(h.routers[0]), "%d gates", gates)
+		}
+	}
+}
+
 func TestOneLostDiskRefusesNoKeyOnASiteOfSeveralGates(t *testing.T) {
 	for gates := 2; gates <= 5; gates++ {
 		h := newHistory(1, gates)
@@ -1050,4 +1102,19 @@ func TestAKeyHasOneAnswerThoughARouterThatStillRunsIsRetired(t *testing.T) {
 
 	h.heal()
 	h.pass(160, func() { require.Fail(t, "a second answer after the split") })
+}
+
+func TestAGateIsNotExcusedByTheLastWordOfAnEarlierProcess(t *testing.T) {
+	h, seconds := newHistory(1, 1), 0
+	gate, r := h.gates[0], h.routers[0]
+	h.wills[gate] = &plan.Will{}
+	h.shared.registrars[gate].StopVouching()
+	h.restart(gate, "restart")
+	h.nowS += historyStepS
+	h.tick(r)
+	require.True(t, h.serves(r), "a router has reached it before the leader has heard it")
+	h.split(r, gate)
+	h.join(gate.Name)
+	h.pass(60, func() { seconds++ })
+	knownbug.Expect(t, "X4754", func(t knownbug.T) { assert.Zero(t, seconds) })
 }

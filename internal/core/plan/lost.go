@@ -177,3 +177,21 @@ func (r *Roster) regainAddresses(moved []Moved, heard Heard) (elsewhere []Gate) 
 	}
 	return elsewhere
 }
+
+// After returns the roster as a router must read it that had one of another lineage, which may be nil. Controllers that have all
+// lost theirs take the site for new. But until their first change is settled, the earlier gates count as having just been retired.
+func (r Roster) After(earlier *Roster) Roster {
+	if earlier == nil || earlier.Lineage() == r.Lineage() || len(r.Changes) == 0 || r.Changes[0].Revision > 1 {
+		return r
+	}
+	var names []string
+	for i := range earlier.Members {
+		names = append(names, earlier.Members[i].Name)
+	}
+	before := slices.DeleteFunc(slices.Clone(earlier.Retire(names...).Changes), func(c Change) bool { return c.Name == "" || c.Joined })
+	for at := range before {
+		before[at].Revision = 0
+	}
+	r.Changes = append(before, r.Changes...)
+	return r
+}

@@ -292,7 +292,7 @@ func (rt *Router) refresh() {
 	}
 	changed := view.Roster != nil && view.Roster != rt.view.Roster
 	if changed {
-		roster := view.Roster.Speaking(gatelink.Protocol)
+		roster := view.Roster.After(view.Earlier).Speaking(gatelink.Protocol)
 		rt.core.SetRoster(roster)
 		rt.arrivals.setRoster(rt.Clock.NowS(), &roster)
 	}
