@@ -34,16 +34,15 @@
 ## From reading alone
 
 - A ceiling's interval may be `short` with the meter under it. None of 240 was, in a test with random steps of other load.
-- A stopping gate with no router linked waits for none. A gate may be excused by an earlier process's last word, if one that no leader heard ran in between.
+- A stopping gate with no router linked waits for none.
 - After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again. Gates that `2acbbaf` listed have origin 0, as does a diary that has begun again.
 - A step of the clocks is followed if a command was once recorded under such a time, and no node has been heard since a reboot.
-- A recovery's added revisions may hide a later roster. Seals that a router leaves lapse too soon if its volume moves to a host whose clock is ahead.
+- A gate that joined in a lost roster, lost its disk, and joins the recovered leader before that regains the roster may pass for one that has forgotten nothing.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
-- An old roster may give a slot a second meaning.
+- An old roster may give a slot a second meaning, until its holder has the next. That cannot give a key two answers: proofs go by names, and slots only choose heirs and errors.
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
-- A diary that cannot be reached for lack of permission counts as removed, and is trusted once that is mended.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
 - A router with no plan has its overflow refused in a cut.
