@@ -1,10 +1,13 @@
 package metering
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
 )
 
 func TestARiseCountsAgainstACutFromItsFirstReading(t *testing.T) {
@@ -122,4 +125,23 @@ func TestAFallBeforeACommandIsNotCreditedToItsCooling(t *testing.T) {
 	s.command()
 	s.run(100)
 	assert.Greater(t, s.trueCutKW(), 0.93*cutKW)
+}
+
+func TestAJumpInANewSitesTrafficDoesNotRaiseItsBaseline(t *testing.T) {
+	config := model.DefaultSite()
+	config.MeterDelayS += 0.5 // so each reading is dated too early
+	s := &site{Estimator: New(config), random: rand.New(rand.NewPCG(1, 2)), coolingShare: 0.2, meter: healthy}
+	settleAt := func(acceleratorKW, forS float64) {
+		s.acceleratorKW = acceleratorKW
+		s.coolingKW = s.coolingShare * s.trueITKW()
+		s.run(forS)
+	}
+	settleAt(1000, 15)
+	for kw := 1200.0; kw <= 3400; kw += 200 {
+		settleAt(kw, tickS)
+	}
+	s.run(20)
+	s.command()
+	assert.Less(t, s.baselineKW, s.trueBaselineKW+10)
+	assert.Greater(t, s.baselineKW, s.trueBaselineKW-40)
 }

@@ -18,6 +18,10 @@ func (e *Estimator) judgeLevel(c *check, live, agrees bool, bandKW float64) Stat
 		m.Jump = jump{MissKW: c.missKW}
 		return Suspect
 	}
+	if e.BorneOut && !e.Command.InForce && !e.steady(c) { // a baseline must not keep a rise that the meter's timing explains
+		mistimedKW := max(c.timing.clamp(c.missKW), 0)
+		c.KW, c.missKW = c.KW-mistimedKW, c.missKW-mistimedKW
+	}
 	e.setFloor(e.FloorKW + c.then.Leeway.beyond(c.missKW))
 	e.FrozenKW = 0
 	e.SilentKW = e.draw.silent().clamp(c.then.Leeway.clamp(c.missKW)) // it is all that is known of gates yet to be heard
