@@ -16,8 +16,9 @@ const (
 	lastWordS = forecast.DeadlineS - 0.7
 	// wholeShare of a cut counts as holding it.
 	wholeShare = 0.97
-	// The estimate must clear the promised share by estimateError of the cut, and, to announce a hold, by errorDeviations of its own error.
-	estimateError, errorDeviations = 0.015, 2.5
+	// The estimate must clear the promised share by estimateError of the cut. It must by so many of its own
+	// standard deviations too, and by fewer to stay in a hold than to announce one, or status would flap.
+	estimateError, announceDeviations, stayDeviations = 0.015, 2.5, 1.0
 	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
 	// One that was missing after its deadline must have been back for reconfirmS, in which a meter has usually shown it.
 	confirmS, reconfirmS = 0.7, 3.0
@@ -145,7 +146,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	}
 	d.reason = p.whyShort(order, dueKW(0), exposedKW)
 	if sinceS < forecast.HeldFromS {
-		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.meterError()))
+		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError()))
 		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
 		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
@@ -158,16 +159,17 @@ func atMostKW(cut forecast.Normal) float64 {
 	return min(cut.Mean, lowKW+honestShare*math.Abs(lowKW))
 }
 
-func (p *Planner) meterError() forecast.Normal {
-	return forecast.Normal{Variance: p.power.MissKW() * p.power.MissKW()}
+func (p *Planner) claimError() forecast.Normal {
+	return forecast.Normal{Variance: p.power.ErrorKW() * p.power.ErrorKW()}
 }
 
 // promisedKW is the least that counts as a cut's promised share. A ceiling above the baseline asks only to be kept.
 func (p *Planner) promisedKW(order *plan.Order, cutKW float64) float64 {
-	marginKW := estimateError * cutKW
-	if !slices.Contains(p.holding, order.CommandID) {
-		marginKW = max(marginKW, errorDeviations*p.power.ErrorKW())
+	deviations := announceDeviations
+	if slices.Contains(p.holding, order.CommandID) {
+		deviations = stayDeviations
 	}
+	marginKW := max(estimateError*cutKW, deviations*p.power.ErrorKW())
 	return min(forecast.DeadlineShare*cutKW+marginKW, wholeShare*cutKW, cutKW)
 }
 
@@ -193,7 +195,7 @@ func (p *Planner) likelyHeldKW(order *plan.Order, sinceS, aheadS float64) float6
 // but a pool that is packed so tightly has about one more: one that a request has overflowed to, or that is yet to empty.
 // That one does not take back what is delivered already, and steady.
 func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) float64 {
-	cut, spareKW := p.cutAhead(order, aheadS).Plus(p.meterError()), 0.0
+	cut, spareKW := p.cutAhead(order, aheadS).Plus(p.claimError()), 0.0
 	for _, pool := range p.pools {
 		if pool.Busy > 0 {
 			spareKW = max(spareKW, pool.WakeW()/1000)

@@ -220,6 +220,22 @@ func TestAHoldIsAnnouncedOnlyWhenItIsClearOfTheEstimatesError(t *testing.T) {
 	}
 }
 
+func TestAHoldEndsWhenSilentMachinesMayHaveTakenItUnderItsShare(t *testing.T) {
+	for silent, holds := range map[int]bool{0: true, 8: false} {
+		s := newSite()
+		s.command(40, 100)
+		s.run(12)
+		for m := range silent {
+			s.silent[m] = true
+		}
+		s.run(3)
+		require.Equal(t, planner.Holding, s.last.Status.State)
+		s.order.CutKW = s.last.Status.DeliveredKW / 0.93
+		s.run(plan.PeriodS)
+		assert.Equal(t, holds, s.last.Status.State == planner.Holding, "%d silent", silent)
+	}
+}
+
 func TestNoCutIsFirmWhileGatesAreOutOfTouch(t *testing.T) {
 	for name, fault := range map[string]func(*site) *bool{
 		"no report arrives": func(s *site) *bool { return &s.unheard },

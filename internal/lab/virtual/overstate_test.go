@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -44,6 +45,22 @@ func TestAShortCutIsNotOverstatedAfterAQuietSpell(t *testing.T) {
 		s, err := load(t, "conditions/random-faults", 0.04).Schedule(seed)
 		require.NoError(t, err)
 		assert.Empty(t, overstatements(play(t, s)), "seed %d", seed)
+	}
+}
+
+func TestPowerThatWandersUnseenIsNotClaimedAsACut(t *testing.T) {
+	t.Parallel()
+	cutOff := scenario.Event{AtS: 45, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, BackAfterS: 40}
+	for seed := uint64(1); seed <= 3; seed++ {
+		seen := &witness{}
+		report, err := virtual.Run(t.Context(), smallCut(t, seed, cutOff), virtual.Options{Sink: seen})
+		require.NoError(t, err)
+		for _, status := range seen.statuses {
+			if status.AtS > 51 && status.AtS < 79 {
+				trueKW := report.Commands[0].BaselineKW - seen.meanKW(status.AtS-0.1, status.AtS+0.1)
+				require.LessOrEqual(t, status.DeliveredKW, trueKW+0.1*math.Abs(trueKW), "seed %d, at %.1f s", seed, status.AtS)
+			}
+		}
 	}
 }
 
