@@ -21,3 +21,12 @@ On real processes the same faults silenced status for 1.5 s. `TestStatusAnswersT
 A vote that is not on the disk could be given twice. A stand-in that acted on a command before it was recorded would cut for one that may yet be refused. Both break a stronger promise than this one.
 
 **Tried, and undone.** We had the scorer ask for the cut only once a command was acknowledged. But a command counts from its first try, and that would have excused a wait of any length beside a quorum.
+
+## In the random fault schedules
+
+Four of 1,000 had no status for 2.2 to 3.5 s. In each a leader was lost beside a slow disk, while some or all gates were out of touch, so no stand-in began.
+
+The virtual drill had never told the loop of the last plan, so its new leaders waited where real ones do not. It now does, and `TestALeaderThatWaitedForASlowVoteAndHearsNobodyGivesStatusInTime` shows it.
+
+The rest is real. A volunteer that hears no majority never plans, and one that misses over 5% of the gates waits 3 s for them. It could begin at once and withhold its plans, as a leader does.
+That was not built: it would also start scheduled commands beside the gates, and only three faults at once call for it.

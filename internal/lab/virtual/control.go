@@ -39,6 +39,8 @@ type controller struct {
 	// agenda is from its own copy of the log, and held the version of the newest plan that it has seen.
 	agenda command.Agenda
 	held   plan.Version
+	// plannedAtS is when the last plan that reached it was made, or 0.
+	plannedAtS float64
 	// account is from its last plan, while it plans.
 	account *loop.Account
 	// left is the last handover that reached it. It is kept on disk.
@@ -92,7 +94,7 @@ func (w *world) restartController(member *controller, diskToo bool) {
 	member.votes = false
 	member.loop = w.newLoop()
 	member.account = nil
-	member.held = (plan.Version{})
+	member.held, member.plannedAtS = plan.Version{}, 0
 	if diskToo {
 		member.left = nil
 	}
@@ -219,6 +221,9 @@ func (w *world) drive(m *controller) {
 	}
 	left := cmp.Or(m.left, &handover{gatesHeard: len(w.machines)})
 	state := m.loop.State()
+	if m.plannedAtS > 0 {
+		m.loop.LastPlanned(w.nowS, m.plannedAtS)
+	}
 	if !state.Planning() && state != loop.Following && m.loop.Gathered(w.nowS, left.gatesHeard, m.agenda) {
 		m.loop.Begin(w.nowS, &w.roster, m.held, left.Handover, cmp.Or(left.Handover, &loop.Handover{}).AtS)
 	}
@@ -276,17 +281,28 @@ func (w *world) rootOf(n *node) *controller {
 	return cmp.Or(volunteer, c.leader)
 }
 
+// tellControllers gives those in reach the handover, and the time of a plan that goes out.
+func (w *world) tellControllers(by *controller, decision *loop.Decision) {
+	for _, member := range w.control.members {
+		if !w.carries(&by.node, &member.node) {
+			continue
+		}
+		if decision.Handover != nil {
+			w.keep(member, &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates)})
+		}
+		if !decision.Withheld {
+			member.plannedAtS = w.nowS
+		}
+	}
+}
+
 func (w *world) replan(by *controller) {
 	agenda := by.agenda.Agenda()
 	agenda.Digest = by.agenda.Digest
 	decision := by.loop.Step(w.nowS, w.siteTime(), agenda)
 	by.loop.Sent(w.nowS)
 	by.account = &decision.Account
-	for _, member := range w.control.members {
-		if decision.Handover != nil && w.carries(&by.node, &member.node) {
-			w.keep(member, &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates)})
-		}
-	}
+	w.tellControllers(by, &decision)
 	if decision.Withheld {
 		return
 	}

@@ -32,3 +32,15 @@ func TestStatusAnswersThroughASlowDiskAndAPausedLeader(t *testing.T) {
 	}
 	knownbug.Expect(t, "C7", func(t knownbug.T) { assert.Zero(t, spellsWithNoCut) })
 }
+
+func TestALeaderThatWaitedForASlowVoteAndHearsNobodyGivesStatusInTime(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		report := play(t, smallCut(t, seed,
+			scenario.Event{AtS: 60, SlowDisk: scenario.Targets{"controller/leader"}, DelayMs: 900, BackAfterS: 20},
+			scenario.Event{AtS: 64, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, BackAfterS: 10},
+			scenario.Event{AtS: 66, Stop: scenario.Targets{"controller/leader"}, BackAfterS: 10},
+		))
+		assert.Zero(t, countOf(score.NoStatus, report.Violations), "seed %d", seed)
+	}
+}
