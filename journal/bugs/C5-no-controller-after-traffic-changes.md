@@ -31,3 +31,6 @@ A router that restarts has no count to compare, and one with very few requests c
 The same means would be unsafe: a router cannot tell a rise from taking over another's clients, and would then open instances and leave the cut short. With controllers alive the same runs hold 32 to 34, so one of them also passes the test's limit of 33.
 With no rise they hold 25 to 31, so the rise adds 6 kW on each seed, and the rest of the spread is the noise of the plan's baseline.
 Asking also for a rise in the load that gates give in their replies was considered, and not built. That load also rises when machines die, or when lanes give way as plans stop, so a lost rack with a router in it would pass for a rise. The cut would then be short, which is the worse error.
+
+Twelve seeds show how little a fix could gain. After the rise the cut holds 32 to 37 kW, and with controllers 32.5 to 33.5. With no rise it holds 27 to 31, or 29.5 to 33 on a site that is a minute older.
+So taking out the rise's 6 kW would trade 3 kW too many for up to 3 too few.

@@ -62,3 +62,25 @@ One was tried, in which the rate of ending goes on rising as it did over the las
 | 2.5 | 3 | 163 |
 | Two, with the spare instance's own variance | 2 | 199 |
 | Three | 1 | 229 |
+
+## A last attempt
+
+Nothing here was kept, since each gain came with errors that are too high. The runs are commands 7 to 17 s after a jump on a tenth of Larkspur, 44 for each workload, unless others are named.
+
+**The same tail is too heavy for one traffic and too light for another.** Before any margin, the forecast for 30 s is up to 14 kW too low on plain chat, and up to 15 too high on the production mix. Only the margin keeps the latter honest, so a lighter guess is ruled out.
+
+**A small cut's promise** is its aim less two deviations of the noise, and is about a fifth too low. But in a steady hold of six workloads, a second's mean is over 1.3 deviations under the aim about one time in 40, and 1.8 on the production mix.
+A promise that was right on plain chat would be too high that often.
+
+**The cut at 10 s** is estimated with an error of -0.25 kW and a standard deviation of 0.55, on 358 idle starts of the fault schedules, played without their faults. In 68 of them the true cut is under 5 kW, so a tenth of it is less than that error.
+
+| Standard deviations of the meter's miss | 0 | 0.5 | 1 | 1.5 | 2, as shipped |
+|---|---|---|---|---|---|
+| Too high | 9 | 2 | 1 | 0 | 0 |
+| Too low | 42 | 55 | 78 | 99 | 122 |
+| Runs with either figure wrong | 155 | 159 | 177 | 192 | 211 |
+
+So no margin at all would mend only a quarter of the runs. One of 1.5 would be a fit to this meter, and was not taken.
+
+**Being on time instead.** Status gives no figure for a cut that is there at 10 s. The 8 kW that are asked 15 s after a jump take 10.5 to 13.3 s, as the lanes start well inside the latency allowance and need a minute to use it up.
+Starting them at its edge brought 4 of 12 seeds in on time. That spends an allowance which nothing has measured yet, and only moves the fault to a slightly earlier command.

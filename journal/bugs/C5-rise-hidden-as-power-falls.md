@@ -19,3 +19,5 @@ Until the meter shows it, the run with that load and the run without give Ebbgat
 
 **All the changes to status together,** on 800 schedules from seed 1040001, which were not used in tuning: 54 were dishonest before and 48 after.
 Those that claim too much went from 20 to 9, and those that claim too little from 34 to 39.
+
+Announcing a hold only just after a reading would shorten that window by about a quarter. It was not built, since a `holding` that has been said stays wrong for just as long.
