@@ -18,7 +18,9 @@
 - **Cost:** One more optional field in the roster, and a few in the planner's memory. With no meter, another balancer's traffic that falls during a cut is not claimed. With steady traffic of that kind on 6 of 20 large engines, the cut was 12.2 kW, against 12.4 before.
 - **Still open:** For those other gates `power_kw` and `baseline_kw` are too high by what counts twice, and `TestOverlappingGatesInTwoContainersPadNoBaseline` is expected to fail.
   An engine with no metrics shows no foreign work, so a cut can still be overstated if both its gates give it work.
+  With a meter that is believed, the end of an overlap shows as a rise in other load. The cut then dips for some seconds, as it did before: to 4 or 5 kW over 10 s, where status gave 6 or 7 and was `short` for over half of it.
 - **Tried, and changed:**
+  - Allowing for the fall while the meter is `suspect` too. It then counted twice, the cut went deeper, and in two runs of two `power_kw` was 15 to 20% low.
   - Doubting only a baseline from the model. One that the meter gave just over half of was 15 kW too high.
   - Ending the doubt at the meter's next believed reading. A reading from before the overlap, or one that agrees only by timing, then passed 30 and 9 kW for a cut.
 - **Rejected, from reading and not by a run:**

@@ -49,10 +49,10 @@ func (e *Estimator) paddingKW(f foreignBaseline) float64 {
 // overshotKW is how much too low the estimate may be, if the meter set the floor beside work that counted twice.
 // A cut whose baseline is as low loses nothing by that.
 func (e *Estimator) overshotKW(own ownFloor) float64 {
-	if e.Meter.State == OK && !e.blind() {
+	if e.Meter.State == Suspect || e.Meter.State == OK && !e.blind() { // the meter then shows it, as a rise
 		return 0
 	}
-	kw := e.MeteredForeignKW - e.workKW(e.Foreign) - e.Command.RiseKW // a rise that the meter shows is allowed for already
+	kw := e.MeteredForeignKW - e.workKW(e.Foreign)
 	if !own.Ceiling && own.SiteKW == 0 {
 		kw += min(own.Foreign.UnmeteredKW, 0)
 	}
