@@ -37,7 +37,6 @@
 - A stopping gate with no router linked waits for none.
 - After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again. Gates that `2acbbaf` listed have origin 0, as does a diary that has begun again.
 - A step of the clocks is followed if a command was once recorded under such a time, and no node has been heard since a reboot.
-- A gate that joined in a lost roster, lost its disk, and joins the recovered leader before that regains the roster may pass for one that has forgotten nothing.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.

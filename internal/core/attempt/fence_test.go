@@ -687,6 +687,23 @@ func TestARecoveredLeadersOwnRevisionsHideNoRosterThatItHasLost(t *testing.T) {
 	}
 }
 
+func TestGatesThatJoinARecoveredLeaderEmptyAreNotTakenForNew(t *testing.T) {
+	h, second := newHistory(1, 1), func() { require.Fail(t, "a second answer") }
+	h.join("")
+	h.join("")
+	h.pass(2*plan.SettleS, nil)
+	h.far[h.gates[0]] = true
+	h.pass(10, second)
+	h.loseDisks(h.gates[1:]...)
+	clear(h.far)
+	h.recoverAfter(func() {
+		h.seat(h.gates[1])
+		h.seat(h.gates[2])
+	})
+	h.pass(attempt.KeepS+3*historyStepS, second)
+	assert.True(t, h.serves(h.routers[0]))
+}
+
 func TestAGateGivesNoVoteByARosterThatDoesNotFollowItsOwn(t *testing.T) {
 	h := newHistory(1, 1)
 	h.join("")

@@ -1,6 +1,9 @@
 package plan
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Rosters are not in the ledger, so a leader that starts from its disk can have an older one than the routers had.
 // Gates would give those routers no vote on any idempotency key. So they tell the leader what it has lost,
@@ -21,6 +24,8 @@ type Lost struct {
 	// Moved has the members that it had on other hosts.
 	Moved   []Moved  `cbor:",omitempty"`
 	Routers []Router `cbor:",omitempty"`
+	// Origins has its members' Origin, where that differs, by placeOf.
+	Origins map[string]uint64 `cbor:",omitempty"`
 }
 
 // Edition names that roster.
@@ -56,6 +61,9 @@ func (r *Roster) Lacks(later *Roster) *Lost {
 		}
 		delete(had, member.Name)
 	}
+	lost.Origins = later.origins()
+	own := r.origins()
+	maps.DeleteFunc(lost.Origins, func(place string, origin uint64) bool { return own[place] == origin })
 	instances := 0
 	for i := range later.Members {
 		if gate := later.Members[i].Gate; had[gate.Name] != nil {
@@ -80,6 +88,17 @@ func (r *Roster) Lacks(later *Roster) *Lost {
 	}
 	return lost
 }
+
+func (r *Roster) origins() map[string]uint64 {
+	origins := make(map[string]uint64, len(r.Members))
+	for i := range r.Members {
+		origins[placeOf(&r.Members[i].Gate)] = r.Members[i].Origin
+	}
+	return origins
+}
+
+// placeOf is the same for as long as a gate keeps its Origin.
+func placeOf(gate *Gate) string { return gate.Name + " " + hostOf(gate.Address) }
 
 // JoinedApartFrom names the gates that have joined in revisions which another roster does not follow.
 func (r *Roster) JoinedApartFrom(other Edition) (names []string) {
@@ -110,6 +129,11 @@ func (r Roster) Regain(lost *Lost, heard Heard) Roster {
 		return slices.ContainsFunc(r.Members, func(member Member) bool { return member.Name == gate.Name })
 	}); len(missing) > 0 {
 		r = r.Join(missing...)
+	}
+	for i := range r.Members { // one may have joined this leader with none of the seals that it gave before
+		if origin, differs := lost.Origins[placeOf(&r.Members[i].Gate)]; differs {
+			r.Members[i].Origin = origin
+		}
 	}
 	r.passThrough(lost, elsewhere)
 	var was uint64
