@@ -185,6 +185,7 @@ func (a *Answer) take(data []byte) error {
 			return err
 		}
 	}
+	a.lag.align(c)
 	a.out.Tokens = a.count(c)
 	a.noteCount(c)
 	if a.kind == callUnstreamed {

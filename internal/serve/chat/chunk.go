@@ -234,13 +234,15 @@ func (c *chunk) dropFinish(of *item) {
 }
 
 // setContent changes a chunk of one choice.
-func (c *chunk) setContent(content string) {
-	c.items[0].content = content
-	path := "0.delta.content"
-	if c.items[0].bare {
-		path = "0.text"
+func (c *chunk) setContent(content string) { c.setContentOf(&c.items[0], content) }
+
+func (c *chunk) setContentOf(of *item, content string) {
+	of.content = content
+	path := ".delta.content"
+	if of.bare {
+		path = ".text"
 	}
-	c.choices, _ = sjson.Set(c.choices, path, content) // the path is well formed
+	c.choices, _ = sjson.Set(c.choices, strconv.Itoa(of.place)+path, content) // the path is well formed
 }
 
 // readCounts takes the running totals from vLLM's usage or llama.cpp's timings. It returns the member that has the answer's length.

@@ -12,6 +12,8 @@ type lag struct {
 	// heldTokens are counted, and their text has not all come. inToken is set if some of the first one's has.
 	heldTokens int
 	inToken    bool
+	// inStep is set if the tokens are described.
+	inStep *inStep
 }
 
 type stepEnd struct{ chars, tokens int }
@@ -21,6 +23,9 @@ func (a *Answer) newLag() (l lag) {
 		for _, stop := range a.request.stops() {
 			l.heldChars = max(l.heldChars, utf8.RuneCountInString(stop)-1)
 		}
+	}
+	if l.heldChars > 0 && a.request.detailed && a.request.Continuable {
+		l.inStep = new(inStep)
 	}
 	return l
 }
@@ -36,7 +41,11 @@ func (l *lag) shownTokens(first *item, made int) int {
 	}
 	if chars := utf8.RuneCountInString(first.reasoning) + utf8.RuneCountInString(first.content); chars > 0 {
 		l.shownChars += chars
-		l.ahead = append(l.ahead, stepEnd{l.shownChars + l.heldChars, made})
+		end := stepEnd{l.shownChars + l.heldChars, made}
+		if l.inStep != nil {
+			end = stepEnd{l.shownChars, l.inStep.given.tokens}
+		}
+		l.ahead = append(l.ahead, end)
 	}
 	var tokens int
 	tokens, l.inToken = l.tokensTo(l.shownChars)

@@ -9,23 +9,28 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 var laggedTokens = []string{"Four", " six", " ten", " one", " a", " remarkably", " long", " wo", "rd", " is", " here", ".", " And", " so", " it", " ends"}
 
-// lagging plays vLLM, which holds back all but a character of the longest stop string's length.
-func lagging(request gjson.Result) (chunks []string) {
-	given, held := request.Get("messages.1.content").Str, len(request.Get("stop.0").Str)-1
-	var rest []string
+// tokensAfter returns those that the model has yet to write.
+func tokensAfter(request gjson.Result) (rest []string) {
+	given := request.Get("messages.1.content").Str
 	for _, token := range laggedTokens {
 		had := min(len(given), len(token))
 		if given = given[had:]; had < len(token) {
 			rest = append(rest, token[had:])
 		}
 	}
-	rest = rest[:min(len(rest), int(request.Get("max_tokens").Int()))]
+	return rest[:min(len(rest), int(request.Get("max_tokens").Int()))]
+}
+
+// lagging plays vLLM, which holds back all but a character of the longest stop string's length.
+func lagging(request gjson.Result) (chunks []string) {
+	rest, held := tokensAfter(request), len(request.Get("stop.0").Str)-1
 	chunks = []string{counted(role, 5, 0)}
 	made, sent := "", 0
 	for k, token := range rest {
@@ -80,5 +85,47 @@ func TestAnAnswerAtTheLimitOfItsSizeSaysThatItWasCutOff(t *testing.T) {
 		out, err := answer.End()
 		require.NoError(t, err)
 		assert.JSONEq(t, want, gjson.GetBytes(out.Bytes, "[choices.0.finish_reason,usage.completion_tokens]").Raw)
+	}
+}
+
+// described adds to each chunk of lagging the logprobs and id of the token that its step made.
+func described(request gjson.Result) []string {
+	chunks := lagging(request)
+	for k, token := range tokensAfter(request) {
+		chunks[k+1], _ = sjson.SetRaw(chunks[k+1], "choices.0.logprobs", fmt.Sprintf(`{"content":[{"token":%q}]}`, token))
+		chunks[k+1], _ = sjson.Set(chunks[k+1], "choices.0.token_ids", []int{len(token)})
+	}
+	return chunks
+}
+
+func TestTokensThatAnEngineHoldsBackForAStopStringAreDescribedOnce(t *testing.T) {
+	settings := settings
+	settings.HoldsForStops = true
+	for _, members := range []string{"", offersTool} {
+		for _, stop := range []string{"##", "Human:", "Observation:"} {
+			for breakAt := 1; breakAt <= len(laggedTokens); breakAt++ {
+				t.Run(fmt.Sprint(len(members), stop, breakAt), func(t *testing.T) {
+					request, c := parse(t, body(fmt.Sprintf(`%s%s,"logprobs":true,"max_tokens":99,"stop":[%q]`, streamed, members, stop))), &client{t: t}
+					first, _ := chat.NewAnswer(request, settings, chat.Progress{})
+					c.feed(first, described(gjson.ParseBytes(first.EngineBody()))[:breakAt]...)
+					second, _ := chat.NewAnswer(request, settings, c.progress())
+					for next := gjson.ParseBytes(second.EngineBody()); next.Exists(); {
+						chunks := described(next)
+						chunks[len(chunks)-1] = strings.Replace(chunks[len(chunks)-1], `"length"`, `"stop"`, 1)
+						next, _ = c.play(second, chunks...)
+					}
+					c.take(second.End())
+					whole, _ := c.read()
+					assert.Equal(t, strings.Join(laggedTokens, ""), whole.Choices[0].Message.Content)
+					events := gjson.Parse("[" + strings.Join(c.events[:len(c.events)-1], ",") + "]")
+					var tokens []string
+					for _, token := range events.Get("#.choices.0.logprobs.content.#.token|@flatten").Array() {
+						tokens = append(tokens, token.Str)
+					}
+					assert.Equal(t, laggedTokens, tokens)
+					assert.Len(t, events.Get("#.choices.0.token_ids|@flatten").Array(), len(laggedTokens))
+				})
+			}
+		}
 	}
 }
