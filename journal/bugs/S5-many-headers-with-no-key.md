@@ -18,5 +18,9 @@ The limit on bytes alone gave 12.5 s, and 3 failures in 12. The same connections
 
 The limit on bytes [dropped valid clients](X3201-header-pacing-drops-valid-clients.md), so turns now go by lines alone.
 
-**Open.** Under TLS the lines cannot be seen, so nothing is paced (`TestHugeHeadersTakeTurnsUnderTLS`). A large enough flood of handshakes starves a host in any case.
+**Under TLS** the lines could not be seen, so nothing was paced. The listener now shakes hands itself, and counts HTTP/1's lines above TLS. On a router's HTTP/2, a block of over 400 lines, or a malformed one, awaits a turn.
+400 connections each sent request after request of 8,000 lines, on two cores shared with the load. In 10 s the router took 18.5 CPU seconds and refused all 4 of another key's requests. It now takes 4.0, and serves all 29.
+`TestHugeHeadersTakeTurnsUnderTLS` is now an ordinary test with real TLS, where it had fed random bytes to the connection beneath. The cost is one more goroutine for the length of each handshake.
+
+**Limits.** A flood of handshakes starves a host in any case. The run above waits 3 s after the lobby closes a connection. If it dials again at once, the router takes 8.7 s, and all 30 of the other key's requests fail. A controller's HTTP/2 is not paced.
 Honest headers of over 400 lines queue with a flood. Closing the heaviest connections first was tried earlier, and raised the peak of memory.

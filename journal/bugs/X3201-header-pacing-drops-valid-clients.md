@@ -5,4 +5,4 @@
 - **Cause:** [Pacing](S5-many-headers-with-no-key.md) went by bytes, though parsing costs by the line. The wait for turns also used up the 10 s that a client has for its headers.
 - **Fix:** Only a connection that has sent over 400 lines takes turns, and its deadline moves by the time that it waits. All 1,000 are served in 0.4 s.
 - **Test:** `TestNoClientIsDroppedForItsHeaders`. `TestHugeHeadersWithNoCredentialTakeTurns` now floods with lines, where it sent zeros.
-- **Cost:** Nothing is paced under TLS, where the limit on bytes had cut a flood's CPU by 40%. A flood's connections stay open for longer, within the lobby's bounds.
+- **Cost:** A flood's connections stay open for longer, within the lobby's bounds.

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
 )
 
 const (
@@ -49,13 +51,19 @@ func (c *conn) readFrame(reader *http2.Framer) (http2.Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if header.Type == http2.FrameHeaders {
-		late := time.AfterFunc(c.server.ReadHeaderTimeout, func() {
-			_ = c.socket.SetReadDeadline(time.Now()) // the read reports a closed connection
-		})
-		defer late.Stop()
+	if header.Type != http2.FrameHeaders {
+		return reader.ReadFrameForHeader(header)
 	}
-	return reader.ReadFrameForHeader(header)
+	late := time.AfterFunc(c.server.ReadHeaderTimeout, func() {
+		_ = c.socket.SetReadDeadline(time.Now()) // the read reports a closed connection
+	})
+	frame, err := reader.ReadFrameForHeader(header)
+	late.Stop()
+	_, malformed := errors.AsType[http2.StreamError](err) // its lines were parsed, but are not given
+	if block, _ := frame.(*http2.MetaHeadersFrame); malformed || block != nil && len(block.Fields) > lobby.UnpacedLines {
+		lobby.Pace(c.ctx, c.server.ReadHeaderTimeout)
+	}
+	return frame, err
 }
 
 // handleFrame takes a frame, or the error that reading it gave. It returns only errors that end the connection.

@@ -3,7 +3,6 @@
 package lobby
 
 import (
-	"bytes"
 	"container/list"
 	"context"
 	"math"
@@ -21,6 +20,9 @@ const ConnBytes = 32 << 10
 
 // turnPeriod lets 4 KiB reads come at 2 MB/s, which take about a tenth of a core to parse at worst.
 const turnPeriod = 2 * time.Millisecond
+
+// UnpacedLines of headers are read at once from a connection that has shown no credential. Parsing costs by the line.
+const UnpacedLines = 400
 
 // Lobby holds the connections that wait: new ones, those kept alive, and those whose request has no valid key.
 type Lobby struct {
@@ -118,13 +120,14 @@ func (g *Guest) Leave() {
 	g.left = true
 }
 
-// CountLines notes what a waiting connection has sent, for AwaitTurn.
-func (g *Guest) CountLines(read []byte) {
+// CountLines notes what a waiting connection has sent, for AwaitTurn. It reports what Charge does.
+func (g *Guest) CountLines(lines int) (open bool) {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
 	if g.inQueue != nil {
-		g.lines += bytes.Count(read, []byte{'\n'})
+		g.lines += lines
 	}
+	return !g.left
 }
 
 // Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes beside its requests.
@@ -138,12 +141,12 @@ func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
 	return !g.left
 }
 
-// AwaitTurn holds back a waiting connection that has sent over freeLines since its last request. All of those
+// AwaitTurn holds back a waiting connection that has sent over UnpacedLines since its last request. All of those
 // together get one turn in each turnPeriod, which bounds the CPU that they take. It gives up after most.
-func (g *Guest) AwaitTurn(freeLines int, most time.Duration) (waited time.Duration) {
+func (g *Guest) AwaitTurn(most time.Duration) (waited time.Duration) {
 	l := g.lobby
 	l.mu.Lock()
-	if g.inQueue == nil || g.lines <= freeLines {
+	if g.inQueue == nil || g.lines <= UnpacedLines {
 		l.mu.Unlock()
 		return 0
 	}
@@ -216,6 +219,14 @@ type guestKey struct{}
 // Context returns ctx for the requests on the guest's connection.
 func (g *Guest) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, guestKey{}, g)
+}
+
+// Pace follows a block of headers that may have had over UnpacedLines. It awaits a turn, if their connection is in a lobby.
+func Pace(conn context.Context, most time.Duration) {
+	if g, found := conn.Value(guestKey{}).(*Guest); found {
+		g.CountLines(UnpacedLines + 1)
+		g.AwaitTurn(most)
+	}
 }
 
 // Vouch keeps a request's connection open until the request ends. It does nothing if that is in no lobby.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,9 +19,6 @@ import (
 const (
 	// headerCost is the memory that a byte of headers can take once they are parsed into a map.
 	headerCost = 20
-	// unpacedLines are read at once from a connection that has shown no credential. Parsing costs by the line.
-	// Under TLS one byte in 256 looks like a line's end, so the longest headers seem to have under 300.
-	unpacedLines = 400
 	// handlerBytes is about what a request holds while its reply is unread: a goroutine, and a part of the reply.
 	// That for /metrics holds every sample too.
 	handlerBytes, metricsBytes = 64 << 10, 1 << 20
@@ -54,6 +52,8 @@ type conn struct {
 	open  *connSet
 	// unread is set if the last request's body was not read to its end.
 	unread atomic.Bool
+	// encrypted is set under TLS, above which the lines are counted.
+	encrypted bool
 
 	mu           sync.Mutex
 	readDeadline time.Time
@@ -72,7 +72,7 @@ func (c *conn) SetReadDeadline(at time.Time) error {
 
 // awaitTurn gives the client back the time that it was held for.
 func (c *conn) awaitTurn() {
-	waited := c.guest.AwaitTurn(unpacedLines, headerTimeout)
+	waited := c.guest.AwaitTurn(headerTimeout)
 	if waited == 0 {
 		return
 	}
@@ -84,11 +84,24 @@ func (c *conn) awaitTurn() {
 	}
 }
 
-// Read takes what a waiting connection sends for headers.
-func (c *conn) Read(into []byte) (int, error) {
+// readInTurn reads the connection's plain text. TLS may still hold some after the lobby has closed it.
+func (c *conn) readInTurn(plain net.Conn, into []byte) (int, error) {
 	c.awaitTurn()
-	n, err := c.Conn.Read(into)
-	c.guest.CountLines(into[:n])
+	n, err := plain.Read(into)
+	if open := c.guest.CountLines(bytes.Count(into[:n], []byte{'\n'})); n > 0 && !open {
+		socket.HangUp(c.Conn)
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// Read takes what a waiting connection sends for headers.
+func (c *conn) Read(into []byte) (n int, err error) {
+	if c.encrypted {
+		n, err = c.Conn.Read(into)
+	} else {
+		n, err = c.readInTurn(c.Conn, into)
+	}
 	if n > 0 && !c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes) {
 		socket.HangUp(c.Conn) // on a busy node, the lobby's own close can be long in coming
 		return 0, net.ErrClosed
@@ -165,6 +178,9 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 type connKey struct{}
 
 func connContext(ctx context.Context, served net.Conn) context.Context {
+	if wrapped, ok := served.(*decrypted); ok {
+		served = wrapped.Conn
+	}
 	ctx = context.WithValue(ctx, connKey{}, served)
 	return connOf(ctx).guest.Context(ctx)
 }
@@ -172,8 +188,8 @@ func connContext(ctx context.Context, served net.Conn) context.Context {
 // connOf returns the connection of a request that a Node serves.
 func connOf(ctx context.Context) *conn {
 	served := ctx.Value(connKey{})
-	if secured, ok := served.(*tls.Conn); ok {
-		served = secured.NetConn()
+	if above, ok := served.(*tls.Conn); ok {
+		served = above.NetConn()
 	}
 	return served.(*conn)
 }

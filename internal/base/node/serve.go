@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -46,9 +45,10 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 		}
 		defer profiler.Close()
 	}
-	listener = clients{socket.Listener{Listener: listener}, lobby.Shared(), &n.conns}
+	waiting := clients{socket.Listener{Listener: listener}, lobby.Shared(), &n.conns}
+	listener = waiting
 	if n.PublicTLS != nil {
-		listener = tls.NewListener(listener, n.PublicTLS)
+		listener = secure(waiting, n.PublicTLS)
 	}
 	server := n.newServer(n.Mux)
 	if n.Streams {

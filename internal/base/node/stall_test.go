@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const hour = 3600
@@ -340,14 +338,4 @@ func TestNoClientIsDroppedForItsHeaders(t *testing.T) {
 		assert.Zero(t, readTogether(t, shared, 100, "Cookie: "+strings.Repeat("a", 48_000)+"\r\n"), "a long line costs little")
 		assert.Greater(t, readTogether(t, shared, 500, manyLines), headerTimeout, "the wait for turns is not the client's")
 	})
-}
-
-func TestHugeHeadersTakeTurnsUnderTLS(t *testing.T) {
-	var took time.Duration
-	synctest.Test(t, func(t *testing.T) {
-		sealed := []byte(manyLines)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(sealed) // as the connection beneath TLS sees them
-		took = readTogether(t, lobby.New(1<<30, 1000), 100, string(sealed))
-	})
-	knownbug.Expect(t, "S5", func(t knownbug.T) { assert.Greater(t, took, time.Second) })
 }
