@@ -156,6 +156,15 @@ func TestAnEventThatIsCancelledAndRestoredWhileReportsFailGetsItsWholeReport(t *
 	})
 }
 
+func TestAnEventThatOnlyAsksForReportsIsToldOfEveryCall(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.put("asks", asks(startNow, "PT0S", simpleLevel)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE", "repeat": -1}]`)
+		l.put("calls", asks(in(10*time.Second), "PT10S", simpleLevel, 1))
+		time.Sleep(30*time.Second + aPoll)
+		assert.Equal(t, []string{"0 PT10S RUNNING_NORMAL OK", "1 PT10S RUNNING_CURTAILED OK", "2 PT10S RUNNING_NORMAL OK"}, l.reported("OPERATING_STATE"))
+	})
+}
+
 func TestIntervalsThatAreListedOutOfOrderAreReportedOnceTheyHaveRun(t *testing.T) {
 	withLink(t, func(t *testing.T, l *link) {
 		var intervals []string
@@ -167,5 +176,23 @@ func TestIntervalsThatAreListedOutOfOrderAreReportedOnceTheyHaveRun(t *testing.T
 		time.Sleep(40*time.Second + aPoll)
 		assert.Equal(t, []string{"0 PT10S RUNNING_CURTAILED OK 1 PT10S RUNNING_CURTAILED OK 2 PT10S RUNNING_CURTAILED OK"}, l.reported("OPERATING_STATE"))
 		assert.Len(t, l.reported("DEMAND"), 3)
+	})
+}
+
+func TestAStateThatIsStillToComeIsAnEstimate(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.put("e", asks(in(10*time.Second), "PT10S", simpleLevel, 0, 1)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE", "historical": false}]`)
+		time.Sleep(10*time.Second + aPoll)
+		assert.Equal(t, []string{"10 PT10S RUNNING_NORMAL ESTIMATED 11 PT10S RUNNING_CURTAILED ESTIMATED"}, l.reported("OPERATING_STATE"))
+	})
+}
+
+func TestAReportKnowsOfACutWhoseCommandIsRetired(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		l.put("e", asks(in(0), "PT100S", simpleLevel, 1, 0, 0)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`)
+		time.Sleep(100 * time.Second)
+		l.retireAll()
+		time.Sleep(80*time.Second + aPoll)
+		assert.Equal(t, []string{"10 PT100S RUNNING_CURTAILED OK 11 PT100S RUNNING_NORMAL OK 12 PT100S RUNNING_NORMAL OK"}, l.reported("OPERATING_STATE"))
 	})
 }

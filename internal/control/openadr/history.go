@@ -79,6 +79,20 @@ func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
 	return p.history(), nil
 }
 
+// toReport returns the past week's intervals of the events that ask for reports, once their commands may have been retired.
+func (p *poller) toReport(events map[string]event, now time.Time) (past []directive) {
+	if len(p.commands()) < command.MaxCommands {
+		return nil
+	}
+	for _, e := range events {
+		if t, err := timetableOf(e, p.cfg.Grid.ClientName); err == nil && len(e.ReportDescriptors) > 0 {
+			ran, _ := directivesOf(e, t, p.cfg.Grid, now.Add(-horizon), now) // The poll reports an event that cannot be used.
+			past = append(past, slices.DeleteFunc(ran, func(d directive) bool { return d.to.After(now) })...)
+		}
+	}
+	return past
+}
+
 // history has the commands in the ledger's state, and the retired ones last recalled.
 func (v *VEN) history() history {
 	commands := v.commands()

@@ -27,8 +27,10 @@ type facts struct {
 	clockScale float64
 	status     api.Status
 	holds      holds
-	// commands are those of the event being reported.
+	recorded   history
+	// commands are those of the event being reported. ofSite is set if it has no intervals, and so asks about all events.
 	commands []record
+	ofSite   bool
 	samples  func(from, to time.Time) []command.Sample
 }
 
@@ -131,12 +133,35 @@ func (f facts) available(over span) (any, string) {
 	return max(f.status.AvailableKW, 0), qualityEstimated
 }
 
+// The values of OPERATING_STATE.
+const stateNormal, stateOptedOut, stateCurtailed = "RUNNING_NORMAL", "RUNNING_OPTED_OUT", "RUNNING_CURTAILED"
+
 func (f facts) state(over span) (any, string) {
+	state, quality := f.eventState(over)
+	if f.ofSite {
+		ranks := []string{stateNormal, stateOptedOut, stateCurtailed}
+		for _, f.commands = range f.recorded {
+			other, known := f.eventState(over)
+			// One that is sure shows a cut, but it takes all to rule one out.
+			if rise := slices.Index(ranks, other) - slices.Index(ranks, state); rise > 0 || rise == 0 && (known == qualityOK) != (other == stateNormal) {
+				state, quality = other, known
+			}
+		}
+	}
+	if over.to.After(f.now) {
+		quality = qualityEstimated
+	}
+	return state, quality
+}
+
+func (f facts) eventState(over span) (state, quality string) {
 	curtailed, quality := false, qualityOK
 	for _, c := range f.commands {
 		switch {
 		case c.isOptOut() && optedOut(c, f.commands).overlaps(span{over.from.Add(rounding), over.to.Add(-rounding)}):
-			return "RUNNING_OPTED_OUT", qualityOK
+			return stateOptedOut, qualityOK
+		case c.Open() && !c.Started() && c.LimitKW == nil && c.asked().overlaps(span{later(over.from, f.now), over.to.Add(-rounding)}):
+			curtailed = true
 		case !heldDuring(c, over):
 		case c.LimitKW == nil:
 			curtailed, quality = true, qualityOK
@@ -148,7 +173,7 @@ func (f facts) state(over span) (any, string) {
 		}
 	}
 	if curtailed {
-		return "RUNNING_CURTAILED", quality
+		return stateCurtailed, quality
 	}
-	return "RUNNING_NORMAL", quality
+	return stateNormal, quality
 }

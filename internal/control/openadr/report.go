@@ -64,6 +64,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 	r.holds.note(f.now, &status, f.clockScale)
 	f.holds = r.holds
 	recorded, made := r.history(), map[seriesKey]int{}
+	f.recorded = recorded
 	events, noted := r.events(), r.memos()
 	maps.Copy(noted.changed, r.unsaved)
 	r.used = r.periods(ctx, noted, f.now)
@@ -75,7 +76,6 @@ func (r *reporter) sendDue(ctx context.Context) {
 		if err != nil || e.unreadable != nil || r.isCancellation(e, was, noted) {
 			continue
 		}
-		f.commands = recorded[id]
 		r.setAside(noted, e, was, l, f.now)
 		r.makeDue(id, l, f, made, false)
 		r.keepLayout(noted, id, l, f.now)
@@ -83,7 +83,6 @@ func (r *reporter) sendDue(ctx context.Context) {
 	outlived := r.outlived(ctx, noted, events, recorded, f.now)
 	newlyCancelled := false
 	for id, l := range outlived {
-		f.commands = recorded[eventOfLayout(id)]
 		r.makeDue(eventOfLayout(id), l, f, made, false)
 		newlyCancelled = newlyCancelled || !l.Cancelled.Equal(kept[id].Cancelled)
 	}
@@ -95,7 +94,6 @@ func (r *reporter) sendDue(ctx context.Context) {
 		for _, e := range ended {
 			l, err := layoutOf(e, r.cfg.Grid.ClientName)
 			if _, live := events[e.ID]; !live && err == nil && len(kept[e.ID].Asked) == 0 {
-				f.commands = recorded[e.ID]
 				r.makeDue(e.ID, l, f, made, f.now.Sub(l.End) >= afterlife)
 			}
 		}
@@ -125,6 +123,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
 func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]int, longOver bool) {
 	t := l.timetable()
+	f.commands, f.ofSite = f.recorded[eventID], l.Implied || len(l.Rows) == 0
 	for i, d := range l.Asked {
 		s, whole := seriesOf(d, t, r.used[0].Period, r.used[1:]...), endless
 		if !l.Cancelled.IsZero() {

@@ -1,0 +1,9 @@
+# X4805: a cut whose command was retired was reported as `RUNNING_NORMAL`
+
+- **Found by:** the last check of the grid.
+- **How it showed:** An event asked for one report at its end. Another's revisions recorded 2,000 commands meanwhile. The first interval's cut was reported as none, with no baseline.
+- **Cause:** Retired commands were recalled only for intervals that were still to run.
+- **Fix:** Once the ledger's state is full, each poll also recalls those of the past week's intervals, for events that ask for reports.
+- **Test:** `TestAReportKnowsOfACutWhoseCommandIsRetired`.
+- **Cost:** One more look at the ledger's index for each such interval, in each poll.
+- **Left:** Commands are found by id, so one is still missed if its interval has been edited since, or is over a week old, or if it is retired within one poll of its report. So is one of another event, for an event that only asks for reports.
