@@ -1,7 +1,11 @@
-# X4505 (open): with a long stop string, a swallowed continuation pauses for over 3 s
+# X4505: with a long stop string, a swallowed continuation paused for over 3 s (partly open)
 
 - **Found by:** the second check of the fixes to engines, on mock engines.
 - **How it showed:** A tool parser swallowed a moved answer's text. The pause was 1.1 s with no stop string, 3.1 s with one of 40 bytes, and 3.9 s with 55.
-- **Cause:** [The wait for the next event](X4004-slow-step-makes-an-answer-think-again.md) grows by a token's time for each byte of the stop string.
-- **Not fixed:** Dropping that term was weighed, and not tried. An engine that sends no event while it holds back a stop string would look the same as the parser, and its answer would be written afresh, which paused one for 7 s. A fix needs to know which engines send events meanwhile.
-- **Test:** `TestASwallowedContinuationWithALongStopStringIsLeftInTime`, expected to fail. It checks the gate's wait alone.
+- **Cause:** [The wait for the next event](X4004-slow-step-makes-an-answer-think-again.md) grew by a token's time for each byte of the stop string, whatever the engine.
+- **Fix:** It goes by what the engine may hold back unseen. That is nothing once the call has counted tokens in two empty events, as vLLM's does under Llama 3's parser. An engine that holds back only a match gets 16 tokens at most.
+  With 55 bytes, on real nodes and mock engines, the pause fell from 3.75 to 2.3 s on the first kind, and from 4.0 to 2.0 s on the second. A sound continuation's stayed at 0.6 and 0.1 s.
+- **Not taken:** Going by the proof that an engine holds text back. That proof offers no tools, and a tool parser may send no event for an empty step.
+- **Test:** `TestASilentContinuationWaitsOnlyForWhatItsEngineMayHoldBackUnseen`.
+- **Cost:** A sound continuation that matches a stop string's start for about 2 s is given up, and goes on from a word earlier.
+- **Open:** An engine that holds back all text, under a parser that is silent meanwhile and then swallows it, looks the same as a sound one. No such parser is known. `TestASwallowedContinuationWithALongStopStringIsLeftInTime` is expected to fail.

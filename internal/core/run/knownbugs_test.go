@@ -64,7 +64,7 @@ func TestAStrainedGateLeavesAnEngineWhoseWholeProcessIsStoppedInTime(t *testing.
 
 func TestASwallowedContinuationWithALongStopStringIsLeftInTime(t *testing.T) {
 	r := newRig(t, countsTokens)
-	waitS := r.start(run.Work{MayPause: true, StopBytes: 55}, withholding).EventDueS(r.now, 0)
+	waitS := r.start(run.Work{MayPause: true, StopBytes: 55}, withholding).EventDueS(r.now, 0, 55)
 	knownbug.Expect(t, "X4505", func(t knownbug.T) { assert.Less(t, waitS, fleet.RecoveryGapS) })
 }
 

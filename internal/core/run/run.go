@@ -226,9 +226,9 @@ func (r *Run) Withhold() { r.withheld, r.opened, r.awaitsCall = true, true, true
 // NextCall says that the answer needs another call to its engine, which will read its prompt again. It undoes Withhold.
 func (r *Run) NextCall() { r.withheld, r.awaitsCall = false, true }
 
-// EventDueS is when a call that had an event at eventS, and that holds back no more than a stop string, must have had another.
-func (r *Run) EventDueS(now Now, eventS float64) float64 {
-	return eventS + r.gapS + float64(r.work.StopBytes)*r.perTokenS + now.graceS()
+// EventDueS is when a call that had an event at eventS, and may make silentTokens with none, must have had another.
+func (r *Run) EventDueS(now Now, eventS float64, silentTokens int) float64 {
+	return eventS + r.gapS + float64(silentTokens)*r.perTokenS + now.graceS()
 }
 
 // mayPause reports whether the engine may keep the run's output to itself.

@@ -191,10 +191,10 @@ func TestAnUnstreamedCallMayBeReadingItsPrompt(t *testing.T) {
 func TestACallsNextEventMayTakeItsGapItsStopStringAndAStrainedGatesGrace(t *testing.T) {
 	r := newRig(t, countsTokens)
 	j := r.start(tools, nothing)
-	assert.InDelta(t, 6, j.EventDueS(r.now, 5), 1e-9)
-	assert.Greater(t, r.start(run.Work{StopBytes: 55}, nothing).EventDueS(r.now, 5), 6+55*stepS)
+	assert.InDelta(t, 6, j.EventDueS(r.now, 5, 0), 1e-9)
+	assert.Greater(t, j.EventDueS(r.now, 5, 55), 6+55*stepS)
 	r.now.Strained = true
-	assert.InDelta(t, 16, j.EventDueS(r.now, 5), 1e-9)
+	assert.InDelta(t, 16, j.EventDueS(r.now, 5, 0), 1e-9)
 }
 
 func TestAStalledStreamWithToolsLeavesAnEngineThatIsSeenToBeIdleInTime(t *testing.T) {

@@ -42,6 +42,8 @@ type opening struct {
 	opened bool
 	// hasty is set if the call is given up if it falls silent before any text.
 	hasty bool
+	// emptyEvents have counted more tokens and brought no output. emptyTokens is the count at the last.
+	emptyEvents, emptyTokens int
 	// shownTokens is the call's count at its last whitespace.
 	shownTokens int
 	// outputTokens is the engine's running count at its last output, or 0. cutOff is set once it has given a limit as its reason.
@@ -91,6 +93,9 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 func (a *Answer) noteOutput(c *chunk) {
 	first := &c.items[0]
 	a.cutOff = a.cutOff || first.cutOff
+	if made := a.tokensHere + a.lag.heldTokens; c.counted && !first.produced() && made > a.emptyTokens {
+		a.emptyEvents, a.emptyTokens = a.emptyEvents+1, made
+	}
 	if first.produced() && c.counted {
 		a.outputTokens = a.tokensHere
 	} else if first.produced() {
@@ -192,6 +197,20 @@ func (a *Answer) beginOverlap() {
 
 // AwaitsText reports whether the present call must be given up if its events stop, as they do when a parser swallows its output.
 func (a *Answer) AwaitsText() bool { return a.hasty && !a.opened && !a.finished[0] }
+
+// SilentTokens is how many a sound call that AwaitsText may make with no event, as it holds text back for a stop string.
+func (a *Answer) SilentTokens() int {
+	// With the class's longest gap, this is more than the rest of an answer is likely to share with a stop string.
+	const matchingTokens = 16
+	switch {
+	case a.emptyEvents > 1: // it sends events meanwhile; one alone may be its role
+		return 0
+	case a.settings.HoldsForStops:
+		return a.request.LongestStop()
+	default: // it holds back only text that the string begins with
+		return min(a.request.LongestStop(), matchingTokens)
+	}
+}
 
 // GiveUp ends a call that still AwaitsText, and reports whether it did. The caller then stops that call, and asks for the Next.
 func (a *Answer) GiveUp() bool {

@@ -241,3 +241,25 @@ func TestAContinuationOfAFirstWordThatGivesNoTextIsWrittenAfreshAtOnce(t *testin
 	answer, _ = moved(t, findsCalls, offersTool, text("Okay"))
 	assert.False(t, answer.GiveUp(), "such a parser keeps only a call to itself")
 }
+
+func TestASilentContinuationWaitsOnlyForWhatItsEngineMayHoldBackUnseen(t *testing.T) {
+	empty := func(tokens int) string { return counted(delta(0, `"content":""`, ""), 5, tokens) }
+	for name, c := range map[string]struct {
+		holdsForStops bool
+		events        []string
+		tokens        int
+	}{
+		"it holds only a match":       {false, nil, 16},
+		"it holds all, in silence":    {true, []string{empty(1), empty(1)}, 55},
+		"it sends events as it holds": {true, []string{empty(1), empty(2)}, 0},
+	} {
+		settings, reader := settings, &client{t: t}
+		settings.HoldsForStops = c.holdsForStops
+		request := parse(t, body(streamed+offersTool+`,"stop":"`+strings.Repeat("#", 55)+`"`))
+		reader.feed(start(t, request, chat.Progress{}), role, text("Okay"))
+		answer, _ := chat.NewAnswer(request, settings, reader.progress())
+		reader.feed(answer, append([]string{counted(role, 5, 0)}, c.events...)...)
+		require.True(t, answer.AwaitsText(), name)
+		assert.Equal(t, c.tokens, answer.SilentTokens(), name)
+	}
+}

@@ -247,7 +247,7 @@ func (r *run) awaitText() {
 		g.Clock.Sleep(g.life, core.TickS)
 		r.mu.Lock()
 		if awaits = !r.ended && r.answer.AwaitsText(); awaits {
-			r.in.update(func(now core.Now) { awaits = now.AwakeS < r.state.EventDueS(now, r.eventS) })
+			r.in.update(func(now core.Now) { awaits = now.AwakeS < r.state.EventDueS(now, r.eventS, r.answer.SilentTokens()) })
 			if !awaits && r.answer.GiveUp() {
 				r.stopCall()
 			}
