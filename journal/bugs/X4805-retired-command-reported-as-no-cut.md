@@ -1,4 +1,4 @@
-# X4805: a cut whose command was retired was reported as `RUNNING_NORMAL`
+# X4805: a cut whose command was retired was reported as `RUNNING_NORMAL` (partly open)
 
 - **Found by:** the last check of the grid.
 - **How it showed:** An event asked for one report at its end. Another's revisions recorded 2,000 commands meanwhile. The first interval's cut was reported as none, with no baseline.
@@ -7,3 +7,4 @@
 - **Test:** `TestAReportKnowsOfACutWhoseCommandIsRetired`.
 - **Cost:** One more look at the ledger's index for each such interval, in each poll.
 - **Left:** Commands are found by id, so one is still missed if its interval has been edited since, or is over a week old, or if it is retired within one poll of its report. So is one of another event, for an event that only asks for reports.
+  The ledger has no index of retired commands by time. `TestAReportKnowsOfARetiredCutWhoseIntervalWasEditedSince` is expected to fail.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // restartWith gives every controller another report_s, and leaves the site with none for a while.
@@ -194,5 +196,20 @@ func TestAReportKnowsOfACutWhoseCommandIsRetired(t *testing.T) {
 		l.retireAll()
 		time.Sleep(80*time.Second + aPoll)
 		assert.Equal(t, []string{"10 PT100S RUNNING_CURTAILED OK 11 PT100S RUNNING_NORMAL OK 12 PT100S RUNNING_NORMAL OK"}, l.reported("OPERATING_STATE"))
+	})
+}
+
+func TestAReportKnowsOfARetiredCutWhoseIntervalWasEditedSince(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+		start := in(0)
+		l.put("e", asks(start, "PT100S", simpleLevel, 1, 0, 0)+atItsEnd)
+		time.Sleep(100*time.Second + aPoll)
+		l.put("e", asks(start, "PT100S", simpleLevel, 2, 0, 0)+atItsEnd)
+		l.retireAll()
+		time.Sleep(80 * time.Second)
+		reports := l.reported("OPERATING_STATE")
+		require.Len(t, reports, 1)
+		knownbug.Expect(t, "X4805", func(t knownbug.T) { assert.NotContains(t, reports[0], "10 PT100S RUNNING_NORMAL OK") })
 	})
 }
