@@ -76,6 +76,8 @@ func (l layout) end() time.Time {
 	return earlier(l.End, earlier(cmp.Or(l.Cancelled, forever), cmp.Or(l.Replaced, forever)))
 }
 
+func (l layout) hasNoIntervals() bool { return l.Implied || len(l.Rows) == 0 }
+
 func (l layout) isEndedEarly() bool { return !l.Cancelled.IsZero() || !l.Replaced.IsZero() }
 
 func (l layout) start() time.Time {

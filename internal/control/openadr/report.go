@@ -123,7 +123,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
 func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]int, longOver bool) {
 	t := l.timetable()
-	f.commands, f.ofSite = f.recorded[eventID], l.Implied || len(l.Rows) == 0
+	f.commands, f.ofSite = f.recorded[eventID], l.hasNoIntervals()
 	for i, d := range l.Asked {
 		s, whole := seriesOf(d, t, r.used[0].Period, r.used[1:]...), endless
 		if !l.Cancelled.IsZero() {
