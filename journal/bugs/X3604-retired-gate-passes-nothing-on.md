@@ -16,4 +16,6 @@ The gate keeps its memos and its copies, and counts as retired, so the proofs of
 
 **Cost.** `retire` returns later by the time of the hand-over, and up to a second more.
 
-**Leads, from reading.** A leader that is elected during the hand-over may not have heard the gate yet, and `retire` then returns early. It also returns, with only a warning in the gate's log, if no gate took the answers.
+A change of leader during the hand-over is [X4704](X4704-retire-returns-early-at-a-new-leader.md).
+
+**Lead, from reading.** `retire` also returns, with only a warning in the gate's log, if no gate took the answers.

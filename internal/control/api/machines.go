@@ -54,7 +54,8 @@ func (c *Client) Retire(ctx context.Context, name string) (Machines, error) {
 
 func (s *Server) getMachines(*http.Request) (int, any, error) {
 	account, agenda := s.cfg.Site.Account(), s.cfg.Ledger.Agenda()
-	if account.Roster == nil {
+	keepers, plans := s.cfg.Site.Keepers(agenda.RetiredMachines())
+	if account.Roster == nil || !plans {
 		return 0, nil, refusal(http.StatusServiceUnavailable, "no_leader", "the leader has not planned yet")
 	}
 	about := map[string]report.About{}
@@ -79,9 +80,9 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 		reply.Machines = append(reply.Machines, machine)
 	}
 	// So that `retire` returns only once the name is free, and the gate has passed on its answers.
-	listed, absent := account.Roster.Addresses(), setOf(account.Roster.Absent)
+	listed, awaited := account.Roster.Addresses(), setOf(slices.Concat(account.Roster.Absent, keepers))
 	for name := range retired {
-		if listed[name] == nil && (absent[name] || about[name].Keeps) {
+		if listed[name] == nil && awaited[name] {
 			reply.Machines = append(reply.Machines, Machine{Name: name, State: "retiring", Instances: map[string]int{}})
 		}
 	}

@@ -34,6 +34,8 @@ type Site interface {
 	Roster() plan.Roster
 	// Nodes has this controller, and then those that report to it.
 	Nodes() []report.Node
+	// Keepers returns those of some gates that may have the only copy of a finished answer. It reports false if this controller no longer plans.
+	Keepers(gates []string) ([]string, bool)
 	// Claim keeps a name for a gate that enrols, or says why another node may have it.
 	Claim(gate pki.Application) error
 }

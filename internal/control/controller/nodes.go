@@ -44,6 +44,14 @@ func (s *site) Nodes() []report.Node {
 	return nodes
 }
 
+// Keepers implements api.Site.
+func (s *site) Keepers(gates []string) ([]string, bool) {
+	if last := s.planned(); last != nil {
+		return last.lead.Keepers(gates), true
+	}
+	return nil, false
+}
+
 // silentRelays warns of the config's relays that are not heard.
 func (s *site) silentRelays() error {
 	last := s.current()

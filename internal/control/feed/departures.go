@@ -181,8 +181,31 @@ func (l *Lead) Claim(gate pki.Application) error {
 	return nil
 }
 
-// Nodes lists the processes that have said what they are, but for gates that the roster lacks,
-// unless those are retired and still passing on their answers.
+// Keepers returns those of some gates that may have the only copy of a finished answer.
+// A new leader counts one that has lately left the roster, until it has had time to hear it.
+func (l *Lead) Keepers(gates []string) (keepers []string) {
+	n, nowS := l.names, l.hub.Clock.NowS()
+	left := map[string]bool{}
+	if roster := l.members.next.Load(); roster != nil && nowS-l.sinceS <= stoppedS {
+		for _, change := range roster.Changes {
+			left[change.Name] = !change.Joined
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, gate := range gates {
+		keeps := left[gate]
+		if holder := n.holders[nodeName{name: gate}]; holder != nil && holder.about.Config != "" {
+			keeps = holder.about.Keeps && nowS-holder.heardAtS <= stoppedS
+		}
+		if keeps {
+			keepers = append(keepers, gate)
+		}
+	}
+	return keepers
+}
+
+// Nodes lists the processes that have said what they are, but for gates that the roster lacks.
 func (l *Lead) Nodes() (nodes []report.Node) {
 	n := l.names
 	nowS := l.hub.Clock.NowS()
@@ -190,9 +213,7 @@ func (l *Lead) Nodes() (nodes []report.Node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, holder := range n.holders {
-		_, retired := n.retirements[name.name]
-		passing := retired && holder.about.Keeps && nowS-holder.heardAtS <= stoppedS
-		if holder.about.Config != "" && (!name.gate() || roster.address(name.name) != "" || passing) {
+		if holder.about.Config != "" && (!name.gate() || roster.address(name.name) != "") {
 			nodes = append(nodes, report.Node{
 				About: holder.about, Name: name.name, Gate: name.gate(), Router: name.router, SilentS: nowS - holder.heardAtS,
 			})

@@ -118,6 +118,25 @@ func (s *site) leadAfter(last plan.Roster) *Lead {
 	return lead
 }
 
+func TestANewLeaderWaitsToHearWhetherARetiredGateHasPassedOnItsAnswers(t *testing.T) {
+	s := newSite(t)
+	lead := s.leadAfter(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "a"}).Retire("a"))
+	retired, nowS := []string{"long-gone", "a"}, s.clock.NowS()
+	assert.Empty(t, lead.Keepers(retired), "it has had time to hear the gate")
+
+	lead.sinceS = nowS + 600
+	assert.Equal(t, []string{"a"}, lead.Keepers(retired))
+	hear := func(about *report.About) {
+		require.True(t, lead.names.hear(nowS+600, &envelope{Name: "a", Boot: 1, About: about}, nil))
+	}
+	hear(nil)
+	assert.Equal(t, []string{"a"}, lead.Keepers(retired), "not every report says")
+	hear(&report.About{Config: "same", Keeps: true})
+	assert.Equal(t, []string{"a"}, lead.Keepers(retired))
+	hear(&report.About{Config: "same"})
+	assert.Empty(t, lead.Keepers(retired))
+}
+
 func TestATokenTakesOnlyTheNameOfItsOwnSilentGate(t *testing.T) {
 	lead := newSite(t).leadOfSilentGates(plan.Gate{Name: "filed", Link: "4"}, plan.Gate{Name: "pod", EnrolledBy: "pods"})
 	require.ErrorContains(t, lead.Claim(pki.Application{Name: "filed", Token: "pods"}), "belongs to a silent gate")

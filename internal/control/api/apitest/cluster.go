@@ -287,6 +287,8 @@ func (s site) CaughtUp() bool { return !s.Behind.Load() }
 
 func (site) Nodes() []report.Node { return nil }
 
+func (site) Keepers([]string) ([]string, bool) { return nil, true }
+
 func (site) Claim(pki.Application) error { return nil }
 
 func (site) Roster() plan.Roster {
