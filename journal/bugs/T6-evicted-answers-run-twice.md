@@ -23,3 +23,6 @@ A run has the time to read its context after the queue empties. With no current 
 The 28 arrive within 2 s, with nothing to tell them from the answers before. All 28 cannot pass 32,000 tokens in 900,000 of memory, so some must wait, wherever they run.
 To rule that out an instance could take only three requests with no `max_tokens`, each of which may fill a context. It serves 190 ordinary ones on time. Ending an answer early would be worse than a wait.
 Later requests are refused, and none of them is late. `TestVeryLongAnswersWithNoCapDoNotStall` marks the wait.
+
+The same burst also stalls on a pool that could hold it, since answers of a known kind are packed: 7 to 14 are late on 8 instances, and 1 to 6 on 20, over three seeds.
+Only spreading every answer with no `max_tokens` would prevent that, which gives up the packing that a cut needs. Moving an evicted answer to an idle engine would shorten its wait, but a response finishes where it started. Neither was built.

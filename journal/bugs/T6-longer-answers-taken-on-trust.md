@@ -7,7 +7,7 @@
 **Cause.** Answers that no later one vouches for must fit at ten times their usual length. A half-empty instance waives that for a last resort, unless it has a sign of a change.
 The only sign was answers of twice the usual length, which takes half a minute. The leader saw the change sooner, but then learned the kind anew from its earlier answers as they ended.
 
-**Fix** (`core/admit/memory.go`). It is also a sign if four more than usual should have ended by now, of those that began after the last to end. That number grows with the logarithm of the pool, to 10 on 1,000 instances.
+**Fix** (`core/admit/overdue.go`). It is also a sign if four more than usual should have ended by now, of those that began after the last to end. That number grows with the logarithm of the pool, to 10 on 1,000 instances.
 An answer stays overdue whatever is later learned of its kind, and all are overdue once the leader finds a change.
 
 Late answers in a run, over five seeds. The last column is for an ordinary overload, of ten times the traffic with the usual lengths.
@@ -30,8 +30,37 @@ Each also still fills an instance with answers of 100 tokens: of a kind that nev
 
 **Cost.** As an ordinary overload begins, about one run in 10 on four instances refuses a few requests beside room. `TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom` marks that.
 
+## The instances' evidence, taken together
+
+Each gate judged alone, and needed five overdue answers of its own. On 20 instances that was a hundred in the pool.
+
+A gate now gives its count with each refusal, and the request's search passes on the sum of the others' (`core/attempt/overdue.go`). Four standard deviations over the usual are a sign, as they are for one instance.
+A last resort has asked many instances by then, so this needs no further message. These are late answers in a run, on seeds that were not used to choose the rule:
+
+| Instances | Traffic | Seeds | Before | After |
+|---|---|---|---|---|
+| 4 | 4.5 times | 5 | 29 | 0 |
+| 4 | 6 times | 5 | 104 | 34 |
+| 20 | 4.5 times | 3 | 152 | 0 |
+| 20 | 6 times | 3 | 865 | 259 |
+
+On seeds 1 to 3, four instances still have 8 late at 4.5 times and 88 at 6 times, where they had 62 and 140.
+Of 150 ordinary overloads the same 5 have needless refusals, 38 in all where they had 34. In 33 more, on 32 or 40 instances with answers of nearly or exactly one length, they did not change.
+
+| Tried | Result |
+|---|---|
+| The guesses for unknown kinds are summed too | No fewer late. A surge makes a young kind unknown for some seconds, and 3 ordinary overloads of 40 instances had 143 needless refusals, where they had none |
+| Only answers that are surely overdue are summed | 566 late on 20 instances at 6 times, against 250 |
+| Peers with few overdue answers overrule an instance's own sign | Needless refusals in 2 or 3 runs of 150, not 5, but about 4% more late |
+| No waiver over 70% of the prompt load | 12% fewer late, and needless refusals in 6 runs of 9 on 20 instances |
+
+**Tests.** Two more cases of `TestTenTimesLongerAnswersAreRefusedOnceTheyFailToEnd`, `TestAnswersThatFailToEndOnSeveralInstancesAreASignSooner` and `TestAGuessAtAStrangersEndIsNotPassedOn` (`core/admit`),
+and `TestASearchTellsEachGateOfTheOthersOverdueAnswers` (`core/attempt`).
+
+**Cost.** Proposals and refusals have one more field each.
+
 ## What is left
 
-At six times the traffic an instance has its 80th answer after 9 s, when about two ordinary ones would have ended. One ordinary overload in seven looks the same there, with the instance at a third of its places.
-So on time, and no needless refusal, cannot both hold by a gate's own evidence. The leader has more in a large pool, but takes 12 s, since the earlier answers still end as expected. We did not change that.
+At six times the traffic an instance has its 80th answer after 8 or 9 s, at a third of its places. By the kind's curve, about one of its answers should then have ended, and the pool's sum becomes a sign a second or two later.
+To refuse sooner would refuse beside room in every ordinary overload. The leader takes 12 s, since the earlier answers still end as expected.
 `TestAnOverloadOfTenTimesLongerAnswersMakesNobodyLate` marks it. `max_tokens` removes the doubt.

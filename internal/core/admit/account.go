@@ -64,6 +64,8 @@ type Proposal struct {
 	InheritShare, InheritRank float32
 	// Braced is set while another of the pool's engines may have hung.
 	Braced bool `cbor:",omitempty"`
+	// Peers sums what the pool's instances that have turned it away said of their own answers.
+	Peers Overdue `cbor:",omitzero"`
 	// Expect is what requests of this kind have done before.
 	Expect estimate.Prediction
 }

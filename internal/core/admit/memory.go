@@ -29,10 +29,6 @@ const (
 	mostSurpriseShare = 1.0 / 80
 	// Unusual answers are a sign of a surprise when they are over suspectShare of their tier's.
 	suspectShare = 0.1
-	// So is it if overdueEnds more than usual should have ended by now, of the answers that began after the last one to end.
-	overdueEnds, smallPoolShare = 4, 1.0 / 3
-	// An answer of a kind that has not settled counts toward that as strangerEnds, from strangerEndsTokens on.
-	strangerEnds, strangerEndsTokens = 0.25, estimate.StrangerTokens / 4
 	// An instance that would still admit as a last resort reports lastResortShare of its memory, which routers try before they refuse.
 	lastResortShare = 0.7
 	// A forecast serves for forecastS, but a refusal rests on one no older than refusalS.
@@ -154,7 +150,7 @@ type forecast struct {
 	// unusual and all count each tier's requests.
 	unusual, all [estimate.TierCount]int32
 	// overdue is how many should have ended, of those that began after their tier's last to end.
-	overdue [estimate.TierCount]float32
+	overdue, knownOverdue [estimate.TierCount]float32
 	// peakTokens is what the last proposal was tested at, and endingTokens is held by answers that are at the end of their kind's lengths.
 	peakTokens, endingTokens float64
 }
@@ -180,7 +176,9 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 		doubtedTokens = a.surpriseTokens(t)
 	}
 	if t.serial > max(a.memory.ended[tier], t.kind.ended) {
-		f.overdue[tier] += t.reviseOverdue()
+		t.reviseOverdue()
+		f.overdue[tier] += t.overdue
+		f.knownOverdue[tier] += t.knownOverdue
 	}
 	from := age
 	for span, steps := range spanEnds {
@@ -203,35 +201,6 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 		}
 		from = to
 	}
-}
-
-// reviseOverdue returns the chance that an answer should have ended by now. That never falls,
-// since a kind that has changed is first learned anew from its earlier answers, as they end.
-func (t *Ticket) reviseOverdue() float32 {
-	profile, age := &t.kind.profile, t.generated()
-	curve, point := &profile.Curve, estimate.PointOf(age)
-	drop := min(curve.Drop(point, true)+1, curve.Drop(point+1, true)) // drops are rounded down
-	t.overdue = max(t.overdue, 1-estimate.Share(drop))
-	switch {
-	case profile.Changed():
-		t.overdue = 1
-	case !curve.Settled() && age > strangerEndsTokens:
-		t.overdue = max(t.overdue, strangerEnds)
-	}
-	return t.overdue
-}
-
-// failToEnd reports whether too many answers are overdue. About one in each tier always is.
-// Among many instances some will be unlucky, so a larger pool, in which each inherits less, needs more.
-func (f *forecast) failToEnd(inheritShare float32) bool {
-	excess := float32(0)
-	for _, overdue := range f.overdue {
-		excess += max(overdue-1, 0)
-	}
-	if inheritShare > 0 && inheritShare < smallPoolShare {
-		excess -= float32(math.Log(float64(smallPoolShare / inheritShare)))
-	}
-	return excess >= overdueEnds
 }
 
 // peaks returns the most memory that the forecast and a candidate need, on average, allowing for chance, and in a surprise.
@@ -278,7 +247,7 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 		f, tier := m.forecast, candidate.tier()
 		mean, predicted, surprised := a.peaks(f, candidate)
 		// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
-		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier]) && !f.failToEnd(candidate.inheritShare)
+		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier]) && !f.failToEnd(candidate)
 		roomy := float64(a.sequences) < roomyShare*float64(a.profile.MaxRunning) && mean < roomyShare*float64(a.profile.KVTokens)
 		f.peakTokens = predicted
 		if predicted > limitTokens {

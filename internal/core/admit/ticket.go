@@ -55,19 +55,20 @@ type Ticket struct {
 	// riskS is the part of that which deadlines must allow for.
 	owed         prefill
 	missS, riskS float32
-	// These two are its proposal's.
+	// These three are its proposal's.
 	inheritShare, inheritRank float32
+	peers                     Overdue
 	// likelyS is that work at the prompt's likely length, not its greatest.
 	likelyS float32
 	// promptTokens is the most that its prompt may be, until the engine has counted it. Its deadline rests on dueTokens.
 	promptTokens, dueTokens int32
 	// maxTokens bounds the whole answer. 0 is no bound.
 	maxTokens int32
-	// overdue is the chance that its answer should have ended by now.
-	overdue float32
-	outset  outset
-	kind    *kind
-	lineage estimate.Lineage
+	// overdue is the chance that its answer should have ended by now. knownOverdue leaves out the guesses for a kind that is not known.
+	overdue, knownOverdue float32
+	outset                outset
+	kind                  *kind
+	lineage               estimate.Lineage
 	// estimatedTokens is the router's figure until it is set beside the engine's. returnedTokens is the prediction's.
 	estimatedTokens, returnedTokens int32
 	untold                          estimate.PromptCount
@@ -110,7 +111,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage,
 		reuse: a.lookUp(nowS, proposal), returnedTokens: narrow(int(expect.ReturnedTokens)),
 		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, batch: proposal.Batch, tenant: proposal.Tenant,
-		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank,
+		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank, peers: proposal.Peers,
 	}
 	if proposal.MaxTokens > 0 {
 		t.maxTokens = t.resumedAt + narrow(proposal.MaxTokens)

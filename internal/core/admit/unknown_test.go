@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -32,6 +33,28 @@ func TestAnswersThatFailToEndAreASignOfLongerOnes(t *testing.T) {
 	r.nowS += 0.2
 	assert.Equal(t, fleet.Admitted, r.start(lastResort, 1))
 	assert.Equal(t, fleet.Admitted, r.start(lastResort, 1))
+}
+
+func TestAnswersThatFailToEndOnSeveralInstancesAreASignSooner(t *testing.T) {
+	held := func(peers admit.Overdue) int {
+		r := newRig(plan.Open, 500)
+		r.fill(admit.Proposal{PromptTokens: 600, LastResort: true, Peers: peers}, 1)
+		return r.Len()
+	}
+	assert.Greater(t, held(admit.Overdue{}), 128)
+	assert.Greater(t, held(admit.Overdue{Answers: 24, Usual: 16}), 128, "that may be chance")
+	usual := learn(500).Profile
+	assert.LessOrEqual(t, held(admit.Overdue{Answers: 40, Usual: 16})*(600+10*usual.Usual()), 450_000, "though each has too few to tell")
+}
+
+func TestAGuessAtAStrangersEndIsNotPassedOn(t *testing.T) {
+	for longestTokens, told := range map[int]bool{0: false, 500: true} {
+		r := newRig(plan.Open, longestTokens)
+		r.fill(admit.Proposal{PromptTokens: 600, LastResort: true}, 300)
+		r.nowS += 0.2
+		require.Equal(t, fleet.RefusedMemory, r.refusal(admit.Proposal{PromptTokens: 600, LastResort: true}))
+		assert.Equal(t, told, r.Overdue(r.nowS).Answers > 1)
+	}
 }
 
 func TestOlderAnswersThatEndAsUsualLeaveALastResortItsRoom(t *testing.T) {

@@ -74,6 +74,8 @@ type Reply struct {
 	Awaited bool `cbor:",omitempty"`
 	// Stopped says that the instance's answers have all stopped, so that they may be about to move.
 	Stopped bool `cbor:",omitempty"`
+	// Overdue comes with a refusal, and counts the instance's answers that should have ended by now.
+	Overdue admit.Overdue `cbor:",omitzero"`
 	Load    plan.Load
 	Run     RunID
 	Model   Model

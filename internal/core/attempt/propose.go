@@ -51,6 +51,7 @@ type placing struct {
 	beganPressed  bool
 	downProposals int
 	lossy         lossyGates
+	overdue       overdueCounts
 	// redialed is the last gate to be asked again because its link broke.
 	redialed reach.Gate
 }
@@ -115,6 +116,7 @@ func (r *Request) beginSearch(leastWaitS float64) {
 	r.leastWaitS = leastWaitS
 	r.timedOut = false
 	r.downProposals = 0
+	r.overdue = nil
 	r.roomKept, r.waitsForHome, r.beganPressed = false, request.WaitsForHome, r.pressed()
 	r.Proposal = Proposal{Proposal: proposal, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
 	r.proposeNext()
@@ -204,6 +206,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.Solo = candidate.Solo
 	proposal.Home = candidate.Home
 	proposal.Expect = candidate.Expect
+	proposal.Peers = r.overdue.ofPeers(&candidate)
 	proposal.FirstLeftS = r.firstLeftS()
 	proposal.PlanVersion = rt.held.Version()
 	proposal.Keep = candidate.Keep
@@ -260,6 +263,7 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 	if r.router.Reach.Lags(nowS - r.proposedS) {
 		r.router.Placer.Suspect(nowS, r.Gate.Name)
 	}
+	r.overdue.note(&r.candidate, reply.Overdue)
 	if reply.Stopped {
 		r.router.Placer.Brace(nowS, reply.Model.Pool)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -25,6 +26,19 @@ func TestARequestIsRefusedOnceEveryEngineHasSaidThatItIsFull(t *testing.T) {
 		assert.Len(t, gates, len(s.roster.Members))
 		assert.Equal(t, gates, slices.Compact(slices.Clone(gates)), "each is asked once")
 	}
+}
+
+func TestASearchTellsEachGateOfTheOthersOverdueAnswers(t *testing.T) {
+	s := newSite(4, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	asked, proposals := map[string]bool{}, 0
+	for ; r.State == attempt.Proposing; proposals++ {
+		asked[r.Gate.Name] = true
+		others := float32(len(asked) - 1)
+		assert.Equal(t, admit.Overdue{Answers: 3 * others, Usual: others}, r.Proposal.Peers)
+		r.Replied(s.nowS, &attempt.Reply{Refusal: fleet.RefusedMemory, Overdue: admit.Overdue{Answers: 3, Usual: 1}})
+	}
+	assert.Greater(t, proposals, len(asked), "some were asked twice")
 }
 
 // The other gate is full only of requests that are about to find its engine dead.

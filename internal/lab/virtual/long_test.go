@@ -32,7 +32,7 @@ func TestVeryLongAnswersThatAreEvictedRunOnceAndEndWhole(t *testing.T) {
 
 func TestTenTimesLongerAnswersAreRefusedOnceTheyFailToEnd(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ scale, rate float64 }{{1, 20}, {5, 30}} {
+	for _, c := range []struct{ scale, rate float64 }{{1, 20}, {5, 30}, {1, 35}, {5, 45}} {
 		s := loadOpen(t, "tenfold-overload", 1)
 		s.Events[0].Traffic.Rate = &c.rate
 		s, err := s.Scaled(c.scale)

@@ -63,6 +63,7 @@ func (p informedPlacer) Begin(nowS float64, request place.Request) Search {
 type Account interface {
 	run.Account
 	Awaits(nowS float64, proposal *admit.Proposal, refusal fleet.Refusal) bool
+	Overdue(nowS float64) admit.Overdue
 	Counted(ticket *admit.Ticket, promptTokens int)
 	Cached(nowS float64, ticket *admit.Ticket, cachedTokens int)
 	ReportInto(nowS float64, state *report.Instance)

@@ -42,6 +42,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 	}
 	if ticket == nil {
 		reply.Awaited = in.account.Awaits(now.S, &proposal.Proposal, refusal)
+		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
 	res := reuse(&in.world.spareReservations)

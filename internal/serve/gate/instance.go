@@ -187,6 +187,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	if ticket == nil {
 		body.Set(0)
 		reply.Awaited = in.account.Awaits(now.S, &propose.Proposal, reply.Refusal)
+		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
 	reply.Run = in.gate.answers.newID()
