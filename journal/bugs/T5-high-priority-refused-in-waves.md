@@ -52,6 +52,38 @@ Claims count from 55% of memory. These are the high key's refusals in the whole 
 
 **Tests.** `TestTheHighestPriorityIsServedWhileAnswersEndInWaves` now allows no refusal from the start. `TestTheHighestPriorityIsServedByAPoolThatEndsFewAnswers` is new.
 
-**What is left.** In the rows with many, the places were free. But the lower keys' answers had grown into the time that is kept for a lost machine, or the pool had no slack for long prompts.
-Waiving that time would risk the gap of accepted answers, so it was not done. `TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers` marks it.
-A key that first asks once the pool is full has no claim, and only a standing reserve could give it one. Only the four highest priorities have claims.
+## Small pools, which keep room for a lost machine
+
+In the rows with many refusals, claims did not cover what a small pool keeps for a loss. Traces of the refusals showed three causes:
+
+| Cause | Fix (`core/admit/ranks.go`) |
+|---|---|
+| Claims counted from 70% of the places. A pool of four machines fills to 75%, so at most 12 were left | They count from 55%, as for memory |
+| The time kept for reading a lost machine's answers stopped everyone at 66%, and no claim was tested against it | A lower key must leave that time with the claimed places taken |
+| The places were left, but the lower keys' answers then grew into that time | A priority may take what those that were turned away for it would hold by now, in prompts no longer than the mean context |
+
+With one priority the instance would hold that much anyway, so the last gives up nothing that the pool would otherwise have. It does not apply while an engine may have hung.
+These are sums over three seeds that were not used to choose the rules. Nobody was late or refused needlessly, before or after.
+
+| Instances, prompt, answer | High key refused | After | Normal key | After | Served, over before |
+|---|---|---|---|---|---|
+| 6, 20, 900 | 251 | 0 | 1,341 | 543 | 104% |
+| 4, 20, 900 | 184 | 0 | 1,120 | 414 | 106% |
+| 6, 300, 700 | 383 | 0 | 1,197 | 525 | 95% |
+| 8, 100, 1,500 | 215 | 0 | 1,039 | 435 | 106% |
+| 2, 20, 200 | 70 | 3 | 247 | 64 | 100% |
+| 6, 20, 400 | 0 | 0 | 1,197 | 483 | 103% |
+
+The first five loads were also played with a machine killed, at nine times each. Such waves already pass the 3 s, as a [full pool](T6-full-pool-cannot-be-read-in-time.md) does.
+On four to eight instances 784 answers were late before, and 663 after. On two, which lose half of the pool, it was 968 and 1,142, and 1,290 with one key.
+
+**Tried.** The first two fixes alone left 247 refusals in the first row. Testing the lower keys at their answers' full lengths, in place of the third, left 221.
+
+**Tests.** `TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers` (`lab/virtual`) has a case for each cause. `TestAPriorityTakesOnlyAsMuchOfTheTimeForALossAsWasLeftToIt` (`core/admit`) bounds the third.
+
+**Cost.** Up to 5% of the pool's output in such waves. A claim that is [too large](X3704-long-batch-keeps-its-claim.md) can now keep 45% of an instance's places idle, where it was 30%.
+
+**What is left.** A key that first asks once the pool is full has no claim, and only a standing reserve could give it one. Only the four highest priorities have claims.
+
+New keys' waves with no `max_tokens` are held back as answers of unknown length, whatever their priority. With answers of 400 tokens on six instances, the high key has about 290 refusals in the first minute, where it had 650.
+About 570 of all keys' refusals are then beside a half-empty instance, as before. Until the first answers end, they cannot be told from [far longer ones](T6-longer-answers-taken-on-trust.md).

@@ -210,7 +210,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
-	if a.keepsForLoss(nowS, &candidate) {
+	if a.keepsForLoss(nowS, &candidate, 0) {
 		return nil, a.lossRefusal(nowS)
 	}
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {

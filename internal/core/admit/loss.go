@@ -79,14 +79,16 @@ func (a *Account) inheritance(share, heldTokens float64) prefill {
 	return prefill{int(tokens), a.profile.PrefillS(tokens)}
 }
 
-// keepsForLoss reports whether a new request would take the time that is kept for reading a lost machine's answers again.
-func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
+// keepsForLoss reports whether a new request would take the time that is kept for reading a lost machine's answers again,
+// with so many more answers beside it like those that are running.
+func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bool {
 	share := float64(candidate.inheritShare)
 	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
 	if candidate.recovery || returns || share <= 0 || a.spentReserve(nowS) {
 		return false
 	}
-	inherited := a.inheritance(share, float64(a.kvTokens+candidate.kvTokens()))
+	growth := 1 + float64(places)/float64(max(a.sequences, 1))
+	inherited := a.inheritance(share, growth*float64(a.kvTokens+candidate.kvTokens()))
 	pace := pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}
 	needS := pace.stallS(inherited)
 	if a.brace.holds(nowS) && pace.stallS(a.inheritance(share, a.brace.peakTokens)) > bracedShare*readS {
@@ -98,7 +100,10 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket) bool {
 	if restS := readS - pace.stallS(queued); restS >= 0 && pace.affords(nowS, queued, restS) {
 		return false
 	}
-	return !a.roomy(nowS) && (needS <= readS || a.steadyUse(readS/needS) >= worthUse)
+	if places == 0 && a.takesLeftPlace(candidate) { // with one priority, the instance would hold as much already
+		return false
+	}
+	return !a.roomy(nowS, growth) && (needS <= readS || a.steadyUse(readS/needS) >= worthUse)
 }
 
 // lossRefusal names what an instance that keeps that time is short of. With few prompts to read, only the end of an answer gives it more.
@@ -130,9 +135,9 @@ func (p pace) affords(nowS float64, work prefill, restS float64) bool {
 	return true
 }
 
-// roomy reports whether the instance is far from full. An engine that has hung looks emptier by the second.
-func (a *Account) roomy(nowS float64) bool {
-	load := max(float64(a.Load())/float64(plan.FullLoad), a.promptLoad())
+// roomy reports whether the instance would be far from full with growth times its answers. An engine that has hung looks emptier by the second.
+func (a *Account) roomy(nowS, growth float64) bool {
+	load := max(growth*float64(a.Load())/float64(plan.FullLoad), a.promptLoad())
 	working := nowS < a.flowingAtS+stoppedS || a.unprefilled == len(a.tickets)
 	return a.sequences == 0 || load < busyPromptLoad && working
 }

@@ -15,9 +15,9 @@ const (
 	claimedRanks = 4
 	// Each refusal raises a claim by claimStep, from what its priority holds. A request asks several times, on several instances.
 	claimStep = 0.1
-	// Claims count only on an instance that holds claimedShare of its places. A wave can end before the gate hears of it.
-	// Of its memory it need hold only claimedKVShare, since what answers will grow to, and a lost machine's, take the rest.
-	claimedShare, claimedKVShare = 0.7, 0.55
+	// Claims count only on an instance that holds claimedShare of its places or memory, which is a little over half.
+	// What answers will grow to, and a lost machine's, can take most of the rest.
+	claimedShare = 0.55
 	// A claim fades over claimMemoryS, and lapses when no request of its priority has come for lapseS.
 	claimMemoryS, lapseS = 60.0, 10.0
 	// Room comes too seldom to wait for if none has for poolDryS in the whole pool, as far as one instance can tell, or for longestDryS here.
@@ -38,6 +38,9 @@ type claim struct {
 	taken          int
 	// foreseen is the most that it has been expected to need since then, going by the evidence places that it held at foreseenS.
 	foreseen, foreseenS, evidence float64
+	// A request was last turned away for it after the admission with serial leftAt. That left it leftShare as many places as were held.
+	leftShare float64
+	leftAt    uint64
 }
 
 func (c *claim) lapsed(nowS float64) bool { return c.askedS == 0 || nowS > c.askedS+lapseS }
@@ -160,12 +163,56 @@ func (a *Account) raiseClaim(nowS float64, rank uint8, refusal fleet.Refusal) {
 func (a *Account) claimedFrom(nowS float64, rank uint8) int32 {
 	free := 0.0
 	for higher := range min(rank, claimedRanks) {
-		c := &a.sharing.claims[higher]
-		if places := max(c.at(nowS), c.foreseen); places > 0 && !c.lapsed(nowS) {
-			free += max(places-a.placesOf(higher), 0)
-		}
+		free += a.unheldClaim(nowS, higher)
 	}
 	return int32(math.Round(free))
+}
+
+// unheldClaim is the part of a priority's claim that it does not hold just now.
+func (a *Account) unheldClaim(nowS float64, rank uint8) float64 {
+	c := &a.sharing.claims[rank]
+	if places := max(c.at(nowS), c.foreseen); places > 0 && !c.lapsed(nowS) {
+		return max(places-a.placesOf(rank), 0)
+	}
+	return 0
+}
+
+// takesLeftPlace reports whether a request would hold no more, with the later ones of its priority, than those that were turned away
+// for them would hold by now. They are taken to have grown and ended like the answers that were then running.
+func (a *Account) takesLeftPlace(candidate *Ticket) bool {
+	rank := candidate.tenant.Rank
+	if rank >= claimedRanks || a.sharing.claims[rank].leftShare == 0 {
+		return false
+	}
+	if candidate.kvTokens()*a.sequences > a.kvTokens*int(candidate.sequences) { // so long a prompt would delay a lost machine's answers
+		return false
+	}
+	c, leftTokens := &a.sharing.claims[rank], -float64(candidate.kvTokens())
+	for _, t := range a.tickets {
+		switch {
+		case t.serial <= c.leftAt:
+			leftTokens += c.leftShare * float64(t.kvTokens())
+		case t.tenant.Rank == rank:
+			leftTokens -= float64(t.kvTokens())
+		}
+	}
+	return leftTokens >= 0
+}
+
+// refusalForClaims tests a request that fits, with so many claimed places taken too. Slack for a prompt soon comes back, so none is kept.
+func (a *Account) refusalForClaims(nowS float64, candidate *Ticket, places int32, lastResort bool) fleet.Refusal {
+	refusal := a.fitBeside(nowS, candidate, places, lastResort)
+	if refusal == fleet.Admitted || refusal == fleet.RefusedPrefill {
+		if !a.keepsForLoss(nowS, candidate, places) {
+			return fleet.Admitted
+		}
+		refusal = fleet.RefusedMemory
+	}
+	for higher := range min(candidate.tenant.Rank, claimedRanks) {
+		c := &a.sharing.claims[higher]
+		c.leftShare, c.leftAt = a.unheldClaim(nowS, higher)/float64(a.sequences), a.serial
+	}
+	return refusal
 }
 
 // fitBeside tests a request with so many more like it, as far as they hold places and memory.

@@ -69,6 +69,34 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 	}
 }
 
+func TestAPriorityTakesOnlyAsMuchOfTheTimeForALossAsWasLeftToIt(t *testing.T) {
+	r := newRig(plan.Open, 0)
+	r.nowS, r.expect = 100, learnBetween(800, 1000)
+	high := admit.Proposal{MaxTokens: 900, LastResort: true, InheritShare: 0.2}
+	low := high
+	low.Tenant.Rank = 1
+	grow := func(tokens int) {
+		r.nowS += 0.02 * float64(tokens)
+		for _, ticket := range r.running {
+			r.Tokens(r.nowS, ticket, tokens)
+		}
+	}
+	for range 4 {
+		grow(25)
+		require.Equal(t, fleet.Admitted, r.start(high, 1))
+	}
+	r.fill(low, 50)
+	grow(400)
+	require.Equal(t, fleet.RefusedMemory, r.refusal(low))
+	assert.Equal(t, fleet.Admitted, r.refusal(high))
+
+	long := high
+	long.PromptTokens = 3000
+	assert.NotEqual(t, fleet.Admitted, r.refusal(long), "each that was turned away would hold less")
+	high.Braced = true
+	assert.NotEqual(t, fleet.Admitted, r.refusal(high), "an engine may have hung")
+}
+
 const batchRequests = 6
 
 // heldAfterBatch is how many requests an instance takes once so many of a batch's have ended.

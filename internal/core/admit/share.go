@@ -112,7 +112,7 @@ func (a *Account) waitedShare(proposal *Proposal) float64 {
 func (a *Account) waveEnds() bool {
 	const soonS = 0.2 // its last tokens may lie unread, and a router that it has refused does not ask again at once
 	soonSteps := max(soonS/a.observer.slowedStepS(), 4)
-	left, roomy := a.sequences, int(roomyShare*float64(a.profile.MaxRunning))
+	left, roomy := a.sequences, int(claimedShare*float64(a.profile.MaxRunning))
 	if left <= roomy {
 		return false
 	}
@@ -166,7 +166,7 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 		return fleet.Admitted
 	}
 	placesShare, kvShare := float64(a.sequences)/float64(a.profile.MaxRunning), float64(a.kvTokens)/float64(a.profile.KVTokens)
-	crowded := placesShare >= claimedShare || kvShare >= claimedKVShare
+	crowded := max(placesShare, kvShare) >= claimedShare
 	if crowded {
 		a.foreseeClaims(nowS, proposal)
 	}
@@ -186,7 +186,7 @@ func (a *Account) standsAside(nowS float64, proposal *Proposal, candidate *Ticke
 		}
 	}
 	if claimed > 0 && crowded {
-		if refusal := a.fitBeside(nowS, candidate, claimed, proposal.LastResort); refusal != fleet.Admitted && refusal != fleet.RefusedPrefill {
+		if refusal := a.refusalForClaims(nowS, candidate, claimed, proposal.LastResort); refusal != fleet.Admitted {
 			return refusal
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -156,9 +155,17 @@ func TestTheHighestPriorityIsServedByAPoolThatEndsFewAnswers(t *testing.T) {
 	}
 }
 
-// The lower keys leave it places. But their answers then grow into the time that is kept for a lost machine.
+// A small pool keeps places, and time, for a lost machine's answers. The lower keys must leave the highest its part of what remains.
 func TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers(t *testing.T) {
-	t.Parallel()
-	counts, _ := playTenants(t, 6, 20, exactly(900), threeKeys(48)...)
-	knownbug.Expect(t, "T5", func(t knownbug.T) { assert.Zero(t, counts.everRefused[0]) })
+	for name, c := range map[string]struct{ instances, promptTokens, outputTokens, capacity int }{
+		"answers grow into that time":     {6, 20, 900, 48},
+		"a quarter of the places is kept": {4, 20, 900, 32},
+		"that time is the first limit":    {6, 300, 700, 48},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			counts := share(t, c.instances, c.promptTokens, exactly(c.outputTokens), threeKeys(c.capacity)...)
+			assert.Zero(t, counts.everRefused[0])
+		})
+	}
 }
