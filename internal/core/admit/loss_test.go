@@ -151,6 +151,41 @@ func TestAPauseBesideALongPromptIsNotTakenForASlowEngine(t *testing.T) {
 	}
 }
 
+// A prompt of 4,000 tokens takes two steps of 0.16 s.
+func TestAPromptThatIsReadJustBeforeOrAfterAPauseIsNotTakenForASlowEngine(t *testing.T) {
+	for name, stepsBefore := range map[string]int{"just before": 2, "just after": 0} {
+		r := newRig(plan.Open, 1000)
+		for range 10 {
+			r.start(admit.Proposal{PromptTokens: 10}, 1)
+		}
+		r.Report(r.nowS)
+		prompt, _ := r.proposal(admit.Proposal{PromptTokens: 4000})
+		r.Commit(r.nowS, prompt)
+		step := func(tookS float64) {
+			r.nowS += tookS
+			r.SetKVGauge(r.nowS, 0, true)
+			for _, ticket := range r.running {
+				r.Tokens(r.nowS, ticket, 1)
+			}
+		}
+		for at := range 20 {
+			if at == stepsBefore {
+				step(4)
+			}
+			if at < 2 {
+				step(0.16)
+			} else {
+				step(0.018)
+			}
+			if at == 1 {
+				r.Tokens(r.nowS, prompt, 1)
+				r.running = append(r.running, prompt)
+			}
+			require.Less(t, r.Report(r.nowS).Slowdown, float32(1.2), "%s, at step %d", name, at)
+		}
+	}
+}
+
 func TestAClosedInstanceTakesALastResortFromARouterThatHasJustLostItsPlans(t *testing.T) {
 	r := newRig(plan.Closed, 0)
 	proposal := admit.Proposal{Overflow: true, PlanVersion: plan.Version{Term: 1, Seq: 95}}

@@ -23,11 +23,15 @@ func (a *Account) presume(nowS float64) {
 	if nowS < a.presumedAtS+presumeS {
 		return
 	}
-	paused := nowS > a.presumedAtS+pausedS
+	unwatchedS := nowS - a.presumedAtS
 	a.presumedAtS = nowS
 	clocks := a.observer.clocks
 	for _, t := range a.tickets {
-		t.spansPause = t.spansPause || paused && nowS-max(t.lastS, t.proposedS) > pausedS
+		if unwatchedS > pausedS && nowS-max(t.lastS, t.proposedS) > pausedS {
+			// It will not book its credit for the prompts that were read just before, though others have booked their time.
+			t.spansPause, a.observer.busyS, a.observer.modelS = true, 0, 0
+			t.prefilledByS += unwatchedS // its engine may have stood still too
+		}
 		switch {
 		case t.stage == prefilling && nowS > t.prefilledByS && a.mayStillBeRead(nowS, t):
 			t.doubtful = true

@@ -37,16 +37,15 @@ func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds(t *testing.T) {
 // Any change of timing may move this bug to another seed.
 func TestAnOverloadedSmallSiteIsInTimeThroughEveryPause(t *testing.T) {
 	t.Parallel()
-	late := play(t, openScenario(t, "small-site-pauses", 81)).Requests.Late
+	late := play(t, openScenario(t, "small-site-pauses", 31)).Requests.Late
 	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, late) })
 }
 
-// Any change of timing may move this bug to another seed.
 func TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause(t *testing.T) {
 	t.Parallel()
 	requests := play(t, seeded(t, "faults/overload-small-site", 1, 148)).Requests
 	require.Positive(t, requests.Refused)
-	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, requests.RefusedNeedlessly) })
+	assert.Zero(t, requests.RefusedNeedlessly)
 }
 
 func TestAJumpFromIdleMakesNobodyLate(t *testing.T) {
