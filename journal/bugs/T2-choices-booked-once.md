@@ -15,3 +15,6 @@ None of the 150 is now late, with the simulator's cache on or off.
 
 **What is left.** An empty instance takes it, and its own first choice can then fall behind while the copies are read: by 1.5 s with no cache (`TestAnEmptyInstanceTakesChoicesOnlyIfTheFirstWillBeOnTime`, expected to fail).
 Refusing it there was not tried. A site whose cache works might then never take the request that shows it. After a move, the other choices start once the first has ended; their memory is booked, but not that later reading.
+
+Running the first choice alone, and the others in a next call, was weighed and not built. The instance would take other answers meanwhile, and the later reading would make those late, which is worse.
+It would have to wait for seconds of slack that a busy instance never has, and would double the time of such a request on every engine whose cache has yet to show.

@@ -100,5 +100,18 @@ A pause of the whole machine could still make its engine seem five times slower,
 **Cost.** A small pool that is not quite full refuses a few more requests beside room as an engine hangs. An engine's pause of over 1.05 s may move its answers, where 1.1 s was needed.
 
 **What is left.** About one pause of a whole machine in 1,000 leaves a gap of 3.04 s (`TestAnOverloadedSmallSiteIsInTimeThroughEveryPause`). In one trace the survivors took 2 s of new prompts in the 0.6 s before its answers moved.
-Bracing on a busy link's silence, and not on a missed reply, was not tried. One run in 200 still takes an engine for twice as slow after such a pause, and refuses beside it.
-Of seeds 1 to 400 only 148 has a needless refusal (`TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause`).
+Bracing on a busy link's silence, and not on a missed reply, was not tried.
+
+## Refusals after a pause
+
+Seed 148 of the scenario refused three requests beside a healthy engine, 6 s after its machine's pause. The gate had measured it as 2.6 times slow.
+
+**Cause.** A prompt's reading is booked as time by the answers beside it, and credited with their next token after it ends. A token that spans a pause books nothing, so the credit was lost if the prompt ended just before the pause.
+So it was if the pause came first: the prompt was then presumed read, and its real reading had no credit.
+
+**Fix** (`core/admit/silence.go`). A pause drops the measurement in progress, and does not count toward the time after which a prompt is presumed read.
+In 800 pauses, at least 29 measurements of a healthy engine were over 1.3 times its profile, and up to 4. Now none is.
+
+**Tests.** `TestAPromptThatIsReadJustBeforeOrAfterAPauseIsNotTakenForASlowEngine` (`core/admit`), and `TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause`.
+
+**Cost.** If only the gate paused, a prompt whose output is withheld is presumed read up to that much later. The gap of just over 3 s still comes once in those 800 pauses, now on seed 31.

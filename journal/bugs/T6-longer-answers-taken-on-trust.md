@@ -57,7 +57,18 @@ Of 150 ordinary overloads the same 5 have needless refusals, 38 in all where the
 **Tests.** Two more cases of `TestTenTimesLongerAnswersAreRefusedOnceTheyFailToEnd`, `TestAnswersThatFailToEndOnSeveralInstancesAreASignSooner` and `TestAGuessAtAStrangersEndIsNotPassedOn` (`core/admit`),
 and `TestASearchTellsEachGateOfTheOthersOverdueAnswers` (`core/attempt`).
 
-**Cost.** Proposals and refusals have one more field each.
+**Cost.** Proposals and refusals have one more field each. And answers that have turned only a little longer fail to end just as tenfold ones do at first, so a surge of them is refused sooner, and more of it beside room.
+A refusal can be retried, and an evicted answer waits for minutes, so we accept that. Nobody was late in these runs, before or after:
+
+| Instances | Traffic | Answers | Requests | Refused | After | Of those, needlessly | After |
+|---|---|---|---|---|---|---|---|
+| 4 | 3 times | 2 times | 1,164 | 0 | 30 | 0 | 30 |
+| 4 | 6 times | 2 times | 1,913 | 114 | 147 | 48 | 130 |
+| 20 | 6 times | 1.4 times | 9,484 | 278 | 278 | 0 | 194 |
+| 20 | 6 times | 2 times | 9,484 | 653 | 691 | 653 | 691 |
+| 20 | 6 times | 4 times | 9,484 | 784 | 1,055 | 408 | 1,037 |
+
+Needing 2.5 times the usual count as well cut the third row's 194 to 20, but left 524 late in place of 259. `TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom` marks these refusals.
 
 ## What is left
 

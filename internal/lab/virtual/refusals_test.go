@@ -31,6 +31,11 @@ func TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }
 
+// Until some end, they cannot be told from answers that would overfill their engines.
+func TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom(t *testing.T) {
+	expectBreach(t, "T3", "twofold-surge", func(r *score.Report) float64 { return float64(r.Requests.RefusedNeedlessly) }, 0)
+}
+
 func TestPacketsThatAreHeldForSecondsMoveNoAnswer(t *testing.T) {
 	expectBreach(t, "T6", "held-packets", movedAnswers, 0)
 }
