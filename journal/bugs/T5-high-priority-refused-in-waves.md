@@ -87,3 +87,4 @@ On four to eight instances 784 answers were late before, and 663 after. On two, 
 
 New keys' waves with no `max_tokens` are held back as answers of unknown length, whatever their priority. With answers of 400 tokens on six instances, the high key has about 290 refusals in the first minute, where it had 650.
 About 570 of all keys' refusals are then beside a half-empty instance, as before. Until the first answers end, they cannot be told from [far longer ones](T6-longer-answers-taken-on-trust.md).
+`TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap` marks it.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -168,4 +169,11 @@ func TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers(t *testing.T) {
 			assert.Zero(t, counts.everRefused[0])
 		})
 	}
+}
+
+// Until the first of them end, all keys' answers might overfill their engines, and none is taken on trust.
+func TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap(t *testing.T) {
+	t.Parallel()
+	counts, _ := playTenants(t, 6, 20, scenario.Burst{OutputTokens: scenario.Lognormal{Mean: 400}}, threeKeys(106)...)
+	knownbug.Expect(t, "T5", func(t knownbug.T) { assert.Zero(t, counts.everRefused[0]) })
 }
