@@ -69,7 +69,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 		e.contact.leaderlessS += nowS - *e.restoredAtS
 	}
 	e.stepped, e.latest.NowS = true, nowS
-	e.contact.cutOff = len(e.routers) > 0 && nowS-e.contact.lastS > silentS/2
+	e.contact.follow(nowS, len(e.routers))
 	e.distrustOldMemory(nowS)
 	e.service.advance(elapsedS)
 	e.observePower(nowS, elapsedS, commanded)

@@ -73,7 +73,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			p.guesses.note(i, watts)
 			p.assumeDrawing(i, watts)
 			p.noteForeign(i, watts)
-			if contact.cutOff && !i.machine.silent(contact.lastS) {
+			if contact.awaits(nowS, i.machine) {
 				p.use(i)
 			} else {
 				p.draw.AbsentW += watts - p.IdleGain*i.Hardware.Profile.IdleW

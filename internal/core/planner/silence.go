@@ -42,8 +42,22 @@ func (e *estimator) inReach(nowS float64) bool {
 type contact struct {
 	lastS  float64
 	cutOff bool
+	// lostS is lastS as of the latest time that it was cut off. The machines that it had then are awaited until awaitedUntilS.
+	lostS, awaitedUntilS float64
 	// beganS is the planner's first step, or its first after a pause, and leaderlessS how long nobody had led before that.
 	beganS, leaderlessS float64
+}
+
+func (c *contact) follow(nowS float64, routers int) {
+	if c.cutOff = routers > 0 && nowS-c.lastS > silentS/2; c.cutOff {
+		c.lostS, c.awaitedUntilS = c.lastS, nowS+silentS
+	}
+}
+
+// awaits reports whether a silent machine stays in the plan. Gates do not all come back at once,
+// and a plan made from the first few would wake idle instances in place of the others' busy ones.
+func (c *contact) awaits(nowS float64, m *machine) bool {
+	return nowS < c.awaitedUntilS && !m.silent(c.lostS)
 }
 
 // waitedS is how long an order's sender may have been kept waiting for a leader. Its deadline counts from the first try.

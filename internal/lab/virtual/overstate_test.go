@@ -197,3 +197,17 @@ func TestAHoldThatIsWholeIsNotShortOnAForecastAlone(t *testing.T) {
 		require.NotEqual(t, "short", status.State, "at %.1f s", status.AtS)
 	}
 }
+
+func TestACutIsKeptAsReportsComeBack(t *testing.T) {
+	t.Parallel()
+	for _, lostS := range []float64{4.4, 4.45, 4.5, 4.55} { // so that a plan falls between two gates' first reports
+		s := smallCut(t, 1, scenario.Event{
+			AtS: 74.1, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, OneWay: "out", BackAfterS: lostS,
+		})
+		s.Events[0].Curtail.CutKW, s.Events[0].Curtail.ForS = 100, 40
+		seen := &witness{}
+		_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+		require.NoError(t, err)
+		assert.Less(t, seen.meanKW(80, 84), seen.meanKW(74, 78)+2, "lost for %v s", lostS)
+	}
+}
