@@ -57,6 +57,8 @@ type attempt struct {
 	// reads is odd while a read waits for the router. A slow caller leaves it even.
 	reads  atomic.Uint64
 	upload upload
+	// reused and http2 describe its connection.
+	reused, http2 atomic.Bool
 	// open is set once a stream has begun.
 	open atomic.Bool
 	// held is set once a live router has had the request for a while, and sent nothing.
@@ -71,7 +73,12 @@ func (c *call) send(target *router) (*attempt, error) {
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		c.sent.Store(true)
+		try.reused.Store(info.Reused)
 		try.upload.begin(info.Conn)
+	}, WroteHeaderField: func(name string, _ []string) {
+		if name == ":method" {
+			try.http2.Store(true)
+		}
 	}, WroteRequest: func(httptrace.WroteRequestInfo) { try.upload.written.Store(true) }}
 	request, err := c.build(httptrace.WithClientTrace(try.ctx, trace), target)
 	if err != nil {
@@ -79,14 +86,17 @@ func (c *call) send(target *router) (*attempt, error) {
 		return nil, err
 	}
 	if c.search.Works {
-		try.forbidResend(request, trace)
+		try.forbidResend(request)
 	}
 	try.reads.Add(1)
 	go try.watch(c)
 	try.response, err = c.base.RoundTrip(request) //nolint:bodyclose // close does
 	try.reads.Add(1)
+	c.http2 = try.http2.Load()
 	if err == nil {
 		target.noteAdvice(try.response)
+	} else if c.repeats && !c.search.Works && try.reused.Load() {
+		err = fmt.Errorf("%w: %w", errOldConn, err)
 	}
 	if err == nil && try.streaming() {
 		try.open.Store(true)
@@ -108,16 +118,10 @@ func (c *call) send(target *router) (*attempt, error) {
 
 // forbidResend stops net/http from sending a keyed request again by itself when a reused connection breaks.
 // Neither the router nor the call would know that the answer may have begun. HTTP/2 resends only what was not begun.
-func (a *attempt) forbidResend(request *http.Request, trace *httptrace.ClientTrace) {
-	var http2 atomic.Bool
-	trace.WroteHeaderField = func(name string, _ []string) {
-		if name == ":method" {
-			http2.Store(true)
-		}
-	}
+func (a *attempt) forbidResend(request *http.Request) {
 	rewind := request.GetBody
 	request.GetBody = func() (io.ReadCloser, error) {
-		if a.upload.written.Load() && !http2.Load() {
+		if a.upload.written.Load() && !a.http2.Load() {
 			return nil, errOldConn
 		}
 		return rewind()

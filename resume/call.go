@@ -44,8 +44,9 @@ type call struct {
 
 	// try names the latest try to the routers.
 	try chat.Try
-	// sent is whether the latest try got a connection.
+	// sent is whether the latest try got a connection, and http2 whether it spoke HTTP/2.
 	sent   atomic.Bool
+	http2  bool
 	search failover.Search
 	began  time.Time
 	// progressed is when the answer last grew, as a duration since began.
@@ -69,12 +70,8 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	reads := request.Method == http.MethodGet || request.Method == http.MethodHead || apiPath(request.URL.Path) == dialect.CountPath
 	c.repeats = c.search.Works || reads
 	c.streamed = sync.OnceValue(func() bool { return gjson.GetBytes(body, "stream").Bool() })
-	switch {
-	case c.header.Get(chat.HeaderIdempotencyKey) != "":
-	case c.search.Works:
+	if c.search.Works && c.header.Get(chat.HeaderIdempotencyKey) == "" {
 		c.header.Set(chat.HeaderIdempotencyKey, chat.PrivateKeyPrefix+rand.Text())
-	case reads: // an empty list is not sent, but lets net/http pass over a dead idle connection
-		c.header[chat.HeaderIdempotencyKey] = []string{}
 	}
 	c.try.Call = rand.Text()
 	if id := c.header.Get(chat.HeaderLastEventID); id != "" { // the caller is itself resuming
@@ -115,7 +112,7 @@ func (c *call) tryNext() (*attempt, error) {
 	}
 	try, err := c.send(target)
 	// Each such try uses up one old connection, unless it is the caller's base transport that resends.
-	for lost := 0; errors.Is(err, errOldConn) && lost < maxOldConns; lost++ {
+	for lost := 0; errors.Is(err, errOldConn) && lost < c.mostOldConns(); lost++ {
 		c.search.LostConnection(time.Since(c.began).Seconds())
 		try, err = c.send(target)
 	}
@@ -126,6 +123,15 @@ func (c *call) tryNext() (*attempt, error) {
 		c.leave(target, err)
 	}
 	return try, err
+}
+
+// mostOldConns is how many may break in a row. A read gets only one round of the routers, so it must outlast every idle one.
+// Under HTTP/2 a try can break and leave its connection for the next.
+func (c *call) mostOldConns() int {
+	if c.search.Works || c.http2 {
+		return maxOldConns
+	}
+	return idleConnections
 }
 
 // judge returns why another router should be asked, or nil if this response is the outcome.

@@ -78,6 +78,66 @@ func TestABaseTransportThatResendsDoesNotKeepACallGoingForEver(t *testing.T) {
 	assert.NoError(t, ctx.Err())
 }
 
+// net/http sends nothing again after a write that fails part-way.
+func TestALargeCountOutlivesManyDeadIdleConnections(t *testing.T) {
+	const idle = 12
+	var arrived sync.WaitGroup
+	var forgotten sync.Map
+	arrived.Add(idle)
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, dead := forgotten.Load(r.RemoteAddr); dead {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			_ = conn.Close() // with the body unread, this resets it
+			return
+		}
+		if bytes, _ := io.Copy(io.Discard, r.Body); bytes == 1 {
+			forgotten.Store(r.RemoteAddr, nil)
+			arrived.Done()
+			arrived.Wait()
+		}
+		_, _ = io.WriteString(w, "{}")
+	}))
+	defer router.Close()
+	transport, err := resume.New(resume.Config{Routers: []string{router.URL}})
+	require.NoError(t, err)
+	client := http.Client{Transport: transport}
+	count := func(bytes int) {
+		response, err := client.Post(router.URL+"/v1/messages/count_tokens", "application/json", strings.NewReader(strings.Repeat("1", bytes)))
+		if assert.NoError(t, err) {
+			assert.NoError(t, response.Body.Close())
+			assert.Equal(t, http.StatusOK, response.StatusCode)
+		}
+	}
+	var counts sync.WaitGroup
+	for range idle {
+		counts.Go(func() { count(1) })
+	}
+	counts.Wait()
+	count(8 << 20)
+}
+
+func TestACountThatHTTP2AlwaysResetsIsSentFewTimes(t *testing.T) {
+	var counts atomic.Int32
+	router := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			counts.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	router.EnableHTTP2 = true
+	router.StartTLS()
+	defer router.Close()
+	transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: router.Client().Transport})
+	require.NoError(t, err)
+	client := http.Client{Transport: transport}
+	for range 2 {
+		if response, err := client.Post(router.URL+"/v1/messages/count_tokens", "application/json", strings.NewReader("{}")); err == nil {
+			require.NoError(t, response.Body.Close())
+		}
+	}
+	assert.Less(t, counts.Load(), int32(20))
+}
+
 func TestACountOutlivesADeadIdleConnection(t *testing.T) {
 	var counts atomic.Int32
 	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -6,7 +6,7 @@
 
 **Cause.** net/http sends no POST again unless it has a key, and a read gets one round of the routers.
 
-**Fix.** A read is marked as safe to send again.
+**Fix.** A read is sent again if a reused connection breaks. [X4808](X4808-large-count-on-a-dead-idle-connection.md) extended that to large bodies.
 
 **Test.** `TestACountOutlivesADeadIdleConnection`.
 
