@@ -146,6 +146,28 @@ The next thousand, from 7101000, also had the wider margins for small sites. Sta
 
 Some reading said `holding` under 90% in 24 runs. 23 have other load. In 7101527 two readings did, at a true 89%, as an island formed.
 
+## The last two thousand
+
+[A new site's baseline](bugs/C5-new-sites-baseline-too-high.md) and [the wander of silent machines](bugs/C5-wander-of-silent-machines-claimed.md) were fixed first. The thousand from 8200000 then showed [one more cause](bugs/C5-cut-lost-as-reports-return.md),
+and the thousand from 8201000 ran with that fixed too. Both were unused. **The goal is still missed.** Each run that erred high in the second had a fault that no input had yet shown.
+
+| Cause | From 8200000 | From 8201000 |
+|---|---|---|
+| Dishonest in all | 81 | 68 |
+| `holding` was announced within 3 s of other load, before the meter showed it | 3 (8200550, 8200820, 8200855) | 3 (8201405, 8201535, 8201870) |
+| `shedding` was last said as every controller died, 4 s before a deadline that was missed | 0 | 1 (8201514) |
+| A promise 3 kW too high, as reports came back. Since fixed | 1 (8200281) | 0 |
+| A promise 4.5 kW too high, as a machine died 1 s before its time | 1 (8200863) | 0 |
+| A promise where other load came or went later, and the scorer's sum leaves out that steering makes up for it | 2 (8200150, 8200415) | 0 |
+| Too low at 10 s after an idle start: the cut | 41 | 37 |
+| The same: the promise, by up to 17 kW | 33 | 23 |
+| Too low by 1 to 7 kW, of a cut near zero with the controllers out of touch | 0 | 3 (8201015, 8201181, 8201822) |
+| Too low by 12 kW, as a meter stepped back among spikes | 0 | 1 (8201238) |
+
+Of the low cuts after an idle start, all but five are out by under 4 kW. Those five also had a step of the meter, or no reports. [No margin mends most of these runs](bugs/C5-promise-after-quiet-spell.md#a-last-attempt).
+
+Some reading said `holding` under 90% in 29 and 34 runs. All were within 3.3 s of other load coming on, but for one reading in 8200468, at a true 89.9% just after reports stopped.
+
 ## Leads that were no bug
 
 - **Starting the controllers empty in a cut.** On real processes the only controller was wiped, and the command was repeated under its id 1.7 s later. It got its first baseline, 114.7 kW, from the nodes.
