@@ -13,6 +13,18 @@ To pass the turn on from a slow client would leave nothing to bound the memory.
 
 **Cost.** Such streams can hold an eighth more of a router's memory, and new requests are refused while the budget is full.
 
-**Left.** Past that total they still wait for the slow client. A Responses stream must repeat all its logprobs at its end, so the waiter needs memory that the slow client holds.
+**Packing.** Once a stream's logprobs take three quarters of its reservation, the router keeps them compressed, 128 KiB at a time. Made-up scores of 20 alternatives shrink 3.6 times; a real model's were not measured.
+16 keys each had a stream of 24,000 tokens with far more logprobs than it reserved for, on a router of 512 MiB. Eight of them stopped reading for 15 s near the end. The engine was a mock, and the two cores were shared.
+
+| | Whole within 90 s | Longest pause of a quick reader | Peak |
+|---|---|---|---|
+| Before | 6 | 16.5 s | 465 MiB |
+| Packed | 16 | 1.1 s | 464 MiB |
+| Tried, and not kept: no key waits for another's turn | 16 | None | 946 MiB |
+
+The test is `TestLogprobsThatOutgrowTheirRoomArePackedAndComeBackWhole`. The mock of `TestResponsesLogprobsWithNoCapStayWithinARoutersBudget` now sends noise, since its repeated scores would pack to nothing.
+Such a stream costs one compression and four expansions of its logprobs.
+
+**Left.** Packing only moves the bound. Past that total they still wait for the slow client. A Responses stream must repeat all its logprobs at its end, so the waiter needs memory that the slow client holds.
 To drop that client would lose an accepted answer, and to set aside every stream's most would refuse nearly all. Only keeping logprobs on disk would end it, which was not built.
 A gate's replay of a long tool call waits in the same way if it is larger than its key's share. Sent in parts, it would die with its gate. `TestOneKeysSlowReaderNeverStopsAnotherKeysStream` is expected to fail.

@@ -20,7 +20,9 @@ const (
 )
 
 // Large reports whether so much of the answer is held that one short line may become far more. Then use SpillLines.
-func (t *Translator) Large() bool { return t.reply.keptBytes+t.reply.scoreBytes > largeBytes }
+func (t *Translator) Large() bool {
+	return t.reply.packs || t.reply.keptBytes+t.reply.scoreBytes > largeBytes
+}
 
 // PeakBytes is about the most that the Translator will hold if the stream ends here.
 func (t *Translator) PeakBytes() int {
@@ -62,6 +64,8 @@ func (r *reply) write(value any) {
 		writeList(r, "[", value, "]", func(item object) { r.write(item) })
 	case logprobs:
 		writeList(r, "[", value, "]", func(entry string) { r.out = append(r.out, entry...) })
+	case keptScores:
+		r.writeKept(value)
 	default:
 		r.out = encode(r.out, value)
 	}

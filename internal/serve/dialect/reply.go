@@ -24,7 +24,9 @@ type block struct {
 	kind  blockKind
 	index int
 	// text is the reasoning, the text, or a call's arguments.
-	text     []byte
+	text []byte
+	// packs have the oldest logprobs, if they are many.
+	packs    []pack
 	logprobs logprobs
 	callID   string
 	// function is what the model calls the tool.
@@ -62,7 +64,10 @@ type reply struct {
 
 	// scoreBytes is about the size of the logprobs that are held, and keptBytes that of all else.
 	scoreBytes, keptBytes int
-	out, scratch          []byte
+	// settledBytes is the part of scoreBytes that is packed, or is of earlier blocks. packs is set once they have passed packPastBytes.
+	settledBytes, packPastBytes int
+	packs                       bool
+	out, scratch                []byte
 	// spill, if set, may be given what is in out.
 	spill func([]byte)
 }
@@ -103,6 +108,7 @@ func (r *reply) take(d dialect, chunk gjson.Result, member string) (failed bool)
 	}
 	if scored := r.takeChoice(d, choice, member); scored {
 		r.scoreBytes += ScoreBytes(len(chunk.Raw)) // they point into it
+		r.packOldest()
 	}
 	return false
 }
@@ -232,7 +238,7 @@ func (r *reply) open(d dialect, b *block) {
 	r.shut(d)
 	b.index, b.followsRestart = len(r.blocks), r.restarted
 	r.blocks = append(r.blocks, b)
-	r.opened, r.restarted = b, false
+	r.opened, r.restarted, r.settledBytes = b, false, r.scoreBytes
 	d.open(r, b)
 }
 

@@ -207,7 +207,7 @@ func addCall(item object, call *block, done bool) {
 func part(form *form, b *block, text string) object {
 	part := object{"type": form.part, form.member: text}
 	if form == textForm {
-		part["annotations"], part["logprobs"] = []object{}, b.logprobs
+		part["annotations"], part["logprobs"] = []object{}, b.scores()
 	}
 	return part
 }
@@ -262,7 +262,7 @@ func (d *responses) shut(r *reply, b *block) {
 	form, text := d.form(b), shown(b)
 	fields := object{form.member: text}
 	if b.kind == textBlock {
-		fields["logprobs"] = b.logprobs
+		fields["logprobs"] = b.scores()
 	}
 	if b.kind == callBlock {
 		fields["name"] = b.tool.name

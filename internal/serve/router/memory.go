@@ -154,7 +154,7 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	if !c.request.Try(c.fixedBytes) {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}
-	if client.translator != nil && request.Stream && !c.reserveTranslation(request) {
+	if client.translator != nil && request.Stream && !c.reserveTranslation(request, client.translator) {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}
 	return request, nil
@@ -162,10 +162,12 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 
 // reserveTranslation sets aside room for the logprobs that a translated stream keeps until its end.
 // The estimate may be too high, so it alone never makes the request too large for a key.
-func (c *charge) reserveTranslation(request *chat.Request) bool {
+func (c *charge) reserveTranslation(request *chat.Request, translator *dialect.Translator) bool {
 	replyBytes := request.ReplyBytes()
 	c.scored = replyBytes > 0
-	return c.translation.Try(min(scoreCopies*replyBytes, max(c.rt.memory.requests.Largest()-c.fixedBytes, 0)))
+	roomBytes := min(scoreCopies*replyBytes, max(c.rt.memory.requests.Largest()-c.fixedBytes, 0))
+	translator.PackPast(roomBytes / 4 * 3)
+	return c.translation.Try(roomBytes)
 }
 
 // keepTranslation is told what a translator holds. Text cannot be refused, but the key's next request can.

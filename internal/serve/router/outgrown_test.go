@@ -2,8 +2,10 @@ package router_test
 
 import (
 	"bufio"
+	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -17,13 +19,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// scoring makes an engine give so many tokens, each with 20 alternatives, and then keep the answer open.
+// scoring makes an engine give so many tokens, each with logprobs as large as 20 alternatives that hardly compress, and then keep the answer open.
 // All but the first wait for proceed.
 func scoring(e *engine, tokens int, proceed <-chan struct{}) {
-	const score = `"token":"an example","logprob":-1.2345678901234567,"bytes":[97,110,32,101,120,97,109,112,108,101]`
-	alternatives := strings.Repeat(",{"+score+"}", 20)[1:]
-	event := fmt.Sprintf(`data: {"model":%q,"choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":[{%s,"top_logprobs":[%s]}]}}]}`+"\n\n",
-		e.model.Load(), score, alternatives)
+	const scoreBytes = 2300
+	noise := make([]byte, 100*scoreBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	notes := base64.StdEncoding.EncodeToString(noise)
+	const event = `data: {"model":%q,"choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":[{"token":"a","note":"%s"}]}}]}` + "\n\n"
 	e.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("X-Request-Id") == "" { // a gate's own requests have none
 			e.chat(w, r)
@@ -32,7 +35,7 @@ func scoring(e *engine, tokens int, proceed <-chan struct{}) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		w.Header().Set("Content-Type", "text/event-stream")
 		for k := range tokens {
-			_, _ = io.WriteString(w, event)
+			fmt.Fprintf(w, event, e.model.Load(), notes[k%100*scoreBytes:][:scoreBytes])
 			if k == 0 {
 				w.(http.Flusher).Flush()
 				run{Request: r}.await(proceed)
