@@ -23,3 +23,17 @@ A fresh run then draws the same tokens, thinking included, and needs no grammar:
 On llama.cpp, gpt-oss's final message [is now continued](X2801-gpt-oss-with-tools-pauses.md) with tools on offer, and needs no seed.
 Holding back every such answer would end the rest, but the text of every request with tools would come in one piece. Where neither seed nor grammar holds, the answer still fails:
 `TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt` is expected to fail.
+
+**Why no fix is left.** The client holds a text T. A right end must come from the same model with T as its output so far. That state can be put into an engine in three ways: T is given as the prompt's end, the engine is forced to write T, or it writes T by itself.
+The case is defined by the first being refused and the second being unavailable. The rest were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Run again until the text matches | With a mean chance of 0.7 a token, 20 tokens take about 1,250 runs, and 100 tokens over 10^15 |
+| Force T with `logit_bias` or `allowed_token_ids` | Both hold for the whole output, not for one place in it |
+| Take the grammar with tools on offer too | The model could not then call a tool, and nothing would show that it meant to. That is a wrong answer in place of an error |
+| Join another run's text at a word that both share | The end would follow from text that the client never had |
+| Run each such answer on two engines from the start | They agree only if a seed holds, which is the case that already works |
+| Send nothing until the answer is whole | It ends the failure, but every such stream then misses its first token's target, with no fault. A client has that today with `stream: false` |
+
+So on such an engine an answer cannot both stream and survive. It streams, and a failure ends it in a clear error, never in other text.
