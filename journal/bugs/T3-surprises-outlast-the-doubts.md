@@ -12,3 +12,5 @@ Doubting every prompt of a kind that is denser than any text left two.
 **Test.** `TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate` (`lab/virtual`), which also marks that run.
 
 **Cost.** While such prompts come, work is spread over more instances. Nobody is refused for it.
+
+After later changes of timing, seed 250 is the only one of the first 300 with late answers: two, by up to 0.3 s. The test now plays it.

@@ -115,3 +115,4 @@ In 800 pauses, at least 29 measurements of a healthy engine were over 1.3 times 
 **Tests.** `TestAPromptThatIsReadJustBeforeOrAfterAPauseIsNotTakenForASlowEngine` (`core/admit`), and `TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause`.
 
 **Cost.** If only the gate paused, a prompt whose output is withheld is presumed read up to that much later. The gap of just over 3 s still comes once in those 800 pauses, now on seed 31.
+The shipped scenario has nobody late or refused needlessly on seeds 1 to 400.

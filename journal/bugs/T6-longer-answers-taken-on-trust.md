@@ -68,6 +68,7 @@ A refusal can be retried, and an evicted answer waits for minutes, so we accept 
 | 20 | 6 times | 2 times | 9,484 | 653 | 691 | 653 | 691 |
 | 20 | 6 times | 4 times | 9,484 | 784 | 1,055 | 408 | 1,037 |
 
+The surge of `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate`, whose answers are also longer, has 5 needless refusals where it had 2.
 Needing 2.5 times the usual count as well cut the third row's 194 to 20, but left 524 late in place of 259. `TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom` marks these refusals.
 
 ## What is left

@@ -66,6 +66,6 @@ func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
 	for _, seed := range []uint64{5, 37} {
 		assert.Zero(t, late(seed), "seed %d", seed)
 	}
-	onWorstSeed := late(47) // any change of timing may move this bug to another
+	onWorstSeed := late(250) // any change of timing may move this bug to another
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, onWorstSeed) })
 }

@@ -26,7 +26,7 @@ func openScenario(t *testing.T, name string, seed uint64) *scenario.Scenario {
 // Any change of timing may move this bug to another seed.
 func TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	t.Parallel()
-	report := play(t, openScenario(t, "overload-begins", 14))
+	report := play(t, openScenario(t, "overload-begins", 12))
 	require.Positive(t, report.Requests.Refused)
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }
