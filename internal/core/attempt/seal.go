@@ -44,8 +44,11 @@ func (r *Request) sealAgeS() float64 {
 // decideSeal acts on the votes for a seal.
 func (r *Request) decideSeal(p *Poll) {
 	own := func(_ int, vote *Claimed) bool { return vote.Seal != nil && vote.Seal.Run == r.Source.Run }
+	rivalled := r.seal != nil && r.seal.Run != r.Source.Run
 	switch {
-	case r.seal != nil && r.seal.Run != r.Source.Run:
+	case rivalled && !r.seal.Upheld && !p.quorum(own) && p.mayYetHaveQuorum(own): // a silent registrar decides
+		r.awaitProof()
+	case rivalled:
 		r.sealing, r.goal = false, finding
 		r.giveUp(Diverged)
 		r.tryNext()
@@ -59,18 +62,27 @@ func (r *Request) decideSeal(p *Poll) {
 	}
 }
 
+// mayYetHaveQuorum reports whether the votes that count would make one with those that are missing.
+func (p *Poll) mayYetHaveQuorum(counts func(at int, vote *Claimed) bool) bool {
+	return isQuorum(p.Registrars, func(at int) bool { return p.seats[at].vote == nil || counts(at, p.seats[at].vote) })
+}
+
 // upholds reports whether a vote says that a reader has won the seal for a run, and so has taken any census that it needed.
 func (p *Poll) upholds(run RunID) bool {
 	return slices.ContainsFunc(p.votes(), func(vote *Claimed) bool { return vote.Seal != nil && vote.Seal.Run == run && vote.Seal.Upheld })
 }
 
 // learnSeal takes a seal that forbids a new run, if it is one. When sealing, one of another run comes first.
+// Otherwise one whose run the client may be able to join comes before one that it cannot, and that may not have won.
 func (r *Request) learnSeal(seal *Seal) {
 	if seal == nil {
 		return
 	}
-	r.runs.note(seal.Pointer)
-	if !r.Try.replaces(seal.Try) && (r.seal == nil || r.sealing && seal.Run != r.Source.Run) {
+	untried := r.runs.note(seal.Pointer).fate == Untried
+	switch {
+	case r.Try.replaces(seal.Try):
+	case r.seal == nil, r.sealing && seal.Run != r.Source.Run,
+		!r.sealing && untried && !r.seal.Upheld && r.runs.note(r.seal.Pointer).fate == Diverged:
 		r.seal = seal
 	}
 }
