@@ -11,7 +11,8 @@ import (
 // keys they may have missed. They are then sure of every other key, for any router, and stay so through a restart that keeps their seals.
 
 // Only so small a site is cleared, since there one gate's loss touches many keys, and only if its lists are so short.
-const mostClearedGates, mostDoubts = 64, 10_000
+// Those name each key up to four times.
+const mostClearedGates, mostDoubts = 64, MostListedKeys
 
 // Clearance is the result of a whole census.
 type Clearance struct {

@@ -922,6 +922,40 @@ func TestGatesThatAreRetiredAndReturnWithTheirDiariesRefuseNoKey(t *testing.T) {
 	}
 }
 
+func TestARouterThatStartsAfterARetiredGateHasStoppedRefusesNoKey(t *testing.T) {
+	for name, prepare := range map[string]func(h *history){
+		"the gate has been replaced, and nobody took a census": func(h *history) {
+			h.join("")
+			h.pass(10, nil)
+			h.stopped[h.gates[0]] = true
+		},
+		"the site is young and busy": func(h *history) {
+			h.shared.roster = h.shared.roster.WithArbiters(arbiters(1))
+			for _, gate := range h.gates[1:] {
+				h.shared.roster = h.shared.roster.LeaveWith(plan.Will{}, gate.Name)
+				h.seat(gate)
+			}
+			for id := range 5000 {
+				key := attempt.Key{byte(id), byte(id >> 8), 0, 0, 2}
+				for _, gate := range h.routers[0].Registrars.Of(key) {
+					h.shared.memo(gate, key).Inherit(h.nowS, &attempt.Legacy{Seal: &attempt.Seal{}})
+				}
+			}
+		},
+	} {
+		h := newHistory(1, 6)
+		prepare(h)
+		h.shared.roster = h.shared.roster.Retire(h.gates[0].Name)
+		h.pass(3*historyStepS, nil)
+		h.stopped[h.gates[0]] = true
+		h.restartCleanly(h.routers[0])
+		h.pass(2*historyStepS, nil)
+		for range 100 {
+			require.True(t, h.serves(h.routers[0]), name)
+		}
+	}
+}
+
 func TestALossOfMemoryThatHasLapsedRefusesNoKey(t *testing.T) {
 	h := newHistory(1, 3)
 	for _, gate := range h.gates {

@@ -11,7 +11,7 @@ import (
 // Unless a gate was the site's only one, each seal that it won has a second holder.
 // So a census can do without one gate for the time in which no other has forgotten anything.
 
-// sparesOne reports whether a census lacks only one member's word, and has no need of it.
+// sparesOne reports whether a census lacks only the word of one member, or of one retired gate, and has no need of it.
 func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 	gates, arbiters := rt.Registrars.gates, rt.Registrars.arbiters
 	var missing []reach.Gate
@@ -21,14 +21,14 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 		}
 	}
 	mayHaveHadTwo := len(gates)-len(rt.tenure.changes) <= 2
-	if p.partial || p.stale || len(missing) != 1 || !slices.Contains(gates, missing[0]) ||
+	if p.partial || p.stale || len(missing) != 1 || !slices.Contains(gates, missing[0]) && !rt.tenure.retired(missing[0]) ||
 		p.missingArbiters() > p.spareArbiters || mayHaveHadTwo && len(arbiters) == 0 {
 		return false
 	}
 	forgotS, aloneS := math.Inf(-1), math.Inf(1)
 	leftToIt := func(change *plan.Change) bool { return mayHaveLeftOnlyTo(change.Will, missing[0].Name) }
-	for _, change := range rt.tenure.left {
-		if leftToIt(&change) {
+	for gate, change := range rt.tenure.left {
+		if gate != missing[0] && leftToIt(&change) {
 			forgotS = max(forgotS, rt.tenure.seenS[idOf(change)])
 		}
 	}
@@ -52,4 +52,9 @@ func (rt *Router) sparesOne(nowS float64, p *Poll) bool {
 		return false
 	}
 	return forgotS < nowS-KeepS || !rt.census.mayKnow(missing[0], p.Claim.Key, forgotS)
+}
+
+// retired reports whether a gate has left by an operator's order, and no member has its name.
+func (t *tenure) retired(gate reach.Gate) bool {
+	return t.left[gate].Retired && t.members[gate.Name] == nil
 }
