@@ -63,6 +63,7 @@ func (a *Answer) newJoint() joint {
 
 // join leaves in a chunk only what the client lacks, with text as text.
 func (a *Answer) join(c *chunk) (err error) {
+	a.takeLastDelta(c)
 	first := &c.items[0]
 	content := first.content
 	switch a.kind {

@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 )
 
 // NameStopField asks for the stop string that ends an answer to be named, even on an engine that would not. Messages needs that.
 const NameStopField = "ebbgate_name_stop"
+
+// LastDeltaField is in a continuation's choice while text is held back for such a string. It is the delta to send if the answer ends there.
+const LastDeltaField = "ebbgate_last_delta"
 
 // seamStops finds a stop string that began before a continuation. An engine looks only in its own output.
 type seamStops struct {
@@ -53,6 +59,20 @@ func (a *Answer) cutAtStop(content string) string {
 		return ""
 	}
 	return content
+}
+
+// takeLastDelta takes LastDeltaField out of a chunk, and uses it at a cap that the engine cannot know of.
+func (a *Answer) takeLastDelta(c *chunk) {
+	if !strings.Contains(c.choices, LastDeltaField) {
+		return
+	}
+	last := gjson.Get(c.choices, "0."+LastDeltaField)
+	c.choices, _ = sjson.Delete(c.choices, "0."+LastDeltaField) // the paths are well formed
+	if last.IsObject() && a.pastOverlapAtCap() {
+		c.choices, _ = sjson.SetRaw(c.choices, "0.delta", last.Raw)
+		c.items[0].content = ""
+		c.items[0].parseDelta(last)
+	}
 }
 
 // sentStop returns the stop string that the client's text ends in, if its engine failed just before saying so.

@@ -72,6 +72,8 @@ type stopFinder struct {
 	mayThink, thought, answered bool
 	// prefill is the start of the answer, which some builds send again before their first token.
 	prefill string
+	// continues is set if there is such a start.
+	continues bool
 	// reasoning and content are held back while they end in the start of a stop string.
 	reasoning, content string
 	found              string
@@ -89,6 +91,7 @@ func newStopFinder(request gjson.Result) *stopFinder {
 	if last := request.Get("messages.@reverse.0"); last.Get("role").Str == "assistant" {
 		f.thought, f.answered = last.Get("reasoning_content").Str != "", last.Get("content").Str != ""
 		f.prefill = strings.TrimRightFunc(last.Get("content").Str, unicode.IsSpace)
+		f.continues = f.answered
 	}
 	return f
 }
@@ -106,8 +109,9 @@ func (f *stopFinder) rewrite(data []byte) []byte {
 	f.thought, f.answered = f.thought || reasoning != "", f.answered || content != "" || calls
 	set := func(path string, value string) { data, _ = sjson.SetBytes(data, "choices.0."+path, value) } // the paths are well formed
 
-	if passed := f.pass(&f.reasoning, reasoning, textEnds || content != ""); passed != reasoning {
-		set("delta.reasoning_content", passed)
+	passedReasoning := f.pass(&f.reasoning, reasoning, textEnds || content != "")
+	if passedReasoning != reasoning {
+		set("delta.reasoning_content", passedReasoning)
 	}
 	passed := ""
 	if f.found == "" {
@@ -128,6 +132,11 @@ func (f *stopFinder) rewrite(data []byte) []byte {
 		data, _ = sjson.DeleteBytes(data, "choices.0.delta.tool_calls")
 		set("finish_reason", "stop")
 		set("stop_reason", f.found)
+		return data
+	}
+	if f.continues && (f.reasoning != "" || f.content != "") {
+		set(chat.LastDeltaField+".reasoning_content", passedReasoning+f.reasoning)
+		set(chat.LastDeltaField+".content", passed+f.content)
 	}
 	return data
 }
