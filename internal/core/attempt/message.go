@@ -199,6 +199,8 @@ type Seal struct {
 	Upheld bool `cbor:",omitempty"`
 	// Revision is the earliest of the roster by which a reader has asked for it.
 	Revision uint64 `cbor:",omitempty"`
+	// WaitedS is how long before AgeS it was first asked for. It may have won then.
+	WaitedS float64 `cbor:",omitempty"`
 }
 
 // Claimed is a gate's vote. It gives what the gate knows of the key after a Claim.

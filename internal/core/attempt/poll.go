@@ -177,7 +177,7 @@ func (p *Poll) votes() (votes []*Claimed) {
 // The gates must not have changed since the revision changed, or another quorum may have given it.
 func (p *Poll) refutes(seal *Seal, changed uint64) bool {
 	return !seal.Upheld && seal.Revision >= changed && p.quorum(func(_ int, vote *Claimed) bool {
-		return vote.UpS > seal.AgeS+reach.LongestWaitS && vote.Seal != nil && vote.Seal.Run != seal.Run && vote.Seal.Run != contestedRun
+		return vote.UpS > seal.AgeS+seal.WaitedS+reach.LongestWaitS && vote.Seal != nil && vote.Seal.Run != seal.Run && vote.Seal.Run != contestedRun
 	})
 }
 

@@ -21,6 +21,8 @@ const (
 	freshS        = pulseS + 0.2
 	// returnS is how long a run that would start afresh waits for a dead reader's client to come back with its text.
 	returnS = 10.0
+	// A seal that is asked for again is dated anew at most each redateS, since that waits for the disk.
+	redateS = 1.0
 	// maxReaders bounds a memo. Past it, the reader that was heard longest ago is forgotten.
 	maxReaders = 32
 )
@@ -64,6 +66,14 @@ func (s *sealed) add(nowS float64, seal Seal) {
 		s.Try = Try{}
 	default:
 		s.Try.Number = max(s.Try.Number, seal.Try.Number)
+	}
+	if !s.Upheld { // a client may get the end only now, however long ago a router first asked
+		atS := nowS - seal.AgeS
+		firstS := min(s.atS-s.WaitedS, atS-seal.WaitedS)
+		if atS > s.atS+redateS || seal.Upheld {
+			s.atS = max(s.atS, atS)
+		}
+		s.WaitedS = s.atS - firstS
 	}
 	s.Upheld, s.Revision = s.Upheld || seal.Upheld, min(s.Revision, seal.Revision)
 	s.follow(&seal.Pointer)

@@ -50,3 +50,34 @@ func TestARepeatThatCannotJoinOneRunOfATieJoinsTheOther(t *testing.T) {
 		assert.True(t, k.seals(r))
 	}
 }
+
+func TestASealThatWasWaitedForLastsFromWhenItWins(t *testing.T) {
+	k := newKeeper(3)
+	r := k.serve(attempt.Spec{Key: newKey})
+	gates := k.Registrars.Of(newKey)
+	for _, gate := range gates { // a try that had no proof
+		k.vote(gate, &attempt.Claim{Verb: attempt.Close, Key: newKey, Pointer: &r.Source})
+	}
+	k.nowS += attempt.KeepS - 10
+	require.True(t, k.seals(r))
+	k.nowS += attempt.KeepS - 1
+	k.restartRouter()
+	for _, gate := range gates {
+		assert.True(t, k.memo(gate, newKey).Sealed(k.nowS))
+		k.vote(gate, &attempt.Claim{Verb: attempt.Uphold, Key: newKey, Pointer: &r.Source, SealAgeS: attempt.KeepS - 1})
+		k.vote(gate, &attempt.Claim{Verb: attempt.Close, Key: newKey, Pointer: &r.Source})
+		assert.False(t, k.memo(gate, newKey).Sealed(k.nowS+2), "once it is upheld, nothing prolongs it")
+	}
+}
+
+func TestASealThatIsAskedForAgainMayStillHaveWonAtFirst(t *testing.T) {
+	k := newKeeper(3)
+	gates := k.Registrars.Of(newKey)
+	r := k.serve(attempt.Spec{Key: newKey})
+	earlier := &attempt.Claim{Verb: attempt.Close, Key: newKey, Pointer: &attempt.Pointer{Gate: gates[0], Run: 1 << 41, Model: big, Turn: 1}, Membership: k.Membership()}
+	k.vote(gates[0], earlier)
+	k.restart(gates[1:]...)
+	k.nowS += 30
+	k.vote(gates[0], earlier)
+	assert.False(t, k.seals(r))
+}
