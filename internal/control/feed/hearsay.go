@@ -203,7 +203,7 @@ func (n *names) ahead(nowS float64, roster *plan.Roster) (byGates *plan.Lost, by
 	if byGates != nil { // only gates of the lost roster can fence it
 		byGates.Gone = slices.DeleteFunc(roster.JoinedApartFrom(byGates.Edition()), func(name string) bool {
 			p := n.holders[nodeName{name: name}]
-			return p != nil && roster.Misses(p.about.Roster)
+			return p == nil || roster.Misses(p.about.Roster)
 		})
 	}
 	return byGates, byRouter

@@ -83,13 +83,16 @@ func (m *members) regain(lost *plan.Lost, heard plan.Heard) {
 	m.revising.Lock()
 	defer m.revising.Unlock()
 	current := m.next.Load()
-	if current == nil {
+	if current == nil || !current.Misses(lost.Edition()) {
 		return
 	}
+	own := current.By(m.author)
+	base := own.Base
+	own.Base = min(base, lost.Revision-1) // what it has inherited may itself have parted from the lost one
 	usable := *lost
 	usable.Missing = slices.DeleteFunc(slices.Clone(lost.Missing), func(gate plan.Gate) bool { return checkDeclaration(&gate) != nil })
-	if roster := current.Regain(&usable, heard); roster.Revision != current.Revision {
-		roster.Author, roster.Base = m.author, max(roster.Base, current.By(m.author).Base)
+	if roster := own.Regain(&usable, heard); roster.Revision != current.Revision {
+		roster.Base = max(roster.Base, base)
 		m.log.Info("a node has had a later roster, so this one now follows it", "gates", len(roster.Members))
 		m.next.Store(packRoster(m.noteAbsent(roster, current)))
 	}

@@ -110,6 +110,16 @@ func TestALeaderHearsOfALostRosterFromAGateWhateverItsNumber(t *testing.T) {
 	assert.True(t, s.guarded(), "two of its three gates may be going on")
 }
 
+func TestAGateThatALaterLeaderRetiredDoesNotComeBackWithABackup(t *testing.T) {
+	backup, m := plan.Roster{Numbering: 1, Author: 1}.Join(declaration(t, "a", 1), declaration(t, "b", 1)), openMembers()
+	later := backup.By(2).Retire("b")
+	m.author = 3
+	m.inherit(packRoster(backup))
+	m.regain(backup.Lacks(&later), newNames())
+	assert.Nil(t, m.next.Load().member("b"))
+	assert.False(t, m.next.Load().Misses(later.Edition()))
+}
+
 func TestGatesThatOnlyALostRosterHadAreMembersAgain(t *testing.T) {
 	old := plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))
 	later := old.Join(declaration(t, "b", 1)).Join(declaration(t, "c", 2)).Join(plan.Gate{Name: "unusable"})

@@ -704,6 +704,20 @@ func TestGatesThatJoinARecoveredLeaderEmptyAreNotTakenForNew(t *testing.T) {
 	assert.True(t, h.serves(h.routers[0]))
 }
 
+func TestARecoveryCostsNoKeyThoughRetiredGatesHaveStopped(t *testing.T) {
+	h := newHistory(1, 6)
+	h.shared.roster = h.shared.roster.Retire(h.gates[0].Name, h.gates[1].Name)
+	h.pass(10, nil)
+	h.stopped[h.gates[0]], h.stopped[h.gates[1]] = true, true
+	for range 2 {
+		h.recoverAfter(func() { h.pass(historyStepS, nil) })
+		h.pass(3*historyStepS, nil)
+		for range 100 {
+			require.True(t, h.serves(h.routers[0]))
+		}
+	}
+}
+
 func TestAGateGivesNoVoteByARosterThatDoesNotFollowItsOwn(t *testing.T) {
 	h := newHistory(1, 1)
 	h.join("")

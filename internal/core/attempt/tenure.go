@@ -27,6 +27,8 @@ type tenure struct {
 	left map[reach.Gate]plan.Change
 	// seenS is when this router first knew of each change, which is later than it happened, and fencedS when it knew it to be fenced.
 	seenS, fencedS map[changeID]float64
+	// departures has when it first knew that each gate had left, though a recovery has since renumbered that change, or undone it for a moment.
+	departures map[reach.Gate]departure
 	// undated are the changes that lack one of those times. Those up to the revision fenced are fenced.
 	undated []changeID
 	fenced  uint64
@@ -40,6 +42,11 @@ type tenure struct {
 	members  map[string]*string
 	// Gates have refused this roster from firstStaleS to lastStaleS, if those are set.
 	firstStaleS, lastStaleS float64
+}
+
+type departure struct {
+	revision uint64
+	seenS    float64
 }
 
 // changeID tells a change from others.
@@ -105,6 +112,12 @@ func (t *tenure) setRoster(roster *plan.Roster) {
 		t.lostOpen = t.lostOpen || change.LostGates > 0 && change.Revision > t.fenced
 		t.keepDates(&before, idOf(change))
 	}
+	t.departures = map[reach.Gate]departure{}
+	for gate, known := range before.departures {
+		if _, left := t.left[gate]; (left || t.members[gate.Name] != nil) && before.membership.Numbering == t.membership.Numbering {
+			t.departures[gate] = known
+		}
+	}
 	for _, router := range roster.Routers {
 		if router.Dismissed != 0 && t.membership.Changed > t.fenced {
 			t.awaited = append(t.awaited, router.Name)
@@ -132,6 +145,9 @@ func (t *tenure) excuses(gate reach.Gate) bool {
 // listDueS is how young a gate's list must be to cover the time before untilS. One that has left learns of no more seals.
 func (t *tenure) listDueS(gate reach.Gate, untilS float64) float64 {
 	if change, left := t.left[gate]; left {
+		if known, found := t.departures[gate]; found && known.revision == change.First {
+			untilS = min(untilS, known.seenS)
+		}
 		return min(untilS, t.seenS[idOf(change)])
 	}
 	return untilS
@@ -154,6 +170,13 @@ func (t *tenure) date(nowS float64) {
 		}
 		if id.revision <= t.fenced {
 			t.fencedS[id] = nowS
+		}
+	}
+	if len(t.undated) > 0 {
+		for gate, change := range t.left {
+			if first := cmp.Or(change.First, change.Revision); first != t.departures[gate].revision {
+				t.departures[gate] = departure{first, t.seenS[idOf(change)]}
+			}
 		}
 	}
 	t.undated = nil

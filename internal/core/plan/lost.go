@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -141,7 +142,7 @@ func (r Roster) Regain(lost *Lost, heard Heard) Roster {
 		if change := &r.Changes[at]; change.Revision != was {
 			was, r.Revision = change.Revision, r.Revision+1
 		}
-		r.Changes[at].Revision = r.Revision
+		r.Changes[at].First, r.Changes[at].Revision = cmp.Or(r.Changes[at].First, was), r.Revision
 	}
 	r.Forgot = r.Revision
 	r.Routers = slices.DeleteFunc(slices.Clone(r.Routers), func(router Router) bool {

@@ -223,6 +223,8 @@ type Change struct {
 	Name, Address string
 	Rack          string `cbor:",omitempty"`
 	Revision      uint64
+	// First is the Revision that it had until a leader regained a roster, or 0.
+	First uint64 `cbor:",omitempty"`
 	// Retired is set if it left by an operator's order, and so has passed on nothing that it knew.
 	Retired bool `cbor:",omitempty"`
 	// Joined is set if no member had the name. Any other change describes the gate as it was before.
