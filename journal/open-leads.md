@@ -30,6 +30,7 @@
 - In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
 - In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
+- One wiped gate and one clean retirement had nearly all keys refused for 110 s, perhaps as a retired gate names no heirs. Repeats that waited for a seal held a gate's drain for 72 to 118 s.
 
 ## From reading alone
 
