@@ -20,6 +20,8 @@ type machine struct {
 	// answers holds the lists that are too long for its instances, side by side.
 	answers []report.Answer
 	heard   bool
+	// shares is set if another gate surely has the same engines.
+	shares bool
 	// markedSilent is what its instances have been told.
 	markedSilent bool
 	heardAtS     float64
@@ -51,6 +53,26 @@ func (e *estimator) markDuplicates(nowS float64) {
 		}
 		for _, m := range gates {
 			m.markDuplicate(m != counted)
+		}
+		if !counted.stopped(nowS) {
+			counted.addWorkOf(nowS, gates)
+		}
+	}
+}
+
+// addWorkOf makes sure that a gate's last report has the work of its engines' other gates. It cannot see that if they have no metrics.
+func (m *machine) addWorkOf(nowS float64, gates []*machine) {
+	for index, i := range m.instances {
+		answers := 0
+		for _, other := range gates {
+			if other != m && !other.stopped(nowS) && index < len(other.instances) {
+				answers += len(other.instances[index].Answers)
+				i.modelW = max(i.modelW, other.instances[index].modelW)
+			}
+		}
+		if answers > int(i.Foreign) {
+			i.Foreign = int32(answers)
+			i.modelW = float32(i.profileW(nowS))
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 
 // noteForeign sets apart what a second gate of the engine would count too. Two gates that both have work there take half each.
 func (p *pool) noteForeign(i *instance, watts float64) {
-	if i.Foreign == 0 {
+	if i.Foreign == 0 || i.machine.shares { // gates that are known to share count once
 		return
 	}
 	workW := max(watts-i.Hardware.Profile.IdleW, 0)

@@ -45,11 +45,17 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 		}
 		e.machines, e.byName[m.name] = append(e.machines, m), m
 		m.markDuplicate(false)
+		m.shares = false
 		if member.Engines != 0 {
 			e.sharing[member.Engines] = append(e.sharing[member.Engines], m)
 		}
 	}
 	maps.DeleteFunc(e.sharing, func(_ uint64, gates []*machine) bool { return len(gates) == 1 })
+	for _, gates := range e.sharing {
+		for _, m := range gates {
+			m.shares = true
+		}
+	}
 	for _, pool := range e.pools {
 		pool.adoptInstances()
 	}

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -139,6 +140,46 @@ func checkCeilingOverAnOverlap(t assert.TestingT, known, newLeader bool) {
 }
 
 func TestTwoGatesOfTheSameEnginesPadNoBaseline(t *testing.T) { checkBaselineOfAnOverlap(t, true) }
+
+// renamed has gates that surely share their engines. The ones that count take no work, and see the others' only if the engines have metrics.
+func renamed(metrics bool) *overlap {
+	o := newOverlap(true)
+	members := o.roster.Members
+	for m := range overlapped {
+		gate := members[m].Gate
+		gate.Name = fmt.Sprint("new-", m)
+		o.roster = o.roster.Join(gate)
+	}
+	first := o.roster
+	first.Members = slices.Concat(o.roster.Members[machines:], members)
+	o.SetRoster(first)
+	o.cordonNew()
+	o.beforeStep = func() {
+		for m := range overlapped {
+			state := report.Instance{Up: true, ModelW: float32(o.profile.IdleW)}
+			if metrics {
+				state.Foreign, state.ModelW = len(o.ages[m]), float32(o.watts(m))
+			}
+			o.Gate(o.nowS, report.Gate{Name: fmt.Sprint("new-", m), Instances: []report.Instance{state}})
+		}
+	}
+	o.run(35)
+	return o
+}
+
+func TestTheWorkOfEitherGateOfTheSameEnginesCountsOnce(t *testing.T) {
+	for _, metrics := range []bool{false, true} {
+		o := renamed(metrics)
+		assert.InEpsilon(t, o.trueKW(), o.last.Status.PowerKW, 0.01, "metrics: %v", metrics)
+		cutKW := o.command(30, 600)
+		o.order.Modelled, o.order.FreshBaseline = true, true
+		o.run(20)
+		assert.InDelta(t, cutKW()-2, o.last.Status.DeliveredKW, 3, "metrics: %v", metrics)
+		o.endOverlap()
+		o.run(20)
+		assert.InDelta(t, cutKW()-2, o.last.Status.DeliveredKW, 3, "metrics: %v", metrics)
+	}
+}
 
 func TestTwoGatesOfTheSameEnginesCountOnceUnderACeiling(t *testing.T) {
 	checkCeilingOverAnOverlap(t, true, false)
