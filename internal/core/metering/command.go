@@ -55,10 +55,9 @@ func (f *ownFloor) keepDoubts(earlier ownFloor) {
 	if !sameKW(f.ownBaselineKW(), earlier.ownBaselineKW()) { // one that the record has corrected since needs no more
 		return
 	}
-	f.UnfoundedKW, f.Foreign = earlier.UnfoundedKW, earlier.Foreign
+	f.UnfoundedKW, f.Foreign, f.MeteredFromS = earlier.UnfoundedKW, earlier.Foreign, earlier.MeteredFromS
 	if f.Modelled || f.SiteKW > 0 {
-		f.MissedKW, f.AbsentKW = earlier.MissedKW, earlier.AbsentKW
-		f.BorneOutKW, f.MeteredFromS = earlier.BorneOutKW, earlier.MeteredFromS
+		f.MissedKW, f.AbsentKW, f.BorneOutKW = earlier.MissedKW, earlier.AbsentKW, earlier.BorneOutKW
 	}
 }
 
@@ -155,7 +154,7 @@ func (e *Estimator) baselineFloorKW() float64 {
 // FollowBaselines takes the commands in force, before Advance, so that each counts other load from its own baseline.
 func (e *Estimator) FollowBaselines(order *plan.Order) {
 	c := &e.Command
-	e.ordered = order != nil
+	e.ordered, e.order = order != nil, order
 	e.Shown = slices.DeleteFunc(slices.Clone(e.Shown), func(f ownFloor) bool {
 		return !slices.ContainsFunc(order.All(), func(each *plan.Order) bool { return each.CommandID == f.CommandID })
 	})
@@ -192,6 +191,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		if e.draw.Accelerators > 0 { // a new leader has yet to see who is absent
 			own.followAbsent(e.absentKW())
 			e.bearOut(&own)
+			e.clearForeign(&own)
 		}
 		floors = append(floors, own)
 	}

@@ -79,6 +79,7 @@ type Estimator struct {
 	alike, wasAlike fleetSize
 	// ordered is set while any command stands, even a ceiling that holds nothing back.
 	ordered bool
+	order   *plan.Order
 
 	nowS    float64
 	draw    Draw
@@ -158,11 +159,21 @@ func (e *Estimator) followWork(elapsedS float64) {
 	e.followForeign(elapsedS)
 	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
 	if e.GuessingForS > 0 {
-		e.Work.CooledKW = e.Work.NowKW
+		e.Work.CooledKW = e.Work.NowKW + e.uncooledKW()
 		// If work has moved, the guess may be wrong by all of its cooling. So the meter sets the floor again.
 		e.Metered = e.Metered && math.Abs(e.site.CoolingShare*(e.Work.NowKW-e.Confirmed.NowKW)) < noiseShare*e.PowerKW()
 	}
 	e.GuessingForS = max(e.GuessingForS-elapsedS, 0)
+}
+
+// uncooledKW is how much of a cut's fall in work cooling has yet to follow, if the cut was found in force with no past to go by.
+func (e *Estimator) uncooledKW() float64 {
+	o := e.order
+	if o == nil || o.Ceiling || e.nowS >= o.EndS || e.Command.Watched || !e.Command.InForce {
+		return 0
+	}
+	fallKW := numeric.Clamp(o.BaselineKW-e.PowerKW(), 0, 2*o.CutKW)
+	return fallKW * numeric.Fade(e.nowS-o.StartS, e.site.CoolingLagS)
 }
 
 // workKW is what some work, or a change in it, adds to facility power.

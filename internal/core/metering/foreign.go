@@ -1,6 +1,10 @@
 package metering
 
-import "github.com/ebbgate/ebbgate/internal/core/numeric"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
 
 // Work that reached an engine around its gate may be a second gate's, and is then in the estimate twice.
 // Only a meter can tell. So a fall in foreign work that no meter has checked counts toward no command.
@@ -44,6 +48,14 @@ func (e *Estimator) foreignInBaseline() foreignBaseline {
 // paddingKW is as much of a baseline as may have counted twice, and has left the estimate since.
 func (e *Estimator) paddingKW(f foreignBaseline) float64 {
 	return max(f.UnmeteredKW-max(e.workKW(e.Foreign)-f.MeteredKW, 0), 0)
+}
+
+// clearForeign ends the doubt in what is left of a baseline's foreign work, if a returning meter has left the floor where it was.
+func (e *Estimator) clearForeign(own *ownFloor) {
+	forS := e.Command.MeteredForS - own.MeteredFromS
+	if 2*stepS < forS && forS < 4*stepS && e.Meter.State == OK && math.Abs(e.FloorKW-own.KW) <= e.Meter.bandKW(e.PowerKW()) {
+		own.UnfoundedKW, own.Foreign = e.unfoundedKW(*own), foreignBaseline{}
+	}
 }
 
 // overshotKW is how much too low the estimate may be, if the meter set the floor beside work that counted twice.

@@ -340,6 +340,48 @@ func TestANewLeaderTakesNoUnheardForeignWorkToHaveGone(t *testing.T) {
 	assert.InDelta(t, cutKW()-5, s.last.Status.DeliveredKW, 5, "it is less only by a margin for their silence")
 }
 
+// shared has another balancer's work on 30 machines until the function that it returns is called.
+func shared(s *site) (end func()) {
+	for m := range overlapped {
+		s.foreign[m] = 2
+	}
+	s.perTick = 4
+	return func() { clear(s.foreign) }
+}
+
+func TestForeignWorkThatAReturningMeterBearsOutPadsNothing(t *testing.T) {
+	s := newSite()
+	meter := s.meter
+	s.meter = noMeter
+	end := shared(s)
+	s.run(40)
+	cutKW := s.command(20, 600)
+	s.order.Modelled, s.order.FreshBaseline = true, true
+	s.run(15)
+	s.meter = meter
+	s.run(20)
+	end()
+	s.run(20)
+	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 3)
+	assert.Empty(t, s.MeterVerdict().BaselineOverKW)
+}
+
+func TestForeignWorkThatEndsWhileTheMeterIsDownMakesRoomUnderACeiling(t *testing.T) {
+	s := newSite()
+	end := shared(s)
+	s.run(40)
+	s.meter = noMeter
+	s.run(10)
+	end()
+	s.perTick = 20
+	s.run(35)
+	cutKW := s.command(20, 600)
+	s.order.Modelled, s.order.FreshBaseline, s.order.Ceiling = true, true, true
+	s.run(30)
+	assert.Greater(t, cutKW(), 20.0)
+	knownbug.Expect(t, "X5002", func(t knownbug.T) { assert.Less(t, cutKW(), 30.0) })
+}
+
 func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
 	o := strangers(false)
 	o.endOverlap()

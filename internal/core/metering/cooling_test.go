@@ -1,0 +1,24 @@
+package metering
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+func TestALeaderWithNoMemoryCountsTheCoolingThatIsStillToFall(t *testing.T) {
+	for _, afterS := range []float64{12, 60, 900} {
+		s := newSite(nil)
+		s.command()
+		cut := &plan.Order{CommandID: "cut", StartS: s.nowS, EndS: s.nowS + 3600, BaselineKW: s.baselineKW, CutKW: cutKW, FreshBaseline: true}
+		s.follow(cut, afterS)
+		nowS, watts := s.nowS, 1000*s.acceleratorKW
+		s.Estimator = New(model.DefaultSite())
+		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: watts, RecentW: watts, Guessed: true}, nil, true) // no gate has reported yet
+		s.follow(cut, 240)
+		assert.InDelta(t, s.trueCutKW(), cut.BaselineKW-s.NowKW(), 0.03*cutKW, afterS)
+	}
+}
