@@ -84,6 +84,7 @@ func (c *Command) order(now time.Time, nowS float64) *plan.Order {
 		EndS:           atS(c.End),
 		BaselineKW:     c.Baseline.KW,
 		CutKW:          c.TargetKW(),
+		WindowS:        c.WindowS(),
 		Margin:         c.margin(),
 		RampDownKWPerS: c.RampDownKWPerS,
 		ReleaseS:       c.ReleaseSpanS(),

@@ -1,6 +1,7 @@
 package metering
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -143,12 +144,12 @@ func (e *Estimator) DoubtKW() float64 {
 }
 
 // inBaseline is the mean of one part of a baseline that ends now.
-func (e *Estimator) inBaseline(part func(*second) float64) float64 {
-	return e.history.window(e.nowS, plan.DefaultBaselineS).mean(e.nowS-plan.DefaultBaselineS, part)
+func (e *Estimator) inBaseline(windowS float64, part func(*second) float64) float64 {
+	return e.history.window(e.nowS, windowS).mean(e.nowS-windowS, part)
 }
 
 func (e *Estimator) baselineFloorKW() float64 {
-	return e.inBaseline(func(s *second) float64 { return s.FloorKW })
+	return e.inBaseline(plan.DefaultBaselineS, func(s *second) float64 { return s.FloorKW })
 }
 
 // FollowBaselines takes the commands in force, before Advance, so that each counts other load from its own baseline.
@@ -173,13 +174,14 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		} else if at := c.floorOf(own.BaselineKW); at >= 0 {
 			own.keep(c.Floors[at]) // it has kept that one's baseline
 		} else {
+			windowS := cmp.Or(each.WindowS, plan.DefaultBaselineS)
 			if at := slices.IndexFunc(e.Shown, same); at >= 0 { // a ceiling binds again
 				own.keepDoubts(e.Shown[at])
 			} else if own.Modelled || own.SiteKW > 0 {
-				own.AbsentKW = e.inBaseline(func(s *second) float64 { return s.AbsentKW })
-				own.Foreign = e.foreignInBaseline()
+				own.AbsentKW = e.inBaseline(windowS, func(s *second) float64 { return s.AbsentKW })
+				own.Foreign = e.foreignInBaseline(windowS)
 			} else if each.FreshBaseline { // the meter may have given only half of it
-				own.Foreign = e.foreignInBaseline()
+				own.Foreign = e.foreignInBaseline(windowS)
 			}
 			if len(c.Floors) > 0 && each.FreshBaseline && (!each.Ceiling || each == order) {
 				own.KW, fresh = e.baselineFloorKW(), true

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Work that reached an engine around its gate may be a second gate's, and is then in the estimate twice.
@@ -36,8 +37,8 @@ func (e *Estimator) meterForeign(c *check) {
 }
 
 // foreignInBaseline is that of a baseline that ends now.
-func (e *Estimator) foreignInBaseline() foreignBaseline {
-	return foreignBaseline{MeteredKW: e.MeteredForeignKW, UnmeteredKW: e.inBaseline(func(s *second) float64 {
+func (e *Estimator) foreignInBaseline(windowS float64) foreignBaseline {
+	return foreignBaseline{MeteredKW: e.MeteredForeignKW, UnmeteredKW: e.inBaseline(windowS, func(s *second) float64 {
 		if s.Metered {
 			return 0
 		}
@@ -76,5 +77,5 @@ func (e *Estimator) NextPaddingKW() float64 {
 	if e.Command.InForce {
 		return 0
 	}
-	return e.paddingKW(e.foreignInBaseline())
+	return e.paddingKW(e.foreignInBaseline(plan.DefaultBaselineS))
 }

@@ -35,6 +35,8 @@ type Order struct {
 	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool
+	// WindowS is how long BaselineKW was measured over. 0 is DefaultBaselineS.
+	WindowS float64
 	// Modelled is set if BaselineKW came from the model, for want of a meter.
 	Modelled bool
 	// SiteKW is the model's baseline, if BaselineKW is a given one. DisputedKW is how much higher a given one is, if BaselineKW is the model's.

@@ -259,6 +259,18 @@ func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {
 	}
 }
 
+func TestAnOverlapEarlyInALongWindowPadsNoCut(t *testing.T) {
+	o := strangers(false)
+	beforeKW := o.trueKW()
+	o.endOverlap()
+	o.run(35)
+	o.command(30, 600)
+	o.order.Modelled, o.order.FreshBaseline, o.order.WindowS = true, true, 90
+	o.order.BaselineKW, _ = o.BaselineKW(o.nowS, 90)
+	o.run(25)
+	assert.InDelta(t, beforeKW-o.trueKW()-2, o.last.Status.DeliveredKW, 3)
+}
+
 func TestAnOverlapThatEndsAfterTheMeterIsLostMakesNoRoom(t *testing.T) {
 	const cutKW = 30
 	for _, ceiling := range []bool{false, true} {
