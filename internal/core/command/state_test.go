@@ -81,7 +81,7 @@ func TestLifeOfACommand(t *testing.T) {
 	s.meterKW = 5800
 	want := &plan.Order{
 		CommandID: "a", StartS: 10, DueS: 10, EndS: 110, BaselineKW: 7000, CutKW: 1200, Margin: plan.DefaultMargin, ReleaseS: 60,
-		FreshBaseline: true,
+		FreshBaseline: true, WindowS: 30,
 	}
 	assert.Equal(t, want, s.order(50))
 	assert.Equal(t, want, s.order(169))

@@ -98,6 +98,9 @@ func (e *Estimator) followCommand(elapsedS float64, commanded bool) {
 		return
 	}
 	if !c.InForce {
+		if e.GuessingForS > 0 {
+			e.addUncooled()
+		}
 		*c = commandRecord{InForce: true, Watched: c.Idle, Work: e.Work, FloorKW: e.baselineFloorKW(), CooledKW: e.Work.CooledKW}
 		c.EarlyFallKW = max(c.FloorKW-e.FloorKW, 0)
 		e.Confirmed, e.GuessingForS = e.Work, 0

@@ -10,15 +10,19 @@ import (
 )
 
 func TestALeaderWithNoMemoryCountsTheCoolingThatIsStillToFall(t *testing.T) {
-	for _, afterS := range []float64{12, 60, 900} {
+	for _, c := range []struct {
+		afterS  float64
+		unheard bool
+	}{{12, false}, {12, true}, {60, false}, {60, true}, {900, false}} {
 		s := newSite(nil)
 		s.command()
 		cut := &plan.Order{CommandID: "cut", StartS: s.nowS, EndS: s.nowS + 3600, BaselineKW: s.baselineKW, CutKW: cutKW, FreshBaseline: true}
-		s.follow(cut, afterS)
+		s.follow(cut, c.afterS)
 		nowS, watts := s.nowS, 1000*s.acceleratorKW
 		s.Estimator = New(model.DefaultSite())
-		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: watts, RecentW: watts, Guessed: true}, nil, true) // no gate has reported yet
+		s.FollowBaselines(cut)
+		s.Advance(nowS, tickS, Draw{Accelerators: 8000, AcceleratorW: watts, RecentW: watts, Guessed: c.unheard}, nil, true)
 		s.follow(cut, 240)
-		assert.InDelta(t, s.trueCutKW(), cut.BaselineKW-s.NowKW(), 0.03*cutKW, afterS)
+		assert.InDelta(t, s.trueCutKW(), cut.BaselineKW-s.NowKW(), 0.03*cutKW, c)
 	}
 }

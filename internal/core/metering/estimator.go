@@ -159,7 +159,9 @@ func (e *Estimator) followWork(elapsedS float64) {
 	e.followForeign(elapsedS)
 	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
 	if e.GuessingForS > 0 {
-		e.Work.CooledKW = e.Work.NowKW + e.uncooledKW()
+		if e.Work.CooledKW = e.Work.NowKW; e.Command.InForce {
+			e.Work.CooledKW += e.uncooledKW()
+		}
 		// If work has moved, the guess may be wrong by all of its cooling. So the meter sets the floor again.
 		e.Metered = e.Metered && math.Abs(e.site.CoolingShare*(e.Work.NowKW-e.Confirmed.NowKW)) < noiseShare*e.PowerKW()
 	}
@@ -169,11 +171,24 @@ func (e *Estimator) followWork(elapsedS float64) {
 // uncooledKW is how much of a cut's fall in work cooling has yet to follow, if the cut was found in force with no past to go by.
 func (e *Estimator) uncooledKW() float64 {
 	o := e.order
-	if o == nil || o.Ceiling || e.nowS >= o.EndS || e.Command.Watched || !e.Command.InForce {
+	if o == nil || o.Ceiling || e.nowS >= o.EndS || e.Command.Watched || e.Command.Idle {
 		return 0
 	}
 	fallKW := numeric.Clamp(o.BaselineKW-e.PowerKW(), 0, 2*o.CutKW)
 	return fallKW * numeric.Fade(e.nowS-o.StartS, e.site.CoolingLagS)
+}
+
+// addUncooled puts that into cooling as its guess ends. A floor that a reading has set held it until now.
+func (e *Estimator) addUncooled() {
+	kw, floorKW := e.uncooledKW(), 0.0
+	if !math.IsInf(e.believedAtS, -1) {
+		floorKW = e.site.CoolingShare * kw
+	}
+	e.Work.CooledKW, e.FloorKW = e.Work.CooledKW+kw, e.FloorKW-floorKW
+	for i := range e.history {
+		e.history[i].Work.CooledKW += kw
+		e.history[i].FloorKW -= floorKW
+	}
 }
 
 // workKW is what some work, or a change in it, adds to facility power.
