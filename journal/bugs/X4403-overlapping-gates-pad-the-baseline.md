@@ -15,7 +15,7 @@
   | Before | 7.6 | 14.1 | -2.1 | `holding` at 21.5 |
   | After | 13.3 | 13.2 | 14.4 | `holding` at 13.7 |
 
-- **Cost:** One more optional field in the roster, and a few in the planner's memory. With no meter, another balancer's traffic that falls during a cut is not claimed. With steady traffic of that kind on 6 of 20 large engines, the cut was 12.2 kW, against 12.4 before. With heavier such traffic it ran up to 2 kW deeper, and status was up to a quarter low. See also [X5002](X5002-foreign-work-ends-unmetered.md).
+- **Cost:** One more optional field in the roster, and a few in the planner's memory. With no meter, another balancer's traffic that falls during a cut is not claimed. With steady traffic of that kind on 6 of 20 large engines, the cut was 12.2 kW, against 12.4 before. With heavier such traffic it ran up to 2 kW deeper, and status was up to a quarter low.
 - **Still open:** For those other gates `power_kw` and `baseline_kw` are too high by what counts twice, and `TestOverlappingGatesInTwoContainersPadNoBaseline` is expected to fail.
   An engine with no metrics shows no foreign work, so a cut can still be overstated if both its gates give it work.
   With a meter that is believed, the end of an overlap shows as a rise in other load. The cut then dips for some seconds, as it did before: to 4 or 5 kW over 10 s, where status gave 6 or 7 and was `short` for over half of it.

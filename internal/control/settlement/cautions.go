@@ -38,7 +38,7 @@ func (r *Report) cautions() []string {
 		"The meter was silent or not believed before the command, so the baseline is Ebbgate's estimate. "+
 			"Every cut here is reckoned from it, and is an estimate too.")
 	add((r.BaselineSource == command.FromModel || r.BaselineSource == command.FromMeter) && r.overKW > 0,
-		"The baseline later proved to be %.1f kW too high, so that much has been taken off it.", r.overKW)
+		"The baseline may have been %.1f kW too high, by what was seen later, so that much has been taken off it.", r.overKW)
 	add(r.Utility && r.BaselineSource == command.FromMeter,
 		"The baseline is by the site's meter and the power by the utility's, "+
 			"so any difference between them counts toward the cut. Give the utility's --baseline.")

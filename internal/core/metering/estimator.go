@@ -38,6 +38,8 @@ type learned struct {
 	// Foreign is the part of that which may count twice, and MeteredForeignKW as much of it as the floor allows for.
 	Foreign          work
 	MeteredForeignKW float64
+	// UnsharedFloorKW is the floor at the last believed reading with no foreign work, or 0.
+	UnsharedFloorKW float64
 	// GuessingForS is how much longer cooling is taken as settled, for want of a past.
 	GuessingForS float64
 	FloorKW      float64

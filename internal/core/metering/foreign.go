@@ -34,6 +34,9 @@ func (e *Estimator) meterForeign(c *check) {
 	}
 	numeric.Approach(&e.MeteredForeignKW, min(c.then.ForeignKW, e.MeteredForeignKW), c.spanS, fallS)
 	e.MeteredForeignKW = max(e.MeteredForeignKW, leastKW)
+	if e.Foreign.NowKW <= leastBand*c.KW {
+		e.UnsharedFloorKW = e.FloorKW
+	}
 }
 
 // foreignInBaseline is that of a baseline that ends now.
@@ -69,7 +72,8 @@ func (e *Estimator) overshotKW(own ownFloor) float64 {
 	if !own.Ceiling && own.SiteKW == 0 {
 		kw += min(own.Foreign.UnmeteredKW, 0)
 	}
-	return max(kw, 0)
+	// Such work pushes the floor under the config's, or under where it was before. Real work leaves it.
+	return max(min(kw, max(e.guessedFloorKW(), e.UnsharedFloorKW)-e.FloorKW), 0)
 }
 
 // NextPaddingKW is what a baseline that ends now would lose at once. It is 0 while a command holds the site back.

@@ -391,7 +391,7 @@ func TestForeignWorkThatEndsWhileTheMeterIsDownMakesRoomUnderACeiling(t *testing
 	s.order.Modelled, s.order.FreshBaseline, s.order.Ceiling = true, true, true
 	s.run(30)
 	assert.Greater(t, cutKW(), 20.0)
-	knownbug.Expect(t, "X5002", func(t knownbug.T) { assert.Less(t, cutKW(), 30.0) })
+	assert.Less(t, cutKW(), 30.0)
 }
 
 func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
