@@ -5,4 +5,4 @@
 - **Cause:** The dispute was judged again at every plan, by one noisy forecast, and ended the first time that the gap was under a tenth.
 - **Fix:** That change is undone. Judging once, on the mean of the meter's first 4 s, [was not enough](X4208-passing-load-bears-out-a-false-baseline.md).
 - **Test:** `TestNeitherNoiseNorLaterLoadBearsOutADisputedBaseline`.
-- **Cost:** That bug needed another fix.
+- **Cost:** That bug is open again.

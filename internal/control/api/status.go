@@ -105,7 +105,7 @@ func (s *Server) describe(account loop.Account) Status {
 	}
 	if err == nil {
 		status.Command = &current
-		if dispute := current.Dispute(); dispute != "" && !current.BorneOut(account.BaselineMissedKW) {
+		if dispute := current.Dispute(); dispute != "" {
 			status.Warnings = append(status.Warnings, dispute)
 			if current.Open() {
 				status.State, status.Reason = planner.Short, dispute

@@ -27,20 +27,3 @@ func TestStatusGivesTheCommandOfItsFiguresWhileAnotherReplacesIt(t *testing.T) {
 		assert.Equal(t, command.Replaced, status.Command.Outcome)
 	})
 }
-
-func TestStatusDropsADisputeOnlyWhileTheMeterBearsTheGivenBaselineOut(t *testing.T) {
-	withSite(t, func(t *testing.T, s site) {
-		_, err := s.Node(s.leader).Ledger.Apply(t.Context(), command.Entry{
-			ClockScale: 1, Vetted: true, Baseline: command.Baseline{KW: 5000},
-			Submit: &command.Request{ID: "a", CutKW: new(400.0), ForS: 600, BaselineKW: 7000},
-		})
-		require.NoError(t, err)
-		for missedKW, want := range map[float64]planner.State{0: planner.Short, 1000: planner.Short, 1950: planner.Holding} {
-			held := planner.Status{State: planner.Holding, CommandID: "a", BaselineMissedKW: missedKW}
-			s.Node(s.leader).Stale.Store(&loop.Account{Roster: &plan.Roster{}, Status: held})
-			status, err := s.Client(s.leader).Status(t.Context())
-			require.NoError(t, err)
-			assert.Equal(t, want, status.State, missedKW)
-		}
-	})
-}

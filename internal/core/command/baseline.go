@@ -76,11 +76,6 @@ func (c Command) Dispute() string {
 		"the cut is counted from the lower, and only the report can say what it delivers", c.BaselineKW, c.Baseline.SiteKW)
 }
 
-// BorneOut reports whether a given baseline that only the model disputed is near that, once it has what a meter has shown it to lack.
-func (c Command) BorneOut(missedKW float64) bool {
-	return c.Baseline.Source == FromModel && missedKW > 0 && !c.far(c.BaselineKW, min(c.Baseline.KW+missedKW, c.BaselineKW))
-}
-
 // freeze picks a baseline.
 func (s *State) freeze(c *Command, e Entry) Frozen {
 	if shared, found := s.sharedBaseline(c); found {

@@ -94,8 +94,6 @@ func (c *Command) order(now time.Time, nowS float64) *plan.Order {
 	}
 	if c.Baseline.SiteSource == FromModel && c.Baseline.Source == FromContract {
 		order.SiteKW = c.Baseline.SiteKW
-	} else if c.Baseline.Disputed && order.Modelled {
-		order.DisputedKW = c.BaselineKW - c.Baseline.KW
 	}
 	if c.CutKW != nil {
 		order.CutKW = *c.CutKW

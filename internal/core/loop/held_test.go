@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestACommandThatWaitedPastACeilingsReleaseKeepsItsBaseline(t *testing.T) {
@@ -58,12 +59,12 @@ func (p shown) Step(nowS float64, order *plan.Order) planner.Decision {
 	return made
 }
 
-func TestTheRecordKeepsADisputedBaselineWhateverTheMeterShows(t *testing.T) {
+func TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut(t *testing.T) {
 	for name, test := range map[string]struct {
 		measured        bool
 		shownKW, wantKW float64
 	}{
-		"borne out":             {shownKW: 48, wantKW: 34},
+		"borne out":             {shownKW: 48, wantKW: 49},
 		"the meter stays down":  {wantKW: 34},
 		"the model was right":   {shownKW: 35, wantKW: 34},
 		"the meter disputed it": {measured: true, shownKW: 48, wantKW: 34},
@@ -78,6 +79,10 @@ func TestTheRecordKeepsADisputedBaselineWhateverTheMeterShows(t *testing.T) {
 		cut, err := s.record.Find("cut")
 		require.NoError(t, err)
 		assert.Empty(t, s.account.Started, name)
+		if test.wantKW == 49 {
+			knownbug.Expect(t, "X2502", func(t knownbug.T) { assert.False(t, cut.Baseline.Disputed) })
+			continue
+		}
 		assert.Equal(t, test.wantKW, cut.Baseline.KW, name)
 		assert.True(t, cut.Baseline.Disputed, name)
 	}

@@ -43,8 +43,8 @@ type ownFloor struct {
 	// AbsentKW of such a baseline is a guess at machines that are still absent, and UnfoundedKW one that has since been dropped.
 	AbsentKW, UnfoundedKW float64
 	Foreign               foreignBaseline
-	// SiteKW and DisputedKW are the order's. BorneOutKW is the part of MissedKW that bearOut gave, and MeteredFromS the first MeteredForS.
-	SiteKW, DisputedKW, BorneOutKW, MeteredFromS float64
+	// SiteKW is the order's, and MeteredFromS the command's first MeteredForS.
+	SiteKW, MeteredFromS float64
 }
 
 func (f *ownFloor) keep(earlier ownFloor) {
@@ -58,7 +58,7 @@ func (f *ownFloor) keepDoubts(earlier ownFloor) {
 	}
 	f.UnfoundedKW, f.Foreign, f.MeteredFromS = earlier.UnfoundedKW, earlier.Foreign, earlier.MeteredFromS
 	if f.Modelled || f.SiteKW > 0 {
-		f.MissedKW, f.AbsentKW, f.BorneOutKW = earlier.MissedKW, earlier.AbsentKW, earlier.BorneOutKW
+		f.MissedKW, f.AbsentKW = earlier.MissedKW, earlier.AbsentKW
 	}
 }
 
@@ -169,7 +169,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 	fresh, olderCut := false, false
 	for _, each := range order.All() {
 		own := ownFloor{CommandID: each.CommandID, BaselineKW: each.BaselineKW - each.MovedKW, KW: c.FloorKW, Ceiling: each.Ceiling, Modelled: each.Modelled}
-		own.SiteKW, own.DisputedKW, own.MeteredFromS = each.SiteKW, each.DisputedKW, c.MeteredForS
+		own.SiteKW, own.MeteredFromS = each.SiteKW, c.MeteredForS
 		same := func(f ownFloor) bool { return f.CommandID == each.CommandID }
 		if at := slices.IndexFunc(c.Floors, same); at >= 0 {
 			own.keep(c.Floors[at])
@@ -195,7 +195,6 @@ func (e *Estimator) FollowBaselines(order *plan.Order) {
 		}
 		if e.draw.Accelerators > 0 { // a new leader has yet to see who is absent
 			own.followAbsent(e.absentKW())
-			e.bearOut(&own)
 			e.clearForeign(&own)
 		}
 		floors = append(floors, own)
@@ -289,7 +288,7 @@ func (e *Estimator) NextBaselineLacksKW(baselineKW float64) float64 {
 		return 0
 	}
 	heir := e.Command.Floors[at]
-	heir.Ceiling, heir.DisputedKW = false, 0
+	heir.Ceiling = false
 	if sameKW(heir.SiteKW, baselineKW) {
 		heir.SiteKW = 0
 	}
@@ -304,16 +303,12 @@ func (e *Estimator) lacksKW(own ownFloor) float64 {
 	return kw + e.correctionKW(own)
 }
 
-// correctionKW is how much too low a command's baseline has proved. A given one stands, and bounds the model's if that replaced it.
+// correctionKW is how much too low a command's baseline has proved. A given one stands.
 func (e *Estimator) correctionKW(own ownFloor) float64 {
-	kw := own.MissedKW - e.unfoundedKW(own)
-	switch {
-	case own.SiteKW > 0:
+	if own.SiteKW > 0 {
 		return 0
-	case own.DisputedKW > 0:
-		return min(kw, own.DisputedKW)
 	}
-	return kw
+	return own.MissedKW - e.unfoundedKW(own)
 }
 
 // creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a

@@ -39,8 +39,8 @@ type Order struct {
 	WindowS float64
 	// Modelled is set if BaselineKW came from the model, for want of a meter.
 	Modelled bool
-	// SiteKW is the model's baseline, if BaselineKW is a given one. DisputedKW is how much higher a given one is, if BaselineKW is the model's.
-	SiteKW, DisputedKW float64
+	// SiteKW is the model's baseline, if BaselineKW is a given one.
+	SiteKW float64
 	// NextBaselineKW is the baseline that a cut would get if it were called now. 0 is BaselineKW.
 	NextBaselineKW float64
 	// Others are the other commands in force. Each is kept too, and is judged by its own baseline and deadline.

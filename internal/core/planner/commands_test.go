@@ -338,59 +338,23 @@ func TestALateMeterCorrectsTheSitesOwnBaselineBesideAGivenOne(t *testing.T) {
 	assert.InDelta(t, beforeKW-s.trueKW()-2, s.last.Status.DeliveredKW, 3)
 }
 
-// disputed gives a cut of 20 kW while the meter is down, from a baseline that is 60 kW over the model's.
-func disputed(t *testing.T, otherKW float64) (s *recorded, cut command.Command, cutKW func() float64) {
-	s = newRecorded(t)
+func TestLoadThatComesOnAfterADisputedCommandIsMadeUpFor(t *testing.T) {
+	s := newRecorded(t)
 	meter := s.meter
-	s.meter, s.otherKW = noMeter, otherKW
+	s.meter = noMeter
 	s.run(40)
-	beforeKW := s.trueKW()
-	cut = s.submit(command.Request{ID: "cut", CutKW: new(20.0), ForS: 36000, BaselineKW: beforeKW + 60})
-	require.True(t, cut.Baseline.Disputed)
-	s.run(20)
 	s.meter = meter
-	return s, cut, func() float64 { return beforeKW - s.trueKW() }
-}
-
-func TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut(t *testing.T) {
-	for name, c := range map[string]struct {
-		otherKW, madeUpKW float64
-		stands            bool
-	}{
-		"borne out":           {otherKW: 60, stands: true},
-		"the model was right": {},
-		"partly borne out":    {otherKW: 20},
-		"more has come on":    {otherKW: 80, madeUpKW: 20, stands: true},
-	} {
-		s, cut, cutKW := disputed(t, c.otherKW)
-		assert.False(t, cut.BorneOut(s.last.Status.BaselineMissedKW), name)
-		s.run(40)
-		s.succeed()
-		s.run(20)
-		assert.Equal(t, c.stands, cut.BorneOut(s.last.Status.BaselineMissedKW), name)
-		assert.Equal(t, planner.Holding, s.last.Status.State, name)
-		assert.InDelta(t, cutKW()-c.madeUpKW, s.last.Status.DeliveredKW, 2, name)
-	}
-}
-
-func TestNoOtherLoadLetsADisputedBaselinePassForACut(t *testing.T) {
-	s, cut, cutKW := disputed(t, 60)
-	s.run(30)
-	s.otherKW = 0
-	for range 60 {
-		s.run(1)
-		require.Greater(t, cutKW(), 18.0, "passing load")
-	}
-	assert.False(t, cut.BorneOut(s.last.Status.BaselineMissedKW), "passing load")
-	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 2, "passing load")
-
-	s, _, cutKW = disputed(t, 0)
-	s.run(8)
-	s.succeed()
-	s.otherKW = 50
+	s.run(9)
+	beforeKW := s.trueKW()
+	cut := s.submit(command.Request{ID: "cut", CutKW: new(20.0), ForS: 600, BaselineKW: beforeKW + 60})
+	require.True(t, cut.Baseline.Disputed)
+	require.Equal(t, command.FromModel, cut.Baseline.Source)
+	s.run(1)
+	s.otherKW = 30
 	s.run(40)
-	assert.Zero(t, s.last.Status.BaselineMissedKW, "later load")
-	assert.InDelta(t, cutKW()-50, s.last.Status.DeliveredKW, 2, "later load")
+	cutKW := beforeKW - s.trueKW() - s.otherKW
+	assert.Greater(t, cutKW, 20.0)
+	assert.InDelta(t, cutKW, s.last.Status.DeliveredKW, 2)
 }
 
 func TestARampUnderACeilingGetsNoStartFromOtherLoadThatWentOff(t *testing.T) {

@@ -40,8 +40,6 @@ type Status struct {
 	UncutKW float64 `json:"-"`
 	// CeilingBaselineLacksKW is how much too low the meter has shown a ceiling's baseline from the model to be.
 	CeilingBaselineLacksKW float64 `json:"-"`
-	// BaselineMissedKW is the same for the baseline of CommandID, and is negative if that has proved too high.
-	BaselineMissedKW float64 `json:"-"`
 	// UncountedKW is how much more than PowerKW a cut that kept the baseline in force would take the site to draw.
 	UncountedKW float64 `json:"-"`
 	// OfferBaselineKW is what the offer counts from. Under a standing ceiling it follows the site, while BaselineKW stays frozen.
@@ -151,7 +149,6 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	}
 	if p.order != nil {
 		p.describeDelivery(nowS, &status)
-		status.BaselineMissedKW = p.power.BaselineMissedKW(status.CommandID)
 	}
 	return status
 }
