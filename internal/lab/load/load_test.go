@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
@@ -56,10 +57,12 @@ func serve(t *testing.T, handler http.HandlerFunc) string {
 	return server.URL
 }
 
-func deadURL() string {
-	server := httptest.NewServer(nil)
-	server.Close()
-	return server.URL
+// deadURL holds its port, or another package's test could be given it.
+func deadURL(t *testing.T) string {
+	address, release, err := local.ReserveAddress()
+	require.NoError(t, err)
+	t.Cleanup(release)
+	return "http://" + address
 }
 
 // scriptedRouter treats a request as its ID says.
@@ -87,7 +90,7 @@ func TestGeneratorRecordsItsShard(t *testing.T) {
 	book := &notebook{requests: map[uint64]record.Request{}}
 	siteClock := clock.New(1)
 	g := Generator{
-		Clock: siteClock, OriginS: siteClock.NowS() - 5, Routers: []string{deadURL(), serve(t, scriptedRouter)},
+		Clock: siteClock, OriginS: siteClock.NowS() - 5, Routers: []string{deadURL(t), serve(t, scriptedRouter)},
 		Targets: record.LarkspurTargets(), Shards: 2, Sink: book,
 	}
 	var arrivals arrivalList
@@ -135,7 +138,7 @@ func TestOperatorRepeatsUntilAcknowledged(t *testing.T) {
 		}
 	})
 	book := &notebook{}
-	o := Operator{Clock: clock.New(0.2), Controllers: []string{deadURL(), controller}, Sink: book}
+	o := Operator{Clock: clock.New(0.2), Controllers: []string{deadURL(t), controller}, Sink: book}
 	require.NoError(t, o.Curtail(t.Context(), record.Call{CommandID: "a", CutKW: 5, ForS: 9}))
 	require.ErrorContains(t, o.Curtail(t.Context(), record.Call{CommandID: "b", CutKW: 1, ForS: 9}), "409")
 	o.Audit(t.Context())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 )
@@ -45,14 +46,15 @@ func TestOneEnginesHungMetricsDoNotHoldUpItsGatesStart(t *testing.T) {
 
 func TestADeadEngineDoesNotCutShortItsGatesWaitForTheOthers(t *testing.T) {
 	s := newSite(t, layout{machines: 1, clockScale: 1})
-	dead := httptest.NewServer(nil)
-	dead.Close()
+	dead, release, err := local.ReserveAddress()
+	require.NoError(t, err)
+	defer release()
 	slow := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(800 * time.Millisecond) }))
 	defer slow.Close()
 	options := s.machines[0].gate.Options
 	options.Metrics = prometheus.NewRegistry()
 	options.Machine = config.Machine{Engines: []config.Engine{
-		{Name: "dead", URL: dead.URL, Pool: fleet.Large, Profile: s.profile},
+		{Name: "dead", URL: "http://" + dead, Pool: fleet.Large, Profile: s.profile},
 		{Name: "slow", URL: slow.URL, Pool: fleet.Large, Profile: s.profile},
 	}}
 	g, err := gate.New(t.Context(), options)
