@@ -5,7 +5,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 ## Bugs
 
-- [bugs/](bugs): one file for each bug since 0.4.0: how it showed, its cause, the fix, its test and its cost. Ids that begin with X were found while others were being fixed.
+- [bugs/](bugs): one file for each bug since 0.4.0, fixed or [open](../docs/known-issues.md): how it showed, its cause, the fix, its test and its cost. Ids that begin with X were found while others were being fixed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the relay path and the planner, beside 0.4.0.
 - [promises-restored](promises-restored.md): what became of each promise that 0.4.0 had weakened.
 - [open-leads](open-leads.md): what has not been shown or tried, and checks that are still too lenient.

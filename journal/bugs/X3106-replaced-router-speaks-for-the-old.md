@@ -8,6 +8,6 @@
 
 **Fix.** The id also has a random part, which is kept in the directory.
 
-**Test.** `TestARouterOnANewDiskDoesNotSpeakForTheOneThatItReplaces`.
+**Test.** `TestARouterSpeaksOnlyForRunsThatItKnowsToHaveEnded`, since [runs](../runs-and-origins.md#routers) replaced that id.
 
 **Cost.** A router that loses its disk counts as one that has vanished.
