@@ -8,6 +8,7 @@
 - The test of every scenario plays a larger fleet when a small one misses its deadline, and then drops a figure of the small one's that was over 10% too low at that deadline.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits only log breaches of timing.
+- The scorer flags a promise if other load comes or goes later and steering makes up for it: `FAULTS(8200150)`, `FAULTS(8200415)`.
 - After some fixes the case that showed the bug was run again, but not its control.
 
 ## Seen once, or not traced
@@ -29,6 +30,12 @@
 - The record at `972ea66` (18,990 clients) had 30 lost texts, 40 refused clients, 4 gaps over 3 s and 50 readings of status that were out. None was traced.
 - In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
 - In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
+- A client that shared a key, with no `Ebbgate-Try`, waited out all 9.3 s of a broken link.
+- With steady work from another balancer and no meter, status was about 20% low in one overloaded run, where `cdc7b381` was 2% low.
+- After every controller was replaced, the new leader's `/readyz` said that no plans were arriving, in both runs, while no node had the new config.
+- A router or gate whose certificate file has run out stays ready. Once it is silent, status no longer mentions the certificate.
+- A grid event that is extended just after its report was sent gets no report on the added time. Recording revised timetables took twice as long as on 0.4.0, on a busy host.
+- On a very busy host, a router of 0.4.0 said that its network was congested: gates that wait briefly for CPU look like a queue.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
 - One wiped gate and one clean retirement had nearly all keys refused for 110 s, perhaps as a retired gate names no heirs. Repeats that waited for a seal held a gate's drain for 72 to 118 s.
 
@@ -46,14 +53,18 @@
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
 - A router with no plan has its overflow refused in a cut.
+- `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
+- Whitespace that is held back may be dropped if the cap falls in a tool call's hidden opening.
+- If a grid event is cancelled, restored and cancelled again as the leader changes, the second shortened report may be dropped.
 
 ## Not yet tried from outside
 
-- The fixes of X4306's second part, X4401 to X4403 and X4502 to X4504. Those to grid reports since X4206 were tried only lightly.
+- The fix of X4306's second part, and those with ids from X5001 on.
+- An upgrade with no meter, or with relays.
 - Real vLLM and SGLang, GPUs, meters, OpenADR servers, Kubernetes and systemd. HAProxy newer than 2.6.
 - 0.5.0 on separate machines, and a paused follower at ten times Larkspur.
-- A change of the set of controllers beside live keys; copied diaries, a read-only mount, and two gates with one name and directory.
-- Certificates that really run out, crowds of thousands of handshakes, and `--observe` trials.
+- Copied diaries, a read-only mount, and two gates with one name and directory.
+- Crowds of thousands of handshakes.
 - A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
 - Since their fixes: a cap in a tool call's opening, `resume`'s limits on dialling and on a lost connection, and rejected prompts.
-- Tools with `logprobs`, a password on `/v1/models` alone, and the new limits on starved links.
+- A password on `/v1/models` alone, and the new limits on starved links.
