@@ -52,6 +52,7 @@
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
+- If a router brings a lost roster that still has a retired gate, that gate [is a member again](bugs/X5101-regain-after-a-retirement.md) until it is retired anew.
 - A router with no plan has its overflow refused in a cut.
 - `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
 - Whitespace that is held back may be dropped if the cap falls in a tool call's hidden opening.
