@@ -26,6 +26,8 @@ type chunk struct {
 	counted                        bool
 	// pattern is that of the last event which was parsed in full.
 	pattern pattern
+	// alignedBy is set if its text may have come in earlier chunks.
+	alignedBy *inStep
 }
 
 // item is one choice's part of a chunk.

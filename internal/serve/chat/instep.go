@@ -20,6 +20,9 @@ type inStep struct {
 	// cameChars is the length of all the text that has come.
 	cameChars int
 	given     stepEnd
+	// unaligned follows the chunks as the engine sent them. outputTokens is its count at the last that had output.
+	unaligned    lag
+	outputTokens int
 }
 
 // heldStep has an end of 0 chars if it brought no text, and so did not show where its own ends.
@@ -31,8 +34,13 @@ type heldStep struct {
 // align leaves in the first choice of a chunk the text and details of the steps that are now whole.
 func (l *lag) align(c *chunk) {
 	s, first := l.inStep, c.first()
+	c.alignedBy = nil
 	if s == nil || first == nil || !c.counted && len(s.waiting) == 0 {
 		return
+	}
+	c.alignedBy = s
+	if tokens := s.unaligned.shownTokens(first, c.completionTokens); first.produced() {
+		s.outputTokens = tokens
 	}
 	s.take(c, first, l.heldChars)
 	whole, end := len(s.waiting), stepEnd{s.cameChars, c.completionTokens}
@@ -48,6 +56,14 @@ func (l *lag) align(c *chunk) {
 	s.giveText(c, first, end.chars-s.given.chars)
 	giveDetails(c, first, s.waiting[:whole])
 	s.waiting, s.given = slices.Delete(s.waiting, 0, whole), end
+}
+
+// tokensAtOutput is the call's count when a chunk's output came. Text that has waited here must not vouch for the tokens since.
+func (a *Answer) tokensAtOutput(c *chunk) int {
+	if c.alignedBy != nil {
+		return c.alignedBy.outputTokens
+	}
+	return a.tokensHere
 }
 
 func (s *inStep) take(c *chunk, first *item, heldChars int) {

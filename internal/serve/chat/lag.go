@@ -25,7 +25,7 @@ func (a *Answer) newLag() (l lag) {
 		}
 	}
 	if l.heldChars > 0 && a.request.detailed && a.request.Continuable {
-		l.inStep = new(inStep)
+		l.inStep = &inStep{unaligned: l}
 	}
 	return l
 }

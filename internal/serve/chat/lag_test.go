@@ -3,6 +3,7 @@ package chat_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -125,6 +126,28 @@ func TestTokensThatAnEngineHoldsBackForAStopStringAreDescribedOnce(t *testing.T)
 					assert.Equal(t, laggedTokens, tokens)
 					assert.Len(t, events.Get("#.choices.0.token_ids|@flatten").Array(), len(laggedTokens))
 				})
+			}
+		}
+	}
+}
+
+func TestAContinuationWhoseEndIsSwallowedIsNotWholeThoughItsTextWaitedForLogprobs(t *testing.T) {
+	settings := settings
+	settings.HoldsForStops = true
+	for _, members := range []string{"", `,"logprobs":true`} {
+		for _, shown := range [][]string{{"", " two", " six", " a"}, {"", " "}, {" t"}} {
+			for swallowed := range 25 {
+				request, c := parse(t, body(streamed+members+`,"stop":["Human:"]`)), &client{t: t}
+				c.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), text("One"))
+				second, _ := chat.NewAnswer(request, settings, c.progress())
+				chunks := []string{counted(role, 5, 0)}
+				for _, content := range slices.Concat(shown, make([]string, swallowed)) {
+					chunks = append(chunks, counted(text(content), 5, len(chunks)))
+				}
+				next, _ := c.play(second, append(chunks, counted(delta(0, "", "stop"), 5, len(chunks)))...)
+				if swallowed < 3 || swallowed > 8+len("Human:") {
+					assert.Equal(t, swallowed >= 3, next.Exists(), "%s: %q, and then %d tokens", members, shown, swallowed)
+				}
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (a *Answer) checkOpening(c *chunk, content string) error {
 		return nil
 	}
 	if content != "" {
-		a.shownTokens = a.tokensHere
+		a.shownTokens = a.tokensAtOutput(c)
 	}
 	lastTry := a.overlaps > 0 && !a.hasty
 	switch {
@@ -97,7 +97,10 @@ func (a *Answer) noteOutput(c *chunk) {
 		a.emptyEvents, a.emptyTokens = a.emptyEvents+1, made
 	}
 	if first.produced() && c.counted {
-		a.outputTokens = a.tokensHere
+		a.outputTokens = a.tokensAtOutput(c)
+		if a.settings.HoldsForStops { // that may be only part of the first token
+			a.outputTokens = max(a.outputTokens, 1)
+		}
 	} else if first.produced() {
 		a.outputTokens = 0
 	}
