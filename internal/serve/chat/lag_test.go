@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -129,6 +130,69 @@ func TestTokensThatAnEngineHoldsBackForAStopStringAreDescribedOnce(t *testing.T)
 			}
 		}
 	}
+}
+
+// engineStep has the tokens that one step makes, and the output that comes with them.
+type engineStep struct {
+	tokens             []string
+	reasoning, content string
+}
+
+// brokenAfter plays vLLM's steps until it dies. It returns what the client's logprobs spell, and the next engine's request.
+func brokenAfter(t *testing.T, members string, steps ...engineStep) (spelt string, next gjson.Result) {
+	t.Helper()
+	settings := settings
+	settings.HoldsForStops, settings.Seam = true, chat.Seam{Text: true, Reasoning: true, CallsAfterText: true}
+	request, c := parse(t, body(streamed+members)), &client{t: t}
+	first, _ := chat.NewAnswer(request, settings, chat.Progress{})
+	c.feed(first, counted(role, 5, 0))
+	made := 0
+	for _, step := range steps {
+		chunk := text(step.content)
+		if step.reasoning != "" {
+			chunk, _ = sjson.Set(chunk, "choices.0.delta.reasoning", step.reasoning)
+		}
+		for at, token := range step.tokens {
+			chunk, _ = sjson.Set(chunk, fmt.Sprintf("choices.0.logprobs.content.%d.token", at), token)
+		}
+		made += len(step.tokens)
+		c.feed(first, counted(chunk, 5, made))
+	}
+	for _, event := range c.events {
+		for _, token := range gjson.Get(event, "choices.0.logprobs.content.#.token").Array() {
+			spelt += token.Str
+		}
+	}
+	second, _ := chat.NewAnswer(request, settings, c.progress())
+	return spelt, gjson.ParseBytes(second.EngineBody())
+}
+
+func TestAnAnswerThatMovesJustAfterItsReasoningHasAllItsTextDescribed(t *testing.T) {
+	spelt, next := brokenAfter(t, `,"logprobs":true,"stop":["END"]`,
+		engineStep{tokens: []string{"Well"}, reasoning: "We"}, engineStep{tokens: []string{"</think>"}, reasoning: "ll"},
+		engineStep{tokens: []string{"A"}}, engineStep{tokens: []string{" big"}, content: "A b"},
+	)
+	require.Contains(t, spelt, "Well")
+	_, described, _ := strings.Cut(spelt, "</think>")
+	knownbug.Expect(t, "X4781", func(t knownbug.T) { assert.Equal(t, next.Get("messages.1.content").Str, described) })
+}
+
+func TestShortTokensThatWereHeldBackAllCountTowardsTheCap(t *testing.T) {
+	_, next := brokenAfter(t, `,"max_tokens":9,"stop":["Question:"]`,
+		engineStep{tokens: []string{"1"}}, engineStep{tokens: []string{"2"}}, engineStep{tokens: []string{"3"}},
+		engineStep{tokens: []string{" million"}, content: "123"},
+	)
+	require.Equal(t, "123", next.Get("messages.1.content").Str)
+	knownbug.Expect(t, "X4782", func(t knownbug.T) { assert.EqualValues(t, 9-3, next.Get("max_tokens").Int()) })
+}
+
+func TestATagThatSharedAStepWithTextIsDescribedAndCountedOnce(t *testing.T) {
+	spelt, next := brokenAfter(t, offersTool+`,"logprobs":true,"max_tokens":9`, engineStep{tokens: []string{"Sure", "<tool_call>"}, content: "Sure"})
+	require.Equal(t, "Sure", next.Get("messages.1.content").Str, "so the model writes the tag again")
+	knownbug.Expect(t, "X4783", func(t knownbug.T) {
+		assert.Equal(t, "Sure", spelt)
+		assert.EqualValues(t, 9-1, next.Get("max_tokens").Int())
+	})
 }
 
 func TestAContinuationWhoseEndIsSwallowedIsNotWholeThoughItsTextWaitedForLogprobs(t *testing.T) {
