@@ -24,3 +24,6 @@ The limit on bytes [dropped valid clients](X3201-header-pacing-drops-valid-clien
 
 **Limits.** A flood of handshakes starves a host in any case. The run above waits 3 s after the lobby closes a connection. If it dials again at once, the router takes 8.7 s, and all 30 of the other key's requests fail. A controller's HTTP/2 is not paced.
 Honest headers of over 400 lines queue with a flood. Closing the heaviest connections first was tried earlier, and raised the peak of memory.
+
+**Still open.** In `TestAClientIsServedBesideAFloodThatDialsAgainAtOnce` the flood turns the lobby over within a client's round trip, so the client's connection is the oldest, and is closed before it can show its key.
+That test has a small lobby and virtual time, so it says nothing of the CPU. It and `TestHugeHeadersTakeTurnsOnAControllersHTTP2` are expected to fail.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // sendBuffer takes writes at once, as a socket does. A client that waited in one under a mutex would stop the test's clock.
@@ -51,6 +53,11 @@ func (b sendBuffer) Write(data []byte) (int, error) {
 
 // serveSecured serves as a router does under TLS, and answers every request with whether it knows of that.
 func serveSecured(t *testing.T) (server *http.Server, dial func() net.Conn, client *tls.Config) {
+	return serveWith(t, lobby.New(1<<30, 1<<20), true)
+}
+
+// serveWith leaves HTTP/2 to net/http, as a controller does, unless streams is set.
+func serveWith(t *testing.T, waiting *lobby.Lobby, streams bool) (server *http.Server, dial func() net.Conn, client *tls.Config) {
 	_, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)
 	require.NoError(t, err)
@@ -59,8 +66,10 @@ func serveSecured(t *testing.T) (server *http.Server, dial func() net.Conn, clie
 		_, isTLS := Conn(r.Context()).(*tls.Conn)
 		fmt.Fprint(w, isTLS && r.TLS != nil)
 	}))
-	h2.Configure(server, WriteTimeout)
-	listener := secure(clients{network.Listen("server"), lobby.New(1<<30, 1<<20), &n.conns}, n.PublicTLS)
+	if streams {
+		h2.Configure(server, WriteTimeout)
+	}
+	listener := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		server.Close()
@@ -73,6 +82,29 @@ func serveSecured(t *testing.T) (server *http.Server, dial func() net.Conn, clie
 	}, n.Identity.ClientConfig(pki.Router, "r1")
 }
 
+// sendAll returns how long one request on each of so many new connections takes.
+func sendAll(t *testing.T, dial func() net.Conn, config *tls.Config, major, conns int, header http.Header) time.Duration {
+	begun := time.Now()
+	var clients sync.WaitGroup
+	for range conns {
+		clients.Go(func() {
+			transport := &http.Transport{
+				TLSClientConfig: config.Clone(), ForceAttemptHTTP2: major == 2, Dial: func(_, _ string) (net.Conn, error) { return dial(), nil },
+			}
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://server/", nil)
+			request.Header = header
+			if response, err := transport.RoundTrip(request); assert.NoError(t, err) {
+				defer response.Body.Close()
+				body, _ := io.ReadAll(response.Body)
+				assert.Equal(t, "true", string(body))
+				assert.Equal(t, major, response.ProtoMajor)
+			}
+		})
+	}
+	clients.Wait()
+	return time.Since(begun)
+}
+
 func TestHugeHeadersTakeTurnsUnderTLS(t *testing.T) {
 	const conns, turn = 100, 2 * time.Millisecond
 	for major, c := range map[int]struct {
@@ -82,25 +114,7 @@ func TestHugeHeadersTakeTurnsUnderTLS(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			_, dial, config := serveSecured(t)
 			send := func(conns int, header http.Header) time.Duration {
-				begun := time.Now()
-				var clients sync.WaitGroup
-				for range conns {
-					clients.Go(func() {
-						transport := &http.Transport{
-							TLSClientConfig: config.Clone(), ForceAttemptHTTP2: major == 2, Dial: func(_, _ string) (net.Conn, error) { return dial(), nil },
-						}
-						request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://server/", nil)
-						request.Header = header
-						if response, err := transport.RoundTrip(request); assert.NoError(t, err) {
-							defer response.Body.Close()
-							body, _ := io.ReadAll(response.Body)
-							assert.Equal(t, "true", string(body))
-							assert.Equal(t, major, response.ProtoMajor)
-						}
-					})
-				}
-				clients.Wait()
-				return time.Since(begun)
+				return sendAll(t, dial, config, major, conns, header)
 			}
 			unpaced := send(1, http.Header{})
 			var flood sync.WaitGroup
@@ -112,6 +126,49 @@ func TestHugeHeadersTakeTurnsUnderTLS(t *testing.T) {
 			flood.Wait()
 		})
 	}
+}
+
+func TestHugeHeadersTakeTurnsOnAControllersHTTP2(t *testing.T) {
+	const conns, turn = 20, 2 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		_, dial, config := serveWith(t, lobby.New(1<<30, 1<<20), false)
+		unpaced := sendAll(t, dial, config, 2, 1, http.Header{})
+		flooded := sendAll(t, dial, config, 2, conns, http.Header{"Name": make([]string, 1500)})
+		knownbug.Expect(t, "S5", func(t knownbug.T) { assert.GreaterOrEqual(t, flooded-unpaced, (conns-1)*turn) })
+	})
+}
+
+func TestAClientIsServedBesideAFloodThatDialsAgainAtOnce(t *testing.T) {
+	const conns, roundTrip = 12, 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		_, dial, config := serveWith(t, lobby.New(2<<20, 1<<20), true) // small, so that a few connections fill it
+		served := func() bool {
+			conn := tls.Client(dial(), config)
+			defer conn.Close()
+			time.Sleep(roundTrip)
+			fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: server\r\nConnection: close\r\n\r\n")
+			reply, _ := io.ReadAll(conn)
+			return strings.Contains(string(reply), "200 OK")
+		}
+		require.True(t, served())
+		var over atomic.Bool
+		var flood sync.WaitGroup
+		for range conns {
+			flood.Go(func() {
+				for !over.Load() {
+					conn := tls.Client(dial(), config)
+					fmt.Fprint(conn, "GET / HTTP/1.1\r\n", strings.Repeat("a:\r\n", 8000))
+					_, _ = io.Copy(io.Discard, conn)
+					conn.Close()
+				}
+			})
+		}
+		beside := served()
+		over.Store(true)
+		flood.Wait()
+		require.True(t, served())
+		knownbug.Sometimes(t, "S5", func(t knownbug.T) { assert.True(t, beside) })
+	})
 }
 
 func TestAHandshakeThatFailsOrNeverEndsHoldsUpNoOther(t *testing.T) {
