@@ -22,3 +22,6 @@ With only the rule for new requests, two keys' streams waited beside a free quar
 **Test.** `TestResponsesLogprobsWithNoCapStayWithinARoutersBudget`, `TestSharesThatGrowTakeTurnsPastTheirRoom`.
 
 **Cost.** A stream past its key's share is late, by as long as the one ahead of it runs.
+
+That first test passed with the wait taken out, since its streams fitted the budget. It now fills the budget first, and checks that they stop within their reservations, go on once there is room, and are charged for all that is kept.
+It fails if the router charges without waiting, and if it does neither.

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"context"
+
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -25,4 +27,11 @@ func (rt *Router) Counters(apiKeyName string, count int) (names []string) {
 // Bequeath offers a memo to some gates, and returns those that it has seen take it.
 func (rt *Router) Bequeath(heirs ...reach.Gate) []reach.Gate {
 	return rt.bequeath(&gatelink.Bequest{Legacy: attempt.Legacy{Key: attempt.Key{1}}}, heirs, attempt.RegistrarCount)
+}
+
+// FillMemory takes all the room for requests, and the turn to grow without room, as another key's long stream can.
+func (rt *Router) FillMemory(ctx context.Context) (free func()) {
+	share := rt.memory.requests.Share("another key")
+	share.Grow(ctx, 2*rt.memory.requests.Limit())
+	return func() { share.Set(0) }
 }

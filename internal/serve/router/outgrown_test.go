@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,10 +20,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
+const scoreBytes = 2300
+
 // scoring makes an engine give so many tokens, each with logprobs as large as 20 alternatives that hardly compress, and then keep the answer open.
 // All but the first wait for proceed.
 func scoring(e *engine, tokens int, proceed <-chan struct{}) {
-	const scoreBytes = 2300
 	noise := make([]byte, 100*scoreBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	notes := base64.StdEncoding.EncodeToString(noise)
@@ -62,24 +64,35 @@ func TestResponsesLogprobsWithNoCapStayWithinARoutersBudget(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		streams = append(streams, bufio.NewScanner(response.Body))
 	}
+	router := s.routers[0]
+	usedBytes := func() float64 { return total(router.metrics, "ebbgate_router_budget_used_bytes", "requests") }
+	reservedBytes, free := usedBytes(), router.FillMemory(t.Context())
 	close(proceed)
 	var readers sync.WaitGroup
+	var allRead atomic.Int64
 	for _, lines := range streams {
 		readers.Go(func() {
 			read := 0
 			for read < tokens && lines.Scan() {
 				if lines.Text() == "event: response.output_text.delta" {
 					read++
+					allRead.Add(1)
 				}
 			}
 			assert.Equal(t, tokens, read)
 		})
 	}
+	// The router keeps all that it has sent. Base64 of noise packs to no less than three quarters.
+	keptBytes := func() float64 { return float64(allRead.Load()) * scoreBytes * 3 / 4 }
+	for last := -1.0; keptBytes() > last; time.Sleep(time.Second) {
+		last = keptBytes()
+	}
+	assert.LessOrEqual(t, keptBytes(), reservedBytes, "while the router is full")
+	free()
 	readers.Wait()
-	limitBytes := total(s.routers[0].metrics, "ebbgate_router_budget_bytes", "requests")
-	usedBytes := total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "requests")
-	require.Positive(t, limitBytes)
-	assert.LessOrEqual(t, usedBytes, limitBytes)
+	require.Greater(t, keptBytes(), reservedBytes, "the streams outgrow their reservations")
+	assert.GreaterOrEqual(t, usedBytes(), keptBytes())
+	assert.LessOrEqual(t, usedBytes(), total(router.metrics, "ebbgate_router_budget_bytes", "requests"))
 }
 
 // bulky makes an engine give so many tokens of a choice, each with far more logprobs than were asked for. It counts its runs.
