@@ -15,6 +15,7 @@ The changes that a leader regains now lead through the lost roster, and from the
 
 **Tests.** `TestARecoveredLeadersOwnRevisionsHideNoRosterThatItHasLost`, `TestGatesThatJoinARecoveredLeaderEmptyAreNotTakenForNew` and `TestAGateGivesNoVoteByARosterThatDoesNotFollowItsOwn` (`core/attempt`), and `TestALeaderRegainsARosterThatItsOwnRevisionsHavePassed` and `TestALeaderHearsOfALostRosterFromAGateWhateverItsNumber` (`control/feed`).
 `TestAKeyHasOneAnswerThroughAnyChangesOfTheGates` has a new kind of history, in which recovered leaders change the gates first. With only the first cause fixed, 2 of 500 had second answers. With the second too, none of 1,500 did. With all three, none of 2,100 did, two thirds of which also had faults of disks or routers.
+Fifteen parts of the fix were taken out in turn. Five failed none of the tests that were run, so the second test of `control/feed` now also checks what a gate is taken to know, and `TestALeaderRegainsARosterFromWhichItsPredecessorsHadParted` is new. Each now fails one.
 
 **Cost.** Rosters and claims have two more fields, which older files lack: those compare by number. A leader now regains more often, which refuses callers' keys for a second or so.
 

@@ -103,6 +103,7 @@ func TestALeaderHearsOfALostRosterFromAGateWhateverItsNumber(t *testing.T) {
 	require.True(t, s.guarded())
 	require.GreaterOrEqual(t, s.members.next.Load().Revision, lost.Revision)
 	s.runs("a", "a:1").about.Roster = lost
+	assert.Zero(t, hearsay{names: s.names, roster: s.members.next.Load().Roster}.GateHas("a", "a:1"), "it knows none of this leader's changes")
 	byGates, _ := s.names.ahead(0, s.members.next.Load().Roster)
 	require.NotNil(t, byGates)
 	s.members.regain(byGates, s.names)
@@ -118,6 +119,22 @@ func TestAGateThatALaterLeaderRetiredDoesNotComeBackWithABackup(t *testing.T) {
 	m.regain(backup.Lacks(&later), newNames())
 	assert.Nil(t, m.next.Load().member("b"))
 	assert.False(t, m.next.Load().Misses(later.Edition()))
+}
+
+func TestALeaderRegainsARosterFromWhichItsPredecessorsHadParted(t *testing.T) {
+	s := newSplit(t, "a")
+	inherited := s.members.next.Load().By(1)
+	lost := &plan.Lost{Lineage: 1, Revision: inherited.Revision + 1, Author: 2}
+	inherited.Revision += 5
+	s.members.next.Store(packRoster(inherited))
+	s.names.holders[nodeName{name: "near", router: true}].about.Lost = lost
+	require.Equal(t, lost, s.names.lost(&inherited))
+	s.members.regain(lost, s.names)
+	roster := s.members.next.Load().Roster
+	assert.Equal(t, s.members.author, roster.Author)
+	assert.False(t, roster.Misses(lost.Edition()))
+	assert.False(t, roster.Misses(inherited.Edition()))
+	assert.Nil(t, s.names.lost(roster), "the router's word would hide another's of a lower number")
 }
 
 func TestGatesThatOnlyALostRosterHadAreMembersAgain(t *testing.T) {
