@@ -37,7 +37,6 @@
 - A grid event that is extended just after its report was sent gets no report on the added time. Recording revised timetables took twice as long as on 0.4.0, on a busy host.
 - On a very busy host, a router of 0.4.0 said that its network was congested: gates that wait briefly for CPU look like a queue.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
-- One wiped gate and one clean retirement had nearly all keys refused for 110 s, perhaps as a retired gate names no heirs. Repeats that waited for a seal held a gate's drain for 72 to 118 s.
 
 ## From reading alone
 

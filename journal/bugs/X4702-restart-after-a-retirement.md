@@ -14,3 +14,4 @@ A census could do without one gate only if that was a member. And no [clearance]
 **Cost.** A busy small site's clearance can be 0.5 MB, in a claim to each gate and in its diary.
 
 **What is left.** A site of over about 200 keys a second has no clearance. If it is also minutes old, or a second gate has gone with no word, a router that restarts still refuses, as in [X4302](X4302-restart-after-retirements.md).
+`TestARouterThatStartsAfterARetirementOnAVeryBusyYoungSiteRefusesNoKey` is expected to fail: with 50,000 seals, that router refuses 100 keys of 100, and one that ran at the time none.

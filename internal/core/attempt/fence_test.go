@@ -943,31 +943,75 @@ func TestARouterThatStartsAfterARetiredGateHasStoppedRefusesNoKey(t *testing.T) 
 			h.pass(10, nil)
 			h.stopped[h.gates[0]] = true
 		},
-		"the site is young and busy": func(h *history) {
-			h.shared.roster = h.shared.roster.WithArbiters(arbiters(1))
-			for _, gate := range h.gates[1:] {
-				h.shared.roster = h.shared.roster.LeaveWith(plan.Will{}, gate.Name)
-				h.seat(gate)
-			}
-			for id := range 5000 {
-				key := attempt.Key{byte(id), byte(id >> 8), 0, 0, 2}
-				for _, gate := range h.routers[0].Registrars.Of(key) {
-					h.shared.memo(gate, key).Inherit(h.nowS, &attempt.Legacy{Seal: &attempt.Seal{}})
-				}
-			}
-		},
+		"the site is young and busy": func(h *history) { h.beYoung(5000) },
 	} {
 		h := newHistory(1, 6)
 		prepare(h)
-		h.shared.roster = h.shared.roster.Retire(h.gates[0].Name)
-		h.pass(3*historyStepS, nil)
-		h.stopped[h.gates[0]] = true
-		h.restartCleanly(h.routers[0])
-		h.pass(2*historyStepS, nil)
-		for range 100 {
-			require.True(t, h.serves(h.routers[0]), name)
+		assert.Zero(t, h.refusedAfterARetirementAndARestart(), name)
+	}
+}
+
+// beYoung has the gates join anew, and then seal so many keys.
+func (h *history) beYoung(keys int) {
+	h.shared.roster = h.shared.roster.WithArbiters(arbiters(1))
+	for _, gate := range h.gates[1:] {
+		h.shared.roster = h.shared.roster.LeaveWith(plan.Will{}, gate.Name)
+		h.seat(gate)
+	}
+	for id := range keys {
+		key := attempt.Key{byte(id), byte(id >> 8), 0, 0, 2}
+		for _, gate := range h.routers[0].Registrars.Of(key) {
+			h.shared.memo(gate, key).Inherit(h.nowS, &attempt.Legacy{Seal: &attempt.Seal{}})
 		}
 	}
+}
+
+// refusedAfterARetirementAndARestart counts those of 100 new keys.
+func (h *history) refusedAfterARetirementAndARestart() (refused int) {
+	h.shared.roster = h.shared.roster.Retire(h.gates[0].Name)
+	h.pass(3*historyStepS, nil)
+	h.stopped[h.gates[0]] = true
+	h.restartCleanly(h.routers[0])
+	h.pass(2*historyStepS, nil)
+	return h.refusedOf100(h.routers[0])
+}
+
+func (h *history) refusedOf100(r *remoteRouter) (refused int) {
+	for range 100 {
+		if !h.serves(r) {
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestARouterThatStartsAfterARetirementOnAVeryBusyYoungSiteRefusesNoKey(t *testing.T) {
+	h := newHistory(1, 6)
+	h.beYoung(attempt.MostListedKeys / 2) // three gates list each
+	require.Zero(t, h.refusedOf100(h.routers[0]))
+	refused := h.refusedAfterARetirementAndARestart()
+	require.Zero(t, h.refusedOf100(h.routers[1]), "it ran at the time")
+	knownbug.Expect(t, "X4702", func(t knownbug.T) { assert.Zero(t, refused) })
+}
+
+func TestKeysAreServedAfterOneGateLosesItsDiaryAndAnotherIsRetired(t *testing.T) {
+	refused := func(wipes, retires bool) int {
+		h := newHistory(1, 3)
+		if wipes {
+			h.restart(h.gates[1], "wipe")
+		}
+		h.pass(10, nil)
+		if retires {
+			h.shared.roster = h.shared.roster.Retire(h.gates[0].Name)
+			h.pass(3*historyStepS, nil)
+			h.stopped[h.gates[0]] = true
+		}
+		h.pass(60, nil)
+		return h.refusedOf100(h.routers[0])
+	}
+	require.Zero(t, refused(true, false))
+	require.Zero(t, refused(false, true))
+	knownbug.Expect(t, "X4784", func(t knownbug.T) { assert.Zero(t, refused(true, true)) })
 }
 
 func TestALossOfMemoryThatHasLapsedRefusesNoKey(t *testing.T) {
