@@ -206,7 +206,7 @@ func (r *Roster) regainAddresses(moved []Moved, heard Heard) (elsewhere []Gate) 
 // After returns the roster as a router must read it that had one of another lineage, which may be nil. Controllers that have all
 // lost theirs take the site for new. But until their first change is settled, the earlier gates count as having just been retired.
 func (r Roster) After(earlier *Roster) Roster {
-	if earlier == nil || earlier.Lineage() == r.Lineage() || len(r.Changes) == 0 || r.Changes[0].Revision > 1 {
+	if earlier == nil || earlier.Lineage() == r.Lineage() || len(r.Changes) == 0 || cmp.Or(r.Changes[0].First, r.Changes[0].Revision) > 1 {
 		return r
 	}
 	var names []string
