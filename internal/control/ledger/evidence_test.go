@@ -135,6 +135,21 @@ func TestRetiredCommandsCanStillBeRead(t *testing.T) {
 	_, err := l.Command("never")
 	assert.ErrorIs(t, err, command.ErrNotFound)
 	assert.LessOrEqual(t, len(l.machine.state.Retired), blockCommands)
+
+	t.Run("a finder reads each block once", func(t *testing.T) {
+		finder := l.Finder()
+		find := func(i int) {
+			found, err := finder.Command(fmt.Sprint("c", i))
+			require.NoError(t, err)
+			assert.Equal(t, second(i), found.StartedAt)
+		}
+		find(0)
+		find(blockCommands)
+		l.machine.archive.close()
+		for i := range retired {
+			find(i)
+		}
+	})
 }
 
 // BenchmarkStandingCeiling records b.N days under a command, then takes a snapshot and starts from it.

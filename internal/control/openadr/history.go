@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -50,14 +51,14 @@ func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
 			intervals[r.interval] = true
 		}
 	}
-	retired, lastTries := map[string]command.Command{}, known.lastTries()
+	retired, lastTries, finder := map[string]command.Command{}, known.lastTries(), p.cfg.Ledger.Finder()
 	for interval := range intervals {
 		for try := 1; ; try++ {
 			id := interval.id(try)
 			if current[id] {
 				continue
 			}
-			c, err := p.retiredCommand(id)
+			c, err := p.retiredCommand(finder, id)
 			if err == nil {
 				// An open one was only recorded too late to be seen in the state.
 				if !c.Open() {
@@ -103,9 +104,9 @@ func (v *VEN) history() history {
 	return historyOf(commands)
 }
 
-func (p *poller) retiredCommand(id string) (command.Command, error) {
+func (p *poller) retiredCommand(finder ledger.Finder, id string) (command.Command, error) {
 	if c, cached := p.retired[id]; cached {
 		return c, nil
 	}
-	return p.cfg.Ledger.Command(id)
+	return finder.Command(id)
 }
