@@ -6,7 +6,7 @@
 
 **Cause.** Runs that outlasted the drain went on while the gate passed on its answers, which it had listed once. One that ended then was sealed, and went with the gate.
 
-**Fix.** The gate first ends every run whose key is not private, with the cause `gate_stopped`. Routers move those at once.
+**Fix.** The gate first ends every run whose key is not private, with the cause `gate_stopped`. Routers are told `abandoned` ([X5104](X5104-earlier-router-panics-on-a-new-cause.md)), and move those at once.
 
 To add late answers to the hand-over would leave the same gap at its end, unless the runs were ended then.
 

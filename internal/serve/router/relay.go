@@ -49,8 +49,8 @@ func (c *call) relay() func(nowS float64) {
 		c.leaveWithRun(to.gate)
 		return nil
 	}
-	if failure.Cause != fleet.CauseRejected {
-		c.rt.metrics.failures[failure.Cause].Inc()
+	if counter, known := c.rt.metrics.failures[failure.Cause]; known && failure.Cause != fleet.CauseRejected { // a later gate may have more
+		counter.Inc()
 	}
 	c.noteOutgrown(failure)
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
