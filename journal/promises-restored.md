@@ -19,7 +19,7 @@ Most were judged from the code, its tests and [the bugs' files](bugs), and were 
 | | Some answers cannot be continued, and an engine's own error or bad arguments end one that has begun | [Fewer now](bugs/R1-sampled-answer-not-repeated.md). The rest end in an explicit error: R1 is known, and the others are [design](leads-of-requests-and-clients.md#when-an-accepted-request-ends-in-an-error) |
 | | A request fails after 32 quick breaks of its links, or a client gives up after 30 s without progress | Design: both stop a request that can never end. Time spent working [no longer counts](bugs/R4-working-time-used-patience.md) |
 | | An answer ends at 64 MiB, where the changelog said 256; a slow reader is dropped | Design: it ends with `length`, and 256 MiB is for embeddings. Slow readers are [restored](bugs/R5-steady-slow-reader-dropped.md) |
-| | With `stop` on vLLM, a moved answer counts some tokens twice | [Restored](bugs/R8-held-text-counted-twice.md). No fix for a token or two where a word is written again: nothing shows where they part |
+| | With `stop` on vLLM, a moved answer counts some tokens twice | [Restored](bugs/R8-held-text-counted-twice.md), but for a few tokens after some moves, which are known (X4781 to X4783) |
 | | "Nothing is migrated", yet answers move | Design: only for a fault or a stop, never for power. Known: a brief stall passes for a fault |
 | | The right model answers only if engines name theirs truthfully | No fix: nothing else tells. A swapped engine is [restored](bugs/R2-swapped-engine-served-as-large.md) |
 | On time | Answers on a starved node no longer "run once" | Restored. Known: a first long stall is taken for a failure |

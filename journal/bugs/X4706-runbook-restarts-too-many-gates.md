@@ -17,7 +17,7 @@ These runs were on real processes with mock engines. Each gate was down for abou
 | 24, or 12 with tokens | 3 | A rack | 0 of 335 | 0 of 718 |
 | 12 | 2 | A rack | **9 of 322** | |
 
-The runbook also said nothing of reboots, which leave a gap in a registrar's memory. When three of 8 gates lost their data directories, one straight after another, 838 of 984 keys were refused.
+The runbook also said nothing of reboots, which leave a gap in a registrar's memory. When three of 8 gates lost their data directories, one straight after another, 838 of 984 keys were refused. With 140 s between them, none of 10,864 was. No host was really rebooted.
 
 **Tests.** Only the manual changed. It rests on `TestAKeysRegistrarsAreInAsManyRacksAsTheyCanBe` (`core/attempt`) and `TestEveryAnswerOutlivesARollingRestartOfEveryGate` (`serve/router`).
 
