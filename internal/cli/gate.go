@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
+	"github.com/ebbgate/ebbgate/internal/serve/registrar"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -69,6 +70,10 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	if err != nil {
 		return err
 	}
+	dataDir := cmp.Or(flags.dataDir, defaultGateDataDir())
+	if err := registrar.CheckDir(dataDir); err != nil && flags.observe == "" {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
 	enrolment, err := flags.join.identify(n)
 	if err != nil {
 		return err
@@ -105,7 +110,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	hurried, stopCounting := secondSignal()
 	defer stopCounting()
 	g, err := gate.New(ctx, gate.Options{
-		Observed: observed, DataDir: cmp.Or(flags.dataDir, defaultGateDataDir()), Hurried: hurried,
+		Observed: observed, DataDir: dataDir, Hurried: hurried,
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,

@@ -12,3 +12,6 @@
 
 **Cost.** Such a gate is a silent registrar. One with no `--data-dir`, whose `$HOME` is closed to it as it starts, runs with no diary as before: otherwise a site of 0.4.0 that ran so would refuse every key after its upgrade.
 If its `$HOME` is then opened, it goes back to an earlier directory, which [needs a reboot](../../docs/requests.md#idempotency-keys).
+
+**At the start.** Three gates whose own directory was another user's started, passed `/readyz`, and refused 5 keys of 5. Such a gate now exits with an error that names the directory, and so serves nothing until that is mended (`TestOnlyADirectoryThatWouldCostTheVotesFailsItsCheck`).
+With `$HOME` closed, read-only or unset, gates served 5 of 5. The shipped units and chart give a gate its own directory.

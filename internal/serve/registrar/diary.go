@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -64,6 +65,18 @@ type diary struct {
 	begunS   float64
 	standing attempt.Standing
 	closed   bool
+}
+
+// CheckDir fails if a registrar with that data directory would give no votes for lack of permission.
+func CheckDir(dir string) error {
+	if dir == "" {
+		return nil
+	}
+	keys := filepath.Join(dir, "keys")
+	if _, err := os.Stat(keys + "/."); errors.Is(err, fs.ErrPermission) { // the dot needs the permission to search it
+		return fmt.Errorf("this user may not look into %s, and so could not serve idempotency keys: change the owner or mode of that directory, or of one above it", keys)
+	}
+	return nil
 }
 
 func openDiary(options Options) (*diary, past) {

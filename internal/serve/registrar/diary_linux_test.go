@@ -31,6 +31,22 @@ func asOrdinaryUser(t *testing.T) {
 	require.NoError(t, os.Remove(dir))
 }
 
+func TestOnlyADirectoryThatWouldCostTheVotesFailsItsCheck(t *testing.T) {
+	asOrdinaryUser(t)
+	dir := t.TempDir()
+	keys := filepath.Join(dir, "keys")
+	assert.NoError(t, CheckDir(""))
+	assert.NoError(t, CheckDir(filepath.Join(dir, "new")))
+	require.NoError(t, os.Mkdir(keys, 0o700))
+	for _, closed := range []string{dir, keys} {
+		require.NoError(t, os.Chmod(closed, 0o600))
+		assert.ErrorContains(t, CheckDir(dir), keys)
+		require.NoError(t, os.Chmod(closed, 0o500))
+		assert.NoError(t, CheckDir(dir))
+		require.NoError(t, os.Chmod(closed, 0o700))
+	}
+}
+
 func TestARegistrarGivesNoVoteWhileItLacksPermissionToReachItsDiary(t *testing.T) {
 	asOrdinaryUser(t)
 	for _, restarts := range []bool{false, true} {
