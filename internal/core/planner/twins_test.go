@@ -412,3 +412,30 @@ func TestOverlappingGatesInTwoContainersCountOnceUnderACeiling(t *testing.T) {
 		knownbug.Expect(t, "X4402", func(t knownbug.T) { checkCeilingOverAnOverlap(t, false, newLeader) })
 	}
 }
+
+func TestForeignWorkThatEndedUnderAMeterHidesNoLaterOverlap(t *testing.T) {
+	check := func(t assert.TestingT, quietS float64) {
+		o := &overlap{site: newSite()}
+		perTick := o.perTick
+		o.run(20)
+		end := shared(o.site)
+		o.run(40)
+		end()
+		o.perTick = perTick
+		o.run(quietS)
+		o.meter = noMeter
+		o.run(40)
+		beforeKW := o.trueKW()
+		o.startNew()
+		o.cordonNew()
+		o.run(40)
+		o.command(30, 600)
+		o.order.Modelled, o.order.FreshBaseline = true, true
+		o.run(15)
+		o.endOverlap()
+		o.run(25)
+		assert.Less(t, o.last.Status.DeliveredKW, beforeKW-o.trueKW()+1)
+	}
+	check(t, 150)
+	knownbug.Expect(t, "X5301", func(t knownbug.T) { check(t, 8) })
+}
