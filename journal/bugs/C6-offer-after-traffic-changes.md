@@ -37,4 +37,9 @@ A command at 5 s is promised up to 41% too much for 30 s on 1 of 7 seeds. At 40 
 We then tried a CUSUM test of the likelihood that only a quarter of the expected answers end, in place of the fading sums. On five seeds it found the change 1.2 s sooner on average, and at 4 s at best.
 But five runs with no change had 24 false alarms for 2, three of them of large, settled kinds. It was not kept. In the change's first 3 s the tenant's main kind had 41 ends for 53 expected, which is chance.
 
+The check of 500 offers met it twice, on `predictions/longer-key` at a fifth of its size:
+
+- On seed 111 the whole offer, 227 kW, was asked 4 s after the change, and 57 had come at 10 s. Status said `short` within 5 s. It promised 108 kW for 30 s, and 126 came.
+- On seed 106 the whole offer, 220 kW, had been held for 42 s when the change came. From 17 s later the cut sagged for 12 s, to 187 kW, and status said `short`. No offer can foresee that.
+
 **Test.** `TestTheOfferIsFirmJustAfterATenantsAnswersTurnLonger` is expected to fail.

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -34,4 +36,22 @@ func TestWorkFromBeforeAnIdleSpellEndsNoTrial(t *testing.T) {
 	r.start(short, 1)
 	run(5, 25)
 	assert.True(t, r.Lags(r.nowS, r.running[1]), "the second answer may leave too")
+}
+
+// Half of the long prompt's credit is the short one's, which books it only with its own first token.
+func TestAShortPromptBehindALongOneDoesNotMakeAnEngineSeemSlow(t *testing.T) {
+	r, profile := newRig(plan.Open, 0), profiles.Larkspur(fleet.Large)
+	commit := func(promptTokens int) *admit.Ticket {
+		ticket, refusal := r.proposal(admit.Proposal{PromptTokens: promptTokens})
+		require.Equal(t, fleet.Admitted, refusal)
+		r.Commit(r.nowS, ticket)
+		return ticket
+	}
+	const longTokens, shortTokens = 8000, 200
+	long, readS := commit(longTokens), profile.PrefillSpanS(0, longTokens)
+	r.nowS += 0.95 * readS
+	commit(shortTokens)
+	r.nowS += 0.05*readS + profile.DecodeS(1)
+	r.Tokens(r.nowS, long, 1)
+	knownbug.Expect(t, "X4791", func(t knownbug.T) { assert.Less(t, r.Report(r.nowS).Slowdown, float32(1.1)) })
 }
