@@ -7,10 +7,10 @@ All figures are from simulated accelerators.
 
 | Seed | Asked, of the offer | At 10 s | Aim | Noise, one deviation | Dip, under 0.5 s | Burst in the large pool |
 |---|---|---|---|---|---|---|
-| 108 | 52 of 256 kW | 64 kW | 66 kW | 4.4 kW | to 45 kW, at 42 s | Over twice the prompt tokens, for 1.5 s |
+| 108 | 52 of 256 kW | 64 kW | 66 kW | 4.4 kW | to 44 kW, at 42 s | Over twice the prompt tokens, for 1.5 s |
 | 110 | 58 of 264 kW | 89 kW | 79 kW | 6.2 kW | to 50 kW, at 47 s | Twice the requests, for 1 s |
 
-- **Cause:** `marginKW` aims `HoldDeviations`, 4.3, times the noise past 90% of the cut. These bursts took about 4.7. They land on instances that are awake, and closing one acts only over seconds, so the depth that is left on offer cannot help.
+- **Cause:** `marginKW` aims `HoldDeviations`, 4.3, times the noise past 90% of the cut. These bursts took 5.0 and 4.6. They land on instances that are awake, and closing one acts only over seconds, so the depth that is left on offer cannot help.
   A part of the offer is thus no safer than the whole. Nothing allows for a tail that is heavier than normal here: `clumpW` counts only instances that a clump would wake, and `marginKW` does not use it.
-- **Open:** No fix was tried. The margin could allow for the largest burst of prompt work lately seen. About 2 kW more would have held both, but small cuts already run too deep ([X1004](X1004-small-cut-overshoots.md)), and a number must not be fitted to two seeds.
+- **Open:** No fix was tried. The margin could allow for the largest burst of prompt work lately seen. About 3 kW more would have held both, but small cuts already run too deep ([X1004](X1004-small-cut-overshoots.md)), and a number must not be fitted to two seeds.
 - **Test:** `TestASmallPartOfTheOfferIsFirmThroughABurst` is expected to fail. It asks for a quarter of the offer on 200 instances, where 1 of 40 runs of `production` and `day/terse-peak` dipped.
