@@ -31,6 +31,9 @@
 - In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
 - In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
 - On a young site, one gate that had just joined was cut off with a controller, and all keys were refused for about 130 s. `cdc7b381` did so too.
+- With `logprobs` and a stop string of 250 characters, a failover paused for 3.1 s, against 1.8 before [X4801](bugs/X4801-logprobs-ahead-of-their-text.md)'s fix.
+- On a starved host, [T5](bugs/T5-high-priority-refused-in-waves.md)'s load still had the high key refused.
+- httpx over HTTP/2 hung on a body of 80 MB, and got no 413.
 - A client that shared a key, with no `Ebbgate-Try`, waited out all 9.3 s of a broken link.
 - With steady work from another balancer and no meter, status was about 20% low in one overloaded run, where `cdc7b381` was 2% low.
 - After every controller was replaced, the new leader's `/readyz` said that no plans were arriving, in both runs, while no node had the new config.
@@ -54,6 +57,7 @@
 - A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
 - If a router brings a lost roster that still has a retired gate, that gate [is a member again](bugs/X5101-regain-after-a-retirement.md) until it is retired anew.
 - [X4752](bugs/X4752-seals-lapse-on-a-host-that-is-ahead.md)'s check of the clock may be circular while a router holds only its saved plan.
+- A keyless HTTP/2 client's frames other than headers are not paced.
 - A router with no plan has its overflow refused in a cut.
 - `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
 - Whitespace that is held back may be dropped if the cap falls in a tool call's hidden opening.
