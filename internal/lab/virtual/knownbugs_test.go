@@ -101,3 +101,16 @@ func TestDelayedRacksMakeNobodyLate(t *testing.T) {
 func TestWithNoControllerACutIsNotTooDeepAfterTrafficRises(t *testing.T) {
 	expectBreach(t, "C5", "traffic-rises", deliveredShare, 1.1)
 }
+
+func TestWithNoControllerACutIsHeldInFullAfterTrafficFalls(t *testing.T) {
+	t.Parallel()
+	least := 1.0
+	for seed := range uint64(3) {
+		s, err := scenario.Load("testdata/traffic-falls.yaml")
+		require.NoError(t, err)
+		s.Seed = 1 + seed
+		least = min(least, deliveredShare(play(t, s)))
+	}
+	require.Greater(t, least, 0.9)
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.GreaterOrEqual(t, least, 1.0) })
+}
