@@ -7,5 +7,9 @@ All figures are from simulated accelerators.
 - **Cause:** The credit for a finished prompt is divided among the running requests, and each books its part with its next token. A prompt of 2,972 tokens came 0.13 s before the long one's first token, and so held half of that credit.
   A report fell in the 38 ms between their first tokens. `observer.measure` waits for unbooked credit only if its request decodes, so it measured a slowdown of 1.70, where 1.53 lets a request on trial leave.
   A third prompt then held up the first answer's tokens, as admission had foreseen, and the gate ended it as `engine_slow`.
-- **Open:** The fix is to count the unbooked credit of waiting prompts too: `t.stage != reserved` in `observer.measure`.
+- **Tried:** Counting the unbooked credit of waiting prompts too, with `t.stage != reserved` for `t.stage == decoding` in `observer.measure`. The test below then passes, and the drill keeps every promise. It was not run on real processes.
+- **Open:** That fix shifts seeded drills, and was not kept, since two of the virtual tests then fail:
+  - Seed 1 of `predictions/new-keys` becomes firm, so its entry in `openBugs` would have to go.
+  - `TestAWaitForALeaderDoesNotRaiseABaseline` finds the baseline 1.11 kW lower after the wait, where 1 is allowed either way. Without the fix it is 0.98 lower.
+    With or without it, the baseline is 0.7 to 2.0 kW lower on seeds 1 to 12, and over 1 on nine. So that test passes by its seed. Why the baseline is lower was not traced, and should be first.
 - **Test:** `TestAShortPromptBehindALongOneDoesNotMakeAnEngineSeemSlow` is expected to fail.
