@@ -5,4 +5,4 @@
 - **Cause:** The doubt in unmetered foreign work lasted for the whole command.
 - **Fix:** It ends if a returning meter leaves the floor where it was (`clearForeign`). Work that counted twice would have lowered that.
 - **Test:** `TestForeignWorkThatAReturningMeterBearsOutPadsNothing`.
-- **Cost:** If other load has also changed meanwhile, the doubt stays.
+- **Cost:** If other load has also changed meanwhile, the doubt stays. So it does if the work draws more than its model ([X5302](X5302-foreign-work-above-its-model.md)).

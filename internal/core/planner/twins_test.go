@@ -439,3 +439,25 @@ func TestForeignWorkThatEndedUnderAMeterHidesNoLaterOverlap(t *testing.T) {
 	check(t, 150)
 	knownbug.Expect(t, "X5301", func(t knownbug.T) { check(t, 8) })
 }
+
+func TestForeignWorkThatDrawsMoreThanItsModelPadsNothing(t *testing.T) {
+	check := func(t assert.TestingT, unmodelledKW float64) {
+		s := newSite()
+		meter, extraKW := s.meter, unmodelledKW
+		s.run(20)
+		s.meter = noMeter
+		end := shared(s)
+		s.run(40)
+		s.command(20, 600)
+		s.order.Modelled, s.order.FreshBaseline = true, true
+		s.run(15)
+		s.meter = func(trueKW float64) (float64, bool) { return meter(trueKW + extraKW) }
+		s.run(20)
+		end()
+		extraKW = 0
+		s.run(40)
+		assert.Empty(t, s.MeterVerdict().BaselineOverKW)
+	}
+	check(t, 0)
+	knownbug.Expect(t, "X5302", func(t knownbug.T) { check(t, 8) })
+}
