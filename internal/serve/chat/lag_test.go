@@ -216,3 +216,23 @@ func TestAContinuationWhoseEndIsSwallowedIsNotWholeThoughItsTextWaitedForLogprob
 		}
 	}
 }
+
+func TestASwallowedEndIsNotDescribed(t *testing.T) {
+	settings := settings
+	settings.HoldsForStops = true
+	request, c := parse(t, body(streamed+`,"logprobs":true,"stop":["Human:"]`)), &client{t: t}
+	c.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), text("One"))
+	second, _ := chat.NewAnswer(request, settings, c.progress())
+	chunks := []string{counted(role, 5, 0)}
+	for _, content := range slices.Concat([]string{"", " two", " six", " a"}, make([]string, 20)) {
+		token := " swallowed"
+		if len(chunks) <= 4 {
+			token = []string{" two", " six", " a", " cat"}[len(chunks)-1]
+		}
+		chunk, _ := sjson.Set(text(content), "choices.0.logprobs.content.0.token", token)
+		chunks = append(chunks, counted(chunk, 5, len(chunks)))
+	}
+	next, _ := c.play(second, append(chunks, counted(delta(0, "", "stop"), 5, len(chunks)))...)
+	require.True(t, next.Exists(), "so the rest is written and described again")
+	knownbug.Expect(t, "X5401", func(t knownbug.T) { assert.Zero(t, strings.Count(strings.Join(c.events, ""), "swallowed")) })
+}
