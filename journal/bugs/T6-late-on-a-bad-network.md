@@ -47,6 +47,13 @@ Such an answer now waits as long as its link (`TestAContextThatNoMoveCouldSaveWa
 
 Contexts a little shorter must still leave by 0.4 s, when a stall and a failure look the same.
 
+## Light loss at one rack
+
+The reference runs found one late request in `conditions/random-faults` at 0.04, on seed 300927. Its engine ended on time, at 69.13 s. Its last token came 0.64 s later, which fits two resends, and was 0.07 s late.
+Its rack had been losing 5% for 6 s. But its machine had been cut off from the routers until 1.7 s before it was sent, and a gate [counts resends](../packet-loss.md) only while it streams. So the gate had probably not yet seen the loss; that was not traced.
+
+Without either fault nobody is late, though that also shifts the draws. No fix was tried. `TestLightPacketLossAtOneRackMakesNobodyLate` is expected to fail.
+
 ## What cannot be fixed
 
 - **Packet loss.** At 10%, one message in 100 is lost twice, and TCP's resends then take 0.6 s of a small request's 0.5. That can be the commit or the first token, after which it is too late to refuse. Every router loses as much, so there is no better path.

@@ -8,6 +8,6 @@
 
 **Fix.** A gate tells routers `abandoned`, from which they go on in the same way. No stream now breaks. A router also passes over the counter of an unknown cause.
 
-**Test.** `TestAnAnswerThatOutlastsItsGatesDrainIsKept` (`serve/router`). No gate sends an unknown cause, and that guard has no test.
+**Test.** `TestAnAnswerThatOutlastsItsGatesDrainIsKept` (`serve/router`). No gate sends an unknown cause, so `TestAnAnswerGoesOnAfterACauseThatItsRouterHasNoCounterFor` takes a router's counters away. Without the guard, its stream breaks.
 
 **Cost.** Routers count these moves as `abandoned`. Only the gate's metrics say `gate_stopped`.

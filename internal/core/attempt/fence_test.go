@@ -1014,6 +1014,25 @@ func TestKeysAreServedAfterOneGateLosesItsDiaryAndAnotherIsRetired(t *testing.T)
 	knownbug.Expect(t, "X4784", func(t knownbug.T) { assert.Zero(t, refused(true, true)) })
 }
 
+func TestARouterThatHasLatelyRestartedRefusesNoMoreKeysThanTheOthers(t *testing.T) {
+	h := newHistory(1, 1)
+	for range 7 {
+		h.join("")
+	}
+	h.pass(130, nil)
+	h.restartCleanly(h.routers[0])
+	h.pass(10, nil)
+	h.shared.roster = h.shared.roster.Retire(h.gates[0].Name)
+	h.pass(3*historyStepS, nil)
+	h.stopped[h.gates[0]] = true
+	h.restart(h.gates[1], "wipe")
+	h.pass(30, nil)
+	const mostRefused = 25 // X4784 alone costs about a tenth
+	restarted, other := h.refusedOf100(h.routers[0]), h.refusedOf100(h.routers[1])
+	require.LessOrEqual(t, other, mostRefused)
+	knownbug.Expect(t, "X5402", func(t knownbug.T) { assert.LessOrEqual(t, restarted, mostRefused) })
+}
+
 func TestALossOfMemoryThatHasLapsedRefusesNoKey(t *testing.T) {
 	h := newHistory(1, 3)
 	for _, gate := range h.gates {

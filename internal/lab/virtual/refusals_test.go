@@ -71,6 +71,16 @@ func TestShortChatsKeepTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.LessOrEqual(t, ours.Padding.PerTokenP99[larkspur.Large], allowance) })
 }
 
+func TestACommitmentKeepsEachPoolWithinThePowerOfSpreading(t *testing.T) {
+	t.Parallel()
+	s := seeded(t, "commitment", 0.1, 4)
+	s.DurationS = s.Events[0].AtS + 1
+	ours := play(t, s)
+	ours.CompareBaseline(spreading(t, s.Clone()))
+	require.Less(t, ours.Padding.SitePower, 1.0)
+	knownbug.Expect(t, "X4795", func(t knownbug.T) { assert.LessOrEqual(t, ours.Padding.Power[larkspur.Small], 1.01) })
+}
+
 func TestAgentsThatStartTogetherAreServedByAPoolWithRoom(t *testing.T) {
 	expectBreach(t, "T3", "agents-start", func(r *score.Report) float64 { return float64(r.Requests.Refused) }, 0)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -34,4 +35,9 @@ func (rt *Router) FillMemory(ctx context.Context) (free func()) {
 	share := rt.memory.requests.Share("another key")
 	share.Grow(ctx, 2*rt.memory.requests.Limit())
 	return func() { share.Set(0) }
+}
+
+// ForgetCause leaves the router without a counter for a cause, as if only a later release had it.
+func (rt *Router) ForgetCause(cause fleet.Cause) {
+	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/feed"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
@@ -78,6 +79,17 @@ func TestAnAnswerThatOutlastsItsGatesDrainIsKept(t *testing.T) {
 	again := s.send(ask{key: "late"})
 	again.requireWhole(t, answerTokens)
 	assert.Equal(t, first.text, again.text)
+}
+
+func TestAnAnswerGoesOnAfterACauseThatItsRouterHasNoCounterFor(t *testing.T) {
+	s := newSite(t, layout{machines: 3})
+	for _, cause := range fleet.Causes {
+		s.routers[0].ForgetCause(cause)
+	}
+	r, serving, _ := s.midAnswer(ask{})
+	serving.kill()
+	r.requireWhole(t, answerTokens)
+	assert.EqualValues(t, 2, s.runs.Load())
 }
 
 func TestAGateThatLeavesTheRosterPassesOnItsAnswers(t *testing.T) {
