@@ -28,6 +28,7 @@ At `ac146f9`, with the fencing of rosters and the later fixes to answers, `strea
 So a stream with no key then took 4 to 10% more CPU, and a keyed one about 80%. One keyed request was refused for a slow network, in the run with the worst first token.
 At `1c10885`, `stream` gave 50, 45, 50 for 50, 50, 53, and `keyed` 23, 23, 21 for 43, 40, 42. No request failed.
 At `238b1c7`, with [runs and origins](runs-and-origins.md), `stream` gave 44, 43, 45 for 46, 51, 49, and `keyed` 22, 21, 21 for 39, 38, 38. So a stream with no key takes about a tenth more CPU, nearly all at the gates. No request failed.
+At `2234da1`, `stream` gave 45, 43, 42 for 48, 53, 47, and `keyed` 22, 23, 23 for 39, 40, 37. Their first tokens at p99 were 5.7, 7.3, 7.8 ms for 6.3, 4.6, 5.5, and 10.3, 10.0, 8.1 for 6.5, 6.4, 13.5. No request failed.
 
 ## The planner
 
@@ -39,7 +40,7 @@ At `238b1c7`, with [runs and origins](runs-and-origins.md), `stream` gave 44, 43
 | A plan, most | 8.2, 9.1, 8.4 | 9.0, 11.0, 8.5 |
 | Taking in reports between two plans, mean | 1.8, 2.1, 1.8 | 2.2, 2.1, 1.9 |
 
-A plan takes about a tenth longer, which is near the spread. At `aa71d0d` the means were 2.6, 2.4, 2.6 for 2.2 each time, and the most 9.0, 8.8, 9.7 for 7.9, 9.3, 8.2. At `238b1c7` the means were 2.3, 2.3, 2.7 for 2.2, 2.3, 2.2.
+A plan takes about a tenth longer, which is near the spread. At `aa71d0d` the means were 2.6, 2.4, 2.6 for 2.2 each time, and the most 9.0, 8.8, 9.7 for 7.9, 9.3, 8.2. At `238b1c7` the means were 2.3, 2.3, 2.7 for 2.2, 2.3, 2.2. At `2234da1` they were 2.5, 2.6, 2.5 for 2.3, 2.3, 2.5.
 
 ## The offer
 
