@@ -12,4 +12,5 @@ All figures are from simulated accelerators.
   - Seed 1 of `predictions/new-keys` becomes firm, so its entry in `openBugs` would have to go.
   - `TestAWaitForALeaderDoesNotRaiseABaseline` finds the baseline 1.11 kW lower after the wait, where 1 is allowed either way. Without the fix it is 0.98 lower.
     With or without it, the baseline is 0.7 to 2.0 kW lower on seeds 1 to 12, and over 1 on nine. So that test passes by its seed. Why the baseline is lower was not traced, and should be first.
+  - On six seeds it does more harm than the bug: `bursty-keys` newly promises 26.3 kW and gives 15.8 on seed 5, and the firm cut with affinity falls under its bounds, on seed 13 and in total (168.5 kW, where 172.1 are needed). Several marked failures also vanish. None of that was traced.
 - **Test:** `TestAShortPromptBehindALongOneDoesNotMakeAnEngineSeemSlow` is expected to fail.
