@@ -47,4 +47,5 @@ A plan takes about a tenth longer, which is near the spread. At `aa71d0d` the me
 The [reference runs](../docs/results.md) were made again in virtual time, at `ac146f9`. On the same seeds, t90 for 1,200 kW is unchanged at 10.5 s on the production mix, and is 5.5 s for 5.3 on plain chat.
 Firm kW was measured on other seeds than 0.4.0's, so chance is in the difference: 1,185 to 1,229 for 1,212 to 1,243 on the production mix, and 1,628 to 1,710 for 1,615 to 1,720 on plain chat.
 Over the day, the least offer was 1,019 kW for 914, and the median 1,356 for 1,372. Of the same 1,000 fault schedules, 93 had a wrong status, for 78. Before doubt counted against a short cut it was 75.
+At `7bc146c` the least offer was 1,012 kW, the median 1,345, and 94 schedules had a wrong status. Of 500 commands at `cdc7b38`, 494 were firm, for 495.
 At a tenth of the size, the offer on `bursty-keys` fell from 142 to 108 kW, which is the price of no false offer on 77 seeds.
