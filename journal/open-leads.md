@@ -25,7 +25,7 @@
 - On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
 - In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
-- In the latest record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
+- In one record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 - The record at `972ea66` (18,990 clients) had 30 lost texts, 40 refused clients, 4 gaps over 3 s and 50 readings of status that were out. None was traced.
 - In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
@@ -41,6 +41,8 @@
 - A grid event that is extended just after its report was sent gets no report on the added time. Recording revised timetables took twice as long as on 0.4.0, on a busy host.
 - On a very busy host, a router of 0.4.0 said that its network was congested: gates that wait briefly for CPU look like a queue.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
+- The last record, at `27b1c4c`, had 68,137 clients, 203 faults and 29 cuts, and no second answer in 28,539 whole pairs. It kept lost diaries apart from retirements, since together they hit X4784; two earlier records with both had none in 16,553 pairs.
+  13 readings of status were about 6 kW low beside silent gates. One router died while paused, with nothing logged, just as the check's own shell ended. That was not traced, and 48 more pauses killed none.
 
 ## From reading alone
 
@@ -65,7 +67,7 @@
 
 ## Not yet tried from outside
 
-- The fix of X4306's second part, and those with ids from X5001 on.
+- The fix of X4306's second part.
 - An upgrade with no meter, or with relays.
 - Real vLLM and SGLang, GPUs, meters, OpenADR servers, Kubernetes and systemd. HAProxy newer than 2.6.
 - 0.5.0 on separate machines, and a paused follower at ten times Larkspur.

@@ -85,6 +85,9 @@ New keys that callers choose, refused with a 503. Private keys and requests with
 | Rolling restart of 6 gates | 0 of 951; enrolled, 0 of 2,016 | The same |
 | Rolling restart of 2 gates | 5 of 224 | The same |
 
+Real processes at `6e004eb`, with 20 new keys a second, refused none of 8,459 on a healthy site, of 1,557 in a new site's first 20 s, or of 2,050 in a rolling restart of every node.
+With 2 and 4 of 20 gates cut off they refused 1.7% and 6.4%, and with 1 and 2 of 10, none and 5.5%. With one and two racks of ten, it was none and 4.9%.
+
 The same shares of running answers cannot move or end while their registrars are away, and so pass the 3 s gap. Such a key also costs a round trip at its answer's end, and three small messages a second while it streams.
 A client that does not name its tries waits up to 1.7 s longer when its router and its gate fail together.
 
