@@ -41,6 +41,7 @@
 - A grid event that is extended just after its report was sent gets no report on the added time. Recording revised timetables took twice as long as on 0.4.0, on a busy host.
 - On a very busy host, a router of 0.4.0 said that its network was congested: gates that wait briefly for CPU look like a queue.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
+- At full size, `conditions/meter-slow` is now not steady and too deep, with a mean of 1,241 kW for 1,200. At `ac146f9` it had no miss, and a mean of 1,240.
 - The last record, at `27b1c4c`, had 68,137 clients, 203 faults and 29 cuts, and no second answer in 28,539 whole pairs. It kept lost diaries apart from retirements, since together they hit X4784; two earlier records with both had none in 16,553 pairs.
   13 readings of status were about 6 kW low beside silent gates. One router died while paused, with nothing logged, just as the check's own shell ended. That was not traced, and 48 more pauses killed none.
 

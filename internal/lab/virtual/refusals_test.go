@@ -36,6 +36,14 @@ func TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom(t *testing.T) {
 	expectBreach(t, "T3", "twofold-surge", func(r *score.Report) float64 { return float64(r.Requests.RefusedNeedlessly) }, 0)
 }
 
+func TestAnOverloadOfALargePoolBeginsWithNoRefusalBesideRoom(t *testing.T) {
+	t.Parallel()
+	s := load(t, "admission/overload-azure", 0.1)
+	s.DurationS = 20
+	refused := play(t, s).Requests.RefusedNeedlessly
+	knownbug.Expect(t, "X4796", func(t knownbug.T) { assert.Zero(t, refused) })
+}
+
 func TestPacketsThatAreHeldForSecondsMoveNoAnswer(t *testing.T) {
 	expectBreach(t, "T6", "held-packets", movedAnswers, 0)
 }
