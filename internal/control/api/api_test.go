@@ -264,10 +264,11 @@ func TestRecordSurvivesTheLeaderAndARestartOfAll(t *testing.T) {
 		_, err := client.Curtail(t.Context(), cut("a", 2000, 30))
 		require.NoError(t, err)
 		time.Sleep(time.Second)
-		flex := report.Instance{Started: []report.Started{{Flexible: true}}, Finished: []report.Finished{{Late: true, PerTokenS: 0.5}}}
-		moved := report.Instance{Started: []report.Started{{Flexible: true, Moved: true}}, Finished: flex.Finished}
+		flex := report.Instance{Started: []report.Started{{Flexible: true}}}
+		moved := report.Instance{Started: []report.Started{{Flexible: true, Moved: true}}}
 		s.Node(s.leader).Server.Gate(report.Gate{Name: "m1", Instances: []report.Instance{flex, moved}})
-		s.Node(s.leader).Server.Router(report.Router{Accepted: 2, Late: 2, Refused: [fleet.RefusalCount]uint32{1: 3}})
+		served := map[string]report.Served{"flex": {Timings: []report.Timing{{PerTokenS: 0.5}, {PerTokenS: 0.5}}}}
+		s.Node(s.leader).Server.Router(report.Router{Accepted: 2, Late: 2, Served: served, Refused: [fleet.RefusalCount]uint32{1: 3}})
 		time.Sleep(10 * time.Second)
 		s.Cut(s.leader, s.followers...)
 		time.Sleep(100 * time.Second)

@@ -85,11 +85,6 @@ func (r *recorder) Gate(gate report.Gate) {
 				}
 			}
 		}
-		for _, finished := range instance.Finished {
-			users.Finished++
-			users.FirstTokenS += float64(finished.FirstTokenS)
-			users.PerTokenS += float64(finished.PerTokenS)
-		}
 	}
 }
 
@@ -97,10 +92,18 @@ func (r *recorder) Gate(gate report.Gate) {
 func (r *recorder) Router(router report.Router) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.period.Users.Accepted += int(router.Accepted)
-	r.period.Users.Late += int(router.Late)
+	users := &r.period.Users
+	users.Accepted += int(router.Accepted)
+	users.Late += int(router.Late)
 	for _, count := range router.Refused {
-		r.period.Users.Refused += int(count)
+		users.Refused += int(count)
+	}
+	for _, served := range router.Served {
+		for _, timing := range served.Timings {
+			users.Finished++
+			users.FirstTokenS += float64(timing.FirstTokenS)
+			users.PerTokenS += float64(timing.PerTokenS)
+		}
 	}
 }
 

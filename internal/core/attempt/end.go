@@ -38,12 +38,7 @@ type End struct {
 const CutOffReason = "most gates do not answer this router"
 
 // Finished says that the client has the whole answer.
-func (r *Request) Finished() {
-	if r.Deadlines.Late {
-		r.router.Tally.Late++
-	}
-	r.end(Completed, "")
-}
+func (r *Request) Finished() { r.end(Completed, "") }
 
 // Cancel ends the request, unless it has ended.
 func (r *Request) Cancel() {
@@ -56,6 +51,7 @@ func (r *Request) Cancel() {
 }
 
 func (r *Request) end(outcome Outcome, reason string) {
+	r.tallyDelivery()
 	r.State, r.End, r.reservation = Ended, End{Outcome: outcome, Reason: reason}, nil
 }
 

@@ -1,8 +1,6 @@
 package attempt
 
 import (
-	"cmp"
-
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -67,38 +65,4 @@ func (l *lossyGates) settle() bool {
 	again := l.passed > 0 && !l.settled
 	l.settled = l.settled || again
 	return again
-}
-
-// Deadlines judges an answer as its client sees it. A failover breaks the usual targets by design, so after one only the recovery gap counts.
-type Deadlines struct {
-	// sentS is when the client first asked, and lastS when it last got tokens.
-	sentS, lastS float64
-	tokens       int
-	// Late is set once a token has missed its target.
-	Late bool
-}
-
-// Delivered notes that the client has been sent tokens in all. queueS is the wait in the router's path now, both ways, and
-// promptTokens the best count known. If held is set, the engine may have kept tokens back, which are then due with the last.
-func (r *Request) Delivered(nowS, queueS float64, tokens, promptTokens int, held bool) {
-	d := &r.Deadlines
-	atS, dueAs := nowS+queueS/2, d.tokens
-	if r.Recoveries > 0 && !r.onTime || r.Resumed || r.Repeated {
-		sinceS := cmp.Or(d.lastS, d.sentS)
-		if d.lastS == 0 && !r.Resumed {
-			sinceS += r.Class.FirstTokenS(promptTokens)
-		}
-		d.Late = d.Late || !held && atS-sinceS > fleet.RecoveryGapS // one that is held back may start again, and has no deadline
-		d.lastS = atS
-		return
-	}
-	if tokens <= d.tokens {
-		return
-	}
-	if held {
-		dueAs = tokens - 1
-	}
-	dueS := d.sentS + r.Class.FirstTokenS(promptTokens) + float64(dueAs/max(r.Choices, 1))*r.Class.PerTokenS()
-	d.Late = d.Late || atS > dueS || !held && d.tokens > 0 && atS-d.lastS > r.Class.MaxGapS
-	d.lastS, d.tokens = atS, tokens
 }

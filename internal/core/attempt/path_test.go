@@ -178,3 +178,18 @@ func TestFarGatesAreLeftAloneUntilPingsFindThemNear(t *testing.T) {
 	pass(40, 0.001)
 	assert.Positive(t, askedFar())
 }
+
+func TestALateAnswerCountsThoughItsClientGivesUp(t *testing.T) {
+	s := newSite(1, 1)
+	r := s.begin(attempt.Spec{UnreadS: 2})
+	s.reply(r, fleet.Admitted)
+	r.Delivered(s.nowS+0.1, 0, 1, 0, false)
+	r.Delivered(s.nowS+0.3, 0, 11, 0, false)
+	r.Cancel()
+
+	served := s.Report().Served[r.Class.Name]
+	assert.EqualValues(t, 1, served.Late)
+	require.Len(t, served.Timings, 1)
+	assert.InDelta(t, 2.1, served.Timings[0].FirstTokenS, 1e-3, "the time that it lay unread counts")
+	assert.InDelta(t, 0.02, served.Timings[0].PerTokenS, 1e-4)
+}

@@ -38,9 +38,6 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		if unbroken && state.Up {
 			i.pool.learn(i, state, sinceS)
 		}
-		for at := range state.Finished {
-			e.service.finish(&state.Finished[at])
-		}
 		wasIdle := e.wasIdle[index]
 		idle := len(state.Running)+state.Foreign == 0
 		if wasIdle != idle || wasIdle && len(state.Finished) > 0 {
@@ -71,5 +68,5 @@ func (m *machine) store(states []report.Instance) {
 func (e *estimator) Router(nowS float64, router report.Router) {
 	e.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion, silentGates: int(router.SilentGates)}
 	e.contact.lastS = max(e.contact.lastS, nowS)
-	e.service.route(router)
+	e.service.route(router, e.classes)
 }

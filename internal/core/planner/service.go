@@ -22,26 +22,29 @@ type service struct {
 }
 
 type classService struct {
-	late                 float64
+	answers, late        float64
 	firstToken, perToken lengths.Histogram
 }
 
-func (s *service) finish(finished *report.Finished) {
-	if int(finished.Flow.Class()) >= len(s.classes) {
-		return
-	}
-	class := &s.classes[finished.Flow.Class()]
-	class.firstToken.Add(uint32(max(finished.FirstTokenS, 0) / firstTokenUnitS))
-	class.perToken.Add(uint32(finished.PerTokenS / perTokenUnitS))
-	if finished.Late {
-		class.late++
-	}
-}
-
-func (s *service) route(router report.Router) {
+// route takes a router's report. Routers are the only source, because a gate cannot see time that is lost after it.
+func (s *service) route(router report.Router, specs fleet.Classes) {
 	s.accepted += float64(router.Accepted)
 	for reason, count := range router.Refused {
 		s.refused[reason] += float64(count)
+	}
+	for id := range s.classes {
+		s.classes[id].add(router.Served[specs[id].Name])
+	}
+}
+
+func (c *classService) add(served report.Served) {
+	c.answers += float64(served.Answers)
+	c.late += float64(served.Late)
+	for _, timing := range served.Timings {
+		c.firstToken.Add(uint32(timing.FirstTokenS / firstTokenUnitS))
+		if timing.PerTokenS > 0 {
+			c.perToken.Add(uint32(timing.PerTokenS / perTokenUnitS))
+		}
 	}
 }
 
@@ -54,6 +57,7 @@ func (s *service) advance(elapsedS float64) {
 	}
 	for id := range s.classes {
 		class := &s.classes[id]
+		class.answers *= keep
 		class.late *= keep
 		class.firstToken.Fade(keep)
 		class.perToken.Fade(keep)
@@ -68,7 +72,7 @@ type Service struct {
 	Latency     []Latency          `json:"latency"`
 }
 
-// Latency is one class's, as its gates saw it.
+// Latency is one class's, as its clients saw it. The quantiles leave out answers that were held back or moved.
 type Latency struct {
 	Class             string  `json:"class"`
 	FirstTokenP50S    float64 `json:"first_token_p50_s"`
@@ -77,6 +81,7 @@ type Latency struct {
 	PerTokenP99Ms     float64 `json:"per_token_p99_ms"`
 	FirstTokenTargetS float64 `json:"first_token_target_s"`
 	PerTokenTargetMs  float64 `json:"per_token_target_ms"`
+	AnswersPerS       float64 `json:"answers_per_s"`
 	LatePerS          float64 `json:"late_per_s"`
 }
 
@@ -98,6 +103,7 @@ func (s *service) summary(specs fleet.Classes) Service {
 			PerTokenP99Ms:     class.perToken.Quantile(0.99) * perTokenUnitS * 1000,
 			FirstTokenTargetS: specs[id].FirstS,
 			PerTokenTargetMs:  specs[id].PerTokenMs,
+			AnswersPerS:       class.answers * perS,
 			LatePerS:          class.late * perS,
 		})
 	}

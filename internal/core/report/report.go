@@ -169,6 +169,8 @@ type Router struct {
 	SilentGates uint32 `cbor:"5,keyasint,omitempty"`
 	// Late counts the answers that missed a target at their clients.
 	Late uint32 `cbor:"6,keyasint,omitempty"`
+	// Served has the answers that ended, by the name of their class.
+	Served map[string]Served `cbor:"30,keyasint,omitempty"`
 	// QueueS is the longest wait in the router's own network while it is congested, and otherwise 0.
 	QueueS float32 `cbor:"7,keyasint,omitempty"`
 	// Starts are those whose time has come in a plan that it read from its disk.

@@ -46,7 +46,7 @@ func newMetrics(rt *Router) *metrics {
 	m := &metrics{
 		gateQueueS: queuesS.WithLabelValues("gates"), clientQueueS: queuesS.WithLabelValues("clients"),
 		late: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "ebbgate_router_late_total", Help: "Completed answers with a token that reached the client after its target, but for failovers.",
+			Name: "ebbgate_router_late_total", Help: "Answers with a token that reached the client after its target, whether or not they were finished.",
 		}, []string{"class"}),
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "ebbgate_router_requests_total", Help: "Chat requests, by how they ended.",

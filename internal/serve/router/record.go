@@ -57,7 +57,7 @@ func (c *call) record(err *chat.Error) {
 		rt.Log.Warn("an accepted request failed", "request_id", c.id, "code", err.Code, "error", why)
 	}
 	rt.metrics.requests.WithLabelValues(c.Class.Name, string(row.Outcome)).Inc()
-	if row.Outcome == requestlog.Completed && c.Deadlines.Late {
+	if c.Deadlines.Late {
 		rt.metrics.late.WithLabelValues(c.Class.Name).Inc()
 	}
 	if c.Class.Allows(c.model.Pool) {
