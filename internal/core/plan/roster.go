@@ -29,6 +29,8 @@ type Instance struct {
 	// Adapters are the LoRA adapters that the engine has loaded.
 	Adapters []string `cbor:",omitempty"`
 	Profile  model.Profile
+	// Accelerators has an id for each of the profile's. Engines that share an accelerator give the same id. A gate of 0.5.0 gives none.
+	Accelerators []uint64 `cbor:",omitempty"`
 }
 
 // Gate is what a gate declares when it joins.

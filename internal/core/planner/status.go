@@ -28,6 +28,7 @@ const (
 // model's, trimmed by the meter, and so a few seconds ahead of the meter itself.
 type Status struct {
 	metering.Status
+	Figures
 	State      State   `json:"state"`
 	CommandID  string  `json:"command_id"`
 	PowerKW    float64 `json:"power_kw"`
