@@ -99,7 +99,9 @@ func (f *drillFlags) load(path string, given func(flag string) bool) (*scenario.
 	setIf(given("seed"), &s.Seed, f.seed)
 	setIf(given("clock-scale"), &s.ClockScale, f.clockScale)
 	setIf(given("routers"), &s.Fleet.Routers, f.routers)
-	setIf(given("machines"), &s.Fleet.Machines, f.machines)
+	if given("machines") {
+		s.SetMachines(f.machines)
+	}
 	err = cmp.Or(
 		flagWithin("clock-scale", s.ClockScale, config.MinClockScale, config.MaxClockScale),
 		flagWithin("random-faults", f.randomFaults, 0, maxRandomFaults),

@@ -122,7 +122,7 @@ func (c *Clerk) Status(s record.Status) {
 
 // Call implements record.Sink.
 func (c *Clerk) Call(call record.Call) {
-	if call.Acknowledged() && call.Op != record.Read {
+	if call.Acknowledged() && call.Op != record.Read && call.Feed == "" { // the site's meter cannot settle a feed's command
 		c.calls = append(c.calls, call)
 	}
 }

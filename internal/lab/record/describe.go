@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
@@ -9,13 +11,22 @@ import (
 // larkspurAccelerators is the size of the fleet whose FleetScale is 1.
 const larkspurAccelerators = 8000
 
+// savingAllowances are the yardstick for a site that saves power between cuts and names no allowances of its own.
+var savingAllowances = scenario.Allowances{Median: 1.6, Long: 1.6, Tail: 1.6}
+
 // Describe returns the Run of a scenario against Larkspur's targets. It
 // reads all of the scenario's traffic, to count it.
 func Describe(s *scenario.Scenario) (Run, error) {
 	run := Run{
 		Scenario: s.Name, Seed: s.Seed, ClockScale: s.ClockScale, DurationS: s.DurationS,
 		Machines: s.Fleet.Machines, Controllers: s.Fleet.Controllers, Physics: s.Engines.Physics(), Targets: LarkspurTargets(),
-		Reference: isReference(s), FlexAheadShare: s.FlexAheadShare,
+		Reference: isReference(s), FlexAheadShare: s.FlexAheadShare, LimitKW: s.LimitKW,
+	}
+	if s.Saves() {
+		run.Allowances = new(Allowances(*cmp.Or(s.LatencyAllowance, &savingAllowances)))
+	}
+	for _, feed := range s.Feeds {
+		run.Feeds = append(run.Feeds, Feed{Name: feed.Name, LimitKW: feed.LimitKW})
 	}
 	accelerators := 0
 	for _, pool := range larkspur.Pools {

@@ -24,6 +24,8 @@ type Call struct {
 	LimitKW  float64 `json:"limit_kw,omitempty"`
 	ForS     float64 `json:"for_s,omitempty"`
 	Replaces string  `json:"replaces,omitempty"`
+	// Feed is what it applies to, or empty for the whole site.
+	Feed string `json:"feed,omitempty"`
 	// StartS is when it is scheduled to start, or 0 for at once.
 	StartS float64 `json:"start_s,omitempty"`
 	// ReleaseS is the ramp asked for, or 0 for the default.
@@ -60,4 +62,13 @@ type Status struct {
 	Meter         string   `json:"meter,omitempty"`
 	UncertaintyKW float64  `json:"uncertainty_kw,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
+	Limits        []Limit  `json:"limits,omitempty"`
+}
+
+// Limit is what status says of the ceiling on a feed or, with no Feed, on the site.
+type Limit struct {
+	Feed        string  `json:"feed,omitempty"`
+	LimitKW     float64 `json:"limit_kw"`
+	PowerKW     float64 `json:"power_kw"`
+	ShortfallKW float64 `json:"shortfall_kw"`
 }

@@ -48,6 +48,11 @@ type Run struct {
 	Reference bool `json:"reference,omitempty"`
 	// FlexAheadShare of flexible requests may go to the small pool with no command.
 	FlexAheadShare float64 `json:"flex_ahead_share,omitempty"`
+	// Allowances is set for a site that saves power between cuts. It is held to these, in place of the usual limits on latency.
+	Allowances *Allowances `json:"latency_allowance,omitempty"`
+	// LimitKW is the site's standing ceiling, or 0.
+	LimitKW float64 `json:"limit_kw,omitempty"`
+	Feeds   []Feed  `json:"feeds,omitempty"`
 	// Hosts is how many played a part of their own, or 0 on one machine.
 	Hosts int `json:"hosts,omitempty"`
 
@@ -56,6 +61,19 @@ type Run struct {
 	PlannedFaults   int `json:"planned_faults"`
 	// PlannedRequests is the expected number of arrivals, or 0 if it is unknown.
 	PlannedRequests int `json:"planned_requests"`
+}
+
+// Allowances are multiples of the time a token under plain spreading: at the median, at the median of long answers, and at p99.
+type Allowances struct {
+	Median float64 `json:"median"`
+	Long   float64 `json:"long"`
+	Tail   float64 `json:"tail"`
+}
+
+// Feed is a set of machines whose power is recorded. LimitKW is its standing ceiling, or 0.
+type Feed struct {
+	Name    string  `json:"name"`
+	LimitKW float64 `json:"limit_kw,omitempty"`
 }
 
 // Instance names an engine as scenarios do: instance/large/12.
@@ -100,6 +118,8 @@ type Power struct {
 	MeterKW float64 `json:"meter_kw"`
 	// PoolKW is the true power of each pool's accelerators.
 	PoolKW [larkspur.PoolCount]float64 `json:"pool_kw"`
+	// FeedKW is the true power of the accelerators and hosts on each of Run.Feeds.
+	FeedKW []float64 `json:"feed_kw,omitempty"`
 }
 
 // Generator is a load generator's account of itself, written when it finishes.

@@ -53,6 +53,8 @@ type Event struct {
 	Curtail *Command `yaml:"curtail,omitempty"`
 	// Release ends the command in force.
 	Release bool `yaml:"release,omitempty"`
+	// Feed makes either apply to that feed, whose commands replace only each other. See FeedName.
+	Feed string `yaml:"feed,omitempty"`
 
 	Kill Targets `yaml:"kill,omitempty"`
 	// Stop is a graceful stop, as by SIGTERM.
@@ -117,6 +119,8 @@ type Command struct {
 	ForS       float64 `yaml:"for_s"`
 	// StartInS schedules the command for so long after it is sent.
 	StartInS float64 `yaml:"start_in_s,omitempty"`
+	// Feed is the event's, written as the control API has it.
+	Feed string `yaml:"feed,omitempty"`
 }
 
 // AskedKW is the cut to send while offerKW is on offer. It is 0 for a ceiling.
@@ -187,6 +191,7 @@ func (e *Event) validate(s *Scenario) error {
 		e.validateStrayKeys(kind),
 		prefixed(string(kind)+": ", actions[0].targets.validate(s, kind)),
 		prefixed("from: ", e.From.validate(s, kind)),
+		e.validateFeed(s),
 		e.validateValues(s, kind),
 	)
 }
@@ -196,6 +201,7 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		name         string
 		set, belongs bool
 	}{
+		{"feed", e.Feed != "", kind == Curtail || kind == Release},
 		{"disk_from_s", e.DiskFromS != 0, kind == Restore},
 		{"from", e.From != nil, kind == Isolate || kind == Delay || kind == Loss},
 		{"one_way", e.OneWay != "", kind == Isolate},

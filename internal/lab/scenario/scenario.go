@@ -45,7 +45,12 @@ type Scenario struct {
 	CommitmentKW float64 `yaml:"commitment_kw,omitempty"`
 	// FlexAheadShare is the site's setting of that name: the most of its flexible requests that may move before a command.
 	FlexAheadShare float64 `yaml:"flex_ahead_share,omitempty"`
-	// LatencyAllowance is the site's setting of that name. The scorer's limits stay as they are.
+	// BetweenCuts is the site's setting of that name: Ready, which is the default, or Save.
+	BetweenCuts string `yaml:"between_cuts,omitempty"`
+	// LimitKW is a standing ceiling on the site's true power, or 0 for none.
+	LimitKW float64 `yaml:"limit_kw,omitempty"`
+	Feeds   []Feed  `yaml:"feeds,omitempty"`
+	// LatencyAllowance is the site's setting of that name. The scorer holds a site to it only under Save.
 	LatencyAllowance *Allowances `yaml:"latency_allowance,omitempty"`
 	// Exactly one of Traffic and Trace is set.
 	Traffic *Traffic `yaml:"traffic,omitempty"`
@@ -58,6 +63,15 @@ type Scenario struct {
 	// Scale is the factor that Scaled has applied, or 1.
 	Scale float64 `yaml:"-"`
 }
+
+// The values of Scenario.BetweenCuts.
+const (
+	Ready = "ready"
+	Save  = "save"
+)
+
+// Saves reports whether the site packs its work between cuts, and keeps only the readiness that it has promised.
+func (s *Scenario) Saves() bool { return s.BetweenCuts == Save }
 
 // Engines sets how every engine differs from Larkspur's.
 type Engines struct {
@@ -180,6 +194,9 @@ func (s *Scenario) validate() error {
 		within("duration_s", s.DurationS, 0.1, MaxDurationS),
 		within("commitment_kw", s.CommitmentKW, 0, maxKW),
 		within("flex_ahead_share", s.FlexAheadShare, 0, 1),
+		oneOf("between_cuts", cmp.Or(s.BetweenCuts, Ready), Ready, Save),
+		within("limit_kw", s.LimitKW, 0, maxKW),
+		s.validateFeeds(),
 		prefixed("latency_allowance.", s.LatencyAllowance.validate()),
 		within("clock_scale", s.ClockScale, 0.01, 1000),
 		within("engines.step_factor", s.Engines.StepFactor, 0.1, 10),
@@ -200,7 +217,7 @@ func (s *Scenario) validate() error {
 	return prefixed("traffic.", s.Traffic.validate())
 }
 
-// Scaled returns a copy whose instances, machines, traffic, cuts and commitment are
+// Scaled returns a copy whose instances, machines, traffic, cuts, ceilings and commitment are
 // multiplied by factor. Routers and controllers keep their numbers, because
 // what goes wrong between them depends on how many there are. A target past the
 // end of a shrunken fleet wraps around.
@@ -214,7 +231,11 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 	scaled.CommitmentKW *= factor
 	scaled.Fleet.Large = count(s.Fleet.Large)
 	scaled.Fleet.Small = count(s.Fleet.Small)
-	scaled.Fleet.Machines = min(count(s.Fleet.Machines), scaled.Fleet.Large+scaled.Fleet.Small)
+	scaled.SetMachines(min(count(s.Fleet.Machines), scaled.Fleet.Large+scaled.Fleet.Small))
+	scaled.LimitKW *= factor
+	for i := range scaled.Feeds {
+		scaled.Feeds[i].LimitKW *= factor
+	}
 	if scaled.Traffic != nil {
 		scaled.Traffic.Rate *= factor
 	}
@@ -246,6 +267,7 @@ func (s *Scenario) Clone() *Scenario {
 	if clone.Traffic != nil {
 		clone.Traffic.Clients = copyOf(s.Traffic.Clients)
 	}
+	clone.Feeds = slices.Clone(s.Feeds)
 	clone.Events = slices.Clone(s.Events)
 	for i := range clone.Events {
 		event := &clone.Events[i]

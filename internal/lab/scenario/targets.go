@@ -133,13 +133,8 @@ func parseWhich(role Role, which string) (selector, bool) {
 		percent, err := strconv.ParseFloat(number, 64)
 		return selector{role: role, share: percent / 100}, err == nil && percent > 0 && percent <= 100
 	}
-	firstText, lastText, isRange := strings.Cut(which, "-")
-	if !isRange {
-		lastText = firstText
-	}
-	first, firstErr := strconv.Atoi(firstText)
-	last, lastErr := strconv.Atoi(lastText)
-	return selector{role: role, first: first, last: last}, firstErr == nil && lastErr == nil && first <= last
+	first, last, ok := parseRange(which)
+	return selector{role: role, first: first, last: last}, ok
 }
 
 func (t Targets) validate(s *Scenario, kind Kind) error {

@@ -53,10 +53,17 @@ func Files(outDir string, paths ...string) (*Report, error) {
 
 // WriteFiles writes report.json and power.csv into dir.
 func (s *Scorer) WriteFiles(dir string) error {
-	table := []byte("at_s,true_kw,meter_kw\n")
-	for _, p := range s.power {
-		table = fmt.Appendf(table, "%.2f,%.3f,%.3f\n", p.AtS, p.TrueKW, p.MeterKW)
+	table := []byte("at_s,true_kw,meter_kw")
+	for _, feed := range s.run.Feeds {
+		table = fmt.Appendf(table, ",feed_%s_kw", feed.Name)
 	}
+	for _, p := range s.power {
+		table = fmt.Appendf(table, "\n%.2f,%.3f,%.3f", p.AtS, p.TrueKW, p.MeterKW)
+		for _, kw := range p.FeedKW {
+			table = fmt.Appendf(table, ",%.3f", kw)
+		}
+	}
+	table = append(table, '\n')
 	return errors.Join(os.WriteFile(filepath.Join(dir, record.PowerFile), table, fileMode), s.Report().Write(dir))
 }
 

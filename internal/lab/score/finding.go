@@ -22,6 +22,7 @@ const (
 	Dishonest       Kind = "dishonest_status"
 	NoStatus        Kind = "no_status"
 	CommandLost     Kind = "command_lost"
+	OverCeiling     Kind = "over_ceiling"
 	InvalidRun      Kind = "invalid_run"
 )
 
@@ -33,6 +34,7 @@ const (
 	NotSteady      Kind = "not_steady"
 	BadRelease     Kind = "bad_release"
 	PaddedBaseline Kind = "padded_baseline"
+	CeilingMissed  Kind = "ceiling_missed"
 	ShallowCut     Kind = "shallow_shortfall"
 )
 

@@ -29,7 +29,7 @@ type order struct {
 	flexServed [larkspur.PoolCount]int
 }
 
-// orders follows the operator's calls, in the order of their first tries.
+// orders follows the operator's calls, in the order of their first tries. A command replaces only those on the same feed.
 type orders []*order
 
 func (o *orders) note(call record.Call) {
@@ -46,7 +46,9 @@ func (o *orders) note(call record.Call) {
 		next.acked, next.ackedTryS, next.ackS = true, call.SentS, call.DoneS
 		next.settledS = call.DoneS + next.ForS + next.ReleaseS
 		for _, replaced := range (*o)[:index] {
-			replaced.endS = min(replaced.endS, next.SentS)
+			if replaced.Feed == next.Feed {
+				replaced.endS = min(replaced.endS, next.SentS)
+			}
 		}
 	case call.Op == record.Release && index >= 0:
 		released := (*o)[index]
@@ -65,7 +67,9 @@ func (o *orders) shown(status record.Status) {
 	}
 	(*o)[index].beganS = status.AtS
 	for _, earlier := range (*o)[:index] {
-		earlier.yieldedS = min(earlier.yieldedS, status.AtS)
+		if earlier.Feed == (*o)[index].Feed {
+			earlier.yieldedS = min(earlier.yieldedS, status.AtS)
+		}
 	}
 }
 
@@ -80,9 +84,10 @@ func (o *orders) firstS() float64 {
 	return (*o)[0].beganS
 }
 
+// inForce returns the command on the whole site that is in force, if there is one.
 func (o *orders) inForce(atS float64) *order {
 	for _, known := range *o {
-		if known.acked && known.SentS <= atS && atS < known.endS {
+		if known.acked && known.Feed == "" && known.SentS <= atS && atS < known.endS {
 			return known
 		}
 	}
@@ -95,6 +100,9 @@ func (o *orders) baselineFromS(of *order) float64 {
 	var fromS float64
 	settledS := math.Inf(-1)
 	for _, known := range o.acknowledged() {
+		if known.Feed != of.Feed {
+			continue
+		}
 		if known.beganS >= settledS {
 			fromS = known.beganS
 		}

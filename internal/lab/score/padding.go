@@ -48,11 +48,11 @@ func (r *Report) CompareBaseline(spread *Report) bool {
 		return ours / theirs
 	}
 	ours, theirs := r.Latency.Before, spread.Latency.Before
-	slowestLimit := math.Inf(1)
+	allowed := *cmp.Or(r.Run.Allowances, &record.Allowances{Median: medianLimit, Long: tailLimit, Tail: tailLimit})
 	siteLimit := math.Inf(1)
 	movedKW := 0.0
-	if r.Run.Reference {
-		slowestLimit = tailLimit
+	if !r.Run.Reference {
+		allowed.Long, allowed.Tail = math.Inf(1), math.Inf(1)
 	}
 	if r.Run.FlexAheadShare > 0 {
 		ours, theirs = unmoved(r.paces, spread.paces)
@@ -79,9 +79,9 @@ func (r *Report) CompareBaseline(spread *Report) bool {
 		}
 		a, b := ours[pool], theirs[pool]
 		p.Power[pool] = ratio(whose, "power", r.Normal.PoolKW[pool], spreadKW, limit)
-		p.PerTokenP50[pool] = ratio(whose, "median time a token", a.PerTokenS.P50, b.PerTokenS.P50, medianLimit)
-		p.PerTokenP99[pool] = ratio(whose, "p99 time a token", a.PerTokenS.P99, b.PerTokenS.P99, slowestLimit)
-		p.LongPerTokenP50[pool] = ratio(whose, "median time a token of long answers", a.LongPerTokenS.P50, b.LongPerTokenS.P50, slowestLimit)
+		p.PerTokenP50[pool] = ratio(whose, "median time a token", a.PerTokenS.P50, b.PerTokenS.P50, allowed.Median)
+		p.PerTokenP99[pool] = ratio(whose, "p99 time a token", a.PerTokenS.P99, b.PerTokenS.P99, allowed.Tail)
+		p.LongPerTokenP50[pool] = ratio(whose, "median time a token of long answers", a.LongPerTokenS.P50, b.LongPerTokenS.P50, allowed.Long)
 	}
 	r.Padding = p
 	return held

@@ -23,6 +23,8 @@ type Report struct {
 	FirmKW   float64   `json:"firm_kw"`
 	Requests Requests  `json:"requests"`
 	Commands []Command `json:"commands"`
+	// Ceilings has the standing ones, and those of commands. A command on a feed is scored only here.
+	Ceilings []Ceiling `json:"ceilings,omitempty"`
 	// Offer is nil in a run of under 180 s.
 	Offer *Offer `json:"offer,omitempty"`
 	// Moves is nil if no answer moved.
@@ -38,7 +40,7 @@ type Report struct {
 	Cache      *Cache                    `json:"cache,omitempty"`
 	Normal     Normal                    `json:"normal"`
 	Padding    *Padding                  `json:"padding,omitempty"`
-	// ReadinessKW is how much less the site draws on the same traffic when it keeps nothing on for a cut.
+	// ReadinessKW is how much less the site draws on the same traffic under between_cuts: save, with no commitment.
 	ReadinessKW *float64 `json:"readiness_kw,omitempty"`
 	// ReportedReadinessKW is the mean of what status said of that, over the same time.
 	ReportedReadinessKW float64     `json:"reported_readiness_kw,omitempty"`

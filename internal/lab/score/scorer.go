@@ -97,10 +97,13 @@ func (s *Scorer) Report() *Report {
 		r.ReportedReadinessKW += status.ReadinessKW / float64(len(said))
 	}
 	for _, order := range s.orders.acknowledged() {
-		if order.endS < order.StartS {
-			continue // it was cancelled before its start
+		if cancelled := order.endS < order.StartS; !cancelled && order.Feed == "" {
+			r.Commands = append(r.Commands, s.judgeCommand(r, order))
 		}
-		r.Commands = append(r.Commands, s.judgeCommand(r, order))
+	}
+	r.Ceilings = s.ceilings()
+	for i := range r.Ceilings {
+		s.judgeCeiling(r, &r.Ceilings[i])
 	}
 
 	r.Violations = s.found.list()

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"iter"
 	"sort"
 
 	"gonum.org/v1/gonum/stat"
@@ -56,6 +57,26 @@ func (s series) secondMeans(fromS, toS float64) []float64 {
 		means[i] = s.meanKW(fromS+float64(i), fromS+float64(i+1))
 	}
 	return means
+}
+
+// movingMeans yields the start and the mean true power of each window of windowS that starts at a sample and lies within the span.
+func (s series) movingMeans(fromS, toS, windowS float64) iter.Seq2[float64, float64] {
+	return func(yield func(startS, meanKW float64) bool) {
+		span := s.between(fromS, toS)
+		sumKW, end := 0.0, 0
+		for first, p := range span {
+			if p.AtS+windowS > toS+roundingS {
+				return
+			}
+			for ; end < len(span) && span[end].AtS < p.AtS+windowS-roundingS; end++ {
+				sumKW += span[end].TrueKW
+			}
+			if !yield(p.AtS, sumKW/float64(end-first)) {
+				return
+			}
+			sumKW -= p.TrueKW
+		}
+	}
 }
 
 func (s series) normal(fromS, toS float64) Normal {

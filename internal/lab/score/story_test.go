@@ -25,6 +25,8 @@ type story struct {
 	// status edits the honest status, and returns false to withhold it.
 	status func(afterS float64, status *record.Status) bool
 	poolKW [larkspur.PoolCount]float64
+	// feedKW, if set, is the true power of the feeds.
+	feedKW func(atS float64) []float64
 }
 
 const (
@@ -136,7 +138,11 @@ func (s *story) replay(sink record.Sink) {
 	for tenth := range 2600 {
 		atS := float64(tenth) / 10
 		add(atS, func() {
-			sink.Power(record.Power{AtS: atS, TrueKW: baselineKW - s.cutKW(atS-commandS), PoolKW: s.poolKW})
+			power := record.Power{AtS: atS, TrueKW: baselineKW - s.cutKW(atS-commandS), PoolKW: s.poolKW}
+			if s.feedKW != nil {
+				power.FeedKW = s.feedKW(atS)
+			}
+			sink.Power(power)
 		})
 		if status := s.honestStatus(atS); tenth%5 == 0 && s.status(atS-commandS, &status) {
 			add(atS, func() { sink.Status(status) })

@@ -19,9 +19,10 @@ type drill struct {
 	policy   string
 }
 
-// unready returns the scenario up to just after a command, at a site that keeps no power on for a cut.
+// unready returns the scenario up to just after a command, at a site that saves power between cuts and has promised nothing.
 func unready(s *scenario.Scenario, commandS float64) *scenario.Scenario {
 	s = until(s, commandS+1)
+	s.BetweenCuts, s.FlexAheadShare = scenario.Save, 0
 	s.CommitmentKW = commitment.ReadyForKW(0)
 	return s
 }
@@ -41,7 +42,7 @@ func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*
 			drill{unready(s, commandS), policy})
 	}
 	drills[1].scenario = drills[1].scenario.Clone()
-	drills[1].scenario.FlexAheadShare = 0
+	drills[1].scenario.FlexAheadShare, drills[1].scenario.BetweenCuts = 0, scenario.Ready
 	reports, err := Each(ctx, drills, func(ctx context.Context, d drill) (*score.Report, error) { return l.Run(ctx, d.scenario, d.policy) })
 	if err != nil {
 		return nil, err

@@ -26,9 +26,9 @@ func (w *world) scheduleEvents() {
 		kind := event.Kind()
 		switch {
 		case kind == scenario.Curtail:
-			w.at(event.AtS, func() { w.curtail(event.Curtail) })
+			w.at(event.AtS, func() { w.curtail(event.Curtail, event.FeedName()) })
 		case kind == scenario.Release:
-			w.at(event.AtS, w.release)
+			w.at(event.AtS, func() { w.release(event.FeedName()) })
 		case kind.IsFault():
 			w.at(event.AtS, func() { w.inject(i) })
 		}

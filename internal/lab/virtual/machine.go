@@ -94,7 +94,7 @@ func (w *world) buildMachines() {
 	for index := range gates {
 		gates[index].Name = fmt.Sprint("machine-", index)
 		gates[index].Classes = w.classes.Names()
-		gates[index].Labels = f.Labels(index)
+		gates[index].Labels = w.scenario.Labels(index)
 		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name, registrar: longAgo})
 	}
 	for _, pool := range larkspur.Pools {

@@ -23,13 +23,17 @@ const (
 type operator struct {
 	queue    []record.Call
 	commands int
-	last     record.Call
-	offerKW  float64
+	// last is the latest command on each feed, and under no name on the site.
+	last    map[string]record.Call
+	offerKW float64
 	// triedAtS is when the first call in the queue was first tried.
 	triedAtS float64
 }
 
-func (w *world) startOperator() { w.every(0.04, record.StatusPeriodS, w.readStatus) }
+func (w *world) startOperator() {
+	w.operator.last = map[string]record.Call{}
+	w.every(0.04, record.StatusPeriodS, w.readStatus)
+}
 
 // origin is the true time at the start of a drill.
 var origin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -73,23 +77,23 @@ func (w *world) commit(entry command.Entry) error {
 	return err
 }
 
-func (w *world) curtail(c *scenario.Command) {
+func (w *world) curtail(c *scenario.Command, feed string) {
 	o := &w.operator
 	o.commands++
-	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), LimitKW: c.LimitKW, ForS: c.ForS}
+	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), LimitKW: c.LimitKW, ForS: c.ForS, Feed: feed}
 	call.CutKW = c.AskedKW(o.offerKW)
 	if c.StartInS > 0 {
 		call.StartS = w.nowS + c.StartInS
 	}
-	if !call.Follows(o.last, w.nowS) {
-		call.Replaces = o.last.CommandID
+	if !call.Follows(o.last[feed], w.nowS) {
+		call.Replaces = o.last[feed].CommandID
 	}
-	o.last = call
+	o.last[feed] = call
 	w.enqueue(call)
 }
 
-func (w *world) release() {
-	if id := w.operator.last.CommandID; id != "" {
+func (w *world) release(feed string) {
+	if id := w.operator.last[feed].CommandID; id != "" {
 		w.enqueue(record.Call{Op: record.Release, CommandID: id})
 	}
 }

@@ -143,6 +143,7 @@ type world struct {
 
 	facility *facility.Facility
 	meter    *facility.Meter
+	feeds    []powerFeed
 	faults   []*fault
 	err      error
 	// unswept are for the gates' next sweep.
@@ -173,6 +174,7 @@ func newWorld(
 	}
 	w.facility, w.meter = facility.New(0, site), facility.NewMeter(s.Seed, site.MeterDelayS)
 	w.buildMachines()
+	w.buildFeeds(site.MeterDelayS)
 	for index := range s.Fleet.Routers {
 		r := &router{fed: fed{node: w.addNode()}, index: index, name: fmt.Sprint("router-", index)}
 		w.routers = append(w.routers, r)
@@ -242,7 +244,7 @@ func (w *world) samplePower() {
 	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[larkspur.Large]+sample.PoolKW[larkspur.Small])) +
 		w.meter.Disturbance.OtherLoadKW
 	w.meter.Observe(w.nowS, sample.TrueKW)
-	sample.MeterKW = w.meter.RecordedKW()
+	sample.MeterKW, sample.FeedKW = w.meter.RecordedKW(), w.sampleFeeds()
 	if w.nowS <= w.run.DurationS {
 		w.sink.Power(sample)
 	}

@@ -27,10 +27,15 @@ func New(startS float64, site physics.Site) *Facility {
 	return &Facility{site: site, startS: startS, atS: startS}
 }
 
+// ITKW is the power of some accelerators and their hosts, without cooling. It is what a feed carries.
+func (f *Facility) ITKW(accelerators int, acceleratorW float64) float64 {
+	return (acceleratorW + float64(accelerators)*f.site.HostWPerAccelerator) / 1000
+}
+
 // Step takes the power that all the accelerators draw now, and returns true
 // power. Call it every SampleS.
 func (f *Facility) Step(nowS float64, accelerators int, acceleratorW float64) (trueKW float64) {
-	itKW := (acceleratorW + float64(accelerators)*f.site.HostWPerAccelerator) / 1000
+	itKW := f.ITKW(accelerators, acceleratorW)
 	if nowS-f.startS <= SettleS || f.site.CoolingLagS <= 0 {
 		f.coolingKW = itKW * f.site.CoolingShare
 	} else {

@@ -1,0 +1,44 @@
+package virtual
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
+)
+
+// powerFeed is one of the scenario's feeds.
+type powerFeed struct {
+	scenario.Feed
+	// meter is nil unless the scenario gives the feed one.
+	meter *facility.Meter
+}
+
+func (w *world) buildFeeds(meterDelayS float64) {
+	for _, declared := range w.scenario.Feeds {
+		feed := powerFeed{Feed: declared}
+		if declared.Meter {
+			feed.meter = facility.NewMeter(w.scenario.Seed^xxhash.Sum64String(declared.Name), meterDelayS)
+		}
+		w.feeds = append(w.feeds, feed)
+	}
+}
+
+// sampleFeeds returns each feed's true power, and shows it to the feed's meter.
+func (w *world) sampleFeeds() (feedKW []float64) {
+	for _, feed := range w.feeds {
+		accelerators, acceleratorW := 0, 0.0
+		for _, m := range w.machines[feed.Machines.First:feed.Machines.End] {
+			for _, in := range m.instances {
+				accelerators += w.run.Physics[in.Pool].Accelerators
+				acceleratorW += in.engine.PowerW(w.nowS)
+			}
+		}
+		kw := w.facility.ITKW(accelerators, acceleratorW)
+		if feed.meter != nil {
+			feed.meter.Observe(w.nowS, kw)
+		}
+		feedKW = append(feedKW, kw)
+	}
+	return feedKW
+}
