@@ -31,6 +31,7 @@ func (r *Report) Summary() string {
 	for i := range r.Commands {
 		p.command(&r.Commands[i])
 	}
+	p.ceilings(r.Ceilings)
 	p.latency(&r.Latency)
 	p.cache(r.Cache)
 	p.findings("Target missed", r.Misses, 1)
@@ -101,8 +102,9 @@ func (p *page) lateness(l *Lateness) {
 	worst("gate", l.Gates)
 }
 
+var yes = map[bool]string{true: "yes", false: "no"}
+
 func (p *page) command(c *Command) {
-	yes := map[bool]string{true: "yes", false: "no"}
 	p.line("\nCut of %.0f kW at %.0f s, from a baseline of %.0f kW (%.0f kW was on offer)", c.CutKW, c.AtS, c.BaselineKW, c.AvailableKW)
 	p.line("  t90 %s; %.0f kW at 10 s; peak %.1f kW; from %d s, mean %.1f and least %.1f kW",
 		c.T90S, c.At10KW, c.PeakKW, c.MeanFromS, c.MeanKW, c.LeastKW)
@@ -116,6 +118,16 @@ func (p *page) command(c *Command) {
 	}
 	if c.ReleaseOverShare != nil {
 		p.line("  release: at most %+.2f%% on the same traffic with no command", 100**c.ReleaseOverShare)
+	}
+}
+
+func (p *page) ceilings(all []Ceiling) {
+	if len(all) > 0 {
+		p.line("\nCeilings")
+	}
+	for i := range all {
+		c := &all[i]
+		p.line("  %s: %.0f kW from %.0f s; highest 10 s mean %.1f kW; held: %s", c.Name(), c.LimitKW, c.FromS, c.HighestKW, yes[c.Held])
 	}
 }
 
