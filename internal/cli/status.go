@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,11 +74,16 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	printFact(w, "Available", "%s firm, if called now; %s with %d minutes' notice",
 		formatPower(s.AvailableKW), formatPower(s.AvailableWithNoticeKW), plan.NoticeS/60)
+	if least := s.LeastOffer; least != nil {
+		printFact(w, "Least offer", "%s, at %s, in the last %s", formatPower(least.KW), formatInstant(least.At),
+			time.Duration(least.OverS)*time.Second)
+	}
 	printFact(w, "Rack loss", "%s would be firm even if the largest rack failed", formatPower(s.AvailableAfterRackLossKW))
 	if s.CommitmentKW > 0 {
 		printFact(w, "Commitment", "%s", formatPower(s.CommitmentKW))
 	}
-	printFact(w, "Readiness", "%s is kept on only so that there is something to cut", formatPower(s.ReadinessKW))
+	printFact(w, "Readiness", "%s is kept on only so that there is something to cut: %.0f %s a day, at %g a MWh",
+		formatPower(s.ReadinessKW), s.ReadinessCost.PerDay, s.ReadinessCost.Currency, s.ReadinessCost.PerMWh)
 	if s.FlexShare > 0 {
 		why := "for the cut"
 		if s.Uncut() {

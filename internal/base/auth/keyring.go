@@ -164,15 +164,20 @@ func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		secret = r.Header.Get("X-Api-Key") // as Anthropic's clients send it
 	}
+	noun := "token" // as the docs and the dashboard call an operator's or a node's secret
+	if needed == Chat {
+		noun = "key"
+	}
 	if secret == "" {
-		return nil, chat.Errorf(http.StatusUnauthorized, "invalid_api_key", "send a key in the header Authorization: Bearer KEY")
+		return nil, chat.Errorf(http.StatusUnauthorized, "invalid_api_key",
+			"send a %s in the header Authorization: Bearer %s", noun, strings.ToUpper(noun))
 	}
 	key := k.Find(secret)
 	switch {
 	case key == nil:
-		return nil, chat.Errorf(http.StatusUnauthorized, "invalid_api_key", "the key is not known")
+		return nil, chat.Errorf(http.StatusUnauthorized, "invalid_api_key", "the %s is not known", noun)
 	case !key.Role.Allows(needed):
-		return nil, chat.Errorf(http.StatusForbidden, "wrong_role", "the key %q has the role %s, and this needs %s", key.Name, key.Role, needed)
+		return nil, chat.Errorf(http.StatusForbidden, "wrong_role", "the %s %q has the role %s, and this needs %s", noun, key.Name, key.Role, needed)
 	}
 	lobby.Vouch(r.Context())
 	return key, nil

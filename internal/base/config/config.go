@@ -56,6 +56,7 @@ type Config struct {
 	FlexAheadShare   float64          `yaml:"flex_ahead_share,omitempty"`
 	LatencyAllowance fleet.Allowances `yaml:"latency_allowance"`
 	Site             model.Site       `yaml:"site"`
+	EnergyPrice      EnergyPrice      `yaml:"energy_price,omitempty"`
 	Meter            Meter            `yaml:"meter,omitempty"`
 	Grid             Grid             `yaml:"grid,omitempty"`
 	// JoinTokens lets gates join up to 50 ms of a stream's tokens into one write.
@@ -194,6 +195,7 @@ func (c *Config) Validate() error {
 	c.validateControllers(&found)
 	c.validateModels(&found)
 	c.validateClasses(&found, c.ClassTable())
+	c.EnergyPrice.validate(&found)
 	c.Meter.validate(&found)
 	c.Grid.validate(&found)
 	c.validateMachines(&found)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -47,6 +48,8 @@ type Config struct {
 	Keys   *auth.Keyring
 	Clock  clock.Clock
 	Log    *slog.Logger
+	// EnergyPrice, if set, gives the present setting.
+	EnergyPrice func() config.EnergyPrice
 }
 
 // Server answers the control API. Any controller checks the key; the leader does the rest.

@@ -33,6 +33,9 @@ type Status struct {
 	StandIn    string  `json:"stand_in,omitempty"`
 	RecordAgeS float64 `json:"record_age_s,omitempty"`
 	Health     Health  `json:"health"`
+	// LeastOffer is nil for the first minutes of a site's life.
+	LeastOffer    *LeastOffer   `json:"least_offer,omitempty"`
+	ReadinessCost ReadinessCost `json:"readiness_cost"`
 	// At is the site's time.
 	At time.Time `json:"at"`
 	// Command is in force or being released; Next is the first that is scheduled.
@@ -72,6 +75,7 @@ func (s *Server) Status() (Status, error) {
 
 func (s *Server) describe(account loop.Account) Status {
 	status := Status{Status: account.Shown(), Leader: s.cfg.Ledger.Name(), At: s.cfg.Ledger.Now()}
+	status.LeastOffer, status.ReadinessCost = s.leastOffer(account.LeastOffer, status.At), s.readinessCost(status.ReadinessKW)
 	if account.Leaderless {
 		status.Leader, status.Leaderless, status.StandIn, status.RecordAgeS = "", true, status.Leader, account.RecordAgeS
 		status.Warnings = []string{"no controller leads: recorded commands go on, but none can be given, read or released"}

@@ -64,11 +64,14 @@ func (s *spell) leadS(levelKW float64) float64 {
 // The account keeps the forecast, by which commands for later are still judged.
 func (a Account) Shown() planner.Status {
 	status := a.Status
-	if a.OutOfTouch || a.Restored != "" {
+	if !a.callable() {
 		status.AvailableKW, status.AvailableWithNoticeKW, status.AvailableAfterRackLossKW = 0, 0, 0
 	}
 	return status
 }
+
+// callable reports whether a new command could be recorded, and would reach the gates.
+func (a Account) callable() bool { return !a.OutOfTouch && a.Restored == "" && !a.Leaderless }
 
 // OutOfReach says why a scheduled command looks like too much even with full notice, or is empty.
 func (a Account) OutOfReach(r command.Request) string {

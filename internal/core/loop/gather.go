@@ -123,9 +123,10 @@ func (l *Loop) Behind(agenda command.Agenda) bool {
 
 // Handover is what a planning controller leaves to its successor. It is stored, so its fields keep their names.
 type Handover struct {
-	// Lost and Readiness are timed from AtS.
+	// Lost, Readiness and OfferLows are timed from AtS.
 	Lost                 LostBaselines `cbor:",omitempty"`
 	Readiness            command.ReadinessLog
+	OfferLows            *OfferLows `cbor:",omitempty"`
 	UnderCommitmentShare float64
 	// AtS is when it was made, on its maker's clock.
 	AtS     float64
@@ -166,6 +167,7 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 	case held.Epoch == l.lead.Epoch && held.Term == l.lead.Term:
 		s.version.Seq = held.Seq // a leader that lost its quorum for a moment leads again in the same term
 	}
+	s.offerLows = newOfferLows(nowS)
 	if left != nil {
 		s.inherit(nowS, left, leftAtS)
 	}
@@ -192,6 +194,9 @@ func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 	s.noteHeldBack(leftAtS, left.HeldBackS)
 	s.lost = left.Lost.shifted(0, leftAtS)
 	s.readiness, s.underShare = left.Readiness.Shifted(leftAtS), left.UnderCommitmentShare
+	if left.OfferLows != nil {
+		s.offerLows = left.OfferLows.shifted(leftAtS)
+	}
 	for name, silentS := range left.Routers {
 		heardAtS := leftAtS - silentS
 		if silentS < deadS {

@@ -56,6 +56,7 @@ type spell struct {
 	heldFromS, heldToS float64
 	readiness          command.ReadinessLog
 	underShare         float64
+	offerLows          OfferLows
 
 	// told are the starts that gates made by their schedule, and started all that the record lacks.
 	told    []plan.Start
@@ -110,6 +111,7 @@ type Account struct {
 	ReportAgeS float64
 	// UnderCommitmentShare is how much of the last half minute or so the offer was under the commitment, with nothing held back.
 	UnderCommitmentShare float64
+	LeastOffer           LeastOffer
 	// Week is nil unless the commitment differs by the hour.
 	Week *commitment.Week
 	// Started are the starts that the record lacks. A leader puts them in its next entry.
@@ -184,6 +186,8 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	} else {
 		s.version.Seq++
 	}
+	s.offerLows = s.offerLows.with(nowS, made.Status.AvailableKW, decision.Account.callable())
+	decision.Account.LeastOffer = s.offerLows.least(nowS)
 	made.Plan.Version, made.Plan.Digest, made.Plan.Marks = s.version, agenda.Digest, agenda.Marks.Latest()
 
 	current := basis{digest: agenda.Digest, roster: s.roster}
@@ -280,6 +284,7 @@ func (s *spell) handover(nowS float64) *Handover {
 	}
 	left.Lost = s.lost.shifted(nowS, -nowS)
 	left.Readiness, left.UnderCommitmentShare = s.readiness.Shifted(-nowS), s.underShare
+	left.OfferLows = new(s.offerLows.shifted(-nowS))
 	for name, heardAtS := range s.routers {
 		left.Routers[name] = nowS - heardAtS
 		if nowS-heardAtS > forgetS {

@@ -34,7 +34,7 @@ func (r *Report) Summary() string {
 	p.ceilings(r.Ceilings)
 	p.latency(&r.Latency)
 	p.cache(r.Cache)
-	p.findings("Target missed", r.Misses, 1)
+	p.findings("Off target, though no promise is broken by it", r.Misses, 1)
 	p.findings("VIOLATION", r.Violations, 3)
 	if r.Passed {
 		p.line("\nPASS: every promise held.")
