@@ -1,0 +1,42 @@
+"""vLLM's command line, on a CPU. `launch.py serve ...` and `launch.py bench ...` take vLLM's own arguments.
+
+Python runs this file's top level again in each process that vLLM spawns, so they all get the same set-up.
+"""
+
+import os
+import signal
+import sys
+import threading
+
+import vllm.platforms
+
+import absent
+
+absent.install()
+# The package was built for CUDA, so it would not choose the CPU platform that it contains.
+vllm.platforms.builtin_platform_plugins.clear()
+vllm.platforms.builtin_platform_plugins["cpu"] = lambda: "vllm.platforms.cpu.CpuPlatform"
+
+
+def end_with_the_test() -> None:
+    """The test holds standard input open. However it ends, this process group then ends too."""
+    while os.read(0, 1):
+        pass
+    os.killpg(0, signal.SIGKILL)
+
+
+def main() -> None:
+    threading.Thread(target=end_with_the_test, daemon=True).start()
+    if sys.argv[1] == "serve":
+        from vllm import ModelRegistry
+        from vllm.model_executor.models.qwen3 import Qwen3ForCausalLM
+
+        # Given only the class's name, vLLM starts one more interpreter to inspect it, which takes seconds.
+        ModelRegistry.register_model("Qwen3ForCausalLM", Qwen3ForCausalLM)
+    from vllm.entrypoints.cli.main import main as vllm_main
+
+    vllm_main()
+
+
+if __name__ == "__main__":
+    main()
