@@ -34,9 +34,17 @@ func (b tab) fillForm(cut string, at time.Time) {
 	}
 }
 
+// pressesWithdrawnButton waits for the page to withdraw a confirmation. A press could come just before that, so it makes one too.
+func (b tab) pressesWithdrawnButton() {
+	b.t.Helper()
+	b.sees("#confirm-error", "^This is out of date")
+	b.sees("#confirm", "hidden")
+	b.MustEval(`() => { document.querySelector("#confirm").onclick() }`)
+}
+
 func (b tab) confirmsInVain() {
 	b.t.Helper()
-	b.click("#confirm")
+	b.pressesWithdrawnButton()
 	b.sees("#confirm-error", "Nothing was recorded.*review it again")
 	b.click("#confirm-cancel")
 }
@@ -141,13 +149,7 @@ func TestTheDashboardCallsASlackCeilingNoCut(t *testing.T) {
 	cluster := startCluster(t, oneController)
 	operate(t, cluster, "curtail", "--limit", "1MW", "--for", "1h", "--no-wait")
 	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
-	b.MustEval(`() => {
-		const realFetch = window.fetch;
-		window.fetch = async (url, options) => {
-			const reply = await realFetch(url, options);
-			return new Response((await reply.text()).replace(/"slack": ?false/, '"slack":true'), reply);
-		};
-	}`)
+	b.patchReplies(`if (reply.state) reply.slack = true;`)
 	b.sees("#summary", "No cut is in force: the ceiling .* holds nothing back")
 	b.sees("#delivered-note", "holds nothing back")
 }

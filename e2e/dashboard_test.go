@@ -151,7 +151,7 @@ func TestDashboardInABrowser(t *testing.T) {
 	page := openTab(t, cluster, url)
 
 	page.signIn(cluster.APIKey)
-	page.sees("#sign-in-error", `(?i)key`)
+	page.sees("#sign-in-error", `^The token .* has the role chat`)
 	page.signIn("ab\u200bc")
 	page.sees("#sign-in-error", `token has a character.*U\+200B`)
 	page.signIn(addViewer(t, cluster))
@@ -236,7 +236,7 @@ func (b tab) callsAndEndsCommands(cluster *local.Cluster) {
 	b.click(`[data-id="grid"] .end`)
 	b.sees("#confirm-title", "Release the cut of 1 kW")
 	operate(t, cluster, "curtail", "3kW", "--for", "1h", "--id", "grid-2", "--replaces", "grid", "--alongside", "--no-wait")
-	b.click("#confirm")
+	b.pressesWithdrawnButton()
 	b.sees("#confirm-error", "Nothing was released.*replaced by grid-2")
 	b.click("#confirm-cancel")
 	for _, end := range [][2]string{{commands[2].ID, "cancelled"}, {called.ID, "released"}, {"grid-2", "released"}} {
@@ -309,9 +309,9 @@ func (b tab) namesFailures(cluster *local.Cluster, leader int) {
 	gates := cluster.Machines[0].Gate.Name + ", " + cluster.Machines[1].Gate.Name
 	b.sees("#health", `(?s)Outage.*Dead: `+gates)
 	b.sees("#state", "Unknown")
-	b.sees(".latency.stale .age", `\d s old`)
+	b.sees(".stale:has(#offer) .age", `\d s old`)
 	b.sees("#map", "Silent: ")
-	b.greys("On offer", "Readiness cost", "Flex work moved", "Latency")
+	b.greys("On offer", "Readiness cost", "Flex work moved")
 	b.capture("outage")
 	b.click("#call")
 	b.sees("#preview", "^There is no offer or forecast, since no gate is reporting.$")
@@ -344,7 +344,7 @@ func TestANewPageShowsTheCutWithNoLeader(t *testing.T) {
 	for _, router := range cluster.Routers {
 		router.Kill()
 	}
-	page.greys("On offer", "Readiness cost", "Flex work moved", "Requests")
+	page.greys("On offer", "Readiness cost", "Flex work moved", "Latency", "Requests")
 	page.capture("no-routers")
 
 	cluster.Controllers[1].Kill()
@@ -353,5 +353,6 @@ func TestANewPageShowsTheCutWithNoLeader(t *testing.T) {
 	page.sees("#notices", "No leader")
 	page.sees("#active", "Cut of 1 kW")
 	page.sees("#commands .age", "no leader")
+	page.sees("#offer-note", "^no call can be taken")
 	page.capture("stand-in")
 }

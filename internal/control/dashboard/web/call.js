@@ -156,9 +156,11 @@ export class CallForm {
       ];
     }
     const reach = preview.reach_s === null ? "not reached" : `about ${figure(preview.reach_s, 1)} s`;
+    // A site that is as low as it can go has a forecast a little over or under its present power, by chance.
+    const atFloor = preview.baseline_kw - preview.cut_kw < fromKW && toKW >= fromKW;
     return [
       verdict(preview),
-      row("Site power", `${kilowatts(fromKW)} → ${kilowatts(toKW)}`),
+      row("Site power", atFloor ? `can fall no further than about ${kilowatts(toKW)}` : `${kilowatts(fromKW)} → ${kilowatts(toKW)}`),
       row("Time to 90%", reach),
       row("Cut after 30 s", kilowatts(preview.deliverable_kw)),
       row("Flexible work moved", percent(preview.flex_share)),
@@ -208,6 +210,7 @@ export class CallForm {
       verb: request.start_at ? "Schedule the cut" : "Start the cut",
       subject: `The ${what} (${request.id})`,
       body: [...this.#consequences(request), this.#confirming],
+      reviewed: { situation, before: request.start_at },
       act: () => send(request, situation),
       goBack: () => dialog.showModal(),
     });

@@ -155,6 +155,7 @@ function confirmEnd(command, active, now, situation) {
       ...(command.note ? [make("p", "note", command.note)] : []),
       make("p", "quiet", `Command ${command.id}`),
     ],
+    reviewed: { situation },
     act: () => end(command, situation),
   });
 }

@@ -13,6 +13,15 @@ let sending = false;
 let arming = 0;
 /** @type {Command | undefined} the command whose state the receipt tells, as it was then */
 let told;
+/** @type {Reviewed | undefined} unset once the button has been pressed, since a change itself alters the situation */
+let unsent;
+
+/**
+ * What the operator was shown. The leader refuses a change once that is no longer so.
+ * @typedef {object} Reviewed
+ * @property {string} situation
+ * @property {string | undefined} [before] a start that has yet to come
+ */
 
 /**
  * @typedef {object} Step
@@ -21,6 +30,7 @@ let told;
  * @property {string} subject names the act in a message that outlives the dialog
  * @property {string} [leave] the label of the button that sends nothing
  * @property {HTMLElement[]} body
+ * @property {Reviewed} reviewed
  * @property {() => Promise<{done: boolean, text: string, command?: Command}>} act must be safe to repeat
  * @property {() => void} [goBack]
  */
@@ -45,6 +55,20 @@ export function followReceipt(commands) {
   if (!now || !told || fate(now) === fate(told)) return;
   told = now;
   fill(byId("receipt-text"), sentence(`the ${asked(now)} (${now.id}) ${fate(now)}`));
+}
+
+/**
+ * Withdraws an open confirmation while the leader would refuse it.
+ * @param {string} situation
+ * @param {string} now by the leader's clock
+ */
+export function followSituation(situation, now) {
+  if (!unsent || !dialog.open) return;
+  let why = situation === unsent.situation ? "" : "a command has been given, has started or has ended since it was shown";
+  if (unsent.before && Date.parse(now) >= Date.parse(unsent.before)) why = "its start has passed";
+  progress("error", why && `This is out of date: ${why}. Review it again.`);
+  if (why && document.activeElement === go) cancel.focus();
+  go.hidden = why !== "";
 }
 
 /** For a sign-out, after which the next person must not read it as theirs. */
@@ -80,8 +104,9 @@ function armLater() {
 }
 
 /** @param {Step} step */
-export function confirm({ title, verb, subject, leave = "Cancel", body, act, goBack }) {
+export function confirm({ title, verb, subject, leave = "Cancel", body, reviewed, act, goBack }) {
   if (sending) return dialog.showModal();
+  unsent = reviewed;
   fill(byId("confirm-title"), title);
   byId("confirm-body").replaceChildren(...body);
   progress("", "");
@@ -100,6 +125,7 @@ export function confirm({ title, verb, subject, leave = "Cancel", body, act, goB
   go.onclick = async () => {
     if (sending) return;
     setSending(true);
+    unsent = undefined;
     // From here on, leaving undoes nothing, and the button must not suggest that it does.
     cancel.textContent = "Close";
     say("warn", "Sent, and waiting for the controllers. It can no longer be called back.");

@@ -15,6 +15,13 @@ export const fine = (value) => figure(value, Math.abs(value) < 100 ? 1 : 0);
 /** @param {number} kw */
 export const kilowatts = (kw) => `${fine(kw)} kW`;
 
+/**
+ * @param {number} amount
+ * @param {string} currency an ISO 4217 code
+ */
+export const money = (amount, currency) =>
+  amount.toLocaleString("en-US", { style: "currency", currency, minimumFractionDigits: 0, maximumSignificantDigits: 3 });
+
 /** @param {number} share */
 export const percent = (share) => `${figure(100 * share)}%`;
 

@@ -4,7 +4,7 @@ import { getLive, getRoster, getSession, getStatus, getToken, problemOf, serving
 import { CallForm } from "./call.js";
 import { Chart } from "./chart.js";
 import { CommandList } from "./commands.js";
-import { dropReceipt, followReceipt } from "./confirm.js";
+import { dropReceipt, followReceipt, followSituation } from "./confirm.js";
 import { byId, control, fill, markStale } from "./dom.js";
 import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
@@ -78,7 +78,7 @@ function markSources(status, live) {
   // A meter that is believed keeps the power figures true without the gates.
   const power = status.value?.estimated ? gates : status.staleness;
   const leader = !live.value && status.value?.leaderless ? "no leader" : live.staleness;
-  const sources = { gates, routers, power, leader, fleet: gates || routers, status: status.staleness, chart: leader || power };
+  const sources = { routers, power, leader, fleet: gates || routers, status: status.staleness, chart: leader || power };
   for (const [source, why] of Object.entries(sources)) markStale(source, why);
 }
 
@@ -121,6 +121,7 @@ function watch(session, signal) {
     if (!status.value) return;
     commands.update(session, status.value, value);
     form.update(value.open);
+    followSituation(value.situation, status.value.at);
     followReceipt([...value.open, ...value.past]);
     chart.draw(status.value, value.history, windowS(), secondsLeft(status.value.command, status.value.at));
     if (value.roster === map.tag) map.draw(status.value, value);

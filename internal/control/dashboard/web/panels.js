@@ -1,7 +1,9 @@
 // The figures of the status: tiles, latency and requests.
 
 import { byId, fill, make, row, setWidth } from "./dom.js";
-import { countdown, figure, fine, kilowatts, percent, utc } from "./format.js";
+import { age, countdown, figure, fine, kilowatts, money, percent, utc } from "./format.js";
+
+const dayS = 24 * 3600;
 
 /** @type {Record<string, string>} the names of fleet.Refusal */
 const refusals = {
@@ -52,16 +54,8 @@ function showTiles(status) {
   const inForce = state !== "normal" && state !== "releasing";
   showFigure("power", fine(status.power_kw), "kW");
   fill(byId("power-note"), `${status.estimated ? "estimated, not measured; " : ""}baseline ${kilowatts(status.baseline_kw)}`);
-  showFigure("offer", fine(status.available_kw), "kW");
-  const withNotice = `${kilowatts(status.available_with_notice_kw)} with 5 min notice`;
-  fill(byId("offer-note"), uncut(status) ? `firm, if called now; ${withNotice}` : "firm, from this baseline");
-  showFigure("readiness", fine(status.readiness_kw), "kW");
-  const lackKW = status.commitment_kw - status.available_kw;
-  const lack = uncut(status) && lackKW >= 0.05 ? [make("span", "warn", `; the offer is ${kilowatts(lackKW)} below it`)] : [];
-  fill(
-    byId("readiness-note"),
-    ...(status.commitment_kw > 0 ? [`commitment ${kilowatts(status.commitment_kw)}`, ...lack] : ["no commitment is set"]),
-  );
+  showOffer(status);
+  showReadiness(status);
 
   const share = status.target_kw > 0 ? status.delivered_kw / status.target_kw : 1;
   showFigure("delivered", uncut(status) ? "–" : fine(status.delivered_kw), uncut(status) ? "" : "kW");
@@ -81,13 +75,39 @@ function showTiles(status) {
   setWidth(byId("flex-bar").firstElementChild, status.flex_share);
 }
 
+/** @param {Status} status */
+function showOffer(status) {
+  showFigure("offer", fine(status.available_kw), "kW");
+  const withNotice = `${kilowatts(status.available_with_notice_kw)} with 5 min notice`;
+  const firm = uncut(status) ? `firm, if called now; ${withNotice}` : "firm, from this baseline";
+  fill(byId("offer-note"), status.leaderless ? make("span", "error", "no call can be taken without a leader") : firm);
+  const least = status.least_offer;
+  if (!least) return fill(byId("least-offer"), "lowest: not known yet");
+  const over = least.over_s < dayS ? age(least.over_s) : "24 h";
+  const tone = least.kw < status.commitment_kw ? "warn" : "";
+  fill(byId("least-offer"), make("span", tone, `lowest in ${over}: ${kilowatts(least.kw)}, at ${utc(least.at, status.at)}`));
+}
+
+/** @param {Status} status */
+function showReadiness(status) {
+  showFigure("readiness", fine(status.readiness_kw), "kW");
+  const { per_day, per_mwh, currency } = status.readiness_cost;
+  fill(byId("readiness-note"), `${money(per_day, currency)} a day, at ${money(per_mwh, currency)}/MWh`);
+  const lackKW = status.commitment_kw - status.available_kw;
+  const lack = uncut(status) && lackKW >= 0.05 ? [make("span", "warn", `; the offer is ${kilowatts(lackKW)} below it`)] : [];
+  fill(
+    byId("commitment"),
+    ...(status.commitment_kw > 0 ? [`commitment ${kilowatts(status.commitment_kw)}`, ...lack] : ["no commitment is set"]),
+  );
+}
+
 /** @param {Latency} latency */
 function latencyOf(latency) {
-  // The first token's allowance grows with the prompt, so only the gates' own count says what was late.
+  // The first token's allowance grows with the prompt, so only the routers' own count says what was late.
   const late = latency.late_per_s >= 0.01;
   const verdict = late
     ? make("span", "error", `${figure(latency.late_per_s, 2)}/s late`)
-    : make("span", "quiet", latency.per_token_p50_ms > 0 ? "none late" : "no traffic");
+    : make("span", "quiet", latency.answers_per_s >= 0.01 ? "none late" : "no traffic");
   return make(
     "div",
     "class",

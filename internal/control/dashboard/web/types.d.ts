@@ -17,6 +17,8 @@ interface Status {
   command_id: string;
   commitment_kw: number;
   readiness_kw: number;
+  readiness_cost: { per_mwh: number; currency: string; per_day: number };
+  least_offer?: { kw: number; at: string; over_s: number };
   estimated: boolean;
   health: Health;
   warnings?: string[];
@@ -69,6 +71,7 @@ interface Latency {
   per_token_p50_ms: number;
   per_token_p99_ms: number;
   per_token_target_ms: number;
+  answers_per_s: number;
   late_per_s: number;
 }
 
