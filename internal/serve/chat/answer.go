@@ -42,6 +42,8 @@ type Settings struct {
 	CreatedUnix int64
 	// EventIDs gives each event an id line, for a request with an idempotency key.
 	EventIDs bool
+	// Handle goes into each id.
+	Handle Handle
 	// StreamUnsafe streams the tail instead of holding it back.
 	StreamUnsafe bool
 	Seam         Seam

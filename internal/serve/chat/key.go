@@ -6,7 +6,7 @@ import (
 )
 
 // PrivateKeyPrefix begins an idempotency key that one client has made for one call, and gives to nobody else.
-// Such a key needs no proof that it is new, so it is served while the gates that would give that proof are away.
+// Such a key needs no proof that it is new, so it has no record in the key table.
 const PrivateKeyPrefix = "ebbgate-private-"
 
 // HeaderTry tells a client's own earlier tries from other clients that send its idempotency key.

@@ -27,7 +27,7 @@ func (a *Answer) Trim() (bytes int) {
 			Endpoint: r.Endpoint, Stream: r.Stream, detailed: r.detailed,
 			IncludeUsage: r.IncludeUsage, runningUsage: r.runningUsage, PromptTokens: r.PromptTokens,
 		},
-		settings: Settings{EventIDs: a.settings.EventIDs},
+		settings: Settings{EventIDs: a.settings.EventIDs, Handle: a.settings.Handle},
 		from:     Progress{Origin: a.from.Origin, Position: a.from.Position},
 		origin:   a.origin, head: a.head, encodedOrigin: a.encodedOrigin, body: a.body, ended: a.ended, sent: a.sent,
 		tally: tally{tokensBefore: a.tokensBefore, tokensHere: a.tokensHere, enginePrompt: a.enginePrompt},
@@ -43,7 +43,7 @@ func (a *Answer) Trim() (bytes int) {
 
 // Pack is for an answer that has ended. The result shares its memory, which no longer changes.
 func (a *Answer) Pack() *Packed {
-	origin := a.origin.encode()
+	origin := a.origin.encode(Handle{})
 	mark := func(at Position) []byte {
 		if at.Stage == 0 {
 			return nil

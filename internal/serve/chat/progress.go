@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -57,6 +58,9 @@ type Origin struct {
 	PromptTokens int
 }
 
+// Handle tells routers which run wrote an event. This package only carries it. The zero Handle is none.
+type Handle [12]byte
+
 // Position is a point in an answer.
 type Position struct {
 	Stage     Stage
@@ -83,6 +87,7 @@ func (p Position) thought() bool { return p.ReasoningBytes > 0 || p.ReasoningTok
 type Progress struct {
 	Origin
 	Position
+	Handle Handle
 	// Text is the content, after the reasoning if that is known.
 	Text string
 }
@@ -185,8 +190,12 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 
 const originFormat = "%q %d %s %q %q %d"
 
-func (o Origin) encode() []byte {
+// encode puts the handle after the last field, where release 0.5.0 ignores it.
+func (o Origin) encode(handle Handle) []byte {
 	plain := fmt.Appendf(nil, originFormat, strings.TrimPrefix(o.ID, idPrefix), o.Created, o.Pool, o.Model, o.Revision, o.PromptTokens)
+	if handle != (Handle{}) {
+		plain = append(append(plain, ' '), handle[:]...)
+	}
 	return base64.RawURLEncoding.AppendEncode(nil, plain)
 }
 
@@ -211,7 +220,11 @@ func parseMark(mark string) (Progress, error) {
 		p.named, p.inFinal = [2]bool{names&1 != 0, names&2 != 0}, names&finalFlag != 0
 	}
 	if err == nil {
-		_, err = fmt.Sscanf(string(plain), originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)
+		fields := bytes.NewReader(plain)
+		_, err = fmt.Fscanf(fields, originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)
+		if rest := plain[len(plain)-fields.Len():]; len(rest) > len(p.Handle) {
+			p.Handle = Handle(rest[1:])
+		}
 	}
 	if err != nil || p.Pool == "" || !utf8.ValidString(p.ID+string(p.Pool)+p.Model+p.Revision) {
 		return p, errors.New("it is cut short or altered")

@@ -178,7 +178,7 @@ func (a *Answer) release() {
 
 func (a *Answer) emit(data []byte, at Position) {
 	if a.encodedOrigin == nil {
-		a.encodedOrigin = a.origin.encode()
+		a.encodedOrigin = a.origin.encode(a.settings.Handle)
 	}
 	a.out.Mark = appendMark(a.out.Mark[:0], at, a.encodedOrigin)
 	var id []byte
