@@ -21,7 +21,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/h2"
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
-	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup/grouptest"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -61,7 +61,7 @@ func serveWith(t *testing.T, waiting *lobby.Lobby, streams bool) (server *http.S
 	_, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)
 	require.NoError(t, err)
-	network := ledgertest.NewNetwork(t.Context())
+	network := grouptest.NewNetwork(t.Context())
 	server = n.newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, isTLS := Conn(r.Context()).(*tls.Conn)
 		fmt.Fprint(w, isTLS && r.TLS != nil)

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
-	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup/grouptest"
 )
 
 const hour = 3600
@@ -57,7 +57,7 @@ func serveInMemory(t *testing.T, idleBytes int) (dial func() net.Conn, flooded <
 		_, err := w.Write(make([]byte, 8<<20))
 		ended <- err
 	})
-	network, server := ledgertest.NewNetwork(t.Context()), n.newServer(n.Mux)
+	network, server := grouptest.NewNetwork(t.Context()), n.newServer(n.Mux)
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)

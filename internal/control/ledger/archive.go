@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -51,6 +52,8 @@ type block struct {
 	// ids has a hash for each command, so that a new id costs no reading.
 	ids []uint32
 }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func hashOfID(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 
@@ -156,9 +159,9 @@ func (a archive) packed(b block) ([]byte, error) {
 	packed := make([]byte, b.Bytes)
 	_, err := a.file.ReadAt(packed, b.offset)
 	if errors.Is(err, io.EOF) || err == nil && crc32.Checksum(packed, castagnoli) != b.checksum {
-		return nil, damaged("a block of evidence fails its checksum")
+		return nil, raftgroup.Damaged("a block of evidence fails its checksum")
 	}
-	return packed, readError(err)
+	return packed, raftgroup.ReadError(err)
 }
 
 // copyTo writes the blocks as readArchive reads them.

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
 const (
@@ -27,7 +29,7 @@ func (l *Ledger) recallTime() {
 	id, uptime := l.cfg.Boot()
 	data, err := os.ReadFile(filepath.Join(l.cfg.Dir, bootClockFile))
 	if err == nil && json.Unmarshal(data, &saved) == nil && saved.Format == bootClockFormat && id != "" && saved.BootID == id {
-		c := &l.peers.clocks
+		c := &l.clocks
 		c.site.Set(time.Since(c.started), saved.Booted.Add(uptime))
 		c.recalled = true
 	}
@@ -36,7 +38,7 @@ func (l *Ledger) recallTime() {
 // RecallTime takes the site's time from nodes that have kept it, unless this host has. Call it before the first plan.
 func (l *Ledger) RecallTime(now time.Time) {
 	const tolerance = 5 * time.Second // for the drift of their clocks in a long outage
-	off, c := l.Now().Sub(now), &l.peers.clocks
+	off, c := l.Now().Sub(now), &l.clocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -50,9 +52,9 @@ func (l *Ledger) RecallTime(now time.Time) {
 }
 
 func (l *Ledger) keepTime(ctx context.Context) {
-	const period, drift = time.Second, 100 * time.Millisecond
+	const periodS, drift = 1, 100 * time.Millisecond
 	var saved time.Time
-	for pause(ctx, period) {
+	for clock.New(1).Sleep(ctx, periodS) {
 		now := l.settledNow()
 		id, uptime := l.cfg.Boot()
 		if booted := now.Add(-uptime); !now.IsZero() && id != "" && booted.Sub(saved).Abs() > drift {

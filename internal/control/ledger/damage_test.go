@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -46,7 +48,7 @@ func harm(t *testing.T, dice *rand.Rand, dir string) (what string, undo func()) 
 
 // fill gives every member a snapshot with a block of evidence, and entries after it.
 func (c *cluster) fill() (leader string, followers []string) {
-	leader, followers = c.startAll()
+	leader, followers = c.StartAll()
 	c.submit(leader, "in-snapshot")
 	c.observe(leader, 0, fixtureS)
 	c.snapshotAll()
@@ -57,56 +59,52 @@ func (c *cluster) fill() (leader string, followers []string) {
 
 func (c *cluster) snapshotAll() {
 	time.Sleep(time.Second)
-	for _, name := range c.names {
-		node := c.member(name).joined.Load().raft
-		settings := node.ReloadableConfig()
-		settings.TrailingLogs = 0
-		require.NoError(c.t, node.ReloadConfig(settings))
-		require.NoError(c.t, node.Snapshot().Error())
+	for _, name := range c.Names {
+		require.NoError(c.T, c.Member(name).Snapshot(c.T.Context(), 0))
 	}
 }
 
 func (c *cluster) requireFilled(name string, also ...string) {
-	c.t.Helper()
-	require.NoError(c.t, c.member(name).Ready())
-	require.Equal(c.t, append([]string{"in-snapshot", "in-log"}, also...), c.ids(name))
-	require.Equal(c.t, observed(0, fixtureS), wholeRecord(c.t, c.member(name), fixtureS))
+	c.T.Helper()
+	require.NoError(c.T, c.Member(name).Ready())
+	require.Equal(c.T, append([]string{"in-snapshot", "in-log"}, also...), c.ids(name))
+	require.Equal(c.T, observed(0, fixtureS), wholeRecord(c.T, c.Member(name), fixtureS))
 }
 
 func (c *cluster) flip(name, pattern string) {
 	paths, err := filepath.Glob(filepath.Join(c.config(name).Dir, pattern))
-	require.NoError(c.t, err)
-	require.Len(c.t, paths, 1)
+	require.NoError(c.T, err)
+	require.Len(c.T, paths, 1)
 	data, err := os.ReadFile(paths[0])
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	data[len(data)/2] ^= 1
-	require.NoError(c.t, os.WriteFile(paths[0], data, 0o600))
+	require.NoError(c.T, os.WriteFile(paths[0], data, 0o600))
 }
 
 func TestALoneControllersDamageIsHarmlessOrNamed(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.fill()
-		c.crash("c0")
+		c.Crash("c0")
 		cfg, dice, named := c.config("c0"), rand.New(rand.NewPCG(1, 1)), 0
 		want, err := Inspect(cfg)
 		require.NoError(t, err)
-		restore := c.backUp("c0")
+		restore := c.BackUp("c0")
 		for range *damages {
 			what, undo := harm(t, dice, cfg.Dir)
 			cfg.Listener = c.Listen("c0")
 			l, err := Open(cfg)
 			if err != nil {
-				require.ErrorIs(t, err, ErrDamaged, what)
+				require.ErrorIs(t, err, raftgroup.ErrDamaged, what)
 				require.ErrorContains(t, err, "restore a backup", what)
 				named++
 				undo() // That is enough only if nothing else was touched.
 				continue
 			}
-			c.members.Store("c0", l)
-			c.leader("c0")
+			c.Running.Store("c0", l)
+			c.Leader("c0")
 			c.requireFilled("c0")
 			l.View(func(s *command.State) { require.Equal(t, want.State.Commands, s.Commands, what) })
-			c.crash("c0")
+			c.Crash("c0")
 			restore()
 		}
 		t.Logf("%d of %d were named as damage, and the rest changed nothing", named, *damages)
@@ -121,23 +119,23 @@ func TestDamagedControllersMendThemselves(t *testing.T) {
 		var later []string
 		for round := range *damages / 20 {
 			later = append(later, fmt.Sprint("c", round))
-			c.submit(c.leader(c.names...), later[round])
-			name := c.names[dice.IntN(len(c.names))]
-			c.crash(name)
+			c.submit(c.Leader(c.Names...), later[round])
+			name := c.Names[dice.IntN(len(c.Names))]
+			c.Crash(name)
 			what, _ := harm(t, dice, c.config(name).Dir)
 			t.Log(what)
-			c.start(name)
+			c.Start(name)
 			time.Sleep(2 * time.Second)
 			c.requireFilled(name, later...)
 		}
-		require.ErrorContains(t, c.member("c0").Damage(), "controller c2 found damage and has mended it")
-		kept, _ := filepath.Glob(filepath.Join(c.root, "*", asidePrefix+"*"))
+		require.ErrorContains(t, c.Member("c0").Damage(), "controller c2 found damage and has mended it")
+		kept, _ := filepath.Glob(filepath.Join(c.Root, "*", asidePrefix+"*"))
 		for _, aside := range kept {
 			assert.FileExists(t, filepath.Join(aside, storeFile))
 			require.NoError(t, os.RemoveAll(aside))
 		}
 		time.Sleep(2 * time.Second)
-		assert.NoError(t, c.member("c0").Damage())
+		assert.NoError(t, c.Member("c0").Damage())
 	})
 }
 
@@ -147,13 +145,13 @@ func TestADamagedControllerDoesNotVoteACommandAway(t *testing.T) {
 		hurt, behind := followers[0], followers[1]
 		c.Cut(behind, leader, hurt)
 		c.submit(leader, "on-two")
-		c.crash(hurt)
+		c.Crash(hurt)
 		c.flip(hurt, storeFile)
 		c.Heal()
 		c.Cut(leader, hurt, behind)
-		c.start(hurt)
-		assert.Empty(t, c.leaderWithin(5*time.Second, hurt, behind))
-		assert.ErrorContains(t, c.member(hurt).Ready(), "found its data damaged")
+		c.Start(hurt)
+		assert.Empty(t, c.LeaderWithin(5*time.Second, hurt, behind))
+		assert.ErrorContains(t, c.Member(hurt).Ready(), "found its data damaged")
 		c.Heal()
 		time.Sleep(5 * time.Second)
 		c.requireFilled(hurt, "on-two")
@@ -165,23 +163,23 @@ func TestWhenMostAreDamagedTheyWaitForAPerson(t *testing.T) {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			withCluster(t, 3, func(t *testing.T, c *cluster) {
 				c.fill()
-				c.crash(c.names...)
-				restore := c.backUp("c2")
-				for _, name := range c.names[:count] {
+				c.Crash(c.Names...)
+				restore := c.BackUp("c2")
+				for _, name := range c.Names[:count] {
 					c.flip(name, storeFile)
 				}
 				_, err := Recover(c.config("c0"))
-				require.ErrorIs(t, err, ErrDamaged)
+				require.ErrorIs(t, err, raftgroup.ErrDamaged)
 				for range 2 { // The second time, their directories look like new ones.
-					c.start(c.names...)
-					require.Empty(t, c.leaderWithin(3*time.Second, c.names...))
-					assert.ErrorContains(t, c.member("c2").Ready(), "the data of c0, c1")
-					c.crash(c.names...)
+					c.Start(c.Names...)
+					require.Empty(t, c.LeaderWithin(3*time.Second, c.Names...))
+					assert.ErrorContains(t, c.Member("c2").Ready(), "the data of c0, c1")
+					c.Crash(c.Names...)
 				}
 				restore()
 				_, err = Recover(c.config("c2"))
 				require.NoError(t, err)
-				c.startAll()
+				c.StartAll()
 				time.Sleep(time.Second)
 				c.requireFilled("c0")
 			})
@@ -194,26 +192,26 @@ func TestDamageWhileRunningIsMendedAndReachesNoPeer(t *testing.T) {
 		"log":      func(c *cluster, name string) { c.flip(name, storeFile) },
 		"snapshot": func(c *cluster, name string) { c.flip(name, "snapshots/*/state.bin") },
 		"archive": func(c *cluster, name string) {
-			l := c.member(name)
+			l := c.Member(name)
 			_, err := l.machine.archive.file.WriteAt([]byte("rot"), 100)
-			require.NoError(c.t, err)
-			assert.Error(c.t, l.joined.Load().raft.Snapshot().Error())
+			require.NoError(c.T, err)
+			assert.Error(c.T, l.Snapshot(context.Background(), 1024))
 		},
 	} {
 		t.Run(file, func(t *testing.T) {
 			withCluster(t, 3, func(t *testing.T, c *cluster) {
 				leader, followers := c.fill()
 				damage(c, leader)
-				c.crash(followers[0])
-				c.wipe(followers[0])
-				c.start(followers[0])
+				c.Crash(followers[0])
+				c.Wipe(followers[0])
+				c.Start(followers[0])
 				time.Sleep(5 * time.Second)
 				c.requireFilled(followers[0])
-				c.member(leader).store.suspect() // in place of the wait for the next scrub
+				c.Member(leader).Suspect() // in place of the wait for the next scrub
 				time.Sleep(time.Second)
 				c.requireFilled(leader)
-				assert.ErrorContains(t, c.member(leader).Damage(), "has mended it")
-				c.crash(leader)
+				assert.ErrorContains(t, c.Member(leader).Damage(), "has mended it")
+				c.Crash(leader)
 				_, err := Inspect(c.config(leader))
 				assert.NoError(t, err)
 			})
@@ -225,9 +223,9 @@ func TestAnIdleControllerFindsDamageByItself(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.fill()
 		require.NoError(t, os.Remove(filepath.Join(c.config("c0").Dir, storeFile)))
-		time.Sleep(scrubPeriod)
-		c.crash("c0")
-		c.startAll()
+		time.Sleep(raftgroup.ScrubPeriod)
+		c.Crash("c0")
+		c.StartAll()
 		c.requireFilled("c0")
 	})
 }
@@ -239,16 +237,16 @@ func TestACrashInAWriteIsNoDamage(t *testing.T) {
 		before, err := os.ReadFile(path)
 		require.NoError(t, err)
 		c.submit("c0", "never-acknowledged")
-		c.crash("c0")
+		c.Crash("c0")
 		after, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, append(before, after[len(before):len(after)-9]...), 0o600))
-		c.startAll()
+		c.StartAll()
 		c.submit("c0", "next")
-		c.crash("c0")
-		c.startAll()
+		c.Crash("c0")
+		c.StartAll()
 		c.requireFilled("c0", "next")
-		assert.NoError(t, c.member("c0").Damage())
+		assert.NoError(t, c.Member("c0").Damage())
 	})
 }
 
@@ -265,15 +263,6 @@ func TestDamageToAnEarlierFormatCrashesNothingAndLosesNoEntry(t *testing.T) {
 				require.Equal(t, want.Index, found.Index, what)
 			}
 			undo()
-		}
-		path := filepath.Join(cfg.Dir, storeFile)
-		data, err := os.ReadFile(path)
-		require.NoError(t, err)
-		for _, meta := range []int{0, int(native.Uint32(data[boltPageSizeAt:]))} {
-			data[meta+boltTransactionAt] ^= 1
-			_, err = readBolt(data)
-			require.ErrorIs(t, err, ErrDamaged, "bbolt would go by the other")
-			data[meta+boltTransactionAt] ^= 1
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -40,8 +41,8 @@ func observed(fromS, toS int) (r command.Record) {
 }
 
 func (c *cluster) observe(on string, fromS, toS int) {
-	_, err := c.member(on).Apply(c.t.Context(), command.Entry{Observed: new(observed(fromS, toS))})
-	require.NoError(c.t, err)
+	_, err := c.Member(on).Apply(c.T.Context(), command.Entry{Observed: new(observed(fromS, toS))})
+	require.NoError(c.T, err)
 }
 
 // wholeRecord reads from recordStart until the day before the tests' clock starts.
@@ -63,31 +64,30 @@ func samplesInMemory(l *Ledger) (count int) {
 func TestEvidenceLeavesMemoryAndOutlivesEveryDisk(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
 		const batchS, batches = 3000, 6
-		c.startAll()
-		for i, wiped := range c.names {
-			leader := c.leader(c.names...)
+		c.StartAll()
+		for i, wiped := range c.Names {
+			leader := c.Leader(c.Names...)
 			c.observe(leader, 2*i*batchS, (2*i+1)*batchS)
 			c.snapshotAll()
 			c.observe(leader, (2*i+1)*batchS-10, (2*i+2)*batchS) // Some rows are sent twice.
-			c.crash(wiped)
-			c.wipe(wiped)
-			c.start(wiped)
+			c.Crash(wiped)
+			c.Wipe(wiped)
+			c.Start(wiped)
 			time.Sleep(5 * time.Second)
 		}
-		c.crash(c.names...)
-		c.startAll()
+		c.Crash(c.Names...)
+		c.StartAll()
 		time.Sleep(time.Second)
-		for _, name := range c.names {
-			assert.Equal(t, observed(0, batches*batchS), wholeRecord(t, c.member(name), 5000), name)
-			assert.LessOrEqual(t, samplesInMemory(c.member(name)), 2*blockSamples, name)
+		for _, name := range c.Names {
+			assert.Equal(t, observed(0, batches*batchS), wholeRecord(t, c.Member(name), 5000), name)
+			assert.LessOrEqual(t, samplesInMemory(c.Member(name)), 2*blockSamples, name)
 		}
 	})
 }
 
 // alone is a ledger's state without Raft, for tests that need many entries.
 func alone(t testing.TB, diskFault func() error) (*Ledger, func(command.Entry)) {
-	cfg := (&cluster{root: t.TempDir()}).config("")
-	cfg.DiskFault = diskFault
+	cfg := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), DiskFault: diskFault}
 	l := &Ledger{cfg: cfg, machine: &machine{cfg: cfg}}
 	t.Cleanup(func() { l.machine.archive.close() })
 	return l, func(entry command.Entry) {
@@ -182,13 +182,13 @@ func BenchmarkStandingCeiling(b *testing.B) {
 
 func TestARetiredCommandDoesNotRunAgain(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
-		leader, _ := c.startAll()
-		first, m := c.submit(leader, "a"), c.member(leader).machine
+		leader, _ := c.StartAll()
+		first, m := c.submit(leader, "a"), c.Member(leader).machine
 		first.Outcome = command.Released // Only a finished command is retired.
 		m.mu.Lock()
 		m.state.Retired, m.state.Commands, m.state.Running = []command.Command{first}, nil, nil
 		m.mu.Unlock()
-		again, err := c.member(leader).Apply(t.Context(), submission("a"))
+		again, err := c.Member(leader).Apply(t.Context(), submission("a"))
 		require.NoError(t, err)
 		assert.Equal(t, command.Result{Command: first, Repeat: true}, again)
 		assert.Empty(t, c.ids(leader))
@@ -197,8 +197,8 @@ func TestARetiredCommandDoesNotRunAgain(t *testing.T) {
 
 func TestACommandThatIsAboutToBeRetiredDoesNotRunAgain(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
-		leader, _ := c.startAll()
-		l := c.member(leader)
+		leader, _ := c.StartAll()
+		l := c.Member(leader)
 		l.machine.mu.Lock()
 		for i := range command.MaxCommands {
 			l.machine.state.Commands = append(l.machine.state.Commands,

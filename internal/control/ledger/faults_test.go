@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -87,9 +88,9 @@ func (h *history) do(ctx context.Context, l *Ledger, in call) {
 
 // operate writes and reads recent ids on every member that thinks it leads.
 func (h *history) operate(ctx context.Context, c *cluster, dice *rand.Rand, idAt func() int) {
-	for pause(ctx, time.Duration(100+dice.IntN(300))*time.Millisecond) {
-		for _, name := range c.names {
-			if l := c.member(name); l != nil {
+	for clock.New(1).Sleep(ctx, float64(100+dice.IntN(300))/1000) {
+		for _, name := range c.Names {
+			if l := c.Member(name); l != nil {
 				h.do(ctx, l, call{id: fmt.Sprint("id", max(0, idAt()-dice.IntN(4))), write: dice.IntN(2) == 0})
 			}
 		}
@@ -99,32 +100,32 @@ func (h *history) operate(ctx context.Context, c *cluster, dice *rand.Rand, idAt
 // injectFaults lets any members crash or be cut off, but only a minority forget.
 func injectFaults(c *cluster, dice *rand.Rand, count int) {
 	pick := func(names []string) string { return names[dice.IntN(len(names))] }
-	forgetful, restores := c.names[:len(c.names)/2], map[string]func(){}
+	forgetful, restores := c.Names[:len(c.Names)/2], map[string]func(){}
 	for range count {
-		name := pick(c.names)
+		name := pick(c.Names)
 		switch dice.IntN(9) {
 		case 0:
-			c.Cut(name, c.except(name)...)
+			c.Cut(name, c.Except(name)...)
 		case 1, 2:
-			c.Cut(name, pick(c.except(name)))
+			c.Cut(name, pick(c.Except(name)))
 		case 3:
-			c.CutOneWay(name, c.except(name)...)
+			c.CutOneWay(name, c.Except(name)...)
 		case 4:
 			c.Heal()
-			c.crash(name)
-			restores[name] = c.backUp(name)
+			c.Crash(name)
+			restores[name] = c.BackUp(name)
 			time.Sleep(time.Duration(dice.IntN(1000)) * time.Millisecond)
-			c.start(name)
+			c.Start(name)
 		case 5, 6:
 			name = pick(forgetful)
-			c.crash(name)
-			if c.wipe(name); restores[name] != nil && dice.IntN(2) == 0 {
+			c.Crash(name)
+			if c.Wipe(name); restores[name] != nil && dice.IntN(2) == 0 {
 				restores[name]()
 			}
-			if leader := c.leaderWithin(time.Millisecond, c.names...); leader != "" && dice.IntN(2) == 0 {
-				c.Cut(leader, c.except(leader)...)
+			if leader := c.LeaderWithin(time.Millisecond, c.Names...); leader != "" && dice.IntN(2) == 0 {
+				c.Cut(leader, c.Except(leader)...)
 			}
-			c.start(name)
+			c.Start(name)
 		default:
 			c.Heal()
 		}
@@ -137,7 +138,7 @@ func TestRandomFaultsKeepCommandsLinearizable(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			withCluster(t, 3+2*int(seed%3/2), func(t *testing.T, c *cluster) {
 				c.unguarded = *unguarded
-				c.startAll()
+				c.StartAll()
 				began := time.Now()
 				idAt := func() int { return int(time.Since(began) / (500 * time.Millisecond)) }
 				var h history
@@ -154,14 +155,14 @@ func TestRandomFaultsKeepCommandsLinearizable(t *testing.T) {
 				stop()
 				operators.Wait()
 
-				leader := c.leader(c.names...)
+				leader := c.Leader(c.Names...)
 				for id := range idAt() + 1 {
-					h.do(t.Context(), c.member(leader), call{id: fmt.Sprint("id", id)})
+					h.do(t.Context(), c.Member(leader), call{id: fmt.Sprint("id", id)})
 				}
 				require.Greater(t, h.acknowledged, 10)
 				assert.True(t, porcupine.CheckOperations(recordedOnce, h.ops))
 				time.Sleep(time.Second)
-				for _, name := range c.names {
+				for _, name := range c.Names {
 					assert.Equal(t, c.ids(leader), c.ids(name), "%s has not converged", name)
 				}
 			})

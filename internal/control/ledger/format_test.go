@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -31,18 +32,18 @@ func TestEveryStoredFormatStillOpens(t *testing.T) {
 					makeFixture(t, c, fixture)
 				}
 				unpackFixture(t, fixture, c.config("c0").Dir)
-				c.startAll()
-				c.crash("c0") // What follows comes from the files as this release has left them.
-				c.startAll()
+				c.StartAll()
+				c.Crash("c0") // What follows comes from the files as this release has left them.
+				c.StartAll()
 				want, err := os.ReadFile(fixture + ".json")
 				require.NoError(t, err)
 				assert.JSONEq(t, string(want), string(stateJSON(t, c)))
 				if version >= 2 {
-					assert.Equal(t, observed(0, fixtureS), wholeRecord(t, c.member("c0"), fixtureS))
-					retired, err := c.member("c0").Command("retired")
+					assert.Equal(t, observed(0, fixtureS), wholeRecord(t, c.Member("c0"), fixtureS))
+					retired, err := c.Member("c0").Command("retired")
 					require.NoError(t, err)
 					assert.Equal(t, "ana", retired.By)
-					_, err = c.member("c0").Apply(t.Context(), submission("retired"))
+					_, err = c.Member("c0").Apply(t.Context(), submission("retired"))
 					assert.ErrorIs(t, err, command.ErrConflict)
 				}
 			})
@@ -64,7 +65,7 @@ func unpackFixture(t *testing.T, fixture, dir string) {
 
 func stateJSON(t *testing.T, c *cluster) (text []byte) {
 	var err error
-	c.member("c0").View(func(s *command.State) { text, err = json.MarshalIndent(s, "", " ") })
+	c.Member("c0").View(func(s *command.State) { text, err = json.MarshalIndent(s, "", " ") })
 	require.NoError(t, err)
 	return text
 }
@@ -73,8 +74,8 @@ func stateJSON(t *testing.T, c *cluster) (text []byte) {
 const fixtureS = blockSamples + 1
 
 func makeFixture(t *testing.T, c *cluster, fixture string) {
-	c.startAll()
-	l := c.member("c0")
+	c.StartAll()
+	l := c.Member("c0")
 	l.machine.state.Retired = make([]command.Command, blockCommands+1)
 	l.machine.state.Retired[0] = command.Command{Request: command.Request{ID: "retired"}, By: "ana"}
 	c.observe("c0", 0, fixtureS)
@@ -107,11 +108,11 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 			require.NoError(t, err)
 		}
 		if time.Sleep(time.Second); i == 0 {
-			require.NoError(t, l.joined.Load().raft.Snapshot().Error())
+			require.NoError(t, l.Snapshot(context.Background(), 1024))
 		}
 	}
 	state := stateJSON(t, c)
-	c.crash("c0")
+	c.Crash("c0")
 	require.NoError(t, os.CopyFS(fixture, os.DirFS(l.cfg.Dir)))
 	require.NoError(t, os.WriteFile(fixture+".json", append(state, '\n'), 0o644))
 	path := filepath.Join(fixture, storeFile)
@@ -124,19 +125,7 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 	require.NoError(t, packer.Close())
 	require.NoError(t, os.WriteFile(path+".gz", []byte(packed.String()), 0o644))
 	require.NoError(t, os.Remove(path))
-	c.wipe("c0")
-}
-
-func TestDataFromALaterReleaseIsRefusedAndLeftAlone(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		cfg := c.config("c0")
-		require.NoError(t, os.Mkdir(cfg.Dir, 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(cfg.Dir, storeFile), logHeader{Magic: logMagic, Format: format + 1}.encode(), 0o600))
-		for range 2 {
-			_, err := Open(cfg)
-			assert.ErrorContains(t, err, "from a later release")
-		}
-	})
+	c.Wipe("c0")
 }
 
 func TestOnlyStartingRaisesTheFormat(t *testing.T) {
@@ -146,12 +135,12 @@ func TestOnlyStartingRaisesTheFormat(t *testing.T) {
 		earlier := func() bool {
 			data, err := os.ReadFile(filepath.Join(cfg.Dir, storeFile))
 			require.NoError(t, err)
-			return isBolt(data)
+			return !bytes.HasPrefix(data, []byte("ebbgate\n"))
 		}
 		_, err := Inspect(cfg)
 		require.NoError(t, err)
 		assert.True(t, earlier())
-		c.startAll()
+		c.StartAll()
 		assert.False(t, earlier())
 		_, err = Inspect(cfg)
 		assert.ErrorContains(t, err, "in use by a running controller")

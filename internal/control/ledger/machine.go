@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -18,12 +19,10 @@ import (
 // every earlier format, and refuses a later one. The rules in command.State.Apply
 // are part of it: members replay the same entries, and must reach the same state.
 const (
-	format = 5 // and 4 changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
+	format = 6 // 5 and 4 changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	entryFormat = 5 // see command.Entry's OldRules; 4, its KeepsPostponed; 2 added Started
+	entryFormat = 6 // for 5, see command.Entry's OldRules; 4, its KeepsPostponed; 2 added Started
 )
-
-var errLaterRelease = errors.New("from a later release")
 
 // stored wraps an entry or a snapshot.
 type stored[Body any] struct {
@@ -32,8 +31,8 @@ type stored[Body any] struct {
 }
 
 func (s stored[Body]) check(err error) (Body, error) {
-	if err == nil && s.Format > format {
-		err = fmt.Errorf("it has format %d, %w; this one reads up to %d", s.Format, errLaterRelease, format)
+	if err == nil {
+		err = raftgroup.CheckFormat(s.Format, format)
 	}
 	return s.Body, err
 }
@@ -155,24 +154,31 @@ func (m *machine) restore(from io.Reader) error {
 	return nil
 }
 
-// verifyArchive reads all of the archive back.
-func (m *machine) verifyArchive() error {
+// scrub reads all of the archive back, and makes it again if it is damaged.
+func (m *machine) scrub(history raftgroup.History) (mended, err error) {
 	m.mu.RLock()
 	archived := m.archive
 	m.mu.RUnlock()
-	return archived.copyTo(io.Discard)
+	damage := archived.copyTo(io.Discard)
+	if !errors.Is(damage, raftgroup.ErrDamaged) {
+		return nil, damage
+	}
+	if err := m.rebuildArchive(history); err != nil {
+		return nil, err
+	}
+	return damage, nil
 }
 
 // rebuildArchive makes the archive again from the snapshot and the log, as a start would.
-func (m *machine) rebuildArchive(s *store) error {
+func (m *machine) rebuildArchive(history raftgroup.History) error {
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	fresh := &machine{cfg: m.cfg}
 	var next uint64
-	_, err := s.replay(m.index, func(index uint64, snapshot io.Reader) error {
+	err := history(m.index, func(index uint64, snapshot io.Reader) error {
 		next = index + 1
 		return fresh.restore(snapshot)
-	}, func(entry command.Entry) { fresh.apply(entry) })
+	}, decoded(func(entry command.Entry) { fresh.apply(entry) }))
 	if err == nil {
 		m.next = next
 		m.mu.Lock()
@@ -210,7 +216,7 @@ func (s snapshot) Persist(sink raft.SnapshotSink) error {
 	if err == nil {
 		err = s.archive.copyTo(sink)
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, raftgroup.ErrDamaged) {
 		s.suspect()
 	}
 	if err != nil {

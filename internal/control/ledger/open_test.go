@@ -14,13 +14,13 @@ import (
 
 func TestACutOutlastsAClockStepThatNoNodeLivesThrough(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, _ := c.startAll()
+		leader, _ := c.StartAll()
 		require.Equal(t, command.Active, c.submit(leader, "a").Outcome)
-		c.crash(c.names...)
-		for _, name := range c.names {
-			c.skews.Store(name, 3*time.Hour)
+		c.Crash(c.Names...)
+		for _, name := range c.Names {
+			c.Skews.Store(name, 3*time.Hour)
 		}
-		leader, _ = c.startAll()
+		leader, _ = c.StartAll()
 		outcome := c.submit(leader, "a").Outcome
 		knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Equal(t, command.Active, outcome) })
 	})
@@ -35,7 +35,7 @@ func TestClocksThatBootBeforeTheRecordAreFollowedOnceTheyArePutRight(t *testing.
 				var want time.Duration
 				if commandMeanwhile { // It must end by the time by which it started.
 					request := command.Request{ID: "b", CutKW: new(1.0), ForS: 600, Alongside: true}
-					_, err := c.member(leader).Apply(t.Context(), command.Entry{Submit: &request, Baseline: command.Baseline{KW: 7000, Measured: true}})
+					_, err := c.Member(leader).Apply(t.Context(), command.Entry{Submit: &request, Baseline: command.Baseline{KW: 7000, Measured: true}})
 					require.NoError(t, err)
 					want = -behind
 				}
@@ -55,33 +55,33 @@ func TestClocksThatBootALittleBehindAreFollowedOnceTheyArePutRight(t *testing.T)
 func TestClocksThatBootBehindAreFollowedByTheNextLeaderOnceTheyArePutRight(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
 		first := c.rebootInACut(-1000 * time.Hour)
-		c.crash(first)
-		off := c.offOncePutRight(c.leader(c.except(first)...))
+		c.Crash(first)
+		off := c.offOncePutRight(c.Leader(c.Except(first)...))
 		knownbug.Expect(t, "X4204", func(t knownbug.T) { assert.Zero(t, off) })
 	})
 }
 
 // rebootInACut returns the leader of controllers that have run for half a minute on clocks that are out.
 func (c *cluster) rebootInACut(skew time.Duration) (leader string) {
-	leader, _ = c.startAll()
-	require.Equal(c.t, command.Active, c.submit(leader, "a").Outcome)
-	c.crash(c.names...)
-	for _, name := range c.names {
-		c.skews.Store(name, skew)
+	leader, _ = c.StartAll()
+	require.Equal(c.T, command.Active, c.submit(leader, "a").Outcome)
+	c.Crash(c.Names...)
+	for _, name := range c.Names {
+		c.Skews.Store(name, skew)
 	}
-	leader, _ = c.startAll()
+	leader, _ = c.StartAll()
 	time.Sleep(30 * time.Second)
 	return leader
 }
 
 func (c *cluster) offOncePutRight(leader string) time.Duration {
-	c.skews.Clear()
+	c.Skews.Clear()
 	return c.offOnceStepIsSeen(leader)
 }
 
 func (c *cluster) offOnceStepIsSeen(leader string) time.Duration {
 	time.Sleep(3 * time.Second)
-	c.member(leader).Now()
-	c.member(leader).FollowClockStep()
-	return time.Until(c.member(leader).Now()).Round(time.Second)
+	c.Member(leader).Now()
+	c.Member(leader).FollowClockStep()
+	return time.Until(c.Member(leader).Now()).Round(time.Second)
 }

@@ -1,13 +1,13 @@
 package ledger
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -36,32 +36,24 @@ type clocks struct {
 	recalled bool
 }
 
-func (c *clocks) note(name string, p position, askedAt time.Time) {
+func (c *clocks) note(name string, p raftgroup.Clocks) {
 	const slowest = 200 * time.Millisecond
-	took := time.Since(askedAt)
+	took := time.Since(p.AskedAt)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, known := c.walls[name]; !known || took < slowest {
-		c.walls[name] = reading{p.Wall, askedAt.Add(took / 2)}
+		c.walls[name] = reading{p.Wall, p.AskedAt.Add(took / 2)}
 	}
 	if !p.Site.IsZero() && (p.Leading && took < slowest || !c.site.IsSet()) {
-		c.site.Set(askedAt.Add(took/2).Sub(c.started), p.Site)
+		c.site.Set(p.AskedAt.Add(took/2).Sub(c.started), p.Site)
 	}
-}
-
-// heardLately reports whether a member has answered any of the last few readings of its clock.
-func (c *clocks) heardLately(name string) bool {
-	const silence = 2500 * time.Millisecond
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.walls[name].takenAt) < silence
 }
 
 // wallClocks returns what each member's clock reads now, and the median: with
 // an even number, the earlier. The caller holds the lock.
 func (l *Ledger) wallClocks() (all map[string]time.Time, median time.Time) {
 	all = map[string]time.Time{l.cfg.Name: l.cfg.Clock.UTC()}
-	for name, r := range l.peers.clocks.walls {
+	for name, r := range l.clocks.walls {
 		all[name] = r.now()
 	}
 	return all, slices.SortedFunc(maps.Values(all), time.Time.Compare)[(len(all)-1)/2]
@@ -70,7 +62,7 @@ func (l *Ledger) wallClocks() (all map[string]time.Time, median time.Time) {
 // Now is the site's UTC.
 func (l *Ledger) Now() time.Time {
 	_, leading := l.Leading()
-	c, jitter := &l.peers.clocks, 2*l.cfg.patience()
+	c, jitter := &l.clocks, 2*l.cfg.Patience()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	all, wall := l.wallClocks()
@@ -85,7 +77,7 @@ func (l *Ledger) Now() time.Time {
 
 // settledNow is Now, or zero if that is no more than what the wall clocks say.
 func (l *Ledger) settledNow() time.Time {
-	now, c := l.Now(), &l.peers.clocks
+	now, c := l.Now(), &l.clocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.site.IsSet() {
@@ -97,7 +89,7 @@ func (l *Ledger) settledNow() time.Time {
 // FollowClockStep lets the site's time follow a lasting step of the wall clocks, when that does no harm. The leader calls it.
 func (l *Ledger) FollowClockStep() {
 	l.View(func(state *command.State) {
-		c := &l.peers.clocks
+		c := &l.clocks
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		_, wall := l.wallClocks()
@@ -109,8 +101,8 @@ func (l *Ledger) FollowClockStep() {
 func (l *Ledger) WrongClock() error {
 	const tolerance = 2 * time.Second
 	now := l.Now()
-	l.peers.clocks.mu.Lock()
-	defer l.peers.clocks.mu.Unlock()
+	l.clocks.mu.Lock()
+	defer l.clocks.mu.Unlock()
 	all, _ := l.wallClocks()
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		if off := all[name].Sub(now); off.Abs() > tolerance {
@@ -118,11 +110,4 @@ func (l *Ledger) WrongClock() error {
 		}
 	}
 	return nil
-}
-
-func (l *Ledger) readClock(ctx context.Context, name string) {
-	const period = time.Second
-	for pause(ctx, period) {
-		_, _ = l.peers.ask(ctx, name, kindPosition) // The last reading stands.
-	}
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
-	"github.com/ebbgate/ebbgate/internal/control/ledger/ledgertest"
+	"github.com/ebbgate/ebbgate/internal/control/raftgroup/grouptest"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
@@ -42,7 +42,7 @@ const (
 
 // Cluster is three controllers on a network in memory.
 type Cluster struct {
-	*ledgertest.Network
+	*grouptest.Network
 	Names []string
 	// Tokens has a secret for each role. The key's name is the role's.
 	Tokens map[auth.Role]string
@@ -95,7 +95,7 @@ type Node struct {
 func New(t *testing.T, beside func(context.Context, *Node)) *Cluster {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	c := &Cluster{
-		Network: ledgertest.NewNetwork(ctx), Names: []string{"c0", "c1", "c2"}, Tokens: map[auth.Role]string{},
+		Network: grouptest.NewNetwork(ctx), Names: []string{"c0", "c1", "c2"}, Tokens: map[auth.Role]string{},
 		t: t, root: t.TempDir(), beside: beside, nodes: map[string]*Node{},
 	}
 	var keys []auth.Key

@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"bytes"
@@ -41,24 +41,24 @@ func (h logHeader) encode() []byte {
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli))
 }
 
-func (h logHeader) with(change []byte) logHeader {
+func (h logHeader) with(format uint64, change []byte) logHeader {
 	return logHeader{logMagic, format, h.Bytes + int64(len(change)), crc32.Update(h.Checksum, castagnoli, change)}
 }
 
-// verifyLog returns a file's header and its changes.
-func verifyLog(data []byte) (h logHeader, changes []byte, err error) {
+// verify returns a file's header and its changes.
+func (f *logFile) verify(data []byte) (h logHeader, changes []byte, err error) {
 	if _, err := binary.Decode(data, binary.BigEndian, &h); err != nil || h.Magic != logMagic || !bytes.HasPrefix(data, h.encode()) {
-		return h, nil, damaged("the header of %s fails its checksum", storeFile)
+		return h, nil, Damaged("the header of %s fails its checksum", filepath.Base(f.path))
 	}
-	if _, err := (stored[any]{Format: h.Format}).check(nil); err != nil {
+	if err := CheckFormat(h.Format, f.format); err != nil {
 		return h, nil, err
 	}
 	changes = data[logHeaderBytes:]
 	switch {
 	case uint64(len(changes)) < uint64(h.Bytes):
-		return h, nil, damaged("%s has lost its last %d bytes", storeFile, h.Bytes-int64(len(changes)))
+		return h, nil, Damaged("%s has lost its last %d bytes", filepath.Base(f.path), h.Bytes-int64(len(changes)))
 	case crc32.Checksum(changes[:h.Bytes], castagnoli) != h.Checksum:
-		return h, nil, damaged("%s fails its checksum", storeFile)
+		return h, nil, Damaged("%s fails its checksum", filepath.Base(f.path))
 	}
 	return h, changes[:h.Bytes], nil
 }
@@ -111,6 +111,8 @@ func (c *change) add(next change) {
 // the file is read only at a start, whole. Later damage to the file can therefore reach neither a peer nor an answer.
 type logFile struct {
 	path string
+	// format is the one that it writes, and the latest that it reads.
+	format uint64
 
 	// writing guards header, and is held for a whole write, so that readers do not wait for the disk.
 	writing sync.Mutex
@@ -123,7 +125,7 @@ type logFile struct {
 
 // load takes the file's contents.
 func (f *logFile) load(data []byte) error {
-	header, changes, err := verifyLog(data)
+	header, changes, err := f.verify(data)
 	if err != nil {
 		return err
 	}
@@ -175,7 +177,7 @@ func (f *logFile) append(next change) error {
 		}
 		return file.Sync()
 	}
-	header := f.header.with(encoded)
+	header := f.header.with(f.format, encoded)
 	err = put(encoded, int64(logHeaderBytes)+f.header.Bytes)
 	if err == nil {
 		f.header, err = header, put(header.encode(), 0)
@@ -190,7 +192,7 @@ func (f *logFile) replace() error {
 	if err != nil {
 		return err
 	}
-	header, dir := f.header.with(encoded), filepath.Dir(f.path)
+	header, dir := f.header.with(f.format, encoded), filepath.Dir(f.path)
 	if err := renameio.WriteFile(f.path, append(header.encode(), encoded...), 0o600, renameio.WithTempDir(dir)); err != nil {
 		return err
 	}
@@ -209,12 +211,12 @@ func (f *logFile) scrub(setAside func(error)) error {
 		var header logHeader
 		data, err := os.ReadFile(f.path)
 		if err == nil {
-			header, _, err = verifyLog(data)
+			header, _, err = f.verify(data)
 		}
 		if err == nil && header == f.header {
 			return nil
 		}
-		err = readError(cmp.Or(err, damaged("%s is not the file that was written", storeFile)))
+		err = ReadError(cmp.Or(err, Damaged("%s is not the file that was written", filepath.Base(f.path))))
 		if !errors.Is(err, ErrDamaged) {
 			return err
 		}

@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"context"
@@ -17,16 +17,16 @@ import (
 const turnShare = 0.25
 
 // watchLeader runs until ctx ends.
-func (l *Ledger) watchLeader(ctx context.Context, j *joined) {
-	for wait := l.cfg.patience(); pause(ctx, wait); {
-		l.allowForWrites(j)
+func (m *Member) watchLeader(ctx context.Context, j *joined) {
+	for wait := m.cfg.Patience(); pause(ctx, wait); {
+		m.allowForWrites(j)
 		_, leader := j.raft.LeaderWithID()
 		if leader != "" && j.raft.State() == raft.Candidate {
 			j.guard.forgetLeader(j.raft.CurrentTerm())
 		}
-		followers := slices.DeleteFunc(slices.Sorted(slices.Values(l.cfg.Members)), func(name string) bool { return name == string(leader) })
-		turn := slices.Index(followers, l.cfg.Name)
-		wait = l.cfg.patience()
+		followers := slices.DeleteFunc(slices.Sorted(slices.Values(m.cfg.Members)), func(name string) bool { return name == string(leader) })
+		turn := slices.Index(followers, m.cfg.Name)
+		wait = m.cfg.Patience()
 		if leader == "" || turn < 0 {
 			continue
 		}
@@ -34,40 +34,37 @@ func (l *Ledger) watchLeader(ctx context.Context, j *joined) {
 		if left := timeout - time.Since(j.raft.LastContact()); left > 0 {
 			wait = left
 		} else {
-			lookAtContact(j.raft)
+			j.lookAtContact()
 		}
 	}
 }
 
 // allowForWrites gives an election the time that the disks need. A candidate writes its term, and then each voter does.
 // If it gave up sooner it would begin the next term, for ever. As much again keeps two candidates apart.
-func (l *Ledger) allowForWrites(j *joined) {
+func (m *Member) allowForWrites(j *joined) {
 	const writes, longest = 4, 30 * time.Second
-	own := l.store.timer.writeTook()
+	own := m.store.timer.writeTook()
 	took := []time.Duration{own}
-	for _, name := range l.cfg.others() {
-		if l.peers.clocks.heardLately(name) {
-			took = append(took, l.peers.lastPosition(name).WriteTook)
+	for _, name := range m.cfg.others() {
+		if m.peers.heardLately(name) {
+			took = append(took, m.peers.lastPosition(name).WriteTook)
 		}
 	}
 	slices.Sort(took)
-	ofQuorum := took[min(l.cfg.quorum(), len(took))-1]
+	ofQuorum := took[min(m.cfg.quorum(), len(took))-1]
 	allowed := min(writes*max(own, ofQuorum), longest)
 	before := time.Duration(j.guard.voting.Swap(int64(allowed)))
-	config := j.raft.ReloadableConfig()
-	config.ElectionTimeout = config.HeartbeatTimeout + allowed
-	_ = j.raft.ReloadConfig(config) // It is valid if the one before was.
+	_ = j.reload(func(c *raft.ReloadableConfig) { c.ElectionTimeout = c.HeartbeatTimeout + allowed }) // It is valid if the one before was.
 	if before-allowed > time.Second && j.raft.State() == raft.Candidate {
-		lookAtContact(j.raft) // A candidate then draws its timeout again, which was for disks that have since recovered.
+		j.lookAtContact() // A candidate then draws its timeout again, which was for disks that have since recovered.
 	}
 }
 
 // lookAtContact relies on a follower's doing so whenever its timeout is shortened.
-func lookAtContact(node *raft.Raft) {
-	usual := node.ReloadableConfig()
-	longer := usual
-	longer.HeartbeatTimeout++
-	longer.ElectionTimeout++
-	_ = node.ReloadConfig(longer) // both are as valid as the config that Raft started with
-	_ = node.ReloadConfig(usual)
+func (j *joined) lookAtContact() {
+	for _, by := range []time.Duration{1, -1} { // Both are as valid as the config that Raft started with.
+		_ = j.reload(func(c *raft.ReloadableConfig) {
+			c.HeartbeatTimeout, c.ElectionTimeout = c.HeartbeatTimeout+by, c.ElectionTimeout+by
+		})
+	}
 }

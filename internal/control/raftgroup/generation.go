@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"fmt"
@@ -12,7 +12,8 @@ import (
 // empty or recovers, and a backup from before that may have the higher term. So each history has a generation:
 // the time at which it began, in Unix microseconds. Members of two generations exchange no Raft message.
 
-func generationAt(now time.Time) uint64 { return uint64(max(now.UnixMicro(), 1)) }
+// GenerationAt is the generation of a history that begins at a time.
+func GenerationAt(now time.Time) uint64 { return uint64(max(now.UnixMicro(), 1)) }
 
 // inheritedGeneration is the generation of data that 0.4.0 or earlier wrote, from two facts in Unix seconds that all
 // its members share: the time of its last recovery or, if it had none, its first epoch. It is 0 if there is neither.
@@ -25,7 +26,7 @@ func inheritedGeneration(recoveredAtS, epoch uint64) uint64 {
 }
 
 // siteGeneration is that of the member that leads or, if none does, the latest that is not outlived. It is 0 if none has begun.
-func siteGeneration(cfg Config, heard map[string]position) (generation uint64) {
+func siteGeneration(cfg settings, heard map[string]position) (generation uint64) {
 	for _, p := range heard {
 		if p.mismatch(cfg) != "" {
 			continue
@@ -44,7 +45,7 @@ func siteGeneration(cfg Config, heard map[string]position) (generation uint64) {
 // That one had not lost its quorum, and has changes that the recovery lacks.
 func (p position) outlived(heard map[string]position) bool {
 	for _, other := range heard {
-		if p.Recovered && other.Generation < p.Generation && generationAt(other.RecordedAt) > p.Generation {
+		if p.Recovered && other.Generation < p.Generation && GenerationAt(other.RecordedAt) > p.Generation {
 			return true
 		}
 	}
@@ -54,33 +55,32 @@ func (p position) outlived(heard map[string]position) bool {
 // recordedAt is the time of the last entry in the log that has one, or zero.
 func (s *store) recordedAt() time.Time {
 	var log raft.Log
-	for index := s.lastEntry().Index; s.GetLog(index, &log) == nil; index-- {
+	for index := s.lastEntry().Index; s.cfg.EntryTime != nil && s.GetLog(index, &log) == nil; index-- {
 		if log.Type == raft.LogCommand {
-			entry, _ := decodeEntry(log.Data) // One that cannot be read is reported when it is applied.
-			return entry.At
+			return s.cfg.EntryTime(log.Data)
 		}
 	}
 	return time.Time{}
 }
 
 // foreign says why a member's data is of another generation, or is empty.
-func (p position) foreign(generation uint64) string {
+func (p position) foreign(noun string, generation uint64) string {
 	if p.Generation == 0 || p.Generation == generation {
 		return ""
 	}
 	began := func(generation uint64) string {
 		return time.UnixMicro(int64(generation)).UTC().Format(time.RFC3339)
 	}
-	return fmt.Sprintf("holds another ledger, such as one from before a recovery or an empty start: its own began at %s, and the site's at %s. "+
+	return fmt.Sprintf("holds another %s, such as one from before a recovery or an empty start: its own began at %s, and the site's at %s. "+
 		"If the site's is the right one, stop that controller, move its data directory aside and start it again",
-		began(p.Generation), began(generation))
+		noun, began(p.Generation), began(generation))
 }
 
 // mismatch says why a member cannot work with this one whatever its data, or is empty.
-func (p position) mismatch(cfg Config) string {
+func (p position) mismatch(cfg settings) string {
 	switch {
-	case p.Format != entryFormat:
-		return fmt.Sprintf("stores format %d, and this release format %d: all controllers must run one release", p.Format, entryFormat)
+	case p.Format != cfg.EntryFormat:
+		return fmt.Sprintf("stores format %d, and this release format %d: all controllers must run one release", p.Format, cfg.EntryFormat)
 	case !slices.Equal(p.Members, cfg.Members):
 		return fmt.Sprintf("counts %v as the voting controllers, not %v", p.Members, cfg.Members)
 	}

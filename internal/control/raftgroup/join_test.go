@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"os"
@@ -13,17 +13,17 @@ import (
 // forgetAnAcknowledgedWrite has the leader and one follower alone record a
 // command. That follower then loses it, and the leader is cut off.
 func forgetAnAcknowledgedWrite(c *cluster, restoreOldDisk, hearsLeaderFirst bool) (leader string, rest []string) {
-	leader, rest = c.startAll()
+	leader, rest = c.StartAll()
 	forgetful, lagging := rest[0], rest[1]
-	c.crash(forgetful)
-	restore := c.backUp(forgetful)
-	c.start(forgetful)
+	c.Crash(forgetful)
+	restore := c.BackUp(forgetful)
+	c.Start(forgetful)
 	time.Sleep(time.Second)
 
 	c.Cut(leader, lagging)
 	c.submit(leader, "acknowledged")
-	c.crash(forgetful)
-	if c.wipe(forgetful); restoreOldDisk {
+	c.Crash(forgetful)
+	if c.Wipe(forgetful); restoreOldDisk {
 		restore()
 	}
 	if hearsLeaderFirst {
@@ -32,7 +32,7 @@ func forgetAnAcknowledgedWrite(c *cluster, restoreOldDisk, hearsLeaderFirst bool
 		c.Cut(leader, forgetful)
 	} else {
 		c.Cut(leader, forgetful)
-		c.start(forgetful)
+		c.Start(forgetful)
 	}
 	return leader, rest
 }
@@ -45,20 +45,20 @@ func TestForgetfulDisk(t *testing.T) {
 			withCluster(t, 3, func(t *testing.T, c *cluster) {
 				c.unguarded = true
 				_, rest := forgetAnAcknowledgedWrite(c, story.restored, story.hearsLeader)
-				assert.Empty(t, c.ids(c.leader(rest...)))
+				assert.Empty(t, c.ids(c.Leader(rest...)))
 			})
 		})
 		t.Run(name+" loses nothing with it", func(t *testing.T) {
 			withCluster(t, 3, func(t *testing.T, c *cluster) {
 				_, rest := forgetAnAcknowledgedWrite(c, story.restored, story.hearsLeader)
-				assert.Empty(t, c.leaderWithin(10*time.Second, rest...))
-				assert.Error(t, c.member(rest[0]).Ready())
+				assert.Empty(t, c.LeaderWithin(10*time.Second, rest...))
+				assert.Error(t, c.Member(rest[0]).Ready())
 
 				c.Heal()
 				time.Sleep(5 * time.Second)
-				for _, name := range c.names {
+				for _, name := range c.Names {
 					assert.Equal(t, []string{"acknowledged"}, c.ids(name))
-					assert.NoError(t, c.member(name).Ready())
+					assert.NoError(t, c.Member(name).Ready())
 				}
 			})
 		})
@@ -66,27 +66,27 @@ func TestForgetfulDisk(t *testing.T) {
 }
 
 func (c *cluster) startUntilJoined(name string) {
-	c.start(name)
-	for c.member(name).joined.Load() == nil {
+	c.Start(name)
+	for c.Member(name).joined.Load() == nil {
 		time.Sleep(100 * time.Microsecond)
 	}
 }
 
 func TestWipedMemberKeepsThePromisesThatItMayHaveMade(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
+		leader, followers := c.StartAll()
 		wiped, other, term := followers[0], followers[1], c.lead(leader).Term
-		c.crash(wiped)
-		c.wipe(wiped)
+		c.Crash(wiped)
+		c.Wipe(wiped)
 		c.startUntilJoined(wiped)
 		c.Cut(leader, wiped)
-		c.crash(leader, other)
-		generation := c.member(wiped).store.position().Generation
+		c.Crash(leader, other)
+		generation := c.Member(wiped).store.position().Generation
 
 		id, address := raft.ServerID(wiped), raft.ServerAddress(wiped)
 		header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(other), Addr: []byte(other)}
 		peer := func(generation uint64) *raft.NetworkTransport {
-			transport := newPeers(t.Context(), c.config(other), nil).transport(generation)
+			transport := newPeers(t.Context(), c.settings(other), nil).transport(generation)
 			t.Cleanup(func() { _ = transport.Close() })
 			return transport
 		}
@@ -106,118 +106,68 @@ func TestWipedMemberKeepsThePromisesThatItMayHaveMade(t *testing.T) {
 
 func TestFirstStartWaitsForEveryMember(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		c.start("c0", "c1")
-		assert.Empty(t, c.leaderWithin(5*time.Second, c.names...))
-		assert.ErrorContains(t, c.member("c0").Ready(), "waiting to hear from c2")
-		c.start("c2")
-		c.submit(c.leader(c.names...), "a")
+		c.Start("c0", "c1")
+		assert.Empty(t, c.LeaderWithin(5*time.Second, c.Names...))
+		assert.ErrorContains(t, c.Member("c0").Ready(), "waiting to hear from c2")
+		c.Start("c2")
+		c.submit(c.Leader(c.Names...), "a")
 	})
 }
 
 func TestLeaderWithAQuorumVouchesWhileAMemberIsDown(t *testing.T) {
 	withCluster(t, 5, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
+		leader, followers := c.StartAll()
 		c.submit(leader, "a")
-		c.crash(followers[0], followers[1])
-		c.wipe(followers[1])
-		c.start(followers[1])
+		c.Crash(followers[0], followers[1])
+		c.Wipe(followers[1])
+		c.Start(followers[1])
 		time.Sleep(time.Second)
-		require.NoError(t, c.member(followers[1]).Ready())
+		require.NoError(t, c.Member(followers[1]).Ready())
 
-		c.crash(leader)
-		assert.Equal(t, []string{"a"}, c.ids(c.leader(followers...)), "the wiped member's vote was needed")
-	})
-}
-
-func TestRecoveryFromALostQuorum(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
-		survivor, before := followers[0], c.lead(leader)
-		c.submit(leader, "kept")
-		time.Sleep(time.Second)
-		_, err := Recover(c.config(survivor))
-		assert.ErrorContains(t, err, "in use by a running controller")
-		c.crash(survivor)
-		c.submit(leader, "lost")
-		c.crash(c.names...)
-		restoreLeader := c.backUp(leader)
-		c.wipe(c.except(survivor)...)
-
-		c.start(c.names...)
-		assert.Empty(t, c.leaderWithin(5*time.Second, c.names...), "to lose a command is for an operator to decide")
-		assert.ErrorContains(t, c.member(leader).Ready(), "ebbgate recover")
-		c.crash(c.names...)
-		_, err = Recover(c.config(leader))
-		assert.ErrorContains(t, err, "holds no controller's data")
-
-		seen, err := Inspect(c.config(survivor))
-		require.NoError(t, err)
-		assert.Equal(t, before.Epoch, seen.State.Epoch)
-		_, err = Recover(c.config(survivor))
-		require.NoError(t, err)
-		now, _ := c.startAll()
-		assert.Greater(t, c.lead(now).Epoch, before.Epoch)
-		assert.Equal(t, []string{"kept"}, c.ids(now))
-
-		c.crash(leader)
-		restoreLeader()
-		c.start(leader)
-		time.Sleep(5 * time.Second)
-		assert.ErrorContains(t, c.member(leader).Ready(), "from before a recovery")
-		c.submit(c.leader(c.except(leader)...), "later")
+		c.Crash(leader)
+		assert.Equal(t, []string{"a"}, c.ids(c.Leader(followers...)), "the wiped member's vote was needed")
 	})
 }
 
 func TestChangingTheMembersTakesARecovery(t *testing.T) {
 	withCluster(t, 5, func(t *testing.T, c *cluster) {
-		five := c.names
-		c.names = five[:3]
-		leader, followers := c.startAll()
+		five := c.Names
+		c.Names = five[:3]
+		leader, followers := c.StartAll()
 		c.submit(leader, "a")
-		c.crash(c.names...)
+		c.Crash(c.Names...)
 
-		c.names = five
-		_, err := Open(c.config(leader))
+		c.Names = five
+		_, err := c.open(c.config(leader))
 		assert.ErrorContains(t, err, "belongs to the controllers [c0 c1 c2]")
-		_, err = Recover(c.config(leader))
+		_, err = c.recover(c.config(leader))
 		require.NoError(t, err)
-		c.wipe(followers...)
-		c.startAll()
-		c.crash(leader, followers[0])
-		assert.Equal(t, []string{"a"}, c.ids(c.leader(five...)))
+		c.Wipe(followers...)
+		c.StartAll()
+		c.Crash(leader, followers[0])
+		assert.Equal(t, []string{"a"}, c.ids(c.Leader(five...)))
 	})
 }
 
 func TestTheDataOfAMemberThatIsRemovedCanBeReadAndKept(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
-		c.crash(followers[0])
+		leader, followers := c.StartAll()
+		c.Crash(followers[0])
 		c.submit(leader, "a")
-		c.crash(c.names...)
-		c.names = followers[:1]
+		last := c.Member(leader).store.lastEntry().Index
+		c.Crash(c.Names...)
+		c.Names = followers[:1]
 
-		seen, err := Inspect(c.config(leader))
+		seen, err := Inspect(c.config(leader), (&names{}).group())
 		require.NoError(t, err)
-		assert.Len(t, seen.State.Commands, 1)
-		_, err = Recover(c.config(leader))
+		assert.Equal(t, last, seen.Index)
+		_, err = c.recover(c.config(leader))
 		assert.ErrorContains(t, err, "copy its directory")
-		c.wipe(followers[0])
+		c.Wipe(followers[0])
 		require.NoError(t, os.CopyFS(c.config(followers[0]).Dir, os.DirFS(c.config(leader).Dir)))
-		_, err = Recover(c.config(followers[0]))
+		_, err = c.recover(c.config(followers[0]))
 		require.NoError(t, err)
-		c.startAll()
+		c.StartAll()
 		assert.Equal(t, []string{"a"}, c.ids(followers[0]))
-	})
-}
-
-func TestStartingAgainFromNothingOutranksOldPlans(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, _ := c.startAll()
-		before := c.lead(leader)
-		c.crash(c.names...)
-		c.wipe(c.names...)
-		time.Sleep(time.Second)
-		leader, _ = c.startAll()
-		assert.Greater(t, c.lead(leader).Epoch, before.Epoch)
 	})
 }

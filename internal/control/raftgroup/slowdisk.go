@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"context"
@@ -87,10 +87,10 @@ func (w *writeTimer) stale(span time.Duration) bool {
 
 // probeDisk times a write whenever there has been none for a while, so that a slow or full disk
 // is found before a command needs it, and one that has recovered is trusted again.
-func (l *Ledger) probeDisk(ctx context.Context) {
-	for pause(ctx, min(l.cfg.ProbePeriod/4, l.cfg.patience())) {
-		if l.store.timer.stale(l.cfg.ProbePeriod) {
-			l.store.probeNow()
+func (m *Member) probeDisk(ctx context.Context) {
+	for pause(ctx, min(m.cfg.ProbePeriod/4, m.cfg.Patience())) {
+		if m.store.timer.stale(m.cfg.ProbePeriod) {
+			m.store.probeNow()
 		}
 	}
 }
@@ -112,20 +112,20 @@ func (s *store) probe() error {
 }
 
 // yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
-func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
+func (m *Member) yieldWhenSlow(ctx context.Context, j *joined) {
 	for pause(ctx, slowWrite/8) {
 		// It need not be Leading: the write that hangs may be its first entry's.
 		term := j.raft.CurrentTerm()
-		elected := func() bool { return l.electedIn(j, term, l.cfg.lately()) }
-		if !l.Slow() || !elected() {
+		elected := func() bool { return m.electedIn(j, term, m.cfg.lately()) }
+		if !m.Slow() || !elected() {
 			continue
 		}
 		nextProbe := time.Now().Add(slowWrite/2 + peerTimeout) // Probes add to the load on slow disks.
-		successor, theirWrite := l.probeFollowers(ctx)
+		successor, theirWrite := m.probeFollowers(ctx)
 		// Disks that are not quick take over only from a write that has already cost more than the handover will.
 		// So the lead does not go round among disks that are all slow.
 		worthIt := func() bool {
-			return successor != "" && (theirWrite <= slowWrite/2 || l.store.timer.pendingFor() >= handoverWrites*theirWrite)
+			return successor != "" && (theirWrite <= slowWrite/2 || m.store.timer.pendingFor() >= handoverWrites*theirWrite)
 		}
 		for !worthIt() && time.Now().Before(nextProbe) {
 			if !pause(ctx, slowWrite/8) {
@@ -136,14 +136,14 @@ func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 			continue
 		}
 		// Raft's own transfer would queue behind the write. An election is safe at any time.
-		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(l.cfg.Name)}}
+		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(m.cfg.Name)}}
 		err := j.guard.TimeoutNow(raft.ServerID(successor), raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{})
-		l.cfg.Log.Warn("handing leadership over, since this controller's disk is slow",
-			"to", successor, "dir", l.cfg.Dir, "write_s", l.store.timer.writeTook().Seconds(), "error", err)
+		m.cfg.Log.Warn("handing leadership over, since this controller's disk is slow",
+			"to", successor, "dir", m.cfg.Dir, "write_s", m.store.timer.writeTook().Seconds(), "error", err)
 		// Another would spoil this election, if it has begun. A heartbeat may have called it off.
 		until := time.Now().Add(handoverWrites * theirWrite)
 		for wait := peerTimeout; pause(ctx, wait); wait = slowWrite {
-			if time.Now().After(until) || l.peers.lastPosition(successor).NextTerm <= term {
+			if time.Now().After(until) || m.peers.lastPosition(successor).NextTerm <= term {
 				break
 			}
 		}
@@ -152,25 +152,25 @@ func (l *Ledger) yieldWhenSlow(ctx context.Context, j *joined) {
 
 // probeFollowers times a write by a quorum of followers, and names the quickest of those with the longest log, or nobody.
 // Each must write now: a leader writes first, so when shared storage slows down, the followers have yet to notice.
-func (l *Ledger) probeFollowers(ctx context.Context) (successor string, took time.Duration) {
+func (m *Member) probeFollowers(ctx context.Context) (successor string, took time.Duration) {
 	type proof struct {
 		name string
 		position
 	}
 	began := time.Now()
-	absent, _ := l.Absent()
-	present := slices.DeleteFunc(l.cfg.others(), func(name string) bool { return slices.Contains(absent, name) })
+	absent, _ := m.Absent()
+	present := slices.DeleteFunc(m.cfg.others(), func(name string) bool { return slices.Contains(absent, name) })
 	proofs := make(chan proof, len(present))
 	for _, name := range present {
 		go func() {
-			if p, err := l.peers.ask(ctx, name, kindProbe); err == nil && p.WriteError == "" {
+			if p, err := m.peers.ask(ctx, name, kindProbe); err == nil && p.WriteError == "" {
 				proofs <- proof{name, p}
 			}
 		}()
 	}
 	var best proof
-	overdue := time.After(min(max(peerTimeout, l.store.timer.pendingFor()/handoverWrites), hungWrite))
-	for range l.cfg.quorum() {
+	overdue := time.After(min(max(peerTimeout, m.store.timer.pendingFor()/handoverWrites), hungWrite))
+	for range m.cfg.quorum() {
 		select {
 		case next := <-proofs:
 			if best.name == "" || next.Last.Index > best.Last.Index {
@@ -186,19 +186,19 @@ func (l *Ledger) probeFollowers(ctx context.Context) (successor string, took tim
 }
 
 // Slow reports whether this member's disk is slow.
-func (l *Ledger) Slow() bool { return l.store.timer.writeTook() >= slowWrite }
+func (m *Member) Slow() bool { return m.store.timer.writeTook() >= slowWrite }
 
 // SlowDisks names the members whose disks are slow, or returns nil.
-func (l *Ledger) SlowDisks() error {
+func (m *Member) SlowDisks() error {
 	var found []error
-	for _, name := range l.cfg.Members {
-		took := l.peers.lastPosition(name).WriteTook
+	for _, name := range m.cfg.Members {
+		took := m.peers.lastPosition(name).WriteTook
 		effect := "it leaves the lead to others"
 		switch {
-		case name == l.cfg.Name:
-			took = l.store.timer.writeTook()
+		case name == m.cfg.Name:
+			took = m.store.timer.writeTook()
 			effect = "commands wait for it unless most controllers have quick disks"
-		case !l.peers.clocks.heardLately(name):
+		case !m.peers.heardLately(name):
 			continue
 		}
 		if took >= slowWrite {

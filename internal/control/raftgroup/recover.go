@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"encoding/json"
@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // Contents describes a stopped member's data.
@@ -19,34 +17,28 @@ type Contents struct {
 	Term       uint64
 	Index      uint64
 	Members    []string
-	State      command.State
 }
 
 // Inspect reads a stopped member's data, even if it is no longer among the members. Only cfg's Dir and Log are used.
-func Inspect(cfg Config) (Contents, error) {
-	return withStopped(cfg, func(*store) error { return nil })
+// The group's Check is given the history.
+func Inspect(cfg Config, group Group) (Contents, error) {
+	return withStopped(newSettings(cfg, group), func(*store) error { return nil })
 }
 
 // Recover makes a stopped member's data the truth for cfg.Members, who must
-// then all start, the others with empty directories. It raises the epoch, so
-// that the new leader's plans outrank any that the lost members sent, and the
-// generation, so that those members cannot come back with their old data.
-func Recover(cfg Config) (Contents, error) {
+// then all start, the others with empty directories. It adds one entry, and raises the
+// generation, so that the lost members cannot come back with their old data.
+func Recover(cfg Config, group Group, entry []byte) (Contents, error) {
 	if err := cfg.checkVotes(); err != nil {
 		return Contents{}, fmt.Errorf("%w: to keep its data, copy its directory to one that is, and recover there", err)
 	}
-	return withStopped(cfg, func(s *store) error {
+	return withStopped(newSettings(cfg, group), func(s *store) error {
 		own := s.position()
-		now := cfg.Clock.UTC()
-		raise, err := encodeEntry(command.Entry{At: now, RaiseEpoch: new(epochAt(now))})
-		if err != nil {
-			return err
-		}
 		term, last := own.Term+1, own.Last.Index+2
 		next := change{
-			Entries: []logEntry{{Term: term, Index: last - 1, Type: raft.LogCommand, Data: raise}, membersEntry(mark{term, last}, s.cfg.Members)},
+			Entries: []logEntry{{Term: term, Index: last - 1, Type: raft.LogCommand, Data: entry}, membersEntry(mark{term, last}, s.cfg.Members)},
 			Values: numbers(map[string]uint64{
-				keyGeneration: max(own.Generation+1, generationAt(now)), keyTerm: term, keyRecoveredIndex: last, keyMending: 0,
+				keyGeneration: max(own.Generation+1, GenerationAt(cfg.Clock.UTC())), keyTerm: term, keyRecoveredIndex: last, keyMending: 0,
 			}),
 		}
 		next.Values[keyMembers], _ = json.Marshal(s.cfg.Members) // Strings always can be.
@@ -54,11 +46,11 @@ func Recover(cfg Config) (Contents, error) {
 	})
 }
 
-func withStopped(cfg Config, alter func(*store) error) (contents Contents, err error) {
-	if _, err := os.Stat(filepath.Join(cfg.Dir, storeFile)); err != nil {
+func withStopped(cfg settings, alter func(*store) error) (contents Contents, err error) {
+	if _, err := os.Stat(filepath.Join(cfg.Dir, cfg.logName())); err != nil {
 		return contents, fmt.Errorf("%s holds no controller's data: %w", cfg.Dir, err)
 	}
-	s, err := lockStore(&cfg)
+	s, err := lockStore(cfg)
 	if err != nil {
 		return contents, err
 	}
@@ -72,7 +64,7 @@ func withStopped(cfg Config, alter func(*store) error) (contents Contents, err e
 	if err := alter(s); err != nil {
 		return contents, err
 	}
-	state, members, err := s.read()
+	_, members, err := s.check()
 	own := s.position()
-	return Contents{Generation: own.Generation, Term: own.Last.Term, Index: own.Last.Index, Members: members, State: *state}, err
+	return Contents{Generation: own.Generation, Term: own.Last.Term, Index: own.Last.Index, Members: members}, err
 }

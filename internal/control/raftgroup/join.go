@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"cmp"
@@ -69,9 +69,9 @@ func (p *position) raiseTo(other position) {
 
 // floorOf returns a member's floor from the positions heard since it started,
 // its own included, or says what it must wait for.
-func floorOf(cfg Config, heard map[string]position) (position, error) {
+func floorOf(cfg settings, heard map[string]position) (position, error) {
 	floor := position{Generation: siteGeneration(cfg, heard)}
-	if why := heard[cfg.Name].foreign(floor.Generation); why != "" {
+	if why := heard[cfg.Name].foreign(cfg.Noun, floor.Generation); why != "" {
 		return floor, fmt.Errorf("%s %s", cfg.Name, why)
 	}
 	var silent []string
@@ -87,8 +87,8 @@ func floorOf(cfg Config, heard map[string]position) (position, error) {
 		case p.mismatch(cfg) != "":
 			silent = append(silent, fmt.Sprintf("%s (it %s)", name, p.mismatch(cfg)))
 			continue
-		case p.foreign(floor.Generation) != "":
-			p = position{} // It knows as much of this ledger as one that was wiped.
+		case p.foreign(cfg.Noun, floor.Generation) != "":
+			p = position{} // It knows as much of this history as one that was wiped.
 		}
 		if p.blank() || p.Mending {
 			blanks++
@@ -115,85 +115,88 @@ func floorOf(cfg Config, heard map[string]position) (position, error) {
 }
 
 // join returns once the member takes part in Raft, or nil if ctx ends first.
-func (l *Ledger) join(ctx context.Context) *joined {
+func (m *Member) join(ctx context.Context) *joined {
 	var logged string
 	for began := time.Now(); ; {
-		j, err := l.tryJoin(ctx)
+		j, err := m.tryJoin(ctx)
 		if err == nil {
-			l.joined.Store(j)
-			l.cfg.Log.Info("joined the controllers", "term", j.guard.floor.Term, "index", j.guard.floor.Last.Index)
+			m.joined.Store(j)
+			m.cfg.Log.Info("joined the controllers", "term", j.guard.floor.Term, "index", j.guard.floor.Last.Index)
 			return j
 		}
-		if l.store.position().Mending {
-			err = fmt.Errorf("this controller %s: %w", l.store.damage(), err)
+		if m.store.position().Mending {
+			err = fmt.Errorf("this controller %s: %w", m.store.damage(), err)
 		}
-		l.waiting.Store(&err)
+		m.waiting.Store(&err)
 		if err.Error() != logged && time.Since(began) > peerTimeout {
 			logged = err.Error()
-			l.cfg.Log.Warn("cannot join the controllers yet", "reason", err)
+			m.cfg.Log.Warn("cannot join the controllers yet", "reason", err)
 		}
-		if !pause(ctx, 2*l.RetryPause()) {
+		if !pause(ctx, 2*m.RetryPause()) {
 			return nil
 		}
 	}
 }
 
-func (l *Ledger) tryJoin(ctx context.Context) (*joined, error) {
+func (m *Member) tryJoin(ctx context.Context) (*joined, error) {
 	var err error
 	floor := position{}
-	if !l.cfg.unguarded {
-		floor, err = l.findFloor(ctx)
+	if !m.cfg.Unguarded {
+		floor, err = m.findFloor(ctx)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := l.store.adopt(floor, l.cfg.Members); err != nil {
-		return nil, fmt.Errorf("cannot write to %s: %w", l.cfg.Dir, err)
+	if err := m.store.adopt(floor, m.cfg.Members); err != nil {
+		return nil, fmt.Errorf("cannot write to %s: %w", m.cfg.Dir, err)
 	}
-	guard := newGuard(ctx, l.peers.transport(floor.Generation), floor, l.RetryPause(), l.store.stuck)
-	guard.ask = func(name string) (position, error) { return l.peers.ask(ctx, name, kindPosition) }
-	votes := voteStore{raft.NewInmemStore(), l.store, ctx}
-	node, err := raft.NewRaft(raftConfig(l.cfg), l.machine, l.store, votes, l.store.snapshots, guard)
+	guard := newGuard(ctx, m.peers.transport(floor.Generation), floor, m.RetryPause(), m.store.stuck)
+	guard.ask = func(name string) (position, error) { return m.peers.ask(ctx, name, kindPosition) }
+	votes := voteStore{raft.NewInmemStore(), m.store, ctx}
+	node, err := raft.NewRaft(raftConfig(m.cfg.Config), m.cfg.Machine, m.store, votes, m.store.snapshots, guard)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot read %s: %w", l.cfg.Dir, err), guard.Close())
+		return nil, errors.Join(fmt.Errorf("cannot read %s: %w", m.cfg.Dir, err), guard.Close())
 	}
 	guard.node.Store(node)
 	return &joined{raft: node, guard: guard}, nil
 }
 
 // findFloor asks the others. If what they say is not enough, it has the leader commit an entry.
-func (l *Ledger) findFloor(ctx context.Context) (position, error) {
-	own := l.answer(ctx, kindPosition)
-	heard := l.askOthers(ctx, own)
-	floor, err := floorOf(l.cfg, heard)
+func (m *Member) findFloor(ctx context.Context) (position, error) {
+	own := m.answer(ctx, kindPosition)
+	heard := m.askOthers(ctx, own)
+	floor, err := floorOf(m.cfg, heard)
 	for name, p := range heard {
-		if err == nil || !p.Leading || p.mismatch(l.cfg) != "" || own.foreign(p.Generation) != "" {
+		if err == nil || !p.Leading || p.mismatch(m.cfg) != "" || own.foreign(m.cfg.Noun, p.Generation) != "" {
 			continue
 		}
-		if vouched, failed := l.peers.ask(ctx, name, kindCommit); failed == nil {
+		if vouched, failed := m.peers.ask(ctx, name, kindCommit); failed == nil {
 			heard[name] = vouched
-			floor, err = floorOf(l.cfg, heard)
+			floor, err = floorOf(m.cfg, heard)
 		}
 	}
 	if err != nil || floor.Generation != 0 {
 		return floor, err
 	}
-	// All have answered, and none has a ledger. One begins it, so that all take the same generation.
-	if first := l.cfg.Members[0]; first != l.cfg.Name {
-		return floor, fmt.Errorf("waiting for %s to begin the ledger", first)
+	// All have answered, and none has a history. One begins it, so that all take the same generation.
+	if first := m.cfg.Members[0]; first != m.cfg.Name {
+		return floor, fmt.Errorf("waiting for %s to begin the %s", first, m.cfg.Noun)
 	}
-	floor.Generation = generationAt(l.cfg.Clock.UTC())
+	floor.Generation = GenerationAt(m.cfg.Clock.UTC())
+	if m.cfg.FirstGeneration != nil {
+		floor.Generation = m.cfg.FirstGeneration()
+	}
 	return floor, nil
 }
 
 // askOthers collects positions.
-func (l *Ledger) askOthers(ctx context.Context, own position) map[string]position {
-	heard := map[string]position{l.cfg.Name: own}
+func (m *Member) askOthers(ctx context.Context, own position) map[string]position {
+	heard := map[string]position{m.cfg.Name: own}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, name := range l.cfg.others() {
+	for _, name := range m.cfg.others() {
 		asking.Go(func() {
-			if p, err := l.peers.ask(ctx, name, kindPosition); err == nil {
+			if p, err := m.peers.ask(ctx, name, kindPosition); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				heard[name] = p
@@ -206,34 +209,36 @@ func (l *Ledger) askOthers(ctx context.Context, own position) map[string]positio
 
 // answer gives this member's position. It includes the member's own floor,
 // which stands for promises that its disk may not show yet.
-func (l *Ledger) answer(ctx context.Context, asked kind) position {
+func (m *Member) answer(ctx context.Context, asked kind) position {
 	if asked == kindProbe {
-		l.store.probeNow()
+		m.store.probeNow()
 	}
-	j := l.joined.Load()
+	j := m.joined.Load()
 	committed := asked == kindCommit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
-	p := l.store.position()
-	p.RecordedAt = l.store.recordedAt()
-	p.NextTerm = l.store.nextTerm.Load()
-	p.Damage = l.store.damage()
-	p.WriteTook = l.store.timer.writeTook()
+	p := m.store.position()
+	p.RecordedAt = m.store.recordedAt()
+	p.NextTerm = m.store.nextTerm.Load()
+	p.Damage = m.store.damage()
+	p.WriteTook = m.store.timer.writeTook()
 	if j != nil {
 		p.raiseTo(j.guard.floor)
 	}
-	p.Members = l.cfg.Members
+	p.Members = m.cfg.Members
 	p.Committed = committed
-	p.Wall = l.cfg.Clock.UTC()
-	p.Site = l.settledNow()
-	_, p.Leading = l.Leading()
+	p.Wall = m.cfg.Clock.UTC()
+	if m.cfg.SiteTime != nil {
+		p.Site = m.cfg.SiteTime()
+	}
+	_, p.Leading = m.Leading()
 	return p
 }
 
 func raftConfig(cfg Config) *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID = raft.ServerID(cfg.Name)
-	c.HeartbeatTimeout = cfg.patience()
-	c.ElectionTimeout = cfg.patience()
-	c.LeaderLeaseTimeout = cfg.patience()
+	c.HeartbeatTimeout = cfg.Patience()
+	c.ElectionTimeout = cfg.Patience()
+	c.LeaderLeaseTimeout = cfg.Patience()
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = time.Minute, 4096, 1024
 	c.Logger = raftLogger(cfg.Log)
 	return c

@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"errors"
@@ -55,11 +55,11 @@ func (s *snapshots) newestUnnamed() (*raft.SnapshotMeta, error) {
 		return nil, err
 	}
 	if len(listed) != len(s.names()) {
-		return nil, damaged("a snapshot's description cannot be read")
+		return nil, Damaged("a snapshot's description cannot be read")
 	}
 	for _, meta := range listed {
 		if !strings.HasPrefix(meta.ID, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) {
-			return nil, damaged("snapshot %q is described as another", meta.ID)
+			return nil, Damaged("snapshot %q is described as another", meta.ID)
 		}
 	}
 	if len(listed) == 0 {
@@ -90,9 +90,9 @@ func (s *snapshots) verified(id string) (*raft.SnapshotMeta, io.ReadCloser, erro
 		return meta, body, err
 	}
 	if _, fromSystem := errors.AsType[*fs.PathError](err); fromSystem {
-		return nil, nil, readError(err)
+		return nil, nil, ReadError(err)
 	} else if err != nil {
-		return nil, nil, damaged("snapshot %s: %v", id, err)
+		return nil, nil, Damaged("snapshot %s: %v", id, err)
 	}
 	return counts, body, nil
 }

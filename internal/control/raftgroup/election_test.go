@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"fmt"
@@ -13,16 +13,16 @@ func TestASilentLeaderIsReplacedSoonAfterTheTimeout(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			withCluster(t, size, func(t *testing.T, c *cluster) {
 				const failovers = 10
-				leader, _ := c.startAll()
-				patience, quick := c.config(leader).patience(), 0
+				leader, _ := c.StartAll()
+				patience, quick := c.config(leader).Patience(), 0
 				for range failovers {
 					old, began := leader, time.Now()
-					c.crash(old)
-					leader = c.leader(c.except(old)...)
+					c.Crash(old)
+					leader = c.Leader(c.Except(old)...)
 					if time.Since(began) < patience*8/5 {
 						quick++
 					}
-					c.start(old)
+					c.Start(old)
 					time.Sleep(time.Second)
 				}
 				// Raft's own timers still run, and now and then split a vote. By themselves they are this quick one time in ten.

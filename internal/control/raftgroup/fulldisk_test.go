@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"os"
@@ -11,33 +11,31 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 func TestAFollowerThatCannotWriteIsNotSpare(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
-		c.fullDisks.Store(followers[0], true)
+		leader, followers := c.StartAll()
+		c.FullDisks.Store(followers[0], true)
 		c.submit(leader, "a")
 		time.Sleep(2 * time.Second)
-		_, spare := c.member(leader).Absent()
+		_, spare := c.Member(leader).Absent()
 		assert.Zero(t, spare)
-		assert.ErrorContains(t, c.member(leader).Unfit(), followers[0]+" cannot write")
+		assert.ErrorContains(t, c.Member(leader).Unfit(), followers[0]+" cannot write")
 
-		c.fullDisks.Clear()
+		c.FullDisks.Clear()
 		time.Sleep(15 * time.Second)
-		_, spare = c.member(leader).Absent()
+		_, spare = c.Member(leader).Absent()
 		assert.Equal(t, 1, spare)
-		assert.NoError(t, c.member(leader).Unfit())
+		assert.NoError(t, c.Member(leader).Unfit())
 	})
 }
 
 func TestNoneIsSpareWhileNoneLeads(t *testing.T) {
 	withCluster(t, 5, func(t *testing.T, c *cluster) {
-		c.start(c.names[:4]...)
+		c.Start(c.Names[:4]...)
 		time.Sleep(3 * time.Second)
-		_, spare := c.member("c0").Absent()
+		_, spare := c.Member("c0").Absent()
 		assert.Zero(t, spare)
 	})
 }
@@ -45,7 +43,7 @@ func TestNoneIsSpareWhileNoneLeads(t *testing.T) {
 func TestAVoteIsKeptWholeThoughTheDiskFailsAfterItsTerm(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		cfg := c.config("c0")
-		s, err := lockStore(&cfg)
+		s, err := lockStore(c.settings("c0"))
 		require.NoError(t, err)
 		defer s.Close()
 		votes := voteStore{raft.NewInmemStore(), s, t.Context()}
@@ -62,21 +60,21 @@ func TestAVoteIsKeptWholeThoughTheDiskFailsAfterItsTerm(t *testing.T) {
 
 func TestAFollowerThatCannotSaveATermHoldsNoMoreConnections(t *testing.T) {
 	withCluster(t, 5, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
-		full := c.member(followers[0])
-		c.fullDisks.Store(followers[0], true)
-		c.crash(leader)
-		leader = c.leader(followers[1:]...)
+		leader, followers := c.StartAll()
+		full := c.Member(followers[0])
+		c.FullDisks.Store(followers[0], true)
+		c.Crash(leader)
+		leader = c.Leader(followers[1:]...)
 		c.submit(leader, "a")
 		time.Sleep(10 * time.Second)
 		before := raftConnections()
 		time.Sleep(time.Minute)
 		assert.LessOrEqual(t, raftConnections(), before+6)
 
-		c.fullDisks.Clear()
+		c.FullDisks.Clear()
 		time.Sleep(15 * time.Second)
 		assert.Equal(t, []string{"a"}, c.ids(followers[0]))
-		assert.Equal(t, c.member(leader).store.position().Term, full.store.position().Term)
+		assert.Equal(t, c.Member(leader).store.position().Term, full.store.position().Term)
 	})
 }
 
@@ -84,12 +82,12 @@ func TestAFollowerWhoseDiskHangsHoldsNoMoreConnections(t *testing.T) {
 	for name, newTerm := range map[string]bool{"on an entry": false, "on a term": true} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 5, func(t *testing.T, c *cluster) {
-				leader, followers := c.startAll()
+				leader, followers := c.StartAll()
 				answers := make(chan struct{})
-				c.hungDisks.Store(followers[0], answers)
+				c.HungDisks.Store(followers[0], answers)
 				if newTerm {
-					c.crash(leader)
-					leader = c.leader(followers[1:]...)
+					c.Crash(leader)
+					leader = c.Leader(followers[1:]...)
 				}
 				c.submit(leader, "a")
 				time.Sleep(15 * time.Second)
@@ -107,33 +105,33 @@ func TestAFollowerWhoseDiskHangsHoldsNoMoreConnections(t *testing.T) {
 
 func TestNobodyIsTakenToLeadOnceEveryDiskHangs(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.startAll()
+		leader, followers := c.StartAll()
 		answers := make(chan struct{})
 		hang := func(names ...string) {
 			for _, name := range names {
-				c.hungDisks.Store(name, answers)
+				c.HungDisks.Store(name, answers)
 			}
-			go func() { _, _ = c.member(leader).Apply(t.Context(), command.Entry{}) }()
+			go func() { _, _ = c.Member(leader).Propose(t.Context(), nil) }()
 		}
 		hang(followers[0])
 		time.Sleep(15 * time.Second)
-		assert.Equal(t, leader, c.member(followers[0]).Leader(), "one that hangs alone still knows who leads")
+		assert.Equal(t, leader, c.Member(followers[0]).Leader(), "one that hangs alone still knows who leads")
 		hang(followers[1])
 		time.Sleep(2 * time.Second)
 		hang(leader)
-		for _, leading := c.member(leader).Leading(); leading; _, leading = c.member(leader).Leading() {
+		for _, leading := c.Member(leader).Leading(); leading; _, leading = c.Member(leader).Leading() {
 			time.Sleep(100 * time.Millisecond)
 		}
 		time.Sleep(1100 * time.Millisecond)
-		for _, name := range c.names {
-			assert.Empty(t, c.member(name).Leader(), name)
+		for _, name := range c.Names {
+			assert.Empty(t, c.Member(name).Leader(), name)
 		}
 		close(answers)
 		time.Sleep(4 * time.Second)
-		for _, name := range c.names {
-			c.member(name).store.probeNow() // as a controller does, and this cluster does not
+		for _, name := range c.Names {
+			c.Member(name).store.probeNow() // as a controller does, and this cluster does not
 		}
-		c.submit(c.leader(c.names...), "a")
+		c.submit(c.Leader(c.Names...), "a")
 	})
 }
 

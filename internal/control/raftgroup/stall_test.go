@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"errors"
@@ -19,23 +19,23 @@ func TestMembersThatCannotWinHoldNobodyBack(t *testing.T) {
 		t.Run(fmt.Sprint(turn, askedFirst), func(t *testing.T) {
 			withCluster(t, 5, func(t *testing.T, c *cluster) {
 				c.probePeriod = 4 * time.Second
-				old, followers := c.startAll()
-				for _, name := range c.names {
-					c.writeTimes.Store(name, time.Second)
+				old, followers := c.StartAll()
+				for _, name := range c.Names {
+					c.WriteTimes.Store(name, time.Second)
 				}
 				c.submit(old, "a")
 				time.Sleep(3 * time.Second)
 				hub := followers[turn]
 				if askedFirst { // Otherwise chance decides whether a loser asks before the hub campaigns.
-					g := c.member(hub).joined.Load().guard
+					g := c.Member(hub).joined.Load().guard
 					g.mu.Lock()
 					g.preVotes[old] = contact{c.lead(old).Term + 1, time.Now()}
 					g.mu.Unlock()
 				}
-				for _, leaf := range c.except(hub) {
-					c.Cut(leaf, c.except(hub, leaf)...)
+				for _, leaf := range c.Except(hub) {
+					c.Cut(leaf, c.Except(hub, leaf)...)
 				}
-				assert.Equal(t, hub, c.leaderWithin(7*time.Second, hub), "an election and a first entry are four writes")
+				assert.Equal(t, hub, c.LeaderWithin(7*time.Second, hub), "an election and a first entry are four writes")
 			})
 		})
 	}
@@ -43,18 +43,18 @@ func TestMembersThatCannotWinHoldNobodyBack(t *testing.T) {
 
 func TestAMemberDoesNotCampaignWhileAnotherWritesItsTerm(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		old, followers := c.startAll()
+		old, followers := c.StartAll()
 		for _, name := range followers {
-			c.writeTimes.Store(name, 2*time.Second)
+			c.WriteTimes.Store(name, 2*time.Second)
 		}
 		c.submit(old, "a")
 		time.Sleep(3 * time.Second)
 		term := c.lead(old).Term
-		c.crash(old)
+		c.Crash(old)
 		time.Sleep(time.Second) // The last election was lately too, but it is over.
 		for i, name := range followers {
-			if c.member(name).store.nextTerm.Load() > term {
-				assert.True(t, c.member(followers[1-i]).joined.Load().guard.electionUnderWay())
+			if c.Member(name).store.nextTerm.Load() > term {
+				assert.True(t, c.Member(followers[1-i]).joined.Load().guard.electionUnderWay())
 				return
 			}
 		}
@@ -93,45 +93,45 @@ func TestOnlyAPreVoteThatWasGrantedAndLedToATermHoldsAMemberBack(t *testing.T) {
 func TestAStallThatIsOverIsNotTakenForASlowDisk(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.probePeriod = 4 * time.Second
-		_, followers := c.startAll()
-		c.writeTimes.Store(followers[0], time.Hour)
+		_, followers := c.StartAll()
+		c.WriteTimes.Store(followers[0], time.Hour)
 		time.Sleep(12 * time.Second)
-		require.True(t, c.member(followers[0]).Slow())
-		c.writeTimes.Delete(followers[0])
+		require.True(t, c.Member(followers[0]).Slow())
+		c.WriteTimes.Delete(followers[0])
 		time.Sleep(500 * time.Millisecond)
-		assert.False(t, c.member(followers[0]).Slow())
+		assert.False(t, c.Member(followers[0]).Slow())
 	})
 }
 
 func TestAHandoverThatCameToNothingIsSoonTriedAgain(t *testing.T) {
 	withCluster(t, 5, func(t *testing.T, c *cluster) {
-		old, followers := c.startAll()
+		old, followers := c.StartAll()
 		term, quick, slow := c.lead(old).Term, followers[0], followers[1:]
 		for _, name := range slow {
-			c.writeTimes.Store(name, 1500*time.Millisecond)
+			c.WriteTimes.Store(name, 1500*time.Millisecond)
 		}
-		c.writeTimes.Store(old, time.Hour)
-		go c.member(old).store.probeNow()
+		c.WriteTimes.Store(old, time.Hour)
+		go c.Member(old).store.probeNow()
 		time.Sleep(5500 * time.Millisecond) // It has just been chosen.
-		c.crash(quick)
+		c.Crash(quick)
 		time.Sleep(6 * time.Second)
-		assert.True(t, slices.ContainsFunc(slow, func(name string) bool { return c.member(name).store.nextTerm.Load() > term }))
+		assert.True(t, slices.ContainsFunc(slow, func(name string) bool { return c.Member(name).store.nextTerm.Load() > term }))
 	})
 }
 
 func TestASuccessorThatLosesItsElectionLetsAnotherWin(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		old, followers := c.startAll()
+		old, followers := c.StartAll()
 		behind := followers[0]
-		c.fullDisks.Store(behind, true)
+		c.FullDisks.Store(behind, true)
 		c.submit(old, "a")
-		c.writeTimes.Store(behind, 300*time.Millisecond)
+		c.WriteTimes.Store(behind, 300*time.Millisecond)
 		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(old)}}
-		require.NoError(t, c.member(old).joined.Load().guard.TimeoutNow(raft.ServerID(behind), raft.ServerAddress(behind), request, &raft.TimeoutNowResponse{}))
+		require.NoError(t, c.Member(old).joined.Load().guard.TimeoutNow(raft.ServerID(behind), raft.ServerAddress(behind), request, &raft.TimeoutNowResponse{}))
 		time.Sleep(200 * time.Millisecond) // Heartbeats come while it writes its term.
-		c.crash(old)
-		c.fullDisks.Delete(behind)
-		c.writeTimes.Delete(behind)
-		assert.Equal(t, followers[1], c.leaderWithin(10*time.Second, followers...))
+		c.Crash(old)
+		c.FullDisks.Delete(behind)
+		c.WriteTimes.Delete(behind)
+		assert.Equal(t, followers[1], c.LeaderWithin(10*time.Second, followers...))
 	})
 }

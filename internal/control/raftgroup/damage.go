@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"context"
@@ -23,20 +23,21 @@ var ErrDamaged = errors.New("the data is damaged")
 const (
 	// asidePrefix begins the name of a directory of damaged files, within the data directory.
 	asidePrefix = "damaged-"
-	// scrubPeriod is how often a member reads its files back. Damage that nobody finds could one day be on all of them.
-	scrubPeriod = 10 * time.Minute
+	// ScrubPeriod is how often a member reads its files back. Damage that nobody finds could one day be on all of them.
+	ScrubPeriod = 10 * time.Minute
 	// mendPause spaces the tries at mending.
 	mendPause = 10 * time.Second
 )
 
-func damaged(format string, args ...any) error {
+// Damaged returns an ErrDamaged.
+func Damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// readError tells a file that is gone or that the disk cannot read, which is damage, from one that is forbidden, say.
-func readError(err error) error {
+// ReadError tells a file that is gone or that the disk cannot read, which is damage, from one that is forbidden, say.
+func ReadError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
-		return damaged("%v", err)
+		return Damaged("%v", err)
 	}
 	return err
 }
@@ -49,11 +50,11 @@ func (s *store) setAside(cause error, names ...string) error {
 		return err
 	}
 	s.aside.Store(&aside)
-	s.cfg.Log.Error("the ledger is damaged, and will be mended", "error", cause, "kept_in", aside)
+	s.cfg.Log.Error("the "+s.cfg.Noun+" is damaged, and will be mended", "error", cause, "kept_in", aside)
 	err = os.WriteFile(filepath.Join(aside, "cause.txt"), []byte(cause.Error()+"\n"), 0o600)
 	for _, name := range names {
 		keep := os.Rename
-		if name == storeFile {
+		if name == s.cfg.logName() {
 			keep = os.Link
 		}
 		failed := keep(filepath.Join(s.cfg.Dir, name), filepath.Join(aside, filepath.Base(name)))
@@ -71,7 +72,7 @@ func (s *store) startOver(cause error) error {
 			"restore a backup, or move the directory aside to start with no commands", cause)
 	}
 	s.header, s.held = logHeader{}, change{Values: numbers(map[string]uint64{keyMending: 1})}
-	if err := s.setAside(cause, storeFile, snapshotsDir); err != nil {
+	if err := s.setAside(cause, s.cfg.logName(), snapshotsDir); err != nil {
 		return errors.Join(cause, err)
 	}
 	return errors.Join(os.MkdirAll(s.snapshots.dir, 0o700), s.replace())
@@ -108,12 +109,12 @@ func (s *store) damage() string {
 }
 
 // Damage names the members that have found damage on their disks, or returns nil.
-func (l *Ledger) Damage() error {
+func (m *Member) Damage() error {
 	var found []error
-	for _, name := range l.cfg.Members {
-		text := l.peers.lastPosition(name).Damage
-		if name == l.cfg.Name {
-			text = l.store.damage()
+	for _, name := range m.cfg.Members {
+		text := m.peers.lastPosition(name).Damage
+		if name == m.cfg.Name {
+			text = m.store.damage()
 		}
 		if text != "" {
 			found = append(found, fmt.Errorf("controller %s %s", name, text))
@@ -122,57 +123,60 @@ func (l *Ledger) Damage() error {
 	return errors.Join(found...)
 }
 
+// Suspect has the member read its files back now, because one has failed to be read.
+func (m *Member) Suspect() { m.store.suspect() }
+
 // tend mends the member's files until ctx ends.
-func (l *Ledger) tend(ctx context.Context, j *joined) {
-	for l.store.number(keyMending) != 0 && pause(ctx, l.RetryPause()) {
-		if !l.store.lastEntry().before(j.guard.floor.Last) && l.store.SetUint64([]byte(keyMending), 0) == nil {
-			l.cfg.Log.Info("mended the ledger from the other controllers")
+func (m *Member) tend(ctx context.Context, j *joined) {
+	for m.store.number(keyMending) != 0 && pause(ctx, m.RetryPause()) {
+		if !m.store.lastEntry().before(j.guard.floor.Last) && m.store.SetUint64([]byte(keyMending), 0) == nil {
+			m.cfg.Log.Info("mended the " + m.cfg.Noun + " from the other controllers")
 		}
 	}
-	for wait := scrubPeriod; ; {
+	for wait := ScrubPeriod; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.store.suspected:
+		case <-m.store.suspected:
 		case <-time.After(wait):
 		}
-		wait = scrubPeriod
-		if !l.scrub(ctx, j) && pause(ctx, mendPause) {
+		wait = ScrubPeriod
+		if !m.scrub(ctx, j) && pause(ctx, mendPause) {
 			wait = 0
 		}
 	}
 }
 
 // scrub reads each file back, mends what it can, and reports whether all is well.
-func (l *Ledger) scrub(ctx context.Context, j *joined) bool {
-	s := l.store
+func (m *Member) scrub(ctx context.Context, j *joined) bool {
+	s := m.store
 	keep := func(cause error, names ...string) {
 		if err := s.setAside(cause, names...); err != nil {
-			l.cfg.Log.Warn("cannot keep the damaged files", "error", err)
+			m.cfg.Log.Warn("cannot keep the damaged files", "error", err)
 		}
 	}
-	logErr := s.scrub(func(cause error) { keep(cause, storeFile) })
-	archiveErr := l.machine.verifyArchive()
-	if cause := archiveErr; errors.Is(cause, ErrDamaged) {
-		archiveErr = l.machine.rebuildArchive(s)
-		if archiveErr == nil {
-			keep(cause)
+	logErr := s.scrub(func(cause error) { keep(cause, s.cfg.logName()) })
+	var machineErr error
+	if m.cfg.Scrub != nil {
+		var mended error
+		if mended, machineErr = m.cfg.Scrub(s.history); mended != nil {
+			keep(mended)
 		}
 	}
 	snapshotErr := s.verifySnapshot()
-	if cause := snapshotErr; errors.Is(cause, ErrDamaged) && archiveErr == nil {
+	if cause := snapshotErr; errors.Is(cause, ErrDamaged) && machineErr == nil {
 		if id := s.snapshot().ID; slices.Contains(s.snapshots.names(), id) {
 			keep(cause, filepath.Join(snapshotsDir, id))
 		}
 		snapshotErr = await(ctx, j.raft.Snapshot())
 	}
-	err := errors.Join(logErr, archiveErr, snapshotErr)
+	err := errors.Join(logErr, machineErr, snapshotErr)
 	if err == nil {
 		s.unmended.Store(nil)
 	} else if ctx.Err() == nil {
 		s.unmended.Store(&err)
-		l.cfg.Log.Error("cannot mend the ledger", "dir", l.cfg.Dir, "error", err)
-		l.handOver()
+		m.cfg.Log.Error("cannot mend the "+m.cfg.Noun, "dir", m.cfg.Dir, "error", err)
+		m.handOver()
 	}
 	return err == nil
 }

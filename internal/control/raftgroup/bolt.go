@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"bytes"
@@ -84,7 +84,7 @@ func (b *boltFile) walkBucket(bucket []byte, visit func(key, value []byte)) {
 }
 
 // readBolt returns the entries and values of a file that raft-boltdb wrote.
-func readBolt(data []byte) (change, error) {
+func readBolt(name string, data []byte) (change, error) {
 	b := &boltFile{data: data, visited: map[uint64]bool{}}
 	meta := b.meta(0)
 	b.pageSize = uint64(native.Uint32(meta[boltPageSizeAt:]))
@@ -109,7 +109,7 @@ func readBolt(data []byte) (change, error) {
 		}
 	})
 	if b.bad || buckets != 2 {
-		return change{}, damaged("%s, from a release before 0.3.0, is not a whole database", storeFile)
+		return change{}, Damaged("%s, from a release before 0.3.0, is not a whole database", name)
 	}
 	return found, nil
 }

@@ -1,5 +1,5 @@
-// Package ledgertest connects controllers in memory, for tests under testing/synctest.
-package ledgertest
+// Package grouptest runs the members of a Raft group on a network in memory, for tests under testing/synctest.
+package grouptest
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"context"
@@ -30,7 +30,8 @@ const (
 	kindPosition
 	kindCommit // a position, after committing an entry
 	kindCall
-	kindProbe // a position, after timing a write
+	kindProbe  // a position, after timing a write
+	kindShared // another group's: see SharePort
 )
 
 // answerTime bounds the wait for a position.
@@ -50,20 +51,18 @@ type greeting struct {
 // peers shares one port among the kinds of connection.
 type peers struct {
 	ctx    context.Context
-	cfg    Config
+	cfg    settings
 	answer func(ctx context.Context, asked kind) position
 	calls  *inbox
-	clocks clocks
-	// positions has each member's last answer.
+	shared atomic.Pointer[inbox]
+	// positions has each member's last answer, as a heard.
 	positions sync.Map
 	// raft is nil until the member has joined, so until then it answers no Raft message.
 	raft atomic.Pointer[stream]
 }
 
-func newPeers(ctx context.Context, cfg Config, answer func(context.Context, kind) position) *peers {
-	return &peers{
-		ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name), clocks: clocks{started: time.Now(), walls: map[string]reading{}},
-	}
+func newPeers(ctx context.Context, cfg settings, answer func(context.Context, kind) position) *peers {
+	return &peers{ctx: ctx, cfg: cfg, answer: answer, calls: newInbox(ctx, cfg.Name)}
 }
 
 func (p *peers) serve() {
@@ -75,7 +74,7 @@ func (p *peers) serve() {
 		if err == nil {
 			guest := lobby.Shared().Enter(conn)
 			serving.Go(func() { p.sort(p.own(conn), guest) })
-		} else if !pause(p.ctx, p.cfg.patience()) {
+		} else if !pause(p.ctx, p.cfg.Patience()) {
 			_ = p.cfg.Listener.Close()
 			return
 		}
@@ -87,11 +86,14 @@ func (p *peers) sort(conn net.Conn, guest *lobby.Guest) {
 	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
 	err := binary.Read(conn, binary.BigEndian, &hello)
 	guest.Leave()
-	stream := p.raft.Load()
+	stream, shared := p.raft.Load(), p.shared.Load()
 	switch {
 	case err != nil:
 	case hello.Kind == kindCall:
 		p.calls.deliver(conn)
+		return
+	case hello.Kind == kindShared && shared != nil:
+		shared.deliver(conn)
 		return
 	case hello.Kind == kindRaft && stream != nil && hello.Generation == stream.generation:
 		stream.deliver(conn)
@@ -133,18 +135,40 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 	askedAt := time.Now()
 	_ = conn.SetDeadline(askedAt.Add(k.answerTime()))
 	err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
-	if err == nil {
-		p.positions.Store(name, answer)
-		p.clocks.note(name, answer, askedAt)
+	if err != nil {
+		return answer, err
 	}
-	return answer, err
+	p.positions.Store(name, heard{answer, askedAt})
+	if p.cfg.Heard != nil {
+		p.cfg.Heard(name, Clocks{Wall: answer.Wall, Site: answer.Site, Leading: answer.Leading, AskedAt: askedAt})
+	}
+	return answer, nil
+}
+
+// keepAsking keeps a member's last position fresh until ctx ends.
+func (p *peers) keepAsking(ctx context.Context, name string) {
+	for pause(ctx, time.Second) {
+		_, _ = p.ask(ctx, name, kindPosition) // The last answer stands.
+	}
+}
+
+// heard is a member's answer, with the time at which it was asked.
+type heard struct {
+	position
+	askedAt time.Time
 }
 
 // lastPosition is zero for a member that has never answered.
-func (p *peers) lastPosition(name string) position {
-	heard, _ := p.positions.Load(name)
-	last, _ := heard.(position)
+func (p *peers) lastPosition(name string) heard {
+	stored, _ := p.positions.Load(name)
+	last, _ := stored.(heard)
 	return last
+}
+
+// heardLately reports whether a member has answered any of the last few times that it was asked.
+func (p *peers) heardLately(name string) bool {
+	const silence = 2500 * time.Millisecond
+	return time.Since(p.lastPosition(name).askedAt) < silence
 }
 
 // transport starts to accept Raft's connections, from members of one generation only.
@@ -230,7 +254,7 @@ func (memberAddr) Network() string  { return "controller" }
 func (a memberAddr) String() string { return string(a) }
 
 // raftLogger puts Raft's own lines at debug level: it logs an error at every
-// failed heartbeat. The ledger reports what an operator can act on.
+// failed heartbeat. The member reports what an operator can act on.
 func raftLogger(log *slog.Logger) hclog.Logger {
 	level := hclog.Off
 	if log.Enabled(context.Background(), slog.LevelDebug) {

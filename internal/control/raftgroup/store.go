@@ -1,4 +1,4 @@
-package ledger
+package raftgroup
 
 import (
 	"cmp"
@@ -14,11 +14,7 @@ import (
 	"syscall"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/ebbgate/ebbgate/internal/core/command"
 )
-
-const storeFile = "ledger.db"
 
 // The keys of the numbers kept beside the log.
 const (
@@ -37,7 +33,7 @@ const (
 type store struct {
 	*logFile
 	snapshots *snapshots
-	cfg       Config
+	cfg       settings
 	lock      *os.File
 	// inherited is the generation of data that has none stored.
 	inherited uint64
@@ -54,9 +50,8 @@ type store struct {
 	nextTerm atomic.Uint64
 }
 
-// lockStore returns a store that has read nothing yet. It also sorts cfg's members.
-func lockStore(cfg *Config) (*store, error) {
-	cfg.Members = slices.Compact(slices.Sorted(slices.Values(cfg.Members)))
+// lockStore returns a store that has read nothing yet.
+func lockStore(cfg settings) (*store, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -64,8 +59,8 @@ func lockStore(cfg *Config) (*store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", cfg.Dir, err)
 	}
-	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, storeFile)}, cfg: *cfg, lock: lock, suspected: make(chan struct{}, 1)}
-	s.snapshots, err = openSnapshots(*cfg, s.logFile, s.suspect)
+	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format}, cfg: cfg, lock: lock, suspected: make(chan struct{}, 1)}
+	s.snapshots, err = openSnapshots(cfg.Config, s.logFile, s.suspect)
 	// The directory's name must be as durable as its contents.
 	err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
 	if err != nil {
@@ -107,15 +102,15 @@ func (s *store) load() (members []string, err error) {
 	case errors.Is(err, fs.ErrNotExist) && len(s.snapshots.names()) == 0:
 		err = nil
 	case err != nil:
-		err = readError(err)
+		err = ReadError(err)
 	case isBolt(data):
 		err = s.loadBolt(data)
 	default:
 		err = s.logFile.load(data)
 	}
-	var state *command.State
+	var epoch uint64
 	if err == nil {
-		state, members, err = s.read()
+		epoch, members, err = s.check()
 	}
 	if stored, _ := s.Get([]byte(keyMembers)); err == nil && stored != nil {
 		err = json.Unmarshal(stored, &members)
@@ -123,7 +118,7 @@ func (s *store) load() (members []string, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", s.cfg.Dir, err)
 	}
-	s.inherited = inheritedGeneration(s.number(keyRecoveredAtS), state.Epoch)
+	s.inherited = inheritedGeneration(s.number(keyRecoveredAtS), epoch)
 	return members, nil
 }
 
@@ -133,7 +128,7 @@ func (s *store) loadBolt(data []byte) error {
 		return err
 	}
 	defer lock.Close()
-	found, err := readBolt(data)
+	found, err := readBolt(s.cfg.logName(), data)
 	if err == nil {
 		found.Snapshot, err = s.snapshots.newestUnnamed()
 	}
@@ -185,7 +180,7 @@ func (s *store) timed(write func() error) error {
 func (s *store) write(do func() error) error {
 	err := s.timed(do)
 	if err != nil && s.failure() == nil {
-		s.cfg.Log.Error("cannot write the ledger", "dir", s.cfg.Dir, "error", err)
+		s.cfg.Log.Error("cannot write the "+s.cfg.Noun, "dir", s.cfg.Dir, "error", err)
 	}
 	s.failed.Store(&err)
 	s.unprobed.Store(nil)
@@ -220,7 +215,7 @@ func (s voteStore) SetUint64(key []byte, value uint64) error {
 	s.disk.unsavedTerms.Add(1)
 	defer s.disk.unsavedTerms.Add(-1)
 	// A member that is stopping gives up, and takes a new floor when it starts.
-	for pause(s.ctx, s.disk.cfg.patience()) {
+	for pause(s.ctx, s.disk.cfg.Patience()) {
 		if saved() {
 			break
 		}
@@ -252,7 +247,7 @@ func (s *store) lastEntry() mark {
 func (s *store) position() position {
 	last, recoveredIndex := s.lastEntry(), s.number(keyRecoveredIndex)
 	p := position{
-		Format: entryFormat, Generation: cmp.Or(s.number(keyGeneration), s.inherited),
+		Format: s.cfg.EntryFormat, Generation: cmp.Or(s.number(keyGeneration), s.inherited),
 		Term: max(s.number(keyTerm), last.Term), Last: last,
 		Recovered: recoveredIndex > 0 && recoveredIndex == last.Index, Mending: s.number(keyMending) != 0,
 	}
