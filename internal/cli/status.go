@@ -79,6 +79,9 @@ func printStatus(w io.Writer, s api.Status) {
 			time.Duration(least.OverS)*time.Second)
 	}
 	printFact(w, "Rack loss", "%s would be firm even if the largest rack failed", formatPower(s.AvailableAfterRackLossKW))
+	if s.AvailableWithoutDowngradeKW < s.AvailableKW {
+		printFact(w, "No downgrade", "%s would be firm with no flexible request moved", formatPower(s.AvailableWithoutDowngradeKW))
+	}
 	if s.CommitmentKW > 0 {
 		printFact(w, "Commitment", "%s", formatPower(s.CommitmentKW))
 	}

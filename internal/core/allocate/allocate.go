@@ -1,8 +1,3 @@
-// Package allocate chooses, from a forecast, how many instances of each pool are kept busy, where
-// flexible work goes, and each instance's role.
-//
-// Outside a command each pool draws what plain spreading would, or as little as a commitment allows (readiness.go).
-// Under one, the site draws what the command leaves (steer.go). Either way the busy instances are divided into lanes (lanes.go, layout.go).
 package allocate
 
 import (
@@ -10,7 +5,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -49,9 +43,10 @@ type Allocator struct {
 	State
 	f *forecast.Forecaster
 
-	flexible flexible
-	// options are the deepest cuts that ever more flexible work allows.
+	levers [leverCount]lever
+	// options are the deepest cuts that ever more use of the levers allows, and most is the greatest use of each.
 	options []option
+	most    Uses
 	// normal is the allocation with no command, fewest the tightest, and chosen the last plan's.
 	normal, fewest, chosen forecast.Allocation
 	sample                 sample // scratch space
@@ -59,7 +54,7 @@ type Allocator struct {
 
 // New returns an allocator for so many pools.
 func New(settings Settings, f *forecast.Forecaster, pools int) *Allocator {
-	return &Allocator{Settings: settings, f: f, State: State{Lanes: slices.Repeat([]Lanes{newLanes()}, pools)}}
+	return &Allocator{Settings: settings, f: f, levers: newLevers(), State: State{Lanes: slices.Repeat([]Lanes{newLanes()}, pools)}}
 }
 
 // Choice is one plan's worth of decisions.
@@ -67,20 +62,20 @@ type Choice struct {
 	forecast.Allocation
 	// Pools has one entry a pool.
 	Pools []plan.PoolPlan
-	// MovedShare is the share of flexible requests that Moves moves.
-	MovedShare float64
+	// Uses is the use of the levers that gives Moves.
+	Uses Uses
 }
 
 // Step decides for the forecaster's latest estimate, and writes each instance's role into roles. order is nil outside a command.
 func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	if a.f.Fresh {
-		a.weighOptions()
+		a.weighLevers()
 	}
 	if a.f.Renewed && a.Hold.Cutting(order) == nil {
 		a.followCommitment()
 	}
 	a.normal = a.ready()
-	choice := Choice{Allocation: a.normal, MovedShare: a.aheadShare()}
+	choice := Choice{Allocation: a.normal, Uses: a.aheadUses()}
 	a.followHold(order)
 	switch {
 	case order == nil:
@@ -89,7 +84,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		a.Steering, order = Steering{NoiseKW: a.f.NoiseKW(a.normal)}, nil
 	default:
 		choice.Allocation = a.steer(order)
-		choice.MovedShare = a.Steering.MovedShare
+		choice.Uses = a.Steering.Uses
 	}
 	a.chosen = choice.Allocation
 	// While power is falling, a small error of timing is a large one of power, and says nothing of the hold.
@@ -102,34 +97,4 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		choice.Pools = append(choice.Pools, laid)
 	}
 	return choice
-}
-
-// between gives each pool the same share of the instances that it has in one allocation beyond another.
-func between(least, most forecast.Allocation, share float64) forecast.Allocation {
-	least.Busy = slices.Clone(least.Busy)
-	for id := range least.Busy {
-		least.Busy[id] += int(share * float64(max(most.Busy[id]-least.Busy[id], 0)))
-	}
-	return least
-}
-
-// roomiest is the allocation between two that has most instances, of those for which within holds.
-func roomiest(least, most forecast.Allocation, within func(forecast.Allocation) bool) forecast.Allocation {
-	steps := 1
-	for id := range least.Busy {
-		steps += max(most.Busy[id]-least.Busy[id], 0)
-	}
-	return between(least, most, numeric.MostShare(steps, func(share float64) bool { return within(between(least, most, share)) }))
-}
-
-func (a *Allocator) each(moves forecast.Moves, count func(*forecast.Pool) int) forecast.Allocation {
-	all := forecast.Allocation{Busy: make([]int, len(a.f.Pools)), Moves: moves}
-	for id, p := range a.f.Pools {
-		all.Busy[id] = count(p)
-	}
-	return all
-}
-
-func (a *Allocator) everything() forecast.Allocation {
-	return a.each(nil, func(p *forecast.Pool) int { return len(p.Instances) })
 }

@@ -66,11 +66,11 @@ func movedShare(e *forecast.Estimate, f *forecast.Flow, choice allocate.Choice) 
 
 func TestFlexibleWorkMovesAheadOnlyIfAllowedAndNeededAndHeaviestFirst(t *testing.T) {
 	e, short, long := mixed()
-	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1000}).run(60, nil).MovedShare)
-	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1, FlexAheadShare: 0.1}).run(60, nil).MovedShare)
+	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1000}).run(60, nil).Uses[allocate.Downgrade])
+	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1, FlexAheadShare: 0.1}).run(60, nil).Uses[allocate.Downgrade])
 
 	choice := newSite(e, allocate.Settings{CommitmentKW: 1000, FlexAheadShare: 0.1}).run(60, nil)
-	assert.InDelta(t, 0.095, choice.MovedShare, 0.005)
+	assert.InDelta(t, 0.095, choice.Uses[allocate.Downgrade], 0.005)
 	assert.InDelta(t, 0.475, movedShare(e, long, choice), 0.025)
 	assert.Zero(t, movedShare(e, short, choice))
 }
@@ -142,4 +142,50 @@ func TestACutsMarginCoversTheMetersNoise(t *testing.T) {
 	s.run(1, order)
 	meanErrorKW := meterNoiseKW / math.Sqrt(plan.DefaultBaselineS)
 	assert.Greater(t, order.BaselineKW-s.TargetKW(e.NowS, order), cutKW+forecast.MomentDeviations*meanErrorKW)
+}
+
+func TestTheOfferWithoutALeverIsThatOfASiteWhereItCannotBeUsed(t *testing.T) {
+	e, _, _ := mixed()
+	s := newSite(e, allocate.Settings{})
+	s.run(1, nil)
+	withoutKW := s.FirmWithoutKW(allocate.Downgrade, e.Site.KW)
+	assert.Less(t, withoutKW, s.FirmKW(e.Site.KW, forecast.DeadlineS))
+
+	e, short, long := mixed()
+	short.FixedShare, long.FixedShare = 1, 1
+	fixed := newSite(e, allocate.Settings{})
+	fixed.run(1, nil)
+	assert.InDelta(t, fixed.FirmKW(e.Site.KW, forecast.DeadlineS), withoutKW, 1e-6)
+}
+
+func TestALeverIsPulledOnlyAsFarAsACutNeeds(t *testing.T) {
+	useFor := func(cutKW float64) float64 {
+		e, _, _ := mixed()
+		order := &plan.Order{CommandID: "a", EndS: 90, ReleaseS: 30, BaselineKW: 1000, CutKW: cutKW}
+		return newSite(e, allocate.Settings{}).run(1, order).Uses[allocate.Downgrade]
+	}
+	assert.Zero(t, useFor(5))
+	assert.Positive(t, useFor(1000))
+}
+
+func TestRoomIsWhatTheInstancesAndTheLimitsLeave(t *testing.T) {
+	e, _, _ := mixed()
+	large := e.Pools[forecasttest.Large]
+	extra := []forecast.Load{forecasttest.Large: large.SteadyLoad(nil), forecasttest.Small: {}}
+	roomUnder := func(settings allocate.Settings, cutKW float64) float64 {
+		var order *plan.Order
+		if cutKW > 0 {
+			order = &plan.Order{CommandID: "a", EndS: e.NowS + 90, ReleaseS: 30, BaselineKW: e.Site.KW, CutKW: cutKW}
+		}
+		s := newSite(e, settings)
+		s.run(1, order)
+		return s.Room(extra, order)
+	}
+	free := roomUnder(allocate.Settings{}, 0)
+	assert.InDelta(t, 90, large.InstancesFor(large.SteadyLoad(nil).Times(1+free), large.PackedS()), 0.01)
+	inCut := roomUnder(allocate.Settings{}, 10)
+	assert.Positive(t, inCut)
+	assert.Less(t, inCut, free)
+	assert.Zero(t, roomUnder(allocate.Settings{}, 1000))
+	assert.Zero(t, roomUnder(allocate.Settings{CommitmentKW: 1000}, 0))
 }

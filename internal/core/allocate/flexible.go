@@ -9,10 +9,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
-// flexible ranks the flows that may move to another pool by the energy that each of their requests would save there.
+// flexible is the Downgrade lever. It ranks the flows that may move to another pool by the energy that each of their requests would save there.
 type flexible struct {
-	classes int
-	ranked  []movable
+	ranked []movable
 	// perS counts all flexible requests, whether or not moving them would save anything.
 	perS float64
 }
@@ -25,35 +24,47 @@ type movable struct {
 	perS, savedJ, instances, fits float64
 }
 
-// guestShare is the most of a pool that may be filled by taking in flexible work, so that its own class keeps room for a burst.
-const guestShare = 0.9
+// easePerS is slow, so that conversations seldom change model.
+func (*flexible) easePerS() float64 { return 0.02 }
 
-func rankFlexible(e *forecast.Estimate) flexible {
-	ranking := flexible{classes: len(e.Classes)}
+func (r *flexible) weigh(e *forecast.Estimate) (most float64) {
+	*r = flexible{}
 	for class, pools := range e.Classes {
 		if len(pools) == 1 {
 			continue
 		}
 		flows := slices.DeleteFunc(slices.Clone(e.Pools[pools[0]].Flows), func(f *forecast.Flow) bool { return int(f.ID.Class()) != class })
 		for _, f := range flows {
-			ranking.perS += f.Arriving.Requests
+			r.perS += f.Arriving.Requests
 		}
-		ranking.ranked = append(ranking.ranked, bestMove(e, flows, pools)...)
+		r.ranked = append(r.ranked, bestMove(e, flows, pools)...)
 	}
-	slices.SortStableFunc(ranking.ranked, func(a, b movable) int { return cmp.Compare(b.savedJ, a.savedJ) })
+	slices.SortStableFunc(r.ranked, func(a, b movable) int { return cmp.Compare(b.savedJ, a.savedJ) })
 
 	spare := make([]float64, len(e.Pools))
 	for id, p := range e.Pools {
-		if len(p.Instances) > 0 {
-			spare[id] = max(guestShare*float64(len(p.Instances))-p.InstancesFor(p.SteadyLoad(nil), p.PackedS()), 0)
-		}
+		spare[id] = spareInstances(p)
 	}
-	for at := range ranking.ranked {
-		m := &ranking.ranked[at]
+	for at := range r.ranked {
+		m := &r.ranked[at]
 		m.fits = min(numeric.Ratio(spare[m.to], m.instances), 1)
 		spare[m.to] -= m.fits * m.instances
+		most += m.fits * numeric.Ratio(m.perS, r.perS)
 	}
-	return ranking
+	return most
+}
+
+// pull moves up to a share of flexible requests, from the top of the ranking.
+func (r *flexible) pull(share float64, moves forecast.Moves) {
+	leftPerS := share * r.perS
+	for _, m := range r.ranked {
+		moved := numeric.Clamp(numeric.Ratio(leftPerS, m.perS), 0, m.fits)
+		leftPerS -= moved * m.perS
+		move := &moves[m.flow.ID]
+		// A plan gives the share as a float32.
+		move.To, move.Given = m.to, float64(float32(moved))*(1-m.flow.FixedShare)*(1-move.Taken)
+		move.Taken += move.Given
+	}
 }
 
 // bestMove finds the one later pool where a class saves most, and returns the flows that save anything there.
@@ -79,33 +90,4 @@ func bestMove(e *forecast.Estimate, flows []*forecast.Flow, pools []int) (best [
 		}
 	}
 	return best
-}
-
-// packedW is what a load adds to a pool's power when it is packed, and how many instances it then fills.
-func packedW(p *forecast.Pool, load forecast.Load) (watts, instances float64) {
-	instances = p.InstancesFor(load, p.PackedS())
-	return instances*p.WakeW() + p.WorkW(load, instances, load.Running(&p.Profile, p.PackedS())), instances
-}
-
-// moves moves up to a share of flexible requests, from the top of the ranking.
-func (r *flexible) moves(share float64) forecast.Moves {
-	if share <= 0 || len(r.ranked) == 0 {
-		return nil
-	}
-	moves, leftPerS := make(forecast.Moves, r.classes), share*r.perS
-	for _, m := range r.ranked {
-		move := &moves[m.flow.ID.Class()]
-		moved := numeric.Clamp(numeric.Ratio(leftPerS, m.perS), 0, m.fits)
-		move.To, move.ByTier[m.flow.ID.Tier()] = m.to, float32(moved)
-		leftPerS -= moved * m.perS
-	}
-	return moves
-}
-
-// most is the greatest share that moves can move.
-func (r *flexible) most() (share float64) {
-	for _, m := range r.ranked {
-		share += m.fits * numeric.Ratio(m.perS, r.perS)
-	}
-	return share
 }

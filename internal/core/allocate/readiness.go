@@ -36,8 +36,9 @@ type Readiness struct {
 	KW float64
 }
 
-func (a *Allocator) aheadShare() float64 {
-	return min(max(-a.Readiness.Ease, 0)*aheadUse*a.FlexAheadShare, a.flexible.most())
+// aheadUses is the use of the levers with no limit in force, for a commitment's sake.
+func (a *Allocator) aheadUses() Uses {
+	return Uses{Downgrade: max(-a.Readiness.Ease, 0) * aheadUse * a.FlexAheadShare}.atMost(a.most)
 }
 
 // allowed is the fewest instances that keep the latency allowances.
@@ -51,7 +52,7 @@ func (a *Allocator) allowed(moves forecast.Moves) forecast.Allocation {
 
 // ready is the allocation when no command is in force.
 func (a *Allocator) ready() forecast.Allocation {
-	moves := a.flexible.moves(a.aheadShare())
+	moves := a.moves(a.aheadUses())
 	ready := forecast.Allocation{Busy: make([]int, len(a.f.Pools)), Moves: moves}
 	for id, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
@@ -134,7 +135,7 @@ func (a *Allocator) followCommitment() {
 // packedSurplusKW is the most that moving more work ahead could add to the offer. It frees packed instances, but a cut keeps
 // the fewest busy anyway. Past that it only takes away the answers that keep a pool's baseline up, and the result is under 0.
 func (a *Allocator) packedSurplusKW() float64 {
-	fewest := a.f.Fewest(a.flexible.moves(a.deepest().share), 0)
+	fewest := a.f.Fewest(a.moves(a.deepest().uses), 0)
 	mostKW := math.Inf(-1)
 	for id, p := range a.f.Pools {
 		if fewest.Busy[id] > 0 {

@@ -24,9 +24,7 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	}
 	least, targetKW := a.fewest, a.TargetKW(a.f.NowS, order)
 	least.Unsteered = true
-	return roomiest(least, a.everything(), func(tried forecast.Allocation) bool {
-		return a.f.Power(tried, forecast.HorizonAt(aheadS)).Mean <= targetKW
-	})
+	return a.pack(least, a.everything(), forecast.HorizonAt(aheadS), targetKW)
 }
 
 // Stage is the allocation for an aim, and for one with a BaselineAtS also those for plan.Quiet.
@@ -43,7 +41,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 	if order != nil {
 		lastOpen = a.fallback(order)
 	} else {
-		lastOpen = f.Fewest(a.flexible.moves(a.deepest().share), 0)
+		lastOpen = f.Fewest(a.moves(a.deepest().uses), 0)
 		for id, p := range f.Pools {
 			lastOpen.Busy[id] = min(max(lastOpen.Busy[id], f.Stuck(p)), len(p.Instances))
 		}
@@ -105,7 +103,7 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 	const spareShare = 0.03 // of the instances beyond the fewest, which must be affordable too
 	var least forecast.Allocation
 	for _, o := range a.options {
-		least = a.f.Fewest(a.flexible.moves(o.share), forecast.Settled)
+		least = a.f.Fewest(a.moves(o.uses), forecast.Settled)
 		least.Unsteered, least.Growth = true, aim.Growth
 		for id, p := range a.f.Pools {
 			least.Busy[id] -= int(max(-aim.Growth, 0) * float64(max(least.Busy[id]-p.Pinned, 0)))

@@ -1,7 +1,6 @@
 package forecast
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -79,7 +78,8 @@ type Pool struct {
 // Paces are times a token: the median, the median of long answers, and the 99th percentile. 0 is unknown.
 type Paces struct{ MedianS, LongS, TailS float64 }
 
-// Instance is one engine, as its gate last reported it.
+// Instance is a power unit: what goes idle together, and so is ranked, drained, woken and given a role as one.
+// It is one engine, as its gate last reported it.
 type Instance struct {
 	Slot plan.Slot
 	// Role is the one that the last plan gave it.
@@ -144,32 +144,33 @@ type Sampled struct {
 	Home plan.Role
 }
 
-// Moves has, for each class, the flexible requests that go to a pool other than its first. A nil one moves none.
+// Moves is what levers do to the traffic. It has an entry for each report.Flow. A nil one leaves every flow in its first pool.
 type Moves []Move
 
-// Move is that pool, and the share of each tier that goes there, of the requests that may.
+// Move takes a share of a flow from its first pool, and gives some or all of that share to another.
+// What is taken and not given is no load on this site.
 type Move struct {
-	To     int
-	ByTier [estimate.TierCount]float32
+	Taken, Given float64
+	To           int
 }
 
 // Share is how much of a flow the pool gets.
 func (p *Pool) Share(f *Flow, moves Moves) float64 {
-	moved, to := 0.0, f.FirstPool
-	if class := int(f.ID.Class()); class < len(moves) {
-		moved, to = float64(moves[class].ByTier[f.ID.Tier()])*(1-f.FixedShare), moves[class].To
+	var move Move
+	if int(f.ID) < len(moves) {
+		move = moves[f.ID]
 	}
 	switch p.ID {
 	case f.FirstPool:
-		return 1 - moved
-	case to:
-		return moved
+		return 1 - move.Taken
+	case move.To:
+		return move.Given
 	default:
 		return 0
 	}
 }
 
-// Allocation is how many instances of each pool are kept busy, and where flexible work goes.
+// Allocation is how many instances of each pool are kept busy, and which work they get.
 type Allocation struct {
 	Busy  []int
 	Moves Moves

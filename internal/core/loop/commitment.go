@@ -66,6 +66,7 @@ func (a Account) Shown() planner.Status {
 	status := a.Status
 	if !a.callable() {
 		status.AvailableKW, status.AvailableWithNoticeKW, status.AvailableAfterRackLossKW = 0, 0, 0
+		status.AvailableWithoutDowngradeKW = 0
 	}
 	return status
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -90,7 +91,7 @@ func (p *Planner) Preview(cutKW float64) Preview {
 	}
 	cutAtKW := func(aheadS float64) float64 { return preview.BaselineKW - p.allocator.Deepest().At(aheadS).Mean }
 	preview.DeliverableKW = min(max(cutAtKW(forecast.HeldFromS), 0), cutKW)
-	preview.FlexShare = p.allocator.NeededShare(preview.BaselineKW, cutKW, preview.BaselineKW-cutKW, forecast.DeadlineS)
+	preview.FlexShare = p.allocator.Needed(preview.BaselineKW, cutKW, preview.BaselineKW-cutKW, forecast.DeadlineS)[allocate.Downgrade]
 	preview.LeadS = p.leadS(cutKW)
 	const tenths = forecast.HeldForS * 10
 	tenth := numeric.Most(0, tenths, func(tenth int) bool { return cutAtKW(float64(tenth)/10) < forecast.DeadlineShare*cutKW })

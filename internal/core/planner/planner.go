@@ -16,7 +16,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/model"
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -42,8 +41,9 @@ type Planner struct {
 	forecaster forecast.Forecaster
 	allocator  *allocate.Allocator
 	// order is the last Step's.
-	order *plan.Order
-	offer offer
+	order   *plan.Order
+	offer   offer
+	outlook Outlook
 	// unconfirmedUntilS has that time of each command's last delivery.
 	unconfirmedUntilS map[string]float64
 	// holding names the commands that the last status found to be held.
@@ -112,6 +112,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.barUnusedSlots(next.Roles)
 	if p.forecaster.Fresh {
 		p.renewOffer(nowS)
+		p.renewOutlook()
 	}
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
@@ -141,25 +142,4 @@ func commandID(order *plan.Order) string {
 		return ""
 	}
 	return order.CommandID
-}
-
-// named is how a plan gives moves.
-func (p *Planner) named(moves forecast.Moves) (named plan.Moves) {
-	for class, move := range moves {
-		if move.ByTier == (forecast.Move{}).ByTier {
-			continue
-		}
-		var movedPerS, perS float64
-		for _, f := range p.pools[move.To].Flows {
-			if int(f.ID.Class()) == class {
-				movedPerS += p.pools[move.To].Share(f, moves) * f.Arriving.Requests
-				perS += f.Arriving.Requests
-			}
-		}
-		if named == nil {
-			named = plan.Moves{}
-		}
-		named[p.classes[class].Name] = plan.Move{To: p.pools[move.To].name, Share: numeric.Ratio(movedPerS, perS), ByTier: move.ByTier[:]}
-	}
-	return named
 }

@@ -28,6 +28,7 @@ const (
 // model's, trimmed by the meter, and so a few seconds ahead of the meter itself.
 type Status struct {
 	metering.Status
+	Outlook
 	Figures
 	State      State   `json:"state"`
 	CommandID  string  `json:"command_id"`
@@ -121,6 +122,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	status := Status{
 		State:                    Normal,
 		Status:                   p.power.Status(),
+		Outlook:                  p.outlook,
 		PowerKW:                  p.power.PowerKW(),
 		BaselineKW:               p.offer.baselineKW,
 		OfferBaselineKW:          p.offer.baselineKW,
@@ -130,7 +132,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		AvailableWithNoticeKW:    p.withNoticeKW(),
 		AvailableAfterRackLossKW: p.offer.afterRackLossKW,
 		OutOfTouch:               !p.inReach(nowS),
-		FlexShare:                choice.MovedShare,
+		FlexShare:                choice.Uses[allocate.Downgrade],
 		CommitmentKW:             p.allocator.CommitmentKW,
 		ReadinessKW:              p.allocator.Readiness.KW,
 		Service:                  p.service.summary(p.classes),

@@ -1,0 +1,23 @@
+package allocate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+func TestDowngradeMovesOnlyWhatAMilderLeverHasLeft(t *testing.T) {
+	e := forecasttest.Site(profiles.Larkspur, 100, 400)
+	flow := forecasttest.AddFlow(e, forecasttest.Flex, 9, 20, 2000, 3000)
+	flow.FixedShare = 0.5
+	moves := make(forecast.Moves, len(e.Flows))
+	moves[flow.ID].Taken = 0.4 // as work that waits would be
+	var downgrade flexible
+	downgrade.pull(downgrade.weigh(e), moves)
+	assert.InDelta(t, 0.3, e.Pools[forecasttest.Large].Share(flow, moves), 1e-6)
+	assert.InDelta(t, 0.3, e.Pools[forecasttest.Small].Share(flow, moves), 1e-6)
+}

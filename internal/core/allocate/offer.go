@@ -1,0 +1,47 @@
+package allocate
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+)
+
+// Deepest is how low power would go if the deepest safe cut had begun at the forecaster's last full update.
+func (a *Allocator) Deepest() *forecast.Curve { return a.deepest().Curve }
+
+// FirmKW is the largest cut from a baseline that would be firm, if it had to be in place by a deadline.
+func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
+	if !a.f.Learned {
+		return 0
+	}
+	return a.Deepest().FirmKW(baselineKW, deadlineS, 0)
+}
+
+// FirmWithoutKW is the largest cut from a baseline that would be firm if one lever could not be used.
+func (a *Allocator) FirmWithoutKW(unused Lever, baselineKW float64) float64 {
+	uses := a.deepest().uses
+	uses[unused] = 0
+	if at := slices.IndexFunc(a.options, func(o option) bool { return o.uses == uses }); at >= 0 {
+		return a.options[at].FirmKW(baselineKW, forecast.DeadlineS, 0)
+	}
+	return a.f.Deepest(a.moves(uses)).FirmKW(baselineKW, forecast.DeadlineS, 0)
+}
+
+// AfterRackLossKW is the largest cut from a baseline that would be firm even if the worst rack were lost in it.
+func (a *Allocator) AfterRackLossKW(baselineKW float64) float64 {
+	deepest := a.Deepest()
+	return deepest.FirmKW(baselineKW, forecast.DeadlineS, deepest.RackLossKW)
+}
+
+// Needed is the least use of the levers for a cut to be firm, to leave room for steering to a target, and to bear the loss of racks.
+// deadlineS is 0 if it is too late for that to matter.
+func (a *Allocator) Needed(baselineKW, cutKW, targetKW, deadlineS float64) Uses {
+	// Racks share power and switches, so keptShare of the cut should outlast the loss of lostRacks.
+	// The heaviest worthShare of flexible requests hold nearly all the contexts, so no more are downgraded for that.
+	const lostRacks, keptShare, worthShare = 2, 0.85, 0.3
+	return a.mildest(func(o option) bool {
+		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
+		bears := o.uses[Downgrade] >= worthShare || o.worstHeld().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
+		return inTime && o.holds(targetKW) && bears
+	})
+}

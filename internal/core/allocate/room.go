@@ -1,0 +1,64 @@
+package allocate
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// guestShare is the most of a pool that may be filled by taking in other work, so that its own class keeps room for a burst.
+const guestShare = 0.9
+
+// spareInstances is how many instances a pool has for other work, when its own is packed.
+func spareInstances(p *forecast.Pool) float64 {
+	if len(p.Instances) == 0 {
+		return 0
+	}
+	return max(guestShare*float64(len(p.Instances))-p.InstancesFor(p.SteadyLoad(nil), p.PackedS()), 0)
+}
+
+// Room is how many times an extra load would fit at the site, which has one entry a pool. It must fit within the latency targets
+// and within every limit, by packing alone, and leave a commitment on offer. Call it after Step, with the same order.
+func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
+	if !a.f.Learned {
+		return 0
+	}
+	times, addedKW := math.Inf(1), 0.0
+	for id, p := range a.f.Pools {
+		if extra[id].Requests == 0 {
+			continue
+		}
+		if len(p.Instances) == 0 {
+			return 0
+		}
+		watts, instances := packedW(p, extra[id])
+		times = min(times, numeric.Ratio(spareInstances(p), instances))
+		addedKW += a.f.Site.SettledGain * watts / 1000
+	}
+	return min(times, numeric.Ratio(max(a.spareKW(order), 0), addedKW))
+}
+
+// spareKW is how much more the site may draw when it is packed.
+func (a *Allocator) spareKW(order *plan.Order) float64 {
+	spareKW := math.Inf(1)
+	if order != nil {
+		spareKW = a.TargetKW(a.f.NowS, order) - a.options[0].worstHeld().Above(forecast.HoldDeviations)
+	}
+	if a.CommitmentKW > 0 && a.Hold.Cutting(order) == nil {
+		// Readiness that is being saved can be bought back, but what a cut must still serve comes off the offer.
+		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.savedKW()-a.CommitmentKW)
+	}
+	return spareKW
+}
+
+// savedKW is how much less the site draws than it would with the most readiness.
+func (a *Allocator) savedKW() (kw float64) {
+	for id, p := range a.f.Pools {
+		if len(p.Instances) > 0 {
+			kw += max(p.Spread().Busy-float64(a.normal.Busy[id]), 0) * p.WakeW() / 1000
+		}
+	}
+	return kw
+}
