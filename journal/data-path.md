@@ -131,7 +131,7 @@ Each was switched off alone by [bench/relay/tricks.patch](../bench/relay/tricks.
 | A millisecond between its writes | Router | 7.4 | 8.0 (7.9 to 8.6) | Kept. Packets a token are 0.22, against 0.31 |
 | Reading vLLM's counts with no JSON parser | Gates | 10.9 (10.5 to 11.2) | 11.5 (11.1 to 12.2) | Taken out: the ranges overlap |
 | Growing a goroutine's stack once, at its start | Gates | 11.0 (10.6 to 11.5) | 11.1 | Not taken, though the profile gave copying stacks 3 to 5% |
-| Writing HTTP/1.1 chunks past net/http's buffers | Router | 7.9 (7.4 to 8.0) | 8.6 (8.6 to 9.1) | Kept. We first took it for noise, but it was lower in all six pairs of two sittings. The other rows are without it |
+| Writing HTTP/1.1 chunks past net/http's buffers | Router | 7.9 (7.4 to 8.0) | 8.6 (8.6 to 9.1) | Kept until 0.5.0, since it was lower in all six pairs of two sittings. Deleted in 0.6.0: it saved about one core at Larkspur, and its empty chunk [sent one tenant's answer to another](bugs/S1-empty-chunk-ends-stream.md). The other rows are without it |
 | Unstreamed: every fifth sweep, and the engine hangs up | Gates | 8.6 (8.3 to 9.0) | 10.3 (10.1 to 10.5) | Kept |
 | Unstreamed: a chunk like the last adds only its text | Gates | 8.6 | 11.2 (10.7 to 11.8) | Kept |
 | 400 KB prompts: a reserve of a second's garbage | Router | 13.8 (13.6 to 14.0) | 15.5 (15.3 to 16.4) | Kept, for 70 KB more a stream |

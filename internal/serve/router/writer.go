@@ -1,11 +1,8 @@
 package router
 
 import (
-	"io"
 	"net/http"
 	"slices"
-	"strconv"
-	"sync"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
@@ -25,9 +22,6 @@ type writer struct {
 	failed     bool
 	// spooler is what lets a stream be written to without waiting, if anything does.
 	spooler socket.Spooler
-	// chunks is the connection of an HTTP/1.1 stream, while net/http holds nothing of the response. Its two buffers
-	// are cold at each piece, and cost a router a tenth of its time.
-	chunks io.Writer
 }
 
 func newWriter(w http.ResponseWriter, r *http.Request) writer {
@@ -79,33 +73,11 @@ func (w *writer) writePart(part []byte, flush bool) {
 		return
 	}
 	w.extendDeadline()
-	if w.chunks != nil && flush {
-		w.failed = writeChunk(w.chunks, part) != nil // The spool has then closed the connection, so no last chunk can follow.
-		return
-	}
 	_, err := w.w.Write(part)
 	if err == nil && flush {
 		err = w.control.Flush()
 	}
-	w.failed, w.chunks = err != nil, nil
-	if flush && w.spooler != nil && w.request.ProtoMajor == 1 && w.request.ProtoMinor > 0 {
-		w.chunks = node.Conn(w.request.Context())
-	}
-}
-
-var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// writeChunk writes nothing for no data. An empty chunk ends the body, and what followed would be read as the next response.
-func writeChunk(conn io.Writer, data []byte) error {
-	if len(data) == 0 {
-		return nil
-	}
-	buffer := chunkBuffers.Get().(*[]byte)
-	defer chunkBuffers.Put(buffer)
-	chunk := append(strconv.AppendInt((*buffer)[:0], int64(len(data)), 16), "\r\n"...)
-	*buffer = append(append(chunk, data...), "\r\n"...)
-	_, err := conn.Write(*buffer)
-	return err
+	w.failed = err != nil
 }
 
 func (w *writer) drain() {
